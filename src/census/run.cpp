@@ -1,62 +1,12 @@
 #include "census/run.h"
 
-#include <tbb/enumerable_thread_specific.h>
-#include <tbb/parallel_invoke.h>
-#include <tbb/task_arena.h>
-
 #include "base/check.h"
-#include "base/first_error.h"
-#include "census/halve.h"
+#include "census/parallel_survey.h"
 #include "grid/paste.h"
 #include "reference/plain_cores.h"
 
 namespace patchcensus {
 namespace {
-
-class ParallelSurvey {
- public:
-  ParallelSurvey(const CellSource& source, const Job& job, int threads, const SurveyHooks& hooks)
-      : source_(source),
-        surveyors_([&source, &job, &hooks] { return Surveyor(source, job, hooks); }),
-        grain_cells_(std::min<uint64_t>(
-            pack_sized_cells, job.frame(source.info()).bounds.cell_count() / 8 / threads)) {}
-
-  // Nothing after an error.
-  std::optional<Summary> survey(const Rect& region) {
-    if (error_.failed()) return std::nullopt;
-    const auto halves = halve(region, source_.chunk_shape());
-    if (!halves || region.cell_count() <= grain_cells_ || surveyors_.local().uniform_code(region) ||
-        surveyors_.local().graph_for(region)) {
-      return noted(surveyors_.local().survey(region));
-    }
-    std::optional<Summary> first;
-    std::optional<Summary> second;
-    tbb::parallel_invoke([&] { first = survey(halves->first); },
-                         [&] { second = survey(halves->second); });
-    if (!first || !second) return std::nullopt;
-    return noted(surveyors_.local().join(*first, *second));
-  }
-
-  Result<Totals> totals() {
-    TRY(error_.result());
-    Totals totals;
-    for (Surveyor& surveyor : surveyors_) totals += surveyor.take_totals();
-    return totals;
-  }
-
- private:
-  // One thread takes this much at a time, so that two do not fetch the same pack.
-  static constexpr uint64_t pack_sized_cells = 1 << 24;
-
-  std::optional<Summary> noted(Result<Summary> summary) {
-    return error_.note(summary) ? std::optional(std::move(*summary)) : std::nullopt;
-  }
-
-  const CellSource& source_;
-  tbb::enumerable_thread_specific<Surveyor> surveyors_;
-  uint64_t grain_cells_;
-  FirstError error_;
-};
 
 Result<Totals> checked(Totals totals, const Rect& bounds) {
   if (totals.classes.size() > max_classes) return too_many_classes();
@@ -90,9 +40,7 @@ Result<Totals> run_census(const CellSource& source, const Job& job, int threads,
                           const SurveyHooks& hooks) {
   TRY(check_job(job, source.info()));
   const Rect bounds = job.frame(source.info()).bounds;
-  ParallelSurvey survey(source, job, threads, hooks);
-  tbb::task_arena(threads).execute([&] { survey.survey(bounds); });
-  TRY_ASSIGN(Totals totals, survey.totals());
+  TRY_ASSIGN(Totals totals, survey_in_parallel(source, job, threads, hooks));
   return checked(std::move(totals), bounds);
 }
 
