@@ -1,18 +1,39 @@
 #include "merge/merge.h"
 
+#include <span>
+
 #include "base/check.h"
 #include "grid/disjoint_sets.h"
 
 namespace patchcensus {
 namespace {
 
-uint64_t total(const Summary& summary, uint64_t Patch::*field) {
-  uint64_t sum = 0;
-  for (const Patch& patch : summary.open) sum += patch.*field;
-  return sum;
+struct Sizes {
+  uint64_t cells = 0;
+  uint64_t faces = 0;
+
+  void add(std::span<const Patch> patches) {
+    for (const Patch& patch : patches) {
+      cells += patch.area_cells;
+      faces += patch.perimeter_faces;
+    }
+  }
+};
+
+void add_piece(const Patch& piece, Patch& patch) {
+  patch.first = std::min(patch.first, piece.first);
+  patch.area_cells += piece.area_cells;
+  patch.perimeter_faces += piece.perimeter_faces;
+  patch.upright_faces += piece.upright_faces;
+  patch.ground_area += piece.ground_area;
+  patch.ground_length += piece.ground_length;
+  patch.core_size += piece.core_size;
+  patch.cores += piece.cores;
 }
 
-// The open patches of both regions in one list, the first's and then the second's.
+// The pieces are the open patches of both regions, the first's and then the second's. Most of a
+// merge's time goes into copying them, so they are united and numbered where they lie, and each is
+// then copied once, to its final place.
 class Join {
  public:
   Join(const Summary& first, const Summary& second, const Frame& frame, Findings& findings)
@@ -22,18 +43,25 @@ class Join {
         near_(first.rect.row == second.rect.row ? east : south),
         far_(near_ == east ? west : north),
         offset_(static_cast<uint32_t>(first.open.size())),
-        findings_(findings) {
-    pieces_.reserve(first.open.size() + second.open.size());
-    pieces_.insert(pieces_.end(), first.open.begin(), first.open.end());
-    pieces_.insert(pieces_.end(), second.open.begin(), second.open.end());
-    sets_.reset(pieces_.size());
+        findings_(findings),
+        first_closed_(findings.closed.size()),
+        patch_of_piece_(first.open.size() + second.open.size(), no_patch) {
+    const Rect& a = first.rect;
+    const Rect& b = second.rect;
+    merged_.rect = {a.col, a.row, b.end_col() - a.col, b.end_row() - a.row};
+    merged_.open.reserve(patch_of_piece_.size());
+    sets_.reset(patch_of_piece_.size());
     walk_seam();
+    for (const Side side : all_sides) carry_rims(side);
+    add_up_patches();
+    heal();
+    check_sizes();
   }
 
   // Each piece of a core has been counted in its patch. Takes back the count of every piece that
   // `cores` has joined to an earlier one. All of those lie on the seam.
   void uncount_joined(const Join& cores) {
-    std::vector<bool> done(cores.pieces_.size());
+    std::vector<bool> done(cores.patch_of_piece_.size());
     const auto along = [&](const Rim& patch_rim, const Rim& core_rim, bool of_second) {
       auto patch = patch_rim.begin();
       uint64_t patch_end = patch->length_cells;
@@ -45,39 +73,28 @@ class Join {
         const uint32_t core = of_second ? cores.in_second(run.patch) : run.patch;
         if (cores.sets_.parent(core) == core || done[core]) continue;
         done[core] = true;
-        pieces_[of_second ? in_second(patch->patch) : patch->patch].cores -= 1;
+        patch_of(of_second ? in_second(patch->patch) : patch->patch).cores -= 1;
       }
     };
     along(first_.rims[near_], cores.first_.rims[near_], false);
     along(second_.rims[far_], cores.second_.rims[far_], true);
   }
 
-  // Before any patch is closed.
-  Summary merged() {
-    const Rect& a = first_.rect;
-    const Rect& b = second_.rect;
-    Summary merged{.rect = {a.col, a.row, b.end_col() - a.col, b.end_row() - a.row},
-                   .open = patches()};
-    for (const Side side : all_sides) {
-      if (side != near_) carry_rim(first_.rims[side], false, merged.rims[side]);
-      if (side != far_) carry_rim(second_.rims[side], true, merged.rims[side]);
-    }
-    const auto lost = [&](uint64_t Patch::*field) {
-      return total(first_, field) + total(second_, field) - total(merged, field);
-    };
-    CHECK(lost(&Patch::area_cells) == 0 && lost(&Patch::perimeter_faces) == healed_faces_,
-          "the merge of {} lost or repeated cells or faces", to_string(merged.rect));
-    return merged;
-  }
-
-  std::vector<uint32_t> take_patch_of_piece() { return std::move(patch_of_piece_); }
+  Joined take() { return {std::move(merged_), std::move(patch_of_piece_)}; }
 
  private:
+  // Faces of the seam that have the same patch on both sides.
+  struct Contact {
+    uint32_t piece;
+    uint32_t faces;
+    int64_t row;
+  };
+
   // Steps along both rims at once, from one end of a run to the next.
   void walk_seam() {
-    const bool upright = near_ == east;
     const Rim& near = first_.rims[near_];
     const Rim& far = second_.rims[far_];
+    contacts_.reserve(near.size() + far.size());
     int64_t row = second_.rect.row;
     auto a = near.begin();
     auto b = far.begin();
@@ -85,8 +102,8 @@ class Join {
     uint32_t b_left = b->length_cells;
     for (;;) {
       const uint32_t faces = std::min(a_left, b_left);
-      meet(a->patch, in_second(b->patch), faces, upright, row);
-      if (upright) row += faces;
+      meet(a->patch, in_second(b->patch), faces, row);
+      if (is_upright(near_)) row += faces;
       a_left -= faces;
       b_left -= faces;
       if (a_left == 0 && b_left == 0) {
@@ -101,47 +118,79 @@ class Join {
     }
   }
 
-  // Adds up the pieces of each patch.
-  std::vector<Patch> patches() {
-    std::vector<Patch> patches;
-    patches.reserve(pieces_.size());
-    patch_of_piece_.resize(pieces_.size());
-    for (uint32_t i = 0; i < pieces_.size(); ++i) {
-      const Patch& piece = pieces_[i];
-      if (sets_.parent(i) == i) {
-        patch_of_piece_[i] = static_cast<uint32_t>(patches.size());
-        patches.push_back(piece);
-        continue;
+  // Numbers the open patches in the order in which the rims meet them, as a tile does.
+  void carry_rims(Side side) {
+    Rim& to = merged_.rims[side];
+    const auto carry = [&](const Rim& from, uint32_t offset) {
+      for (RimRun run : from) {
+        if (run.patch != no_patch) run.patch = open_number_of(sets_.find(run.patch + offset));
+        extend(to, run);
       }
-      patch_of_piece_[i] = patch_of_piece_[sets_.parent(i)];
-      Patch& patch = patches[patch_of_piece_[i]];
-      patch.first = std::min(patch.first, piece.first);
-      patch.area_cells += piece.area_cells;
-      patch.perimeter_faces += piece.perimeter_faces;
-      patch.upright_faces += piece.upright_faces;
-      patch.ground_area += piece.ground_area;
-      patch.ground_length += piece.ground_length;
-      patch.core_size += piece.core_size;
-      patch.cores += piece.cores;
-    }
-    return patches;
+    };
+    to.reserve((side != near_ ? first_.rims[side].size() : 0) +
+               (side != far_ ? second_.rims[side].size() : 0));
+    if (side != near_) carry(first_.rims[side], 0);
+    if (side != far_) carry(second_.rims[side], offset_);
   }
 
-  // Call after patches().
-  void carry_rim(const Rim& from, bool of_second, Rim& to) const {
-    to.reserve(to.size() + from.size());
-    for (RimRun run : from) {
-      if (run.patch != no_patch) run.patch = patch_of_piece_[run.patch + (of_second ? offset_ : 0)];
-      extend(to, run);
+  uint32_t open_number_of(uint32_t root) {
+    if (patch_of_piece_[root] == no_patch) {
+      patch_of_piece_[root] = static_cast<uint32_t>(merged_.open.size());
+      merged_.open.push_back(piece(root));
+    }
+    return patch_of_piece_[root];
+  }
+
+  // A root that no rim has met is a closed patch.
+  void add_up_patches() {
+    auto next = static_cast<uint32_t>(merged_.open.size());
+    for (uint32_t i = 0; i < patch_of_piece_.size(); ++i) {
+      if (sets_.parent(i) != i) {
+        patch_of_piece_[i] = patch_of_piece_[sets_.parent(i)];
+        add_piece(piece(i), patch_of(i));
+      } else if (patch_of_piece_[i] == no_patch) {
+        patch_of_piece_[i] = next++;
+        findings_.closed.push_back(piece(i));
+      }
     }
   }
 
+  // Both sides had counted these faces.
+  void heal() {
+    const bool upright = is_upright(near_);
+    for (const Contact& contact : contacts_) {
+      const uint64_t faces = 2 * uint64_t{contact.faces};
+      Patch& patch = patch_of(contact.piece);
+      patch.perimeter_faces -= faces;
+      if (upright) patch.upright_faces -= faces;
+      patch.ground_length -= 2 * frame_.length(contact.row, contact.faces, upright);
+      healed_faces_ += faces;
+    }
+  }
+
+  void check_sizes() const {
+    Sizes before;
+    before.add(first_.open);
+    before.add(second_.open);
+    Sizes after;
+    after.add(merged_.open);
+    after.add(std::span(findings_.closed).subspan(first_closed_));
+    CHECK(before.cells == after.cells && before.faces == after.faces + healed_faces_,
+          "the merge of {} lost or repeated cells or faces", to_string(merged_.rect));
+  }
+
+  [[nodiscard]] const Patch& piece(uint32_t i) const {
+    return i < offset_ ? first_.open[i] : second_.open[i - offset_];
+  }
+  Patch& patch_of(uint32_t piece) {
+    const size_t number = patch_of_piece_[piece];
+    const size_t open = merged_.open.size();
+    return number < open ? merged_.open[number] : findings_.closed[first_closed_ + number - open];
+  }
   [[nodiscard]] uint32_t in_second(uint32_t patch) const {
     return patch == no_patch ? no_patch : patch + offset_;
   }
-  [[nodiscard]] Code code_of(uint32_t piece) const {
-    return piece == no_patch ? no_data : pieces_[piece].code;
-  }
+  [[nodiscard]] Code code_of(uint32_t i) const { return i == no_patch ? no_data : piece(i).code; }
 
   bool touch(uint32_t a, uint32_t b) {
     const bool same = a != no_patch && code_of(a) == code_of(b);
@@ -149,16 +198,10 @@ class Join {
     return same;
   }
 
-  void meet(uint32_t a, uint32_t b, uint32_t faces, bool upright, int64_t row) {
-    if (a == no_patch && b == no_patch) return;
-    const uint64_t length = frame_.length(row, faces, upright);
-    if (!touch(a, b)) return findings_.add_edge(code_of(a), code_of(b), faces, upright, length);
-    for (Patch* piece : {&pieces_[a], &pieces_[b]}) {
-      piece->perimeter_faces -= faces;
-      if (upright) piece->upright_faces -= faces;
-      piece->ground_length -= length;
-      healed_faces_ += faces;
-    }
+  void meet(uint32_t a, uint32_t b, uint32_t faces, int64_t row) {
+    if (touch(a, b)) return contacts_.push_back({a, faces, row});
+    const bool upright = is_upright(near_);
+    findings_.add_edge(code_of(a), code_of(b), faces, upright, frame_.length(row, faces, upright));
   }
 
   const Summary& first_;
@@ -168,9 +211,11 @@ class Join {
   Side far_;
   uint32_t offset_;
   Findings& findings_;
-  std::vector<Patch> pieces_;
-  DisjointSets sets_;
+  size_t first_closed_;  // Of the findings.
   std::vector<uint32_t> patch_of_piece_;
+  DisjointSets sets_;
+  std::vector<Contact> contacts_;
+  Summary merged_;
   uint64_t healed_faces_ = 0;
 };
 
@@ -185,20 +230,19 @@ Summary cores_of(const Summary& summary) {
   return blank;
 }
 
-Summary merge_cores(const Summary& first, const Summary& second, const Frame& frame,
-                    Join& patches) {
-  Findings unwanted;
-  Join cores(first, second, frame, unwanted);
+Summary merge_cores(const Summary& first, const Summary& second, const Frame& frame, Join& patches,
+                    std::vector<Patch>& closed_cores) {
+  Findings findings;  // The edges of cores are of no use.
+  Join cores(first, second, frame, findings);
   patches.uncount_joined(cores);
-  return cores.merged();
+  closed_cores.insert(closed_cores.end(), findings.closed.begin(), findings.closed.end());
+  return cores.take().summary;
 }
 
 }  // namespace
 
 Summary merge(const Summary& first, const Summary& second, const Frame& frame, Findings& findings) {
-  Summary merged = join_pieces(first, second, frame, findings).summary;
-  close_enclosed_patches(merged, findings);
-  return merged;
+  return join_pieces(first, second, frame, findings).summary;
 }
 
 Joined join_pieces(const Summary& first, const Summary& second, const Frame& frame,
@@ -213,13 +257,12 @@ Joined join_pieces(const Summary& first, const Summary& second, const Frame& fra
         "{} and {} share no seam", to_string(a), to_string(b));
 
   Join join(first, second, frame, findings);
-  std::vector<Summary> cores;
-  if (!first.cores.empty() || !second.cores.empty()) {
-    cores.push_back(merge_cores(cores_of(first), cores_of(second), frame, join));
-  }
-  Summary merged = join.merged();
-  merged.cores = std::move(cores);
-  return {std::move(merged), join.take_patch_of_piece()};
+  if (first.cores.empty() && second.cores.empty()) return join.take();
+  Summary cores =
+      merge_cores(cores_of(first), cores_of(second), frame, join, findings.closed_cores);
+  Joined joined = join.take();
+  if (!cores.open.empty()) joined.summary.cores.push_back(std::move(cores));
+  return joined;
 }
 
 }  // namespace patchcensus

@@ -18,10 +18,13 @@ namespace patchcensus {
 
 struct Joined {
   Summary summary;
-  std::vector<uint32_t> patch_of_piece;  // For the first's open patches, and then the second's.
+
+  // For the first's open patches, and then the second's. The numbers run through the summary's open
+  // patches, and on through those that this merge has closed.
+  std::vector<uint32_t> patch_of_piece;
 };
 
-// The same before any patch is closed, with what became of each piece.
+// The same, with what became of each piece.
 [[nodiscard]] Joined join_pieces(const Summary& first, const Summary& second, const Frame& frame,
                                  Findings& findings);
 

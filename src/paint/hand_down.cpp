@@ -1,67 +1,66 @@
 #include "paint/hand_down.h"
 
+#include <algorithm>
+
 #include "merge/merge.h"
 
 namespace patchcensus {
 namespace {
 
-// What becomes of a region's patches, as far as the region itself can tell.
-class Prospects {
- public:
-  // Meets the open patches in the order in which close_enclosed_patches numbers them.
-  Prospects(const Summary& unclosed, const Rect& bounds, const LabelOfPatch& label_of)
-      : rect_(unclosed.rect) {
-    std::vector<bool> is_open(unclosed.open.size());
-    for (const Side side : all_sides) {
-      if (!is_seam(side, rect_, bounds)) continue;
-      for (const RimRun& run : unclosed.rims[side]) {
-        if (run.patch == no_patch || is_open[run.patch]) continue;
-        is_open[run.patch] = true;
-        open_.push_back(run.patch);
-      }
-    }
-    labels_.reserve(unclosed.open.size());
-    for (const Patch& patch : unclosed.open) labels_.push_back(label_of(patch));
-  }
+Result<> check_count(const RimLabels& rim, size_t open_patches, const Rect& rect) {
+  if (rim.size() == open_patches) return {};
+  return fail(Problem::failed,
+              "The region {} has other patches than it had a moment ago; leave the map unchanged "
+              "while it is labelled.",
+              to_string(rect));
+}
 
-  Result<std::vector<double>> settle(const RimLabels& rim) && {
-    if (rim.size() != open_.size()) {
-      return fail(Problem::failed,
-                  "The region {} has other patches than it had a moment ago; leave the map "
-                  "unchanged while it is labelled.",
-                  to_string(rect_));
+// In the order in which close_enclosed_patches numbers them.
+std::vector<uint32_t> open_patches_of(const Summary& unclosed, const Rect& bounds) {
+  std::vector<bool> is_open(unclosed.open.size());
+  std::vector<uint32_t> open;
+  for (const Side side : all_sides) {
+    if (!is_seam(side, unclosed.rect, bounds)) continue;
+    for (const RimRun& run : unclosed.rims[side]) {
+      if (run.patch == no_patch || is_open[run.patch]) continue;
+      is_open[run.patch] = true;
+      open.push_back(run.patch);
     }
-    for (size_t i = 0; i < rim.size(); ++i) labels_[open_[i]] = rim[i];
-    return std::move(labels_);
   }
+  return open;
+}
 
- private:
-  Rect rect_;
-  std::vector<double> labels_;  // Final for the patches that are not open.
-  std::vector<uint32_t> open_;
-};
+std::vector<double> labels_of(const std::vector<Patch>& patches, const LabelOfPatch& label_of) {
+  std::vector<double> labels(patches.size());
+  std::ranges::transform(patches, labels.begin(), label_of);
+  return labels;
+}
 
 struct RecordedMerge {
-  Prospects prospects;
+  Rect rect;
+  size_t open_patches = 0;
+  std::vector<double> labels_of_closed;
   std::vector<uint32_t> patch_of_piece;
   size_t pieces_of_first = 0;
 };
 
 RecordedMerge merge_top_two(std::vector<Summary>& stack, const Frame& frame,
                             const LabelOfPatch& label_of) {
-  Findings unused;
+  Findings findings;
   Summary& first = stack.end()[-2];
-  Joined joined = join_pieces(first, stack.back(), frame, unused);
-  RecordedMerge record{Prospects(joined.summary, frame.bounds, label_of),
-                       std::move(joined.patch_of_piece), first.open.size()};
-  close_enclosed_patches(joined.summary, unused);
+  Joined joined = join_pieces(first, stack.back(), frame, findings);
+  RecordedMerge record{joined.summary.rect, joined.summary.open.size(),
+                       labels_of(findings.closed, label_of), std::move(joined.patch_of_piece),
+                       first.open.size()};
   first = std::move(joined.summary);
   stack.pop_back();
   return record;
 }
 
-Result<> split_top(std::vector<RimLabels>& stack, RecordedMerge merge) {
-  TRY_ASSIGN(const auto labels, std::move(merge.prospects).settle(stack.back()));
+Result<> split_top(std::vector<RimLabels>& stack, const RecordedMerge& merge) {
+  TRY(check_count(stack.back(), merge.open_patches, merge.rect));
+  std::vector<double> labels = std::move(stack.back());
+  labels.insert(labels.end(), merge.labels_of_closed.begin(), merge.labels_of_closed.end());
   stack.back().clear();
   stack.emplace_back();
   for (size_t piece = 0; piece < merge.patch_of_piece.size(); ++piece) {
@@ -75,7 +74,11 @@ Result<> split_top(std::vector<RimLabels>& stack, RecordedMerge merge) {
 
 Result<std::vector<double>> labels_within(const Summary& unclosed, const RimLabels& rim,
                                           const Rect& bounds, const LabelOfPatch& label_of) {
-  return Prospects(unclosed, bounds, label_of).settle(rim);
+  const std::vector<uint32_t> open = open_patches_of(unclosed, bounds);
+  TRY(check_count(rim, open.size(), unclosed.rect));
+  std::vector<double> labels = labels_of(unclosed.open, label_of);
+  for (size_t i = 0; i < rim.size(); ++i) labels[open[i]] = rim[i];
+  return labels;
 }
 
 Result<std::vector<RimLabels>> hand_down(RimLabels whole, std::vector<Summary> parts,
@@ -93,7 +96,7 @@ Result<std::vector<RimLabels>> hand_down(RimLabels whole, std::vector<Summary> p
   std::vector<RimLabels> falling{std::move(whole)};
   for (size_t i = parts.size(); i-- > 0;) {
     for (uint32_t left = merges_after[i]; left > 0; --left) {
-      TRY(split_top(falling, std::move(merges.back())));
+      TRY(split_top(falling, merges.back()));
       merges.pop_back();
     }
     of_parts[i] = std::move(falling.back());

@@ -25,7 +25,7 @@ BUGS = [
         "a seam subtracted twice",
         "src/merge/merge.cpp",
         {
-            "piece->perimeter_faces -= faces;": "piece->perimeter_faces -= 2 * faces;",
+            "patch.perimeter_faces -= faces;": "patch.perimeter_faces -= 2 * faces;",
             # So that the merge's own bookkeeping does not give it away.
             "healed_faces_ += faces;": "healed_faces_ += 2 * faces;",
         },
