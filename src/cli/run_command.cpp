@@ -95,6 +95,8 @@ Result<> run(const RunOptions& options) {
   // Threads that hand memory back after each tile only queue up in the kernel to get it again.
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 256 << 20);
+  // A heap that grows takes a lock which holds up the start of every other thread.
+  mallopt(M_TOP_PAD, 16 << 20);
   const auto started = std::chrono::steady_clock::now();
   const std::clock_t cpu_started = std::clock();
   TRY_ASSIGN(Job job, options.job.job(options.labels_path.has_value()));

@@ -17,7 +17,9 @@ struct LoadedGraph {
   GraphDirectory directory;
   std::vector<Code> code_of_class;  // After the reclass.
   std::vector<LinkGroup> links;     // Those that unite nodes; `links` counts only these.
-  std::vector<char> sections;       // Holds those that were needed, each at its own offset.
+
+  // Those that were needed, side by side. Their offsets have been changed to point in here.
+  std::vector<char> sections;
 
   [[nodiscard]] std::string_view bytes_of(const Section& section) const {
     return {sections.data() + section.offset, section.size_bytes};

@@ -1,6 +1,7 @@
 #include "graph/unite.h"
 
 #include "base/column.h"
+#include "base/room.h"
 
 // Compiled once for each instruction set, so that its plain loops use the widest vectors there are.
 #undef HWY_TARGET_INCLUDE
@@ -12,10 +13,6 @@ HWY_BEFORE_NAMESPACE();
 namespace patchcensus::HWY_NAMESPACE {
 namespace {
 
-void grow(std::vector<uint32_t>& list, size_t size) {
-  if (list.size() < size) list.resize(size + size / 4);
-}
-
 bool expand_nodes(const LoadedGraph& graph, Code code, UnitedNodes& nodes) {
   const auto& classes = graph.directory.classes;
   nodes.size = 0;
@@ -25,7 +22,7 @@ bool expand_nodes(const LoadedGraph& graph, Code code, UnitedNodes& nodes) {
   }
   for (auto* list : {&nodes.first, &nodes.cells, &nodes.half_faces, &nodes.half_upright_faces,
                      &nodes.parent, &nodes.absorbed}) {
-    grow(*list, nodes.size + 1);
+    make_room(*list, nodes.size + 1);
   }
   for (size_t i = 0; i < classes.size(); ++i) {
     if (graph.code_of_class[i] != code) continue;
@@ -48,7 +45,7 @@ bool expand_links(const LoadedGraph& graph, const LinkGroup& group, UnitedNodes&
   const std::array<uint32_t, 4> add{nodes.first_node[group.low], nodes.first_node[group.high], 0,
                                     0};
   for (size_t i = 0; i < add.size(); ++i) {
-    grow(nodes.link_columns[i], group.links);
+    make_room(nodes.link_columns[i], group.links);
     Column(in, SIZE_MAX)
         .expand(i < 2 ? group.links : group.face_links, add[i], nodes.link_columns[i].data());
   }
@@ -147,7 +144,7 @@ bool unite_on_target(const LoadedGraph& graph, Code code, UnitedNodes& nodes) {
     for (const LinkGroup& group : graph.links) {
       if (graph.code_of_class[group.low] != code || stars != (group.low == group.high)) continue;
       if (!expand_links(graph, group, nodes)) return false;
-      grow(nodes.absorbed, absorbed_count + group.links + 1);
+      make_room(nodes.absorbed, absorbed_count + group.links + 1);
       absorbed_count = (stars ? adopt_stars : follow_links)(group, absorbed_count, nodes);
     }
   }
