@@ -72,6 +72,27 @@ with no control node failing, none was taken over.
 The client finds a frozen node by a deadline too, so its long polls last only 0.25 s. With the first
 of its servers frozen, `submit --wait` took 0.65 s.
 
+## A job that crashes its driver
+
+A driver plans, merges the root and writes the result, and for an import from a URL it opens a
+stranger's GeoTIFF. If that crashes it, the next node takes the job over and crashes too. We saw it
+with a manifest made 1 TiB long, for which the reader asks for as much memory.
+
+| Option | Why not |
+|---|---|
+| Fail a job after so many takeovers | The fault campaign kills and freezes drivers on purpose, and their jobs are innocent. No count tells the two apart. |
+| On a restart, blame the jobs that were running | Up to 28 run on a node at once, and a node that stays down says nothing. |
+| The crashed thread names its job (kept) | |
+
+Each thread knows which job it is working for. If it crashes, the signal handler holds it for a second,
+in which the logic drops all its attempts and adds one to that job's crashes in the ledger. The second
+crash fails the job: one may be the machine's fault, and a third would reach every node of three. A crash
+of any other thread ends the node at once, as before.
+
+It sees only what raises a signal in the job's own threads. A job that brings on the kernel's
+out-of-memory killer, or overflows a stack, still goes from node to node until it is cancelled. And
+where nothing restarts a control node, two crashes of three cost the quorum until someone does.
+
 ## Collecting without a clock
 
 The obvious rule, "unreferenced and older than an hour", trusts wall clocks and guesses how long a

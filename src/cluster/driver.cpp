@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/worker.h"
+#include "cluster/working_for.h"
 
 namespace patchcensus {
 namespace {
@@ -119,9 +120,9 @@ void Driver::on_message(Lane lane, std::string bytes) {
 void Driver::conclude(const std::shared_ptr<Drive>& drive,
                       const std::shared_ptr<const Product>& product) {
   drive->concluding = true;
-  const auto work = [workload = drive->root->workload(), product] {
+  const auto work = for_job(drive->order.job_id, [workload = drive->root->workload(), product] {
     return workload->conclude(product->bytes);
-  };
+  });
   offload_for(station_.loop, work, [this, weak = std::weak_ptr(drive), product](auto outcome) {
     const auto same = weak.lock();
     if (!same) return;

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <numeric>
 
+#include "cluster/working_for.h"
+
 namespace patchcensus {
 namespace {
 
@@ -36,20 +38,22 @@ Lead::Lead(Station& station, Lane lane, uint64_t id, Order order, PlanSettings p
 template <class Work, class Then>
 void Lead::persist(Work work, Then then, uint32_t strikes) {
   computing_ = true;
-  offload_for(station_.loop, work, [this, self = weak_from_this(), work, then, strikes](auto got) {
-    const auto alive = self.lock();
-    if (!alive) return;
-    computing_ = false;
-    own_wait_ = got ? "" : got.error().message;
-    stuck_since_ = got ? std::nullopt : std::optional(stuck_since_.value_or(station_.loop.now()));
-    if (got) return then(std::move(*got));
-    const bool waits = !branch_ && got.error().problem == Problem::unavailable;
-    const uint32_t more = strikes + (waits ? 0 : 1);
-    if (more >= own_strikes_to_fail) return finish(fail(got.error()));
-    station_.loop.after(own_retry_after, [=, this] {
-      if (!self.expired()) persist(work, then, more);
-    });
-  });
+  offload_for(station_.loop, for_job(order_.job_id, work),
+              [this, self = weak_from_this(), work, then, strikes](auto got) {
+                const auto alive = self.lock();
+                if (!alive) return;
+                computing_ = false;
+                own_wait_ = got ? "" : got.error().message;
+                stuck_since_ =
+                    got ? std::nullopt : std::optional(stuck_since_.value_or(station_.loop.now()));
+                if (got) return then(std::move(*got));
+                const bool waits = !branch_ && got.error().problem == Problem::unavailable;
+                const uint32_t more = strikes + (waits ? 0 : 1);
+                if (more >= own_strikes_to_fail) return finish(fail(got.error()));
+                station_.loop.after(own_retry_after, [=, this] {
+                  if (!self.expired()) persist(work, then, more);
+                });
+              });
 }
 
 void Lead::start() {

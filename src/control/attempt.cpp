@@ -1,6 +1,7 @@
 #include "control/attempt.h"
 
 #include "census/report.h"
+#include "cluster/working_for.h"
 #include "control/ending.h"
 #include "control/store_layout.h"
 
@@ -15,6 +16,7 @@ constexpr Duration ledger_retry_pause = 20ms;
 // After an import, also learns from the new map what the ledger is to say about it.
 Result<Manifest> make_durable(Store& store, const JobRecord& job, const std::string& attempt,
                               const Outcome& outcome) {
+  const WorkingFor working(job.id);
   const ResultFile result{to_text(outcome.document, outcome.regions), outcome.table};
   TRY(write_result(store, result_folder(job.id, attempt), result));
   if (job.kind != JobKind::import) return Manifest{};

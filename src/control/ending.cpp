@@ -5,6 +5,9 @@
 namespace patchcensus {
 namespace {
 
+// One crash may be the machine's fault. A third would leave none of three control nodes untouched.
+constexpr uint32_t crashes_to_fail = 2;
+
 Transaction ending(const Context& context, JobRecord ended, Revision fence) {
   ended.ended_ms = context.surroundings.wall_clock_ms();
   ended.ended_clock_ms = context.live().clock.record.clock_ms;
@@ -38,6 +41,19 @@ Transaction ending_as_cancelled(const Context& context, const Stored<JobRecord>&
   cancelled.record.cancelled = true;
   return ending_as_failed(context, cancelled,
                           {Problem::failed, fmt::format("The job was cancelled by {}.", by_user)});
+}
+
+Transaction counting_a_crash(const Context& context, Stored<JobRecord> job) {
+  if (++job.record.crashes < crashes_to_fail) {
+    const std::string key = keys::pending + job.record.id;
+    return {.conditions = {{key, job.revision}}, .puts = {{key, encode_record(job.record)}}};
+  }
+  return ending_as_failed(
+      context, job,
+      {Problem::failed,
+       fmt::format(
+           "The job crashed the control node that drove it {} times, last {}; see that node's log.",
+           job.record.crashes, context.settings.node_name)});
 }
 
 Transaction ending_of_import(const Context& context, const Stored<JobRecord>& job,

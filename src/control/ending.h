@@ -13,6 +13,9 @@ namespace patchcensus {
 [[nodiscard]] Transaction ending_as_cancelled(const Context& context, const Stored<JobRecord>& job,
                                               const std::string& by_user);
 
+// Counts a crash of this node against the job, which fails if it was not the first.
+[[nodiscard]] Transaction counting_a_crash(const Context& context, Stored<JobRecord> job);
+
 // Done, and the name now means `map`. Or failed, if the name has meanwhile gone to a map that this
 // import may not replace.
 [[nodiscard]] Transaction ending_of_import(const Context& context, const Stored<JobRecord>& job,

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/ending.h"
 #include "control/live_parts.h"
 #include "ledger/keys.h"
 
@@ -67,6 +68,7 @@ std::optional<Put> Scheduler::beat() {
 }
 
 void Scheduler::on_poll() {
+  if (const auto job_id = context_.surroundings.job_that_crashed()) return report_crash(*job_id);
   workers_ = context_.runner.live_workers().size();
   if (is_fit()) {
     silence_.observe(context_.live(), context_.loop.now());
@@ -77,14 +79,27 @@ void Scheduler::on_poll() {
   reconcile();
 }
 
+// Nothing that this process computes from now on is to be trusted.
+void Scheduler::report_crash(const std::string& job_id) {
+  if (std::exchange(crashing_, true)) return;
+  spdlog::error("Job {} has crashed this node.", job_id);
+  reconcile();
+  const auto plan = [this, job_id]() -> Result<Transaction> {
+    const auto* job = find_in(context_.live().pending, job_id);
+    if (!job) return fail(Problem::not_found, "The job is not pending.");
+    return counting_a_crash(context_, *job);
+  };
+  context_.ledger.update(plan, [](const Result<>& /*or_the_next_crash_counts*/) {});
+}
+
 void Scheduler::reconcile() {
   std::erase_if(attempts_, [this](const auto& entry) {
     const auto* job = find_in(context_.live().pending, entry.first);
-    if (job && job->revision == entry.second->fence()) return false;
+    if (!crashing_ && job && job->revision == entry.second->fence()) return false;
     entry.second->stop();
     return true;
   });
-  if (!has_workers()) return;
+  if (crashing_ || !has_workers()) return;
   fill_slots(JobKind::small_census, context_.settings.small_census_slots);
   fill_slots(JobKind::census, context_.settings.census_slots);
   fill_slots(JobKind::import, context_.settings.import_slots);
@@ -126,7 +141,7 @@ void Scheduler::claim(const Stored<JobRecord>& job) {
                            [this, id, from = job.record.driver](const Result<Answer>& /*answer*/) {
                              claiming_.erase(id);
                              const auto* now = find_in(context_.live().pending, id);
-                             if (!now || !is_mine(now->record)) return;
+                             if (crashing_ || !now || !is_mine(now->record)) return;
                              spdlog::info("Job {} is taken over from {}.", id, from);
                              ++context_.meters.takeovers;
                              start(*now);

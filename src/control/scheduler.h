@@ -4,6 +4,9 @@
 // node, or a node that has fallen silent, is a candidate for a free slot. So a restart, a commit
 // whose answer was lost and a takeover need no paths of their own. An orphan is claimed only when
 // it can start, which spreads a dead node's queue over the living.
+//
+// A job may be taken over any number of times, as a silent node is no evidence against it. Only a
+// node that crashes in the job's own work holds that against it, with its last write.
 #pragma once
 
 #include <map>
@@ -40,6 +43,7 @@ class Scheduler {
   [[nodiscard]] bool is_running(const JobRecord& job) const;
 
  private:
+  void report_crash(const std::string& job_id);
   void reconcile();
   void fill_slots(JobKind kind, uint32_t slots);
   [[nodiscard]] std::vector<Contender> candidates(JobKind kind) const;
@@ -60,6 +64,7 @@ class Scheduler {
   std::map<std::string, std::shared_ptr<Attempt>> attempts_;
   std::set<std::string> claiming_;
   size_t workers_ = 0;
+  bool crashing_ = false;
   Instant next_beat_;
   Instant defer_until_;  // To other nodes, when a job is orphaned.
 };

@@ -1,8 +1,9 @@
-// The two things, besides a Loop, that would make the logic differ from one run to the next.
+// The things, besides a Loop, that would make the logic differ from one run to the next.
 #pragma once
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 
 namespace patchcensus {
@@ -10,6 +11,10 @@ namespace patchcensus {
 struct Surroundings {
   std::function<int64_t()> wall_clock_ms;  // Since 1970. Only ever shown to people.
   std::function<uint64_t()> random;        // Secrets are made from it.
+
+  // Asked often. Once it names one, a thread has crashed in that job's work, and the process has a
+  // moment left.
+  std::function<std::optional<std::string>()> job_that_crashed = [] { return std::nullopt; };
 
   // Sixteen hexadecimal digits.
   [[nodiscard]] std::string random_id() const;

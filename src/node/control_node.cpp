@@ -1,7 +1,6 @@
 #include "node/control_node.h"
 
 #include <unistd.h>
-#include <thread>
 
 #include "api/api_server.h"
 #include "cluster/driver.h"
@@ -10,6 +9,7 @@
 #include "node/control_servers.h"
 #include "node/control_settings.h"
 #include "node/etcd_command.h"
+#include "node/last_words.h"
 #include "node/logging.h"
 #include "node/node_dir.h"
 
@@ -21,17 +21,11 @@ using namespace std::chrono_literals;
 // Nothing depends on a tidy end, so a call to a silent store is not waited for longer than this.
 constexpr unsigned seconds_to_end = 5;
 
+// A poll and a write, even while the ledger is slow.
+constexpr auto time_to_report_a_crash = 1s;
+
 // For planning jobs and merging their roots.
 constexpr int driver_threads = 16;
-
-Result<std::shared_ptr<Store>> wait_for_store(const StoreSettings& settings, NodeState& state) {
-  while (true) {
-    auto store = open_store(settings);
-    if (store || store.error().problem != Problem::unavailable) return store;
-    state.set_waiting_for(store.error().message);
-    std::this_thread::sleep_for(200ms);
-  }
-}
 
 DriverSettings driver_settings(const Config& config, size_t node) {
   const Settings& tuned = config.settings;
@@ -53,7 +47,9 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   start_logging(config.name, LogWriter::own_thread);
   NodeState state(config.name, local_dir);
   state.set_waiting_for(still_starting);
-  TRY_ASSIGN(const auto store, wait_for_store(config.store, state));
+  TRY_ASSIGN(const auto store, wait_for_store(config.store, [&](const std::string& reason) {
+               state.set_waiting_for(reason);
+             }));
 
   AsioLoop loop(Control::offload_threads + driver_threads);
   loop.on_stop_signal([&loop] { loop.stop(); });
@@ -68,7 +64,10 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   Driver driver(station, driver_settings(config, node));
   engine->start(driver);
 
-  Control control(loop, servers, *store, driver, control_settings(config));
+  allow_last_words_on_jobs(time_to_report_a_crash);
+  Surroundings surroundings = real_surroundings();
+  surroundings.job_that_crashed = job_that_crashed;
+  Control control(loop, servers, *store, driver, control_settings(config), std::move(surroundings));
   control.context.meters.votes = [&state] { return state.waiting_for().empty(); };
   TRY_ASSIGN(const auto api, serve_api(api_settings(config, node), control));
   loop.run();

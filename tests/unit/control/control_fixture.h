@@ -62,9 +62,11 @@ class ControlTest : public testing::Test {
     Node(ControlTest& test, const ControlSettings& own_settings)
         : line(test.etcd),
           control(test.loop, line, *test.store, runner, own_settings,
-                  {[this] { return wall_clock_ms; }, real_surroundings().random}) {}
+                  {[this] { return wall_clock_ms; }, real_surroundings().random,
+                   [this] { return job_that_crashed; }}) {}
 
     int64_t wall_clock_ms = 1'700'000'000'000;
+    std::optional<std::string> job_that_crashed;
     HeldOrders runner;
     FaultyLine line;
     Control control;

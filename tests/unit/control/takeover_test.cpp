@@ -48,6 +48,30 @@ TEST_F(TakeoverTest, ANodeThatSeesNoWorkersGivesItsJobsToOneThatDoes) {
   EXPECT_EQ(finish(heir, id).state, JobState::done);
 }
 
+TEST_F(TakeoverTest, AJobFailsAtItsSecondCrashAndTheJobsBesideItGoOn) {
+  const std::string bystander = submit_census(*first).value().job.id;
+  first->job_that_crashed = id;
+  Node& second = add_watchful_node();
+  run_until([&] { return second.runner.orders.size() == 2; });
+  EXPECT_TRUE(first->runner.orders.empty());
+  EXPECT_EQ(look_up(second, id).crashes, 1);
+
+  second.job_that_crashed = id;
+  Node& third = add_watchful_node();
+  EXPECT_THAT(end_of(third, id).error.message, testing::HasSubstr("2 times, last control-1"));
+  EXPECT_EQ(finish(third, bystander).state, JobState::done);
+}
+
+TEST_F(TakeoverTest, DriversThatOnlyFallSilentAreNotHeldAgainstAJob) {
+  Node* driver = first;
+  for (int lost = 0; lost < 4; ++lost) {
+    driver->line.cut = true;
+    driver = &add_watchful_node();
+    run_until([&] { return driver->runner.orders.contains(id); });
+  }
+  EXPECT_EQ(finish(*driver, id).state, JobState::done);
+}
+
 TEST_F(TakeoverTest, ACancelledJobStaysFailedThoughItsDriverFinishes) {
   Node& other = add_node();
   first->line.polls_cut = true;

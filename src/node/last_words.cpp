@@ -1,0 +1,58 @@
+#include "node/last_words.h"
+
+#include <poll.h>
+#include <atomic>
+#include <csignal>
+
+#include "cluster/working_for.h"
+
+namespace patchcensus {
+namespace {
+
+std::atomic<int> moment_ms = 0;
+std::atomic<bool> crashing = false;
+std::atomic<const std::string*> crashed_job = nullptr;  // Its thread never goes on, so it lasts.
+
+void die_of(int signal) {
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
+}
+
+void hold_and_die(int signal) {
+  crashing = true;
+  poll(nullptr, 0, moment_ms);
+  die_of(signal);
+}
+
+void name_job_and_die(int signal) {
+  const std::string* job = WorkingFor::job_of_this_thread();
+  if (job == nullptr) return die_of(signal);
+  crashed_job = job;
+  hold_and_die(signal);
+}
+
+void handle_crashes(void (*handler)(int), std::chrono::milliseconds moment) {
+  moment_ms = static_cast<int>(moment.count());
+  for (const int signal : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT}) std::signal(signal, handler);
+}
+
+}  // namespace
+
+void allow_last_words(std::chrono::milliseconds moment) {
+  handle_crashes(hold_and_die, moment);
+}
+
+bool is_crashing() {
+  return crashing;
+}
+
+void allow_last_words_on_jobs(std::chrono::milliseconds moment) {
+  handle_crashes(name_job_and_die, moment);
+}
+
+std::optional<std::string> job_that_crashed() {
+  const std::string* job = crashed_job;
+  return job == nullptr ? std::nullopt : std::optional(*job);
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,39 @@
+"""A job that crashes the control node that drives it."""
+
+import os
+import resource
+
+from local_cluster import eventually, is_alive
+
+
+def test_a_job_that_crashes_its_drivers_fails_at_the_second_and_says_so(cluster):
+    for name in ("poison", "sound"):
+        cluster.run("synth", "--name", name, "--size", "64x64")
+    version = cluster.request("GET", "/v1/maps/poison").json()["version"]
+    crashed = []
+
+    # Whoever reads this manifest asks for more memory than it may have.
+    (manifest,) = cluster.dir.glob(f"store/maps/{version}/*/manifest")
+    os.truncate(manifest, 1 << 40)
+
+    def restart_the_dead():
+        for name in cluster.names("control"):
+            if not is_alive(cluster.pids(name)[0]):
+                crashed.append(name)
+                assert len(crashed) <= 2, crashed
+                cluster.start(name)
+            resource.prlimit(cluster.pids(name)[0], resource.RLIMIT_AS, (1 << 39, 1 << 39))
+
+    def has_crashed_twice():
+        restart_the_dead()
+        return len(crashed) == 2
+
+    restart_the_dead()
+    job = cluster.submit({"raster": "poison"})
+    eventually(has_crashed_twice)
+
+    status = cluster.wait(job, seconds=20)
+    assert (status["state"], status["cause"]) == ("failed", "other")
+    assert "crashed the control node that drove it 2 times" in status["reason"]
+    assert cluster.wait(cluster.submit({"raster": "sound"}))["state"] == "done"
+    restart_the_dead()
