@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "base/wide.h"
 
 namespace patchcensus {
 
@@ -22,6 +23,10 @@ class Writer {
   void number(uint64_t value) {
     for (; value >= 0x80; value >>= 7) bytes_.push_back(static_cast<char>(value | 0x80));
     bytes_.push_back(static_cast<char>(value));
+  }
+  void wide_number(Uint128 value) {
+    for (; value > UINT64_MAX; value >>= 7) bytes_.push_back(static_cast<char>(value | 0x80));
+    number(static_cast<uint64_t>(value));
   }
   void signed_number(int64_t value) {
     number((static_cast<uint64_t>(value) << 1) ^ static_cast<uint64_t>(value >> 63));
@@ -47,17 +52,9 @@ class Reader {
  public:
   explicit Reader(std::string_view bytes) : rest_(bytes) {}
 
-  uint64_t number() {
-    uint64_t value = 0;
-    for (int shift = 0; shift < 64 && !rest_.empty(); shift += 7) {
-      const auto byte = static_cast<uint8_t>(rest_.front());
-      rest_.remove_prefix(1);
-      value |= uint64_t{byte & 0x7fU} << shift;
-      if (byte < 0x80) return value;
-    }
-    require(false);
-    return 0;
-  }
+  uint64_t number() { return varint<uint64_t, 64>(); }
+  // Of at most 98 bits, so that many can be added.
+  Uint128 wide_number() { return varint<Uint128, 98>(); }
   uint64_t number_up_to(uint64_t most) {
     const uint64_t value = number();
     return require(value <= most) ? value : 0;
@@ -96,6 +93,19 @@ class Reader {
   [[nodiscard]] bool finished() const { return ok_ && rest_.empty(); }
 
  private:
+  template <class Number, int Bits>
+  Number varint() {
+    Number value = 0;
+    for (int shift = 0; shift < Bits && !rest_.empty(); shift += 7) {
+      const auto byte = static_cast<uint8_t>(rest_.front());
+      rest_.remove_prefix(1);
+      value |= Number{byte & 0x7fU} << shift;
+      if (byte < 0x80) return value;
+    }
+    require(false);
+    return 0;
+  }
+
   std::string_view rest_;
   bool ok_ = true;
 };

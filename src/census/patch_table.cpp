@@ -109,7 +109,7 @@ std::string encode_patch_part(std::span<const Patch> patches, const TableForm& f
       out.number(patch.upright_faces / 2);
       out.number((patch.perimeter_faces - patch.upright_faces) / 2);
     }
-    for_each_further_sum(form, patch, [&](uint64_t sum) { out.number(sum); });
+    for_each_further_sum(form, patch, [&](Uint128 sum) { out.wide_number(sum); });
     last = patch;
   }
   for (const RegionRows& rows : regions) {
@@ -136,7 +136,7 @@ Result<PatchPart> decode_patch_part(std::string_view sealed) {
     patch.area_cells = in.number();
     patch.upright_faces = patch.area_cells > 1 ? 2 * in.number() : 2;
     patch.perimeter_faces = patch.upright_faces + (patch.area_cells > 1 ? 2 * in.number() : 2);
-    for_each_further_sum(part.form, patch, [&](uint64_t& sum) { sum = in.number(); });
+    for_each_further_sum(part.form, patch, [&](auto& sum) { sum = in.wide_number(); });
     last = patch;
   }
   if (part.form.regions) part.regions = read_region_rows(in, part.patches.size());

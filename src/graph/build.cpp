@@ -34,10 +34,11 @@ void write_field(Writer& out, std::span<const Item> items, Field field) {
   write_column(out, values);
 }
 
-template <class Item>
-void write_wide_field(Writer& out, std::span<const Item> items, uint64_t Item::*field) {
+template <class Item, class Field>
+void write_wide_field(Writer& out, std::span<const Item> items, Field field) {
   std::vector<uint64_t> values(items.size());
-  std::ranges::transform(items, values.begin(), field);
+  std::ranges::transform(items, values.begin(),
+                         [&](const Item& item) { return static_cast<uint64_t>(item.*field); });
   write_wide_column(out, values);
 }
 

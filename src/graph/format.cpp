@@ -54,7 +54,7 @@ std::string encode(const GraphDirectory& directory) {
     write_code(out, edge.high);
     out.number(edge.faces);
     out.number(edge.upright_faces);
-    if (directory.on_ground) out.number(edge.ground_length);
+    if (directory.on_ground) out.wide_number(edge.ground_length);
   }
   return seal(graph_tag, out.take());
 }
@@ -86,7 +86,7 @@ Result<GraphDirectory> decode_graph_directory(std::string_view sealed) {
   directory.edges.resize(in.count());
   for (Edge& edge : directory.edges)
     edge = {read_code(in), read_code(in), in.number(), in.number(),
-            directory.on_ground ? in.number() : 0};
+            directory.on_ground ? in.wide_number() : 0};
   if (!in.finished()) return fail(Problem::damaged, "is not a well-formed graph");
   return directory;
 }

@@ -18,13 +18,13 @@ struct CellSize {
 };
 
 // `size` is as Patch::size counts it. These require that `cell` gives metres.
-[[nodiscard]] inline double area_ha(const CellSize& cell, uint64_t size) {
+[[nodiscard]] inline double area_ha(const CellSize& cell, Uint128 size) {
   const double unit_m2 = cell.varies_by_row() ? cell.ground.area_m2 : cell.width_m * cell.height_m;
   return static_cast<double>(size) * unit_m2 / 10'000;
 }
 
 [[nodiscard]] inline double length_m(const CellSize& cell, uint64_t faces, uint64_t upright_faces,
-                                     uint64_t ground_length) {
+                                     Uint128 ground_length) {
   if (cell.varies_by_row()) return static_cast<double>(ground_length) * cell.ground.length_m;
   if (cell.width_m == cell.height_m) return static_cast<double>(faces) * cell.width_m;
   return static_cast<double>(upright_faces) * cell.height_m +

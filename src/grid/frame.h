@@ -13,7 +13,7 @@ struct Frame {
   int64_t edge_depth = 0;          // In cells. Zero if core areas are not wanted.
 
   // As Ground::length, or zero on a projected map.
-  [[nodiscard]] uint64_t length(int64_t row, uint64_t faces, bool upright) const {
+  [[nodiscard]] Uint128 length(int64_t row, uint64_t faces, bool upright) const {
     return ground != nullptr ? ground->length(row, faces, upright) : 0;
   }
 };

@@ -61,16 +61,26 @@ Strip strip_between(const LonLatGrid& grid, int64_t first_line, int64_t last_lin
   return strip;
 }
 
+// `least` and `most` are what one cell of the map can add to a sum.
+double unit_for(double least, double most, Shape shape) {
+  const double cells = static_cast<double>(shape.cols) * static_cast<double>(shape.rows);
+  return std::max({least * 0x1p-28, most * most_narrow_cells / 9e18, most * cells * 0x1p-93});
+}
+
 GroundUnits units_for(const LonLatGrid& grid, Shape shape) {
-  const auto cols = static_cast<double>(shape.cols);
   const double least_m2 = std::min(strip_between(grid, 0, 1).area_m2,
                                    strip_between(grid, shape.rows - 1, shape.rows).area_m2);
-  const double degree_m = radii_at(grid, 90).meridian_m * radians_per_degree;
-  const double height_m = std::abs(grid.row_step_deg) * degree_m;
-  const double around_m = 2 * (height_m + grid.col_step_deg * degree_m);
-  GroundUnits units{
-      std::max(least_m2 * 0x1p-28, cols * strip_between(grid, 0, shape.rows).area_m2 * 0x1p-61),
-      std::max(height_m * 0x1p-28, cols * static_cast<double>(shape.rows) * around_m * 0x1p-62)};
+  const auto [south_deg, north_deg] =
+      std::minmax({latitude_of(grid, 0), latitude_of(grid, shape.rows)});
+  const Radii widest = radii_at(grid, std::clamp(0.0, south_deg, north_deg));
+
+  // No cell is higher or wider than this.
+  const double height_m =
+      std::abs(grid.row_step_deg) * radians_per_degree * radii_at(grid, 90).meridian_m;
+  const double width_m = grid.col_step_deg * radians_per_degree * widest.parallel_m;
+  const double around_m = 2 * (height_m + width_m);
+  GroundUnits units{unit_for(least_m2, height_m * width_m, shape),
+                    unit_for(std::min(height_m, least_m2 / height_m), around_m, shape)};
   units.most_length_per_area =
       (around_m / units.length_m + 4) / std::max(1.0, least_m2 / units.area_m2 - 1);
   return units;
@@ -118,8 +128,8 @@ const Ground::Line* Ground::band_of(int64_t line) const {
   return band.lines->data();
 }
 
-uint64_t Ground::sum_over(int64_t row, int64_t rows, uint64_t Line::*field) const {
-  uint64_t sum = 0;
+Uint128 Ground::sum_over(int64_t row, int64_t rows, uint64_t Line::*field) const {
+  Uint128 sum = 0;
   while (rows > 0) {
     const Line* const first = band_of(row) + row % band_rows;
     const int64_t taken = std::min(rows, band_rows - row % band_rows);

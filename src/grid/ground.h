@@ -13,6 +13,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/wide.h"
 #include "grid/rect.h"
 
 namespace patchcensus {
@@ -26,7 +27,11 @@ struct LonLatGrid {
   double col_step_deg = 0;
 };
 
-// Fine enough to give the smallest cell 28 bits, unless the whole map would then overflow.
+// The areas of so many cells, or the lengths of all their faces, add up to less than 2^63. So the
+// work on one tile needs no wider numbers. A whole map's add up to less than 2^94.
+inline constexpr int64_t most_narrow_cells = 1 << 24;
+
+// Fine enough to give the smallest cell and its shorter side 28 bits, if those limits allow.
 struct GroundUnits {
   double area_m2 = 0;
   double length_m = 0;
@@ -42,18 +47,21 @@ class Ground {
   [[nodiscard]] const LonLatGrid& grid() const { return grid_; }
   [[nodiscard]] const GroundUnits& units() const { return units_; }
 
+  // Of one cell.
+  [[nodiscard]] uint64_t area(int64_t row) const { return static_cast<uint64_t>(area(row, 1)); }
+  [[nodiscard]] uint64_t height(int64_t row) const { return static_cast<uint64_t>(height(row, 1)); }
   // Of a column of cells, one wide, that starts in `row`.
-  [[nodiscard]] uint64_t area(int64_t row, int64_t rows = 1) const {
+  [[nodiscard]] Uint128 area(int64_t row, int64_t rows) const {
     return sum_over(row, rows, &Line::area_above);
   }
-  [[nodiscard]] uint64_t height(int64_t row, int64_t rows = 1) const {
+  [[nodiscard]] Uint128 height(int64_t row, int64_t rows) const {
     return sum_over(row, rows, &Line::height_above);
   }
   // Of one face between the rows `line` - 1 and `line`.
   [[nodiscard]] uint64_t width(int64_t line) const { return band_of(line)[line % band_rows].width; }
   // Of a straight stretch of faces: down from line `row` if upright, or else along it.
-  [[nodiscard]] uint64_t length(int64_t row, uint64_t faces, bool upright) const {
-    return upright ? height(row, static_cast<int64_t>(faces)) : faces * width(row);
+  [[nodiscard]] Uint128 length(int64_t row, uint64_t faces, bool upright) const {
+    return upright ? height(row, static_cast<int64_t>(faces)) : Uint128{faces} * width(row);
   }
 
  private:
@@ -70,7 +78,7 @@ class Ground {
 
   Ground(const LonLatGrid& grid, Shape shape);
   [[nodiscard]] const Line* band_of(int64_t line) const;
-  [[nodiscard]] uint64_t sum_over(int64_t row, int64_t rows, uint64_t Line::*field) const;
+  [[nodiscard]] Uint128 sum_over(int64_t row, int64_t rows, uint64_t Line::*field) const;
 
   LonLatGrid grid_;
   GroundUnits units_;

@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstdint>
 
+#include "base/wide.h"
 #include "grid/cells.h"
 
 namespace patchcensus {
@@ -35,16 +36,16 @@ struct Patch {
   uint64_t upright_faces = 0;  // Those that look west or east, and are as long as a cell is high.
   Code code = 0;
 
-  // Zeros, except on a longitude/latitude map: its true area and perimeter, in GroundUnits.
-  uint64_t ground_area = 0;
-  uint64_t ground_length = 0;
-
   // Zeros, except in a job with an edge depth.
-  uint64_t core_size = 0;
   uint64_t cores = 0;
+  Uint128 core_size = 0;
+
+  // Zeros, except on a longitude/latitude map: its true area and perimeter, in GroundUnits.
+  Uint128 ground_area = 0;
+  Uint128 ground_length = 0;
 
   // Its area, in the unit that is true on this map: ground units, or else cells.
-  [[nodiscard]] uint64_t size() const { return ground_area != 0 ? ground_area : area_cells; }
+  [[nodiscard]] Uint128 size() const { return ground_area != 0 ? ground_area : area_cells; }
 
   auto operator<=>(const Patch&) const = default;
 };
@@ -55,7 +56,7 @@ struct Edge {
   Code high = 0;  // Above `low`, so no_data is always here.
   uint64_t faces = 0;
   uint64_t upright_faces = 0;
-  uint64_t ground_length = 0;
+  Uint128 ground_length = 0;
 
   auto operator<=>(const Edge&) const = default;
 };

@@ -32,6 +32,8 @@ struct PatchBatch {
             2 * uint64_t{half_faces[i]},
             2 * uint64_t{half_upright_faces[i]},
             code,
+            0,
+            0,
             ground_area != nullptr ? ground_area[i] : 0,
             ground_area != nullptr ? ground_length[i] : 0};
   }

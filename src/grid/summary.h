@@ -67,7 +67,7 @@ struct Findings {
   std::vector<Patch> closed_cores;
 
   // Notes `faces` between two codes, unless they are the same.
-  void add_edge(Code a, Code b, uint64_t faces, bool upright, uint64_t ground_length = 0) {
+  void add_edge(Code a, Code b, uint64_t faces, bool upright, Uint128 ground_length = 0) {
     if (a == b) return;
     edges.push_back({std::min(a, b), std::max(a, b), faces, upright ? faces : 0, ground_length});
   }

@@ -107,7 +107,7 @@ Summary label_uniform(Code code, const Rect& rect, const Frame& frame, Findings&
     summary.open[0].ground_area = rect.cols * ground.area(rect.row, rect.rows);
     summary.open[0].ground_length =
         2 * ground.height(rect.row, rect.rows) +
-        rect.cols * (ground.width(rect.row) + ground.width(rect.end_row()));
+        rect.cols * Uint128{ground.width(rect.row) + ground.width(rect.end_row())};
   }
   for (const Side side : all_sides) {
     summary.rims[side] = {

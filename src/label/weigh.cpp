@@ -5,6 +5,8 @@
 namespace patchcensus {
 namespace {
 
+static_assert(max_tile_side * max_tile_side <= most_narrow_cells);
+
 // No step branches on the cells. So no-data has sums too, and like faces have a length, unread.
 class Scales {
  public:

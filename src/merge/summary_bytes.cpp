@@ -3,8 +3,7 @@
 namespace patchcensus {
 namespace {
 
-constexpr std::array further_sums{&Patch::ground_area, &Patch::ground_length, &Patch::core_size,
-                                  &Patch::cores};
+constexpr std::array further_sums{&Patch::ground_area, &Patch::ground_length, &Patch::core_size};
 
 void write_layer(Writer& out, const Summary& summary) {
   out.number(summary.open.size());
@@ -59,7 +58,8 @@ void write(Writer& out, const Patch& patch, const Rect& within) {
   // A zero, where half the upright faces would be, announces sums that a plain census lacks.
   if (patch.ground_area != 0 || patch.cores != 0) {
     out.number(0);
-    for (const auto sum : further_sums) out.number(patch.*sum);
+    for (const auto sum : further_sums) out.wide_number(patch.*sum);
+    out.number(patch.cores);
   }
   out.number(patch.upright_faces / 2);
   out.number((patch.perimeter_faces - patch.upright_faces) / 2);
@@ -75,7 +75,8 @@ Patch read_patch(Reader& in, const Rect& within) {
   patch.area_cells = in.number_up_to(within.cell_count());
   patch.upright_faces = 2 * in.number_up_to(patch.area_cells);
   if (patch.upright_faces == 0) {
-    for (const auto sum : further_sums) patch.*sum = in.number_up_to(INT64_MAX);
+    for (const auto sum : further_sums) patch.*sum = in.wide_number();
+    patch.cores = in.number_up_to(INT64_MAX);
     in.require(patch.core_size <= patch.size());
     patch.upright_faces = 2 * in.number_up_to(patch.area_cells);
   }

@@ -4,8 +4,8 @@
 namespace patchcensus {
 namespace {
 
-uint64_t core_size_of(const Subject& subject) {
-  return static_cast<uint64_t>(subject.cores.spreads[disjunct_size].sum);
+Uint128 core_size_of(const Subject& subject) {
+  return static_cast<Uint128>(subject.cores.spreads[disjunct_size].sum);
 }
 
 double total_core(const Subject& subject, const Landscape& land) {

@@ -24,9 +24,9 @@ void CoreTotals::operator+=(const CoreTotals& other) {
   }
 }
 
-void CoreTotals::add(CoreMetric metric, uint64_t value, const Patch& of, bool keep_counts) {
-  spreads[metric].add(static_cast<int64_t>(value), 1, of.size());
-  if (keep_counts) counts[metric][static_cast<int64_t>(value)] += 1;
+void CoreTotals::add(CoreMetric metric, Uint128 value, const Patch& of, bool keep_counts) {
+  spreads[metric].add(static_cast<Int128>(value), 1, of.size());
+  if (keep_counts) counts[metric][value] += 1;
 }
 
 }  // namespace patchcensus

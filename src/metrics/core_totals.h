@@ -19,7 +19,7 @@ struct CoreTotals {
   uint64_t patches = 0;  // That have a core.
   uint64_t cores = 0;    // A core may close before its patch does.
   std::array<Spread, core_metric_count> spreads;
-  std::array<std::map<int64_t, uint64_t>, core_metric_count> counts;  // Kept only for medians.
+  std::array<std::map<Uint128, uint64_t>, core_metric_count> counts;  // Kept only for medians.
 
   void add_patch(const Patch& patch, bool keep_counts);
   void add_core(const Patch& core, bool keep_counts);
@@ -27,7 +27,7 @@ struct CoreTotals {
   bool operator==(const CoreTotals&) const = default;
 
  private:
-  void add(CoreMetric metric, uint64_t value, const Patch& of, bool keep_counts);
+  void add(CoreMetric metric, Uint128 value, const Patch& of, bool keep_counts);
 };
 
 }  // namespace patchcensus

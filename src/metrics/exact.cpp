@@ -15,7 +15,7 @@ Int512 widen(Int128 value) {
   return value < 0 ? Int512{-widen(0 - bits)} : widen(bits);
 }
 Int512 widen(const WideSum& sum) {
-  return (widen(sum.high) << 64) + widen(sum.low);
+  return widen(static_cast<Int128>(sum.high)) * (Int512{1} << 64) + sum.low;
 }
 
 }  // namespace

@@ -6,25 +6,27 @@
 #include <cstdint>
 #include <numbers>
 
+#include "base/wide.h"
+
 namespace patchcensus {
 
-__extension__ using Int128 = __int128;
-__extension__ using Uint128 = unsigned __int128;
-
-// A sum of products, worth high * 2^64 + low. Neither half can overflow before 2^64 terms, so
-// nothing carries from one to the other.
+// A sum of products: an integer of 192 bits in two's complement, worth high * 2^64 + low.
 struct WideSum {
-  Uint128 low = 0;
+  uint64_t low = 0;
   Uint128 high = 0;
 
-  void add_product(uint64_t a, uint64_t b, uint64_t times) {
-    const Uint128 product = Uint128{a} * b;
-    low += Uint128{static_cast<uint64_t>(product)} * times;
-    high += (product >> 64) * times;
+  static WideSum of(Int128 value) {
+    return {static_cast<uint64_t>(value), static_cast<Uint128>(value >> 64)};
+  }
+  void add_product(Int128 a, Int128 b) {
+    const Uint128 a_low = static_cast<uint64_t>(a);
+    const Uint128 lowest = a_low * static_cast<uint64_t>(b) + low;
+    low = static_cast<uint64_t>(lowest);
+    high += (lowest >> 64) + static_cast<Uint128>(a >> 64) * b + a_low * (b >> 64);
   }
   void operator+=(const WideSum& other) {
     low += other.low;
-    high += other.high;
+    high += other.high + (low < other.low ? 1 : 0);
   }
   bool operator==(const WideSum&) const = default;
 };

@@ -15,8 +15,8 @@ template <bool ByRow, bool SurelySquare>
   const auto rounded = [](double value) {
     return static_cast<int64_t>(value + std::copysign(0.5, value));
   };
-  const uint64_t exact_size = ByRow ? outline.ground_area : outline.area_cells;
-  const auto size = static_cast<double>(exact_size);
+  const double size =
+      ByRow ? static_cast<double>(outline.ground_area) : static_cast<double>(outline.area_cells);
   const auto faces = static_cast<double>(outline.perimeter_faces);
   double length = ByRow ? static_cast<double>(outline.ground_length) : faces;
   if (!ByRow && !SurelySquare && !square_) {
@@ -31,9 +31,9 @@ template <bool ByRow, bool SurelySquare>
       std::abs(ln_area_m2) < 1e-5 ? 1 : 2 * (ln_length + ln_quarter_length_unit_) / ln_area_m2;
 
   Measures measures;
-  measures.values[area] = static_cast<int64_t>(exact_size);
+  measures.values[area] = static_cast<Int128>(ByRow ? outline.ground_area : outline.area_cells);
   measures.values[perim] =
-      ByRow ? static_cast<int64_t>(outline.ground_length) : rounded(length * perimeter_scale_);
+      ByRow ? static_cast<Int128>(outline.ground_length) : rounded(length * perimeter_scale_);
   measures.values[para] = rounded(length / size * ratio_scale_);
   measures.values[shape] =
       rounded(faces / static_cast<double>(least_perimeter(outline.area_cells)) * fraction_scale);

@@ -15,8 +15,8 @@ struct Outline {
   uint64_t area_cells = 0;
   uint64_t perimeter_faces = 0;
   uint64_t upright_faces = 0;  // Zero where cells are square, as it then makes no difference.
-  uint64_t ground_area = 0;
-  uint64_t ground_length = 0;
+  Uint128 ground_area = 0;
+  Uint128 ground_length = 0;
 
   auto operator<=>(const Outline&) const = default;
 };
@@ -29,7 +29,7 @@ inline constexpr size_t patch_metric_count = 5;
 inline constexpr int fraction_bits = 40;
 
 struct Measures {
-  std::array<int64_t, patch_metric_count> values{};  // Times Ruler::unit_of, in FRAGSTATS's units.
+  std::array<Int128, patch_metric_count> values{};  // Times Ruler::unit_of, in FRAGSTATS's units.
   uint64_t ln_area = 0;
   uint64_t ln_perimeter = 0;
   uint64_t root_area = 0;

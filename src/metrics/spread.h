@@ -9,16 +9,16 @@ namespace patchcensus {
 // Of one patch metric over many patches.
 struct Spread {
   Int128 sum = 0;
-  Int128 area_weighted_sum = 0;
+  WideSum area_weighted_sum;
   WideSum squares;
-  int64_t least = INT64_MAX;
-  int64_t most = INT64_MIN;
+  Int128 least = Int128{1} << 126;
+  Int128 most = -(Int128{1} << 126);
 
   // Counts `times` patches with this value, whose sizes add up to `size`.
-  void add(int64_t value, uint64_t times, uint64_t size) {
-    sum += Int128{value} * static_cast<int64_t>(times);
-    area_weighted_sum += Int128{value} * static_cast<int64_t>(size);
-    squares.add_product(std::abs(value), std::abs(value), times);
+  void add(Int128 value, uint64_t times, Uint128 size) {
+    sum += value * times;
+    area_weighted_sum.add_product(value, static_cast<Int128>(size));
+    squares.add_product(value, value * times);
     least = std::min(least, value);
     most = std::max(most, value);
   }

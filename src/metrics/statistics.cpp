@@ -12,7 +12,7 @@ double mean(const Sample& sample) {
 }
 
 double weighted_mean(const Sample& sample) {
-  return static_cast<double>(sample.spread.area_weighted_sum) / static_cast<double>(sample.size);
+  return to_double(sample.spread.area_weighted_sum) / static_cast<double>(sample.size);
 }
 
 double deviation(const Sample& sample) {
@@ -27,7 +27,7 @@ double variation(const Sample& sample) {
 }
 
 double range(const Sample& sample) {
-  return static_cast<double>(Int128{sample.spread.most} - sample.spread.least);
+  return static_cast<double>(sample.spread.most - sample.spread.least);
 }
 
 double median(const Sample& sample) {

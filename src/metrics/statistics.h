@@ -5,13 +5,13 @@
 
 namespace patchcensus {
 
-using ValueCounts = std::vector<std::pair<int64_t, uint64_t>>;
+using ValueCounts = std::vector<std::pair<Int128, uint64_t>>;
 
 // The values of one measure in a class or a landscape, in fixed point.
 struct Sample {
   Spread spread;
   uint64_t count = 0;
-  uint64_t size = 0;  // Of all that was measured, as Patch::size counts it.
+  Uint128 size = 0;  // Of all that was measured, as Patch::size counts it.
   double unit = 1;
   std::function<ValueCounts()> list_values;  // In any order. Only a median asks.
 };

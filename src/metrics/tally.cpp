@@ -44,7 +44,7 @@ void Tally::absorb(const PatchBatch& batch) {
   thread_local std::vector<uint32_t> others;
   const PatchBatch rest = batch.from(begin);
   const auto limit =
-      static_cast<uint32_t>(std::min<uint64_t>(tally.totals.size_to_rank(), table_side));
+      static_cast<uint32_t>(std::min<Uint128>(tally.totals.size_to_rank(), table_side));
   rest_.digest += count_batch(rest, limit, tally.repeats.data(), others);
   for (const uint32_t i : others) {
     const Patch patch = rest.at(i);

@@ -7,11 +7,11 @@ namespace {
 
 bool cores_balance(const Summary& summary, const Totals& totals) {
   uint64_t surplus_cores = 0;
-  uint64_t surplus_size = 0;
+  Uint128 surplus_size = 0;
   for (const auto& [code, closed] : totals.cores) {
     surplus_cores += static_cast<uint64_t>(closed.spreads[patch_core_count].sum) - closed.cores;
-    surplus_size += static_cast<uint64_t>(closed.spreads[patch_core_size].sum) -
-                    static_cast<uint64_t>(closed.spreads[disjunct_size].sum);
+    surplus_size += static_cast<Uint128>(closed.spreads[patch_core_size].sum) -
+                    static_cast<Uint128>(closed.spreads[disjunct_size].sum);
   }
   for (const Patch& patch : summary.open) {
     surplus_cores += patch.cores;
@@ -25,10 +25,10 @@ bool cores_balance(const Summary& summary, const Totals& totals) {
 }
 
 bool lengths_balance(const Totals& totals) {
-  uint64_t surplus = 0;
+  Uint128 surplus = 0;
   for (const auto& [code, closed] : totals.classes) {
     if (closed.largest.empty() || closed.largest.front().ground_area == 0) continue;
-    surplus += static_cast<uint64_t>(closed.spreads[perim].sum);
+    surplus += static_cast<Uint128>(closed.spreads[perim].sum);
   }
   for (const auto& [codes, edge] : totals.edges) {
     surplus -= edge.ground_length * (codes.second == no_data ? 1 : 2);
@@ -47,11 +47,11 @@ void ClassTotals::add(const Outline& outline, uint64_t times, const Ruler& ruler
   for (size_t metric = 0; metric < patch_metric_count; ++metric) {
     spreads[metric].add(measures.values[metric], times, measures.values[area] * times);
   }
-  faces_by_root_area.add_product(outline.perimeter_faces, measures.root_area, times);
+  faces_by_root_area.add_product(outline.perimeter_faces, Int128{measures.root_area} * times);
   ln_area += Int128{measures.ln_area} * times;
   ln_perimeter += Int128{measures.ln_perimeter} * times;
-  ln_perimeter_squares.add_product(measures.ln_perimeter, measures.ln_perimeter, times);
-  ln_products.add_product(measures.ln_perimeter, measures.ln_area, times);
+  ln_perimeter_squares.add_product(measures.ln_perimeter, Int128{measures.ln_perimeter} * times);
+  ln_products.add_product(measures.ln_perimeter, Int128{measures.ln_area} * times);
   add_to_histogram(outline.area_cells, times);
 }
 

@@ -37,10 +37,10 @@ struct ClassTotals {
   std::map<Outline, uint64_t> outlines;  // Patches of each outline. Kept only for medians.
 
   // The sum of its patches' sizes.
-  [[nodiscard]] uint64_t size() const { return static_cast<uint64_t>(spreads[area].sum); }
+  [[nodiscard]] Uint128 size() const { return static_cast<Uint128>(spreads[area].sum); }
 
   // The least size at which a patch may be among the largest.
-  [[nodiscard]] uint64_t size_to_rank() const {
+  [[nodiscard]] Uint128 size_to_rank() const {
     return largest.size() < largest_patches_kept ? 1 : largest.back().size();
   }
 
@@ -59,7 +59,7 @@ struct ClassTotals {
 struct EdgeFaces {
   uint64_t faces = 0;
   uint64_t upright_faces = 0;
-  uint64_t ground_length = 0;
+  Uint128 ground_length = 0;
 
   void operator+=(const EdgeFaces& other) {
     faces += other.faces;

@@ -5,41 +5,50 @@
 namespace patchcensus {
 namespace {
 
-void write_wide(Writer& out, auto value) {
-  out.number(static_cast<uint64_t>(value));
-  out.number(static_cast<uint64_t>(value >> 64));
+// Small numbers of either sign are short: the high half is stored less the low half's sign.
+void write_wide(Writer& out, Int128 value) {
+  const auto low = static_cast<int64_t>(value);
+  out.signed_number(low);
+  out.signed_number(static_cast<int64_t>((static_cast<Uint128>(value) - low) >> 64));
 }
 
-void read_wide(Reader& in, auto& value) {
-  const Uint128 low = in.number();
-  value = static_cast<std::remove_reference_t<decltype(value)>>(low | Uint128{in.number()} << 64);
+void read_wide(Reader& in, Int128& value) {
+  const int64_t low = in.signed_number();
+  value = static_cast<Int128>((static_cast<Uint128>(in.signed_number()) << 64) + low);
 }
 
-// Visits the wide sums in the order of the format.
-void for_each_wide_sum(auto& totals, auto visit) {
-  const auto visit_halves = [&](auto& sum) {
-    visit(sum.low);
-    visit(sum.high);
-  };
-  for (auto& spread : totals.spreads) {
-    visit(spread.sum);
-    visit(spread.area_weighted_sum);
-    visit_halves(spread.squares);
+void write_wide(Writer& out, const WideSum& sum) {
+  out.number(sum.low);
+  write_wide(out, static_cast<Int128>(sum.high));
+}
+
+void read_wide(Reader& in, WideSum& sum) {
+  sum.low = in.number();
+  Int128 high = 0;
+  read_wide(in, high);
+  sum.high = high;
+}
+
+// These two visit the wide numbers in the order of the format.
+void for_each_in_spreads(auto& spreads, auto visit) {
+  for (auto& spread : spreads) {
+    for (auto* value : {&spread.sum, &spread.least, &spread.most}) visit(*value);
+    for (auto* sum : {&spread.area_weighted_sum, &spread.squares}) visit(*sum);
   }
+}
+
+void for_each_wide_sum(auto& totals, auto visit) {
+  for_each_in_spreads(totals.spreads, visit);
   visit(totals.ln_area);
   visit(totals.ln_perimeter);
-  visit_halves(totals.faces_by_root_area);
-  visit_halves(totals.ln_perimeter_squares);
-  visit_halves(totals.ln_products);
+  visit(totals.faces_by_root_area);
+  visit(totals.ln_perimeter_squares);
+  visit(totals.ln_products);
 }
 
 void write_class(Writer& out, const ClassTotals& totals, const Rect& within, bool by_row) {
   for (const uint64_t count : {totals.patches, totals.cells, totals.faces}) out.number(count);
   for_each_wide_sum(totals, [&](auto value) { write_wide(out, value); });
-  for (const Spread& spread : totals.spreads) {
-    out.signed_number(spread.least);
-    out.signed_number(spread.most);
-  }
   out.number(totals.histogram.size());
   for (const SizeBin& bin : totals.histogram) {
     out.number(bin.patches);
@@ -53,8 +62,8 @@ void write_class(Writer& out, const ClassTotals& totals, const Rect& within, boo
     out.number(outline.perimeter_faces);
     out.number(outline.upright_faces);
     if (by_row) {
-      out.number(outline.ground_area);
-      out.number(outline.ground_length);
+      out.wide_number(outline.ground_area);
+      out.wide_number(outline.ground_length);
     }
     out.number(count);
   }
@@ -64,10 +73,6 @@ ClassTotals read_class(Reader& in, const Rect& within, bool by_row) {
   ClassTotals totals;
   for (uint64_t* count : {&totals.patches, &totals.cells, &totals.faces}) *count = in.number();
   for_each_wide_sum(totals, [&](auto& value) { read_wide(in, value); });
-  for (Spread& spread : totals.spreads) {
-    spread.least = in.signed_number();
-    spread.most = in.signed_number();
-  }
   totals.histogram.resize(in.number_up_to(63));
   for (SizeBin& bin : totals.histogram) bin = {in.number(), in.number()};
   totals.largest.resize(in.number_up_to(largest_patches_kept));
@@ -75,7 +80,7 @@ ClassTotals read_class(Reader& in, const Rect& within, bool by_row) {
   in.require(totals.patches > 0 && totals.patches <= totals.cells && !totals.largest.empty());
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     const Outline outline{in.number_up_to(within.cell_count()), in.number(), in.number(),
-                          by_row ? in.number() : 0, by_row ? in.number() : 0};
+                          by_row ? in.wide_number() : 0, by_row ? in.wide_number() : 0};
     in.require(outline.area_cells > 0 && outline.perimeter_faces >= 4 &&
                outline.perimeter_faces <= 4 * outline.area_cells &&
                outline.upright_faces <= outline.perimeter_faces);
@@ -87,15 +92,11 @@ ClassTotals read_class(Reader& in, const Rect& within, bool by_row) {
 void write_cores(Writer& out, const CoreTotals& totals) {
   out.number(totals.patches);
   out.number(totals.cores);
-  for (const Spread& spread : totals.spreads) {
-    for (const Int128 sum : {spread.sum, spread.area_weighted_sum}) write_wide(out, sum);
-    for (const Uint128 half : {spread.squares.low, spread.squares.high}) write_wide(out, half);
-    for (const int64_t end : {spread.least, spread.most}) out.signed_number(end);
-  }
+  for_each_in_spreads(totals.spreads, [&](auto value) { write_wide(out, value); });
   for (const auto& counts : totals.counts) {
     out.number(counts.size());
     for (const auto& [value, count] : counts) {
-      out.signed_number(value);
+      out.wide_number(value);
       out.number(count);
     }
   }
@@ -103,14 +104,10 @@ void write_cores(Writer& out, const CoreTotals& totals) {
 
 CoreTotals read_cores(Reader& in) {
   CoreTotals totals{.patches = in.number(), .cores = in.number()};
-  for (Spread& spread : totals.spreads) {
-    for (Int128* sum : {&spread.sum, &spread.area_weighted_sum}) read_wide(in, *sum);
-    for (Uint128* half : {&spread.squares.low, &spread.squares.high}) read_wide(in, *half);
-    for (int64_t* end : {&spread.least, &spread.most}) *end = in.signed_number();
-  }
+  for_each_in_spreads(totals.spreads, [&](auto& value) { read_wide(in, value); });
   for (auto& counts : totals.counts) {
     for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-      const int64_t value = in.signed_number();
+      const Uint128 value = in.wide_number();
       counts.emplace_hint(counts.end(), value, in.number());
     }
   }
@@ -141,7 +138,7 @@ void write(Writer& out, const Totals& totals, const Rect& within) {
     write_code(out, codes.second);
     out.number(edge.faces);
     out.number(edge.upright_faces);
-    if (by_row) out.number(edge.ground_length);
+    if (by_row) out.wide_number(edge.ground_length);
   }
   out.number(totals.cores.size());
   for (const auto& [code, cores] : totals.cores) {
@@ -161,7 +158,7 @@ Totals read_totals(Reader& in, const Rect& within) {
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     const Code low = read_code(in);
     const Code high = read_code(in);
-    const EdgeFaces edge{in.number(), in.number(), by_row ? in.number() : 0};
+    const EdgeFaces edge{in.number(), in.number(), by_row ? in.wide_number() : 0};
     in.require(low < high && edge.upright_faces <= edge.faces &&
                totals.edges.emplace(std::pair{low, high}, edge).second);
   }

@@ -28,7 +28,7 @@ struct Weighed {
 };
 
 void gather(const PatchBatch& batch, size_t begin, ClassTotals& totals, Weighed& list) {
-  uint64_t size_to_rank = totals.size_to_rank();
+  Uint128 size_to_rank = totals.size_to_rank();
   size_t count = 0;
   for (size_t i = begin, end = std::min(batch.size, begin + stride); i < end; ++i) {
     list.first[count] = batch.place_at(i);
@@ -46,11 +46,11 @@ void gather(const PatchBatch& batch, size_t begin, ClassTotals& totals, Weighed&
 }
 
 HWY_INLINE void note(const Measures& measures, size_t i, Weighed& list) {
-  list.values[area][i] = measures.values[area];
-  list.values[perim][i] = measures.values[perim];
-  list.values[para][i] = measures.values[para];
-  list.values[shape][i] = measures.values[shape];
-  list.values[frac][i] = measures.values[frac];
+  list.values[area][i] = static_cast<int64_t>(measures.values[area]);
+  list.values[perim][i] = static_cast<int64_t>(measures.values[perim]);
+  list.values[para][i] = static_cast<int64_t>(measures.values[para]);
+  list.values[shape][i] = static_cast<int64_t>(measures.values[shape]);
+  list.values[frac][i] = static_cast<int64_t>(measures.values[frac]);
   list.ln_area[i] = measures.ln_area;
   list.ln_perimeter[i] = measures.ln_perimeter;
   list.root_area[i] = measures.root_area;
@@ -69,6 +69,41 @@ uint64_t measure_all(Code code, const Ruler& shared_ruler, Weighed& list) {
   return digest;
 }
 
+// Requires: no product is negative.
+template <bool Repeated, class Value>
+WideSum sum_of_products(const Weighed& list, const Value* a, const Value* b) {
+  WideSum sum;
+  Uint128 low = 0;
+  for (size_t i = 0; i < list.count; ++i) {
+    const Int128 product = Int128{a[i]} * b[i];
+    if constexpr (Repeated) {
+      sum.add_product(product, list.times[i]);
+    } else if (__builtin_add_overflow(low, static_cast<Uint128>(product), &low)) {
+      sum.high += Uint128{1} << 64;
+    }
+  }
+  sum += {static_cast<uint64_t>(low), low >> 64};
+  return sum;
+}
+
+// What Spread::add would give. Values and sizes are narrow here, which saves half the work.
+template <bool Repeated>
+Spread spread_of(const Weighed& list, const int64_t* values) {
+  if (list.count == 0) return {};
+  Int128 sum = 0;
+  Int128 weighted = 0;
+  int64_t least = INT64_MAX;
+  int64_t most = INT64_MIN;
+  for (size_t i = 0; i < list.count; ++i) {
+    const int64_t times = Repeated ? static_cast<int64_t>(list.times[i]) : 1;
+    sum += Int128{values[i]} * times;
+    weighted += Int128{values[i]} * (list.values[area][i] * times);
+    least = std::min(least, values[i]);
+    most = std::max(most, values[i]);
+  }
+  return {sum, WideSum::of(weighted), sum_of_products<Repeated>(list, values, values), least, most};
+}
+
 // One short loop for each sum, so that each stays in registers.
 template <bool Repeated>
 void add_all(const Weighed& list, ClassTotals& totals) {
@@ -79,21 +114,13 @@ void add_all(const Weighed& list, ClassTotals& totals) {
     for (size_t i = 0; i < count; ++i) sum += Uint128{column[i]} * times(i);
     return static_cast<Int128>(sum);
   };
-  const auto sum_of_products = [&](const uint64_t* a, const uint64_t* b) {
-    WideSum sum;
-    for (size_t i = 0; i < count; ++i) sum.add_product(a[i], b[i], times(i));
-    return sum;
-  };
   for (size_t metric = 0; metric < patch_metric_count; ++metric) {
-    Spread spread;
-    for (size_t i = 0; i < count; ++i) {
-      spread.add(list.values[metric][i], times(i), list.values[area][i] * times(i));
-    }
-    totals.spreads[metric] += spread;
+    totals.spreads[metric] += spread_of<Repeated>(list, list.values[metric]);
   }
-  totals.faces_by_root_area += sum_of_products(list.faces, list.root_area);
-  totals.ln_perimeter_squares += sum_of_products(list.ln_perimeter, list.ln_perimeter);
-  totals.ln_products += sum_of_products(list.ln_perimeter, list.ln_area);
+  totals.faces_by_root_area += sum_of_products<Repeated>(list, list.faces, list.root_area);
+  totals.ln_perimeter_squares +=
+      sum_of_products<Repeated>(list, list.ln_perimeter, list.ln_perimeter);
+  totals.ln_products += sum_of_products<Repeated>(list, list.ln_perimeter, list.ln_area);
   for (size_t i = 0; i < count; ++i) totals.patches += times(i);
   totals.cells += static_cast<uint64_t>(sum_of(list.cells));
   totals.faces += static_cast<uint64_t>(sum_of(list.faces));

@@ -9,7 +9,7 @@
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag manifest_tag = "PCmap003";
+constexpr FormatTag manifest_tag = "PCmap004";
 
 void write_entry(Writer& out, const PackEntry& entry) {
   out.number(entry.size_bytes);

@@ -121,3 +121,18 @@ def test_a_sparse_global_mosaic_costs_what_it_holds(cli):
     for name in ("np", "ndca", "ta", "te", "tca"):
         assert whole[None, name] == pytest.approx(sum(each[None, name] for each in apart), rel=1e-6)
     assert "medians" in cli.refusal("run", "world.vrt", "--medians")
+
+
+@pytest.mark.parametrize("top", [90, 89.75, 84, 72, 0, -59])
+def test_a_global_mosaic_is_as_true_as_a_small_map(cli, top):
+    cells = land(150, 210)
+    piece = in_degrees(cells, top, TEN_METRES, nodata=20)
+    gdal.BuildVRT("world.vrt", [piece], outputBounds=(-180, -90, 180, 90)).FlushCache()
+    areas, heights, widths = geodesic_rows(top, TEN_METRES, 150)
+    if top > 89:  # PROJ's areas are good to a square millimetre, which is too little here.
+        areas = heights * (widths[:-1] + widths[1:]) / 2
+    oracle = Oracle(cells, cells != 20, rows=(areas, heights, widths), edge_depth=1)
+    result = cli.census("world.vrt", "--edge-depth", 1, "--patches", "patches.csv")
+    assert_true_to_a_millionth("patches.csv", oracle)
+    expected = {key: value for key, value in oracle.metrics().items() if key in metrics_of(result)}
+    assert disagreements(metrics_of(result), expected, rel=1e-6) == {}

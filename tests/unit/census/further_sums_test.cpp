@@ -70,6 +70,45 @@ TEST(LonLat, TheWholeEarthHasItsKnownAreaHoweverItIsCut) {
   }
 }
 
+// The Earth in 10 m cells, all sea but for a speck at the pole.
+class WaterWorld final : public CellSource {
+ public:
+  WaterWorld() { EXPECT_TRUE(about_.lay_on(on_earth(90, -1.0 / 12'000, 1.0 / 12'000))); }
+
+  [[nodiscard]] const MapInfo& info() const override { return about_; }
+  [[nodiscard]] Shape chunk_shape() const override { return {64, 64}; }
+  [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
+    std::vector<Code> codes(rect.cell_count(), 1);
+    codes.front() = 2;
+    return DrawnMap({rect.cols, rect.rows}, codes).read(rect, cells);
+  }
+  [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override {
+    return rect.col > 0 || rect.row > 0 ? std::optional<Code>(1) : std::nullopt;
+  }
+
+ private:
+  MapInfo about_{.shape = {4'320'000, 2'160'000}};
+};
+
+TEST(LonLat, AnOceanAndASpeckAreBothMeasuredTruly) {
+  const WaterWorld world;
+  const Job job{.metrics = {"ta", "ca", "mesh", "area_am", "area_sd", "perim_am"}};
+  Writer out;
+  write(out, fast_census(world, job).totals, world.info().rect());
+  const std::string bytes = out.take();
+  Reader in(bytes);
+  const Json result = report(read_totals(in, world.info().rect()), job, world.info());
+
+  constexpr double earth_ha = 51'006'562'172.408'84;
+  const Json& whole = result["landscape"]["metrics"];
+  for (const char* name : {"ta", "mesh", "area_am"}) {
+    EXPECT_NEAR(whole[name].get<double>() / earth_ha, 1, 1e-11) << name;
+  }
+  EXPECT_NEAR(whole["area_sd"].get<double>() / earth_ha, 0.5, 1e-11);
+  EXPECT_NEAR(whole["perim_am"].get<double>(), 40'007'862.917, 1e-3);  // Pole to pole, twice.
+  EXPECT_NEAR(result["classes"][1]["metrics"]["ca"].get<double>() / 6.300'328e-9, 1, 1e-6);
+}
+
 TEST(LonLat, TheLargestPatchIsNotTheOneWithMostCells) {
   DrawnMap map = DrawnMap::draw({"111",  //
                                  "222",  //

@@ -31,10 +31,21 @@ TEST(LeastPerimeter, StepsAtSquaresAndNearSquares) {
 TEST(ScaledCovariance, KeepsASmallSpreadAmongHugeValues) {
   constexpr uint64_t huge = uint64_t{1} << 62;
   WideSum squares;
-  squares.add_product(huge, huge, 1000);
-  squares.add_product(huge + 2, huge + 2, 1000);
+  squares.add_product(huge, Int128{huge} * 1000);
+  squares.add_product(huge + 2, Int128{huge + 2} * 1000);
   const Int128 sum = Int128{2000} * (huge + 1);
   EXPECT_EQ(scaled_covariance(2000, squares, sum, sum), 2000.0 * 2000);
+}
+
+TEST(WideSum, HoldsProductsOfEitherSignBeyond128Bits) {
+  constexpr Int128 huge = (Int128{1} << 94) + 1;
+  WideSum sum;
+  sum.add_product(huge, -huge);
+  EXPECT_EQ(to_double(sum), -0x1p188);
+  WideSum nearly;
+  nearly.add_product(1 - huge, -1 - huge);
+  sum += nearly;
+  EXPECT_EQ(to_double(sum), -1);
 }
 
 TEST(WeighOutlines, GivesTheBitsOfOneAtATimeOnEveryTarget) {
