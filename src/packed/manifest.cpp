@@ -11,6 +11,8 @@ namespace {
 
 constexpr FormatTag manifest_tag = "PCmap004";
 
+constexpr uint64_t max_pack_bytes = 2 * pack_side * pack_side;  // Noise takes a byte a cell.
+
 void write_entry(Writer& out, const PackEntry& entry) {
   out.number(entry.size_bytes);
   if (entry.uniform) return write_code(out, *entry.uniform);
@@ -22,7 +24,7 @@ void write_entry(Writer& out, const PackEntry& entry) {
 }
 
 PackEntry read_entry(Reader& in) {
-  PackEntry entry{.size_bytes = in.number_up_to(UINT32_MAX)};
+  PackEntry entry{.size_bytes = in.number_up_to(max_pack_bytes)};
   if (entry.size_bytes == 0) return {.uniform = read_code(in)};
   entry.checksum = in.fixed<uint64_t>();
   if (const uint64_t size_bytes = in.number_up_to(1 << 28); size_bytes > 0) {
@@ -70,8 +72,7 @@ MapInfo read_info(Reader& in) {
                .transform = in.fixed<std::array<double, 6>>(),
                .crs_wkt = std::string(in.text())};
   const auto is_length = [](double metres) { return metres > 1e-12 && metres < 1e12; };
-  in.require(!rect.empty() &&
-             (!info.cell.known || (is_length(info.cell.width_m) && is_length(info.cell.height_m))));
+  in.require(!rect.empty() && is_length(info.cell.width_m) && is_length(info.cell.height_m));
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     const Code code = read_code(in);
     info.legend[code] = {std::string(in.text()), std::string(in.text())};

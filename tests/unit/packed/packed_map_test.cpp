@@ -1,6 +1,7 @@
 #include "packed/packed_map.h"
 
 #include <gmock/gmock.h>
+#include <cmath>
 #include <fstream>
 
 #include "packed/write_map.h"
@@ -103,6 +104,22 @@ TEST_F(Packed, NoFlippedBitInAGraphChangesAnAnswer) {
     const auto totals = run_census(*map, job, 1);
     ASSERT_TRUE(totals ? *totals == expected : totals.error().problem == Problem::damaged) << at;
   }
+}
+
+// An uploaded one is a stranger's. Its cell size goes into the ledger, whose JSON has no NaN, and a
+// reader makes room for a pack before it has seen the object.
+TEST(Manifest, RefusesSizesThatNoImportWrites) {
+  const Manifest sound{.info = {.shape = {9, 9}, .cell = {.known = false}},
+                       .packs = {{.size_bytes = 99}}};
+  EXPECT_TRUE(decode_manifest(encode(sound)));
+
+  Manifest forged = sound;
+  forged.info.cell.width_m = std::nan("");
+  EXPECT_FALSE(decode_manifest(encode(forged)));
+
+  forged = sound;
+  forged.packs[0].size_bytes = UINT32_MAX;
+  EXPECT_FALSE(decode_manifest(encode(forged)));
 }
 
 }  // namespace
