@@ -13,6 +13,9 @@ namespace patchcensus {
 // Every control node holds every pending job's request in memory.
 inline constexpr uint64_t max_json_bytes = 64 * 1024;
 
+// For all the GeoJSON that a node is taking in at once.
+inline constexpr uint64_t max_geojson_memory_bytes = uint64_t{2} << 30;
+
 // What the routes share.
 struct Services {
   Control& control;
@@ -24,7 +27,7 @@ struct Services {
 
   Allowance downloads{32};
   Allowance upload_bytes{uint64_t{512} << 20};
-  Allowance geojson_memory{uint64_t{2} << 30};
+  Allowance geojson_memory{max_geojson_memory_bytes};
   Gallery gallery{control.context.store};
 };
 

@@ -134,6 +134,12 @@ Result<LargeJson> parse_large_json(std::string_view text) {
   return parsed;
 }
 
+uint64_t bytes_when_parsed(std::string_view text) {
+  const auto count = [&](char letter) { return std::ranges::count(text, letter); };
+  return text.size() + 16 * count(',') + 64 * count('[') + 80 * count('{') + 48 * count(':') +
+         32 * count('"');
+}
+
 Result<RegionLayer> regions_from_geojson(const LargeJson& geojson, const std::string& field,
                                          const std::string& map_wkt) {
   const std::string type = text_at(geojson, "type");

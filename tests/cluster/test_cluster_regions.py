@@ -180,3 +180,8 @@ def test_polygons_are_kept_while_a_job_or_a_name_needs_them_and_no_longer(cluste
     assert result_of(cluster, job_id) == census(cluster, "run", cluster.map, "--regions", path)
     eventually(lambda: not stored("*.regions"))
     assert len(stored("geojson")) == 1
+
+
+def test_text_that_would_swell_in_memory_is_refused_unparsed(cluster):
+    body = b'{"raster": "land", "regions": {"features": [' + b"{}," * 30_000_000 + b"{}]}}"
+    assert "more values than a node can" in problem(cluster.request("POST", "/v1/jobs", data=body), 413)
