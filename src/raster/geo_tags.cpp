@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "raster/gdal.h"
+#include "raster/georeference.h"
 
 namespace patchcensus {
 namespace {
@@ -40,16 +41,17 @@ Result<std::string> sample_file(const std::string& crs_wkt) {
   const std::string path = fmt::format("/vsimem/geo-tags-{}.tif", files_made++);
   const char* const options[] = {"BIGTIFF=YES", "ENDIANNESS=LITTLE", nullptr};
   const ErrorTrap trap;
+  const Crs crs = crs_from(crs_wkt);
   if (const Dataset dataset{GDAL(GDALCreate)(GDAL(GDALGetDriverByName)("GTiff"), path.c_str(), 1, 1,
                                              1, GDT_Byte, options)}) {
-    GDAL(GDALSetProjection)(dataset.get(), crs_wkt.c_str());
+    GDAL(GDALSetSpatialRef)(dataset.get(), crs.get());
   }
   vsi_l_offset size = 0;
   const GByte* bytes = GDAL(VSIGetMemFileBuffer)(path.c_str(), &size, FALSE);
   std::string file(bytes, bytes + size);
   GDAL(VSIUnlink)(path.c_str());
   GDAL(VSIUnlink)((path + ".aux.xml").c_str());
-  if (!trap.sprung()) return file;
+  if (crs && !trap.sprung()) return file;
   return fail(Problem::bad_input,
               "The map's CRS cannot be written into a GeoTIFF ({}); reproject the map to a common "
               "one with gdalwarp -r near -t_srs.",

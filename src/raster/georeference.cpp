@@ -3,12 +3,19 @@
 #include <cmath>
 #include <numbers>
 
+#include "base/text.h"
 #include "raster/distortion.h"
+#include "regions/geojson.h"
 
 namespace patchcensus {
 namespace {
 
 constexpr double tolerated_distortion = 0.01;
+
+bool is_code_of_crs(std::string_view text) {
+  const bool has_authority = text.starts_with("EPSG:") || text.starts_with("ESRI:");
+  return text == lon_lat_crs || (has_authority && parse_number<uint32_t>(text.substr(5)));
+}
 
 void give_up_on_sizes(MapInfo& map, std::string_view because) {
   map.cell.known = false;
@@ -104,10 +111,12 @@ MapInfo read_georeference(GDALDatasetH dataset) {
   return map;
 }
 
-Crs crs_of(const MapInfo& map) {
-  if (map.crs_wkt.empty()) return nullptr;
-  Crs crs(GDAL(OSRNewSpatialReference)(map.crs_wkt.c_str()));
-  if (crs) GDAL(OSRSetAxisMappingStrategy)(crs.get(), OAMS_TRADITIONAL_GIS_ORDER);
+Crs crs_from(const std::string& text) {
+  Crs crs(GDAL(OSRNewSpatialReference)(is_code_of_crs(text) ? nullptr : text.c_str()));
+  if (!crs || text.empty()) return nullptr;
+  if (is_code_of_crs(text) && GDAL(OSRSetFromUserInput)(crs.get(), text.c_str()) != OGRERR_NONE)
+    return nullptr;
+  GDAL(OSRSetAxisMappingStrategy)(crs.get(), OAMS_TRADITIONAL_GIS_ORDER);
   return crs;
 }
 

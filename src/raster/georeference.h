@@ -19,7 +19,8 @@ using Crs = std::unique_ptr<void, ReleaseCrs>;
 // Everything but the legend.
 [[nodiscard]] MapInfo read_georeference(GDALDatasetH dataset);
 
-// With x before y, as in a geotransform. Null if the map has none.
-[[nodiscard]] Crs crs_of(const MapInfo& map);
+// With x before y, as in a geotransform. Null unless `text` is WKT, or a code such as "EPSG:5070".
+// It may be a stranger's, and GDAL would take other text for a file to read or a URL to fetch.
+[[nodiscard]] Crs crs_from(const std::string& text);
 
 }  // namespace patchcensus

@@ -49,8 +49,8 @@ OGRLayerH create_layer(GDALDatasetH dataset, const std::string& name, const MapI
   // FlatGeobuf builds its index from every point at once, in memory.
   const char* options[] = {driver_of(dataset) == "FlatGeobuf" ? "SPATIAL_INDEX=NO" : nullptr,
                            nullptr};
-  OGRLayerH layer = GDAL(GDALDatasetCreateLayer)(dataset, name.c_str(), crs_of(map).get(), wkbPoint,
-                                                 const_cast<char**>(options));
+  OGRLayerH layer = GDAL(GDALDatasetCreateLayer)(dataset, name.c_str(), crs_from(map.crs_wkt).get(),
+                                                 wkbPoint, const_cast<char**>(options));
   for (const std::string& column : columns) {
     if (layer == nullptr) break;
     OGRFieldDefnH field = GDAL(OGR_Fld_Create)(column.c_str(), type_of(column));

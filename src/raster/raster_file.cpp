@@ -47,6 +47,7 @@ Result<RasterFile> RasterFile::locate(const std::string& path, const RasterOptio
   RasterFile file;
   file.name_ = path;
   if (options.untrusted) {
+    file.name_ = path.substr(0, path.find('?'));  // The query may hold a signature.
     TRY_ASSIGN(file.untrusted_, request_for(path, options.s3));
   } else if (path.starts_with(s3_scheme)) {
     file.gdal_path_ = "/vsis3/" + path.substr(s3_scheme.size());

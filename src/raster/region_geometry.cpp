@@ -131,13 +131,6 @@ Geometry geometry_of(std::span<const Polygon> polygons) {
   return all;
 }
 
-Crs crs_from(const std::string& text) {
-  Crs crs(GDAL(OSRNewSpatialReference)(nullptr));
-  if (text.empty() || GDAL(OSRSetFromUserInput)(crs.get(), text.c_str()) != OGRERR_NONE) return {};
-  GDAL(OSRSetAxisMappingStrategy)(crs.get(), OAMS_TRADITIONAL_GIS_ORDER);
-  return crs;
-}
-
 std::optional<std::string> code_of_crs(const std::string& wkt) {
   const Crs crs = crs_from(wkt);
   if (!crs) return std::nullopt;

@@ -15,9 +15,8 @@ struct DestroyGeometry {
 };
 using Geometry = std::unique_ptr<void, DestroyGeometry>;
 
-// These two require that GDAL is loaded. The CRS is null if `text` names none.
+// Requires: GDAL is loaded.
 [[nodiscard]] Geometry geometry_of(std::span<const Polygon> polygons);
-[[nodiscard]] Crs crs_from(const std::string& text);
 
 // Such as "EPSG:5070", if the CRS is exactly that one. Requires: GDAL is loaded.
 [[nodiscard]] std::optional<std::string> code_of_crs(const std::string& wkt);

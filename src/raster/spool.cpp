@@ -1,11 +1,14 @@
 #include "raster/spool.h"
 
 #include <fcntl.h>
+#include <tbb/concurrent_vector.h>
 #include <unistd.h>
 #include <zstd.h>
 #include <atomic>
 #include <cstring>
 #include <mutex>
+
+#include "grid/paste.h"
 
 namespace patchcensus {
 namespace {
@@ -17,40 +20,12 @@ tl::unexpected<Error> spool_trouble() {
               std::strerror(errno));
 }
 
-// Copies the cells that both hold, giving each code that is new to `to` its next free byte.
-// `codes` lists the codes that have a byte so far.
-Result<> copy_recoded(const Cells& from, Cells& to, std::vector<Code>& codes) {
-  const Rect part = intersect(from.rect(), to.rect());
-  std::array<int, 256> byte_of;
-  byte_of.fill(-1);
-  for (int64_t row = part.row; row < part.end_row(); ++row) {
-    const uint8_t* in = from.at(part.col, row);
-    uint8_t* out = to.at(part.col, row);
-    for (int64_t i = 0; i < part.cols; ++i) {
-      int& byte = byte_of[in[i]];
-      if (byte < 0) {
-        const Code code = from.palette[in[i]];
-        byte = std::ranges::find(codes, code) - codes.begin();
-        if (byte > UINT8_MAX) {
-          return fail(Problem::bad_input,
-                      "The raster holds more than {} classes; group them into fewer first.",
-                      max_classes);
-        }
-        if (std::cmp_equal(byte, codes.size())) codes.push_back(to.palette[byte] = code);
-      }
-      out[i] = byte;
-    }
-  }
-  return {};
-}
-
 class Spool final : public CellSource {
  public:
   Spool(std::unique_ptr<CellSource> source, int descriptor)
       : source_(std::move(source)),
         descriptor_(descriptor),
-        band_rows_(source_->chunk_shape().rows),
-        bands_(divide_up(source_->info().shape.rows, band_rows_)) {}
+        band_rows_(source_->chunk_shape().rows) {}
   ~Spool() override { close(descriptor_); }
 
   [[nodiscard]] const MapInfo& info() const override { return source_->info(); }
@@ -62,13 +37,11 @@ class Spool final : public CellSource {
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
     const int64_t first = rect.row / band_rows_;
     if (rect == rect_of(first)) return load(first, cells);
-    cells.reset(rect);
-    cells.palette.fill(no_data);
-    std::vector<Code> codes;
+    Paste paste(rect, cells);
     Cells band;
     for (int64_t index = first; index * band_rows_ < rect.end_row(); ++index) {
       TRY(load(index, band));
-      TRY(copy_recoded(band, cells, codes));
+      TRY(paste.add(band));
     }
     return {};
   }
@@ -112,7 +85,7 @@ class Spool final : public CellSource {
     const auto size_bytes = static_cast<ssize_t>(
         ZSTD_compress(packed_.data(), packed_.size(), scratch.data(), size, /*level=*/-1));
     if (pwrite(descriptor_, packed_.data(), size_bytes, end_) != size_bytes) return spool_trouble();
-    bands_[spooled_] = {end_, size_bytes, scratch.palette};
+    bands_.push_back({end_, size_bytes, scratch.palette});
     end_ += size_bytes;
     ++spooled_;
     return {};
@@ -121,7 +94,7 @@ class Spool final : public CellSource {
   std::unique_ptr<CellSource> source_;
   int descriptor_;
   int64_t band_rows_;
-  mutable std::vector<Band> bands_;  // The first `spooled_` never change, and need no lock.
+  mutable tbb::concurrent_vector<Band> bands_;  // The first `spooled_` need no lock.
   mutable std::atomic<int64_t> spooled_ = 0;
 
   mutable std::mutex mutex_;

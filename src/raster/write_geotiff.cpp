@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "raster/gdal.h"
+#include "raster/georeference.h"
 #include "raster/legend.h"
 #include "raster/staged_output.h"
 
@@ -112,7 +113,7 @@ Dataset create_geotiff(const std::string& path, const MapInfo& map, int threads)
   if (!dataset) return nullptr;
   auto transform = map.transform;
   GDAL(GDALSetGeoTransform)(dataset.get(), transform.data());
-  if (!map.crs_wkt.empty()) GDAL(GDALSetProjection)(dataset.get(), map.crs_wkt.c_str());
+  if (const Crs crs = crs_from(map.crs_wkt)) GDAL(GDALSetSpatialRef)(dataset.get(), crs.get());
   GDALRasterBandH band = GDAL(GDALGetRasterBand)(dataset.get(), 1);
   GDAL(GDALSetRasterNoDataValue)(band, nodata_byte);
   write_legend(map.legend, band);

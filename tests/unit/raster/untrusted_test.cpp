@@ -7,6 +7,8 @@
 #include <mutex>
 #include <thread>
 
+#include "raster/geo_tags.h"
+#include "raster/region_geometry.h"
 #include "unit/raster/sample_files.h"
 
 namespace patchcensus {
@@ -111,6 +113,40 @@ TEST_F(Untrusted, NothingLeadsToAnotherFile) {
   hostile.status = 302;
   EXPECT_THAT(trouble_with(hostile.url(), untrusted), IsError(Problem::bad_input, "redirects"));
   EXPECT_THAT(hostile.requests(), Each(StartsWith("GET / ")));
+}
+
+// An upload's manifest may hold any text as the map's CRS.
+TEST_F(Untrusted, AMapsCrsIsNeverTakenForAUrlOrAFile) {
+  const std::string file = save_text(wkt_of(crs_from("EPSG:3035").get()), "secret.wkt");
+  WebServer server(file);
+  const Region square{"square", {{{{10, 50}, {11, 50}, {11, 51}, {10, 50}}}}};
+  for (const std::string& text : {server.url() + "/crs", file}) {
+    const MapInfo map{.shape = {2, 2}, .crs_wkt = text};
+    EXPECT_FALSE(reproject({"EPSG:4326", {square}}, map)) << text;
+    EXPECT_FALSE(geo_tags_of(map, map.rect())) << text;
+  }
+  EXPECT_THAT(server.requests(), testing::IsEmpty());
+}
+
+// A job's reason is shown to whoever has its id, and is logged.
+TEST_F(Untrusted, NoSentenceRepeatsAUrlsSignature) {
+  WebServer server(save({}));
+  for (const int status : {404, 503}) {
+    server.status = status;
+    EXPECT_THAT(trouble_with(server.url() + "/a.tif?signature=secret", untrusted).message,
+                AllOf(HasSubstr("/a.tif"), Not(HasSubstr("secret"))));
+  }
+}
+
+// A control node opens it, to plan the import.
+TEST_F(Untrusted, OpeningTakesNoMemoryForTheRowsThatAFileClaims) {
+  const char* const options[] = {"TILED=YES",     "BLOCKXSIZE=32768", "BLOCKYSIZE=32768",
+                                 "SPARSE_OK=YES", "BIGTIFF=YES",      nullptr};
+  Dataset(GDAL(GDALCreate)(GDAL(GDALGetDriverByName)("GTiff"), path_of("vast.tif").c_str(), 1 << 23,
+                           1 << 27, 1, GDT_Byte, options))
+      .reset();
+  WebServer server(path_of("vast.tif"));
+  EXPECT_EQ(opened(server.url(), untrusted)->info().shape, (Shape{1 << 23, 1 << 27}));
 }
 
 TEST_F(Untrusted, TroubleThatMayPassIsToldApartAndNotRemembered) {
