@@ -45,8 +45,10 @@ struct Worker final : EngineListener {
   }
   void on_lane_down(Lane /*lane*/) override {}
   void on_message(Lane /*lane*/, std::string /*message*/) override {}
-  void on_task(Lane lane, Queue queue, std::string task, std::string receipt) override {
-    engine->accept(lane, receipt);
+  void on_task(Lane lane, Delivery delivery) override {
+    const Queue queue = delivery.queue;
+    const std::string& task = delivery.task;
+    engine->accept(lane, delivery.receipt);
     Reader reader(task);
     Writer reply;
     reply.number(reader.number());
@@ -180,7 +182,7 @@ class Bench final : EngineListener {
     if (condition_()) loop_.stop();
   }
   void on_lane_down(Lane /*lane*/) override {}
-  void on_task(Lane /*lane*/, Queue /*queue*/, std::string, std::string) override {}
+  void on_task(Lane /*lane*/, Delivery /*delivery*/) override {}
 
   std::deque<NatsServer> servers_;
   std::deque<ChildProcess> workers_;

@@ -39,8 +39,8 @@ void Driver::start(const Order& order, std::function<void(Result<Outcome>)> done
 void Driver::tick() {
   const Instant now = station_.loop.now();
   for (auto& [lane, heard] : workers_) {
-    std::erase_if(heard,
-                  [&](const auto& worker) { return now - worker.second.at > presence_lasts; });
+    const Duration patience = presence_lasts + slack_for(station_.engine.lag(lane));
+    std::erase_if(heard, [&](const auto& worker) { return now - worker.second.at > patience; });
   }
   place_jobs();
   station_.loop.after(tick_every, [this] { tick(); });

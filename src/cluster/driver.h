@@ -29,8 +29,7 @@ class Driver final : public Runner, public EngineListener {
   void on_lane_up(Lane lane) override;
   void on_lane_down(Lane lane) override;
   void on_message(Lane lane, std::string bytes) override;
-  void on_task(Lane /*lane*/, Queue /*queue*/, std::string /*task*/,
-               std::string /*receipt*/) override {}
+  void on_task(Lane /*lane*/, Delivery /*delivery*/) override {}
 
  private:
   struct Drive {

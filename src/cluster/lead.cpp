@@ -10,7 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration tick_every = 10ms;
 constexpr Duration own_retry_after = 250ms;
 constexpr uint32_t own_strikes_to_fail = 3;
 
@@ -72,7 +71,7 @@ void Lead::start() {
 
 void Lead::publish_parts(Layout layout) {
   layout_ = std::move(layout);
-  started_ = ticked_ = station_.loop.now();
+  started_ = tick_due_ = station_.loop.now();
   answers_.resize(layout_.parts.size());
   for (const Part& part : layout_.parts) {
     const bool is_leaf = part.branch.is_leaf();
@@ -92,12 +91,12 @@ void Lead::publish_parts(Layout layout) {
 void Lead::tick() {
   const Instant now = station_.loop.now();
   for (uint32_t part = 0; part < slots_.size(); ++part) {
-    if (now - ticked_ > 2 * young_beat_every) slots_[part].excuse_silence(now);
+    if (now - tick_due_ > young_beat_every) slots_[part].excuse_silence(now - tick_due_, now);
     review(part);
   }
-  ticked_ = now;
   if (!done_ || run_times_.size() == slots_.size()) return;
-  station_.loop.after(tick_every, [self = weak_from_this()] {
+  tick_due_ = now + review_period(now - started_, station_.engine.lag(lane_));
+  station_.loop.after(tick_due_ - now, [self = weak_from_this()] {
     if (const auto lead = self.lock()) lead->tick();
   });
 }
@@ -105,7 +104,7 @@ void Lead::tick() {
 void Lead::review(uint32_t part) {
   Slot& slot = slots_[part];
   if (!done_ || slot.is_filled()) return;
-  const Slot::Publish where = slot.review(station_.loop.now(), pace_);
+  const Slot::Publish where = slot.review(station_.loop.now(), pace_, station_.engine.lag(lane_));
   if (slot.hopeless()) return finish(fail(*slot.hopeless()));
   if (where == Slot::Publish::no) return;
 

@@ -86,7 +86,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   bool computing_ = false;
 
   Instant started_;
-  Instant ticked_;
+  Instant tick_due_;
   std::vector<Duration> run_times_;  // One for each answer so far.
   std::optional<Pace> pace_;
 };

@@ -32,7 +32,8 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, Task>)
     return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy);
   if constexpr (is_same_v<Plain, Beat>)
-    return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.is_bystander, v.asks);
+    return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.is_bystander, v.asks,
+                    v.next_in_ms);
   if constexpr (is_same_v<Plain, PartAnswer>)
     return std::tie(v.worker, v.ticket, v.effort, v.bytes);
   if constexpr (is_same_v<Plain, Failure>) return std::tie(v.worker, v.ticket, v.error, v.is_final);

@@ -31,7 +31,7 @@ struct Task {
   bool is_copy = false;  // Of one published before. It may well be stale, so the worker asks first.
 };
 
-// "I hold this task." Sent on taking it, and then at least ten times a second.
+// "I hold this task." Sent on taking it, and then as often as tempo.h says.
 struct Beat {
   std::string worker;
   Ticket ticket;
@@ -39,6 +39,7 @@ struct Beat {
   std::string waiting_for;
   bool is_bystander = false;  // "If I die now, it may be another job's doing."
   bool asks = false;          // "Is it still wanted?"
+  uint16_t next_in_ms = 0;
 };
 
 // What an answer cost, with all that went into it.

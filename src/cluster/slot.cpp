@@ -40,11 +40,12 @@ bool Strikes::add(const std::string& worker) {
   return ++count_ >= strikes_to_fail * (workers_.size() > 1 ? 1 : 2);
 }
 
-Slot::Publish Slot::review(Instant now, const std::optional<Pace>& pace) {
+Slot::Publish Slot::review(Instant now, const std::optional<Pace>& pace, Duration lag) {
   if (filled_) return Publish::no;
-  forget_silent(now, pace);
+  const Duration slack = slack_for(lag);
+  forget_silent(now, pace, slack);
   if (holders_.size() >= holders_wanted_) {
-    if (!is_slow(now, pace)) return Publish::no;
+    if (!is_slow(now, pace, slack)) return Publish::no;
     ++holders_wanted_;
     ask_again(now);
   }
@@ -63,19 +64,20 @@ Slot::Publish Slot::review(Instant now, const std::optional<Pace>& pace) {
   if (pace) patience = std::min(patience, 2 * pace->usual_wait + 50ms);
   if (needs_cache_) patience = patience_for_a_cache;
   if (spare_copies_ > 0) patience = doubled(500ms, 2 * spare_copies_, 20min);
-  if (now - published_ < patience) return Publish::no;
+  if (now - published_ < patience + slack) return Publish::no;
   published_ = now;
   ++spare_copies_;
   return Publish::spare;
 }
 
 // Patience grows with each retry, so that a machine too busy to beat in time still finishes.
-void Slot::forget_silent(Instant now, const std::optional<Pace>& pace) {
+void Slot::forget_silent(Instant now, const std::optional<Pace>& pace, Duration slack) {
   const Duration limit =
       std::clamp<Duration>(pace ? 3 * pace->longest_gap : 0s,
                            std::min<Duration>(silence_limit * (1 + retries_), 3s), 3s);
   const size_t lost = std::erase_if(holders_, [&](const auto& holder) {
-    const bool silent = now - holder.second.heard > limit;
+    const bool silent =
+        now - holder.second.heard > std::max(limit, holder.second.beat_period * 7 / 2) + slack;
     if (silent && !holder.second.is_bystander) vanished_workers_.insert(holder.first);
     return silent;
   });
@@ -92,16 +94,18 @@ void Slot::forget_silent(Instant now, const std::optional<Pace>& pace) {
 }
 
 // A lead looks after its own slow parts, so it is doubled only when it seems to be gone.
-bool Slot::is_slow(Instant now, const std::optional<Pace>& pace) const {
+bool Slot::is_slow(Instant now, const std::optional<Pace>& pace, Duration slack) const {
   if (holders_wanted_ >= most_holders) return false;
   return std::ranges::all_of(holders_, [&](const auto& entry) {
     const Holder& holder = entry.second;
     const bool was_young = holder.heard - holder.since < youth - 2 * young_beat_every;
+    const Duration four_beats = 4 * std::max(young_beat_every, holder.beat_period);
     if (pace && was_young &&
-        now - holder.heard > std::max(4 * young_beat_every, 3 * pace->longest_gap))
+        now - holder.heard > std::max(four_beats, 3 * pace->longest_gap) + slack) {
       return true;
+    }
     const Duration held = now - holder.since;
-    return is_leaf_ && (pace ? held > 3 * pace->usual_run + 100ms
+    return is_leaf_ && (pace ? held > 3 * pace->usual_run + 100ms + slack
                              : std::min(held, now - advanced_) > stuck_limit);
   });
 }
@@ -120,6 +124,7 @@ bool Slot::on_beat(const Beat& beat, Instant now) {
       holders_.try_emplace(beat.worker, Holder{.since = now, .heard = now}).first->second;
   longest_gap_ = std::max(longest_gap_, now - holder.heard);
   holder.heard = now;
+  holder.beat_period = std::chrono::milliseconds(beat.next_in_ms);
   holder.is_bystander = beat.is_bystander;
   if (beat.cells_done > cells_done_) advanced_ = now;
   if (beat.cells_done > cells_done_ || !is_leaf_) waiting_for_ = beat.waiting_for;
@@ -152,8 +157,8 @@ Duration Slot::fill(const std::string& worker, Instant now) {
   return now - holder->second.since;
 }
 
-void Slot::excuse_silence(Instant now) {
-  for (auto& [worker, holder] : holders_) holder.heard = now;
+void Slot::excuse_silence(Duration pause, Instant now) {
+  for (auto& [worker, holder] : holders_) holder.heard = std::min(now, holder.heard + pause);
 }
 
 }  // namespace patchcensus

@@ -8,16 +8,10 @@
 #include <map>
 #include <set>
 
-#include "base/loop.h"
 #include "cluster/messages.h"
+#include "cluster/tempo.h"
 
 namespace patchcensus {
-
-// A young task beats faster. Most jobs are over by the time that it is old, and a dead worker's
-// silence is then most of their wait.
-inline constexpr Duration beat_every = std::chrono::milliseconds(100);
-inline constexpr Duration young_beat_every = std::chrono::milliseconds(25);
-inline constexpr Duration youth = std::chrono::milliseconds(300);
 
 // What a slot's siblings suggest, once half of them are done.
 struct Pace {
@@ -47,7 +41,7 @@ class Slot {
       : is_leaf_(is_leaf), needs_cache_(needs_cache), salt_(salt), publish_at_(now) {}
 
   // Where the task should be published now, if anywhere. Call it often.
-  [[nodiscard]] Publish review(Instant now, const std::optional<Pace>& pace);
+  [[nodiscard]] Publish review(Instant now, const std::optional<Pace>& pace, Duration lag = {});
 
   // Whether the worker should go on.
   [[nodiscard]] bool on_beat(const Beat& beat, Instant now);
@@ -57,8 +51,8 @@ class Slot {
   // Returns how long that worker held the task.
   Duration fill(const std::string& worker, Instant now);
 
-  // After the lead itself has stood still, others' silence proves nothing.
-  void excuse_silence(Instant now);
+  // While the lead itself stood still, others' silence proves nothing.
+  void excuse_silence(Duration pause, Instant now);
 
   [[nodiscard]] bool is_filled() const { return filled_; }
   [[nodiscard]] const std::optional<Error>& hopeless() const { return hopeless_; }
@@ -71,11 +65,12 @@ class Slot {
   struct Holder {
     Instant since;
     Instant heard;
+    Duration beat_period{};  // As it last promised.
     bool is_bystander = false;
   };
 
-  void forget_silent(Instant now, const std::optional<Pace>& pace);
-  [[nodiscard]] bool is_slow(Instant now, const std::optional<Pace>& pace) const;
+  void forget_silent(Instant now, const std::optional<Pace>& pace, Duration slack);
+  [[nodiscard]] bool is_slow(Instant now, const std::optional<Pace>& pace, Duration slack) const;
   void ask_again(Instant when);
 
   bool is_leaf_;

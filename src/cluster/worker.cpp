@@ -16,6 +16,9 @@ constexpr Duration patience_for_a_ruling = 3s;
 constexpr Duration ask_again_after = 3s;
 constexpr size_t silent_leads_remembered = 256;
 
+// Well within the moment that a crashed process has left.
+constexpr Duration look_for_a_crash_every = 100ms;
+
 // A worker that fails at once would otherwise swallow every task in its queues.
 constexpr Duration rest_after_failure = 300ms;
 
@@ -74,10 +77,10 @@ void Worker::on_message(Lane lane, std::string bytes) {
   const auto* ruling = std::get_if<Ruling>(&*message);
   if (!ruling) {
     leads_.deliver(lane, *message);
-    return tell_bystanders();
+    return keep_leads_told();
   }
   const auto is_meant = [&](const Held& held) {
-    return held.task.reply_to == ruling->lead_address && held.task.ticket == ruling->ticket;
+    return held.is_for(ruling->lead_address, ruling->ticket);
   };
   std::erase(silent_leads_, ruling->lead_address);
   if (!ruling->is_wanted) return release_if(is_meant);
@@ -89,22 +92,20 @@ void Worker::on_message(Lane lane, std::string bytes) {
   carry_on();
 }
 
-void Worker::on_task(Lane lane, Queue queue, std::string bytes, std::string receipt) {
+void Worker::on_task(Lane lane, Delivery delivery) {
   if (leaving_ || !pulls_.contains(lane)) return;
-  pulls_[lane].erase(queue);
-  auto message = decode_message(bytes);
+  pulls_[lane].erase(delivery.queue);
+  auto message = decode_message(delivery.task);
   auto* task = message ? std::get_if<Task>(&*message) : nullptr;
-  const auto same = [&](const Held& held) {
-    return held.task.reply_to == task->reply_to && held.task.ticket == task->ticket;
-  };
+  const auto same = [&](const Held& held) { return held.is_for(task->reply_to, task->ticket); };
   if (task && std::ranges::none_of(held_, same)) {
-    const bool may_start = !task->is_copy && std::ranges::count(silent_leads_, task->reply_to) == 0;
-    held_.push_back({lane, queue, std::move(*task), station_.loop.now(), may_start});
+    const bool may_start = !task->is_copy && !delivery.is_repeat &&
+                           std::ranges::count(silent_leads_, task->reply_to) == 0;
+    held_.push_back({lane, delivery.queue, std::move(*task), station_.loop.now(), may_start});
     note_jobs_computing();
     beat(held_.back());  // Before the accept, so that the queue or the lead always has the task.
-    if (!std::exchange(ticking_, true)) station_.loop.after(young_beat_every, [this] { tick(); });
   }
-  station_.engine.accept(lane, receipt);
+  station_.engine.accept(lane, delivery.receipt);
   carry_on();
 }
 
@@ -123,11 +124,12 @@ void Worker::note_jobs_computing() {
   }
 }
 
-void Worker::tell_bystanders() {
+void Worker::keep_leads_told() {
   note_jobs_computing();
   for (Held& held : held_) {
     if (held.is_bystander != is_bystander(held)) beat(held);
   }
+  plan_tick();
 }
 
 // Our leads report it too, since whatever their parts have told them dies with us.
@@ -144,10 +146,13 @@ void Worker::report_crash() {
 
 void Worker::beat(Held& held) {
   held.is_bystander = is_bystander(held);
-  held.beaten = station_.loop.now();
+  const Instant now = station_.loop.now();
+  const Duration period = beat_period(now - held.came, station_.engine.lag(held.lane));
+  held.beat_due = now + period;
   Beat beat{station_.address, held.task.ticket};
   beat.is_bystander = held.is_bystander;
-  beat.asks = !held.may_start || held.beaten - held.ruled > ask_again_after;
+  beat.asks = !held.may_start || now - held.ruled > ask_again_after;
+  beat.next_in_ms = static_cast<uint16_t>(period / 1ms);
   if (held.watch) beat.cells_done = held.watch->cells_done;
   if (held.lead) {
     beat.cells_done = held.lead->cells_done();
@@ -160,7 +165,8 @@ void Worker::beat(Held& held) {
 void Worker::release_orphans() {
   const Instant now = station_.loop.now();
   release_if([&](const Held& held) {
-    const Duration patience = patience_for_a_ruling + (held.may_start ? 2 * ask_again_after : 0s);
+    const Duration patience = patience_for_a_ruling + (held.may_start ? 2 * ask_again_after : 0s) +
+                              slack_for(station_.engine.lag(held.lane));
     if (now - held.ruled <= patience) return false;
     std::erase(silent_leads_, held.task.reply_to);
     silent_leads_.push_back(held.task.reply_to);
@@ -169,16 +175,27 @@ void Worker::release_orphans() {
   });
 }
 
+// We wake only when a beat is due, or to see whether what we compute has crashed.
+void Worker::plan_tick() {
+  const Instant now = station_.loop.now();
+  Instant due = jobs_computing_.empty() ? Instant::max() : now + look_for_a_crash_every;
+  for (const Held& held : held_) due = std::min(due, held.beat_due);
+  if (due >= tick_due_) return;
+  tick_due_ = due;
+  station_.loop.after(due - now, [this, due] {
+    if (due == tick_due_) tick();
+  });
+}
+
 void Worker::tick() {
+  tick_due_ = Instant::max();
   note_jobs_computing();
   if (settings_.is_crashing && settings_.is_crashing()) report_crash();
   const Instant now = station_.loop.now();
   for (Held& held : held_) {
-    if (now - held.came < youth || now - held.beaten >= beat_every) beat(held);
+    if (held.beat_due <= now + young_beat_every / 2) beat(held);  // Those nearly due, too.
   }
   release_orphans();
-  ticking_ = !held_.empty();
-  if (ticking_) station_.loop.after(young_beat_every, [this] { tick(); });
 }
 
 // Starts whatever can start, and asks for more.
@@ -198,7 +215,7 @@ void Worker::carry_on() {
                              });
   }
   if (next_leaf && !leaf_running_) run_leaf(*next_leaf);
-  tell_bystanders();
+  keep_leads_told();
   pull_what_we_can();
 }
 

@@ -34,7 +34,7 @@ class Worker final : public EngineListener {
   void on_lane_up(Lane lane) override;
   void on_lane_down(Lane lane) override;
   void on_message(Lane lane, std::string bytes) override;
-  void on_task(Lane lane, Queue queue, std::string bytes, std::string receipt) override;
+  void on_task(Lane lane, Delivery delivery) override;
 
  private:
   struct Held {
@@ -44,10 +44,14 @@ class Worker final : public EngineListener {
     Instant came;
     bool may_start = false;
     Instant ruled = came;  // When its lead last said that it wants it.
-    Instant beaten;
+    Instant beat_due;
     std::shared_ptr<LeafWatch> watch;  // For a leaf that has begun.
     std::shared_ptr<Lead> lead;        // For a larger region.
     bool is_bystander = false;         // As its last beat said.
+
+    [[nodiscard]] bool is_for(const std::string& lead_address, const Ticket& ticket) const {
+      return task.reply_to == lead_address && task.ticket == ticket;
+    }
   };
   using Holdings = std::list<Held>;
 
@@ -57,8 +61,9 @@ class Worker final : public EngineListener {
   [[nodiscard]] bool is_bystander(const Held& held) const;
   void note_jobs_computing();
   void release_orphans();
-  void tell_bystanders();
+  void keep_leads_told();
   void report_crash();
+  void plan_tick();
   void tick();
   void carry_on();
   void carry_on_after(Duration delay);
@@ -77,7 +82,7 @@ class Worker final : public EngineListener {
   std::string job_of_leaf_;
   std::set<std::string> jobs_computing_;
   std::deque<std::string> silent_leads_;  // The last few addresses that gave no ruling.
-  bool ticking_ = false;
+  Instant tick_due_ = Instant::max();
   bool leaving_ = false;
   Instant idle_since_;
   Instant resting_until_;

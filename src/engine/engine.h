@@ -11,6 +11,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/loop.h"
+
 namespace patchcensus {
 
 using Lane = uint32_t;
@@ -27,6 +29,13 @@ inline constexpr Queue spare_queue = 1;  // Workers pull it when they have nothi
 
 // The address that every control node listens to, besides its own.
 inline constexpr std::string_view control_address = "control";
+
+struct Delivery {
+  Queue queue = 0;
+  std::string task;
+  std::string receipt;
+  bool is_repeat = false;  // It went to another worker before, who may only be slow to accept it.
+};
 
 class Engine {
  public:
@@ -47,6 +56,9 @@ class Engine {
   // Takes a delivered task off its queue. Without this it soon goes to another worker.
   // It reaches the server after every message of up to 2 MiB that was sent on this lane before it.
   virtual void accept(Lane lane, std::string_view receipt) = 0;
+
+  // How long a message has lately taken to the lane and back: about a millisecond if all is well.
+  [[nodiscard]] virtual Duration lag(Lane lane) const = 0;
 };
 
 class EngineListener {
@@ -60,7 +72,7 @@ class EngineListener {
   virtual void on_lane_down(Lane lane) = 0;
 
   virtual void on_message(Lane lane, std::string message) = 0;
-  virtual void on_task(Lane lane, Queue queue, std::string task, std::string receipt) = 0;
+  virtual void on_task(Lane lane, Delivery delivery) = 0;
 };
 
 }  // namespace patchcensus

@@ -142,12 +142,14 @@ void LaneThread::set_socket(int socket) {
 Result<> LaneThread::serve(NatsConnection& connection, Session& session) {
   const Duration ping_period = vigilance_of(settings_.control).ping_period;
   Instant ping_at = next_beat(clock_now(), ping_period);
+  lag_meter_.forget_pings();
   while (true) {
     const Instant now = clock_now();
     const bool was_last = obey_commands(session, now);
     if (was_last && session.finish()) return {};
     if (now >= ping_at) {
       session.ping();
+      lag_meter_.on_ping(ping_at);
       ping_at = next_beat(now, ping_period);
     }
     const Instant due = std::min(session.advance(now), ping_at);
@@ -170,8 +172,10 @@ bool LaneThread::obey_commands(Session& session, Instant now) {
 Result<> LaneThread::listen(NatsConnection& connection, Session& session) {
   const Instant now = clock_now();
   std::vector<LaneEvent> events;
-  Result<> outcome =
-      connection.read([&](const Incoming& incoming) { session.take(incoming, now, events); });
+  Result<> outcome = connection.read([&](const Incoming& incoming) {
+    if (session.is_echo(incoming)) lag_meter_.on_echo(now);
+    session.take(incoming, now, events);
+  });
   ++signs_of_life_;
   if (!events.empty()) {
     up_ = true;  // A session's first event says so.

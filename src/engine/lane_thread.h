@@ -11,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "engine/lag.h"
 #include "engine/nats_connection.h"
 #include "engine/session.h"
 
@@ -36,6 +37,8 @@ class LaneThread {
   // Grows whenever the server is heard, and with each new connection.
   [[nodiscard]] uint64_t signs_of_life() const { return signs_of_life_; }
 
+  [[nodiscard]] Duration lag() const { return lag_meter_.lag(); }
+
   // Breaks the connection, wherever the thread is stuck, unless the count has grown past this.
   void cut(uint64_t signs_of_life);
 
@@ -59,6 +62,7 @@ class LaneThread {
   std::atomic<uint64_t> signs_of_life_ = 0;
   std::atomic<bool> stopping_ = false;
   Instant stop_deadline_;
+  LagMeter lag_meter_;
 
   std::mutex mutex_;  // For the next five.
   std::condition_variable disconnected_;

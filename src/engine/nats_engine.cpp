@@ -53,6 +53,8 @@ class ThreadedEngine final : public NatsEngine {
     submit(lane, {.kind = LaneCommand::Kind::accept, .target = std::string(receipt)});
   }
 
+  [[nodiscard]] Duration lag(Lane lane) const override { return lanes_[lane].thread->lag(); }
+
  private:
   struct LaneState {
     std::unique_ptr<LaneThread> thread;
@@ -86,19 +88,20 @@ class ThreadedEngine final : public NatsEngine {
       case LaneEvent::Kind::message:
         return listener_->on_message(lane, std::move(event.bytes));
       case LaneEvent::Kind::task:
-        return listener_->on_task(lane, event.queue, std::move(event.bytes),
-                                  std::move(event.receipt));
+        return listener_->on_task(lane, std::move(event.delivery));
     }
   }
 
   void watch_for_silence() {
     const Duration tick = vigilance_of(settings_.control).tick;
     const Instant due = next_beat(loop_.now() + tick / 2, tick);
-    loop_.after(due - loop_.now(), [this, alive = alive_, late_from = due + tick] {
+    loop_.after(due - loop_.now(), [this, alive = alive_, tick, late_from = due + tick] {
       if (!*alive) return;
       for (LaneState& lane : lanes_) {
         const uint64_t signs = lane.thread->signs_of_life();
-        if (lane.thread->connected() && lane.judge.tick(signs, loop_.now() > late_from)) {
+        const auto lag_ticks = static_cast<int>(lane.thread->lag() / tick);
+        if (lane.thread->connected() &&
+            lane.judge.tick(signs, loop_.now() > late_from, lag_ticks)) {
           lane.thread->cut(signs);
         }
       }

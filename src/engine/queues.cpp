@@ -34,13 +34,16 @@ std::string stream_request(uint32_t format_version, Queue queue) {
   return config.dump();
 }
 
+// A frozen worker's pull swallows a task, so the first repeats come soon. But an overloaded server
+// reads acceptances late, and repeating every task at a fixed rate would bury it.
 std::string consumer_request(const std::string& stream) {
-  const Json config = {{"durable_name", "workers"},
-                       {"ack_policy", "explicit"},
-                       {"ack_wait", Nanoseconds(300ms).count()},
-                       {"max_waiting", queue_ceiling},
-                       {"max_ack_pending", queue_ceiling},
-                       {"mem_storage", true}};
+  Json waits = Json::array();
+  for (const auto wait : {300ms, 600ms, 1200ms, 2400ms, 5000ms})
+    waits.push_back(Nanoseconds(wait).count());
+  const Json config = {
+      {"durable_name", "workers"},    {"ack_policy", "explicit"},         {"backoff", waits},
+      {"max_deliver", queue_ceiling},  // The server wants one beside a back-off.
+      {"max_waiting", queue_ceiling}, {"max_ack_pending", queue_ceiling}, {"mem_storage", true}};
   return Json{{"stream_name", stream}, {"config", config}}.dump();
 }
 
@@ -60,6 +63,11 @@ std::string subject_of_queue(uint32_t format_version, Queue queue) {
 std::optional<Queue> queue_of_subject(std::string_view subject) {
   if (!subject.starts_with(task_prefix)) return std::nullopt;
   return number_after("", subject.substr(subject.rfind('.') + 1));
+}
+
+// A task's reply subject counts its deliveries: $JS.ACK.STREAM.workers.COUNT. and so on.
+bool is_redelivery(std::string_view reply) {
+  return reply.find(".workers.1.") == std::string_view::npos;
 }
 
 Instant QueueSetup::advance(Instant now) {

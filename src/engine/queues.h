@@ -14,6 +14,7 @@ namespace patchcensus {
 
 [[nodiscard]] std::string subject_of_queue(uint32_t format_version, Queue queue);
 [[nodiscard]] std::optional<Queue> queue_of_subject(std::string_view subject);
+[[nodiscard]] bool is_redelivery(std::string_view reply);
 
 // Makes the queues, on a lane of our own, or else waits for them.
 class QueueSetup {

@@ -59,8 +59,10 @@ void Session::take(const Incoming& incoming, Instant now, std::vector<LaneEvent>
   if (!setup_.done()) return;
   if (const auto queue = queue_of_subject(incoming.subject)) {
     if (!pulls_.take_task(*queue, incoming.reply)) return;
-    events.push_back({LaneEvent::Kind::task, *queue, std::string(incoming.bytes),
-                      inbox_ + std::string(incoming.reply)});
+    events.push_back(
+        {.kind = LaneEvent::Kind::task,
+         .delivery = {*queue, std::string(incoming.bytes), inbox_ + std::string(incoming.reply),
+                      is_redelivery(incoming.reply)}});
     return;
   }
   auto message = incoming.reply.empty() ? std::optional(std::string(incoming.bytes))
@@ -90,6 +92,10 @@ Instant Session::advance(Instant now) {
 
 void Session::ping() {
   connection_.publish_first({.subject = inbox_ + "ping"});
+}
+
+bool Session::is_echo(const Incoming& incoming) const {
+  return incoming.subject.starts_with(inbox_) && incoming.subject.substr(inbox_.size()) == "ping";
 }
 
 bool Session::finish() {

@@ -27,9 +27,8 @@ struct LaneCommand {
 struct LaneEvent {
   enum class Kind { up, down, message, task };
   Kind kind = Kind::up;
-  Queue queue = 0;
   std::string bytes;
-  std::string receipt;
+  Delivery delivery;
 };
 
 class Session {
@@ -49,6 +48,8 @@ class Session {
 
   // Makes the server say something, ahead of all that waits to be written.
   void ping();
+
+  [[nodiscard]] bool is_echo(const Incoming& incoming) const;
 
   // Whether the server has all that was sent. Call it, after the last command, until it is so.
   [[nodiscard]] bool finish();

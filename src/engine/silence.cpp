@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 
 constexpr int usual_patience_ticks = 4;
 constexpr int greatest_patience_ticks = 24;
+constexpr int silences_for_each_lag = 8;
 
 // Threads that are ready to run, for each core, at this moment.
 int crowding() {
@@ -32,13 +33,15 @@ Instant next_beat(Instant now, Duration period) {
   return now + period - now.time_since_epoch() % period;
 }
 
-bool SilenceJudge::tick(uint64_t signs_of_life, bool late) {
+bool SilenceJudge::tick(uint64_t signs_of_life, bool late, int lag_ticks) {
   silent_ticks_ = signs_of_life == signs_of_life_ ? silent_ticks_ + 1 : 0;
   signs_of_life_ = signs_of_life;
-  if (silent_ticks_ < usual_patience_ticks) return false;
+  // Dialling a server that is merely slow loses the work on its lane, and slows it further.
+  const int unexplained_ticks = silent_ticks_ - silences_for_each_lag * lag_ticks;
+  if (unexplained_ticks < usual_patience_ticks) return false;
   // On a crowded machine, our lane's thread and a server beside us wait long for their turns.
   const int extra_ticks = (late ? 2 : 0) + crowding() / 2;
-  return silent_ticks_ >= std::min(usual_patience_ticks + extra_ticks, greatest_patience_ticks);
+  return unexplained_ticks >= std::min(usual_patience_ticks + extra_ticks, greatest_patience_ticks);
 }
 
 }  // namespace patchcensus

@@ -27,8 +27,9 @@ struct Vigilance {
 class SilenceJudge {
  public:
   // Whether the server is down. `signs_of_life` is a count that grows whenever it is heard, and
-  // `late` says that this tick came much later than planned.
-  [[nodiscard]] bool tick(uint64_t signs_of_life, bool late);
+  // `late` says that this tick came much later than planned, and `lag_ticks` how long its answers
+  // have been taking.
+  [[nodiscard]] bool tick(uint64_t signs_of_life, bool late, int lag_ticks);
 
  private:
   uint64_t signs_of_life_ = 0;

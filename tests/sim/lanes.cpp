@@ -27,7 +27,7 @@ void Server::route(const std::string& address, const std::string& message) {
 }
 
 void Server::enqueue(Queue queue, std::string task) {
-  lines_[queue].tasks.push_back(std::move(task));
+  lines_[queue].tasks.push_back({queue, std::move(task)});
   hand_out(queue);
 }
 
@@ -41,15 +41,15 @@ void Server::hand_out(Queue queue) {
   for (; !line.tasks.empty() && !line.wishes.empty(); line.wishes.pop_front()) {
     Connection& to = *line.wishes.front();
     if (!to.open) continue;
-    const auto task = std::make_shared<const std::string>(std::move(line.tasks.front()));
+    const auto task = std::make_shared<const Delivery>(std::move(line.tasks.front()));
     line.tasks.pop_front();
     const uint64_t receipt = *unaccepted_.insert(++receipts_).first;
     to.endpoint.receive(to, [=, lane = to.lane](EngineListener& listener) {
-      listener.on_task(lane, queue, *task, std::to_string(receipt));
+      listener.on_task(lane, {queue, task->task, std::to_string(receipt), task->is_repeat});
     });
     process.after(accept_within, [=, this] {
       if (unaccepted_.erase(receipt) == 0) return;
-      lines_[queue].tasks.push_front(*task);
+      lines_[queue].tasks.push_front({.queue = queue, .task = task->task, .is_repeat = true});
       hand_out(queue);
     });
   }
@@ -139,6 +139,13 @@ void Endpoint::enqueue(Lane lane, Queue queue, std::string task) {
 // The real engine repeats a wish until it is answered, so no weather touches one.
 void Endpoint::pull(Lane lane, Queue queue) {
   transmit(lane, true, [queue](Connection& on) { on.server.pull(queue, on); });
+}
+
+// What an echo would meet now.
+Duration Endpoint::lag(Lane lane) const {
+  const Connection* connection = connections_[lane];
+  if (!connection) return {};
+  return std::max({connection->last_sent, connection->last_received, world_.now()}) - world_.now();
 }
 
 void Endpoint::accept(Lane lane, std::string_view receipt) {

@@ -38,7 +38,7 @@ class Server {
 
  private:
   struct Line {
-    std::deque<std::string> tasks;
+    std::deque<Delivery> tasks;
     std::deque<Connection*> wishes;
   };
 
@@ -67,6 +67,7 @@ class Endpoint final : public Engine {
   void enqueue(Lane lane, Queue queue, std::string task) override;
   void pull(Lane lane, Queue queue) override;
   void accept(Lane lane, std::string_view receipt) override;
+  [[nodiscard]] Duration lag(Lane lane) const override;
 
   // Breaks the connection. The process notices within `notice`, and reconnects after `outage`.
   void cut(Lane lane, Duration notice, Duration outage);

@@ -60,6 +60,18 @@ TEST_F(LeafSlot, OnceItsSiblingsAreDoneAShortSilenceIsEnoughAndIsAnsweredOnce) {
   }
 }
 
+TEST_F(LeafSlot, ASlowLaneExcusesSilenceButNotForEver) {
+  beat("far");
+  EXPECT_EQ(slot.review(now += 2s, Pace{10ms, 10ms}, /*lag=*/1s), no);
+  EXPECT_EQ(slot.review(now += 3s, Pace{10ms, 10ms}, /*lag=*/1s), home);
+}
+
+TEST_F(LeafSlot, AWorkerIsHeldToTheBeatThatItPromised) {
+  EXPECT_TRUE(slot.on_beat({.worker = "unhurried", .next_in_ms = 500}, now));
+  EXPECT_EQ(after(1s), no);
+  EXPECT_EQ(after(1s), home);
+}
+
 TEST_F(LeafSlot, CrashesFailItButAnAbsentStoreNeverDoes) {
   for (int i = 0; i < 100; ++i) slot.on_failure({"a", {}, {Problem::unavailable, "down"}}, now);
   EXPECT_FALSE(slot.hopeless());

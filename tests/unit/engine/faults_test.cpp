@@ -46,7 +46,7 @@ TEST_P(Faults, AKilledServerGoesDownAndReturnsWithFreshQueues) {
   control.engine->enqueue(0, 1, "afterwards");
   control.engine->pull(0, 1);
   ASSERT_TRUE(eventually([&] { return !control.tasks.empty(); }));
-  EXPECT_EQ(control.tasks[0].bytes, "afterwards");
+  EXPECT_EQ(control.tasks[0].task, "afterwards");
   EXPECT_TRUE(worker.tasks.empty());
   EXPECT_TRUE(control.messages.empty());
 }

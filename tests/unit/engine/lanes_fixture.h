@@ -16,12 +16,6 @@ using namespace std::chrono_literals;
 
 // An engine, and a record of what it has told its listener.
 struct Peer final : EngineListener {
-  struct Task {
-    Queue queue;
-    std::string bytes;
-    std::string receipt;
-  };
-
   void on_lane_up(Lane lane) override { EXPECT_TRUE(up.insert(lane).second); }
   void on_lane_down(Lane lane) override {
     EXPECT_EQ(up.erase(lane), 1);
@@ -31,9 +25,9 @@ struct Peer final : EngineListener {
     EXPECT_TRUE(up.contains(lane));
     messages.push_back(std::move(message));
   }
-  void on_task(Lane lane, Queue queue, std::string task, std::string receipt) override {
-    if (accepts) engine->accept(lane, receipt);
-    tasks.push_back({queue, std::move(task), std::move(receipt)});
+  void on_task(Lane lane, Delivery delivery) override {
+    if (accepts) engine->accept(lane, delivery.receipt);
+    tasks.push_back(std::move(delivery));
   }
 
   std::unique_ptr<NatsEngine> engine;
@@ -41,7 +35,7 @@ struct Peer final : EngineListener {
   std::set<Lane> up;
   int downs = 0;
   std::vector<std::string> messages;
-  std::vector<Task> tasks;
+  std::vector<Delivery> tasks;
 };
 
 class Lanes : public testing::Test {

@@ -47,7 +47,7 @@ TEST_F(Queues, AWishYieldsOneTaskOfItsOwnQueue) {
   run_for(500ms);
   ASSERT_EQ(worker.tasks.size(), 1);
   EXPECT_EQ(worker.tasks[0].queue, 2);
-  EXPECT_EQ(worker.tasks[0].bytes, "first");
+  EXPECT_EQ(worker.tasks[0].task, "first");
 }
 
 TEST_F(Queues, AWorkerOfAnotherFormatVersionTakesNoTask) {
@@ -67,8 +67,8 @@ TEST_F(Queues, AWorkerOfAnotherFormatVersionTakesNoTask) {
   Peer& older = join("older");
   older.engine->pull(0, 1);
   ASSERT_TRUE(eventually([&] { return !older.tasks.empty() && !newer.tasks.empty(); }));
-  EXPECT_EQ(older.tasks[0].bytes, "old");
-  EXPECT_EQ(newer.tasks[0].bytes, "new");
+  EXPECT_EQ(older.tasks[0].task, "old");
+  EXPECT_EQ(newer.tasks[0].task, "new");
 }
 
 TEST_F(Queues, TheLargestTaskGetsThrough) {
@@ -76,7 +76,7 @@ TEST_F(Queues, TheLargestTaskGetsThrough) {
   control.engine->enqueue(0, open_queue, noise(512 << 10));
   control.engine->pull(0, open_queue);
   ASSERT_TRUE(eventually([&] { return !control.tasks.empty(); }));
-  EXPECT_TRUE(control.tasks[0].bytes == noise(512 << 10));
+  EXPECT_TRUE(control.tasks[0].task == noise(512 << 10));
 }
 
 TEST_F(Queues, AnUnacceptedTaskGoesToAnotherWorker) {
@@ -89,6 +89,18 @@ TEST_F(Queues, AnUnacceptedTaskGoesToAnotherWorker) {
   ASSERT_TRUE(eventually([&] { return !hesitant.tasks.empty(); }));
   eager.engine->pull(0, 1);
   EXPECT_TRUE(eventually([&] { return !eager.tasks.empty(); }, 5s));
+}
+
+TEST_F(Queues, ATaskThatNobodyAcceptsIsRepeatedEverMoreSeldomAndSaysSo) {
+  Peer& control = join("control-0");
+  control.accepts = false;
+  for (int wish = 0; wish < 20; ++wish) control.engine->pull(0, 1);
+  control.engine->enqueue(0, 1, "task");
+  ASSERT_TRUE(eventually([&] { return control.tasks.size() >= 2; }));
+  run_for(2s);
+  EXPECT_LE(control.tasks.size(), 5);
+  EXPECT_FALSE(control.tasks[0].is_repeat);
+  EXPECT_TRUE(control.tasks[1].is_repeat);
 }
 
 TEST_F(Queues, TheWishOfAWorkerThatLeftTakesNothing) {
@@ -110,8 +122,8 @@ TEST_F(Queues, LoseNoneOfThousandsOfTasks) {
     worker.engine->pull(0, index % 4);
   }
   EXPECT_TRUE(eventually([&] {
-    for (const Peer::Task& task : std::exchange(worker.tasks, {})) {
-      if (unseen.erase(task.bytes) == 0) worker.engine->pull(0, task.queue);  // Delivered again.
+    for (const Delivery& task : std::exchange(worker.tasks, {})) {
+      if (unseen.erase(task.task) == 0) worker.engine->pull(0, task.queue);  // Delivered again.
     }
     return unseen.empty();
   }));
@@ -158,7 +170,7 @@ TEST_F(Queues, AllDeliverAfterThreeControlNodesStartTogether) {
       silent.insert(queue);
     }
     ASSERT_TRUE(eventually([&] {
-      for (const Peer::Task& task : std::exchange(worker.tasks, {})) silent.erase(task.queue);
+      for (const Delivery& task : std::exchange(worker.tasks, {})) silent.erase(task.queue);
       return silent.empty();
     })) << "queue "
         << *silent.begin() << " of lane " << lane;
@@ -181,7 +193,7 @@ TEST_F(Queues, AReceiptFromBeforeARestartTakesNoTask) {
   control.engine->accept(0, control.tasks[0].receipt);
   control.engine->pull(0, 1);
   ASSERT_TRUE(eventually([&] { return control.tasks.size() == 3; }, 5s));
-  EXPECT_EQ(control.tasks[2].bytes, "new");
+  EXPECT_EQ(control.tasks[2].task, "new");
 }
 
 TEST_F(Queues, AWishOutlivesItsRequests) {
