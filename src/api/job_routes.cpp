@@ -4,6 +4,7 @@
 #include "api/label_stream.h"
 #include "api/routes.h"
 #include "api/table_stream.h"
+#include "census/patch_table.h"
 #include "control/store_layout.h"
 #include "regions/outlines.h"
 

@@ -89,6 +89,7 @@ class Reader {
     return condition;
   }
   [[nodiscard]] bool ok() const { return ok_; }
+  [[nodiscard]] std::string_view rest() const { return rest_; }
   [[nodiscard]] bool at_end() const { return rest_.empty(); }
   [[nodiscard]] bool finished() const { return ok_ && rest_.empty(); }
 

@@ -156,6 +156,15 @@ constexpr auto fields = std::to_array<Field>({
 
 }  // namespace
 
+void PatchFilter::make_gaps(const PatchBatch& batch, const CellSize& cell,
+                            std::vector<uint32_t>& cells) const {
+  cells.assign(batch.size, 0);
+  if (!keeps_class(batch.code)) return;
+  for (size_t i = 0; i < batch.size; ++i) {
+    if (keeps_size(batch.at(i), cell)) cells[i] = batch.cells[i];
+  }
+}
+
 bool Job::needs_outlines() const {
   const auto selected = select_metrics(metrics);
   return selected && std::ranges::any_of(*selected, &Metric::needs_outlines);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/json.h"
+#include "grid/patch_batch.h"
 #include "grid/reclass.h"
 #include "label/label_tile.h"
 #include "metrics/landscape.h"
@@ -19,10 +20,22 @@ struct PatchFilter {
   uint64_t min_cells = 0;
   std::set<Code> classes;  // After the reclass. Empty for all.
 
-  [[nodiscard]] bool keeps(const Patch& patch, const CellSize& cell) const {
-    return patch.area_cells >= min_cells && (classes.empty() || classes.contains(patch.code)) &&
+  [[nodiscard]] bool keeps_all() const {
+    return min_area_ha == 0 && min_cells <= 1 && classes.empty();
+  }
+  [[nodiscard]] bool keeps_class(Code code) const {
+    return classes.empty() || classes.contains(code);
+  }
+  [[nodiscard]] bool keeps_size(const Patch& patch, const CellSize& cell) const {
+    return patch.area_cells >= min_cells &&
            (min_area_ha == 0 || area_ha(cell, patch) >= min_area_ha);
   }
+  [[nodiscard]] bool keeps(const Patch& patch, const CellSize& cell) const {
+    return keeps_size(patch, cell) && keeps_class(patch.code);
+  }
+
+  // Sets `cells` to the batch's own, but with gaps for the patches that it does not keep.
+  void make_gaps(const PatchBatch& batch, const CellSize& cell, std::vector<uint32_t>& cells) const;
 };
 
 // What each cell of a labelled map says of its patch.

@@ -2,48 +2,86 @@
 
 #include <fmt/compile.h>
 
-#include "base/bytes.h"
+#include <bit>
+#include <cstring>
+#include <vector>
+
 #include "base/csv.h"
 
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag part_tag = "PCpat004";
+constexpr size_t max_row_bytes = 256;  // Without the region, and with room to write too far.
 
-void write_form(Writer& out, const TableForm& form) {
-  out.fixed(form.cell.width_m);
-  out.fixed(form.cell.height_m);
-  out.number(form.cell.known ? 1 : 0);
-  out.fixed(form.cell.ground);
-  out.number(form.cores ? 1 : 0);
-  out.number(form.map_cols);
-  out.number(form.regions ? 1 : 0);
-}
-
-TableForm read_form(Reader& in) {
-  return {{in.fixed<double>(), in.fixed<double>(), in.number() != 0, in.fixed<GroundUnits>()},
-          in.number() != 0,
-          static_cast<int64_t>(in.number_up_to(max_side_cells)),
-          in.number() != 0};
-}
-
-// Visits, in the order of the format, the sums that only some tables have.
-void for_each_further_sum(const TableForm& form, auto& patch, auto visit) {
-  if (form.cell.varies_by_row()) {
-    visit(patch.ground_area);
-    visit(patch.ground_length);
+// The digits of each number below 10,000, with zeros in front.
+constexpr auto four_digits = [] {
+  std::array<uint32_t, 10'000> texts{};
+  for (uint32_t n = 0; n < texts.size(); ++n) {
+    texts[n] = n / 1000 | n / 100 % 10 << 8 | n / 10 % 10 << 16 | n % 10 << 24;
   }
-  if (form.cores) visit(patch.cores);
-  if (patch.cores != 0) visit(patch.core_size);
+  return texts;
+}();
+
+// No branch depends on the length of the usual number. Writes up to eight bytes too far.
+char* write_number(char* out, uint64_t number) {
+  if (number >= 100'000'000) return fmt::format_to(out, FMT_COMPILE("{}"), number);
+  const uint64_t digits = four_digits[number / 10'000] | uint64_t{four_digits[number % 10'000]}
+                                                             << 32;
+  const int zeros = std::countr_zero(digits | uint64_t{1} << 56) / 8;
+  const uint64_t text = (digits | 0x3030303030303030) >> 8 * zeros;
+  std::memcpy(out, &text, sizeof text);
+  return out + 8 - zeros;
 }
 
-std::vector<RegionRows> read_region_rows(Reader& in, uint64_t patches) {
-  std::vector<RegionRows> regions;
-  while (patches > 0 && in.ok()) {
-    regions.push_back({std::string(in.text()), in.number_up_to(patches)});
-    patches -= regions.back().patches;
+// Finding the shortest digits of a double is dear, and a few sizes make most of a table.
+class RecentDoubles {
+ public:
+  char* write(char* out, double value) {
+    const auto bits = std::bit_cast<uint64_t>(value);
+    Entry& entry = entries_[bits * 0x9e3779b97f4a7c15 >> (64 - table_bits)];
+    if (entry.bits != bits) {
+      entry.bits = bits;
+      entry.size = fmt::format_to(entry.text.data(), FMT_COMPILE("{}"), value) - entry.text.data();
+    }
+    std::memcpy(out, entry.text.data(), entry.text.size());
+    return out + entry.size;
   }
-  return regions;
+
+ private:
+  static constexpr int table_bits = 11;
+
+  struct Entry {
+    uint64_t bits = 0;
+    std::array<char, 32> text{'0'};
+    std::ptrdiff_t size = 1;
+  };
+
+  std::vector<Entry> entries_ = std::vector<Entry>(size_t{1} << table_bits);
+};
+
+char* write_row(char* out, const Patch& patch, const TableForm& form, RecentDoubles& doubles) {
+  const auto count = [&](uint64_t number) {
+    *out = ',';
+    out = write_number(out + 1, number);
+  };
+  const auto measure = [&](double value) {
+    *out++ = ',';
+    if (form.cell.gives_metres()) out = doubles.write(out, value);
+  };
+  if (patch.code < 0) *out++ = '-';
+  out = write_number(out, std::abs(int64_t{patch.code}));
+  count(row_of(patch.first));
+  count(col_of(patch.first));
+  count(patch.area_cells);
+  count(patch.perimeter_faces);
+  measure(area_ha(form.cell, patch));
+  measure(perimeter_m(form.cell, patch));
+  if (form.cores) {
+    measure(area_ha(form.cell, patch.core_size));
+    count(patch.cores);
+  }
+  if (form.map_cols > 0) count(id_of(patch.first, form.map_cols));
+  return out;
 }
 
 }  // namespace
@@ -56,92 +94,21 @@ std::string patch_csv_header(const TableForm& form) {
 
 void append_patch_csv(std::span<const Patch> patches, const TableForm& form, std::string& csv,
                       const std::string& region) {
-  const std::string ending = form.regions ? "," + csv_field(region) + "\n" : "\n";
-  const CellSize& cell = form.cell;
-  std::array<char, 256> line{};
+  thread_local RecentDoubles doubles;
+  thread_local std::vector<char> rows;
+  const std::string ending = form.regions ? "," + csv_field(region) : "";
+  constexpr size_t bytes_at_a_time = 8192;
+  rows.resize(std::max(rows.size(), bytes_at_a_time + max_row_bytes + ending.size()));
+  char* const begin = rows.data();
+  char* end = begin;
   for (const Patch& patch : patches) {
-    char* end =
-        fmt::format_to(line.data(), FMT_COMPILE("{},{},{},{},{},"), patch.code, row_of(patch.first),
-                       col_of(patch.first), patch.area_cells, patch.perimeter_faces);
-    if (cell.gives_metres()) {
-      end =
-          fmt::format_to(end, FMT_COMPILE("{},{}"), area_ha(cell, patch), perimeter_m(cell, patch));
-    } else {
-      *end++ = ',';
-    }
-    if (form.cores) {
-      *end++ = ',';
-      if (cell.gives_metres())
-        end = fmt::format_to(end, FMT_COMPILE("{}"), area_ha(cell, patch.core_size));
-      end = fmt::format_to(end, FMT_COMPILE(",{}"), patch.cores);
-    }
-    if (form.map_cols > 0) {
-      end = fmt::format_to(end, FMT_COMPILE(",{}"), id_of(patch.first, form.map_cols));
-    }
-    csv.append(line.data(), end).append(ending);
+    end = std::ranges::copy(ending, write_row(end, patch, form, doubles)).out;
+    *end++ = '\n';
+    if (end < begin + bytes_at_a_time) continue;
+    csv.append(begin, end);
+    end = begin;
   }
-}
-
-std::string to_csv(const PatchPart& part) {
-  std::string csv;
-  std::span<const Patch> rest = part.patches;
-  for (const RegionRows& rows : part.regions) {
-    append_patch_csv(rest.first(rows.patches), part.form, csv, rows.region);
-    rest = rest.subspan(rows.patches);
-  }
-  append_patch_csv(rest, part.form, csv);
-  return csv;
-}
-
-// Each patch is written as its difference from the one before, which mostly lies close by.
-std::string encode_patch_part(std::span<const Patch> patches, const TableForm& form,
-                              std::span<const RegionRows> regions) {
-  Writer out;
-  write_form(out, form);
-  out.number(patches.size());
-  Patch last;
-  for (const Patch& patch : patches) {
-    out.signed_number(patch.code - last.code);
-    out.signed_number(row_of(patch.first) - row_of(last.first));
-    out.signed_number(col_of(patch.first) - col_of(last.first));
-    out.number(patch.area_cells);
-    if (patch.area_cells > 1) {
-      out.number(patch.upright_faces / 2);
-      out.number((patch.perimeter_faces - patch.upright_faces) / 2);
-    }
-    for_each_further_sum(form, patch, [&](Uint128 sum) { out.wide_number(sum); });
-    last = patch;
-  }
-  for (const RegionRows& rows : regions) {
-    out.text(rows.region);
-    out.number(rows.patches);
-  }
-  return seal(part_tag, out.take());
-}
-
-Result<PatchPart> decode_patch_part(std::string_view sealed) {
-  TRY_ASSIGN(const std::string_view body, unseal(part_tag, sealed));
-  Reader in(body);
-  PatchPart part{.form = read_form(in)};
-  part.patches.resize(in.count());
-  const auto step_from = [&](int64_t last, int64_t least, int64_t most) {
-    const int64_t step = in.signed_number();
-    return in.require(step >= least - last && step <= most - last) ? last + step : last;
-  };
-  Patch last;
-  for (Patch& patch : part.patches) {
-    patch.code = static_cast<Code>(step_from(last.code, min_code, max_code));
-    const int64_t row = step_from(row_of(last.first), 0, max_side_cells);
-    patch.first = place_of(step_from(col_of(last.first), 0, max_side_cells), row);
-    patch.area_cells = in.number();
-    patch.upright_faces = patch.area_cells > 1 ? 2 * in.number() : 2;
-    patch.perimeter_faces = patch.upright_faces + (patch.area_cells > 1 ? 2 * in.number() : 2);
-    for_each_further_sum(part.form, patch, [&](auto& sum) { sum = in.wide_number(); });
-    last = patch;
-  }
-  if (part.form.regions) part.regions = read_region_rows(in, part.patches.size());
-  if (!in.finished()) return fail(Problem::damaged, "is not a well-formed part of a patch table");
-  return part;
+  csv.append(begin, end);
 }
 
 }  // namespace patchcensus

@@ -80,20 +80,33 @@ std::optional<size_t> Surveyor::graph_for(const Rect& region) const {
 Result<Summary> Surveyor::label_from_graph(size_t pack, const Rect& region) {
   thread_local LoadedGraph graph;
   TRY(packed_->read_graph(pack, job_.reclass, frame_.rule, graph));
+  Result<> kept;
   auto summary =
       label_graph(graph, region, frame_, job_.reclass, findings_, [&](const PatchBatch& batch) {
         tally_.absorb(batch);
-        for (size_t i = 0; hooks_.patches && i < batch.size; ++i) {
-          if (batch.cells[i] != 0 && job_.filter.keeps(batch.at(i), source_.info().cell))
-            kept_.push_back(batch.at(i));
-        }
+        if (hooks_.patches && kept) kept = keep(batch);
       });
+  TRY(kept);
   if (!summary) {
     return fail(Problem::damaged, "The graph of pack {} is malformed; import the map again.", pack);
   }
   ++tiles_labeled_;
   if (hooks_.progress) hooks_.progress(region.cell_count());
   return settled(std::move(*summary));
+}
+
+Result<> Surveyor::keep(PatchBatch batch) {
+  if (!job_.filter.keeps_all()) {
+    thread_local std::vector<uint32_t> cells;
+    job_.filter.make_gaps(batch, source_.info().cell, cells);
+    batch.cells = cells.data();
+  }
+  if (hooks_.batches) return hooks_.batches(batch);
+  Result<> kept;
+  for_all_patches(batch, [&](std::span<const Patch> patches) {
+    if (kept) kept = hooks_.patches(patches);
+  });
+  return kept;
 }
 
 Result<Summary> Surveyor::label_tiles(const Cells& cells, const Cells& cores, const Rect& region) {

@@ -21,6 +21,9 @@ struct SurveyHooks {
   PatchSink patches;                // If set, gets the patches that pass the job's filter.
   ProgressSink progress;            // If set.
   std::function<bool()> abandoned;  // If set, asked between chunks whether to give up.
+
+  // If set too, gets in place of `patches` those that come as columns.
+  std::function<Result<>(const PatchBatch&)> batches;
 };
 
 class Surveyor {
@@ -46,6 +49,7 @@ class Surveyor {
 
  private:
   Result<Summary> label_from_graph(size_t pack, const Rect& region);
+  Result<> keep(PatchBatch batch);
   Result<Summary> label_cells(const Rect& region);
   Result<Summary> label_tiles(const Cells& cells, const Cells& cores, const Rect& region);
   Result<Summary> settled(Summary summary);

@@ -91,7 +91,10 @@ class Census final : public Workload {
   Result<Product> produce(SurveyHooks hooks,
                           const std::function<Result<CensusAnswer>(Surveyor&)>& step) const {
     TableWriter table(*store_, output_folder_, job_.table_form(map_->info()));
-    if (job_.patches) hooks.patches = [&](auto patches) { return table.add(patches); };
+    if (job_.patches) {
+      hooks.patches = [&](auto patches) { return table.add(patches); };
+      hooks.batches = [&](const PatchBatch& batch) { return table.add(batch); };
+    }
     Surveyor surveyor(*map_, job_, std::move(hooks));
     TRY_ASSIGN(CensusAnswer answer, step(surveyor));
     answer.totals += surveyor.take_totals();

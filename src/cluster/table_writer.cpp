@@ -8,23 +8,32 @@ constexpr size_t patches_per_part = 1 << 18;
 }  // namespace
 
 Result<> TableWriter::add(std::span<const Patch> patches, const std::string& region) {
-  waiting_.patches.insert(waiting_.patches.end(), patches.begin(), patches.end());
-  if (waiting_.form.regions) waiting_.regions.push_back({region, patches.size()});
-  return waiting_.patches.size() < patches_per_part ? Result<>() : flush();
+  while (!patches.empty()) {
+    const size_t count = std::min(patches.size(), patches_per_part - waiting_.patches());
+    waiting_.add(patches.first(count), region);
+    patches = patches.subspan(count);
+    TRY(flush_at(patches_per_part));
+  }
+  return {};
+}
+
+Result<> TableWriter::add(const PatchBatch& batch, const std::string& region) {
+  waiting_.add(batch, region);
+  return flush_at(patches_per_part);
 }
 
 Result<> TableWriter::finish(std::vector<TablePart>& table) {
-  if (!waiting_.patches.empty()) TRY(flush());
+  TRY(flush_at(1));
   table.insert(table.end(), parts_.begin(), parts_.end());
   return {};
 }
 
-Result<> TableWriter::flush() {
-  const std::string bytes = encode_patch_part(waiting_.patches, waiting_.form, waiting_.regions);
-  parts_.push_back({fmt::format("{}{:016x}.patches", folder_, seal_of(bytes)), seal_of(bytes),
-                    waiting_.patches.size()});
-  waiting_.patches.clear();
-  waiting_.regions.clear();
+Result<> TableWriter::flush_at(uint64_t patches) {
+  const uint64_t count = waiting_.patches();
+  if (count < patches) return {};
+  const std::string bytes = waiting_.take();
+  parts_.push_back(
+      {fmt::format("{}{:016x}.patches", folder_, seal_of(bytes)), seal_of(bytes), count});
   return store_.put(parts_.back().key, bytes);
 }
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/bytes.h"
-#include "census/patch_table.h"
+#include "census/patch_part.h"
 #include "cluster/runner.h"
 #include "store/store.h"
 
@@ -11,20 +11,21 @@ namespace patchcensus {
 
 class TableWriter {
  public:
-  TableWriter(Store& store, const std::string& folder, TableForm form)
-      : store_(store), folder_(folder), waiting_{form} {}
+  TableWriter(Store& store, const std::string& folder, const TableForm& form)
+      : store_(store), folder_(folder), waiting_(form) {}
 
   [[nodiscard]] Result<> add(std::span<const Patch> patches, const std::string& region = "");
+  [[nodiscard]] Result<> add(const PatchBatch& batch, const std::string& region = "");
 
   // Stores what is left, and adds all its parts to `table`.
   [[nodiscard]] Result<> finish(std::vector<TablePart>& table);
 
  private:
-  Result<> flush();
+  Result<> flush_at(uint64_t patches);
 
   Store& store_;
   const std::string& folder_;
-  PatchPart waiting_;
+  PartWriter waiting_;
   std::vector<TablePart> parts_;
 };
 

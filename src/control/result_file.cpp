@@ -56,7 +56,7 @@ Result<ResultFile> read_result(Store& store, const std::string& folder) {
 Result<PatchPart> read_table_part(Store& store, const TablePart& part) {
   TRY_ASSIGN(const std::string bytes, get_promised(store, part.key));
   auto decoded = decode_patch_part(bytes);
-  if (!decoded || seal_of(bytes) != part.checksum || decoded->patches.size() != part.patches) {
+  if (!decoded || seal_of(bytes) != part.checksum || decoded->patches != part.patches) {
     return damaged(part.key, "damaged");
   }
   return decoded;

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "census/patch_table.h"
+#include "census/patch_part.h"
 #include "cluster/runner.h"
 #include "store/store.h"
 

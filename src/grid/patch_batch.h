@@ -1,6 +1,9 @@
 // Many patches of one class within one square of 4096 cells, as columns for vector code.
 #pragma once
 
+#include <span>
+#include <vector>
+
 #include "grid/patch.h"
 
 namespace patchcensus {
@@ -38,5 +41,19 @@ struct PatchBatch {
             ground_area != nullptr ? ground_length[i] : 0};
   }
 };
+
+// Gives `take` the batch's patches as spans that are short enough to stay in the cache.
+void for_all_patches(const PatchBatch& batch, auto take) {
+  constexpr size_t at_a_time = 4096;
+  thread_local std::vector<Patch> patches(at_a_time);
+  for (size_t at = 0; at < batch.size;) {
+    size_t count = 0;
+    for (const size_t end = std::min(batch.size, at + at_a_time); at < end; ++at) {
+      patches[count] = batch.at(at);
+      count += batch.cells[at] != 0 ? 1 : 0;
+    }
+    if (count > 0) take(std::span<const Patch>(patches.data(), count));
+  }
+}
 
 }  // namespace patchcensus

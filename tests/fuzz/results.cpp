@@ -22,9 +22,16 @@ void run_patch_part(std::string_view input) {
 
 Seeds patch_part_seeds() {
   const std::vector<Patch> patches{{place_of(1, 2), 1, 4, 2, 10}, {place_of(0, 3), 6, 10, 4, -3}};
-  return {
-      encode_patch_part(patches, {}), encode_patch_part(patches, {.cores = true}),
-      encode_patch_part(patches, {.regions = true}, std::vector<RegionRows>{{"a", 1}, {"b,", 1}})};
+  const std::vector<Patch> wide(300,
+                                {place_of(5, 6), 1ULL << 33, 1 << 20, 1 << 19, 7, 8, 9, 10, 11});
+  Seeds seeds;
+  for (const TableForm& form : {TableForm{}, {.cores = true, .map_cols = 9}, {.regions = true}}) {
+    PartWriter part(form);
+    part.add(patches, "a");
+    part.add(form.cores ? wide : patches, "b,");
+    seeds.push_back(part.take());
+  }
+  return seeds;
 }
 
 void run_result(std::string_view input) {

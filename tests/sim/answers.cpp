@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "census/patch_table.h"
 #include "census/region_job.h"
 #include "census/run.h"
 #include "census/run_regions.h"
@@ -28,7 +29,9 @@ Result<> check_table(Store& store, const std::vector<TablePart>& parts,
   std::vector<Patch> patches;
   for (const TablePart& name : parts) {
     TRY_ASSIGN(const PatchPart part, read_table_part(store, name));
-    patches.insert(patches.end(), part.patches.begin(), part.patches.end());
+    for_all_rows(part, [&](std::span<const Patch> rows, std::string_view /*region*/) {
+      patches.insert(patches.end(), rows.begin(), rows.end());
+    });
   }
   std::ranges::sort(patches);
   std::ranges::sort(expected);

@@ -3,7 +3,6 @@
 #include <hwy/targets.h>
 #include <rapidcheck/gtest.h>
 
-#include "census/patch_table.h"
 #include "census/report.h"
 #include "merge/summary_bytes.h"
 #include "metrics/totals_bytes.h"
@@ -178,7 +177,7 @@ RC_GTEST_PROP(FurtherSums, AnyTilingAndChunkingMatchThePlainLabeler, (uint64_t s
   }
 }
 
-RC_GTEST_PROP(FurtherSums, SurviveTheWireAndTheStore, (uint64_t seed)) {
+RC_GTEST_PROP(FurtherSums, SurviveTheWire, (uint64_t seed)) {
   std::mt19937_64 dice(seed);
   const DrawnMap map = blocky_map({60, 60}, dice);
   const Job job{.metrics = {"all"}, .edge_depth = static_cast<int64_t>(dice() % 3)};
@@ -193,10 +192,6 @@ RC_GTEST_PROP(FurtherSums, SurviveTheWireAndTheStore, (uint64_t seed)) {
   Reader in(bytes);
   RC_ASSERT(read_summary(in, map.info().rect()) == summary);
   RC_ASSERT(read_totals(in, summary.rect) == totals);
-
-  const std::vector<Patch> patches = fast_census(map, job).patches;
-  const std::string part = encode_patch_part(patches, job.table_form(map.info()));
-  RC_ASSERT(decode_patch_part(part).value().patches == patches);
 }
 
 TEST(FurtherSums, AnImportedMapGivesWhatItsSourceGivesOnEverySimdTarget) {

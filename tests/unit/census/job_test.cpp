@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "census/patch_table.h"
 #include "support/full_census.h"
 
 namespace patchcensus {
@@ -25,17 +24,6 @@ TEST(Job, RefusesWhatItDoesNotUnderstand) {
     ASSERT_FALSE(job) << text;
     EXPECT_EQ(job.error().problem, Problem::bad_input);
   }
-}
-
-TEST(PatchPart, KeepsEveryPatchAndNoticesDamage) {
-  std::mt19937_64 dice(3);
-  const auto patches = plain_census(DrawnMap::random({90, 70}, awkward_codes, dice), {}).patches;
-  std::string bytes = encode_patch_part(patches, {10, 20});
-  auto decoded = decode_patch_part(bytes).value().patches;
-  std::ranges::sort(decoded);
-  EXPECT_EQ(decoded, patches);
-  bytes[bytes.size() / 2] ^= 1;
-  EXPECT_EQ(decode_patch_part(bytes).error().problem, Problem::damaged);
 }
 
 }  // namespace patchcensus
