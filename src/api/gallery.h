@@ -17,7 +17,7 @@ class Gallery {
  public:
   using Painter = std::function<Result<Response>(const MapPictures&)>;
 
-  explicit Gallery(Store& store) : store_(std::shared_ptr<Store>(), &store) {}
+  explicit Gallery(Store& store) : store_(borrowed(store)) {}
 
   // Answers later with what `paint` makes of the map in `folder`, or at once if too many wait.
   void answer(const SharedExchange& exchange, const std::string& folder, Painter paint);
@@ -30,7 +30,7 @@ class Gallery {
 
   [[nodiscard]] Result<std::shared_ptr<const MapPictures>> open(const std::string& folder);
 
-  std::shared_ptr<Store> store_;  // Not owned.
+  std::shared_ptr<Store> store_;
   Allowance waiting_{256};
   std::mutex mutex_;
   std::list<OpenMap> open_;  // The last used first.

@@ -7,6 +7,7 @@
 #include "census/patch_table.h"
 #include "control/store_layout.h"
 #include "regions/outlines.h"
+#include "store/promised.h"
 
 namespace patchcensus {
 namespace {
@@ -91,15 +92,6 @@ void with_result(const Call& call, const std::function<void(const JobRecord&, Re
   });
 }
 
-Result<std::string> read_outlines(Store& store, const std::string& key) {
-  const auto bytes = store.get(key);
-  if (!bytes && bytes.error().problem != Problem::not_found) return fail(bytes.error());
-  auto geojson = bytes ? outlines_as_geojson(*bytes) : fail(Problem::damaged, "is missing");
-  if (geojson) return geojson;
-  return fail(Problem::damaged, "The stored object {} {}; submit the job again.", key,
-              geojson.error().message);
-}
-
 }  // namespace
 
 void submit_census(const Call& call) {
@@ -179,7 +171,7 @@ void get_job_regions(const Call& call) {
       return call.refuse({Problem::not_found, "That job had no polygons; submit it with some."});
     }
     call.services.run_bulk([call, key = result_folder(job.id, job.attempt) + outlines_name] {
-      auto geojson = read_outlines(call.context().store, key);
+      auto geojson = read_promised(call.context().store, key, submit_again, outlines_as_geojson);
       if (!geojson) return explain_unreadable(call, geojson.error());
       call.exchange->respond(
           {200, {{"Content-Type", "application/geo+json"}}, std::move(*geojson)});

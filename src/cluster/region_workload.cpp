@@ -6,6 +6,7 @@
 #include "merge/summary_bytes.h"
 #include "metrics/totals_bytes.h"
 #include "regions/outlines.h"
+#include "store/promised.h"
 
 namespace patchcensus {
 namespace {
@@ -92,20 +93,10 @@ class RegionCensus final : public Workload {
 };
 
 Result<RegionSet> fetch_region_set(Store& store, const std::string& key, const Rect& window) {
-  const auto damaged = [&](std::string_view flaw) {
-    return fail(Problem::damaged, "The stored object {} {}; submit the job again.", key, flaw);
-  };
-  const auto bytes = store.get(key);
-  if (!bytes) {
-    return bytes.error().problem == Problem::not_found ? damaged("is missing")
-                                                       : fail(bytes.error());
-  }
-  if (!key.ends_with(region_set_key("", seal_of(*bytes)))) {
-    return damaged("does not match its checksum");
-  }
-  auto set = decode_region_set(*bytes, window);
-  if (!set) return damaged(set.error().message);
-  return set;
+  return read_promised(store, key, submit_again, [&](std::string_view bytes) -> Result<RegionSet> {
+    if (key.ends_with(region_set_key("", seal_of(bytes)))) return decode_region_set(bytes, window);
+    return fail(Problem::damaged, "does not match its checksum");
+  });
 }
 
 // An open region reaches into `rect` and beyond it, and is listed once.

@@ -30,12 +30,7 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order) {
   const auto* paint = std::get_if<PaintOrder>(&order.what);
   const auto& census = paint ? paint->census : std::get<CensusOrder>(order.what);
   TRY_ASSIGN(const auto map, sources_.get(census.map_folder, [&]() -> Result<Source> {
-    auto opened = PackedMap::open(store_, census.map_folder, cache_);
-    if (opened || opened.error().problem != Problem::not_found) return opened;
-    return fail(Problem::damaged,
-                "The stored object {}{} is missing; restore it or "
-                "import the map again.",
-                census.map_folder, manifest_name);
+    return PackedMap::open(store_, census.map_folder, cache_);
   }));
   const auto packed = std::static_pointer_cast<const PackedMap>(map);
   if (paint) return paint_workload(*paint, packed, store_);

@@ -4,6 +4,7 @@
 #include "cluster/working_for.h"
 #include "control/ending.h"
 #include "control/store_layout.h"
+#include "store/promised.h"
 
 namespace patchcensus {
 namespace {
@@ -20,13 +21,8 @@ Result<Manifest> make_durable(Store& store, const JobRecord& job, const std::str
   const ResultFile result{to_text(outcome.document, outcome.regions), outcome.table};
   TRY(write_result(store, result_folder(job.id, attempt), result));
   if (job.kind != JobKind::import) return Manifest{};
-  const std::string key = map_folder(job.id, attempt) + manifest_name;
-  TRY_ASSIGN(const std::string bytes, store.get(key));
-  return decode_manifest(bytes).map_error([&](const Error& flaw) {
-    return Error{
-        Problem::damaged,
-        fmt::format("The object {} in the store {}; import the map again.", key, flaw.message)};
-  });
+  return read_promised(store, map_folder(job.id, attempt) + manifest_name, import_again,
+                       decode_manifest);
 }
 
 }  // namespace

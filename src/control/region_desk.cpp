@@ -52,15 +52,8 @@ Result<RegionLayer> layer_for(Store& store, const Placing& placing, const std::s
 
 Result<StoredRegions> place_and_store(Store& store, const Placing& placing,
                                       const std::string& upload_id) {
-  const std::shared_ptr<Store> borrowed(std::shared_ptr<Store>(), &store);
-  const auto packed = PackedMap::open(borrowed, placing.map.folder);
-  if (!packed && packed.error().problem == Problem::not_found) {
-    return fail(Problem::damaged,
-                "The stored object {}{} is missing; restore it or import the map again.",
-                placing.map.folder, manifest_name);
-  }
-  if (!packed) return fail(packed.error());
-  const MapInfo& map = (*packed)->info();
+  TRY_ASSIGN(const auto packed, PackedMap::open(borrowed(store), placing.map.folder));
+  const MapInfo& map = packed->info();
   TRY(check_job(placing.job, map));
   TRY_ASSIGN(RegionLayer layer, layer_for(store, placing, map.crs_wkt));
   TRY(check_polygons(layer.regions));

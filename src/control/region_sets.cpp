@@ -4,6 +4,7 @@
 #include "control/maps.h"
 #include "control/store_layout.h"
 #include "ledger/keys.h"
+#include "store/promised.h"
 
 namespace patchcensus {
 namespace {
@@ -58,13 +59,13 @@ Result<> write_region_set(Store& store, const std::string& upload_id, std::strin
 }
 
 Result<std::string> read_region_set(Store& store, const RegionSetRecord& set) {
-  auto bytes = store.get(geojson_key(set.upload_id));
-  if (!bytes && bytes.error().problem != Problem::not_found) return bytes;
-  const auto body = unseal(geojson_tag, bytes ? *bytes : std::string_view());
-  if (body && checksum(*body) == set.checksum) return std::string(*body);
-  return fail(Problem::damaged,
-              "The object {} in the store is missing or damaged; upload the regions {} again.",
-              geojson_key(set.upload_id), set.name);
+  const auto decode = [&](std::string_view bytes) -> Result<std::string> {
+    TRY_ASSIGN(const std::string_view body, unseal(geojson_tag, bytes));
+    if (checksum(body) == set.checksum) return std::string(body);
+    return fail(Problem::damaged, "holds other regions");
+  };
+  return read_promised(store, geojson_key(set.upload_id),
+                       fmt::format("upload the regions {} again", set.name), decode);
 }
 
 // Sending the same again succeeds, so a client may retry.

@@ -4,21 +4,9 @@
 #include "packed/block.h"
 #include "packed/overview.h"
 #include "packed/shrink.h"
+#include "store/promised.h"
 
 namespace patchcensus {
-namespace {
-
-template <class Decode>
-Result<Cells> read_picture(Store& store, const std::string& key, Decode decode) {
-  const auto bytes = store.get(key);
-  if (!bytes && bytes.error().problem != Problem::not_found) return fail(bytes.error());
-  Result<Cells> cells = bytes ? decode(*bytes) : fail(Problem::damaged, "is missing");
-  if (cells) return cells;
-  return fail(Problem::damaged, "The stored object {} {}; restore it or import the map again.", key,
-              cells.error().message);
-}
-
-}  // namespace
 
 int MapPictures::top_level() const {
   const Shape shape = map_->info().shape;
@@ -59,8 +47,8 @@ Result<Cells> MapPictures::view_of(size_t index) const {
   const PackEntry& pack = manifest().packs[index];
   const Rect rect = shrunk(manifest().grid().rect_of(index), view_level);
   if (pack.uniform) return filled_with(*pack.uniform, rect);
-  return read_picture(*store_, folder_ + view_name(index, pack),
-                      [&](std::string_view bytes) { return decode_view(bytes, rect, pack); });
+  return read_promised(*store_, folder_ + view_name(index, pack), import_again,
+                       [&](std::string_view bytes) { return decode_view(bytes, rect, pack); });
 }
 
 Result<const Cells*> MapPictures::overview_at(int level) const {
@@ -68,7 +56,7 @@ Result<const Cells*> MapPictures::overview_at(int level) const {
   const int first = stamp_level(map_->info().shape);
   if (overviews_.empty()) {
     const auto decode = [&](std::string_view bytes) { return decode_overview(bytes, manifest()); };
-    TRY_ASSIGN(Cells whole, read_picture(*store_, folder_ + overview_name, decode));
+    TRY_ASSIGN(Cells whole, read_promised(*store_, folder_ + overview_name, import_again, decode));
     overviews_[first] = std::move(whole);
   }
   if (!overviews_.contains(level)) overviews_[level] = shrink(overviews_[first], level - first);

@@ -5,13 +5,13 @@
 #include "grid/paste.h"
 #include "packed/block.h"
 #include "store/file_reader.h"
+#include "store/promised.h"
 
 namespace patchcensus {
 namespace {
 
 tl::unexpected<Error> damaged(const std::string& key, std::string_view flaw) {
-  return fail(Problem::damaged, "The stored object {} {}; restore it or import the map again.", key,
-              flaw);
+  return damaged_object(key, flaw, import_again);
 }
 
 thread_local BytesRead bytes_read;
@@ -27,12 +27,10 @@ struct HeldPack {
 
 Result<std::unique_ptr<PackedMap>> PackedMap::open(std::shared_ptr<Store> store, std::string folder,
                                                    std::shared_ptr<DiskCache> cache) {
-  const std::string key = folder + manifest_name;
-  TRY_ASSIGN(const std::string bytes, store->get(key));
-  auto manifest = decode_manifest(bytes);
-  if (!manifest) return damaged(key, manifest.error().message);
+  TRY_ASSIGN(Manifest manifest,
+             read_promised(*store, folder + manifest_name, import_again, decode_manifest));
   return std::unique_ptr<PackedMap>(
-      new PackedMap(std::move(store), std::move(cache), std::move(folder), std::move(*manifest)));
+      new PackedMap(std::move(store), std::move(cache), std::move(folder), std::move(manifest)));
 }
 
 std::optional<Code> PackedMap::uniform_code(const Rect& rect) const {
@@ -147,9 +145,8 @@ Result<> PackedMap::read_object(const std::string& key,
 }
 
 Result<std::string> PackedMap::fetch(const std::string& key) const {
-  auto bytes = store_->get(key);
+  auto bytes = get_promised(*store_, key, import_again);
   if (bytes) bytes_read.from_store += bytes->size();
-  if (!bytes && bytes.error().problem == Problem::not_found) return damaged(key, "is missing");
   return bytes;
 }
 

@@ -14,7 +14,7 @@ namespace patchcensus {
 // An object that is damaged or missing is Problem::damaged, and the sentence names it.
 class PackedMap final : public CellSource {
  public:
-  // `folder` is empty or ends in a slash. Without a manifest there, it is Problem::not_found.
+  // `folder` is empty or ends in a slash.
   [[nodiscard]] static Result<std::unique_ptr<PackedMap>> open(
       std::shared_ptr<Store> store, std::string folder, std::shared_ptr<DiskCache> cache = {});
 

@@ -1,6 +1,7 @@
 #include "paint/stored.h"
 
 #include "merge/summary_bytes.h"
+#include "store/promised.h"
 
 namespace patchcensus {
 namespace {
@@ -25,15 +26,13 @@ std::string name_of(const PieceName& piece) {
 template <class Decode>
 auto load(Store& store, const std::string& key, FormatTag tag, Decode decode)
     -> Result<decltype(decode(std::declval<Reader&>(), 0))> {
-  const auto bytes = store.get(key);
-  if (!bytes && bytes.error().problem != Problem::not_found) return fail(bytes.error());
-  if (const auto body = bytes.and_then([&](const auto& sealed) { return unseal(tag, sealed); })) {
-    Reader in(*body);
-    auto value = decode(in, seal_of(*bytes));
-    if (in.finished()) return value;
-  }
-  return fail(Problem::damaged, "The object {} in the store is {}; submit the job again.", key,
-              bytes ? "damaged" : "missing");
+  TRY_ASSIGN(const std::string bytes, get_promised(store, key, submit_again));
+  const auto body = unseal(tag, bytes);
+  if (!body) return damaged_object(key, body.error().message, submit_again);
+  Reader in(*body);
+  auto value = decode(in, seal_of(bytes));
+  if (in.finished()) return value;
+  return damaged_object(key, "is not a well-formed part of this labelled map", submit_again);
 }
 
 LabelLayout read_layout(Reader& in) {

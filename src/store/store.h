@@ -49,6 +49,11 @@ class Store {
       const std::string& folder) = 0;
 };
 
+// For those who take a share of a store, where that store outlives them anyway.
+[[nodiscard]] inline std::shared_ptr<Store> borrowed(Store& store) {
+  return {std::shared_ptr<Store>(), &store};
+}
+
 struct StoreSettings {
   std::string location;  // A folder that exists, or "s3://bucket/prefix".
 

@@ -1,0 +1,33 @@
+// Objects that a record or a manifest says are in the store. For one of those to be missing is
+// damage, as it is for it to be altered, and the sentence names the object.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "store/store.h"
+
+namespace patchcensus {
+
+// How the sentence ends, for a part of a map and for what a job wrote or was given.
+inline constexpr std::string_view import_again = "restore it or import the map again";
+inline constexpr std::string_view submit_again = "submit the job again";
+
+// `flaw` is a phrase that can follow the object's name, such as "is cut short".
+[[nodiscard]] tl::unexpected<Error> damaged_object(std::string_view key, std::string_view flaw,
+                                                   std::string_view remedy);
+
+[[nodiscard]] Result<std::string> get_promised(Store& store, const std::string& key,
+                                               std::string_view remedy);
+
+// What `decode` makes of the bytes. Its error's message is such a phrase.
+template <class Decode>
+[[nodiscard]] auto read_promised(Store& store, const std::string& key, std::string_view remedy,
+                                 Decode decode) -> decltype(decode(std::string_view())) {
+  TRY_ASSIGN(const std::string bytes, get_promised(store, key, remedy));
+  auto value = decode(bytes);
+  if (!value) return damaged_object(key, value.error().message, remedy);
+  return value;
+}
+
+}  // namespace patchcensus
