@@ -80,19 +80,20 @@ std::optional<size_t> Surveyor::graph_for(const Rect& region) const {
 Result<Summary> Surveyor::label_from_graph(size_t pack, const Rect& region) {
   thread_local LoadedGraph graph;
   TRY(packed_->read_graph(pack, job_.reclass, frame_.rule, graph));
-  Result<> kept;
-  auto summary =
-      label_graph(graph, region, frame_, job_.reclass, findings_, [&](const PatchBatch& batch) {
-        tally_.absorb(batch);
-        if (hooks_.patches && kept) kept = keep(batch);
-      });
-  TRY(kept);
+  auto summary = label_graph(graph, region, frame_, job_.reclass, findings_, batch_sink());
   if (!summary) {
     return fail(Problem::damaged, "The graph of pack {} is malformed; import the map again.", pack);
   }
   ++tiles_labeled_;
   if (hooks_.progress) hooks_.progress(region.cell_count());
   return settled(std::move(*summary));
+}
+
+BatchSink Surveyor::batch_sink() {
+  return [this](const PatchBatch& batch) {
+    tally_.absorb(batch);
+    if (hooks_.patches && batches_kept_) batches_kept_ = keep(batch);
+  };
 }
 
 Result<> Surveyor::keep(PatchBatch batch) {
@@ -121,7 +122,7 @@ Result<Summary> Surveyor::label_tiles(const Cells& cells, const Cells& cores, co
     return settled(labeler.label_tile(cells, cores, region, frame_, findings_));
   }
   thread_local Labeler labeler;
-  return settled(labeler.label_tile(cells, region, frame_, findings_));
+  return settled(labeler.label_tile(cells, region, frame_, findings_, batch_sink()));
 }
 
 Result<Summary> Surveyor::join(const Summary& first, const Summary& second) {
@@ -134,6 +135,7 @@ Result<Summary> Surveyor::settled(Summary summary) {
 }
 
 Result<> Surveyor::settle(Findings& findings) {
+  TRY(batches_kept_);
   if (hooks_.patches) {
     const CellSize& cell = source_.info().cell;
     std::ranges::copy_if(findings.closed, std::back_inserter(kept_),

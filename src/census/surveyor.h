@@ -49,6 +49,7 @@ class Surveyor {
 
  private:
   Result<Summary> label_from_graph(size_t pack, const Rect& region);
+  BatchSink batch_sink();
   Result<> keep(PatchBatch batch);
   Result<Summary> label_cells(const Rect& region);
   Result<Summary> label_tiles(const Cells& cells, const Cells& cores, const Rect& region);
@@ -63,6 +64,7 @@ class Surveyor {
   Tally tally_;
   Findings findings_;
   std::vector<Patch> kept_;
+  Result<> batches_kept_;  // The first failure to keep one.
   uint64_t tiles_labeled_ = 0;
 };
 

@@ -6,9 +6,6 @@
 
 namespace patchcensus {
 
-// Takes the patches that the pack encloses, a class at a time.
-using BatchSink = std::function<void(const PatchBatch&)>;
-
 // Nothing if the graph is malformed, or not one of `rect`.
 // Requires: `graph` was loaded with this reclass and the frame's rule.
 [[nodiscard]] std::optional<Summary> label_graph(const LoadedGraph& graph, const Rect& rect,

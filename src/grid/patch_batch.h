@@ -1,6 +1,7 @@
 // Many patches of one class within one square of 4096 cells, as columns for vector code.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -55,5 +56,8 @@ void for_all_patches(const PatchBatch& batch, auto take) {
     if (count > 0) take(std::span<const Patch>(patches.data(), count));
   }
 }
+
+// Takes the patches that a tile or a pack encloses, a class at a time.
+using BatchSink = std::function<void(const PatchBatch&)>;
 
 }  // namespace patchcensus

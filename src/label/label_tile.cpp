@@ -1,16 +1,56 @@
 #include "label/label_tile.h"
 
+#include <span>
 #include <utility>
 
 #include "base/check.h"
+#include "base/room.h"
 #include "label/weigh.h"
 
 namespace patchcensus {
+namespace {
+
+static_assert(max_tile_side == 1 << batch_side_bits);
+
+Patch patch_of(const LabelSums& sums, Code code, const Rect& tile) {
+  return {.first = place_of(tile.col + sums.first() % max_tile_side,
+                            tile.row + sums.first() / max_tile_side),
+          .area_cells = sums.cells(),
+          .perimeter_faces = 2 * uint64_t{sums.half_faces()},
+          .upright_faces = 2 * uint64_t{sums.runs()},
+          .code = code};
+}
+
+template <class PatchOfRun>
+void trace_rims(const Scan& scan, const PatchOfRun& patch_of_run, Summary& summary) {
+  const auto trace_row = [&](size_t row, Rim& rim) {
+    const uint32_t end = scan.first_run[row + 1];
+    for (uint32_t run = scan.first_run[row]; run < end; ++run) {
+      const int64_t end_col = run + 1 < end ? scan.run_col[run + 1] : summary.rect.cols;
+      extend(rim, {static_cast<uint32_t>(end_col - scan.run_col[run]), patch_of_run(run)});
+    }
+  };
+  trace_row(0, summary.rims[north]);
+  trace_row(summary.rect.rows - 1, summary.rims[south]);
+  for (int64_t row = 0; row < summary.rect.rows; ++row) {
+    extend(summary.rims[west], {1, patch_of_run(scan.first_run[row])});
+    extend(summary.rims[east], {1, patch_of_run(scan.first_run[row + 1] - 1)});
+  }
+}
+
+}  // namespace
 
 Summary Labeler::label_tile(const Cells& cells, const Rect& tile, const Frame& frame,
-                            Findings& findings) {
-  Summary summary = find_patches(cells, tile, frame.rule, findings);
-  if (frame.ground != nullptr) weigh_patches(*this, cells, *frame.ground, summary, findings);
+                            Findings& findings, const BatchSink& enclosed) {
+  Summary summary{.rect = tile};
+  if (frame.ground != nullptr) {
+    summary = find_patches(cells, tile, frame.rule, findings);
+    weigh_patches(*this, cells, *frame.ground, summary, findings);
+  } else {
+    scan_and_add_up(cells, tile, frame.rule, findings);
+    open_rim_patches(cells.palette, summary);
+    hand_over_the_rest(cells.palette, tile, enclosed);
+  }
   drop_outer_rims(summary, frame, findings);
   close_enclosed_patches(summary, findings);
   return summary;
@@ -18,48 +58,94 @@ Summary Labeler::label_tile(const Cells& cells, const Rect& tile, const Frame& f
 
 Summary Labeler::find_patches(const Cells& cells, const Rect& tile, Connectivity rule,
                               Findings& findings) {
-  scan_tile(cells, tile, rule, scan_);
+  scan_and_add_up(cells, tile, rule, findings);
   Summary summary{.rect = tile};
-  add_up_patches(cells, summary, findings);
-  collect_edges(cells.palette, findings);
-  trace_rims(summary);
+  summary.open.reserve(scan_.labels);
+  patch_of_label_.resize(scan_.labels);
+  for (uint32_t label = 0; label < scan_.labels; ++label) {
+    const Code code = cells.palette[scan_.sums[label].byte()];
+    if (code == no_data) {
+      patch_of_label_[label] = no_patch;
+    } else if (root_of_label_[label] != label) {
+      patch_of_label_[label] = patch_of_label_[root_of_label_[label]];
+    } else {
+      patch_of_label_[label] = static_cast<uint32_t>(summary.open.size());
+      summary.open.push_back(patch_of(scan_.sums[label], code, tile));
+    }
+  }
+  trace_rims(
+      scan_, [&](uint32_t run) { return patch_of_run(run); }, summary);
   return summary;
 }
 
-void Labeler::add_up_patches(const Cells& cells, Summary& summary, Findings& findings) {
-  const Rect& tile = summary.rect;
-  std::array<bool, 256> seen{};
+// Leaves each patch's sums at its first label, and none at its others.
+void Labeler::scan_and_add_up(const Cells& cells, const Rect& tile, Connectivity rule,
+                              Findings& findings) {
+  scan_tile(cells, tile, rule, scan_);
+  root_of_label_.resize(scan_.labels);
   bytes_seen_.clear();
-  patch_of_label_.resize(scan_.labels);
-  summary.open.reserve(scan_.labels);
   uint64_t cells_counted = 0;
-  for (uint32_t label = 0; label < scan_.labels; ++label) {
-    const LabelSums& sums = scan_.sums[label];
-    uint32_t& index = patch_of_label_[label];
-    if (const uint32_t parent = scan_.patches.parent(label); parent != label) {
-      index = patch_of_label_[parent];
-    } else {
-      const int64_t col = tile.col + (sums.first & 0xffff);
-      const int64_t row = tile.row + (sums.first >> 16);
-      const uint8_t byte = *cells.at(col, row);
-      if (!std::exchange(seen[byte], true)) bytes_seen_.push_back(byte);
-      const Code code = cells.palette[byte];
-      index = code == no_data ? no_patch : static_cast<uint32_t>(summary.open.size());
-      if (code != no_data) summary.open.push_back({.first = place_of(col, row), .code = code});
-    }
-    cells_counted += sums.cells;
-    if (index == no_patch) {
-      findings.no_data_cells += sums.cells;
-      continue;
-    }
-    // A run has two upright faces, and two level ones for each cell, less those in contact.
-    Patch& patch = summary.open[index];
-    patch.area_cells += sums.cells;
-    patch.upright_faces += 2 * uint64_t{sums.runs};
-    patch.perimeter_faces += 2 * (uint64_t{sums.runs} + sums.cells - sums.contact_faces);
+  uint64_t no_data_cells = 0;
+  for (uint32_t label = 0, labels = scan_.labels; label < labels; ++label) {
+    root_of_label_[label] = label;
+    const uint32_t root = root_of_label_[label] = root_of_label_[scan_.patches.parent(label)];
+    const LabelSums own = scan_.sums[label];
+    scan_.sums[label] = {own.byte_and_first};
+    scan_.sums[root].contact_faces += own.contact_faces;
+    scan_.sums[root].runs_and_cells += own.runs_and_cells;
+    if (labels_of_byte_[own.byte()]++ == 0) bytes_seen_.push_back(own.byte());
+    cells_counted += own.cells();
+    no_data_cells += cells.palette[own.byte()] == no_data ? own.cells() : 0;
   }
   CHECK(cells_counted == tile.cell_count(), "labeling {} counted {} cells", to_string(tile),
         cells_counted);
+  findings.no_data_cells += no_data_cells;
+  collect_edges(cells.palette, findings);
+
+  uint32_t slots = 0;
+  for (const uint8_t byte : bytes_seen_) {
+    first_slot_[byte] = slots;
+    slots += std::exchange(labels_of_byte_[byte], 0);
+  }
+}
+
+// Takes their sums out of the scan.
+void Labeler::open_rim_patches(const Palette& palette, Summary& summary) {
+  patch_of_label_.resize(scan_.labels);
+  const auto open = [&](uint32_t run) {
+    const uint32_t root = root_of_label_[scan_.run_label[run]];
+    if (LabelSums& sums = scan_.sums[root]; sums.runs_and_cells != 0) {
+      const Code code = palette[sums.byte()];
+      patch_of_label_[root] =
+          code == no_data ? no_patch : static_cast<uint32_t>(summary.open.size());
+      if (code != no_data) summary.open.push_back(patch_of(sums, code, summary.rect));
+      sums.runs_and_cells = 0;
+    }
+    return patch_of_label_[root];
+  };
+  trace_rims(scan_, open, summary);
+}
+
+// A label without sums is written too, and then written over.
+void Labeler::hand_over_the_rest(const Palette& palette, const Rect& tile,
+                                 const BatchSink& enclosed) {
+  for (auto& column : columns_) make_room(column, scan_.labels);
+  auto& [first, cells, half_faces, half_upright_faces] = columns_;
+  for (const uint8_t byte : bytes_seen_) next_slot_[byte] = first_slot_[byte];
+  for (const LabelSums sums : std::span(scan_.sums).first(scan_.labels)) {
+    const uint32_t slot = next_slot_[sums.byte()];
+    next_slot_[sums.byte()] = slot + (sums.runs_and_cells != 0 ? 1 : 0);
+    first[slot] = sums.first();
+    cells[slot] = sums.cells();
+    half_faces[slot] = sums.half_faces();
+    half_upright_faces[slot] = sums.runs();
+  }
+  for (const uint8_t byte : bytes_seen_) {
+    const uint32_t at = first_slot_[byte];
+    if (palette[byte] == no_data || next_slot_[byte] == at) continue;
+    enclosed({palette[byte], place_of(tile.col, tile.row), next_slot_[byte] - at, &first[at],
+              &cells[at], &half_faces[at], &half_upright_faces[at]});
+  }
 }
 
 void Labeler::collect_edges(const Palette& palette, Findings& findings) {
@@ -72,22 +158,6 @@ void Labeler::collect_edges(const Palette& palette, Findings& findings) {
         findings.add_edge(palette[a], palette[b], faces, false);
       }
     }
-  }
-}
-
-void Labeler::trace_rims(Summary& summary) const {
-  const auto trace_row = [&](size_t row, Rim& rim) {
-    const uint32_t end = scan_.first_run[row + 1];
-    for (uint32_t run = scan_.first_run[row]; run < end; ++run) {
-      const int64_t end_col = run + 1 < end ? scan_.run_col[run + 1] : summary.rect.cols;
-      extend(rim, {static_cast<uint32_t>(end_col - scan_.run_col[run]), patch_of_run(run)});
-    }
-  };
-  trace_row(0, summary.rims[north]);
-  trace_row(summary.rect.rows - 1, summary.rims[south]);
-  for (int64_t row = 0; row < summary.rect.rows; ++row) {
-    extend(summary.rims[west], {1, patch_of_run(scan_.first_run[row])});
-    extend(summary.rims[east], {1, patch_of_run(scan_.first_run[row + 1] - 1)});
   }
 }
 

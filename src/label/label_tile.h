@@ -1,6 +1,7 @@
 // From a tile's cells to its summary.
 #pragma once
 
+#include "grid/patch_batch.h"
 #include "grid/summary.h"
 #include "label/scan.h"
 
@@ -9,9 +10,10 @@ namespace patchcensus {
 // Keeps its memory from tile to tile. One for each thread.
 class Labeler {
  public:
+  // A patch that it closes goes either to `enclosed`, as most do, or to the findings.
   // Requires: `tile` lies within `cells` and the frame, and no class has two bytes (see regroup).
   [[nodiscard]] Summary label_tile(const Cells& cells, const Rect& tile, const Frame& frame,
-                                   Findings& findings);
+                                   Findings& findings, const BatchSink& enclosed);
 
   // The same before any patch is closed: every patch of the tile in row-major order, and all four
   // rims. Until the next call, scan() and patch_of_run() tell which cells each patch has.
@@ -24,13 +26,22 @@ class Labeler {
   }
 
  private:
-  void add_up_patches(const Cells& cells, Summary& summary, Findings& findings);
+  void scan_and_add_up(const Cells& cells, const Rect& tile, Connectivity rule, Findings& findings);
   void collect_edges(const Palette& palette, Findings& findings);
-  void trace_rims(Summary& summary) const;
+  void open_rim_patches(const Palette& palette, Summary& summary);
+  void hand_over_the_rest(const Palette& palette, const Rect& tile, const BatchSink& enclosed);
 
   Scan scan_;
+  std::vector<uint32_t> root_of_label_;
   std::vector<uint32_t> patch_of_label_;
   std::vector<uint8_t> bytes_seen_;
+  std::array<uint32_t, 256> labels_of_byte_{};  // Zeros between tiles.
+
+  // The columns of the batches. Each byte has a stretch of them, with a slot for each of its
+  // labels.
+  std::array<std::vector<uint32_t>, 4> columns_;
+  std::array<uint32_t, 256> first_slot_{};
+  std::array<uint32_t, 256> next_slot_{};
 };
 
 // The summary of a rectangle of any size that one code, or no_data, fills.

@@ -1,11 +1,9 @@
 // The one pass over a tile's cells. It finds the runs of all classes at once and gives each a
 // provisional label, in the manner of Light Speed Labeling (Lacassagne and Zavidovique).
 //
-//     above   a a a b b b a a       Vector compares mark where runs start. Between two marks of
-//     row     a a b b a a a a       either row lies a segment: a contact if the bytes agree, and
-//             ^   ^ ^ ^   ^         otherwise an edge. A run inherits a label through a contact,
-//                                   and only its further contacts cost a union.
-// No step branches on the cells, as a mispredicted branch costs more than a whole run.
+// A run inherits a label from the row above through its first contact (label/segments-inl.h), and
+// only its further contacts cost a union. No step branches on the cells, as a mispredicted branch
+// costs more than a whole run.
 #pragma once
 
 #include <cstdint>
@@ -17,14 +15,23 @@
 
 namespace patchcensus {
 
-// Keeps a column within 16 bits, and a label's sums within 32.
+// Keeps a row and a column within 12 bits each, and a label's sums within 32.
 inline constexpr int64_t max_tile_side = 4096;
 
 struct LabelSums {
-  uint32_t first = 0;  // Row << 16 | column, within the tile.
-  uint32_t cells = 0;
-  uint32_t runs = 0;
-  uint32_t contact_faces = 0;  // Faces shared with the same class in the row above.
+  static constexpr uint64_t one_run = uint64_t{1} << 32;
+
+  uint32_t byte_and_first = 0;  // Byte << 24 | row << 12 | column, within the tile.
+  uint32_t contact_faces = 0;   // Faces shared with the same class in the row above.
+  uint64_t runs_and_cells = 0;  // One addition counts both.
+
+  [[nodiscard]] uint8_t byte() const { return byte_and_first >> 24; }
+  [[nodiscard]] uint32_t first() const { return byte_and_first & 0xffffff; }
+  [[nodiscard]] uint32_t runs() const { return static_cast<uint32_t>(runs_and_cells / one_run); }
+  [[nodiscard]] uint32_t cells() const { return static_cast<uint32_t>(runs_and_cells % one_run); }
+
+  // A run has two upright faces, and two level ones for each cell, less those in contact.
+  [[nodiscard]] uint32_t half_faces() const { return runs() + cells() - contact_faces; }
 };
 
 // Working memory and result in one, so that tile after tile allocates nothing.
@@ -42,16 +49,10 @@ struct Scan {
   std::vector<uint32_t> upright_faces = std::vector<uint32_t>(256 * 256);
   std::vector<uint32_t> level_faces = std::vector<uint32_t>(256 * 256);
 
-  struct Contact {
-    uint32_t run_above;
-    uint16_t run;  // Within its row.
-    uint16_t faces;
-  };
   struct Join {
     uint32_t a;
     uint32_t b;
   };
-  std::vector<Contact> contacts;
   std::vector<Join> joins;
 };
 

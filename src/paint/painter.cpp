@@ -108,7 +108,8 @@ class Painter {
     std::vector<Summary> summaries;
     for (const Rect& sheet : cutting.parts) {
       Findings unused;
-      summaries.push_back(labeler.label_tile(cells, sheet, frame_, unused));
+      summaries.push_back(
+          labeler.label_tile(cells, sheet, frame_, unused, [](const PatchBatch&) {}));
     }
     TRY_ASSIGN(const auto rims, hand_down(std::move(rim), std::move(summaries),
                                           cutting.merges_after, frame_, label_of_));

@@ -56,7 +56,11 @@ std::vector<Patch> patches_by_tiles(const Cells& cells, int64_t tile, Connectivi
   Findings findings;
   const std::function<Summary(const Rect&)> survey = [&](const Rect& rect) {
     if (std::max(rect.cols, rect.rows) <= tile) {
-      return labeler.label_tile(cells, rect, {cells.rect(), rule}, findings);
+      return labeler.label_tile(cells, rect, {cells.rect(), rule}, findings,
+                                [&](const auto& batch) {
+                                  for (size_t i = 0; i < batch.size; ++i)
+                                    findings.closed.push_back(batch.at(i));
+                                });
     }
     // Any cut, so that every order of merges turns up.
     const bool upright = rect.rows == 1 || (rect.cols > 1 && dice() % 2 == 0);
