@@ -72,6 +72,10 @@ class Census final : public Workload {
     });
   }
 
+  [[nodiscard]] bool has_cached(const Rect& rect) const override {
+    return map_->has_cached(map_->manifest().grid().touching(rect));
+  }
+
   [[nodiscard]] bool warm(uint32_t pool, const PlanSettings& plan,
                           const LeafWatch& watch) const override {
     std::vector<size_t> packs;

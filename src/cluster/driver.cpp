@@ -33,7 +33,21 @@ Driver::Driver(Station& station, DriverSettings settings)
 
 void Driver::start(const Order& order, std::function<void(Result<Outcome>)> done) {
   jobs_[order.job_id] = std::make_shared<Drive>(Drive{order, std::move(done)});
+  const auto* census = std::get_if<CensusOrder>(&order.what);
+  if (census && !order.urgent) expect_jobs_on(census->map_folder);
   place_jobs();
+}
+
+void Driver::expect_jobs_on(const std::string& map_folder) {
+  if (std::exchange(likely_map_, map_folder) != map_folder) forewarned_.clear();
+}
+
+// Answering a worker's presence reaches those that join later too. A running job needs the store's
+// bandwidth for itself.
+void Driver::send_forecast(Lane lane, const Presence& worker) {
+  if (likely_map_.empty() || !jobs_.empty()) return;
+  if (std::exchange(forewarned_[worker.name], worker.address) == worker.address) return;
+  station_.engine.send(lane, worker.address, encode(Forecast{likely_map_, settings_.plan}));
 }
 
 void Driver::tick() {
@@ -112,8 +126,10 @@ void Driver::on_message(Lane lane, std::string bytes) {
   if (!presence) return leads_.deliver(lane, *message);
   if (presence->leaving) {
     workers_[lane].erase(presence->name);
+    forewarned_.erase(presence->name);
   } else {
     workers_[lane][presence->name] = {station_.loop.now(), presence->pool};
+    send_forecast(lane, *presence);
   }
 }
 
@@ -150,6 +166,8 @@ void Driver::end_pass(Drive& drive, Outcome outcome, const Effort& effort) {
     drive.root.reset();
     return place_jobs();
   }
+  if (const auto* import = std::get_if<ImportOrder>(&drive.order.what))
+    expect_jobs_on(import->map_folder);
   add_effort(drive.outcome.document["run"], drive.effort, *drive.root);
   finish(drive, std::move(drive.outcome));
 }

@@ -53,6 +53,8 @@ class Driver final : public Runner, public EngineListener {
   [[nodiscard]] PlanSettings plan_for_now() const;
   void tick();
   void place_jobs();
+  void expect_jobs_on(const std::string& map_folder);
+  void send_forecast(Lane lane, const Presence& worker);
   [[nodiscard]] std::optional<Lane> best_lane() const;
   [[nodiscard]] size_t workers_on(Lane lane) const;
   void conclude(const std::shared_ptr<Drive>& drive, const std::shared_ptr<const Product>& product);
@@ -67,6 +69,9 @@ class Driver final : public Runner, public EngineListener {
   // For each lane that is up, when each worker was last heard on it.
   std::map<Lane, std::map<std::string, Heard>> workers_;
   Instant listening_since_;
+
+  std::string likely_map_;  // The folder of the last one imported, or counted at large.
+  std::map<std::string, std::string> forewarned_;  // Of it: each worker's address, by its name.
 };
 
 }  // namespace patchcensus

@@ -114,10 +114,14 @@ void Lead::review(uint32_t part) {
   spdlog::debug("job {}, leaves {}+{}: published{}, retry {}", order_.job_id, branch.first_leaf,
                 branch.leaves, where == Slot::Publish::home ? "" : " as spare", slot.retries());
   const bool is_spare = where == Slot::Publish::spare;
-  station_.engine.enqueue(
-      lane_, is_spare ? spare_queue : home,
-      encode(Task{
-          station_.address, {id_, part}, order_, plan_, branch, is_spare || slot.retries() > 0}));
+  station_.engine.enqueue(lane_, is_spare ? spare_queue : home,
+                          encode(Task{station_.address,
+                                      {id_, part},
+                                      order_,
+                                      plan_,
+                                      branch,
+                                      is_spare || slot.retries() > 0,
+                                      slot.needs_cache()}));
 }
 
 bool Lead::on_beat(const Beat& beat) {

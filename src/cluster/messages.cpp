@@ -30,16 +30,17 @@ auto fields_of(T& v) {
                     v.largest_answer_bytes);
   }
   if constexpr (is_same_v<Plain, Task>)
-    return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy);
+    return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.needs_cache);
   if constexpr (is_same_v<Plain, Beat>)
     return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.is_bystander, v.asks,
-                    v.next_in_ms);
+                    v.offers, v.next_in_ms);
   if constexpr (is_same_v<Plain, PartAnswer>)
     return std::tie(v.worker, v.ticket, v.effort, v.bytes);
   if constexpr (is_same_v<Plain, Failure>) return std::tie(v.worker, v.ticket, v.error, v.is_final);
   if constexpr (is_same_v<Plain, HandBack>) return std::tie(v.worker, v.ticket);
   if constexpr (is_same_v<Plain, Ruling>) return std::tie(v.lead_address, v.ticket, v.is_wanted);
-  if constexpr (is_same_v<Plain, Presence>) return std::tie(v.name, v.leaving, v.pool);
+  if constexpr (is_same_v<Plain, Presence>) return std::tie(v.name, v.leaving, v.pool, v.address);
+  if constexpr (is_same_v<Plain, Forecast>) return std::tie(v.map_folder, v.plan);
 }
 
 template <class T>
@@ -88,6 +89,10 @@ void get(Reader& in, T& value) {
   }
 }
 
+bool is_usable(const PlanSettings& plan) {
+  return plan.pools > 0 && plan.fan_in > 1;
+}
+
 }  // namespace
 
 void Effort::operator+=(const Effort& other) {
@@ -115,9 +120,9 @@ std::optional<Message> decode_message(std::string_view sealed) {
   Message message;
   get(in, message);
   if (const auto* task = std::get_if<Task>(&message)) {
-    in.require(task->plan.pools > 0 && task->plan.fan_in > 1 && task->branch.leaves > 0 &&
-               !task->branch.rect.empty());
+    in.require(is_usable(task->plan) && task->branch.leaves > 0 && !task->branch.rect.empty());
   }
+  if (const auto* forecast = std::get_if<Forecast>(&message)) in.require(is_usable(forecast->plan));
   return in.finished() ? std::optional(std::move(message)) : std::nullopt;
 }
 

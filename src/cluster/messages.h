@@ -12,7 +12,7 @@ namespace patchcensus {
 
 // Changes with any format that workers read or write, and with anything that changes an answer or
 // a plan. The engine keeps each version's queues apart.
-inline constexpr uint32_t format_version = 11;
+inline constexpr uint32_t format_version = 12;
 
 // Names one part of one lead, within the process that the lead runs in.
 struct Ticket {
@@ -22,6 +22,7 @@ struct Ticket {
   bool operator==(const Ticket&) const = default;
 };
 
+// It comes from a queue, or as a message to a pool: an offer to whoever has it cached.
 struct Task {
   std::string reply_to;
   Ticket ticket;
@@ -29,6 +30,7 @@ struct Task {
   PlanSettings plan;
   Branch branch;
   bool is_copy = false;  // Of one published before. It may well be stale, so the worker asks first.
+  bool needs_cache = false;  // A worker that lacks it offers it to its pool before fetching it.
 };
 
 // "I hold this task." Sent on taking it, and then as often as tempo.h says.
@@ -39,6 +41,7 @@ struct Beat {
   std::string waiting_for;
   bool is_bystander = false;  // "If I die now, it may be another job's doing."
   bool asks = false;          // "Is it still wanted?"
+  bool offers = false;        // "I would have to fetch it, so prefer anyone else who asks."
   uint16_t next_in_ms = 0;
 };
 
@@ -87,9 +90,16 @@ struct Presence {
   std::string name;
   bool leaving = false;
   uint32_t pool = 0;
+  std::string address;
 };
 
-using Message = std::variant<Task, Beat, PartAnswer, Failure, HandBack, Ruling, Presence>;
+// From a control node to a worker: "the next jobs will likely be on this map, so cache your share."
+struct Forecast {
+  std::string map_folder;
+  PlanSettings plan;
+};
+
+using Message = std::variant<Task, Beat, PartAnswer, Failure, HandBack, Ruling, Presence, Forecast>;
 
 [[nodiscard]] std::string encode(const Message& message);
 

@@ -117,6 +117,9 @@ void Slot::ask_again(Instant when) {
 
 bool Slot::on_beat(const Beat& beat, Instant now) {
   vanished_workers_.erase(beat.worker);
+  if (!holders_.contains(beat.worker) && !beat.offers) {
+    std::erase_if(holders_, [](const auto& holder) { return holder.second.offers; });
+  }
   // A stranger who took a spare copy must not shut out the pool, which has the leaf in its cache.
   const size_t room = holders_wanted_ + (is_leaf_ && spare_copies_ > 0 ? 1 : 0);
   if (filled_ || (!holders_.contains(beat.worker) && holders_.size() >= room)) return false;
@@ -126,6 +129,7 @@ bool Slot::on_beat(const Beat& beat, Instant now) {
   holder.heard = now;
   holder.beat_period = std::chrono::milliseconds(beat.next_in_ms);
   holder.is_bystander = beat.is_bystander;
+  holder.offers = beat.offers;
   if (beat.cells_done > cells_done_) advanced_ = now;
   if (beat.cells_done > cells_done_ || !is_leaf_) waiting_for_ = beat.waiting_for;
   cells_done_ = std::max(cells_done_, beat.cells_done);

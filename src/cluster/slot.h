@@ -54,6 +54,7 @@ class Slot {
   // While the lead itself stood still, others' silence proves nothing.
   void excuse_silence(Duration pause, Instant now);
 
+  [[nodiscard]] bool needs_cache() const { return needs_cache_; }
   [[nodiscard]] bool is_filled() const { return filled_; }
   [[nodiscard]] const std::optional<Error>& hopeless() const { return hopeless_; }
   [[nodiscard]] uint64_t cells_done() const { return cells_done_; }
@@ -67,6 +68,7 @@ class Slot {
     Instant heard;
     Duration beat_period{};  // As it last promised.
     bool is_bystander = false;
+    bool offers = false;
   };
 
   void forget_silent(Instant now, const std::optional<Pace>& pace, Duration slack);

@@ -4,45 +4,70 @@ namespace patchcensus {
 namespace {
 
 constexpr Duration least_rest = std::chrono::milliseconds(500);
+constexpr Duration time_for_a_cold_job = std::chrono::seconds(10);
 
-const std::string& map_of(const Task& task) {
-  return std::get<CensusOrder>(task.order.what).map_folder;
+const std::string& map_of(const Order& order) {
+  return std::get<CensusOrder>(order.what).map_folder;
 }
 
 }  // namespace
 
+void Warmer::on_forecast(const Forecast& forecast) {
+  if (forecast.map_folder == warm_map_ ||
+      (wanted_ && map_of(wanted_->order) == forecast.map_folder))
+    return;
+  wanted_ = Wish{{.what = CensusOrder{forecast.map_folder, "{}"}}, forecast.plan, true};
+  stop();
+  if (!working_since_) warm_after(least_rest);
+}
+
 void Warmer::on_work(const Task& task) {
-  ++works_;
-  work_began_ = station_.loop.now();
-  if (running_) running_->abandoned = true;
+  stop();
+  working_since_ = station_.loop.now();
   const bool reads_a_map = std::holds_alternative<CensusOrder>(task.order.what);
-  if (reads_a_map && !task.order.urgent && map_of(task) != warm_map_) wanted_ = task;
+  if (reads_a_map && !task.order.urgent && map_of(task.order) != warm_map_)
+    wanted_ = Wish{task.order, task.plan};
 }
 
 // If our leaf was slow, others' are too, and their job may still need the store.
 void Warmer::on_rest() {
-  if (wanted_) warm_after(least_rest + 2 * (station_.loop.now() - work_began_));
+  const Duration worked = station_.loop.now() - *std::exchange(working_since_, {});
+  warm_after(least_rest + 2 * worked);
+}
+
+void Warmer::make_way() {
+  stop();
+  if (!working_since_) warm_after(time_for_a_cold_job);
+}
+
+void Warmer::stop() {
+  ++stops_;
+  if (running_) running_->abandoned = true;
 }
 
 void Warmer::warm_after(Duration rest) {
-  station_.loop.after(rest, [this, works = works_] {
-    if (works != works_ || !wanted_) return;
+  if (!wanted_) return;
+  station_.loop.after(rest, [this, stops = stops_] {
+    if (stops != stops_ || !wanted_) return;
     running_ ? warm_after(least_rest) : warm();
   });
 }
 
+// A store on our own disk is worth copying only for a map that has proved to be in use.
 void Warmer::warm() {
   running_ = std::make_shared<LeafWatch>();
-  const auto work = [&workloads = station_.workloads, task = *wanted_, pool = pool_,
+  enum class End { warm, needless, stopped };
+  const auto work = [&workloads = station_.workloads, wish = *wanted_, pool = pool_,
                      watch = running_] {
-    const auto workload = workloads.open(task.order);
-    return !workload || (*workload)->warm(pool % task.plan.pools, task.plan, *watch);
+    const auto workload = workloads.open(wish.order);
+    if (!workload || (wish.is_forecast && !(*workload)->territory(wish.plan).needs_cache))
+      return End::needless;
+    return (*workload)->warm(pool % wish.plan.pools, wish.plan, *watch) ? End::warm : End::stopped;
   };
-  offload_for(station_.loop, work, [this, map = map_of(*wanted_)](bool finished) {
+  offload_for(station_.loop, work, [this, map = map_of(wanted_->order), stops = stops_](End end) {
     running_.reset();
-    if (!finished) return;
-    warm_map_ = map;
-    if (map_of(*wanted_) == map) wanted_.reset();
+    if (end == End::warm) warm_map_ = map;
+    if (end != End::stopped && stops == stops_) wanted_.reset();
   });
 }
 

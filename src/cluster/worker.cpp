@@ -41,8 +41,9 @@ void Worker::announce() {
 }
 
 void Worker::send_presence(Lane lane) {
-  station_.engine.send(lane, control_address,
-                       encode(Presence{settings_.name, leaving_, settings_.pool}));
+  station_.engine.send(
+      lane, control_address,
+      encode(Presence{settings_.name, leaving_, settings_.pool, station_.address}));
 }
 
 void Worker::leave() {
@@ -74,20 +75,23 @@ void Worker::on_lane_down(Lane lane) {
 void Worker::on_message(Lane lane, std::string bytes) {
   auto message = decode_message(bytes);
   if (!message) return;
-  const auto* ruling = std::get_if<Ruling>(&*message);
-  if (!ruling) {
-    leads_.deliver(lane, *message);
-    return keep_leads_told();
-  }
+  if (const auto* ruling = std::get_if<Ruling>(&*message)) return on_ruling(*ruling);
+  if (const auto* offer = std::get_if<Task>(&*message)) return on_offer(lane, *offer);
+  if (const auto* forecast = std::get_if<Forecast>(&*message))
+    return warmer_.on_forecast(*forecast);
+  leads_.deliver(lane, *message);
+  keep_leads_told();
+}
+
+void Worker::on_ruling(const Ruling& ruling) {
   const auto is_meant = [&](const Held& held) {
-    return held.is_for(ruling->lead_address, ruling->ticket);
+    return held.is_for(ruling.lead_address, ruling.ticket);
   };
-  std::erase(silent_leads_, ruling->lead_address);
-  if (!ruling->is_wanted) return release_if(is_meant);
-  for (Held& held : held_) {
-    if (!is_meant(held)) continue;
-    held.may_start = true;
-    held.ruled = station_.loop.now();
+  std::erase(silent_leads_, ruling.lead_address);
+  if (!ruling.is_wanted) return release_if(is_meant);
+  if (const auto held = std::ranges::find_if(held_, is_meant); held != held_.end()) {
+    held->ruled = station_.loop.now();
+    held->may_start = held->ruled >= held->offered_until;
   }
   carry_on();
 }
@@ -96,17 +100,27 @@ void Worker::on_task(Lane lane, Delivery delivery) {
   if (leaving_ || !pulls_.contains(lane)) return;
   pulls_[lane].erase(delivery.queue);
   auto message = decode_message(delivery.task);
-  auto* task = message ? std::get_if<Task>(&*message) : nullptr;
-  const auto same = [&](const Held& held) { return held.is_for(task->reply_to, task->ticket); };
-  if (task && std::ranges::none_of(held_, same)) {
+  if (auto* task = message ? std::get_if<Task>(&*message) : nullptr; task && !find(*task)) {
     const bool may_start = !task->is_copy && !delivery.is_repeat &&
                            std::ranges::count(silent_leads_, task->reply_to) == 0;
-    held_.push_back({lane, delivery.queue, std::move(*task), station_.loop.now(), may_start});
-    note_jobs_computing();
-    beat(held_.back());  // Before the accept, so that the queue or the lead always has the task.
+    // It beats before the accept, so that the queue or the lead always has the task.
+    hold(lane, delivery.queue, std::move(*task), may_start);
   }
   station_.engine.accept(lane, delivery.receipt);
   carry_on();
+}
+
+Worker::Held* Worker::find(const Task& task) {
+  const auto held = std::ranges::find_if(
+      held_, [&](const Held& each) { return each.is_for(task.reply_to, task.ticket); });
+  return held == held_.end() ? nullptr : &*held;
+}
+
+Worker::Held& Worker::hold(Lane lane, Queue queue, Task task, bool may_start) {
+  held_.push_back({lane, queue, std::move(task), station_.loop.now(), may_start});
+  note_jobs_computing();
+  beat(held_.back());
+  return held_.back();
 }
 
 // A death counts against a job only if we were computing for no other. Otherwise one poisonous job
@@ -151,7 +165,8 @@ void Worker::beat(Held& held) {
   held.beat_due = now + period;
   Beat beat{station_.address, held.task.ticket};
   beat.is_bystander = held.is_bystander;
-  beat.asks = !held.may_start || now - held.ruled > ask_again_after;
+  beat.offers = now < held.offered_until;
+  beat.asks = !beat.offers && (!held.may_start || now - held.ruled > ask_again_after);
   beat.next_in_ms = static_cast<uint16_t>(period / 1ms);
   if (held.watch) beat.cells_done = held.watch->cells_done;
   if (held.lead) {
@@ -204,6 +219,8 @@ void Worker::carry_on() {
   Held* next_leaf = nullptr;
   for (Held& held : held_) {
     if (held.watch || held.lead || !held.may_start) continue;
+    if (held.search == Search::due) offer_unless_cached(held);
+    if (held.search != Search::over) continue;
     if (held.task.branch.is_leaf()) {
       if (!next_leaf || rank(held) < rank(*next_leaf)) next_leaf = &held;
       continue;

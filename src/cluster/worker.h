@@ -16,6 +16,9 @@ struct WorkerSettings {
   std::string name;
   uint32_t pool = 0;
 
+  // Whether our disk has all that a leaf reads. It may block.
+  std::function<bool(const Task&)> has_cached;
+
   // If set, asked often while there is work. Once it is true, the process has crashed
   // and has a moment left to tell its leads.
   std::function<bool()> is_crashing;
@@ -37,6 +40,9 @@ class Worker final : public EngineListener {
   void on_task(Lane lane, Delivery delivery) override;
 
  private:
+  // For whoever has a leaf in their cache: first ourselves, and then the rest of its pool.
+  enum class Search { due, in_our_cache, over };
+
   struct Held {
     Lane lane = 0;
     Queue queue = 0;
@@ -48,6 +54,8 @@ class Worker final : public EngineListener {
     std::shared_ptr<LeafWatch> watch;  // For a leaf that has begun.
     std::shared_ptr<Lead> lead;        // For a larger region.
     bool is_bystander = false;         // As its last beat said.
+    Search search = task.needs_cache ? Search::due : Search::over;
+    Instant offered_until;
 
     [[nodiscard]] bool is_for(const std::string& lead_address, const Ticket& ticket) const {
       return task.reply_to == lead_address && task.ticket == ticket;
@@ -57,6 +65,12 @@ class Worker final : public EngineListener {
 
   void announce();
   void send_presence(Lane lane);
+  [[nodiscard]] Held* find(const Task& task);
+  Held& hold(Lane lane, Queue queue, Task task, bool may_start);
+  void look_in_cache(const Task& task, const std::function<void(bool)>& then);
+  void offer_unless_cached(Held& held);
+  void on_offer(Lane lane, const Task& task);
+  void on_ruling(const Ruling& ruling);
   void beat(Held& held);
   [[nodiscard]] bool is_bystander(const Held& held) const;
   void note_jobs_computing();

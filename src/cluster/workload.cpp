@@ -41,6 +41,13 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order) {
                           [&] { return region_workload(census, job, packed, store_); });
 }
 
+bool Workloads::has_cached(const Task& leaf) {
+  const auto workload = open(leaf.order);
+  if (!workload) return true;
+  const Rect rect = intersect(leaf.branch.rect, (*workload)->territory(leaf.plan).bounds);
+  return rect.empty() || (*workload)->has_cached(rect);
+}
+
 Result<Product> metered(const std::function<Result<Product>()>& step) {
   const uint64_t cpu_before = thread_cpu_microseconds();
   const BytesRead before = bytes_read_by_thread();

@@ -41,6 +41,9 @@ class Workload {
   [[nodiscard]] virtual Result<Product> combine(const std::vector<Part>& parts,
                                                 const std::vector<std::string>& answers) const = 0;
 
+  // Whether run_leaf would find all that it reads in the cache. Asked if the territory needs one.
+  [[nodiscard]] virtual bool has_cached(const Rect& /*rect*/) const { return true; }
+
   // Fetches what this pool's leaves will read into the cache, until told to stop. Any of the pool's
   // workers can then stand in for another without asking the store. False if it should be tried
   // again.
@@ -66,6 +69,9 @@ class Workloads {
       : store_(std::move(store)), cache_(std::move(cache)), s3_(std::move(s3)) {}
 
   [[nodiscard]] Result<std::shared_ptr<const Workload>> open(const Order& order);
+
+  // Also true of a leaf that cannot be opened, so that running it reports why.
+  [[nodiscard]] bool has_cached(const Task& leaf);
 
  private:
   std::shared_ptr<Store> store_;

@@ -27,8 +27,11 @@ inline constexpr Queue spare_queue = 1;  // Workers pull it when they have nothi
   return queue_of_pool(pools);
 }
 
-// The address that every control node listens to, besides its own.
+// Besides its own, every control node listens to the first address, and a worker to its pool's.
 inline constexpr std::string_view control_address = "control";
+[[nodiscard]] inline std::string address_of_pool(uint32_t pool) {
+  return "pool " + std::to_string(pool);
+}
 
 struct Delivery {
   Queue queue = 0;

@@ -19,9 +19,9 @@ std::string inbox_of(const std::string& session_name) {
 }  // namespace
 
 std::vector<std::string> Session::subjects(const NatsSettings& settings, const std::string& name) {
-  std::vector<std::string> subjects = {inbox_of(name) + ">", subject_of_address(settings.address)};
-  if (settings.control) subjects.push_back(subject_of_address(control_address));
-  return subjects;
+  const std::string shared =
+      settings.control ? std::string(control_address) : address_of_pool(settings.pool);
+  return {inbox_of(name) + ">", subject_of_address(settings.address), subject_of_address(shared)};
 }
 
 Session::Session(NatsConnection& connection, const NatsSettings& settings, Lane lane,

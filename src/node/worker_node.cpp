@@ -41,10 +41,15 @@ Result<> run_worker_node(const Config& config) {
   mallopt(M_MMAP_THRESHOLD, 8 << 20);
   mallopt(M_TRIM_THRESHOLD, 8 << 20);
   AsioLoop loop(Worker::offload_threads, 3s);
-  const NatsSettings settings = engine_settings(config);
+  NatsSettings settings = engine_settings(config);
+  settings.pool = pool_of(config);
   TRY_ASSIGN(auto engine, open_nats_engine(loop, settings));
   Station station{loop, *engine, workloads, settings.address};
-  Worker worker(station, {config.name, pool_of(config), is_crashing});
+  Worker worker(station,
+                {.name = config.name,
+                 .pool = settings.pool,
+                 .has_cached = [&](const Task& task) { return workloads.has_cached(task); },
+                 .is_crashing = is_crashing});
   engine->start(worker);
   loop.on_stop_signal([&] {
     worker.leave();

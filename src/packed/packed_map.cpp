@@ -98,14 +98,25 @@ Result<> PackedMap::read_graph(size_t index, const Reclass& reclass, Connectivit
   });
 }
 
+std::string PackedMap::usual_key(size_t index) const {
+  const PackEntry& entry = manifest_.packs[index];
+  return folder_ + (entry.graph ? graph_name(index, entry.graph->checksum)
+                                : pack_name(index, entry.checksum));
+}
+
+bool PackedMap::has_cached(const std::vector<size_t>& packs) const {
+  return std::ranges::all_of(packs, [&](size_t index) {
+    return manifest_.packs[index].uniform || (cache_ && cache_->file_of(usual_key(index)));
+  });
+}
+
 bool PackedMap::prefetch(const std::vector<size_t>& packs, const std::atomic<bool>& stop) const {
   std::vector<std::string> keys;
   uint64_t size_bytes = 0;
   for (const size_t index : packs) {
     const PackEntry& entry = manifest_.packs[index];
     if (entry.uniform) continue;
-    keys.push_back(folder_ + (entry.graph ? graph_name(index, entry.graph->checksum)
-                                          : pack_name(index, entry.checksum)));
+    keys.push_back(usual_key(index));
     size_bytes += entry.graph ? entry.graph->size_bytes : entry.size_bytes;
   }
   if (!cache_ || size_bytes > cache_->budget_bytes() / 2) return true;

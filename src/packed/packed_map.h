@@ -29,12 +29,17 @@ class PackedMap final : public CellSource {
   [[nodiscard]] Result<> read_graph(size_t index, const Reclass& reclass, Connectivity rule,
                                     LoadedGraph& graph) const;
 
+  [[nodiscard]] bool has_cached(const std::vector<size_t>& packs) const;
+
   // Copies into the cache what whole-map jobs read of these packs, unless that would crowd it.
   // Says whether it got to the end.
   [[nodiscard]] bool prefetch(const std::vector<size_t>& packs,
                               const std::atomic<bool>& stop) const;
 
  private:
+  // What a whole-map job reads of a pack that is not uniform.
+  [[nodiscard]] std::string usual_key(size_t index) const;
+
   PackedMap(std::shared_ptr<Store> store, std::shared_ptr<DiskCache> cache, std::string folder,
             Manifest manifest)
       : store_(std::move(store)),

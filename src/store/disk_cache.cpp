@@ -39,15 +39,24 @@ void DiskCache::put(const std::string& key, std::string_view bytes) {
   note_use(name, bytes.size());
   std::error_code ignored;
   fs::create_directories(folder_, ignored);
-  std::ofstream(folder_ / name, std::ios::binary) << bytes;
+  if (std::ofstream(folder_ / name, std::ios::binary) << bytes << std::flush) return;
+  // With a full disk, a worker must not claim leaves that it would have to fetch.
+  fs::remove(folder_ / name, ignored);
+  const std::lock_guard lock(mutex_);
+  forget(name);
+}
+
+void DiskCache::forget(const std::string& name) {
+  const auto copy = by_name_.find(name);
+  if (copy == by_name_.end()) return;
+  used_bytes_ -= copy->second->size_bytes;
+  by_age_.erase(copy->second);
+  by_name_.erase(copy);
 }
 
 void DiskCache::note_use(const std::string& name, uint64_t size_bytes) {
   const std::lock_guard lock(mutex_);
-  if (const auto known = by_name_.find(name); known != by_name_.end()) {
-    used_bytes_ -= known->second->size_bytes;
-    by_age_.erase(known->second);
-  }
+  forget(name);
   by_name_[name] = by_age_.insert(by_age_.end(), {name, size_bytes});
   for (used_bytes_ += size_bytes; used_bytes_ > budget_bytes_; by_age_.pop_front()) {
     std::error_code ignored;

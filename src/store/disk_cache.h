@@ -31,6 +31,7 @@ class DiskCache {
   };
 
   void note_use(const std::string& name, uint64_t size_bytes);
+  void forget(const std::string& name);  // Requires: the mutex is held.
 
   std::filesystem::path folder_;
   uint64_t budget_bytes_;

@@ -26,7 +26,8 @@ Seeds message_seeds() {
           encode(Failure{"worker", {1, 2}, {Problem::damaged, "why"}, true}),
           encode(HandBack{"worker", {1, 2}}),
           encode(Ruling{"lead", {1, 2}}),
-          encode(Presence{"worker", true})};
+          encode(Presence{"worker", true}),
+          encode(Forecast{"a/"})};
 }
 
 // Keeps what is published, as one text after another.

@@ -20,18 +20,20 @@ Surroundings surroundings_of(World& world, const Process& process) {
 
 }  // namespace
 
-Node::Node(Fleet& fleet, const std::string& name, int threads, bool is_control)
+Node::Node(Fleet& fleet, const std::string& name, int threads, std::string shared_address)
     : process(fleet.world, fmt::format("{}#{}", name, ++fleet.births), threads,
               fleet.scenario.work_time),
-      engine(fleet.world, fleet.lanes, process, is_control),
+      engine(fleet.world, fleet.lanes, process, std::move(shared_address)),
       store(std::make_shared<StoreLink>(fleet.world, fleet.objects, process)),
       workloads(store, nullptr),
       station{process, engine, workloads, process.name()} {}
 
 WorkerNode::WorkerNode(Fleet& fleet, uint32_t number)
-    : Node(fleet, fmt::format("worker-{}", number), Worker::offload_threads, false),
+    : Node(fleet, fmt::format("worker-{}", number), Worker::offload_threads,
+           address_of_pool(number % fleet.scenario.plan.pools)),
       worker(station, {.name = fmt::format("worker-{}", number),
                        .pool = number % fleet.scenario.plan.pools,
+                       .has_cached = [&fleet](const Task&) { return fleet.world.dice.chance(0.6); },
                        .is_crashing = [this] { return process.is_crashing(); }}) {
   store->before_put = [this, &fleet](const auto& key) { fleet.before_worker_puts(process, key); };
   engine.start(worker);
@@ -39,7 +41,7 @@ WorkerNode::WorkerNode(Fleet& fleet, uint32_t number)
 
 ControlNode::ControlNode(Fleet& fleet, uint32_t number)
     : Node(fleet, fmt::format("control-{}", number), Control::offload_threads + driver_threads,
-           true),
+           std::string(control_address)),
       ledger(fleet.world, fleet.ledger, process),
       driver(station, {.own_lane = number,
                        .plan = fleet.scenario.plan,

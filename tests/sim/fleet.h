@@ -15,7 +15,7 @@ class Fleet;
 
 // One life of a node.
 struct Node {
-  Node(Fleet& fleet, const std::string& name, int threads, bool is_control);
+  Node(Fleet& fleet, const std::string& name, int threads, std::string shared_address);
 
   Process process;
   Endpoint engine;

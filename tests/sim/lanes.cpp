@@ -8,21 +8,16 @@ constexpr Duration reconnect_every = 200ms;
 
 }  // namespace
 
-void Server::admit(Connection& connection, bool is_control) {
-  by_address_[connection.endpoint.address()] = &connection;
-  if (is_control) controls_[connection.endpoint.address()] = &connection;
+void Server::admit(Connection& connection, const std::string& shared_address) {
+  const std::string& name = connection.endpoint.address();
+  listeners_[name][name] = listeners_[shared_address][name] = &connection;
 }
 
 void Server::route(const std::string& address, const std::string& message) {
-  const auto pass_to = [&](Connection& to) {
-    to.endpoint.receive(to, [lane = to.lane, message](EngineListener& listener) {
+  for (const auto& [name, to] : listeners_[address]) {
+    to->endpoint.receive(*to, [lane = to->lane, message](EngineListener& listener) {
       listener.on_message(lane, message);
     });
-  };
-  if (address == control_address) {
-    for (const auto& [name, connection] : controls_) pass_to(*connection);
-  } else if (const auto to = by_address_.find(address); to != by_address_.end()) {
-    pass_to(*to->second);
   }
 }
 
@@ -55,11 +50,11 @@ void Server::hand_out(Queue queue) {
   }
 }
 
-Endpoint::Endpoint(World& world, Lanes& lanes, Process& process, bool is_control)
+Endpoint::Endpoint(World& world, Lanes& lanes, Process& process, std::string shared_address)
     : world_(world),
       lanes_(lanes),
       process_(process),
-      is_control_(is_control),
+      shared_address_(std::move(shared_address)),
       connections_(lanes.servers.size()) {}
 
 void Endpoint::start(EngineListener& listener) {
@@ -75,7 +70,7 @@ void Endpoint::connect(Lane lane) {
     return process_.after(reconnect_every, [this, lane] { connect(lane); });
   }
   connections_[lane] = &server.connections.emplace_back(Connection{*this, server, lane});
-  server.admit(*connections_[lane], is_control_);
+  server.admit(*connections_[lane], shared_address_);
   listener_->on_lane_up(lane);
 }
 

@@ -27,7 +27,7 @@ class Server {
  public:
   Server(World& world, Lane lane) : process(world, fmt::format("lane-{}", lane), 0, {}) {}
 
-  void admit(Connection& connection, bool is_control);
+  void admit(Connection& connection, const std::string& shared_address);
   void route(const std::string& address, const std::string& message);
   void enqueue(Queue queue, std::string task);
   void pull(Queue queue, Connection& connection);
@@ -44,8 +44,8 @@ class Server {
 
   void hand_out(Queue queue);
 
-  std::map<std::string, Connection*> by_address_;
-  std::map<std::string, Connection*> controls_;
+  std::map<std::string, std::map<std::string, Connection*>>
+      listeners_;  // To each address, by name.
   std::map<Queue, Line> lines_;
   std::set<uint64_t> unaccepted_;
   uint64_t receipts_ = 0;
@@ -59,7 +59,7 @@ struct Lanes {
 // One process's Engine.
 class Endpoint final : public Engine {
  public:
-  Endpoint(World& world, Lanes& lanes, Process& process, bool is_control);
+  Endpoint(World& world, Lanes& lanes, Process& process, std::string shared_address);
 
   void start(EngineListener& listener);
 
@@ -84,7 +84,7 @@ class Endpoint final : public Engine {
   World& world_;
   Lanes& lanes_;
   Process& process_;
-  bool is_control_;
+  std::string shared_address_;
   EngineListener* listener_ = nullptr;
   std::vector<Connection*> connections_;  // Null while a lane is down.
 };

@@ -72,6 +72,14 @@ TEST_F(LeafSlot, AWorkerIsHeldToTheBeatThatItPromised) {
   EXPECT_EQ(after(1s), home);
 }
 
+TEST_F(LeafSlot, AWorkerThatOffersItGivesWayToTheFirstWhoAsks) {
+  EXPECT_TRUE(slot.on_beat({.worker = "cold", .offers = true}, now));
+  EXPECT_TRUE(beat("warm"));
+  EXPECT_FALSE(beat("also warm"));
+  EXPECT_FALSE(beat("cold"));
+  EXPECT_EQ(slot.retries(), 0);
+}
+
 TEST_F(LeafSlot, CrashesFailItButAnAbsentStoreNeverDoes) {
   for (int i = 0; i < 100; ++i) slot.on_failure({"a", {}, {Problem::unavailable, "down"}}, now);
   EXPECT_FALSE(slot.hopeless());
