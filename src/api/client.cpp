@@ -139,7 +139,14 @@ Result<HttpResponse> ApiClient::download(const std::string& path,
     }
     return response;
   };
-  return persist({.path = path, .persistence = 30s}, try_once);
+  for (;;) {
+    const uint64_t taken_before = stream.taken_bytes;
+    auto response =
+        persist({.path = path, .persistence = settings_.download_persistence}, try_once);
+    const bool broke_off =
+        !response && stream.state && response.error().problem == Problem::unavailable;
+    if (!broke_off || stream.taken_bytes == taken_before) return response;
+  }
 }
 
 Result<> ApiClient::fetch_labels(const std::string& job_id,

@@ -18,7 +18,8 @@ namespace patchcensus {
 struct ClientSettings {
   std::vector<std::string> servers;  // URLs, tried in this order.
   std::string token;
-  std::string ca_file;  // Empty for the system's authorities.
+  std::string ca_file;                            // Empty for the system's authorities.
+  std::chrono::seconds download_persistence{30};  // How long to go on while it gets no further.
 };
 
 // It may be sent several times.
