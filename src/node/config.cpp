@@ -80,6 +80,7 @@ Result<Config> load_config(const fs::path& file, const ConfigOverrides& override
   };
   config.dir = overrides.dir.empty() ? beside_file(config.dir) : fs::absolute(overrides.dir);
   if (!is_s3(config.store)) config.store.location = beside_file(config.store.location);
+  if (!config.store.ca_file.empty()) config.store.ca_file = beside_file(config.store.ca_file);
   if (!overrides.name.empty()) config.name = overrides.name;
   if (config.name.empty()) config.name = host_name();
   return config;

@@ -42,6 +42,16 @@ TEST_F(Setup, ControlNodesOnOneHostGetPortsOfTheirOwn) {
   EXPECT_EQ(api_url(third.control[2], false), "http://a.example:7424");
 }
 
+TEST_F(Setup, RelativePathsStartFromTheFilesFolder) {
+  Config written = common;
+  written.dir = "node";
+  written.store.ca_file = "s3.pem";
+  ASSERT_TRUE(save_config(written, folder.path() / "own.json"));
+  const Config read = load_config(folder.path() / "own.json").value();
+  EXPECT_EQ(read.dir, folder.path() / "node");
+  EXPECT_EQ(read.store.ca_file, folder.path() / "s3.pem");
+}
+
 TEST_F(Setup, NeverReplacesAClustersCredentials) {
   EXPECT_THAT(set_up_cluster(request).error().message, HasSubstr("use another folder"));
 }
