@@ -92,7 +92,9 @@ Result<std::unique_ptr<PatchFile>> PatchFile::create(const std::string& path, co
 
 bool is_stream(const std::string& path) {
   std::error_code ignored;
-  return fs::is_other(path, ignored) || path.starts_with("/dev/");
+  // These may lead to a plain file, which the shell has opened already.
+  const bool is_descriptor = path.starts_with("/dev/std") || path.starts_with("/dev/fd/");
+  return is_descriptor || fs::is_other(path, ignored);
 }
 
 bool names_csv(const std::string& path) {

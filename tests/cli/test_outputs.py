@@ -5,6 +5,7 @@ import os
 import pty
 import re
 import subprocess
+import tempfile
 
 import numpy as np
 import pytest
@@ -99,3 +100,10 @@ def test_progress_shows_on_a_terminal_and_nowhere_else(cli):
     ):
         assert re.search(r"\d+% .* cells/s .* left", said_on_a_terminal(cli.command(*args)))
     assert cli.attempt("run", "map.tif").stderr == ""
+
+
+def test_a_file_in_shared_memory_is_a_file_and_not_a_device(cli):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        result = cli.census(save("map.tif", land(9, 9)), "--patches", f"{folder}/patches.gpkg")
+        points = ogr.Open(f"{folder}/patches.gpkg")
+        assert points.GetLayer().GetFeatureCount() == result["landscape"]["patches"]
