@@ -56,4 +56,5 @@ def _classes_of(array: Any) -> Any:
         )
     if least >= 0 and greatest <= 255 and not np.any(cells.mask):
         return values.astype(np.uint8, copy=False)
-    return np.where(cells.mask, MASKED, values).astype("<i4")
+    wide = values.astype("<i4")  # Beside a narrower type, NumPy 2 would wrap MASKED round to 0.
+    return np.where(cells.mask, MASKED, wide).astype("<i4", copy=False)
