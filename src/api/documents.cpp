@@ -1,15 +1,10 @@
 #include "api/documents.h"
 
-#include <fmt/chrono.h>
-
 #include "api/responses.h"
+#include "base/timestamp.h"
 
 namespace patchcensus {
 namespace {
-
-std::string rfc3339(int64_t since_1970_ms) {
-  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(since_1970_ms / 1000), since_1970_ms % 1000);
-}
 
 std::string_view name_of(JobState state) {
   if (state == JobState::pending) return "pending";

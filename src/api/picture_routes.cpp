@@ -1,9 +1,8 @@
 #include <zlib.h>
 
-#include <charconv>
-
 #include "api/routes.h"
 #include "base/check.h"
+#include "base/text.h"
 #include "control/maps.h"
 
 namespace patchcensus {
@@ -61,9 +60,7 @@ Response picture_response(const std::string& pixels) {
 
 // Negative, and so off the map, if it is no number.
 int number_in(const std::string& text) {
-  int number = -1;
-  const char* const end = text.data() + text.size();
-  return std::from_chars(text.data(), end, number).ptr == end ? number : -1;
+  return parse_number<int>(text).value_or(-1);
 }
 
 // The path names the version, so that what a browser has kept is never another map's.

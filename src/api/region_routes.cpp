@@ -5,6 +5,7 @@
 #include "control/maps.h"
 #include "control/names.h"
 #include "control/region_sets.h"
+#include "net/sha256.h"
 
 namespace patchcensus {
 namespace {
@@ -66,7 +67,7 @@ void parse_and_submit(Call call, const std::string& text) {
   if (!request) return call.refuse(request.error());
   call.body = *request;
   const bool may_repeat = geojson && call.exchange->head().idempotency_key;
-  const std::string hash = may_repeat ? hash_of(geojson->dump()) : "";
+  const std::string hash = may_repeat ? sha256_of(geojson->dump()) : "";
   call.context().loop.after({},
                             [call, geojson, hash] { submit_with_regions(call, geojson, hash); });
 }

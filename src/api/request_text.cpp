@@ -38,12 +38,8 @@ std::string Target::text(const std::string& name) const {
 
 Result<double> Target::number(const std::string& name, double if_absent) const {
   if (!query.contains(name)) return if_absent;
-  const std::string_view digits = query.at(name);
-  double value = 0;
-  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), value);
-  if (error == std::errc() && end == digits.end() && std::isfinite(value) && value >= 0) {
-    return value;
-  }
+  const auto value = parse_number<double>(query.at(name));
+  if (value && std::isfinite(*value) && *value >= 0) return *value;
   return fail(Problem::bad_input, "'{}' must be a number, 0 or more.", name);
 }
 

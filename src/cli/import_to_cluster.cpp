@@ -3,6 +3,7 @@
 #include "api/upload_store.h"
 #include "cli/progress_bar.h"
 #include "cli/remote.h"
+#include "cli/table.h"
 #include "control/names.h"
 #include "packed/write_map.h"
 
@@ -61,9 +62,7 @@ Result<> import_by_upload(const CellSource& source, const MapName& target, int t
     std::ignore = client->ask({.method = "DELETE", .path = "/v1/uploads/" + id, .persistence = {}});
     return fail(submitted.error());
   }
-  for (const std::string& warning : source.info().warnings) {
-    fmt::print(stderr, "patchcensus: warning: {}\n", warning);
-  }
+  print_warnings(source.info().warnings);
   return see_through(*client, *submitted, target);
 }
 

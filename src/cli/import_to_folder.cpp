@@ -52,9 +52,7 @@ Result<> import_to_folder(const CellSource& source, const std::string& folder, i
     if (clear_leftovers(folder) && created) fs::remove(folder, error);
     return fail(manifest.error());
   }
-  for (const std::string& warning : source.info().warnings) {
-    fmt::print(stderr, "patchcensus: warning: {}\n", warning);
-  }
+  print_warnings(source.info().warnings);
   fmt::print(stderr, "Imported {} cells in {} classes to {}, in {} MB.\n",
              with_commas(static_cast<double>(source.info().rect().cell_count()), 0),
              manifest->classes.size(), folder,

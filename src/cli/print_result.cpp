@@ -144,9 +144,7 @@ void add_format_option(CLI::App& command, std::string& format) {
 
 Result<> print_result(const ResultDocument& result, const std::string& format) {
   const Json& json = result.json;
-  for (const Json& warning : json.value("warnings", Json::array())) {
-    fmt::print(stderr, "patchcensus: warning: {}\n", warning.get<std::string>());
-  }
+  print_warnings(json.value("warnings", std::vector<std::string>()));
   if (!result.regions.empty()) return print_regions(result, format);
   if (format == "json") return print_to_stdout(json.dump(1) + '\n');
   if (format == "csv") return print_to_stdout(fmt::format("{}\n{}", tidy_header, tidy_rows(json)));

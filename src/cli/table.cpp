@@ -50,4 +50,9 @@ Result<> print_to_stdout(std::string_view text) {
               std::strerror(errno));
 }
 
+void print_warnings(const std::vector<std::string>& sentences) {
+  for (const std::string& sentence : sentences)
+    fmt::print(stderr, "patchcensus: warning: {}\n", sentence);
+}
+
 }  // namespace patchcensus

@@ -19,4 +19,7 @@ using TableRow = std::vector<std::string>;
 
 [[nodiscard]] Result<> print_to_stdout(std::string_view text);
 
+// To stderr.
+void print_warnings(const std::vector<std::string>& sentences);
+
 }  // namespace patchcensus

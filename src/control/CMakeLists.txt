@@ -1,1 +1,1 @@
-add_layer(control ledger census cluster synth OpenSSL::Crypto spdlog::spdlog)
+add_layer(control net ledger census cluster synth OpenSSL::Crypto spdlog::spdlog)

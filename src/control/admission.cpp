@@ -1,7 +1,7 @@
 #include "control/admission.h"
 
-#include "control/names.h"
 #include "ledger/keys.h"
+#include "net/sha256.h"
 
 namespace patchcensus {
 namespace {
@@ -15,8 +15,8 @@ constexpr uint64_t few_jobs = 10;
 
 // Neither the order of keys nor white space makes a request another one.
 std::string hash_of_request(const Submission& submission) {
-  return hash_of((submission.is_import ? "import" : "census") +
-                 nlohmann::json(submission.request).dump() + submission.geojson_hash);
+  return sha256_of((submission.is_import ? "import" : "census") +
+                   nlohmann::json(submission.request).dump() + submission.geojson_hash);
 }
 
 }  // namespace
@@ -31,7 +31,7 @@ struct Admission::Case : Submission {
 void Admission::submit(Submission submission, Reply<JobStatus> reply) {
   Case opened{std::move(submission), context_.surroundings.random_id()};
   if (!opened.idempotency_key.empty()) {
-    opened.retry_key = keys::retries + opened.caller.user + "/" + hash_of(opened.idempotency_key);
+    opened.retry_key = keys::retries + opened.caller.user + "/" + sha256_of(opened.idempotency_key);
     opened.request_hash = hash_of_request(opened);
   }
   opened.reply = std::move(reply);

@@ -22,9 +22,7 @@ Result<> close_old_uploads(KeyValue& ledger, const LiveRecords& live, Duration e
   for (const auto& [id, upload] : live.uploads) {
     const Duration span = upload.record.is_brief ? std::min(expiry, brief_upload_expiry) : expiry;
     if (!has_passed(span, upload.record.begun_clock_ms, live.clock.record.clock_ms)) continue;
-    Transaction closing{.conditions = {{keys::uploads + id, upload.revision}}};
-    remove_live(closing, keys::uploads + id);
-    TRY(ledger.transact(closing));
+    TRY(ledger.transact(removal_of(keys::uploads + id, upload.revision)));
   }
   return {};
 }

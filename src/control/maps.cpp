@@ -10,12 +10,6 @@ namespace {
 constexpr int64_t max_uploads_per_user = 64;
 constexpr int64_t max_brief_uploads_per_user = 1'000;
 
-Transaction removing(const std::string& key, Revision revision) {
-  Transaction transaction{.conditions = {{key, revision}}};
-  remove_live(transaction, key);
-  return transaction;
-}
-
 void enter_upload(Context& context, const UploadRecord& upload, const Reply<std::string>& reply) {
   const std::string id = context.surroundings.random_id();
   const auto plan = [&context, upload, id]() -> Result<Transaction> {
@@ -52,7 +46,7 @@ void delete_map(Context& context, const Caller& caller, const std::string& name,
       return fail(Problem::denied, "The map {} belongs to {}; ask them or an admin to delete it.",
                   name, map.record.owner);
     }
-    return removing(keys::maps + name, map.revision);
+    return removal_of(keys::maps + name, map.revision);
   };
   context.ledger.update(plan, reply);
 }
@@ -69,7 +63,7 @@ void abandon_upload(Context& context, const Caller& caller, const std::string& u
                     const Reply<>& reply) {
   const auto plan = [&context, caller, upload_id]() -> Result<Transaction> {
     TRY_ASSIGN(const auto upload, find_upload(context.live(), caller, upload_id));
-    return removing(keys::uploads + upload_id, upload.revision);
+    return removal_of(keys::uploads + upload_id, upload.revision);
   };
   context.ledger.update(plan, reply);
 }

@@ -1,10 +1,8 @@
 #include "control/names.h"
 
 #include <fmt/format.h>
-#include <openssl/sha.h>
 
 #include <algorithm>
-#include <array>
 #include <cctype>
 
 namespace patchcensus {
@@ -23,12 +21,6 @@ Result<> check_name(std::string_view what, std::string_view name) {
               "'{}' cannot name a {}; use up to {} letters, digits and . _ - @, beginning with a "
               "letter or a digit.",
               name.substr(0, longest), what, longest);
-}
-
-std::string hash_of(std::string_view text) {
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
-  return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
 }  // namespace patchcensus

@@ -94,9 +94,7 @@ void delete_region_set(Context& context, const Caller& caller, const std::string
   const auto plan = [&context, caller, name]() -> Result<Transaction> {
     TRY_ASSIGN(const auto set, find_region_set(context.live(), name));
     TRY(check_owner(caller, set.record));
-    Transaction removing{.conditions = {{keys::region_sets + name, set.revision}}};
-    remove_live(removing, keys::region_sets + name);
-    return removing;
+    return removal_of(keys::region_sets + name, set.revision);
   };
   context.ledger.update(plan, reply);
 }

@@ -31,7 +31,7 @@ struct ControlSettings {
   Duration collect_every = std::chrono::minutes(1);
 
   Duration poll_every = std::chrono::milliseconds(100);
-  Duration take_over_after = std::chrono::milliseconds(600);
+  Duration take_over_after = std::chrono::milliseconds(600);  // Of a node's silence.
 };
 
 }  // namespace patchcensus

@@ -4,6 +4,7 @@
 
 #include "control/names.h"
 #include "ledger/keys.h"
+#include "net/sha256.h"
 
 namespace patchcensus {
 namespace {
@@ -60,26 +61,26 @@ void Tokens::on_poll() {
                        .puts = {{keys::clock, encode_record(ClockRecord{})}}};
   if (const std::string& secret = context_.settings.first_admin_token; !secret.empty()) {
     founding.puts.push_back(
-        {keys::tokens + hash_of(secret), encode_record(record_for("admin", Role::admin))});
+        {keys::tokens + sha256_of(secret), encode_record(record_for("admin", Role::admin))});
   }
   context_.ledger.transact(founding,
                            [this](const Result<Answer>& /*answer*/) { founding_ = false; });
 }
 
 void Tokens::identify(const std::string& secret, const Reply<Caller>& reply) {
-  context_.ledger.catch_up([this, hash = hash_of(secret), reply](const Result<>& caught_up) {
+  context_.ledger.catch_up([this, hash = sha256_of(secret), reply](const Result<>& caught_up) {
     reply(caught_up ? caller_with(context_.live(), hash) : fail(caught_up.error()));
   });
 }
 
 void Tokens::identify_unhurried(const std::string& secret, const Reply<Caller>& reply) {
-  context_.ledger.catch_up_unhurried([this, hash = hash_of(secret), reply](const Result<>& done) {
+  context_.ledger.catch_up_unhurried([this, hash = sha256_of(secret), reply](const Result<>& done) {
     reply(done ? caller_with(context_.live(), hash) : fail(done.error()));
   });
 }
 
 void Tokens::identify_quickly(const std::string& secret, const Reply<Caller>& reply) {
-  const auto caller = caller_with(context_.live(), hash_of(secret));
+  const auto caller = caller_with(context_.live(), sha256_of(secret));
   caller ? reply(caller) : identify(secret, reply);
 }
 
@@ -95,7 +96,7 @@ void Tokens::create(const Caller& caller, const std::string& user, Role role,
       return fail(Problem::conflict, "There are {} tokens already; revoke some.", max_tokens);
     }
     return Transaction{
-        .puts = {{keys::tokens + hash_of(token.secret), encode_record(token.record)}}};
+        .puts = {{keys::tokens + sha256_of(token.secret), encode_record(token.record)}}};
   };
   context_.ledger.update(plan, [token, reply](const Result<>& stored) {
     stored ? reply(token) : reply(fail(stored.error()));

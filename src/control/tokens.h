@@ -1,4 +1,5 @@
-// Who is asking. The ledger holds only the hash of each token.
+// Who is asking. The ledger holds only the SHA-256 of each token, which is long and random, and so
+// needs neither salt nor a slow hash.
 #pragma once
 
 #include <string>

@@ -15,6 +15,12 @@ void remove_live(Transaction& transaction, const std::string& key) {
   transaction.puts.push_back({keys::removed + std::to_string(checksum(key) % removal_slots), key});
 }
 
+Transaction removal_of(const std::string& key, Revision revision) {
+  Transaction transaction{.conditions = {{key, revision}}};
+  remove_live(transaction, key);
+  return transaction;
+}
+
 Read Mirror::next_poll() const {
   return {.key = keys::live, .prefix = true, .written_after = start_afresh_ ? absent : revision_};
 }

@@ -19,6 +19,9 @@ namespace patchcensus {
 // The only way to remove a live key. At most once in a transaction.
 void remove_live(Transaction& transaction, const std::string& key);
 
+// Removes it, if it is still at that revision.
+[[nodiscard]] Transaction removal_of(const std::string& key, Revision revision);
+
 class Mirror {
  public:
   [[nodiscard]] const LiveRecords& records() const { return records_; }

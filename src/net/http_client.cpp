@@ -2,7 +2,6 @@
 
 #include <curl/curl.h>
 #include <fmt/format.h>
-#include <openssl/sha.h>
 #include <sys/socket.h>
 #include <algorithm>
 #include <array>
@@ -11,6 +10,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "net/sha256.h"
 
 namespace patchcensus {
 namespace {
@@ -67,12 +67,6 @@ curl_socket_t open_private_socket(void* /*context*/, curlsocktype /*use*/, curl_
   return socket(peer->family, peer->socktype | SOCK_CLOEXEC, peer->protocol);
 }
 
-std::string sha256_hex(std::string_view bytes) {
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data());
-  return fmt::format("{:02x}", fmt::join(digest, ""));
-}
-
 HeaderList headers_of(const HttpRequest& request) {
   curl_slist* list = nullptr;
   for (const std::string& header : request.headers) list = curl_slist_append(list, header.c_str());
@@ -81,7 +75,7 @@ HeaderList headers_of(const HttpRequest& request) {
     list = curl_slist_append(list, "Expect:");
   } else {
     // S3 demands this header and checks the body against it. libcurl 7.88 does not add it.
-    list = curl_slist_append(list, ("x-amz-content-sha256: " + sha256_hex(request.body)).c_str());
+    list = curl_slist_append(list, ("x-amz-content-sha256: " + sha256_of(request.body)).c_str());
   }
   return {list, curl_slist_free_all};
 }

@@ -103,10 +103,6 @@ Result<> change_setting(Settings& settings, const std::string& assignment) {
   return check(settings);
 }
 
-bool is_s3(const StoreSettings& store) {
-  return store.location.starts_with("s3://");
-}
-
 std::string url_of(std::string_view scheme, const std::string& host, uint16_t port) {
   const bool ipv6 = host.find(':') != std::string::npos;
   return fmt::format("{}://{}:{}", scheme, ipv6 ? "[" + host + "]" : host, port);

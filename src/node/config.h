@@ -39,10 +39,10 @@ struct Settings {
   uint32_t min_workers = ControlSettings().min_workers;
   uint32_t census_slots = ControlSettings().census_slots;
   uint32_t small_census_slots = ControlSettings().small_census_slots;
-  uint32_t take_over_after_ms = 600;  // Of a control node's silence.
-  uint64_t result_expiry_seconds = uint64_t{30} * 24 * 3600;
-  uint64_t job_expiry_seconds = uint64_t{90} * 24 * 3600;
-  uint64_t collect_every_seconds = 60;
+  uint32_t take_over_after_ms = ControlSettings().take_over_after / std::chrono::milliseconds(1);
+  uint64_t result_expiry_seconds = ControlSettings().result_expiry / std::chrono::seconds(1);
+  uint64_t job_expiry_seconds = ControlSettings().job_expiry / std::chrono::seconds(1);
+  uint64_t collect_every_seconds = ControlSettings().collect_every / std::chrono::seconds(1);
 
   uint32_t ledger_heartbeat_ms = 25;
   uint32_t ledger_election_ms = 250;
@@ -91,8 +91,6 @@ struct ConfigOverrides {
 
 // Applies one "name=value", where the value is JSON or else plain text.
 [[nodiscard]] Result<> change_setting(Settings& settings, const std::string& assignment);
-
-[[nodiscard]] bool is_s3(const StoreSettings& store);
 
 [[nodiscard]] std::string url_of(std::string_view scheme, const std::string& host, uint16_t port);
 [[nodiscard]] std::string api_url(const ControlAddress& address, bool tls);

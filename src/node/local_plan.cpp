@@ -54,8 +54,7 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
   TRY_ASSIGN(Config common, resuming ? load_config(first) : first_config(dir, choices));
   if (choices.workers || !resuming) common.settings.pools = std::max(workers / 4, 1U);
   // A store on this very disk needs no large copies beside it.
-  if (!resuming && !common.store.location.starts_with("s3://"))
-    common.settings.cache_bytes = 128 << 20;
+  if (!resuming && !is_s3(common.store)) common.settings.cache_bytes = 128 << 20;
   for (const auto& setting : choices.cluster.settings)
     TRY(change_setting(common.settings, setting));
   bool peers_moved = false;

@@ -1,12 +1,12 @@
 #include "node/logging.h"
 
-#include <fmt/chrono.h>
 #include <spdlog/async.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include "base/json.h"
+#include "base/timestamp.h"
 
 namespace patchcensus {
 namespace {
@@ -30,7 +30,7 @@ class JsonLines final : public spdlog::formatter {
   void format(const spdlog::details::log_msg& entry, spdlog::memory_buf_t& line) override {
     const auto view = [](auto text) { return std::string_view(text.data(), text.size()); };
     const int64_t ms = entry.time.time_since_epoch() / std::chrono::milliseconds(1);
-    Json fields = {{"time", fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(ms / 1000), ms % 1000)},
+    Json fields = {{"time", rfc3339(ms)},
                    {"level", view(spdlog::level::to_string_view(entry.level))},
                    {"node", view(entry.logger_name)}};
     if (const auto job = job_named_in(view(entry.payload)); !job.empty()) fields["job"] = job;

@@ -65,6 +65,8 @@ struct StoreSettings {
   std::string ca_file;  // Empty for the system's authorities.
 };
 
+[[nodiscard]] bool is_s3(const StoreSettings& store);
+
 [[nodiscard]] Result<std::shared_ptr<Store>> open_store(const StoreSettings& settings);
 
 // Tries for as long as it is unavailable, and tells each new reason.
