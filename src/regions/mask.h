@@ -9,19 +9,10 @@
 // So no cell's fate depends on the rectangle in which it is asked about.
 #pragma once
 
+#include "grid/row_span.h"
 #include "regions/region_set.h"
 
 namespace patchcensus {
-
-struct RowSpan {
-  int32_t row = 0;
-  int32_t col = 0;
-  int32_t end_col = 0;
-
-  auto operator<=>(const RowSpan&) const = default;
-};
-
-enum class Coverage { none, some, all };
 
 class Mask {
  public:
