@@ -1,6 +1,7 @@
 #include "census/region_surveyor.h"
 
 #include "census/halve.h"
+#include "chips/label_chips.h"
 #include "grid/paste.h"
 
 namespace patchcensus {
@@ -29,6 +30,7 @@ Result<> check_size(const std::vector<FinishedRegion>& finished) {
 SurveyHooks RegionHooks::of_region(const std::string& region) const {
   SurveyHooks hooks{.abandoned = abandoned};
   if (patches) hooks.patches = [this, &region](auto closed) { return patches(region, closed); };
+  if (batches) hooks.batches = [this, &region](auto& batch) { return batches(region, batch); };
   return hooks;
 }
 
@@ -59,10 +61,12 @@ Result<RegionSummary> RegionSurveyor::survey(const Rect& rect, std::span<const P
     return join(std::move(first), std::move(second));
   }
   RegionSummary all{rect};
+  auto chips = ChipReader::open(shelf_.source(), job_, rect, parcels);
   for (auto begin = parcels.begin(); begin != parcels.end();) {
     const uint32_t region = begin->region;
     const auto end = std::ranges::upper_bound(begin, parcels.end(), region, {}, &Parcel::region);
-    TRY_ASSIGN(OpenRegion part, survey_region(region, rect, {begin, end}));
+    TRY_ASSIGN(OpenRegion part,
+               survey_region(region, rect, {begin, end}, chips ? &*chips : nullptr));
     TRY(file(std::move(part), all));
     begin = end;
   }
@@ -76,15 +80,26 @@ Surveyor RegionSurveyor::surveyor_for(uint32_t region, const CellSource& source)
 }
 
 Result<OpenRegion> RegionSurveyor::survey_region(uint32_t region, const Rect& rect,
-                                                 std::span<const Parcel> own_parcels) {
+                                                 std::span<const Parcel> own_parcels,
+                                                 ChipReader* chips) {
   const Rect part = intersect(rect, set_.box_of(region));
   const Mask mask(set_, own_parcels, intersect(grown(part, job_.edge_depth), set_.box_of(region)));
   const MaskedSource masked(shelf_, mask);
 
   // Where the region covers all, the map itself will do, and may have a graph for it.
-  const bool is_covered = part == rect && mask.coverage_of(mask.rect()) == Coverage::all;
+  const Coverage coverage = mask.coverage_of(mask.rect());
+  const bool is_covered = part == rect && coverage == Coverage::all;
   Surveyor surveyor = surveyor_for(region, is_covered ? shelf_.source() : masked);
-  TRY_ASSIGN(Summary summary, surveyor.survey(part));
+  const auto survey_part = [&]() -> Result<Summary> {
+    if (chips == nullptr || coverage == Coverage::none ||
+        (is_covered && (surveyor.graph_for(part) || surveyor.uniform_code(part))) ||
+        !suits_chips(part, job_.frame(shelf_.source().info()))) {
+      return surveyor.survey(part);
+    }
+    TRY_ASSIGN(const PackChips* read, chips->read());
+    return surveyor.survey_chips(*read, mask.spans_of_rows(part.row, part.end_row()), part);
+  };
+  TRY_ASSIGN(Summary summary, survey_part());
   tiles_labeled_ += surveyor.tiles_labeled();
   return OpenRegion{region, std::move(summary), surveyor.take_totals()};
 }
@@ -112,7 +127,7 @@ Result<OpenRegion> RegionSurveyor::take_side(RegionSummary& side, uint32_t regio
   const auto known = std::ranges::lower_bound(side.open, region, {}, &OpenRegion::region);
   if (known != side.open.end() && known->region == region) return std::move(*known);
   if (intersect(side.rect, set_.box_of(region)).empty()) return OpenRegion{region};
-  return survey_region(region, side.rect, {});
+  return survey_region(region, side.rect, {}, nullptr);
 }
 
 Result<OpenRegion> RegionSurveyor::join_region(OpenRegion first, const OpenRegion& second) {

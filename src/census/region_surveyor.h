@@ -6,6 +6,7 @@
 //     +-----+-----+      and its totals are dropped, so memory follows the regions on the seams.
 #pragma once
 
+#include "census/chip_reader.h"
 #include "census/report.h"
 #include "census/surveyor.h"
 #include "regions/masked_source.h"
@@ -33,6 +34,7 @@ struct RegionSummary {
 struct RegionHooks {
   // If set, gets the patches that pass the job's filter.
   std::function<Result<>(const std::string& region, std::span<const Patch>)> patches;
+  std::function<Result<>(const std::string& region, const PatchBatch&)> batches;  // If set too.
   ProgressSink progress;            // If set. In cells of the set's bounds.
   std::function<bool()> abandoned;  // If set.
 
@@ -62,7 +64,7 @@ class RegionSurveyor {
 
  private:
   Result<OpenRegion> survey_region(uint32_t region, const Rect& rect,
-                                   std::span<const Parcel> own_parcels);
+                                   std::span<const Parcel> own_parcels, ChipReader* chips);
   Result<OpenRegion> join_region(OpenRegion first, const OpenRegion& second);
   Result<OpenRegion> take_side(RegionSummary& side, uint32_t region);
   Result<> file(OpenRegion part, RegionSummary& into) const;

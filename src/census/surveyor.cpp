@@ -1,6 +1,7 @@
 #include "census/surveyor.h"
 
 #include "census/halve.h"
+#include "chips/label_chips.h"
 #include "graph/label_graph.h"
 #include "grid/paste.h"
 #include "label/cores.h"
@@ -28,7 +29,7 @@ Shape reading_shape(const CellSource& source, const Job& job) {
 
 Surveyor::Surveyor(const CellSource& source, const Job& job, SurveyHooks hooks)
     : source_(source),
-      packed_(job.tile || job.edge_depth > 0 ? nullptr : dynamic_cast<const PackedMap*>(&source)),
+      packed_(job.uses_graphs() ? dynamic_cast<const PackedMap*>(&source) : nullptr),
       job_(job),
       hooks_(std::move(hooks)),
       frame_(job.frame(source.info())),
@@ -86,6 +87,18 @@ Result<Summary> Surveyor::label_from_graph(size_t pack, const Rect& region) {
   }
   ++tiles_labeled_;
   if (hooks_.progress) hooks_.progress(region.cell_count());
+  return settled(std::move(*summary));
+}
+
+Result<Summary> Surveyor::survey_chips(const PackChips& chips, std::span<const RowSpan> spans,
+                                       const Rect& region) {
+  if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");
+  auto summary = label_chips(chips, spans, region, frame_, job_.reclass, findings_, batch_sink());
+  if (!summary) {
+    return fail(Problem::damaged, "The chips of {} are malformed; import the map again.",
+                to_string(chips.rect()));
+  }
+  ++tiles_labeled_;
   return settled(std::move(*summary));
 }
 

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "census/job.h"
+#include "grid/row_span.h"
 #include "grid/source.h"
 #include "metrics/tally.h"
 #include "packed/packed_map.h"
@@ -33,6 +34,10 @@ class Surveyor {
 
   [[nodiscard]] Result<Summary> survey(const Rect& region);
   [[nodiscard]] Result<Summary> join(const Summary& first, const Summary& second);
+
+  // Of a region in which all but `spans` is no-data. Requires: as label_chips does.
+  [[nodiscard]] Result<Summary> survey_chips(const PackChips& chips, std::span<const RowSpan> spans,
+                                             const Rect& region);
 
   // The one code that fills the region and whatever its cores depend on, if that is known unread.
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& region) const;

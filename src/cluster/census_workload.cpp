@@ -33,7 +33,7 @@ class Census final : public Workload {
 
   [[nodiscard]] Territory territory(const PlanSettings& plan) const override {
     Territory territory = census_territory(map_, bounds_, plan);
-    if (!job_.tile && job_.edge_depth == 0) {
+    if (job_.uses_graphs()) {
       territory.needs_cache = !store_->file_of(manifest_name);
       return territory;
     }

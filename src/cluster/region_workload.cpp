@@ -74,6 +74,9 @@ class RegionCensus final : public Workload {
       hooks.patches = [&](const std::string& region, auto patches) {
         return table.add(patches, region);
       };
+      hooks.batches = [&](const std::string& region, const PatchBatch& batch) {
+        return table.add(batch, region);
+      };
     }
     RegionSurveyor surveyor(*map_, job_, set_, std::move(hooks));
     TRY_ASSIGN(RegionAnswer answer, step(surveyor));

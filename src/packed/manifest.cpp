@@ -9,29 +9,36 @@
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag manifest_tag = "PCmap004";
+constexpr FormatTag manifest_tag = "PCmap005";
 
 constexpr uint64_t max_pack_bytes = 2 * pack_side * pack_side;  // Noise takes a byte a cell.
+
+void write_index(Writer& out, const std::optional<GraphEntry>& index) {
+  out.number(index ? index->size_bytes : 0);
+  if (!index) return;
+  out.number(index->directory_bytes);
+  out.fixed(index->checksum);
+}
+
+std::optional<GraphEntry> read_index(Reader& in) {
+  const uint64_t size_bytes = in.number_up_to(1 << 30);
+  if (size_bytes == 0) return std::nullopt;
+  const uint64_t directory_bytes = in.number_up_to(std::min<uint64_t>(size_bytes, 1 << 22));
+  return GraphEntry{in.fixed<uint64_t>(), directory_bytes, size_bytes};
+}
 
 void write_entry(Writer& out, const PackEntry& entry) {
   out.number(entry.size_bytes);
   if (entry.uniform) return write_code(out, *entry.uniform);
   out.fixed(entry.checksum);
-  out.number(entry.graph ? entry.graph->size_bytes : 0);
-  if (!entry.graph) return;
-  out.number(entry.graph->directory_bytes);
-  out.fixed(entry.graph->checksum);
+  write_index(out, entry.graph);
+  write_index(out, entry.chips);
 }
 
 PackEntry read_entry(Reader& in) {
-  PackEntry entry{.size_bytes = in.number_up_to(max_pack_bytes)};
-  if (entry.size_bytes == 0) return {.uniform = read_code(in)};
-  entry.checksum = in.fixed<uint64_t>();
-  if (const uint64_t size_bytes = in.number_up_to(1 << 28); size_bytes > 0) {
-    const uint64_t directory_bytes = in.number_up_to(std::min<uint64_t>(size_bytes, 1 << 22));
-    entry.graph = {in.fixed<uint64_t>(), directory_bytes, size_bytes};
-  }
-  return entry;
+  const uint64_t size_bytes = in.number_up_to(max_pack_bytes);
+  if (size_bytes == 0) return {.uniform = read_code(in)};
+  return {std::nullopt, in.fixed<uint64_t>(), size_bytes, read_index(in), read_index(in)};
 }
 
 void write_classes(Writer& out, const std::vector<Code>& classes) {
@@ -107,8 +114,10 @@ Result<> PackList::add(const PackList& other) {
 
 uint64_t Manifest::size_bytes() const {
   uint64_t sum = 0;
-  for (const PackEntry& pack : packs)
-    sum += pack.size_bytes + (pack.graph ? pack.graph->size_bytes : 0);
+  for (const PackEntry& pack : packs) {
+    sum += pack.size_bytes + pack.graph.value_or(GraphEntry{}).size_bytes +
+           pack.chips.value_or(GraphEntry{}).size_bytes;
+  }
   return sum;
 }
 
@@ -118,6 +127,10 @@ std::string pack_name(size_t index, uint64_t checksum) {
 
 std::string graph_name(size_t index, uint64_t checksum) {
   return fmt::format("{}-{:016x}.graph", index, checksum);
+}
+
+std::string chips_name(size_t index, uint64_t checksum) {
+  return fmt::format("{}-{:016x}.chips", index, checksum);
 }
 
 void write(Writer& out, const PackList& list) {

@@ -1,9 +1,9 @@
 // The table of contents of an imported map. docs/formats.md gives the layout.
 //
 // A map is cut into packs, each one object in the store, and a pack into blocks that are compressed
-// alone. A second object holds its graph (graph/format.h). A pack that one code fills has no
-// object. The manifest is written last and holds each pack's checksum, so a map either has a
-// manifest and is whole, or has none and is not a map.
+// alone. Two more objects hold its graph (graph/format.h) and its chips (chips/chip.h). A pack
+// that one code fills has no object. The manifest is written last and holds each pack's checksum,
+// so a map either has a manifest and is whole, or has none and is not a map.
 #pragma once
 
 #include <optional>
@@ -26,6 +26,7 @@ struct PackEntry {
   uint64_t checksum = 0;  // The last eight bytes of its object.
   uint64_t size_bytes = 0;
   std::optional<GraphEntry> graph;
+  std::optional<GraphEntry> chips;
 };
 
 // Packs are numbered in row-major order.
@@ -74,6 +75,7 @@ struct Manifest {
 // The checksum is part of the name, so two attempts never write different bytes to one key.
 [[nodiscard]] std::string pack_name(size_t index, uint64_t checksum);
 [[nodiscard]] std::string graph_name(size_t index, uint64_t checksum);
+[[nodiscard]] std::string chips_name(size_t index, uint64_t checksum);
 
 void write(Writer& out, const PackList& list);
 [[nodiscard]] PackList read_pack_list(Reader& in);

@@ -98,6 +98,18 @@ Result<> PackedMap::read_graph(size_t index, const Reclass& reclass, Connectivit
   });
 }
 
+Result<> PackedMap::read_chips(size_t index, Strips wanted, PackChips& chips) const {
+  const PackEntry& pack = manifest_.packs[index];
+  const Rect rect = manifest_.grid().rect_of(index);
+  if (pack.uniform) {
+    chips.fill(rect, *pack.uniform);
+    return {};
+  }
+  return read_object(folder_ + chips_name(index, pack.chips->checksum), [&](const ReadAt& read_at) {
+    return chips.load(read_at, *pack.chips, rect, wanted);
+  });
+}
+
 std::string PackedMap::usual_key(size_t index) const {
   const PackEntry& entry = manifest_.packs[index];
   return folder_ + (entry.graph ? graph_name(index, entry.graph->checksum)

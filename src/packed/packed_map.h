@@ -4,6 +4,7 @@
 #include <atomic>
 #include <memory>
 
+#include "chips/pack_chips.h"
 #include "grid/source.h"
 #include "packed/manifest.h"
 #include "store/disk_cache.h"
@@ -28,6 +29,9 @@ class PackedMap final : public CellSource {
   // Requires: the pack has a graph.
   [[nodiscard]] Result<> read_graph(size_t index, const Reclass& reclass, Connectivity rule,
                                     LoadedGraph& graph) const;
+
+  // Requires: the pack has chips, or one code fills it.
+  [[nodiscard]] Result<> read_chips(size_t index, Strips wanted, PackChips& chips) const;
 
   [[nodiscard]] bool has_cached(const std::vector<size_t>& packs) const;
 

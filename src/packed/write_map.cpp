@@ -5,7 +5,7 @@
 
 #include "base/check.h"
 #include "base/first_error.h"
-#include "graph/build.h"
+#include "chips/build_chips.h"
 #include "grid/paste.h"
 #include "packed/block.h"
 #include "packed/overview.h"
@@ -39,13 +39,20 @@ Cells cells_of(const Rect& rect, const std::vector<EncodedBlock>& blocks) {
   return cells;
 }
 
+GraphEntry entry_of(const EncodedGraph& index) {
+  return {seal_of(std::string_view(index.bytes).substr(0, index.directory_bytes)),
+          index.directory_bytes, index.bytes.size()};
+}
+
 Result<> store_indexes(const MapInfo& map, size_t index, const Cells& cells,
                        const MapDestination& to, PackList& list) {
   PackEntry& entry = list.entries[index];
   if (const auto graph = build_graph(cells, map.ground.get())) {
-    const uint64_t sum = seal_of(std::string_view(graph->bytes).substr(0, graph->directory_bytes));
-    TRY(to.store.put(to.folder + graph_name(index, sum), graph->bytes));
-    entry.graph = GraphEntry{sum, graph->directory_bytes, graph->bytes.size()};
+    entry.graph = entry_of(*graph);
+    TRY(to.store.put(to.folder + graph_name(index, entry.graph->checksum), graph->bytes));
+    const EncodedGraph chips = build_chips(cells, map.ground.get());
+    entry.chips = entry_of(chips);
+    TRY(to.store.put(to.folder + chips_name(index, entry.chips->checksum), chips.bytes));
   }
   if (!to.with_overviews) return {};
   const Cells view = shrink(cells, view_level);

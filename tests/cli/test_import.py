@@ -46,10 +46,11 @@ def test_an_interrupted_import_does_not_look_whole_and_can_be_repeated(cli, how)
 def test_damage_to_any_file_is_an_error_and_never_a_number(cli):
     cli("import", save("map.tif", land(100, 1100)), "--to", "imported")
     plain = cli.census("imported")
-    # A job reads only what it needs. Tiles need all the cells, and one class needs all the graph.
+    # A job reads only what it needs. Tiles need all the cells, a grid all the chips, and one class
+    # all the graph.
     all_in_one = ("--reclass", ",".join(f"{each['class']}=1" for each in plain["classes"]))
     for file in files_in("imported"):
-        needs_it = ("--tile", 1024) if file.suffix == ".cells" else all_in_one
+        needs_it = {".cells": ("--tile", 1024), ".chips": ("--grid", 90)}.get(file.suffix, all_in_one)
         whole = file.read_bytes()
         flips = [
             whole[:at] + bytes([whole[at] ^ 4]) + whole[at + 1 :]

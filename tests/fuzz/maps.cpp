@@ -17,16 +17,19 @@ constexpr std::array map_seeds{1, 3, 20};  // Also the mean length of a run.
 constexpr std::array jobs{R"({"connectivity": 4, "patches": true})", R"({"metrics": ["area_md"]})",
                           R"({"reclass": {"10": 50, "30": 50, "40": null}, "patches": true})",
                           R"({"edge_depth": 1, "patches": true})"};
+constexpr std::array grid_jobs{
+    R"({"grid": 66, "connectivity": 4, "metrics": ["np"], "patches": true})",
+    R"({"grid": 66, "reclass": {"10": 50, "30": 50, "40": null}})"};
 
 struct StoredMap {
-  explicit StoredMap(int seed) {
+  explicit StoredMap(int seed, Shape size = shape) {
     std::mt19937_64 dice(seed);
-    std::vector<Code> codes(whole.cell_count());
+    std::vector<Code> codes(size.cols * size.rows);
     for (size_t i = 0; i < codes.size(); ++i) {
       const bool goes_on = i > 0 && dice() % seed > 0;
       codes[i] = goes_on ? codes[i - 1] : std::array{10, 30, 40, 50, no_data}[dice() % 5];
     }
-    write_packed_map(DrawnMap(shape, codes), {*store, ""}, 1).value();
+    write_packed_map(DrawnMap(size, codes), {*store, ""}, 1).value();
   }
 
   [[nodiscard]] std::string& object(std::string_view suffix) const {
@@ -52,7 +55,10 @@ struct Copy {
   }
 
   [[nodiscard]] std::shared_ptr<const Workload> census(size_t job) const {
-    const Order order{.what = CensusOrder{folder, jobs[job % jobs.size()], "out/"}};
+    return census_of(jobs[job % jobs.size()]);
+  }
+  [[nodiscard]] std::shared_ptr<const Workload> census_of(const char* job) const {
+    const Order order{.what = CensusOrder{folder, job, "out/"}};
     return Workloads(store, nullptr).open(order).value_or(nullptr);
   }
 
@@ -124,6 +130,42 @@ Seeds graph_seeds() {
   return seeds;
 }
 
+// Two chips across and two down, so that a square of the grid holds one whole and cuts the others.
+const StoredMap& chipped_map() {
+  static const StoredMap map(40, {80, 70});
+  return map;
+}
+
+// The job, the size of the directory, and then the chips, from which a grid's census is taken.
+void run_chips(std::string_view input) {
+  Reader in(input);
+  const char* const job = grid_jobs[in.number() % grid_jobs.size()];
+  const uint64_t directory_bytes = in.number_up_to(input.size());
+  const std::string_view bytes = input.substr(std::min<size_t>(input.size(), 3));
+  Manifest manifest = decode_manifest(chipped_map().object(manifest_name)).value();
+  manifest.packs[0].chips = {0, directory_bytes, bytes.size()};
+  const Copy copy(chipped_map());
+  copy.store->contents[copy.folder + manifest_name] = encode(manifest);
+  copy.store->contents[copy.folder + chips_name(0, 0)] = bytes;
+  if (const auto census = copy.census_of(job)) {
+    (void)conclude(*census, run_leaf(*census, manifest.info.rect()));
+  }
+}
+
+Seeds chips_seeds() {
+  const Manifest manifest = decode_manifest(chipped_map().object(manifest_name)).value();
+  Seeds seeds;
+  for (size_t job = 0; job < grid_jobs.size(); ++job) {
+    Writer out;
+    out.number(job);
+    out.number(manifest.packs[0].chips->directory_bytes);
+    seeds.push_back(out.take());
+    seeds.back().resize(3);
+    seeds.back() += chipped_map().object(chips_name(0, 0));
+  }
+  return seeds;
+}
+
 // A manifest and a pack of blocks, as a stranger might upload them. If the import accepts them,
 // the map that it writes must be sound.
 void run_upload(std::string_view input) {
@@ -187,11 +229,10 @@ Seeds pack_list_seeds() {
 }  // namespace
 
 std::vector<Decoder> map_targets() {
-  return {{"answers", run_answers, answer_seeds},
-          {"graph", run_graph, graph_seeds},
-          {"upload", run_upload, upload_seeds},
-          {"manifest", run_manifest, manifest_seeds},
-          {"pack_list", run_pack_list, pack_list_seeds}};
+  return {
+      {"answers", run_answers, answer_seeds},     {"graph", run_graph, graph_seeds},
+      {"chips", run_chips, chips_seeds},          {"upload", run_upload, upload_seeds},
+      {"manifest", run_manifest, manifest_seeds}, {"pack_list", run_pack_list, pack_list_seeds}};
 }
 
 }  // namespace patchcensus::fuzz
