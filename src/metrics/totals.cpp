@@ -108,11 +108,16 @@ bool is_conserved(const Summary& summary, const Totals& totals) {
       if (run.patch != no_patch) rim_faces[run.patch] += run.length_cells;
     }
   }
+  // Short cuts into the map, since searching it for each patch takes as long as decoding the patch.
+  std::array<std::pair<const Code, uint64_t>*, 256> known{};
   for (size_t i = 0; i < summary.open.size(); ++i) {
     const Patch& patch = summary.open[i];
     if (patch.perimeter_faces < rim_faces[i]) return false;
     cells += patch.area_cells;
-    surplus_faces[patch.code] += patch.perimeter_faces - rim_faces[i];
+    auto*& entry = known[patch.code & 0xff];
+    if (entry == nullptr || entry->first != patch.code)
+      entry = &*surplus_faces.try_emplace(patch.code).first;
+    entry->second += patch.perimeter_faces - rim_faces[i];
   }
   for (const auto& [codes, edge] : totals.edges) {
     surplus_faces[codes.first] -= edge.faces;
