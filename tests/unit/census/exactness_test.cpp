@@ -136,6 +136,24 @@ RC_GTEST_PROP(Census, AnyOrderOfMergesMatches, (uint64_t seed)) {
             plain_census(map, {rule}).patches);
 }
 
+// The scan takes a row's segments 64 at a time, and must remember a run's contacts from one lot to
+// the next.
+TEST(Census, ALongRunUnderManyShortOnesFindsItsFewContacts) {
+  std::mt19937_64 dice;
+  for (int trial = 0; trial < 300; ++trial) {
+    const size_t cols = 120 + trial;
+    std::string above(cols, 'a');
+    for (size_t col = 1; col < cols; col += 2) above[col] = 'b';
+    std::string row(cols, 'F');
+    for (uint64_t left = dice() % 4; left > 0; --left) above[dice() % cols] = 'F';
+    for (uint64_t left = dice() % 3; left > 0; --left) row[dice() % cols] = 'W';
+    DrawnMap map = DrawnMap::draw({above, row});
+    map.chunk = map.info().shape;
+    const Job job{.connectivity = both_rules[trial % 2]};
+    ASSERT_EQ(fast_census(map, job, 1), plain_census(map, job)) << above << '\n' << row;
+  }
+}
+
 TEST(Census, HostileShapesMatchInTheLargestTiles) {
   for (const char* preset : {"checkerboard", "spiral", "percolation", "continent"}) {
     const auto map = open_synthetic({preset, {4200, 150}}).value();
