@@ -64,6 +64,13 @@ def print_table(seconds, cell_count):
         )
 
 
+def compare_rules(program, name, raster, runs):
+    """In turns, since two separate races differ by more than the rules do."""
+    pairs = [[with_patchcensus(program, raster, rule)[0] for rule in (4, 8)] for _ in range(runs)]
+    four, eight = map(statistics.median, zip(*pairs))
+    print(f"{name}: 8-way {eight:.4f} s against 4-way {four:.4f} s, {eight / four - 1:+.1%}")
+
+
 def repeated(raster, times, folder):
     """The same cells, side by side, in one deflated GeoTIFF."""
     source = gdal.Open(str(raster))
@@ -87,6 +94,8 @@ def compare(args, raster, imported):
         "patchcensus, imported": lambda: with_patchcensus(args.program, imported, rule),
     }
     print_table(race(contestants, args.runs), cells.size)
+    compare_rules(args.program, "GeoTIFF", raster, args.runs)
+    compare_rules(args.program, "imported", imported, 10 * args.runs)
 
 
 def main():

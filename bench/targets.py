@@ -11,6 +11,7 @@ import os
 import random
 import statistics
 import time
+from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 from pathlib import Path
 
@@ -84,6 +85,28 @@ def threads(args):
             seconds = mean_of(results, "seconds")
             line += f" {count}t {seconds:.4f} s {cost:.4f}/G {max(memory):.0f} MB;"
         print(line, f"tiles {expected[0]['run']['seconds']:.2f} s")
+
+
+def scaling(args):
+    """The share of a linear speed-up, beside the ceiling: that of a separate process on each core,
+    which shares nothing with the others but the machine. Two cores may be halves of one."""
+    (job,) = fresh_jobs(1)
+    variants = [("graphs", size, job) for size in args.sizes]
+    for name, size, variant in [*variants, ("cells", args.size, {**job, "tile": 1024})]:
+        folder = folder_of(args, size)
+        alone = measured_run(folder, variant, 1)[0]
+        shared = [measured_run(folder, variant, CORES)[0] for _ in range(5)]
+        with ThreadPoolExecutor(CORES) as pool:
+            copies = list(pool.map(lambda _: measured_run(folder, variant, 1)[0], range(CORES)))
+        for result in shared + copies:
+            harness.require_same(result, alone, variant)
+        one, many = alone["run"]["seconds"], mean_of(shared, "seconds")
+        print(
+            f"scaling, {name} {size}: {one:.3f} s to {many:.4f} s, {one / many / CORES:.0%} of linear, "
+            f"ceiling {one / mean_of(copies, 'seconds'):.0%}, "
+            f"{mean_of(shared, 'core_seconds'):.2f} core-s, "
+            f"balance {many * CORES / mean_of(shared, 'core_seconds'):.3f}"
+        )
 
 
 def cluster(args):
@@ -163,7 +186,7 @@ def borders(args):
 
 
 def main():
-    measures = (threads, cluster, workers, table, balance, ocean, borders)
+    measures = (threads, scaling, cluster, workers, table, balance, ocean, borders)
     rows = {measure.__name__: measure for measure in measures}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
@@ -172,7 +195,9 @@ def main():
     sizes = ["20000x15000", "60000x50000", "400000x300000"]
     parser.add_argument("--sizes", nargs="+", default=sizes, help="the largest last")
     parser.add_argument("--workers", nargs="+", type=int, default=[1, 4, 16, 32, 128, 1000])
+    parser.add_argument("--seed", type=int, help="for the same jobs as another run")
     args = parser.parse_args()
+    DICE.seed(args.seed)
     args.folder.mkdir(parents=True, exist_ok=True)
     for row in args.rows:
         rows[row](args)
