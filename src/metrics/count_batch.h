@@ -3,12 +3,13 @@
 
 #include <vector>
 
-#include "grid/patch_batch.h"
+#include "metrics/weigh_batch.h"
 
 namespace patchcensus {
 
 // The table of repeats has a row for each number of cells, and a column for each half perimeter.
-inline constexpr uint32_t table_side = 128;
+inline constexpr int table_bits = 7;
+inline constexpr uint32_t table_side = 1 << table_bits;
 inline constexpr uint32_t table_size = table_side * table_side;
 
 [[nodiscard]] constexpr bool fits_table(uint64_t cells, uint64_t half_faces) {
@@ -16,9 +17,12 @@ inline constexpr uint32_t table_size = table_side * table_side;
 }
 
 // Counts in `repeats` the patches that fit it and have fewer than `cells_limit` cells, and lists
-// the others in `others`. Row 0 of the table takes the rest of the counts, and means nothing.
-// Returns the sum of the digests of all.
+// the others in `others`. Returns the sum of the digests of all.
+// Requires: `cells_limit` is at most table_side.
 [[nodiscard]] uint64_t count_batch(const PatchBatch& batch, uint32_t cells_limit, uint32_t* repeats,
                                    std::vector<uint32_t>& others);
+
+// Adds the outlines that `repeats` has counted to `outlines`, and empties it.
+void take_repeats(uint32_t* repeats, std::vector<RepeatedOutline>& outlines);
 
 }  // namespace patchcensus

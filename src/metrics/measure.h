@@ -10,17 +10,19 @@ namespace patchcensus {
 inline constexpr double fraction_scale = 0x1p40;
 static_assert(fraction_scale == uint64_t{1} << fraction_bits);
 
-template <bool ByRow, bool SurelySquare>
+template <CellShape Cells>
 [[gnu::always_inline]] inline Measures Ruler::measure_as(const Outline& outline) const {
+  constexpr bool by_row = Cells == CellShape::by_row;
   const auto rounded = [](double value) {
     return static_cast<int64_t>(value + std::copysign(0.5, value));
   };
   const double size =
-      ByRow ? static_cast<double>(outline.ground_area) : static_cast<double>(outline.area_cells);
+      by_row ? static_cast<double>(outline.ground_area) : static_cast<double>(outline.area_cells);
   const auto faces = static_cast<double>(outline.perimeter_faces);
-  double length = ByRow ? static_cast<double>(outline.ground_length) : faces;
-  if (!ByRow && !SurelySquare && !square_) {
-    length = length_m(cell_, outline.perimeter_faces, outline.upright_faces, 0) / length_unit_m_;
+  double length = by_row ? static_cast<double>(outline.ground_length) : faces;
+  if constexpr (Cells == CellShape::oblong) {
+    length =
+        oblong_length_m(cell_, outline.perimeter_faces, outline.upright_faces) / length_unit_m_;
   }
   const double ln_size = portable_log(size);
   const double ln_length = portable_log(length);
@@ -31,9 +33,9 @@ template <bool ByRow, bool SurelySquare>
       std::abs(ln_area_m2) < 1e-5 ? 1 : 2 * (ln_length + ln_quarter_length_unit_) / ln_area_m2;
 
   Measures measures;
-  measures.values[area] = static_cast<Int128>(ByRow ? outline.ground_area : outline.area_cells);
+  measures.values[area] = static_cast<Int128>(by_row ? outline.ground_area : outline.area_cells);
   measures.values[perim] =
-      ByRow ? static_cast<Int128>(outline.ground_length) : rounded(length * perimeter_scale_);
+      by_row ? static_cast<Int128>(outline.ground_length) : rounded(length * perimeter_scale_);
   measures.values[para] = rounded(length / size * ratio_scale_);
   measures.values[shape] =
       rounded(faces / static_cast<double>(least_perimeter(outline.area_cells)) * fraction_scale);

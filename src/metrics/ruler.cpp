@@ -26,7 +26,8 @@ Ruler::Ruler(CellSize cell, uint64_t landscape_cells)
 }
 
 Measures Ruler::measure(const Outline& outline) const {
-  return cell_.varies_by_row() ? measure_as<true>(outline) : measure_as<false>(outline);
+  if (cell_.varies_by_row()) return measure_as<CellShape::by_row>(outline);
+  return square_ ? measure_as<CellShape::square>(outline) : measure_as<CellShape::oblong>(outline);
 }
 
 double Ruler::unit_of(PatchMetric metric) const {

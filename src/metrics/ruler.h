@@ -35,6 +35,8 @@ struct Measures {
   uint64_t root_area = 0;
 };
 
+enum class CellShape { square, oblong, by_row };
+
 class Ruler {
  public:
   // `landscape_cells` bounds a patch, and so decides how finely a perimeter can be kept.
@@ -47,7 +49,7 @@ class Ruler {
   [[nodiscard]] bool is_square() const { return square_; }
   [[nodiscard]] Measures measure(const Outline& outline) const;
   // In metrics/measure.h. What a caller knows of the cell spares its loop a branch.
-  template <bool ByRow, bool SurelySquare = false>
+  template <CellShape Cells>
   [[nodiscard]] Measures measure_as(const Outline& outline) const;
   [[nodiscard]] double unit_of(PatchMetric metric) const;
 

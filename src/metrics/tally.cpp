@@ -10,7 +10,7 @@ namespace {
 // Below this many patches, clearing and reading a table costs more than measuring each.
 constexpr uint64_t patches_worth_a_table = 256;
 
-constexpr size_t outlines_at_a_time = 256;
+constexpr size_t outlines_at_a_time = 192;
 
 }  // namespace
 
@@ -27,7 +27,7 @@ void Tally::absorb(Findings& findings) {
 
 void Tally::absorb(const PatchBatch& batch) {
   OfClass& tally = class_of(batch.code);
-  if (batch.ground_area != nullptr && !keep_outlines_) {
+  if (!ruler_.is_square() && !keep_outlines_) {
     rest_.digest += weigh_batch(batch, ruler_, tally.totals);
     return;
   }
@@ -46,11 +46,21 @@ void Tally::absorb(const PatchBatch& batch) {
   const auto limit =
       static_cast<uint32_t>(std::min<Uint128>(tally.totals.size_to_rank(), table_side));
   rest_.digest += count_batch(rest, limit, tally.repeats.data(), others);
-  for (const uint32_t i : others) {
-    const Patch patch = rest.at(i);
-    if (patch.area_cells >= tally.totals.size_to_rank()) tally.totals.consider_for_largest(patch);
-    add_outline(tally, ruler_.outline_of(patch), 1);
+  add_others(tally, rest, others);
+}
+
+void Tally::add_others(OfClass& tally, const PatchBatch& batch, std::span<const uint32_t> others) {
+  thread_local std::vector<RepeatedOutline> outlines;
+  outlines.resize(others.size());
+  Uint128 size_to_rank = tally.totals.size_to_rank();
+  for (size_t n = 0; n < others.size(); ++n) {
+    const uint32_t i = others[n];
+    outlines[n] = {batch.cells[i], 2 * uint64_t{batch.half_faces[i]}, 1};
+    if (batch.cells[i] < size_to_rank) continue;
+    tally.totals.consider_for_largest(batch.at(i));
+    size_to_rank = tally.totals.size_to_rank();
   }
+  add_outlines(tally, outlines);
 }
 
 Totals Tally::take() {
@@ -97,15 +107,27 @@ void Tally::add_patch(const Patch& patch) {
   if (!tally.repeats.empty() && fits_table(patch.area_cells, patch.perimeter_faces / 2)) {
     ++tally.repeats[patch.area_cells * table_side + patch.perimeter_faces / 2];
   } else {
-    add_outline(tally, ruler_.outline_of(patch), 1);
+    add_outline(tally, ruler_.outline_of(patch));
   }
 }
 
-void Tally::add_outline(OfClass& tally, const Outline& outline, uint64_t times) {
-  if (keep_outlines_) tally.totals.outlines[outline] += times;
-  if (tally.repeats.empty()) return tally.totals.add(outline, times, ruler_);
-  tally.waiting.push_back({outline.area_cells, outline.perimeter_faces, times});
-  if (tally.waiting.size() == outlines_at_a_time) weigh_waiting(tally);
+void Tally::add_outline(OfClass& tally, const Outline& outline) {
+  if (!tally.repeats.empty()) {
+    return add_outlines(tally, {{{outline.area_cells, outline.perimeter_faces, 1}}});
+  }
+  if (keep_outlines_) tally.totals.outlines[outline] += 1;
+  tally.totals.add(outline, 1, ruler_);
+}
+
+// A few outlines wait for more, to be worth the vectors.
+void Tally::add_outlines(OfClass& tally, std::span<const RepeatedOutline> outlines) {
+  for (size_t i = 0; keep_outlines_ && i < outlines.size(); ++i) {
+    tally.totals.outlines[{outlines[i].area_cells, outlines[i].perimeter_faces}] +=
+        outlines[i].times;
+  }
+  if (outlines.size() >= outlines_at_a_time) return weigh_outlines(outlines, ruler_, tally.totals);
+  tally.waiting.insert(tally.waiting.end(), outlines.begin(), outlines.end());
+  if (tally.waiting.size() >= outlines_at_a_time) weigh_waiting(tally);
 }
 
 void Tally::weigh_waiting(OfClass& tally) {
@@ -114,20 +136,13 @@ void Tally::weigh_waiting(OfClass& tally) {
 }
 
 void Tally::flush(OfClass& tally) {
-  for (uint32_t row = table_side; row < tally.repeats.size(); row += table_side) {
-    std::array<uint32_t, table_side> used{};
-    size_t used_count = 0;
-    for (uint32_t column = 0; column < table_side; ++column) {
-      used[used_count] = column;
-      used_count += tally.repeats[row + column] != 0 ? 1 : 0;
-    }
-    for (size_t i = 0; i < used_count; ++i) {
-      add_outline(tally, {row / table_side, 2 * uint64_t{used[i]}},
-                  std::exchange(tally.repeats[row + used[i]], 0));
-    }
-  }
-  weigh_waiting(tally);
   tally.patches_seen = 0;
+  if (tally.repeats.empty()) return;
+  thread_local std::vector<RepeatedOutline> outlines;
+  outlines.clear();
+  take_repeats(tally.repeats.data(), outlines);
+  add_outlines(tally, outlines);
+  weigh_waiting(tally);
 }
 
 }  // namespace patchcensus

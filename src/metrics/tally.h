@@ -46,7 +46,9 @@ class Tally {
   EdgeFaces& edge_of(std::pair<Code, Code> codes);
   void expect_patches(OfClass& tally, size_t count);
   void add_patch(const Patch& patch);
-  void add_outline(OfClass& tally, const Outline& outline, uint64_t times);
+  void add_others(OfClass& tally, const PatchBatch& batch, std::span<const uint32_t> others);
+  void add_outline(OfClass& tally, const Outline& outline);
+  void add_outlines(OfClass& tally, std::span<const RepeatedOutline> outlines);
   void weigh_waiting(OfClass& tally);
   void flush(OfClass& tally);
 

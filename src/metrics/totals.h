@@ -80,15 +80,17 @@ struct Totals {
   bool operator==(const Totals&) const = default;
 };
 
+[[nodiscard]] constexpr uint64_t digest_round(uint64_t z) {
+  z += 0x9e3779b97f4a7c15;
+  z = (z ^ z >> 30) * 0xbf58476d1ce4e5b9;
+  z = (z ^ z >> 27) * 0x94d049bb133111eb;
+  return z ^ z >> 31;
+}
+
 // A patch's term of the digest. See docs/interface.md.
 [[nodiscard]] constexpr uint64_t digest_of(Place first, uint64_t cells, uint64_t faces, Code code) {
-  const auto mix = [](uint64_t z) {
-    z += 0x9e3779b97f4a7c15;
-    z = (z ^ z >> 30) * 0xbf58476d1ce4e5b9;
-    z = (z ^ z >> 27) * 0x94d049bb133111eb;
-    return z ^ z >> 31;
-  };
-  return mix(mix(mix(first) + cells) + (faces << 16) + static_cast<uint64_t>(code));
+  return digest_round(digest_round(digest_round(first) + cells) + (faces << 16) +
+                      static_cast<uint64_t>(code));
 }
 
 // Whether a region's books balance. Each cell is no-data or in one patch; and for each class, the

@@ -19,9 +19,9 @@ struct RepeatedOutline {
 void weigh_outlines(std::span<const RepeatedOutline> outlines, const Ruler& ruler,
                     ClassTotals& totals);
 
-// For a longitude/latitude map, where no two patches need have the same true area.
+// For cells that are not square, where outlines seldom repeat.
 // Leaves in `totals` the very bits that adding each patch by itself would, but keeps no outlines.
-// Returns the sum of the digests. Requires: the batch has ground sums.
+// Returns the sum of the digests.
 [[nodiscard]] uint64_t weigh_batch(const PatchBatch& batch, const Ruler& ruler,
                                    ClassTotals& totals);
 

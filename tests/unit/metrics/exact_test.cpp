@@ -50,7 +50,7 @@ TEST(WideSum, HoldsProductsOfEitherSignBeyond128Bits) {
 
 TEST(WeighOutlines, GivesTheBitsOfOneAtATimeOnEveryTarget) {
   std::mt19937_64 dice;
-  for (const uint64_t most_times : {1, 1'000'000}) {
+  for (const uint64_t most_times : {1, 1023, 1500, 1'000'000}) {
     const Ruler ruler({0.3, 0.3}, uint64_t{1} << 60);
     std::vector<RepeatedOutline> outlines;
     ClassTotals expected;
