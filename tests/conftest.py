@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
@@ -9,6 +10,9 @@ import pytest
 from support.s3_server import S3Server
 
 ROOT = Path(__file__).resolve().parent.parent
+
+# A script's background jobs and all their children ignore SIGINT, so tests that send it would hang.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture(scope="session")
