@@ -9,6 +9,7 @@ namespace {
 
 // Writing a pack takes several times as long as counting one.
 constexpr double cost_of_a_pack = 4;
+constexpr double cost_of_a_uniform_pack = 1e-3;
 
 // The cluster waits for its own store for ever, but not for someone else's server.
 template <class T>
@@ -76,7 +77,10 @@ class Import final : public Workload {
 
   [[nodiscard]] Territory territory(const PlanSettings& /*plan*/) const override {
     const Rect map = source_->info().rect();
-    return {map, map, import_grain(*source_), [](const Rect& rect) {
+    // Only an upload says for nothing where it is blank, as most of a sparse mosaic is.
+    const auto upload = std::dynamic_pointer_cast<const PackedMap>(source_);
+    return {map, map, import_grain(*source_), [upload](const Rect& rect) {
+              if (upload && upload->uniform_code(rect)) return cost_of_a_uniform_pack;
               return cost_of_a_pack * static_cast<double>(rect.cell_count()) /
                      (pack_side * pack_side);
             }};

@@ -88,6 +88,19 @@ def test_an_uploaded_file_gives_its_own_census_and_the_upload_is_collected(clust
     assert cluster.run("import", geotiff, "--name", "uploaded", check=False).returncode == 2
 
 
+def test_a_sparse_global_mosaic_is_imported_in_a_few_tasks(cluster, geotiff, tmp_path):
+    world = tmp_path / "world.vrt"
+    world.write_text(
+        '<VRTDataset rasterXSize="4320000" rasterYSize="1728000"><VRTRasterBand dataType="Byte" band="1">'
+        f"<SimpleSource><SourceFilename>{geotiff}</SourceFilename>"
+        '<SrcRect xOff="0" yOff="0" xSize="4500" ySize="700"/>'
+        '<DstRect xOff="2000000" yOff="900000" xSize="4500" ySize="700"/>'
+        "</SimpleSource></VRTRasterBand></VRTDataset>"
+    )
+    cluster.run("import", world, "--name", "world")  # As 100,000 tasks, it took many minutes.
+    assert census(cluster, "submit", "world", "--wait") == census(cluster, "run", world)
+
+
 def test_a_url_in_an_allowed_place_is_read_by_the_workers(cluster, site, geotiff):
     cluster.run("import", site[1] + "/public/land.tif", "--name", "fetched")
     assert census(cluster, "submit", "fetched", "--wait") == census(cluster, "run", geotiff)
