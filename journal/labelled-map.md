@@ -100,8 +100,20 @@ Sixteen workers, a folder as the store, one run each:
 The continent's 3 G cells equalled those of `run`, and on 600 M cells `run` equalled `verify`. The
 ocean was only sampled: each of 1,000 ids from its overview lay on the cell that it names.
 
+## In QGIS
+
+`tools/open_in_qgis.py` gave eight maps to Debian's QGIS 3.22.16, without a display. Six came from `run`: Augusta
+in Albers and in Equal Earth, São Tomé in degrees, Rhode Island, a synthetic map with overviews, and a window of a
+global mosaic with Float64 ids of 4 x 10¹². Two came from a cluster. In each, no-data was 0, some 2,000 sampled points
+lay on their own ids, and QGIS's count of each id joined to the patch with that many cells, for up to 274,607
+patches. Two had their regions' GeoPackage on top. I looked at six of the pictures: the layers lie on each other,
+and no-data is clear.
+
+The program needed no change. My check did: it asked for equal CRSs, and a GeoPackage keeps one that has no code as
+WKT 1, which drops the name of its conversion. QGIS then calls it another CRS, with the same parameters. Nobody has
+clicked through the desktop program, or tried a later version.
+
 ## Not done
 
-QGIS was not at hand, so the file has been opened only with GDAL 3.6, through which QGIS reads it. A
-120 G-cell map of fragmented land was not painted; by the continent's figures it would take 1,200
+A 120 G-cell map of fragmented land was not painted; by the continent's figures it would take 1,200
 core-seconds and 16 GB.

@@ -39,9 +39,47 @@ cells of 0.01°. The quadrature needs only a cosine, which is a series of our ow
 differs between processors. That lets a manifest store five numbers and not a table: for WorldCover's
 1.7 million rows the table would be 41 MB in every worker. Rows are weighed on first use.
 
-The unit gives the smallest cell 28 bits unless the map's total would pass 2⁶¹. A global 10 m mosaic
-does pass it, and its patches are then off by up to 1.1e-5 in area and 7e-6 in perimeter. Sums of 128
-bits would cure that, but would widen every patch again, for an error of a square centimetre in a cell.
+## A global mosaic needs more than 64 bits
+
+At first the unit gave the smallest cell 28 bits unless the map's total would pass 2⁶¹. A global 10 m mosaic
+does pass it. I left that as an error of a square centimetre in a cell, but we had promised a millionth.
+
+No choice of unit cures it. A cell at 84° N has 9 m² and the mosaic 4.8 x 10¹⁴, so a millionth needs 2^64.5.
+A unit chosen for the window, or for what the mosaic holds, would make a graph depend on the job, and still
+fail where one job meets both an ocean and a speck. A second sum of remainders would widen a patch just as much,
+and leave means and ranges coarse. These were ruled out on paper.
+
+So sums have 128 bits (b233a1c, "grid, metrics: add true areas and lengths in 128 bits, …"), but only between
+tiles. The unit keeps any 4096 x 4096 cells under 2⁶³, so the scan, the graphs and the vector loops stay narrow. The
+worst error of any patch of noise and stripes, against PROJ:
+
+| Latitude | Area before | After | Perimeter before | After |
+|---|--:|--:|--:|--:|
+| 0° | 4.8e-7 | 3.3e-10 | 2.6e-6 | 2.3e-10 |
+| 45° N | 1.7e-6 | 6.0e-10 | 3.8e-6 | 2.4e-10 |
+| 84° N | 1.1e-5 | 4.3e-9 | 2.2e-5 | 1.3e-9 |
+| 89.75° N, on a mosaic from pole to pole | 2.9e-4 | 3.7e-10 | 4.0e-4 | 4.3e-10 |
+| The pole, likewise | 2.5 | 3.6e-7 | 9.5e-4 | 7.1e-10 |
+
+The last two rows take their areas from PROJ's lengths. Perimeters were three times worse than I had
+reported, since a thin level stripe is nearly all short faces. The unit of length now follows the shorter side.
+
+`Patch` grew from 72 to 96 bytes. In millions of instructions, with about 32 of start-up that vary by 1:
+
+| 268 M cells, one thread | Before | First version | Final |
+|---|--:|--:|--:|
+| plain, from graphs | 185.6 | 190.9 | 186.9 |
+| the same, three classes merged | 221.2 | 223.7 | 221.3 |
+| plain, from cells (an eighth of the map) | 564.0 | 567.8 | 565.9 |
+| in degrees, from graphs | 756.4 | 765.1 | 720.0 |
+| in degrees, from cells (an eighth) | 779.0 | 833.1 | 834.2 |
+
+Again the larger patch was not the cost. It was the 192-bit sum of squares, for which GCC widened every term;
+adding 128 bits and counting the carries mended that. The last row pays 7% for measuring patches one by one.
+
+Trying the mosaic on a cluster found another fault. The import's plan took every pack for a full one, and cut
+a map that held 90,000 cells into 139,000 tasks. Four workers had not finished them after seven minutes. With
+blank packs priced as such it takes 1.8 s (70c1335, "cluster: cut an upload into tasks by what it holds, …").
 
 ## Graphs in degrees
 

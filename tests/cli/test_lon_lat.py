@@ -136,3 +136,19 @@ def test_a_global_mosaic_is_as_true_as_a_small_map(cli, top):
     assert_true_to_a_millionth("patches.csv", oracle)
     expected = {key: value for key, value in oracle.metrics().items() if key in metrics_of(result)}
     assert disagreements(metrics_of(result), expected, rel=1e-6) == {}
+
+
+@pytest.mark.parametrize("pattern", [[[1, 2], [2, 1]], [[1, 1], [1, 1]]], ids=["longest", "largest"])
+def test_a_whole_pack_on_the_equator_does_not_overflow(cli, pattern):
+    cells = np.tile(np.uint8(pattern), (2048, 2048))
+    cells[9, 9] = 3
+    piece = in_degrees(cells, 0, TEN_METRES, west=0)
+    gdal.BuildVRT("polar.vrt", [piece], outputBounds=(0, -90, 1, 0)).FlushCache()  # The finest units.
+    cli("import", "polar.vrt", "--to", "imported")
+    window = "--window", "0,0,4096,4096", "--count-boundary"
+    expected = cli.census("polar.vrt", *window, verb="verify")
+    assert cli.census("imported", *window) == expected == cli.census("imported", *window, "--tile", 4096)
+    alone = metrics_of(cli.census(piece, *window, "--metrics", "ca,te,mesh,area_am,perim_am,para_am"))
+    assert disagreements(metrics_of(expected), alone, rel=1e-6) == {}
+    joined = *window, "--reclass", "2=1", "--grid", 4000
+    assert cli.census("imported", *joined) == cli.census("polar.vrt", *joined)
