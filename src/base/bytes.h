@@ -41,6 +41,7 @@ class Writer {
   }
   void raw(std::string_view value) { bytes_.append(value); }
 
+  void reserve(size_t size) { bytes_.reserve(size); }
   [[nodiscard]] size_t size() const { return bytes_.size(); }
   [[nodiscard]] std::string take() { return std::move(bytes_); }
 

@@ -60,10 +60,13 @@ void OpenBlock::add(const Patch& patch) {
   }
 }
 
-void OpenBlock::add(const PatchBatch& batch, size_t begin) {
+size_t OpenBlock::add(const PatchBatch& batch) {
   std::array<uint32_t*, narrow_columns> ends{};
   for (size_t i = 0; i < ends.size(); ++i) ends[i] = &columns_[i][size_];
-  size_ += copy_to_columns(batch.from(begin), std::min(block_patches, batch.size - begin), ends);
+  const size_t steps = (block_patches - size_ + entries_in_a_step - 1) / entries_in_a_step;
+  const size_t entries = std::min(batch.size, steps * entries_in_a_step);
+  size_ += copy_to_columns(batch, entries, ends);
+  return entries;
 }
 
 void OpenBlock::write(Writer& out, size_t count) {

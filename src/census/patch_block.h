@@ -34,17 +34,21 @@ class OpenBlock {
   [[nodiscard]] size_t size() const { return size_; }
   [[nodiscard]] bool is_full() const { return size_ >= block_patches; }
 
-  // These require that it is not full. Of a batch, which must be of a projected map, it looks at
-  // block_patches entries from `begin`, and may then hold more than a block.
+  // Requires: it is not full.
   void add(const Patch& patch);
-  void add(const PatchBatch& batch, size_t begin);
+
+  // Takes the batch's first entries and returns their number. It may then hold more than a block.
+  // Requires: it is not full, and the map is projected.
+  [[nodiscard]] size_t add(const PatchBatch& batch);
 
   // Writes and forgets its first `count` rows. Requires: they are a whole block, or all it has.
   void write(Writer& out, size_t count);
 
  private:
-  // Two blocks, and room for a vector to spill.
-  using Column = std::array<uint32_t, 2 * block_patches + 64>;
+  static constexpr size_t entries_in_a_step = 64;
+
+  // A block, what the last step brings beyond it, and room for a vector to spill.
+  using Column = std::array<uint32_t, block_patches + 2 * entries_in_a_step>;
 
   std::vector<Column> columns_ = std::vector<Column>(all_columns);
   size_t size_ = 0;

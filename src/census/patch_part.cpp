@@ -60,9 +60,9 @@ void PartWriter::add(const PatchBatch& batch, const std::string& region) {
   if (batch.ground_area != nullptr) {
     return for_all_patches(batch, [&](std::span<const Patch> patches) { add(patches, region); });
   }
-  for (size_t begin = 0; begin < batch.size; begin += block_patches) {
+  for (size_t at = 0; at < batch.size;) {
     const size_t before = block_.size();
-    block_.add(batch, begin);
+    at += block_.add(batch.from(at));
     note_added(block_.size() - before, region);
   }
 }
@@ -76,6 +76,9 @@ void PartWriter::note_added(size_t count, const std::string& region) {
 }
 
 void PartWriter::write_block(size_t count) {
+  // Pages that are only reserved cost nothing, and growing by steps would copy all several times.
+  constexpr size_t usual_part_bytes = 2 << 20;
+  if (written_ == block_patches) out_.reserve(usual_part_bytes);
   out_.number(count);
   block_.write(out_, count);
   written_ += count;

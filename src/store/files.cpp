@@ -69,7 +69,7 @@ Result<std::string> read_file(const fs::path& path) {
 }
 
 Result<> write_file(const fs::path& path, std::string_view bytes, mode_t mode) {
-  std::random_device random;
+  thread_local std::random_device random;
   const fs::path draft = fmt::format("{}.{:08x}{:08x}.tmp", path.string(), random(), random());
   std::error_code cause = write_new_file(draft, bytes, mode);
   if (!cause) fs::rename(draft, path, cause);
