@@ -21,6 +21,7 @@ constexpr size_t most_lanes = 16;
 // rows, where each count in memory would wait for the last.
 constexpr std::array<uint32_t, 3> common_bins{table_side + 2, 2 * table_side + 3,
                                               3 * table_side + 4};
+static_assert(common_bins.back() < least_table_rows * table_side);
 
 // A stretch of a batch, sorted into lists.
 struct Sifted {
@@ -112,13 +113,14 @@ uint64_t count_on_target(const PatchBatch& whole, uint32_t cells_limit, uint32_t
   return digest;
 }
 
-void take_on_target(uint32_t* repeats, std::vector<RepeatedOutline>& outlines) {
+void take_on_target(std::span<uint32_t> repeats, std::vector<RepeatedOutline>& outlines) {
   const hn::CappedTag<uint32_t, most_lanes> d;
-  for (uint32_t cells = 1; cells < table_side; ++cells) {
-    uint32_t* const row = repeats + size_t{cells} * table_side;
+  for (uint32_t cells = 1; cells < repeats.size() / table_side; ++cells) {
+    uint32_t* const row = &repeats[size_t{cells} * table_side];
     uint32_t used[table_side + most_lanes];
     size_t count = 0;
-    for (uint32_t at = 0; at < table_side; at += hn::Lanes(d)) {
+    // No patch has more than four faces a cell.
+    for (uint32_t at = 0; at < std::min(2 * cells + 1, table_side); at += hn::Lanes(d)) {
       const auto is_used = hn::Ne(hn::LoadU(d, row + at), hn::Zero(d));
       hn::StoreU(hn::Compress(hn::Add(hn::Iota(d, 0), hn::Set(d, at)), is_used), d, used + count);
       count += hn::CountTrue(d, is_used);
@@ -145,7 +147,7 @@ uint64_t count_batch(const PatchBatch& batch, uint32_t cells_limit, uint32_t* re
   return HWY_DYNAMIC_DISPATCH(count_on_target)(batch, cells_limit, repeats, others);
 }
 
-void take_repeats(uint32_t* repeats, std::vector<RepeatedOutline>& outlines) {
+void take_repeats(std::span<uint32_t> repeats, std::vector<RepeatedOutline>& outlines) {
   HWY_DYNAMIC_DISPATCH(take_on_target)(repeats, outlines);
 }
 

@@ -10,19 +10,15 @@ namespace patchcensus {
 // The table of repeats has a row for each number of cells, and a column for each half perimeter.
 inline constexpr int table_bits = 7;
 inline constexpr uint32_t table_side = 1 << table_bits;
-inline constexpr uint32_t table_size = table_side * table_side;
-
-[[nodiscard]] constexpr bool fits_table(uint64_t cells, uint64_t half_faces) {
-  return (cells | half_faces) < table_side;
-}
+inline constexpr uint32_t least_table_rows = 4;
 
 // Counts in `repeats` the patches that fit it and have fewer than `cells_limit` cells, and lists
 // the others in `others`. Returns the sum of the digests of all.
-// Requires: `cells_limit` is at most table_side.
+// Requires: `cells_limit` is at most its number of rows.
 [[nodiscard]] uint64_t count_batch(const PatchBatch& batch, uint32_t cells_limit, uint32_t* repeats,
                                    std::vector<uint32_t>& others);
 
 // Adds the outlines that `repeats` has counted to `outlines`, and empties it.
-void take_repeats(uint32_t* repeats, std::vector<RepeatedOutline>& outlines);
+void take_repeats(std::span<uint32_t> repeats, std::vector<RepeatedOutline>& outlines);
 
 }  // namespace patchcensus

@@ -1,16 +1,36 @@
 #include "metrics/tally.h"
 
+#include <algorithm>
 #include <utility>
 
+#include "base/room.h"
 #include "metrics/count_batch.h"
 
 namespace patchcensus {
 namespace {
 
-// Below this many patches, clearing and reading a table costs more than measuring each.
-constexpr uint64_t patches_worth_a_table = 256;
+// Clearing and reading a row of the table costs about as much as measuring a few patches.
+constexpr uint64_t patches_worth_a_row = 24;
 
 constexpr size_t outlines_at_a_time = 192;
+
+// A size that largest_patches_kept patches of the batch reach, or else zero.
+uint32_t size_of_large_patches(const PatchBatch& batch) {
+  std::array<uint32_t, 16> most{};
+  static_assert(largest_patches_kept <= most.size());
+  for (size_t at = 0; at + most.size() <= batch.size; at += most.size()) {
+    for (size_t i = 0; i < most.size(); ++i) most[i] = std::max(most[i], batch.cells[at + i]);
+  }
+  auto* const bar = most.end() - largest_patches_kept;
+  std::ranges::nth_element(most, bar);
+  return *bar;
+}
+
+size_t slot_of(std::pair<Code, Code> codes) {
+  const auto key =
+      static_cast<uint32_t>(codes.first) * 131'101U + static_cast<uint32_t>(codes.second);
+  return key * 0x9e3779b1U >> 22;
+}
 
 }  // namespace
 
@@ -26,52 +46,47 @@ void Tally::absorb(Findings& findings) {
 }
 
 void Tally::absorb(const PatchBatch& batch) {
-  OfClass& tally = class_of(batch.code);
-  if (!ruler_.is_square() && !keep_outlines_) {
-    rest_.digest += weigh_batch(batch, ruler_, tally.totals);
+  if (ruler_.is_square()) return count_outlines(batch);
+  if (!keep_outlines_) {
+    rest_.digest += weigh_batch(batch, ruler_, class_of(batch.code).totals);
     return;
   }
-  expect_patches(tally, batch.size);
-
-  // A batch begins with its larger patches, so a few of them raise the bar for the rest.
-  size_t begin = 0;
-  for (; begin < batch.size && (tally.repeats.empty() || begin < 2 * largest_patches_kept);
-       ++begin) {
-    if (batch.cells[begin] != 0) add_patch(batch.at(begin));
+  for (size_t i = 0; i < batch.size; ++i) {
+    if (batch.cells[i] != 0) add_patch(batch.at(i));
   }
-  if (begin == batch.size) return;
-
-  thread_local std::vector<uint32_t> others;
-  const PatchBatch rest = batch.from(begin);
-  const auto limit =
-      static_cast<uint32_t>(std::min<Uint128>(tally.totals.size_to_rank(), table_side));
-  rest_.digest += count_batch(rest, limit, tally.repeats.data(), others);
-  add_others(tally, rest, others);
 }
 
-void Tally::add_others(OfClass& tally, const PatchBatch& batch, std::span<const uint32_t> others) {
-  thread_local std::vector<RepeatedOutline> outlines;
-  outlines.resize(others.size());
+void Tally::count_outlines(const PatchBatch& batch) {
+  OfClass& tally = class_of(batch.code);
+  expect_patches(tally, batch.size);
   Uint128 size_to_rank = tally.totals.size_to_rank();
-  for (size_t n = 0; n < others.size(); ++n) {
-    const uint32_t i = others[n];
-    outlines[n] = {batch.cells[i], 2 * uint64_t{batch.half_faces[i]}, 1};
+  if (size_to_rank == 1) size_to_rank = std::max(1U, size_of_large_patches(batch));
+
+  thread_local std::vector<uint32_t> others;
+  const auto limit = std::min<Uint128>(size_to_rank, tally.repeats.size() / table_side);
+  rest_.digest += count_batch(batch, static_cast<uint32_t>(limit), tally.repeats.data(), others);
+
+  thread_local std::vector<RepeatedOutline> outlines;
+  make_room(outlines, others.size());
+  RepeatedOutline* end = outlines.data();
+  for (const uint32_t i : others) {
+    *end++ = {batch.cells[i], 2 * uint64_t{batch.half_faces[i]}, 1};
     if (batch.cells[i] < size_to_rank) continue;
     tally.totals.consider_for_largest(batch.at(i));
-    size_to_rank = tally.totals.size_to_rank();
+    size_to_rank = std::max(size_to_rank, tally.totals.size_to_rank());
   }
-  add_outlines(tally, outlines);
+  add_outlines(tally, {outlines.data(), end});
 }
 
 Totals Tally::take() {
   Totals totals = std::exchange(rest_, {});
   for (auto& [code, tally] : classes_) {
     flush(tally);
+    known_classes_[code & 0xff] = {};
     if (tally.totals.patches > 0) totals.classes.emplace(code, std::move(tally.totals));
   }
   classes_.clear();
-  known_classes_.fill({});
-  known_edges_.fill({});
+  for (const auto& [codes, faces] : totals.edges) known_edges_[slot_of(codes)] = {};
   return totals;
 }
 
@@ -82,41 +97,38 @@ Tally::OfClass& Tally::class_of(Code code) {
 }
 
 EdgeFaces& Tally::edge_of(std::pair<Code, Code> codes) {
-  const auto key =
-      static_cast<uint32_t>(codes.first) * 131'101U + static_cast<uint32_t>(codes.second);
-  KnownEdge& known = known_edges_[key * 0x9e3779b1U >> 22];
+  KnownEdge& known = known_edges_[slot_of(codes)];
   if (known.codes != codes) known = {codes, &rest_.edges[codes]};
   return *known.faces;
 }
 
-// The table knows nothing of upright faces, so it serves square cells alone.
 void Tally::expect_patches(OfClass& tally, size_t count) {
   if (tally.patches_seen > INT32_MAX) flush(tally);  // Before a count can overflow.
   tally.patches_seen += count;
-  if (tally.repeats.empty() && tally.patches_seen >= patches_worth_a_table && ruler_.is_square()) {
-    tally.repeats.resize(table_size);
-  }
+  const uint64_t rows = std::clamp<uint64_t>(
+      std::bit_floor(tally.patches_seen / patches_worth_a_row), least_table_rows, table_side);
+  if (tally.repeats.size() < rows * table_side) tally.repeats.resize(rows * table_side);
 }
 
 void Tally::add_patch(const Patch& patch) {
   rest_.digest += digest_of(patch.first, patch.area_cells, patch.perimeter_faces, patch.code);
   OfClass& tally = class_of(patch.code);
-  expect_patches(tally, 1);
   if (patch.cores != 0) rest_.cores[patch.code].add_patch(patch, keep_outlines_);
   if (patch.size() >= tally.totals.size_to_rank()) tally.totals.consider_for_largest(patch);
-  if (!tally.repeats.empty() && fits_table(patch.area_cells, patch.perimeter_faces / 2)) {
-    ++tally.repeats[patch.area_cells * table_side + patch.perimeter_faces / 2];
-  } else {
-    add_outline(tally, ruler_.outline_of(patch));
-  }
-}
 
-void Tally::add_outline(OfClass& tally, const Outline& outline) {
-  if (!tally.repeats.empty()) {
-    return add_outlines(tally, {{{outline.area_cells, outline.perimeter_faces, 1}}});
+  // The table knows nothing of upright faces, so it serves square cells alone.
+  if (!ruler_.is_square()) {
+    const Outline outline = ruler_.outline_of(patch);
+    if (keep_outlines_) tally.totals.outlines[outline] += 1;
+    return tally.totals.add(outline, 1, ruler_);
   }
-  if (keep_outlines_) tally.totals.outlines[outline] += 1;
-  tally.totals.add(outline, 1, ruler_);
+  expect_patches(tally, 1);
+  const uint64_t half_faces = patch.perimeter_faces / 2;
+  if (patch.area_cells < tally.repeats.size() / table_side && half_faces < table_side) {
+    ++tally.repeats[patch.area_cells * table_side + half_faces];
+  } else {
+    add_outlines(tally, {{{patch.area_cells, patch.perimeter_faces, 1}}});
+  }
 }
 
 // A few outlines wait for more, to be worth the vectors.
@@ -137,10 +149,9 @@ void Tally::weigh_waiting(OfClass& tally) {
 
 void Tally::flush(OfClass& tally) {
   tally.patches_seen = 0;
-  if (tally.repeats.empty()) return;
   thread_local std::vector<RepeatedOutline> outlines;
   outlines.clear();
-  take_repeats(tally.repeats.data(), outlines);
+  take_repeats(tally.repeats, outlines);
   add_outlines(tally, outlines);
   weigh_waiting(tally);
 }

@@ -29,7 +29,7 @@ class Tally {
  private:
   struct OfClass {
     ClassTotals totals;
-    std::vector<uint32_t> repeats;  // By outline. Empty until the class has had enough patches.
+    std::vector<uint32_t> repeats;  // By outline. It gains rows as the class has more patches.
     std::vector<RepeatedOutline> waiting;  // To be measured together.
     uint64_t patches_seen = 0;             // Since the repeats were last emptied.
   };
@@ -44,10 +44,9 @@ class Tally {
 
   OfClass& class_of(Code code);
   EdgeFaces& edge_of(std::pair<Code, Code> codes);
+  void count_outlines(const PatchBatch& batch);
   void expect_patches(OfClass& tally, size_t count);
   void add_patch(const Patch& patch);
-  void add_others(OfClass& tally, const PatchBatch& batch, std::span<const uint32_t> others);
-  void add_outline(OfClass& tally, const Outline& outline);
   void add_outlines(OfClass& tally, std::span<const RepeatedOutline> outlines);
   void weigh_waiting(OfClass& tally);
   void flush(OfClass& tally);

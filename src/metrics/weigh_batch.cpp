@@ -123,7 +123,10 @@ HWY_EXPORT(outlines_on_target);  // NOLINT(readability-identifier-naming)
 
 void weigh_outlines(std::span<const RepeatedOutline> outlines, const Ruler& ruler,
                     ClassTotals& totals) {
-  HWY_DYNAMIC_DISPATCH(outlines_on_target)(outlines, ruler, totals);
+  constexpr size_t outlines_worth_vectors = 5;
+  if (outlines.size() >= outlines_worth_vectors)
+    return HWY_DYNAMIC_DISPATCH(outlines_on_target)(outlines, ruler, totals);
+  for (const auto [cells, faces, times] : outlines) totals.add({cells, faces}, times, ruler);
 }
 
 uint64_t weigh_batch(const PatchBatch& batch, const Ruler& ruler, ClassTotals& totals) {
