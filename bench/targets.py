@@ -10,6 +10,8 @@ import argparse
 import os
 import random
 import statistics
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
@@ -129,6 +131,21 @@ def workers(args):
     print("workers, median/worst:", *medians, f"run {mean_of(local, 'seconds'):.3f}")
 
 
+def download(cluster, raster, job):
+    """The seconds that a job's table takes to arrive, and the cluster's core-seconds meanwhile."""
+    client = harness.Client(cluster.servers, cluster.token)
+    job_id = client.submit(raster, {**job, "patches": True})
+    patches = client.result(job_id)["landscape"]["patches"]
+    url = f"{cluster.servers[0]}/v1/jobs/{job_id}/patches"
+    command = ["curl", "-sf", "-H", f"Authorization: Bearer {cluster.token}", url]
+    started, cpu_before = time.perf_counter(), cluster.cpu_seconds()
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as curl:
+        lines = int(subprocess.check_output(["wc", "-l"], stdin=curl.stdout))
+    if lines != patches + 1:
+        sys.exit(f"WRONG TABLE for {job}: {lines - 1} rows against {patches} patches")
+    return time.perf_counter() - started, cluster.cpu_seconds() - cpu_before
+
+
 def table(args):
     def stored():
         results = args.folder / "cluster/store/results"
@@ -140,11 +157,12 @@ def table(args):
         before = stored()
         waits, kept, _ = on_cluster(up, folder, [{**job, "patches": True} for job in jobs])
         added = sum(size for file, size in stored().items() if file not in before)
+        seconds, core_seconds = download(up, folder.name, jobs[0])
     patches = sum(result["landscape"]["patches"] for result in kept)
     print(
         f"table: {mean_of(kept, 'core_seconds'):.2f} core-s against "
         f"{mean_of(plain, 'core_seconds'):.2f}, {added / patches:.2f} bytes a patch, "
-        f"wait {statistics.mean(waits):.2f} s"
+        f"wait {statistics.mean(waits):.2f} s; download {seconds:.2f} s, {core_seconds:.2f} core-s"
     )
 
 

@@ -7,7 +7,7 @@
 namespace patchcensus {
 namespace {
 
-// A part can hold a million patches, which make 25 MB of text.
+// A part holds up to a third of a million patches, which make 10 MB of text.
 constexpr size_t most_parts_ahead = 6;
 constexpr uint64_t enough_patches_ahead = 1'000'000;
 

@@ -3,23 +3,26 @@
 namespace patchcensus {
 namespace {
 
+// A part is stored once it has this many, and so has less than a step more.
 constexpr size_t patches_per_part = 1 << 18;
+constexpr size_t patches_in_a_step = 1 << 16;
 
 }  // namespace
 
 Result<> TableWriter::add(std::span<const Patch> patches, const std::string& region) {
-  while (!patches.empty()) {
-    const size_t count = std::min(patches.size(), patches_per_part - waiting_.patches());
-    waiting_.add(patches.first(count), region);
-    patches = patches.subspan(count);
+  for (size_t at = 0; at < patches.size(); at += patches_in_a_step) {
+    waiting_.add(patches.subspan(at, std::min(patches_in_a_step, patches.size() - at)), region);
     TRY(flush_at(patches_per_part));
   }
   return {};
 }
 
 Result<> TableWriter::add(const PatchBatch& batch, const std::string& region) {
-  waiting_.add(batch, region);
-  return flush_at(patches_per_part);
+  for (size_t at = 0; at < batch.size; at += patches_in_a_step) {
+    waiting_.add(batch.from(at, patches_in_a_step), region);
+    TRY(flush_at(patches_per_part));
+  }
+  return {};
 }
 
 Result<> TableWriter::finish(std::vector<TablePart>& table) {

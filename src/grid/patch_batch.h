@@ -26,9 +26,17 @@ struct PatchBatch {
     return origin + (uint64_t{first[i] >> batch_side_bits} << 32) +
            (first[i] & ((1U << batch_side_bits) - 1));
   }
-  // Requires: the map is projected.
-  [[nodiscard]] PatchBatch from(size_t i) const {
-    return {code, origin, size - i, first + i, cells + i, half_faces + i, half_upright_faces + i};
+  // At most `count` entries, from entry i on.
+  [[nodiscard]] PatchBatch from(size_t i, size_t count = SIZE_MAX) const {
+    return {code,
+            origin,
+            std::min(count, size - i),
+            first + i,
+            cells + i,
+            half_faces + i,
+            half_upright_faces + i,
+            ground_area != nullptr ? ground_area + i : nullptr,
+            ground_area != nullptr ? ground_length + i : nullptr};
   }
   [[nodiscard]] Patch at(size_t i) const {
     return {place_at(i),
