@@ -12,8 +12,6 @@ constexpr int64_t chunk_side = 1024;
 // What each thread may hold of a file in strips. Less would make bands thin, and so all rim.
 constexpr int64_t band_budget_bytes = 8 << 20;
 
-constexpr int deepest_nesting = 4;
-
 // How the cells lie on disk, beneath any VRT.
 struct Storage {
   Shape block;

@@ -8,9 +8,12 @@
 
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
+#include "raster/raster_file.h"
 
 namespace patchcensus {
 namespace {
+
+std::optional<std::vector<MosaicPiece>> read_nested(GDALRasterBandH band, int depth);
 
 // As x, y, width and height, each -1 if it is absent.
 std::array<double, 4> box_of(const CPLXMLNode* source, const std::string& name) {
@@ -55,7 +58,16 @@ bool keeps_values(const CPLXMLNode* source, GDALRasterBandH mosaic) {
          (hidden == nullptr || (nodata && std::to_string(*nodata) == hidden));
 }
 
-MosaicPiece piece_of(const CPLXMLNode* source, GDALRasterBandH mosaic) {
+// If it cannot be opened, reading it will say why.
+std::vector<MosaicPiece> pieces_within(const MosaicPiece& piece, int depth) {
+  if (depth == deepest_nesting || !piece.path.ends_with(".vrt")) return {};
+  const auto dataset = RasterFile::locate(piece.path, {}).and_then(&RasterFile::open);
+  if (!dataset || piece.band > GDAL(GDALGetRasterCount)(dataset->get())) return {};
+  return read_nested(GDAL(GDALGetRasterBand)(dataset->get(), piece.band), depth + 1)
+      .value_or(std::vector<MosaicPiece>());
+}
+
+MosaicPiece piece_of(const CPLXMLNode* source, GDALRasterBandH mosaic, int depth) {
   MosaicPiece piece{destination_of(source, rect_of(mosaic)),
                     path_of(source, GDAL(GDALGetBandDataset)(mosaic)),
                     std::atoi(GDAL(CPLGetXMLValue)(source, "SourceBand", "1"))};
@@ -68,6 +80,8 @@ MosaicPiece piece_of(const CPLXMLNode* source, GDALRasterBandH mosaic) {
   if (piece.verbatim) {
     piece.col_shift = static_cast<int64_t>(from[0] - to[0]);
     piece.row_shift = static_cast<int64_t>(from[1] - to[1]);
+    if (GDAL(CPLGetXMLValue)(source, "NODATA", nullptr) == nullptr)
+      piece.inner = pieces_within(piece, depth);
   }
   return piece;
 }
@@ -92,9 +106,7 @@ void add_what_is_left(const Rect& whole, const Rect& piece, std::vector<Rect>& l
   }
 }
 
-}  // namespace
-
-std::optional<std::vector<MosaicPiece>> read_mosaic(GDALRasterBandH band) {
+std::optional<std::vector<MosaicPiece>> read_nested(GDALRasterBandH band, int depth) {
   GDALDatasetH dataset = GDAL(GDALGetBandDataset)(band);
   if (driver_of(dataset) != "VRT") return std::nullopt;
   char** sources = GDAL(GDALGetMetadata)(band, "vrt_sources");
@@ -104,13 +116,29 @@ std::optional<std::vector<MosaicPiece>> read_mosaic(GDALRasterBandH band) {
   for (; *sources != nullptr; ++sources) {
     // Each is "source_N=<SimpleSource>...".
     CPLXMLNode* source = GDAL(CPLParseXMLString)(std::strchr(*sources, '=') + 1);
-    pieces.push_back(piece_of(source, band));
+    pieces.push_back(piece_of(source, band, depth));
     GDAL(CPLDestroyXMLNode)(source);
   }
   if (computes_values(dataset)) {
     for (MosaicPiece& piece : pieces) piece.verbatim = false;
   }
   return pieces;
+}
+
+// GDAL paints them over whatever lies beneath.
+void add_inner_gaps(const MosaicPiece& piece, const Rect& rect, std::vector<Rect>& gaps) {
+  if (piece.inner.empty()) return;
+  const Rect part = intersect(rect, piece.rect);
+  const Rect within{part.col + piece.col_shift, part.row + piece.row_shift, part.cols, part.rows};
+  for (const Rect& gap : view_of(within, piece.inner).gaps) {
+    gaps.push_back({gap.col - piece.col_shift, gap.row - piece.row_shift, gap.cols, gap.rows});
+  }
+}
+
+}  // namespace
+
+std::optional<std::vector<MosaicPiece>> read_mosaic(GDALRasterBandH band) {
+  return read_nested(band, 0);
 }
 
 MosaicView view_of(const Rect& rect, const std::vector<MosaicPiece>& pieces) {
@@ -121,6 +149,7 @@ MosaicView view_of(const Rect& rect, const std::vector<MosaicPiece>& pieces) {
     std::vector<Rect> left;
     for (const Rect& gap : view.gaps) add_what_is_left(gap, piece.rect, left);
     view.gaps = std::move(left);
+    add_inner_gaps(piece, rect, view.gaps);
   }
   return view;
 }

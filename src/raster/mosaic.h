@@ -12,6 +12,9 @@
 
 namespace patchcensus {
 
+// Of VRTs within VRTs, so that one that names itself comes to an end.
+inline constexpr int deepest_nesting = 4;
+
 struct MosaicPiece {
   Rect rect;  // Where it lies in the mosaic.
   std::string path;
@@ -22,6 +25,9 @@ struct MosaicPiece {
   bool verbatim = false;
   int64_t col_shift = 0;
   int64_t row_shift = 0;
+
+  // If it is verbatim, hides all beneath it and is a mosaic itself: its pieces, in its own cells.
+  std::vector<MosaicPiece> inner;
 };
 
 // What a rectangle of a mosaic is made of.
@@ -31,7 +37,8 @@ struct MosaicView {
   std::vector<Rect> gaps;  // They do not overlap.
 };
 
-// Nothing unless `band` belongs to a VRT that is put together from pieces. Opens none of them.
+// Nothing unless `band` belongs to a VRT that is put together from pieces. Opens only those
+// that are VRTs too.
 [[nodiscard]] std::optional<std::vector<MosaicPiece>> read_mosaic(GDALRasterBandH band);
 
 [[nodiscard]] MosaicView view_of(const Rect& rect, const std::vector<MosaicPiece>& pieces);

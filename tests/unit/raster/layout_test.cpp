@@ -93,6 +93,17 @@ TEST_F(Mosaics, GapsAreNoDataEvenWhereZeroIsAClass) {
   EXPECT_EQ(source->uniform_code({2, 0, 2, 3}), std::nullopt);
 }
 
+TEST_F(Mosaics, GapsOfAMosaicWithinAMosaicAreNoDataToo) {
+  save({.values = {{0, 1}}}, "a.tif");
+  save_text(vrt({3, 2}, piece("a.tif", {0, 0, 2, 1}) + piece("a.tif", {1, 1, 2, 1})), "inner.vrt");
+  const auto source = opened(save_text(
+      vrt({4, 3}, piece("inner.vrt", {1, 1, 3, 2}) + piece("a.tif", {0, 2, 2, 1})), "m.vrt"));
+  EXPECT_EQ(codes_of(*source, {0, 0, 4, 3}), (Grid{{x, x, x, x},  //
+                                                   {x, 0, 1, x},
+                                                   {0, 1, 0, 1}}));
+  EXPECT_EQ(codes_of(*source, {2, 1, 2, 1}), (Grid{{1, x}}));
+}
+
 TEST_F(Mosaics, PiecesAreShiftedLayeredAndChangedAsTheVrtSays) {
   save({.values = {{1, 9, 3, 4}}}, "a.tif");
   const auto source = [](int from, int to, int cols, const char* more) {
