@@ -13,6 +13,13 @@ constexpr uint32_t stale_margin_jobs = 100;
 constexpr uint32_t reserved_share = 10;
 constexpr uint64_t few_jobs = 10;
 
+// A node that starts must read all pending requests at once, so a long one counts as several jobs.
+constexpr uint64_t request_bytes_per_place = 8 << 10;
+
+uint64_t places_of(const JobRecord& job) {
+  return 1 + job.request.size() / request_bytes_per_place;
+}
+
 // Neither the order of keys nor white space makes a request another one.
 std::string hash_of_request(const Submission& submission) {
   return sha256_of((submission.is_import ? "import" : "census") +
@@ -69,13 +76,15 @@ Result<Proposal> Admission::propose(const Case& submission, bool caught_up) cons
 
 Result<> Admission::check_ceilings(const std::string& user, uint32_t margin) const {
   const Table<JobRecord>& pending = context_.live().pending;
-  uint64_t all = pending.size();
+  uint64_t all = 0;
   uint64_t own = 0;
-  for (const auto& [id, job] : pending) own += job.record.user == user ? 1 : 0;
-  for (const auto& [id, submitter] : committing_) {
-    if (pending.contains(id)) continue;
-    ++all;
-    own += submitter == user ? 1 : 0;
+  const auto count = [&](const JobRecord& job) {
+    all += places_of(job);
+    own += job.user == user ? places_of(job) : 0;
+  };
+  for (const auto& [id, job] : pending) count(job.record);
+  for (const auto& [id, job] : committing_) {
+    if (!pending.contains(id)) count(job);
   }
   if (own + margin >= context_.settings.max_pending_jobs_per_user) {
     return fail(Problem::overloaded,
@@ -106,7 +115,7 @@ void Admission::commit(const Shared& submission, const Proposal& proposal) {
     entering.puts.push_back({key, encode_record(RetryRecord{job.id, submission->request_hash})});
     entering.reads_otherwise.push_back({.key = key});
   }
-  committing_[job.id] = job.user;
+  committing_[job.id] = job;
   context_.ledger.transact_patiently(entering, [this, submission](const Result<Answer>& answer) {
     committing_.erase(submission->job_id);
     on_answer(submission, answer);

@@ -50,7 +50,7 @@ class Admission {
 
   Context& context_;
   Jobs& jobs_;
-  std::map<std::string, std::string> committing_;  // The user of each job on its way to the ledger.
+  std::map<std::string, JobRecord> committing_;  // On their way to the ledger.
 };
 
 }  // namespace patchcensus

@@ -39,7 +39,7 @@ BUGS = [
         "an acknowledgement before the commit",
         "src/control/admission.cpp",
         {
-            "committing_[job.id] = job.user;": "committing_[job.id] = job.user; submission->reply(JobStatus{job});",
+            "committing_[job.id] = job;": "committing_[job.id] = job; submission->reply(JobStatus{job});",
             "on_answer(submission, answer);": "(void)answer;",
         },
     ),

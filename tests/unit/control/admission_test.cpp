@@ -61,6 +61,17 @@ TEST_F(AdmissionTest, AnOldViewAdmitsNoJobFromARevokedToken) {
   EXPECT_EQ(jobs_in_ledger(), 1);
 }
 
+// A node that starts must read every pending request in one poll.
+TEST_F(AdmissionTest, ALongRequestTakesSeveralPlacesInTheQueue) {
+  settings.max_pending_jobs_per_user = 8;
+  Node& node = add_node();
+  finish(node, submit_import(node));
+  const Json request = {{"raster", "land"}, {"metrics", std::vector<std::string>(6'000, "np")}};
+  EXPECT_TRUE(submit(node, {admin, "", false, request}));
+  EXPECT_TRUE(submit(node, {admin, "", false, request}));
+  EXPECT_FALSE(submit_census(node));
+}
+
 TEST_F(AdmissionTest, OfTwoImportsToOneNameTheLaterFails) {
   Node& first = add_node();
   Node& second = add_node();
