@@ -3,6 +3,7 @@
 #include "census/report.h"
 #include "census/surveyor.h"
 #include "cluster/labels_workload.h"
+#include "cluster/merge_parts.h"
 #include "cluster/table_writer.h"
 #include "grid/paste.h"
 #include "merge/summary_bytes.h"
@@ -56,18 +57,14 @@ class Census final : public Workload {
                           const std::vector<std::string>& answers) const override {
     return produce({}, [&](Surveyor& surveyor) -> Result<CensusAnswer> {
       CensusAnswer all;
-      std::vector<Summary> stack;
-      for (size_t i = 0; i < parts.size(); ++i) {
+      const auto summary_of = [&](size_t i) -> Result<Summary> {
         TRY_ASSIGN(auto one, decode_for(intersect(parts[i].branch.rect, bounds_), answers[i]));
         all.totals += one.totals;
         all.table.insert(all.table.end(), one.table.begin(), one.table.end());
-        stack.push_back(std::move(one.summary));
-        for (uint32_t left = parts[i].merges_after; left > 0; --left) {
-          TRY_ASSIGN(stack.end()[-2], surveyor.join(stack.end()[-2], stack.back()));
-          stack.pop_back();
-        }
-      }
-      all.summary = std::move(stack.back());
+        return std::move(one.summary);
+      };
+      TRY_ASSIGN(all.summary, merge_parts<Summary>(parts, summary_of,
+                                                   std::bind_front(&Surveyor::join, &surveyor)));
       return all;
     });
   }

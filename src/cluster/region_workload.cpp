@@ -2,6 +2,7 @@
 
 #include "census/region_job.h"
 #include "cluster/census_workload.h"
+#include "cluster/merge_parts.h"
 #include "cluster/table_writer.h"
 #include "merge/summary_bytes.h"
 #include "metrics/totals_bytes.h"
@@ -39,19 +40,15 @@ class RegionCensus final : public Workload {
                           const std::vector<std::string>& answers) const override {
     return produce({}, [&](RegionSurveyor& surveyor) -> Result<RegionAnswer> {
       RegionAnswer all;
-      std::vector<RegionSummary> stack;
-      for (size_t i = 0; i < parts.size(); ++i) {
+      const auto summary_of = [&](size_t i) -> Result<RegionSummary> {
         TRY_ASSIGN(auto one,
                    decode_for(intersect(parts[i].branch.rect, set_.bounds()), answers[i]));
         all.table.insert(all.table.end(), one.table.begin(), one.table.end());
-        stack.push_back(std::move(one.summary));
-        for (uint32_t left = parts[i].merges_after; left > 0; --left) {
-          TRY_ASSIGN(stack.end()[-2],
-                     surveyor.join(std::move(stack.end()[-2]), std::move(stack.back())));
-          stack.pop_back();
-        }
-      }
-      all.summary = std::move(stack.back());
+        return std::move(one.summary);
+      };
+      TRY_ASSIGN(all.summary,
+                 merge_parts<RegionSummary>(parts, summary_of,
+                                            std::bind_front(&RegionSurveyor::join, &surveyor)));
       return all;
     });
   }
