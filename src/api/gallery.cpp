@@ -10,8 +10,6 @@
 namespace patchcensus {
 namespace {
 
-// An open map's overviews take 45 MB at most.
-constexpr size_t max_open_maps = 4;
 constexpr int lowest_priority = 19;
 
 }  // namespace
@@ -35,16 +33,10 @@ void Gallery::stop() {
 }
 
 Result<std::shared_ptr<const MapPictures>> Gallery::open(const std::string& folder) {
-  const std::lock_guard lock(mutex_);
-  const auto found = std::ranges::find(open_, folder, &OpenMap::first);
-  if (found != open_.end()) {
-    open_.splice(open_.begin(), open_, found);
-  } else {
+  return open_.get(folder, [&]() -> Result<std::shared_ptr<const MapPictures>> {
     TRY_ASSIGN(auto map, PackedMap::open(store_, folder));
-    open_.emplace_front(folder, std::make_shared<MapPictures>(store_, folder, std::move(map)));
-    if (open_.size() > max_open_maps) open_.pop_back();
-  }
-  return open_.front().second;
+    return std::make_shared<MapPictures>(store_, folder, std::move(map));
+  });
 }
 
 }  // namespace patchcensus

@@ -5,10 +5,10 @@
 #include <utility>  // Boost 1.74's Asio forgets it.
 
 #include <boost/asio/thread_pool.hpp>
-#include <list>
 
 #include "api/allowance.h"
 #include "api/exchange.h"
+#include "cluster/recent.h"
 #include "packed/map_pictures.h"
 
 namespace patchcensus {
@@ -26,14 +26,11 @@ class Gallery {
   void stop();
 
  private:
-  using OpenMap = std::pair<std::string, std::shared_ptr<const MapPictures>>;
-
   [[nodiscard]] Result<std::shared_ptr<const MapPictures>> open(const std::string& folder);
 
   std::shared_ptr<Store> store_;
   Allowance waiting_{256};
-  std::mutex mutex_;
-  std::list<OpenMap> open_;  // The last used first.
+  Recent<MapPictures> open_{4};  // An open map's overviews take 45 MB at most.
   boost::asio::thread_pool threads_{4};
 };
 

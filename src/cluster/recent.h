@@ -22,14 +22,11 @@ class Recent {
   [[nodiscard]] Result<Shared> get(const std::string& key,
                                    const std::function<Result<Shared>()>& open) {
     std::unique_lock lock(mutex_);
-    const auto known = std::ranges::find(kept_, key, &Kept::first);
-    if (known != kept_.end()) {
-      kept_.splice(kept_.begin(), kept_, known);
-      return known->second;
-    }
+    if (Shared known = take_known(key)) return known;
     lock.unlock();
     TRY_ASSIGN(Shared thing, open());
     lock.lock();
+    if (Shared known = take_known(key)) return known;  // Another thread has opened it meanwhile.
     kept_.emplace_front(key, thing);
     if (kept_.size() > most_) kept_.pop_back();
     return thing;
@@ -37,6 +34,14 @@ class Recent {
 
  private:
   using Kept = std::pair<std::string, Shared>;
+
+  // Null if it is not kept. Asking counts as using it.
+  Shared take_known(const std::string& key) {
+    const auto known = std::ranges::find(kept_, key, &Kept::first);
+    if (known == kept_.end()) return nullptr;
+    kept_.splice(kept_.begin(), kept_, known);
+    return known->second;
+  }
 
   size_t most_;
   std::mutex mutex_;
