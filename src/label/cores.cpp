@@ -9,15 +9,6 @@
 namespace patchcensus {
 namespace {
 
-std::optional<uint8_t> byte_for_no_data(const Cells& cells) {
-  const auto* const named = std::ranges::find(cells.palette, no_data);
-  if (named != cells.palette.end()) return named - cells.palette.begin();
-  const auto used = bytes_in_use(cells, cells.rect());
-  const auto* const unused = std::ranges::find(used, false);
-  if (unused != used.end()) return unused - used.begin();
-  return std::nullopt;
-}
-
 // Requires: `out` is none of the three rows.
 void erode_row(const uint8_t* above, const uint8_t* row, const uint8_t* below, int64_t cols,
                uint8_t blank, uint8_t* __restrict out) {
@@ -49,13 +40,12 @@ void erode_once(Cells& cells, uint8_t blank) {
 }  // namespace
 
 Result<> erode(const Cells& cells, int64_t depth, Cells& cores) {
-  const auto blank = byte_for_no_data(cells);
-  if (!blank) return too_many_classes();
+  TRY_ASSIGN(const uint8_t blank, byte_for_no_data(cells));
   cores.reset(cells.rect());
   std::copy_n(cells.data(), cells.rect().cell_count(), cores.data());
   cores.palette = cells.palette;
-  cores.palette[*blank] = no_data;
-  for (int64_t step = 0; step < depth; ++step) erode_once(cores, *blank);
+  cores.palette[blank] = no_data;
+  for (int64_t step = 0; step < depth; ++step) erode_once(cores, blank);
   return {};
 }
 

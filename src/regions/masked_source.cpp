@@ -12,18 +12,6 @@ namespace {
 // A pack's 16 chunks, and the ring around them that a halo reaches into.
 constexpr uint64_t shelf_cells = 36 << 20;
 
-// One that means no-data already, or else one that no cell holds.
-Result<uint8_t> byte_for_no_data(Cells& cells) {
-  const auto* const known = std::ranges::find(cells.palette, no_data);
-  if (known != cells.palette.end()) return known - cells.palette.begin();
-  for (int byte = UINT8_MAX; byte >= 0; --byte) {
-    if (std::memchr(cells.data(), byte, cells.rect().cell_count()) != nullptr) continue;
-    cells.palette[byte] = no_data;
-    return byte;
-  }
-  return too_many_classes();
-}
-
 Rect chunk_around(int64_t col, int64_t row, Shape step) {
   return {col / step.cols * step.cols, row / step.rows * step.rows, step.cols, step.rows};
 }
@@ -41,6 +29,7 @@ Result<const ChunkShelf::Chunk*> ChunkShelf::chunk_at(int64_t col, int64_t row) 
     place->whole = {};
     TRY(source_.read(intersect(whole, source_.info().rect()), place->cells));
     TRY_ASSIGN(place->no_data_byte, byte_for_no_data(place->cells));
+    place->cells.palette[place->no_data_byte] = no_data;
     place->whole = whole;
   }
   chunks_.splice(chunks_.begin(), chunks_, place);
