@@ -114,10 +114,10 @@ constexpr auto fields = std::to_array<Field>({
      [](const Json& v, Job& job) { return take_if<std::string>(is_name(v), v, job.region_field); }},
     {"grid", "the side of a square, in cells or with a unit: 500, 300m or 5km",
      [](const Json& v, Job& job) { return (job.grid = grid_size_from(v)).has_value(); }},
-    {"metrics", "a list of names",
+    {"metrics", "a list of up to 256 names",
      [](const Json& v, Job& job) {
-       return take_if<std::vector<std::string>>(is_list_of(v, std::mem_fn(&Json::is_string)), v,
-                                                job.metrics);
+       const bool fits = v.size() <= 256 && is_list_of(v, std::mem_fn(&Json::is_string));
+       return take_if<std::vector<std::string>>(fits, v, job.metrics);
      }},
     {"count_boundary", "true or false",
      [](const Json& v, Job& job) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "metrics/catalogue.h"
 #include "support/full_census.h"
 
 namespace patchcensus {
@@ -24,6 +25,14 @@ TEST(Job, RefusesWhatItDoesNotUnderstand) {
     ASSERT_FALSE(job) << text;
     EXPECT_EQ(job.error().problem, Problem::bad_input);
   }
+}
+
+// A control node looks each name up on the one thread that also keeps its jobs alive.
+TEST(Job, MayNameEveryMetricButNotThousands) {
+  Json names;
+  for (const Metric& metric : all_metrics()) names.push_back(metric.name);
+  EXPECT_TRUE(job_from_json({{"metrics", names}}));
+  EXPECT_FALSE(job_from_json({{"metrics", std::vector<std::string>(13'000, "np")}}));
 }
 
 }  // namespace patchcensus

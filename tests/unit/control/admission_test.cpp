@@ -66,7 +66,8 @@ TEST_F(AdmissionTest, ALongRequestTakesSeveralPlacesInTheQueue) {
   settings.max_pending_jobs_per_user = 8;
   Node& node = add_node();
   finish(node, submit_import(node));
-  const Json request = {{"raster", "land"}, {"metrics", std::vector<std::string>(6'000, "np")}};
+  Json request = {{"raster", "land"}};
+  for (int code = 1'000; code < 7'000; ++code) request["patch_classes"].push_back(code);
   EXPECT_TRUE(submit(node, {admin, "", false, request}));
   EXPECT_TRUE(submit(node, {admin, "", false, request}));
   EXPECT_FALSE(submit_census(node));
