@@ -9,8 +9,8 @@
 namespace patchcensus {
 namespace {
 
-// An offer goes to the pool and its taker's beat to the lead: two trips through the lane.
-constexpr Duration offer_lasts = std::chrono::milliseconds(20);
+// An offer goes to the pool and its taker's beat to the lead: two trips through a busy lane.
+constexpr Duration offer_lasts = std::chrono::milliseconds(45);
 
 }  // namespace
 
