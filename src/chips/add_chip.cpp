@@ -11,9 +11,11 @@ void add_nodes(const Chip& chip, const ClassNumbers& numbers, const ChipPlace pl
   Piece* const sums = &pieces.sums[pieces.count];
   uint16_t* const class_number = &pieces.class_number[pieces.count];
   for (size_t i = 0; i < nodes.size(); ++i) {
-    const ChipNode node = nodes[i];
-    sums[i] = {place.first_at(node.first % chip_cells), node.sums[0], node.sums[1], node.sums[2]};
-    class_number[i] = numbers[node.class_number];
+    const auto word = nodes.read<uint64_t>(i);  // The compiler would copy a ChipNode to the stack.
+    const auto byte = [word](size_t offset) { return static_cast<uint8_t>(word >> 8 * offset); };
+    constexpr size_t at = offsetof(ChipNode, sums);
+    sums[i] = {place.first_at(word % chip_cells), byte(at), byte(at + 1), byte(at + 2)};
+    class_number[i] = numbers[byte(offsetof(ChipNode, class_number))];
   }
   for (size_t i = 0; i < chip.high_bytes.size(); ++i) {
     const std::array<uint8_t, 3> high = chip.high_bytes[i];
@@ -88,9 +90,8 @@ bool add_chip(const Chip& chip, const ClassNumbers& numbers, const ChipPlace& pl
     rim.starts = chip.rim_starts[side];
     rim.base = static_cast<uint32_t>(pieces.count);
     rim.most = static_cast<uint32_t>(chip.nodes.size() - 1);
-    const size_t runs = std::popcount(rim.starts);
-    chip.rim_nodes.copy(run, runs, rim.numbers.data());
-    run += runs;
+    rim.numbers = chip.rim_nodes.read<decltype(rim.numbers)>(run);
+    run += std::popcount(rim.starts);
   }
   pieces.count += chip.nodes.size();
   return true;

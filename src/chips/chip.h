@@ -24,6 +24,9 @@ inline constexpr uint32_t chip_cells = chip_side * chip_side;
 // A chip that is closer to noise than this has no graph, and is always labeled from its cells.
 inline constexpr uint32_t max_chip_nodes = 1 << 10;
 
+// A chip is read in whole words and whole rims, so this many bytes after it must be readable.
+inline constexpr size_t chip_slack_bytes = chip_side * sizeof(uint16_t);
+
 // A 4-way patch within the chip. Node 0 stands for all its no-data.
 struct ChipNode {
   uint16_t first = 0;  // Row * 64 + column.
@@ -59,13 +62,14 @@ class Unaligned {
   Unaligned(Reader& in, size_t count) : bytes_(in.raw(count * sizeof(Item))) {}
 
   [[nodiscard]] size_t size() const { return bytes_.size() / sizeof(Item); }
-  [[nodiscard]] Item operator[](size_t i) const {
-    Item item;
-    std::memcpy(&item, bytes_.data() + i * sizeof item, sizeof item);
-    return item;
-  }
-  void copy(size_t begin, size_t count, Item* out) const {
-    std::memcpy(out, bytes_.data() + begin * sizeof(Item), count * sizeof(Item));
+  [[nodiscard]] Item operator[](size_t i) const { return read<Item>(i); }
+
+  // Whatever begins where item i does. Requires: if it is longer, there is slack after the list.
+  template <class T>
+  [[nodiscard]] T read(size_t i) const {
+    T value;
+    std::memcpy(&value, bytes_.data() + i * sizeof(Item), sizeof value);
+    return value;
   }
 
  private:

@@ -115,13 +115,12 @@ void ChipDrafter::find_touches(const StripGround* ground, size_t nodes) {
   }
   size_t next = scan_.first_run[1];
   size_t next_above = 0;
-  for (size_t i = 0; i < scan_.cut_count; ++i) {
-    const uint32_t cell = scan_.cuts[i];
+  for (uint32_t cell = chip_side, faces = 0; cell < chip_cells; cell += faces) {
     const bool starts = scan_.run_cell[next] == cell;
     const bool starts_above = scan_.run_cell[next_above] + chip_side == cell;
     next += starts ? 1 : 0;
     next_above += starts_above ? 1 : 0;
-    const uint32_t faces = scan_.cuts[i + 1] - cell;
+    faces = scan_.segment_length(cell);
     Touch& touch = touch_of(next - 1, next_above - 1);
     touch.level_faces += faces;
     if (ground != nullptr) touch.length += faces * ground->width[cell / chip_side];

@@ -10,6 +10,13 @@ namespace {
 
 constexpr ChipRim blank_rim;
 
+// A pack's chips overflow a core's own cache. This is about two chips of typical land.
+constexpr size_t prefetched_bytes = 2048;
+
+void prefetch(std::string_view bytes) {
+  for (size_t at = 0; at < bytes.size(); at += 64) __builtin_prefetch(&bytes[at]);
+}
+
 // The chips that `rect` touches.
 Rect hull_of(const Rect& rect) {
   const int64_t col = rect.col / chip_side * chip_side;
@@ -82,7 +89,9 @@ class ChipWalk {
       add_filled_chip(0, place, pieces_, strip_[i]);
       return true;
     }
-    if (!read_chip(chips_->bytes_at(col, row), ground != nullptr, chip_)) return false;
+    const std::string_view bytes = chips_->bytes_at(col, row);
+    prefetch(bytes.substr(0, prefetched_bytes));
+    if (!read_chip(bytes, ground != nullptr, chip_)) return false;
     if (chip_.classes.size() == 1) {
       if (const uint8_t number = numbers_[chip_.classes[0]];
           coverage == Coverage::all || number == 0) {

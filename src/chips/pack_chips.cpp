@@ -52,7 +52,7 @@ Result<> PackChips::load(const ReadAt& read_at, const GraphEntry& entry, const R
   for (size_t i = 0; i < directory.strips.size(); ++i) {
     size_bytes += (wanted >> i & 1) * directory.strips[i].size_bytes;
   }
-  make_room(bytes_, size_bytes);
+  make_room(bytes_, size_bytes + chip_slack_bytes);
   char* free = bytes_.data();
   for (size_t i = 0; i < directory.strips.size(); ++i) {
     if ((wanted >> i & 1) == 0) continue;

@@ -59,28 +59,31 @@ void Pieces::unite() {
   }
 }
 
-// From the last piece to the first, so that each is whole before it is handed up.
+// From the last piece to the first, so that each is whole before it is handed up. To save a branch,
+// a root is handed to one of a few spare pieces.
 std::span<const uint32_t> Pieces::add_up() {
-  make_room(roots, count + 1);
+  constexpr uint32_t spares = 8;
+  make_room(roots, count);
+  expect_chip();
   uint32_t* const list = roots.data();
+  const uint32_t* const up = parent.data();
+  Piece* const all = sums.data();
+  GroundPiece* const on_the_ground = on_ground ? ground.data() : nullptr;
+  const auto first_spare = static_cast<uint32_t>(count);
   size_t root_count = 0;
-  size_t others = count + 1;
-  for (auto i = static_cast<uint32_t>(count); i-- > 0;) {
-    list[root_count] = list[others - 1] = i;
-    const bool is_root = parent[i] == i;
-    root_count += is_root ? 1 : 0;
-    others -= is_root ? 0 : 1;
-  }
-  for (size_t at = count + 1; at-- > others;) {
-    const uint32_t i = list[at];
-    const Piece piece = sums[i];
-    Piece& whole = sums[parent[i]];
-    whole = {std::min(whole.first, piece.first), whole.cells + piece.cells,
-             whole.half_faces + piece.half_faces,
-             whole.half_upright_faces + piece.half_upright_faces};
-    if (!on_ground) continue;
-    ground[parent[i]].area += ground[i].area;
-    ground[parent[i]].length += ground[i].length;
+  for (uint32_t i = first_spare; i-- > 0;) {
+    const uint32_t is_root = up[i] == i ? 1 : 0;
+    const uint32_t to = up[i] + ((first_spare + i % spares - i) & (0 - is_root));
+    list[root_count] = i;
+    root_count += is_root;
+    const Piece piece = all[i];
+    all[to].first = std::min(all[to].first, piece.first);
+    all[to].cells += piece.cells;
+    all[to].half_faces += piece.half_faces;
+    all[to].half_upright_faces += piece.half_upright_faces;
+    if (on_the_ground == nullptr) continue;
+    on_the_ground[to].area += on_the_ground[i].area;
+    on_the_ground[to].length += on_the_ground[i].length;
   }
   return {list, root_count};
 }

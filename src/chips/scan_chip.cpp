@@ -15,9 +15,29 @@ HWY_BEFORE_NAMESPACE();
 namespace patchcensus::HWY_NAMESPACE {
 namespace {
 
-void find_runs(ChipScan& scan) {
+// Some of a chip's cells. It is left uninitialized.
+class CellList {
+ public:
+  HWY_INLINE void add(uint64_t bits, size_t y) { end_ = append_places(bits, y * chip_side, end_); }
+  [[nodiscard]] HWY_INLINE std::span<const uint16_t> all() const { return {cells_, end_}; }
+
+ private:
+  uint16_t cells_[ChipScan::room];
+  uint16_t* end_ = cells_;
+};
+
+// Each cell here begins a stretch in which neither its row nor the one above starts another run.
+struct Segments {
+  CellList edges;
+  CellList further_contacts;  // All but the first of each run.
+
+  // A corner joins something new only where both rows start a run in the same column.
+  CellList falling_corners;
+  CellList rising_corners;
+};
+
+void find_runs(ChipScan& scan, Connectivity rule, Segments& segments) {
   uint16_t* run = scan.run_cell.data();
-  uint16_t* cut = scan.cuts.data();
   uint64_t above = 0;
   for (size_t y = 0; y < chip_side; ++y) {
     const uint8_t* const row = scan.cells() + y * chip_side;
@@ -25,110 +45,92 @@ void find_runs(ChipScan& scan) {
     scan.starts[y] = starts;
     scan.first_run[y] = static_cast<uint16_t>(run - scan.run_cell.data());
     run = append_places(starts, y * chip_side, run);
-    if (y > 0) cut = append_places(starts | above, y * chip_side, cut);
+    if (y > 0) {
+      const uint64_t alike = scan.alike[y] = equal_bits(row, row - chip_side);
+      const uint64_t cuts = starts | above;
+      const uint64_t contacts = alike & cuts;
+      segments.edges.add(~alike & cuts, y);
+      segments.further_contacts.add(MarkMover().move_on(contacts, ~contacts & ~starts) & ~starts,
+                                    y);
+    }
+    if (y > 0 && rule == Connectivity::eight) {
+      const uint64_t both = starts & above & ~uint64_t{1};
+      segments.falling_corners.add(both & equal_bits(row, row - chip_side - 1), y);
+      segments.rising_corners.add(both & equal_bits(row - 1, row - chip_side), y);
+    }
     above = starts;
   }
-  *run = *cut = chip_cells;
+  *run = chip_cells;
   scan.first_run.back() = static_cast<uint16_t>(run - scan.run_cell.data());
-  scan.cut_count = cut - scan.cuts.data();
 }
 
-// Each run notes the last one of its class that it touches above, or else itself. The others that
-// it touches are joins, still of runs. Returns their end.
-Pieces::Join* find_contacts(ChipScan& scan, Pieces& pieces, Pieces::Join* join) {
-  const uint8_t* const cells = scan.cells();
-  const uint16_t* const run_cell = scan.run_cell.data();
-  ChipScan::Contact* const contacts = scan.contacts.data();
-  Pieces::Faces* const table = pieces.faces.data();
-  const size_t classes = pieces.classes;
-  for (size_t run = 0, runs = scan.run_count(); run < runs; ++run) {
-    contacts[run] = {static_cast<uint16_t>(run), 0};
-  }
-  ChipScan::Contact* const unwanted = &scan.contacts.back();
-  uint32_t run = scan.first_run[1] - 1;
-  uint32_t run_above = UINT32_MAX;
-  uint32_t last_run = 0;
-  uint32_t last_above = 0;
-  uint32_t faces_so_far = 0;
-  for (const uint16_t *cut = scan.cuts.data(), *end = cut + scan.cut_count; cut < end; ++cut) {
-    const uint32_t cell = *cut;
-    const uint32_t faces = cut[1] - cell;
-    run += run_cell[run + 1] == cell;
-    run_above += run_cell[run_above + 1] + chip_side == cell;
-    const uint32_t own = cells[cell];
-    const uint32_t above = cells[cell - chip_side];
-    table[above * classes + own].level += faces;
-    const bool touches = own == above;
-    const bool again = run == last_run;
-    *join = {last_above, run_above};
-    join += touches & again;
-    faces_so_far = (again ? faces_so_far : 0) + (touches ? faces : 0);
-    *(touches ? contacts + run : unwanted) = {static_cast<uint16_t>(run_above),
-                                              static_cast<uint16_t>(faces_so_far)};
-    last_run = touches ? run : last_run;
-    last_above = touches ? run_above : last_above;
-  }
-  return join;
-}
-
-// A corner joins something new only where both rows start a run in the same column.
-Pieces::Join* join_corners(const ChipScan& scan, Pieces::Join* join) {
-  for (size_t y = 1; y < chip_side; ++y) {
-    const uint64_t both = scan.starts[y] & scan.starts[y - 1] & ~uint64_t{1};
-    const uint8_t* const row = scan.cells() + y * chip_side;
-    const uint64_t falling = both & equal_bits(row, row - chip_side - 1);
-    const uint64_t rising = both & equal_bits(row - 1, row - chip_side);
-    for (uint64_t bits = falling | rising; bits != 0; bits &= bits - 1) {
-      const uint64_t bit = bits & (0 - bits);
-      const auto run_in = [&](size_t line) -> uint32_t {
-        return scan.first_run[line] + hwy::PopCount(scan.starts[line] & (bit - 1));
-      };
-      *join = {run_in(y), run_in(y - 1) - 1};
-      join += (falling & bit) != 0;
-      *join = {run_in(y) - 1, run_in(y - 1)};
-      join += (rising & bit) != 0;
-    }
-  }
-  return join;
-}
-
-// Returns the number of labels. A run has one pair of upright faces, and a pair of level ones for
-// each cell, less those in contact.
-uint32_t add_up_runs(ChipScan& scan, const ChipPlace place, Pieces& pieces) {
+// A run inherits the label of the first that it touches above. Returns the number of labels.
+uint32_t label_runs(ChipScan& scan, Pieces& pieces) {
   const uint8_t* const cells = scan.cells();
   uint16_t* const labels = scan.run_label.data();
-  Piece* const sums = &pieces.sums[pieces.count];
   Pieces::Faces* const table = pieces.faces.data();
   const size_t classes = pieces.classes;
+  std::fill_n(scan.label_sums.begin(), scan.run_count(), 0);
   uint32_t next = 0;
   for (size_t run = 0, runs = scan.run_count(); run < runs; ++run) {
-    const uint32_t cell = scan.run_cell[run];
-    const uint32_t length = scan.run_cell[run + 1] - cell;
-    const ChipScan::Contact contact = scan.contacts[run];
-    sums[next] = {.first = cell};
-    labels[run] = static_cast<uint16_t>(next);
-    const uint16_t label = labels[run] = labels[contact.run_above];
-    next += contact.faces == 0;
-    sums[label].cells += length;
-    sums[label].half_faces += 1 + length - contact.faces;
-    sums[label].half_upright_faces += 1;
+    const size_t cell = scan.run_cell[run];
+    const uint64_t length = scan.run_cell[run + 1] - cell;
+    const uint64_t contacts = scan.contacts_of(cell, length);
+    const size_t above = scan.run_at((cell + std::countr_zero(contacts) - chip_side) % chip_cells);
+    const uint32_t is_new = contacts == 0;
+    scan.label_cell[next] = static_cast<uint16_t>(cell);
+    const uint32_t label = labels[above] ^ ((labels[above] ^ next) & (0 - is_new));
+    labels[run] = static_cast<uint16_t>(label);
+    next += is_new;
+    scan.label_sums[label] += length | uint64_t(std::popcount(contacts)) << 16 | uint64_t{1} << 32;
     table[cells[cell] * classes + cells[cell - (cell % chip_side != 0)]].upright += 1;
-  }
-  for (uint32_t label = 0; label < next; ++label) {
-    pieces.class_number[pieces.count + label] = cells[sums[label].first];
-    sums[label].first = place.first_at(sums[label].first);
   }
   return next;
 }
 
-void join_labels(const ChipScan& scan, const Pieces::Join* end, Pieces& pieces) {
-  const auto base = static_cast<uint32_t>(pieces.count);
-  Pieces::Join* kept = &pieces.joins[pieces.join_count];
-  for (const Pieces::Join* runs = kept; runs < end; ++runs) {
-    *kept = {base + scan.run_label[runs->a], base + scan.run_label[runs->b]};
-    kept += kept->a != kept->b;
+// A run has one pair of upright faces, and a pair of level ones for each cell, less those in
+// contact.
+void add_pieces(const ChipScan& scan, uint32_t labels, const ChipPlace place, Pieces& pieces) {
+  Piece* const sums = &pieces.sums[pieces.count];
+  uint16_t* const class_number = &pieces.class_number[pieces.count];
+  for (size_t label = 0; label < labels; ++label) {
+    const uint64_t counts = scan.label_sums[label];
+    const auto cells = static_cast<uint16_t>(counts);
+    const auto contacts = static_cast<uint16_t>(counts >> 16);
+    const auto runs = static_cast<uint32_t>(counts >> 32);
+    sums[label] = {place.first_at(scan.label_cell[label]), cells, runs + cells - contacts, runs};
+    class_number[label] = scan.cells()[scan.label_cell[label]];
   }
-  pieces.join_count = kept - pieces.joins.data();
+}
+
+void count_level_edges(const ChipScan& scan, const CellList& edges, const StripGround* ground,
+                       Pieces& pieces) {
+  const uint8_t* const cells = scan.cells();
+  Pieces::Faces* const table = pieces.faces.data();
+  const size_t classes = pieces.classes;
+  for (const size_t cell : edges.all()) {
+    Pieces::Faces& between = table[cells[cell - chip_side] * classes + cells[cell]];
+    const uint32_t faces = scan.segment_length(cell);
+    between.level += faces;
+    if (ground != nullptr) between.length += faces * ground->width[cell / chip_side];
+  }
+}
+
+void note_joins(const ChipScan& scan, const Segments& segments, Pieces& pieces) {
+  const auto base = static_cast<uint32_t>(pieces.count);
+  Pieces::Join* join = &pieces.joins[pieces.join_count];
+  const auto note = [&](const CellList& list, size_t back, size_t back_above) HWY_ATTR {
+    for (const size_t cell : list.all()) {
+      const uint32_t label = scan.run_label[scan.run_at(cell) - back];
+      const uint32_t label_above = scan.run_label[scan.run_at(cell - chip_side) - back_above];
+      *join = {base + label, base + label_above};
+      join += label != label_above;
+    }
+  };
+  note(segments.further_contacts, 0, 0);
+  note(segments.falling_corners, 0, 1);
+  note(segments.rising_corners, 1, 0);
+  pieces.join_count = join - pieces.joins.data();
 }
 
 void trace_row(const ChipScan& scan, size_t y, ChipRim& rim) {
@@ -192,11 +194,12 @@ bool unpack_on_target(const Chip& chip, const ClassNumbers& numbers, const ChipM
 void scan_chip_on_target(ChipScan& scan, const ChipPlace& place, Connectivity rule, Pieces& pieces,
                          ChipRims& rims) {
   pieces.expect_chip();
-  find_runs(scan);
-  Pieces::Join* joins_end = find_contacts(scan, pieces, &pieces.joins[pieces.join_count]);
-  if (rule == Connectivity::eight) joins_end = join_corners(scan, joins_end);
-  const uint32_t labels = add_up_runs(scan, place, pieces);
-  join_labels(scan, joins_end, pieces);
+  Segments segments;
+  find_runs(scan, rule, segments);
+  const uint32_t labels = label_runs(scan, pieces);
+  add_pieces(scan, labels, place, pieces);
+  count_level_edges(scan, segments.edges, place.ground, pieces);
+  note_joins(scan, segments, pieces);
   if (place.ground != nullptr) weigh_chip(scan, labels, *place.ground, pieces);
   trace_row(scan, 0, rims[north]);
   trace_row(scan, chip_side - 1, rims[south]);

@@ -15,14 +15,9 @@ void weigh_chip(const ChipScan& scan, size_t labels, const StripGround& ground, 
     GroundPiece& sum = sums[scan.run_label[run]];
     sum.area += length * ground.area[y];
     sum.length += length * (ground.width[y] + ground.width[y + 1]) + 2 * ground.height(y) -
-                  2 * ground.width[y] * scan.contacts[run].faces;
+                  2 * ground.width[y] * std::popcount(scan.contacts_of(cell, length));
     const uint32_t before = cell % chip_side != 0 ? cell - 1 : cell;
     table[cells[cell] * classes + cells[before]].length += ground.height(y);
-  }
-  for (size_t i = 0; i < scan.cut_count; ++i) {
-    const uint32_t cell = scan.cuts[i];
-    table[cells[cell - chip_side] * classes + cells[cell]].length +=
-        (scan.cuts[i + 1] - cell) * ground.width[cell / chip_side];
   }
 }
 

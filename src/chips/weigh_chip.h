@@ -5,7 +5,8 @@
 
 namespace patchcensus {
 
-// For the `labels` pieces that `scan` has just put after the last of `pieces`, and their edges.
+// For the `labels` pieces that `scan` has just put after the last of `pieces`, and their upright
+// edges.
 void weigh_chip(const ChipScan& scan, size_t labels, const StripGround& ground, Pieces& pieces);
 
 }  // namespace patchcensus
