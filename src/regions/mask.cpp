@@ -16,7 +16,13 @@ void sort_spans(std::vector<RowSpan>& spans, const Rect& rect) {
   std::vector<RowSpan> sorted(spans.size());
   for (const RowSpan& span : spans) sorted[next[span.row - rect.row]++] = span;
   for (int64_t row = 0; row < rect.rows; ++row) {
-    std::sort(sorted.begin() + (row == 0 ? 0 : next[row - 1]), sorted.begin() + next[row]);
+    const std::span own(sorted.begin() + (row == 0 ? 0 : next[row - 1]),
+                        sorted.begin() + next[row]);
+    if (own.size() > 2) {
+      std::ranges::sort(own, {}, &RowSpan::col);
+    } else if (own.size() == 2 && own[1].col < own[0].col) {
+      std::swap(own[0], own[1]);
+    }
   }
   spans = std::move(sorted);
 }
@@ -25,7 +31,9 @@ void sort_spans(std::vector<RowSpan>& spans, const Rect& rect) {
 class Sweep {
  public:
   Sweep(const Rect& rect, std::vector<RowSpan>& spans)
-      : rect_(rect), spans_(spans), flips_(rect.rows + 1) {}
+      : rect_(rect), spans_(spans), flips_(rect.rows + 1) {
+    crossings_.reserve(3 * rect.rows);
+  }
 
   void add_edge(Vertex from, Vertex to) {
     if (from.y == to.y) return add_level_edge(from, to);
@@ -94,25 +102,26 @@ class Sweep {
 }  // namespace
 
 Mask::Mask(const RegionSet& set, std::span<const Parcel> parcels, const Rect& rect) : rect_(rect) {
-  std::vector<RowSpan> found;
+  spans_.reserve(parcels.empty() ? 0 : rect.rows + rect.rows / 2);
   for (const Parcel& parcel : parcels) {
     const Rect shared = intersect(parcel.box, rect);
     if (shared.empty()) continue;
-    Sweep sweep(shared, found);
+    Sweep sweep(shared, spans_);
     for (const Ring& ring : set.polygon_of(parcel)) {
       for (size_t i = 1; i < ring.size(); ++i) sweep.add_edge(ring[i - 1], ring[i]);
     }
     sweep.finish();
   }
-  sort_spans(found, rect);
-  spans_.reserve(found.size());
-  for (const RowSpan& span : found) {
-    if (spans_.empty() || spans_.back().row != span.row || spans_.back().end_col < span.col) {
-      spans_.push_back(span);
+  sort_spans(spans_, rect);
+  size_t count = 0;
+  for (const RowSpan span : spans_) {
+    if (count == 0 || spans_[count - 1].row != span.row || spans_[count - 1].end_col < span.col) {
+      spans_[count++] = span;
     } else {
-      spans_.back().end_col = std::max(spans_.back().end_col, span.end_col);
+      spans_[count - 1].end_col = std::max(spans_[count - 1].end_col, span.end_col);
     }
   }
+  spans_.resize(count);
 }
 
 std::span<const RowSpan> Mask::spans_of_rows(int64_t row, int64_t end_row) const {
