@@ -166,6 +166,7 @@ void PatchFilter::make_gaps(const PatchBatch& batch, const CellSize& cell,
 }
 
 bool Job::needs_outlines() const {
+  if (metrics.empty()) return false;
   const auto selected = select_metrics(metrics);
   return selected && std::ranges::any_of(*selected, &Metric::needs_outlines);
 }

@@ -1,5 +1,9 @@
 #include "census/report.h"
 
+#include <fmt/compile.h>
+#include <cmath>
+#include <utility>
+
 #include "base/text.h"
 #include "census/region_job.h"
 
@@ -11,6 +15,13 @@ constexpr size_t most_regions_in_detail = 100;
 
 constexpr std::string_view regions_opening = "{\"regions\":[\n";
 constexpr std::string_view regions_closing = "\n],";
+constexpr std::string_view classes_opening = R"(,"classes":[)";
+
+using Text = fmt::basic_memory_buffer<char, 32'768>;
+
+void append(std::string_view more, Text& text) {
+  text.append(more);
+}
 
 // Names come from files, in whatever encoding. JSON takes only UTF-8.
 std::string dump(const Json& json) {
@@ -30,19 +41,32 @@ const ClassStyle* style_of(Code code, const Job& job, const MapInfo& map) {
   return entry == map.legend.end() ? nullptr : &entry->second;
 }
 
-Json metrics_of(const Subject& subject, const Landscape& land,
-                const std::vector<const Metric*>& metrics) {
-  Json::object_t values;  // The names differ, so none need be looked for first.
-  values.reserve(metrics.size());
+// The fewest digits that read back as `value`, and never in the form of an integer.
+void append_real(double value, Text& text) {
+  const size_t start = text.size();
+  fmt::format_to(fmt::appender(text), FMT_COMPILE("{}"), value);
+  if (value != std::trunc(value)) return;
+  if (std::find(&text[start], text.end(), 'e') == text.end()) append(".0", text);
+}
+
+void append_metrics(const Subject& subject, const Landscape& land,
+                    const std::vector<const Metric*>& metrics, Text& text) {
+  std::string_view opening = "\"";
   for (const Metric* metric : metrics) {
     if (!metric->applies_to(subject)) continue;
+    const std::string_view name = metric->name;
+    append(std::exchange(opening, ",\""), text);
+    append(name, text);
+    append("\":", text);
     const auto value = metric->value(subject, land);
-    const bool is_count = metric->name == "np" || metric->name == "pr" || metric->name == "ndca";
-    values.emplace_back(
-        metric->name,
-        !value ? Json() : (is_count ? Json(static_cast<uint64_t>(*value)) : Json(*value)));
+    if (!value) {
+      append("null", text);
+    } else if (name == "np" || name == "pr" || name == "ndca") {
+      fmt::format_to(fmt::appender(text), FMT_COMPILE("{}"), static_cast<uint64_t>(*value));
+    } else {
+      append_real(*value, text);
+    }
   }
-  return values;
 }
 
 Json histogram_of(const ClassTotals& totals) {
@@ -86,32 +110,48 @@ struct Layout {
   bool in_detail = true;
 };
 
-Json describe(const Subject& subject, const Landscape& land, const Layout& layout) {
-  Json json = Json::object();
-  if (subject.code) {
-    json["class"] = *subject.code;
-    const ClassStyle* style = style_of(*subject.code, layout.job, layout.map);
-    if (style && !style->name.empty()) json["name"] = valid_text(style->name);
-    if (style && !style->colour.empty()) json["colour"] = valid_text(style->colour);
-  }
-  const ClassTotals& totals = subject.totals;
-  json["patches"] = totals.patches;
-  json["cells"] = totals.cells;
-  json["faces"] = totals.faces;
-  json["largest"] = totals.largest.empty() ? 0 : totals.largest.front().area_cells;
-  json["metrics"] = metrics_of(subject, land, layout.metrics);
-  if (!layout.in_detail) return json;
-  json["histogram"] = histogram_of(totals);
-  json["largest_patches"] = largest_of(totals, layout.job, layout.map);
-  return json;
+void append_member(std::string_view key, const Json& value, Text& text) {
+  fmt::format_to(fmt::appender(text), FMT_COMPILE(",\"{}\":{}"), key, dump(value));
 }
 
-void add_landscape(Json& json, const Totals& totals, const Layout& layout) {
+void describe(const Subject& subject, const Landscape& land, const Layout& layout, Text& text) {
+  append("{", text);
+  if (subject.code) {
+    fmt::format_to(fmt::appender(text), FMT_COMPILE("\"class\":{}"), *subject.code);
+    const ClassStyle* style = style_of(*subject.code, layout.job, layout.map);
+    if (style && !style->name.empty()) append_member("name", style->name, text);
+    if (style && !style->colour.empty()) append_member("colour", style->colour, text);
+    append(",", text);
+  }
+  const ClassTotals& totals = subject.totals;
+  fmt::format_to(fmt::appender(text),
+                 FMT_COMPILE(R"("patches":{},"cells":{},"faces":{},"largest":{},"metrics":{{)"),
+                 totals.patches, totals.cells, totals.faces,
+                 totals.largest.empty() ? 0 : totals.largest.front().area_cells);
+  append_metrics(subject, land, layout.metrics, text);
+  append("}", text);
+  if (layout.in_detail) {
+    append_member("histogram", histogram_of(totals), text);
+    append_member("largest_patches", largest_of(totals, layout.job, layout.map), text);
+  }
+  append("}", text);
+}
+
+// A JSON object that begins with `opening`. It is written as text, since for thousands of regions
+// a tree of values would cost more than their census.
+std::string landscape_text(std::string_view opening, const Totals& totals, const Layout& layout) {
   const Landscape land(totals, layout.job.ruler(layout.map), layout.job.metric_options);
-  json["digest"] = fmt::format("{:016x}", totals.digest);
-  json["landscape"] = describe(land.whole, land, layout);
-  Json& classes = json["classes"] = Json::array();
-  for (const Subject& each : land.classes) classes.push_back(describe(each, land, layout));
+  Text text;
+  fmt::format_to(fmt::appender(text), R"({}"digest":"{:016x}","landscape":)", opening,
+                 totals.digest);
+  describe(land.whole, land, layout, text);
+  append(classes_opening, text);
+  for (const Subject& each : land.classes) {
+    if (&each != land.classes.data()) append(",", text);
+    describe(each, land, layout, text);
+  }
+  append("]}", text);
+  return fmt::to_string(text);
 }
 
 void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
@@ -125,9 +165,8 @@ void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
 }  // namespace
 
 Json report(const Totals& totals, const Job& job, const MapInfo& map) {
-  Json document;
-  add_landscape(document, totals,
-                {job, map, select_metrics(job.metrics, job.edge_depth > 0).value()});
+  Json document = Json::parse(landscape_text(
+      "{", totals, {job, map, select_metrics(job.metrics, job.edge_depth > 0).value()}));
   add_warnings_and_run(document, job, map);
   return document;
 }
@@ -140,9 +179,8 @@ RegionReporter::RegionReporter(Job job, const MapInfo& map, size_t regions)
 }
 
 std::string RegionReporter::entry(const std::string& name, const Totals& totals) const {
-  Json json = {{"region", name}};
-  add_landscape(json, totals, {job_, map_, metrics_, in_detail_});
-  return dump(json);
+  return landscape_text(fmt::format(R"({{"region":{},)", dump(name)), totals,
+                        {job_, map_, metrics_, in_detail_});
 }
 
 Json RegionReporter::rest() const {
@@ -158,6 +196,13 @@ Json RegionReporter::rest() const {
                                {"window", {w.col, w.row, w.cols, w.rows}}};
   }
   return document;
+}
+
+// No name can hold the opening of the classes, as its quotes would be escaped.
+Json parse_without_classes(std::string_view entry) {
+  const size_t end = entry.find(classes_opening);
+  return end == entry.npos ? Json::parse(entry)
+                           : Json::parse(fmt::format("{}}}", entry.substr(0, end)));
 }
 
 Json describe_metrics() {

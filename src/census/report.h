@@ -35,6 +35,9 @@ class RegionReporter {
   bool has_fewer_metrics_ = false;
 };
 
+// The little of such an entry that is about the whole region.
+[[nodiscard]] Json parse_without_classes(std::string_view entry);
+
 struct ResultDocument {
   Json json;
   std::vector<std::string> regions;  // Empty unless the job has some.

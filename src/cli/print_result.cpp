@@ -108,7 +108,7 @@ std::string as_table_of_regions(const ResultDocument& result) {
   const bool by_class = result.regions.size() <= few_regions;
   MetricTable table(result.json, "region", by_class ? "class" : "cells");
   for (const std::string& entry : result.regions) {
-    const Json region = Json::parse(entry);
+    const Json region = by_class ? Json::parse(entry) : parse_without_classes(entry);
     for (size_t i = 0; by_class && i < region.at("classes").size(); ++i) {
       const Json& each = region.at("classes")[i];
       table.add(region.at("region"), each.at("class").dump(), each);
@@ -122,7 +122,10 @@ std::string as_table_of_regions(const ResultDocument& result) {
 }
 
 Result<> print_regions(const ResultDocument& result, const std::string& format) {
-  if (format == "json") return print_to_stdout(to_text(result.json, result.regions) + '\n');
+  if (format == "json") {
+    TRY(print_to_stdout(to_text(result.json, result.regions)));
+    return print_to_stdout("\n");
+  }
   if (format == "table") return print_to_stdout(as_table_of_regions(result));
   TRY(print_to_stdout(fmt::format("{},region\n", tidy_header)));
   for (const std::string& entry : result.regions) {
