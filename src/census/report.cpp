@@ -28,6 +28,11 @@ std::string dump(const Json& json) {
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
+std::string in_quotes(const std::string& text) {
+  const auto is_plain = [](char c) { return c >= ' ' && c <= '~' && c != '"' && c != '\\'; };
+  return std::ranges::all_of(text, is_plain) ? '"' + text + '"' : dump(text);
+}
+
 Json valid_text(const std::string& text) {
   return Json::parse(dump(text));
 }
@@ -110,8 +115,8 @@ struct Layout {
   bool in_detail = true;
 };
 
-void append_member(std::string_view key, const Json& value, Text& text) {
-  fmt::format_to(fmt::appender(text), FMT_COMPILE(",\"{}\":{}"), key, dump(value));
+void append_member(std::string_view key, std::string_view value, Text& text) {
+  fmt::format_to(fmt::appender(text), FMT_COMPILE(",\"{}\":{}"), key, value);
 }
 
 void describe(const Subject& subject, const Landscape& land, const Layout& layout, Text& text) {
@@ -119,8 +124,8 @@ void describe(const Subject& subject, const Landscape& land, const Layout& layou
   if (subject.code) {
     fmt::format_to(fmt::appender(text), FMT_COMPILE("\"class\":{}"), *subject.code);
     const ClassStyle* style = style_of(*subject.code, layout.job, layout.map);
-    if (style && !style->name.empty()) append_member("name", style->name, text);
-    if (style && !style->colour.empty()) append_member("colour", style->colour, text);
+    if (style && !style->name.empty()) append_member("name", in_quotes(style->name), text);
+    if (style && !style->colour.empty()) append_member("colour", in_quotes(style->colour), text);
     append(",", text);
   }
   const ClassTotals& totals = subject.totals;
@@ -131,8 +136,8 @@ void describe(const Subject& subject, const Landscape& land, const Layout& layou
   append_metrics(subject, land, layout.metrics, text);
   append("}", text);
   if (layout.in_detail) {
-    append_member("histogram", histogram_of(totals), text);
-    append_member("largest_patches", largest_of(totals, layout.job, layout.map), text);
+    append_member("histogram", dump(histogram_of(totals)), text);
+    append_member("largest_patches", dump(largest_of(totals, layout.job, layout.map)), text);
   }
   append("}", text);
 }
@@ -179,7 +184,7 @@ RegionReporter::RegionReporter(Job job, const MapInfo& map, size_t regions)
 }
 
 std::string RegionReporter::entry(const std::string& name, const Totals& totals) const {
-  return landscape_text(fmt::format(R"({{"region":{},)", dump(name)), totals,
+  return landscape_text(fmt::format(R"({{"region":{},)", in_quotes(name)), totals,
                         {job_, map_, metrics_, in_detail_});
 }
 

@@ -16,6 +16,15 @@ uint32_t find(uint32_t* parent, uint32_t piece) {
   return root;
 }
 
+// As one vector: a load that spans several recent stores must wait for them all.
+void add_to(Piece& whole, const Piece& piece) {
+  using Lanes = uint32_t __attribute__((vector_size(sizeof(Piece))));
+  const auto a = std::bit_cast<Lanes>(whole);
+  const auto b = std::bit_cast<Lanes>(piece);
+  const Lanes greater_first = (a < b ? b : a) & Lanes{UINT32_MAX, 0, 0, 0};
+  whole = std::bit_cast<Piece>(a + b - greater_first);
+}
+
 }  // namespace
 
 StripGround::StripGround(const Ground& ground, int64_t row, int64_t end_row) {
@@ -76,11 +85,7 @@ std::span<const uint32_t> Pieces::add_up() {
     const uint32_t to = up[i] + ((first_spare + i % spares - i) & (0 - is_root));
     list[root_count] = i;
     root_count += is_root;
-    const Piece piece = all[i];
-    all[to].first = std::min(all[to].first, piece.first);
-    all[to].cells += piece.cells;
-    all[to].half_faces += piece.half_faces;
-    all[to].half_upright_faces += piece.half_upright_faces;
+    add_to(all[to], all[i]);
     if (on_the_ground == nullptr) continue;
     on_the_ground[to].area += on_the_ground[i].area;
     on_the_ground[to].length += on_the_ground[i].length;
