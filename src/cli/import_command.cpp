@@ -10,7 +10,7 @@ namespace {
 struct ImportOptions {
   RasterArgument raster;
   std::string folder;
-  MapName target;
+  MapTarget target;
   bool upload = false;
   int threads = 1;
 };
@@ -19,7 +19,7 @@ bool is_url(const std::string& path) {
   return path.starts_with("http://") || path.starts_with("https://") || path.starts_with("s3://");
 }
 
-Result<> import_url(const RasterArgument& raster, const MapName& target) {
+Result<> import_url(const RasterArgument& raster, const MapTarget& target) {
   TRY_ASSIGN(const auto nodata, raster.nodata_code());
   Json source = {{"url", raster.path}};
   if (raster.band) source["band"] = *raster.band;
@@ -37,7 +37,7 @@ Result<> import_map(const ImportOptions& options) {
   }
   TRY_ASSIGN(const auto source, as_bad_input(options.raster.open()));
   if (to_cluster) return import_by_upload(*source, options.target, options.threads);
-  return import_to_folder(*source, options.folder, options.threads);
+  return import_to_folder(*source, options.folder, options.target.with_chips, options.threads);
 }
 
 }  // namespace
@@ -53,6 +53,7 @@ void add_import_command(CLI::App& app) {
   command.add_flag("--overwrite", options->target.overwrite,
                    "Replace the cluster's map of that name");
   command.add_flag("--upload", options->upload, "Read a URL on this machine, not on the workers");
+  add_chips_option(command, options->target.with_chips);
   add_threads_option(command, options->threads);
   on_run(command, [options] { return import_map(*options); });
 }

@@ -10,13 +10,14 @@
 namespace patchcensus {
 namespace {
 
-Result<Json> submit_import(ApiClient& client, Json source, const MapName& target) {
+Result<Json> submit_import(ApiClient& client, Json source, const MapTarget& target) {
   source["name"] = target.name;
   source["overwrite"] = target.overwrite;
+  if (!target.with_chips) source["chips"] = false;
   return submit_job(client, "/v1/maps", source);
 }
 
-Result<> see_through(ApiClient& client, const Json& submitted, const MapName& target) {
+Result<> see_through(ApiClient& client, const Json& submitted, const MapTarget& target) {
   TRY_ASSIGN(const Json status, wait_for_job(client, submitted));
   TRY(check_done(status));
   fmt::print(stderr, "Imported {}, version {}.\n", target.name, status.value("id", ""));
@@ -24,7 +25,7 @@ Result<> see_through(ApiClient& client, const Json& submitted, const MapName& ta
 }
 
 // The cluster decides in the end. This only spares a long upload that is bound to be refused.
-Result<> check_target(ApiClient& client, const MapName& target) {
+Result<> check_target(ApiClient& client, const MapTarget& target) {
   TRY(check_name("map", target.name));
   const auto map = client.ask({.path = "/v1/maps/" + target.name});
   if (!map && map.error().problem != Problem::not_found) return fail(map.error());
@@ -43,13 +44,13 @@ Result<> upload(ApiClient& client, const CellSource& source, const std::string& 
 
 }  // namespace
 
-Result<> import_by_workers(const Json& source, const MapName& target) {
+Result<> import_by_workers(const Json& source, const MapTarget& target) {
   TRY_ASSIGN(const auto client, connect_to_cluster());
   TRY_ASSIGN(const Json submitted, submit_import(*client, source, target));
   return see_through(*client, submitted, target);
 }
 
-Result<> import_by_upload(const CellSource& source, const MapName& target, int threads) {
+Result<> import_by_upload(const CellSource& source, const MapTarget& target, int threads) {
   TRY_ASSIGN(const auto client, connect_to_cluster());
   TRY(check_target(*client, target));
   TRY_ASSIGN(const Json opened, client->ask({.method = "POST", .path = "/v1/uploads"}));

@@ -8,16 +8,17 @@
 
 namespace patchcensus {
 
-struct MapName {
+struct MapTarget {
   std::string name;
   bool overwrite = false;
+  bool with_chips = true;
 };
 
 // The workers make or read the map. `source` holds "synth" or "url", as POST /v1/maps takes them.
-[[nodiscard]] Result<> import_by_workers(const Json& source, const MapName& target);
+[[nodiscard]] Result<> import_by_workers(const Json& source, const MapTarget& target);
 
 // This machine reads the map, and sends it packed.
-[[nodiscard]] Result<> import_by_upload(const CellSource& source, const MapName& target,
+[[nodiscard]] Result<> import_by_upload(const CellSource& source, const MapTarget& target,
                                         int threads);
 
 }  // namespace patchcensus

@@ -32,22 +32,24 @@ Result<> clear_leftovers(const fs::path& folder) {
   return {};
 }
 
-Result<Manifest> write_into(const CellSource& source, const std::string& folder, int threads) {
+Result<Manifest> write_into(const CellSource& source, const std::string& folder, bool with_chips,
+                            int threads) {
   TRY(sync_folder(fs::absolute(folder) / ".."));
   TRY_ASSIGN(const auto store, open_store({.location = folder}));
   ProgressBar bar("Importing", source.info().rect().cell_count());
-  return write_packed_map(source, {*store}, threads, bar.sink());
+  return write_packed_map(source, {.store = *store, .with_chips = with_chips}, threads, bar.sink());
 }
 
 }  // namespace
 
-Result<> import_to_folder(const CellSource& source, const std::string& folder, int threads) {
+Result<> import_to_folder(const CellSource& source, const std::string& folder, bool with_chips,
+                          int threads) {
   std::error_code error;
   const bool created = fs::create_directories(folder, error);
   if (error) return as_bad_input<void>(file_error("create", folder, error));
   TRY(as_bad_input(clear_leftovers(folder)));
 
-  const auto manifest = as_bad_input(write_into(source, folder, threads));
+  const auto manifest = as_bad_input(write_into(source, folder, with_chips, threads));
   if (!manifest) {
     if (clear_leftovers(folder) && created) fs::remove(folder, error);
     return fail(manifest.error());

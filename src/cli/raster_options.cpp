@@ -48,6 +48,12 @@ Result<std::unique_ptr<CellSource>> RasterArgument::open() const {
   return PackedMap::open(std::move(store), "");
 }
 
+void add_chips_option(CLI::App& command, bool& with_chips) {
+  command.add_flag_callback(
+      "--no-chips", [&with_chips] { with_chips = false; },
+      "Leave out the index for regions, which is over half of an imported map");
+}
+
 void add_threads_option(CLI::App& command, int& threads) {
   threads = tbb::info::default_concurrency();
   command.add_option("--threads", threads, "How many to use; by default one for each core")

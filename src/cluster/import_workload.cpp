@@ -72,8 +72,12 @@ Product product_of(const PackList& list) {
 
 class Import final : public Workload {
  public:
-  Import(std::string folder, std::shared_ptr<const CellSource> source, std::shared_ptr<Store> store)
-      : folder_(std::move(folder)), source_(std::move(source)), store_(std::move(store)) {}
+  Import(std::string folder, std::shared_ptr<const CellSource> source, std::shared_ptr<Store> store,
+         bool with_chips)
+      : folder_(std::move(folder)),
+        source_(std::move(source)),
+        store_(std::move(store)),
+        with_chips_(with_chips) {}
 
   [[nodiscard]] Territory territory(const PlanSettings& /*plan*/) const override {
     const Rect map = source_->info().rect();
@@ -111,12 +115,13 @@ class Import final : public Workload {
 
  private:
   [[nodiscard]] MapDestination destination() const {
-    return {.store = *store_, .folder = folder_, .with_overviews = true};
+    return {.store = *store_, .folder = folder_, .with_chips = with_chips_, .with_overviews = true};
   }
 
   std::string folder_;
   std::shared_ptr<const CellSource> source_;
   std::shared_ptr<Store> store_;
+  bool with_chips_;
 };
 
 }  // namespace
@@ -135,7 +140,10 @@ Result<std::shared_ptr<const Workload>> import_workload(const ImportOrder& order
                                                         std::shared_ptr<const CellSource> source,
                                                         std::shared_ptr<Store> store) {
   TRY(check_importable(source->info().shape));
-  return std::make_shared<Import>(order.map_folder, std::move(source), std::move(store));
+  const Json request = Json::parse(order.source_json, nullptr, false);
+  const bool with_chips = !request.contains("chips") || request["chips"] != false;
+  return std::make_shared<Import>(order.map_folder, std::move(source), std::move(store),
+                                  with_chips);
 }
 
 }  // namespace patchcensus

@@ -61,6 +61,16 @@ Result<Json> url_source(const Json& fields, const std::vector<std::string>& pref
   return source;
 }
 
+Result<Json> any_source(const Json& fields, const std::vector<std::string>& url_prefixes) {
+  if (fields.contains("synth")) return synth_source(fields);
+  if (fields.contains("url")) return url_source(fields, url_prefixes);
+  if (fields.contains("upload") && fields["upload"].is_string()) {
+    TRY(check_fields(fields, {"upload"}));
+    return fields;
+  }
+  return fail(Problem::bad_input, "An import needs one of \"synth\", \"url\" and \"upload\".");
+}
+
 bool is_below(const std::string& url, const std::string& prefix) {
   if (prefix.empty() || !url.starts_with(prefix)) return false;
   return prefix.ends_with('/') || url.size() == prefix.size() || url[prefix.size()] == '/';
@@ -92,14 +102,13 @@ Result<> check_url(const std::string& url, const std::vector<std::string>& prefi
               fmt::join(prefixes, " or "));
 }
 
-Result<Json> import_source_from(const Json& fields, const std::vector<std::string>& url_prefixes) {
-  if (fields.contains("synth")) return synth_source(fields);
-  if (fields.contains("url")) return url_source(fields, url_prefixes);
-  if (fields.contains("upload") && fields["upload"].is_string()) {
-    TRY(check_fields(fields, {"upload"}));
-    return fields;
-  }
-  return fail(Problem::bad_input, "An import needs one of \"synth\", \"url\" and \"upload\".");
+Result<Json> import_source_from(Json fields, const std::vector<std::string>& url_prefixes) {
+  const Json chips = fields.value("chips", Json(true));
+  if (!chips.is_boolean()) return fail(Problem::bad_input, "\"chips\" must be true or false.");
+  fields.erase("chips");
+  TRY_ASSIGN(Json source, any_source(fields, url_prefixes));
+  if (chips == false) source["chips"] = false;
+  return source;
 }
 
 }  // namespace patchcensus

@@ -50,6 +50,8 @@ Result<> store_indexes(const MapInfo& map, size_t index, const Cells& cells,
   if (const auto graph = build_graph(cells, map.ground.get())) {
     entry.graph = entry_of(*graph);
     TRY(to.store.put(to.folder + graph_name(index, entry.graph->checksum), graph->bytes));
+  }
+  if (entry.graph && to.with_chips) {
     const EncodedGraph chips = build_chips(cells, map.ground.get());
     entry.chips = entry_of(chips);
     TRY(to.store.put(to.folder + chips_name(index, entry.chips->checksum), chips.bytes));

@@ -11,6 +11,7 @@ struct MapDestination {
   Store& store;
   std::string folder;           // Empty, or ending in a slash.
   bool with_graphs = true;      // An upload has none: the cluster trusts only those that it builds.
+  bool with_chips = true;       // Which only regions need. None are built without graphs.
   bool with_overviews = false;  // For the page, so only in a cluster. Requires: with_graphs.
 };
 

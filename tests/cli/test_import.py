@@ -65,6 +65,13 @@ def test_damage_to_any_file_is_an_error_and_never_a_number(cli):
         file.write_bytes(whole)
 
 
+def test_regions_are_the_same_with_and_without_chips(cli):
+    cli("import", save("map.tif", land(300, 400)), "--to", "whole")
+    cli("import", "map.tif", "--to", "lean", "--no-chips")
+    assert {file.suffix for file in files_in("lean")} == {"", ".cells", ".graph"}
+    assert cli.census("lean", "--grid", 150) == cli.census("whole", "--grid", 150)
+
+
 def test_empty_and_uniform_land_takes_no_room(cli):
     cells = np.zeros((8000, 8000), np.uint8)
     cells[4000:] = 5

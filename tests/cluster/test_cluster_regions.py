@@ -185,3 +185,11 @@ def test_polygons_are_kept_while_a_job_or_a_name_needs_them_and_no_longer(cluste
 def test_text_that_would_swell_in_memory_is_refused_unparsed(cluster):
     body = b'{"raster": "land", "regions": {"features": [' + b"{}," * 30_000_000 + b"{}]}}"
     assert "more values than a node can" in problem(cluster.request("POST", "/v1/jobs", data=body), 413)
+
+
+def test_a_map_without_chips_is_smaller_and_gives_the_same(cluster):
+    cluster.run("import", cluster.map, "--name", "lean", "--no-chips")
+    lean, land = (cluster.request("GET", f"/v1/maps/{name}").json() for name in ("lean", "land"))
+    assert lean["bytes"] < land["bytes"] * 0.6
+    job = ("--regions", cluster.regions, "--wait")
+    assert census(cluster, "submit", "lean", *job) == census(cluster, "submit", "land", *job)

@@ -1,4 +1,6 @@
+#define HWY_WANT_AVX3_DL  // As the scans do, so that this target is tested too.
 #include <gmock/gmock.h>
+#include <hwy/targets.h>
 #include <cmath>
 
 #include "census/run_regions.h"
@@ -119,8 +121,10 @@ class Chips : public testing::Test {
 };
 
 TEST_F(Chips, AnyRegionsMatchGdalsRasterizerAndThePlainLabeler) {
-  for (uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed) {
+  const std::vector<int64_t> targets = hwy::SupportedAndGeneratedTargets();
+  for (uint64_t seed = 0; seed < 240 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
+    hwy::SetSupportedTargetsForTest(targets[seed / 6 % targets.size()]);
     std::mt19937_64 dice(seed);
     const auto up_to = [&](int64_t most) { return 1 + static_cast<int64_t>(dice() % most); };
     DrawnMap map = random_land({up_to(270), up_to(270)}, awkward_codes, dice);
@@ -131,6 +135,7 @@ TEST_F(Chips, AnyRegionsMatchGdalsRasterizerAndThePlainLabeler) {
     }
     expect_right(map, dice, 3);
   }
+  hwy::SetSupportedTargetsForTest(0);
 }
 
 TEST_F(Chips, RegionsAreRightAcrossPacks) {
