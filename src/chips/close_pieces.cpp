@@ -3,32 +3,25 @@
 #include <numeric>
 #include <utility>
 
-#include "metrics/count_batch.h"
-
 namespace patchcensus {
 namespace {
 
 // The roots of `pieces` as the columns of batches, class by class. Keeps its memory.
 class Columns {
  public:
-  // A tally likes the larger patches first.
   void sort_by_class(Pieces& pieces, std::span<const uint32_t> roots) {
-    const auto tier_of = [&](uint32_t root) {
-      return 2 * pieces.class_number[root] + (pieces.sums[root].cells < table_side ? 1 : 0);
-    };
-    std::vector<uint32_t> next(2 * pieces.classes + 1);
-    for (const uint32_t root : roots) ++next[tier_of(root) + 1];
-    std::partial_sum(next.begin(), next.end(), next.begin());
-    begin_.resize(pieces.classes + 1);
-    for (size_t number = 0; number < begin_.size(); ++number) begin_[number] = next[2 * number];
+    begin_.assign(pieces.classes + 1, 0);
+    for (const uint32_t root : roots) ++begin_[pieces.class_number[root] + 1];
+    std::partial_sum(begin_.begin(), begin_.end(), begin_.begin());
     for (auto* column : {&first_, &cells_, &half_faces_, &half_upright_faces_}) {
       column->resize(std::max(column->size(), roots.size()));
     }
     on_ground_ = pieces.on_ground;
     for (auto* column : {&area_, &length_}) column->resize(on_ground_ ? first_.size() : 0);
 
+    std::vector<uint32_t> next = begin_;
     for (const uint32_t root : roots) {
-      const uint32_t at = next[tier_of(root)]++;
+      const uint32_t at = next[pieces.class_number[root]]++;
       const Piece piece = pieces.sums[root];
       first_[at] = piece.first;
       cells_[at] = piece.cells;
