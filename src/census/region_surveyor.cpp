@@ -114,8 +114,8 @@ Result<RegionSummary> RegionSurveyor::join(RegionSummary first, RegionSummary se
   }
   for (const uint32_t region : regions) {
     TRY_ASSIGN(OpenRegion part, take_side(first, region));
-    TRY_ASSIGN(const OpenRegion other, take_side(second, region));
-    TRY_ASSIGN(part, join_region(std::move(part), other));
+    TRY_ASSIGN(OpenRegion other, take_side(second, region));
+    TRY_ASSIGN(part, join_region(std::move(part), std::move(other)));
     TRY(file(std::move(part), both));
   }
   TRY(check_size(both.finished));
@@ -130,7 +130,7 @@ Result<OpenRegion> RegionSurveyor::take_side(RegionSummary& side, uint32_t regio
   return survey_region(region, side.rect, {}, nullptr);
 }
 
-Result<OpenRegion> RegionSurveyor::join_region(OpenRegion first, const OpenRegion& second) {
+Result<OpenRegion> RegionSurveyor::join_region(OpenRegion first, OpenRegion second) {
   if (first.summary.rect.empty()) return second;
   if (second.summary.rect.empty()) return first;
   Surveyor surveyor = surveyor_for(first.region, shelf_.source());

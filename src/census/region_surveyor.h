@@ -65,7 +65,7 @@ class RegionSurveyor {
  private:
   Result<OpenRegion> survey_region(uint32_t region, const Rect& rect,
                                    std::span<const Parcel> own_parcels, ChipReader* chips);
-  Result<OpenRegion> join_region(OpenRegion first, const OpenRegion& second);
+  Result<OpenRegion> join_region(OpenRegion first, OpenRegion second);
   Result<OpenRegion> take_side(RegionSummary& side, uint32_t region);
   Result<> file(OpenRegion part, RegionSummary& into) const;
   Surveyor surveyor_for(uint32_t region, const CellSource& source);
