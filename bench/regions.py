@@ -13,11 +13,14 @@ import os
 import statistics
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import numpy as np
 from harness import PROGRAM, patchcensus
 from osgeo import gdal, ogr
+
+REGROUPED = ("--reclass", "20=10,30=10,40=50")
 
 
 def districts(size, count, random):
@@ -66,14 +69,15 @@ def save(path, outlines, size, like):
 
 
 def measure(command, output):
-    """Processor seconds, and peak memory in MB, which is never less than this script's own."""
+    """Processor seconds, the wait, and peak MB, which is never less than this script's own."""
+    started = time.perf_counter()
     with open(output, "w") as file:
         child = subprocess.Popen(
             [str(word) for word in command], stdout=file, stderr=subprocess.DEVNULL
         )
         _, status, usage = os.wait4(child.pid, 0)
     assert status == 0, command
-    return usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1024
+    return usage.ru_utime + usage.ru_stime, time.perf_counter() - started, usage.ru_maxrss / 1024
 
 
 def jobs_for(size, folder):
@@ -82,6 +86,7 @@ def jobs_for(size, folder):
     many = ("--regions", save(folder / "districts.fgb", districts(size, 3000, random), size, like))
     return {
         "plain, from graphs": (),
+        "plain, regrouped": REGROUPED,
         "plain, from cells": ("--tile", 1024),
         "6 provinces": (
             "--regions",
@@ -89,6 +94,9 @@ def jobs_for(size, folder):
         ),
         "3,000 districts": many,
         "3,000 districts, 4 metrics": (*many, "--metrics", "np,area_mn,ed,lpi"),
+        "3,000 districts, regrouped": (*many, *REGROUPED),
+        "3,000 districts, from cells": (*many, "--tile", 1024),
+        "grid of 1,024 cells": ("--grid", 1024),
         "grid of 1,000 cells": ("--grid", 1000),
         "grid of 4,096 cells": ("--grid", 4096),
         "100 plots": ("--regions", save(folder / "few.fgb", plots(size, 100, random), size, like)),
@@ -129,11 +137,11 @@ def main():
                 runs.setdefault(name, []).append(
                     (*measure(command, result), result.stat().st_size / 1e6)
                 )
-    print("| job | core seconds | peak MB | result MB |\n|---|---|---|---|")
+    print("| job | core seconds | worst | wait, s | peak MB | result MB |\n|---|--:|--:|--:|--:|--:|")
     for name, found in runs.items():
-        print(
-            "| {} | {:.2f} | {:.0f} | {:.1f} |".format(name, *map(statistics.median, zip(*found)))
-        )
+        cores, wait, peak, size = map(statistics.median, zip(*found))
+        worst = max(found)[0]
+        print(f"| {name} | {cores:.2f} | {worst:.2f} | {wait:.2f} | {peak:.0f} | {size:.1f} |")
 
 
 if __name__ == "__main__":
