@@ -22,6 +22,66 @@ double cost_of_pack(const PackEntry& pack) {
   return 100;
 }
 
+Result<CensusAnswer> decode_for(const Rect& rect, const Rect& bounds, std::string_view bytes) {
+  auto answer = decode_census_answer(bytes, bounds);
+  if (!answer || answer->summary.rect == rect) return answer;
+  return fail(Problem::failed, "A worker asked for the region {} answered for another.",
+              to_string(rect));
+}
+
+Result<> add_closed(Surveyor& surveyor, CensusAnswer& answer) {
+  answer.totals += surveyor.take_totals();
+  if (answer.totals.classes.size() > max_classes) return too_many_classes();
+  return {};
+}
+
+// The answers of a lead's parts, but for what their merges close, which stays with the surveyor.
+class Gathering {
+ public:
+  Gathering(const std::vector<Part>& parts, const Rect& bounds, Surveyor& surveyor)
+      : parts_(parts), bounds_(bounds), surveyor_(surveyor), tree_(parts) {}
+
+  Result<> add(size_t part, std::string_view answer) {
+    TRY_ASSIGN(auto one, decode_for(intersect(parts_[part].branch.rect, bounds_), bounds_, answer));
+    all_.totals += one.totals;
+    all_.table.insert(all_.table.end(), one.table.begin(), one.table.end());
+    return tree_.add(part, std::move(one.summary), std::bind_front(&Surveyor::join, &surveyor_));
+  }
+
+  CensusAnswer take() {
+    all_.summary = tree_.take_whole();
+    return std::move(all_);
+  }
+
+ private:
+  std::vector<Part> parts_;
+  Rect bounds_;
+  Surveyor& surveyor_;
+  PartTree<Summary> tree_;
+  CensusAnswer all_;
+};
+
+class EarlyCensusMerge final : public EarlyMerge {
+ public:
+  EarlyCensusMerge(const std::vector<Part>& parts, const Rect& bounds, const PackedMap& map,
+                   const Job& job)
+      : surveyor_(map, job, {}), gathering_(parts, bounds, surveyor_) {}
+
+  Result<> add(size_t part, std::string_view answer) override {
+    return gathering_.add(part, answer);
+  }
+
+  Result<Product> finish() override {
+    CensusAnswer answer = gathering_.take();
+    TRY(add_closed(surveyor_, answer));
+    return Product{encode(answer)};
+  }
+
+ private:
+  Surveyor surveyor_;
+  Gathering gathering_;
+};
+
 class Census final : public Workload {
  public:
   Census(Job job, std::string output_folder, std::shared_ptr<const PackedMap> map,
@@ -56,17 +116,17 @@ class Census final : public Workload {
   Result<Product> combine(const std::vector<Part>& parts,
                           const std::vector<std::string>& answers) const override {
     return produce({}, [&](Surveyor& surveyor) -> Result<CensusAnswer> {
-      CensusAnswer all;
-      const auto summary_of = [&](size_t i) -> Result<Summary> {
-        TRY_ASSIGN(auto one, decode_for(intersect(parts[i].branch.rect, bounds_), answers[i]));
-        all.totals += one.totals;
-        all.table.insert(all.table.end(), one.table.begin(), one.table.end());
-        return std::move(one.summary);
-      };
-      TRY_ASSIGN(all.summary, merge_parts<Summary>(parts, summary_of,
-                                                   std::bind_front(&Surveyor::join, &surveyor)));
-      return all;
+      Gathering gathering(parts, bounds_, surveyor);
+      for (size_t part = 0; part < parts.size(); ++part) TRY(gathering.add(part, answers[part]));
+      return gathering.take();
     });
+  }
+
+  // A table's parts follow the order of the merges, and a second attempt must write the same ones.
+  [[nodiscard]] std::unique_ptr<EarlyMerge> merge_early(
+      const std::vector<Part>& parts) const override {
+    if (job_.patches) return nullptr;
+    return std::make_unique<EarlyCensusMerge>(parts, bounds_, *map_, job_);
   }
 
   [[nodiscard]] bool has_cached(const Rect& rect) const override {
@@ -76,14 +136,14 @@ class Census final : public Workload {
   [[nodiscard]] bool warm(uint32_t pool, const PlanSettings& plan,
                           const LeafWatch& watch) const override {
     std::vector<size_t> packs;
-    for (const Rect& leaf : leaves_of_pool(pool, census_territory(map_, bounds_, plan), plan)) {
+    for (const Rect& leaf : pairs_of_pool(pool, census_territory(map_, bounds_, plan), plan)) {
       std::ranges::copy(map_->manifest().grid().touching(leaf), std::back_inserter(packs));
     }
     return map_->prefetch(packs, watch.abandoned);
   }
 
   Result<Outcome> conclude(const std::string& answer) const override {
-    TRY_ASSIGN(auto whole, decode_for(bounds_, answer));
+    TRY_ASSIGN(auto whole, decode_for(bounds_, bounds_, answer));
     return Outcome{report(whole.totals, job_, map_->info()), std::move(whole.table)};
   }
 
@@ -98,17 +158,9 @@ class Census final : public Workload {
     }
     Surveyor surveyor(*map_, job_, std::move(hooks));
     TRY_ASSIGN(CensusAnswer answer, step(surveyor));
-    answer.totals += surveyor.take_totals();
-    if (answer.totals.classes.size() > max_classes) return too_many_classes();
+    TRY(add_closed(surveyor, answer));
     TRY(table.finish(answer.table));
     return Product{encode(answer), {.tiles = surveyor.tiles_labeled()}};
-  }
-
-  [[nodiscard]] Result<CensusAnswer> decode_for(const Rect& rect, std::string_view bytes) const {
-    auto answer = decode_census_answer(bytes, bounds_);
-    if (!answer || answer->summary.rect == rect) return answer;
-    return fail(Problem::failed, "A worker asked for the region {} answered for another.",
-                to_string(rect));
   }
 
   Job job_;

@@ -11,6 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration tick_every = 250ms;
+constexpr int jobs_of_a_busy_lane = 2;
 constexpr Duration presence_lasts = 2 * presence_every + 1s;
 
 void add_effort(Json& run, const Effort& effort, const Lead& root) {
@@ -32,7 +33,10 @@ Driver::Driver(Station& station, DriverSettings settings)
 }
 
 void Driver::start(const Order& order, std::function<void(Result<Outcome>)> done) {
-  jobs_[order.job_id] = std::make_shared<Drive>(Drive{order, std::move(done)});
+  const auto is_large = [](const auto& job) { return !job.second->order.urgent; };
+  const bool is_busy =
+      !order.urgent && std::ranges::count_if(jobs_, is_large) >= jobs_of_a_busy_lane;
+  jobs_[order.job_id] = std::make_shared<Drive>(Drive{order, std::move(done), is_busy});
   const auto* census = std::get_if<CensusOrder>(&order.what);
   if (census && !order.urgent) expect_jobs_on(census->map_folder);
   place_jobs();
@@ -83,7 +87,7 @@ void Driver::place_jobs() {
     }
     if (++drive->attempts > 1) spdlog::info("Job {} starts again, on lane {}.", id, *lane);
     drive->lane = *lane;
-    drive->root = leads_.start(*lane, drive->order, plan_for_now(), std::nullopt,
+    drive->root = leads_.start(*lane, drive->order, plan_for(*drive), std::nullopt,
                                [this, weak = std::weak_ptr(drive)](Result<Product> product) {
                                  const auto same = weak.lock();
                                  if (!product) return finish(*same, fail(product.error()));
@@ -93,8 +97,9 @@ void Driver::place_jobs() {
 }
 
 // No pool is called empty before every worker has had time to speak.
-PlanSettings Driver::plan_for_now() const {
+PlanSettings Driver::plan_for(const Drive& drive) const {
   PlanSettings plan = settings_.plan;
+  plan.whole_pairs = drive.whole_pairs;
   if (station_.loop.now() - listening_since_ < presence_lasts) return plan;
   std::vector<bool> is_manned(plan.pools);
   for (const auto& [lane, heard] : workers_) {

@@ -35,6 +35,7 @@ class Driver final : public Runner, public EngineListener {
   struct Drive {
     Order order;
     std::function<void(Result<Outcome>)> done;
+    bool whole_pairs = false;  // The same for all its passes, which must walk one tree.
     Lane lane = 0;
     std::shared_ptr<Lead> root;
     uint64_t attempts = 0;
@@ -50,7 +51,7 @@ class Driver final : public Runner, public EngineListener {
     uint32_t pool = 0;
   };
 
-  [[nodiscard]] PlanSettings plan_for_now() const;
+  [[nodiscard]] PlanSettings plan_for(const Drive& drive) const;
   void tick();
   void place_jobs();
   void expect_jobs_on(const std::string& map_folder);

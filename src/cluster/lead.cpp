@@ -63,8 +63,9 @@ void Lead::start() {
         const Territory territory = workload->territory(plan);
         auto parts = plan_parts(branch ? *branch : plan_root(territory, plan), territory, plan);
         TRY(workload->prepare(parts));
+        auto early = workload->merge_early(parts);
         return Layout{std::move(workload), territory.bounds, std::move(parts),
-                      territory.needs_cache};
+                      territory.needs_cache, std::move(early)};
       },
       [this](Layout layout) { publish_parts(std::move(layout)); });
 }
@@ -168,7 +169,37 @@ void Lead::on_answer(PartAnswer& answer) {
     pace_ = {pace_ ? pace_->usual_wait : now - started_, run_times_[run_times_.size() * 3 / 4],
              std::ranges::max_element(slots_, {}, &Slot::longest_gap)->longest_gap()};
   }
-  if (run_times_.size() == slots_.size()) combine();
+  if (layout_.early) {
+    arrivals_.push_back(answer.ticket.part);
+    merge_arrivals();
+  } else if (run_times_.size() == slots_.size()) {
+    combine();
+  }
+}
+
+void Lead::merge_arrivals() {
+  if (computing_ || arrivals_.empty()) return;
+  const auto batch = std::make_shared<std::map<uint32_t, std::string>>();
+  for (const uint32_t part : std::exchange(arrivals_, {}))
+    (*batch)[part] = std::move(answers_[part]);
+  const bool is_last = run_times_.size() == slots_.size();
+  // The workload is captured so that it outlives the merge, should we be called off meanwhile.
+  const auto work = [workload = layout_.workload, early = layout_.early, batch, is_last] {
+    return metered([&]() -> Result<Product> {
+      for (const auto& [part, answer] : *batch) TRY(early->add(part, answer));
+      return is_last ? early->finish() : Product{};
+    });
+  };
+  computing_ = true;
+  offload_for(station_.loop, for_job(order_.job_id, work),
+              [this, self = weak_from_this(), is_last](Result<Product> product) {
+                const auto alive = self.lock();
+                if (!alive) return;
+                computing_ = false;
+                if (!product) return finish(std::move(product));
+                effort_ += product->effort;
+                is_last ? finish(Product{std::move(product->bytes), effort_}) : merge_arrivals();
+              });
 }
 
 void Lead::combine() {

@@ -56,6 +56,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
     Rect bounds;
     std::vector<Part> parts;
     bool needs_cache = false;
+    std::shared_ptr<EarlyMerge> early;  // May be null.
   };
 
   template <class Work, class Then>
@@ -65,6 +66,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   void review(uint32_t part);
   void on_answer(PartAnswer& answer);
   void combine();
+  void merge_arrivals();
   void finish(Result<Product> outcome);
   [[nodiscard]] uint64_t cells_of(size_t part) const;
 
@@ -79,6 +81,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   Layout layout_;
   std::vector<Slot> slots_;
   std::vector<std::string> answers_;
+  std::vector<uint32_t> arrivals_;  // Answered, and not yet given to the early merge.
   std::vector<PartRecord> records_;
   Effort effort_;
   std::string own_wait_;

@@ -18,7 +18,7 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, Ticket>) return std::tie(v.lead, v.part);
   if constexpr (is_same_v<Plain, Branch>) return std::tie(v.rect, v.first_leaf, v.leaves);
   if constexpr (is_same_v<Plain, PlanSettings>)
-    return std::tie(v.pools, v.fan_in, v.grain_side, v.empty_pools);
+    return std::tie(v.pools, v.fan_in, v.grain_side, v.empty_pools, v.whole_pairs);
   if constexpr (is_same_v<Plain, CensusOrder>)
     return std::tie(v.map_folder, v.job_json, v.output_folder, v.regions_key);
   if constexpr (is_same_v<Plain, ImportOrder>) return std::tie(v.map_folder, v.source_json);

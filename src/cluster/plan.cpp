@@ -53,7 +53,7 @@ int64_t grain_count(const Rect& rect, Shape grain) {
 }
 
 // Requires: `branch` has at least two leaves, and no more leaves than grains.
-std::pair<Part, Part> bisect(const Branch& branch, const Territory& territory) {
+std::pair<Part, Part> bisect_leaves(const Branch& branch, const Territory& territory) {
   const Rect& rect = branch.rect;
   const Shape count = grains_in(rect, territory.grain);
   const bool columns = count.cols > count.rows;
@@ -82,9 +82,33 @@ std::pair<Part, Part> bisect(const Branch& branch, const Territory& territory) {
            total - first_cost}};
 }
 
+uint32_t leaves_per_pair(const PlanSettings& settings) {
+  return settings.whole_pairs ? 1 : 2;
+}
+
+// From a branch that counts pairs. A single grain cannot be halved.
+Branch counting_leaves(Branch branch, const Territory& territory, const PlanSettings& settings) {
+  branch.first_leaf *= leaves_per_pair(settings);
+  if (grain_count(branch.rect, territory.grain) > 1) branch.leaves *= leaves_per_pair(settings);
+  return branch;
+}
+
+// Cuts between pairs fall in the same places, whether or not the pairs will be halved.
+std::pair<Part, Part> bisect(const Branch& branch, const Territory& territory,
+                             const PlanSettings& settings) {
+  const uint32_t each = leaves_per_pair(settings);
+  if (branch.leaves < 2 * each) return bisect_leaves(branch, territory);
+  auto halves =
+      bisect_leaves({branch.rect, branch.first_leaf / each, branch.leaves / each}, territory);
+  for (Part* half : {&halves.first, &halves.second})
+    half->branch = counting_leaves(half->branch, territory, settings);
+  return halves;
+}
+
 // Replaces parts[at] with those of its halves that the job covers.
-void split_part(std::vector<Part>& parts, size_t at, const Territory& territory) {
-  auto [first, second] = bisect(parts[at].branch, territory);
+void split_part(std::vector<Part>& parts, size_t at, const Territory& territory,
+                const PlanSettings& settings) {
+  auto [first, second] = bisect(parts[at].branch, territory, settings);
   const auto covered = [&](const Part& part) {
     return !intersect(part.branch.rect, territory.bounds).empty();
   };
@@ -95,17 +119,24 @@ void split_part(std::vector<Part>& parts, size_t at, const Territory& territory)
   if (both) parts.insert(parts.begin() + static_cast<std::ptrdiff_t>(at), first);
 }
 
+Branch pairs_of_map(const Territory& territory, const PlanSettings& settings) {
+  const auto costs = slice_costs(territory.map, false, territory);
+  const double cost = sum_of(costs, costs.size());
+  double leaves = leaves_per_pool * settings.pools;
+  if (settings.grain_side == 0) leaves = std::min(leaves, leaves_per_root_cost * std::sqrt(cost));
+  double pairs = std::clamp(std::max(leaves, cost / max_leaf_cost) / 2, 1.0, double{1 << 23});
+  // Under a stream of jobs, a pool with one pair more than the rest would set the pace for all.
+  if (const double each = pairs / settings.pools; each > 0.75)
+    pairs = std::round(each) * settings.pools;
+  const int64_t grains = grain_count(territory.map, territory.grain);
+  return {territory.map, 0,
+          static_cast<uint32_t>(std::min<int64_t>(std::llround(pairs), divide_up(grains, 2)))};
+}
+
 }  // namespace
 
 Branch plan_root(const Territory& territory, const PlanSettings& settings) {
-  const auto costs = slice_costs(territory.map, false, territory);
-  const double cost = sum_of(costs, costs.size());
-  double wanted = leaves_per_pool * settings.pools;
-  if (settings.grain_side == 0) wanted = std::min(wanted, leaves_per_root_cost * std::sqrt(cost));
-  wanted = std::max({1.0, wanted, cost / max_leaf_cost});
-  const int64_t leaves = std::min(std::llround(wanted), 1LL << 24);
-  return {territory.map, 0,
-          static_cast<uint32_t>(std::min(leaves, grain_count(territory.map, territory.grain)))};
+  return counting_leaves(pairs_of_map(territory, settings), territory, settings);
 }
 
 std::vector<Part> plan_parts(const Branch& branch, const Territory& territory,
@@ -127,24 +158,25 @@ std::vector<Part> plan_parts(const Branch& branch, const Territory& territory,
   while (parts.size() < settings.fan_in) {
     const auto largest = std::ranges::max_element(parts, {}, leaves_of);
     if (leaves_of(*largest) <= enough) break;
-    split_part(parts, largest - parts.begin(), territory);
+    split_part(parts, largest - parts.begin(), territory, settings);
   }
   return parts;
 }
 
 uint32_t pool_for(const Branch& leaf, const PlanSettings& settings) {
   const std::vector<uint32_t>& empty = settings.empty_pools;
-  uint32_t pool = leaf.first_leaf % settings.pools;
+  const uint32_t pair = leaf.first_leaf / leaves_per_pair(settings);
+  uint32_t pool = pair % settings.pools;
   if (empty.size() >= settings.pools || !std::ranges::binary_search(empty, pool)) return pool;
-  pool = static_cast<uint32_t>(leaf.first_leaf % (settings.pools - empty.size()));
+  pool = static_cast<uint32_t>(pair % (settings.pools - empty.size()));
   for (const uint32_t skipped : empty) pool += skipped <= pool ? 1 : 0;
   return pool;
 }
 
-std::vector<Rect> leaves_of_pool(uint32_t pool, const Territory& territory,
-                                 const PlanSettings& settings) {
+std::vector<Rect> pairs_of_pool(uint32_t pool, const Territory& territory,
+                                const PlanSettings& settings) {
   std::vector<Rect> leaves;
-  for (std::vector<Branch> stack{plan_root(territory, settings)}; !stack.empty();) {
+  for (std::vector<Branch> stack{pairs_of_map(territory, settings)}; !stack.empty();) {
     const Branch branch = stack.back();
     stack.pop_back();
     const uint32_t to_ours =
@@ -154,7 +186,7 @@ std::vector<Rect> leaves_of_pool(uint32_t pool, const Territory& territory,
       leaves.push_back(branch.rect);
       continue;
     }
-    const auto [first, second] = bisect(branch, territory);
+    const auto [first, second] = bisect_leaves(branch, territory);
     stack.push_back(second.branch);
     stack.push_back(first.branch);
   }

@@ -2,8 +2,12 @@
 //
 // The whole map is halved again and again into leaves of about equal cost, so cities get small
 // leaves and oceans large ones. The cuts depend on the map and not on the job. A leaf therefore
-// goes to the same pool every time, where its packs are already cached, and neighbouring leaves go
-// to different pools. Nobody holds the whole tree: each lead works out its own parts.
+// goes to the same pool every time, where its packs are already cached. Nobody holds the whole
+// tree: each lead works out its own parts.
+//
+// Leaves come in pairs, the two halves of the last cut. Both go to one pool, and neighbouring pairs
+// to different ones. A busy cluster gains nothing from that cut and pays for each task, so it can
+// leave the pairs whole, and still find them cached.
 #pragma once
 
 #include <functional>
@@ -28,6 +32,7 @@ struct PlanSettings {
   uint32_t fan_in = 40;               // The most parts that one lead has.
   uint32_t grain_side = 0;            // Cuts fall on multiples of this; zero for whole packs.
   std::vector<uint32_t> empty_pools;  // Those known to have no workers, ascending.
+  bool whole_pairs = false;           // Each pair is one leaf.
 };
 
 // What the plan needs to know of the work.
@@ -60,8 +65,8 @@ struct Part {
 // A leaf's own pool, or if that is empty, always the same one of the others.
 [[nodiscard]] uint32_t pool_for(const Branch& leaf, const PlanSettings& settings);
 
-// All the leaves of the whole map that go to one pool.
-[[nodiscard]] std::vector<Rect> leaves_of_pool(uint32_t pool, const Territory& territory,
-                                               const PlanSettings& settings);
+// All the pairs of the whole map that go to one pool.
+[[nodiscard]] std::vector<Rect> pairs_of_pool(uint32_t pool, const Territory& territory,
+                                              const PlanSettings& settings);
 
 }  // namespace patchcensus

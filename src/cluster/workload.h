@@ -23,6 +23,18 @@ struct Product {
   Effort effort;
 };
 
+// Combines a lead's answers as they arrive, so that little is left to do after the last. It is used
+// by one thread at a time, and touches no store: what fails once would fail again.
+class EarlyMerge {
+ public:
+  virtual ~EarlyMerge() = default;
+
+  [[nodiscard]] virtual Result<> add(size_t part, std::string_view answer) = 0;
+
+  // What Workload::combine would give. Requires: every part has been added once.
+  [[nodiscard]] virtual Result<Product> finish() = 0;
+};
+
 // All of these may block, and may be called from many threads. They write nothing to the store
 // that a second attempt could contradict.
 class Workload {
@@ -40,6 +52,12 @@ class Workload {
   // `answers` has one entry for each part.
   [[nodiscard]] virtual Result<Product> combine(const std::vector<Part>& parts,
                                                 const std::vector<std::string>& answers) const = 0;
+
+  // Stands in for `combine`, unless it is null. The workload must outlive it.
+  [[nodiscard]] virtual std::unique_ptr<EarlyMerge> merge_early(
+      const std::vector<Part>& /*parts*/) const {
+    return nullptr;
+  }
 
   // Whether run_leaf would find all that it reads in the cache. Asked if the territory needs one.
   [[nodiscard]] virtual bool has_cached(const Rect& /*rect*/) const { return true; }

@@ -45,17 +45,21 @@ RC_GTEST_PROP(Plan, LeavesCoverAnyWindowOnceAndKeepTheirPools, ()) {
       intersect({up_to(map.cols) - 1, up_to(map.rows) - 1, up_to(900), up_to(900)}, map);
   const Territory territory{map, *rc::gen::element(map, window), {20, 20}, city_in_a_desert};
   const PlanSettings settings{static_cast<uint32_t>(up_to(60)),
-                              static_cast<uint32_t>(1 + up_to(40))};
+                              static_cast<uint32_t>(1 + up_to(40)),
+                              0,
+                              {},
+                              *rc::gen::arbitrary<bool>()};
   std::vector<Part> leaves;
   find_leaves(plan_root(territory, settings), territory, settings, leaves);
 
   const Branch& leaf = (*rc::gen::elementOf(leaves)).branch;
-  const auto of_pool = leaves_of_pool(leaf.first_leaf % settings.pools, territory, settings);
-  RC_ASSERT(std::ranges::count(of_pool, leaf.rect) == 1);
+  const auto of_pool = pairs_of_pool(pool_for(leaf, settings), territory, settings);
+  RC_ASSERT(std::ranges::count_if(of_pool,
+                                  [&](const Rect& pair) { return pair.contains(leaf.rect); }) == 1);
 }
 
 TEST(Plan, OnlyTheLeavesOfEmptyPoolsMoveAndTheySpreadOut) {
-  const PlanSettings settings{.pools = 5, .empty_pools = {0, 2}};
+  const PlanSettings settings{.pools = 5, .empty_pools = {0, 2}, .whole_pairs = true};
   std::map<uint32_t, int> leaves;
   for (uint32_t leaf = 0; leaf < 30; ++leaf) {
     const uint32_t pool = pool_for({.first_leaf = leaf}, settings);
@@ -70,7 +74,7 @@ TEST(Plan, PoolsGetEqualWorkThoughCitiesCostFiftyTimesMore) {
   const PlanSettings settings{.pools = 20};
   std::vector<double> costs(settings.pools);
   for (uint32_t pool = 0; pool < settings.pools; ++pool) {
-    for (const Rect& leaf : leaves_of_pool(pool, territory, settings)) {
+    for (const Rect& leaf : pairs_of_pool(pool, territory, settings)) {
       for (int64_t row = leaf.row; row < leaf.end_row(); row += 5) {
         for (int64_t col = leaf.col; col < leaf.end_col(); col += 5) {
           costs[pool] += city_in_a_desert({col, row, 5, 5});
