@@ -47,12 +47,15 @@ PartWriter::PartWriter(const TableForm& form) : form_(form) {
   write_form(out_, form_);
 }
 
+// Three in four are small. By themselves they need few bits, but one large patch widens its block.
 void PartWriter::add(std::span<const Patch> patches, const std::string& region) {
-  while (!patches.empty()) {
-    const size_t count = std::min(patches.size(), block_patches - block_.size());
-    for (const Patch& patch : patches.first(count)) block_.add(patch);
-    patches = patches.subspan(count);
-    note_added(count, region);
+  constexpr uint64_t large_cells = 16;
+  for (const bool large : {true, false}) {
+    for (const Patch& patch : patches) {
+      if ((patch.area_cells >= large_cells) != large) continue;
+      block_.add(patch);
+      note_added(1, region);
+    }
   }
 }
 

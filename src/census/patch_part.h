@@ -14,7 +14,7 @@ class PartWriter {
  public:
   explicit PartWriter(const TableForm& form);
 
-  // The region is ignored unless the form has them.
+  // The order of the rows may change. The region is ignored unless the form has them.
   void add(std::span<const Patch> patches, const std::string& region = "");
   void add(const PatchBatch& batch, const std::string& region = "");
 

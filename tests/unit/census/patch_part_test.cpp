@@ -22,6 +22,7 @@ Rows rows_of(const std::string& sealed) {
     for (const Patch& patch : patches) rows.emplace_back(region, patch);
   });
   EXPECT_EQ(rows.size(), part.patches);
+  std::ranges::sort(rows);
   return rows;
 }
 
@@ -64,7 +65,7 @@ void add_random_batch(const std::string& region, std::mt19937_64& dice, PartWrit
   }
 }
 
-RC_GTEST_PROP(PatchPart, KeepsAnyRowsInOrderAndInTheSameBytesOnEverySimdTarget, (uint64_t seed)) {
+RC_GTEST_PROP(PatchPart, KeepsAnyRowsInTheSameBytesOnEverySimdTarget, (uint64_t seed)) {
   std::set<std::string> parts;
   PartWriter part({.regions = true});
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
@@ -82,6 +83,7 @@ RC_GTEST_PROP(PatchPart, KeepsAnyRowsInOrderAndInTheSameBytesOnEverySimdTarget, 
     const std::string sealed = part.take();
     const Rows found = rows_of(sealed);
     hwy::SetSupportedTargetsForTest(0);
+    std::ranges::sort(rows);
     RC_ASSERT(found == rows);
     parts.insert(sealed);
   }
@@ -105,7 +107,6 @@ std::vector<Patch> stored_patches(const CellSource& map, const Job& job) {
   EXPECT_TRUE(run_census(map, job, 1, {.patches = add, .batches = add}));
   std::vector<Patch> patches;
   for (const auto& [region, patch] : rows_of(part.take())) patches.push_back(patch);
-  std::ranges::sort(patches);
   return patches;
 }
 
