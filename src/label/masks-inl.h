@@ -33,10 +33,8 @@ HWY_INLINE uint64_t equal_bits(const uint8_t* a, const uint8_t* b) {
   return bits;
 }
 
-using ByteTable = std::array<std::array<uint16_t, 8>, 256>;
-
-inline constexpr ByteTable set_bits_up_to = [] {
-  ByteTable table{};
+inline constexpr auto set_bits_up_to = [] {
+  std::array<std::array<uint16_t, 8>, 256> table{};
   for (unsigned byte = 0; byte < table.size(); ++byte) {
     for (unsigned i = 0; i < 8; ++i) table[byte][i] = std::popcount(byte & ((2U << i) - 1));
   }
@@ -85,12 +83,13 @@ HWY_INLINE uint16_t* append_places(uint64_t bits, size_t base, uint16_t* out) {
 
 #else
 
-inline constexpr ByteTable places_of_set_bits = [] {
-  ByteTable table{};
+template <class Place>
+inline constexpr auto places_of_set_bits = [] {
+  std::array<std::array<Place, 8>, 256> table{};
   for (unsigned byte = 0; byte < table.size(); ++byte) {
     size_t count = 0;
     for (unsigned bits = byte; bits != 0; bits &= bits - 1) {
-      table[byte][count++] = static_cast<uint16_t>(std::countr_zero(bits));
+      table[byte][count++] = static_cast<Place>(std::countr_zero(bits));
     }
   }
   return table;
@@ -106,7 +105,7 @@ HWY_INLINE uint16_t* append_places(uint64_t bits, size_t base, uint16_t* out) {
   for (size_t shift = 0; shift < 64; shift += 8) {
     const size_t byte = bits >> shift & 0xff;
     for (size_t i = 0; i < 8; i += hn::Lanes(d)) {
-      hn::StoreU(hn::Add(first, hn::LoadU(d, &places_of_set_bits[byte][i])), d, out + i);
+      hn::StoreU(hn::Add(first, hn::LoadU(d, &places_of_set_bits<uint16_t>[byte][i])), d, out + i);
     }
     first = hn::Add(first, hn::Set(d, 8));
     out += hwy::PopCount(byte);

@@ -1,7 +1,5 @@
 #include "label/scan.h"
 
-#include <cstring>
-
 #include "base/check.h"
 #include "base/room.h"
 
@@ -23,26 +21,24 @@ class Scanner {
   Scanner(Scan& scan, size_t cols) : scan_(scan), cols_(cols) {}
 
   void scan_rows(const Cells& cells, const Rect& tile, Connectivity rule) {
-    Row rows[2];
     scan_.labels = 0;
     scan_.first_run.assign(1, 0);
     for (uint32_t y = 0; y < tile.rows; ++y) {
-      Row& row = rows[y & 1];
-      const Row& above = rows[~y & 1];
-      row.cells = cells.at(tile.col, tile.row + y);
-      row.first_run = scan_.first_run.back();
-      make_room_for_row(row.first_run);
-      find_runs(row);
+      const uint8_t* const row = cells.at(tile.col, tile.row + y);
+      segments_.find(row, y == 0 ? row : cells.at(tile.col, tile.row + y - 1), cols_, rule);
+      const auto runs = static_cast<uint32_t>(segments_.run_starts.all().size() - 1);
+      make_room_for_row(scan_.first_run[y]);
+      uint32_t* const labels = &scan_.run_label[scan_.first_run[y]];
       if (y == 0) {
-        for (size_t run = 0; run < row.runs; ++run) give_label(scan_.labels++, row, y, run);
+        for (size_t run = 0; run < runs; ++run) labels[run] = new_label(y, run);
       } else {
-        segments_.find(row, above, cols_, rule);
+        const uint32_t* const labels_above = &scan_.run_label[scan_.first_run[y - 1]];
         count_edges();
-        label_runs(row, above, y);
-        note_joins(row, above);
+        label_runs(y, labels_above, labels);
+        note_joins(labels_above, labels);
       }
-      add_up_runs(row);
-      scan_.first_run.push_back(row.first_run + row.runs);
+      add_up_runs(labels, &scan_.run_col[scan_.first_run[y]]);
+      scan_.first_run.push_back(scan_.first_run[y] + runs);
     }
     scan_.patches.reset(scan_.labels);
     for (size_t i = 0; i < joins_; ++i) scan_.patches.unite(scan_.joins[i].a, scan_.joins[i].b);
@@ -51,24 +47,10 @@ class Scanner {
  private:
   // Room for the worst that one row can do, so that the loops below check nothing.
   void make_room_for_row(size_t runs) {
-    make_room(scan_.run_col, runs + cols_ + spare_items);
+    make_room(scan_.run_col, runs + cols_);
     make_room(scan_.run_label, runs + cols_);
     make_room(scan_.sums, scan_.labels + cols_);
     make_room(scan_.joins, joins_ + 3 * cols_ + 1);
-  }
-
-  void find_runs(Row& row) {
-    const uint8_t* const cells = row.cells;
-    uint16_t* const first = scan_.run_col.data() + row.first_run;
-    uint16_t* out = first;
-    for (size_t base = 0, cols = cols_; base < cols; base += 64) {
-      uint64_t starts = ~equal_bits(cells + base, cells + base - 1) | uint64_t{base == 0};
-      if (cols - base < 64) starts &= (uint64_t{1} << (cols - base)) - 1;
-      row.starts[base / 64] = starts;
-      out = append_places(starts, base, out);
-    }
-    *out = static_cast<uint16_t>(cols_);
-    row.runs = static_cast<uint32_t>(out - first);
   }
 
   void count_edges() {
@@ -78,15 +60,14 @@ class Scanner {
     }
   }
 
-  HWY_INLINE void give_label(uint32_t label, const Row& row, uint32_t y, size_t run) {
-    const uint32_t col = scan_.run_col[row.first_run + run];
-    scan_.run_label[row.first_run + run] = label;
-    scan_.sums[label] = {.byte_and_first = uint32_t{row.cells[col]} << 24 | y << 12 | col};
+  HWY_INLINE uint32_t new_label(uint32_t y, size_t run) {
+    const size_t i = segments_.run_starts.all()[run];
+    const auto byte = static_cast<uint32_t>(segments_.byte(i));
+    scan_.sums[scan_.labels] = {.byte_and_first = byte << 24 | y << 12 | segments_.col(i)};
+    return scan_.labels++;
   }
 
-  void label_runs(const Row& row, const Row& above, uint32_t y) {
-    uint32_t* const labels = scan_.run_label.data() + row.first_run;
-    const uint32_t* const labels_above = scan_.run_label.data() + above.first_run;
+  void label_runs(uint32_t y, const uint32_t* labels_above, uint32_t* labels) {
     LabelSums* const sums = scan_.sums.data();
     // Backwards, so that a run's first contact has the last word.
     const auto contacts = segments_.contacts.all();
@@ -96,16 +77,13 @@ class Scanner {
       labels[segments_.run(i)] = label;
       sums[label].contact_faces += segments_.faces(i);
     }
-    uint32_t next = scan_.labels;
     for (const size_t i : segments_.after_new_runs.all()) {
-      give_label(next++, row, y, segments_.run(i) - 1);
+      const size_t run = segments_.run(i) - 1;
+      labels[run] = new_label(y, run);
     }
-    scan_.labels = next;
   }
 
-  void note_joins(const Row& row, const Row& above) {
-    const uint32_t* const labels = scan_.run_label.data() + row.first_run;
-    const uint32_t* const labels_above = scan_.run_label.data() + above.first_run;
+  void note_joins(const uint32_t* labels_above, const uint32_t* labels) {
     Scan::Join* join = scan_.joins.data() + joins_;
     const auto note = [&](const SegmentList& list, size_t back, size_t back_above) HWY_ATTR {
       for (const size_t i : list.all()) {
@@ -121,19 +99,18 @@ class Scanner {
     joins_ = join - scan_.joins.data();
   }
 
-  void add_up_runs(const Row& row) {
-    const uint16_t* const cols = scan_.run_col.data() + row.first_run;
-    const uint8_t* const cells = row.cells;
-    const uint32_t* const labels = scan_.run_label.data() + row.first_run;
+  // The first run seems to follow its own byte, which makes no edge.
+  void add_up_runs(const uint32_t* labels, uint16_t* cols) {
+    const auto starts = segments_.run_starts.all();
     uint32_t* const upright_faces = scan_.upright_faces.data();
     LabelSums* const sums = scan_.sums.data();
-    uint64_t col = cols[1];
-    sums[labels[0]].runs_and_cells += LabelSums::one_run + col;
-    for (size_t run = 1, runs = row.runs; run < runs; ++run) {
-      uint16_t both_bytes = 0;
-      std::memcpy(&both_bytes, cells + col - 1, sizeof both_bytes);
-      upright_faces[both_bytes] += 1;
-      const uint64_t end_col = cols[run + 1];
+    uint64_t col = 0;
+    size_t i = 0;
+    for (size_t run = 0; run + 1 < starts.size(); ++run) {
+      upright_faces[segments_.byte_and_last(i)] += 1;
+      cols[run] = static_cast<uint16_t>(col);
+      i = starts[run + 1];
+      const uint64_t end_col = segments_.col(i);
       sums[labels[run]].runs_and_cells += LabelSums::one_run + end_col - col;
       col = end_col;
     }
