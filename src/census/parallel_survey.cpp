@@ -9,9 +9,10 @@
 namespace patchcensus {
 namespace {
 
-// A thread takes a whole pack, so that two do not fetch the same, unless the map has too few.
+// A thread takes a whole pack, so that two do not fetch the same. Towards the end of the map it
+// takes less, so that all finish together.
 constexpr uint64_t pack_sized_cells = 1 << 24;
-constexpr uint64_t least_leaves_per_thread = 8;
+constexpr uint64_t least_leaves_left_per_thread = 3;
 
 struct Fork;
 
@@ -66,10 +67,12 @@ class TaskStack {
 class ParallelSurvey {
  public:
   ParallelSurvey(const CellSource& source, const Job& job, int threads, const SurveyHooks& hooks)
-      : source_(source), job_(job), hooks_(hooks) {
+      : source_(source),
+        job_(job),
+        hooks_(hooks),
+        least_leaves_left_(least_leaves_left_per_thread * threads) {
     const Rect bounds = job.frame(source.info()).bounds;
-    leaf_cells_ =
-        std::min(pack_sized_cells, bounds.cell_count() / least_leaves_per_thread / threads);
+    cells_left_ = bounds.cell_count();
     tasks_.push({bounds});
   }
 
@@ -96,11 +99,13 @@ class ParallelSurvey {
 
  private:
   void descend(const Surveyor& surveyor, Task& task) {
+    const uint64_t leaf_cells = std::min(pack_sized_cells, cells_left_ / least_leaves_left_);
     for (;;) {
       const Rect region = task.region;
       const auto halves = halve(region, source_.chunk_shape());
-      if (!halves || region.cell_count() <= leaf_cells_ || surveyor.uniform_code(region) ||
+      if (!halves || region.cell_count() <= leaf_cells || surveyor.uniform_code(region) ||
           surveyor.graph_for(region)) {
+        cells_left_ -= region.cell_count();
         return;
       }
       const auto fork = std::make_shared<Fork>(std::move(task.branch));
@@ -124,7 +129,8 @@ class ParallelSurvey {
   const CellSource& source_;
   const Job& job_;
   const SurveyHooks& hooks_;
-  uint64_t leaf_cells_ = 0;
+  uint64_t least_leaves_left_;
+  std::atomic<uint64_t> cells_left_;  // In no leaf yet.
   TaskStack tasks_;
   FirstError error_;
   std::mutex totals_mutex_;
