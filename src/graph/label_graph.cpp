@@ -2,6 +2,7 @@
 
 #include <numeric>
 #include <set>
+#include <utility>
 
 #include "base/column.h"
 #include "graph/ground_sums.h"
@@ -9,12 +10,18 @@
 namespace patchcensus {
 namespace {
 
+constexpr uint32_t no_run = UINT32_MAX;
+
 // The runs of all four sides in turn.
 struct StoredRim {
   std::vector<uint32_t> length;
   std::vector<uint32_t> class_number;  // The index plus one, or zero for no-data.
   std::vector<uint32_t> node;
   std::vector<uint32_t> patch;  // Filled in class by class.
+
+  // The runs of each class number are a chain, from the first by way of the next, to no_run.
+  std::vector<uint32_t> first_of_class;
+  std::vector<uint32_t> next_of_class;
 };
 
 std::optional<StoredRim> read_rim(const LoadedGraph& graph) {
@@ -31,26 +38,30 @@ std::optional<StoredRim> read_rim(const LoadedGraph& graph) {
     in.require(rim.length[i] > 0 && number <= directory.classes.size() &&
                (number == 0 || rim.node[i] < directory.classes[number - 1].nodes));
   }
-  return in.finished() ? std::optional(std::move(rim)) : std::nullopt;
+  if (!in.finished()) return std::nullopt;
+  rim.first_of_class.assign(directory.classes.size() + 1, no_run);
+  rim.next_of_class.resize(runs);
+  for (uint32_t i = runs; i-- > 0;) {
+    rim.next_of_class[i] = std::exchange(rim.first_of_class[rim.class_number[i]], i);
+  }
+  return rim;
 }
 
 // Moves this class's patches that reach the rim out of the batch, and into the summary.
 void open_rim_patches(const LoadedGraph& graph, const PatchBatch& batch, UnitedNodes& nodes,
                       StoredRim& rim, Summary& summary) {
-  std::array<bool, max_classes + 1> is_here{};
-  for (size_t i = 0; i < graph.code_of_class.size(); ++i) {
-    is_here[i + 1] = graph.code_of_class[i] == batch.code;
-  }
   std::vector<uint32_t>& patch_of_root = nodes.absorbed;  // Its own use is over.
-  for (size_t i = 0; i < rim.node.size(); ++i) {
-    if (!is_here[rim.class_number[i]]) continue;
-    const uint32_t root = nodes.root_of(nodes.first_node[rim.class_number[i] - 1] + rim.node[i]);
-    if (nodes.cells[root] != 0) {
-      patch_of_root[root] = static_cast<uint32_t>(summary.open.size());
-      summary.open.push_back(batch.at(root));
-      nodes.cells[root] = 0;
+  for (size_t index = 0; index < graph.code_of_class.size(); ++index) {
+    if (graph.code_of_class[index] != batch.code) continue;
+    for (uint32_t i = rim.first_of_class[index + 1]; i != no_run; i = rim.next_of_class[i]) {
+      const uint32_t root = nodes.root_of(nodes.first_node[index] + rim.node[i]);
+      if (nodes.cells[root] != 0) {
+        patch_of_root[root] = static_cast<uint32_t>(summary.open.size());
+        summary.open.push_back(batch.at(root));
+        nodes.cells[root] = 0;
+      }
+      rim.patch[i] = patch_of_root[root];
     }
-    rim.patch[i] = patch_of_root[root];
   }
 }
 
@@ -94,6 +105,7 @@ std::optional<Summary> label_graph(const LoadedGraph& graph, const Rect& rect, c
   auto rim = read_rim(graph);
   if (!rim || graph.directory.on_ground != (frame.ground != nullptr)) return std::nullopt;
   Summary summary{.rect = rect};
+  summary.open.reserve(rim->patch.size());
   for (const Code code : std::set(graph.code_of_class.begin(), graph.code_of_class.end())) {
     if (code == no_data) continue;
     if (!unite_nodes(graph, code, nodes)) return std::nullopt;
