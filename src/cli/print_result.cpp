@@ -116,9 +116,9 @@ std::string as_table_of_regions(const ResultDocument& result) {
     const Json& whole = region.at("landscape");
     table.add(region.at("region"), by_class ? "all" : with_commas(whole.at("cells"), 0), whole);
   }
-  return fmt::format("{}{} regions, {}\n", table.text("lr"),
-                     with_commas(static_cast<double>(result.regions.size()), 0),
-                     rule_and_time(result.json.at("run")));
+  return fmt::format(
+      "{}{} {}, {}\n", table.text("lr"), with_commas(static_cast<double>(result.regions.size()), 0),
+      result.regions.size() == 1 ? "region" : "regions", rule_and_time(result.json.at("run")));
 }
 
 Result<> print_regions(const ResultDocument& result, const std::string& format) {
