@@ -108,7 +108,8 @@ class ParallelSurvey {
         cells_left_ -= region.cell_count();
         return;
       }
-      const auto fork = std::make_shared<Fork>(std::move(task.branch));
+      const auto fork = std::make_shared<Fork>();
+      fork->above = std::move(task.branch);
       tasks_.push({halves->second, {fork, 1}});
       task = {halves->first, {fork, 0}};
     }
