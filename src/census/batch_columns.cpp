@@ -6,11 +6,11 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "base/chosen_lanes-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace patchcensus::HWY_NAMESPACE {
 namespace {
-
-namespace hn = hwy::HWY_NAMESPACE;
 
 // Copies a vector's worth of entries from `at` to the columns at `end`, and returns their new end.
 template <class Tag>
@@ -19,17 +19,19 @@ HWY_INLINE size_t copy_vector(Tag d, const PatchBatch& batch, size_t at,
   const auto each = [&](int64_t value) { return hn::Set(d, static_cast<uint32_t>(value)); };
   const auto cells = hn::LoadU(d, batch.cells + at);
   const auto is_patch = hn::Ne(cells, hn::Zero(d));
-  const auto first = hn::Compress(hn::LoadU(d, batch.first + at), is_patch);
-  const auto upright = hn::Compress(hn::LoadU(d, batch.half_upright_faces + at), is_patch);
-  const auto faces = hn::Compress(hn::LoadU(d, batch.half_faces + at), is_patch);
-  const auto row = hn::ShiftRight<batch_side_bits>(first);
-  const auto col = hn::And(first, each((1 << batch_side_bits) - 1));
+  const auto store = [&](BlockColumn column, auto numbers) {
+    store_chosen(d, numbers, is_patch, columns[column] + end);
+  };
+  const auto first = hn::LoadU(d, batch.first + at);
+  const auto upright = hn::LoadU(d, batch.half_upright_faces + at);
+  const auto faces = hn::LoadU(d, batch.half_faces + at);
   hn::StoreU(each(batch.code - min_code), d, columns[code_column] + end);
-  hn::StoreU(hn::Add(row, each(row_of(batch.origin))), d, columns[row_column] + end);
-  hn::StoreU(hn::Add(col, each(col_of(batch.origin))), d, columns[col_column] + end);
-  hn::StoreU(hn::Compress(cells, is_patch), d, columns[cells_column] + end);
-  hn::StoreU(upright, d, columns[upright_column] + end);
-  hn::StoreU(hn::Sub(faces, upright), d, columns[level_column] + end);
+  store(row_column, hn::Add(hn::ShiftRight<batch_side_bits>(first), each(row_of(batch.origin))));
+  store(col_column,
+        hn::Add(hn::And(first, each((1 << batch_side_bits) - 1)), each(col_of(batch.origin))));
+  store(cells_column, cells);
+  store(upright_column, upright);
+  store(level_column, hn::Sub(faces, upright));
   return end + hn::CountTrue(d, is_patch);
 }
 

@@ -8,11 +8,11 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "base/chosen_lanes-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace patchcensus::HWY_NAMESPACE {
 namespace {
-
-namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr size_t stride = 1024;  // Keeps the lists between the loops in the nearest cache.
 constexpr size_t most_lanes = 16;
@@ -45,17 +45,16 @@ HWY_INLINE void sift(Tag d, const PatchBatch& batch, size_t at, uint32_t cells_l
   const auto cells = hn::LoadU(d, batch.cells + at);
   const auto half_faces = hn::LoadU(d, batch.half_faces + at);
   const auto is_patch = hn::Ne(cells, hn::Zero(d));
-  hn::StoreU(hn::Compress(hn::LoadU(d, batch.first + at), is_patch), d,
-             lists.first + counts.patches);
-  hn::StoreU(hn::Compress(cells, is_patch), d, lists.cells + counts.patches);
-  hn::StoreU(hn::Compress(half_faces, is_patch), d, lists.half_faces + counts.patches);
+  store_chosen(d, hn::LoadU(d, batch.first + at), is_patch, lists.first + counts.patches);
+  store_chosen(d, cells, is_patch, lists.cells + counts.patches);
+  store_chosen(d, half_faces, is_patch, lists.half_faces + counts.patches);
   counts.patches += hn::CountTrue(d, is_patch);
 
   const auto fits =
       hn::And(hn::Lt(cells, hn::Set(d, cells_limit)), hn::Lt(half_faces, hn::Set(d, table_side)));
   const auto is_other = hn::AndNot(fits, is_patch);
   const auto index = hn::Add(hn::Iota(d, 0), hn::Set(d, static_cast<uint32_t>(at)));
-  hn::StoreU(hn::Compress(index, is_other), d, lists.others + counts.others);
+  store_chosen(d, index, is_other, lists.others + counts.others);
   counts.others += hn::CountTrue(d, is_other);
 
   const auto bin = hn::IfThenElseZero(fits, hn::Add(hn::ShiftLeft<table_bits>(cells), half_faces));
@@ -65,7 +64,7 @@ HWY_INLINE void sift(Tag d, const PatchBatch& batch, size_t at, uint32_t cells_l
     counts.common[i] += hn::CountTrue(d, is_common);
     is_rare = hn::AndNot(is_common, is_rare);
   }
-  hn::StoreU(hn::Compress(bin, is_rare), d, lists.bins + counts.bins);
+  store_chosen(d, bin, is_rare, lists.bins + counts.bins);
   counts.bins += hn::CountTrue(d, is_rare);
 }
 
@@ -122,7 +121,7 @@ void take_on_target(std::span<uint32_t> repeats, std::vector<RepeatedOutline>& o
     // No patch has more than four faces a cell.
     for (uint32_t at = 0; at < std::min(2 * cells + 1, table_side); at += hn::Lanes(d)) {
       const auto is_used = hn::Ne(hn::LoadU(d, row + at), hn::Zero(d));
-      hn::StoreU(hn::Compress(hn::Add(hn::Iota(d, 0), hn::Set(d, at)), is_used), d, used + count);
+      store_chosen(d, hn::Add(hn::Iota(d, 0), hn::Set(d, at)), is_used, used + count);
       count += hn::CountTrue(d, is_used);
     }
     outlines.resize(outlines.size() + count);
