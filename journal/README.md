@@ -16,6 +16,7 @@ their numbers, the choice, and what we got wrong on the way.
 |---|---|
 | [Dispatch](dispatch.md) | Pools, the number of leaves, and when to ask twice. The baseline's figures. |
 | [The engine](engine-lanes.md) | Independent NATS servers. |
+| [Overload](overload.md) | Timers that ate a slow cluster, and rates that yield. |
 | [The ledger](ledger-and-takeover.md) | Acknowledging jobs, and taking them over. |
 | [Old and empty disks](old-disks.md) | Closing the case in which etcd loses a write. |
 | [Operations](operations.md) | Watching a cluster, and keeping it from filling up. |

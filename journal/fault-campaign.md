@@ -76,7 +76,7 @@ the last row has those changes, and it has neither S3 nor 1,000 workers.
    had ended up to a minute before: at least 7,686 runs for one job of 323 leaves. Live leaves waited
    behind them, and later jobs outlasted the limit of a minute. A 40 s trial on a calmer machine had
    shown nothing. Since 6fc8652 a copy waits for its lead's word, and no such runs were seen. **But the
-   stall is still open.** With six small clusters on the same 12 cores, targets took 2, 10, 5 and 15 s,
+   stall remained.** With six small clusters on the same 12 cores, targets took 2, 10, 5 and 15 s,
    and the next was 93% done after two minutes. At one moment the workers used five cores and the three
    control processes a twentieth of one. With no other trial on its cores the same trial held, and its
    targets took 0.6 to 11 s. We do not know how much of the stall is mere starvation.
@@ -96,21 +96,10 @@ and partitions. The clock rows below were measured before that.
 We also guessed wrongly that a labelled map would have the same bytes as `verify`'s. They follow the
 tiling, and only the cells are promised.
 
-**More on the stall.** It comes every time with 1,000 workers on 8 cores beside 24 busy loops (16 trials of 16
-stalled or got no further than their first episode), and most calls to the API then go unanswered. So
-we suspected that the control nodes were starved: Linux shares the processors out by session, and each
-worker has its own. We tried running the workers' computing at niceness 10, putting all the workers in
-one session, and both, with and without sharing by session. None cured it, and none was kept. The test's
-own clients were starved too, which muddies those trials.
-
-It also came, twice in two trials, on 8 cores with nothing else running; on 12 it has not. Those
-trials fail: 18 jobs of each had not ended, and the audits could not finish. The logs of one show a
-collapse that feeds itself. The NATS servers answer late, the workers take their lanes for dead, drop
-their tasks and all dial again, and those calls time out too. Meanwhile etcd loses its quorum, and the
-API answers 503. Next to try: a far longer pause between a worker's attempts to reconnect, and one
-session for the workers with the clients not starved. To repeat it, on 8 cores:
-
-    tests/faults trial DIR --seed 42 --shape thousand --kinds kill-busy-workers freeze-10%-of-workers
+**More on the stall.** It came in 16 trials of 16 with 1,000 workers on 8 cores beside 24 busy loops, and twice
+in two on 8 quiet cores. We suspected that the control nodes were starved, since Linux shares the processors
+out by session and each worker has its own. Neither niceness nor one session for all workers cured it. The cause
+was the workers' own timers, and [it is mended](overload.md).
 
 ## On real machines
 
