@@ -26,14 +26,37 @@ class CellList {
   uint16_t* end_ = cells_;
 };
 
+// The same for cells so rare that most rows have none. It keeps the rows that do, as they are.
+class RareCells {
+ public:
+  HWY_INLINE void add(uint64_t bits, size_t y) {
+    bits_[rows_] = bits;
+    first_cell_[rows_] = y * chip_side;
+    rows_ += bits != 0;
+  }
+  HWY_INLINE void take_each(auto take) {
+    for (size_t i = 0; i < rows_;) {
+      const uint64_t bits = bits_[i];
+      take(first_cell_[i] + std::countr_zero(bits));
+      bits_[i] = bits & (bits - 1);
+      i += bits_[i] == 0;
+    }
+  }
+
+ private:
+  uint64_t bits_[chip_side];
+  uint32_t first_cell_[chip_side];
+  size_t rows_ = 0;
+};
+
 // Each cell here begins a stretch in which neither its row nor the one above starts another run.
 struct Segments {
   CellList edges;
-  CellList further_contacts;  // All but the first of each run.
+  RareCells further_contacts;  // All but the first of each run.
 
   // A corner joins something new only where both rows start a run in the same column.
-  CellList falling_corners;
-  CellList rising_corners;
+  RareCells falling_corners;
+  RareCells rising_corners;
 };
 
 void find_runs(ChipScan& scan, Connectivity rule, Segments& segments) {
@@ -116,16 +139,16 @@ void count_level_edges(const ChipScan& scan, const CellList& edges, const StripG
   }
 }
 
-void note_joins(const ChipScan& scan, const Segments& segments, Pieces& pieces) {
+void note_joins(const ChipScan& scan, Segments& segments, Pieces& pieces) {
   const auto base = static_cast<uint32_t>(pieces.count);
   Pieces::Join* join = &pieces.joins[pieces.join_count];
-  const auto note = [&](const CellList& list, size_t back, size_t back_above) HWY_ATTR {
-    for (const size_t cell : list.all()) {
+  const auto note = [&](RareCells& list, size_t back, size_t back_above) HWY_ATTR {
+    list.take_each([&](size_t cell) HWY_ATTR {
       const uint32_t label = scan.run_label[scan.run_at(cell) - back];
       const uint32_t label_above = scan.run_label[scan.run_at(cell - chip_side) - back_above];
       *join = {base + label, base + label_above};
       join += label != label_above;
-    }
+    });
   };
   note(segments.further_contacts, 0, 0);
   note(segments.falling_corners, 0, 1);
