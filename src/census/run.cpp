@@ -1,12 +1,62 @@
 #include "census/run.h"
 
 #include "base/check.h"
-#include "census/parallel_survey.h"
+#include "census/halve.h"
+#include "census/sweep.h"
 #include "grid/paste.h"
 #include "reference/plain_cores.h"
 
 namespace patchcensus {
 namespace {
+
+// A thread takes a whole pack, so that two do not fetch the same. Towards the end of the map it
+// takes less, so that all finish together.
+constexpr uint64_t pack_sized_cells = 1 << 24;
+constexpr uint64_t least_leaves_left_per_thread = 3;
+
+class ParallelSurvey {
+ public:
+  ParallelSurvey(const CellSource& source, const Rect& bounds, int threads)
+      : chunk_(source.chunk_shape()),
+        least_leaves_left_(least_leaves_left_per_thread * threads),
+        cells_left_(bounds.cell_count()),
+        sweep_(bounds) {}
+
+  // Each thread also measures the outlines that it has counted, which takes as long as a leaf.
+  void work(Surveyor surveyor) {
+    sweep_.work([&](const Rect& region) { return halves_of(region, surveyor); },
+                [&](const Rect& region) { return surveyor.survey(region); },
+                [&](const Summary& a, const Summary& b) { return surveyor.join(a, b); });
+    const Totals own = surveyor.take_totals();
+    const std::lock_guard lock(totals_mutex_);
+    totals_ += own;
+  }
+
+  // Once the threads have finished.
+  Result<Totals> take_totals() {
+    TRY(sweep_.take_whole());
+    return std::move(totals_);
+  }
+
+ private:
+  std::optional<std::pair<Rect, Rect>> halves_of(const Rect& region, const Surveyor& surveyor) {
+    const auto halves = halve(region, chunk_);
+    const uint64_t leaf_cells = std::min(pack_sized_cells, cells_left_ / least_leaves_left_);
+    if (halves && region.cell_count() > leaf_cells && !surveyor.uniform_code(region) &&
+        !surveyor.graph_for(region)) {
+      return halves;
+    }
+    cells_left_ -= region.cell_count();
+    return std::nullopt;
+  }
+
+  Shape chunk_;
+  uint64_t least_leaves_left_;
+  std::atomic<uint64_t> cells_left_;  // In no leaf yet.
+  Sweep<Rect, Summary> sweep_;
+  std::mutex totals_mutex_;
+  Totals totals_;
+};
 
 Result<Totals> checked(Totals totals, const Rect& bounds) {
   if (totals.classes.size() > max_classes) return too_many_classes();
@@ -40,7 +90,9 @@ Result<Totals> run_census(const CellSource& source, const Job& job, int threads,
                           const SurveyHooks& hooks) {
   TRY(check_job(job, source.info()));
   const Rect bounds = job.frame(source.info()).bounds;
-  TRY_ASSIGN(Totals totals, survey_in_parallel(source, job, threads, hooks));
+  ParallelSurvey survey(source, bounds, threads);
+  on_threads(threads, [&] { survey.work(Surveyor(source, job, hooks)); });
+  TRY_ASSIGN(Totals totals, survey.take_totals());
   return checked(std::move(totals), bounds);
 }
 

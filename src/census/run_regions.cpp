@@ -1,66 +1,53 @@
 #include "census/run_regions.h"
 
-#include <tbb/enumerable_thread_specific.h>
-#include <tbb/parallel_invoke.h>
-#include <tbb/task_arena.h>
-
-#include "base/first_error.h"
 #include "census/halve.h"
 #include "census/run.h"
+#include "census/sweep.h"
 #include "raster/burned_source.h"
 
 namespace patchcensus {
 namespace {
 
-class ParallelRegionSurvey {
- public:
-  // A small map has too few packs to go round, so there threads share out the chunks.
-  ParallelRegionSurvey(const CellSource& source, const Job& job, const RegionSet& set, int threads,
-                       const RegionHooks& hooks)
-      : surveyors_([&] { return RegionSurveyor(source, job, set, hooks); }),
-        step_(surveyors_.local().step()) {
-    const Rect& bounds = set.bounds();
-    if (divide_up(bounds.cols, step_.cols) * divide_up(bounds.rows, step_.rows) < threads) {
-      step_ = source.chunk_shape();
-    }
-  }
+using Parcels = std::shared_ptr<const std::vector<Parcel>>;
 
-  // Nothing after an error.
-  std::optional<RegionSummary> survey(const Rect& rect, std::span<const Parcel> all) {
-    if (error_.failed()) return std::nullopt;
-    const std::vector<Parcel> parcels = surveyors_.local().parcels_near(rect, all);
-    const auto halves = halve(rect, step_);
-    if (!halves || parcels.empty()) return noted(surveyors_.local().survey(rect, parcels));
-    std::optional<RegionSummary> first;
-    std::optional<RegionSummary> second;
-    tbb::parallel_invoke([&] { first = survey(halves->first, parcels); },
-                         [&] { second = survey(halves->second, parcels); });
-    if (!first || !second) return std::nullopt;
-    return noted(surveyors_.local().join(std::move(*first), std::move(*second)));
-  }
-
-  [[nodiscard]] const Result<>& result() const { return error_.result(); }
-
- private:
-  std::optional<RegionSummary> noted(Result<RegionSummary> summary) {
-    return error_.note(summary) ? std::optional(std::move(*summary)) : std::nullopt;
-  }
-
-  tbb::enumerable_thread_specific<RegionSurveyor> surveyors_;
-  Shape step_;
-  FirstError error_;
+struct Area {
+  Rect rect;
+  Parcels parcels;  // At first those of its parent, so that whoever takes it sifts them.
 };
+
+// A small map has too few packs to go round, so there threads share out the chunks.
+Shape leaf_shape(const Rect& bounds, Shape step, Shape chunk, int threads) {
+  const int64_t steps = divide_up(bounds.cols, step.cols) * divide_up(bounds.rows, step.rows);
+  return steps < threads ? chunk : step;
+}
+
+void take_part(Sweep<Area, RegionSummary>& sweep, RegionSurveyor& surveyor, Shape leaf) {
+  const auto halves_of = [&](Area& area) -> std::optional<std::pair<Area, Area>> {
+    area.parcels =
+        std::make_shared<std::vector<Parcel>>(surveyor.parcels_near(area.rect, *area.parcels));
+    const auto halves = halve(area.rect, leaf);
+    if (!halves || area.parcels->empty()) return std::nullopt;
+    return {{{halves->first, area.parcels}, {halves->second, area.parcels}}};
+  };
+  sweep.work(
+      halves_of, [&](const Area& area) { return surveyor.survey(area.rect, *area.parcels); },
+      [&](RegionSummary a, RegionSummary b) { return surveyor.join(std::move(a), std::move(b)); });
+}
 
 }  // namespace
 
 Result<ResultDocument> run_regions(const CellSource& source, const Job& job, const RegionSet& set,
                                    int threads, const RegionHooks& hooks) {
-  ParallelRegionSurvey survey(source, job, set, threads, hooks);
-  auto whole =
-      tbb::task_arena(threads).execute([&] { return survey.survey(set.bounds(), set.parcels()); });
-  TRY(survey.result());
+  Sweep<Area, RegionSummary> sweep({set.bounds(), std::make_shared<std::vector<Parcel>>(
+                                                      set.parcels().begin(), set.parcels().end())});
+  on_threads(threads, [&] {
+    RegionSurveyor surveyor(source, job, set, hooks);
+    take_part(sweep, surveyor,
+              leaf_shape(set.bounds(), surveyor.step(), source.chunk_shape(), threads));
+  });
+  TRY_ASSIGN(RegionSummary whole, sweep.take_whole());
   const RegionReporter reporter(job, source.info(), set.size());
-  TRY_ASSIGN(auto reports, reports_in_order(std::move(*whole), set, reporter));
+  TRY_ASSIGN(auto reports, reports_in_order(std::move(whole), set, reporter));
   return ResultDocument{reporter.rest(), std::move(reports)};
 }
 
