@@ -23,17 +23,17 @@ struct CellSize {
   return static_cast<double>(size) * unit_m2 / 10'000;
 }
 
-[[nodiscard]] inline double oblong_length_m(const CellSize& cell, uint64_t faces,
-                                            uint64_t upright_faces) {
-  return static_cast<double>(upright_faces) * cell.height_m +
-         static_cast<double>(faces - upright_faces) * cell.width_m;
+[[nodiscard]] inline double oblong_length_m(const CellSize& cell, double upright_faces,
+                                            double level_faces) {
+  return upright_faces * cell.height_m + level_faces * cell.width_m;
 }
 
 [[nodiscard]] inline double length_m(const CellSize& cell, uint64_t faces, uint64_t upright_faces,
                                      Uint128 ground_length) {
   if (cell.varies_by_row()) return static_cast<double>(ground_length) * cell.ground.length_m;
   if (cell.width_m == cell.height_m) return static_cast<double>(faces) * cell.width_m;
-  return oblong_length_m(cell, faces, upright_faces);
+  return oblong_length_m(cell, static_cast<double>(upright_faces),
+                         static_cast<double>(faces - upright_faces));
 }
 
 [[nodiscard]] inline double area_ha(const CellSize& cell, const Patch& patch) {

@@ -36,6 +36,22 @@ struct WideSum {
 // n * Σxy - Σx * Σy, which is n² times the covariance. The subtraction is exact.
 [[nodiscard]] double scaled_covariance(uint64_t n, const WideSum& xy, Int128 x, Int128 y);
 
+// These two give what a cast would. Before AVX-512 no vector instruction converts 64 bits, so they
+// do it in halves: added to 2^52, a whole number stands in the low bits of the double.
+[[nodiscard, gnu::always_inline]] inline double as_double(uint64_t n) {
+  const auto high = std::bit_cast<double>(n >> 32 | std::bit_cast<uint64_t>(0x1p84));
+  const auto low = std::bit_cast<double>((n & UINT32_MAX) | std::bit_cast<uint64_t>(0x1p52));
+  return high - (0x1p84 + 0x1p52) + low;
+}
+
+[[nodiscard, gnu::always_inline]] inline int64_t whole_part(double x) {
+  const double whole = std::trunc(x);
+  const double high = whole + 0x1.8p84;
+  const double low = whole - (high - 0x1.8p84) + 0x1.8p52;
+  return static_cast<int64_t>((std::bit_cast<uint64_t>(high) << 32) + std::bit_cast<uint64_t>(low) -
+                              std::bit_cast<uint64_t>(0x1.8p52));
+}
+
 // The natural logarithm, to about one unit in the last place. The C library picks among versions
 // of its own by processor, and they round differently. Requires: x is positive and normal.
 //
@@ -50,12 +66,14 @@ struct WideSum {
   const double odd = 1.0 / 3 + s4 * (1.0 / 7 + s4 * (1.0 / 11 + s4 * (1.0 / 15 + s4 * (1.0 / 19))));
   const double even =
       1.0 / 5 + s4 * (1.0 / 9 + s4 * (1.0 / 13 + s4 * (1.0 / 17 + s4 * (1.0 / 21))));
-  return static_cast<double>(e) * std::numbers::ln2 + 2 * (s + s * (s2 * odd + s4 * even));
+  return (std::bit_cast<double>(e + std::bit_cast<int64_t>(0x1.8p52)) - 0x1.8p52) *
+             std::numbers::ln2 +
+         2 * (s + s * (s2 * odd + s4 * even));
 }
 
 // The least perimeter, in faces, that so many cells can have.
 [[nodiscard, gnu::always_inline]] inline uint64_t least_perimeter(uint64_t area_cells) {
-  auto side = static_cast<uint64_t>(std::sqrt(static_cast<double>(area_cells)));
+  auto side = static_cast<uint64_t>(whole_part(std::sqrt(as_double(area_cells))));
   side -= side * side > area_cells ? 1 : 0;
   return 4 * side + (area_cells > side * side ? 2 : 0) + (area_cells > side * (side + 1) ? 2 : 0);
 }

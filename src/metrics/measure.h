@@ -13,16 +13,17 @@ static_assert(fraction_scale == uint64_t{1} << fraction_bits);
 template <CellShape Cells>
 [[gnu::always_inline]] inline Measures Ruler::measure_as(const Outline& outline) const {
   constexpr bool by_row = Cells == CellShape::by_row;
-  const auto rounded = [](double value) {
-    return static_cast<int64_t>(value + std::copysign(0.5, value));
+  const auto rounded = [](double value) { return whole_part(value + std::copysign(0.5, value)); };
+  const auto wide_as_double = [](Uint128 n) {
+    return n >> 64 == 0 ? as_double(static_cast<uint64_t>(n)) : static_cast<double>(n);
   };
-  const double size =
-      by_row ? static_cast<double>(outline.ground_area) : static_cast<double>(outline.area_cells);
-  const auto faces = static_cast<double>(outline.perimeter_faces);
-  double length = by_row ? static_cast<double>(outline.ground_length) : faces;
+  const double size = by_row ? wide_as_double(outline.ground_area) : as_double(outline.area_cells);
+  const auto faces = as_double(outline.perimeter_faces);
+  double length = by_row ? wide_as_double(outline.ground_length) : faces;
   if constexpr (Cells == CellShape::oblong) {
-    length =
-        oblong_length_m(cell_, outline.perimeter_faces, outline.upright_faces) / length_unit_m_;
+    length = oblong_length_m(cell_, as_double(outline.upright_faces),
+                             as_double(outline.perimeter_faces - outline.upright_faces)) /
+             length_unit_m_;
   }
   const double ln_size = portable_log(size);
   const double ln_length = portable_log(length);
@@ -38,11 +39,11 @@ template <CellShape Cells>
       by_row ? static_cast<Int128>(outline.ground_length) : rounded(length * perimeter_scale_);
   measures.values[para] = rounded(length / size * ratio_scale_);
   measures.values[shape] =
-      rounded(faces / static_cast<double>(least_perimeter(outline.area_cells)) * fraction_scale);
+      rounded(faces / as_double(least_perimeter(outline.area_cells)) * fraction_scale);
   measures.values[frac] = rounded(dimension * fraction_scale);
   measures.ln_area = rounded(ln_size * fraction_scale);
   measures.ln_perimeter = rounded(ln_length * fraction_scale);
-  measures.root_area = rounded(std::sqrt(static_cast<double>(outline.area_cells)) * fraction_scale);
+  measures.root_area = rounded(std::sqrt(as_double(outline.area_cells)) * fraction_scale);
   return measures;
 }
 

@@ -18,6 +18,16 @@ TEST(PortableLog, IsWithinAFewLastPlacesOfTheLibrarys) {
   }
 }
 
+TEST(Conversions, GiveWhatCastsGive) {
+  std::mt19937_64 dice;
+  for (int i = 0; i < 1'000'000; ++i) {
+    const uint64_t n = dice() >> i % 64;
+    ASSERT_EQ(as_double(n), static_cast<double>(n)) << n;
+    const double x = std::ldexp(std::uniform_real_distribution(-1.0, 1.0)(dice), i % 66 - 2);
+    ASSERT_EQ(whole_part(x), static_cast<int64_t>(x)) << x;
+  }
+}
+
 TEST(LeastPerimeter, StepsAtSquaresAndNearSquares) {
   for (const uint64_t side : {1ULL, 2ULL, 7ULL, 346'410ULL, 2'000'000'011ULL}) {
     EXPECT_EQ(least_perimeter(side * side), 4 * side);
