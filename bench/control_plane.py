@@ -7,12 +7,9 @@ labeling it takes no time.
 """
 
 import argparse
-import http.client
-import json
 import os
 import signal
 import statistics
-import subprocess
 import tempfile
 import threading
 import time
@@ -20,55 +17,30 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-PROGRAM = Path(__file__).resolve().parent.parent / "build" / "patchcensus"
+import harness
 
 
 class Bench:
-    def __init__(self, folder):
-        self.folder = folder
-        self.cluster("up", "--workers", "4", "--set", "max_pending_jobs_per_user=4000")
+    def __init__(self, cluster):
+        self.cluster = cluster
         self.command("synth", "--name", "tiny", "--size", "64x64", "--preset", "typical")
 
-    @property
-    def roster(self):
-        return json.loads((self.folder / "cluster.json").read_text())
-
-    def cluster(self, verb, *words):
-        subprocess.run(
-            [PROGRAM, "cluster", verb, "--dir", self.folder, *words],
-            check=True,
-            capture_output=True,
-        )
-
     def command(self, *words):
-        roster = self.roster
-        environment = {
-            "PATCHCENSUS_SERVER": ",".join(roster["servers"]),
-            "PATCHCENSUS_TOKEN": roster["token"],
-        }
-        subprocess.run([PROGRAM, *words], env=environment, check=True, capture_output=True)
+        harness.patchcensus(*words, env=self.cluster.env)
 
     def client(self, node):
-        roster = self.roster
-        connection = http.client.HTTPConnection(roster["servers"][node].removeprefix("http://"))
+        """It asks that node and no other."""
+        client = harness.Client([self.cluster.servers[node]], self.cluster.token)
 
         def ask(path, body=None):
-            headers = {
-                "Authorization": f"Bearer {roster['token']}",
-                "Idempotency-Key": uuid.uuid4().hex,
-            }
-            connection.request(
-                "POST" if body else "GET", path, body and json.dumps(body).encode(), headers
-            )
-            response = connection.getresponse()
-            document = json.load(response)
-            assert response.status < 300, document
-            return document
+            key = {"Idempotency-Key": uuid.uuid4().hex}
+            return client.call("POST" if body else "GET", path, body, key)
 
         return ask
 
     def nodes(self, prefix):
-        return [node for node in self.roster["nodes"] if node["name"].startswith(prefix)]
+        nodes = self.cluster.description()["nodes"]
+        return [node for node in nodes if node["name"].startswith(prefix)]
 
     def signal(self, prefix, number):
         for node in self.nodes(prefix):
@@ -78,7 +50,7 @@ class Bench:
     def core_seconds(self):
         """Of all the control nodes' processes, by program."""
         used = {}
-        for pid in (pid for node in self.nodes("control") for pid in node["pids"]):
+        for pid in self.cluster.pids("control"):
             name, _, rest = Path(f"/proc/{pid}/stat").read_text().partition("(")[2].rpartition(") ")
             ticks = sum(map(int, rest.split()[11:13]))
             used[name] = used.get(name, 0) + ticks / os.sysconf("SC_CLK_TCK")
@@ -190,16 +162,14 @@ def main():
     parser.add_argument("--at-once", type=int, default=250)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
-        folder = Path(scratch) / "cluster"
-        try:
-            bench = Bench(folder)
+        room = ("--set", "max_pending_jobs_per_user=4000")
+        with harness.LocalCluster(Path(scratch, "cluster"), 4, *room) as cluster:
+            bench = Bench(cluster)
             one_at_a_time(bench)
             all_at_once(bench, options.at_once)
             drain(bench.client(0))
             long_queue(bench, options.pending, options.at_once)
             frozen_driver(bench)
-        finally:
-            subprocess.run([PROGRAM, "cluster", "down", "--dir", folder], capture_output=True)
 
 
 if __name__ == "__main__":
