@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/json_number.h"
 #include "base/text.h"
 #include "census/region_job.h"
 #include "label/cores.h"
@@ -12,11 +13,6 @@ namespace {
 
 // About two million patches, of which hardly two have the same true area and perimeter.
 constexpr uint64_t max_lon_lat_median_cells = 1 << 28;
-
-bool is_whole(const Json& value, int64_t least, int64_t most) {
-  if (value.is_number_unsigned() && value.get<uint64_t>() > INT64_MAX) return false;
-  return value.is_number_integer() && value.get<int64_t>() >= least && value.get<int64_t>() <= most;
-}
 
 bool is_list_of(const Json& value, const auto& fits) {
   return value.is_array() && std::all_of(value.begin(), value.end(), fits);

@@ -5,16 +5,12 @@
 #include <algorithm>
 #include <cctype>
 
+#include "base/json_number.h"
 #include "packed/write_map.h"
 #include "synth/synth.h"
 
 namespace patchcensus {
 namespace {
-
-bool is_whole(const Json& value, int64_t least, int64_t most) {
-  if (value.is_number_unsigned() && value.get<uint64_t>() > INT64_MAX) return false;
-  return value.is_number_integer() && value.get<int64_t>() >= least && value.get<int64_t>() <= most;
-}
 
 Result<> check_fields(const Json& object, std::initializer_list<std::string_view> known) {
   for (const auto& [key, value] : object.items()) {

@@ -1,13 +1,14 @@
 #include "graph/ground_sums.h"
 
 #include "base/column.h"
+#include "base/room.h"
 
 namespace patchcensus {
 namespace {
 
 template <class T>
 T* room_for(size_t size, std::vector<T>& list) {
-  if (list.size() < size) list.resize(size + size / 4);
+  make_room(list, size);
   return list.data();
 }
 
