@@ -26,6 +26,7 @@ their numbers, the choice, and what we got wrong on the way.
 | [The fault campaign](fault-campaign.md) | Recorded histories, and what they found. |
 | [Simulation](simulation.md) | Seeds, fuzzers and planted bugs. |
 | [The whole suite in one run](one-run.md) | Six minutes, and what failed only on a busy machine. |
+| [Reading it again](reading-it-again.md) | What a read of the whole tree found, with every test green. |
 
 | Further questions | |
 |---|---|

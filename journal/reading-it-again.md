@@ -1,0 +1,44 @@
+# Reading it again
+
+The suite was green, and the fault campaign had held. Then we read all of `src/` once, as someone who
+had just arrived, asking of each input who may write it. The faults of machines had been well tested.
+What we found lay in what a user can send, and in odd files.
+
+Unless it says otherwise, each has a test that failed before the fix. The figures are from one run
+each, on a busy 32-core Xeon.
+
+| What was wrong | How it showed | The fix |
+|---|---|---|
+| The gaps of a VRT mosaic inside another VRT were counted as class 0. **A wrong number.** | Three tiles of 100 cells gave 1,000 cells and a fourth patch. | A piece that is a mosaic brings its gaps (6003bb1, *the gaps of a mosaic within a mosaic are no-data*). |
+| An uploaded manifest may hold any text as its CRS, and GDAL takes such text for a URL or a file's name. | The code that a control node runs for regions and labelled maps fetched the URL, and read the file. | Only WKT and plain codes are read (bbc138a, *a map's CRS is never a URL or a file*). |
+| A failed import's reason repeated the signature in its URL, which its request leaves out. | Anyone with the job's id saw it, and it was logged. | The same commit. |
+| Opening a GeoTIFF with huge blocks took 1 KB for each row that it claimed. A control node opens it. | A sparse file of 2²⁷ rows asked for 139 GB. | The same commit: the list grows as rows are read. |
+| GeoJSON was allowed six times its length in memory, but `{},` takes thirty. | 90 MB of it took a node to 2.9 GB, and 320 MiB were allowed. | The values are counted first: 110 MB and a 413 (25c5aa0, *count what GeoJSON takes once parsed*). |
+| A manifest could give NaN as the size of a cell, or 4 GB as that of a pack. | The decoder took both. On paper, the first makes a ledger record that no node can read, which stops the collector. | Both are refused (08532b8, *refuse a manifest whose cell size is no number*). |
+| The queue had a ceiling on jobs, and none on their bytes. | With 3,600 pending requests of 64 KB, a restart took 35 s. | A long request counts as several jobs (d668cc0, *a long request takes several places in the queue*). |
+| Each of 13,000 names of metrics was looked up on the logic's thread. | Four clients got 20 to 26 refusals a second in all. The test came with the fix. | At most 256 (3b6f5a1, *a job names up to 256 metrics*). |
+| A download that had lasted 30 s was given up after one round of the servers, however well it went. | With one server, at its first break. | It goes on while it gets further (c00f5d0, *a long download goes on*). |
+| Any path under `/dev/` was taken for a device. | `--patches /dev/shm/p.gpkg` wrote CSV. | 9ce37a2, *a patch table under /dev/shm is a file*. |
+| A relative `ca_file` started from the working folder, unlike the configuration's other paths. | | 0ef4f2e, *the store's ca_file starts from the configuration's folder*. |
+
+A job that crashes its control node has [a section of its own](ledger-and-takeover.md#a-job-that-crashes-its-driver).
+
+## Wrong guesses
+
+- We expected a full queue of long requests to keep a restarted cluster down for good, since a poll has
+  4 s at most. It came back, slowly.
+- We expected synthetic maps of absurd shapes, such as 1 x 2³¹, to crash the node that checks them. None
+  of the eight that we tried crashed the program.
+- We expected the new labelers to hide a wrong answer. Random maps, with up to 255 classes, in degrees
+  or metres, under random reclasses, windows, grids and polygons, were run from the GeoTIFF, from an
+  import and by `verify`. In 2,340 jobs, every result and every patch table agreed.
+
+## Left as it is
+
+- A VRT that warps or resamples a mosaic still shows its gaps as class 0, unless it has a no-data value.
+- WKT can name a grid file, which PROJ would look for on the node. It is not fetched over a network
+  unless PROJ has been told to.
+- Nothing limits the bytes of a user's maps, only their number and the uploads on their way.
+- An uploaded legend may be as long as a manifest, and every result repeats its names.
+- The Python client widens an array before it marks masked cells, since NumPy 2 would wrap the mark round
+  to class 0. We have only NumPy 1 here, so that is unproved.
