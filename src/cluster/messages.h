@@ -99,7 +99,13 @@ struct Forecast {
   PlanSettings plan;
 };
 
-using Message = std::variant<Task, Beat, PartAnswer, Failure, HandBack, Ruling, Presence, Forecast>;
+// From a worker to its pool, with each beat: "a job waits for my reads, so leave the store alone."
+struct Fetching {
+  uint32_t for_ms = 0;
+};
+
+using Message =
+    std::variant<Task, Beat, PartAnswer, Failure, HandBack, Ruling, Presence, Forecast, Fetching>;
 
 [[nodiscard]] std::string encode(const Message& message);
 

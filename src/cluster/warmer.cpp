@@ -4,7 +4,11 @@ namespace patchcensus {
 namespace {
 
 constexpr Duration least_rest = std::chrono::milliseconds(500);
-constexpr Duration time_for_a_cold_job = std::chrono::seconds(10);
+
+// If one leaf was slow, others are too, and their job may still need the store.
+Duration rest_after(Duration work) {
+  return least_rest + 2 * work;
+}
 
 const std::string& map_of(const Order& order) {
   return std::get<CensusOrder>(order.what).map_folder;
@@ -29,15 +33,15 @@ void Warmer::on_work(const Task& task) {
     wanted_ = Wish{task.order, task.plan};
 }
 
-// If our leaf was slow, others' are too, and their job may still need the store.
 void Warmer::on_rest() {
   const Duration worked = station_.loop.now() - *std::exchange(working_since_, {});
-  warm_after(least_rest + 2 * worked);
+  warm_after(rest_after(worked));
 }
 
-void Warmer::make_way() {
+void Warmer::on_fetching(const Fetching& fetching) {
   stop();
-  if (!working_since_) warm_after(time_for_a_cold_job);
+  if (!working_since_)
+    warm_after(longest_beat_period + rest_after(std::chrono::milliseconds(fetching.for_ms)));
 }
 
 void Warmer::stop() {

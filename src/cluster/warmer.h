@@ -14,8 +14,7 @@ class Warmer {
   void on_work(const Task& task);
   void on_rest();
 
-  // Another worker is about to fetch what a job waits for.
-  void make_way();
+  void on_fetching(const Fetching& fetching);
 
  private:
   struct Wish {

@@ -79,6 +79,8 @@ void Worker::on_message(Lane lane, std::string bytes) {
   if (const auto* offer = std::get_if<Task>(&*message)) return on_offer(lane, *offer);
   if (const auto* forecast = std::get_if<Forecast>(&*message))
     return warmer_.on_forecast(*forecast);
+  if (const auto* fetching = std::get_if<Fetching>(&*message))
+    return warmer_.on_fetching(*fetching);
   leads_.deliver(lane, *message);
   keep_leads_told();
 }
@@ -174,6 +176,10 @@ void Worker::beat(Held& held) {
     beat.waiting_for = held.lead->waiting_for();
   }
   station_.engine.send(held.lane, held.task.reply_to, encode(beat));
+  if (held.watch && held.offered_until != Instant()) {
+    station_.engine.send(held.lane, address_of_pool(settings_.pool),
+                         encode(Fetching{static_cast<uint32_t>((now - held.came) / 1ms)}));
+  }
 }
 
 // What else such a lead left in the queues must then ask before it starts.

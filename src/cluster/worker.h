@@ -55,7 +55,7 @@ class Worker final : public EngineListener {
     std::shared_ptr<Lead> lead;        // For a larger region.
     bool is_bystander = false;         // As its last beat said.
     Search search = task.needs_cache ? Search::due : Search::over;
-    Instant offered_until;
+    Instant offered_until;  // Unset unless we lack the leaf.
 
     [[nodiscard]] bool is_for(const std::string& lead_address, const Ticket& ticket) const {
       return task.reply_to == lead_address && task.ticket == ticket;

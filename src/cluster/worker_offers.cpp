@@ -41,8 +41,7 @@ void Worker::offer_unless_cached(Held& held) {
 void Worker::on_offer(Lane lane, const Task& task) {
   if (find(task)) return;
   look_in_cache(task, [this, lane, task](bool is_cached) {
-    if (!is_cached) return warmer_.make_way();
-    if (leaving_ || !pulls_.contains(lane) || find(task)) return;
+    if (!is_cached || leaving_ || !pulls_.contains(lane) || find(task)) return;
     hold(lane, queue_of_pool(settings_.pool), task, /*may_start=*/false).search = Search::over;
     carry_on();
   });

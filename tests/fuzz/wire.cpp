@@ -27,7 +27,8 @@ Seeds message_seeds() {
           encode(HandBack{"worker", {1, 2}}),
           encode(Ruling{"lead", {1, 2}}),
           encode(Presence{"worker", true}),
-          encode(Forecast{"a/"})};
+          encode(Forecast{"a/"}),
+          encode(Fetching{1})};
 }
 
 // Keeps what is published, as one text after another.
