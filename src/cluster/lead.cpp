@@ -115,19 +115,6 @@ void Lead::review(uint32_t part) {
   spdlog::debug("job {}, leaves {}+{}: published{}, retry {}", order_.job_id, branch.first_leaf,
                 branch.leaves, where == Slot::Publish::home ? "" : " as spare", slot.retries());
   const bool is_spare = where == Slot::Publish::spare;
-  if (!is_spare && home != open_queue && slot.retries() == 0) {
-    const auto seat = static_cast<uint32_t>(checksum(order_.job_id) + branch.first_leaf);
-    slot.on_addressed();
-    return station_.engine.send(lane_, address_of_seat(pool_for(branch, plan_), seat),
-                                encode(Task{station_.address,
-                                            {id_, part},
-                                            order_,
-                                            plan_,
-                                            branch,
-                                            false,
-                                            slot.needs_cache(),
-                                            true}));
-  }
   station_.engine.enqueue(lane_, is_spare ? spare_queue : home,
                           encode(Task{station_.address,
                                       {id_, part},

@@ -30,8 +30,7 @@ auto fields_of(T& v) {
                     v.largest_answer_bytes);
   }
   if constexpr (is_same_v<Plain, Task>)
-    return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.needs_cache,
-                    v.is_addressed);
+    return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.needs_cache);
   if constexpr (is_same_v<Plain, Beat>)
     return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.is_bystander, v.asks,
                     v.offers, v.next_in_ms);

@@ -31,7 +31,6 @@ struct Task {
   Branch branch;
   bool is_copy = false;  // Of one published before. It may well be stale, so the worker asks first.
   bool needs_cache = false;  // A worker that lacks it offers it to its pool before fetching it.
-  bool is_addressed = false;
 };
 
 // "I hold this task." Sent on taking it, and then as often as tempo.h says.

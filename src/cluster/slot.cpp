@@ -49,9 +49,6 @@ Slot::Publish Slot::review(Instant now, const std::optional<Pace>& pace, Duratio
     ++holders_wanted_;
     ask_again(now);
   }
-  // An addressed worker beats at once, so one that does not is gone, and the queue takes over.
-  if (is_addressed_ && retries_ == 0 && now - published_ > 4 * young_beat_every + slack)
-    ask_again(now);
   if (publish_at_) {
     if (now < *publish_at_) return Publish::no;
     publish_at_.reset();

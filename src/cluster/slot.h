@@ -43,8 +43,6 @@ class Slot {
   // Where the task should be published now, if anywhere. Call it often.
   [[nodiscard]] Publish review(Instant now, const std::optional<Pace>& pace, Duration lag = {});
 
-  void on_addressed() { is_addressed_ = true; }
-
   // Whether the worker should go on.
   [[nodiscard]] bool on_beat(const Beat& beat, Instant now);
   void on_hand_back(const std::string& worker, Instant now);
@@ -82,7 +80,6 @@ class Slot {
   uint64_t salt_;
   Duration longest_gap_{};
   bool filled_ = false;
-  bool is_addressed_ = false;
   std::map<std::string, Holder> holders_;
   size_t holders_wanted_ = 1;
 

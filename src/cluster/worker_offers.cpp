@@ -40,12 +40,6 @@ void Worker::offer_unless_cached(Held& held) {
 
 void Worker::on_offer(Lane lane, const Task& task) {
   if (find(task)) return;
-  if (task.is_addressed) {
-    Task ours = task;
-    ours.is_addressed = false;
-    if (!leaving_) hold(lane, queue_of_pool(settings_.pool), ours, true);
-    return carry_on();
-  }
   look_in_cache(task, [this, lane, task](bool is_cached) {
     if (!is_cached || leaving_ || !pulls_.contains(lane) || find(task)) return;
     hold(lane, queue_of_pool(settings_.pool), task, /*may_start=*/false).search = Search::over;

@@ -33,10 +33,6 @@ inline constexpr std::string_view control_address = "control";
   return "pool " + std::to_string(pool);
 }
 
-[[nodiscard]] inline std::string address_of_seat(uint32_t pool, uint32_t seat) {
-  return address_of_pool(pool) + " seat " + std::to_string(seat % 4);
-}
-
 struct Delivery {
   Queue queue = 0;
   std::string task;

@@ -21,9 +21,7 @@ std::string inbox_of(const std::string& session_name) {
 std::vector<std::string> Session::subjects(const NatsSettings& settings, const std::string& name) {
   const std::string shared =
       settings.control ? std::string(control_address) : address_of_pool(settings.pool);
-  return {inbox_of(name) + ">", subject_of_address(settings.address), subject_of_address(shared),
-          subject_of_address(settings.control ? "none"
-                                              : address_of_seat(settings.pool, settings.seat))};
+  return {inbox_of(name) + ">", subject_of_address(settings.address), subject_of_address(shared)};
 }
 
 Session::Session(NatsConnection& connection, const NatsSettings& settings, Lane lane,

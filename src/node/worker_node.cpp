@@ -43,9 +43,6 @@ Result<> run_worker_node(const Config& config) {
   AsioLoop loop(Worker::offload_threads, 3s);
   NatsSettings settings = engine_settings(config);
   settings.pool = pool_of(config);
-  settings.seat =
-      std::atoi(config.name.substr(config.name.find_last_not_of("0123456789") + 1).c_str()) /
-      config.settings.pools;
   TRY_ASSIGN(auto engine, open_nats_engine(loop, settings));
   Station station{loop, *engine, workloads, settings.address};
   Worker worker(station,
