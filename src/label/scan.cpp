@@ -64,18 +64,18 @@ class Scanner {
     const size_t i = segments_.run_starts.all()[run];
     const auto byte = static_cast<uint32_t>(segments_.byte(i));
     scan_.sums[scan_.labels] = {.byte_and_first = byte << 24 | y << 12 | segments_.col(i)};
+    contact_faces_[run] = 0;
     return scan_.labels++;
   }
 
   void label_runs(uint32_t y, const uint32_t* labels_above, uint32_t* labels) {
-    LabelSums* const sums = scan_.sums.data();
     // Backwards, so that a run's first contact has the last word.
     const auto contacts = segments_.contacts.all();
     for (size_t left = contacts.size(); left > 0; --left) {
       const size_t i = contacts[left - 1];
-      const uint32_t label = labels_above[segments_.run_above(i)];
-      labels[segments_.run(i)] = label;
-      sums[label].contact_faces += segments_.faces(i);
+      const size_t run = segments_.run(i);
+      labels[run] = labels_above[segments_.run_above(i)];
+      contact_faces_[run] = segments_.faces(i);
     }
     for (const size_t i : segments_.after_new_runs.all()) {
       const size_t run = segments_.run(i) - 1;
@@ -83,12 +83,14 @@ class Scanner {
     }
   }
 
+  // A further contact also has faces, which a corner has not.
   void note_joins(const uint32_t* labels_above, const uint32_t* labels) {
     Scan::Join* join = scan_.joins.data() + joins_;
     const auto note = [&](const SegmentList& list, size_t back, size_t back_above) HWY_ATTR {
       for (const size_t i : list.all()) {
         const uint32_t label = labels[segments_.run(i) - back];
         const uint32_t label_above = labels_above[segments_.run_above(i) - back_above];
+        if (back + back_above == 0) contact_faces_[segments_.run(i)] += segments_.faces(i);
         *join = {label, label_above};
         join += label != label_above;
       }
@@ -111,7 +113,9 @@ class Scanner {
       cols[run] = static_cast<uint16_t>(col);
       i = starts[run + 1];
       const uint64_t end_col = segments_.col(i);
-      sums[labels[run]].runs_and_cells += LabelSums::one_run + end_col - col;
+      LabelSums& own = sums[labels[run]];
+      own.contact_faces += contact_faces_[run];
+      own.runs_and_cells += LabelSums::one_run + end_col - col;
       col = end_col;
     }
   }
@@ -120,6 +124,7 @@ class Scanner {
   size_t cols_;
   size_t joins_ = 0;
   Segments segments_;
+  uint32_t contact_faces_[max_tile_side];  // Of each run of this row.
 };
 
 }  // namespace
