@@ -1,5 +1,8 @@
 #include "graph/unite.h"
 
+#include <numeric>
+#include <utility>
+
 #include "base/column.h"
 #include "base/room.h"
 
@@ -9,9 +12,13 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "base/chosen_lanes-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace patchcensus::HWY_NAMESPACE {
 namespace {
+
+constexpr size_t most_lanes = 16;
 
 bool expand_nodes(const LoadedGraph& graph, Code code, UnitedNodes& nodes) {
   const auto& classes = graph.directory.classes;
@@ -22,7 +29,7 @@ bool expand_nodes(const LoadedGraph& graph, Code code, UnitedNodes& nodes) {
   }
   for (auto* list : {&nodes.first, &nodes.cells, &nodes.half_faces, &nodes.half_upright_faces,
                      &nodes.parent, &nodes.absorbed}) {
-    make_room(*list, nodes.size + 1);
+    make_room(*list, nodes.size + most_lanes);
   }
   for (size_t i = 0; i < classes.size(); ++i) {
     if (graph.code_of_class[i] != code) continue;
@@ -56,68 +63,120 @@ bool expand_links(const LoadedGraph& graph, const LinkGroup& group, UnitedNodes&
   return in.finished() && highest < nodes.size;
 }
 
-// Two steps without a branch reach nearly every root, as nodes hang from larger ones.
 HWY_INLINE uint32_t find(uint32_t* parent, uint32_t node) {
-  uint32_t root = parent[parent[node]];
-  while (HWY_UNLIKELY(parent[root] != root)) root = parent[root] = parent[parent[root]];
-  return root;
+  while (parent[node] != node) node = parent[node] = parent[parent[node]];
+  return node;
 }
 
-// Returns the new number of absorbed nodes. Requires: no link has touched this class yet.
-size_t adopt_stars(const LinkGroup& group, size_t absorbed_count, UnitedNodes& nodes) {
+// Requires: no link has touched this class yet.
+void adopt_stars(const LinkGroup& group, UnitedNodes& nodes) {
   const uint32_t* const root = nodes.link_columns[0].data();
   const uint32_t* const node = nodes.link_columns[1].data();
   uint32_t* const parent = nodes.parent.data();
   for (size_t i = 0, count = group.links; i < count; ++i)
     parent[node[i]] = std::min(root[i], node[i]);
-  std::copy_n(node, group.links, &nodes.absorbed[absorbed_count]);
-  return absorbed_count + group.links;
 }
 
-// Returns the new number of absorbed nodes.
-size_t follow_links(const LinkGroup& group, size_t absorbed_count, UnitedNodes& nodes) {
-  const uint32_t* const a = nodes.link_columns[0].data();
+// Both nodes had counted a link's faces. One node's sum may wrap around, but its patch's does not.
+void heal_faces(const LinkGroup& group, UnitedNodes& nodes) {
   const uint32_t* const b = nodes.link_columns[1].data();
   const uint32_t* const faces = nodes.link_columns[2].data();
   const uint32_t* const upright_faces = nodes.link_columns[3].data();
   uint32_t* const half_faces = nodes.half_faces.data();
   uint32_t* const half_upright_faces = nodes.half_upright_faces.data();
-  uint32_t* const parent = nodes.parent.data();
-  uint32_t* const absorbed = nodes.absorbed.data();
-
-  // Both nodes had counted these faces. One node's sum may wrap around, but its patch's does not.
-  for (size_t i = 0, count = group.face_links; i < count; ++i) {
-    half_faces[b[i]] -= faces[i];
-    half_upright_faces[b[i]] -= upright_faces[i];
+  const auto heal = [&](size_t link) {
+    const uint32_t node = b[link];
+    half_faces[node] -= faces[link];
+    half_upright_faces[node] -= upright_faces[link];
+  };
+  const size_t quarter = group.face_links / 4;
+  for (size_t i = 0; i < quarter; ++i) {
+    for (const size_t link : {i, quarter + i, 2 * quarter + i, 3 * quarter + i}) heal(link);
   }
-  for (size_t i = 0, count = group.links; i < count; ++i) {
-    const uint32_t x = find(parent, a[i]);
-    const uint32_t y = find(parent, b[i]);
-    const uint32_t root = x < y ? x : y;
-    const uint32_t other = x ^ y ^ root;
-    parent[other] = parent[a[i]] = parent[b[i]] = root;
-    absorbed[absorbed_count] = other;
-    absorbed_count += x != y;
-  }
-  return absorbed_count;
+  for (size_t i = 4 * quarter, count = group.face_links; i < count; ++i) heal(i);
 }
 
-// Latest first: a node's parent is then a root, or has just been pointed at one.
-void add_up_patches(size_t absorbed_count, UnitedNodes& nodes) {
+// A link's two nodes, and an ancestor of each that is most likely its root. Two steps reach
+// nearly every root, as nodes hang from larger ones.
+struct Sighting {
+  uint32_t a, b, above_a, above_b;
+};
+
+HWY_INLINE void join(uint32_t* parent, Sighting link) {
+  uint32_t x = link.above_a;
+  uint32_t y = link.above_b;
+  if (HWY_UNLIKELY(((parent[x] ^ x) | (parent[y] ^ y)) != 0)) {
+    x = find(parent, x);
+    y = find(parent, y);
+  }
+  const uint32_t root = x < y ? x : y;
+  parent[x ^ y ^ root] = parent[link.a] = parent[link.b] = root;
+}
+
+// Neighbouring links share a node, so each would wait for what the last has stored. Links from
+// four quarters of the list seldom meet, and are looked up side by side.
+void follow_links(const LinkGroup& group, UnitedNodes& nodes) {
+  const uint32_t* const a = nodes.link_columns[0].data();
+  const uint32_t* const b = nodes.link_columns[1].data();
+  uint32_t* const parent = nodes.parent.data();
+  const auto sight = [&](size_t i) {
+    return Sighting{a[i], b[i], parent[parent[a[i]]], parent[parent[b[i]]]};
+  };
+  const size_t quarter = group.links / 4;
+  for (size_t i = 0; i < quarter; ++i) {
+    const Sighting first = sight(i);
+    const Sighting second = sight(quarter + i);
+    const Sighting third = sight(2 * quarter + i);
+    const Sighting fourth = sight(3 * quarter + i);
+    join(parent, first);
+    join(parent, second);
+    join(parent, third);
+    join(parent, fourth);
+  }
+  for (size_t i = 4 * quarter; i < group.links; ++i) join(parent, sight(i));
+}
+
+// Lists the nodes that are not roots, in order, and returns their number.
+size_t list_absorbed(UnitedNodes& nodes) {
+  const hn::CappedTag<uint32_t, most_lanes> d;
+  uint32_t* const parent = nodes.parent.data();
+  uint32_t* const absorbed = nodes.absorbed.data();
+  std::iota(parent + nodes.size, parent + nodes.size + most_lanes, nodes.size);
+  size_t count = 0;
+  for (uint32_t at = 0, size = nodes.size; at < size; at += hn::Lanes(d)) {
+    const auto node = hn::Add(hn::Iota(d, 0), hn::Set(d, at));
+    const auto is_absorbed = hn::Ne(hn::LoadU(d, parent + at), node);
+    store_chosen(d, node, is_absorbed, absorbed + count);
+    count += hn::CountTrue(d, is_absorbed);
+  }
+  return count;
+}
+
+// GCC would take a plain minimum through a vector register, which makes each wait longer for the
+// last.
+HWY_INLINE uint32_t least_of(uint32_t a, uint32_t b) {
+  asm("" : "+r"(a), "+r"(b));
+  return a < b ? a : b;
+}
+
+void add_up_patches(UnitedNodes& nodes) {
+  const size_t count = list_absorbed(nodes);
   uint32_t* const first = nodes.first.data();
   uint32_t* const cells = nodes.cells.data();
   uint32_t* const half_faces = nodes.half_faces.data();
   uint32_t* const half_upright_faces = nodes.half_upright_faces.data();
   uint32_t* const parent = nodes.parent.data();
   const uint32_t* const absorbed = nodes.absorbed.data();
-  for (size_t i = absorbed_count; i-- > 0;) {
+
+  // A node's parent comes before it, and so is a root or has just been pointed at one.
+  for (size_t i = 0; i < count; ++i) parent[absorbed[i]] = parent[parent[absorbed[i]]];
+  for (size_t i = 0; i < count; ++i) {
     const uint32_t node = absorbed[i];
-    const uint32_t root = parent[node] = parent[parent[node]];
-    first[root] = std::min(first[root], first[node]);
-    cells[root] += cells[node];
+    const uint32_t root = parent[node];
+    first[root] = least_of(first[root], first[node]);
+    cells[root] += std::exchange(cells[node], 0);
     half_faces[root] += half_faces[node];
     half_upright_faces[root] += half_upright_faces[node];
-    cells[node] = 0;
   }
 }
 
@@ -139,16 +198,19 @@ bool are_possible(const UnitedNodes& nodes) {
 
 bool unite_on_target(const LoadedGraph& graph, Code code, UnitedNodes& nodes) {
   if (!expand_nodes(graph, code, nodes)) return false;
-  size_t absorbed_count = 0;
   for (const bool stars : {true, false}) {
     for (const LinkGroup& group : graph.links) {
       if (graph.code_of_class[group.low] != code || stars != (group.low == group.high)) continue;
       if (!expand_links(graph, group, nodes)) return false;
-      make_room(nodes.absorbed, absorbed_count + group.links + 1);
-      absorbed_count = (stars ? adopt_stars : follow_links)(group, absorbed_count, nodes);
+      if (stars) {
+        adopt_stars(group, nodes);
+      } else {
+        heal_faces(group, nodes);
+        follow_links(group, nodes);
+      }
     }
   }
-  add_up_patches(absorbed_count, nodes);
+  add_up_patches(nodes);
   return are_possible(nodes);
 }
 

@@ -17,7 +17,7 @@ struct UnitedNodes {
   std::vector<uint32_t> half_faces;
   std::vector<uint32_t> half_upright_faces;
 
-  std::vector<uint32_t> parent;
+  std::vector<uint32_t> parent;    // Never after the node itself.
   std::vector<uint32_t> absorbed;  // The nodes that are not roots.
   std::array<std::vector<uint32_t>, 4> link_columns;
 
