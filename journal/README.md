@@ -8,6 +8,7 @@ their numbers, the choice, and what we got wrong on the way.
 | [The cell kernel](kernel.md) | Runs, vector compares, and no branch on the cells. |
 | [The stored form](stored-form.md) | Cells, runs, or a graph of touching patches. |
 | [The merge](merge-topology.md) | A tree, a distributed union-find, or one gatherer. |
+| [One machine's threads](threads.md) | What 32 cores can give, and where `run` lost the rest. |
 | [Exact sums](exact-sums.md) | Metrics whose last bit depends on no order and no processor. |
 | [Reading rasters](reading-rasters.md) | Where GDAL is trusted, and where it is not. |
 | [Synthetic landscapes](synthetic-landscapes.md) | Maps of any size that are as ragged as real ones. |

@@ -1,10 +1,10 @@
 # The cell kernel
 
 `src/label/scan.cpp` labels every file that `run` reads directly, every pack that a window cuts
-through, and every pack once at import. All figures are from one core of a 32-core Xeon VM (with
-AVX-512) that was shared and heavily loaded, so contestants took turns and we counted CPU time. Trust
-the ratios. Speeds are million cells a second. Ecuador is typical land, with 12 cells in a run; Rhode
-Island is dense, with 5; São Tomé is sparse, with 114.
+through, and every pack once at import. Until the section on the second scan, all figures are from one
+core of a 32-core Xeon VM (with AVX-512) that was shared and heavily loaded, so contestants took turns
+and we counted CPU time. Trust the ratios. Speeds are million cells a second. Ecuador is typical land,
+with 12 cells in a run; Rhode Island is dense, with 5; São Tomé is sparse, with 114.
 
 ## Why runs
 
@@ -95,5 +95,48 @@ free**. On the single file the aim is **missed**, at 2.2 to 4.2 times: two third
 [starting up, chiefly GDAL](reading-rasters.md), which no kernel can help. Eight-way is within 2% from a GeoTIFF,
 and within 13% from an imported map.
 
-What remains of the scan is about 11 ns for each run, spread over three short loops. The larger gain
+What remained of the scan was about 11 ns for each run, spread over three short loops. The larger gain
 lay in [not labeling cells for each job at all](stored-form.md).
+
+## A second scan: lists instead of loops that do everything
+
+The aim of 7 times was still missed on a quiet machine, at 5.9 to 6.1. The scan was 42% of the process,
+inflating 20%, loading libraries 9%, and making and tallying a 72-byte record for each patch 10%.
+
+Counting instructions showed about 100 for each run. Free of branches, each loop did every kind of
+work for every item: it wrote a contact for each edge, and began a label for each run, though few runs
+need one. Now masks sort a row's segments into lists, 64 at a time, and each list has a loop of its own
+with no idle work (`label/segments-inl.h`). One addition, whose carry runs along the mask, finds the
+runs without a contact and the contacts that are not a run's first.
+
+The scan alone, in million cells a second, best of 7 for each tile. On one core of a quiet AMD EPYC VM
+(Zen 3, AVX2), the median of three turns:
+
+| | Ecuador, 4 | Ecuador, 8 | Rhode I., 4 | Rhode I., 8 | São Tomé, 4 | São Tomé, 8 |
+|---|---|---|---|---|---|---|
+| The first scan | 1,026 | 951 | 580 | 510 | 4,263 | 3,622 |
+| Lists, with bytes fetched one by one (5023e40) | 1,080 | 1,014 | 660 | 590 | 4,247 | 4,179 |
+| Bytes picked by shuffles, and runs found among the segments (5889b55) | 1,220 | 1,203 | 814 | 715 | 4,664 | 4,574 |
+| that, adding contacts to their labels in a second loop | 1,030 | 1,134 | 763 | 668 | 4,510 | 4,358 |
+| **Contacts added together with the run's cells** (8ee7142) | **1,355** | **1,196** | **858** | **733** | **4,730** | **4,620** |
+| that, never skipping a word without a cut | 1,254 | 1,200 | 784 | 668 | 2,484 | 2,456 |
+| that, prefetching two rows ahead | 1,310 | 1,213 | 825 | 720 | 4,726 | 4,617 |
+| that, counting upright edges in a loop of their own | 1,165 | 1,106 | 789 | 692 | 4,595 | 4,488 |
+
+The second row is from an earlier session, in which the first scan did 981 and 949. The first column
+runs first, and varied by up to 30% between turns; most others by under 5%. The gain of the row in
+bold over the third is 5% on Rhode Island 4-way, and elsewhere near the noise.
+
+- **We tuned on the wrong processor.** On the shared Xeon, with AVX-512 VBMI2, the lists alone took
+  Ecuador from 1,100 to 2,100 at best, and the whole process from 0.41 to 0.32 s. We took the aim for met. The
+  machine that the aim is measured on has only AVX2, and gained 7%: there, fetching each segment's
+  bytes and listing set bits ate what the loops had saved. So the vectors' width now does matter.
+- **A tile's enclosed patches go to the tally as columns**, as a graph's do, and only those on a rim
+  become records.
+- Renumbering a palette searched it once for each of its 256 bytes, which was 0.8% of the process.
+
+On the EPYC, what is left from a GeoTIFF is the scan 40%, libdeflate 22%, loading libraries 12%, and PROJ's
+database 3%. Two savings at the start were measured in a toy program and not taken. Loading libcurl on
+first use would save 7 ms, or 2%, for a second set of hand-loaded functions. Loading GDAL with
+`RTLD_DEEPBIND` would save 13 ms, but lets a library bind to another `malloc` than ours. Highway's library
+spends 3 to 5 ms of every start timing the clock, and Debian has no static one to leave that out of.
