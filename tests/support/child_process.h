@@ -46,6 +46,14 @@ class ChildProcess {
   [[nodiscard]] pid_t pid() const { return pid_; }
   void signal(int number) const { kill(pid_, number); }
 
+  // Returns once every thread has stopped. On a busy machine, some run on well after the signal.
+  void freeze() const {
+    signal(SIGSTOP);
+    siginfo_t change{};
+    TEMP_FAILURE_RETRY(waitid(P_PID, pid_, &change, WSTOPPED | WEXITED | WNOWAIT));
+    CHECK(change.si_code == CLD_STOPPED, "process {} ended before it could be frozen", pid_);
+  }
+
   // The next line of its output; empty at the end.
   [[nodiscard]] std::string read_line() const {
     std::string line;

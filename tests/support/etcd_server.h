@@ -25,7 +25,7 @@ class EtcdServer {
     while (!gateway().reach_quorum()) std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
   void kill() { process_.reset(); }
-  void freeze() { process_->signal(SIGSTOP); }
+  void freeze() { process_->freeze(); }
   void thaw() { process_->signal(SIGCONT); }
 
   [[nodiscard]] EtcdGateway gateway() const { return {url_, {}}; }

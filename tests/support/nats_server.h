@@ -33,7 +33,7 @@ class NatsServer {
                                               folder_.path() / "nats.log"});
   }
   void kill() { process_.reset(); }
-  void freeze() { process_->signal(SIGSTOP); }
+  void freeze() { process_->freeze(); }
   void thaw() { process_->signal(SIGCONT); }
 
   [[nodiscard]] pid_t pid() const { return process_->pid(); }

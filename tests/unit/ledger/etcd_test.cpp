@@ -75,7 +75,9 @@ TEST_F(EtcdTest, AnUnansweredWriteIsNotSentAgain) {
   EtcdServer spare;
   Etcd two({server.gateway(), spare.gateway()}, 0);
   server.freeze();
-  EXPECT_EQ(two.transact({.puts = {{"a", "x"}}}).error().problem, Problem::unavailable);
+  const auto answer = two.transact({.puts = {{"a", "x"}}});
+  ASSERT_FALSE(answer.has_value());
+  EXPECT_EQ(answer.error().problem, Problem::unavailable);
   EXPECT_EQ(two.get("a").value(), std::nullopt);
 }
 
