@@ -7,6 +7,8 @@ their numbers, the choice, and what we got wrong on the way.
 |---|---|
 | [The cell kernel](kernel.md) | Runs, vector compares, and no branch on the cells. |
 | [The stored form](stored-form.md) | Cells, runs, or a graph of touching patches. |
+| [The census from graphs](graph-census.md) | Exact sums in vectors, and links that do not wait for each other. |
+| [The patch table](patch-table.md) | Columns of packed bits, straight from the graphs. |
 | [The merge](merge-topology.md) | A tree, a distributed union-find, or one gatherer. |
 | [One machine's threads](threads.md) | What 32 cores can give, and where `run` lost the rest. |
 | [Exact sums](exact-sums.md) | Metrics whose last bit depends on no order and no processor. |

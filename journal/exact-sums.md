@@ -57,6 +57,7 @@ cells are conserved failed the job, and no number came out.
 A wrong guess: since a graph's patches are sorted by size, long stretches hit one counter, and I
 expected that chain of additions to be the bottleneck. Counting the commonest bin with vectors
 changed nothing (4-way jobs: 117 against 116 ms, 106 against 107, on a quiet EPYC core), so it went.
+It came back later, [with other changes to that loop](graph-census.md).
 
 ## How it is checked
 
