@@ -1,1 +1,1 @@
-add_layer(merge grid)
+add_layer(merge grid PkgConfig::zstd)

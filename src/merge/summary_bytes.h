@@ -21,6 +21,7 @@ void write(Writer& out, const Rect& rect);
 void write(Writer& out, const Patch& patch, const Rect& within);
 [[nodiscard]] Patch read_patch(Reader& in, const Rect& within);
 
+// Requires: its open patches are numbered as close_enclosed_patches leaves them.
 void write(Writer& out, const Summary& summary);
 
 // If `in` is still ok afterwards, the summary is safe to merge: its rims have the right lengths

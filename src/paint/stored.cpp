@@ -8,7 +8,7 @@ namespace {
 
 constexpr FormatTag index_tag = "PClab002";
 constexpr FormatTag piece_tag = "PClap001";
-constexpr FormatTag summaries_tag = "PClas001";
+constexpr FormatTag summaries_tag = "PClas002";
 constexpr FormatTag rim_tag = "PClar001";
 
 // Small blocks are for tests on small maps, so this is only a guard against a lie.

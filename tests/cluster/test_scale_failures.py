@@ -142,14 +142,14 @@ def test_an_ocean_over_200_000_tiles_is_one_patch_and_summaries_stay_small(new_c
 
 def test_a_summary_larger_than_a_nats_message_gets_through(new_cluster):
     # Two leaves side by side, and a window that keeps only the strip along their long seam.
-    cluster = new_cluster("--set", "grain_side=100000", workers=6)
-    cluster.run("synth", "--name", "board", "--size", "100016x100000", "--preset", "checkerboard")
-    job = cluster.submit({"raster": "board", "connectivity": 4, "window": [99984, 0, 32, 100000]})
+    cluster = new_cluster("--set", "grain_side=140000", workers=6)
+    cluster.run("synth", "--name", "board", "--size", "140016x140000", "--preset", "checkerboard")
+    job = cluster.submit({"raster": "board", "connectivity": 4, "window": [139984, 0, 32, 140000]})
     assert cluster.wait(job)["state"] == "done"
     result = cluster.request("GET", f"/v1/jobs/{job}/result").json()
     assert result["run"]["largest_summary_bytes"] > 1 << 20
-    assert result["landscape"]["patches"] == 32 * 100000
-    assert result["landscape"]["faces"] == 4 * 32 * 100000
+    assert result["landscape"]["patches"] == 32 * 140000
+    assert result["landscape"]["faces"] == 4 * 32 * 140000
 
 
 def test_a_frozen_workers_task_runs_elsewhere_and_its_waking_changes_nothing(land):
