@@ -16,6 +16,7 @@ static_assert(max_tile_side == 1 << batch_side_bits);
 
 // A quarter of a whole pack's cells. Built-up land has a fifth.
 constexpr uint64_t max_runs = max_graph_nodes - max_tile_side;
+constexpr uint64_t always_worthwhile_runs = 1 << 18;
 
 // Misses at most one run in each row.
 uint64_t count_runs(const Cells& cells) {
@@ -204,7 +205,9 @@ class GraphBuilder {
 }  // namespace
 
 std::optional<EncodedGraph> build_graph(const Cells& cells, const Ground* ground) {
-  if (count_runs(cells) > max_runs) return std::nullopt;
+  // A narrow pack at the map's edge is noise at the same density as a whole one.
+  const uint64_t worthwhile_runs = std::max(always_worthwhile_runs, cells.rect().cell_count() / 4);
+  if (count_runs(cells) > std::min(max_runs, worthwhile_runs)) return std::nullopt;
   return GraphBuilder(cells, ground).encode_all();
 }
 
