@@ -34,6 +34,7 @@ their numbers, the choice, and what we got wrong on the way.
 | Further questions | |
 |---|---|
 | [Regions](regions.md) | Polygons as landscapes of their own. |
+| [Chips](chips.md) | Small graphs for the inside of a region, and why districts still miss their target. |
 | [True areas and core areas](true-areas-and-cores.md) | More sums for each patch. |
 | [The labelled map](labelled-map.md) | The pass back down the tree. |
 | [Drawing the map](drawing-the-map.md) | 120 billion cells in a browser. |

@@ -39,7 +39,8 @@ rectangle, so those are handed down the tree too.
 pack sixteen million, so no district holds a whole pack, and a graph does not know where its nodes lie.
 In a profile of the districts, zstd takes 24% and the scan 32%: those two alone are fourteen plain
 censuses from graphs. Computing the masks takes 0.8%, and copying and clearing memory 8%. Getting near
-three would take graphs of blocks of 64 cells or so, for the inside of each district. That was not tried.
+three would take graphs of blocks of 64 cells or so, for the inside of each district. That came later:
+see [chips](chips.md). The figures on this page are from before them.
 
 I expected the report to matter, with 70 metrics for each class of each district. Asking for four saved
 only 0.36 s. Its size does matter: 31 MB for the districts, and so about a gigabyte for the plots. Hence
