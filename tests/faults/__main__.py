@@ -55,7 +55,7 @@ def load(args):
             clients.use_map(name, {"file": str(Path(path).resolve())})
         for text in args.synth or ([] if args.map else SMALL_MAPS):
             clients.import_map(synth_source(text, args.seed))
-        clients.start(args.analysts, args.pause)
+        clients.start(args.analysts, args.pause, args.sweeps)
         print("The load has begun.", flush=True)
         stop.wait(args.seconds)
         clients.finish(args.patience)
@@ -114,6 +114,8 @@ def _parser():
                            patience=(120.0, "seconds for pending jobs to end afterwards"))
     command.add_argument("history", help="a new file")
     command.add_argument("--synth", action="append", metavar="PRESET:COLSxROWS[:SEED][:degrees]")
+    command.add_argument("--sweeps", action="store_true",
+                         help="add volleys of jobs from graphs and chips, on the first map")
     command.add_argument("--map", action="append", default=[], metavar="NAME=LOCAL_COPY")
     _add_command(commands, check).add_argument("history", nargs="+")
     _add_command(commands, inside).add_argument("folder", type=_absolute)

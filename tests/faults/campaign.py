@@ -11,7 +11,7 @@ from faults.rig.episode import FAULTS
 from faults.rig.injector import COMBINATIONS, LONG_OUTAGE
 from faults.trial import SHAPES, run_trial
 
-ROTATION = ("plain", "s3", "wide", "clocks", "packs")
+ROTATION = ("plain", "s3", "wide", "clocks", "packs", "s3-packs")
 EPISODES = 36
 ON_A_THOUSAND = ["kill-busy-workers", "freeze-busy-workers", "kill-10%-of-workers",
                  "freeze-10%-of-workers", "kill-70%-of-workers", "freeze-70%-of-workers",
@@ -19,12 +19,16 @@ ON_A_THOUSAND = ["kill-busy-workers", "freeze-busy-workers", "kill-10%-of-worker
                  "kill-nats-server", "freeze-nats-server", "isolate-driver-with-workers",
                  "isolate-workers", "one-way-packets", "packet-loss", "cache-bit-flips", "old-disk",
                  "two-at-once", "kill-everything"]
+ON_A_THOUSAND_WITH_CACHES = ["cache-bit-flips", "cache-truncation", "kill-warm-workers",
+                             "freeze-warm-workers", "full-worker-disks", "kill-each-driver",
+                             "kill-70%-of-workers", "store-503", "store-down", "kill-nats-server"]
+OWN_NEEDS = ("s3", "clocks", "caches")
 
 
 def draw_kinds(shape, count, random):
     """A fifth are combinations, and a shape's own faults come more often than the rest."""
     kinds = SHAPES[shape].kinds()
-    own = [kind for kind in kinds if kind in FAULTS and FAULTS[kind].needs in ("s3", "clocks")]
+    own = [kind for kind in kinds if kind in FAULTS and FAULTS[kind].needs in OWN_NEEDS]
     drawn = list(itertools.islice(itertools.cycle(own), count // 3))
     drawn += random.choices(list(COMBINATIONS), k=count // 5) + [LONG_OUTAGE] * (count // 30)
     rest = [kind for kind in kinds if kind in FAULTS and kind not in own]
@@ -49,6 +53,8 @@ class Campaign:
         if thousand:
             # Alone, since it takes a third of the usual process ids.
             self._trial("thousand", "thousand", ON_A_THOUSAND, self._seed, self._large)
+            self._trial("thousand-packs", "thousand-packs", ON_A_THOUSAND_WITH_CACHES, self._seed,
+                        self._large)
         text = report(self._small)
         if self._large:
             text += "\n\nOn 1,000 workers:\n\n" + report(self._large)

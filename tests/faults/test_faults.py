@@ -27,6 +27,9 @@ STORIES = {
                         "cache-truncation", "full-worker-disks", "kill-driver"]),
     "s3": ("s3", ["store-503", "store-down", "store-slow", "store-503-after-acting", "store-cut",
                   "store-silent"]),
+    "caches": ("s3-packs", ["freeze-warm-workers", "cache-bit-flips", "kill-each-driver",
+                            "kill-warm-workers", "freeze-each-driver", "store-cut"]),
+    "chips": ("packs", ["stored-chips-bit-flips", "stored-chips-truncation"]),
 }
 
 

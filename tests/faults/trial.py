@@ -29,6 +29,7 @@ class Shape:
     fan_in: int = 4
     s3: bool = False
     clocks: bool = False
+    sweeps: bool = False
     maps: tuple = SMALL_MAPS
 
     @property
@@ -42,14 +43,21 @@ class Shape:
         """The faults that make sense on a cluster of this shape."""
         absent = {"folder", "store disk"} if self.s3 else {"s3"}
         absent |= set() if self.clocks else {"clocks"}
+        absent |= {"chips"} if self.grain_side or self.s3 else set()
+        absent |= {"caches"} if self.grain_side or not self.s3 else set()
         return [kind for kind in KINDS if kind not in FAULTS or FAULTS[kind].needs not in absent]
 
 
+PACKED_MAPS = ("continent:12400x8300", *SMALL_MAPS[1:])
 SHAPES = {"plain": Shape(), "wide": Shape(workers=24, grain_side=128, fan_in=8),
           "s3": Shape(s3=True), "clocks": Shape(clocks=True),
           # Whole packs, as in production: only these are counted from their stored graphs.
-          "packs": Shape(grain_side=0, maps=("continent:12400x8300", *SMALL_MAPS[1:])),
-          "thousand": Shape(workers=1000, grain_side=48, fan_in=16, pause_seconds=1.0)}
+          "packs": Shape(grain_side=0, maps=PACKED_MAPS),
+          # With S3 too, workers fetch ahead and pass leaves to those that have them.
+          "s3-packs": Shape(grain_side=0, maps=PACKED_MAPS, s3=True, sweeps=True),
+          "thousand": Shape(workers=1000, grain_side=48, fan_in=16, pause_seconds=1.0),
+          "thousand-packs": Shape(workers=1000, grain_side=0, fan_in=16, pause_seconds=1.0,
+                                  maps=PACKED_MAPS, s3=True, sweeps=True)}
 
 
 def run_trial(program, folder, shape, kinds, seed):
@@ -90,7 +98,7 @@ def _run_load(rig, shape, kinds, seed, recorder, reference):
     for text in shape.maps:
         load.import_map(synth_source(text, seed))
     load.ask_for_everything()
-    load.start(shape.analysts, shape.pause_seconds)
+    load.start(shape.analysts, shape.pause_seconds, shape.sweeps)
     try:
         Injector(rig, load, Random(seed)).run(kinds)
     except Stalled:

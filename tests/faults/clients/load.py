@@ -10,6 +10,7 @@ from random import Random
 from faults.clients.analyst import Analyst
 from faults.clients.client import Client, OutOfTime
 from faults.clients.questions import Map
+from faults.clients.sweeper import Sweeper
 from faults.history import now
 
 USERS = ("ana", "ben", "cho", "dee", "flood", "curator", "aim")
@@ -62,12 +63,16 @@ class Load:
         for known in self.maps:
             analyst.download(analyst.wait(analyst.submit({"raster": known.name})))
 
-    def start(self, analysts, pause_seconds):
+    def start(self, analysts, pause_seconds, sweeps=False):
         habits = [(self._ask, self.analyst(USERS[n % 7 // 2]), pause_seconds * (1 + n % 3))
                   for n in range(analysts)]
         habits += [(self._flood, self.analyst("flood"), pause_seconds * 30),
                    (self._curate, self.analyst("curator"), pause_seconds * 2),
                    (self._administer, self._admin, pause_seconds * 8)]
+        if sweeps:
+            sweeper = Sweeper(self.maps[0], f"strip-{self._run}", self._random)
+            habits += [(sweeper.sweep, self.analyst("dee"), pause_seconds),
+                       (sweeper.renew, self.analyst("curator"), pause_seconds * 2)]
         self._pool = ThreadPoolExecutor(len(habits))
         self._clients = [self._pool.submit(self._repeat, *habit) for habit in habits]
 

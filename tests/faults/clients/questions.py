@@ -42,7 +42,7 @@ class Map:
             if random.random() < 0.2:
                 question["edge_depth"] = random.choice([1, 1, 2, 5])
             if random.random() < 0.25:
-                question.update(_regions(random, *self.size))
+                question.update(regions_question(random, *self.size))
             self.questions.append(question)
         return self
 
@@ -62,7 +62,7 @@ class Map:
         return request
 
 
-def _regions(random, cols, rows):
+def regions_question(random, cols, rows):
     """A grid, or triangles that overlap and share names, on and off a synthetic map."""
     if random.random() < 0.3:
         return {"grid": max(cols, rows) // random.randint(2, 4) + 1}

@@ -6,7 +6,7 @@ import signal
 import time
 
 from faults.rig.episode import ALONE, fault
-from faults.rig.process_faults import kill
+from faults.rig.process_faults import freeze, kill
 
 
 def _fill(episode, name):
@@ -29,6 +29,24 @@ def _empty_caches(episode, version=""):
 def leave_no_room_for_caches(episode):
     _empty_caches(episode)
     _fill(episode, "workers")
+
+
+def _register_loss_of_warm_workers(verb, harm):
+    @fault(f"{verb}-warm-workers", needs="caches", survivable=True, drawn=False)
+    def strike_those_who_take_the_leaves(episode):
+        """Half lose their caches and so pass leaves on, to others who are struck meanwhile."""
+        cold = episode.share_of_workers(0.5)
+        for file in (file for node in cold for file in node.dir.glob("cache/*")):
+            file.unlink(missing_ok=True)
+        for _ in range(3):
+            episode.analyst.submit_and_forget({"raster": episode.job["raster"]})
+        time.sleep(episode.random.uniform(0, 0.02))
+        warm = [node for node in episode.cluster.workers if node not in cold]
+        harm(episode, episode.random.sample(warm, episode.random.randint(1, len(warm))))
+
+
+_register_loss_of_warm_workers("kill", kill)
+_register_loss_of_warm_workers("freeze", freeze)
 
 
 @fault("full-control-disk", needs="disks", survivable=True, group="ledger")
@@ -92,6 +110,13 @@ def _register_damage(name, spoil):
         _empty_caches(episode, episode.job["version"])
         # The target, which has a tile size, reads no graph.
         episode.analyst.submit_and_forget({"raster": episode.job["raster"]})
+
+    @fault(f"stored-chips-{name}", needs="chips", survivable=True, drawn=False)
+    def damage_what_regions_read(episode):
+        version = episode.job["version"]
+        _damage_store(episode, (episode.rig.store / "maps" / version).rglob("*.chips"), spoil)
+        _empty_caches(episode, version)
+        episode.analyst.submit_and_forget({"raster": episode.job["raster"], "grid": 3000})
 
     @fault(f"stored-results-{name}", needs="folder", group="store")
     def damage_earlier_results(episode):

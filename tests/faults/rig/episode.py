@@ -46,6 +46,7 @@ class Fault:
     needs: str = None  # A part of the rig.
     survivable: bool = False  # The documents promise that jobs end while it lasts.
     group: str = None  # Two faults of one group are never combined.
+    drawn: bool = True  # For combinations. One more that is drawn changes what every seed gives.
 
 
 FAULTS = {}

@@ -50,7 +50,8 @@ class Injector:
         if kind in FAULTS:
             return {kind: FAULTS[kind]}
         by_group = {}
-        names = self._random.sample(list(FAULTS), len(FAULTS))
+        names = [name for name in FAULTS if FAULTS[name].drawn]
+        names = self._random.sample(names, len(names))
         # Few trials have an S3 store, so make use of it.
         names.sort(key=lambda name: FAULTS[name].needs != "s3")
         for name in names:

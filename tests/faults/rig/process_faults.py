@@ -10,6 +10,7 @@ from faults.history import now
 from faults.rig.episode import fault
 
 SECONDS_TO_LEAVE = 60
+SECONDS_TO_TAKE_OVER = 10
 
 
 def kill(episode, nodes):
@@ -87,6 +88,42 @@ def wake_a_driver_whose_job_is_over(episode):
     for node, control in enumerate(episode.cluster.controls):
         if control is not episode.driver:
             episode.analyst.call("POST", f"/v1/jobs/{episode.job['id']}/cancel", node=node)
+
+
+def _next_driver(episode, last):
+    """None if the target has ended, or nobody is seen to take it over."""
+    others = [number for number, node in enumerate(episode.cluster.controls) if node is not last]
+    deadline = now() + SECONDS_TO_TAKE_OVER
+    while now() < deadline:
+        job = episode.analyst.call("GET", f"/v1/jobs/{episode.job['id']}?wait=0.02",
+                                   node=episode.random.choice(others)).get("answer", {})
+        if "ended" in job:
+            return None
+        for number in others:
+            if episode.cluster.controls[number].name == job.get("driver"):
+                return episode.cluster.controls[number]
+        time.sleep(0.01)
+    return None
+
+
+def _register_pursuit(verb, harm):
+    @fault(f"{verb}-each-driver", drawn=False)
+    def strike_whoever_takes_the_job(episode):
+        """Two crashes fail a job. These are no crashes, so any number of them must not."""
+        driver = episode.driver
+        for _ in range(4):
+            harm(episode, [driver])
+            episode.struck = episode.struck or now()
+            heir = _next_driver(episode, driver)
+            driver.signal(signal.SIGCONT)
+            episode.cluster.start([driver])
+            if not heir:
+                return
+            driver = heir
+
+
+_register_pursuit("kill", kill)
+_register_pursuit("freeze", freeze)
 
 
 @fault("stutter")

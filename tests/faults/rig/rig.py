@@ -11,7 +11,8 @@ from support.s3_server import S3Server
 
 WHY_MISSING = {"network": "root, namespaces and nftables", "delay": "root, iptables and NFQUEUE",
                "disks": "root and a mount namespace", "clocks": "root and libfaketime",
-               "store disk": "root and a mount namespace", "s3": "Ceph's radosgw"}
+               "store disk": "root and a mount namespace", "s3": "Ceph's radosgw",
+               "chips": "whole packs in a folder", "caches": "whole packs and Ceph's radosgw"}
 
 
 class Rig(contextlib.ExitStack):
@@ -32,6 +33,8 @@ class Rig(contextlib.ExitStack):
         self.cluster = Cluster(self._program, self.folder / "cluster", self._shape.workers,
                                options + self._prepare_store(), self._launcher)
         self.callback(self.cluster.kill, self.cluster.nodes)
+        if self._shape.grain_side == 0:
+            self.has.add("chips" if "folder" in self.has else "caches")
         if self._isolated:
             self._prepare_isolated_parts()
         self.cluster.start(self.cluster.nodes)
