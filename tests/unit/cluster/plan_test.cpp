@@ -56,6 +56,15 @@ RC_GTEST_PROP(Plan, LeavesCoverAnyWindowOnceAndKeepTheirPools, ()) {
   const auto of_pool = pairs_of_pool(pool_for(leaf, settings), territory, settings);
   RC_ASSERT(std::ranges::count_if(of_pool,
                                   [&](const Rect& pair) { return pair.contains(leaf.rect); }) == 1);
+
+  // A pair that is too large would contain its leaf as well.
+  uint64_t cells = 0;
+  for (uint32_t pool = 0; pool < settings.pools; ++pool) {
+    for (const Rect& pair : pairs_of_pool(pool, territory, settings)) {
+      cells += intersect(pair, territory.bounds).cell_count();
+    }
+  }
+  RC_ASSERT(cells == static_cast<uint64_t>(territory.bounds.cell_count()));
 }
 
 TEST(Plan, OnlyTheLeavesOfEmptyPoolsMoveAndTheySpreadOut) {
@@ -67,6 +76,18 @@ TEST(Plan, OnlyTheLeavesOfEmptyPoolsMoveAndTheySpreadOut) {
     ++leaves[pool];
   }
   EXPECT_EQ(leaves, (std::map<uint32_t, int>{{1, 10}, {3, 10}, {4, 10}}));
+}
+
+TEST(Plan, AlsoWhenPairsAreSplitOnlyTheLeavesOfEmptyPoolsMoveAndTheySpreadOut) {
+  const PlanSettings settings{.pools = 5, .empty_pools = {0, 2}};
+  std::map<uint32_t, int> leaves;
+  for (uint32_t leaf = 0; leaf < 60; ++leaf) {
+    const uint32_t home = pool_for({.first_leaf = leaf}, {.pools = 5});
+    const uint32_t pool = pool_for({.first_leaf = leaf}, settings);
+    EXPECT_TRUE(pool == home || home == 0 || home == 2);
+    ++leaves[pool];
+  }
+  EXPECT_EQ(leaves, (std::map<uint32_t, int>{{1, 20}, {3, 20}, {4, 20}}));
 }
 
 TEST(Plan, PoolsGetEqualWorkThoughCitiesCostFiftyTimesMore) {
