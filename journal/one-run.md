@@ -25,3 +25,25 @@ That failed in 1 of 8 runs beside 24 busy loops. The log showed that the crawler
 end, where it should have had 4: the test itself had been late with its second signal. With a
 real-time priority for those 4 ms, 64 of 64 runs passed beside 40 busy loops. Without the right to that
 priority, the test can still fail in this way on a busy machine.
+
+## On a fresh Debian
+
+A clone in a minimal Debian 12 made with debootstrap, as a user with `sudo`, with no real maps beside it: ten
+jobs under `nice`, on a busy 32-core Xeon VM. `./dev demo` passed each time, in 180 s with its packages.
+`./dev test` did not pass until the fourth run, each after a fix:
+
+| Commit | What happened |
+|---|---|
+| 7081919 | It hung, in the test that interrupts an import. A script's background job ignores SIGINT, and so do all its children. The suite now restores it (a21bd98, "tests: hear SIGINT even when …"). I had taken it for a deadlock. |
+| 70c1335 | Clang 14 refused a line that GCC accepts, in the last stage. |
+| b7ea3d3 | A frozen etcd answered a write. The second server did not hold it, so the client had not sent it again: the freeze was late. Just after SIGSTOP some thread had yet to stop in 654 of 1,000 tries, and after `waitid` in none (faaa765, "tests: a freeze waits until the server has stopped"). |
+| faaa765 | All 11 stages passed, in 562 s with the packages installed and the compiler's cache warm. |
+
+It skips 22 tests: 19 want the real maps, and three leave out the faults that need root.
+
+Typing out the documents' commands found that nothing put the program on the `PATH`, that Debian refuses
+`pip install`, and that two examples used a map that nobody had imported. Not typed: the systemd steps, the
+long campaign, a million seeds, and `pip` with its own index.
+
+`./dev plant` on b7ea3d3 caught all six bugs, but the part counted twice in only 1 of 2,000 seeds, where it
+had been 76. That check has become weak, and I did not find out why.
