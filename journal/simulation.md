@@ -85,6 +85,10 @@ The first two never became wrong numbers: the system's own checks of each part's
 them, so the job fails, and the judge objects that it had no right to. A missed corner conserves
 cells and faces, and only the plain labeler shows it.
 
+Since leads merge their answers as they arrive (3103998), a part counted twice leaves another missing, and
+the merge stops at a `CHECK`. That ends the simulator's whole run, at seed 36, so `./dev plant` now reports one seed
+for that bug. The other five were caught by 934, 231, 2,000, 94 and 88.
+
 ## Fuzzing
 
 Sealing each input anew would pass the outer checksum, but not a graph's sections or the manifest's
