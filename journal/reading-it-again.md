@@ -31,7 +31,8 @@ A job that crashes its control node has [a section of its own](ledger-and-takeov
   of the eight that we tried crashed the program.
 - We expected the new labelers to hide a wrong answer. Random maps, with up to 255 classes, in degrees
   or metres, under random reclasses, windows, grids and polygons, were run from the GeoTIFF, from an
-  import and by `verify`. In 2,340 jobs, every result and every patch table agreed.
+  import and by `verify`. In 5,035 jobs on four commits, the last 1,165 of them on 93fc317, every result
+  and every patch table agreed. That was a throwaway script, and it used no cluster.
 
 ## Left as it is
 
