@@ -135,6 +135,10 @@ bold over the third is 5% on Rhode Island 4-way, and elsewhere near the noise.
   become records.
 - Renumbering a palette searched it once for each of its 256 bytes, which was 0.8% of the process.
 
+The whole process is now 7.05, 6.99 and 7.10 times as fast as scikit-image on the EPYC, where 7081919 was 5.89,
+5.87 and 5.87 in the same session. Eight-way had once seemed 21% slower than four-way, but that compared two
+separate races of five 30 ms runs. In turns, 50 times each, it was 12 to 13% on an imported map, and is now 3 to 4%.
+
 On the EPYC, what is left from a GeoTIFF is the scan 40%, libdeflate 22%, loading libraries 12%, and PROJ's
 database 3%. Two savings at the start were measured in a toy program and not taken. Loading libcurl on
 first use would save 7 ms, or 2%, for a second set of hand-loaded functions. Loading GDAL with
