@@ -1,12 +1,18 @@
 #include "ledger/witness.h"
 
 #include <algorithm>
+#include <atomic>
 #include <cinttypes>
 #include <cstdio>
+#include <future>
+#include <random>
 #include <sstream>
 
 namespace patchcensus {
 namespace {
+
+constexpr size_t names_for_each_remover = 32;
+constexpr size_t most_removers = 8;
 
 std::string text_of(const std::optional<LogPosition>& mark) {
   return mark ? fmt::format("{}.{}", mark->term, mark->index) : "x";
@@ -97,12 +103,34 @@ bool Witness::stands_aside(size_t node) const {
   return contains(names_, aside_name(node));
 }
 
-Result<> Witness::tidy() {
+Result<> Witness::tidy(Duration budget) {
   TRY(refresh());
-  for (const std::string& name : to_remove_) TRY(store_->remove(folder_ + name));
+  TRY(remove_outdated(budget));
   const std::lock_guard lock(mutex_);
-  std::erase_if(names_, [&](const std::string& name) { return contains(to_remove_, name); });
   to_remove_ = outdated_names();
+  return {};
+}
+
+// Every node writes names and every node removes them. One at a time and all in the same order,
+// they would fall ever further behind on a store that is slow.
+Result<> Witness::remove_outdated(Duration budget) {
+  const auto deadline = std::chrono::steady_clock::now() + budget;
+  std::ranges::shuffle(to_remove_, std::mt19937(std::random_device()()));
+  std::atomic<size_t> next = 0;
+  const auto remove_some = [&]() -> Result<> {
+    for (size_t at = next++; at < to_remove_.size() && std::chrono::steady_clock::now() < deadline;
+         at = next++) {
+      TRY(store_->remove(folder_ + to_remove_[at]));
+      const std::lock_guard lock(mutex_);
+      std::erase(names_, to_remove_[at]);
+    }
+    return {};
+  };
+  std::vector<std::future<Result<>>> others(
+      std::min(to_remove_.size() / names_for_each_remover, most_removers - 1));
+  for (auto& other : others) other = std::async(std::launch::async, remove_some);
+  TRY(remove_some());
+  for (auto& other : others) TRY(other.get());
   return {};
 }
 

@@ -17,6 +17,7 @@
 #include <string>
 #include <vector>
 
+#include "base/loop.h"
 #include "ledger/etcd_gateway.h"
 #include "store/store.h"
 
@@ -44,11 +45,12 @@ class Witness {
 
   // Refreshes, and removes the objects that said nothing new at the last call already. The delay
   // keeps a listing by another node from missing both an object and its successor.
-  // Requires: one caller.
-  [[nodiscard]] Result<> tidy();
+  // What it cannot remove within `budget` waits for the next call. Requires: one caller.
+  [[nodiscard]] Result<> tidy(Duration budget = std::chrono::hours(1));
 
  private:
   Result<> put(const std::string& name);
+  Result<> remove_outdated(Duration budget);
   [[nodiscard]] std::string aside_name(size_t node) const;
   [[nodiscard]] std::vector<std::string> outdated_names() const;
 

@@ -137,8 +137,9 @@ void Witnessed::keep_tidy() {
   std::unique_lock lock(mutex_);
   while (!changed_.wait_for(lock, idle_period, [&] { return stopping_; })) {
     lock.unlock();
-    // A failure leaves a few more objects for the next round.
-    std::ignore = witness_.tidy();
+    // A failure leaves a few more objects for the next round. Rounds must stay short, since they
+    // are also how this node learns that the others stand aside.
+    std::ignore = witness_.tidy(/*budget=*/idle_period);
     lock.lock();
   }
 }

@@ -1,6 +1,7 @@
 #include "ledger/witness.h"
 
 #include <gmock/gmock.h>
+#include <thread>
 
 #include "ledger/etcd.h"
 #include "ledger/witnessed.h"
@@ -47,6 +48,45 @@ TEST_F(WitnessTest, TidyingLosesNoMark) {
   EXPECT_EQ(store->list("ledger/").value().size(), 1);
   EXPECT_THAT(marks_for_a_newcomer(),
               ElementsAre(LogPosition{1, 20}, LogPosition{1, 20}, LogPosition{}));
+}
+
+class SlowToRemove final : public Store {
+ public:
+  explicit SlowToRemove(Store& inner) : inner_(inner) {}
+
+  Result<> put(const std::string& key, std::string_view bytes) override {
+    return inner_.put(key, bytes);
+  }
+  Result<std::string> get(const std::string& key) override { return inner_.get(key); }
+  Result<> remove(const std::string& key) override {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    return inner_.remove(key);
+  }
+  Result<std::vector<ObjectInfo>> list(const std::string& folder) override {
+    return inner_.list(folder);
+  }
+  Result<std::vector<std::string>> list_folders(const std::string& folder) override {
+    return inner_.list_folders(folder);
+  }
+
+ private:
+  Store& inner_;
+};
+
+TEST_F(WitnessTest, ABacklogOnASlowStoreDoesNotKeepANodeFromLookingAgain) {
+  for (uint64_t index = 1; index <= 100; ++index)
+    ASSERT_TRUE(ann.record({LogPosition{1, index}, none, none}));
+  Witness survivor(std::make_shared<SlowToRemove>(*store), "cluster", 3);
+  const auto budget = std::chrono::milliseconds(250);
+  ASSERT_TRUE(survivor.tidy(budget));
+  ASSERT_TRUE(survivor.tidy(budget));
+  EXPECT_GE(store->list("ledger/").value().size(), 100 - 8 * 3);
+
+  ASSERT_TRUE(ann.stand_aside(0));
+  ASSERT_TRUE(survivor.tidy(budget));
+  EXPECT_TRUE(survivor.stands_aside(0));
+  ASSERT_TRUE(survivor.tidy());
+  EXPECT_EQ(store->list("ledger/").value().size(), 2);
 }
 
 TEST_F(WitnessTest, ANodeStandsAsideUntilItsMarkRisesOrItStepsBackIn) {
