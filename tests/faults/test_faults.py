@@ -29,6 +29,7 @@ STORIES = {
                   "store-silent"]),
     "caches": ("s3-packs", ["freeze-warm-workers", "cache-bit-flips", "kill-each-driver",
                             "kill-warm-workers", "freeze-each-driver", "store-cut"]),
+    "backlog": ("s3", ["two-empty-disks-and-slow-deletes"]),
     "chips": ("packs", ["stored-chips-bit-flips", "stored-chips-truncation"]),
 }
 

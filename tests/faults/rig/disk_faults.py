@@ -5,7 +5,8 @@ import shutil
 import signal
 import time
 
-from faults.rig.episode import ALONE, fault
+from faults.history import now
+from faults.rig.episode import ALONE, FAULTS, PATIENCE_SECONDS, fault
 from faults.rig.process_faults import freeze, kill
 
 
@@ -196,3 +197,22 @@ def _register_lost_disk(name, old):
 
 _register_lost_disk("empty", old=False)
 _register_lost_disk("old", old=True)
+
+
+@fault("two-empty-disks-and-slow-deletes", needs="s3", drawn=False)
+def lose_disks_while_garbage_piles_up(episode):
+    """The way back leads through the store, and must not wait for it to be tidied."""
+    proxy = episode.rig.proxy
+    proxy.trouble, proxy.share = "no-deletes", 1.0
+    episode.repairs.callback(setattr, proxy, "trouble", None)
+    episode.struck = now()
+    time.sleep(20)
+    proxy.trouble = "slow-deletes"
+    time.sleep(15)  # Until the nodes have begun on the whole pile.
+    episode.leader, episode.term = episode.cluster.ledger_leader()
+    FAULTS["two-empty-disks"].strike(episode)
+    deadline = now() + PATIENCE_SECONDS
+    while (ailment := episode.cluster.ailment()) and now() < deadline:
+        time.sleep(0.1)
+    if ailment:
+        episode.analyst.target.recorder.write("stall", what=f"Behind slow deletes, {ailment}.")

@@ -9,6 +9,9 @@ from faults.clients.analyst import Analyst
 from faults.rig.nodes import Node
 from faults.rig.rig import Rig
 
+# Generous, since the machine may be busy with much else. The waits are measured and reported.
+PATIENCE_SECONDS = 60
+
 
 @dataclass
 class Episode:

@@ -6,10 +6,8 @@ from datetime import datetime
 from faults.history import now
 from faults.report import CALM
 from faults.rig import disk_faults, network_faults, process_faults  # noqa: F401 (they fill FAULTS)
-from faults.rig.episode import ALONE, FAULTS, Episode, Fault
+from faults.rig.episode import ALONE, FAULTS, PATIENCE_SECONDS, Episode, Fault
 
-# Generous, since the machine may be busy with much else. The waits are measured and reported.
-PATIENCE_SECONDS = 60
 TARGET_TILES = 3_000_000
 COMBINATIONS = {"two-at-once": 2, "four-at-once": 4}
 # Two faults, for long enough that retries run out, connections are given up and back-offs grow.

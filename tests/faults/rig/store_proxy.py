@@ -11,7 +11,8 @@ SLOW_DOWN = b"<Error><Code>SlowDown</Code><Message>Reduce your request rate.</Me
 
 
 class StoreProxy(ThreadingHTTPServer):
-    """A `share` of requests meet `trouble`: slow, down, silent, 503, 503-after-acting or cut."""
+    """A `share` of requests meet `trouble`: slow, down, silent, 503, 503-after-acting, cut,
+    slow-deletes or no-deletes."""
 
     request_queue_size = 1024
 
@@ -42,10 +43,12 @@ class _Relay(BaseHTTPRequestHandler):
         trouble = self.server.trouble if random.random() < self.server.share else None
         if trouble == "down" or len(body) < length:
             raise ConnectionAbortedError
-        if trouble == "503":
+        if trouble == "503" or (trouble == "no-deletes" and self.command == "DELETE"):
             return self._answer(503, [("Content-Length", len(SLOW_DOWN))], SLOW_DOWN)
         if trouble == "slow":
             time.sleep(random.uniform(0.2, 1.5))
+        if trouble == "slow-deletes" and self.command == "DELETE":
+            time.sleep(1)
         while trouble == self.server.trouble == "silent":
             time.sleep(0.05)
         self._upstream.request(self.command, self.path, body or None, dict(self.headers))
