@@ -5,8 +5,8 @@ run few real processes. We wanted a check that knows only what a user knows: the
 line and the HTTP API. [docs/promises.md](../docs/promises.md) has the promises and the method.
 
 All times are from a 32-core Xeon VM that was shared with builds, fuzzers and simulations, at load
-averages of up to 400, ours included. The clusters were held to 12 of its cores. Read the waits as
-upper bounds.
+averages of up to 400, ours included. The clusters were held to 12 of its cores, unless we say otherwise.
+Read the waits as upper bounds.
 
 ## Choices
 
@@ -45,6 +45,10 @@ check for jobs missing from the last listing. That is closed.
 | 7ea1131 | 70, on 14 quiet 8-core machines | 2,605 | 75,807 | 0 | 0 | none |
 | 7ea1131 | 2 of 1,000 workers, each alone on 8 cores; **both stalled** | 2 | 113 | 0 | not audited | 2 |
 | df6dd40 | 4, of ten episodes each | 41 | 1,040 | 0 | 0 | none |
+| e168e66 | 27, with whole packs on S3 too; 23 minutes; **one stalled** | 992 | 37,272 | 0 | 0 | 4 |
+| e168e66 | 2 of 1,000 workers, each alone on 8 cores | 19 and 10 | 655 and 483 | 0 | 0 | 3 |
+| fdeca50 | 29; 24 minutes | 1,080 | 40,203 | 0 | 0 | none |
+| fdeca50 | 2 of 1,000 workers, each alone on 8 cores | 19 and 9 | 614 and 658 | 0 | 0 | 3 |
 
 The first run made 374,082 calls. Of its jobs 2,790 were imports, 8,238 had their tables compared, 387
 were taken over, 955 were cancelled, and 107 failed naming an object that had indeed been damaged. Three
@@ -62,8 +66,32 @@ We killed the two stopped clusters in mid-run, so that the others could finish. 
 histories for the missing audit, for 31 jobs last seen pending, and for six results that had not been
 read. It found no wrong answer in them.
 
-After 65b7c65, workers began to drop a dead lead's tasks and spare copies to thin out. In this table only
-the last row has those changes, and it has neither S3 nor 1,000 workers.
+After 65b7c65, workers began to drop a dead lead's tasks and spare copies to thin out. The rows from
+7ea1131 on have those changes.
+
+### The last two runs
+
+They are on e168e66, "journal: the last count of random jobs against verify", and after its stall was
+mended, on fdeca50, "packed: prefetching rests when the store is slow, so that jobs do not queue behind it".
+The small clusters ran 11 or 12 at once on 16 cores, and up to 6 on 8 more once the 1,000 workers had left those.
+The seeds were 5231 and 5232, and then 6317 and 6318, with 5232 again because it had stalled. We added 6318's three
+clusters when we saw that the others would end just short of 1,000 faults.
+
+The harness had not kept up with the system. No cluster had both S3 and whole packs, so no worker ever fetched ahead
+or passed a leaf on. Nothing damaged chips, and nothing struck one job's drivers in turn. All that came
+in 7d8e144, "tests: faults meet caches on S3, chips, and a job that loses driver after driver". The older
+shapes kept their load, and their seeds still draw the same combinations.
+
+On fdeca50 the 29 clusters made 499,234 calls, and each was audited in full. Of their jobs 8,419 had regions and
+7,013 core areas; 9,177 had their tables compared and 3,439 their labelled maps. 163 failed naming an object
+that had been damaged, 8 of them a pack's chips. 649 were taken over, 34 of them three or four times, and none
+was failed for it. On whole packs, 3,426 finished jobs were of the kind that can use graphs or chips, and 1,612 of those
+were in flight during a fault.
+
+On 1,000 workers the targets took 0.9 to 9.2 s. The second trial has S3 and whole packs, so there are caches to
+damage; but its jobs have about ten tasks, so most workers idle. Flipped bits counted there on e168e66, and
+truncation on both commits. On fdeca50 the flips found 87 to 343 files in each of four tries, but took so long
+that the target had ended. In the first trial nothing is cached, and that fault never counts.
 
 ## What it found
 
@@ -84,14 +112,26 @@ the last row has those changes, and it has neither S3 nor 1,000 workers.
    idle workers. No promise broke, but faults in caches found nothing to damage, and a test failed for
    that reason. Such an episode does not count. The short test now damages every cached file, on whole
    packs, after a job on each map. Jobs that read cells still go to the store each time, and on
-   1,000 workers the fault in the caches never counted as a hit.
+   1,000 workers the fault in the caches never counted as a hit. A second trial now has them.
+4. **A slow way back from two lost disks, on S3.** After two control nodes came back empty, a job stayed pending
+   for 69 s, where 60 are allowed. The logs showed that the last good node noticed its peers 50 s after they had
+   stood aside. Another cluster had waited 30 s in the same way, and the 34 s on 65b7c65, which we had let pass, may have
+   been the same. We guessed at a timeout on the store, as the waits looked like multiples of 10 s. But 40 such episodes on a quick
+   store healed within 6.4 s, and the requests showed three nodes deleting the same old marks, one by one. With
+   0.3 s for each delete the wait was 27 s. The node looked at the store again only after deleting its whole backlog.
+
+   It is mended in 0aa10fa, "ledger: a backlog of old marks no longer keeps a node from seeing that the others stand
+   aside". The same episode of the same seed then took 11 s. `./dev test` now piles up marks on purpose
+   (`two-empty-disks-and-slow-deletes`): the node noticed its peers after 58 s on e168e66, which fails, and after 2 s
+   on fdeca50, in one run each. Our first form of that fault only slowed the deletes, and the old code passed it.
+   It is not in the runs above.
 
 **The false alarm.** A control node answered 503 for ever after a partition, and twice a worker fell
 silent. We reported the first as a bug, and reproduced it within nine faults. But it came only in
 trials with clock jumps. libfaketime shifts every absolute `timerfd_settime`, even on the monotonic
 clock, and that is how Asio arms a timer that is already due. Alone, the call failed or never fired.
 With that one call passed through (`true_timers.cpp`), the same binary held through 176 clock jumps
-and partitions. The clock rows below were measured before that.
+and partitions.
 
 We also guessed wrongly that a labelled map would have the same bytes as `verify`'s. They follow the
 tiling, and only the cells are promised.
@@ -122,78 +162,105 @@ Every promise held, and the ledger came back by itself each time. The store neve
 An earlier attempt showed nothing but our own mistake: the control nodes had no GDAL, so they answered
 500 to every job with polygons and failed the labelled maps, saying why.
 
+**Again on fdeca50,** on eight EPYC VMs: the store, three control nodes, three machines of four workers, and the
+clients, with whole packs and `load --sweeps`. In 520 s came 46 faults.
+
+| Fault, from outside the machines | Times |
+|---|--:|
+| Power lost on all three control nodes at once, with unsynced writes dropped | 14 |
+| Power lost on one control node; on one machine of workers, caches and all | 4; 6 |
+| A control node cut off, one way; both ways | 4; 6 |
+| A control node and a third of the workers parted from the rest | 5 |
+| The store cut off | 7 |
+
+Of 10,118 jobs, about nineteen a second, 9,788 were done and 330 cancelled. 3,181 had regions, 22 were taken over, and
+1,940 tables and 604 labelled maps were compared. No answer was wrong, no job was lost, no process ended unasked, and
+no good disk was taken for an old one. The store never lost its power.
+
+The load's own audit did not finish. It reads one job at a time, ten a second on that network, and the machines
+were due back. For the 5,993 results that it had not read, a script made the same calls side by side, with the
+admin's token, whose list held exactly the 10,118 jobs. The judge objects to the joined record only for the missing
+end of the audit, and finds nothing once told that it ended.
+
 ## What each fault cost
 
-From the first run. The extra wait is the target's, over the median unharmed target of the same
-cluster (0.75 s overall), so the `none` row shows the noise. Where the target ended only after the
+From the 29 small clusters on fdeca50, which had under two cores each. The extra wait is the target's, over the median
+unharmed target of the same cluster (1.5 s overall), so the `none` row shows the noise: up to 25 s. Some of
+the worst cases are so close to the limit of a minute that a busier machine could break it. Where the target ended only after the
 repair, the wait is mostly the length that we gave the fault, and the last column is the one to read.
 A negative figure is a job that ended early, cancelled or failed on damage, or just noise.
 
 | Fault | Episodes | Jobs in flight | Extra wait, median (s) | Worst (s) | Ended only after repair | Worst after repair (s) |
 |---|--:|--:|--:|--:|--:|--:|
-| cache-bit-flips | 14 | 213 | 0.17 | 0.51 | 0 | 0.00 |
-| cache-truncation | 18 | 259 | -0.01 | 0.49 | 0 | 0.00 |
-| clock-jump-driver | 53 | 838 | 0.09 | 1.47 | 0 | 0.00 |
-| clock-jump-everywhere | 49 | 842 | 0.08 | 1.19 | 0 | 0.00 |
-| empty-disk | 14 | 182 | 0.25 | 1.56 | 0 | 0.00 |
-| empty-disk-in-blackout | 12 | 128 | 2.28 | 2.99 | 1 | 0.49 |
-| empty-disk-with-laggard | 11 | 228 | 0.56 | 7.18 | 4 | 2.17 |
-| four-at-once | 127 | 1501 | 3.03 | 16.10 | 87 | 3.62 |
-| freeze-10%-of-workers | 15 | 239 | 0.15 | 1.29 | 0 | 0.00 |
-| freeze-70%-of-workers | 16 | 267 | 1.43 | 4.75 | 0 | 0.00 |
-| freeze-all-control-nodes | 14 | 127 | 3.25 | 7.29 | 14 | 1.91 |
-| freeze-all-workers | 15 | 184 | 3.61 | 7.31 | 15 | 2.45 |
-| freeze-busy-workers | 13 | 218 | 0.34 | 1.12 | 0 | 0.00 |
-| freeze-driver | 14 | 187 | 0.90 | 1.64 | 0 | 0.00 |
-| freeze-driver-and-cancel | 11 | 145 | -0.38 | 0.12 | 0 | 0.00 |
-| freeze-driver-process | 16 | 166 | 0.75 | 2.31 | 0 | 0.00 |
-| freeze-etcd-leader | 15 | 164 | 0.13 | 0.65 | 0 | 0.00 |
-| freeze-everything | 17 | 150 | 3.27 | 9.82 | 17 | 5.02 |
-| freeze-leader-node | 11 | 95 | 0.65 | 1.64 | 0 | 0.00 |
-| freeze-nats-server | 14 | 227 | 0.36 | 2.01 | 0 | 0.00 |
-| freeze-two-control-nodes | 17 | 160 | 4.08 | 8.49 | 12 | 2.48 |
-| full-control-disk | 10 | 161 | 0.08 | 1.14 | 0 | 0.00 |
-| full-store | 14 | 168 | 0.56 | 6.10 | 9 | 0.93 |
-| full-worker-disks | 15 | 283 | -0.01 | 0.86 | 0 | 0.00 |
-| isolate-driver | 9 | 123 | 0.85 | 1.54 | 0 | 0.00 |
-| isolate-driver-with-workers | 12 | 144 | 0.97 | 2.25 | 0 | 0.00 |
-| isolate-leader-node | 17 | 177 | 0.58 | 2.05 | 0 | 0.00 |
-| isolate-workers | 14 | 250 | 0.66 | 1.58 | 0 | 0.00 |
-| kill-10%-of-workers | 15 | 253 | 0.12 | 3.08 | 0 | 0.00 |
-| kill-70%-of-workers | 19 | 386 | 1.62 | 6.09 | 0 | 0.00 |
-| kill-all-control-nodes | 16 | 141 | 2.88 | 10.54 | 16 | 6.11 |
-| kill-all-workers | 14 | 170 | 2.36 | 7.92 | 14 | 1.73 |
-| kill-busy-workers | 12 | 198 | 0.15 | 1.47 | 0 | 0.00 |
-| kill-driver | 11 | 174 | 0.80 | 2.37 | 0 | 0.00 |
-| kill-etcd-leader | 16 | 164 | 0.11 | 2.01 | 0 | 0.00 |
-| kill-everything | 8 | 69 | 2.79 | 8.56 | 8 | 3.00 |
-| kill-leader-node | 16 | 226 | 0.24 | 1.12 | 0 | 0.00 |
-| kill-nats-server | 12 | 150 | 0.23 | 1.63 | 0 | 0.00 |
-| kill-two-control-nodes | 11 | 103 | 3.12 | 7.02 | 11 | 5.41 |
-| long-outage | 31 | 4389 | 5.40 | 44.18 | 15 | 6.67 |
-| none | 257 | 2354 | 0.00 | 3.06 | 0 | 0.00 |
-| old-disk | 16 | 197 | 0.30 | 1.67 | 0 | 0.00 |
-| old-disk-in-blackout | 16 | 162 | 1.81 | 4.03 | 5 | 0.81 |
-| old-disk-with-laggard | 13 | 224 | 0.22 | 8.66 | 4 | 2.20 |
-| one-way-connections | 15 | 190 | 0.70 | 5.07 | 1 | 1.23 |
-| one-way-packets | 16 | 155 | 0.63 | 1.88 | 2 | 0.26 |
-| packet-delay | 21 | 213 | 0.19 | 3.14 | 2 | 0.81 |
-| packet-loss | 16 | 183 | 0.13 | 3.33 | 5 | 0.28 |
-| partition-everyone | 14 | 131 | 4.16 | 7.62 | 14 | 5.32 |
-| partition-random-links | 15 | 189 | 0.93 | 4.87 | 3 | 1.04 |
-| store-503 | 14 | 137 | 0.60 | 5.24 | 13 | 1.89 |
-| store-503-after-acting | 14 | 157 | 0.78 | 5.96 | 11 | 3.30 |
-| store-cut | 14 | 125 | -0.48 | 0.60 | 2 | 0.65 |
-| store-down | 14 | 144 | 1.83 | 9.51 | 14 | 5.89 |
-| store-silent | 14 | 128 | 1.21 | 8.90 | 14 | 3.80 |
-| store-slow | 14 | 172 | 1.93 | 6.93 | 13 | 2.86 |
-| stored-map-bit-flips | 8 | 116 | -0.03 | 0.31 | 0 | 0.00 |
-| stored-map-truncation | 12 | 185 | -0.08 | 0.85 | 0 | 0.00 |
-| stored-results-bit-flips | 12 | 200 | -0.04 | 0.29 | 0 | 0.00 |
-| stored-results-truncation | 12 | 174 | 0.02 | 0.26 | 0 | 0.00 |
-| stutter | 9 | 123 | 1.27 | 3.00 | 0 | 0.00 |
-| terminate-workers | 15 | 246 | 0.48 | 3.30 | 0 | 0.00 |
-| two-at-once | 100 | 1208 | 2.10 | 12.56 | 57 | 3.62 |
-| two-empty-disks | 17 | 146 | 4.09 | 8.02 | 13 | 6.99 |
-| two-old-disks | 10 | 86 | 4.21 | 8.15 | 7 | 6.22 |
-| worker-churn | 18 | 471 | 0.71 | 2.75 | 0 | 0.00 |
+| cache-bit-flips | 4 | 74 | 0.20 | 0.43 | 0 | 0.00 |
+| cache-truncation | 6 | 132 | 0.01 | 3.10 | 0 | 0.00 |
+| clock-jump-driver | 50 | 599 | 0.17 | 3.29 | 0 | 0.00 |
+| clock-jump-everywhere | 51 | 795 | 0.11 | 4.79 | 0 | 0.00 |
+| empty-disk | 7 | 76 | 0.57 | 1.02 | 0 | 0.00 |
+| empty-disk-in-blackout | 11 | 106 | 2.70 | 5.63 | 6 | 3.11 |
+| empty-disk-with-laggard | 18 | 254 | 7.12 | 23.85 | 10 | 16.22 |
+| four-at-once | 98 | 1277 | 4.01 | 25.67 | 71 | 22.86 |
+| freeze-10%-of-workers | 14 | 227 | -0.08 | 9.57 | 0 | 0.00 |
+| freeze-70%-of-workers | 7 | 198 | 2.98 | 6.14 | 0 | 0.00 |
+| freeze-all-control-nodes | 11 | 99 | 6.79 | 11.77 | 11 | 6.51 |
+| freeze-all-workers | 12 | 164 | 2.30 | 31.87 | 12 | 32.29 |
+| freeze-busy-workers | 7 | 165 | 2.35 | 15.87 | 0 | 0.00 |
+| freeze-driver | 12 | 150 | 1.49 | 7.97 | 0 | 0.00 |
+| freeze-driver-and-cancel | 15 | 173 | -0.37 | 0.74 | 0 | 0.00 |
+| freeze-driver-process | 16 | 185 | 0.56 | 3.74 | 0 | 0.00 |
+| freeze-each-driver | 17 | 388 | 7.81 | 18.84 | 4 | 12.44 |
+| freeze-etcd-leader | 12 | 124 | 0.35 | 2.40 | 0 | 0.00 |
+| freeze-everything | 10 | 87 | 3.75 | 13.15 | 9 | 8.97 |
+| freeze-leader-node | 14 | 147 | 0.01 | 1.39 | 0 | 0.00 |
+| freeze-nats-server | 18 | 289 | 0.76 | 3.88 | 0 | 0.00 |
+| freeze-two-control-nodes | 9 | 74 | 3.43 | 12.71 | 9 | 7.49 |
+| freeze-warm-workers | 8 | 224 | 3.31 | 6.71 | 0 | 0.00 |
+| full-control-disk | 12 | 175 | 0.10 | 5.53 | 0 | 0.00 |
+| full-store | 8 | 90 | 0.00 | 2.53 | 5 | 1.40 |
+| full-worker-disks | 9 | 121 | 0.12 | 2.57 | 0 | 0.00 |
+| isolate-driver | 11 | 178 | 1.94 | 10.03 | 0 | 0.00 |
+| isolate-driver-with-workers | 12 | 168 | 0.98 | 5.23 | 0 | 0.00 |
+| isolate-leader-node | 7 | 78 | 1.10 | 3.67 | 0 | 0.00 |
+| isolate-workers | 13 | 253 | 0.54 | 3.77 | 0 | 0.00 |
+| kill-10%-of-workers | 9 | 145 | 0.83 | 2.08 | 0 | 0.00 |
+| kill-70%-of-workers | 12 | 412 | 5.44 | 47.40 | 0 | 0.00 |
+| kill-all-control-nodes | 11 | 99 | 3.14 | 6.67 | 11 | 6.54 |
+| kill-all-workers | 9 | 126 | 4.02 | 7.28 | 8 | 7.52 |
+| kill-busy-workers | 10 | 180 | 0.23 | 2.32 | 0 | 0.00 |
+| kill-driver | 14 | 175 | 0.69 | 3.97 | 0 | 0.00 |
+| kill-each-driver | 10 | 320 | 7.73 | 10.85 | 2 | 0.65 |
+| kill-etcd-leader | 12 | 146 | 0.03 | 0.74 | 0 | 0.00 |
+| kill-everything | 13 | 132 | 6.55 | 9.08 | 12 | 11.30 |
+| kill-leader-node | 10 | 112 | 0.12 | 1.96 | 0 | 0.00 |
+| kill-nats-server | 13 | 191 | 0.33 | 5.39 | 0 | 0.00 |
+| kill-two-control-nodes | 13 | 138 | 2.17 | 17.02 | 13 | 18.43 |
+| kill-warm-workers | 8 | 234 | 1.49 | 25.78 | 0 | 0.00 |
+| long-outage | 29 | 2667 | 6.43 | 46.77 | 12 | 10.88 |
+| none | 221 | 2758 | 0.01 | 25.37 | 0 | 0.00 |
+| old-disk | 7 | 98 | 0.58 | 7.81 | 0 | 0.00 |
+| old-disk-in-blackout | 12 | 146 | 2.62 | 5.09 | 3 | 3.35 |
+| old-disk-with-laggard | 13 | 199 | 0.77 | 17.53 | 5 | 14.44 |
+| one-way-connections | 13 | 151 | 0.88 | 8.90 | 7 | 8.39 |
+| one-way-packets | 6 | 76 | 0.59 | 3.63 | 1 | 2.04 |
+| packet-delay | 8 | 79 | 1.32 | 6.72 | 3 | 3.50 |
+| packet-loss | 13 | 130 | 0.16 | 11.69 | 4 | 8.40 |
+| partition-everyone | 11 | 95 | 3.75 | 6.46 | 11 | 4.37 |
+| partition-random-links | 12 | 171 | 0.98 | 4.19 | 6 | 4.07 |
+| store-503 | 16 | 157 | 1.30 | 17.78 | 14 | 17.12 |
+| store-503-after-acting | 16 | 149 | 0.37 | 10.27 | 12 | 12.44 |
+| store-cut | 16 | 200 | 0.05 | 3.67 | 10 | 4.68 |
+| store-down | 20 | 240 | 1.76 | 10.60 | 20 | 11.83 |
+| store-silent | 16 | 200 | 1.65 | 19.65 | 16 | 13.51 |
+| store-slow | 20 | 257 | 0.74 | 12.38 | 14 | 13.68 |
+| stored-chips-bit-flips | 2 | 41 | -0.96 | -0.53 | 0 | 0.00 |
+| stored-chips-truncation | 2 | 50 | -1.75 | 0.29 | 0 | 0.00 |
+| stored-map-bit-flips | 10 | 134 | 0.04 | 4.03 | 0 | 0.00 |
+| stored-map-truncation | 10 | 130 | -0.15 | 0.18 | 0 | 0.00 |
+| stored-results-bit-flips | 6 | 74 | 0.44 | 4.35 | 2 | 5.24 |
+| stored-results-truncation | 6 | 122 | 0.67 | 1.19 | 1 | 1.18 |
+| stutter | 10 | 137 | 2.44 | 22.60 | 3 | 22.78 |
+| terminate-workers | 15 | 297 | 0.29 | 8.64 | 0 | 0.00 |
+| two-at-once | 105 | 1278 | 2.23 | 17.47 | 67 | 10.27 |
+| two-empty-disks | 19 | 172 | 6.41 | 9.78 | 16 | 11.29 |
+| two-old-disks | 11 | 107 | 5.79 | 11.07 | 10 | 11.62 |
+| worker-churn | 13 | 309 | 0.93 | 13.35 | 0 | 0.00 |
