@@ -184,7 +184,7 @@ end of the audit, and finds nothing once told that it ended.
 
 ## What each fault cost
 
-From the 29 small clusters on fdeca50, which had under two cores each. The extra wait is the target's, over the median
+From the 29 small clusters on fdeca50, most with under two cores each. The extra wait is the target's, over the median
 unharmed target of the same cluster (1.5 s overall), so the `none` row shows the noise: up to 25 s. Some of
 the worst cases are so close to the limit of a minute that a busier machine could break it. Where the target ended only after the
 repair, the wait is mostly the length that we gave the fault, and the last column is the one to read.
