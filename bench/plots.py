@@ -11,31 +11,21 @@ IMAGES = Path(__file__).resolve().parent.parent / "docs/images"
 
 # From bench/targets.py: the seconds of each run, by workers or by G cells.
 MEDIAN_BY_WORKERS = {
-    1: (0.264, 0.259),
-    4: (0.100, 0.099),
-    16: (0.062, 0.060),
-    32: (0.056, 0.057),
-    128: (0.056, 0.055),
-    1000: (0.099, 0.065),
+    1: (0.184, 0.187),
+    4: (0.072, 0.075),
+    16: (0.051, 0.048),
+    32: (0.048, 0.049),
+    128: (0.047, 0.049),
+    1000: (0.054, 0.053),
 }
-WORST_BY_WORKERS = {1: 0.382, 4: 0.137, 16: 0.070, 32: 0.064, 128: 0.063, 1000: 0.519}
-ONE_THREAD = {
-    0.3: (0.0375,),
-    3: (0.2353, 0.2036, 0.2448),
-    12: (0.9032, 0.7797, 0.9156),
-    120: (8.2724,),
-}
-ALL_THREADS = {
-    0.3: (0.0331,),
-    3: (0.1019, 0.0972, 0.0907),
-    12: (0.1691, 0.1658, 0.1796),
-    120: (0.6248,),
-}
+WORST_BY_WORKERS = {1: 0.209, 4: 0.084, 16: 0.058, 32: 0.064, 128: 0.060, 1000: 0.069}
+ONE_THREAD = {3: (0.181, 0.180, 0.145), 120: (5.46, 5.36, 5.45)}
+ALL_THREADS = {3: (0.026, 0.024, 0.029), 120: (0.354, 0.314, 0.356)}
 
 
 def model(giga_cells, workers):
     leaves = max(min(2 * workers, 35 * giga_cells**0.5), 3 * giga_cells)
-    return 0.03 + 0.07 * giga_cells / min(workers, leaves) + 0.1 * (giga_cells / 120) ** 0.5
+    return 0.03 + 0.047 * giga_cells / min(workers, leaves) + 0.1 * (giga_cells / 120) ** 0.5
 
 
 def draw_runs(axes, runs, label):
@@ -54,7 +44,7 @@ def draw_waits():
 
     draw_runs(right, ONE_THREAD, "run, 1 thread")
     draw_runs(right, ALL_THREADS, "run, 32 threads")
-    right.plot([120], [0.150], "D", label="800 workers on 100 machines")
+    right.plot([120, 120], [0.147, 0.192], "D", label="800 workers on 100 machines")
     sizes = [0.3 * 1.5**step for step in range(24)]
     right.plot(sizes, [model(size, 800) for size in sizes], "k:", label="model, 800 workers")
     right.set(xscale="log", yscale="log", xlabel="G cells", ylabel="seconds", title="By size")

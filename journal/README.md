@@ -18,6 +18,7 @@ their numbers, the choice, and what we got wrong on the way.
 | The cluster | |
 |---|---|
 | [Dispatch](dispatch.md) | Pools, the number of leaves, and when to ask twice. The baseline's figures. |
+| [Caches](caches.md) | The first jobs on a map, and finding the worker that has a leaf. |
 | [The engine](engine-lanes.md) | Independent NATS servers. |
 | [Overload](overload.md) | Timers that ate a slow cluster, and rates that yield. |
 | [The ledger](ledger-and-takeover.md) | Acknowledging jobs, and taking them over. |

@@ -39,7 +39,8 @@ in S3, on a872f02, "metrics: measure outlines side by side, in vectors":
 
 Addressing warms up sooner, with a quarter of the copies. Pools are faster when warm, presumably
 because four workers even out their leaves, and six to nine times faster when a machine dies. The
-slowest jobs are what we care about, so pools stay. Their price is the first few jobs on a new map.
+slowest jobs are what we care about, so pools stay. Their price was the first few jobs on a new map, which
+[offers](caches.md) have since removed.
 
 ## What went wrong at 800 workers
 
@@ -92,9 +93,61 @@ On 6fc8652, the worst wait of back-to-back jobs, three times each:
 | 0.38 | 0.40, 0.42, 0.40 | 0.59, 0.80, 0.42 | 0.64, 0.55, 0.64 |
 
 A frozen worker costs more, we think because its standing pull swallows a task, which NATS gives to
-another only after 300 ms. The tail without faults looks like TCP's 200 ms retransmission.
+another only after 300 ms. The tail without faults looked like TCP's 200 ms retransmission.
+
+## The second round: what a lane can carry
+
+These figures are from another set of the same VMs, with 8-core control nodes and a store of four machines.
+Here a job costs 4.5 to 6.5 core-seconds, as the census itself was getting faster meanwhile.
+
+**The burst's limit is the bytes through the control nodes.** We had only suspected the lanes. On 384 workers a
+burst kept 64 to 67% of the cores busy and passed 36 to 40 jobs a second, with 4 or 12 jobs at once on each control
+node. Since the wait had grown in step with the number of leaves, we took the cost to be in the messages. So
+leaves now come in pairs that go to one pool, and a driver with three or more large jobs leaves each pair whole:
+half the tasks, from the same caches. The number of pairs is also a multiple of the pools, since one pool with
+an extra leaf sets the pace for all (3103998, "cluster: leads merge answers as they arrive, and a busy lane leaves
+pairs of leaves whole").
+
+That gave only 43 and 53 jobs a second, on 800 workers. Then we counted bytes, as we should have first. A job sent
+19 MB, and each control node was taking in and sending out some 300 MB a second, through a tunnel that runs on
+a single thread. A summary now travels as columns under zstd, with each patch's place told from its first run,
+in 48% of the bytes and no more processor time (62ddafb, "merge: summaries travel as compressed columns, in half
+the bytes"). [Performance](../docs/performance.md) has the outcome.
+
+**Merging as answers arrive.** The root began its 20 to 25 ms of decoding and merging only after its last part had
+answered, though the parts end over 30 ms. Each lead now joins two neighbours as soon as it has both. From the
+last part's end to the driver's answer took 19 to 27 ms in median jobs before, and took 9 to 11 after. On the
+slower machines of the last run, in turns, it was 52 ms against 36. Jobs that keep a
+table still merge in order, since a retry must write the same parts.
+
+**A scheduler of our own.** The rival above still used a queue for each worker. This one sends each leaf as a plain
+message to one worker of its pool, chosen by a hash, and falls back on the queue after 100 ms of silence. It saves
+the pull and the acceptance (2ac2633, "cluster: a rival that addresses each leaf to one worker, past the queues",
+removed in the next commit). On 800 workers and the same caches:
+
+| | Median of 100, s | Worst, s | Read from the store | 250 at once, s | Most retries in one of those |
+|---|--:|--:|--:|--:|--:|
+| Queues | 0.147 | 0.347 | 0 | 5.8, 4.75 | 34, 8 |
+| Addressed | 0.145 | 0.335 | 0 | 5.6 | 271 |
+
+They are equal, which is what told us that messages were not the cost. Within 20% the queues win, so we did not
+go on to time the rival under faults.
+
+**The tail is not TCP's.** One job in 30 takes 100 to 250 ms longer, and we had put that down to the 200 ms of a
+retransmission. On 384 workers:
+
+| | Jobs | Median, s | p99, s |
+|---|--:|--:|--:|
+| As it is | 100 | 0.142 | 0.287 |
+| The kernel's least retransmission time at 10 ms, on all but one machine | 150 | 0.147 | 0.338 |
+| A second worker after twice the usual time + 20 ms, not three times + 100 | 200 | 0.144 | 0.410 |
+| That, and `fan_in` 8, not 40 | 200 | 0.148 | 0.313 |
+
+None helped, and none was kept. The slow jobs lose their time anywhere, even in the acknowledgement or after the
+result is computed, so we now think that whole VMs pause. We have not shown it.
 
 ## Not tried
 
-Spreading one job's leads over all three lanes; smaller summaries; a smaller `fan_in` on real
-machines ([the merge](merge-topology.md) suggests 8); and warming the pools as soon as an import ends.
+Spreading one job over all three lanes. It would shorten a lone job, but not a burst, and the death of any control
+node would then hit every job. And sending answers straight from worker to lead, which would lift the limit above,
+at the price of a listening port on every worker.

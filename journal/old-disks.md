@@ -111,3 +111,16 @@ ended on the same revision.
 - While the store and a control node are both down, the ledger refuses.
 - These tests simulate power loss by SIGKILL, which keeps unsynced writes. Real losses of power are in
   [the fault campaign](fault-campaign.md#on-real-machines).
+
+## A backlog that hid the others
+
+The fault campaign on e168e66 broke one promise. After two control nodes came back with empty disks, the third took 54 s to
+notice that they stood aside, and a job outlasted its limit. It happened only on S3, and explains a recovery of 34 s
+that we had noted earlier and let pass.
+
+A node learned of the others only when it tidied the witness's folder: list, then remove every outdated mark, one by
+one. But three nodes write marks, and all three removed the same ones in the same order. On a slow store each round
+left a longer one behind it, and the folder grew for as long as the load lasted. Now a round stops removing after a
+second, shuffles its names, and uses up to eight threads on a backlog (0aa10fa, "ledger: a backlog of old marks no
+longer keeps a node from seeing that the others stand aside"). With the store's deletes slowed on purpose, the
+survivor waited 58 s before and 2 s after.

@@ -66,7 +66,8 @@ on 5aa99ad, gave no wrong answer and lost no job, but found three more faults of
   But nothing did call those off, so a task now asks every few seconds whether it is still wanted.
 
 On 7ea1131, "cluster: drop the tasks of a dead lead, and let spare copies thin out", seeds 0 to 999,999
-all pass, with 3,510,395 jobs.
+all pass, with 3,510,395 jobs. They passed again on e168e66, with 3,508,659, after the changes for
+[overload](overload.md) and [caches](caches.md). A simulated worker has no disk, so dice say what it has cached.
 
 ## Planted bugs
 
