@@ -78,6 +78,10 @@ void AsioLoop::join_offloads() {
   parts_->pool.join();
 }
 
+void AsioLoop::abandon_offloads() {
+  parts_->pool.abandon();
+}
+
 void AsioLoop::on_stop_signal(std::function<void()> then) {
   parts_->signals.add(SIGTERM);
   parts_->signals.add(SIGINT);

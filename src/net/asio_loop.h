@@ -33,6 +33,9 @@ class AsioLoop final : public Loop {
   // Call it after run(), before destroying what that work uses.
   void join_offloads();
 
+  // In place of that, for a process that is about to end without unwinding.
+  void abandon_offloads();
+
   // Calls `then` on the logic's thread at each SIGTERM or SIGINT, which no longer end the process.
   void on_stop_signal(std::function<void()> then);
 

@@ -62,6 +62,12 @@ void OffloadPool::serve(Hand& hand) {
   hand.has_ended = true;
 }
 
+void OffloadPool::abandon() {
+  const std::lock_guard lock(mutex_);
+  joining_ = true;
+  for (Hand& hand : hands_) hand.thread.detach();
+}
+
 void OffloadPool::join() {
   std::unique_lock lock(mutex_);
   joining_ = true;

@@ -28,6 +28,9 @@ class OffloadPool {
   // Drops the work that has not begun, waits for the rest, and takes no more.
   void join();
 
+  // The same, but it waits for nothing. Requires: the process ends before the pool is destroyed.
+  void abandon();
+
  private:
   struct Hand {
     std::thread thread;

@@ -59,6 +59,7 @@ Result<> run_worker_node(const Config& config) {
 
   // Once the hand-backs are out, nothing here is worth waiting for.
   engine.reset();
+  loop.abandon_offloads();
   _exit(0);
 }
 
