@@ -49,6 +49,8 @@ check for jobs missing from the last listing. That is closed.
 | e168e66 | 2 of 1,000 workers, each alone on 8 cores | 19 and 10 | 655 and 483 | 0 | 0 | 3 |
 | fdeca50 | 29; 24 minutes | 1,080 | 40,203 | 0 | 0 | none |
 | fdeca50 | 2 of 1,000 workers, each alone on 8 cores | 19 and 9 | 614 and 658 | 0 | 0 | 3 |
+| 6487261 | 13; 9 minutes; **one stalled** | 249 | 10,338 | 0 | 0 | 5 |
+| 6487261 | 1,000 workers, alone on 8 cores | 20 | 579 | 0 | 0 | 3 |
 
 The first run made 374,082 calls. Of its jobs 2,790 were imports, 8,238 had their tables compared, 387
 were taken over, 955 were cancelled, and 107 failed naming an object that had indeed been damaged. Three
@@ -69,7 +71,7 @@ read. It found no wrong answer in them.
 After 65b7c65, workers began to drop a dead lead's tasks and spare copies to thin out. The rows from
 7ea1131 on have those changes.
 
-### The last two runs
+### The last two full runs
 
 They are on e168e66, "journal: the last count of random jobs against verify", and after its stall was
 mended, on fdeca50, "packed: prefetching rests when the store is slow, so that jobs do not queue behind it".
@@ -92,6 +94,13 @@ On 1,000 workers the targets took 0.9 to 9.2 s. The second trial has S3 and whol
 damage; but its jobs have about ten tasks, so most workers idle. Flipped bits counted there on e168e66, and
 truncation on both commits. On fdeca50 the flips found 87 to 343 files in each of four tries, but took so long
 that the target had ended. In the first trial nothing is cached, and that fault never counts.
+
+### A short run after the last fix
+
+It is on 6487261, "net, node: a worker lets go of its threads before it ends, also of those that idled out". The seeds
+were 7411 for the 1,000 workers, 7412001 to 7412007, and 7413001 to 7413006. Every cluster was audited in full, and one
+broke a promise (finding 5). Workers were sent SIGTERM in 30 episodes. The harness checks only that they leave, so one
+trial also noted how: all 192 exits had status 0 and came within 0.9 s.
 
 ## What it found
 
@@ -125,6 +134,11 @@ that the target had ended. In the first trial nothing is cached, and that fault 
    (`two-empty-disks-and-slow-deletes`): the node noticed its peers after 58 s on e168e66, which fails, and after 2 s
    on fdeca50, in one run each. Our first form of that fault only slowed the deletes, and the old code passed it.
    It is not in the runs above.
+5. **A node that did not vote again after two old disks. Open.** On 6487261 (shape `clocks`, seed 7412004, 25 episodes),
+   two control nodes came back with old disks. One voted again within 6 s. The other logged that it rejoins as a
+   learner, and then that it waits for a quorum. Its etcd did not answer a minute after the repair, which breaks promise 17,
+   and the log shows no vote in the 95 s that followed. Jobs went on through the other two members. We do not know the
+   cause. The clock jumps before it had struck only the node that did recover. The trial was not run again.
 
 **The false alarm.** A control node answered 503 for ever after a partition, and twice a worker fell
 silent. We reported the first as a bug, and reproduced it within nine faults. But it came only in
