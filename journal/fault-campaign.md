@@ -138,7 +138,7 @@ trial also noted how: all 192 exits had status 0 and came within 0.9 s.
    two control nodes came back with old disks. One voted again within 6 s. The other logged that it rejoins as a
    learner, and then that it waits for a quorum. Its etcd did not answer a minute after the repair, which breaks promise 17,
    and the log shows no vote in the 95 s that followed. Jobs went on through the other two members. We do not know the
-   cause. The clock jumps before it had struck only the node that did recover. The trial was not run again.
+   cause. Five episodes of clock jumps came before it, and may or may not matter. The trial was not run again.
 
 **The false alarm.** A control node answered 503 for ever after a partition, and twice a worker fell
 silent. We reported the first as a bug, and reproduced it within nine faults. But it came only in
