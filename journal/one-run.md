@@ -38,6 +38,7 @@ jobs under `nice`, on a busy 32-core Xeon VM. `./dev demo` passed each time, in 
 | 70c1335 | Clang 14 refused a line that GCC accepts, in the last stage. |
 | b7ea3d3 | A frozen etcd answered a write. The second server did not hold it, so the client had not sent it again: the freeze was late. Just after SIGSTOP some thread had yet to stop in 654 of 1,000 tries, and after `waitid` in none (faaa765, "tests: a freeze waits until the server has stopped"). |
 | faaa765 | All 11 stages passed, in 562 s with the packages installed and the compiler's cache warm. |
+| 53069c7 | ThreadSanitizer reported a leaked thread. On a crowded machine a worker had been idle for 3 s, so a thread had ended unjoined before the process did. Waiting 5 s showed it in both of two workers (6487261, "net, node: a worker lets go of its threads before it ends, also of those that idled out"). |
 
 It skips 22 tests: 19 want the real maps, and three leave out the faults that need root.
 
@@ -46,4 +47,4 @@ Typing out the documents' commands found that nothing put the program on the `PA
 long campaign, a million seeds, and `pip` with its own index.
 
 `./dev plant` on b7ea3d3 caught all six bugs, but the part counted twice in only 1 of 2,000 seeds, where it
-had been 76. That check has become weak, and I did not find out why.
+had been 76. It now stops at a `CHECK`, which [ends the run](simulation.md#planted-bugs) at the first such seed.
