@@ -22,6 +22,10 @@ constexpr auto long_run = 10s;
 constexpr auto quiet_time = 2s;
 constexpr auto quiet_time_of_learner = 10s;
 
+// A learner's etcd can stay alive and never serve. It holds no vote, so it is safe to begin again.
+// Each is given twice as long as the last, in case the ledger is just large.
+constexpr auto patience_for_a_learner = 20s;
+
 }  // namespace
 
 LedgerMember::LedgerMember(const Config& config, size_t node, Witness& witness, NodeState& state)
@@ -57,6 +61,11 @@ Result<> LedgerMember::run_etcd(const std::stop_token& stop) {
       etcd.stop();
       return carry_on_alone();
     }
+    if (learning_ && Clock::now() - start > patience_for_a_learner * (1 << learners_given_up_)) {
+      etcd.stop();
+      give_up_on_learner();
+      return {};
+    }
   }
   state_.set_ledger_pid(0);
   spdlog::warn("etcd ended; starting it again.");
@@ -65,6 +74,13 @@ Result<> LedgerMember::run_etcd(const std::stop_token& stop) {
   ++failures_;
   rest(stop, std::min(failures_ * 100ms, 2'000ms));
   return {};
+}
+
+void LedgerMember::give_up_on_learner() {
+  spdlog::warn("etcd has not caught up with the ledger; joining it afresh.");
+  state_.set_ledger_pid(0);
+  learners_given_up_ = std::min(learners_given_up_ + 1, 8);
+  failures_ = failures_before_rejoining;
 }
 
 Result<Command> LedgerMember::choose_command() {
@@ -125,6 +141,7 @@ bool LedgerMember::attend() {
   if (!status || !status->has_leader) return false;
   if (!voting_ && !take_our_place(*status)) return false;
   voting_ = true;
+  if (learners_given_up_ > 0) learners_given_up_ = failures_ = 0;
   learning_ = false;
   state_.set_waiting_for("");
   return true;

@@ -27,6 +27,7 @@ class LedgerMember {
 
  private:
   Result<> run_etcd(const std::stop_token& stop);
+  void give_up_on_learner();
   Result<Command> choose_command();
   Result<> vouch_for_disk();
 
@@ -48,7 +49,8 @@ class LedgerMember {
   bool vouched_ = false;   // For the disk, since this process began.
   bool learning_ = false;  // From a rejoin until the vote.
   bool voting_ = false;    // At some time since etcd last started.
-  int failures_ = 0;       // Times in a row that etcd has ended by itself.
+  int learners_given_up_ = 0;
+  int failures_ = 0;  // Times in a row that etcd has ended by itself.
 };
 
 }  // namespace patchcensus

@@ -207,3 +207,17 @@ def test_a_bucket_serves_as_the_witness(new_cluster, s3_server):
     refusal(cluster, job, C, "control-0 cannot vote")
     cluster.start(B)
     assert_recovers(cluster, job)
+
+
+def test_a_learner_whose_etcd_never_serves_begins_again(new_cluster, tmp_path):
+    etcd, mute_once = tmp_path / "etcd", tmp_path / "mute-once"
+    etcd.write_text(f'#!/bin/sh\nrm {mute_once} 2>/dev/null && exec sleep 600\nexec etcd "$@"\n')
+    etcd.chmod(0o755)
+    cluster = new_cluster("--set", f"etcd_program={etcd}")
+    job = cluster.submit_synth()
+    cluster.kill(A)
+    cluster.replace_disk(A)
+    mute_once.touch()
+    cluster.start(A)
+    assert_recovers(cluster, job)
+    assert "joining it afresh" in cluster.log(A)
