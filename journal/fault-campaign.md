@@ -51,6 +51,8 @@ check for jobs missing from the last listing. That is closed.
 | fdeca50 | 2 of 1,000 workers, each alone on 8 cores | 19 and 9 | 614 and 658 | 0 | 0 | 3 |
 | 6487261 | 13; 9 minutes; **one stalled** | 249 | 10,338 | 0 | 0 | 5 |
 | 6487261 | 1,000 workers, alone on 8 cores | 20 | 579 | 0 | 0 | 3 |
+| db5412f | 7, with 74 faults of old and empty disks; 5 minutes | 140 | 4,641 | 0 | 0 | none |
+| db5412f | 1,000 workers, alone on 8 cores | 8 | 207 | 0 | 0 | none |
 
 The first run made 374,082 calls. Of its jobs 2,790 were imports, 8,238 had their tables compared, 387
 were taken over, 955 were cancelled, and 107 failed naming an object that had indeed been damaged. Three
@@ -95,7 +97,7 @@ damage; but its jobs have about ten tasks, so most workers idle. Flipped bits co
 truncation on both commits. On fdeca50 the flips found 87 to 343 files in each of four tries, but took so long
 that the target had ended. In the first trial nothing is cached, and that fault never counts.
 
-### A short run after the last fix
+### A short run after a later fix
 
 It is on 6487261, "net, node: a worker lets go of its threads before it ends, also of those that idled out". The seeds
 were 7411 for the 1,000 workers, 7412001 to 7412007, and 7413001 to 7413006. Every cluster was audited in full, and one
@@ -134,11 +136,15 @@ trial also noted how: all 192 exits had status 0 and came within 0.9 s.
    (`two-empty-disks-and-slow-deletes`): the node noticed its peers after 58 s on e168e66, which fails, and after 2 s
    on fdeca50, in one run each. Our first form of that fault only slowed the deletes, and the old code passed it.
    It is not in the runs above.
-5. **A node that did not vote again after two old disks. Open.** On 6487261 (shape `clocks`, seed 7412004, 25 episodes),
+5. **A node that did not vote again after two old disks.** On 6487261 (shape `clocks`, seed 7412004, 25 episodes),
    two control nodes came back with old disks. One voted again within 6 s. The other logged that it rejoins as a
    learner, and then that it waits for a quorum. Its etcd did not answer a minute after the repair, which breaks promise 17,
    and the log shows no vote in the 95 s that followed. Jobs went on through the other two members. We do not know the
-   cause. Five episodes of clock jumps came before it, and may or may not matter. The trial was not run again.
+   cause. Five episodes of clock jumps came before it, and may or may not matter. Whatever silenced that etcd, nothing of ours would
+   ever have restarted it. Now a learner that has not voted within 20 s is joined afresh, with twice as long each time (db5412f,
+   "node: a learner whose etcd never serves joins the ledger afresh"). A test that forces a mute etcd fails before that
+   commit and passes after. The trial's seed then held, but the mute etcd did not come again, so we have not seen the
+   cure work on the real thing.
 
 **The false alarm.** A control node answered 503 for ever after a partition, and twice a worker fell
 silent. We reported the first as a bug, and reproduced it within nine faults. But it came only in
