@@ -48,3 +48,9 @@ long campaign, a million seeds, and `pip` with its own index.
 
 `./dev plant` on b7ea3d3 caught all six bugs, but the part counted twice in only 1 of 2,000 seeds, where it
 had been 76. It now stops at a `CHECK`, which [ends the run](simulation.md#planted-bugs) at the first such seed.
+
+## Open: a fault that found nothing to hit
+
+One run of the suite as root on db5412f failed `test_every_promise_holds[packs]`. Every promise held, but `cache-bit-flips`, its
+first fault, did not count as a hit in four tries (cached files found: [0] [0] [0] [0]). The same test passed on e168e66. It was not
+run again, and the cause is not yet known. With a folder as the store, workers cache only after half a second of rest.
