@@ -95,7 +95,7 @@ class Census final : public Workload {
   [[nodiscard]] Territory territory(const PlanSettings& plan) const override {
     Territory territory = census_territory(map_, bounds_, plan);
     if (job_.uses_graphs()) {
-      territory.needs_cache = !store_->file_of(manifest_name);
+      territory.needs_cache = store_->is_remote();
       return territory;
     }
     territory.cost_of = [by_graph = territory.cost_of](const Rect& rect) {
@@ -131,15 +131,6 @@ class Census final : public Workload {
 
   [[nodiscard]] bool has_cached(const Rect& rect) const override {
     return map_->has_cached(map_->manifest().grid().touching(rect));
-  }
-
-  [[nodiscard]] bool warm(uint32_t pool, const PlanSettings& plan,
-                          const LeafWatch& watch) const override {
-    std::vector<size_t> packs;
-    for (const Rect& leaf : pairs_of_pool(pool, census_territory(map_, bounds_, plan), plan)) {
-      std::ranges::copy(map_->manifest().grid().touching(leaf), std::back_inserter(packs));
-    }
-    return map_->prefetch(packs, watch.abandoned);
   }
 
   Result<Outcome> conclude(const std::string& answer) const override {

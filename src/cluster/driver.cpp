@@ -49,7 +49,7 @@ void Driver::expect_jobs_on(const std::string& map_folder) {
 // Answering a worker's presence reaches those that join later too. A running job needs the store's
 // bandwidth for itself.
 void Driver::send_forecast(Lane lane, const Presence& worker) {
-  if (likely_map_.empty() || !jobs_.empty()) return;
+  if (!settings_.forecasts || likely_map_.empty() || !jobs_.empty()) return;
   if (std::exchange(forewarned_[worker.name], worker.address) == worker.address) return;
   station_.engine.send(lane, worker.address, encode(Forecast{likely_map_, settings_.plan}));
 }

@@ -11,6 +11,10 @@ struct DriverSettings {
   Lane own_lane = 0;  // Preferred, so that the control nodes spread their jobs over the lanes.
   PlanSettings plan;
   std::map<std::string, Lane> lane_of_node;
+
+  // Whether workers should copy a map before any job has read it. A store on their own disk is
+  // worth copying only for a map that has proved to be in use.
+  bool forecasts = true;
 };
 
 class Driver final : public Runner, public EngineListener {

@@ -32,27 +32,34 @@ Lead::Lead(Station& station, Lane lane, uint64_t id, Order order, PlanSettings p
       branch_(branch),
       done_(std::move(done)) {}
 
+// `then` is not called if the lead has been called off meanwhile.
+template <class Work, class Then>
+void Lead::compute(Work work, Then then) {
+  computing_ = true;
+  offload_for(station_.loop, for_job(order_.job_id, work),
+              [this, self = weak_from_this(), then](auto got) {
+                const auto alive = self.lock();
+                if (!alive) return;
+                computing_ = false;
+                then(std::move(got));
+              });
+}
+
 // Runs a blocking step of the lead's own until it succeeds. The root waits for the store as long
 // as it takes. Any other lead soon gives its branch back, as another worker may fare better.
 template <class Work, class Then>
 void Lead::persist(Work work, Then then, uint32_t strikes) {
-  computing_ = true;
-  offload_for(station_.loop, for_job(order_.job_id, work),
-              [this, self = weak_from_this(), work, then, strikes](auto got) {
-                const auto alive = self.lock();
-                if (!alive) return;
-                computing_ = false;
-                own_wait_ = got ? "" : got.error().message;
-                stuck_since_ =
-                    got ? std::nullopt : std::optional(stuck_since_.value_or(station_.loop.now()));
-                if (got) return then(std::move(*got));
-                const bool waits = !branch_ && got.error().problem == Problem::unavailable;
-                const uint32_t more = strikes + (waits ? 0 : 1);
-                if (more >= own_strikes_to_fail) return finish(fail(got.error()));
-                station_.loop.after(own_retry_after, [=, this] {
-                  if (!self.expired()) persist(work, then, more);
-                });
-              });
+  compute(work, [this, work, then, strikes](auto got) {
+    own_wait_ = got ? "" : got.error().message;
+    stuck_since_ = got ? std::nullopt : std::optional(stuck_since_.value_or(station_.loop.now()));
+    if (got) return then(std::move(*got));
+    const bool waits = !branch_ && got.error().problem == Problem::unavailable;
+    const uint32_t more = strikes + (waits ? 0 : 1);
+    if (more >= own_strikes_to_fail) return finish(fail(got.error()));
+    station_.loop.after(own_retry_after, [=, this, self = weak_from_this()] {
+      if (!self.expired()) persist(work, then, more);
+    });
+  });
 }
 
 void Lead::start() {
@@ -190,16 +197,11 @@ void Lead::merge_arrivals() {
       return is_last ? early->finish() : Product{};
     });
   };
-  computing_ = true;
-  offload_for(station_.loop, for_job(order_.job_id, work),
-              [this, self = weak_from_this(), is_last](Result<Product> product) {
-                const auto alive = self.lock();
-                if (!alive) return;
-                computing_ = false;
-                if (!product) return finish(std::move(product));
-                effort_ += product->effort;
-                is_last ? finish(Product{std::move(product->bytes), effort_}) : merge_arrivals();
-              });
+  compute(work, [this, is_last](Result<Product> product) {
+    if (!product) return finish(std::move(product));
+    effort_ += product->effort;
+    is_last ? finish(Product{std::move(product->bytes), effort_}) : merge_arrivals();
+  });
 }
 
 void Lead::combine() {

@@ -60,6 +60,8 @@ class Lead : public std::enable_shared_from_this<Lead> {
   };
 
   template <class Work, class Then>
+  void compute(Work work, Then then);
+  template <class Work, class Then>
   void persist(Work work, Then then, uint32_t strikes = 0);
   void publish_parts(Layout layout);
   void tick();

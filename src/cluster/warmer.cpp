@@ -1,78 +1,106 @@
 #include "cluster/warmer.h"
 
+#include "cluster/census_workload.h"
+
 namespace patchcensus {
 namespace {
 
-constexpr Duration least_rest = std::chrono::milliseconds(500);
+using namespace std::chrono_literals;
+
+constexpr Duration least_rest = 500ms;
 
 // If one leaf was slow, others are too, and their job may still need the store.
-Duration rest_after(Duration work) {
-  return least_rest + 2 * work;
+Duration rest_after_work(Duration took) {
+  return least_rest + 2 * took;
 }
 
-const std::string& map_of(const Order& order) {
-  return std::get<CensusOrder>(order.what).map_folder;
+// Hundreds of workers that each kept one request open would put seconds of queue before every
+// job's result. So they rest by the square of the store's delay: not at all while it is prompt, and
+// enough to hold that delay to a few tenths of a second when it is saturated.
+Duration rest_after_fetch(Duration took, std::minstd_rand& dice) {
+  if (took < 50ms) return {};
+  const Duration rest = std::min<Duration>(took * took.count() / Duration(20ms).count(), 10s);
+  return rest * static_cast<int64_t>(25 + dice() % 100) / 100;
+}
+
+std::vector<size_t> packs_of_pool(const std::shared_ptr<const PackedMap>& map, uint32_t pool,
+                                  const PlanSettings& plan) {
+  const Territory territory = census_territory(map, map->info().rect(), plan);
+  std::vector<size_t> packs;
+  for (const Rect& pair : pairs_of_pool(pool % plan.pools, territory, plan)) {
+    std::ranges::copy(map->manifest().grid().touching(pair), std::back_inserter(packs));
+  }
+  return packs;
 }
 
 }  // namespace
 
+Warmer::Warmer(Station& station, uint32_t pool)
+    : station_(station), pool_(pool), dice_(checksum(station.address)) {}
+
 void Warmer::on_forecast(const Forecast& forecast) {
-  if (forecast.map_folder == warm_map_ ||
-      (wanted_ && map_of(wanted_->order) == forecast.map_folder))
-    return;
-  wanted_ = Wish{{.what = CensusOrder{forecast.map_folder, "{}"}}, forecast.plan, true};
-  stop();
-  if (!working_since_) warm_after(least_rest);
+  if (wish_for(forecast)) go_on_after(least_rest);
 }
 
 void Warmer::on_work(const Task& task) {
-  stop();
   working_since_ = station_.loop.now();
-  const bool reads_a_map = std::holds_alternative<CensusOrder>(task.order.what);
-  if (reads_a_map && !task.order.urgent && map_of(task.order) != warm_map_)
-    wanted_ = Wish{task.order, task.plan};
+  const auto* census = std::get_if<CensusOrder>(&task.order.what);
+  if (census && !task.order.urgent) wish_for({census->map_folder, task.plan});
 }
 
 void Warmer::on_rest() {
-  const Duration worked = station_.loop.now() - *std::exchange(working_since_, {});
-  warm_after(rest_after(worked));
+  go_on_after(rest_after_work(station_.loop.now() - *std::exchange(working_since_, {})));
 }
 
 void Warmer::on_fetching(const Fetching& fetching) {
-  stop();
-  if (!working_since_)
-    warm_after(longest_beat_period + rest_after(std::chrono::milliseconds(fetching.for_ms)));
+  go_on_after(longest_beat_period + rest_after_work(std::chrono::milliseconds(fetching.for_ms)));
 }
 
-void Warmer::stop() {
-  ++stops_;
-  if (running_) running_->abandoned = true;
+// Says whether the wish is new.
+bool Warmer::wish_for(const Forecast& forecast) {
+  if (forecast.map_folder == warm_map_) return false;
+  if (wanted_ && wanted_->of.map_folder == forecast.map_folder) return false;
+  wanted_ = Share{forecast};
+  return true;
 }
 
-void Warmer::warm_after(Duration rest) {
+void Warmer::go_on_after(Duration rest) {
   if (!wanted_) return;
-  station_.loop.after(rest, [this, stops = stops_] {
-    if (stops != stops_ || !wanted_) return;
-    running_ ? warm_after(least_rest) : warm();
+  station_.loop.after(rest, [this, rests = ++rests_] {
+    if (rests != rests_ || !wanted_ || working_since_) return;
+    is_stepping_ ? go_on_after(least_rest) : step();
   });
 }
 
-// A store on our own disk is worth copying only for a map that has proved to be in use.
-void Warmer::warm() {
-  running_ = std::make_shared<LeafWatch>();
-  enum class End { warm, needless, stopped };
-  const auto work = [&workloads = station_.workloads, wish = *wanted_, pool = pool_,
-                     watch = running_] {
-    const auto workload = workloads.open(wish.order);
-    if (!workload || (wish.is_forecast && !(*workload)->territory(wish.plan).needs_cache))
-      return End::needless;
-    return (*workload)->warm(pool % wish.plan.pools, wish.plan, *watch) ? End::warm : End::stopped;
+// Trouble with the store is for a job to report, and that job renews the wish.
+void Warmer::step() {
+  is_stepping_ = true;
+  const auto work = [&workloads = station_.workloads, share = *wanted_, pool = pool_] {
+    return advance(share, pool, workloads);
   };
-  offload_for(station_.loop, work, [this, map = map_of(wanted_->order), stops = stops_](End end) {
-    running_.reset();
-    if (end == End::warm) warm_map_ = map;
-    if (end != End::stopped && stops == stops_) wanted_.reset();
-  });
+  offload_for(station_.loop, work,
+              [this, folder = wanted_->of.map_folder, rests = rests_,
+               began = station_.loop.now()](Result<Share> share) {
+                is_stepping_ = false;
+                if (wanted_->of.map_folder != folder) return;
+                if (share && share->missing.empty()) warm_map_ = folder;
+                if (!share || share->missing.empty()) return wanted_.reset();
+                wanted_ = std::move(*share);
+                if (rests == rests_)
+                  go_on_after(rest_after_fetch(station_.loop.now() - began, dice_));
+              });
+}
+
+// Finds what is missing, and after that fetches one pack each time.
+Result<Warmer::Share> Warmer::advance(Share share, uint32_t pool, Workloads& workloads) {
+  if (!share.map) {
+    TRY_ASSIGN(share.map, workloads.open_map(share.of.map_folder));
+    share.missing = share.map->worth_prefetching(packs_of_pool(share.map, pool, share.of.plan));
+    return share;
+  }
+  TRY(share.map->prefetch(share.missing.back()));
+  share.missing.pop_back();
+  return share;
 }
 
 }  // namespace patchcensus

@@ -1,6 +1,9 @@
 // Fills a worker's cache, while it is idle, with its pool's share of the map that it last worked on
-// or was told to expect. A job's own reads always come first: they share the store's bandwidth.
+// or was told to expect. Any of the pool's workers can then stand in for another without asking the
+// store. A job's own reads always come first: they share the store's bandwidth.
 #pragma once
+
+#include <random>
 
 #include "cluster/lead.h"
 
@@ -8,32 +11,33 @@ namespace patchcensus {
 
 class Warmer {
  public:
-  Warmer(Station& station, uint32_t pool) : station_(station), pool_(pool) {}
+  Warmer(Station& station, uint32_t pool);
 
   void on_forecast(const Forecast& forecast);
   void on_work(const Task& task);
   void on_rest();
-
   void on_fetching(const Fetching& fetching);
 
  private:
-  struct Wish {
-    Order order;
-    PlanSettings plan;
-    bool is_forecast = false;
+  struct Share {
+    Forecast of;
+    std::shared_ptr<const PackedMap> map;  // Null until `missing` is known.
+    std::vector<size_t> missing;           // Packs.
   };
 
-  void stop();
-  void warm_after(Duration rest);
-  void warm();
+  bool wish_for(const Forecast& forecast);
+  void go_on_after(Duration rest);
+  void step();
+  [[nodiscard]] static Result<Share> advance(Share share, uint32_t pool, Workloads& workloads);
 
   Station& station_;
   uint32_t pool_;
-  std::optional<Wish> wanted_;
+  std::minstd_rand dice_;
+  std::optional<Share> wanted_;
   std::string warm_map_;  // The folder of the one that was finished last.
-  std::shared_ptr<LeafWatch> running_;
-  uint64_t stops_ = 0;
   std::optional<Instant> working_since_;
+  bool is_stepping_ = false;
+  uint64_t rests_ = 0;  // Each replaces the one before, whether it ends sooner or later.
 };
 
 }  // namespace patchcensus

@@ -273,12 +273,7 @@ void Worker::run_leaf(Held& held) {
   job_of_leaf_ = held.task.order.job_id;
   held.watch = std::make_shared<LeafWatch>();
   const auto work = [&workloads = station_.workloads, task = held.task, watch = held.watch] {
-    return metered([&]() -> Result<Product> {
-      TRY_ASSIGN(const auto workload, workloads.open(task.order));
-      const Rect rect = intersect(task.branch.rect, workload->territory(task.plan).bounds);
-      if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
-      return workload->run_leaf(rect, *watch);
-    });
+    return metered([&] { return workloads.run_leaf(task, *watch); });
   };
   offload_for(station_.loop, work, [this, watch = held.watch](Result<Product> outcome) {
     leaf_running_ = false;

@@ -29,23 +29,37 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order) {
   }
   const auto* paint = std::get_if<PaintOrder>(&order.what);
   const auto& census = paint ? paint->census : std::get<CensusOrder>(order.what);
-  TRY_ASSIGN(const auto map, sources_.get(census.map_folder, [&]() -> Result<Source> {
-    return PackedMap::open(store_, census.map_folder, cache_);
-  }));
-  const auto packed = std::static_pointer_cast<const PackedMap>(map);
-  if (paint) return paint_workload(*paint, packed, store_);
+  TRY_ASSIGN(const auto map, open_map(census.map_folder));
+  if (paint) return paint_workload(*paint, map, store_);
   TRY_ASSIGN(Job job, job_from_json(Json::parse(census.job_json, nullptr, false)));
   TRY(check_job(job, map->info()));
-  if (!job.has_regions()) return census_workload(census, std::move(job), packed, store_);
+  if (!job.has_regions()) return census_workload(census, std::move(job), map, store_);
   return region_jobs_.get(census.output_folder,
-                          [&] { return region_workload(census, job, packed, store_); });
+                          [&] { return region_workload(census, job, map, store_); });
+}
+
+Result<std::shared_ptr<const PackedMap>> Workloads::open_map(const std::string& folder) {
+  TRY_ASSIGN(const auto map, sources_.get(folder, [&]() -> Result<Source> {
+    return PackedMap::open(store_, folder, cache_);
+  }));
+  return std::static_pointer_cast<const PackedMap>(map);
+}
+
+Result<Workloads::Leaf> Workloads::open_leaf(const Task& task) {
+  TRY_ASSIGN(auto workload, open(task.order));
+  const Rect rect = intersect(task.branch.rect, workload->territory(task.plan).bounds);
+  if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
+  return Leaf{std::move(workload), rect};
+}
+
+Result<Product> Workloads::run_leaf(const Task& leaf, LeafWatch& watch) {
+  TRY_ASSIGN(const Leaf opened, open_leaf(leaf));
+  return opened.workload->run_leaf(opened.rect, watch);
 }
 
 bool Workloads::has_cached(const Task& leaf) {
-  const auto workload = open(leaf.order);
-  if (!workload) return true;
-  const Rect rect = intersect(leaf.branch.rect, (*workload)->territory(leaf.plan).bounds);
-  return rect.empty() || (*workload)->has_cached(rect);
+  const auto opened = open_leaf(leaf);
+  return !opened || opened->workload->has_cached(opened->rect);
 }
 
 Result<Product> metered(const std::function<Result<Product>()>& step) {

@@ -62,14 +62,6 @@ class Workload {
   // Whether run_leaf would find all that it reads in the cache. Asked if the territory needs one.
   [[nodiscard]] virtual bool has_cached(const Rect& /*rect*/) const { return true; }
 
-  // Fetches what this pool's leaves will read into the cache, until told to stop. Any of the pool's
-  // workers can then stand in for another without asking the store. False if it should be tried
-  // again.
-  [[nodiscard]] virtual bool warm(uint32_t /*pool*/, const PlanSettings& /*plan*/,
-                                  const LeafWatch& /*watch*/) const {
-    return true;
-  }
-
   // From the answer for the whole of the bounds.
   [[nodiscard]] virtual Result<Outcome> conclude(const std::string& answer) const = 0;
 
@@ -88,10 +80,21 @@ class Workloads {
 
   [[nodiscard]] Result<std::shared_ptr<const Workload>> open(const Order& order);
 
+  [[nodiscard]] Result<std::shared_ptr<const PackedMap>> open_map(const std::string& folder);
+
+  [[nodiscard]] Result<Product> run_leaf(const Task& leaf, LeafWatch& watch);
+
   // Also true of a leaf that cannot be opened, so that running it reports why.
   [[nodiscard]] bool has_cached(const Task& leaf);
 
  private:
+  struct Leaf {
+    std::shared_ptr<const Workload> workload;
+    Rect rect;  // Within the job's window.
+  };
+
+  [[nodiscard]] Result<Leaf> open_leaf(const Task& task);
+
   std::shared_ptr<Store> store_;
   std::shared_ptr<DiskCache> cache_;
   StoreSettings s3_;

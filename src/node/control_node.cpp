@@ -27,12 +27,13 @@ constexpr auto time_to_report_a_crash = 1s;
 // For planning jobs and merging their roots.
 constexpr int driver_threads = 16;
 
-DriverSettings driver_settings(const Config& config, size_t node) {
+DriverSettings driver_settings(const Config& config, size_t node, const Store& store) {
   const Settings& tuned = config.settings;
   DriverSettings settings{static_cast<Lane>(node), {tuned.pools, tuned.fan_in, tuned.grain_side}};
   for (Lane lane = 0; lane < config.control.size(); ++lane) {
     settings.lane_of_node[config.control[lane].name] = lane;
   }
+  settings.forecasts = store.is_remote();
   return settings;
 }
 
@@ -61,7 +62,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   TRY_ASSIGN(const auto engine, open_nats_engine(loop, lanes));
   Workloads workloads(store, nullptr, config.store);
   Station station{loop, *engine, workloads, lanes.address};
-  Driver driver(station, driver_settings(config, node));
+  Driver driver(station, driver_settings(config, node, *store));
   engine->start(driver);
 
   allow_last_words_on_jobs(time_to_report_a_crash);

@@ -1,8 +1,6 @@
 #include "packed/packed_map.h"
 
 #include <algorithm>
-#include <random>
-#include <thread>
 
 #include "grid/paste.h"
 #include "packed/block.h"
@@ -14,19 +12,6 @@ namespace {
 
 tl::unexpected<Error> damaged(const std::string& key, std::string_view flaw) {
   return damaged_object(key, flaw, import_again);
-}
-
-using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
-
-// Hundreds of workers that each kept one request open would put seconds of queue before every
-// job's result. So they rest by the square of the store's delay: not at all while it is prompt, and
-// enough to hold that delay to a few tenths of a second when it is saturated.
-std::chrono::duration<double> rest_after_prefetching(std::chrono::duration<double> took) {
-  if (took < 50ms) return {};
-  std::random_device random;
-  return std::min<std::chrono::duration<double>>(took * (took / 20ms), 10s) *
-         std::uniform_real_distribution(0.25, 1.25)(random);
 }
 
 thread_local BytesRead bytes_read;
@@ -137,28 +122,23 @@ bool PackedMap::has_cached(const std::vector<size_t>& packs) const {
   });
 }
 
-bool PackedMap::prefetch(const std::vector<size_t>& packs, const std::atomic<bool>& stop) const {
-  std::vector<std::string> keys;
+std::vector<size_t> PackedMap::worth_prefetching(std::vector<size_t> packs) const {
   uint64_t size_bytes = 0;
   for (const size_t index : packs) {
     const PackEntry& entry = manifest_.packs[index];
-    if (entry.uniform) continue;
-    keys.push_back(usual_key(index));
-    size_bytes += entry.graph ? entry.graph->size_bytes : entry.size_bytes;
+    if (!entry.uniform) size_bytes += entry.graph ? entry.graph->size_bytes : entry.size_bytes;
   }
-  if (!cache_ || size_bytes > cache_->budget_bytes() / 2) return true;
-  for (const std::string& key : keys) {
-    if (stop) return false;
-    if (cache_->file_of(key)) continue;
-    // Trouble with the store is for a job to report.
-    const auto began = Clock::now();
-    const auto bytes = fetch(key);
-    if (!bytes) break;
-    const auto rested = Clock::now() + rest_after_prefetching(Clock::now() - began);
-    cache_->put(key, *bytes);
-    while (!stop && Clock::now() < rested) std::this_thread::sleep_for(20ms);
-  }
-  return true;
+  if (!cache_ || size_bytes > cache_->budget_bytes() / 2) return {};
+  std::erase_if(packs, [&](size_t index) { return has_cached({index}); });
+  return packs;
+}
+
+Result<> PackedMap::prefetch(size_t index) const {
+  if (has_cached({index})) return {};  // A job has read it meanwhile.
+  const std::string key = usual_key(index);
+  TRY_ASSIGN(const std::string bytes, fetch(key));
+  cache_->put(key, bytes);
+  return {};
 }
 
 Result<> PackedMap::read_object(const std::string& key,

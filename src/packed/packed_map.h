@@ -1,7 +1,6 @@
 // Reads an imported map from a store. Every byte is checked before it is used.
 #pragma once
 
-#include <atomic>
 #include <memory>
 
 #include "chips/pack_chips.h"
@@ -35,10 +34,11 @@ class PackedMap final : public CellSource {
 
   [[nodiscard]] bool has_cached(const std::vector<size_t>& packs) const;
 
-  // Copies into the cache what whole-map jobs read of these packs, unless that would crowd it.
-  // Says whether it got to the end.
-  [[nodiscard]] bool prefetch(const std::vector<size_t>& packs,
-                              const std::atomic<bool>& stop) const;
+  // Those of these packs that the cache lacks, or none if all of them together would crowd it.
+  [[nodiscard]] std::vector<size_t> worth_prefetching(std::vector<size_t> packs) const;
+
+  // Copies into the cache what whole-map jobs read of a pack. Requires: it was worth prefetching.
+  [[nodiscard]] Result<> prefetch(size_t index) const;
 
  private:
   // What a whole-map job reads of a pack that is not uniform.

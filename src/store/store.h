@@ -37,6 +37,8 @@ class Store {
     return std::nullopt;
   }
 
+  [[nodiscard]] bool is_remote() const { return !file_of("any"); }
+
   // Removing what is not there succeeds.
   [[nodiscard]] virtual Result<> remove(const std::string& key) = 0;
 

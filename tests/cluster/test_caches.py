@@ -53,3 +53,13 @@ def test_a_worker_that_cannot_cache_passes_its_leaves_to_one_that_can(cluster):
     assert len({result["digest"] for result in results}) == 1
     # The queue gives it leaves of every job. On a busy machine, some offers are taken up too late.
     assert sum(result["run"]["store_bytes_read"] == 0 for result in results) >= 10
+
+
+@pytest.mark.parametrize("first_job", [{}, {"grid": 5000}, {"labels": True}])
+def test_a_folder_is_copied_for_a_map_in_use_whatever_the_job_and_whatever_is_imported_next(
+        new_cluster, first_job):
+    cluster = new_cluster("--set", "pools=1", workers=1)
+    import_map(cluster)
+    assert cluster.wait(cluster.submit({"raster": "land", **first_job}))["state"] == "done"
+    assert cluster.wait(cluster.submit_synth("other", size=(100, 100)))["state"] == "done"
+    wait_until_warm(cluster, "worker-0")

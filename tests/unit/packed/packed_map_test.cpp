@@ -75,7 +75,7 @@ TEST_F(Packed, DamageInTheCacheHealsAndDamageInTheStoreIsNamed) {
   cache = std::make_shared<DiskCache>(folder.path() / "cache", 1 << 30);
   const auto map = import(*open_synthetic({"typical", {pack_side + 99, 60}}).value());
   const Totals expected = run_census(*map, {}, 1).value();
-  ASSERT_TRUE(map->prefetch({0, 1}, std::atomic(false)));
+  for (const size_t pack : {0, 1}) ASSERT_TRUE(map->prefetch(pack));
   cut_each_in_half(folder.path() / "cache");
   EXPECT_EQ(run_census(*map, {}, 1).value(), expected);
 
