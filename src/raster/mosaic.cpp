@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstring>
 #include <filesystem>
+#include <memory>
 #include <set>
 
 #include "raster/band_choice.h"
@@ -14,6 +15,11 @@ namespace patchcensus {
 namespace {
 
 std::optional<std::vector<MosaicPiece>> read_nested(GDALRasterBandH band, int depth);
+
+auto parse_xml(const char* text) {
+  return std::unique_ptr<CPLXMLNode, void (*)(CPLXMLNode*)>(GDAL(CPLParseXMLString)(text),
+                                                            GDAL(CPLDestroyXMLNode));
+}
 
 // As x, y, width and height, each -1 if it is absent.
 std::array<double, 4> box_of(const CPLXMLNode* source, const std::string& name) {
@@ -38,10 +44,29 @@ Rect destination_of(const CPLXMLNode* source, const Rect& map) {
           within(std::ceil(y + height - rounding), map.rows) - row};
 }
 
-std::string path_of(const CPLXMLNode* source, GDALDatasetH mosaic) {
-  std::string path = GDAL(CPLGetXMLValue)(source, "SourceFilename", "");
-  if (*GDAL(CPLGetXMLValue)(source, "SourceFilename.relativeToVRT", "0") != '1') return path;
-  return std::filesystem::path(GDAL(GDALGetDescription)(mosaic)).parent_path() / path;
+std::string path_at(const CPLXMLNode* node, const std::string& key, GDALDatasetH vrt) {
+  std::string path = GDAL(CPLGetXMLValue)(node, key.c_str(), "");
+  if (*GDAL(CPLGetXMLValue)(node, (key + ".relativeToVRT").c_str(), "0") != '1') return path;
+  return std::filesystem::path(GDAL(GDALGetDescription)(vrt)).parent_path() / path;
+}
+
+// Null if there is none, or no `node`.
+const CPLXMLNode* child_of(const CPLXMLNode* node, std::string_view name) {
+  const CPLXMLNode* child = node != nullptr ? node->psChild : nullptr;
+  while (child != nullptr && child->pszValue != name) child = child->psNext;
+  return child;
+}
+
+bool has(const CPLXMLNode* node, const char* key) {
+  return GDAL(CPLGetXMLValue)(node, key, nullptr) != nullptr;
+}
+
+bool is_zero(const CPLXMLNode* node, const char* key) {
+  return GDAL(CPLAtof)(GDAL(CPLGetXMLValue)(node, key, "1")) == 0;
+}
+
+int band_at(const CPLXMLNode* node, const char* key) {
+  return std::atoi(GDAL(CPLGetXMLValue)(node, key, "1"));
 }
 
 // A piece's no-data cells are left as the mosaic's no-data value, which may be the same.
@@ -58,19 +83,19 @@ bool keeps_values(const CPLXMLNode* source, GDALRasterBandH mosaic) {
          (hidden == nullptr || (nodata && std::to_string(*nodata) == hidden));
 }
 
-// If it cannot be opened, reading it will say why.
 std::vector<MosaicPiece> pieces_within(const MosaicPiece& piece, int depth) {
-  if (depth == deepest_nesting || !piece.path.ends_with(".vrt")) return {};
-  const auto dataset = RasterFile::locate(piece.path, {}).and_then(&RasterFile::open);
-  if (!dataset || piece.band > GDAL(GDALGetRasterCount)(dataset->get())) return {};
-  return read_nested(GDAL(GDALGetRasterBand)(dataset->get(), piece.band), depth + 1)
+  const Dataset dataset = depth < deepest_nesting ? open_if_vrt(piece) : nullptr;
+  if (!dataset) return {};
+  return read_nested(GDAL(GDALGetRasterBand)(dataset.get(), piece.band), depth + 1)
       .value_or(std::vector<MosaicPiece>());
 }
 
 MosaicPiece piece_of(const CPLXMLNode* source, GDALRasterBandH mosaic, int depth) {
-  MosaicPiece piece{destination_of(source, rect_of(mosaic)),
-                    path_of(source, GDAL(GDALGetBandDataset)(mosaic)),
-                    std::atoi(GDAL(CPLGetXMLValue)(source, "SourceBand", "1"))};
+  MosaicPiece piece{.rect = destination_of(source, rect_of(mosaic)),
+                    .path = path_at(source, "SourceFilename", GDAL(GDALGetBandDataset)(mosaic)),
+                    .band = band_at(source, "SourceBand"),
+                    .opaque = !has(source, "NODATA") && !has(source, "UseMaskBand"),
+                    .hides_zeros = is_zero(source, "NODATA")};
   const auto from = box_of(source, "SrcRect");
   const auto to = box_of(source, "DstRect");
   const auto whole = [](double n) { return n == std::floor(n) && std::abs(n) <= max_side_cells; };
@@ -80,8 +105,7 @@ MosaicPiece piece_of(const CPLXMLNode* source, GDALRasterBandH mosaic, int depth
   if (piece.verbatim) {
     piece.col_shift = static_cast<int64_t>(from[0] - to[0]);
     piece.row_shift = static_cast<int64_t>(from[1] - to[1]);
-    if (GDAL(CPLGetXMLValue)(source, "NODATA", nullptr) == nullptr)
-      piece.inner = pieces_within(piece, depth);
+    if (piece.opaque) piece.inner = pieces_within(piece, depth);
   }
   return piece;
 }
@@ -115,9 +139,7 @@ std::optional<std::vector<MosaicPiece>> read_nested(GDALRasterBandH band, int de
   std::vector<MosaicPiece> pieces;
   for (; *sources != nullptr; ++sources) {
     // Each is "source_N=<SimpleSource>...".
-    CPLXMLNode* source = GDAL(CPLParseXMLString)(std::strchr(*sources, '=') + 1);
-    pieces.push_back(piece_of(source, band, depth));
-    GDAL(CPLDestroyXMLNode)(source);
+    pieces.push_back(piece_of(parse_xml(std::strchr(*sources, '=') + 1).get(), band, depth));
   }
   if (computes_values(dataset)) {
     for (MosaicPiece& piece : pieces) piece.verbatim = false;
@@ -139,6 +161,32 @@ void add_inner_gaps(const MosaicPiece& piece, const Rect& rect, std::vector<Rect
 
 std::optional<std::vector<MosaicPiece>> read_mosaic(GDALRasterBandH band) {
   return read_nested(band, 0);
+}
+
+std::optional<Warp> read_warp(GDALRasterBandH band) {
+  GDALDatasetH dataset = GDAL(GDALGetBandDataset)(band);
+  char** text = driver_of(dataset) == "VRT" ? GDAL(GDALGetMetadata)(dataset, "xml:VRT") : nullptr;
+  if (text == nullptr) return std::nullopt;
+  const auto vrt = parse_xml(*text);
+  const CPLXMLNode* options = child_of(vrt.get(), "GDALWarpOptions");
+  if (options == nullptr) return std::nullopt;
+  const CPLXMLNode* mapping = child_of(child_of(options, "BandList"), "BandMapping");
+  while (mapping != nullptr && band_at(mapping, "dst") != GDAL(GDALGetBandNumber)(band)) {
+    mapping = mapping->psNext;
+  }
+  return Warp{.source = {.path = path_at(options, "SourceDataset", dataset),
+                         .band = band_at(mapping, "src"),
+                         .hides_zeros = is_zero(mapping, "SrcNoDataReal")},
+              .marks_gaps = has(options, "DstAlphaBand") || has(mapping, "DstNoDataReal")};
+}
+
+Dataset open_if_vrt(const MosaicPiece& piece) {
+  if (strcasestr(piece.path.c_str(), ".vrt") == nullptr) return nullptr;
+  auto dataset = RasterFile::locate(piece.path, {}).and_then(&RasterFile::open);
+  if (!dataset || piece.band < 1 || piece.band > GDAL(GDALGetRasterCount)(dataset->get())) {
+    return nullptr;
+  }
+  return std::move(*dataset);
 }
 
 MosaicView view_of(const Rect& rect, const std::vector<MosaicPiece>& pieces) {

@@ -19,6 +19,8 @@ struct MosaicPiece {
   Rect rect;  // Where it lies in the mosaic.
   std::string path;
   int band = 1;
+  bool opaque = true;        // Or else what lies beneath shows through its no-data or masked cells.
+  bool hides_zeros = false;  // Whether 0 is that no-data value.
 
   // Whether the mosaic shows the piece's values unchanged, cell for cell. If so, adding these
   // shifts to a place in the mosaic gives the place in the piece.
@@ -26,8 +28,14 @@ struct MosaicPiece {
   int64_t col_shift = 0;
   int64_t row_shift = 0;
 
-  // If it is verbatim, hides all beneath it and is a mosaic itself: its pieces, in its own cells.
+  // If it is verbatim, opaque and a mosaic itself: its pieces, in its own cells.
   std::vector<MosaicPiece> inner;
+};
+
+// What gdalwarp writes as a VRT.
+struct Warp {
+  MosaicPiece source;       // It has no place and is never verbatim.
+  bool marks_gaps = false;  // With a no-data value or an alpha band.
 };
 
 // What a rectangle of a mosaic is made of.
@@ -40,6 +48,12 @@ struct MosaicView {
 // Nothing unless `band` belongs to a VRT that is put together from pieces. Opens only those
 // that are VRTs too.
 [[nodiscard]] std::optional<std::vector<MosaicPiece>> read_mosaic(GDALRasterBandH band);
+
+[[nodiscard]] std::optional<Warp> read_warp(GDALRasterBandH band);
+
+// Null unless the piece is named like a VRT and has its band. If it cannot be opened, reading it
+// will say why.
+[[nodiscard]] Dataset open_if_vrt(const MosaicPiece& piece);
 
 [[nodiscard]] MosaicView view_of(const Rect& rect, const std::vector<MosaicPiece>& pieces);
 

@@ -9,6 +9,7 @@
 #include "raster/legend.h"
 #include "raster/mosaic.h"
 #include "raster/spool.h"
+#include "raster/stray_zeros.h"
 
 namespace patchcensus {
 namespace {
@@ -21,6 +22,9 @@ class Raster final : public CellSource {
 
   [[nodiscard]] Result<> describe() {
     TRY_ASSIGN(BandReader reader, take_reader());
+    if (options_.nodata != 0 && options_.nodata != no_data) {
+      TRY(check_for_stray_zeros(reader.band(), file_.name()));
+    }
     info_ = read_georeference(reader.dataset());
     info_.legend = read_legend(reader.band());
     mosaic_ = read_mosaic(reader.band());

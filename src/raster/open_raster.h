@@ -1,7 +1,8 @@
 // Opens whatever GDAL reads as a source of cells.
 //
 // A cell is no-data if it holds the no-data value, if a mask or alpha band hides it, or if it lies
-// in a gap of a VRT mosaic. A cell that cannot be read is an error, never no-data.
+// in a gap of a VRT mosaic. A cell that cannot be read is an error, never no-data, and so is a
+// VRT whose gaps cannot be found.
 #pragma once
 
 #include <memory>

@@ -58,6 +58,77 @@ def test_the_gaps_of_a_mosaic_are_no_data(cli, nodata):
         assert cli.census(source)["digest"] == Oracle(cells, valid).digest
 
 
+def derive_from_two_tiles(steps):
+    """Makes a VRT by each step in turn, from two tiles of classes 1 and 2 that lie apart."""
+    sources = [
+        save(f"{code}.tif", np.full((10, 10), code, np.uint8), at=(4e6 + 600 * code, 3e6))
+        for code in (1, 2)
+    ]
+    for number, step in enumerate(steps):
+        tool, _, options = step.partition(" ")
+        name = f"step{number}.vrt"
+        if tool == "build":
+            gdal.BuildVRT(name, sources, options=options.split()).FlushCache()
+        else:
+            make = {"warp": gdal.Warp, "translate": gdal.Translate}[tool]
+            make(name, sources[0], options=f"-of VRT {options}").FlushCache()
+        sources = [name]
+    return sources[0]
+
+
+def classes_of(result):
+    return [level["class"] for level in result["classes"]]
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        ["build", "translate -tr 15 15"],
+        ["build", "translate -scale 0 1 0 2"],
+        ["build", "warp -t_srs EPSG:3857"],
+        ["build", "translate -tr 15 15", "build"],
+        ["build -srcnodata 2 -vrtnodata None"],
+        ["build -vrtnodata -9999", "build -tr 15 15"],
+    ],
+    ids=", ".join,
+)
+def test_a_vrt_whose_gaps_would_be_class_0_is_refused_until_told_what_0_is(cli, steps):
+    path = derive_from_two_tiles(steps)
+    assert "--nodata 0" in cli.refusal("run", path)
+    assert "class 0" in cli.refusal("import", path, "--to", "imported")
+    assert 0 not in classes_of(cli.census(path, "--nodata", 0))
+    assert 0 in classes_of(cli.census(path, "--nodata", "none"))
+
+
+@pytest.mark.parametrize(
+    "step", ["warp -dstnodata 255", "warp -dstalpha", "translate -tr 15 15 -a_nodata 255"]
+)
+def test_no_data_further_out_does_not_find_a_mosaics_gaps(cli, step):
+    assert "step0.vrt has no no-data" in cli.refusal("run", derive_from_two_tiles(["build", step]))
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        ["build -vrtnodata 255", "warp -t_srs EPSG:3857"],
+        ["build -vrtnodata 255", "translate -tr 15 15", "build"],
+        ["build -addalpha", "warp -t_srs EPSG:3857"],
+        ["build", "warp -t_srs EPSG:3857 -dstnodata 0"],
+        ["build", "warp -t_srs EPSG:3857 -srcnodata 0 -dstnodata 255"],
+        ["build", "translate -srcwin -5 -5 40 20", "build"],
+    ],
+    ids=", ".join,
+)
+def test_gaps_that_are_marked_or_only_shifted_are_no_data(cli, steps):
+    assert classes_of(cli.census(derive_from_two_tiles(steps))) == [1, 2]
+
+
+def test_a_resampled_map_without_gaps_keeps_its_class_0(cli):
+    gdal.BuildVRT("whole.vrt", [save("map.tif", land(40, 40, (0, 1)))]).FlushCache()
+    gdal.Translate("finer.vrt", "whole.vrt", options="-tr 15 15").FlushCache()
+    assert classes_of(cli.census("finer.vrt")) == [0, 1]
+
+
 @pytest.mark.parametrize(
     "dtype, codes",
     [(np.uint16, (0, 255, 256, 65535)), (np.int16, (-32768, -1, 0, 32767)), (np.uint8, range(255))],
@@ -68,7 +139,7 @@ def test_any_codes_are_classes(cli, dtype, codes):
     cli("import", save("map.tif", cells), "--to", "imported")
     for source in "map.tif", "imported":
         result = cli.census(source)
-        assert [level["class"] for level in result["classes"]] == list(codes)
+        assert classes_of(result) == list(codes)
         assert result["digest"] == Oracle(cells, np.ones(cells.shape, bool)).digest
 
 

@@ -1,0 +1,86 @@
+#include "raster/stray_zeros.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "raster/band_choice.h"
+#include "raster/blocks.h"
+#include "raster/mosaic.h"
+
+namespace patchcensus {
+namespace {
+
+// Where a VRT stands within the one that was named.
+struct Nesting {
+  const std::string& file_name;
+  bool has_no_data = false;  // Of that file.
+  int depth = 0;
+  bool gaps_are_placed = true;  // Whether read_mosaic knows where this one's gaps end up.
+};
+
+// A no-data value that no cell can hold marks nothing.
+bool marks_gaps(GDALRasterBandH band) {
+  return GDAL(GDALGetMaskFlags)(band) != GMF_ALL_VALID;
+}
+
+// With --nodata 0, the file's own no-data value would become a class.
+tl::unexpected<Error> unmarked_gaps(GDALRasterBandH band, const Nesting& nesting) {
+  return fail(Problem::bad_input,
+              "The gaps of {} would count as class 0, since {} has no no-data value; make that "
+              "again with gdalbuildvrt -vrtnodata or gdalwarp -dstnodata{}.",
+              nesting.file_name,
+              nesting.depth == 0 ? "it" : GDAL(GDALGetDescription)(GDAL(GDALGetBandDataset)(band)),
+              nesting.has_no_data ? ""
+                                  : ", or pass --nodata 0 if 0 is no class, or --nodata none if "
+                                    "there are no gaps");
+}
+
+// A piece that hides some of its cells leaves gaps too, and we cannot tell where.
+bool has_unplaced_gaps(const std::vector<MosaicPiece>& pieces, const Rect& whole, bool placed) {
+  if (placed && std::ranges::all_of(pieces, &MosaicPiece::opaque)) return false;
+  std::vector<MosaicPiece> opaque;
+  std::ranges::copy_if(pieces, std::back_inserter(opaque), &MosaicPiece::opaque);
+  const std::vector<Rect> gaps = view_of(whole, opaque).gaps;
+  if (!placed) return !gaps.empty();
+  return std::ranges::any_of(gaps, [&](const Rect& gap) {
+    return !std::ranges::all_of(view_of(gap, pieces).pieces, &MosaicPiece::opaque);
+  });
+}
+
+Result<> check_band(GDALRasterBandH band, const Nesting& nesting);
+
+Result<> check_piece(const MosaicPiece& piece, Nesting nesting) {
+  if (piece.hides_zeros) return {};
+  const Dataset dataset = open_if_vrt(piece);
+  if (!dataset) return {};
+  if (++nesting.depth > deepest_nesting) {
+    return fail(Problem::bad_input,
+                "{} names itself, or holds VRTs within VRTs more than {} deep; turn an inner one "
+                "into a GeoTIFF with gdal_translate.",
+                nesting.file_name, deepest_nesting);
+  }
+  nesting.gaps_are_placed &= !piece.inner.empty();
+  return check_band(GDAL(GDALGetRasterBand)(dataset.get(), piece.band), nesting);
+}
+
+Result<> check_band(GDALRasterBandH band, const Nesting& nesting) {
+  if (nodata_of(band) == 0) return {};
+  if (const auto warp = read_warp(band)) {
+    return warp->marks_gaps ? check_piece(warp->source, nesting) : unmarked_gaps(band, nesting);
+  }
+  const auto pieces = read_mosaic(band);
+  if (!pieces) return {};
+  if (!marks_gaps(band) && has_unplaced_gaps(*pieces, rect_of(band), nesting.gaps_are_placed)) {
+    return unmarked_gaps(band, nesting);
+  }
+  for (const MosaicPiece& piece : *pieces) TRY(check_piece(piece, nesting));
+  return {};
+}
+
+}  // namespace
+
+Result<> check_for_stray_zeros(GDALRasterBandH band, const std::string& file_name) {
+  return check_band(band, {file_name, nodata_of(band) && marks_gaps(band)});
+}
+
+}  // namespace patchcensus
