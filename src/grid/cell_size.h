@@ -6,6 +6,11 @@
 
 namespace patchcensus {
 
+// For the side of a cell. Far beyond these limits, areas and their squares leave a double's range.
+[[nodiscard]] constexpr bool is_measurable(double metres) {
+  return metres > 1e-12 && metres < 1e12;
+}
+
 struct CellSize {
   double width_m = 1;
   double height_m = 1;
@@ -14,7 +19,6 @@ struct CellSize {
 
   [[nodiscard]] bool varies_by_row() const { return ground.area_m2 > 0; }
   [[nodiscard]] bool gives_metres() const { return known || varies_by_row(); }
-  [[nodiscard]] double area_ha() const { return width_m * height_m / 10'000; }
 };
 
 // `size` is as Patch::size counts it. These require that `cell` gives metres.

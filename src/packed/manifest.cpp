@@ -78,8 +78,8 @@ MapInfo read_info(Reader& in) {
                .cell = {in.fixed<double>(), in.fixed<double>(), in.number() != 0},
                .transform = in.fixed<std::array<double, 6>>(),
                .crs_wkt = std::string(in.text())};
-  const auto is_length = [](double metres) { return metres > 1e-12 && metres < 1e12; };
-  in.require(!rect.empty() && is_length(info.cell.width_m) && is_length(info.cell.height_m));
+  in.require(!rect.empty() && is_measurable(info.cell.width_m) &&
+             is_measurable(info.cell.height_m));
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     const Code code = read_code(in);
     info.legend[code] = {std::string(in.text()), std::string(in.text())};

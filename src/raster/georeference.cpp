@@ -31,7 +31,9 @@ void measure_cells(MapInfo& map, double metres_per_unit) {
   const double width = std::hypot(t[1], t[4]);
   const double height = std::hypot(t[2], t[5]);
   const double cosine = (t[1] * t[2] + t[4] * t[5]) / (width * height);
-  if (std::abs(cosine) < 1e-4) {
+  if (!is_measurable(width * metres_per_unit) || !is_measurable(height * metres_per_unit)) {
+    give_up_on_sizes(map, "The map's cells are impossibly small or large");
+  } else if (std::abs(cosine) < 1e-4) {
     map.cell = {.width_m = width * metres_per_unit, .height_m = height * metres_per_unit};
   } else {
     give_up_on_sizes(map, "The map's cells are not rectangles");

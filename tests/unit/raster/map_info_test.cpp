@@ -31,6 +31,15 @@ TEST_F(MapInfos, SlantedCellsAndRotatedDegreesHaveNoSize) {
   EXPECT_FALSE(info_of({.transform = {4e6, 10, 5, 3e6, 0, -10}}).cell.known);
 }
 
+// An import would write a manifest that nothing reads.
+TEST_F(MapInfos, CellsOfAnAbsurdSizeHaveNone) {
+  for (const double side : {1e-14, 1e299}) {
+    const MapInfo map = info_of({.transform = {0, side, 0, 0, 0, -side}});
+    EXPECT_FALSE(map.cell.gives_metres()) << side;
+    EXPECT_THAT(map.warnings, ElementsAre(HasSubstr("impossibly"))) << side;
+  }
+}
+
 TEST_F(MapInfos, WithoutACrsUnitsAreMetresWithAWarning) {
   const MapInfo map = info_of({.crs = ""});
   EXPECT_EQ(map.cell.width_m, 10);

@@ -116,7 +116,7 @@ TEST(Synth, ARectangleSaidToBeUniformIs) {
 
 TEST(Synth, TheMapHasTenMetreCellsAroundTheProjectionsCentre) {
   const MapInfo info = open_map("continent", full_size)->info();
-  EXPECT_EQ(info.cell.area_ha(), 0.01);
+  EXPECT_EQ(area_ha(info.cell, 1), 0.01);
   EXPECT_EQ(info.centre_of(200'000, 150'000), (std::array<double, 2>{5, -5}));
   EXPECT_THAT(info.crs_wkt, HasSubstr("Equal_Area"));
 }
