@@ -15,9 +15,14 @@ CellSize = float | tuple[float, float]
 
 
 def write_array(
-    array: Any, folder: Path, cell_size: CellSize, origin: tuple[float, float], crs: Any
+    array: Any,
+    nodata: int | str | None,
+    folder: Path,
+    cell_size: CellSize,
+    origin: tuple[float, float],
+    crs: Any,
 ) -> Path:
-    cells = _classes_of(array)
+    cells, hidden = _classes_of(array, _code_of(nodata))
     cells.tofile(folder / "cells.raw")
     rows, cols = cells.shape
     width, height = np.broadcast_to(cell_size, 2)
@@ -28,7 +33,7 @@ def write_array(
   {f"<SRS>{escape(srs)}</SRS>" if srs else ""}
   <GeoTransform>{origin[0]}, {width}, 0, {origin[1]}, 0, {-height}</GeoTransform>
   <VRTRasterBand band="1" dataType="{"Byte" if is_bytes else "Int32"}" subClass="VRTRawRasterBand">
-    {"" if is_bytes else f"<NoDataValue>{MASKED}</NoDataValue>"}
+    {"" if hidden is None else f"<NoDataValue>{hidden}</NoDataValue>"}
     <SourceFilename relativeToVRT="1">cells.raw</SourceFilename>
     <ByteOrder>LSB</ByteOrder>
   </VRTRasterBand>
@@ -38,7 +43,17 @@ def write_array(
     return folder / "cells.vrt"
 
 
-def _classes_of(array: Any) -> Any:
+def _code_of(nodata: int | str | None) -> int | None:
+    if nodata is None or nodata == "none":
+        return None
+    try:
+        return int(str(nodata))
+    except ValueError as error:
+        raise BadInput(f'nodata must be a whole number or "none", not {nodata!r}.') from error
+
+
+def _classes_of(array: Any, nodata: int | None) -> tuple[Any, int | None]:
+    """The cells, and the one value that means no-data among them."""
     cells = np.ma.asarray(array)
     if cells.ndim != 2 or cells.size == 0 or cells.dtype.kind not in "buif":
         raise BadInput(
@@ -55,6 +70,7 @@ def _classes_of(array: Any) -> Any:
             "array, and mask what is no-data."
         )
     if least >= 0 and greatest <= 255 and not np.any(cells.mask):
-        return values.astype(np.uint8, copy=False)
+        return values.astype(np.uint8, copy=False), nodata if nodata in range(256) else None
     wide = values.astype("<i4")  # Beside a narrower type, NumPy 2 would wrap MASKED round to 0.
-    return np.where(cells.mask, MASKED, wide).astype("<i4", copy=False)
+    hidden = cells.mask if nodata is None else cells.mask | (wide == nodata)
+    return np.where(hidden, MASKED, wide).astype("<i4", copy=False), MASKED

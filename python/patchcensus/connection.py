@@ -24,6 +24,7 @@ class Connection:
         self._favourite = 0
         self._session = requests.Session()
         self._session.auth = self._sign  # As a mere header, the token would lose to ~/.netrc.
+        self._session.hooks["response"].append(_insist_on_length)
 
     def ask(
         self,
@@ -69,7 +70,7 @@ class Connection:
             taken_before, seen = taken, 0
             with self.ask("GET", path, takes_seconds=10, stream=True) as response:
                 try:
-                    for piece in response.iter_content(1 << 20):
+                    for piece in _whole_stream(response):
                         seen += len(piece)
                         if seen > taken:
                             news, taken = piece[taken - seen :], seen
@@ -106,6 +107,23 @@ class Connection:
     def _sign(self, request: requests.PreparedRequest) -> requests.PreparedRequest:
         request.headers["Authorization"] = f"Bearer {self.token}"
         return request
+
+
+def _insist_on_length(response: requests.Response, **_: Any) -> None:
+    """Left alone, urllib3 1.x takes a body that a dying node cut short for the whole."""
+    response.raw.enforce_content_length = True
+
+
+def _whole_stream(response: requests.Response) -> Iterator[bytes]:
+    """Behind a proxy, a stream that broke off may just end. Its headers say how long it is."""
+    found = {"File-Bytes": 0, "Patch-Count": -1}  # The first line is no patch.
+    for piece in response.iter_content(1 << 20):
+        found["File-Bytes"] += len(piece)
+        found["Patch-Count"] += piece.count(b"\n")
+        yield piece
+    for header, count in found.items():
+        if response.headers.get(header, str(count)) != str(count):
+            raise requests.ConnectionError(f"{header} was not met")
 
 
 def _checked(response: requests.Response) -> requests.Response:

@@ -55,7 +55,7 @@ def run(
     no-data too. Its cells are `cell_size` metres (1, or a width and a height), and `origin`, its
     upper left corner, and `crs` place it under regions. For the rest, see `JobOptions`.
     """
-    request = request_of(options) | {"band": band, "nodata": nodata, "threads": threads}
+    request = request_of(options) | {"band": band, "threads": threads}
     kept = Scratch()
     if request.get("patches"):
         request["patches"] = kept.folder / "patches.csv"
@@ -66,10 +66,10 @@ def run(
         if isinstance(raster, (str, os.PathLike)):
             if any(value is not None for value in (cell_size, origin, crs)):
                 raise BadInput("A file says where it lies; leave out cell_size, origin and crs.")
-            path = os.fspath(raster)
+            path, request["nodata"] = os.fspath(raster), nodata
         else:
             size = 1 if cell_size is None else cell_size
-            path = str(write_array(raster, Path(inputs), size, origin or (0, 0), crs))
+            path = str(write_array(raster, nodata, Path(inputs), size, origin or (0, 0), crs))
         if (regions := options.get("regions")) is not None:
             request["regions"] = _regions_file(regions, options.get("region_field"), Path(inputs))
         output = call_program(["run", "--format=json", *flags_of(request), "--", path], progress)

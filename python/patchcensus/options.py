@@ -65,11 +65,15 @@ def request_of(options: JobOptions) -> dict[str, Any]:
 
 
 def flags_of(request: Mapping[str, Any]) -> list[str]:
-    return [
-        f"--{name.replace('_', '-')}" + ("" if value is True else f"={_text(value)}")
-        for name, value in request.items()
-        if value is not None and value != {}
-    ]
+    words = []
+    for name, value in request.items():
+        flag = f"--{name.replace('_', '-')}"
+        if value is True:
+            words.append(flag)
+        elif value is not None and value != {}:
+            # With nothing after the "=", the program would take the next word for the value.
+            words += [f"{flag}={text}"] if (text := _text(value)) else [flag, ""]
+    return words
 
 
 def _plain(value: Any) -> Any:

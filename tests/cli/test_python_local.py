@@ -57,6 +57,12 @@ def test_arrays_of_any_kind_equal_the_file():
     assert patchcensus.run(np.full((2, 2), np.nan)).classes.empty
 
 
+@pytest.mark.parametrize("nodata, classes", [(9, [1]), ("9", [1]), ("none", [1, 9])])
+def test_masked_cells_stay_no_data_beside_a_nodata_value(nodata, classes):
+    for array in np.ma.masked_equal([[1, 9, 3]], 3), np.array([[1, 9, np.nan]]):
+        assert list(patchcensus.run(array, nodata=nodata).classes.index) == classes
+
+
 def test_each_option_reaches_the_program_and_the_tidy_table_is_its_own(cli):
     save("land.tif", land(200, 150))
     flags = "--reclass 7=20,90=nodata --window 5,6,100,120 --connectivity 4 --count-boundary "
@@ -100,6 +106,8 @@ def test_errors_carry_the_programs_sentence(cli, monkeypatch):
         patchcensus.run([[0.5]])
     with pytest.raises(patchcensus.BadInput, match="patches=True"):
         patchcensus.run([[1]]).patches()
+    with pytest.raises(patchcensus.BadInput, match="no metric called ''"):
+        patchcensus.run([[1]], metrics=[])
     with pytest.raises(TypeError, match="conectivity"):
         patchcensus.run([[1]], conectivity=4)
     monkeypatch.setenv("PATCHCENSUS", "absent")
