@@ -17,6 +17,14 @@ inline void on_run(CLI::App& command, std::function<Result<>()> action) {
   });
 }
 
+// On this machine, a map that cannot be read or an output that cannot be written is the user's to
+// mend, whatever a cluster would make of the same error.
+template <class T>
+[[nodiscard]] Result<T> as_bad_input(Result<T> outcome) {
+  if (!outcome) outcome.error().problem = Problem::bad_input;
+  return outcome;
+}
+
 void add_run_commands(CLI::App& app);  // run and verify
 void add_import_command(CLI::App& app);
 void add_synth_command(CLI::App& app);

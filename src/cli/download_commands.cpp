@@ -1,13 +1,8 @@
 // patchcensus patches, and patchcensus labels.
-#include <cstring>
-#include <fstream>
-
 #include "cli/label_file.h"
 #include "cli/patch_file.h"
-#include "cli/raster_options.h"
 #include "cli/remote.h"
 #include "raster/patch_point_writer.h"
-#include "raster/staged_output.h"
 
 namespace patchcensus {
 namespace {
@@ -18,24 +13,6 @@ struct Options {
   bool overwrite = false;
   bool wait = false;
 };
-
-using Fetch = decltype(&ApiClient::fetch_patches);
-
-Result<> download(ApiClient& client, Fetch fetch, const Options& options, const std::string& into) {
-  std::ofstream file(into, std::ios::binary);
-  const auto state = [&]() -> Result<> {
-    if (!file.fail()) return {};
-    return fail(Problem::bad_input, "{} cannot be written ({}); make room or choose another place.",
-                options.path, std::strerror(errno));
-  };
-  TRY(state());
-  TRY((client.*fetch)(options.id, [&](std::string_view bytes) {
-    file << bytes;
-    return state();
-  }));
-  file.close();
-  return state();
-}
 
 Result<> await_job(ApiClient& client, const Options& options) {
   TRY_ASSIGN(Json status, client.ask({.path = job_path(options.id)}));
@@ -48,9 +25,9 @@ Result<> await_job(ApiClient& client, const Options& options) {
 Result<> save_labels(ApiClient& client, const Options& options) {
   TRY(check_label_path(options.path, options.overwrite));
   TRY(await_job(client, options));
-  TRY_ASSIGN(const auto staged, as_bad_input(StagedOutput::create(options.path)));
-  TRY(download(client, &ApiClient::fetch_labels, options, staged.path()));
-  return as_bad_input(publish_labels(staged));
+  TRY_ASSIGN(auto file, OutputFile::staged(options.path));
+  TRY(client.fetch_labels(options.id, [&](std::string_view bytes) { return file.write(bytes); }));
+  return finish_labels(file);
 }
 
 // The result says where its map lay, as that may have been replaced or deleted since.
@@ -77,14 +54,11 @@ Result<> save_points(ApiClient& client, const Options& options) {
 Result<> save_patches(ApiClient& client, const Options& options) {
   TRY(await_job(client, options));
   if (options.path == "-") return client.fetch_patches(options.id, print_to_stdout);
-  if (is_stream(options.path)) {
-    return download(client, &ApiClient::fetch_patches, options, options.path);
-  }
-  TRY(check_not_overwriting(options.path, options.overwrite));
-  if (!names_csv(options.path)) return save_points(client, options);
-  TRY_ASSIGN(const auto staged, as_bad_input(StagedOutput::create(options.path)));
-  TRY(download(client, &ApiClient::fetch_patches, options, staged.path()));
-  return as_bad_input(staged.publish());
+  if (!is_stream(options.path)) TRY(check_not_overwriting(options.path, options.overwrite));
+  if (!takes_csv(options.path)) return save_points(client, options);
+  TRY_ASSIGN(auto file, OutputFile::staged_or_stream(options.path));
+  TRY(client.fetch_patches(options.id, [&](std::string_view csv) { return file.write(csv); }));
+  return file.finish();
 }
 
 void add_download(CLI::App& command, const char* job_help, const char* file_help,

@@ -3,8 +3,8 @@
 #include <filesystem>
 #include <regex>
 
+#include "cli/command.h"
 #include "cli/progress_bar.h"
-#include "cli/raster_options.h"
 #include "cli/table.h"
 #include "packed/write_map.h"
 #include "store/files.h"

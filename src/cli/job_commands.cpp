@@ -1,7 +1,6 @@
 // patchcensus submit, status, result, cancel and jobs.
 #include "cli/job_options.h"
 #include "cli/print_result.h"
-#include "cli/raster_options.h"
 #include "cli/region_options.h"
 #include "cli/remote.h"
 #include "net/url.h"

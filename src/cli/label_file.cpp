@@ -1,10 +1,8 @@
 #include "cli/label_file.h"
 
 #include <CLI/StringTools.hpp>
-#include <cstring>
 
 #include "base/check.h"
-#include "cli/patch_file.h"
 
 namespace patchcensus {
 
@@ -14,37 +12,22 @@ Result<std::unique_ptr<LabelFile>> LabelFile::create(const std::string& path,
                                                      const LabelLayout& layout,
                                                      const MapInfo& map) {
   TRY_ASSIGN(auto geo_tags, geo_tags_of(map, layout.bounds));
-  TRY_ASSIGN(auto staged, StagedOutput::create(path));
-  return std::make_unique<LabelFile>(std::move(staged), TiffAssembly(layout, std::move(geo_tags)));
-}
-
-LabelFile::LabelFile(StagedOutput staged, TiffAssembly assembly)
-    : staged_(std::move(staged)),
-      assembly_(std::move(assembly)),
-      file_(staged_.path(), std::ios::binary) {
-  file_ << TiffAssembly::opening(0);
+  TRY_ASSIGN(auto file, OutputFile::staged(path));
+  TRY(file.write(TiffAssembly::opening(0)));
+  return std::make_unique<LabelFile>(std::move(file), TiffAssembly(layout, std::move(geo_tags)));
 }
 
 Result<> LabelFile::write(const LabelPiece& piece) {
   const std::lock_guard lock(mutex_);
   assembly_.add(piece);
-  file_ << piece.data;
-  return state();
+  return file_.write(piece.data);
 }
 
 Result<> LabelFile::finish() {
   CHECK(assembly_.is_complete(), "the labelled map lost or repeated blocks");
-  file_ << assembly_.closing();
-  file_.seekp(0) << TiffAssembly::opening(assembly_.data_bytes());
-  file_.close();
-  TRY(state());
-  return publish_labels(staged_);
-}
-
-Result<> LabelFile::state() {
-  if (!file_.fail()) return {};
-  if (cause_ == 0) cause_ = errno;
-  return staged_.cannot_write(std::strerror(cause_));
+  TRY(file_.write(assembly_.closing()));
+  TRY(file_.write_over_start(TiffAssembly::opening(assembly_.data_bytes())));
+  return finish_labels(file_);
 }
 
 Result<> check_label_path(const std::string& path, bool overwrite) {
@@ -53,12 +36,10 @@ Result<> check_label_path(const std::string& path, bool overwrite) {
   return fail(Problem::bad_input, "A labelled map is a GeoTIFF; end the name {} with .tif.", path);
 }
 
-Result<> publish_labels(const StagedOutput& staged) {
+Result<> finish_labels(OutputFile& file) {
   std::error_code ignored;
-  for (const char* ending : {".aux.xml", ".ovr"}) {
-    fs::remove(staged.destination().string() + ending, ignored);
-  }
-  return staged.publish();
+  for (const char* ending : {".aux.xml", ".ovr"}) fs::remove(file.path() + ending, ignored);
+  return file.finish();
 }
 
 }  // namespace patchcensus

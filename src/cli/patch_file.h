@@ -25,11 +25,7 @@ class PatchFile {
   [[nodiscard]] virtual Result<> finish() = 0;
 };
 
-// A pipe or a device, which gets CSV as it comes.
-[[nodiscard]] bool is_stream(const std::string& path);
-[[nodiscard]] bool names_csv(const std::string& path);
-
-// Fails if writing to `path` would destroy something, unless the user has allowed that.
-[[nodiscard]] Result<> check_not_overwriting(const std::string& path, bool overwrite);
+// A pipe, a device, or a name that asks for no other format.
+[[nodiscard]] bool takes_csv(const std::string& path);
 
 }  // namespace patchcensus

@@ -28,12 +28,4 @@ void add_chips_option(CLI::App& command, bool& with_chips);
 // --threads, which starts out as the number of cores that this process may use.
 void add_threads_option(CLI::App& command, int& threads);
 
-// On this machine, a map that cannot be read or an output that cannot be written is the user's to
-// mend, whatever a cluster would make of the same error.
-template <class T>
-[[nodiscard]] Result<T> as_bad_input(Result<T> outcome) {
-  if (!outcome) outcome.error().problem = Problem::bad_input;
-  return outcome;
-}
-
 }  // namespace patchcensus

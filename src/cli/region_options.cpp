@@ -1,7 +1,7 @@
 #include "cli/region_options.h"
 
 #include "census/region_job.h"
-#include "cli/patch_file.h"
+#include "cli/output_file.h"
 #include "raster/read_regions.h"
 #include "raster/region_geometry.h"
 #include "raster/write_regions.h"

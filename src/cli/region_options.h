@@ -17,6 +17,7 @@ class RegionOptions {
 
   [[nodiscard]] bool has_file() const { return !path_.empty(); }
   [[nodiscard]] bool has_output() const { return !output_path_.empty(); }
+  [[nodiscard]] const std::string& output_path() const { return output_path_; }
 
   // The file's regions, valid and in the map's coordinates; or else the squares of the job's grid.
   [[nodiscard]] Result<std::vector<Region>> load(const Job& job, const MapInfo& map) const;

@@ -33,6 +33,11 @@ struct RunOptions {
 Result<std::unique_ptr<PatchFile>> patch_file(const RunOptions& options, const MapInfo& map,
                                               const Job& job) {
   if (!options.patches_path) return nullptr;
+  if (options.regions.has_output() &&
+      are_one_file(*options.patches_path, options.regions.output_path())) {
+    return fail(Problem::bad_input,
+                "--patches and --regions-out each write a whole file; give them different names.");
+  }
   TRY(check_not_overwriting(*options.patches_path, options.overwrite));
   return PatchFile::create(*options.patches_path, map, job.table_form(map));
 }

@@ -2,7 +2,7 @@
 #include "base/text.h"
 #include "cli/import_to_cluster.h"
 #include "cli/import_to_folder.h"
-#include "cli/patch_file.h"
+#include "cli/output_file.h"
 #include "cli/progress_bar.h"
 #include "cli/raster_options.h"
 #include "raster/write_geotiff.h"

@@ -263,5 +263,6 @@ def test_mistaken_options_are_refused(cli):
         (("--grid", 1), "360000 squares"),
         (("--grid", 2, "--metrics", "all"), "too large a result"),
         (("--grid", 50, "--labels", "labels.tif"), "no labelled map"),
+        (("--grid", 50, "--patches", "out.gpkg", "--regions-out", "./out.gpkg"), "different names"),
     ]:
         assert words in cli.refusal("run", "map.tif", *options)
