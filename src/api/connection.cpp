@@ -17,6 +17,7 @@ using TlsStream = beast::ssl_stream<beast::tcp_stream>;
 
 constexpr uint32_t max_head_bytes = 16 * 1024;
 constexpr size_t read_step_bytes = 64 * 1024;
+constexpr size_t long_answer_bytes = 128 * 1024;
 constexpr auto linger = std::chrono::seconds(5);
 
 RequestHead head_of(const http::request_parser<http::string_body>& parser) {
@@ -89,6 +90,10 @@ class HttpConnection final : public Connection,
 
   void respond(Response response) override {
     ++answered_;
+    if (!make_room_for(response)) {
+      response =
+          problem_response(503, "This node is sending as much as it can; try again shortly.");
+    }
     if (response.status != 204) {
       response.headers["Content-Length"] = std::to_string(response.body.size());
     }
@@ -173,6 +178,15 @@ class HttpConnection final : public Connection,
         fmt::format("That is no HTTP request that this server takes ({}).", error.message())));
   }
 
+  // An answer is held in memory for as long as its client takes to read it. Only a GET's is ever
+  // dropped, as that request changed nothing.
+  bool make_room_for(const Response& response) {
+    const uint64_t bytes = response.body.size();
+    if (bytes < long_answer_bytes || parser_->get().method() != http::verb::get) return true;
+    outgoing_share_ = site_.unsent_bytes.take(std::min(bytes, site_.settings.max_unsent_bytes));
+    return outgoing_share_ != nullptr;
+  }
+
   void write(std::string bytes, std::function<void()> then) {
     outgoing_ = std::move(bytes);
     write_from(0, std::move(then));
@@ -182,6 +196,7 @@ class HttpConnection final : public Connection,
   void write_from(size_t sent, std::function<void()> then) {
     if (sent == outgoing_.size()) {
       std::string().swap(outgoing_);
+      outgoing_share_.reset();
       return then();
     }
     tcp().expires_after(site_.settings.idle_timeout);
@@ -216,6 +231,7 @@ class HttpConnection final : public Connection,
   beast::flat_buffer buffer_{2 * read_step_bytes};
   std::optional<http::request_parser<http::string_body>> parser_;
   std::string outgoing_;
+  std::shared_ptr<void> outgoing_share_;
   uint64_t answered_ = 0;
 };
 

@@ -8,6 +8,7 @@
 #include <list>
 #include <optional>
 
+#include "api/allowance.h"
 #include "api/http_server.h"
 #include "api/relayed_exchange.h"
 
@@ -18,6 +19,7 @@ struct Site {
   HttpServer::Handler handler;
   std::optional<boost::asio::ssl::context> tls;
   std::shared_ptr<Doorway> doorway;
+  Allowance unsent_bytes{settings.max_unsent_bytes};
 
   // Between them they own every connection. The idle ones owe us bytes, the longest silent first.
   std::list<std::shared_ptr<Connection>> idle;

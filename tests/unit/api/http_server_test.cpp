@@ -98,6 +98,24 @@ TEST_F(HttpServerTest, ARequestThatStandsStillIsCutOff) {
   EXPECT_EQ(answer_to("POST / HTTP/1.1\r\nContent-Length: 3\r\n\r\nx"), "");
 }
 
+TEST_F(HttpServerTest, LongAnswersThatNobodyReadsCannotFillTheMemory) {
+  settings.max_unsent_bytes = 100 << 20;
+  serve([](const SharedExchange& exchange) {
+    exchange->respond(
+        {200, {}, std::string(exchange->head().target == "/long" ? 64 << 20 : 9, 'x')});
+  });
+  const std::string ask_for_long = "GET /long HTTP/1.1\r\n\r\n";
+  {
+    LoopbackSocket stalled;
+    stalled.connect(server->port());
+    stalled.write(ask_for_long);
+    ASSERT_THAT(stalled.read_through("\r\n"), StartsWith("HTTP/1.1 200"));
+    EXPECT_THAT(answer_to(ask_for_long), StartsWith("HTTP/1.1 503"));
+    EXPECT_THAT(answer_to("GET /short HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+  }
+  while (!answer_to(ask_for_long).starts_with("HTTP/1.1 200")) continue;  // The room comes back.
+}
+
 TEST_F(HttpServerTest, AnExchangeMayOutliveItsServer) {
   std::promise<SharedExchange> held;
   serve([&](const SharedExchange& exchange) { held.set_value(exchange); });
