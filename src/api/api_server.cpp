@@ -67,10 +67,11 @@ void follow(const ApiRoute& route, const Call& call) {
         problem_response(401, "Send your token in the header 'Authorization: Bearer TOKEN'."));
   }
   const bool is_large = call.exchange->head().content_bytes > max_json_bytes;
-  if (!route.takes_json || (route.takes_regions && is_large))
+  if (route.body == Body::unread || (route.body == Body::json_with_regions && is_large)) {
     return hand_to_loop(route, call, Json());
+  }
   call.exchange->read_body(max_json_bytes, [&route, call = call](const std::string& body) mutable {
-    if (!route.takes_regions || body.find(R"("regions")") == std::string::npos) {
+    if (route.body == Body::json || body.find(R"("regions")") == std::string::npos) {
       return hand_to_loop(route, call, parse_body(body));
     }
     call.text = std::make_shared<const std::string>(body);

@@ -6,7 +6,7 @@
 namespace patchcensus {
 namespace {
 
-std::string_view name_of(JobState state) {
+std::string_view name_of_state(JobState state) {
   if (state == JobState::pending) return "pending";
   return state == JobState::done ? "done" : "failed";
 }
@@ -41,11 +41,15 @@ void add_state(const JobStatus& status, Json& document) {
 
 }  // namespace
 
+std::string_view name_of(Role role) {
+  return role == Role::admin ? "admin" : "analyst";
+}
+
 Json document_of(const JobStatus& status) {
   const JobRecord& job = status.job;
   const bool is_import = job.kind == JobKind::import;
   Json document = {{"id", job.id},
-                   {"state", name_of(job.state)},
+                   {"state", name_of_state(job.state)},
                    {"kind", is_import ? "import" : "census"},
                    {"user", job.user},
                    {"raster", job.map_name},
@@ -79,7 +83,7 @@ Json document_of(const RegionSetRecord& set) {
 Json document_of(const TokenRecord& token) {
   return {{"id", token.id},
           {"user", token.user},
-          {"role", token.role == Role::admin ? "admin" : "analyst"},
+          {"role", name_of(token.role)},
           {"created", rfc3339(token.created_ms)}};
 }
 

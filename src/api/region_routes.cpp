@@ -1,76 +1,16 @@
-// The routes that take GeoJSON. Their bodies are large, so they are read only once the token has
-// passed, within an allowance, and parsed away from the loop's thread.
+// The sets of regions that have a name.
 #include "api/documents.h"
+#include "api/geojson_body.h"
 #include "api/routes.h"
 #include "control/maps.h"
 #include "control/names.h"
 #include "control/region_sets.h"
-#include "net/sha256.h"
 
 namespace patchcensus {
 namespace {
 
-// A job has room for 100,000 circles of 64 vertices. A set is parsed again for each job on it.
-constexpr uint64_t max_job_bytes = uint64_t{320} << 20;
+// A set is parsed again for each job on it.
 constexpr uint64_t max_set_bytes = uint64_t{64} << 20;
-constexpr uint64_t memory_per_byte = 6;  // Of the text and of what it is parsed into.
-
-using UseText = std::function<void(const Call&, const std::string&)>;
-
-Error no_room() {
-  return {Problem::unavailable, "This node is taking all that it can; try again."};
-}
-
-// Text of few bytes and many values needs more memory than was set aside for its length.
-void use_if_there_is_room(Call call, const std::string& text, const UseText& use) {
-  const uint64_t needed = bytes_when_parsed(text);
-  const uint64_t held = memory_per_byte * text.size();
-  if (needed > max_geojson_memory_bytes) {
-    return call.exchange->respond(problem_response(
-        413, "The regions hold more values than a node can; simplify or split them."));
-  }
-  const auto more = call.services.geojson_memory.take(needed - std::min(needed, held));
-  if (!more) return call.refuse(no_room());
-  call.share = std::make_shared<std::array<std::shared_ptr<void>, 2>>(std::array{call.share, more});
-  use(call, text);
-}
-
-// `use` runs on a thread that may block. The memory is held until the call's last copy is dropped.
-void with_text(Call call, uint64_t most_bytes, const UseText& use) {
-  const uint64_t bytes =
-      call.text ? call.text->size() : call.exchange->head().content_bytes.value_or(max_set_bytes);
-  call.share = call.services.geojson_memory.take(memory_per_byte * std::min(bytes, most_bytes));
-  if (!call.share) return call.refuse(no_room());
-  if (call.text)
-    return call.services.run_quick([call, use] { use_if_there_is_room(call, *call.text, use); });
-  call.exchange->read_body(std::min(bytes, most_bytes), [call, use](std::string text) {
-    call.services.run_bulk(
-        [call, use, text = std::move(text)] { use_if_there_is_room(call, text, use); });
-  });
-}
-
-void parse_and_submit(Call call, const std::string& text) {
-  auto whole = parse_large_json(text);
-  if (!whole) return call.refuse(whole.error());
-  SharedGeoJson geojson;
-  if (whole->contains("regions") && (*whole)["regions"].is_object()) {
-    geojson = std::make_shared<LargeJson>(std::move((*whole)["regions"]));
-    whole->erase("regions");
-  }
-  const std::string rest = whole->dump();
-  if (rest.size() > max_json_bytes) {
-    return call.exchange->respond(problem_response(
-        413, fmt::format("Apart from its regions, a job may have {} bytes at most; send less.",
-                         max_json_bytes)));
-  }
-  const auto request = parse_body(rest);
-  if (!request) return call.refuse(request.error());
-  call.body = *request;
-  const bool may_repeat = geojson && call.exchange->head().idempotency_key;
-  const std::string hash = may_repeat ? sha256_of(geojson->dump()) : "";
-  call.context().loop.after({},
-                            [call, geojson, hash] { submit_with_regions(call, geojson, hash); });
-}
 
 Result<RegionSetRecord> record_for(const Call& call, const std::string& text) {
   TRY_ASSIGN(const LargeJson geojson, parse_large_json(text));
@@ -103,15 +43,11 @@ void enter_set(const Call& call, const std::string& upload_id, Result<RegionSetR
 
 }  // namespace
 
-void submit_large_census(const Call& call) {
-  with_text(call, max_job_bytes, parse_and_submit);
-}
-
 void put_region_set(const Call& call) {
   if (const auto named = check_name("set of regions", call.parts.front()); !named) {
     return call.refuse(named.error());
   }
-  with_text(call, max_set_bytes, [](const Call& held, const std::string& body) {
+  with_geojson_body(call, max_set_bytes, [](const Call& held, const std::string& body) {
     const auto set = record_for(held, body);
     if (!set) return held.refuse(set.error());
     const auto text = std::make_shared<const std::string>(body);

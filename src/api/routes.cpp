@@ -4,7 +4,7 @@ namespace patchcensus {
 
 std::span<const ApiRoute> api_routes() {
   static const std::vector<ApiRoute> all{
-      {"POST", "/v1/jobs", submit_census, Access::submission, true, true},
+      {"POST", "/v1/jobs", submit_census, Access::submission, Body::json_with_regions},
       {"GET", "/v1/jobs", list_jobs},
       {"GET", "/v1/jobs/{id}", get_job},
       {"POST", "/v1/jobs/{id}/cancel", cancel_job},
@@ -12,7 +12,7 @@ std::span<const ApiRoute> api_routes() {
       {"GET", "/v1/jobs/{id}/patches", get_patches},
       {"GET", "/v1/jobs/{id}/regions", get_job_regions},
       {"GET", "/v1/jobs/{id}/labels", get_labels},
-      {"POST", "/v1/maps", submit_import, Access::submission, true},
+      {"POST", "/v1/maps", submit_import, Access::submission, Body::json},
       {"GET", "/v1/maps", list_maps},
       {"GET", "/v1/maps/{name}", get_map},
       {"DELETE", "/v1/maps/{name}", remove_map},
@@ -28,7 +28,7 @@ std::span<const ApiRoute> api_routes() {
       {"PUT", "/v1/uploads/{id}/{object}", put_upload_object},
       {"GET", "/v1/me", get_caller},
       {"GET", "/v1/tokens", list_tokens},
-      {"POST", "/v1/tokens", create_token, Access::token, true},
+      {"POST", "/v1/tokens", create_token, Access::token, Body::json},
       {"DELETE", "/v1/tokens/{id}", revoke_token},
       {"GET", "/v1/cluster", get_cluster},
       {"GET", "/v1/openapi.json", get_openapi, Access::open},

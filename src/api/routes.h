@@ -15,26 +15,32 @@ enum class Access {
   picture,     // As token, but in batches, so that panning a map does not load the ledger.
 };
 
+enum class Body {
+  unread,             // The route reads it, if it wants one.
+  json,               // Parsed into Call::body.
+  json_with_regions,  // The same, unless it may hold regions: then Call::body is null.
+};
+
 struct ApiRoute {
   std::string_view method;
   std::string_view path;  // "{name}" stands for one part of it.
   void (*handle)(const Call& call);
   Access access = Access::token;
-  bool takes_json = false;
-  bool takes_regions =
-      false;  // A body that may hold some is left to the route, and `body` is null.
+  Body body = Body::unread;
 };
 
 [[nodiscard]] std::span<const ApiRoute> api_routes();
 
-// job_routes.cpp
+// submit_routes.cpp
 void submit_census(const Call& call);
-void submit_with_regions(const Call& call, const SharedGeoJson& geojson,
-                         const std::string& geojson_hash);
 void submit_import(const Call& call);
+
+// job_routes.cpp
 void list_jobs(const Call& call);
 void get_job(const Call& call);
 void cancel_job(const Call& call);
+
+// result_routes.cpp
 void get_result(const Call& call);
 void get_patches(const Call& call);
 void get_job_regions(const Call& call);
@@ -61,7 +67,6 @@ void list_metrics(const Call& call);
 void get_metrics(const Call& call);
 
 // region_routes.cpp
-void submit_large_census(const Call& call);
 void put_region_set(const Call& call);
 void list_region_sets(const Call& call);
 void get_region_set(const Call& call);

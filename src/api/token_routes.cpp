@@ -4,8 +4,8 @@
 namespace patchcensus {
 
 void get_caller(const Call& call) {
-  call.exchange->respond(json_response(
-      {{"user", call.caller.user}, {"role", call.caller.is_admin() ? "admin" : "analyst"}}));
+  call.exchange->respond(
+      json_response({{"user", call.caller.user}, {"role", name_of(call.caller.role)}}));
 }
 
 void list_tokens(const Call& call) {

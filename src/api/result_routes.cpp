@@ -1,0 +1,102 @@
+// What a job that is done has left in the store.
+#include "api/label_stream.h"
+#include "api/routes.h"
+#include "api/table_stream.h"
+#include "census/job.h"
+#include "census/patch_table.h"
+#include "control/store_layout.h"
+#include "regions/outlines.h"
+#include "store/promised.h"
+
+namespace patchcensus {
+namespace {
+
+// Why the job has no result to give, if it has none.
+std::optional<Response> lack_of_result(const Result<JobStatus>& status) {
+  if (!status) return problem_response(status.error());
+  const JobRecord& job = status->job;
+  if (job.state == JobState::pending) {
+    return problem_response(409, fmt::format("The job {} is still pending; wait for it.", job.id));
+  }
+  if (job.state == JobState::failed) {
+    return problem_response(409, fmt::format("The job {} failed: {}", job.id, job.error.message));
+  }
+  if (!job.expired) return std::nullopt;
+  return problem_response(
+      410, fmt::format("The result of job {} has expired; submit the job again.", job.id));
+}
+
+// The result may have expired since the ledger was asked, and then nothing is damaged.
+void explain_unreadable(const Call& call, const Error& error) {
+  call.context().loop.after({}, [call, error] {
+    call.control().jobs.status(call.parts.front(), [call, error](const Result<JobStatus>& status) {
+      call.exchange->respond(lack_of_result(status).value_or(problem_response(error)));
+    });
+  });
+}
+
+// `use` runs on a thread that may block.
+void with_result(const Call& call, const std::function<void(const JobRecord&, ResultFile)>& use) {
+  call.control().jobs.status(call.parts.front(), [call, use](const Result<JobStatus>& status) {
+    if (auto lack = lack_of_result(status)) return call.exchange->respond(std::move(*lack));
+    call.services.run_quick([call, use, job = status->job] {
+      auto result = read_result(call.context().store, result_folder(job.id, job.attempt));
+      result ? use(job, std::move(*result)) : explain_unreadable(call, result.error());
+    });
+  });
+}
+
+// An import's request is no census's, and asks for nothing that one may keep.
+Job census_of(const JobRecord& job) {
+  return job_from_json(Json::parse(job.request, nullptr, false)).value_or(Job{});
+}
+
+}  // namespace
+
+void get_result(const Call& call) {
+  with_result(call, [call](const JobRecord& /*job*/, const ResultFile& result) {
+    call.exchange->respond({200, {{"Content-Type", "application/json"}}, result.document + "\n"});
+  });
+}
+
+void get_patches(const Call& call) {
+  with_result(call, [call](const JobRecord& job, ResultFile result) {
+    const Job census = census_of(job);
+    if (!census.patches) {
+      return call.exchange->respond(problem_response(
+          404, "That job kept no patch table; submit it with --keep-patches (\"patches\": true)."));
+    }
+    // The columns are the same on any map. Each part knows what its own map was like.
+    const TableForm columns = census.table_form({.shape = {1, 1}});
+    stream_table(call, std::move(result.table), patch_csv_header(columns));
+  });
+}
+
+void get_job_regions(const Call& call) {
+  call.control().jobs.status(call.parts.front(), [call](const Result<JobStatus>& status) {
+    if (auto lack = lack_of_result(status)) return call.exchange->respond(std::move(*lack));
+    const JobRecord& job = status->job;
+    if (job.regions_key.empty()) {
+      return call.refuse({Problem::not_found, "That job had no polygons; submit it with some."});
+    }
+    call.services.run_bulk([call, key = result_folder(job.id, job.attempt) + outlines_name] {
+      auto geojson = read_promised(call.context().store, key, submit_again, outlines_as_geojson);
+      if (!geojson) return explain_unreadable(call, geojson.error());
+      call.exchange->respond(
+          {200, {{"Content-Type", "application/geo+json"}}, std::move(*geojson)});
+    });
+  });
+}
+
+void get_labels(const Call& call) {
+  with_result(call, [call](const JobRecord& job, const ResultFile& /*result*/) {
+    if (!census_of(job).labels) {
+      return call.exchange->respond(problem_response(
+          404, R"(That job kept no labelled map; submit it with --keep-labels ("labels": "id").)"));
+    }
+    stream_labels(call, result_folder(job.id, job.attempt),
+                  [call](const Error& error) { explain_unreadable(call, error); });
+  });
+}
+
+}  // namespace patchcensus
