@@ -7,6 +7,7 @@
 namespace patchcensus {
 namespace {
 
+constexpr size_t max_maps = 10'000;
 constexpr int64_t max_uploads_per_user = 64;
 constexpr int64_t max_brief_uploads_per_user = 1'000;
 
@@ -36,6 +37,26 @@ void enter_upload(Context& context, const UploadRecord& upload, const Reply<std:
 Result<Stored<MapRecord>> find_map(const LiveRecords& live, const std::string& name) {
   if (const auto* map = find_in(live.maps, name)) return *map;
   return fail(Problem::not_found, "There is no map named {}; `patchcensus maps` lists them.", name);
+}
+
+Result<> check_room_for_map(const Context& context, const std::string& user,
+                            const std::string& name) {
+  size_t others = 0;
+  uint64_t own_bytes = 0;
+  for (const auto& [other, map] : context.live().maps) {
+    if (other == name) continue;
+    ++others;
+    if (map.record.owner == user) own_bytes += map.record.size_bytes;
+  }
+  if (others >= max_maps) {
+    return fail(Problem::conflict, "There are {} maps already; delete some.", others);
+  }
+  const uint64_t most_bytes = context.settings.max_map_bytes_per_user;
+  if (own_bytes < most_bytes) return {};
+  return fail(Problem::conflict,
+              "Your maps hold {} bytes, of {} allowed; delete some, or ask an admin to raise "
+              "max_map_bytes_per_user.",
+              own_bytes, most_bytes);
 }
 
 void delete_map(Context& context, const Caller& caller, const std::string& name,

@@ -12,7 +12,6 @@ namespace patchcensus {
 namespace {
 
 constexpr uint64_t max_tiles = 250'000'000;
-constexpr size_t max_maps = 10'000;
 
 // A small census is a tiny one, or a modest window that is a small part of its map.
 constexpr uint64_t tiny_cells = uint64_t{1} << 20;
@@ -115,8 +114,9 @@ Result<Proposal> propose_census(const Context& context, Json request,
   proposal.job.request = to_json(job).dump();
   proposal.job.input_folder = stored.record.folder;
   proposal.transaction.conditions.push_back({keys::maps + name, stored.revision});
-  if (!job.region_field.empty() || !job.region_set.empty())
+  if (!job.region_field.empty() || !job.region_set.empty()) {
     TRY(hand_over_regions(context.live(), *regions, proposal));
+  }
   return proposal;
 }
 
@@ -126,9 +126,7 @@ Result<Proposal> propose_import(const Context& context, const Caller& caller, Js
   TRY_ASSIGN(proposal.job.replaces, take_overwrite(request, caller));
   TRY_ASSIGN(Json source, import_source_from(request, context.settings.import_url_prefixes));
   TRY(check_name_is_free(context.live(), proposal.job));
-  if (context.live().maps.size() >= max_maps) {
-    return fail(Problem::conflict, "There are {} maps already; delete some.", max_maps);
-  }
+  TRY(check_room_for_map(context, caller.user, proposal.job.map_name));
   if (source.contains("upload")) TRY(hand_over_upload(context.live(), caller, source, proposal));
   proposal.job.request = source.dump();
   return proposal;

@@ -73,6 +73,19 @@ TEST_F(AdmissionTest, ALongRequestTakesSeveralPlacesInTheQueue) {
   EXPECT_FALSE(submit_census(node));
 }
 
+TEST_F(AdmissionTest, AUserWhoseMapsFillTheirRoomCanOnlyReplaceOrDeleteThem) {
+  settings.max_map_bytes_per_user = 1'000;
+  Node& node = add_node();
+  finish(node, submit_import(node));
+  const Json another = Json::parse(R"({"name": "sea", "synth": {"size": [9, 9]}})");
+  EXPECT_EQ(submit(node, {admin, "", true, another}).error().problem, Problem::conflict);
+  EXPECT_TRUE(check_room_for_map(node.control.context, "ann", "sea"));
+  EXPECT_EQ(finish(node, submit_import(node, true)).state, JobState::done);
+  ASSERT_TRUE(
+      await<void>([&](auto reply) { delete_map(node.control.context, admin, "land", reply); }));
+  EXPECT_TRUE(submit(node, {admin, "", true, another}));
+}
+
 TEST_F(AdmissionTest, OfTwoImportsToOneNameTheLaterFails) {
   Node& first = add_node();
   Node& second = add_node();
