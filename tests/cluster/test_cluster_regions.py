@@ -3,16 +3,12 @@
 import fnmatch
 import json
 import os
-import sys
-from pathlib import Path
 
 import pytest
 from api_checks import accepted, census, new_user, problem
 from local_cluster import eventually
 from osgeo import gdal, ogr
-
-sys.path.append(str(Path(__file__).parents[1] / "cli"))
-from sample_regions import awkward_polygons, box, polygon, save_regions  # noqa: E402
+from sample_regions import awkward_polygons, box, polygon, save_regions
 
 
 @pytest.fixture(scope="module")

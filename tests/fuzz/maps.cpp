@@ -99,18 +99,40 @@ Seeds answer_seeds() {
   return seeds;
 }
 
-// The job, the size of the directory, and then the graph, from which a census is taken.
+// The input for a pack's graph or its chips: the job and the size of the directory, padded to a
+// fixed length, and then the object.
+struct IndexInput {
+  static constexpr size_t head_bytes = 3;
+
+  explicit IndexInput(std::string_view input)
+      : bytes(input.substr(std::min(input.size(), head_bytes))) {
+    Reader in(input);
+    job = in.number();
+    entry = {0, in.number_up_to(input.size()), bytes.size()};
+  }
+
+  static std::string seed(size_t job, const GraphEntry& entry, const std::string& object) {
+    Writer out;
+    out.number(job);
+    out.number(entry.directory_bytes);
+    std::string head = out.take();
+    head.resize(head_bytes);
+    return head + object;
+  }
+
+  std::string_view bytes;
+  size_t job = 0;
+  GraphEntry entry;
+};
+
 void run_graph(std::string_view input) {
-  Reader in(input);
-  const size_t job = in.number();
-  const uint64_t directory_bytes = in.number_up_to(input.size());
-  const std::string_view bytes = input.substr(std::min<size_t>(input.size(), 3));
+  const IndexInput graph(input);
   Manifest manifest = decode_manifest(sample_map().object(manifest_name)).value();
-  manifest.packs[0].graph = {0, directory_bytes, bytes.size()};
+  manifest.packs[0].graph = graph.entry;
   const Copy copy(sample_map());
   copy.store->contents[copy.folder + manifest_name] = encode(manifest);
-  copy.store->contents[copy.folder + graph_name(0, 0)] = bytes;
-  if (const auto census = copy.census(job)) (void)conclude(*census, run_leaf(*census, whole));
+  copy.store->contents[copy.folder + graph_name(0, 0)] = graph.bytes;
+  if (const auto census = copy.census(graph.job)) (void)conclude(*census, run_leaf(*census, whole));
 }
 
 Seeds graph_seeds() {
@@ -119,12 +141,8 @@ Seeds graph_seeds() {
     const StoredMap map(seed);
     const Manifest manifest = decode_manifest(map.object(manifest_name)).value();
     for (size_t job = 0; job < jobs.size(); ++job) {
-      Writer out;
-      out.number(job);
-      out.number(manifest.packs[0].graph->directory_bytes);
-      seeds.push_back(out.take());
-      seeds.back().resize(3);
-      seeds.back() += map.object(graph_name(0, 0));
+      seeds.push_back(
+          IndexInput::seed(job, *manifest.packs[0].graph, map.object(graph_name(0, 0))));
     }
   }
   return seeds;
@@ -136,18 +154,14 @@ const StoredMap& chipped_map() {
   return map;
 }
 
-// The job, the size of the directory, and then the chips, from which a grid's census is taken.
 void run_chips(std::string_view input) {
-  Reader in(input);
-  const char* const job = grid_jobs[in.number() % grid_jobs.size()];
-  const uint64_t directory_bytes = in.number_up_to(input.size());
-  const std::string_view bytes = input.substr(std::min<size_t>(input.size(), 3));
+  const IndexInput chips(input);
   Manifest manifest = decode_manifest(chipped_map().object(manifest_name)).value();
-  manifest.packs[0].chips = {0, directory_bytes, bytes.size()};
+  manifest.packs[0].chips = chips.entry;
   const Copy copy(chipped_map());
   copy.store->contents[copy.folder + manifest_name] = encode(manifest);
-  copy.store->contents[copy.folder + chips_name(0, 0)] = bytes;
-  if (const auto census = copy.census_of(job)) {
+  copy.store->contents[copy.folder + chips_name(0, 0)] = chips.bytes;
+  if (const auto census = copy.census_of(grid_jobs[chips.job % grid_jobs.size()])) {
     (void)conclude(*census, run_leaf(*census, manifest.info.rect()));
   }
 }
@@ -156,12 +170,8 @@ Seeds chips_seeds() {
   const Manifest manifest = decode_manifest(chipped_map().object(manifest_name)).value();
   Seeds seeds;
   for (size_t job = 0; job < grid_jobs.size(); ++job) {
-    Writer out;
-    out.number(job);
-    out.number(manifest.packs[0].chips->directory_bytes);
-    seeds.push_back(out.take());
-    seeds.back().resize(3);
-    seeds.back() += chipped_map().object(chips_name(0, 0));
+    seeds.push_back(
+        IndexInput::seed(job, *manifest.packs[0].chips, chipped_map().object(chips_name(0, 0))));
   }
   return seeds;
 }

@@ -67,8 +67,8 @@ Seeds part_seeds() {
 
 void run_record(std::string_view input) {
   LiveRecords live;
-  for (const std::string& key :
-       {keys::pending, keys::maps, keys::tokens, keys::uploads, keys::beats, keys::clock}) {
+  for (const std::string& key : {keys::pending, keys::maps, keys::region_sets, keys::tokens,
+                                 keys::uploads, keys::beats, keys::clock}) {
     live.put({key, std::string(input), 1});
   }
   (void)decode_record<RetryRecord>({keys::retries, std::string(input)});
@@ -80,7 +80,7 @@ Seeds record_seeds() {
       encode_record(JobRecord{.id = "1"}), encode_record(MapRecord{.shape = {2, 3}}),
       encode_record(TokenRecord{}),        encode_record(UploadRecord{}),
       encode_record(RetryRecord{}),        encode_record(BeatRecord{{{"job", {0.5, "the store"}}}}),
-      encode_record(ClockRecord{})};
+      encode_record(ClockRecord{}),        encode_record(RegionSetRecord{})};
 }
 
 }  // namespace
