@@ -9,11 +9,11 @@ memory, at about 30 bytes a cell.
 
 import argparse
 import ctypes
-import subprocess
 import tempfile
 from pathlib import Path
 
 import numpy as np
+from harness import patchcensus
 from osgeo import gdal
 from skimage.measure import label
 
@@ -107,7 +107,7 @@ def synthesize(arguments, preset):
     with tempfile.TemporaryDirectory() as folder:
         path = Path(folder) / "map.tif"
         options = ["--size", arguments.size, "--preset", preset, "--seed", arguments.seed]
-        subprocess.run([arguments.patchcensus, "synth", path, *options], check=True, stdout=2)
+        patchcensus("synth", path, *options)
         return read_classes(path, left_out=OCEAN)
 
 
@@ -125,7 +125,6 @@ def main():
     parser.add_argument("real", nargs="*", type=Path, help="real rasters to measure as well")
     parser.add_argument("--size", default="8000x6000")
     parser.add_argument("--seed", default="1")
-    parser.add_argument("--patchcensus", default=Path(__file__).resolve().parents[1] / "build/patchcensus")
     arguments = parser.parse_args()
     gdal.UseExceptions()
     maps = {path.stem: measure(read_classes(path)) for path in arguments.real}

@@ -17,6 +17,7 @@ import time
 from pathlib import Path
 
 import numpy as np
+from harness import PROGRAM
 from osgeo import gdal, gdal_array
 from skimage.measure import label
 
@@ -31,10 +32,10 @@ def with_scikit_image(cells, nodata, connectivity):
     return time.perf_counter() - started, (len(sizes), sizes.sum(), sizes.max())
 
 
-def with_patchcensus(program, raster, connectivity):
+def with_patchcensus(raster, connectivity):
     options = f"--threads 1 --format json --connectivity {connectivity}".split()
     started = time.perf_counter()
-    output = subprocess.run([program, "run", raster, *options], capture_output=True, check=True)
+    output = subprocess.run([PROGRAM, "run", raster, *options], capture_output=True, check=True)
     seconds = time.perf_counter() - started
     land = json.loads(output.stdout)["landscape"]
     return seconds, (land["patches"], land["cells"], land["largest"])
@@ -64,9 +65,9 @@ def print_table(seconds, cell_count):
         )
 
 
-def compare_rules(program, name, raster, runs):
+def compare_rules(name, raster, runs):
     """In turns, since two separate races differ by more than the rules do."""
-    pairs = [[with_patchcensus(program, raster, rule)[0] for rule in (4, 8)] for _ in range(runs)]
+    pairs = [[with_patchcensus(raster, rule)[0] for rule in (4, 8)] for _ in range(runs)]
     four, eight = map(statistics.median, zip(*pairs))
     print(f"{name}: 8-way {eight:.4f} s against 4-way {four:.4f} s, {eight / four - 1:+.1%}")
 
@@ -86,24 +87,22 @@ def compare(args, raster, imported):
     dataset = gdal.Open(str(raster))
     cells, nodata = dataset.ReadAsArray(), dataset.GetRasterBand(1).GetNoDataValue()
     nodata = int(cells.max()) + 1 if nodata is None else int(nodata)
-    subprocess.run([args.program, "import", raster, "--to", imported], check=True)
+    subprocess.run([PROGRAM, "import", raster, "--to", imported], check=True)
     rule = args.connectivity
     contestants = {
         "scikit-image, from memory": lambda: with_scikit_image(cells, nodata, rule),
-        "patchcensus, GeoTIFF": lambda: with_patchcensus(args.program, raster, rule),
-        "patchcensus, imported": lambda: with_patchcensus(args.program, imported, rule),
+        "patchcensus, GeoTIFF": lambda: with_patchcensus(raster, rule),
+        "patchcensus, imported": lambda: with_patchcensus(imported, rule),
     }
     print_table(race(contestants, args.runs), cells.size)
-    compare_rules(args.program, "GeoTIFF", raster, args.runs)
-    compare_rules(args.program, "imported", imported, 10 * args.runs)
+    compare_rules("GeoTIFF", raster, args.runs)
+    compare_rules("imported", imported, 10 * args.runs)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     ecuador = ROOT.parent / "shared" / "data" / "worldcover_ecuador_10m.tif"
     parser.add_argument("raster", nargs="?", type=Path, default=ecuador)
-    built = os.environ.get("PATCHCENSUS", ROOT / "build" / "patchcensus")
-    parser.add_argument("--program", default=built)
     parser.add_argument("--connectivity", type=int, choices=(4, 8), default=4)
     parser.add_argument("--runs", type=int, default=5)
     parser.add_argument("--repeat", type=int, nargs="+", default=[1, 3], metavar="N")

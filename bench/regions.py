@@ -83,15 +83,17 @@ def measure(command, output):
 def jobs_for(size, folder):
     patchcensus("synth", folder / "like.tif", "--size", "16x16", "--preset", "typical")
     like, random = gdal.Open(str(folder / "like.tif")), np.random.default_rng(1)
-    many = ("--regions", save(folder / "districts.fgb", districts(size, 3000, random), size, like))
+
+    def regions(shapes, count):
+        path = folder / f"{shapes.__name__}-{count}.fgb"
+        return "--regions", save(path, shapes(size, count, random), size, like)
+
+    many = regions(districts, 3000)
     return {
         "plain, from graphs": (),
         "plain, regrouped": REGROUPED,
         "plain, from cells": ("--tile", 1024),
-        "6 provinces": (
-            "--regions",
-            save(folder / "provinces.fgb", districts(size, 6, random), size, like),
-        ),
+        "6 provinces": regions(districts, 6),
         "3,000 districts": many,
         "3,000 districts, 4 metrics": (*many, "--metrics", "np,area_mn,ed,lpi"),
         "3,000 districts, regrouped": (*many, *REGROUPED),
@@ -99,11 +101,8 @@ def jobs_for(size, folder):
         "grid of 1,024 cells": ("--grid", 1024),
         "grid of 1,000 cells": ("--grid", 1000),
         "grid of 4,096 cells": ("--grid", 4096),
-        "100 plots": ("--regions", save(folder / "few.fgb", plots(size, 100, random), size, like)),
-        "100,000 plots": (
-            "--regions",
-            save(folder / "plots.fgb", plots(size, 100_000, random), size, like),
-        ),
+        "100 plots": regions(plots, 100),
+        "100,000 plots": regions(plots, 100_000),
     }
 
 
@@ -117,26 +116,12 @@ def main():
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
-        result, jobs, runs = (
-            Path(scratch) / "result.json",
-            jobs_for(options.size, Path(scratch)),
-            {},
-        )
+        result, jobs = Path(scratch, "result.json"), jobs_for(options.size, Path(scratch))
+        run = PROGRAM, "run", options.map, "--threads", options.threads, "--format", "json"
+        runs = {name: [] for name in jobs}
         for _ in range(options.repeats):
             for name, job in jobs.items():
-                command = (
-                    PROGRAM,
-                    "run",
-                    options.map,
-                    *job,
-                    "--threads",
-                    options.threads,
-                    "--format",
-                    "json",
-                )
-                runs.setdefault(name, []).append(
-                    (*measure(command, result), result.stat().st_size / 1e6)
-                )
+                runs[name].append((*measure((*run, *job), result), result.stat().st_size / 1e6))
     print("| job | core seconds | worst | wait, s | peak MB | result MB |\n|---|--:|--:|--:|--:|--:|")
     for name, found in runs.items():
         cores, wait, peak, size = map(statistics.median, zip(*found))

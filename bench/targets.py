@@ -7,6 +7,7 @@ Each job has a new reclass, and each answer is checked against another path.
 """
 
 import argparse
+import json
 import os
 import random
 import statistics
@@ -18,7 +19,6 @@ from itertools import pairwise
 from pathlib import Path
 
 import harness
-from one_machine import measured_run
 
 CORES = os.cpu_count()
 PACK = 4096
@@ -54,6 +54,14 @@ def fresh_jobs(count, **more):
 
 def mean_of(results, field):
     return statistics.mean(result["run"][field] for result in results)
+
+
+def measured_run(folder, job, threads):
+    """The result, and the process's peak memory in MB."""
+    words = ["run", folder, "--format", "json", "--threads", threads, *harness.options_of(job)]
+    with subprocess.Popen([harness.PROGRAM, *map(str, words)], stdout=subprocess.PIPE) as process:
+        result = json.load(process.stdout)
+        return result, os.wait4(process.pid, 0)[2].ru_maxrss / 1024
 
 
 def on_cluster(cluster, folder, jobs):
