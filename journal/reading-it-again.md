@@ -23,6 +23,19 @@ each, on a busy 32-core Xeon.
 
 A job that crashes its control node has [a section of its own](ledger-and-takeover.md#a-job-that-crashes-its-driver).
 
+## The clients and the API, once more
+
+A later reading took in the Python package, the page, the tests and the benchmarks too.
+
+| What was wrong | How it showed | The fix |
+|---|---|---|
+| `run --patches a.gpkg --regions-out a.gpkg` wrote one file over the other. **A lost output.** | Status 0, and a file without the patches. | It is refused (c9f8a25, *one kind of output file*). |
+| urllib3 1.x takes a body that is shorter than its `Content-Length` for the whole. | Where a node died in mid-answer, Python raised a JSON error and asked no other node. | The length is enforced (0d3a3e8, *an answer that is cut short is asked for again*). |
+| Python trusted a download's last chunk alone, where the program also counts rows and bytes. | A stream without chunks, as a proxy may pass it on, gave a shorter table. | The same commit. |
+| `nodata` took the place of the value that marks an array's masked cells. | A refusal that named the value 65536. | The same commit. |
+| Each connection held its whole answer until the client had read it. | On paper, 130 stalled downloads of a 64 MiB set of regions fill a node's 8 GB. The test came with the fix. | 2 GiB in all, and then 503 (bf976d1, *a ceiling on long answers*). |
+| Nothing limited the bytes of a user's maps. | The test came with the fix. | `max_map_bytes_per_user` (e23e5d5, *a ceiling on the bytes of a user's maps*). |
+
 ## Wrong guesses
 
 - We expected a full queue of long requests to keep a restarted cluster down for good, since a poll has
@@ -39,7 +52,9 @@ A job that crashes its control node has [a section of its own](ledger-and-takeov
 - A VRT that warps or resamples a mosaic still shows its gaps as class 0, unless it has a no-data value.
 - WKT can name a grid file, which PROJ would look for on the node. It is not fetched over a network
   unless PROJ has been told to.
-- Nothing limits the bytes of a user's maps, only their number and the uploads on their way.
+- The ceiling on a user's maps is checked as an import is accepted, before its size is known. So imports
+  that are queued together can pass it. Results have no ceiling, only an expiry.
+- An ended job keeps its request in the ledger, and nothing limits how many one user leaves there.
 - An uploaded legend may be as long as a manifest, and every result repeats its names.
 - The Python client widens an array before it marks masked cells, since NumPy 2 would wrap the mark round
   to class 0. We have only NumPy 1 here, so that is unproved.
