@@ -1,1 +1,1 @@
-add_layer(merge grid PkgConfig::zstd)
+add_layer(merge grid)

@@ -1,1 +1,1 @@
-add_layer(packed store chips TBB::tbb PkgConfig::zstd)
+add_layer(packed store chips TBB::tbb)

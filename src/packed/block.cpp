@@ -1,11 +1,9 @@
 #include "packed/block.h"
 
-#include <zstd.h>
 #include <algorithm>
-#include <memory>
 #include <set>
 
-#include "base/check.h"
+#include "base/compression.h"
 #include "grid/paste.h"
 #include "merge/summary_bytes.h"
 #include "packed/manifest.h"
@@ -14,24 +12,10 @@ namespace patchcensus {
 namespace {
 
 constexpr FormatTag pack_tag = "PCcel001";
-constexpr int zstd_level = 3;
 
-std::string compress(const Cells& cells) {
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
-  thread_local std::string room;
-  room.resize(std::max(room.size(), ZSTD_compressBound(cells.rect().cell_count())));
-  const size_t size = ZSTD_compressCCtx(context.get(), room.data(), room.size(), cells.data(),
-                                        cells.rect().cell_count(), zstd_level);
-  CHECK(!ZSTD_isError(size), "zstd failed: {}", ZSTD_getErrorName(size));
-  return room.substr(0, size);
-}
-
-bool decompress(std::string_view bytes, Cells& cells) {
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                                  ZSTD_freeDCtx);
-  const size_t size = cells.rect().cell_count();
-  return ZSTD_decompressDCtx(context.get(), cells.data(), size, bytes.data(), bytes.size()) == size;
+std::string_view compress(const Cells& cells) {
+  thread_local Compressor compressor(/*level=*/3);
+  return compressor.compress(cells.data(), cells.rect().cell_count());
 }
 
 }  // namespace
@@ -58,7 +42,7 @@ EncodedBlock encode_block(const Cells& cells) {
     write_code(out, cells.palette[byte]);
     codes.insert(cells.palette[byte]);
   }
-  out.text(codes.size() == 1 ? std::string() : compress(cells));
+  out.text(codes.size() == 1 ? "" : compress(cells));
   return {out.take(), {codes.begin(), codes.end()}};
 }
 
@@ -73,7 +57,7 @@ bool decode_block(std::string_view bytes, const Rect& rect, Cells& cells) {
   }
   const std::string_view compressed = in.text();
   if (!in.finished()) return false;
-  if (!compressed.empty()) return decompress(compressed, cells);
+  if (!compressed.empty()) return decompress(compressed, cells.data(), rect.cell_count());
   std::fill_n(cells.data(), rect.cell_count(), static_cast<uint8_t>(byte));
   return true;
 }

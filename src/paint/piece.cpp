@@ -1,38 +1,19 @@
 #include "paint/piece.h"
 
-#include <zstd.h>
 #include <algorithm>
-#include <memory>
 #include <span>
 
-#include "base/check.h"
+#include "base/compression.h"
 
 namespace patchcensus {
 namespace {
 
-constexpr int zstd_level = 1;
-
-ZSTD_CCtx* compressor() {
-  thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(
-      [] {
-        ZSTD_CCtx* fresh = ZSTD_createCCtx();
-        ZSTD_CCtx_setParameter(fresh, ZSTD_c_compressionLevel, zstd_level);
-        ZSTD_CCtx_setParameter(fresh, ZSTD_c_checksumFlag, 1);
-        return fresh;
-      }(),
-      ZSTD_freeCCtx);
-  return context.get();
-}
-
 void add_tile(LabelPiece& piece, uint32_t number, std::span<const std::byte> cells) {
-  thread_local std::string packed;
-  packed.resize(std::max(packed.size(), ZSTD_compressBound(cells.size())));
-  const size_t size =
-      ZSTD_compress2(compressor(), packed.data(), packed.size(), cells.data(), cells.size());
-  CHECK(ZSTD_isError(size) == 0, "zstd failed: {}", ZSTD_getErrorName(size));
+  thread_local Compressor compressor(/*level=*/1, {{ZSTD_c_checksumFlag, 1}});
+  const std::string_view packed = compressor.compress(cells.data(), cells.size());
   piece.tiles.push_back(
-      {number, static_cast<uint32_t>(piece.data.size()), static_cast<uint32_t>(size)});
-  piece.data.append(packed, 0, size);
+      {number, static_cast<uint32_t>(piece.data.size()), static_cast<uint32_t>(packed.size())});
+  piece.data += packed;
 }
 
 // Every `step`th cell of a block, padded to a whole tile. Empty if all of them are no-data.

@@ -3,11 +3,11 @@
 #include <fcntl.h>
 #include <tbb/concurrent_vector.h>
 #include <unistd.h>
-#include <zstd.h>
 #include <atomic>
 #include <cstring>
 #include <mutex>
 
+#include "base/compression.h"
 #include "grid/paste.h"
 
 namespace patchcensus {
@@ -63,12 +63,11 @@ class Spool final : public CellSource {
       if (index >= spooled_) TRY(spool_next(cells));
     }
     const Band& band = bands_[index];
-    std::vector<char> packed(band.size_bytes);
+    std::string packed(band.size_bytes, '\0');
     cells.reset(rect_of(index));
     cells.palette = band.palette;
-    const size_t size = cells.rect().cell_count();
     if (pread(descriptor_, packed.data(), packed.size(), band.offset) != band.size_bytes ||
-        ZSTD_decompress(cells.data(), size, packed.data(), packed.size()) != size) {
+        !decompress(packed, cells.data(), cells.rect().cell_count())) {
       return spool_trouble();
     }
     return {};
@@ -80,11 +79,10 @@ class Spool final : public CellSource {
       failure_ = outcome.error();  // Or each waiting thread would decode its way to it again.
       return outcome;
     }
-    const size_t size = scratch.rect().cell_count();
-    packed_.resize(ZSTD_compressBound(size));
-    const auto size_bytes = static_cast<ssize_t>(
-        ZSTD_compress(packed_.data(), packed_.size(), scratch.data(), size, /*level=*/-1));
-    if (pwrite(descriptor_, packed_.data(), size_bytes, end_) != size_bytes) return spool_trouble();
+    const std::string_view packed =
+        compressor_.compress(scratch.data(), scratch.rect().cell_count());
+    const ssize_t size_bytes = std::ssize(packed);
+    if (pwrite(descriptor_, packed.data(), size_bytes, end_) != size_bytes) return spool_trouble();
     bands_.push_back({end_, size_bytes, scratch.palette});
     end_ += size_bytes;
     ++spooled_;
@@ -99,7 +97,7 @@ class Spool final : public CellSource {
 
   mutable std::mutex mutex_;
   mutable off_t end_ = 0;
-  mutable std::vector<char> packed_;
+  mutable Compressor compressor_{/*level=*/-1};
   mutable std::optional<Error> failure_;
 };
 
