@@ -1,5 +1,7 @@
 #include "base/column.h"
 
+#include <vector>
+
 namespace patchcensus {
 
 void write_column(Writer& out, std::span<const uint32_t> values) {
@@ -10,6 +12,14 @@ void write_column(Writer& out, std::span<const uint32_t> values) {
     char* const __restrict bytes = plane.data();
     for (size_t i = 0; i < values.size(); ++i) bytes[i] = static_cast<char>(values[i] >> shift);
     out.text(plane);
+  }
+}
+
+void write_wide_column(Writer& out, std::span<const uint64_t> values) {
+  std::vector<uint32_t> half(values.size());
+  for (const int shift : {0, 32}) {
+    for (size_t i = 0; i < values.size(); ++i) half[i] = static_cast<uint32_t>(values[i] >> shift);
+    write_column(out, half);
   }
 }
 

@@ -13,6 +13,9 @@ namespace patchcensus {
 
 void write_column(Writer& out, std::span<const uint32_t> values);
 
+// As two columns: the low halves, and then the high ones.
+void write_wide_column(Writer& out, std::span<const uint64_t> values);
+
 // Points into the reader's bytes.
 class Column {
  public:

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "base/room.h"
-#include "merge/summary_bytes.h"
+#include "grid/grid_bytes.h"
 
 namespace patchcensus {
 namespace {

@@ -5,7 +5,7 @@
 #include <tuple>
 
 #include "base/column.h"
-#include "graph/ground_sums.h"
+#include "graph/format.h"
 #include "graph/links.h"
 #include "label/weigh.h"
 

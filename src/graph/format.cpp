@@ -1,6 +1,6 @@
 #include "graph/format.h"
 
-#include "merge/summary_bytes.h"
+#include "grid/grid_bytes.h"
 
 namespace patchcensus {
 namespace {

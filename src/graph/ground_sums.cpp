@@ -14,14 +14,6 @@ T* room_for(size_t size, std::vector<T>& list) {
 
 }  // namespace
 
-void write_wide_column(Writer& out, std::span<const uint64_t> values) {
-  std::vector<uint32_t> half(values.size());
-  for (const int shift : {0, 32}) {
-    for (size_t i = 0; i < values.size(); ++i) half[i] = static_cast<uint32_t>(values[i] >> shift);
-    write_column(out, half);
-  }
-}
-
 bool GroundSums::add_up(const LoadedGraph& graph, const UnitedNodes& nodes, PatchBatch& batch) {
   uint64_t* const area = room_for(nodes.size, area_);
   uint64_t* const length = room_for(nodes.size, length_);

@@ -9,9 +9,6 @@
 
 namespace patchcensus {
 
-// As two columns: the low halves, and then the high ones.
-void write_wide_column(Writer& out, std::span<const uint64_t> values);
-
 // Keeps its memory from class to class.
 class GroundSums {
  public:

@@ -4,8 +4,8 @@
 #include <set>
 
 #include "base/compression.h"
+#include "grid/grid_bytes.h"
 #include "grid/paste.h"
-#include "merge/summary_bytes.h"
 #include "packed/manifest.h"
 
 namespace patchcensus {

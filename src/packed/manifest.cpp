@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "grid/grid_bytes.h"
 #include "grid/paste.h"
-#include "merge/summary_bytes.h"
 
 namespace patchcensus {
 namespace {

@@ -1,0 +1,21 @@
+// Codes and rectangles, as every stored format writes them.
+#pragma once
+
+#include "base/bytes.h"
+#include "grid/cells.h"
+
+namespace patchcensus {
+
+// A class or no_data.
+inline void write_code(Writer& out, Code code) {
+  out.signed_number(code);
+}
+[[nodiscard]] inline Code read_code(Reader& in) {
+  const int64_t code = in.signed_number();
+  return in.require(code >= min_code && code <= no_data) ? static_cast<Code>(code) : no_data;
+}
+
+void write(Writer& out, const Rect& rect);
+[[nodiscard]] Rect read_rect(Reader& in);
+
+}  // namespace patchcensus
