@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/json.h"
+#include "census/patch_table.h"
 #include "grid/patch_batch.h"
 #include "grid/reclass.h"
 #include "label/label_tile.h"

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "census/patch_table.h"
 #include "grid/rect.h"
 
 namespace patchcensus {

@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "census/patch_block.h"
-#include "grid/cell_size.h"
+#include "census/patch_table.h"
 
 namespace patchcensus {
 

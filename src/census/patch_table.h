@@ -8,6 +8,14 @@
 
 namespace patchcensus {
 
+// How a table shows its patches.
+struct TableForm {
+  CellSize cell;
+  bool cores = false;    // Whether it has columns for core areas.
+  int64_t map_cols = 0;  // Zero unless it has a column of ids, for a labelled map.
+  bool regions = false;  // Whether a last column names the region.
+};
+
 [[nodiscard]] std::string patch_csv_header(const TableForm& form);
 
 // Hectares and metres are empty where the map cannot be measured.

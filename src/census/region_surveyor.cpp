@@ -2,7 +2,6 @@
 
 #include "census/halve.h"
 #include "chips/label_chips.h"
-#include "grid/paste.h"
 
 namespace patchcensus {
 namespace {

@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "census/halve.h"
 #include "census/sweep.h"
-#include "grid/paste.h"
 #include "reference/plain_cores.h"
 
 namespace patchcensus {

@@ -3,7 +3,6 @@
 #include "census/halve.h"
 #include "chips/label_chips.h"
 #include "graph/label_graph.h"
-#include "grid/paste.h"
 #include "label/cores.h"
 #include "label/regroup.h"
 #include "merge/merge.h"

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "census/patch_table.h"
 #include "grid/map_info.h"
 #include "grid/patch.h"
 

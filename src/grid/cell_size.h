@@ -48,12 +48,4 @@ struct CellSize {
   return length_m(cell, patch.perimeter_faces, patch.upright_faces, patch.ground_length);
 }
 
-// How a table shows its patches.
-struct TableForm {
-  CellSize cell;
-  bool cores = false;    // Whether it has columns for core areas.
-  int64_t map_cols = 0;  // Zero unless it has a column of ids, for a labelled map.
-  bool regions = false;  // Whether a last column names the region.
-};
-
 }  // namespace patchcensus

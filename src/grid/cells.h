@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/result.h"
 #include "grid/rect.h"
 
 namespace patchcensus {
@@ -64,5 +65,13 @@ class Cells {
   Rect rect_;
   std::vector<uint8_t> bytes_;
 };
+
+// Which of the 256 bytes occur in `rect`.
+[[nodiscard]] std::array<bool, 256> bytes_in_use(const Cells& cells, const Rect& rect);
+
+// One that means no-data already, or else one that no cell holds.
+[[nodiscard]] Result<uint8_t> byte_for_no_data(const Cells& cells);
+
+[[nodiscard]] tl::unexpected<Error> too_many_classes();
 
 }  // namespace patchcensus

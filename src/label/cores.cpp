@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "grid/paste.h"
 #include "label/weigh.h"
 
 namespace patchcensus {

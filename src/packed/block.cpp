@@ -5,7 +5,6 @@
 
 #include "base/compression.h"
 #include "grid/grid_bytes.h"
-#include "grid/paste.h"
 #include "packed/manifest.h"
 
 namespace patchcensus {

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "grid/grid_bytes.h"
-#include "grid/paste.h"
 
 namespace patchcensus {
 namespace {

@@ -5,8 +5,6 @@
 #include <cmath>
 #include <map>
 
-#include "grid/paste.h"
-
 namespace patchcensus {
 namespace {
 
