@@ -81,12 +81,7 @@ Result<RegionSet> grid_of(const Job& job, const MapInfo& map) {
 Result<std::vector<Region>> grid_on_the_map(const Job& job, const MapInfo& map) {
   TRY_ASSIGN(const RegionSet grid, grid_of(job, map));
   std::vector<Region> squares = grid.regions();
-  const auto& t = map.transform;
-  for (Region& square : squares) {
-    for (Vertex& v : square.polygons.front().front()) {
-      v = {t[0] + v.x * t[1] + v.y * t[2], t[3] + v.x * t[4] + v.y * t[5]};
-    }
-  }
+  transform_regions(map.transform, squares);
   return squares;
 }
 

@@ -8,6 +8,7 @@
 
 #include "grid/cell_size.h"
 #include "grid/cells.h"
+#include "grid/geotransform.h"
 
 namespace patchcensus {
 
@@ -19,8 +20,8 @@ struct ClassStyle {
 struct MapInfo {
   Shape shape;
   CellSize cell;
-  std::array<double, 6> transform{0, 1, 0, 0, 0, 1};  // GDAL's geotransform.
-  std::string crs_wkt;                                // Empty if the raster has none.
+  Geotransform transform{0, 1, 0, 0, 0, 1};
+  std::string crs_wkt;  // Empty if the raster has none.
   std::map<Code, ClassStyle> legend;
   std::vector<std::string> warnings;     // Sentences that every result from this map repeats.
   std::shared_ptr<const Ground> ground;  // Of a longitude/latitude map.
@@ -36,10 +37,7 @@ struct MapInfo {
 
   // The centre of a cell as {x, y}, in the map's own coordinates.
   [[nodiscard]] std::array<double, 2> centre_of(int64_t col, int64_t row) const {
-    const double c = static_cast<double>(col) + 0.5;
-    const double r = static_cast<double>(row) + 0.5;
-    return {transform[0] + c * transform[1] + r * transform[2],
-            transform[3] + c * transform[4] + r * transform[5]};
+    return transformed(transform, static_cast<double>(col) + 0.5, static_cast<double>(row) + 0.5);
   }
 };
 

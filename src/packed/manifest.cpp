@@ -75,7 +75,7 @@ MapInfo read_info(Reader& in) {
   const Rect rect = read_rect(in);
   MapInfo info{.shape = {rect.cols, rect.rows},
                .cell = {in.fixed<double>(), in.fixed<double>(), in.number() != 0},
-               .transform = in.fixed<std::array<double, 6>>(),
+               .transform = in.fixed<Geotransform>(),
                .crs_wkt = std::string(in.text())};
   in.require(!rect.empty() && is_measurable(info.cell.width_m) &&
              is_measurable(info.cell.height_m));

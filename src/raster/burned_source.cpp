@@ -11,7 +11,7 @@ namespace {
 constexpr int64_t band_cells = 1 << 28;
 
 struct BandPlace {
-  std::array<double, 6> to_cells;
+  Geotransform to_cells;
   int64_t first_row = 0;
 };
 
@@ -32,7 +32,7 @@ int move_to_band(void* argument, int /*inverse*/, int count, double* x, double* 
 
 BurnedSource::BurnedSource(const CellSource& source, const Region& region)
     : source_(source), geometry_(geometry_of(region.polygons)) {
-  std::array<double, 6> transform = info().transform;
+  Geotransform transform = info().transform;
   if (GDAL(GDALInvGeoTransform)(transform.data(), to_cells_.data()) == 0) return;
   OGREnvelope extent;
   for (const Polygon& polygon : region.polygons) {

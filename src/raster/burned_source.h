@@ -24,7 +24,7 @@ class BurnedSource final : public CellSource {
 
   const CellSource& source_;
   Geometry geometry_;
-  std::array<double, 6> to_cells_{};
+  Geotransform to_cells_{};
   Rect box_;
   mutable Cells inside_;  // 1 or 0, for some rows from the map's western edge on.
 };

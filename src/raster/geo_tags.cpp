@@ -23,10 +23,8 @@ TiffField doubles(uint16_t tag, std::initializer_list<double> values) {
 
 std::vector<TiffField> placement(const MapInfo& map, const Rect& window) {
   const auto& t = map.transform;
-  const auto col = static_cast<double>(window.col);
-  const auto row = static_cast<double>(window.row);
-  const double x = t[0] + col * t[1] + row * t[2];
-  const double y = t[3] + col * t[4] + row * t[5];
+  const auto [x, y] =
+      transformed(t, static_cast<double>(window.col), static_cast<double>(window.row));
   if (t[2] == 0 && t[4] == 0 && t[1] > 0 && t[5] < 0) {
     return {doubles(pixel_scale_tag, {t[1], -t[5], 0}), doubles(tie_point_tag, {0, 0, 0, x, y, 0})};
   }

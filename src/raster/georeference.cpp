@@ -85,7 +85,7 @@ std::string wkt_of(OGRSpatialReferenceH crs) {
 MapInfo read_georeference(GDALDatasetH dataset) {
   MapInfo map;
   map.shape = {GDAL(GDALGetRasterXSize)(dataset), GDAL(GDALGetRasterYSize)(dataset)};
-  std::array<double, 6> transform{};
+  Geotransform transform{};
   const bool placed = GDAL(GDALGetGeoTransform)(dataset, transform.data()) == CE_None;
   if (placed) map.transform = transform;
 

@@ -26,6 +26,21 @@ Result<> check_region_name(const std::string& name) {
 
 }  // namespace
 
+void transform_ring(const Geotransform& transform, Ring& ring) {
+  for (Vertex& vertex : ring) {
+    const auto [x, y] = transformed(transform, vertex.x, vertex.y);
+    vertex = {x, y};
+  }
+}
+
+void transform_regions(const Geotransform& transform, std::vector<Region>& regions) {
+  for (Region& region : regions) {
+    for (Polygon& polygon : region.polygons) {
+      for (Ring& ring : polygon) transform_ring(transform, ring);
+    }
+  }
+}
+
 Result<> RegionGatherer::add(const std::string& name, std::vector<Polygon> polygons) {
   TRY(check_region_name(name));
   const auto [entry, is_new] = index_of_.try_emplace(name, regions_.size());

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "grid/geotransform.h"
 
 namespace patchcensus {
 
@@ -35,6 +36,9 @@ struct RegionLayer {
   std::string crs;  // Such as "EPSG:5070", or WKT. Empty for the map's own coordinates.
   std::vector<Region> regions;
 };
+
+void transform_ring(const Geotransform& transform, Ring& ring);
+void transform_regions(const Geotransform& transform, std::vector<Region>& regions);
 
 // Makes one region of the features that share a name, in the order in which names first appear.
 class RegionGatherer {

@@ -13,8 +13,6 @@ constexpr FormatTag set_tag = "PCreg001";
 // Further out, a double no longer places a crossing to a small part of a cell.
 constexpr double farthest_cells = 1e12;
 
-using Affine = std::array<double, 6>;
-
 bool is_in_reach(Vertex v) {
   return std::abs(v.x) <= farthest_cells && std::abs(v.y) <= farthest_cells;
 }
@@ -36,15 +34,6 @@ Rect box_around(const Ring& outline) {
           static_cast<int64_t>(std::ceil(bottom.y)) - row};
 }
 
-// A vertex that is meant to lie on a cell's centre falls a last bit to one side of it. Which side
-// depends on the order of these operations, so it is GDAL's.
-Affine inverse_of(const Affine& t) {
-  if (t[2] == 0 && t[4] == 0) return {-t[0] / t[1], 1 / t[1], 0, -t[3] / t[5], 0, 1 / t[5]};
-  const double scale = 1 / (t[1] * t[5] - t[2] * t[4]);
-  return {(t[2] * t[3] - t[0] * t[5]) * scale,  t[5] * scale,  -t[2] * scale,
-          (-t[1] * t[3] + t[0] * t[4]) * scale, -t[4] * scale, t[1] * scale};
-}
-
 bool is_clockwise(const Ring& ring) {
   double twice_area = 0;
   for (size_t i = 2; i < ring.size(); ++i) {
@@ -55,9 +44,9 @@ bool is_clockwise(const Ring& ring) {
 }
 
 // The way that a ring turns decides about level edges (see mask.h), so all turn the same way.
-bool move_to_cells(Ring& ring, const Affine& to) {
+bool move_to_cells(Ring& ring, const Geotransform& to) {
   if (!is_clockwise(ring)) std::ranges::reverse(ring);
-  for (Vertex& v : ring) v = {to[0] + v.x * to[1] + v.y * to[2], to[3] + v.x * to[4] + v.y * to[5]};
+  transform_ring(to, ring);
   return std::ranges::all_of(ring, is_in_reach);
 }
 
@@ -92,7 +81,7 @@ RegionSet::RegionSet(std::vector<Region> regions, const Rect& window)
 
 Result<RegionSet> RegionSet::place(std::vector<Region> regions, const MapInfo& map,
                                    const Rect& window) {
-  const Affine to_cells = inverse_of(map.transform);
+  const Geotransform to_cells = inverse_of(map.transform);
   for (Region& region : regions) {
     for (Polygon& polygon : region.polygons) {
       for (Ring& ring : polygon) {
