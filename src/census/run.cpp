@@ -10,7 +10,7 @@ namespace {
 
 // A thread takes a whole pack, so that two do not fetch the same. Towards the end of the map it
 // takes less, so that all finish together.
-constexpr uint64_t pack_sized_cells = 1 << 24;
+constexpr uint64_t pack_sized_cells = pack_side * pack_side;
 constexpr uint64_t least_leaves_left_per_thread = 3;
 
 class ParallelSurvey {
@@ -65,10 +65,9 @@ Result<Totals> checked(Totals totals, const Rect& bounds) {
 
 // The chunks that hold these rows, from west to east.
 Result<std::vector<Cells>> read_band(const CellSource& source, const Rect& band) {
-  const int64_t step = source.chunk_shape().cols;
   std::vector<Cells> chunks;
-  for (int64_t col = band.col / step * step; col < band.end_col(); col += step) {
-    TRY(source.read(intersect({col, band.row, step, band.rows}, band), chunks.emplace_back()));
+  for (const Rect& chunk : tiles_of(band, source.chunk_shape())) {
+    TRY(source.read(chunk, chunks.emplace_back()));
   }
   return chunks;
 }

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 namespace patchcensus {
 
@@ -49,6 +50,14 @@ struct Rect {
 [[nodiscard]] constexpr int64_t divide_up(int64_t value, int64_t step) {
   return (value + step - 1) / step;
 }
+
+// The tile that holds this cell, on a grid of `step` that is anchored at cell 0,0.
+[[nodiscard]] inline Rect tile_at(int64_t col, int64_t row, Shape step) {
+  return {col / step.cols * step.cols, row / step.rows * step.rows, step.cols, step.rows};
+}
+
+// `rect` cut along the lines of such a grid, in row-major order.
+[[nodiscard]] std::vector<Rect> tiles_of(const Rect& rect, Shape step);
 
 // "COL,ROW,COLS,ROWS", as --window takes it.
 [[nodiscard]] std::string to_string(const Rect& rect);

@@ -20,14 +20,7 @@ std::string_view compress(const Cells& cells) {
 }  // namespace
 
 std::vector<Rect> blocks_of(const Rect& rect) {
-  std::vector<Rect> blocks;
-  for (int64_t row = rect.row / block_side * block_side; row < rect.end_row(); row += block_side) {
-    for (int64_t col = rect.col / block_side * block_side; col < rect.end_col();
-         col += block_side) {
-      blocks.push_back(intersect({col, row, block_side, block_side}, rect));
-    }
-  }
-  return blocks;
+  return tiles_of(rect, {block_side, block_side});
 }
 
 EncodedBlock encode_block(const Cells& cells) {

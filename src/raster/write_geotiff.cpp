@@ -48,11 +48,8 @@ Blocks read_blocks(const CellSource& source, const Rect& chunk) {
   thread_local Cells cells;
   TRY(source.read(chunk, cells));
   std::vector<Block> blocks;
-  for (int64_t row = chunk.row; row < chunk.end_row(); row += block_side) {
-    for (int64_t col = chunk.col; col < chunk.end_col(); col += block_side) {
-      TRY_ASSIGN(blocks.emplace_back(),
-                 cut_block(cells, intersect(chunk, {col, row, block_side, block_side})));
-    }
+  for (const Rect& block : tiles_of(chunk, {block_side, block_side})) {
+    TRY_ASSIGN(blocks.emplace_back(), cut_block(cells, block));
   }
   return blocks;
 }

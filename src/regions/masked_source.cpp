@@ -12,14 +12,10 @@ namespace {
 // A pack's 16 chunks, and the ring around them that a halo reaches into.
 constexpr uint64_t shelf_cells = 36 << 20;
 
-Rect chunk_around(int64_t col, int64_t row, Shape step) {
-  return {col / step.cols * step.cols, row / step.rows * step.rows, step.cols, step.rows};
-}
-
 }  // namespace
 
 Result<const ChunkShelf::Chunk*> ChunkShelf::chunk_at(int64_t col, int64_t row) {
-  const Rect whole = chunk_around(col, row, source_.chunk_shape());
+  const Rect whole = tile_at(col, row, source_.chunk_shape());
   auto place = std::ranges::find(chunks_, whole, &Chunk::whole);
   if (place == chunks_.end()) {
     if (chunks_.size() < 3 || chunks_.size() < shelf_cells / whole.cell_count()) {
@@ -46,16 +42,14 @@ std::optional<Code> MaskedSource::uniform_code(const Rect& rect) const {
 Result<> MaskedSource::read(const Rect& rect, Cells& cells) const {
   CHECK(mask_.rect().contains(rect), "{} was read through a mask of {}", to_string(rect),
         to_string(mask_.rect()));
-  const Shape step = chunk_shape();
-  const Rect first = chunk_around(rect.col, rect.row, step);
-  if (first.contains(rect)) return read_within_chunk(rect, cells);
+  if (tile_at(rect.col, rect.row, chunk_shape()).contains(rect)) {
+    return read_within_chunk(rect, cells);
+  }
   thread_local Cells piece;
   Paste paste(rect, cells);
-  for (int64_t row = first.row; row < rect.end_row(); row += step.rows) {
-    for (int64_t col = first.col; col < rect.end_col(); col += step.cols) {
-      TRY(read_within_chunk(intersect({col, row, step.cols, step.rows}, rect), piece));
-      TRY(paste.add(piece));
-    }
+  for (const Rect& part : tiles_of(rect, chunk_shape())) {
+    TRY(read_within_chunk(part, piece));
+    TRY(paste.add(piece));
   }
   return {};
 }
