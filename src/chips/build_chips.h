@@ -1,6 +1,8 @@
 #pragma once
 
-#include "graph/build.h"
+#include "graph/sections.h"
+#include "grid/cells.h"
+#include "grid/ground.h"
 
 namespace patchcensus {
 

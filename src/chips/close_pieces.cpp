@@ -44,7 +44,8 @@ class Columns {
     for (size_t i = begin_[1], end = begin_.back(); i < end; ++i) {
       const uint32_t upright = half_upright_faces_[i];
       flaws |= static_cast<uint32_t>(upright - 1 >= cells_[i]) |
-               (half_faces_[i] - upright - 1 >= cells_[i]) | (cells_[i] > 1U << 24);
+               (half_faces_[i] - upright - 1 >= cells_[i]) |
+               (cells_[i] > 1U << 2 * batch_side_bits);
     }
     return flaws == 0;
   }

@@ -70,9 +70,9 @@ bool ChipDrafter::draft_nodes(const StripGround* ground, ChipDraft& chip) {
   for (auto root = order.begin(); root != order.end(); ++root) {
     const Piece& piece = pieces_.sums[*root];
     node_of_piece_[*root] = static_cast<uint16_t>(chip.nodes.size());
-    chip.nodes.push_back(
-        {static_cast<uint16_t>((piece.first >> 12) * chip_side + piece.first % chip_side),
-         static_cast<uint8_t>(pieces_.class_number[*root]), bytes_of(piece, 0)});
+    chip.nodes.push_back({static_cast<uint16_t>((piece.first >> batch_side_bits) * chip_side +
+                                                piece.first % chip_side),
+                          static_cast<uint8_t>(pieces_.class_number[*root]), bytes_of(piece, 0)});
     if (root < small) chip.high_bytes.push_back(bytes_of(piece, 8));
     if (ground == nullptr) continue;
     const GroundPiece rough = ground->rough_size(piece);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "chips/pack_chips.h"
+#include "grid/reclass.h"
 #include "grid/row_span.h"
 #include "grid/summary.h"
 

@@ -15,12 +15,8 @@ struct Directory {
   std::vector<Section> strips;
 };
 
-Result<Directory> read_directory(const ReadAt& read_at, const GraphEntry& entry) {
-  std::string sealed(entry.directory_bytes, '\0');
-  if (!read_at(0, sealed)) return fail(Problem::damaged, "is cut short");
-  if (seal_of(sealed) != entry.checksum) {
-    return fail(Problem::damaged, "does not match its checksum");
-  }
+Result<Directory> read_chip_directory(const ReadAt& read_at, const GraphEntry& entry) {
+  TRY_ASSIGN(const std::string sealed, read_directory(read_at, entry));
   TRY_ASSIGN(const std::string_view body, unseal(chips_tag, sealed));
   Reader in(body);
   Directory directory;
@@ -44,7 +40,7 @@ Result<Directory> read_directory(const ReadAt& read_at, const GraphEntry& entry)
 
 Result<> PackChips::load(const ReadAt& read_at, const GraphEntry& entry, const Rect& pack,
                          Strips wanted) {
-  TRY_ASSIGN(Directory directory, read_directory(read_at, entry));
+  TRY_ASSIGN(Directory directory, read_chip_directory(read_at, entry));
   rect_ = pack;
   codes_ = std::move(directory.codes);
   strips_ = {};
@@ -58,11 +54,9 @@ Result<> PackChips::load(const ReadAt& read_at, const GraphEntry& entry, const R
     if ((wanted >> i & 1) == 0) continue;
     const Section& strip = directory.strips[i];
     const std::span into(std::exchange(free, free + strip.size_bytes), strip.size_bytes);
-    if (!read_at(strip.offset, into)) return fail(Problem::damaged, "is cut short");
+    TRY(read_stretch(read_at, strip.offset, into));
     strips_[i] = {into.data(), into.size()};
-    if (checksum(strips_[i]) != strip.checksum) {
-      return fail(Problem::damaged, "does not match its checksum");
-    }
+    TRY(check_section(strip, strips_[i]));
   }
   return {};
 }

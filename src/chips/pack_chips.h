@@ -3,7 +3,8 @@
 #pragma once
 
 #include "chips/chip.h"
-#include "graph/load.h"
+#include "graph/sections.h"
+#include "grid/patch_batch.h"
 
 namespace patchcensus {
 

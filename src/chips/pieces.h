@@ -3,6 +3,7 @@
 #pragma once
 
 #include "chips/chip.h"
+#include "grid/patch_batch.h"
 #include "grid/summary.h"
 
 namespace patchcensus {
@@ -62,7 +63,7 @@ struct ChipPlace {
   const StripGround* ground = nullptr;
 
   [[nodiscard]] uint32_t first_at(uint32_t cell) const {
-    return origin + (cell / chip_side << 12 | cell % chip_side);
+    return origin + (cell / chip_side << batch_side_bits | cell % chip_side);
   }
 };
 

@@ -1,17 +1,12 @@
 #pragma once
 
 #include <optional>
-#include <string>
 
+#include "graph/sections.h"
 #include "grid/cells.h"
 #include "grid/ground.h"
 
 namespace patchcensus {
-
-struct EncodedGraph {
-  std::string bytes;  // The sealed directory, and then the sections.
-  uint64_t directory_bytes = 0;
-};
 
 // Nothing where the cells are so close to noise that a graph would cost more than they do.
 // Requires: `cells` fit one tile, and no class has two bytes. `ground` is the map's, if it has one.

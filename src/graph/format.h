@@ -11,17 +11,10 @@
 
 #include <vector>
 
-#include "base/bytes.h"
+#include "graph/sections.h"
 #include "grid/patch_batch.h"
 
 namespace patchcensus {
-
-// A stretch of the stored graph, after its directory, that is read and checked by itself.
-struct Section {
-  uint64_t offset = 0;
-  uint64_t size_bytes = 0;
-  uint64_t checksum = 0;
-};
 
 // Its section has four columns, largest node first: the first cell, and then the cells, half the
 // faces and half the upright faces, each less what a single cell has.

@@ -55,16 +55,12 @@ std::vector<Section> stretches_of(const std::vector<Section*>& sections) {
 
 Result<> load_graph(const ReadAt& read_at, const GraphEntry& entry, const Reclass& reclass,
                     Connectivity rule, LoadedGraph& graph) {
-  const auto cut_short = [] { return fail(Problem::damaged, "is cut short"); };
-  const auto mismatch = [] { return fail(Problem::damaged, "does not match its checksum"); };
-  std::string sealed(entry.directory_bytes, '\0');
-  if (!read_at(0, sealed)) return cut_short();
-  if (seal_of(sealed) != entry.checksum) return mismatch();
+  TRY_ASSIGN(const std::string sealed, read_directory(read_at, entry));
   TRY_ASSIGN(graph.directory, decode_graph_directory(sealed));
 
   plan(reclass, rule, graph);
   const std::vector<Section*> sections = needed_sections(graph);
-  if (end_of(*sections.back()) > entry.size_bytes) return cut_short();
+  if (end_of(*sections.back()) > entry.size_bytes) return fail(Problem::damaged, "is cut short");
   const std::vector<Section> stretches = stretches_of(sections);
   uint64_t size_bytes = 0;
   for (Section* section : sections) {
@@ -75,13 +71,10 @@ Result<> load_graph(const ReadAt& read_at, const GraphEntry& entry, const Reclas
 
   char* into = graph.sections.data();
   for (const Section& stretch : stretches) {
-    if (!read_at(entry.directory_bytes + stretch.offset, {into, stretch.size_bytes}))
-      return cut_short();
+    TRY(read_stretch(read_at, entry.directory_bytes + stretch.offset, {into, stretch.size_bytes}));
     into += stretch.size_bytes;
   }
-  for (const Section* section : sections) {
-    if (checksum(graph.bytes_of(*section)) != section->checksum) return mismatch();
-  }
+  for (const Section* section : sections) TRY(check_section(*section, graph.bytes_of(*section)));
   return {};
 }
 

@@ -1,16 +1,12 @@
 // Reads as much of a stored graph as one job needs, and checks all that it reads.
 #pragma once
 
-#include <functional>
-#include <span>
+#include <vector>
 
 #include "graph/format.h"
 #include "grid/reclass.h"
 
 namespace patchcensus {
-
-// Fills `into` from the stored object, and says whether it could.
-using ReadAt = std::function<bool(uint64_t offset, std::span<char> into)>;
 
 // Keeps its memory from pack to pack.
 struct LoadedGraph {
@@ -24,13 +20,6 @@ struct LoadedGraph {
   [[nodiscard]] std::string_view bytes_of(const Section& section) const {
     return {sections.data() + section.offset, section.size_bytes};
   }
-};
-
-// What a manifest knows of a graph.
-struct GraphEntry {
-  uint64_t checksum = 0;  // The last eight bytes of the directory.
-  uint64_t directory_bytes = 0;
-  uint64_t size_bytes = 0;
 };
 
 // An error's message is a phrase that can follow the object's name.

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/first_error.h"
 #include "chips/build_chips.h"
+#include "graph/build.h"
 #include "grid/paste.h"
 #include "packed/block.h"
 #include "packed/overview.h"
@@ -39,21 +40,16 @@ Cells cells_of(const Rect& rect, const std::vector<EncodedBlock>& blocks) {
   return cells;
 }
 
-GraphEntry entry_of(const EncodedGraph& index) {
-  return {seal_of(std::string_view(index.bytes).substr(0, index.directory_bytes)),
-          index.directory_bytes, index.bytes.size()};
-}
-
 Result<> store_indexes(const MapInfo& map, size_t index, const Cells& cells,
                        const MapDestination& to, PackList& list) {
   PackEntry& entry = list.entries[index];
   if (const auto graph = build_graph(cells, map.ground.get())) {
-    entry.graph = entry_of(*graph);
+    entry.graph = graph->entry();
     TRY(to.store.put(to.folder + graph_name(index, entry.graph->checksum), graph->bytes));
   }
   if (entry.graph && to.with_chips) {
     const EncodedGraph chips = build_chips(cells, map.ground.get());
-    entry.chips = entry_of(chips);
+    entry.chips = chips.entry();
     TRY(to.store.put(to.folder + chips_name(index, entry.chips->checksum), chips.bytes));
   }
   if (!to.with_overviews) return {};
