@@ -4,7 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "base/text.h"
 #include "census/region_job.h"
 
 namespace patchcensus {
@@ -13,8 +12,6 @@ namespace {
 // With more regions than this, each has its metrics but no histogram and no largest patches.
 constexpr size_t most_regions_in_detail = 100;
 
-constexpr std::string_view regions_opening = "{\"regions\":[\n";
-constexpr std::string_view regions_closing = "\n],";
 constexpr std::string_view classes_opening = R"(,"classes":[)";
 
 using Text = fmt::basic_memory_buffer<char, 32'768>;
@@ -23,18 +20,13 @@ void append(std::string_view more, Text& text) {
   text.append(more);
 }
 
-// Names come from files, in whatever encoding. JSON takes only UTF-8.
-std::string dump(const Json& json) {
-  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
-}
-
 std::string in_quotes(const std::string& text) {
   const auto is_plain = [](char c) { return c >= ' ' && c <= '~' && c != '"' && c != '\\'; };
-  return std::ranges::all_of(text, is_plain) ? '"' + text + '"' : dump(text);
+  return std::ranges::all_of(text, is_plain) ? '"' + text + '"' : on_one_line(text);
 }
 
 Json valid_text(const std::string& text) {
-  return Json::parse(dump(text));
+  return Json::parse(on_one_line(text));
 }
 
 // A class keeps its name only if it is still that class and no other.
@@ -59,14 +51,13 @@ void append_metrics(const Subject& subject, const Landscape& land,
   std::string_view opening = "\"";
   for (const Metric* metric : metrics) {
     if (!metric->applies_to(subject)) continue;
-    const std::string_view name = metric->name;
     append(std::exchange(opening, ",\""), text);
-    append(name, text);
+    append(metric->name, text);
     append("\":", text);
     const auto value = metric->value(subject, land);
     if (!value) {
       append("null", text);
-    } else if (name == "np" || name == "pr" || name == "ndca") {
+    } else if (metric->is_count) {
       fmt::format_to(fmt::appender(text), FMT_COMPILE("{}"), static_cast<uint64_t>(*value));
     } else {
       append_real(*value, text);
@@ -136,8 +127,8 @@ void describe(const Subject& subject, const Landscape& land, const Layout& layou
   append_metrics(subject, land, layout.metrics, text);
   append("}", text);
   if (layout.in_detail) {
-    append_member("histogram", dump(histogram_of(totals)), text);
-    append_member("largest_patches", dump(largest_of(totals, layout.job, layout.map)), text);
+    append_member("histogram", on_one_line(histogram_of(totals)), text);
+    append_member("largest_patches", on_one_line(largest_of(totals, layout.job, layout.map)), text);
   }
   append("}", text);
 }
@@ -208,51 +199,6 @@ Json parse_without_classes(std::string_view entry) {
   const size_t end = entry.find(classes_opening);
   return end == entry.npos ? Json::parse(entry)
                            : Json::parse(fmt::format("{}}}", entry.substr(0, end)));
-}
-
-Json describe_metrics() {
-  Json list = Json::array();
-  for (const Metric& m : all_metrics()) {
-    list.push_back({{"name", m.name},
-                    {"level", level_text(m.level)},
-                    {"unit", m.unit},
-                    {"title", m.title},
-                    {"definition", m.definition},
-                    {"default", !m.needs_outlines && !m.needs_cores},
-                    {"needs_metres", m.needs_metres},
-                    {"needs_cores", m.needs_cores},
-                    {"counts_cells", m.counts_cells}});
-  }
-  return list;
-}
-
-std::string to_text(const Json& json, const std::vector<std::string>& regions) {
-  if (regions.empty()) return dump(json);
-  const std::string rest = dump(json).substr(1);
-  size_t bytes = regions_opening.size() + regions_closing.size() + rest.size();
-  for (const std::string& entry : regions) bytes += entry.size() + 2;
-  std::string text(regions_opening);
-  text.reserve(bytes);
-  for (const std::string& entry : regions)
-    text.append(&entry == regions.data() ? "" : ",\n").append(entry);
-  text.append(regions_closing).append(rest);
-  return text;
-}
-
-Result<ResultDocument> parse_result(std::string_view text) {
-  ResultDocument result;
-  const size_t end = text.rfind(regions_closing);
-  if (text.starts_with(regions_opening) && end != text.npos && end >= regions_opening.size()) {
-    for (auto line : split(text.substr(0, end).substr(regions_opening.size()), '\n')) {
-      result.regions.emplace_back(line.substr(0, line.rfind('}') + 1));
-    }
-    result.json =
-        Json::parse("{" + std::string(text.substr(end + regions_closing.size())), nullptr, false);
-  } else {
-    result.json = Json::parse(text, nullptr, false);
-  }
-  if (result.json.is_object()) return result;
-  return fail(Problem::failed, "The server's answer is no result; check PATCHCENSUS_SERVER.");
 }
 
 }  // namespace patchcensus

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "census/job.h"
+#include "census/result_text.h"
 #include "metrics/catalogue.h"
 
 namespace patchcensus {
@@ -10,9 +11,6 @@ namespace patchcensus {
 // were come by. What may differ goes under "run", where the caller adds its times.
 // Requires: `totals` are those of the whole landscape, and conserved.
 [[nodiscard]] Json report(const Totals& totals, const Job& job, const MapInfo& map);
-
-// The name, unit and meaning of every metric that a result can hold.
-[[nodiscard]] Json describe_metrics();
 
 // The same for a job with regions. Their entries are kept as text, which takes a fifth of the
 // memory and needs no further work on its way from a worker to the user.
@@ -37,14 +35,5 @@ class RegionReporter {
 
 // The little of such an entry that is about the whole region.
 [[nodiscard]] Json parse_without_classes(std::string_view entry);
-
-struct ResultDocument {
-  Json json;
-  std::vector<std::string> regions;  // Empty unless the job has some.
-};
-
-// Each region is on a line of its own, by which the second function finds them again.
-[[nodiscard]] std::string to_text(const Json& json, const std::vector<std::string>& regions);
-[[nodiscard]] Result<ResultDocument> parse_result(std::string_view text);
 
 }  // namespace patchcensus

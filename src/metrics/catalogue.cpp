@@ -27,6 +27,7 @@ const std::vector<Metric>& all_metrics() {
     const std::set<std::string> in_cells{"cohesion", "lsi",    "nlsi",      "pladj", "ai",
                                          "clumpy",   "iji",    "contag",    "ent",   "joinent",
                                          "condent",  "mutinf", "relmutinf", "shape"};
+    const std::set<std::string> counts{"np", "pr", "ndca"};
     std::vector<Metric> all;
     for (const auto& chapter : {patch_sum_metrics(), edge_metrics(), diversity_metrics(),
                                 patch_statistic_metrics(), core_area_metrics()}) {
@@ -35,6 +36,7 @@ const std::vector<Metric>& all_metrics() {
     for (Metric& metric : all) {
       metric.counts_cells = in_cells.contains(metric.name.substr(0, metric.name.find('_'))) &&
                             !metric.name.ends_with("_am");
+      metric.is_count = counts.contains(metric.name);
     }
     return all;
   }();
@@ -58,6 +60,22 @@ Result<std::vector<const Metric*>> select_metrics(const std::vector<std::string>
     }
   }
   return selected;
+}
+
+Json describe_metrics() {
+  Json list = Json::array();
+  for (const Metric& m : all_metrics()) {
+    list.push_back({{"name", m.name},
+                    {"level", level_text(m.level)},
+                    {"unit", m.unit},
+                    {"title", m.title},
+                    {"definition", m.definition},
+                    {"default", !m.needs_outlines && !m.needs_cores},
+                    {"needs_metres", m.needs_metres},
+                    {"needs_cores", m.needs_cores},
+                    {"counts_cells", m.counts_cells}});
+  }
+  return list;
 }
 
 std::string level_text(Level level) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/json.h"
 #include "metrics/landscape.h"
 
 namespace patchcensus {
@@ -28,6 +29,7 @@ struct Metric {
   bool needs_outlines = false;  // A median. It costs memory, so it is computed only on request.
   bool needs_cores = false;     // So it is computed only on request.
   bool counts_cells = false;    // Even on a longitude/latitude map, where their sizes differ.
+  bool is_count = false;        // So a result shows it as a whole number.
 
   [[nodiscard]] bool applies_to(const Subject& subject) const {
     return level == Level::both || (level == Level::of_class) == subject.code.has_value();
@@ -42,6 +44,9 @@ struct Metric {
 // take in the core metrics only `with_cores`, and "cores" stands for all of them but the medians.
 [[nodiscard]] Result<std::vector<const Metric*>> select_metrics(
     const std::vector<std::string>& names, bool with_cores = false);
+
+// The name, unit and meaning of every metric, as the API lists them.
+[[nodiscard]] Json describe_metrics();
 
 // The catalogue's chapters, in a file each.
 [[nodiscard]] std::vector<Metric> patch_sum_metrics();
