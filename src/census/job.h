@@ -42,7 +42,8 @@ struct PatchFilter {
 // What each cell of a labelled map says of its patch.
 enum class LabelWith { id, area, cells };
 
-// Whoever writes a labelled map remembers where each of its blocks of 512 x 512 cells lies.
+// Whoever writes a labelled map remembers where each of its blocks lies.
+inline constexpr int64_t labelled_block_side = 512;
 inline constexpr uint64_t max_labelled_blocks = 1 << 21;
 
 // The side of a grid's squares. One of the two is zero.

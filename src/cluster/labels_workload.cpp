@@ -13,8 +13,8 @@ constexpr size_t enough_piece_bytes = 8 << 20;
 
 // Only a cluster that is set to cut small maps finely has smaller blocks.
 int64_t block_side_for(const PlanSettings& plan) {
-  if (plan.grain_side == 0) return default_block_side;
-  return std::min(default_block_side,
+  if (plan.grain_side == 0) return labelled_block_side;
+  return std::min(labelled_block_side,
                   divide_up(plan.grain_side, least_block_side) * least_block_side);
 }
 

@@ -11,10 +11,10 @@ constexpr int64_t viewable_side = 4096;
 }  // namespace
 
 std::vector<int64_t> LabelLayout::reductions() const {
-  if (block_side != default_block_side || std::max(bounds.cols, bounds.rows) <= viewable_side) {
+  if (block_side != labelled_block_side || std::max(bounds.cols, bounds.rows) <= viewable_side) {
     return {1};
   }
-  return {1, 8, default_block_side / least_block_side};
+  return {1, 8, labelled_block_side / least_block_side};
 }
 
 uint32_t LabelLayout::tile_at(size_t level, int64_t col, int64_t row) const {

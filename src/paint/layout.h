@@ -11,7 +11,6 @@
 
 namespace patchcensus {
 
-inline constexpr int64_t default_block_side = 512;
 inline constexpr int64_t least_block_side = 16;  // TIFF wants multiples of this.
 
 // What a cell outside every patch holds. No id and no area is zero.
@@ -19,7 +18,7 @@ inline constexpr double no_label = 0;
 
 struct LabelLayout {
   Rect bounds;
-  int64_t block_side = default_block_side;
+  int64_t block_side = labelled_block_side;
   bool is_float = false;  // Float64, or else UInt32.
 
   [[nodiscard]] int64_t blocks_across() const { return divide_up(bounds.cols, block_side); }
@@ -37,7 +36,7 @@ struct LabelLayout {
 
 // Requires: the job asks for labels, and check_job has passed.
 [[nodiscard]] LabelLayout label_layout(const Job& job, const MapInfo& map,
-                                       int64_t block_side = default_block_side);
+                                       int64_t block_side = labelled_block_side);
 
 // No more of the job than decides what the patches are.
 [[nodiscard]] inline Job bare(const Job& job) {

@@ -36,7 +36,8 @@ auto load(Store& store, const std::string& key, FormatTag tag, Decode decode)
 }
 
 LabelLayout read_layout(Reader& in) {
-  const LabelLayout layout{read_rect(in), static_cast<int64_t>(in.number_up_to(default_block_side)),
+  const LabelLayout layout{read_rect(in),
+                           static_cast<int64_t>(in.number_up_to(labelled_block_side)),
                            in.number_up_to(1) == 1};
   const bool fits = !layout.bounds.empty() && layout.block_side >= least_block_side &&
                     layout.tile_count() <= max_tiles;
