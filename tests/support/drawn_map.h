@@ -38,6 +38,20 @@ class DrawnMap final : public CellSource {
     return {shape, codes};
   }
 
+  // The same with each cell blown up to a block, and one cell in `speck_odds` made class 1.
+  static DrawnMap blocky(Shape shape, int64_t side, uint64_t speck_odds,
+                         const std::vector<Code>& palette, std::mt19937_64& dice) {
+    const Shape coarse{divide_up(shape.cols, side), divide_up(shape.rows, side)};
+    const DrawnMap blocks = random(coarse, palette, dice);
+    std::vector<Code> codes;
+    for (int64_t row = 0; row < shape.rows; ++row) {
+      for (int64_t col = 0; col < shape.cols; ++col) {
+        codes.push_back(dice() % speck_odds == 0 ? 1 : blocks.code_at(col / side, row / side));
+      }
+    }
+    return {shape, codes};
+  }
+
   [[nodiscard]] const MapInfo& info() const override { return about; }
   [[nodiscard]] Shape chunk_shape() const override { return chunk; }
 
@@ -49,7 +63,7 @@ class DrawnMap final : public CellSource {
     auto* end = known;
     for (int64_t row = rect.row; row < rect.end_row(); ++row) {
       for (int64_t col = rect.col; col < rect.end_col(); ++col) {
-        const Code code = codes_[row * about.shape.cols + col];
+        const Code code = code_at(col, row);
         auto* const entry = std::find(known, end, code);
         if (entry == end) *end++ = code;
         *cells.at(col, row) = static_cast<uint8_t>(entry - known);
@@ -62,7 +76,15 @@ class DrawnMap final : public CellSource {
   Shape chunk{1024, 1024};
 
  private:
+  [[nodiscard]] Code code_at(int64_t col, int64_t row) const {
+    return codes_[row * about.shape.cols + col];
+  }
+
   std::vector<Code> codes_;
 };
+
+inline LonLatGrid on_earth(double top_deg, double row_step_deg, double col_step_deg) {
+  return {6'378'137, 1 / 298.257223563, top_deg, row_step_deg, col_step_deg};
+}
 
 }  // namespace patchcensus

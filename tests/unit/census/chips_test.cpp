@@ -32,21 +32,11 @@ RegionCensus collect_regions(const std::function<Result<ResultDocument>(const Re
   return census;
 }
 
-// Noise blown up to blocks, with specks. So some chips are filled, and some too noisy for a graph.
-DrawnMap random_land(Shape shape, const std::vector<Code>& palette, std::mt19937_64& dice) {
+// Some chips are filled, and some too noisy for a graph.
+DrawnMap random_land(Shape shape, std::mt19937_64& dice) {
   const int64_t side = std::array{1, 1, 2, 3, 8, 32, 64, 90}[dice() % 8];
   const uint64_t speck_odds = dice() % 2 == 0 ? 50 : 20'000;
-  const Shape coarse{divide_up(shape.cols, side), divide_up(shape.rows, side)};
-  Cells blocks;
-  EXPECT_TRUE(
-      DrawnMap::random(coarse, palette, dice).read({0, 0, coarse.cols, coarse.rows}, blocks));
-  std::vector<Code> codes;
-  for (int64_t row = 0; row < shape.rows; ++row) {
-    for (int64_t col = 0; col < shape.cols; ++col) {
-      codes.push_back(dice() % speck_odds == 0 ? 1 : blocks.code_at(col / side, row / side));
-    }
-  }
-  return {shape, codes};
+  return DrawnMap::blocky(shape, side, speck_odds, awkward_codes, dice);
 }
 
 Ring box_ring(double left, double top, double right, double bottom) {
@@ -127,11 +117,11 @@ TEST_F(Chips, AnyRegionsMatchGdalsRasterizerAndThePlainLabeler) {
     hwy::SetSupportedTargetsForTest(targets[seed / 6 % targets.size()]);
     std::mt19937_64 dice(seed);
     const auto up_to = [&](int64_t most) { return 1 + static_cast<int64_t>(dice() % most); };
-    DrawnMap map = random_land({up_to(270), up_to(270)}, awkward_codes, dice);
+    DrawnMap map = random_land({up_to(270), up_to(270)}, dice);
     if (seed % 3 == 1) map.about.cell.height_m = 3;
     if (seed % 3 == 2) {
       const double step = (seed % 2 == 0 ? 170 : 0.001) / static_cast<double>(map.about.shape.rows);
-      ASSERT_TRUE(map.about.lay_on({6'378'137, 1 / 298.257223563, 90, -step, 0.01}));
+      ASSERT_TRUE(map.about.lay_on(on_earth(90, -step, 0.01)));
     }
     expect_right(map, dice, 3);
   }
@@ -143,9 +133,9 @@ TEST_F(Chips, RegionsAreRightAcrossPacks) {
     SCOPED_TRACE(seed);
     std::mt19937_64 dice(seed);
     const Shape shape = seed % 2 == 0 ? Shape{pack_side + 150, 131} : Shape{131, pack_side + 150};
-    DrawnMap map = random_land(shape, awkward_codes, dice);
+    DrawnMap map = random_land(shape, dice);
     if (seed % 3 == 2) {
-      ASSERT_TRUE(map.about.lay_on({6'378'137, 1 / 298.257223563, 60, -0.001, 0.001}));
+      ASSERT_TRUE(map.about.lay_on(on_earth(60, -0.001, 0.001)));
     }
     expect_right(map, dice, 2);
   }

@@ -13,10 +13,6 @@
 namespace patchcensus {
 namespace {
 
-LonLatGrid on_earth(double top_deg, double row_step_deg, double col_step_deg) {
-  return {6'378'137, 1 / 298.257223563, top_deg, row_step_deg, col_step_deg};
-}
-
 Patch first_patch(const DrawnMap& map, Job job) {
   const FullCensus expected = plain_census(map, job);
   for (job.tile = 1; job.tile < 8; ++*job.tile) EXPECT_EQ(fast_census(map, job), expected);
@@ -118,20 +114,10 @@ TEST(LonLat, TheLargestPatchIsNotTheOneWithMostCells) {
   EXPECT_EQ(ones["largest"], 2);
 }
 
-// Noise with each cell blown up to a block, and a few specks: cores of every shape.
+// With cores of every shape, and mostly in degrees.
 DrawnMap blocky_map(Shape shape, std::mt19937_64& dice) {
   const auto side = static_cast<int64_t>(1 + dice() % 9);
-  const Shape coarse{divide_up(shape.cols, side), divide_up(shape.rows, side)};
-  Cells blocks;
-  EXPECT_TRUE(
-      DrawnMap::random(coarse, awkward_codes, dice).read({0, 0, coarse.cols, coarse.rows}, blocks));
-  std::vector<Code> codes;
-  for (int64_t row = 0; row < shape.rows; ++row) {
-    for (int64_t col = 0; col < shape.cols; ++col) {
-      codes.push_back(dice() % 60 == 0 ? 1 : blocks.code_at(col / side, row / side));
-    }
-  }
-  DrawnMap map(shape, codes);
+  DrawnMap map = DrawnMap::blocky(shape, side, 60, awkward_codes, dice);
   const double step = (dice() % 2 == 0 ? 170 : 0.001) / static_cast<double>(shape.rows);
   const double pole = dice() % 2 == 0 ? 90 : -90;
   if (dice() % 3 != 0) {

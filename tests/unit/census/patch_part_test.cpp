@@ -118,7 +118,7 @@ TEST(PatchPart, FromGraphsHoldsWhatThePlainLabelerFindsUnderAnyFilter) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     std::mt19937_64 dice(seed);
     DrawnMap source = DrawnMap::random({pack_side + 500, 9}, awkward_codes, dice);
-    if (seed % 2 == 1) source.about.lay_on({6'378'137, 1 / 298.257223563, 60, -1e-5, 1e-5});
+    if (seed % 2 == 1) source.about.lay_on(on_earth(60, -1e-5, 1e-5));
     const std::string name = fmt::format("{}/", seed);
     ASSERT_TRUE(write_packed_map(source, {*store, name}, 2));
     const auto map = PackedMap::open(store, name).value();

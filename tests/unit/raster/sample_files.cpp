@@ -21,17 +21,11 @@ void RasterTest::SetUp() {
   ASSERT_TRUE(load_gdal());
   register_all_drivers();
   GDAL(CPLSetConfigOption)("GDAL_TIFF_INTERNAL_MASK", "YES");
-  std::string name = testing::TempDir() + "raster-XXXXXX";
-  folder_ = mkdtemp(name.data());
-}
-
-void RasterTest::TearDown() {
-  std::filesystem::remove_all(folder_);
 }
 
 std::vector<std::string> RasterTest::files() const {
   std::vector<std::string> names;
-  for (const auto& entry : std::filesystem::directory_iterator(folder_)) {
+  for (const auto& entry : std::filesystem::directory_iterator(folder_.path())) {
     names.push_back(entry.path().filename());
   }
   std::ranges::sort(names);

@@ -9,6 +9,7 @@
 
 #include "raster/gdal.h"
 #include "raster/open_raster.h"
+#include "support/scratch_folder.h"
 
 namespace patchcensus {
 
@@ -29,9 +30,8 @@ struct Sample {
 class RasterTest : public testing::Test {
  protected:
   void SetUp() override;
-  void TearDown() override;
 
-  [[nodiscard]] std::string path_of(const std::string& name) const { return folder_ / name; }
+  [[nodiscard]] std::string path_of(const std::string& name) const { return folder_.path() / name; }
   [[nodiscard]] std::vector<std::string> files() const;
 
   // Both return the file's path.
@@ -39,7 +39,7 @@ class RasterTest : public testing::Test {
   std::string save_text(const std::string& text, const std::string& name) const;
 
  private:
-  std::filesystem::path folder_;
+  ScratchFolder folder_;
 };
 
 // Classes 1 to 7, in a pattern that shows any shift.
