@@ -44,8 +44,9 @@ size_t copy_on_target(const PatchBatch& shared_batch, size_t count,
   const hn::ScalableTag<uint32_t> d;
   size_t at = 0;
   size_t end = 0;
-  for (; at + hn::Lanes(d) <= count; at += hn::Lanes(d))
+  for (; at + hn::Lanes(d) <= count; at += hn::Lanes(d)) {
     end = copy_vector(d, batch, at, columns, end);
+  }
   for (; at < count; ++at) end = copy_vector(hn::CappedTag<uint32_t, 1>(), batch, at, columns, end);
   return end;
 }

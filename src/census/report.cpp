@@ -154,8 +154,9 @@ void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
   json["warnings"] = Json::array();
   for (const std::string& warning : map.warnings) json["warnings"].push_back(valid_text(warning));
   json["run"] = {{"job", to_json(job)}};
-  if (job.patches)
+  if (job.patches) {
     json["run"]["map"] = {{"transform", map.transform}, {"crs", valid_text(map.crs_wkt)}};
+  }
 }
 
 }  // namespace

@@ -17,8 +17,9 @@ std::string to_text(const Json& json, const std::vector<std::string>& regions) {
   for (const std::string& entry : regions) bytes += entry.size() + 2;
   std::string text(regions_opening);
   text.reserve(bytes);
-  for (const std::string& entry : regions)
+  for (const std::string& entry : regions) {
     text.append(&entry == regions.data() ? "" : ",\n").append(entry);
+  }
   text.append(regions_closing).append(rest);
   return text;
 }

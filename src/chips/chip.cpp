@@ -32,8 +32,9 @@ void write_corrections(Writer& out, const std::vector<uint64_t>& values) {
   const size_t width_bytes = std::bit_width(magnitudes) / 8 + 1;
   out.number(width_bytes);
   out.raw(std::string(8 - width_bytes, '\0'));
-  for (const uint64_t& value : values)
+  for (const uint64_t& value : values) {
     out.raw({reinterpret_cast<const char*>(&value), width_bytes});
+  }
 }
 
 }  // namespace

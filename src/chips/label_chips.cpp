@@ -150,8 +150,9 @@ class ChipWalk {
       const int64_t from = std::max<int64_t>(begin, std::countr_zero(starts));
       starts &= starts - 1;
       const int64_t to = std::min<int64_t>(end, std::countr_zero(starts));
-      if (from < to)
+      if (from < to) {
         summary_.rims[side].push_back({static_cast<uint32_t>(to - from), rim.piece(run)});
+      }
     }
   }
 

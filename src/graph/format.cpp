@@ -43,8 +43,9 @@ std::string encode(const GraphDirectory& directory) {
   }
   out.number(directory.links.size());
   for (const LinkGroup& group : directory.links) {
-    for (const uint32_t field : {group.low, group.high, group.links, group.face_links})
+    for (const uint32_t field : {group.low, group.high, group.links, group.face_links}) {
       out.number(field);
+    }
     write_section(out, group.section);
     if (directory.on_ground) write_section(out, group.ground);
   }
@@ -84,9 +85,10 @@ Result<GraphDirectory> decode_graph_directory(std::string_view sealed) {
                group.face_links <= group.links);
   }
   directory.edges.resize(in.count());
-  for (Edge& edge : directory.edges)
+  for (Edge& edge : directory.edges) {
     edge = {read_code(in), read_code(in), in.number(), in.number(),
             directory.on_ground ? in.wide_number() : 0};
+  }
   if (!in.finished()) return fail(Problem::damaged, "is not a well-formed graph");
   return directory;
 }

@@ -84,14 +84,16 @@ void note_edges_and_no_data(const LoadedGraph& graph, const Reclass& reclass, Fi
   for (const Edge& edge : graph.directory.edges) {
     const Code a = reclassed(reclass, edge.low);
     const Code b = reclassed(reclass, edge.high);
-    if (a != b)
+    if (a != b) {
       findings.edges.push_back(
           {std::min(a, b), std::max(a, b), edge.faces, edge.upright_faces, edge.ground_length});
+    }
   }
   findings.no_data_cells += graph.directory.no_data_cells;
   for (size_t i = 0; i < graph.code_of_class.size(); ++i) {
-    if (graph.code_of_class[i] == no_data)
+    if (graph.code_of_class[i] == no_data) {
       findings.no_data_cells += graph.directory.classes[i].cells;
+    }
   }
 }
 

@@ -73,8 +73,9 @@ void adopt_stars(const LinkGroup& group, UnitedNodes& nodes) {
   const uint32_t* const root = nodes.link_columns[0].data();
   const uint32_t* const node = nodes.link_columns[1].data();
   uint32_t* const parent = nodes.parent.data();
-  for (size_t i = 0, count = group.links; i < count; ++i)
+  for (size_t i = 0, count = group.links; i < count; ++i) {
     parent[node[i]] = std::min(root[i], node[i]);
+  }
 }
 
 // Both nodes had counted a link's faces. One node's sum may wrap around, but its patch's does not.

@@ -49,8 +49,8 @@ inline void extend(Rim& rim, RimRun run) {
 
 struct Summary {
   Rect rect;
-  std::vector<Patch>
-      open;  // Their perimeters count every face on a rim, until a merge corrects it.
+  // Their perimeters count every face on a rim, until a merge corrects it.
+  std::vector<Patch> open;
   std::array<Rim, 4> rims;  // By Side. Empty on the landscape's own edge, which is no rim.
 
   // None, or one summary of the same region whose patches are the disjunct cores (label/cores.h).

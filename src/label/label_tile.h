@@ -37,8 +37,7 @@ class Labeler {
   std::vector<uint8_t> bytes_seen_;
   std::array<uint32_t, 256> labels_of_byte_{};  // Zeros between tiles.
 
-  // The columns of the batches. Each byte has a stretch of them, with a slot for each of its
-  // labels.
+  // The columns of the batches. Each byte has a stretch of them, with a slot for each label.
   std::array<std::vector<uint32_t>, 4> columns_;
   std::array<uint32_t, 256> first_slot_{};
   std::array<uint32_t, 256> next_slot_{};

@@ -67,8 +67,9 @@ PatchStreams<Stream> patch_streams(std::span<Stream> columns) {
 }
 
 Place cell_on(Side side, const Rect& rect, int64_t along) {
-  if (is_upright(side))
+  if (is_upright(side)) {
     return place_of(side == west ? rect.col : rect.end_col() - 1, rect.row + along);
+  }
   return place_of(rect.col + along, side == north ? rect.row : rect.end_row() - 1);
 }
 
@@ -113,8 +114,9 @@ Summary read_layer(Reader& in, const Rect& rect, const Rect& bounds) {
       const size_t met = summary.open.size();
       const uint64_t told = columns[1].number_up_to(new_patch + met);
       if (told != no_data_run) run.patch = static_cast<uint32_t>(new_patch + met - told);
-      if (told == new_patch)
+      if (told == new_patch) {
         summary.open.push_back(read_patch(streams, rect, cell_on(side, rect, along)));
+      }
       summary.rims[side].push_back(run);
       along += run.length_cells;
     }

@@ -75,16 +75,18 @@ uint64_t sum_digests(const PatchBatch& whole, Sifted& lists, size_t count) {
   const auto code = static_cast<uint64_t>(batch.code);
 
   // The lists are filled up to whole vectors with zeros, whose terms are then taken off.
-  for (uint32_t* list : {lists.first, lists.cells, lists.half_faces})
+  for (uint32_t* list : {lists.first, lists.cells, lists.half_faces}) {
     std::fill_n(list + count, most_lanes, 0);
+  }
   const size_t padded = (count + most_lanes - 1) / most_lanes * most_lanes;
   uint64_t digest = (count - padded) * digest_of(batch.origin, 0, 0, batch.code);
 
   alignas(64) uint64_t mixed[stride];
   for (size_t i = 0; i < padded; ++i) mixed[i] = digest_round(batch.place_at(i));
   for (size_t i = 0; i < padded; ++i) mixed[i] = digest_round(mixed[i] + lists.cells[i]);
-  for (size_t i = 0; i < padded; ++i)
+  for (size_t i = 0; i < padded; ++i) {
     digest += digest_round(mixed[i] + (uint64_t{lists.half_faces[i]} << 17) + code);
+  }
   return digest;
 }
 
@@ -100,10 +102,12 @@ uint64_t count_on_target(const PatchBatch& whole, uint32_t cells_limit, uint32_t
   for (size_t at = 0; at < batch.size;) {
     const size_t end = std::min(batch.size, at + stride);
     Counts counts;
-    for (; at + hn::Lanes(d) <= end; at += hn::Lanes(d))
+    for (; at + hn::Lanes(d) <= end; at += hn::Lanes(d)) {
       sift(d, batch, at, cells_limit, lists, counts);
-    for (; at < end; ++at)
+    }
+    for (; at < end; ++at) {
       sift(hn::CappedTag<uint32_t, 1>(), batch, at, cells_limit, lists, counts);
+    }
     digest += sum_digests(batch, lists, counts.patches);
     for (size_t i = 0; i < common_bins.size(); ++i) repeats[common_bins[i]] += counts.common[i];
     for (size_t i = 0; i < counts.bins; ++i) ++repeats[lists.bins[i]];

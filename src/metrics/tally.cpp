@@ -39,8 +39,9 @@ void Tally::absorb(Findings& findings) {
   for (const Edge& edge : findings.edges) {
     edge_of({edge.low, edge.high}) += {edge.faces, edge.upright_faces, edge.ground_length};
   }
-  for (const Patch& core : findings.closed_cores)
+  for (const Patch& core : findings.closed_cores) {
     rest_.cores[core.code].add_core(core, keep_outlines_);
+  }
   rest_.no_data_cells += findings.no_data_cells;
   findings.clear();
 }

@@ -115,8 +115,9 @@ bool is_conserved(const Summary& summary, const Totals& totals) {
     if (patch.perimeter_faces < rim_faces[i]) return false;
     cells += patch.area_cells;
     auto*& entry = known[patch.code & 0xff];
-    if (entry == nullptr || entry->first != patch.code)
+    if (entry == nullptr || entry->first != patch.code) {
       entry = &*surplus_faces.try_emplace(patch.code).first;
+    }
     entry->second += patch.perimeter_faces - rim_faces[i];
   }
   for (const auto& [codes, edge] : totals.edges) {

@@ -52,6 +52,7 @@ HWY_INLINE Outline outline_at(const Measured& list, size_t i) {
 
 template <bool ByRow>
 void measure_all(const Ruler& shared_ruler, Measured& list) {
+  constexpr CellShape cell_shape = ByRow ? CellShape::by_row : CellShape::oblong;
   const Ruler ruler = shared_ruler;  // A copy, which the compiler knows that no store can change.
   for (size_t i = 0, count = list.count; i < count; ++i) {
     Outline outline = outline_at(list, i);
@@ -61,7 +62,7 @@ void measure_all(const Ruler& shared_ruler, Measured& list) {
     } else {
       outline.upright_faces = static_cast<uint64_t>(list.values[perim][i]);
     }
-    note(ruler.measure_as < ByRow ? CellShape::by_row : CellShape::oblong > (outline), i, list);
+    note(ruler.measure_as<cell_shape>(outline), i, list);
     list.times[i] = 1;
   }
 }
@@ -101,8 +102,9 @@ void outlines_on_target(std::span<const RepeatedOutline> outlines, const Ruler& 
       list.times[count++] = static_cast<int64_t>(times);
     }
     list.count = count;
-    for (size_t i = 0; i < count; ++i)
+    for (size_t i = 0; i < count; ++i) {
       note(ruler.measure_as<CellShape::square>(outline_at(list, i)), i, list);
+    }
     add_measured(list, true, totals);
   }
 }
@@ -124,8 +126,9 @@ HWY_EXPORT(outlines_on_target);  // NOLINT(readability-identifier-naming)
 void weigh_outlines(std::span<const RepeatedOutline> outlines, const Ruler& ruler,
                     ClassTotals& totals) {
   constexpr size_t outlines_worth_vectors = 5;
-  if (outlines.size() >= outlines_worth_vectors)
+  if (outlines.size() >= outlines_worth_vectors) {
     return HWY_DYNAMIC_DISPATCH(outlines_on_target)(outlines, ruler, totals);
+  }
   for (const auto [cells, faces, times] : outlines) totals.add({cells, faces}, times, ruler);
 }
 

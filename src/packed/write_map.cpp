@@ -69,8 +69,9 @@ Result<PackList> store_pack(const MapInfo& map, size_t index,
   TRY_ASSIGN(PackList list,
              list_of(index, {.checksum = seal_of(bytes), .size_bytes = bytes.size()}, blocks));
   TRY(to.store.put(to.folder + pack_name(index, seal_of(bytes)), bytes));
-  if (to.with_graphs)
+  if (to.with_graphs) {
     TRY(store_indexes(map, index, cells_of(PackGrid(map.shape).rect_of(index), blocks), to, list));
+  }
   return list;
 }
 
@@ -95,8 +96,9 @@ class Import {
 
   Result<PackList> run(const Rect& rect) {
     if (import_grain(source_).cols > pack_side) {
-      for (const size_t first : grid_.touching({0, rect.row, 1, rect.rows}))
+      for (const size_t first : grid_.touching({0, rect.row, 1, rect.rows})) {
         write_row_of_packs(first);
+      }
     } else {
       const auto indexes = grid_.touching(rect);
       for_each(indexes.size(), [&](size_t i) { return add(write_pack(source_, indexes[i], to_)); });

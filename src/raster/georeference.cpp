@@ -116,8 +116,9 @@ MapInfo read_georeference(GDALDatasetH dataset) {
 Crs crs_from(const std::string& text) {
   Crs crs(GDAL(OSRNewSpatialReference)(is_code_of_crs(text) ? nullptr : text.c_str()));
   if (!crs || text.empty()) return nullptr;
-  if (is_code_of_crs(text) && GDAL(OSRSetFromUserInput)(crs.get(), text.c_str()) != OGRERR_NONE)
+  if (is_code_of_crs(text) && GDAL(OSRSetFromUserInput)(crs.get(), text.c_str()) != OGRERR_NONE) {
     return nullptr;
+  }
   GDAL(OSRSetAxisMappingStrategy)(crs.get(), OAMS_TRADITIONAL_GIS_ORDER);
   return crs;
 }

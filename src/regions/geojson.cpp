@@ -101,8 +101,9 @@ Result<std::string> name_of(const LargeJson& feature, size_t number, const std::
   if (value.is_number() || value.is_boolean()) return value.dump();
   std::vector<std::string> fields;
   for (const auto& property : properties.items()) {
-    if (fields.size() < fields_listed)
+    if (fields.size() < fields_listed) {
       fields.push_back(property.key().substr(0, longest_quotation));
+    }
   }
   return unnamed_feature(number, field, fields);
 }

@@ -28,9 +28,9 @@ void sort_spans(std::vector<RowSpan>& spans, const Rect& rect) {
 }
 
 // Finds the spans of one polygon within `rect`.
-class Sweep {
+class PolygonScan {
  public:
-  Sweep(const Rect& rect, std::vector<RowSpan>& spans)
+  PolygonScan(const Rect& rect, std::vector<RowSpan>& spans)
       : rect_(rect), spans_(spans), flips_(rect.rows + 1) {
     crossings_.reserve(3 * rect.rows);
   }
@@ -106,11 +106,11 @@ Mask::Mask(const RegionSet& set, std::span<const Parcel> parcels, const Rect& re
   for (const Parcel& parcel : parcels) {
     const Rect shared = intersect(parcel.box, rect);
     if (shared.empty()) continue;
-    Sweep sweep(shared, spans_);
+    PolygonScan scan(shared, spans_);
     for (const Ring& ring : set.polygon_of(parcel)) {
-      for (size_t i = 1; i < ring.size(); ++i) sweep.add_edge(ring[i - 1], ring[i]);
+      for (size_t i = 1; i < ring.size(); ++i) scan.add_edge(ring[i - 1], ring[i]);
     }
-    sweep.finish();
+    scan.finish();
   }
   sort_spans(spans_, rect);
   size_t count = 0;

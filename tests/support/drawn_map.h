@@ -18,8 +18,9 @@ class DrawnMap final : public CellSource {
   static DrawnMap draw(const std::vector<std::string>& rows) {
     std::vector<Code> codes;
     for (const std::string& row : rows) {
-      for (const char c : row)
+      for (const char c : row) {
         codes.push_back(c == '.' ? no_data : (std::isdigit(c) ? c - '0' : c));
+      }
     }
     return {{static_cast<int64_t>(rows[0].size()), static_cast<int64_t>(rows.size())}, codes};
   }

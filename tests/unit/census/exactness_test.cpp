@@ -58,8 +58,9 @@ std::vector<Patch> patches_by_tiles(const Cells& cells, int64_t tile, Connectivi
     if (std::max(rect.cols, rect.rows) <= tile) {
       return labeler.label_tile(cells, rect, {cells.rect(), rule}, findings,
                                 [&](const auto& batch) {
-                                  for (size_t i = 0; i < batch.size; ++i)
+                                  for (size_t i = 0; i < batch.size; ++i) {
                                     findings.closed.push_back(batch.at(i));
+                                  }
                                 });
     }
     // Any cut, so that every order of merges turns up.

@@ -24,8 +24,9 @@ class Packed : public testing::Test {
   }
 
   static void cut_each_in_half(const fs::path& place) {
-    for (const auto& file : fs::directory_iterator(place))
+    for (const auto& file : fs::directory_iterator(place)) {
       fs::resize_file(file, file.file_size() / 2);
+    }
   }
 
   ScratchFolder folder;

@@ -70,8 +70,9 @@ TEST(Paint, CountingIdsGivesTheTableOnEveryKindOfLand) {
     const Job job{.labels = LabelWith::id};
     std::map<double, uint64_t> table;
     const auto keep = [&](std::span<const Patch> patches) {
-      for (const Patch& patch : patches)
+      for (const Patch& patch : patches) {
         table[label_of(patch, job, map->info())] = patch.area_cells;
+      }
       return Result<>();
     };
     ASSERT_TRUE(run_census(*map, job, 1, {.patches = keep}));
