@@ -22,12 +22,12 @@ class Raster final : public CellSource {
 
   [[nodiscard]] Result<> describe() {
     TRY_ASSIGN(BandReader reader, take_reader());
-    if (options_.nodata != 0 && options_.nodata != no_data) {
-      TRY(check_for_stray_zeros(reader.band(), file_.name()));
-    }
     info_ = read_georeference(reader.dataset());
     info_.legend = read_legend(reader.band());
     mosaic_ = read_mosaic(reader.band());
+    if (options_.nodata != 0 && options_.nodata != no_data) {
+      TRY(check_for_stray_zeros(reader.band(), mosaic_, file_.name()));
+    }
     layout_ = choose_layout(reader.band());
     give_back(std::move(reader));
     return {};

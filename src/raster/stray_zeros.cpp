@@ -5,10 +5,11 @@
 
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
-#include "raster/mosaic.h"
 
 namespace patchcensus {
 namespace {
+
+using MaybeMosaic = std::optional<std::vector<MosaicPiece>>;
 
 // Where a VRT stands within the one that was named.
 struct Nesting {
@@ -47,7 +48,7 @@ bool has_unplaced_gaps(const std::vector<MosaicPiece>& pieces, const Rect& whole
   });
 }
 
-Result<> check_band(GDALRasterBandH band, const Nesting& nesting);
+Result<> check_band(GDALRasterBandH band, const MaybeMosaic& pieces, const Nesting& nesting);
 
 Result<> check_piece(const MosaicPiece& piece, Nesting nesting) {
   if (piece.hides_zeros) return {};
@@ -60,16 +61,17 @@ Result<> check_piece(const MosaicPiece& piece, Nesting nesting) {
                 nesting.file_name, deepest_nesting);
   }
   nesting.gaps_are_placed &= !piece.inner.empty();
-  return check_band(GDAL(GDALGetRasterBand)(dataset.get(), piece.band), nesting);
+  GDALRasterBandH band = GDAL(GDALGetRasterBand)(dataset.get(), piece.band);
+  return check_band(band, read_mosaic(band), nesting);
 }
 
-Result<> check_band(GDALRasterBandH band, const Nesting& nesting) {
+Result<> check_band(GDALRasterBandH band, const MaybeMosaic& pieces, const Nesting& nesting) {
   if (nodata_of(band) == 0) return {};
-  if (const auto warp = read_warp(band)) {
+  if (!pieces) {
+    const auto warp = read_warp(band);
+    if (!warp) return {};
     return warp->marks_gaps ? check_piece(warp->source, nesting) : unmarked_gaps(band, nesting);
   }
-  const auto pieces = read_mosaic(band);
-  if (!pieces) return {};
   if (!marks_gaps(band) && has_unplaced_gaps(*pieces, rect_of(band), nesting.gaps_are_placed)) {
     return unmarked_gaps(band, nesting);
   }
@@ -79,8 +81,9 @@ Result<> check_band(GDALRasterBandH band, const Nesting& nesting) {
 
 }  // namespace
 
-Result<> check_for_stray_zeros(GDALRasterBandH band, const std::string& file_name) {
-  return check_band(band, {file_name, nodata_of(band) && marks_gaps(band)});
+Result<> check_for_stray_zeros(GDALRasterBandH band, const MaybeMosaic& pieces,
+                               const std::string& file_name) {
+  return check_band(band, pieces, {file_name, nodata_of(band) && marks_gaps(band)});
 }
 
 }  // namespace patchcensus

@@ -8,11 +8,14 @@
 #include <string>
 
 #include "base/result.h"
-#include "raster/gdal.h"
+#include "raster/mosaic.h"
 
 namespace patchcensus {
 
 // Judges by how the VRTs are built, and reads no cell. So every warp is taken to leave gaps.
-[[nodiscard]] Result<> check_for_stray_zeros(GDALRasterBandH band, const std::string& file_name);
+// `pieces` are what read_mosaic gives for the band.
+[[nodiscard]] Result<> check_for_stray_zeros(GDALRasterBandH band,
+                                             const std::optional<std::vector<MosaicPiece>>& pieces,
+                                             const std::string& file_name);
 
 }  // namespace patchcensus
