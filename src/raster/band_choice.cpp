@@ -68,6 +68,10 @@ std::optional<int64_t> nodata_of(GDALRasterBandH band) {
   return present == 0 ? std::nullopt : std::optional(value);
 }
 
+bool marks_gaps(GDALRasterBandH band) {
+  return GDAL(GDALGetMaskFlags)(band) != GMF_ALL_VALID;
+}
+
 bool is_signed(GDALRasterBandH band) {
   // Before version 3.7 GDAL has no type for signed bytes, only this note.
   return text_of(GDAL(GDALGetMetadataItem)(band, "PIXELTYPE", "IMAGE_STRUCTURE")) == "SIGNEDBYTE" ||

@@ -18,6 +18,9 @@ namespace patchcensus {
 // Nothing if there is none, or if it is no whole number and so matches no cell.
 [[nodiscard]] std::optional<int64_t> nodata_of(GDALRasterBandH band);
 
+// Whether it has a mask, or a no-data value that a cell can hold.
+[[nodiscard]] bool marks_gaps(GDALRasterBandH band);
+
 [[nodiscard]] bool is_signed(GDALRasterBandH band);
 
 }  // namespace patchcensus

@@ -15,6 +15,7 @@ Result<BandReader> BandReader::open(const RasterFile& file, const RasterOptions&
   const ErrorTrap trap;
   TRY_ASSIGN(reader.band_, choose_band(reader.dataset(), options.band, file.name()));
   reader.signed_ = is_signed(reader.band_);
+  reader.checks_pieces_ = !options.says_what_zero_is() && nodata_of(reader.band_) != 0;
   if (options.nodata != no_data) {
     reader.mask_ = mask_of(reader.band_);
     reader.nodata_ = options.nodata ? *options.nodata : nodata_of(reader.band_);
@@ -27,6 +28,7 @@ Result<> BandReader::read(const MosaicView& view, Cells& cells) {
   const Rect& rect = view.rect;
   cells.reset(rect);
   if (rect.empty()) return {};
+  if (checks_pieces_) TRY(pieces_.check_sizes(view));
   const ErrorTrap trap;
   if (!read_validity(rect, view.gaps)) return fail(blame(view, trap));
 

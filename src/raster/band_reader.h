@@ -38,6 +38,7 @@ class BandReader {
   GDALRasterBandH band_ = nullptr;
   GDALRasterBandH mask_ = nullptr;
   bool signed_ = false;
+  bool checks_pieces_ = false;
   std::optional<int64_t> nodata_;
   PieceReader pieces_;
 

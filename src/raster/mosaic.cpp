@@ -44,6 +44,21 @@ Rect destination_of(const CPLXMLNode* source, const Rect& map) {
           within(std::ceil(y + height - rounding), map.rows) - row};
 }
 
+// The cells of a piece that land within the mosaic.
+Rect origin_of(const CPLXMLNode* source, const Rect& map) {
+  const auto from = box_of(source, "SrcRect");
+  const auto to = box_of(source, "DstRect");
+  if (!(from[2] > 0 && from[3] > 0 && to[2] > 0 && to[3] > 0)) return map;
+  const auto back = [&](size_t axis, double edge, int64_t limit) {
+    const double within = std::fmin(std::fmax(edge, 0), static_cast<double>(limit));
+    const double cell = from[axis] + (within - to[axis]) * from[axis + 2] / to[axis + 2];
+    return static_cast<int64_t>(std::round(std::fmin(std::fmax(cell, -1), max_side_cells)));
+  };
+  const int64_t col = back(0, to[0], map.cols);
+  const int64_t row = back(1, to[1], map.rows);
+  return {col, row, back(0, to[0] + to[2], map.cols) - col, back(1, to[1] + to[3], map.rows) - row};
+}
+
 std::string path_at(const CPLXMLNode* node, const std::string& key, GDALDatasetH vrt) {
   std::string path = GDAL(CPLGetXMLValue)(node, key.c_str(), "");
   if (*GDAL(CPLGetXMLValue)(node, (key + ".relativeToVRT").c_str(), "0") != '1') return path;
@@ -96,6 +111,7 @@ MosaicPiece piece_of(const CPLXMLNode* source, GDALRasterBandH mosaic, int depth
                     .band = band_at(source, "SourceBand"),
                     .opaque = !has(source, "NODATA") && !has(source, "UseMaskBand"),
                     .hides_zeros = is_zero(source, "NODATA")};
+  if (!marks_gaps(mosaic)) piece.needed = origin_of(source, rect_of(mosaic));
   const auto from = box_of(source, "SrcRect");
   const auto to = box_of(source, "DstRect");
   const auto whole = [](double n) { return n == std::floor(n) && std::abs(n) <= max_side_cells; };
@@ -150,9 +166,7 @@ std::optional<std::vector<MosaicPiece>> read_nested(GDALRasterBandH band, int de
 // GDAL paints them over whatever lies beneath.
 void add_inner_gaps(const MosaicPiece& piece, const Rect& rect, std::vector<Rect>& gaps) {
   if (piece.inner.empty()) return;
-  const Rect part = intersect(rect, piece.rect);
-  const Rect within{part.col + piece.col_shift, part.row + piece.row_shift, part.cols, part.rows};
-  for (const Rect& gap : view_of(within, piece.inner).gaps) {
+  for (const Rect& gap : view_within(rect, piece).gaps) {
     gaps.push_back({gap.col - piece.col_shift, gap.row - piece.row_shift, gap.cols, gap.rows});
   }
 }
@@ -200,6 +214,12 @@ MosaicView view_of(const Rect& rect, const std::vector<MosaicPiece>& pieces) {
     add_inner_gaps(piece, rect, view.gaps);
   }
   return view;
+}
+
+MosaicView view_within(const Rect& rect, const MosaicPiece& piece) {
+  const Rect part = intersect(rect, piece.rect);
+  return view_of({part.col + piece.col_shift, part.row + piece.row_shift, part.cols, part.rows},
+                 piece.inner);
 }
 
 }  // namespace patchcensus

@@ -22,6 +22,9 @@ struct MosaicPiece {
   bool opaque = true;        // Or else what lies beneath shows through its no-data or masked cells.
   bool hides_zeros = false;  // Whether 0 is that no-data value.
 
+  // The cells that it must have, or GDAL makes up zeros. Empty if the mosaic marks its gaps.
+  Rect needed;
+
   // Whether the mosaic shows the piece's values unchanged, cell for cell. If so, adding these
   // shifts to a place in the mosaic gives the place in the piece.
   bool verbatim = false;
@@ -56,5 +59,8 @@ struct MosaicView {
 [[nodiscard]] Dataset open_if_vrt(const MosaicPiece& piece);
 
 [[nodiscard]] MosaicView view_of(const Rect& rect, const std::vector<MosaicPiece>& pieces);
+
+// Of the inner pieces of `piece`, where `rect` shows them, and in its own cells.
+[[nodiscard]] MosaicView view_within(const Rect& rect, const MosaicPiece& piece);
 
 }  // namespace patchcensus

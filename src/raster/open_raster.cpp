@@ -25,7 +25,7 @@ class Raster final : public CellSource {
     info_ = read_georeference(reader.dataset());
     info_.legend = read_legend(reader.band());
     mosaic_ = read_mosaic(reader.band());
-    if (options_.nodata != 0 && options_.nodata != no_data) {
+    if (!options_.says_what_zero_is()) {
       TRY(check_for_stray_zeros(reader.band(), mosaic_, file_.name()));
     }
     layout_ = choose_layout(reader.band());

@@ -28,6 +28,9 @@ struct RasterOptions {
 
   // The endpoint and keys for an untrusted s3:// URL. Others use GDAL's AWS_* variables.
   StoreSettings s3;
+
+  // If so, zeros that GDAL makes up for a VRT are no reason to refuse it.
+  [[nodiscard]] bool says_what_zero_is() const { return nodata == 0 || nodata == no_data; }
 };
 
 // `path` is a file, a URL or any name that GDAL knows, such as /vsis3/bucket/key.

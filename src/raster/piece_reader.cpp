@@ -42,6 +42,23 @@ Result<bool> PieceReader::read(const MosaicView& view, GDALDataType type, uint8_
   return true;
 }
 
+Result<> PieceReader::check_sizes(const MosaicView& view) {
+  for (const MosaicPiece* piece : view.pieces) {
+    if (!piece->inner.empty()) TRY(check_sizes(view_within(view.rect, *piece)));
+    if (piece->needed.empty() || !checked_.insert(piece).second) continue;
+    const auto source = open(piece->path);
+    if (!source) continue;  // Reading it will say why.
+    GDALDatasetH dataset = (*source)->dataset.get();
+    const Rect held{0, 0, GDAL(GDALGetRasterXSize)(dataset), GDAL(GDALGetRasterYSize)(dataset)};
+    if (held.contains(piece->needed)) continue;
+    return fail(Problem::bad_input,
+                "{} is smaller than its place in the mosaic, and the rest would count as class 0; "
+                "build the VRT again.",
+                piece->path);
+  }
+  return {};
+}
+
 Result<const PieceReader::OpenPiece*> PieceReader::open(const std::string& path) {
   for (const OpenPiece& piece : open_) {
     if (piece.file.name() == path) return &piece;

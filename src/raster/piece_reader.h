@@ -4,6 +4,7 @@
 // through floating point, and that costs over ten times as much as decoding it.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,9 @@ class PieceReader {
   // there pieces overlap, or are resampled, converted or otherwise changed.
   [[nodiscard]] Result<bool> read(const MosaicView& view, GDALDataType type, uint8_t* values);
 
+  // Refuses a piece that lacks cells that the mosaic needs. A VRT does not say how large they are.
+  [[nodiscard]] Result<> check_sizes(const MosaicView& view);
+
  private:
   struct OpenPiece {
     RasterFile file;
@@ -28,6 +32,7 @@ class PieceReader {
   [[nodiscard]] Result<const OpenPiece*> open(const std::string& path);
 
   std::vector<OpenPiece> open_;
+  std::set<const MosaicPiece*> checked_;
 };
 
 }  // namespace patchcensus

@@ -19,11 +19,6 @@ struct Nesting {
   bool gaps_are_placed = true;  // Whether read_mosaic knows where this one's gaps end up.
 };
 
-// A no-data value that no cell can hold marks nothing.
-bool marks_gaps(GDALRasterBandH band) {
-  return GDAL(GDALGetMaskFlags)(band) != GMF_ALL_VALID;
-}
-
 // With --nodata 0, the file's own no-data value would become a class.
 tl::unexpected<Error> unmarked_gaps(GDALRasterBandH band, const Nesting& nesting) {
   return fail(Problem::bad_input,

@@ -125,6 +125,19 @@ TEST_F(Mosaics, PiecesAreShiftedLayeredAndChangedAsTheVrtSays) {
   EXPECT_EQ(row_of(source(3, 0, 2, "")), (Row{4, x, x, x}));
 }
 
+// As when a tile has been replaced since the mosaic was built.
+TEST_F(Mosaics, PieceSmallerThanItsPlaceIsAnErrorWhereGdalWouldMakeUpZeros) {
+  save({.values = {{1, 2}}}, "a.tif");
+  const std::string too_wide = piece("a.tif", {0, 0, 3, 1});
+  const auto inner = save_text(vrt({3, 1}, too_wide), "inner.vrt");
+  const auto outer = save_text(vrt({4, 1}, piece("inner.vrt", {1, 0, 3, 1})), "outer.vrt");
+  for (const std::string& path : {inner, outer}) {
+    EXPECT_THAT(trouble_with(path), IsError(Problem::bad_input, "a.tif is smaller"));
+  }
+  EXPECT_EQ(codes_of(inner, {.nodata = 0}), (Grid{{1, 2, x}}));
+  EXPECT_EQ(codes_of(save_text(vrt({2, 1}, too_wide), "cut.vrt")), (Grid{{1, 2}}));
+}
+
 TEST_F(Mosaics, MosaicThatNamesItselfIsAnError) {
   EXPECT_THAT(trouble_with(save_text(vrt({2, 1}, piece("m.vrt", {0, 0, 2, 1})), "m.vrt")),
               IsError(Problem::bad_input, "m.vrt"));
