@@ -36,6 +36,26 @@ A later reading took in the Python package, the page, the tests and the benchmar
 | Each connection held its whole answer until the client had read it. | On paper, 130 stalled downloads of a 64 MiB set of regions fill a node's 8 GB. The test came with the fix. | 2 GiB in all, and then 503 (bf976d1, *a ceiling on long answers*). |
 | Nothing limited the bytes of a user's maps. | The test came with the fix. | `max_map_bytes_per_user` (e23e5d5, *a ceiling on the bytes of a user's maps*). |
 
+## The single machine, once more
+
+The labelers, the graphs, the chips and the metrics showed nothing. The wrong numbers were again in VRTs,
+where GDAL makes up a zero for any cell that no source covers.
+
+| What was wrong | How it showed | The fix |
+|---|---|---|
+| A VRT that warps, resamples or rescales a mosaic counted its gaps as class 0. **A wrong number.** We had thought that a no-data value on the outer VRT was enough, but the zeros are made further in. | Of 399 random chains of `gdalbuildvrt`, `gdal_translate` and `gdalwarp` over tiles without class 0, 114 reported that class. | It is refused at once, by how the VRTs are built (4f921b1, *refuse a VRT whose gaps would count as class 0*). Of 1,597 such chains, 526 are now refused and none reports it. That was a throwaway script. |
+| So did a piece that is smaller than its place, as when a tile has been replaced. **A wrong number.** | A tile of 100 cells gave 120. | It is refused when first read (651ffbd, *refuse a piece that is smaller than its place*). |
+| A cell of 10⁻¹⁴ or 10²⁹⁹ m was imported. | Nothing could then read the manifest. | Such a map has no sizes (05436b2, *cells of an absurd size have none*). |
+
+We refuse rather than find those gaps, since that would take a copy of GDAL's resampling that agrees with it
+to the cell.
+
+Several ideas had more than one home, and now have one: zstd had four (9e967b3, *one home for zstd*), the
+geotransform five (9ea0e73, *a geotransform is applied in one place*), and the checking of sections two (95e1c5e,
+*graphs and chips share how their sections are read and checked*). On a map of 300 M cells, imports kept their
+bytes and results their digits. In eleven kinds of job, seven times each in turns on one thread of a busy 32-core
+Xeon, the median CPU time moved by -3% to +5%, and the least by -3% to +3%.
+
 ## Wrong guesses
 
 - We expected a full queue of long requests to keep a restarted cluster down for good, since a poll has
@@ -49,7 +69,8 @@ A later reading took in the Python package, the page, the tests and the benchmar
 
 ## Left as it is
 
-- A VRT that warps or resamples a mosaic still shows its gaps as class 0, unless it has a no-data value.
+- A piece that is smaller than its place goes unnoticed if its mosaic is then warped or resampled. So does a
+  VRT within a VRT, if its name lacks `.vrt`.
 - WKT can name a grid file, which PROJ would look for on the node. It is not fetched over a network
   unless PROJ has been told to.
 - The ceiling on a user's maps is checked as an import is accepted, before its size is known. So imports
