@@ -2,8 +2,9 @@
 """The wait of whole-map jobs on a running cluster, wherever it is.
 
 It reads PATCHCENSUS_SERVER and PATCHCENSUS_TOKEN. Each job has a reclass that the cluster has not
-seen. Jobs follow one another without a gap, so a fault made meanwhile hits one in flight. Afterwards
-each answer is checked against the same job in tiles, which labels the cells and uses no graph.
+seen. Jobs follow one another, so a fault made meanwhile hits one in flight; with --gap, each finds
+the cluster idle, as an analyst's does. Afterwards each answer is checked against the same job in
+tiles, which labels the cells and uses no graph.
 """
 
 import argparse
@@ -22,6 +23,7 @@ def parse_arguments():
     parser.add_argument("map")
     parser.add_argument("--jobs", type=int, default=300)
     parser.add_argument("--seconds", type=float, help="go on for this long instead")
+    parser.add_argument("--gap", type=float, help="seconds before each job, then from a new client")
     parser.add_argument("--burst", action="store_true", help="all at once, with windows meanwhile")
     parser.add_argument("--check-every", type=int, default=1, metavar="N", help="0 for none")
     parser.add_argument("--job", type=json.loads, default={}, help="more fields, as JSON")
@@ -45,6 +47,9 @@ def take(client, name, job):
 def one_by_one(args, new_job):
     client, records, started = new_client(), [], time.time()
     while time.time() - started < args.seconds if args.seconds else len(records) < args.jobs:
+        if args.gap:
+            time.sleep(args.gap)
+            client = new_client(len(records))
         records.append(take(client, args.map, new_job()))
     return records
 

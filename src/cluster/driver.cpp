@@ -1,6 +1,7 @@
 #include "cluster/driver.h"
 
 #include <spdlog/spdlog.h>
+#include <cmath>
 
 #include "cluster/worker.h"
 #include "cluster/working_for.h"
@@ -166,13 +167,14 @@ void Driver::end_pass(Drive& drive, Outcome outcome, const Effort& effort) {
   drive.effort.retries += std::exchange(drive.attempts, 0) - 1;
   if (auto next = drive.root->workload()->next_pass(settings_.plan)) {
     drive.order.what = std::move(*next);
+    drive.progress = drive.root->workload()->progress_at_end();
     drive.concluding = false;
     drive.waiting_for.clear();
     drive.root.reset();
     return place_jobs();
   }
-  if (const auto* import = std::get_if<ImportOrder>(&drive.order.what))
-    expect_jobs_on(import->map_folder);
+  if (const auto* warm = std::get_if<WarmOrder>(&drive.order.what))
+    expect_jobs_on(warm->map_folder);
   add_effort(drive.outcome.document["run"], drive.effort, *drive.root);
   finish(drive, std::move(drive.outcome));
 }
@@ -185,10 +187,13 @@ void Driver::finish(const Drive& drive, Result<Outcome> outcome) {
 
 double Driver::progress(const std::string& job_id) const {
   const auto job = jobs_.find(job_id);
-  const Lead* root = job == jobs_.end() ? nullptr : job->second->root.get();
-  if (!root || root->cells_in_all() == 0) return 0;
-  if (root->workload()->next_pass(settings_.plan)) return 0;  // The last takes nearly all the time.
-  return static_cast<double>(root->cells_done()) / static_cast<double>(root->cells_in_all());
+  if (job == jobs_.end()) return 0;
+  const Drive& drive = *job->second;
+  const Lead* root = drive.root.get();
+  if (!root || root->cells_in_all() == 0) return drive.progress;
+  return std::lerp(
+      drive.progress, root->workload()->progress_at_end(),
+      static_cast<double>(root->cells_done()) / static_cast<double>(root->cells_in_all()));
 }
 
 std::vector<PartRecord> Driver::parts(const std::string& job_id) const {

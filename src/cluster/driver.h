@@ -48,6 +48,7 @@ class Driver final : public Runner, public EngineListener {
     std::optional<Instant> stuck_since;  // While concluding.
     Outcome outcome{Json::object()};     // Of the passes so far.
     Effort effort;
+    double progress = 0;
   };
 
   struct Heard {

@@ -113,6 +113,13 @@ class Import final : public Workload {
     return Outcome{{{"size", {shape.cols, shape.rows}}, {"bytes", manifest.size_bytes()}}};
   }
 
+  [[nodiscard]] std::optional<Order::What> next_pass(const PlanSettings& /*plan*/) const override {
+    if (!store_->is_remote()) return std::nullopt;
+    return WarmOrder{folder_};
+  }
+
+  [[nodiscard]] double progress_at_end() const override { return store_->is_remote() ? 0.85 : 1; }
+
  private:
   [[nodiscard]] MapDestination destination() const {
     return {.store = *store_, .folder = folder_, .with_chips = with_chips_, .with_overviews = true};

@@ -87,6 +87,8 @@ class RisingPass final : public LabelPass {
     return PaintOrder{order_, static_cast<uint32_t>(block_side_for(plan))};
   }
 
+  [[nodiscard]] double progress_at_end() const override { return 0; }  // Painting takes far longer.
+
  private:
   std::shared_ptr<const Workload> census_;
 };

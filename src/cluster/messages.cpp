@@ -23,6 +23,7 @@ auto fields_of(T& v) {
     return std::tie(v.map_folder, v.job_json, v.output_folder, v.regions_key);
   if constexpr (is_same_v<Plain, ImportOrder>) return std::tie(v.map_folder, v.source_json);
   if constexpr (is_same_v<Plain, PaintOrder>) return std::tie(v.census, v.block_side);
+  if constexpr (is_same_v<Plain, WarmOrder>) return std::tie(v.map_folder);
   if constexpr (is_same_v<Plain, Order>) return std::tie(v.job_id, v.urgent, v.what);
   if constexpr (is_same_v<Plain, Error>) return std::tie(v.problem, v.message);
   if constexpr (is_same_v<Plain, Effort>) {

@@ -37,8 +37,13 @@ struct PaintOrder {
   uint32_t block_side = 0;
 };
 
+// The second pass of an import into a remote store. Only a Runner gives this order.
+struct WarmOrder {
+  std::string map_folder;
+};
+
 struct Order {
-  using What = std::variant<CensusOrder, ImportOrder, PaintOrder>;
+  using What = std::variant<CensusOrder, ImportOrder, PaintOrder, WarmOrder>;
 
   std::string job_id;
   bool urgent = false;  // Its tasks pass those of the other jobs. For small windows.

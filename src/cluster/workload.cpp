@@ -6,6 +6,7 @@
 #include "cluster/import_workload.h"
 #include "cluster/labels_workload.h"
 #include "cluster/region_workload.h"
+#include "cluster/warming_workload.h"
 
 namespace patchcensus {
 namespace {
@@ -27,6 +28,8 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order) {
     }));
     return import_workload(*import, std::move(source), store_);
   }
+  if (const auto* warm = std::get_if<WarmOrder>(&order.what))
+    return open_map(warm->map_folder).map(warming_workload);
   const auto* paint = std::get_if<PaintOrder>(&order.what);
   const auto& census = paint ? paint->census : std::get<CensusOrder>(order.what);
   TRY_ASSIGN(const auto map, open_map(census.map_folder));

@@ -69,6 +69,9 @@ class Workload {
   [[nodiscard]] virtual std::optional<Order::What> next_pass(const PlanSettings& /*plan*/) const {
     return std::nullopt;
   }
+
+  // About how much of the job is done by then, from 0 to 1.
+  [[nodiscard]] virtual double progress_at_end() const { return 1; }
 };
 
 // Opens workloads, and keeps the maps of the latest ones open. For many threads at once.

@@ -45,6 +45,11 @@ def test_caches_fill_after_an_import_and_on_a_new_disk_with_no_job_to_ask_for_it
     assert census(cluster)["run"]["store_bytes_read"] == 0
 
 
+def test_an_import_ends_only_when_the_pool_has_all_of_the_map_between_them(cluster):
+    import_map(cluster)
+    assert len({path.name for path in cluster.dir.glob("nodes/*/cache/*.graph")}) == PACKS
+
+
 def test_a_worker_that_cannot_cache_passes_its_leaves_to_one_that_can(cluster):
     cache_of(cluster, "worker-0").touch()  # A file, where it wants a folder.
     import_map(cluster)

@@ -21,6 +21,7 @@ Seeds message_seeds() {
   const Branch branch{{1, 2, 30, 40}, 5, 6};
   return {encode(Task{"lead", {1, 2}, {"job", true, CensusOrder{"a/", "{}", "b/"}}, {}, branch}),
           encode(Task{"lead", {1, 2}, {"job", false, ImportOrder{"a/", "{}"}}, {}, branch}),
+          encode(Task{"lead", {1, 2}, {"job", false, WarmOrder{"a/"}}, {}, branch}),
           encode(Beat{"worker", {1, 2}, 3, "the store"}),
           encode(PartAnswer{"worker", {1, 2}, {3, 4}, "bytes"}),
           encode(Failure{"worker", {1, 2}, {Problem::damaged, "why"}, true}),
