@@ -12,10 +12,13 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration tick_every = 250ms;
+// Longer than a stalled read of the store takes to be tried again.
+constexpr Duration warming_stalls_after = 15s;
+
 constexpr int jobs_of_a_busy_lane = 2;
 constexpr Duration presence_lasts = 2 * presence_every + 1s;
 
-void add_effort(Json& run, const Effort& effort, const Lead& root) {
+void add_effort(Json& run, const Effort& effort, const std::vector<PartRecord>& timeline) {
   run["core_seconds"] = static_cast<double>(effort.cpu_microseconds) / 1e6;
   run["tiles"] = effort.tiles;
   run["tasks"] = effort.tasks;
@@ -23,7 +26,7 @@ void add_effort(Json& run, const Effort& effort, const Lead& root) {
   run["store_bytes_read"] = effort.store_bytes;
   run["cache_bytes_read"] = effort.cache_bytes;
   run["largest_summary_bytes"] = effort.largest_answer_bytes;
-  for (const PartRecord& part : root.timeline()) run["timeline"].push_back(to_json(part));
+  for (const PartRecord& part : timeline) run["timeline"].push_back(to_json(part));
 }
 
 }  // namespace
@@ -61,6 +64,7 @@ void Driver::tick() {
     const Duration patience = presence_lasts + slack_for(station_.engine.lag(lane));
     std::erase_if(heard, [&](const auto& worker) { return now - worker.second.at > patience; });
   }
+  give_up_stalled_warming();
   place_jobs();
   station_.loop.after(tick_every, [this] { tick(); });
 }
@@ -91,6 +95,7 @@ void Driver::place_jobs() {
     drive->root = leads_.start(*lane, drive->order, plan_for(*drive), std::nullopt,
                                [this, weak = std::weak_ptr(drive)](Result<Product> product) {
                                  const auto same = weak.lock();
+                                 if (same->is_warming()) return end_warming(*same);
                                  if (!product) return finish(*same, fail(product.error()));
                                  conclude(same, std::make_shared<Product>(std::move(*product)));
                                });
@@ -165,17 +170,41 @@ void Driver::end_pass(Drive& drive, Outcome outcome, const Effort& effort) {
   drive.outcome.regions = std::move(outcome.regions);
   drive.effort += effort;
   drive.effort.retries += std::exchange(drive.attempts, 0) - 1;
+  drive.timeline = drive.root->timeline();
   if (auto next = drive.root->workload()->next_pass(settings_.plan)) {
     drive.order.what = std::move(*next);
     drive.progress = drive.root->workload()->progress_at_end();
+    drive.warmed_at = station_.loop.now();
     drive.concluding = false;
     drive.waiting_for.clear();
     drive.root.reset();
     return place_jobs();
   }
-  if (const auto* warm = std::get_if<WarmOrder>(&drive.order.what))
-    expect_jobs_on(warm->map_folder);
-  add_effort(drive.outcome.document["run"], drive.effort, *drive.root);
+  succeed(drive);
+}
+
+// Its leaves wait for their own pools, and one of those may be dead.
+void Driver::give_up_stalled_warming() {
+  const Instant now = station_.loop.now();
+  std::vector<std::shared_ptr<Drive>> stalled;
+  for (const auto& [id, drive] : jobs_) {
+    if (!drive->is_warming()) continue;
+    if (const double done = progress(id); done > drive->warmed) {
+      drive->warmed = done;
+      drive->warmed_at = now;
+    }
+    if (now - drive->warmed_at > warming_stalls_after) stalled.push_back(drive);
+  }
+  for (const auto& drive : stalled) end_warming(*drive);
+}
+
+void Driver::end_warming(Drive& drive) {
+  expect_jobs_on(std::get<WarmOrder>(drive.order.what).map_folder);
+  succeed(drive);
+}
+
+void Driver::succeed(Drive& drive) {
+  add_effort(drive.outcome.document["run"], drive.effort, drive.timeline);
   finish(drive, std::move(drive.outcome));
 }
 

@@ -49,6 +49,11 @@ class Driver final : public Runner, public EngineListener {
     Outcome outcome{Json::object()};     // Of the passes so far.
     Effort effort;
     double progress = 0;
+    std::vector<PartRecord> timeline;  // Of the last pass that computed something.
+    double warmed = 0;                 // Its progress when we last saw that grow, and when.
+    Instant warmed_at;
+
+    [[nodiscard]] bool is_warming() const { return std::holds_alternative<WarmOrder>(order.what); }
   };
 
   struct Heard {
@@ -65,6 +70,9 @@ class Driver final : public Runner, public EngineListener {
   [[nodiscard]] size_t workers_on(Lane lane) const;
   void conclude(const std::shared_ptr<Drive>& drive, const std::shared_ptr<const Product>& product);
   void end_pass(Drive& drive, Outcome outcome, const Effort& effort);
+  void give_up_stalled_warming();
+  void end_warming(Drive& drive);
+  void succeed(Drive& drive);
   void finish(const Drive& drive, Result<Outcome> outcome);
 
   Station& station_;

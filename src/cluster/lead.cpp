@@ -71,8 +71,8 @@ void Lead::start() {
         auto parts = plan_parts(branch ? *branch : plan_root(territory, plan), territory, plan);
         TRY(workload->prepare(parts));
         auto early = workload->merge_early(parts);
-        return Layout{std::move(workload), territory.bounds, std::move(parts),
-                      territory.needs_cache, std::move(early)};
+        return Layout{std::move(workload),   territory.bounds,     std::move(parts),
+                      territory.needs_cache, territory.stays_home, std::move(early)};
       },
       [this](Layout layout) { publish_parts(std::move(layout)); });
 }
@@ -114,14 +114,14 @@ void Lead::review(uint32_t part) {
   if (!done_ || slot.is_filled()) return;
   const Slot::Publish where = slot.review(station_.loop.now(), pace_, station_.engine.lag(lane_));
   if (slot.hopeless()) return finish(fail(*slot.hopeless()));
-  if (where == Slot::Publish::no) return;
-
+  const bool is_spare = where == Slot::Publish::spare;
   const Branch& branch = layout_.parts[part].branch;
+  if (where == Slot::Publish::no || (is_spare && branch.is_leaf() && layout_.stays_home)) return;
+
   const Queue home =
       order_.urgent || !branch.is_leaf() ? open_queue : queue_of_pool(pool_for(branch, plan_));
   spdlog::debug("job {}, leaves {}+{}: published{}, retry {}", order_.job_id, branch.first_leaf,
-                branch.leaves, where == Slot::Publish::home ? "" : " as spare", slot.retries());
-  const bool is_spare = where == Slot::Publish::spare;
+                branch.leaves, is_spare ? " as spare" : "", slot.retries());
   station_.engine.enqueue(lane_, is_spare ? spare_queue : home,
                           encode(Task{station_.address,
                                       {id_, part},

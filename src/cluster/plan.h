@@ -46,6 +46,9 @@ struct Territory {
 
   // Whether fetching a leaf takes far longer than running it from a cache.
   bool needs_cache = false;
+
+  // Whether a leaf is of use only in its own pool, however long it must wait for it.
+  bool stays_home = false;
 };
 
 struct Part {

@@ -8,6 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration least_rest = 500ms;
+constexpr Duration turn_of_a_pool = 100ms;
 
 // If one leaf was slow, others are too, and their job may still need the store.
 Duration rest_after_work(Duration took) {
@@ -39,7 +40,7 @@ Warmer::Warmer(Station& station, uint32_t pool)
     : station_(station), pool_(pool), dice_(checksum(station.address)) {}
 
 void Warmer::on_forecast(const Forecast& forecast) {
-  if (wish_for(forecast)) go_on_after(least_rest);
+  if (wish_for(forecast)) go_on_after(least_rest + wait_for_our_turn());
 }
 
 void Warmer::on_work(const Task& task) {
@@ -49,11 +50,20 @@ void Warmer::on_work(const Task& task) {
 }
 
 void Warmer::on_rest() {
-  go_on_after(rest_after_work(station_.loop.now() - *std::exchange(working_since_, {})));
+  const Duration took = station_.loop.now() - *std::exchange(working_since_, {});
+  go_on_after(rest_after_work(took) + wait_for_our_turn());
 }
 
 void Warmer::on_fetching(const Fetching& fetching) {
-  go_on_after(longest_beat_period + rest_after_work(std::chrono::milliseconds(fetching.for_ms)));
+  const Duration took = std::chrono::milliseconds(fetching.for_ms);
+  go_on_after(longest_beat_period + rest_after_work(took) + wait_for_our_turn());
+}
+
+// Workers fall idle together. If they all began at once, the store would have seconds of queue
+// before the first of them had learnt that it is slow.
+Duration Warmer::wait_for_our_turn() {
+  return wanted_ ? turn_of_a_pool * static_cast<int64_t>(dice_() % wanted_->of.plan.pools)
+                 : Duration{};
 }
 
 // Says whether the wish is new.

@@ -26,6 +26,7 @@ class Warmer {
   };
 
   bool wish_for(const Forecast& forecast);
+  [[nodiscard]] Duration wait_for_our_turn();
   void go_on_after(Duration rest);
   void step();
   [[nodiscard]] static Result<Share> advance(Share share, uint32_t pool, Workloads& workloads);

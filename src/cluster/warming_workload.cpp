@@ -11,15 +11,22 @@ class Warming final : public Workload {
 
   [[nodiscard]] Territory territory(const PlanSettings& plan) const override {
     Territory territory = census_territory(map_, map_->info().rect(), plan);
-    territory.needs_cache = true;  // So that its leaves are not soon given to strangers.
+    territory.needs_cache = true;
+    territory.stays_home = true;
     return territory;
   }
 
-  // Trouble with the store is for a census to report.
+  // A leaf is thus offered to its pool, whose workers all open the map to look. The first census
+  // then finds them quick enough to take its offers.
+  [[nodiscard]] bool has_cached(const Rect& rect) const override {
+    return map_->has_cached(map_->manifest().grid().touching(rect));
+  }
+
   Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const override {
     const PackGrid grid = map_->manifest().grid();
     for (const size_t pack : map_->worth_prefetching(grid.touching(rect))) {
-      if (watch.abandoned || !map_->prefetch(pack)) break;
+      if (watch.abandoned) break;
+      TRY(map_->prefetch(pack));
       watch.cells_done += intersect(grid.rect_of(pack), rect).cell_count();
     }
     return Product{};

@@ -8,12 +8,17 @@ from local_cluster import eventually
 PACKS = 6
 
 
-@pytest.fixture
-def cluster(new_cluster, s3_server):
+def cluster_on_s3(new_cluster, s3_server, pools, workers):
     store = s3_server.store_settings(uuid.uuid4().hex)
     return new_cluster("--store", store["location"], "--s3-endpoint", store["endpoint"],
                        "--s3-access-key", store["access_key"],
-                       "--s3-secret-key", store["secret_key"], "--set", "pools=1", workers=3)
+                       "--s3-secret-key", store["secret_key"], "--set", f"pools={pools}",
+                       workers=workers)
+
+
+@pytest.fixture
+def cluster(new_cluster, s3_server):
+    return cluster_on_s3(new_cluster, s3_server, pools=1, workers=3)
 
 
 def cache_of(cluster, worker):
@@ -48,6 +53,13 @@ def test_caches_fill_after_an_import_and_on_a_new_disk_with_no_job_to_ask_for_it
 def test_an_import_ends_only_when_the_pool_has_all_of_the_map_between_them(cluster):
     import_map(cluster)
     assert len({path.name for path in cluster.dir.glob("nodes/*/cache/*.graph")}) == PACKS
+
+
+def test_an_import_does_not_wait_for_ever_to_fill_the_caches_of_a_dead_pool(new_cluster, s3_server):
+    cluster = cluster_on_s3(new_cluster, s3_server, pools=2, workers=2)
+    cluster.kill("worker-1")  # Nobody knows that yet.
+    import_map(cluster)
+    census(cluster)
 
 
 def test_a_worker_that_cannot_cache_passes_its_leaves_to_one_that_can(cluster):
