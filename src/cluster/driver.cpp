@@ -46,16 +46,19 @@ void Driver::start(const Order& order, std::function<void(Result<Outcome>)> done
   place_jobs();
 }
 
-void Driver::expect_jobs_on(const std::string& map_folder) {
-  if (std::exchange(likely_map_, map_folder) != map_folder) forewarned_.clear();
+void Driver::expect_jobs_on(const std::string& map_folder, Duration spread) {
+  if (forecast_.map_folder == map_folder) return;
+  forecast_ = {map_folder, settings_.plan,
+               static_cast<uint32_t>(std::min<Duration>(spread, 24h) / 1ms)};
+  forewarned_.clear();
 }
 
 // Answering a worker's presence reaches those that join later too. A running job needs the store's
 // bandwidth for itself.
 void Driver::send_forecast(Lane lane, const Presence& worker) {
-  if (!settings_.forecasts || likely_map_.empty() || !jobs_.empty()) return;
+  if (!settings_.forecasts || forecast_.map_folder.empty() || !jobs_.empty()) return;
   if (std::exchange(forewarned_[worker.name], worker.address) == worker.address) return;
-  station_.engine.send(lane, worker.address, encode(Forecast{likely_map_, settings_.plan}));
+  station_.engine.send(lane, worker.address, encode(forecast_));
 }
 
 void Driver::tick() {
@@ -174,7 +177,7 @@ void Driver::end_pass(Drive& drive, Outcome outcome, const Effort& effort) {
   if (auto next = drive.root->workload()->next_pass(settings_.plan)) {
     drive.order.what = std::move(*next);
     drive.progress = drive.root->workload()->progress_at_end();
-    drive.warmed_at = station_.loop.now();
+    drive.pass_began = drive.warmed_at = station_.loop.now();
     drive.concluding = false;
     drive.waiting_for.clear();
     drive.root.reset();
@@ -198,8 +201,11 @@ void Driver::give_up_stalled_warming() {
   for (const auto& drive : stalled) end_warming(*drive);
 }
 
+// The pass has shown how long the store takes over one copy of the map. Pools of four want three
+// more, and at this pace those take a quarter of its bandwidth.
 void Driver::end_warming(Drive& drive) {
-  expect_jobs_on(std::get<WarmOrder>(drive.order.what).map_folder);
+  const Duration one_copy = station_.loop.now() - drive.pass_began;
+  expect_jobs_on(std::get<WarmOrder>(drive.order.what).map_folder, 12 * one_copy);
   succeed(drive);
 }
 

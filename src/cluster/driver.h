@@ -52,6 +52,7 @@ class Driver final : public Runner, public EngineListener {
     std::vector<PartRecord> timeline;  // Of the last pass that computed something.
     double warmed = 0;                 // Its progress when we last saw that grow, and when.
     Instant warmed_at;
+    Instant pass_began;
 
     [[nodiscard]] bool is_warming() const { return std::holds_alternative<WarmOrder>(order.what); }
   };
@@ -64,7 +65,7 @@ class Driver final : public Runner, public EngineListener {
   [[nodiscard]] PlanSettings plan_for(const Drive& drive) const;
   void tick();
   void place_jobs();
-  void expect_jobs_on(const std::string& map_folder);
+  void expect_jobs_on(const std::string& map_folder, Duration spread = {});
   void send_forecast(Lane lane, const Presence& worker);
   [[nodiscard]] std::optional<Lane> best_lane() const;
   [[nodiscard]] size_t workers_on(Lane lane) const;
@@ -84,7 +85,7 @@ class Driver final : public Runner, public EngineListener {
   std::map<Lane, std::map<std::string, Heard>> workers_;
   Instant listening_since_;
 
-  std::string likely_map_;  // The folder of the last one imported, or counted at large.
+  Forecast forecast_;                              // Of the last map imported, or counted at large.
   std::map<std::string, std::string> forewarned_;  // Of it: each worker's address, by its name.
 };
 

@@ -41,7 +41,7 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, HandBack>) return std::tie(v.worker, v.ticket);
   if constexpr (is_same_v<Plain, Ruling>) return std::tie(v.lead_address, v.ticket, v.is_wanted);
   if constexpr (is_same_v<Plain, Presence>) return std::tie(v.name, v.leaving, v.pool, v.address);
-  if constexpr (is_same_v<Plain, Forecast>) return std::tie(v.map_folder, v.plan);
+  if constexpr (is_same_v<Plain, Forecast>) return std::tie(v.map_folder, v.plan, v.spread_ms);
   if constexpr (is_same_v<Plain, Fetching>) return std::tie(v.for_ms);
 }
 

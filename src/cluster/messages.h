@@ -97,6 +97,7 @@ struct Presence {
 struct Forecast {
   std::string map_folder;
   PlanSettings plan;
+  uint32_t spread_ms = 0;  // "Take at least this long over it, to leave the store room for jobs."
 };
 
 // From a worker to its pool, with each beat: "a job waits for my reads, so leave the store alone."

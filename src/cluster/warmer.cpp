@@ -18,10 +18,9 @@ Duration rest_after_work(Duration took) {
 // Hundreds of workers that each kept one request open would put seconds of queue before every
 // job's result. So they rest by the square of the store's delay: not at all while it is prompt, and
 // enough to hold that delay to a few tenths of a second when it is saturated.
-Duration rest_after_fetch(Duration took, std::minstd_rand& dice) {
+Duration rest_after_fetch(Duration took) {
   if (took < 50ms) return {};
-  const Duration rest = std::min<Duration>(took * took.count() / Duration(20ms).count(), 10s);
-  return rest * static_cast<int64_t>(25 + dice() % 100) / 100;
+  return std::min<Duration>(took * took.count() / Duration(20ms).count(), 10s);
 }
 
 std::vector<size_t> packs_of_pool(const std::shared_ptr<const PackedMap>& map, uint32_t pool,
@@ -69,13 +68,17 @@ Duration Warmer::wait_for_our_turn() {
 // Says whether the wish is new.
 bool Warmer::wish_for(const Forecast& forecast) {
   if (forecast.map_folder == warm_map_) return false;
-  if (wanted_ && wanted_->of.map_folder == forecast.map_folder) return false;
+  if (wanted_ && wanted_->of.map_folder == forecast.map_folder) {
+    wanted_->of.spread_ms = std::max(wanted_->of.spread_ms, forecast.spread_ms);
+    return false;
+  }
   wanted_ = Share{forecast};
   return true;
 }
 
 void Warmer::go_on_after(Duration rest) {
   if (!wanted_) return;
+  rest = std::max(rest, wanted_->next_step_at - station_.loop.now());
   station_.loop.after(rest, [this, rests = ++rests_] {
     if (rests != rests_ || !wanted_ || working_since_) return;
     is_stepping_ ? go_on_after(least_rest) : step();
@@ -95,10 +98,18 @@ void Warmer::step() {
                 if (wanted_->of.map_folder != folder) return;
                 if (share && share->missing.empty()) warm_map_ = folder;
                 if (!share || share->missing.empty()) return wanted_.reset();
+                share->of = wanted_->of;
                 wanted_ = std::move(*share);
-                if (rests == rests_)
-                  go_on_after(rest_after_fetch(station_.loop.now() - began, dice_));
+                const Instant now = station_.loop.now();
+                wanted_->next_step_at = now + rest_after_step(now - began);
+                if (rests == rests_) go_on_after({});
               });
+}
+
+Duration Warmer::rest_after_step(Duration took) {
+  const Duration even_pace = std::chrono::milliseconds(wanted_->of.spread_ms) / wanted_->packs;
+  const auto percent = static_cast<int64_t>(50 + dice_() % 100);
+  return std::max(rest_after_fetch(took), even_pace) * percent / 100;
 }
 
 // Finds what is missing, and after that fetches one pack each time.
@@ -106,6 +117,7 @@ Result<Warmer::Share> Warmer::advance(Share share, uint32_t pool, Workloads& wor
   if (!share.map) {
     TRY_ASSIGN(share.map, workloads.open_map(share.of.map_folder));
     share.missing = share.map->worth_prefetching(packs_of_pool(share.map, pool, share.of.plan));
+    share.packs = std::ssize(share.missing);
     return share;
   }
   TRY(share.map->prefetch(share.missing.back()));

@@ -22,13 +22,16 @@ class Warmer {
   struct Share {
     Forecast of;
     std::shared_ptr<const PackedMap> map;  // Null until `missing` is known.
-    std::vector<size_t> missing;           // Packs.
+    std::vector<size_t> missing;
+    int64_t packs = 0;     // How many were missing at first.
+    Instant next_step_at;  // Work in between may put it off, but not bring it forward.
   };
 
   bool wish_for(const Forecast& forecast);
   [[nodiscard]] Duration wait_for_our_turn();
   void go_on_after(Duration rest);
   void step();
+  [[nodiscard]] Duration rest_after_step(Duration took);
   [[nodiscard]] static Result<Share> advance(Share share, uint32_t pool, Workloads& workloads);
 
   Station& station_;
