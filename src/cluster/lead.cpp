@@ -114,22 +114,27 @@ void Lead::review(uint32_t part) {
   if (!done_ || slot.is_filled()) return;
   const Slot::Publish where = slot.review(station_.loop.now(), pace_, station_.engine.lag(lane_));
   if (slot.hopeless()) return finish(fail(*slot.hopeless()));
-  const bool is_spare = where == Slot::Publish::spare;
-  const Branch& branch = layout_.parts[part].branch;
-  if (where == Slot::Publish::no || (is_spare && branch.is_leaf() && layout_.stays_home)) return;
+  if (where != Slot::Publish::no) publish(part, where);
+}
 
-  const Queue home =
-      order_.urgent || !branch.is_leaf() ? open_queue : queue_of_pool(pool_for(branch, plan_));
-  spdlog::debug("job {}, leaves {}+{}: published{}, retry {}", order_.job_id, branch.first_leaf,
-                branch.leaves, is_spare ? " as spare" : "", slot.retries());
-  station_.engine.enqueue(lane_, is_spare ? spare_queue : home,
-                          encode(Task{station_.address,
-                                      {id_, part},
-                                      order_,
-                                      plan_,
-                                      branch,
-                                      is_spare || slot.retries() > 0,
-                                      slot.needs_cache()}));
+void Lead::publish(uint32_t part, Slot::Publish where) {
+  using enum Slot::Publish;
+  const Slot& slot = slots_[part];
+  const Branch& branch = layout_.parts[part].branch;
+  if (where == spare && branch.is_leaf() && layout_.stays_home) return;
+  spdlog::debug("job {}, leaves {}+{}: {}, retry {}", order_.job_id, branch.first_leaf,
+                branch.leaves,
+                where == home    ? "published"
+                : where == spare ? "published as spare"
+                                 : "offered",
+                slot.retries());
+  const bool is_copy = where != home || slot.retries() > 0;
+  std::string task = encode(
+      Task{station_.address, {id_, part}, order_, plan_, branch, is_copy, slot.needs_cache()});
+  const uint32_t pool = pool_for(branch, plan_);
+  if (where == offer) return station_.engine.send(lane_, address_of_pool(pool), std::move(task));
+  const Queue own_queue = order_.urgent || !branch.is_leaf() ? open_queue : queue_of_pool(pool);
+  station_.engine.enqueue(lane_, where == spare ? spare_queue : own_queue, std::move(task));
 }
 
 bool Lead::on_beat(const Beat& beat) {

@@ -67,6 +67,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   void publish_parts(Layout layout);
   void tick();
   void review(uint32_t part);
+  void publish(uint32_t part, Slot::Publish where);
   void on_answer(PartAnswer& answer);
   void combine();
   void merge_arrivals();

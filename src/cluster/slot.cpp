@@ -53,18 +53,28 @@ Slot::Publish Slot::review(Instant now, const std::optional<Pace>& pace, Duratio
     if (now < *publish_at_) return Publish::no;
     publish_at_.reset();
     published_ = now;
+    offered_ = false;
     spare_copies_ = 0;
     return Publish::home;
   }
+  return review_untaken(now, pace, slack);
+}
 
-  // Nobody has taken it. Waiting in a queue is not lateness, so the copy goes where only idle
-  // workers look. Further copies cover a task that the engine lost. They come ever more seldom,
-  // as on a cluster that has shrunk to a few workers each one is left over at the end.
-  Duration patience = first_spare_copy;
-  if (pace) patience = std::min(patience, 2 * pace->usual_wait + 50ms);
-  if (needs_cache_) patience = patience_for_a_cache;
-  if (spare_copies_ > 0) patience = doubled(500ms, 2 * spare_copies_, 20min);
-  if (now - published_ < patience + slack) return Publish::no;
+// Waiting in a queue is not lateness, so a copy goes where only idle workers look. Further copies
+// cover a task that the engine lost. They come ever more seldom, as on a cluster that has shrunk to
+// a few workers each one is left over at the end.
+Slot::Publish Slot::review_untaken(Instant now, const std::optional<Pace>& pace, Duration slack) {
+  const Duration waited = now - published_ - slack;
+  const bool trails_siblings = pace && waited >= 2 * pace->usual_wait + 50ms;
+
+  // The queue may have given it to a frozen worker. An offer reaches the rest of the pool at once,
+  // and makes nobody fetch.
+  if (needs_cache_ && trails_siblings && !std::exchange(offered_, true)) return Publish::offer;
+
+  const bool is_due = spare_copies_ > 0 ? waited >= doubled(500ms, 2 * spare_copies_, 20min)
+                      : needs_cache_    ? waited >= patience_for_a_cache
+                                        : waited >= first_spare_copy || trails_siblings;
+  if (!is_due) return Publish::no;
   published_ = now;
   ++spare_copies_;
   return Publish::spare;

@@ -34,7 +34,7 @@ class Strikes {
 
 class Slot {
  public:
-  enum class Publish { no, home, spare };
+  enum class Publish { no, home, spare, offer };
 
   // `salt` differs from job to job.
   Slot(bool is_leaf, bool needs_cache, uint64_t salt, Instant now)
@@ -71,6 +71,8 @@ class Slot {
     bool offers = false;
   };
 
+  [[nodiscard]] Publish review_untaken(Instant now, const std::optional<Pace>& pace,
+                                       Duration slack);
   void forget_silent(Instant now, const std::optional<Pace>& pace, Duration slack);
   [[nodiscard]] bool is_slow(Instant now, const std::optional<Pace>& pace, Duration slack) const;
   void ask_again(Instant when);
@@ -85,6 +87,7 @@ class Slot {
 
   std::optional<Instant> publish_at_;  // To its home queue.
   Instant published_;
+  bool offered_ = false;
   uint32_t spare_copies_ = 0;
   uint32_t retries_ = 0;
 

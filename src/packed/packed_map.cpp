@@ -42,9 +42,7 @@ std::optional<Code> PackedMap::uniform_code(const Rect& rect) const {
 
 Result<> PackedMap::read(const Rect& rect, Cells& cells) const {
   const auto whole_block = [&](const Rect& part) {
-    return intersect({part.col / block_side * block_side, part.row / block_side * block_side,
-                      block_side, block_side},
-                     info().rect());
+    return intersect(tile_at(part.col, part.row, chunk_shape()), info().rect());
   };
   if (rect == whole_block(rect)) return read_block(rect, cells);
   thread_local Cells block;

@@ -32,6 +32,16 @@ TEST_F(LeafSlot, WaitingInAQueueIsNotLateness) {
   EXPECT_LT(copies, 8);
 }
 
+TEST_F(LeafSlot, OneThatNeedsACacheIsOfferedToItsPoolLongBeforeAStrangerMayFetchIt) {
+  slot = Slot(/*is_leaf=*/true, /*needs_cache=*/true, 1, now);
+  const Pace pace{30ms, 10ms};
+  EXPECT_EQ(after(0ms), home);
+  EXPECT_EQ(after(100ms, pace), no);
+  EXPECT_EQ(after(20ms, pace), offer);
+  EXPECT_EQ(after(1s, pace), no);
+  EXPECT_EQ(after(400ms, pace), spare);
+}
+
 TEST_F(LeafSlot, ASecondTakerIsTurnedAwayUntilTheFirstFallsSilent) {
   EXPECT_TRUE(beat("first"));
   EXPECT_FALSE(beat("second"));
