@@ -15,5 +15,5 @@ elseif(BUILD_TESTING)
 endif()
 
 install(TARGETS patchcensus)
-install(FILES LICENSE README.md TYPE DOC)
+install(FILES CHANGELOG.md LICENSE README.md TYPE DOC)
 add_subdirectory(deploy)
