@@ -1,6 +1,7 @@
+#!/usr/bin/python3
 """Times what a job costs besides its computing: admission, polling, waking and takeover.
 
-    /usr/bin/python3 bench/control_plane.py [--pending 3500] [--at-once 250]
+    bench/control_plane.py [--pending 3500] [--at-once 250]
 
 It starts a local cluster of four workers in a temporary folder, and uses a map so small that
 labeling it takes no time.

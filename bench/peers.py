@@ -156,13 +156,17 @@ def main():
     parser.add_argument("--connectivity", type=int, choices=(4, 8), default=4)
     parser.add_argument("--cores", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--repeat", type=int, default=1, metavar="N", help="each map, N x N times")
     args = parser.parse_args()
     if missing := missing_packages(args.peers):
         sys.exit(f"Install the peers first: apt-get install {' '.join(missing)}")
+    from one_core import repeated  # Only now, as it needs some of those packages.
 
     agreed = True
     for raster in args.rasters:
         with tempfile.TemporaryDirectory() as folder:
+            if args.repeat > 1:
+                raster = repeated(raster, args.repeat, Path(folder))
             agreed &= compare(raster.resolve(), args, Path(folder))
     sys.exit(None if agreed else "A peer found other patches than we did.")
 

@@ -1,6 +1,7 @@
+#!/usr/bin/python3
 """Times a map's pictures at each level, and a census while others pan as fast as they can.
 
-    /usr/bin/python3 bench/pictures.py MAP_NAME      with PATCHCENSUS_SERVER and PATCHCENSUS_TOKEN set
+    bench/pictures.py MAP_NAME      with PATCHCENSUS_SERVER and PATCHCENSUS_TOKEN set
 """
 
 import multiprocessing
