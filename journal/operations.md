@@ -54,6 +54,10 @@ charged twice, which errs on the safe side.
   from 7 to 8, and each control node heard only its own half of the workers, as intended.
 - A test that ran jobs until one hit the cache took 38 s. Workers fill their caches only while idle, and the test
   never let them be. A cluster that is always busy would do the same, and the hit rate shows it.
+- A restore failed twice when typed as the guide had it. A backup is readable only by whoever made it, and the restore
+  runs as another user. And on a new machine, where it matters most, the node's folder could not be made: only the units'
+  first start made its parent. The package now does.
+- After a renewal of the certificates, the lines that `init` prints named a token that the ledger had never seen.
 - The completion script worked in bash and failed in zsh, which reads `${words:1:COMP_CWORD-1}` as a modifier.
 - Points were written from patches, which a cluster's client does not have. Writing them from the CSV instead
   left one definition of the columns, and a test now holds both files equal.
