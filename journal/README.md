@@ -3,6 +3,9 @@
 One file for each decision that shaped the system: the problem and how we knew of it, the options with
 their numbers, the choice, and what we got wrong on the way.
 
+Figures here are of the code of their day. Where a page names no commit, `git blame` finds the one that wrote
+the figure down. [Performance](../docs/performance.md) has the latest.
+
 | The census | |
 |---|---|
 | [The cell kernel](kernel.md) | Runs, vector compares, and no branch on the cells. |

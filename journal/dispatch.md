@@ -40,7 +40,7 @@ in S3, on a872f02, "metrics: measure outlines side by side, in vectors":
 Addressing warms up sooner, with a quarter of the copies. Pools are faster when warm, presumably
 because four workers even out their leaves, and six to nine times faster when a machine dies. The
 slowest jobs are what we care about, so pools stay. Their price was the first few jobs on a new map, which
-[offers](caches.md) have since removed.
+[offers](caches.md) have since made shorter, though not yet as short as the rest.
 
 ## What went wrong at 800 workers
 
@@ -95,7 +95,7 @@ On 6fc8652, the worst wait of back-to-back jobs, three times each:
 A frozen worker costs more, we think because its standing pull swallows a task, which NATS gives to
 another only after 300 ms. The tail without faults looked like TCP's 200 ms retransmission.
 
-## The second round: what a lane can carry
+## What a lane can carry
 
 These figures are from another set of the same VMs, with 8-core control nodes and a store of four machines.
 Here a job costs 4.5 to 6.5 core-seconds, as the census itself was getting faster meanwhile.

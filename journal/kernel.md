@@ -48,7 +48,7 @@ labels. 1024 is best or nearly so on all three.
 
 A profile of a run from a GeoTIFF put 51% in the scan. This VM has no counters for mispredicted
 branches, so we built variants and timed the scan alone, tile by tile in turn, checking each one's
-sums against the first's. One of two sessions, which agreed within 6%:
+sums against the first's. One of two races, which agreed within 6%:
 
 | | Ecuador, 4 | Ecuador, 8 | Rhode I., 4 | Rhode I., 8 | São Tomé, 4 | São Tomé, 8 |
 |---|---|---|---|---|---|---|
@@ -123,7 +123,7 @@ The scan alone, in million cells a second, best of 7 for each tile. On one core 
 | that, prefetching two rows ahead | 1,310 | 1,213 | 825 | 720 | 4,726 | 4,617 |
 | that, counting upright edges in a loop of their own | 1,165 | 1,106 | 789 | 692 | 4,595 | 4,488 |
 
-The second row is from an earlier session, in which the first scan did 981 and 949. The first column
+The second row is from an earlier race, in which the first scan did 981 and 949. The first column
 runs first, and varied by up to 30% between turns; most others by under 5%. The gain of the row in
 bold over the third is 5% on Rhode Island 4-way, and elsewhere near the noise.
 
@@ -136,7 +136,7 @@ bold over the third is 5% on Rhode Island 4-way, and elsewhere near the noise.
 - Renumbering a palette searched it once for each of its 256 bytes, which was 0.8% of the process.
 
 The whole process is now 7.05, 6.99 and 7.10 times as fast as scikit-image on the EPYC, where 7081919 was 5.89,
-5.87 and 5.87 in the same session. Eight-way had once seemed 21% slower than four-way, but that compared two
+5.87 and 5.87 in turns with it. Eight-way had once seemed 21% slower than four-way, but that compared two
 separate races of five 30 ms runs. In turns, 50 times each, it was 12 to 13% on an imported map, and is now 3 to 4%.
 
 On the EPYC, what is left from a GeoTIFF is the scan 40%, libdeflate 22%, loading libraries 12%, and PROJ's

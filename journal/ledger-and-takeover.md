@@ -110,7 +110,8 @@ seeing it stand for that long. It runs slow and stops with the cluster, which er
 ## The patch table
 
 Parts are formatted ahead of the socket. I first bounded that by six parts, forgetting that a
-checkerboard's part holds a million patches. It is now also bounded by a million patches.
+checkerboard's part holds a million patches. It is now also bounded by a million patches. These figures
+are from before [the table was packed](patch-table.md).
 
 | Ahead | 17 M patches of `continent`, 480 MB | 64 M of a checkerboard, 1.6 GB |
 |---|---|---|

@@ -106,5 +106,5 @@ hundredth of the continent's. What costs is many small patches on long seams.
   uneven costs make it three, and the root still merges 40 large rims on one core. A fan-in of 8 halves
   the path, 27 ms against 52, and its bytes, 3.2 MB against 5.6, for one more level and 356 leads
   instead of 227. A level costs about 0.7 ms on an idle cluster, but on a busy one each lead waits in a
-  queue, and each is one more process whose death repeats work. This race sees neither, so try
-  `fan_in` 8 on real machines before changing the default.
+  queue, and each is one more process whose death repeats work. This race sees neither. On
+  [real machines](dispatch.md#what-a-lane-can-carry), 8 was no faster, so the default stays.

@@ -92,7 +92,8 @@ ended on the same revision.
   listen but do not answer yet.
 - A learner that is sent a snapshot is sometimes mute for 5.5 s: its announcement of itself is lost,
   and etcd serves no client until it has timed out and tried again. We first evicted silent learners
-  after 3 s, which was too soon. The delay itself remains, and we see it mostly after a restore.
+  after 3 s, which was too soon. The delay itself remains, and we see it mostly after a restore. Once a learner
+  stayed mute for good, so one that has not voted within 20 s is now [joined afresh](fault-campaign.md#what-it-found).
 - A change of members that meets another gets no answer. A 3 s timeout showed as a 3 s stall.
 - A killed process shows as a zombie while its other threads still hold its ports. A test that took
   "zombie" for "gone" failed on that.

@@ -43,8 +43,9 @@ jobs under `nice`, on a busy 32-core Xeon VM. `./dev demo` passed each time, in 
 It skips 22 tests: 19 want the real maps, and three leave out the faults that need root.
 
 Typing out the documents' commands found that nothing put the program on the `PATH`, that Debian refuses
-`pip install`, and that two examples used a map that nobody had imported. Not typed: the systemd steps, the
-long campaign, a million seeds, and `pip` with its own index.
+`pip install`, and that two examples used a map that nobody had imported. Typed again in one folder, three pages'
+examples wanted the same file names, so that a later one showed another's map. The systemd steps
+[had faults of their own](operations.md#what-trying-it-showed). Not typed: the long campaign, a million seeds, and `pip` with its own index.
 
 `./dev plant` on b7ea3d3 caught all six bugs, but the part counted twice in only 1 of 2,000 seeds, where it
 had been 76. It now stops at a `CHECK`, which [ends the run](simulation.md#planted-bugs) at the first such seed.

@@ -58,7 +58,7 @@ Loading GDAL takes 41 ms, so it is loaded with `dlopen`, and only by commands th
 | once, 20 M cells | 0.326 s (0.316) | 0.129 s (0.126) | **2.5** |
 | repeated 3 x 3, 181 M cells | 3.57 s (2.81) | 0.69 s (0.49) | 5.2 |
 
-The target of 4 times is met for each further cell and **missed on the single file**. Of its 129 ms,
+The first target, of 4 times ([later 7](kernel.md#from-a-geotiff-against-scikit-image)), is met for each further cell and **missed on the single file**. Of its 129 ms,
 11 are our own start, 41 loading GDAL, 17 opening (chiefly PROJ's database), 17 decoding and about 43
 the census. Reading plain GeoTIFFs with libtiff alone would save the 41, but the CRS still needs PROJ,
 which leaves about 88 ms against a target of 81, and a second reader to keep. We did not build it.
