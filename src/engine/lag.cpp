@@ -11,16 +11,17 @@ using namespace std::chrono_literals;
 
 // Anything longer was a freeze, which says nothing of what comes next.
 constexpr Duration longest_echo = 4s;
+constexpr Duration longest_wait_for_a_core = 1s;
 
 // Overload comes in waves, so the lag rises quickly and falls slowly.
 constexpr std::chrono::duration<double> half_life = 3s;
 
 }  // namespace
 
-void LagMeter::on_ping(Instant due) {
+void LagMeter::on_ping(Instant due, Instant now) {
   ++unanswered_;
   if (timed_ping_) return;
-  timed_ping_ = due;
+  timed_ping_ = now - due > longest_wait_for_a_core ? now : due;
   echoes_until_timed_ = unanswered_;
 }
 

@@ -13,7 +13,7 @@ namespace patchcensus {
 class LagMeter {
  public:
   // `due` is when the ping should have left, so that our own thread's wait for a core counts too.
-  void on_ping(Instant due);
+  void on_ping(Instant due, Instant now);
   void on_echo(Instant now);
 
   // The pings of a connection that has ended will never be answered. The lag itself stays.

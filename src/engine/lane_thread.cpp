@@ -149,7 +149,7 @@ Result<> LaneThread::serve(NatsConnection& connection, Session& session) {
     if (was_last && session.finish()) return {};
     if (now >= ping_at) {
       session.ping();
-      lag_meter_.on_ping(ping_at);
+      lag_meter_.on_ping(ping_at, now);
       ping_at = next_beat(now, ping_period);
     }
     const Instant due = std::min(session.advance(now), ping_at);

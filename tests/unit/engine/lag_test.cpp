@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 class Lag : public testing::Test {
  protected:
   void echo_after(Duration time) {
-    meter.on_ping(now);
+    meter.on_ping(now, now);
     meter.on_echo(now += time);
     now += 100ms;
   }
@@ -31,9 +31,18 @@ TEST_F(Lag, RisesQuicklyAndFallsSlowly) {
 }
 
 TEST_F(Lag, OnePauseCountsOnceHoweverManyPingsItHeldUp) {
-  for (int ping = 0; ping < 10; ++ping) meter.on_ping(now + ping * 100ms);
+  for (int ping = 0; ping < 10; ++ping) meter.on_ping(now + ping * 100ms, now + ping * 100ms);
   for (int ping = 0; ping < 10; ++ping) meter.on_echo(now + 1s);
   EXPECT_EQ(meter.lag(), 500ms);
+}
+
+TEST_F(Lag, OurOwnWaitForACoreCountsButOurOwnFreezeDoesNot) {
+  meter.on_ping(now, now + 2s);
+  meter.on_echo(now + 2s + 2ms);
+  EXPECT_EQ(meter.lag(), 1ms);
+  meter.on_ping(now + 3s, now + 3s + 400ms);
+  meter.on_echo(now + 3s + 401ms);
+  EXPECT_EQ(meter.lag(), 201ms);
 }
 
 TEST(SilenceJudge, AServerThatHasBeenSlowIsGivenLonger) {
