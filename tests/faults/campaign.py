@@ -8,6 +8,7 @@ from random import Random
 
 from faults.report import faults_that_hit, report, violations_text
 from faults.rig.episode import FAULTS
+from faults.rig.import_faults import ON_IMPORTS
 from faults.rig.injector import COMBINATIONS, LONG_OUTAGE
 from faults.trial import SHAPES, run_trial
 
@@ -21,7 +22,11 @@ ON_A_THOUSAND = ["kill-busy-workers", "freeze-busy-workers", "kill-10%-of-worker
                  "two-at-once", "kill-everything"]
 ON_A_THOUSAND_WITH_CACHES = ["cache-bit-flips", "cache-truncation", "kill-warm-workers",
                              "freeze-warm-workers", "full-worker-disks", "kill-each-driver",
-                             "kill-70%-of-workers", "store-503", "store-down", "kill-nats-server"]
+                             "kill-70%-of-workers", "store-503", "store-down", "kill-nats-server",
+                             "kill-70%-of-workers-as-import-fetches",
+                             "freeze-70%-of-workers-as-import-fetches",
+                             "kill-driver-as-import-fetches"]
+IMPORT_TRIALS = 3
 OWN_NEEDS = ("s3", "clocks", "caches")
 
 
@@ -48,7 +53,8 @@ class Campaign:
 
     def run(self, faults, jobs, clusters, thousand):
         with ThreadPoolExecutor(clusters) as pool:
-            for lane in [pool.submit(self._lane, faults, jobs) for _ in range(clusters)]:
+            lanes = [pool.submit(self._on_imports, number) for number in range(IMPORT_TRIALS)]
+            for lane in lanes + [pool.submit(self._lane, faults, jobs) for _ in range(clusters)]:
                 lane.result()
         if thousand:
             # Alone, since it takes a third of the usual process ids.
@@ -60,6 +66,11 @@ class Campaign:
             text += "\n\nOn 1,000 workers:\n\n" + report(self._large)
         (self._folder / "report.md").write_text(text + "\n")
         return text, not any(verdict["violations"] for verdict in self._small + self._large)
+
+    def _on_imports(self, number):
+        seed = self._seed * 1000 + 900 + number
+        kinds = Random(seed).sample(ON_IMPORTS, len(ON_IMPORTS))
+        self._trial(f"imports-{number}", "s3-packs", kinds, seed, self._small)
 
     def _lane(self, faults, jobs):
         while (faults_that_hit(self._small) < faults

@@ -10,7 +10,7 @@ upload  id, source: what an upload's files were made from
 fault   kind, start, struck, end, target (a job), and what it may excuse: damaged (objects in the
         store), store_out, disk_full
 stall   what: something that the cluster did not do in the time allowed
-exit    node, status: a process that ended unasked
+exit    node, status: a process that ended unasked, or uncleanly when asked
 audit   the faults are over, and everything is about to be read again
 audited and it has been
 

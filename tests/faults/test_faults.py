@@ -29,6 +29,9 @@ STORIES = {
                   "store-silent"]),
     "caches": ("s3-packs", ["freeze-warm-workers", "cache-bit-flips", "kill-each-driver",
                             "kill-warm-workers", "freeze-each-driver", "store-cut"]),
+    "imports": ("s3-packs", ["freeze-70%-of-workers-as-import-fetches",
+                             "kill-driver-as-import-fetches", "kill-all-workers-as-import-writes",
+                             "no-answer-as-import-fetches"]),
     "backlog": ("s3", ["two-empty-disks-and-slow-deletes"]),
     "chips": ("packs", ["stored-chips-bit-flips", "stored-chips-truncation"]),
 }

@@ -40,12 +40,13 @@ class Shape:
                 "collect_every_seconds": 1}
 
     def kinds(self):
-        """The faults that make sense on a cluster of this shape."""
+        """The faults that make sense on this shape. Those on imports have trials to themselves."""
         absent = {"folder", "store disk"} if self.s3 else {"s3"}
         absent |= set() if self.clocks else {"clocks"}
         absent |= {"chips"} if self.grain_side or self.s3 else set()
         absent |= {"caches"} if self.grain_side or not self.s3 else set()
-        return [kind for kind in KINDS if kind not in FAULTS or FAULTS[kind].needs not in absent]
+        return [kind for kind in KINDS if kind not in FAULTS
+                or not (FAULTS[kind].needs in absent or FAULTS[kind].on_import)]
 
 
 PACKED_MAPS = ("continent:12400x8300", *SMALL_MAPS[1:])
@@ -79,8 +80,8 @@ def run_inside(folder):
     reference = Reference(order["program"], folder / "maps")
     with Rig(order["program"], folder, shape, order["isolated"]) as rig:
         rig.assemble()
-        lacking = {kind: FAULTS[kind].needs for kind in order["kinds"]
-                   if kind in FAULTS and FAULTS[kind].needs not in rig.has}
+        lacking = {kind: part for kind in order["kinds"] if kind in FAULTS
+                   for part in FAULTS[kind].parts if part not in rig.has}
         kinds = [kind for kind in order["kinds"] if kind not in lacking]
         _run_load(rig, shape, kinds, order["seed"], recorder, reference)
     verdict = judge(read_events(folder / "history.jsonl"), reference)

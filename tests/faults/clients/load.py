@@ -10,7 +10,7 @@ from random import Random
 from faults.clients.analyst import Analyst
 from faults.clients.client import Client, OutOfTime
 from faults.clients.questions import Map
-from faults.clients.sweeper import Sweeper
+from faults.clients.sweeper import AimedStrip, Sweeper
 from faults.history import now
 
 USERS = ("ana", "ben", "cho", "dee", "flood", "curator", "aim")
@@ -32,6 +32,7 @@ class Load:
         self._desks = {user: itertools.count() for user in USERS}
         self._changing = [self._stocked(f"changing-{self._run}-{n}", CHANGING_SIZE, 4)
                           for n in range(2)]
+        self.aimed_strip = AimedStrip(f"aimed-{self._run}", Random(seed))
         self._revoked = []
         self._stopping = threading.Event()
         self._pool = None

@@ -21,10 +21,34 @@ class Sweeper:
 
     def renew(self, analyst):
         """Asks about a new map while the workers are still fetching their shares of it."""
-        source = {"synth": {"preset": "continent", "size": STRIP_SIZE,
-                            "seed": analyst.random.randrange(2)}}
-        if analyst.import_map(self._strip_name, source):
+        if analyst.import_map(self._strip_name, _strip_source(analyst)):
             _volley(analyst, self._on_strip)
+
+
+class AimedStrip:
+    """A map whose imports are the targets of faults."""
+
+    def __init__(self, name, random):
+        self._name = name
+        self._requests = _whole_map_requests(Map(name, STRIP_SIZE).stock(random, 8), random)
+
+    def begin_import(self, analyst):
+        return analyst.submit({"name": self._name, "overwrite": True, **_strip_source(analyst)},
+                              "/v1/maps")
+
+    def ask(self, analyst):
+        """From its graphs, its chips and its cells, so that all that was written is read."""
+        plain, with_regions = self._requests[0], self._requests[-1]
+        for request in (plain, with_regions, {**plain, "tile": 500, "patches": True}):
+            job = analyst.submit(request)
+            ended = job and analyst.wait(job)
+            if ended:
+                analyst.download(ended)
+
+
+def _strip_source(analyst):
+    return {"synth": {"preset": "continent", "size": STRIP_SIZE,
+                      "seed": analyst.random.randrange(2)}}
 
 
 def _whole_map_requests(known, random):

@@ -56,8 +56,9 @@ def _episode(record, fault):
     target = record.jobs[fault["target"]]
     in_flight = [job for job in record.acknowledged
                  if job.first_sent < fault["end"] and job.end_time > fault["struck"]]
-    found_nothing = fault["kind"].startswith("cache-") and not any(fault["cached_files"])
-    return {"kind": fault["kind"], "hit": target.end_time > fault["struck"] and not found_nothing,
+    missed = (fault["kind"].startswith("cache-") and not any(fault["cached_files"])
+              or fault.get("import_held") == [False])
+    return {"kind": fault["kind"], "hit": target.end_time > fault["struck"] and not missed,
             "jobs": len(in_flight), "outlasted": target.end_time > fault["end"],
             "wait": target.end_time - target.first_sent,
             "after_repair": max(0, target.end_time - fault["end"])}

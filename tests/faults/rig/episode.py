@@ -50,6 +50,11 @@ class Fault:
     survivable: bool = False  # The documents promise that jobs end while it lasts.
     group: str = None  # Two faults of one group are never combined.
     drawn: bool = True  # For combinations. One more that is drawn changes what every seed gives.
+    on_import: bool = False  # Its target is an import into S3, where others have a census.
+
+    @property
+    def parts(self):
+        return [self.needs, "caches"] if self.on_import else [self.needs]
 
 
 FAULTS = {}

@@ -5,7 +5,7 @@ from datetime import datetime
 
 from faults.history import now
 from faults.report import CALM
-from faults.rig import disk_faults, network_faults, process_faults  # noqa: F401 (they fill FAULTS)
+from faults.rig import disk_faults, import_faults  # noqa: F401 (they fill FAULTS)
 from faults.rig.episode import ALONE, FAULTS, PATIENCE_SECONDS, Episode, Fault
 
 TARGET_TILES = 3_000_000
@@ -57,18 +57,22 @@ class Injector:
                 by_group.setdefault(FAULTS[name].group or name, name)
         return {name: FAULTS[name] for name in list(by_group.values())[:DRAWN[kind]]}
 
-    def _aim(self):
+    def _aim(self, on_import):
         cluster = self._rig.cluster
         leader, term = cluster.ledger_leader()
         self._load.target.deadline = now() + PATIENCE_SECONDS
-        request = self._load.maps[0].request(self._random, TARGET_TILES, whole=True)
-        job = self._analyst.submit(request)
+        if on_import:
+            job = self._load.aimed_strip.begin_import(self._analyst)
+        else:
+            job = self._analyst.submit(
+                self._load.maps[0].request(self._random, TARGET_TILES, whole=True))
         while job and "queue_position" in job:
             job = self._analyst.insist("GET", f"/v1/jobs/{job['id']}?wait=0.02")["answer"]
         self._load.target.deadline = float("inf")
         if not job or "id" not in job:
             raise Stalled
-        time.sleep(self._random.choice([0, 0.01, 0.03, 0.08]))
+        if not on_import:
+            time.sleep(self._random.choice([0, 0.01, 0.03, 0.08]))
         driver = next((node for node in cluster.controls if node.name == job.get("driver")), leader)
         maps = [known.name for known in self._load.maps]
         return Episode(self._rig, self._random, self._analyst, maps, job, driver, leader, term)
@@ -76,7 +80,8 @@ class Injector:
     def _episode(self, kind):
         """Whether the target was still pending after the first blow."""
         faults = self._faults_of(kind)
-        episode = self._aim()
+        on_import = any(fault.on_import for fault in faults.values())
+        episode = self._aim(on_import)
         start = now()
         with episode.repairs:
             for fault in faults.values():
@@ -91,9 +96,18 @@ class Injector:
             raise Stalled
         wait_for_health(self._rig.cluster, self._recorder, list(faults),
                         "disk_full" in episode.notes)
-        self._analyst.download(episode.job, once=True)
-        found_nothing = episode.notes.get("cached_files") == [0]
-        return was_pending_at(episode.job, episode.struck) and not found_nothing
+        if on_import:
+            self._ask_about_the_import()
+        else:
+            self._analyst.download(episode.job, once=True)
+        missed = (episode.notes.get("cached_files") == [0]
+                  or episode.notes.get("import_held") == [False])
+        return was_pending_at(episode.job, episode.struck) and not missed
+
+    def _ask_about_the_import(self):
+        self._load.target.deadline = now() + PATIENCE_SECONDS
+        self._load.aimed_strip.ask(self._analyst)
+        self._load.target.deadline = float("inf")
 
     def _hold(self, episode, kind, survivable):
         for job in episode.downloads:

@@ -158,4 +158,15 @@ def ask_workers_to_leave(episode):
             node.process.wait(SECONDS_TO_LEAVE)
         except subprocess.TimeoutExpired:
             episode.analyst.target.recorder.write("stall", what=f"{node.name} ignored SIGTERM.")
+        else:
+            _record_an_unclean_exit(episode, node)
     episode.cluster.kill(workers)
+
+
+def _record_an_unclean_exit(episode, node):
+    status = node.process.returncode
+    # One that another fault has only just restarted may not have set its handler yet.
+    too_young = status == -signal.SIGTERM and "killed" in episode.notes
+    if status != 0 and not too_young:
+        episode.analyst.target.recorder.write("exit", node=node.name, status=status,
+                                              disk_full="disk_full" in episode.notes and status > 0)

@@ -2,12 +2,27 @@
 
 import contextlib
 import http.client
+import itertools
 import random
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 SLOW_DOWN = b"<Error><Code>SlowDown</Code><Message>Reduce your request rate.</Message></Error>"
+
+
+class Gate:
+    """Lets the first `after` requests of a kind pass, and keeps the rest until it is opened."""
+
+    def __init__(self, words, after):
+        self._words, self._after = words, after
+        self._seen = itertools.count()
+        self.reached, self.opened = threading.Event(), threading.Event()
+
+    def admit(self, request_line):
+        if all(word in request_line for word in self._words) and next(self._seen) >= self._after:
+            self.reached.set()
+            self.opened.wait()
 
 
 class StoreProxy(ThreadingHTTPServer):
@@ -21,7 +36,13 @@ class StoreProxy(ThreadingHTTPServer):
         self.upstream_port = upstream_port
         self.endpoint = f"http://127.0.0.1:{self.server_port}"
         self.trouble, self.share = None, 1.0
+        self.gate = None
         threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def hold(self, *words, after):
+        """For requests whose first line has all these words."""
+        self.gate = Gate(words, after)
+        return self.gate
 
 
 class _Relay(BaseHTTPRequestHandler):
@@ -40,6 +61,8 @@ class _Relay(BaseHTTPRequestHandler):
     def _relay(self):
         length = int(self.headers.get("Content-Length", 0))
         body = self.rfile.read(length)
+        if self.server.gate:
+            self.server.gate.admit(self.requestline)
         trouble = self.server.trouble if random.random() < self.server.share else None
         if trouble == "down" or len(body) < length:
             raise ConnectionAbortedError
