@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstring>
 #include <filesystem>
+#include <fstream>
 #include <memory>
 #include <set>
 
@@ -96,6 +97,19 @@ bool keeps_values(const CPLXMLNode* source, GDALRasterBandH mosaic) {
   const auto nodata = nodata_of(mosaic);
   return harmless.contains(source->pszValue) &&
          (hidden == nullptr || (nodata && std::to_string(*nodata) == hidden));
+}
+
+// Opening each of thousands of pieces would take seconds, or minutes over a network. So we look at
+// the start of a local file, as GDAL does, and believe the name of a remote TIFF.
+bool may_be_vrt(const std::string& path) {
+  if (std::error_code error; !std::filesystem::is_regular_file(path, error)) {
+    return strcasestr(path.c_str(), ".tif") == nullptr ||
+           strcasestr(path.c_str(), "vrt") != nullptr;
+  }
+  std::ifstream file(path, std::ios::binary);
+  std::string start(1024, '\0');
+  file.read(start.data(), std::ssize(start));
+  return start.find("<VRTDataset") != std::string::npos;
 }
 
 std::vector<MosaicPiece> pieces_within(const MosaicPiece& piece, int depth) {
@@ -195,12 +209,21 @@ std::optional<Warp> read_warp(GDALRasterBandH band) {
 }
 
 Dataset open_if_vrt(const MosaicPiece& piece) {
-  if (strcasestr(piece.path.c_str(), ".vrt") == nullptr) return nullptr;
+  if (!may_be_vrt(piece.path)) return nullptr;
   auto dataset = RasterFile::locate(piece.path, {}).and_then(&RasterFile::open);
   if (!dataset || piece.band < 1 || piece.band > GDAL(GDALGetRasterCount)(dataset->get())) {
     return nullptr;
   }
   return std::move(*dataset);
+}
+
+Result<> check_size(const MosaicPiece& piece, GDALDatasetH dataset) {
+  const Rect held{0, 0, GDAL(GDALGetRasterXSize)(dataset), GDAL(GDALGetRasterYSize)(dataset)};
+  if (held.contains(piece.needed)) return {};
+  return fail(Problem::bad_input,
+              "{} is smaller than its place in the mosaic, and the rest would count as class 0; "
+              "build the VRT again.",
+              piece.path);
 }
 
 MosaicView view_of(const Rect& rect, const std::vector<MosaicPiece>& pieces) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "grid/rect.h"
 #include "raster/gdal.h"
 
@@ -54,9 +55,12 @@ struct MosaicView {
 
 [[nodiscard]] std::optional<Warp> read_warp(GDALRasterBandH band);
 
-// Null unless the piece is named like a VRT and has its band. If it cannot be opened, reading it
-// will say why.
+// Null unless the piece may be a VRT and has its band. If it cannot be opened, reading it will say
+// why.
 [[nodiscard]] Dataset open_if_vrt(const MosaicPiece& piece);
+
+// Fails unless the piece's dataset has the cells that are needed of it. Requires: some are.
+[[nodiscard]] Result<> check_size(const MosaicPiece& piece, GDALDatasetH dataset);
 
 [[nodiscard]] MosaicView view_of(const Rect& rect, const std::vector<MosaicPiece>& pieces);
 

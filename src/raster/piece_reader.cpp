@@ -48,13 +48,7 @@ Result<> PieceReader::check_sizes(const MosaicView& view) {
     if (piece->needed.empty() || !checked_.insert(piece).second) continue;
     const auto source = open(piece->path);
     if (!source) continue;  // Reading it will say why.
-    GDALDatasetH dataset = (*source)->dataset.get();
-    const Rect held{0, 0, GDAL(GDALGetRasterXSize)(dataset), GDAL(GDALGetRasterYSize)(dataset)};
-    if (held.contains(piece->needed)) continue;
-    return fail(Problem::bad_input,
-                "{} is smaller than its place in the mosaic, and the rest would count as class 0; "
-                "build the VRT again.",
-                piece->path);
+    TRY(check_size(*piece, (*source)->dataset.get()));
   }
   return {};
 }

@@ -39,6 +39,11 @@ Result<> StagedOutput::publish() const {
   std::vector<fs::path> files(fs::directory_iterator(*folder_, error), {});
   if (error) return cannot_write(error.message());
   if (!std::ranges::all_of(files, flush_to_disk)) return cannot_write(std::strerror(errno));
+  // GDAL would lay what it noted of the old file over the new one.
+  if (fs::exists(destination_, error)) {
+    for (const char* suffix : {".aux.xml", ".ovr", ".msk"})
+      fs::remove(destination_.string() + suffix, error);
+  }
   std::partition(files.begin(), files.end(), [&](const fs::path& file) { return file != path(); });
   for (const fs::path& file : files) {
     fs::rename(file, destination_.parent_path() / file.filename(), error);

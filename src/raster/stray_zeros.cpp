@@ -5,6 +5,7 @@
 
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
+#include "raster/raster_file.h"
 
 namespace patchcensus {
 namespace {
@@ -47,6 +48,11 @@ Result<> check_band(GDALRasterBandH band, const MaybeMosaic& pieces, const Nesti
 
 Result<> check_piece(const MosaicPiece& piece, Nesting nesting) {
   if (piece.hides_zeros) return {};
+  if (!nesting.gaps_are_placed && !piece.needed.empty()) {
+    // Only GDAL will read it, so there is no later chance to look.
+    const auto opened = RasterFile::locate(piece.path, {}).and_then(&RasterFile::open);
+    if (opened) TRY(check_size(piece, opened->get()));
+  }
   const Dataset dataset = open_if_vrt(piece);
   if (!dataset) return {};
   if (++nesting.depth > deepest_nesting) {

@@ -1,5 +1,7 @@
 """However a map is stored or cut up, the answer is the same to the bit."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 from oracle import Oracle
@@ -121,6 +123,35 @@ def test_no_data_further_out_does_not_find_a_mosaics_gaps(cli, step):
 )
 def test_gaps_that_are_marked_or_only_shifted_are_no_data(cli, steps):
     assert classes_of(cli.census(derive_from_two_tiles(steps))) == [1, 2]
+
+
+def test_a_mosaics_gaps_are_found_whatever_it_is_called(cli):
+    Path(derive_from_two_tiles(["build"])).rename("mosaic.tif")
+    gdal.BuildVRT("outer.vrt", ["mosaic.tif"]).FlushCache()
+    assert classes_of(cli.census("outer.vrt")) == [1, 2]
+    gdal.Translate("finer.vrt", "mosaic.tif", options="-tr 15 15").FlushCache()
+    assert "class 0" in cli.refusal("run", "finer.vrt")
+
+
+@pytest.mark.parametrize("options", ["-tr 15 15", "-dstnodata 255"])
+def test_a_piece_that_has_shrunk_leaves_no_gaps_beneath_a_resampling_or_a_warp(cli, options):
+    gdal.BuildVRT("whole.vrt", [save("map.tif", land(40, 40, (1, 2)))]).FlushCache()
+    make = gdal.Warp if "nodata" in options else gdal.Translate
+    make("outer.vrt", "whole.vrt", options=f"-of VRT {options}").FlushCache()
+    assert classes_of(cli.census("outer.vrt")) == [1, 2]
+    save("map.tif", land(30, 40, (1, 2)))
+    assert "map.tif is smaller" in cli.refusal("run", "outer.vrt")
+
+
+def test_a_map_written_over_another_does_not_inherit_its_notes(cli):
+    cli("synth", "map.tif", "--size", "300x200", "--preset", "typical")
+    expected = cli.census("map.tif")
+    gdal.Open("map.tif").BuildOverviews("NEAREST", [2])
+    Path("map.tif.aux.xml").write_text(
+        '<PAMDataset><PAMRasterBand band="1"><NoDataValue>10</NoDataValue></PAMRasterBand></PAMDataset>')
+    cli("synth", "map.tif", "--size", "300x200", "--preset", "typical", "--overwrite")
+    assert cli.census("map.tif") == expected
+    assert not Path("map.tif.ovr").exists()
 
 
 def test_a_resampled_map_without_gaps_keeps_its_class_0(cli):
