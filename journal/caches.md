@@ -72,11 +72,60 @@ prefetching rests when the store is slow, so that jobs do not queue behind it").
 So from empty caches the worst later job fell from 10-15 s to 3-4, and the slow spell lasts longer. When 80 of 800 workers came back with
 empty disks, no job read from the store, and the worst took 1.2 s.
 
+## Ending the import with the first copy
+
+That still left the first job on every map at 16 to 20 s, a hundred times any other, unless the analyst happened to wait.
+
+| Option | |
+|---|---|
+| Importing workers keep what they write | It costs no reads at all. But a census cuts the map by the sizes of its graphs, which an import does not know yet, so the packs would lie in the wrong pools. Cutting both by area would unbalance every job. Not built. |
+| Compress the graphs in the store | zstd makes them 1.7 times smaller, so 20 s would become 12. Not built. |
+| Workers copy from their pool | The only path between them is through the control nodes. Not built. |
+| **A second pass of the import**, with the census's own plan, fetches each leaf once | Built (cb9894c, "cluster: an import into a remote store ends by putting each leaf in one cache of its pool"). |
+
+This moves the wait and does not remove it: the import is longer by about what the first job took. But nobody watches an import, and
+"imported" now means ready. We rehearsed on 56 workers on seven 4-core VMs, with 8.4 G cells and the store's link held to 320 Mbit/s, so that each
+worker had the share of it that one of 800 has. Jobs came 2 or 3 s apart, from new clients. Each row is one run, and its answers were not checked.
+
+| | Import, s | First job, s | Worst of the next 11 to 23, s |
+|---|--:|--:|--:|
+| Before (db5412f) | 68 | 32.6 | 0.43 |
+| The pass, ignoring failed reads | 84 | 9.6 | 0.92 |
+| | 82 | 7.9 | 1.9 |
+| Failed reads are tried again, and a worker that offers a leaf pulls no more | 94 | **21.0** | 4.3 |
+| Without that last rule, but no leaf goes to another pool (caecbd8, "cluster: warming stays in each leaf's pool, …") | 94 | 0.27 | 3.6 |
+| The other copies are spread over time | 104 | 0.10 | 2.1 |
+| And a job does not reset that pace (cf46b9f, "cluster: the other copies of a new map are spread over time, …") | 94 | 0.12 | 0.23 |
+
+- **A failed read is not harmless.** We thought that a pass on which nothing depends could skip errors. But a saturated store starves some
+  connections until they time out, and it seems that this left three leaves in no cache. One is enough to make the job slow.
+- **Idle strangers took the waiting leaves**, as they should in a census, and cached them where no job would look. Until then a worker had pulled
+  several leaves while its first was on offer. We took that for a bug and fixed it, and so found that it had hidden this. A leaf of this pass now
+  waits for its pool. Since that pool may be dead, the driver gives the pass up after 15 s without progress.
+- **Resting by the store's delay keeps the store full**, since only a full store has a delay. Saving and reading a result then lose packets, and take
+  seconds. But the pass has just measured how long one copy takes. The other three are given twelve times that, so a quarter of the bandwidth.
+- **Every job woke the copying.** A worker rested for half a second after its leaf, whatever pace it had been keeping, so all fetched at once.
+
+On 800 workers on 100 VMs (8e73a93), with a store of one machine. Jobs came 3 s apart, beginning as soon as the import had ended, and every digest equalled `run`'s:
+
+| G cells | Import without chips, s | First job, s | Then |
+|--:|--:|--:|---|
+| 30 | 21 | 0.12 | 0.15, 0.17, 0.12, 0.15, 0.13, 0.13, 0.15 |
+| 90 | 79 | 0.38 | 0.37, 0.52, 0.33, 0.32, 0.41, 0.22, 0.21, 0.34, 0.37 |
+
+We tried 120 G twice. The store kept its disk in memory: first the kernel killed its gateway, and then, with a smaller disk, it was full at 99.8% of the map.
+Both times the import waited and said why. The old code did not take turns with the new on these machines.
+
+## Lone jobs
+
+Five jobs eight seconds apart had taken 0.37 to 0.51 s, and we suspected the threads and memory that idle workers give back. That is worth little: on
+one machine with 24 workers and 12 G cells, jobs 5 s apart had medians of 0.073 and 0.070 s, against 0.065 and 0.065 back to back (`bench/waits.py --gap`). In the last row above,
+the two jobs that neither fetched nor retried took 0.22 and 0.21 s, against 0.18 back to back.
+
 ## What is left
 
-- Some of those later jobs still fetched up to 370 MB, and one 2.3 GB, although each leaf was in some cache by then. We think
-  that offers are taken up too late on machines that are busy copying, and have not shown it.
-- Five lone jobs, eight seconds apart and each from a new client, then took 0.37 to 0.51 s while reading nothing. The last copies
-  may have been under way. But every other figure of ours is of jobs that follow one another closely, and an analyst's do not. Idle workers
-  give back their threads and memory after 3 s, and idle TCP connections start slowly. That is the next thing to measure.
+- Seven of those ten jobs on 90 G cells still fetched 14 to 120 MB, although each leaf was in some cache. Some 300 leaves are on offer at once, and we think
+  that a few offers are taken up too late. We have not shown it, nor tried a longer offer at that size.
+- Until the other copies are made, which takes minutes for a continent, a leaf whose one holder dies or freezes must be fetched.
+- When all caches are lost, or a map has been pushed out of them, the first job is as slow as ever.
 - Only the last map is forecast, and chips never are.

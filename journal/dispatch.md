@@ -95,6 +95,25 @@ On 6fc8652, the worst wait of back-to-back jobs, three times each:
 A frozen worker costs more, we think because its standing pull swallows a task, which NATS gives to
 another only after 300 ms. The tail without faults looked like TCP's 200 ms retransmission.
 
+### Frozen workers again
+
+On 800 workers a freeze later cost 1.0 s, which is NATS's first two waits, 300 and 600 ms: two frozen workers of one pool had swallowed the same task in turn. A spare
+copy could not help, as a leaf that needs a cache waits 1.5 s for one. Now the lead *offers* such a leaf to its pool once it trails its siblings. That reaches all four
+at once, and makes nobody fetch (1138921, "cluster: a leaf that trails its siblings is offered to its pool, in case a frozen worker has it"). With 56 workers on
+seven VMs, warm, and the same three frozen for 2 s five times, in turns (answers not checked):
+
+| | p99, s | Worst, s | A burst of 200 afterwards, s |
+|---|---|---|---|
+| Before | 0.38, 0.35 | 0.52, 0.36 | 5.2, 4.7 |
+| Offered | 0.23, 0.20 | 0.24, **2.07** | 4.9, 4.9 |
+
+That one job waited out the whole freeze. On one machine it happened to 3 jobs in 65 freezes, and two more took 1.3 and 1.7 s. In the four whose logs we read, a worker of the job had
+been frozen shortly before. It took its own pause for [a slow lane](overload.md), so as a lead it was patient for seconds, and as a holder it promised to beat seldom. A ping
+that leaves over a second late is now timed from when it left (8e73a93, "engine: a process that was frozen does not take that for a slow lane"). The worst of 64 freezes was then 0.55 s.
+
+On 800 workers, freezing 5% still cost 0.95 to 1.02 s. That was within two minutes of the import, and the slow jobs fetched 170 to 200 MB, presumably leaves that only a frozen
+worker had yet. So the gain is not shown at that size.
+
 ## What a lane can carry
 
 These figures are from another set of the same VMs, with 8-core control nodes and a store of four machines.

@@ -50,8 +50,13 @@ examples wanted the same file names, so that a later one showed another's map. T
 `./dev plant` on b7ea3d3 caught all six bugs, but the part counted twice in only 1 of 2,000 seeds, where it
 had been 76. It now stops at a `CHECK`, which [ends the run](simulation.md#planted-bugs) at the first such seed.
 
-## Open: a fault that found nothing to hit
+## A fault that found nothing to hit
 
-One run of the suite as root on db5412f failed `test_every_promise_holds[packs]`. Every promise held, but `cache-bit-flips`, its
-first fault, did not count as a hit in four tries (cached files found: [0] [0] [0] [0]). The same test passed on e168e66. It was not
-run again, and the cause is not yet known. With a folder as the store, workers cache only after half a second of rest.
+On db5412f, `test_every_promise_holds[packs]` failed twice in two runs as root. Every promise held, but `cache-bit-flips` found
+no cached file to damage. We blamed forecasts, which could displace a worker's wish to cache the map that it had worked on, and wrote
+a test for that. The old code passed it. It failed the two cases that we had added beside it: after a job of regions, or one with a
+labelled map, a worker cached nothing, ever. Filling the cache was a method of each kind of job, those two inherited one that did nothing
+and reported success, and the map was then marked as warm. No answer was wrong, but on S3 such a worker would have stayed cold.
+
+The cache is filled for a map and not for a job, and the code now says so (ab5c847, "cluster: a job of regions or labels no
+longer passes for having filled the cache"). The fault test is unchanged, and passes.

@@ -61,7 +61,8 @@ old code, once with a job of 69 s. It was on the edge, and the whole trial tells
 - The first change alone, with the third, ends the stall. The lag then cuts the retries to a quarter.
 - A worker that dies late in a long task is now noticed after as much as 1.75 s, not 0.35. That is at most a
   quarter of the time that the task had run, all of which is lost anyway.
-- For some seconds after a freeze, the lag is high, and a second fault is noticed later.
+- For some seconds after a freeze, the lag is high, and a second fault is noticed later. That has since been
+  [mended](dispatch.md#frozen-workers-again) for a process's own freezes of over a second.
 - Control nodes still judge one another by a fixed 600 ms. On 4 cores, 38 jobs were taken over, against 8 to
   15 on 8. Each takeover lengthens the patience for that job, so they end.
 - We thought of asking TCP whether the server's kernel had acknowledged our ping, which tells a slow server

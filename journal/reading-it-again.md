@@ -46,6 +46,8 @@ where GDAL makes up a zero for any cell that no source covers.
 | A VRT that warps, resamples or rescales a mosaic counted its gaps as class 0. **A wrong number.** We had thought that a no-data value on the outer VRT was enough, but the zeros are made further in. | Of 399 random chains of `gdalbuildvrt`, `gdal_translate` and `gdalwarp` over tiles without class 0, 114 reported that class. | It is refused at once, by how the VRTs are built (4f921b1, *refuse a VRT whose gaps would count as class 0*). Of 1,597 such chains, 526 are now refused and none reports it. That was a throwaway script. |
 | So did a piece that is smaller than its place, as when a tile has been replaced. **A wrong number.** | A tile of 100 cells gave 120. | It is refused when first read (651ffbd, *refuse a piece that is smaller than its place*). |
 | A cell of 10⁻¹⁴ or 10²⁹⁹ m was imported. | Nothing could then read the manifest. | Such a map has no sizes (05436b2, *cells of an absurd size have none*). |
+| The first two still passed if the inner VRT's name lacked `.vrt`, or the small piece lay beneath a warp. **Wrong numbers.** | Three cases in `test_inputs.py`. | A VRT is known by its first bytes (35d419e, *a VRT is known by its bytes, …*). Our first try at that hung on a named pipe, which the test of an interrupted import caught. |
+| A GeoTIFF written over another kept the old one's `.aux.xml` and `.ovr`. | The old no-data value hid a class of the new map. | They go with their file (the same commit). |
 
 We refuse rather than find those gaps, since that would take a copy of GDAL's resampling that agrees with it
 to the cell.
@@ -69,8 +71,7 @@ Xeon, the median CPU time moved by -3% to +5%, and the least by -3% to +3%.
 
 ## Left as it is
 
-- A piece that is smaller than its place goes unnoticed if its mosaic is then warped or resampled. So does a
-  VRT within a VRT, if its name lacks `.vrt`.
+- A piece on a server that is named like a TIFF is not looked into, in case it is a VRT with gaps of its own.
 - WKT can name a grid file, which PROJ would look for on the node. It is not fetched over a network
   unless PROJ has been told to.
 - The ceiling on a user's maps is checked as an import is accepted, before its size is known. So imports
