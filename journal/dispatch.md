@@ -107,7 +107,7 @@ seven VMs, warm, and the same three frozen for 2 s five times, in turns (answers
 | Before | 0.38, 0.35 | 0.52, 0.36 | 5.2, 4.7 |
 | Offered | 0.23, 0.20 | 0.24, **2.07** | 4.9, 4.9 |
 
-That one job waited out the whole freeze. On one machine it happened to 3 jobs in 65 freezes, and two more took 1.3 and 1.7 s. In the four whose logs we read, a worker of the job had
+That one job waited out the whole freeze. On one machine it happened to 3 jobs in 65 freezes, and two more took 1.3 and 1.7 s. In three of the four whose logs we read, a worker of the job had
 been frozen shortly before. It took its own pause for [a slow lane](overload.md), so as a lead it was patient for seconds, and as a holder it promised to beat seldom. A ping
 that leaves over a second late is now timed from when it left (8e73a93, "engine: a process that was frozen does not take that for a slow lane"). The worst of 64 freezes was then 0.55 s.
 
