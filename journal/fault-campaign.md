@@ -53,6 +53,8 @@ check for jobs missing from the last listing. That is closed.
 | 6487261 | 1,000 workers, alone on 8 cores | 20 | 579 | 0 | 0 | 3 |
 | db5412f | 7, with 74 faults of old and empty disks; 5 minutes | 140 | 4,641 | 0 | 0 | none |
 | db5412f | 1,000 workers, alone on 8 cores | 8 | 207 | 0 | 0 | none |
+| 35d419e | 38, with faults aimed at imports too; 40 minutes | 1,408 | 57,792 | 0 | 0 | none |
+| 35d419e | 2 of 1,000 workers, each alone on 8 cores | 19 and 11 | 547 and 1,088 | 0 | 0 | none |
 
 The first run made 374,082 calls. Of its jobs 2,790 were imports, 8,238 had their tables compared, 387
 were taken over, 955 were cancelled, and 107 failed naming an object that had indeed been damaged. Three
@@ -73,7 +75,7 @@ read. It found no wrong answer in them.
 After 65b7c65, workers began to drop a dead lead's tasks and spare copies to thin out. The rows from
 7ea1131 on have those changes.
 
-### The last two full runs
+### Two full runs, with caches and chips
 
 They are on e168e66, "journal: the last count of random jobs against verify", and after its stall was
 mended, on fdeca50, "packed: prefetching rests when the store is slow, so that jobs do not queue behind it".
@@ -101,8 +103,31 @@ that the target had ended. In the first trial nothing is cached, and that fault 
 
 It is on 6487261, "net, node: a worker lets go of its threads before it ends, also of those that idled out". The seeds
 were 7411 for the 1,000 workers, 7412001 to 7412007, and 7413001 to 7413006. Every cluster was audited in full, and one
-broke a promise (finding 5). Workers were sent SIGTERM in 30 episodes. The harness checks only that they leave, so one
+broke a promise (finding 5). Workers were sent SIGTERM in 30 episodes. The harness then checked only that they leave, so one
 trial also noted how: all 192 exits had status 0 and came within 0.9 s.
+
+### The full run for release 0.1
+
+It is on 35d419e, "raster: a VRT is known by its bytes, a shrunken piece is noticed beneath a warp, and old sidecars
+go with their file", with the seed 8523. The small clusters ran 11 at once on 16 cores, and the 1,000 workers on 8 others.
+Every cluster was audited in full, every promise held, and nothing was run twice.
+
+An import into S3 had gained a last step, which fills the caches, and until then faults had met imports only by chance.
+So three clusters had imports as their targets (a679fc2, "tests: faults are aimed at imports into S3, and a worker must
+leave cleanly when asked"). They took 99 such faults, and 1,000 workers took three more. Workers were sent SIGTERM in
+34 episodes, and the judge now reads their exit status.
+
+The 38 clusters, 14 of them on S3, made 694,621 calls. Of their jobs 4,489 were imports, 13,952 had regions and 9,504 core
+areas; 12,409 had their tables compared and 4,357 their labelled maps. 865 were taken over, 2,204 were cancelled, and 111 failed
+naming an object that had been damaged. No other job failed.
+
+On 1,000 workers the targets took 0.4 to 8.2 s, but for an import that took 18.7 s with 70% of the workers frozen in its
+last step. Three things count for less than they seem to:
+
+- Damage to the caches of 1,000 workers never counted. Twelve tries spoiled 62 to 806 files each, under load and with no
+  wrong answer, but took so long that the target had ended.
+- The 134 clock jumps may include some that came after their target's end, since a shifted clock stamps that end.
+- Truncated chips were never drawn. Three such faults on a cluster of their own (seed 8524) broke no promise.
 
 ## What it found
 
@@ -204,83 +229,106 @@ end of the audit, and finds nothing once told that it ended.
 
 ## What each fault cost
 
-From the 29 small clusters on fdeca50, most with under two cores each. The extra wait is the target's, over the median
-unharmed target of the same cluster (1.5 s overall), so the `none` row shows the noise: up to 25 s. Some of
-the worst cases are so close to the limit of a minute that a busier machine could break it. Where the target ended only after the
+From the 38 small clusters on 35d419e, with under two cores each. The extra wait is the target's, over the median
+unharmed target of the same cluster, so the `none` row shows the noise: up to 10 s. On fdeca50 the noise reached 25 s,
+and killing 70% of the workers once cost 47 s, so a busier machine could break the limit of a minute. Where the target ended only after the
 repair, the wait is mostly the length that we gave the fault, and the last column is the one to read.
 A negative figure is a job that ended early, cancelled or failed on damage, or just noise.
 
 | Fault | Episodes | Jobs in flight | Extra wait, median (s) | Worst (s) | Ended only after repair | Worst after repair (s) |
 |---|--:|--:|--:|--:|--:|--:|
-| cache-bit-flips | 4 | 74 | 0.20 | 0.43 | 0 | 0.00 |
-| cache-truncation | 6 | 132 | 0.01 | 3.10 | 0 | 0.00 |
-| clock-jump-driver | 50 | 599 | 0.17 | 3.29 | 0 | 0.00 |
-| clock-jump-everywhere | 51 | 795 | 0.11 | 4.79 | 0 | 0.00 |
-| empty-disk | 7 | 76 | 0.57 | 1.02 | 0 | 0.00 |
-| empty-disk-in-blackout | 11 | 106 | 2.70 | 5.63 | 6 | 3.11 |
-| empty-disk-with-laggard | 18 | 254 | 7.12 | 23.85 | 10 | 16.22 |
-| four-at-once | 98 | 1277 | 4.01 | 25.67 | 71 | 22.86 |
-| freeze-10%-of-workers | 14 | 227 | -0.08 | 9.57 | 0 | 0.00 |
-| freeze-70%-of-workers | 7 | 198 | 2.98 | 6.14 | 0 | 0.00 |
-| freeze-all-control-nodes | 11 | 99 | 6.79 | 11.77 | 11 | 6.51 |
-| freeze-all-workers | 12 | 164 | 2.30 | 31.87 | 12 | 32.29 |
-| freeze-busy-workers | 7 | 165 | 2.35 | 15.87 | 0 | 0.00 |
-| freeze-driver | 12 | 150 | 1.49 | 7.97 | 0 | 0.00 |
-| freeze-driver-and-cancel | 15 | 173 | -0.37 | 0.74 | 0 | 0.00 |
-| freeze-driver-process | 16 | 185 | 0.56 | 3.74 | 0 | 0.00 |
-| freeze-each-driver | 17 | 388 | 7.81 | 18.84 | 4 | 12.44 |
-| freeze-etcd-leader | 12 | 124 | 0.35 | 2.40 | 0 | 0.00 |
-| freeze-everything | 10 | 87 | 3.75 | 13.15 | 9 | 8.97 |
-| freeze-leader-node | 14 | 147 | 0.01 | 1.39 | 0 | 0.00 |
-| freeze-nats-server | 18 | 289 | 0.76 | 3.88 | 0 | 0.00 |
-| freeze-two-control-nodes | 9 | 74 | 3.43 | 12.71 | 9 | 7.49 |
-| freeze-warm-workers | 8 | 224 | 3.31 | 6.71 | 0 | 0.00 |
-| full-control-disk | 12 | 175 | 0.10 | 5.53 | 0 | 0.00 |
-| full-store | 8 | 90 | 0.00 | 2.53 | 5 | 1.40 |
-| full-worker-disks | 9 | 121 | 0.12 | 2.57 | 0 | 0.00 |
-| isolate-driver | 11 | 178 | 1.94 | 10.03 | 0 | 0.00 |
-| isolate-driver-with-workers | 12 | 168 | 0.98 | 5.23 | 0 | 0.00 |
-| isolate-leader-node | 7 | 78 | 1.10 | 3.67 | 0 | 0.00 |
-| isolate-workers | 13 | 253 | 0.54 | 3.77 | 0 | 0.00 |
-| kill-10%-of-workers | 9 | 145 | 0.83 | 2.08 | 0 | 0.00 |
-| kill-70%-of-workers | 12 | 412 | 5.44 | 47.40 | 0 | 0.00 |
-| kill-all-control-nodes | 11 | 99 | 3.14 | 6.67 | 11 | 6.54 |
-| kill-all-workers | 9 | 126 | 4.02 | 7.28 | 8 | 7.52 |
-| kill-busy-workers | 10 | 180 | 0.23 | 2.32 | 0 | 0.00 |
-| kill-driver | 14 | 175 | 0.69 | 3.97 | 0 | 0.00 |
-| kill-each-driver | 10 | 320 | 7.73 | 10.85 | 2 | 0.65 |
-| kill-etcd-leader | 12 | 146 | 0.03 | 0.74 | 0 | 0.00 |
-| kill-everything | 13 | 132 | 6.55 | 9.08 | 12 | 11.30 |
-| kill-leader-node | 10 | 112 | 0.12 | 1.96 | 0 | 0.00 |
-| kill-nats-server | 13 | 191 | 0.33 | 5.39 | 0 | 0.00 |
-| kill-two-control-nodes | 13 | 138 | 2.17 | 17.02 | 13 | 18.43 |
-| kill-warm-workers | 8 | 234 | 1.49 | 25.78 | 0 | 0.00 |
-| long-outage | 29 | 2667 | 6.43 | 46.77 | 12 | 10.88 |
-| none | 221 | 2758 | 0.01 | 25.37 | 0 | 0.00 |
-| old-disk | 7 | 98 | 0.58 | 7.81 | 0 | 0.00 |
-| old-disk-in-blackout | 12 | 146 | 2.62 | 5.09 | 3 | 3.35 |
-| old-disk-with-laggard | 13 | 199 | 0.77 | 17.53 | 5 | 14.44 |
-| one-way-connections | 13 | 151 | 0.88 | 8.90 | 7 | 8.39 |
-| one-way-packets | 6 | 76 | 0.59 | 3.63 | 1 | 2.04 |
-| packet-delay | 8 | 79 | 1.32 | 6.72 | 3 | 3.50 |
-| packet-loss | 13 | 130 | 0.16 | 11.69 | 4 | 8.40 |
-| partition-everyone | 11 | 95 | 3.75 | 6.46 | 11 | 4.37 |
-| partition-random-links | 12 | 171 | 0.98 | 4.19 | 6 | 4.07 |
-| store-503 | 16 | 157 | 1.30 | 17.78 | 14 | 17.12 |
-| store-503-after-acting | 16 | 149 | 0.37 | 10.27 | 12 | 12.44 |
-| store-cut | 16 | 200 | 0.05 | 3.67 | 10 | 4.68 |
-| store-down | 20 | 240 | 1.76 | 10.60 | 20 | 11.83 |
-| store-silent | 16 | 200 | 1.65 | 19.65 | 16 | 13.51 |
-| store-slow | 20 | 257 | 0.74 | 12.38 | 14 | 13.68 |
-| stored-chips-bit-flips | 2 | 41 | -0.96 | -0.53 | 0 | 0.00 |
-| stored-chips-truncation | 2 | 50 | -1.75 | 0.29 | 0 | 0.00 |
-| stored-map-bit-flips | 10 | 134 | 0.04 | 4.03 | 0 | 0.00 |
-| stored-map-truncation | 10 | 130 | -0.15 | 0.18 | 0 | 0.00 |
-| stored-results-bit-flips | 6 | 74 | 0.44 | 4.35 | 2 | 5.24 |
-| stored-results-truncation | 6 | 122 | 0.67 | 1.19 | 1 | 1.18 |
-| stutter | 10 | 137 | 2.44 | 22.60 | 3 | 22.78 |
-| terminate-workers | 15 | 297 | 0.29 | 8.64 | 0 | 0.00 |
-| two-at-once | 105 | 1278 | 2.23 | 17.47 | 67 | 10.27 |
-| two-empty-disks | 19 | 172 | 6.41 | 9.78 | 16 | 11.29 |
-| two-old-disks | 11 | 107 | 5.79 | 11.07 | 10 | 11.62 |
-| worker-churn | 13 | 309 | 0.93 | 13.35 | 0 | 0.00 |
+| cache-bit-flips | 5 | 99 | -0.03 | 4.57 | 0 | 0.00 |
+| cache-truncation | 6 | 110 | -0.09 | 1.15 | 0 | 0.00 |
+| clock-jump-driver | 67 | 936 | 0.16 | 1.35 | 0 | 0.00 |
+| clock-jump-everywhere | 67 | 995 | 0.08 | 1.42 | 0 | 0.00 |
+| empty-disk | 15 | 216 | 0.60 | 6.09 | 0 | 0.00 |
+| empty-disk-in-blackout | 17 | 212 | 2.47 | 4.26 | 5 | 1.17 |
+| empty-disk-with-laggard | 9 | 142 | 4.72 | 12.57 | 5 | 3.80 |
+| four-at-once | 123 | 1646 | 3.78 | 24.58 | 91 | 16.78 |
+| freeze-10%-of-workers | 15 | 213 | 0.25 | 5.45 | 0 | 0.00 |
+| freeze-70%-of-workers | 17 | 359 | 1.64 | 5.11 | 0 | 0.00 |
+| freeze-all-control-nodes | 14 | 121 | 6.16 | 8.17 | 12 | 5.57 |
+| freeze-all-workers | 16 | 223 | 3.63 | 8.35 | 16 | 7.32 |
+| freeze-busy-workers | 10 | 175 | 0.14 | 2.42 | 0 | 0.00 |
+| freeze-driver | 14 | 199 | 0.83 | 2.29 | 0 | 0.00 |
+| freeze-driver-and-cancel | 14 | 149 | -0.60 | 1.34 | 0 | 0.00 |
+| freeze-driver-process | 13 | 218 | 0.96 | 3.38 | 0 | 0.00 |
+| freeze-each-driver | 13 | 292 | 6.45 | 13.02 | 5 | 4.10 |
+| freeze-etcd-leader | 19 | 226 | 0.48 | 3.91 | 0 | 0.00 |
+| freeze-everything | 13 | 128 | 1.86 | 6.87 | 11 | 3.95 |
+| freeze-leader-node | 16 | 245 | 1.06 | 3.93 | 0 | 0.00 |
+| freeze-nats-server | 12 | 232 | 1.25 | 3.82 | 0 | 0.00 |
+| freeze-two-control-nodes | 12 | 114 | 2.84 | 10.95 | 11 | 8.30 |
+| freeze-warm-workers | 10 | 249 | 0.67 | 7.09 | 0 | 0.00 |
+| full-control-disk | 16 | 210 | -0.09 | 3.99 | 0 | 0.00 |
+| full-store | 10 | 95 | 0.53 | 0.78 | 4 | 0.88 |
+| full-worker-disks | 12 | 195 | 0.13 | 1.31 | 0 | 0.00 |
+| isolate-driver | 15 | 202 | 0.82 | 3.87 | 0 | 0.00 |
+| isolate-driver-with-workers | 11 | 175 | 2.04 | 3.80 | 0 | 0.00 |
+| isolate-leader-node | 20 | 223 | 0.63 | 3.49 | 0 | 0.00 |
+| isolate-workers | 17 | 312 | 1.14 | 13.71 | 0 | 0.00 |
+| kill-10%-of-workers | 16 | 239 | 0.07 | 3.98 | 0 | 0.00 |
+| kill-70%-of-workers | 13 | 360 | 3.55 | 8.74 | 0 | 0.00 |
+| kill-all-control-nodes | 18 | 151 | 4.19 | 8.49 | 18 | 7.06 |
+| kill-all-workers | 11 | 140 | 3.63 | 7.21 | 11 | 3.62 |
+| kill-busy-workers | 10 | 200 | 0.39 | 3.35 | 0 | 0.00 |
+| kill-driver | 11 | 134 | 0.02 | 0.95 | 0 | 0.00 |
+| kill-each-driver | 18 | 609 | 6.45 | 13.38 | 1 | 0.06 |
+| kill-etcd-leader | 18 | 209 | 0.08 | 3.44 | 0 | 0.00 |
+| kill-everything | 12 | 111 | 3.19 | 7.47 | 12 | 6.86 |
+| kill-leader-node | 15 | 212 | 0.14 | 3.55 | 0 | 0.00 |
+| kill-nats-server | 12 | 181 | -0.13 | 1.36 | 0 | 0.00 |
+| kill-two-control-nodes | 11 | 97 | 3.64 | 10.15 | 11 | 9.01 |
+| kill-warm-workers | 10 | 256 | 1.64 | 4.50 | 0 | 0.00 |
+| long-outage | 35 | 4202 | 8.41 | 40.78 | 16 | 5.54 |
+| none | 290 | 3771 | 0.00 | 9.83 | 0 | 0.00 |
+| old-disk | 21 | 275 | -0.08 | 2.81 | 0 | 0.00 |
+| old-disk-in-blackout | 14 | 150 | 3.08 | 10.24 | 7 | 8.81 |
+| old-disk-with-laggard | 14 | 229 | 4.45 | 16.75 | 8 | 8.66 |
+| one-way-connections | 14 | 170 | 0.76 | 4.65 | 5 | 3.45 |
+| one-way-packets | 13 | 160 | 0.98 | 3.90 | 5 | 2.51 |
+| packet-delay | 13 | 173 | 0.60 | 7.03 | 3 | 1.52 |
+| packet-loss | 14 | 144 | 0.43 | 3.33 | 7 | 4.95 |
+| partition-everyone | 17 | 161 | 3.64 | 8.80 | 17 | 5.83 |
+| partition-random-links | 14 | 154 | 0.39 | 4.49 | 9 | 3.29 |
+| store-503 | 17 | 226 | 1.84 | 11.44 | 14 | 11.93 |
+| store-503-after-acting | 11 | 149 | 2.50 | 6.01 | 9 | 5.14 |
+| store-cut | 11 | 130 | 0.16 | 10.11 | 6 | 6.50 |
+| store-down | 17 | 171 | 0.85 | 10.09 | 17 | 6.38 |
+| store-silent | 17 | 182 | 1.12 | 10.44 | 17 | 10.62 |
+| store-slow | 17 | 223 | 1.66 | 12.36 | 14 | 12.69 |
+| stored-chips-bit-flips | 2 | 34 | 0.07 | 0.09 | 0 | 0.00 |
+| stored-map-bit-flips | 11 | 185 | -0.27 | 0.89 | 0 | 0.00 |
+| stored-map-truncation | 10 | 183 | -0.16 | 0.47 | 0 | 0.00 |
+| stored-results-bit-flips | 12 | 197 | 0.08 | 1.27 | 1 | 1.52 |
+| stored-results-truncation | 13 | 199 | 0.12 | 3.70 | 1 | 0.49 |
+| stutter | 15 | 245 | 2.66 | 5.48 | 2 | 5.03 |
+| terminate-workers | 11 | 233 | 1.27 | 5.49 | 0 | 0.00 |
+| two-at-once | 123 | 1576 | 2.31 | 10.64 | 77 | 9.82 |
+| two-empty-disks | 13 | 136 | 5.19 | 10.21 | 10 | 10.58 |
+| two-empty-disks-and-slow-deletes | 22 | 4323 | 0.38 | 6.39 | 0 | 0.00 |
+| two-old-disks | 11 | 107 | 4.72 | 16.19 | 8 | 9.67 |
+| worker-churn | 14 | 370 | 1.13 | 4.09 | 0 | 0.00 |
+
+The imports were of 3.7 M cells, and each fault struck three in either step. Their extra waits, in seconds, are also over an
+unharmed census, so they are rough. A store that never gave the graphs back cost 18 s, and 19 s at worst: the import
+gives that step up after 15 s. Frozen workers can cost as much.
+
+| Fault | As it writes, median | Worst | As it fills the caches, median | Worst |
+|---|--:|--:|--:|--:|
+| freeze-70%-of-workers | 19.10 | 21.65 | 2.65 | 15.79 |
+| freeze-driver | 3.10 | 3.86 | 2.01 | 14.81 |
+| freeze-driver-and-cancel | -3.07 | -1.88 | -1.10 | 3.36 |
+| full-worker-disks | 1.36 | 8.28 | 1.06 | 6.17 |
+| isolate-workers | 2.02 | 6.25 | 0.24 | 3.50 |
+| kill-70%-of-workers | 5.28 | 31.50 | 7.95 | 9.12 |
+| kill-all-workers | 6.41 | 7.62 | 10.09 | 11.92 |
+| kill-driver | 2.07 | 3.77 | 4.32 | 7.17 |
+| kill-each-driver | 25.65 | 28.47 | 23.96 | 30.79 |
+| kill-everything | 5.59 | 15.32 | 17.01 | 20.35 |
+| kill-nats-server | 8.49 | 12.50 | 0.63 | 0.64 |
+| store-503-after-acting | 2.94 | 7.60 | 12.16 | 13.94 |
+| store-cut | 2.73 | 6.43 | -0.61 | 10.12 |
+| store-down | 1.71 | 3.43 | 6.43 | 12.90 |
+| store-silent | 8.70 | 9.91 | 1.99 | 5.31 |
+| terminate-workers | 3.67 | 6.65 | 2.81 | 6.68 |
