@@ -39,6 +39,7 @@ jobs under `nice`, on a busy 32-core Xeon VM. `./dev demo` passed each time, in 
 | b7ea3d3 | A frozen etcd answered a write. The second server did not hold it, so the client had not sent it again: the freeze was late. Just after SIGSTOP some thread had yet to stop in 654 of 1,000 tries, and after `waitid` in none (faaa765, "tests: a freeze waits until the server has stopped"). |
 | faaa765 | All 11 stages passed, in 562 s with the packages installed and the compiler's cache warm. |
 | 53069c7 | ThreadSanitizer reported a leaked thread. On a crowded machine a worker had been idle for 3 s, so a thread had ended unjoined before the process did. Waiting 5 s showed it in both of two workers (6487261, "net, node: a worker lets go of its threads before it ends, also of those that idled out"). |
+| 35d419e | The release's code. All 11 stages passed at the first try, in 1,045 s on 8 cores beside the fault campaign. |
 
 It skips 22 tests: 19 want the real maps, and three leave out the faults that need root.
 
