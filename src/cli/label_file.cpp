@@ -37,8 +37,7 @@ Result<> check_label_path(const std::string& path, bool overwrite) {
 }
 
 Result<> finish_labels(OutputFile& file) {
-  std::error_code ignored;
-  for (const char* ending : {".aux.xml", ".ovr"}) fs::remove(file.path() + ending, ignored);
+  remove_sidecars(file.path());  // Even if the old map itself is gone.
   return file.finish();
 }
 

@@ -21,6 +21,13 @@ bool flush_to_disk(const fs::path& file) {
 
 }  // namespace
 
+void remove_sidecars(const fs::path& file) {
+  std::error_code ignored;
+  for (const char* suffix : {".aux.xml", ".ovr", ".msk"}) {
+    fs::remove(file.string() + suffix, ignored);
+  }
+}
+
 Result<StagedOutput> StagedOutput::create(const fs::path& destination) {
   StagedOutput output;
   output.destination_ = destination;
@@ -39,11 +46,7 @@ Result<> StagedOutput::publish() const {
   std::vector<fs::path> files(fs::directory_iterator(*folder_, error), {});
   if (error) return cannot_write(error.message());
   if (!std::ranges::all_of(files, flush_to_disk)) return cannot_write(std::strerror(errno));
-  // GDAL would lay what it noted of the old file over the new one.
-  if (fs::exists(destination_, error)) {
-    for (const char* suffix : {".aux.xml", ".ovr", ".msk"})
-      fs::remove(destination_.string() + suffix, error);
-  }
+  if (fs::exists(destination_, error)) remove_sidecars(destination_);
   std::partition(files.begin(), files.end(), [&](const fs::path& file) { return file != path(); });
   for (const fs::path& file : files) {
     fs::rename(file, destination_.parent_path() / file.filename(), error);

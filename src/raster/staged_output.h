@@ -35,4 +35,8 @@ class StagedOutput {
   std::unique_ptr<const std::filesystem::path, RemoveFolder> folder_;
 };
 
+// Removes the statistics, overviews and mask that GDAL kept beside an old file of this name, and
+// would lay over a new one.
+void remove_sidecars(const std::filesystem::path& file);
+
 }  // namespace patchcensus
