@@ -23,6 +23,14 @@ def patchcensus_path():
 
 
 @pytest.fixture(scope="session")
+def venv_bin():
+    """The programs of the packages in tools/requirements.txt, and a `python` that imports them."""
+    folder = ROOT / "build-venv" / "bin"
+    assert folder.is_dir(), f"{folder} does not exist; run tools/install_venv.sh."
+    return folder
+
+
+@pytest.fixture(scope="session")
 def real_data():
     folder = ROOT.parent / "shared" / "data"
     if not folder.is_dir():
