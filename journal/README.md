@@ -40,5 +40,6 @@ the figure down. [Performance](../docs/performance.md) has the latest.
 | [Regions](regions.md) | Polygons as landscapes of their own. |
 | [Chips](chips.md) | Small graphs for the inside of a region, and why districts still miss their target. |
 | [True areas and core areas](true-areas-and-cores.md) | More sums for each patch. |
+| [The antimeridian](antimeridian.md) | One last merge, for a map that goes round the Earth. |
 | [The labelled map](labelled-map.md) | The pass back down the tree. |
 | [Drawing the map](drawing-the-map.md) | 120 billion cells in a browser. |

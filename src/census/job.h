@@ -73,8 +73,11 @@ struct Job {
   [[nodiscard]] bool has_regions() const { return grid || !region_field.empty(); }
   [[nodiscard]] bool uses_graphs() const { return !tile && edge_depth == 0; }
   [[nodiscard]] Frame frame(const MapInfo& map) const {
-    return {extent.value_or(window.value_or(map.rect())), connectivity, map.ground.get(),
-            edge_depth};
+    return frame(map, extent.value_or(window.value_or(map.rect())));
+  }
+  [[nodiscard]] Frame frame(const MapInfo& map, const Rect& bounds) const {
+    return {bounds, connectivity, map.ground.get(), edge_depth,
+            map.wraps && bounds.cols == map.shape.cols};
   }
   [[nodiscard]] Ruler ruler(const MapInfo& map) const {
     return {map.cell, window.value_or(map.rect()).cell_count()};

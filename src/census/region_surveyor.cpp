@@ -44,7 +44,8 @@ RegionSurveyor::RegionSurveyor(const CellSource& source, const Job& job, const R
 
 std::vector<Parcel> RegionSurveyor::parcels_near(const Rect& rect,
                                                  std::span<const Parcel> parcels) const {
-  const Rect near = grown(rect, job_.edge_depth);
+  const MapInfo& map = shelf_.source().info();
+  const Rect near = job_.frame(map, map.rect()).neighbourhood_of(rect);
   std::vector<Parcel> found;
   std::ranges::copy_if(parcels, std::back_inserter(found), [&](const Parcel& parcel) {
     return !intersect(parcel.box, near).empty() &&
@@ -82,7 +83,8 @@ Result<OpenRegion> RegionSurveyor::survey_region(uint32_t region, const Rect& re
                                                  std::span<const Parcel> own_parcels,
                                                  ChipReader* chips) {
   const Rect part = intersect(rect, set_.box_of(region));
-  const Mask mask(set_, own_parcels, intersect(grown(part, job_.edge_depth), set_.box_of(region)));
+  const Mask mask(set_, own_parcels,
+                  job_.frame(shelf_.source().info(), set_.box_of(region)).neighbourhood_of(part));
   const MaskedSource masked(shelf_, mask);
 
   // Where the region covers all, the map itself will do, and may have a graph for it.
@@ -139,12 +141,15 @@ Result<OpenRegion> RegionSurveyor::join_region(OpenRegion first, OpenRegion seco
   return first;
 }
 
-Result<> RegionSurveyor::file(OpenRegion part, RegionSummary& into) const {
+Result<> RegionSurveyor::file(OpenRegion part, RegionSummary& into) {
   if (part.totals.classes.size() > max_classes) return too_many_classes();
   if (!into.rect.contains(set_.box_of(part.region))) {
     into.open.push_back(std::move(part));
     return {};
   }
+  Surveyor surveyor = surveyor_for(part.region, shelf_.source());
+  TRY_ASSIGN(part.summary, surveyor.finish(part.summary));
+  part.totals += surveyor.take_totals();
   const std::string& name = set_.regions()[part.region].name;
   if (!part.summary.open.empty() || !is_conserved(part.summary, part.totals)) {
     return fail(Problem::failed,

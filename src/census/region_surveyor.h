@@ -67,7 +67,7 @@ class RegionSurveyor {
                                    std::span<const Parcel> own_parcels, ChipReader* chips);
   Result<OpenRegion> join_region(OpenRegion first, OpenRegion second);
   Result<OpenRegion> take_side(RegionSummary& side, uint32_t region);
-  Result<> file(OpenRegion part, RegionSummary& into) const;
+  Result<> file(OpenRegion part, RegionSummary& into);
   Surveyor surveyor_for(uint32_t region, const CellSource& source);
 
   const RegionSet& set_;

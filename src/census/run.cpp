@@ -32,8 +32,10 @@ class ParallelSurvey {
   }
 
   // Once the threads have finished.
-  Result<Totals> take_totals() {
-    TRY(sweep_.take_whole());
+  Result<Totals> take_totals(Surveyor surveyor) {
+    TRY_ASSIGN(const Summary whole, sweep_.take_whole());
+    TRY(surveyor.finish(whole));
+    totals_ += surveyor.take_totals();
     return std::move(totals_);
   }
 
@@ -90,7 +92,7 @@ Result<Totals> run_census(const CellSource& source, const Job& job, int threads,
   const Rect bounds = job.frame(source.info()).bounds;
   ParallelSurvey survey(source, bounds, threads);
   on_threads(threads, [&] { survey.work(Surveyor(source, job, hooks)); });
-  TRY_ASSIGN(Totals totals, survey.take_totals());
+  TRY_ASSIGN(Totals totals, survey.take_totals(Surveyor(source, job, hooks)));
   return checked(std::move(totals), bounds);
 }
 

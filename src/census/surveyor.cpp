@@ -3,6 +3,7 @@
 #include "census/halve.h"
 #include "chips/label_chips.h"
 #include "graph/label_graph.h"
+#include "grid/margin.h"
 #include "label/cores.h"
 #include "label/regroup.h"
 #include "merge/merge.h"
@@ -60,7 +61,7 @@ std::optional<Code> Surveyor::uniform_code(const Rect& region) const {
 Result<Summary> Surveyor::label_cells(const Rect& region) {
   thread_local Cells cells;
   thread_local Cells cores;
-  TRY(source_.read(intersect(grown(region, frame_.edge_depth), frame_.bounds), cells));
+  TRY(read_with_margin(source_, region, frame_, cells));
   regroup(cells, job_.reclass);
   if (frame_.edge_depth > 0) TRY(erode(cells, frame_.edge_depth, cores));
   auto summary = label_tiles(cells, cores, region);
@@ -139,6 +140,10 @@ Result<Summary> Surveyor::label_tiles(const Cells& cells, const Cells& cores, co
 
 Result<Summary> Surveyor::join(const Summary& first, const Summary& second) {
   return settled(merge(first, second, frame_, findings_));
+}
+
+Result<Summary> Surveyor::finish(const Summary& whole) {
+  return settled(join_antimeridian(whole, frame_, findings_).summary);
 }
 
 Result<Summary> Surveyor::settled(Summary summary) {

@@ -35,6 +35,10 @@ class Surveyor {
   [[nodiscard]] Result<Summary> survey(const Rect& region);
   [[nodiscard]] Result<Summary> join(const Summary& first, const Summary& second);
 
+  // Closes the patches that are still open in the summary of the whole landscape. Only one that
+  // wraps round the Earth has any.
+  [[nodiscard]] Result<Summary> finish(const Summary& whole);
+
   // Of a region in which all but `spans` is no-data. Requires: as label_chips does.
   [[nodiscard]] Result<Summary> survey_chips(const PackChips& chips, std::span<const RowSpan> spans,
                                              const Rect& region);

@@ -137,9 +137,7 @@ class ChipWalk {
     return hull_.col + static_cast<int64_t>(i * chip_side);
   }
 
-  [[nodiscard]] bool has_rim(Side side) const {
-    return is_seam(side, summary_.rect, frame_.bounds);
-  }
+  [[nodiscard]] bool has_rim(Side side) const { return is_seam(side, summary_.rect, frame_); }
 
   // Adds to the summary's rim as much as lies along its rectangle. `start` is a row or a column.
   void trace(const ChipRim& rim, Side side, int64_t start) {
@@ -175,7 +173,7 @@ class ChipWalk {
 bool suits_chips(const Rect& rect, const Frame& frame) {
   const Rect hull = hull_of(rect);
   return std::ranges::none_of(all_sides, [&](Side side) {
-    return is_seam(side, rect, frame.bounds) && is_seam(side, rect, hull);
+    return is_seam(side, rect, frame) && is_seam(side, rect, {.bounds = hull});
   });
 }
 

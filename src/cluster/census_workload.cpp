@@ -22,8 +22,8 @@ double cost_of_pack(const PackEntry& pack) {
   return 100;
 }
 
-Result<CensusAnswer> decode_for(const Rect& rect, const Rect& bounds, std::string_view bytes) {
-  auto answer = decode_census_answer(bytes, bounds);
+Result<CensusAnswer> decode_for(const Rect& rect, const Frame& frame, std::string_view bytes) {
+  auto answer = decode_census_answer(bytes, frame);
   if (!answer || answer->summary.rect == rect) return answer;
   return fail(Problem::failed, "A worker asked for the region {} answered for another.",
               to_string(rect));
@@ -38,11 +38,12 @@ Result<> add_closed(Surveyor& surveyor, CensusAnswer& answer) {
 // The answers of a lead's parts, but for what their merges close, which stays with the surveyor.
 class Gathering {
  public:
-  Gathering(const std::vector<Part>& parts, const Rect& bounds, Surveyor& surveyor)
-      : parts_(parts), bounds_(bounds), surveyor_(surveyor), tree_(parts) {}
+  Gathering(const std::vector<Part>& parts, const Frame& frame, Surveyor& surveyor)
+      : parts_(parts), frame_(frame), surveyor_(surveyor), tree_(parts) {}
 
   Result<> add(size_t part, std::string_view answer) {
-    TRY_ASSIGN(auto one, decode_for(intersect(parts_[part].branch.rect, bounds_), bounds_, answer));
+    TRY_ASSIGN(auto one,
+               decode_for(intersect(parts_[part].branch.rect, frame_.bounds), frame_, answer));
     all_.totals += one.totals;
     all_.table.insert(all_.table.end(), one.table.begin(), one.table.end());
     return tree_.add(part, std::move(one.summary), std::bind_front(&Surveyor::join, &surveyor_));
@@ -55,7 +56,7 @@ class Gathering {
 
  private:
   std::vector<Part> parts_;
-  Rect bounds_;
+  Frame frame_;
   Surveyor& surveyor_;
   PartTree<Summary> tree_;
   CensusAnswer all_;
@@ -63,9 +64,8 @@ class Gathering {
 
 class EarlyCensusMerge final : public EarlyMerge {
  public:
-  EarlyCensusMerge(const std::vector<Part>& parts, const Rect& bounds, const PackedMap& map,
-                   const Job& job)
-      : surveyor_(map, job, {}), gathering_(parts, bounds, surveyor_) {}
+  EarlyCensusMerge(const std::vector<Part>& parts, const PackedMap& map, const Job& job)
+      : surveyor_(map, job, {}), gathering_(parts, job.frame(map.info()), surveyor_) {}
 
   Result<> add(size_t part, std::string_view answer) override {
     return gathering_.add(part, answer);
@@ -90,10 +90,10 @@ class Census final : public Workload {
         output_folder_(std::move(output_folder)),
         map_(std::move(map)),
         store_(std::move(store)),
-        bounds_(job_.frame(map_->info()).bounds) {}
+        frame_(job_.frame(map_->info())) {}
 
   [[nodiscard]] Territory territory(const PlanSettings& plan) const override {
-    Territory territory = census_territory(map_, bounds_, plan);
+    Territory territory = census_territory(map_, frame_.bounds, plan);
     if (job_.uses_graphs()) {
       territory.needs_cache = store_->is_remote();
       return territory;
@@ -116,7 +116,7 @@ class Census final : public Workload {
   Result<Product> combine(const std::vector<Part>& parts,
                           const std::vector<std::string>& answers) const override {
     return produce({}, [&](Surveyor& surveyor) -> Result<CensusAnswer> {
-      Gathering gathering(parts, bounds_, surveyor);
+      Gathering gathering(parts, frame_, surveyor);
       for (size_t part = 0; part < parts.size(); ++part) TRY(gathering.add(part, answers[part]));
       return gathering.take();
     });
@@ -126,7 +126,7 @@ class Census final : public Workload {
   [[nodiscard]] std::unique_ptr<EarlyMerge> merge_early(
       const std::vector<Part>& parts) const override {
     if (job_.patches) return nullptr;
-    return std::make_unique<EarlyCensusMerge>(parts, bounds_, *map_, job_);
+    return std::make_unique<EarlyCensusMerge>(parts, *map_, job_);
   }
 
   [[nodiscard]] bool has_cached(const Rect& rect) const override {
@@ -134,14 +134,26 @@ class Census final : public Workload {
   }
 
   Result<Outcome> conclude(const std::string& answer) const override {
-    TRY_ASSIGN(auto whole, decode_for(bounds_, bounds_, answer));
+    uint64_t tiles = 0;
+    TRY_ASSIGN(auto whole, complete({}, tiles, [&](Surveyor& surveyor) -> Result<CensusAnswer> {
+                 TRY_ASSIGN(auto all, decode_for(frame_.bounds, frame_, answer));
+                 TRY_ASSIGN(all.summary, surveyor.finish(all.summary));
+                 return all;
+               }));
     return Outcome{report(whole.totals, job_, map_->info()), std::move(whole.table)};
   }
 
  private:
+  using Step = std::function<Result<CensusAnswer>(Surveyor&)>;
+
+  Result<Product> produce(SurveyHooks hooks, const Step& step) const {
+    uint64_t tiles = 0;
+    TRY_ASSIGN(const CensusAnswer answer, complete(std::move(hooks), tiles, step));
+    return Product{encode(answer), {.tiles = tiles}};
+  }
+
   // Completes the answer of `step` with whatever its surveyor closed.
-  Result<Product> produce(SurveyHooks hooks,
-                          const std::function<Result<CensusAnswer>(Surveyor&)>& step) const {
+  Result<CensusAnswer> complete(SurveyHooks hooks, uint64_t& tiles, const Step& step) const {
     TableWriter table(*store_, output_folder_, job_.table_form(map_->info()));
     if (job_.patches) {
       hooks.patches = [&](auto patches) { return table.add(patches); };
@@ -151,14 +163,15 @@ class Census final : public Workload {
     TRY_ASSIGN(CensusAnswer answer, step(surveyor));
     TRY(add_closed(surveyor, answer));
     TRY(table.finish(answer.table));
-    return Product{encode(answer), {.tiles = surveyor.tiles_labeled()}};
+    tiles = surveyor.tiles_labeled();
+    return answer;
   }
 
   Job job_;
   std::string output_folder_;
   std::shared_ptr<const PackedMap> map_;
   std::shared_ptr<Store> store_;
-  Rect bounds_;
+  Frame frame_;
 };
 
 }  // namespace
@@ -183,9 +196,9 @@ std::string encode(const CensusAnswer& answer) {
   return out.take();
 }
 
-Result<CensusAnswer> decode_census_answer(std::string_view bytes, const Rect& bounds) {
+Result<CensusAnswer> decode_census_answer(std::string_view bytes, const Frame& frame) {
   Reader in(bytes);
-  CensusAnswer answer{.summary = read_summary(in, bounds)};
+  CensusAnswer answer{.summary = read_summary(in, frame)};
   answer.totals = read_totals(in, answer.summary.rect);
   answer.table = read_table(in);
   if (in.finished() && is_conserved(answer.summary, answer.totals)) return answer;

@@ -16,7 +16,7 @@ struct CensusAnswer {
 [[nodiscard]] std::string encode(const CensusAnswer& answer);
 
 // Fails unless it is well formed, and its cells and faces are conserved.
-[[nodiscard]] Result<CensusAnswer> decode_census_answer(std::string_view bytes, const Rect& bounds);
+[[nodiscard]] Result<CensusAnswer> decode_census_answer(std::string_view bytes, const Frame& frame);
 
 // The costs depend on the map alone, so every job sends a leaf to the same pool.
 [[nodiscard]] Territory census_territory(const std::shared_ptr<const PackedMap>& map,

@@ -72,7 +72,7 @@ class RisingPass final : public LabelPass {
     if (parts.size() == 1) return product;
     std::vector<Summary> summaries;
     for (const std::string& bytes : answers) {
-      TRY_ASSIGN(CensusAnswer answer, decode_census_answer(bytes, frame_.bounds));
+      TRY_ASSIGN(CensusAnswer answer, decode_census_answer(bytes, frame_));
       summaries.push_back(std::move(answer.summary));
     }
     TRY(stored_.put_summaries(region_of(parts), summaries));
@@ -126,7 +126,7 @@ class FallingPass final : public LabelPass {
       merges_after.push_back(part.merges_after);
     }
     TRY_ASSIGN(RimLabels own, rim_of(region_of(parts)));
-    TRY_ASSIGN(auto summaries, stored_.summaries(region_of(parts), rects, frame_.bounds));
+    TRY_ASSIGN(auto summaries, stored_.summaries(region_of(parts), rects, frame_));
     const auto label = [&](const Patch& patch) { return label_of(patch, job_, map_->info()); };
     TRY_ASSIGN(const auto rims,
                hand_down(std::move(own), std::move(summaries), merges_after, frame_, label));

@@ -82,7 +82,7 @@ class RegionCensus final : public Workload {
   }
 
   [[nodiscard]] Result<RegionAnswer> decode_for(const Rect& rect, std::string_view bytes) const {
-    return decode_region_answer(bytes, rect, set_);
+    return decode_region_answer(bytes, rect, set_, map_->info());
   }
 
   Job job_;
@@ -100,11 +100,12 @@ Result<RegionSet> fetch_region_set(Store& store, const std::string& key, const R
 }
 
 // An open region reaches into `rect` and beyond it, and is listed once.
-void read_open_regions(Reader& in, const RegionSet& set, RegionSummary& summary) {
+void read_open_regions(Reader& in, const RegionSet& set, const MapInfo& map,
+                       RegionSummary& summary) {
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     OpenRegion part{static_cast<uint32_t>(in.number_up_to(set.size() - 1))};
     const Rect& box = set.box_of(part.region);
-    part.summary = read_summary(in, box);
+    part.summary = read_summary(in, Job().frame(map, box));
     part.totals = read_totals(in, part.summary.rect);
     in.require(in.ok() && (summary.open.empty() || summary.open.back().region < part.region) &&
                part.summary.rect == intersect(summary.rect, box) && !summary.rect.contains(box) &&
@@ -134,11 +135,11 @@ std::string encode(const RegionAnswer& answer) {
 }
 
 Result<RegionAnswer> decode_region_answer(std::string_view bytes, const Rect& rect,
-                                          const RegionSet& set) {
+                                          const RegionSet& set, const MapInfo& map) {
   Reader in(bytes);
   RegionAnswer answer{{rect}};
   in.require(read_rect(in) == rect);
-  read_open_regions(in, set, answer.summary);
+  read_open_regions(in, set, map, answer.summary);
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     const auto region = static_cast<uint32_t>(in.number_up_to(set.size() - 1));
     in.require(!set.box_of(region).empty() && rect.contains(set.box_of(region)));

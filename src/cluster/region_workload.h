@@ -17,7 +17,7 @@ struct RegionAnswer {
 // Fails unless it is well formed, is for `rect`, and each open region's cells and faces are
 // conserved.
 [[nodiscard]] Result<RegionAnswer> decode_region_answer(std::string_view bytes, const Rect& rect,
-                                                        const RegionSet& set);
+                                                        const RegionSet& set, const MapInfo& map);
 
 // Where a job's polygons lie in the store. The name holds the object's checksum.
 [[nodiscard]] std::string region_set_key(const std::string& folder, uint64_t checksum);

@@ -44,6 +44,9 @@ class Cells {
 
   [[nodiscard]] const Rect& rect() const { return rect_; }
 
+  // Gives the same cells other column numbers.
+  void move_to_column(int64_t col) { rect_.col = col; }
+
   // Rows follow one another with no gap.
   [[nodiscard]] uint8_t* data() { return bytes_.data() + slack_bytes; }
   [[nodiscard]] const uint8_t* data() const { return bytes_.data() + slack_bytes; }

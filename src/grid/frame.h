@@ -11,6 +11,17 @@ struct Frame {
   Connectivity rule = Connectivity::eight;
   const Ground* ground = nullptr;  // Of a longitude/latitude map.
   int64_t edge_depth = 0;          // In cells. Zero if core areas are not wanted.
+  // Whether the landscape goes all the way round the Earth. Its western and eastern edges are then
+  // the two sides of one seam, the antimeridian.
+  bool wraps = false;
+
+  // A rectangle of the landscape that holds every cell within the edge depth of `rect`.
+  [[nodiscard]] Rect neighbourhood_of(const Rect& rect) const {
+    const Rect near = grown(rect, edge_depth);
+    const bool goes_round = wraps && (near.col < bounds.col || near.end_col() > bounds.end_col());
+    return intersect(goes_round ? Rect{bounds.col, near.row, bounds.cols, near.rows} : near,
+                     bounds);
+  }
 
   // As Ground::length, or zero on a projected map.
   [[nodiscard]] Uint128 length(int64_t row, uint64_t faces, bool upright) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <map>
 #include <string>
 #include <vector>
@@ -25,12 +26,15 @@ struct MapInfo {
   std::map<Code, ClassStyle> legend;
   std::vector<std::string> warnings;     // Sentences that every result from this map repeats.
   std::shared_ptr<const Ground> ground;  // Of a longitude/latitude map.
+  bool wraps = false;  // Whether it spans 360 degrees, so that its last column touches its first.
 
   // Takes the sizes of the cells from `grid`, if it can be measured.
   bool lay_on(const LonLatGrid& grid) {
     ground = Ground::create(grid, shape);
-    if (ground) cell = {.known = false, .ground = ground->units()};
-    return ground != nullptr;
+    if (!ground) return false;
+    cell = {.known = false, .ground = ground->units()};
+    wraps = std::abs(360 / grid.col_step_deg - static_cast<double>(shape.cols)) < 0.5;
+    return true;
   }
 
   [[nodiscard]] Rect rect() const { return {0, 0, shape.cols, shape.rows}; }

@@ -27,23 +27,24 @@ void close_into(std::vector<Patch>& closed, Summary& summary) {
 
 }  // namespace
 
-bool is_seam(Side side, const Rect& rect, const Rect& bounds) {
+bool is_seam(Side side, const Rect& rect, const Frame& frame) {
+  const Rect& bounds = frame.bounds;
   switch (side) {
     case north:
       return rect.row > bounds.row;
     case south:
       return rect.end_row() < bounds.end_row();
     case west:
-      return rect.col > bounds.col;
+      return frame.wraps || rect.col > bounds.col;
     case east:
-      return rect.end_col() < bounds.end_col();
+      return frame.wraps || rect.end_col() < bounds.end_col();
   }
   return false;
 }
 
 void drop_outer_rims(Summary& summary, const Frame& frame, Findings& findings) {
   for (const Side side : all_sides) {
-    if (is_seam(side, summary.rect, frame.bounds)) continue;
+    if (is_seam(side, summary.rect, frame)) continue;
     const bool upright = is_upright(side);
     int64_t row = side == south ? summary.rect.end_row() : summary.rect.row;
     for (const RimRun& run : summary.rims[side]) {

@@ -24,8 +24,8 @@ inline constexpr std::array<Side, 4> all_sides{north, south, west, east};
   return is_upright(side) ? rect.rows : rect.cols;
 }
 
-// Whether this side of `rect` is a seam, or else the edge of the landscape `bounds`.
-[[nodiscard]] bool is_seam(Side side, const Rect& rect, const Rect& bounds);
+// Whether this side of `rect` is a seam, or else the edge of the landscape.
+[[nodiscard]] bool is_seam(Side side, const Rect& rect, const Frame& frame);
 
 inline constexpr uint32_t no_patch = UINT32_MAX;
 

@@ -34,6 +34,8 @@ void add_piece(const Patch& piece, Patch& patch) {
 // The pieces are the open patches of both regions, the first's and then the second's. Most of a
 // merge's time goes into copying them, so they are united and numbered where they lie, and each is
 // then copied once, to its final place.
+//
+// At the antimeridian, `first` and `second` are the same object, and its patches are listed once.
 class Join {
  public:
   Join(const Summary& first, const Summary& second, const Frame& frame, Findings& findings)
@@ -42,17 +44,19 @@ class Join {
         frame_(frame),
         near_(first.rect.row == second.rect.row ? east : south),
         far_(near_ == east ? west : north),
-        offset_(static_cast<uint32_t>(first.open.size())),
+        offset_(&first == &second ? 0 : static_cast<uint32_t>(first.open.size())),
         findings_(findings),
         first_closed_(findings.closed.size()),
-        patch_of_piece_(first.open.size() + second.open.size(), no_patch) {
+        patch_of_piece_(offset_ + second.open.size(), no_patch) {
     const Rect& a = first.rect;
     const Rect& b = second.rect;
     merged_.rect = {a.col, a.row, b.end_col() - a.col, b.end_row() - a.row};
     merged_.open.reserve(patch_of_piece_.size());
     sets_.reset(patch_of_piece_.size());
     walk_seam();
-    for (const Side side : all_sides) carry_rims(side);
+    if (&first != &second) {
+      for (const Side side : all_sides) carry_rims(side);
+    }
     add_up_patches();
     heal();
     check_sizes();
@@ -170,7 +174,7 @@ class Join {
 
   void check_sizes() const {
     Sizes before;
-    before.add(first_.open);
+    before.add(std::span(first_.open).first(offset_));
     before.add(second_.open);
     Sizes after;
     after.add(merged_.open);
@@ -243,6 +247,16 @@ Summary merge_cores(const Summary& first, const Summary& second, const Frame& fr
 
 Summary merge(const Summary& first, const Summary& second, const Frame& frame, Findings& findings) {
   return join_pieces(first, second, frame, findings).summary;
+}
+
+Joined join_antimeridian(const Summary& whole, const Frame& frame, Findings& findings) {
+  CHECK(whole.rect == frame.bounds, "{} is not the whole landscape", to_string(whole.rect));
+  if (!frame.wraps) return {whole};
+  Join join(whole, whole, frame, findings);
+  for (const Summary& cores : whole.cores) {
+    merge_cores(cores, cores, frame, join, findings.closed_cores);
+  }
+  return join.take();
 }
 
 Joined join_pieces(const Summary& first, const Summary& second, const Frame& frame,

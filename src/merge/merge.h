@@ -28,4 +28,10 @@ struct Joined {
 [[nodiscard]] Joined join_pieces(const Summary& first, const Summary& second, const Frame& frame,
                                  Findings& findings);
 
+// The last merge of a landscape that wraps round the Earth: it joins the summary's eastern rim to
+// its own western rim, which closes every patch that is left. Each open patch is one piece.
+// Requires: `whole` is the summary of all of the frame's bounds.
+[[nodiscard]] Joined join_antimeridian(const Summary& whole, const Frame& frame,
+                                       Findings& findings);
+
 }  // namespace patchcensus

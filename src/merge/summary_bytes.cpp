@@ -98,7 +98,7 @@ void write_layer(Writer& out, const Summary& summary) {
   for (Writer& column : columns) write_squeezed(out, column.take());
 }
 
-Summary read_layer(Reader& in, const Rect& rect, const Rect& bounds) {
+Summary read_layer(Reader& in, const Rect& rect, const Frame& frame) {
   std::array<std::string, column_count> bytes;
   std::vector<Reader> columns;
   columns.reserve(column_count);
@@ -107,7 +107,7 @@ Summary read_layer(Reader& in, const Rect& rect, const Rect& bounds) {
   Summary summary{.rect = rect};
   summary.open.reserve(bytes[2].size() / 2);
   for (const Side side : all_sides) {
-    const int64_t length = is_seam(side, rect, bounds) ? length_of(side, rect) : 0;
+    const int64_t length = is_seam(side, rect, frame) ? length_of(side, rect) : 0;
     for (int64_t along = 0; along < length && columns[0].ok();) {
       RimRun run{static_cast<uint32_t>(columns[0].number_up_to(length - along))};
       columns[0].require(run.length_cells > 0);
@@ -142,11 +142,11 @@ void write(Writer& out, const Summary& summary) {
   for (const Summary& layer : summary.cores) write_layer(out, layer);
 }
 
-Summary read_summary(Reader& in, const Rect& bounds) {
+Summary read_summary(Reader& in, const Frame& frame) {
   const Rect rect = read_rect(in);
-  if (!in.require(!rect.empty() && bounds.contains(rect))) return {.rect = rect};
-  Summary summary = read_layer(in, rect, bounds);
-  if (in.number_up_to(1) == 1) summary.cores.push_back(read_layer(in, rect, bounds));
+  if (!in.require(!rect.empty() && frame.bounds.contains(rect))) return {.rect = rect};
+  Summary summary = read_layer(in, rect, frame);
+  if (in.number_up_to(1) == 1) summary.cores.push_back(read_layer(in, rect, frame));
   return summary;
 }
 

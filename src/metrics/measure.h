@@ -26,7 +26,8 @@ template <CellShape Cells>
              length_unit_m_;
   }
   const double ln_size = portable_log(size);
-  const double ln_length = portable_log(length);
+  // A patch that covers the whole Earth has no perimeter, and zero has no logarithm.
+  const double ln_length = portable_log(by_row ? std::max(length, 1.0) : length);
 
   // FRAC divides by the logarithm of the area in m². At one m², FRAGSTATS gives 1.
   const double ln_area_m2 = ln_size + ln_area_unit_;

@@ -12,6 +12,9 @@ constexpr FormatTag manifest_tag = "PCmap005";
 
 constexpr uint64_t max_pack_bytes = 2 * pack_side * pack_side;  // Noise takes a byte a cell.
 
+constexpr uint64_t has_ground = 1;
+constexpr uint64_t has_wrapping = 2;
+
 void write_index(Writer& out, const std::optional<GraphEntry>& index) {
   out.number(index ? index->size_bytes : 0);
   if (!index) return;
@@ -67,7 +70,7 @@ void write_info(Writer& out, const MapInfo& info) {
   }
   out.number(info.warnings.size());
   for (const std::string& warning : info.warnings) out.text(warning);
-  out.number(info.ground ? 1 : 0);
+  out.number((info.ground ? has_ground : 0) | (info.wraps ? has_wrapping : 0));
   if (info.ground) out.fixed(info.ground->grid());
 }
 
@@ -85,7 +88,9 @@ MapInfo read_info(Reader& in) {
   }
   info.warnings.resize(in.number_up_to(100));
   for (std::string& warning : info.warnings) warning = in.text();
-  if (in.number_up_to(1) == 1) in.require(info.lay_on(in.fixed<LonLatGrid>()));
+  const uint64_t flags = in.number_up_to(has_ground | has_wrapping);
+  if ((flags & has_ground) != 0) in.require(info.lay_on(in.fixed<LonLatGrid>()));
+  info.wraps |= (flags & has_wrapping) != 0;
   return info;
 }
 

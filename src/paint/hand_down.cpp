@@ -16,11 +16,11 @@ Result<> check_count(const RimLabels& rim, size_t open_patches, const Rect& rect
 }
 
 // In the order in which close_enclosed_patches numbers them.
-std::vector<uint32_t> open_patches_of(const Summary& unclosed, const Rect& bounds) {
+std::vector<uint32_t> open_patches_of(const Summary& unclosed, const Frame& frame) {
   std::vector<bool> is_open(unclosed.open.size());
   std::vector<uint32_t> open;
   for (const Side side : all_sides) {
-    if (!is_seam(side, unclosed.rect, bounds)) continue;
+    if (!is_seam(side, unclosed.rect, frame)) continue;
     for (const RimRun& run : unclosed.rims[side]) {
       if (run.patch == no_patch || is_open[run.patch]) continue;
       is_open[run.patch] = true;
@@ -33,6 +33,17 @@ std::vector<uint32_t> open_patches_of(const Summary& unclosed, const Rect& bound
 std::vector<double> labels_of(const std::vector<Patch>& patches, const LabelOfPatch& label_of) {
   std::vector<double> labels(patches.size());
   std::ranges::transform(patches, labels.begin(), label_of);
+  return labels;
+}
+
+// The open patches of the whole landscape are those at the antimeridian, and they close there.
+RimLabels labels_at_antimeridian(const Summary& whole, const Frame& frame,
+                                 const LabelOfPatch& label_of) {
+  Findings findings;
+  RimLabels labels;
+  for (const uint32_t patch : join_antimeridian(whole, frame, findings).patch_of_piece) {
+    labels.push_back(label_of(findings.closed[patch]));
+  }
   return labels;
 }
 
@@ -72,9 +83,16 @@ Result<> split_top(std::vector<RimLabels>& stack, const RecordedMerge& merge) {
 
 }  // namespace
 
-Result<std::vector<double>> labels_within(const Summary& unclosed, const RimLabels& rim,
-                                          const Rect& bounds, const LabelOfPatch& label_of) {
-  const std::vector<uint32_t> open = open_patches_of(unclosed, bounds);
+Result<std::vector<double>> labels_within(const Summary& unclosed, RimLabels rim,
+                                          const Frame& frame, const LabelOfPatch& label_of) {
+  if (unclosed.rect == frame.bounds) {
+    Summary whole = unclosed;
+    Findings unused;
+    drop_outer_rims(whole, frame, unused);
+    close_enclosed_patches(whole, unused);
+    rim = labels_at_antimeridian(whole, frame, label_of);
+  }
+  const std::vector<uint32_t> open = open_patches_of(unclosed, frame);
   TRY(check_count(rim, open.size(), unclosed.rect));
   std::vector<double> labels = labels_of(unclosed.open, label_of);
   for (size_t i = 0; i < rim.size(); ++i) labels[open[i]] = rim[i];
@@ -91,6 +109,9 @@ Result<std::vector<RimLabels>> hand_down(RimLabels whole, std::vector<Summary> p
     for (uint32_t left = merges_after[i]; left > 0; --left) {
       merges.push_back(merge_top_two(rising, frame, label_of));
     }
+  }
+  if (rising.back().rect == frame.bounds) {
+    whole = labels_at_antimeridian(rising.back(), frame, label_of);
   }
   std::vector<RimLabels> of_parts(parts.size());
   std::vector<RimLabels> falling{std::move(whole)};

@@ -14,13 +14,14 @@
 namespace patchcensus {
 
 // The final label of each of a summary's open patches, in the same order.
+// For the whole landscape, the functions below work these out for themselves.
 using RimLabels = std::vector<double>;
 
 using LabelOfPatch = std::function<double(const Patch&)>;
 
 // The label of each patch of `unclosed`, a summary that still holds its enclosed patches too.
-[[nodiscard]] Result<std::vector<double>> labels_within(const Summary& unclosed,
-                                                        const RimLabels& rim, const Rect& bounds,
+[[nodiscard]] Result<std::vector<double>> labels_within(const Summary& unclosed, RimLabels rim,
+                                                        const Frame& frame,
                                                         const LabelOfPatch& label_of);
 
 // From the rim labels of a region to those of each part. The parts make up the region in this way:

@@ -93,7 +93,7 @@ class Painter {
     Findings findings;
     Summary summary = label_uniform(reclassed(job_.reclass, code), region, frame_, findings);
     if (!findings.closed.empty()) summary.open = findings.closed;
-    TRY_ASSIGN(const auto labels, labels_within(summary, rim, frame_.bounds, label_of_));
+    TRY_ASSIGN(const auto labels, labels_within(summary, rim, frame_, label_of_));
     return deliver(compress_uniform(region, labels.empty() ? no_label : labels[0], layout_),
                    region);
   }
@@ -124,7 +124,7 @@ class Painter {
     Findings unused;
     Summary patches = labeler.find_patches(cells, sheet, frame_.rule, unused);
     if (frame_.ground != nullptr) weigh_patches(labeler, cells, *frame_.ground, patches, unused);
-    TRY_ASSIGN(const auto labels, labels_within(patches, rim, frame_.bounds, label_of_));
+    TRY_ASSIGN(const auto labels, labels_within(patches, rim, frame_, label_of_));
     thread_local Canvas canvas;
     canvas.rect = sheet;
     canvas.labels.resize(sheet.cell_count());

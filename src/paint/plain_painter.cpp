@@ -17,7 +17,7 @@ Result<> paint_plainly(const CellSource& source, const Job& job, const LabelLayo
   TRY(run_reference(source, bare(job), {.patches = note}));
 
   const Rect& bounds = layout.bounds;
-  PlainNamer namer(bounds, job.connectivity);
+  PlainNamer namer(job.frame(source.info()));
   TRY(for_each_row(source, job, [&](const std::vector<Code>& codes) {
     std::ignore = namer.add_row(codes);
     return Result<>();

@@ -143,13 +143,13 @@ Result<> StoredLabels::put_summaries(const Rect& region, const std::vector<Summa
 
 Result<std::vector<Summary>> StoredLabels::summaries(const Rect& region,
                                                      const std::vector<Rect>& parts,
-                                                     const Rect& bounds) const {
+                                                     const Frame& frame) const {
   const std::string key = folder_ + name_of(region, "summaries");
   return load(store_, key, summaries_tag, [&](Reader& in, uint64_t /*checksum*/) {
     in.require(in.text() == folder_);
     std::vector<Summary> found;
     for (const Rect& part : parts) {
-      in.require(found.emplace_back(read_summary(in, bounds)).rect == part);
+      in.require(found.emplace_back(read_summary(in, frame)).rect == part);
     }
     return found;
   });

@@ -48,7 +48,7 @@ class StoredLabels {
   [[nodiscard]] Result<> put_summaries(const Rect& region, const std::vector<Summary>& parts) const;
   [[nodiscard]] Result<std::vector<Summary>> summaries(const Rect& region,
                                                        const std::vector<Rect>& parts,
-                                                       const Rect& bounds) const;
+                                                       const Frame& frame) const;
 
   [[nodiscard]] Result<> put_rim(const Rect& region, const RimLabels& labels) const;
   [[nodiscard]] Result<RimLabels> rim(const Rect& region) const;

@@ -72,4 +72,29 @@ double worst_area_distortion(const MapInfo& map, OGRSpatialReferenceH crs) {
   return worst;
 }
 
+bool edges_meet(const MapInfo& map, OGRSpatialReferenceH crs) {
+  const Globe globe(crs);
+  const auto distance_m = [](const Vector& a, const Vector& b) {
+    return std::hypot(a[0] - b[0], a[1] - b[1], a[2] - b[2]);
+  };
+  // The centres of a row's first and last cells are then neighbours: one cell apart, give or take
+  // half a cell, and with the second cell of the row further away from the last.
+  for (int down = 1; down < steps_per_side; ++down) {
+    const auto centre = [&](int64_t col) {
+      const auto [x, y] = map.centre_of(col, (map.shape.rows - 1) * down / steps_per_side);
+      return globe.point_at(x, y);
+    };
+    const auto first = centre(0);
+    const auto second = centre(1);
+    const auto last = centre(map.shape.cols - 1);
+    if (!first || !second || !last) return false;
+    const double cell_m = distance_m(*first, *second);
+    if (!(std::abs(distance_m(*last, *first) / cell_m - 1) < 0.5) ||
+        distance_m(*last, *second) < 1.25 * cell_m) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace patchcensus

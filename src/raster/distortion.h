@@ -14,4 +14,8 @@ namespace patchcensus {
 // Places that are not on the globe are passed over. Requires: `crs` is projected.
 [[nodiscard]] double worst_area_distortion(const MapInfo& map, OGRSpatialReferenceH crs);
 
+// Whether the western and eastern edges of a projected map are the same line on the ground, as
+// those of a world map in a cylindrical projection are.
+[[nodiscard]] bool edges_meet(const MapInfo& map, OGRSpatialReferenceH crs);
+
 }  // namespace patchcensus

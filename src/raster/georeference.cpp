@@ -62,6 +62,16 @@ LonLatGrid lon_lat_grid(const MapInfo& map, OGRSpatialReferenceH crs) {
           .col_step_deg = std::abs(map.transform[1]) * degrees};
 }
 
+// A global grid whose cells are centred on both -180 and 180 holds that meridian twice.
+void warn_of_repeated_columns(MapInfo& map) {
+  const int64_t turn = std::llround(360 / map.ground->grid().col_step_deg);
+  if (map.shape.cols <= turn) return;
+  map.warnings.push_back(fmt::format(
+      "The map spans more than 360 degrees, so some ground is counted twice and patches are cut at "
+      "its edges; to avoid both, keep only its first {} columns.",
+      turn));
+}
+
 void warn_of_distortion(MapInfo& map, OGRSpatialReferenceH crs) {
   const double distortion = worst_area_distortion(map, crs);
   if (distortion <= tolerated_distortion) return;
@@ -101,6 +111,8 @@ MapInfo read_georeference(GDALDatasetH dataset) {
   if (GDAL(OSRIsGeographic)(crs) != 0) {
     if (!placed || !rows_follow_parallels(map, crs) || !map.lay_on(lon_lat_grid(map, crs))) {
       give_up_on_sizes(map, "The map is in degrees, but not in rows of latitude between the poles");
+    } else {
+      warn_of_repeated_columns(map);
     }
   } else if (!placed) {
     map.warnings.emplace_back(
@@ -108,7 +120,10 @@ MapInfo read_georeference(GDALDatasetH dataset) {
         "assign one with gdal_edit.py -a_ullr.");
   } else {
     measure_cells(map, GDAL(OSRGetLinearUnits)(crs, nullptr));
-    if (map.cell.known && GDAL(OSRIsProjected)(crs) != 0) warn_of_distortion(map, crs);
+    if (GDAL(OSRIsProjected)(crs) != 0) {
+      if (map.cell.known) warn_of_distortion(map, crs);
+      map.wraps = edges_meet(map, crs);
+    }
   }
   return map;
 }

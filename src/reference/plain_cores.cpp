@@ -7,6 +7,7 @@ namespace patchcensus {
 PlainCoreLabeler::PlainCoreLabeler(const Frame& frame)
     : depth_(frame.edge_depth),
       cols_(frame.bounds.cols),
+      wraps_(frame.wraps),
       rows_to_wait_(depth_),
       rows_(2 * depth_ + 1, std::vector<Code>(cols_, no_data)),
       of_patches_(frame),
@@ -34,11 +35,12 @@ void PlainCoreLabeler::finish(Findings& findings) {
 }
 
 bool PlainCoreLabeler::is_core(int64_t x) const {
-  if (x < depth_ || x + depth_ >= cols_) return false;
+  if (!wraps_ && (x < depth_ || x + depth_ >= cols_)) return false;
   for (int64_t down = -depth_; down <= depth_; ++down) {
     const int64_t reach = depth_ - std::abs(down);
     for (int64_t other = x - reach; other <= x + reach; ++other) {
-      if (rows_[depth_ + down][other] != rows_[depth_][x]) return false;
+      const int64_t col = other >= 0 && other < cols_ ? other : (other % cols_ + cols_) % cols_;
+      if (rows_[depth_ + down][col] != rows_[depth_][x]) return false;
     }
   }
   return true;

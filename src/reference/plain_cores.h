@@ -25,6 +25,7 @@ class PlainCoreLabeler {
 
   int64_t depth_;
   int64_t cols_;
+  bool wraps_;
   int64_t rows_to_wait_;
   std::deque<std::vector<Code>> rows_;  // The row to label next, with `depth_` on either side.
   PlainLabeler of_patches_;

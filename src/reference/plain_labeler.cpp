@@ -7,14 +7,18 @@ namespace patchcensus {
 PlainLabeler::PlainLabeler(const Frame& frame)
     : bounds_(frame.bounds),
       rule_(frame.rule),
+      wraps_(frame.wraps),
       ground_(frame.ground),
       row_(bounds_.row),
       above_(bounds_.cols + 2),
       here_(above_) {}
 
 std::vector<Patch> PlainLabeler::add_row(const std::vector<Code>& codes) {
+  here_.front() = Cell();
   for (size_t x = 1; x <= codes.size(); ++x) add_cell(x, codes[x - 1]);
-  for (size_t x = 1; x < here_.size(); ++x) {
+  if (wraps_) join_ends();
+  // The face after the last cell of a row that wraps is the face before its first.
+  for (size_t x = 1; x < here_.size() - (wraps_ ? 1 : 0); ++x) {
     if (here_[x].code != here_[x - 1].code) count_face(here_[x], here_[x - 1], true);
     if (here_[x].code != above_[x].code) count_face(here_[x], above_[x], false);
   }
@@ -57,6 +61,12 @@ void PlainLabeler::add_cell(size_t x, Code code) {
   here_[x].piece = whole_of(*piece);
   pieces_[here_[x].piece].patch.area_cells += 1;
   if (ground_ != nullptr) pieces_[here_[x].piece].patch.ground_area += ground_->area(row_);
+}
+
+void PlainLabeler::join_ends() {
+  const Cell last = here_.front() = here_[here_.size() - 2];
+  const Cell first = here_.back() = here_[1];
+  if (first.code != no_data && first.code == last.code) join(first.piece, last.piece);
 }
 
 void PlainLabeler::count_face(const Cell& a, const Cell& b, bool upright) {

@@ -40,6 +40,7 @@ class PlainLabeler {
   };
 
   void add_cell(size_t x, Code code);
+  void join_ends();
   void count_face(const Cell& a, const Cell& b, bool upright);
   size_t whole_of(size_t piece);
   void join(size_t a, size_t b);
@@ -47,9 +48,12 @@ class PlainLabeler {
 
   Rect bounds_;
   Connectivity rule_;
+  bool wraps_;
   const Ground* ground_;
   int64_t row_;
-  std::vector<Cell> above_;  // Both rows have a cell of no-data at either end.
+  // Both rows have one more cell at either end. It is no-data, or if the landscape wraps round the
+  // Earth, a copy of the cell at the other end.
+  std::vector<Cell> above_;
   std::vector<Cell> here_;
   std::vector<Piece> pieces_;
   std::vector<size_t> last_columns_;

@@ -4,15 +4,22 @@
 
 namespace patchcensus {
 
-PlainNamer::PlainNamer(const Rect& bounds, Connectivity rule)
-    : bounds_(bounds), rule_(rule), row_(bounds.row), above_(bounds.cols + 2), here_(above_) {}
+PlainNamer::PlainNamer(const Frame& frame)
+    : bounds_(frame.bounds),
+      rule_(frame.rule),
+      wraps_(frame.wraps),
+      row_(bounds_.row),
+      above_(bounds_.cols + 2),
+      here_(above_) {}
 
 std::vector<Place> PlainNamer::add_row(const std::vector<Code>& codes) {
   std::vector<Place> names(codes.size());
+  here_.front() = Cell();
   for (size_t x = 1; x <= codes.size(); ++x) {
     add_cell(x, codes[x - 1]);
     if (codes[x - 1] != no_data) names[x - 1] = first_cell_[lowest_joined_to(here_[x].number)];
   }
+  if (wraps_) join_ends();
   above_.swap(here_);
   if (++row_ == bounds_.end_row()) {
     row_ = bounds_.row;
@@ -42,6 +49,15 @@ void PlainNamer::add_cell(size_t x, Code code) {
   if (here_[x].number < joined_to_.size()) return;
   joined_to_.push_back(here_[x].number);
   first_cell_.push_back(place_of(bounds_.col + static_cast<int64_t>(x) - 1, row_));
+}
+
+void PlainNamer::join_ends() {
+  const Cell last = here_.front() = here_[here_.size() - 2];
+  const Cell first = here_.back() = here_[1];
+  if (first.code == no_data || first.code != last.code) return;
+  const auto [low, high] =
+      std::minmax({lowest_joined_to(first.number), lowest_joined_to(last.number)});
+  joined_to_[high] = low;
 }
 
 size_t PlainNamer::lowest_joined_to(size_t number) {

@@ -7,16 +7,16 @@
 
 #include <vector>
 
-#include "grid/patch.h"
+#include "grid/frame.h"
 
 namespace patchcensus {
 
 class PlainNamer {
  public:
-  PlainNamer(const Rect& bounds, Connectivity rule);
+  explicit PlainNamer(const Frame& frame);
 
-  // Takes each row of `bounds` from top to bottom, and then each row again. The second time, it
-  // returns the first cell of each cell's patch; what it says of no-data means nothing.
+  // Takes each row of the landscape from top to bottom, and then each row again. The second time,
+  // it returns the first cell of each cell's patch; what it says of no-data means nothing.
   [[nodiscard]] std::vector<Place> add_row(const std::vector<Code>& codes);
 
  private:
@@ -26,12 +26,14 @@ class PlainNamer {
   };
 
   void add_cell(size_t x, Code code);
+  void join_ends();
   size_t lowest_joined_to(size_t number);
 
   Rect bounds_;
   Connectivity rule_;
+  bool wraps_;
   int64_t row_;
-  std::vector<Cell> above_;  // Both rows have a cell of no-data at either end.
+  std::vector<Cell> above_;  // Both rows have one more cell at either end, as in PlainLabeler.
   std::vector<Cell> here_;
   size_t next_number_ = 0;
   std::vector<Place> first_cell_;  // For each number.

@@ -83,7 +83,7 @@ void run_labels(std::string_view input) {
   }
   const StoredLabels stored(store, "job/");
   const auto rim = stored.rim(labelled);
-  const auto summaries = stored.summaries(labelled, halves, around_labelled.bounds);
+  const auto summaries = stored.summaries(labelled, halves, around_labelled);
   if (rim && summaries) {
     (void)hand_down(*rim, *summaries, {0, 1}, around_labelled, [](const Patch&) { return 1; });
   }

@@ -100,7 +100,7 @@ TEST(LonLat, AnOceanAndASpeckAreBothMeasuredTruly) {
     EXPECT_NEAR(whole[name].get<double>() / earth_ha, 1, 1e-11) << name;
   }
   EXPECT_NEAR(whole["area_sd"].get<double>() / earth_ha, 0.5, 1e-11);
-  EXPECT_NEAR(whole["perim_am"].get<double>(), 40'007'862.917, 1e-3);  // Pole to pole, twice.
+  EXPECT_NEAR(whole["perim_am"].get<double>(), 18.615'677, 1e-3);  // Only the shore of the speck.
   EXPECT_NEAR(result["classes"][1]["metrics"]["ca"].get<double>() / 6.300'328e-9, 1, 1e-6);
 }
 
@@ -114,7 +114,50 @@ TEST(LonLat, TheLargestPatchIsNotTheOneWithMostCells) {
   EXPECT_EQ(ones["largest"], 2);
 }
 
-// With cores of every shape, and mostly in degrees.
+DrawnMap whole_earth(const std::vector<std::string>& rows) {
+  DrawnMap map = DrawnMap::draw(rows);
+  EXPECT_TRUE(map.about.lay_on(on_earth(90, -180.0 / static_cast<double>(rows.size()),
+                                        360.0 / static_cast<double>(rows[0].size()))));
+  return map;
+}
+
+TEST(Antimeridian, APatchThatCrossesItIsOnePatch) {
+  const Patch forest = first_patch(whole_earth({"...F",  //
+                                                "F..F",  //
+                                                "...."}),
+                                   {.connectivity = Connectivity::four});
+  EXPECT_EQ(forest.first, place_of(3, 0));
+  EXPECT_EQ(forest.area_cells, 3);
+  EXPECT_EQ(forest.perimeter_faces, 8);
+}
+
+TEST(Antimeridian, CornersJoinAcrossItOnlyEightWay) {
+  const DrawnMap map = whole_earth({"...F",  //
+                                    "F...",  //
+                                    "...F"});
+  EXPECT_EQ(first_patch(map, {.connectivity = Connectivity::four}).area_cells, 1);
+  EXPECT_EQ(first_patch(map, {.connectivity = Connectivity::eight}).area_cells, 3);
+}
+
+TEST(Antimeridian, ABeltRoundTheEarthHasNoEndsAndOneCore) {
+  const Patch belt = first_patch(whole_earth({"FFFFF",  //
+                                              "FFFFF",  //
+                                              "FFFFF",  //
+                                              "....."}),
+                                 {.edge_depth = 1});
+  EXPECT_EQ(belt.upright_faces, 0);
+  EXPECT_EQ(belt.perimeter_faces, 10);
+  EXPECT_EQ(belt.cores, 1);
+}
+
+TEST(Antimeridian, AWindowWrapsOnlyIfItHasEveryColumn) {
+  const DrawnMap map = whole_earth({"F.FF",  //
+                                    "F..F"});
+  EXPECT_EQ(first_patch(map, {.window = Rect{0, 0, 4, 1}}).area_cells, 3);
+  EXPECT_EQ(first_patch(map, {.window = Rect{0, 0, 3, 2}}).area_cells, 2);
+}
+
+// With cores of every shape, mostly in degrees, and half of the time round the Earth.
 DrawnMap blocky_map(Shape shape, std::mt19937_64& dice) {
   const auto side = static_cast<int64_t>(1 + dice() % 9);
   DrawnMap map = DrawnMap::blocky(shape, side, 60, awkward_codes, dice);
@@ -123,6 +166,7 @@ DrawnMap blocky_map(Shape shape, std::mt19937_64& dice) {
   if (dice() % 3 != 0) {
     EXPECT_TRUE(map.about.lay_on(on_earth(pole, step * pole / -90, 0.01)));
   }
+  map.about.wraps = dice() % 2 == 0;
   return map;
 }
 
@@ -176,7 +220,7 @@ RC_GTEST_PROP(FurtherSums, SurviveTheWire, (uint64_t seed)) {
   write(out, totals, summary.rect);
   const std::string bytes = out.take();
   Reader in(bytes);
-  RC_ASSERT(read_summary(in, map.info().rect()) == summary);
+  RC_ASSERT(read_summary(in, job.frame(map.info())) == summary);
   RC_ASSERT(read_totals(in, summary.rect) == totals);
 }
 

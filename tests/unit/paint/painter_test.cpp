@@ -56,6 +56,7 @@ TEST(Paint, AnyTilingWindowAndReclassMatchesThePlainLabelers) {
     const auto up_to = [&](int64_t most) { return static_cast<int64_t>(1 + dice() % most); };
     DrawnMap map = DrawnMap::random({up_to(70), up_to(70)}, {1, 2, -7, no_data}, dice);
     map.chunk = {up_to(seed % 3 == 0 ? 70 : 4), up_to(seed % 5 == 0 ? 70 : 4)};
+    map.about.wraps = seed % 4 == 3;
     const Job job = random_job(map.about.shape, dice);
     const int64_t side = up_to(seed % 2 == 0 ? 2 : 20);
     ASSERT_TRUE(painted(map, job, side, seed % 7 == 0 ? 3 : 1) ==
