@@ -40,11 +40,17 @@ double entropy_of_pairs(const Landscape& land, Weight weight_of) {
 double interspersion(const Subject& subject, const Landscape& land) {
   const double m = land.richness();
   if (m < 3 || subject.inner_edge.faces == 0) return undefined;
-  const double mixing = entropy_of_pairs(land, [&](size_t i, size_t k) {
-    const bool counts = subject.code ? land.classes[i].code == subject.code && i != k : i < k;
-    return counts ? land.classes[i].neighbours[k] : 0;
-  });
-  return 100 * mixing / portable_log(subject.code ? m - 1 : m * (m - 1) / 2);
+  if (subject.code) {
+    // Only its own row of the table: with 250 classes, the whole table for each took 0.1 s a
+    // region.
+    std::vector<double> others = subject.neighbours;
+    others[std::ranges::find(land.classes, subject.code, &Subject::code) - land.classes.begin()] =
+        0;
+    return 100 * entropy(others) / portable_log(m - 1);
+  }
+  const double mixing = entropy_of_pairs(
+      land, [&](size_t i, size_t k) { return i < k ? land.classes[i].neighbours[k] : 0; });
+  return 100 * mixing / portable_log(m * (m - 1) / 2);
 }
 
 double contagion(const Subject& /*whole*/, const Landscape& land) {

@@ -17,6 +17,10 @@ class Tally {
  public:
   Tally(const Ruler& ruler, bool keep_outlines) : ruler_(ruler), keep_outlines_(keep_outlines) {}
 
+  // The short cuts point into this tally's own maps, so a copy would add to the original.
+  Tally(const Tally&) = delete;
+  Tally& operator=(const Tally&) = delete;
+
   // Empties `findings`.
   void absorb(Findings& findings);
   void absorb(const PatchBatch& batch);
