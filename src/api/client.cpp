@@ -149,6 +149,15 @@ Result<HttpResponse> ApiClient::download(const std::string& path,
   }
 }
 
+Result<std::string> ApiClient::fetch_result(const std::string& job_id) {
+  std::string text;
+  TRY(download(job_path(job_id) + "/result", [&](std::string_view bytes) -> Result<> {
+    text += bytes;
+    return {};
+  }));
+  return text;
+}
+
 Result<> ApiClient::fetch_labels(const std::string& job_id,
                                  const std::function<Result<>(std::string_view)>& take) {
   uint64_t size = 0;

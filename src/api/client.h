@@ -49,7 +49,10 @@ class ApiClient {
   [[nodiscard]] Result<> fetch_patches(const std::string& job_id,
                                        const std::function<Result<>(std::string_view)>& take);
 
-  // The same for a job's labelled map.
+  // The text of a job's result, resumed in the same way.
+  [[nodiscard]] Result<std::string> fetch_result(const std::string& job_id);
+
+  // As fetch_patches, for a job's labelled map.
   [[nodiscard]] Result<> fetch_labels(const std::string& job_id,
                                       const std::function<Result<>(std::string_view)>& take);
 

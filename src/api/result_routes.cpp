@@ -1,5 +1,6 @@
 // What a job that is done has left in the store.
 #include "api/label_stream.h"
+#include "api/result_stream.h"
 #include "api/routes.h"
 #include "api/table_stream.h"
 #include "census/job.h"
@@ -54,8 +55,9 @@ Job census_of(const JobRecord& job) {
 }  // namespace
 
 void get_result(const Call& call) {
-  with_result(call, [call](const JobRecord& /*job*/, const ResultFile& result) {
-    call.exchange->respond({200, {{"Content-Type", "application/json"}}, result.document + "\n"});
+  with_result(call, [call](const JobRecord& job, ResultFile result) {
+    stream_result(call, std::move(result), result_folder(job.id, job.attempt),
+                  [call](const Error& error) { explain_unreadable(call, error); });
   });
 }
 

@@ -6,22 +6,10 @@
 namespace patchcensus {
 namespace {
 
-constexpr size_t max_report_bytes = size_t{512} << 20;
-
 // About a pack: its chunks fit the shelf, and a region that covers it can use its graph.
 Shape step_for(Shape chunk) {
   const int64_t cols = chunk.cols * std::max<int64_t>(1, pack_side / chunk.cols);
   return {cols, chunk.rows * std::max<int64_t>(1, pack_side * pack_side / cols / chunk.rows)};
-}
-
-Result<> check_size(const std::vector<FinishedRegion>& finished) {
-  size_t bytes = 0;
-  for (const FinishedRegion& each : finished) bytes += each.report.size();
-  if (bytes <= max_report_bytes) return {};
-  return fail(
-      Problem::bad_input,
-      "The result would take more than {} MiB; ask for fewer --metrics, classes or regions.",
-      max_report_bytes >> 20);
 }
 
 }  // namespace
@@ -34,10 +22,11 @@ SurveyHooks RegionHooks::of_region(const std::string& region) const {
 }
 
 RegionSurveyor::RegionSurveyor(const CellSource& source, const Job& job, const RegionSet& set,
-                               RegionHooks hooks)
+                               EntrySink entries, RegionHooks hooks)
     : set_(set),
       job_(job),
       reporter_(job, source.info(), set.size()),
+      entries_(std::move(entries)),
       hooks_(std::move(hooks)),
       shelf_(source),
       step_(step_for(source.chunk_shape())) {}
@@ -111,7 +100,6 @@ Result<RegionSummary> RegionSurveyor::join(RegionSummary first, RegionSummary se
   std::set<uint32_t> regions;
   for (RegionSummary* side : {&first, &second}) {
     for (const OpenRegion& part : side->open) regions.insert(part.region);
-    std::ranges::move(side->finished, std::back_inserter(both.finished));
   }
   for (const uint32_t region : regions) {
     TRY_ASSIGN(OpenRegion part, take_side(first, region));
@@ -119,7 +107,6 @@ Result<RegionSummary> RegionSurveyor::join(RegionSummary first, RegionSummary se
     TRY_ASSIGN(part, join_region(std::move(part), std::move(other)));
     TRY(file(std::move(part), both));
   }
-  TRY(check_size(both.finished));
   return both;
 }
 
@@ -156,25 +143,18 @@ Result<> RegionSurveyor::file(OpenRegion part, RegionSummary& into) {
                 "The cells or faces of the region '{}' do not add up; please report this as a bug.",
                 name);
   }
-  into.finished.push_back({part.region, reporter_.entry(name, part.totals)});
+  return entries_(part.region, reporter_.entry(name, part.totals));
+}
+
+Result<> RegionSurveyor::report_empty_regions() const {
+  for (uint32_t region = 0; region < set_.size(); ++region) {
+    if (!set_.box_of(region).empty()) continue;
+    TRY(entries_(region, reporter_.entry(set_.regions()[region].name, {})));
+  }
   return {};
 }
 
-Result<std::vector<std::string>> reports_in_order(RegionSummary whole, const RegionSet& set,
-                                                  const RegionReporter& reporter) {
-  std::vector<std::string> reports(set.size());
-  size_t on_the_map = 0;
-  for (FinishedRegion& each : whole.finished) reports[each.region] = std::move(each.report);
-  for (size_t region = 0; region < set.size(); ++region) {
-    if (set.box_of(region).empty()) {
-      reports[region] = reporter.entry(set.regions()[region].name, {});
-    } else {
-      ++on_the_map;
-    }
-  }
-  if (whole.finished.size() == on_the_map && std::ranges::none_of(reports, &std::string::empty)) {
-    return reports;
-  }
+tl::unexpected<Error> regions_lost_or_repeated() {
   return fail(Problem::failed, "Some regions were lost or repeated; please report this as a bug.");
 }
 

@@ -20,16 +20,13 @@ struct OpenRegion {
   Totals totals;
 };
 
-struct FinishedRegion {
-  uint32_t region = 0;
-  std::string report;  // Its entry in the result, as JSON.
-};
-
 struct RegionSummary {
   Rect rect;
   std::vector<OpenRegion> open;  // By ascending region.
-  std::vector<FinishedRegion> finished;
 };
+
+// Takes a finished region's entry in the result, as JSON.
+using EntrySink = std::function<Result<>(uint32_t region, std::string entry)>;
 
 struct RegionHooks {
   // If set, gets the patches that pass the job's filter.
@@ -46,7 +43,8 @@ struct RegionHooks {
 class RegionSurveyor {
  public:
   // Requires: check_job has passed, and `source` and `set` outlive the surveyor.
-  RegionSurveyor(const CellSource& source, const Job& job, const RegionSet& set, RegionHooks hooks);
+  RegionSurveyor(const CellSource& source, const Job& job, const RegionSet& set, EntrySink entries,
+                 RegionHooks hooks = {});
 
   // Those on which the census of `rect` depends: a core depends on the cells around it too.
   [[nodiscard]] std::vector<Parcel> parcels_near(const Rect& rect,
@@ -57,6 +55,9 @@ class RegionSurveyor {
 
   // Requires: `first` lies directly west or north of `second`.
   [[nodiscard]] Result<RegionSummary> join(RegionSummary first, RegionSummary second);
+
+  // Reports the regions that have no cell in the window, which no survey comes across.
+  [[nodiscard]] Result<> report_empty_regions() const;
 
   // The grid of the rectangles that are surveyed whole, region by region.
   [[nodiscard]] Shape step() const { return step_; }
@@ -73,15 +74,13 @@ class RegionSurveyor {
   const RegionSet& set_;
   Job job_;  // Its extent is that of the region in hand.
   RegionReporter reporter_;
+  EntrySink entries_;
   RegionHooks hooks_;
   ChunkShelf shelf_;
   Shape step_;
   uint64_t tiles_labeled_ = 0;
 };
 
-// One entry for each region of the set, from the summary of its bounds.
-[[nodiscard]] Result<std::vector<std::string>> reports_in_order(RegionSummary whole,
-                                                                const RegionSet& set,
-                                                                const RegionReporter& reporter);
+[[nodiscard]] tl::unexpected<Error> regions_lost_or_repeated();
 
 }  // namespace patchcensus

@@ -12,16 +12,24 @@ constexpr std::string_view regions_closing = "\n],";
 
 std::string to_text(const Json& json, const std::vector<std::string>& regions) {
   if (regions.empty()) return on_one_line(json);
-  const std::string rest = on_one_line(json).substr(1);
-  size_t bytes = regions_opening.size() + regions_closing.size() + rest.size();
+  const std::string ending = text_after_entries(on_one_line(json));
+  size_t bytes = regions_opening.size() + ending.size();
   for (const std::string& entry : regions) bytes += entry.size() + 2;
-  std::string text(regions_opening);
+  std::string text;
   text.reserve(bytes);
-  for (const std::string& entry : regions) {
-    text.append(&entry == regions.data() ? "" : ",\n").append(entry);
+  for (size_t region = 0; region < regions.size(); ++region) {
+    text.append(text_before_entry(region)).append(regions[region]);
   }
-  text.append(regions_closing).append(rest);
+  text.append(ending);
   return text;
+}
+
+std::string_view text_before_entry(size_t region) {
+  return region == 0 ? regions_opening : ",\n";
+}
+
+std::string text_after_entries(std::string_view document) {
+  return std::string(regions_closing).append(document.substr(1));
 }
 
 Result<ResultDocument> parse_result(std::string_view text) {

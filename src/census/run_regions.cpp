@@ -1,6 +1,9 @@
 #include "census/run_regions.h"
 
+#include <atomic>
+
 #include "census/halve.h"
+#include "census/region_entries.h"
 #include "census/run.h"
 #include "census/sweep.h"
 #include "raster/burned_source.h"
@@ -40,15 +43,25 @@ Result<ResultDocument> run_regions(const CellSource& source, const Job& job, con
                                    int threads, const RegionHooks& hooks) {
   Sweep<Area, RegionSummary> sweep({set.bounds(), std::make_shared<std::vector<Parcel>>(
                                                       set.parcels().begin(), set.parcels().end())});
+  std::vector<std::string> entries(set.size());
+  std::atomic<size_t> count = 0;
+  std::atomic<uint64_t> text_bytes = 0;
+  const EntrySink keep = [&](uint32_t region, std::string entry) {
+    ++count;
+    entries[region] = std::move(entry);
+    return check_result_bytes(text_bytes += entries[region].size());
+  };
   on_threads(threads, [&] {
-    RegionSurveyor surveyor(source, job, set, hooks);
+    RegionSurveyor surveyor(source, job, set, keep, hooks);
     take_part(sweep, surveyor,
               leaf_shape(set.bounds(), surveyor.step(), source.chunk_shape(), threads));
   });
-  TRY_ASSIGN(RegionSummary whole, sweep.take_whole());
-  const RegionReporter reporter(job, source.info(), set.size());
-  TRY_ASSIGN(auto reports, reports_in_order(std::move(whole), set, reporter));
-  return ResultDocument{reporter.rest(), std::move(reports)};
+  TRY(sweep.take_whole());
+  TRY(RegionSurveyor(source, job, set, keep).report_empty_regions());
+  if (count != set.size() || std::ranges::any_of(entries, &std::string::empty)) {
+    return regions_lost_or_repeated();
+  }
+  return ResultDocument{RegionReporter(job, source.info(), set.size()).rest(), std::move(entries)};
 }
 
 Result<ResultDocument> run_regions_by_reference(const CellSource& source, const Job& job,

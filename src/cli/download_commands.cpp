@@ -1,4 +1,5 @@
 // patchcensus patches, and patchcensus labels.
+#include "census/result_text.h"
 #include "cli/label_file.h"
 #include "cli/patch_file.h"
 #include "cli/remote.h"
@@ -32,10 +33,10 @@ Result<> save_labels(ApiClient& client, const Options& options) {
 
 // The result says where its map lay, as that may have been replaced or deleted since.
 Result<MapInfo> map_of_job(ApiClient& client, const std::string& id) {
-  TRY_ASSIGN(const Json result,
-             client.ask({.path = job_path(id) + "/result", .takes = std::chrono::seconds(30)}));
+  TRY_ASSIGN(const std::string text, client.fetch_result(id));
+  TRY_ASSIGN(const ResultDocument result, parse_result(text));
   try {
-    const Json& map = result.at("run").at("map");
+    const Json& map = result.json.at("run").at("map");
     return MapInfo{.transform = map.at("transform").get<std::array<double, 6>>(),
                    .crs_wkt = map.at("crs").get<std::string>()};
   } catch (const Json::exception&) {

@@ -48,10 +48,11 @@ Result<ResultDocument> result_of(ApiClient& client, const Json& status) {
   TRY(check_done(status));
   const bool may_be_large =
       status.at("request").contains("region_field") || status.at("request").contains("grid");
+  const std::string id = status.at("id");
   TRY_ASSIGN(const std::string text,
-             client.ask_for_text({.path = job_path(status.at("id")) + "/result",
-                                  .takes = std::chrono::seconds(may_be_large ? 5 : 0),
-                                  .persistence = std::chrono::minutes(1)}));
+             may_be_large ? client.fetch_result(id)
+                          : client.ask_for_text({.path = job_path(id) + "/result",
+                                                 .persistence = std::chrono::minutes(1)}));
   return parse_result(text);
 }
 

@@ -170,7 +170,7 @@ void Driver::conclude(const std::shared_ptr<Drive>& drive,
 void Driver::end_pass(Drive& drive, Outcome outcome, const Effort& effort) {
   drive.outcome.document.update(outcome.document, /*merge_objects=*/true);
   std::ranges::copy(outcome.table, std::back_inserter(drive.outcome.table));
-  drive.outcome.regions = std::move(outcome.regions);
+  drive.outcome.entries = std::move(outcome.entries);
   drive.effort += effort;
   drive.effort.retries += std::exchange(drive.attempts, 0) - 1;
   drive.timeline = drive.root->timeline();

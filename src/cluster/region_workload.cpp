@@ -12,6 +12,13 @@
 namespace patchcensus {
 namespace {
 
+// How many bytes of compressed entries a task may pass on without storing them. At this size the
+// leaves of a large job store nothing, and its leads write one or two parts each.
+constexpr size_t max_inline_answer_bytes = 128 << 10;
+
+// The same for the whole job, whose inline entries go into the result's head.
+constexpr size_t max_inline_head_bytes = 1 << 20;
+
 class RegionCensus final : public Workload {
  public:
   RegionCensus(Job job, RegionSet set, std::string output_folder,
@@ -29,7 +36,7 @@ class RegionCensus final : public Workload {
   Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const override {
     return produce({.progress = [&](uint64_t cells) { watch.cells_done += cells; },
                     .abandoned = [&] { return watch.abandoned.load(); }},
-                   [&](RegionSurveyor& surveyor) -> Result<RegionAnswer> {
+                   [&](RegionSurveyor& surveyor, EntryWriter& /*entries*/) -> Result<RegionAnswer> {
                      TRY_ASSIGN(auto summary,
                                 surveyor.survey(rect, surveyor.parcels_near(rect, set_.parcels())));
                      return RegionAnswer{std::move(summary)};
@@ -38,12 +45,13 @@ class RegionCensus final : public Workload {
 
   Result<Product> combine(const std::vector<Part>& parts,
                           const std::vector<std::string>& answers) const override {
-    return produce({}, [&](RegionSurveyor& surveyor) -> Result<RegionAnswer> {
+    return produce({}, [&](RegionSurveyor& surveyor, EntryWriter& entries) -> Result<RegionAnswer> {
       RegionAnswer all;
       const auto summary_of = [&](size_t i) -> Result<RegionSummary> {
         TRY_ASSIGN(auto one,
                    decode_for(intersect(parts[i].branch.rect, set_.bounds()), answers[i]));
         all.table.insert(all.table.end(), one.table.begin(), one.table.end());
+        TRY(entries.add(std::move(one.entries)));
         return std::move(one.summary);
       };
       TRY_ASSIGN(all.summary,
@@ -55,17 +63,26 @@ class RegionCensus final : public Workload {
 
   Result<Outcome> conclude(const std::string& answer) const override {
     TRY_ASSIGN(auto whole, decode_for(set_.bounds(), answer));
-    const RegionReporter reporter(job_, map_->info(), set_.size());
-    TRY_ASSIGN(auto reports, reports_in_order(std::move(whole.summary), set_, reporter));
+    EntryWriter writer(*store_, output_folder_);
+    TRY(writer.add(std::move(whole.entries)));
+    TRY(RegionSurveyor(*map_, job_, set_, sink_of(writer)).report_empty_regions());
+    TRY_ASSIGN(RegionEntries entries, writer.finish(max_inline_head_bytes));
+    if (!entries.has_each_once(set_.size())) return regions_lost_or_repeated();
     if (!job_.grid) {
       TRY(store_->put(output_folder_ + outlines_name, encode_outlines(set_, map_->info())));
     }
-    return Outcome{reporter.rest(), std::move(whole.table), std::move(reports)};
+    return Outcome{RegionReporter(job_, map_->info(), set_.size()).rest(), std::move(whole.table),
+                   std::move(entries)};
   }
 
  private:
-  Result<Product> produce(RegionHooks hooks,
-                          const std::function<Result<RegionAnswer>(RegionSurveyor&)>& step) const {
+  using Step = std::function<Result<RegionAnswer>(RegionSurveyor&, EntryWriter&)>;
+
+  static EntrySink sink_of(EntryWriter& writer) {
+    return [&](uint32_t region, std::string entry) { return writer.add(region, std::move(entry)); };
+  }
+
+  Result<Product> produce(RegionHooks hooks, const Step& step) const {
     TableWriter table(*store_, output_folder_, job_.table_form(map_->info()));
     if (job_.patches) {
       hooks.patches = [&](const std::string& region, auto patches) {
@@ -75,8 +92,12 @@ class RegionCensus final : public Workload {
         return table.add(batch, region);
       };
     }
-    RegionSurveyor surveyor(*map_, job_, set_, std::move(hooks));
-    TRY_ASSIGN(RegionAnswer answer, step(surveyor));
+    EntryWriter entries(*store_, output_folder_);
+    RegionSurveyor surveyor(*map_, job_, set_, sink_of(entries), std::move(hooks));
+    TRY_ASSIGN(RegionAnswer answer, step(surveyor, entries));
+    const bool is_whole = answer.summary.rect == set_.bounds();
+    TRY_ASSIGN(answer.entries,
+               entries.finish(is_whole ? max_inline_head_bytes : max_inline_answer_bytes));
     TRY(table.finish(answer.table));
     return Product{encode(answer), {.tiles = surveyor.tiles_labeled()}};
   }
@@ -125,11 +146,7 @@ std::string encode(const RegionAnswer& answer) {
     write(out, part.summary);
     write(out, part.totals, part.summary.rect);
   }
-  out.number(answer.summary.finished.size());
-  for (const FinishedRegion& each : answer.summary.finished) {
-    out.number(each.region);
-    out.text(each.report);
-  }
+  write(out, answer.entries);
   write(out, answer.table);
   return out.take();
 }
@@ -140,11 +157,11 @@ Result<RegionAnswer> decode_region_answer(std::string_view bytes, const Rect& re
   RegionAnswer answer{{rect}};
   in.require(read_rect(in) == rect);
   read_open_regions(in, set, map, answer.summary);
-  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-    const auto region = static_cast<uint32_t>(in.number_up_to(set.size() - 1));
-    in.require(!set.box_of(region).empty() && rect.contains(set.box_of(region)));
-    answer.summary.finished.push_back({region, std::string(in.text())});
-  }
+  answer.entries = read_region_entries(in);
+  answer.entries.for_each_entry([&](const EntryInfo& entry) {
+    in.require(entry.region < set.size() && !set.box_of(entry.region).empty() &&
+               rect.contains(set.box_of(entry.region)));
+  });
   answer.table = read_table(in);
   if (in.finished()) return answer;
   return fail(Problem::failed,

@@ -1,5 +1,6 @@
 // A census of regions as tasks, on the same plan as any other census of the map. A task's answer
-// holds the regions that reach beyond its rectangle, and the reports of those finished within it.
+// holds the regions that reach beyond its rectangle, and the index of the entries of those
+// finished within it.
 #pragma once
 
 #include "census/region_surveyor.h"
@@ -10,6 +11,7 @@ namespace patchcensus {
 struct RegionAnswer {
   RegionSummary summary;
   std::vector<TablePart> table;
+  RegionEntries entries;
 };
 
 [[nodiscard]] std::string encode(const RegionAnswer& answer);

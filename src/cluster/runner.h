@@ -11,6 +11,7 @@
 #include "base/json.h"
 #include "base/loop.h"
 #include "base/result.h"
+#include "census/region_entries.h"
 #include "grid/rect.h"
 
 namespace patchcensus {
@@ -62,7 +63,7 @@ struct Outcome {
   // made the map durable and whole in its folder: {"size": [cols, rows], "bytes", "run"}.
   Json document;
   std::vector<TablePart> table;
-  std::vector<std::string> regions;  // As in a ResultDocument.
+  RegionEntries entries;  // With regions, the document lacks these.
 };
 
 // One of the parts that a job was first cut into.

@@ -18,7 +18,7 @@ constexpr Duration ledger_retry_pause = 20ms;
 Result<Manifest> make_durable(Store& store, const JobRecord& job, const std::string& attempt,
                               const Outcome& outcome) {
   const WorkingFor working(job.id);
-  const ResultFile result{to_text(outcome.document, outcome.regions), outcome.table};
+  const ResultFile result{on_one_line(outcome.document), outcome.table, outcome.entries};
   TRY(write_result(store, result_folder(job.id, attempt), result));
   if (job.kind != JobKind::import) return Manifest{};
   return read_promised(store, map_folder(job.id, attempt) + manifest_name, import_again,

@@ -1,4 +1,5 @@
-// The one object that holds a job's result and names the parts of its patch table.
+// The head of a job's result: the one object that names all its parts, and those of its patch
+// table.
 #pragma once
 
 #include <string>
@@ -13,6 +14,9 @@ namespace patchcensus {
 struct ResultFile {
   std::string document;  // JSON, served as it is, so every node gives the same bytes.
   std::vector<TablePart> table;
+
+  // The regions, which the document lacks. Release 0.1 kept them in the document instead.
+  RegionEntries entries;
 };
 
 // These block. `folder` is the attempt's.

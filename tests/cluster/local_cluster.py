@@ -79,6 +79,11 @@ class Cluster:
         nodes = [node for node in self.roster["nodes"] if not names or node["name"] in names]
         return [pid for node in nodes for pid in node["pids"]]
 
+    def peak_memory_bytes(self, name):
+        """The most that the node's own process has had resident."""
+        status = Path(f"/proc/{self.pids(name)[0]}/status").read_text()
+        return 1024 * int(status.split("VmHWM:")[1].split()[0])
+
     def config_file(self, name):
         return self.dir / "config" / f"{name}.json"
 

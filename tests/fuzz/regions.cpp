@@ -5,6 +5,7 @@
 #include "regions/geojson.h"
 #include "regions/mask.h"
 #include "support/drawn_map.h"
+#include "support/memory_store.h"
 
 namespace patchcensus::fuzz {
 namespace {
@@ -72,6 +73,12 @@ const RegionSet& drawn_set() {
 constexpr Rect west_half{0, 0, 3, 3};
 constexpr Rect east_half{3, 0, 3, 3};
 
+RegionSurveyor surveyor_into(EntryWriter& entries) {
+  return {drawn(), {.metrics = {"np"}}, drawn_set(), [&](uint32_t region, std::string entry) {
+            return entries.add(region, std::move(entry));
+          }};
+}
+
 RegionSummary survey_half(RegionSurveyor& surveyor, const Rect& half) {
   return surveyor.survey(half, surveyor.parcels_near(half, drawn_set().parcels())).value();
 }
@@ -80,16 +87,25 @@ RegionSummary survey_half(RegionSurveyor& surveyor, const Rect& half) {
 void run_region_answer(std::string_view input) {
   auto answer = decode_region_answer(input, west_half, drawn_set());
   if (!answer) return;
-  const Job job{.metrics = {"np"}};
-  RegionSurveyor surveyor(drawn(), job, drawn_set(), {});
-  auto whole = surveyor.join(std::move(answer->summary), survey_half(surveyor, east_half));
-  const RegionReporter reporter(job, drawn().info(), drawn_set().size());
-  if (whole) (void)reports_in_order(std::move(*whole), drawn_set(), reporter);
+  MemoryStore store;
+  EntryWriter entries(store, "job/");
+  RegionSurveyor surveyor = surveyor_into(entries);
+  if (!entries.add(std::move(answer->entries))) return;
+  (void)surveyor.join(std::move(answer->summary), survey_half(surveyor, east_half));
+  (void)entries.finish(0).value().has_each_once(drawn_set().size());
 }
 
 Seeds region_answer_seeds() {
-  RegionSurveyor surveyor(drawn(), {.metrics = {"np"}}, drawn_set(), {});
-  return {encode(RegionAnswer{survey_half(surveyor, west_half), {{"job/1.patches", 1, 2}}})};
+  Seeds seeds;
+  for (const size_t max_inline_bytes : {0, 1'000}) {
+    MemoryStore store;
+    EntryWriter entries(store, "job/");
+    RegionSurveyor surveyor = surveyor_into(entries);
+    seeds.push_back(encode(RegionAnswer{survey_half(surveyor, west_half),
+                                        {{"job/1.patches", 1, 2}},
+                                        entries.finish(max_inline_bytes).value()}));
+  }
+  return seeds;
 }
 
 void run_result_text(std::string_view input) {

@@ -1,7 +1,7 @@
 // What a job leaves in the store, and the pictures that an import leaves there.
 #include "base/check.h"
 #include "control/live_parts.h"
-#include "control/result_file.h"
+#include "control/result_pages.h"
 #include "fuzz/target.h"
 #include "packed/overview.h"
 #include "paint/stored.h"
@@ -34,16 +34,34 @@ Seeds patch_part_seeds() {
   return seeds;
 }
 
-void run_result(std::string_view input) {
+// One entry is in a part, and the others are in the head.
+MemoryStore stored_result() {
   MemoryStore store;
-  store.contents["job/result"] = input;
-  (void)read_result(store, "job/");
+  EntryWriter first(store, "job/");
+  EntryWriter rest(store, "job/");
+  CHECK(first.add(1, "{}") && rest.add(first.finish(0).value()) && rest.add(0, "{}") &&
+            rest.add(2, "{}") &&
+            write_result(store, "job/", {"{}", {{"job/1.patches", 1, 2}}, rest.finish(99).value()}),
+        "no result was written");
+  return store;
+}
+
+// The input takes the place of each object that begins with the same tag, of whichever version.
+void run_result(std::string_view input) {
+  static const MemoryStore sound = stored_result();
+  MemoryStore store = sound;
+  for (auto& [key, bytes] : store.contents) {
+    if (input.starts_with(bytes.substr(0, 5))) bytes = input;
+  }
+  auto result = read_result(store, "job/");
+  if (!result) return;
+  const ResultPages pages(std::move(*result), "job/", 16);
+  if (pages.total_bytes() > 1 << 20) return;  // Legal, but too slow to fuzz.
+  for (size_t page = 0; page < pages.size(); ++page) (void)pages.read_page(store, page);
 }
 
 Seeds result_seeds() {
-  MemoryStore store;
-  CHECK(write_result(store, "job/", {"{}", {{"job/1.patches", 1, 2}}}), "no result was written");
-  return contents_of(store);
+  return contents_of(stored_result());
 }
 
 void run_live_parts(std::string_view input) {

@@ -7,7 +7,7 @@
 #include "census/region_job.h"
 #include "census/run.h"
 #include "census/run_regions.h"
-#include "control/result_file.h"
+#include "control/result_pages.h"
 #include "packed/packed_map.h"
 #include "paint/stored.h"
 #include "support/label_cells.h"
@@ -64,8 +64,19 @@ std::multiset<std::string_view> lines_of(const std::string& csv) {
   return {lines.begin(), lines.end()};
 }
 
-Result<> check_regions(Store& store, const ResultFile& result, const Request& request,
-                       const Job& job, const CellSource& map) {
+// Pages of a few entries each.
+Result<std::string> text_of(Store& store, const std::string& folder, const ResultFile& result) {
+  const ResultPages pages(result, folder, 4'096);
+  std::string text;
+  for (size_t page = 0; page < pages.size(); ++page) {
+    TRY_ASSIGN(const std::string more, pages.read_page(store, page));
+    text += more;
+  }
+  return text;
+}
+
+Result<> check_regions(Store& store, const std::string& folder, const ResultFile& result,
+                       const Request& request, const Job& job, const CellSource& map) {
   std::string expected_rows;
   const auto keep = [&](const std::string& region, std::span<const Patch> closed) -> Result<> {
     if (job.patches) append_patch_csv(closed, job.table_form(map.info()), expected_rows, region);
@@ -73,7 +84,8 @@ Result<> check_regions(Store& store, const ResultFile& result, const Request& re
   };
   TRY_ASSIGN(const auto regions, regions_of(request, job, map.info()));
   TRY_ASSIGN(const auto expected, run_regions_by_reference(map, job, regions, {.patches = keep}));
-  TRY(check_document(result.document, Json::parse(to_text(expected.json, expected.regions))));
+  TRY_ASSIGN(const std::string text, text_of(store, folder, result));
+  TRY(check_document(text, Json::parse(to_text(expected.json, expected.regions))));
   std::string rows;
   for (const TablePart& name : result.table) {
     TRY_ASSIGN(const PatchPart part, read_table_part(store, name));
@@ -91,7 +103,7 @@ Result<> check_census(Store& store, const std::string& result_folder, const Requ
   Json fields = request.body;
   fields.erase("raster");
   TRY_ASSIGN(const Job job, job_from_json(fields));
-  if (job.has_regions()) return check_regions(store, result, request, job, map);
+  if (job.has_regions()) return check_regions(store, result_folder, result, request, job, map);
   std::vector<Patch> patches;
   const auto keep = [&](std::span<const Patch> closed) -> Result<> {
     if (job.patches) patches.insert(patches.end(), closed.begin(), closed.end());
