@@ -1,23 +1,20 @@
 #include "api/api_server.h"
 
-#include <utility>  // Boost 1.74's Asio forgets it.
-
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
-
 #include "api/routes.h"
 #include "base/text.h"
+#include "net/sha256.h"
 
 namespace patchcensus {
 namespace {
 
-constexpr size_t threads_per_pool = 8;
+// A list of empty objects grows 30 times when it is parsed, and a few copies are made of it.
+constexpr uint64_t memory_per_json_byte = 128;
 
 // What stands for each {name}, if the path fits the pattern.
 std::optional<std::vector<std::string>> match(std::string_view pattern, std::string_view path) {
+  if (std::ranges::count(pattern, '/') != std::ranges::count(path, '/')) return std::nullopt;
   const auto wanted = split(pattern, '/');
   const auto given = split(path, '/');
-  if (wanted.size() != given.size()) return std::nullopt;
   std::vector<std::string> parts;
   for (size_t i = 0; i < wanted.size(); ++i) {
     if (wanted[i].starts_with('{') && !given[i].empty()) {
@@ -38,74 +35,128 @@ Response no_such_route(const std::string& allowed_methods) {
   return response;
 }
 
-void identify_and_handle(const ApiRoute& route, Call call, const Result<Json>& body) {
-  if (route.access == Access::open) return route.handle(call);
-  const std::string secret = bearer_token(call.exchange->head().authorization);
-  Tokens& tokens = call.control().tokens;
-  const Reply<Caller> go_on = [&route, call = std::move(call),
-                               body](Result<Caller> caller) mutable {
-    if (!caller && caller.error().problem == Problem::denied) {
-      return call.exchange->respond(problem_response(401, caller.error().message));
-    }
-    if (!caller || !body) return call.refuse(caller ? body.error() : caller.error());
-    call.caller = std::move(*caller);
-    call.body = *body;
-    route.handle(call);
-  };
-  if (route.access == Access::picture) return tokens.identify_unhurried(secret, go_on);
-  route.access == Access::submission ? tokens.identify_quickly(secret, go_on)
-                                     : tokens.identify(secret, go_on);
+// Clients without a valid token share one queue for each open path, and one for all refusals. So a
+// flood of them slows down neither users nor, unless it asks for that very path, /healthz. A name
+// that begins with a slash is no user's.
+void answer_anonymously(Services& services, const SharedExchange& exchange, std::string_view path,
+                        std::function<void()> answer) {
+  services.throttle.post(std::string(path),
+                         [exchange, answer = std::move(answer)](const Throttle::Turn& /*turn*/) {
+                           if (!exchange->is_closed()) answer();
+                         });
 }
 
-void hand_to_loop(const ApiRoute& route, const Call& call, const Result<Json>& body) {
-  call.context().loop.after({}, [&route, call, body] { identify_and_handle(route, call, body); });
+void turn_away(Services& services, const SharedExchange& exchange, Response response) {
+  answer_anonymously(services, exchange, "/refused",
+                     [exchange, response = std::move(response)] { exchange->respond(response); });
 }
 
-void follow(const ApiRoute& route, const Call& call) {
-  if (route.access != Access::open && bearer_token(call.exchange->head().authorization).empty()) {
-    return call.exchange->respond(
-        problem_response(401, "Send your token in the header 'Authorization: Bearer TOKEN'."));
+Response refusal_of_token(const Error& error) {
+  return error.problem == Problem::denied ? problem_response(401, error.message)
+                                          : problem_response(error);
+}
+
+// Each identification waits for a poll of the ledger. Those that may come in floods are batched.
+void identify(Control& control, Access access, const std::string& secret,
+              const Reply<Caller>& reply) {
+  if (access == Access::picture || !caller_with(control.context.live(), sha256_of(secret))) {
+    return control.tokens.identify_unhurried(secret, reply);
   }
+  access == Access::submission ? control.tokens.identify_quickly(secret, reply)
+                               : control.tokens.identify(secret, reply);
+}
+
+void parse_and_handle(const ApiRoute& route, Call call, const std::string& text) {
+  if (route.body == Body::json_with_regions && text.find(R"("regions")") != std::string::npos) {
+    call.text = std::make_shared<const std::string>(text);
+  } else {
+    auto body = parse_body(text);
+    if (!body) return call.refuse(body.error());
+    call.body = std::move(*body);
+  }
+  route.handle(call);
+}
+
+// The client chooses when its body arrives, so the token is checked once more after that.
+void handle_with_body(const ApiRoute& route, const Call& call, const std::string& text) {
+  identify(call.control(), route.access, bearer_token(call.exchange->head().authorization),
+           [&route, call, text](const Result<Caller>& caller) {
+             if (!caller) return call.exchange->respond(refusal_of_token(caller.error()));
+             call.run_in_turn([&route, call, text] { parse_and_handle(route, call, text); });
+           });
+}
+
+void handle(const ApiRoute& route, const Call& call) {
   const bool is_large = call.exchange->head().content_bytes > max_json_bytes;
   if (route.body == Body::unread || (route.body == Body::json_with_regions && is_large)) {
-    return hand_to_loop(route, call, Json());
+    return call.run_in_turn([&route, call] { route.handle(call); });
   }
-  call.exchange->read_body(max_json_bytes, [&route, call = call](const std::string& body) mutable {
-    if (route.body == Body::json || body.find(R"("regions")") == std::string::npos) {
-      return hand_to_loop(route, call, parse_body(body));
-    }
-    call.text = std::make_shared<const std::string>(body);
-    hand_to_loop(route, call, Json());
+  call.read_body(max_json_bytes, memory_per_json_byte, [&route, call](const std::string& text) {
+    call.context().loop.after({}, [&route, call, text] { handle_with_body(route, call, text); });
+  });
+}
+
+struct Request {
+  const ApiRoute& route;
+  SharedExchange exchange;
+  Target target;
+  std::vector<std::string> parts;
+
+  [[nodiscard]] Call call_by(const Caller& caller, Services& services) const {
+    return {services, std::make_shared<MeteredExchange>(exchange, services.memory, caller.user),
+            target, parts, caller};
+  }
+};
+
+// Nothing of a body is read before this.
+void admit(Services& services, const Request& request, const Result<Caller>& caller) {
+  if (!caller) return turn_away(services, request.exchange, refusal_of_token(caller.error()));
+  const Call call = request.call_by(*caller, services);
+  call.exchange->count_for(caller->user);
+  const auto reserved = call.reserve(MeteredExchange::base_bytes);
+  reserved ? handle(request.route, call) : call.refuse(reserved.error());
+}
+
+void follow(Services& services, const Request& request) {
+  if (request.route.access == Access::open) {
+    return answer_anonymously(services, request.exchange, request.route.path, [&services, request] {
+      request.route.handle(request.call_by({}, services));
+    });
+  }
+  const std::string secret = bearer_token(request.exchange->head().authorization);
+  if (secret.empty()) {
+    return turn_away(
+        services, request.exchange,
+        problem_response(401, "Send your token in the header 'Authorization: Bearer TOKEN'."));
+  }
+  services.control.context.loop.after({}, [&services, request, secret] {
+    identify(services.control, request.route.access, secret,
+             [&services, request](const Result<Caller>& who) { admit(services, request, who); });
   });
 }
 
 void dispatch(Services& services, const SharedExchange& exchange) {
   const auto target = parse_target(exchange->head().target);
-  if (!target) return exchange->respond(problem_response(target.error()));
+  if (!target) return turn_away(services, exchange, problem_response(target.error()));
   std::string allowed_methods;
   for (const ApiRoute& route : api_routes()) {
     const auto parts = match(route.path, target->path);
     if (!parts) continue;
     if (route.method == exchange->head().method) {
-      return follow(route, {services, exchange, *target, *parts});
+      return follow(services, {route, exchange, *target, *parts});
     }
     allowed_methods += fmt::format("{}{}", allowed_methods.empty() ? "" : ", ", route.method);
   }
-  exchange->respond(no_such_route(allowed_methods));
+  turn_away(services, exchange, no_such_route(allowed_methods));
 }
 
 class ApiServer final : public HttpServer {
  public:
-  explicit ApiServer(Control& control)
-      : services_{control, running_on(quick_), running_on(bulk_)} {}
+  explicit ApiServer(Control& control) : services_{control} {}
 
   ~ApiServer() override {
     http_.reset();
-    services_.gallery.stop();
-    for (boost::asio::thread_pool* pool : {&quick_, &bulk_}) {
-      pool->stop();
-      pool->join();
-    }
+    for (UserPool* pool : {&services_.pictures, &services_.quick, &services_.bulk}) pool->join();
   }
 
   Result<> listen(const HttpSettings& settings) {
@@ -118,12 +169,6 @@ class ApiServer final : public HttpServer {
   [[nodiscard]] uint16_t port() const override { return http_->port(); }
 
  private:
-  static std::function<void(std::function<void()>)> running_on(boost::asio::thread_pool& pool) {
-    return [&pool](std::function<void()> work) { boost::asio::post(pool, std::move(work)); };
-  }
-
-  boost::asio::thread_pool quick_{threads_per_pool};
-  boost::asio::thread_pool bulk_{threads_per_pool};
   Services services_;
   std::unique_ptr<HttpServer> http_;
 };

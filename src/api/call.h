@@ -1,11 +1,14 @@
 // A request that has found its route and shown its token. Routes run on the loop's thread.
+//
+// Whatever a request spends is counted for its user first: memory by a Quota, the loop's thread by
+// a Throttle, other threads by a UserPool, and its socket by the ConnectionTable.
 #pragma once
 
-#include "api/allowance.h"
-#include "api/exchange.h"
 #include "api/gallery.h"
+#include "api/metered_exchange.h"
 #include "api/request_text.h"
 #include "api/responses.h"
+#include "api/user_pool.h"
 #include "control/control.h"
 
 namespace patchcensus {
@@ -13,44 +16,65 @@ namespace patchcensus {
 // Every control node holds every pending job's request in memory.
 inline constexpr uint64_t max_json_bytes = 64 * 1024;
 
-// For all the GeoJSON that a node is taking in at once.
-inline constexpr uint64_t max_geojson_memory_bytes = uint64_t{2} << 30;
-
 // What the routes share.
 struct Services {
   Control& control;
-
-  // Each runs blocking work on threads of its own, apart from the loop's and from each other, so
-  // that a result does not wait behind gigabytes of tables and uploads.
-  std::function<void(std::function<void()>)> run_quick;
-  std::function<void(std::function<void()>)> run_bulk;
-
-  Allowance downloads{32};
-  Allowance upload_bytes{uint64_t{512} << 20};
-  Allowance geojson_memory{max_geojson_memory_bytes};
   Gallery gallery{control.context.store};
+  Quota memory{uint64_t{4} << 30};
+
+  // One user gets half of the calls that a node sends to the ledger at once, and all but one of the
+  // threads that place polygons on a map.
+  Throttle throttle{control.context.loop, 8};
+  Throttle region_throttle{control.context.loop, RegionDesk::offload_threads - 1};
+
+  // Separate pools, so that a user's result does not wait behind the same user's gigabytes of
+  // tables. Pictures get only the time that nothing else wants, so panning cannot slow a job.
+  UserPool quick{{.threads = 32, .threads_per_user = 8}};
+  UserPool bulk{{.threads = 32, .threads_per_user = 8, .niceness = 5}};
+  UserPool pictures{{.threads = 12, .threads_per_user = 4, .niceness = 19}};
 };
 
 struct Call {
   Services& services;
-  SharedExchange exchange;
+  std::shared_ptr<MeteredExchange> exchange;
   Target target;
   std::vector<std::string> parts;  // What stands in the path for each {name}.
   Caller caller;
   Json body;
   std::shared_ptr<const std::string> text;  // A small body that the route is to parse itself.
-  std::shared_ptr<void> share;              // Of an allowance.
 
   [[nodiscard]] Control& control() const { return services.control; }
   [[nodiscard]] Context& context() const { return services.control.context; }
 
   void refuse(const Error& error) const { exchange->respond(problem_response(error)); }
 
+  // Call this before spending more memory than a short answer needs.
+  [[nodiscard]] Result<> reserve(uint64_t bytes) const { return exchange->reserve(bytes); }
+
+  // Reserves `memory_per_byte` for each byte of the body, and reads it. It either refuses the call
+  // or runs `then` on the server's thread.
+  void read_body(uint64_t most_bytes, uint64_t memory_per_byte,
+                 std::function<void(std::string)> then) const;
+
+  // These run work that may block, and end the request's turn on the loop's thread.
+  void run_on(UserPool& pool, std::function<void()> work) const;
+  void run_quick(std::function<void()> work) const { run_on(services.quick, std::move(work)); }
+  void run_bulk(std::function<void()> work) const { run_on(services.bulk, std::move(work)); }
+
+  // Runs `work` on the loop's thread in the user's next turn, unless the connection has closed.
+  void run_in_turn(Throttle& throttle, std::function<void()> work) const;
+  void run_in_turn(std::function<void()> work) const {
+    run_in_turn(services.throttle, std::move(work));
+  }
+
   // A Reply that answers with the error, or with what `present` makes of the value.
   template <class Present>
   [[nodiscard]] auto replying(Present present) const {
-    return [exchange = exchange, present](const auto& result) {
-      exchange->respond(result ? *result.map(present) : problem_response(result.error()));
+    return [&throttle = services.throttle, user = caller.user, exchange = exchange,
+            present](const auto& result) {
+      throttle.charge(user, [&] {
+        exchange->respond(result ? *result.map(present) : problem_response(result.error()));
+      });
     };
   }
 };

@@ -77,7 +77,9 @@ Result<HttpResponse> ApiClient::persist(const Question& question, const Try& try
       return response;
     }
     const Error error = response ? error_in(*response) : response.error();
-    if (error.problem != Problem::unavailable) return fail(error);
+    // A GET gets a 429 only for this user's share of one node, so another node may have room.
+    const bool lacks_room = error.problem == Problem::overloaded && question.method == "GET";
+    if (error.problem != Problem::unavailable && !lacks_room) return fail(error);
     if (response) refusal = error;
     if (tries % servers != 0) continue;
     if (Clock::now() >= give_up) return fail(refusal.value_or(error));

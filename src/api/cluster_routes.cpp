@@ -47,7 +47,7 @@ void get_readiness(const Call& call) {
 }
 
 void get_openapi(const Call& call) {
-  call.exchange->respond({200, {{"Content-Type", "application/json"}}, std::string(openapi_text)});
+  call.exchange->respond({200, {{"Content-Type", "application/json"}}, "", openapi_text});
 }
 
 }  // namespace patchcensus

@@ -5,10 +5,9 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/context.hpp>
-#include <list>
 #include <optional>
 
-#include "api/allowance.h"
+#include "api/connection_table.h"
 #include "api/http_server.h"
 #include "api/relayed_exchange.h"
 
@@ -17,13 +16,9 @@ namespace patchcensus {
 struct Site {
   HttpSettings settings;
   HttpServer::Handler handler;
+  ConnectionTable connections;
   std::optional<boost::asio::ssl::context> tls;
   std::shared_ptr<Doorway> doorway;
-  Allowance unsent_bytes{settings.max_unsent_bytes};
-
-  // Between them they own every connection. The idle ones owe us bytes, the longest silent first.
-  std::list<std::shared_ptr<Connection>> idle;
-  std::list<std::shared_ptr<Connection>> busy;
 };
 
 void serve_connection(Site& site, boost::asio::ip::tcp::socket socket);

@@ -16,13 +16,15 @@ struct RequestHead {
   std::string target;  // The path and the query, as sent.
   std::string authorization;
   std::optional<std::string> idempotency_key;
-  std::optional<uint64_t> content_bytes;
+  std::optional<uint64_t> content_bytes;  // Unknown if the body comes in chunks.
 };
 
 struct Response {
   int status = 200;
   std::map<std::string, std::string> headers;
   std::string body;
+  std::string_view static_body;  // In place of `body`, for bytes that the program itself holds.
+  std::shared_ptr<void> held_until_sent;
 };
 
 // Every method may be called from any thread, and the callbacks run on the server's. The
@@ -32,6 +34,12 @@ class Exchange {
   virtual ~Exchange() = default;
 
   [[nodiscard]] virtual const RequestHead& head() const = 0;
+
+  // True once the connection has been closed, so that working on the request is pointless.
+  [[nodiscard]] virtual bool is_closed() const = 0;
+
+  // Says whose connection this is; see connection_table.h.
+  virtual void count_for(const std::string& user) = 0;
 
   // A longer body is answered with 413, a broken one with 400, and `then` is not called.
   virtual void read_body(uint64_t most_bytes, std::function<void(std::string)> then) = 0;

@@ -1,6 +1,7 @@
 #include "api/http_server.h"
 
 #include <fcntl.h>
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 #include <thread>
 
@@ -15,6 +16,10 @@ namespace {
 
 namespace asio = boost::asio;
 using asio::ip::tcp;
+
+// Without a limit, the kernel holds up to 4 MB for each client that does not read its answer. This
+// limits only the bytes that have not been sent, so it does not slow down a long or fast link.
+constexpr int max_unsent_bytes = 64 * 1024;
 
 size_t affordable_connections(size_t wanted) {
   rlimit files{};
@@ -33,8 +38,8 @@ asio::ssl::context tls_context(const HttpSettings& settings) {
 class Listener final : public HttpServer {
  public:
   Listener(const HttpSettings& settings, Handler handler)
-      : site_{settings, std::move(handler)},
-        max_connections_(affordable_connections(settings.max_connections)) {
+      : site_{settings, std::move(handler),
+              ConnectionTable(affordable_connections(settings.max_connections))} {
     if (!settings.certificate.empty()) site_.tls = tls_context(settings);
     site_.doorway = std::make_shared<Doorway>(
         [this](std::function<void()> call) { asio::post(io_, std::move(call)); });
@@ -72,13 +77,10 @@ class Listener final : public HttpServer {
     });
   }
 
-  // Connections that say nothing make room, so a stranger cannot fill the house with them.
   void admit(tcp::socket socket) {
-    if (site_.idle.size() + site_.busy.size() >= max_connections_) {
-      if (site_.idle.empty()) return;
-      std::shared_ptr(site_.idle.front())->close();
-    }
     fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+    setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &max_unsent_bytes,
+               sizeof max_unsent_bytes);
     boost::system::error_code ignored;
     socket.set_option(tcp::no_delay(true), ignored);
     serve_connection(site_, std::move(socket));
@@ -86,7 +88,6 @@ class Listener final : public HttpServer {
 
   asio::io_context io_{1};
   Site site_;
-  size_t max_connections_;
   tcp::acceptor acceptor_{io_};
   asio::steady_timer pause_{io_};
   uint16_t port_ = 0;

@@ -22,9 +22,6 @@ struct HttpSettings {
   // Never more than half of the files that the process may open.
   size_t max_connections = 16'384;
 
-  // Of the long answers that clients have not taken yet. A GET that would add to it gets a 503.
-  uint64_t max_unsent_bytes = uint64_t{2} << 30;
-
   // For a request's head to arrive, and for each further piece of a body to move either way.
   std::chrono::milliseconds idle_timeout{30'000};
 };

@@ -7,18 +7,24 @@
 namespace patchcensus {
 namespace {
 
-// A download remembers where each tile lies, and takes one more share for each so many of them.
-constexpr uint64_t tiles_per_share = 1 << 19;
+// A download remembers where each tile lies, and holds one piece at a time: as stored, and decoded.
+uint64_t memory_to_send(const LabelIndex& index) {
+  constexpr uint64_t bytes_per_tile = 64;
+  uint64_t largest_bytes = 0;
+  for (const PieceName& piece : index.pieces) {
+    largest_bytes = std::max(largest_bytes, piece.data_bytes);
+  }
+  return bytes_per_tile * index.layout.tile_count() + 2 * largest_bytes;
+}
 
 // One step at a time runs, so it needs no lock.
 class LabelStream : public std::enable_shared_from_this<LabelStream> {
  public:
-  LabelStream(Call call, StoredLabels stored, LabelIndex index, std::shared_ptr<void> share)
+  LabelStream(Call call, StoredLabels stored, LabelIndex index)
       : call_(std::move(call)),
         stored_(std::move(stored)),
         index_(std::move(index)),
-        assembly_(index_.layout, index_.geo_tags),
-        share_(std::move(share)) {}
+        assembly_(index_.layout, index_.geo_tags) {}
 
   void begin() {
     const uint64_t data_bytes = index_.data_bytes();
@@ -36,9 +42,7 @@ class LabelStream : public std::enable_shared_from_this<LabelStream> {
 
  private:
   std::function<void()> then_send_more() {
-    return [self = shared_from_this()] {
-      self->call_.services.run_bulk([self] { self->send_more(); });
-    };
+    return [self = shared_from_this()] { self->call_.run_bulk([self] { self->send_more(); }); };
   }
 
   void send_more() {
@@ -60,7 +64,6 @@ class LabelStream : public std::enable_shared_from_this<LabelStream> {
   const StoredLabels stored_;
   const LabelIndex index_;
   TiffAssembly assembly_;
-  const std::shared_ptr<void> share_;
   size_t sent_ = 0;
 };
 
@@ -71,14 +74,10 @@ void stream_labels(const Call& call, const std::string& folder,
   StoredLabels stored(call.context().store, folder);
   auto index = stored.index();
   if (!index) return refuse(index.error());
-  auto share = call.services.downloads.take(1 + index->layout.tile_count() / tiles_per_share);
-  if (!share) {
-    return call.refuse(
-        {Problem::unavailable, "This node is sending as much as it can; try again shortly."});
-  }
-  const auto stream =
-      std::make_shared<LabelStream>(call, std::move(stored), std::move(*index), std::move(share));
-  call.services.run_bulk([call, stream, refuse] {
+  const auto reserved = call.reserve(memory_to_send(*index));
+  if (!reserved) return call.refuse(reserved.error());
+  const auto stream = std::make_shared<LabelStream>(call, std::move(stored), std::move(*index));
+  call.run_bulk([call, stream, refuse] {
     if (!call.target.query.contains("check")) return stream->begin();
     const auto checked = stream->check();
     checked ? call.exchange->respond({204}) : refuse(checked.error());

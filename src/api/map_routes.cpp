@@ -14,29 +14,15 @@ Response no_content() {
   return {204};
 }
 
-// Its memory is held until the returned share is dropped.
-Result<std::shared_ptr<void>> admit_object(const Call& call) {
-  TRY(find_upload(call.context().live(), call.caller, call.parts[0]));
-  TRY(check_name("file", call.parts[1]));
-  const uint64_t bytes = call.exchange->head().content_bytes.value_or(max_object_bytes);
-  if (auto share = call.services.upload_bytes.take(std::min(bytes, max_object_bytes))) return share;
-  return fail(Problem::unavailable, "This node is taking as many uploads as it can; try again.");
-}
-
-struct UploadedFile {
-  std::string bytes;
-  std::shared_ptr<void> share;
-};
-
-void charge_and_store(const Call& call, const std::shared_ptr<const UploadedFile>& file) {
+void charge_and_store(const Call& call, const std::shared_ptr<const std::string>& file) {
   const auto store = [call, file](const Result<>& charged) {
     if (!charged) return call.refuse(charged.error());
-    call.services.run_bulk([call, file] {
+    call.run_bulk([call, file] {
       const std::string key = upload_folder(call.parts[0]) + call.parts[1];
-      call.replying(no_content)(call.context().store.put(key, file->bytes));
+      call.replying(no_content)(call.context().store.put(key, *file));
     });
   };
-  call.control().upload_quota.charge(call.caller, call.parts[0], file->bytes.size(), store);
+  call.control().upload_quota.charge(call.caller, call.parts[0], file->size(), store);
 }
 
 }  // namespace
@@ -68,10 +54,13 @@ void open_upload(const Call& call) {
 }
 
 void put_upload_object(const Call& call) {
-  const auto share = admit_object(call);
-  if (!share) return call.refuse(share.error());
-  call.exchange->read_body(max_object_bytes, [call, share = *share](std::string bytes) {
-    const auto file = std::make_shared<const UploadedFile>(UploadedFile{std::move(bytes), share});
+  const auto allowed =
+      find_upload(call.context().live(), call.caller, call.parts[0]).and_then([&](const auto&) {
+        return check_name("file", call.parts[1]);
+      });
+  if (!allowed) return call.refuse(allowed.error());
+  call.read_body(max_object_bytes, 1, [call](std::string bytes) {
+    const auto file = std::make_shared<const std::string>(std::move(bytes));
     call.context().loop.after({}, [call, file] { charge_and_store(call, file); });
   });
 }

@@ -32,7 +32,8 @@ std::optional<Response> page_file(const std::string& path) {
                   {{"Content-Type", type_of(path)},
                    {"Content-Security-Policy", content_security_policy},
                    {"Referrer-Policy", "no-referrer"}},
-                  std::string(file->second)};
+                  "",
+                  file->second};
 }
 
 }  // namespace
@@ -52,7 +53,8 @@ void get_page_asset(const Call& call) {
 }
 
 void list_metrics(const Call& call) {
-  call.exchange->respond(json_response({{"metrics", describe_metrics()}}));
+  static const Response catalogue = json_response({{"metrics", describe_metrics()}});
+  call.exchange->respond({200, catalogue.headers, "", catalogue.body});
 }
 
 }  // namespace patchcensus

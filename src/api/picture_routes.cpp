@@ -64,14 +64,18 @@ int number_in(const std::string& text) {
 }
 
 // The path names the version, so that what a browser has kept is never another map's.
-void paint(const Call& call, Gallery::Painter painter) {
+void paint(const Call& call, const std::function<Result<Response>(const MapPictures&)>& painter) {
   const auto map = find_map(call.context().live(), call.parts[0]);
   if (!map) return call.refuse(map.error());
   if (map->record.version != call.parts[1]) {
     return call.exchange->respond(problem_response(
         410, fmt::format("The map {} has been replaced; open it again.", map->record.name)));
   }
-  call.services.gallery.answer(call.exchange, map->record.folder, std::move(painter));
+  call.run_on(call.services.pictures, [call, folder = map->record.folder, painter] {
+    auto response = call.services.gallery.open(folder).and_then(
+        [&](const auto& pictures) { return painter(*pictures); });
+    response ? call.exchange->respond(std::move(*response)) : call.refuse(response.error());
+  });
 }
 
 }  // namespace

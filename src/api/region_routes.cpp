@@ -53,13 +53,12 @@ void put_region_set(const Call& call) {
     const auto text = std::make_shared<const std::string>(body);
     const auto store_in = [held, set, text](const Result<std::string>& upload) {
       if (!upload) return held.refuse(upload.error());
-      held.services.run_bulk([=] {
+      held.run_bulk([=] {
         const auto written = write_region_set(held.context().store, *upload, *text);
         enter_set(held, *upload, written ? set : fail(written.error()));
       });
     };
-    held.context().loop.after({},
-                              [=] { begin_brief_upload(held.context(), held.caller, store_in); });
+    held.run_in_turn([=] { begin_brief_upload(held.context(), held.caller, store_in); });
   });
 }
 
@@ -74,10 +73,13 @@ void list_region_sets(const Call& call) {
 void get_region_set(const Call& call) {
   const auto set = find_region_set(call.context().live(), call.parts.front());
   if (!set) return call.refuse(set.error());
-  call.services.run_bulk([call, set] {
-    call.replying([](const std::string& text) {
-      return Response{200, {{"Content-Type", "application/geo+json"}}, text};
-    })(read_region_set(call.context().store, set->record));
+  // For the stored object, and for the text that is copied out of it.
+  const auto reserved = call.reserve(2 * set->record.size_bytes);
+  if (!reserved) return call.refuse(reserved.error());
+  call.run_bulk([call, set] {
+    auto text = read_region_set(call.context().store, set->record);
+    if (!text) return call.refuse(text.error());
+    call.exchange->respond({200, {{"Content-Type", "application/geo+json"}}, std::move(*text)});
   });
 }
 

@@ -21,7 +21,9 @@ class RelayedExchange final : public Exchange {
   }
 
   [[nodiscard]] const RequestHead& head() const override { return head_; }
+  [[nodiscard]] bool is_closed() const override { return connection_.expired(); }
 
+  void count_for(const std::string& user) override { relay(&Connection::count_for, user); }
   void read_body(uint64_t most_bytes, std::function<void(std::string)> then) override {
     relay(&Connection::read_body, most_bytes, std::move(then));
   }

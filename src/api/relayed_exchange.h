@@ -17,6 +17,7 @@ class Connection {
  public:
   virtual ~Connection() = default;
 
+  virtual void count_for(const std::string& user) = 0;
   virtual void read_body(uint64_t most_bytes, std::function<void(std::string)> then) = 0;
   virtual void respond(Response response) = 0;
   virtual void begin_stream(Response response, std::function<void()> then) = 0;
@@ -28,7 +29,7 @@ class Connection {
   virtual void close() = 0;
 };
 
-// The way to the server's thread. Once shut, it drops what it is given.
+// The way to another thread. Once shut, it drops what it is given.
 class Doorway {
  public:
   using Post = std::function<void(std::function<void()>)>;

@@ -13,6 +13,22 @@ constexpr size_t max_target_bytes = 2'048;
 constexpr int max_depth = 16;
 constexpr int max_keys = 2'048;
 
+// Counts levels and keys as the parser meets them, and builds nothing.
+class SizeCheck final : public nlohmann::detail::json_sax_acceptor<Json> {
+ public:
+  [[nodiscard]] bool is_too_large() const { return depth_ > max_depth || keys_ > max_keys; }
+
+  bool key(std::string& /*name*/) { return ++keys_ <= max_keys; }
+  bool start_object(size_t /*size*/) { return ++depth_ <= max_depth; }
+  bool start_array(size_t /*size*/) { return ++depth_ <= max_depth; }
+  bool end_object() { return --depth_ >= 0; }
+  bool end_array() { return --depth_ >= 0; }
+
+ private:
+  int depth_ = 0;
+  int keys_ = 0;
+};
+
 Result<std::string> percent_decode(std::string_view text) {
   std::string decoded;
   for (size_t i = 0; i < text.size(); ++i) {
@@ -60,18 +76,15 @@ Result<Target> parse_target(std::string_view target) {
 }
 
 Result<Json> parse_body(std::string_view body) {
-  int keys = 0;
-  bool too_much = false;
-  const auto watch = [&](int depth, Json::parse_event_t event, Json& /*value*/) {
-    keys += event == Json::parse_event_t::key ? 1 : 0;
-    too_much = too_much || depth > max_depth || keys > max_keys;
-    return !too_much;
-  };
-  Json parsed = Json::parse(body, watch, false);
-  if (too_much) {
+  // Json::parse can take a callback for such checks, but it then searches a list whenever one of
+  // its objects ends. That took 0.11 s for 64 KB of [{},{},...].
+  SizeCheck check;
+  Json::sax_parse(body, &check);
+  if (check.is_too_large()) {
     return fail(Problem::bad_input, "The body may have {} levels and {} keys at most.", max_depth,
                 max_keys);
   }
+  Json parsed = Json::parse(body, nullptr, false);
   if (!parsed.is_object()) return fail(Problem::bad_input, "The body must be a JSON object.");
   return parsed;
 }

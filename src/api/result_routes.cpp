@@ -40,7 +40,7 @@ void explain_unreadable(const Call& call, const Error& error) {
 void with_result(const Call& call, const std::function<void(const JobRecord&, ResultFile)>& use) {
   call.control().jobs.status(call.parts.front(), [call, use](const Result<JobStatus>& status) {
     if (auto lack = lack_of_result(status)) return call.exchange->respond(std::move(*lack));
-    call.services.run_quick([call, use, job = status->job] {
+    call.run_quick([call, use, job = status->job] {
       auto result = read_result(call.context().store, result_folder(job.id, job.attempt));
       result ? use(job, std::move(*result)) : explain_unreadable(call, result.error());
     });
@@ -81,7 +81,7 @@ void get_job_regions(const Call& call) {
     if (job.regions_key.empty()) {
       return call.refuse({Problem::not_found, "That job had no polygons; submit it with some."});
     }
-    call.services.run_bulk([call, key = result_folder(job.id, job.attempt) + outlines_name] {
+    call.run_bulk([call, key = result_folder(job.id, job.attempt) + outlines_name] {
       auto geojson = read_promised(call.context().store, key, submit_again, outlines_as_geojson);
       if (!geojson) return explain_unreadable(call, geojson.error());
       call.exchange->respond(

@@ -12,6 +12,7 @@ namespace {
 // A part is fetched once for each page that it has entries on, so small pages would multiply reads.
 constexpr uint64_t page_bytes = 16 << 20;
 constexpr size_t parts_at_once = 8;
+constexpr uint64_t index_bytes_per_region = 32;
 
 class ResultStream : public std::enable_shared_from_this<ResultStream> {
  public:
@@ -88,7 +89,7 @@ class ResultStream : public std::enable_shared_from_this<ResultStream> {
 
   // A short result must not wait behind long downloads.
   void run(std::function<void()> work) const {
-    (pages_.size() == 1 ? call_.services.run_quick : call_.services.run_bulk)(std::move(work));
+    call_.run_on(pages_.size() == 1 ? call_.services.quick : call_.services.bulk, std::move(work));
   }
 
   const Call call_;
@@ -110,16 +111,12 @@ class ResultStream : public std::enable_shared_from_this<ResultStream> {
 
 void stream_result(const Call& call, ResultFile result, const std::string& folder,
                    const std::function<void(const Error&)>& refuse) {
+  const uint64_t index_bytes =
+      index_bytes_per_region * result.entries.count() + result.entries.inline_bytes.size();
   ResultPages pages(std::move(result), folder, page_bytes);
-  Call holding = call;
-  if (pages.total_bytes() > page_bytes) {
-    holding.share = call.services.downloads.take(1);
-    if (!holding.share) {
-      return call.refuse(
-          {Problem::unavailable, "This node is sending as much as it can; try again shortly."});
-    }
-  }
-  std::make_shared<ResultStream>(holding, std::move(pages), refuse)->load_page();
+  const auto reserved = call.reserve(std::min(pages.total_bytes(), 2 * page_bytes) + index_bytes);
+  if (!reserved) return call.refuse(reserved.error());
+  std::make_shared<ResultStream>(call, std::move(pages), refuse)->load_page();
 }
 
 }  // namespace patchcensus

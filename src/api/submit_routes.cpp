@@ -36,7 +36,8 @@ void submit(const Call& call, bool is_import, const SharedGeoJson& geojson = nul
     call.refuse(status.error());
   };
   if (!is_import && (geojson || !call.body.value("regions", Json()).is_null())) {
-    return call.control().region_desk.submit(submission, geojson, reply);
+    return call.run_in_turn(call.services.region_throttle,
+                            [=] { call.control().region_desk.submit(submission, geojson, reply); });
   }
   call.control().admission.submit(submission, reply);
 }
@@ -60,8 +61,7 @@ void parse_and_submit(Call call, const std::string& text) {
   call.body = *request;
   const bool may_repeat = geojson && call.exchange->head().idempotency_key;
   const std::string hash = may_repeat ? sha256_of(geojson->dump()) : "";
-  call.context().loop.after(
-      {}, [call, geojson, hash] { submit(call, /*is_import=*/false, geojson, hash); });
+  call.run_in_turn([call, geojson, hash] { submit(call, /*is_import=*/false, geojson, hash); });
 }
 
 }  // namespace

@@ -20,6 +20,16 @@ void echo(const SharedExchange& exchange) {
   });
 }
 
+void greet_user(const SharedExchange& exchange) {
+  exchange->count_for(exchange->head().authorization);
+  exchange->respond({200, {}, "<" + exchange->head().authorization + ".>"});
+}
+
+std::string ask_as(const std::string& user, LoopbackSocket& client) {
+  client.write("GET / HTTP/1.1\r\nAuthorization: " + user + "\r\n\r\n");
+  return client.read_through(".>");
+}
+
 class HttpServerTest : public testing::Test {
  protected:
   void serve(const HttpServer::Handler& handler) {
@@ -98,22 +108,48 @@ TEST_F(HttpServerTest, ARequestThatStandsStillIsCutOff) {
   EXPECT_EQ(answer_to("POST / HTTP/1.1\r\nContent-Length: 3\r\n\r\nx"), "");
 }
 
-TEST_F(HttpServerTest, LongAnswersThatNobodyReadsCannotFillTheMemory) {
-  settings.max_unsent_bytes = 100 << 20;
-  serve([](const SharedExchange& exchange) {
-    exchange->respond(
-        {200, {}, std::string(exchange->head().target == "/long" ? 64 << 20 : 9, 'x')});
+TEST_F(HttpServerTest, AnonymousConnectionsCannotPushOutAUsers) {
+  settings.max_connections = 8;
+  serve(greet_user);
+  LoopbackSocket ann;
+  ann.connect(server->port());
+  ASSERT_THAT(ask_as("ann", ann), EndsWith("<ann.>"));
+  std::array<LoopbackSocket, 20> silent;
+  for (LoopbackSocket& client : silent) ASSERT_TRUE(client.connect(server->port()));
+  ASSERT_EQ(post("").value().status, 200);
+  EXPECT_THAT(ask_as("ann", ann), EndsWith("<ann.>"));
+}
+
+TEST_F(HttpServerTest, TheUserWithTheMostConnectionsLosesOneToANewcomer) {
+  settings.max_connections = 8;
+  serve(greet_user);
+  LoopbackSocket ann;
+  ann.connect(server->port());
+  ASSERT_THAT(ask_as("ann", ann), EndsWith("<ann.>"));
+  std::array<LoopbackSocket, 20> eves;
+  for (LoopbackSocket& eve : eves) {
+    eve.connect(server->port());
+    ASSERT_THAT(ask_as("eve", eve), EndsWith("<eve.>"));
+  }
+  EXPECT_THAT(ask_as("ann", ann), EndsWith("<ann.>"));
+  EXPECT_EQ(ask_as("eve", eves.front()), "");
+}
+
+TEST_F(HttpServerTest, AnAnswerHoldsItsShareUntilItIsReadOrItsClientHasGone) {
+  std::promise<void> dropped;
+  auto is_dropped = dropped.get_future();
+  serve([&](const SharedExchange& exchange) {
+    const std::shared_ptr<void> share(&dropped, [](auto* promise) { promise->set_value(); });
+    exchange->respond({.body = std::string(64 << 20, 'x'), .held_until_sent = share});
   });
-  const std::string ask_for_long = "GET /long HTTP/1.1\r\n\r\n";
   {
     LoopbackSocket stalled;
     stalled.connect(server->port());
-    stalled.write(ask_for_long);
+    stalled.write("GET / HTTP/1.1\r\n\r\n");
     ASSERT_THAT(stalled.read_through("\r\n"), StartsWith("HTTP/1.1 200"));
-    EXPECT_THAT(answer_to(ask_for_long), StartsWith("HTTP/1.1 503"));
-    EXPECT_THAT(answer_to("GET /short HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+    EXPECT_EQ(is_dropped.wait_for(50ms), std::future_status::timeout);
   }
-  while (!answer_to(ask_for_long).starts_with("HTTP/1.1 200")) continue;  // The room comes back.
+  is_dropped.wait();
 }
 
 TEST_F(HttpServerTest, AnExchangeMayOutliveItsServer) {

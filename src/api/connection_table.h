@@ -1,0 +1,47 @@
+// Owns the server's connections, and counts them by user. Only the server's thread may use it.
+//
+// A connection counts for the user of its last valid token. Until then it is anonymous, and all
+// anonymous connections count as one user's, whatever their addresses: behind a proxy every client
+// has the same address, and elsewhere one client can have many.
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "api/relayed_exchange.h"
+
+namespace patchcensus {
+
+class ConnectionTable {
+  using Group = std::list<std::shared_ptr<Connection>>;  // The one silent for longest is first.
+
+ public:
+  struct Place {
+    Group* group = nullptr;  // Null once the connection has been removed.
+    Group::iterator position;
+  };
+
+  // Anonymous connections get a quarter of `max_connections`.
+  explicit ConnectionTable(size_t max_connections) : max_connections_(max_connections) {}
+
+  // A new connection is never turned away. If there is no room for it, this closes another: an
+  // anonymous one if those are at their limit, or else one of the user who has the most.
+  [[nodiscard]] Place add(std::shared_ptr<Connection> connection);
+
+  void remove(Place& place);
+  void assign(Place& place, const std::string& user) { move_to_end(groups_[user], place); }
+  static void note_activity(Place& place) { move_to_end(*place.group, place); }
+
+ private:
+  static void move_to_end(Group& group, Place& place);
+  void make_room();
+
+  size_t max_connections_;
+  size_t connections_ = 0;
+  std::map<std::string, Group> groups_;  // By user.
+  Group& anonymous_ = groups_[""];
+};
+
+}  // namespace patchcensus

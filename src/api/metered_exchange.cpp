@@ -1,0 +1,58 @@
+#include "api/metered_exchange.h"
+
+#include "api/responses.h"
+
+namespace patchcensus {
+
+Result<> MeteredExchange::reserve(uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  if (reserved_bytes_ + bytes > memory_.most_per_user()) {
+    return fail(Problem::bad_input,
+                "This request needs {} MiB of a node's memory, and may have {}; ask for less.",
+                (reserved_bytes_ + bytes) >> 20, memory_.most_per_user() >> 20);
+  }
+  auto share = memory_.take(user_, bytes);
+  if (!share) {
+    return fail(Problem::overloaded,
+                "Your requests would hold more than your share of this node's memory; let your "
+                "other uploads, downloads and waits end, then try again.");
+  }
+  reserved_bytes_ += bytes;
+  shares_->push_back(std::move(share));
+  return {};
+}
+
+void MeteredExchange::hold_turn(Throttle::Turn turn) {
+  const std::lock_guard lock(mutex_);
+  turn_.swap(turn);
+}
+
+void MeteredExchange::read_body(uint64_t most_bytes, std::function<void(std::string)> then) {
+  end_turn();
+  inner_->read_body(most_bytes, std::move(then));
+}
+
+void MeteredExchange::respond(Response response) {
+  end_turn();
+  std::unique_lock lock(mutex_);
+  const uint64_t covered_bytes = std::max(base_bytes, reserved_bytes_);
+  lock.unlock();
+  if (head().method == "GET" && response.body.size() > covered_bytes) {
+    const auto reserved = reserve(response.body.size() - covered_bytes);
+    if (!reserved) response = problem_response(reserved.error());
+  }
+  response.held_until_sent = shares_;
+  inner_->respond(std::move(response));
+}
+
+void MeteredExchange::begin_stream(Response response, std::function<void()> then) {
+  end_turn();
+  response.held_until_sent = shares_;
+  inner_->begin_stream(std::move(response), std::move(then));
+}
+
+void MeteredExchange::send_chunk(std::string bytes, std::function<void()> then) {
+  inner_->send_chunk(std::move(bytes), std::move(then));
+}
+
+}  // namespace patchcensus
