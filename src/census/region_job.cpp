@@ -26,12 +26,14 @@ Result<> check_result_size(const Job& job, size_t regions) {
 }
 
 Result<int64_t> cells_along(double metres, const CellSize& cell) {
-  if (!cell.known || cell.width_m != cell.height_m) {
+  // Cell sizes are often computed from a map's corners, and then differ in their last digits.
+  constexpr double tolerance = 1e-6;
+  if (!cell.known || std::abs(cell.width_m - cell.height_m) > tolerance * cell.width_m) {
     return fail(Problem::bad_input,
                 "This map's cells are not squares of one size in metres; give --grid in cells.");
   }
   const double cells = metres / cell.width_m;
-  if (cells < max_side_cells && std::abs(cells - std::round(cells)) < 1e-6 * cells) {
+  if (cells < max_side_cells && std::abs(cells - std::round(cells)) < tolerance * cells) {
     return std::llround(cells);
   }
   return fail(Problem::bad_input,

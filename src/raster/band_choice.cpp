@@ -1,6 +1,8 @@
 #include "raster/band_choice.h"
 
-#include <cmath>
+#include <cpl_string.h>
+
+#include "raster/advice.h"
 
 namespace patchcensus {
 namespace {
@@ -13,16 +15,25 @@ GDALRasterBandH alpha_of(GDALDatasetH dataset) {
   return GDAL(GDALGetRasterColorInterpretation)(last) == GCI_AlphaBand ? last : nullptr;
 }
 
+// A netCDF or HDF file with several variables has no bands, and lists the variables as subdatasets.
+Error no_bands(GDALDatasetH dataset, const std::string& file_name) {
+  const char* first =
+      GDAL(CSLFetchNameValue)(GDAL(GDALGetMetadata)(dataset, "SUBDATASETS"), "SUBDATASET_1_NAME");
+  if (first == nullptr) {
+    return {Problem::bad_input, fmt::format("{} holds no raster band; check the path.", file_name)};
+  }
+  return {Problem::bad_input,
+          fmt::format("{} has no band of its own; name one of its subdatasets, such as {}. To list "
+                      "them all, run: gdalinfo {}",
+                      file_name, shell_word(text_of(first)), shell_word(file_name))};
+}
+
 }  // namespace
 
 Result<GDALRasterBandH> choose_band(GDALDatasetH dataset, std::optional<int> asked,
                                     const std::string& file_name) {
   const int count = GDAL(GDALGetRasterCount)(dataset);
-  if (count == 0) {
-    return fail(Problem::bad_input,
-                "{} has no band of its own; name one of the subdatasets that gdalinfo lists.",
-                file_name);
-  }
+  if (count == 0) return fail(no_bands(dataset, file_name));
   if (!asked && count > (alpha_of(dataset) == nullptr ? 1 : 2)) {
     return fail(Problem::bad_input,
                 "{} has {} bands; choose the one that holds the classes with --band.", file_name,
@@ -35,10 +46,10 @@ Result<GDALRasterBandH> choose_band(GDALDatasetH dataset, std::optional<int> ask
   }
   GDALRasterBandH band = GDAL(GDALGetRasterBand)(dataset, number);
   const GDALDataType type = GDAL(GDALGetRasterDataType)(band);
-  if (GDAL(GDALDataTypeIsInteger)(type) == 0 || GDAL(GDALDataTypeIsComplex)(type) != 0) {
+  if (GDAL(GDALDataTypeIsComplex)(type) != 0) {
     return fail(Problem::bad_input,
-                "{} holds {} cells, but classes are integers; if its values are whole numbers, "
-                "convert it with: gdal_translate -ot Int16",
+                "{} holds complex numbers ({}), but classes are whole numbers; check that it is a "
+                "classified map.",
                 file_name, GDAL(GDALGetDataTypeName)(type));
   }
   return band;
@@ -52,18 +63,16 @@ GDALRasterBandH mask_of(GDALRasterBandH band) {
   return alpha == band ? nullptr : alpha;
 }
 
-std::optional<int64_t> nodata_of(GDALRasterBandH band) {
+std::optional<double> nodata_of(GDALRasterBandH band) {
   int present = 0;
-  int64_t value = 0;
+  double value = 0;
   const GDALDataType type = GDAL(GDALGetRasterDataType)(band);
   if (type == GDT_Int64) {
-    value = GDAL(GDALGetRasterNoDataValueAsInt64)(band, &present);
+    value = static_cast<double>(GDAL(GDALGetRasterNoDataValueAsInt64)(band, &present));
   } else if (type == GDT_UInt64) {
-    value = static_cast<int64_t>(GDAL(GDALGetRasterNoDataValueAsUInt64)(band, &present));
+    value = static_cast<double>(GDAL(GDALGetRasterNoDataValueAsUInt64)(band, &present));
   } else {
-    const double number = GDAL(GDALGetRasterNoDataValue)(band, &present);
-    if (number != std::floor(number) || std::abs(number) > UINT32_MAX) return std::nullopt;
-    value = static_cast<int64_t>(number);
+    value = GDAL(GDALGetRasterNoDataValue)(band, &present);
   }
   return present == 0 ? std::nullopt : std::optional(value);
 }
@@ -76,6 +85,23 @@ bool is_signed(GDALRasterBandH band) {
   // Before version 3.7 GDAL has no type for signed bytes, only this note.
   return text_of(GDAL(GDALGetMetadataItem)(band, "PIXELTYPE", "IMAGE_STRUCTURE")) == "SIGNEDBYTE" ||
          GDAL(GDALDataTypeIsSigned)(GDAL(GDALGetRasterDataType)(band)) != 0;
+}
+
+void warn_of_ignored_properties(GDALRasterBandH band, const RasterOptions& options,
+                                std::vector<std::string>& warnings) {
+  const double scale = GDAL(GDALGetRasterScale)(band, nullptr);
+  const double offset = GDAL(GDALGetRasterOffset)(band, nullptr);
+  if (scale != 1 || offset != 0) {
+    warnings.push_back(fmt::format(
+        "The band has a scale of {} and an offset of {}, which are not applied: the classes are "
+        "the values as they are stored.",
+        scale, offset));
+  }
+  if (options.nodata == no_data && mask_of(band) != nullptr) {
+    warnings.emplace_back(
+        "--nodata none also turns off the map's mask, so masked cells are counted; to keep the "
+        "mask, give --nodata a value that is not a class.");
+  }
 }
 
 }  // namespace patchcensus

@@ -3,24 +3,30 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "raster/gdal.h"
+#include "raster/open_raster.h"
 
 namespace patchcensus {
 
-// The band asked for, or else the only one. Refuses a band that does not hold whole numbers.
+// The band asked for, or else the only one. Refuses a band of complex numbers.
 [[nodiscard]] Result<GDALRasterBandH> choose_band(GDALDatasetH dataset, std::optional<int> asked,
                                                   const std::string& file_name);
 
 // The mask or alpha band that hides cells of `band`, or null.
 [[nodiscard]] GDALRasterBandH mask_of(GDALRasterBandH band);
 
-// Nothing if there is none, or if it is no whole number and so matches no cell.
-[[nodiscard]] std::optional<int64_t> nodata_of(GDALRasterBandH band);
+// As the file declares it, which may be NaN or a value that no cell of the band can hold.
+[[nodiscard]] std::optional<double> nodata_of(GDALRasterBandH band);
 
 // Whether it has a mask, or a no-data value that a cell can hold.
 [[nodiscard]] bool marks_gaps(GDALRasterBandH band);
 
 [[nodiscard]] bool is_signed(GDALRasterBandH band);
+
+// Adds a sentence for each thing that the file says about its cells and that the census ignores.
+void warn_of_ignored_properties(GDALRasterBandH band, const RasterOptions& options,
+                                std::vector<std::string>& warnings);
 
 }  // namespace patchcensus

@@ -1,12 +1,26 @@
 #include "raster/band_reader.h"
 
+#include <cmath>
 #include <cstring>
+#include <limits>
 #include <utility>
 
+#include "raster/advice.h"
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
 
 namespace patchcensus {
+namespace {
+
+// The no-data value as a cell holds it. A file often spells it with more digits than a float has.
+// NaN, which equals nothing, stands for none.
+template <class Value>
+double as_stored(std::optional<double> nodata) {
+  const double value = nodata.value_or(std::numeric_limits<double>::quiet_NaN());
+  return std::is_same_v<Value, float> ? static_cast<float>(value) : value;
+}
+
+}  // namespace
 
 Result<BandReader> BandReader::open(const RasterFile& file, const RasterOptions& options) {
   BandReader reader;
@@ -18,7 +32,8 @@ Result<BandReader> BandReader::open(const RasterFile& file, const RasterOptions&
   reader.checks_pieces_ = !options.says_what_zero_is() && nodata_of(reader.band_) != 0;
   if (options.nodata != no_data) {
     reader.mask_ = mask_of(reader.band_);
-    reader.nodata_ = options.nodata ? *options.nodata : nodata_of(reader.band_);
+    reader.nodata_ =
+        options.nodata ? std::optional<double>(options.nodata) : nodata_of(reader.band_);
   }
   if (trap.sprung()) return fail(file.unreadable(trap));
   return reader;
@@ -74,6 +89,9 @@ void BandReader::name_bytes(Palette& palette) const {
 }
 
 Result<> BandReader::encode(Cells& cells) const {
+  const GDALDataType type = GDAL(GDALGetRasterDataType)(band_);
+  if (type == GDT_Float32) return encode_as<float>(cells);
+  if (type == GDT_Float64) return encode_as<double>(cells);
   switch (value_bytes_of(band_)) {
     case 1:
       return signed_ ? encode_as<int8_t>(cells) : encode_as<uint8_t>(cells);
@@ -86,27 +104,43 @@ Result<> BandReader::encode(Cells& cells) const {
   }
 }
 
+template <class Value>
+Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const {
+  const std::string finding = fmt::format(
+      "{} holds the value {} at row {}, column {}, but classes are whole numbers from {} to {}",
+      file_->name(), value, rect.row + index / rect.cols, rect.col + index % rect.cols, min_code,
+      max_code);
+  const auto number = static_cast<double>(value);
+  std::string advice = "renumber the classes.";
+  if (number >= min_code && number <= max_code) {
+    advice = "classify the map, or if it was resampled, do that again by nearest neighbour.";
+  } else if (const auto declared = nodata_of(band_); !declared || std::isnan(*declared)) {
+    // A band has one no-data value. Declaring a second would turn the first into a class.
+    advice = "if that value means no-data, declare it with: " +
+             declare_nodata_command(file_->name(), fmt::format("{}", value));
+  }
+  return {Problem::bad_input, fmt::format("{}; {}", finding, advice)};
+}
+
 // Byte 0 is no-data, and the others go to the codes in the order in which they are met.
 template <class Value>
 Result<> BandReader::encode_as(Cells& cells) const {
   const auto* values = reinterpret_cast<const Value*>(values_.data());
   const uint8_t* valid = valid_.empty() ? nullptr : valid_.data();
-  const std::optional<int64_t> nodata = nodata_;
+  const double nodata = as_stored<Value>(nodata_);
   std::vector<uint8_t> byte_of_code(no_data - min_code);
   size_t classes = 0;
   cells.palette.fill(no_data);
   uint8_t* out = cells.data();
   for (size_t i = 0, count = cells.rect().cell_count(); i < count; ++i) {
-    const auto value = +values[i];
-    if (static_cast<int64_t>(value) == nodata || (valid != nullptr && valid[i] == 0)) {
+    // A double holds every class exactly, whatever the band's type.
+    const auto value = static_cast<double>(values[i]);
+    if (value == nodata || std::isnan(value) || (valid != nullptr && valid[i] == 0)) {
       out[i] = 0;
       continue;
     }
-    if (std::cmp_less(value, min_code) || std::cmp_greater(value, max_code)) {
-      return fail(Problem::bad_input,
-                  "{} holds the value {}, but classes run from {} to {}; renumber them, or if it "
-                  "means no-data, declare that with: gdal_edit.py -a_nodata",
-                  file_->name(), value, min_code, max_code);
+    if (value < min_code || value > max_code || static_cast<Code>(value) != value) {
+      return fail(not_a_class(+values[i], cells.rect(), i));
     }
     uint8_t& byte = byte_of_code[static_cast<Code>(value) - min_code];
     if (byte == 0) [[unlikely]] {

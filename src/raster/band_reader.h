@@ -14,7 +14,7 @@ namespace patchcensus {
 // It holds its own dataset, and serves one thread at a time.
 class BandReader {
  public:
-  // Refuses a file in which no single band of whole numbers is meant. `file` must outlive it.
+  // Refuses a file in which no single band is meant. `file` must outlive it.
   [[nodiscard]] static Result<BandReader> open(const RasterFile& file,
                                                const RasterOptions& options);
 
@@ -31,6 +31,8 @@ class BandReader {
   [[nodiscard]] Result<> encode(Cells& cells) const;
   template <class Value>
   [[nodiscard]] Result<> encode_as(Cells& cells) const;
+  template <class Value>
+  [[nodiscard]] Error not_a_class(Value value, const Rect& rect, size_t index) const;
   void name_bytes(Palette& palette) const;
 
   const RasterFile* file_ = nullptr;
@@ -39,7 +41,7 @@ class BandReader {
   GDALRasterBandH mask_ = nullptr;
   bool signed_ = false;
   bool checks_pieces_ = false;
-  std::optional<int64_t> nodata_;
+  std::optional<double> nodata_;
   PieceReader pieces_;
 
   std::vector<uint8_t> values_;  // As stored, whenever they cannot go straight into the cells.

@@ -12,6 +12,7 @@ constexpr int steps_per_side = 16;
 constexpr double square_side_m = 100;
 
 using Vector = std::array<double, 3>;
+using Transformation = std::unique_ptr<void, void (*)(OGRCoordinateTransformationH)>;
 
 class Globe {
  public:
@@ -36,8 +37,7 @@ class Globe {
   }
 
  private:
-  std::unique_ptr<void, void (*)(OGRCoordinateTransformationH)> unproject_{
-      nullptr, GDAL(OCTDestroyCoordinateTransformation)};
+  Transformation unproject_{nullptr, GDAL(OCTDestroyCoordinateTransformation)};
   double radians_per_unit_ = 0;
   double equator_m_ = 0;
   double squash_ = 1;  // The square of the polar radius over the equatorial one.
@@ -95,6 +95,16 @@ bool edges_meet(const MapInfo& map, OGRSpatialReferenceH crs) {
     }
   }
   return true;
+}
+
+std::optional<std::array<double, 2>> centre_on_globe(const MapInfo& map, OGRSpatialReferenceH crs) {
+  const Crs lon_lat = crs_from("EPSG:4326");
+  const Transformation to_lon_lat(GDAL(OCTNewCoordinateTransformation)(crs, lon_lat.get()),
+                                  GDAL(OCTDestroyCoordinateTransformation));
+  auto [x, y] = map.centre_of(map.shape.cols / 2, map.shape.rows / 2);
+  if (!to_lon_lat || GDAL(OCTTransform)(to_lon_lat.get(), 1, &x, &y, nullptr) == 0) return {};
+  if (!(std::abs(x) <= 360 && std::abs(y) <= 90)) return {};
+  return std::array{x, y};
 }
 
 }  // namespace patchcensus

@@ -5,6 +5,8 @@
 #pragma once
 
 #include <ogr_srs_api.h>
+#include <array>
+#include <optional>
 
 #include "grid/map_info.h"
 
@@ -17,5 +19,9 @@ namespace patchcensus {
 // Whether the western and eastern edges of a projected map are the same line on the ground, as
 // those of a world map in a cylindrical projection are.
 [[nodiscard]] bool edges_meet(const MapInfo& map, OGRSpatialReferenceH crs);
+
+// The longitude and latitude of the map's central cell, in degrees. Nothing if it has none.
+[[nodiscard]] std::optional<std::array<double, 2>> centre_on_globe(const MapInfo& map,
+                                                                   OGRSpatialReferenceH crs);
 
 }  // namespace patchcensus

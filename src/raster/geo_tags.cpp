@@ -51,8 +51,8 @@ Result<std::string> sample_file(const std::string& crs_wkt) {
   GDAL(VSIUnlink)((path + ".aux.xml").c_str());
   if (crs && !trap.sprung()) return file;
   return fail(Problem::bad_input,
-              "The map's CRS cannot be written into a GeoTIFF ({}); reproject the map to a common "
-              "one with gdalwarp -r near -t_srs.",
+              "The map's CRS cannot be written into a GeoTIFF ({}); use a map whose CRS has an "
+              "EPSG code.",
               trap.reason());
 }
 

@@ -4,6 +4,8 @@
 #include <numbers>
 
 #include "base/text.h"
+#include "raster/advice.h"
+#include "raster/axis_units.h"
 #include "raster/distortion.h"
 #include "regions/geojson.h"
 
@@ -17,26 +19,43 @@ bool is_code_of_crs(std::string_view text) {
   return text == lon_lat_crs || (has_authority && parse_number<uint32_t>(text.substr(5)));
 }
 
-void give_up_on_sizes(MapInfo& map, std::string_view because) {
+void give_up_on_sizes(MapInfo& map, std::string_view because, std::string_view advice) {
   map.cell.known = false;
-  map.warnings.push_back(fmt::format(
-      "{}, so metrics that need areas or lengths are left empty; to get them, reproject to an "
-      "equal-area CRS with gdalwarp -r near -t_srs.",
-      because));
+  map.warnings.push_back(
+      fmt::format("{}, so metrics that need areas or lengths are left empty; {}", because, advice));
+}
+
+constexpr std::string_view check_georeference = "check its CRS and geotransform.";
+
+// `crs` may be null.
+std::string advice_to_reproject(const MapInfo& map, OGRSpatialReferenceH crs) {
+  const auto centre = crs == nullptr ? std::nullopt : centre_on_globe(map, crs);
+  if (!centre) return std::string(check_georeference);
+  return "for true areas, reproject it with: " + reproject_command((*centre)[0], (*centre)[1]);
 }
 
 // A step along a row and a step down a column are vectors, since the grid may be rotated.
-void measure_cells(MapInfo& map, double metres_per_unit) {
+void measure_cells(MapInfo& map, OGRSpatialReferenceH crs, double metres_per_unit) {
   const auto& t = map.transform;
   const double width = std::hypot(t[1], t[4]);
   const double height = std::hypot(t[2], t[5]);
   const double cosine = (t[1] * t[2] + t[4] * t[5]) / (width * height);
   if (!is_measurable(width * metres_per_unit) || !is_measurable(height * metres_per_unit)) {
-    give_up_on_sizes(map, "The map's cells are impossibly small or large");
+    give_up_on_sizes(map, "The map's cells are impossibly small or large", check_georeference);
   } else if (std::abs(cosine) < 1e-4) {
     map.cell = {.width_m = width * metres_per_unit, .height_m = height * metres_per_unit};
   } else {
-    give_up_on_sizes(map, "The map's cells are not rectangles");
+    give_up_on_sizes(map, "The map's cells are not rectangles", advice_to_reproject(map, crs));
+  }
+}
+
+// Software that computes a geotransform leaves rotation terms such as 1e-15 where it means 0.
+void drop_negligible_rotation(MapInfo& map) {
+  constexpr double negligible_cells = 1e-3;  // From one side of the map to the other.
+  auto& t = map.transform;
+  if (std::abs(t[2] / t[1]) * static_cast<double>(map.shape.rows) < negligible_cells &&
+      std::abs(t[4] / t[5]) * static_cast<double>(map.shape.cols) < negligible_cells) {
+    t[2] = t[4] = 0;
   }
 }
 
@@ -75,10 +94,62 @@ void warn_of_repeated_columns(MapInfo& map) {
 void warn_of_distortion(MapInfo& map, OGRSpatialReferenceH crs) {
   const double distortion = worst_area_distortion(map, crs);
   if (distortion <= tolerated_distortion) return;
+  map.warnings.push_back(
+      fmt::format("The map's projection ({}) distorts areas by up to {:.1f}%; {}",
+                  text_of(GDAL(OSRGetName)(crs)), 100 * distortion, advice_to_reproject(map, crs)));
+}
+
+void measure_in_degrees(MapInfo& map, OGRSpatialReferenceH crs) {
+  drop_negligible_rotation(map);
+  if (rows_follow_parallels(map, crs) && map.lay_on(lon_lat_grid(map, crs))) {
+    return warn_of_repeated_columns(map);
+  }
+  give_up_on_sizes(map, "The map is in degrees, but not in rows of latitude between the poles",
+                   advice_to_reproject(map, crs));
+}
+
+void doubt_units(MapInfo& map, std::string_view because) {
+  give_up_on_sizes(map, fmt::format("{}, and its coordinates look like degrees", because),
+                   fmt::format("if they are metres, declare that with: {} ; if they are longitudes "
+                               "and latitudes, with: {}",
+                               declare_metres_command(), declare_degrees_command()));
+}
+
+void measure_projected(MapInfo& map, OGRSpatialReferenceH crs, const AxisUnits& units) {
+  // Cells of under a metre, all within 360 m of the projection's origin, suggest a wrong CRS.
+  if (!units.metres && std::abs(map.transform[1]) < 1 && looks_like_degrees(map)) {
+    return doubt_units(map, "The map has a projected CRS");
+  }
+  measure_cells(map, crs, GDAL(OSRGetLinearUnits)(crs, nullptr));
+  if (map.cell.known) warn_of_distortion(map, crs);
+  map.wraps = edges_meet(map, crs);
+}
+
+// The map has no CRS, or a local one, which many formats write when they were given none.
+void measure_unlocated(MapInfo& map, OGRSpatialReferenceH local_crs, const AxisUnits& units) {
+  if (units.metres) {
+    measure_cells(map, nullptr, *units.metres);
+  } else if (units.angular || looks_like_degrees(map)) {
+    return doubt_units(map, "The map has no CRS");
+  } else {
+    measure_cells(map, nullptr,
+                  local_crs == nullptr ? 1 : GDAL(OSRGetLinearUnits)(local_crs, nullptr));
+  }
+  if (local_crs != nullptr || units.metres.value_or(1) != 1) return;
+  map.warnings.push_back(
+      "The map has no CRS, so its units are taken as metres; if they are not, assign one with: " +
+      declare_crs_command("EPSG:CODE"));
+}
+
+void measure_without_geotransform(MapInfo& map, GDALDatasetH dataset, bool in_degrees) {
+  if (in_degrees || has_other_coordinates(dataset)) {
+    return give_up_on_sizes(map, "The map's coordinates, perhaps in degrees, give no regular grid",
+                            "export it with evenly spaced cells and a CRS.");
+  }
   map.warnings.push_back(fmt::format(
-      "The map's projection ({}) distorts areas by up to {:.1f}%; for true areas, reproject to an "
-      "equal-area CRS with gdalwarp -r near -t_srs.",
-      text_of(GDAL(OSRGetName)(crs)), 100 * distortion));
+      "The map has no {}geotransform, so its cells are taken as 1 metre square; if they are not, "
+      "assign its corners with: {}",
+      map.crs_wkt.empty() ? "CRS and no " : "", declare_corners_command()));
 }
 
 }  // namespace
@@ -100,30 +171,29 @@ MapInfo read_georeference(GDALDatasetH dataset) {
   if (placed) map.transform = transform;
 
   OGRSpatialReferenceH crs = GDAL(GDALGetSpatialRef)(dataset);
-  if (crs == nullptr) {
-    measure_cells(map, 1);
+  const AxisUnits units = read_axis_units(dataset);
+  Crs assumed;
+  if (crs == nullptr && placed && units.lon_lat) {
+    assumed = crs_from("EPSG:4326");
+    crs = assumed.get();
     map.warnings.emplace_back(
-        "The map has no CRS, so its units are taken as metres; if they are not, assign one with "
-        "gdal_edit.py -a_srs.");
-    return map;
+        "The map has no CRS, but its axes are longitude and latitude in degrees, so it is taken to "
+        "be in WGS 84.");
   }
-  map.crs_wkt = wkt_of(crs);
-  if (GDAL(OSRIsGeographic)(crs) != 0) {
-    if (!placed || !rows_follow_parallels(map, crs) || !map.lay_on(lon_lat_grid(map, crs))) {
-      give_up_on_sizes(map, "The map is in degrees, but not in rows of latitude between the poles");
-    } else {
-      warn_of_repeated_columns(map);
-    }
-  } else if (!placed) {
-    map.warnings.emplace_back(
-        "The map has no geotransform, so its cells are taken as 1 metre square; if they are not, "
-        "assign one with gdal_edit.py -a_ullr.");
+  if (crs != nullptr) map.crs_wkt = wkt_of(crs);
+  const bool in_degrees = crs != nullptr && GDAL(OSRIsGeographic)(crs) != 0;
+  if (!placed) {
+    measure_without_geotransform(map, dataset, in_degrees);
+  } else if (units.transposed) {
+    map.crs_wkt.clear();  // GDAL has taken the latitudes for x, so regions would be misplaced.
+    give_up_on_sizes(map, "The map is in degrees, with a row for each longitude",
+                     "store it with its dimensions in the order (latitude, longitude).");
+  } else if (in_degrees) {
+    measure_in_degrees(map, crs);
+  } else if (crs != nullptr && GDAL(OSRIsProjected)(crs) != 0) {
+    measure_projected(map, crs, units);
   } else {
-    measure_cells(map, GDAL(OSRGetLinearUnits)(crs, nullptr));
-    if (GDAL(OSRIsProjected)(crs) != 0) {
-      if (map.cell.known) warn_of_distortion(map, crs);
-      map.wraps = edges_meet(map, crs);
-    }
+    measure_unlocated(map, crs, units);
   }
   return map;
 }

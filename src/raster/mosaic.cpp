@@ -1,26 +1,20 @@
 #include "raster/mosaic.h"
 
-#include <cpl_minixml.h>
 #include <cmath>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
-#include <memory>
 #include <set>
 
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
 #include "raster/raster_file.h"
+#include "raster/vrt_xml.h"
 
 namespace patchcensus {
 namespace {
 
 std::optional<std::vector<MosaicPiece>> read_nested(GDALRasterBandH band, int depth);
-
-auto parse_xml(const char* text) {
-  return std::unique_ptr<CPLXMLNode, void (*)(CPLXMLNode*)>(GDAL(CPLParseXMLString)(text),
-                                                            GDAL(CPLDestroyXMLNode));
-}
 
 // As x, y, width and height, each -1 if it is absent.
 std::array<double, 4> box_of(const CPLXMLNode* source, const std::string& name) {
@@ -60,19 +54,6 @@ Rect origin_of(const CPLXMLNode* source, const Rect& map) {
   return {col, row, back(0, to[0] + to[2], map.cols) - col, back(1, to[1] + to[3], map.rows) - row};
 }
 
-std::string path_at(const CPLXMLNode* node, const std::string& key, GDALDatasetH vrt) {
-  std::string path = GDAL(CPLGetXMLValue)(node, key.c_str(), "");
-  if (*GDAL(CPLGetXMLValue)(node, (key + ".relativeToVRT").c_str(), "0") != '1') return path;
-  return std::filesystem::path(GDAL(GDALGetDescription)(vrt)).parent_path() / path;
-}
-
-// Null if there is none, or no `node`.
-const CPLXMLNode* child_of(const CPLXMLNode* node, std::string_view name) {
-  const CPLXMLNode* child = node != nullptr ? node->psChild : nullptr;
-  while (child != nullptr && child->pszValue != name) child = child->psNext;
-  return child;
-}
-
 bool has(const CPLXMLNode* node, const char* key) {
   return GDAL(CPLGetXMLValue)(node, key, nullptr) != nullptr;
 }
@@ -90,13 +71,14 @@ bool keeps_values(const CPLXMLNode* source, GDALRasterBandH mosaic) {
   const std::set<std::string_view> harmless{"SimpleSource",     "ComplexSource", "SourceFilename",
                                             "SourceProperties", "SourceBand",    "resampling",
                                             "SrcRect",          "DstRect",       "NODATA"};
-  for (const CPLXMLNode* child = source->psChild; child != nullptr; child = child->psNext) {
+  for (const CPLXMLNode* child : children_of(source)) {
     if (!harmless.contains(child->pszValue)) return false;
   }
   const char* hidden = GDAL(CPLGetXMLValue)(source, "NODATA", nullptr);
   const auto nodata = nodata_of(mosaic);
+  const auto same = [](double a, double b) { return a == b || (std::isnan(a) && std::isnan(b)); };
   return harmless.contains(source->pszValue) &&
-         (hidden == nullptr || (nodata && std::to_string(*nodata) == hidden));
+         (hidden == nullptr || (nodata && same(*nodata, GDAL(CPLAtof)(hidden))));
 }
 
 // Opening each of thousands of pieces would take seconds, or minutes over a network. So we look at
@@ -120,11 +102,12 @@ std::vector<MosaicPiece> pieces_within(const MosaicPiece& piece, int depth) {
 }
 
 MosaicPiece piece_of(const CPLXMLNode* source, GDALRasterBandH mosaic, int depth) {
-  MosaicPiece piece{.rect = destination_of(source, rect_of(mosaic)),
-                    .path = path_at(source, "SourceFilename", GDAL(GDALGetBandDataset)(mosaic)),
-                    .band = band_at(source, "SourceBand"),
-                    .opaque = !has(source, "NODATA") && !has(source, "UseMaskBand"),
-                    .hides_zeros = is_zero(source, "NODATA")};
+  MosaicPiece piece{
+      .rect = destination_of(source, rect_of(mosaic)),
+      .path = source_path(child_of(source, "SourceFilename"), GDAL(GDALGetBandDataset)(mosaic)),
+      .band = band_at(source, "SourceBand"),
+      .opaque = !has(source, "NODATA") && !has(source, "UseMaskBand"),
+      .hides_zeros = is_zero(source, "NODATA")};
   if (!marks_gaps(mosaic)) piece.needed = origin_of(source, rect_of(mosaic));
   const auto from = box_of(source, "SrcRect");
   const auto to = box_of(source, "DstRect");
@@ -141,10 +124,19 @@ MosaicPiece piece_of(const CPLXMLNode* source, GDALRasterBandH mosaic, int depth
 }
 
 // Whether a band applies a function to its pieces' values, or clamps them to fewer bits.
-bool computes_values(GDALDatasetH mosaic) {
-  char** text = GDAL(GDALGetMetadata)(mosaic, "xml:VRT");
-  return text == nullptr || std::strstr(*text, "VRTDerivedRasterBand") != nullptr ||
-         std::strstr(*text, "NBITS") != nullptr;
+bool computes_values(GDALRasterBandH band, const CPLXMLNode* element) {
+  return text_at(element, "subClass") == "VRTDerivedRasterBand" ||
+         GDAL(GDALGetMetadataItem)(band, "NBITS", "IMAGE_STRUCTURE") != nullptr;
+}
+
+// Null if `vrt` is.
+const CPLXMLNode* element_of(GDALRasterBandH band, const Xml& vrt) {
+  int bands = 0;
+  for (const CPLXMLNode* child : children_of(vrt.get())) {
+    const bool is_band = child->pszValue == std::string_view("VRTRasterBand");
+    if (is_band && ++bands == GDAL(GDALGetBandNumber)(band)) return child;
+  }
+  return nullptr;
 }
 
 void add_what_is_left(const Rect& whole, const Rect& piece, std::vector<Rect>& left) {
@@ -161,17 +153,17 @@ void add_what_is_left(const Rect& whole, const Rect& piece, std::vector<Rect>& l
 }
 
 std::optional<std::vector<MosaicPiece>> read_nested(GDALRasterBandH band, int depth) {
-  GDALDatasetH dataset = GDAL(GDALGetBandDataset)(band);
-  if (driver_of(dataset) != "VRT") return std::nullopt;
-  char** sources = GDAL(GDALGetMetadata)(band, "vrt_sources");
-  if (sources == nullptr) return std::nullopt;
-
+  const Xml vrt = xml_of(GDAL(GDALGetBandDataset)(band));
+  const CPLXMLNode* element = element_of(band, vrt);
   std::vector<MosaicPiece> pieces;
-  for (; *sources != nullptr; ++sources) {
-    // Each is "source_N=<SimpleSource>...".
-    pieces.push_back(piece_of(parse_xml(std::strchr(*sources, '=') + 1).get(), band, depth));
+  for (const CPLXMLNode* child : children_of(element)) {
+    // <SimpleSource>, <ComplexSource> and their kin.
+    if (std::string_view(child->pszValue).ends_with("Source")) {
+      pieces.push_back(piece_of(child, band, depth));
+    }
   }
-  if (computes_values(dataset)) {
+  if (pieces.empty()) return std::nullopt;
+  if (computes_values(band, element)) {
     for (MosaicPiece& piece : pieces) piece.verbatim = false;
   }
   return pieces;
@@ -193,16 +185,14 @@ std::optional<std::vector<MosaicPiece>> read_mosaic(GDALRasterBandH band) {
 
 std::optional<Warp> read_warp(GDALRasterBandH band) {
   GDALDatasetH dataset = GDAL(GDALGetBandDataset)(band);
-  char** text = driver_of(dataset) == "VRT" ? GDAL(GDALGetMetadata)(dataset, "xml:VRT") : nullptr;
-  if (text == nullptr) return std::nullopt;
-  const auto vrt = parse_xml(*text);
+  const Xml vrt = xml_of(dataset);
   const CPLXMLNode* options = child_of(vrt.get(), "GDALWarpOptions");
   if (options == nullptr) return std::nullopt;
   const CPLXMLNode* mapping = child_of(child_of(options, "BandList"), "BandMapping");
   while (mapping != nullptr && band_at(mapping, "dst") != GDAL(GDALGetBandNumber)(band)) {
     mapping = mapping->psNext;
   }
-  return Warp{.source = {.path = path_at(options, "SourceDataset", dataset),
+  return Warp{.source = {.path = source_path(child_of(options, "SourceDataset"), dataset),
                          .band = band_at(mapping, "src"),
                          .hides_zeros = is_zero(mapping, "SrcNoDataReal")},
               .marks_gaps = has(options, "DstAlphaBand") || has(mapping, "DstNoDataReal")};

@@ -2,19 +2,22 @@
 
 #include <mutex>
 
+#include "raster/band_choice.h"
 #include "raster/band_reader.h"
 #include "raster/blocks.h"
 #include "raster/georeference.h"
 #include "raster/layout.h"
 #include "raster/legend.h"
 #include "raster/mosaic.h"
+#include "raster/parallel_reading.h"
 #include "raster/spool.h"
 #include "raster/stray_zeros.h"
 
 namespace patchcensus {
 namespace {
 
-// Keeps as many readers as there have been threads reading at once.
+// Keeps as many readers as there have been threads reading at once. That is one, unless the raster
+// is known to allow parallel reading.
 class Raster final : public CellSource {
  public:
   Raster(RasterFile file, RasterOptions options)
@@ -24,6 +27,8 @@ class Raster final : public CellSource {
     TRY_ASSIGN(BandReader reader, take_reader());
     info_ = read_georeference(reader.dataset());
     info_.legend = read_legend(reader.band());
+    warn_of_ignored_properties(reader.band(), options_, info_.warnings);
+    parallel_ = allows_parallel_reading(reader.dataset());
     mosaic_ = read_mosaic(reader.band());
     if (!options_.says_what_zero_is()) {
       TRY(check_for_stray_zeros(reader.band(), mosaic_, file_.name()));
@@ -39,6 +44,7 @@ class Raster final : public CellSource {
 
   // A reader that has failed is dropped: it may have cached zeros for what it could not read.
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
+    const auto turn = wait_for_turn();
     TRY_ASSIGN(BandReader reader, take_reader());
     TRY(reader.read(mosaic_ ? view_of(rect, *mosaic_) : MosaicView{rect}, cells));
     give_back(std::move(reader));
@@ -48,6 +54,7 @@ class Raster final : public CellSource {
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override {
     if (mosaic_ && view_of(rect, *mosaic_).pieces.empty()) return no_data;
     if (mosaic_ || rect.empty() || layout_.top_down_only) return std::nullopt;
+    const auto turn = wait_for_turn();
     auto reader = take_reader();
     if (!reader) return std::nullopt;
     std::optional<Code> code;
@@ -61,8 +68,12 @@ class Raster final : public CellSource {
   }
 
  private:
+  [[nodiscard]] std::unique_lock<std::mutex> wait_for_turn() const {
+    return parallel_ ? std::unique_lock<std::mutex>() : std::unique_lock(reading_mutex_);
+  }
+
   [[nodiscard]] Result<BandReader> take_reader() const {
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock(idle_mutex_);
     if (idle_.empty()) {
       lock.unlock();
       return BandReader::open(file_, options_);
@@ -73,7 +84,7 @@ class Raster final : public CellSource {
   }
 
   void give_back(BandReader reader) const {
-    const std::lock_guard lock(mutex_);
+    const std::lock_guard lock(idle_mutex_);
     idle_.push_back(std::move(reader));
   }
 
@@ -82,7 +93,9 @@ class Raster final : public CellSource {
   MapInfo info_;
   Layout layout_;
   std::optional<std::vector<MosaicPiece>> mosaic_;
-  mutable std::mutex mutex_;
+  bool parallel_ = false;
+  mutable std::mutex reading_mutex_;  // Held during each read, unless `parallel_`.
+  mutable std::mutex idle_mutex_;
   mutable std::vector<BandReader> idle_;
 };
 

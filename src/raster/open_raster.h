@@ -1,8 +1,8 @@
 // Opens whatever GDAL reads as a source of cells.
 //
-// A cell is no-data if it holds the no-data value, if a mask or alpha band hides it, or if it lies
-// in a gap of a VRT mosaic. A cell that cannot be read is an error, never no-data, and so is a
-// VRT whose gaps cannot be found.
+// A cell is no-data if it holds the no-data value or NaN, if a mask or alpha band hides it, or if
+// it lies in a gap of a VRT mosaic. A cell that cannot be read is an error, never no-data, and so
+// is a VRT whose gaps cannot be found.
 #pragma once
 
 #include <memory>
@@ -19,7 +19,7 @@ struct RasterOptions {
   std::optional<int> band;
 
   // Takes the place of the file's no-data value. `no_data` itself, which no cell can hold, stands
-  // for "none": every cell of the file then counts, whatever its mask says.
+  // for "none": every cell of the file that is not NaN then counts, whatever its mask says.
   std::optional<Code> nodata;
 
   // The path is an http(s):// or s3:// URL that someone else chose. Only that object is read, and

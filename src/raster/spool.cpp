@@ -16,7 +16,7 @@ namespace {
 tl::unexpected<Error> spool_trouble() {
   return fail(Problem::failed,
               "A temporary copy of the raster could not be kept ({}); set TMPDIR to a folder with "
-              "room, or tile the raster with: gdal_translate -co TILED=YES",
+              "room.",
               std::strerror(errno));
 }
 

@@ -20,13 +20,16 @@ struct Nesting {
   bool gaps_are_placed = true;  // Whether read_mosaic knows where this one's gaps end up.
 };
 
-// With --nodata 0, the file's own no-data value would become a class.
-tl::unexpected<Error> unmarked_gaps(GDALRasterBandH band, const Nesting& nesting) {
+// `option` is how the tool that made this VRT sets a no-data value. We suggest --nodata only if the
+// file has no no-data value of its own, which --nodata would turn into a class.
+tl::unexpected<Error> unmarked_gaps(GDALRasterBandH band, const Nesting& nesting,
+                                    std::string_view option) {
   return fail(Problem::bad_input,
               "The gaps of {} would count as class 0, since {} has no no-data value; make that "
-              "again with gdalbuildvrt -vrtnodata or gdalwarp -dstnodata{}.",
+              "again with {} VALUE, where VALUE fits the cells' type and is not a class{}.",
               nesting.file_name,
               nesting.depth == 0 ? "it" : GDAL(GDALGetDescription)(GDAL(GDALGetBandDataset)(band)),
+              option,
               nesting.has_no_data ? ""
                                   : ", or pass --nodata 0 if 0 is no class, or --nodata none if "
                                     "there are no gaps");
@@ -57,8 +60,8 @@ Result<> check_piece(const MosaicPiece& piece, Nesting nesting) {
   if (!dataset) return {};
   if (++nesting.depth > deepest_nesting) {
     return fail(Problem::bad_input,
-                "{} names itself, or holds VRTs within VRTs more than {} deep; turn an inner one "
-                "into a GeoTIFF with gdal_translate.",
+                "{} names itself, or holds VRTs within VRTs more than {} deep; build one VRT "
+                "directly from the files that hold the cells.",
                 nesting.file_name, deepest_nesting);
   }
   nesting.gaps_are_placed &= !piece.inner.empty();
@@ -71,10 +74,11 @@ Result<> check_band(GDALRasterBandH band, const MaybeMosaic& pieces, const Nesti
   if (!pieces) {
     const auto warp = read_warp(band);
     if (!warp) return {};
-    return warp->marks_gaps ? check_piece(warp->source, nesting) : unmarked_gaps(band, nesting);
+    if (!warp->marks_gaps) return unmarked_gaps(band, nesting, "gdalwarp -dstnodata");
+    return check_piece(warp->source, nesting);
   }
   if (!marks_gaps(band) && has_unplaced_gaps(*pieces, rect_of(band), nesting.gaps_are_placed)) {
-    return unmarked_gaps(band, nesting);
+    return unmarked_gaps(band, nesting, "gdalbuildvrt -vrtnodata");
   }
   for (const MosaicPiece& piece : *pieces) TRY(check_piece(piece, nesting));
   return {};

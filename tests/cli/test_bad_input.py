@@ -40,7 +40,7 @@ BAD_FILES = {
     "truncated": (lambda: damaged(lambda whole: whole[:-5000]), "truncated"),
     "corrupt": (lambda: damaged(lambda whole: whole[:-99] + b"?" * 9 + whole[-90:]), "corrupt"),
     "lost piece": (mosaic_with_a_lost_piece, "1.tif"),
-    "floats": (lambda: save("map.tif", np.ones((9, 9), np.float32)), "gdal_translate"),
+    "fractions": (lambda: save("map.tif", np.full((9, 9), 0.5, np.float32)), "value 0.5"),
     "bands": (lambda: save("map.tif", np.ones((3, 9, 9), np.uint8)), "--band"),
     "300 classes": (lambda: save("map.tif", np.arange(300, dtype=np.int16)[None]), "255"),
     "300 classes, far apart": (classes_spread_thin, "255"),

@@ -67,7 +67,7 @@ TEST_F(BadFiles, SeveralBandsNeedAChoice) {
 }
 
 TEST_F(BadFiles, ValuesThatAreNotClassesAreRefused) {
-  EXPECT_THAT(trouble_with(save({.type = GDT_Float32})), IsError(Problem::bad_input, "Float32"));
+  EXPECT_THAT(trouble_with(save({.type = GDT_CInt16})), IsError(Problem::bad_input, "complex"));
   EXPECT_THAT(trouble_with(save({.values = {{65536}}, .type = GDT_Int32})),
               IsError(Problem::bad_input, "65536"));
   Grid many(1);

@@ -1,0 +1,25 @@
+// The commands that our messages about rasters recommend. tests/cli/test_advice.py runs each one.
+//
+// They all write a VRT. That takes no time and no space, and the gaps of a mosaic stay no-data,
+// whereas a copy in a GeoTIFF would fill them with class 0. A warning is stored with an imported
+// map and shown to other users, so its command says INPUT in place of the file's path.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace patchcensus {
+
+// `text`, quoted if a shell would otherwise split or expand it.
+[[nodiscard]] std::string shell_word(std::string_view text);
+
+[[nodiscard]] std::string declare_nodata_command(std::string_view path, std::string_view value);
+[[nodiscard]] std::string declare_crs_command(std::string_view crs);
+[[nodiscard]] std::string declare_degrees_command();
+[[nodiscard]] std::string declare_metres_command();
+[[nodiscard]] std::string declare_corners_command();
+
+// To an equal-area projection that is centred on the given place.
+[[nodiscard]] std::string reproject_command(double lon_deg, double lat_deg);
+
+}  // namespace patchcensus

@@ -1,0 +1,76 @@
+#include "raster/parallel_reading.h"
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <set>
+
+#include "raster/mosaic.h"
+#include "raster/raster_file.h"
+#include "raster/vrt_xml.h"
+
+namespace patchcensus {
+namespace {
+
+using Names = std::set<std::string_view>;
+
+// Each dataset of these drivers has its own file handle and its own decoder.
+bool is_safe_driver(std::string_view name) {
+  return Names{"GTiff", "HFA", "ENVI", "EHdr"}.contains(name);
+}
+
+// These bands and datasets do nothing but read their sources and compute.
+bool is_safe_subclass(std::string_view name) {
+  return Names{"", "VRTSourcedRasterBand", "VRTWarpedDataset", "VRTWarpedRasterBand"}.contains(
+      name);
+}
+
+// The other transformers of a warp open files of their own, such as arrays of coordinates.
+bool is_safe_transformer(std::string_view name) {
+  return Names{"Transformer",           "BaseTransformer",      "ApproxTransformer",
+               "GenImgProjTransformer", "ReprojectTransformer", "ReprojectionTransformer"}
+      .contains(name);
+}
+
+// Adds the rasters that an element refers to. False if the element itself is not known to be safe.
+bool collect_sources(const CPLXMLNode* node, GDALDatasetH vrt, std::set<std::string>& paths) {
+  const std::string_view name = node->pszValue;
+  if (!is_safe_subclass(text_at(node, "subClass"))) return false;
+  if (name.ends_with("Transformer") && !is_safe_transformer(name)) return false;
+  if (name == "SourceFilename" || name == "SourceDataset") paths.insert(source_path(node, vrt));
+  return std::ranges::all_of(children_of(node), [&](const CPLXMLNode* child) {
+    return collect_sources(child, vrt, paths);
+  });
+}
+
+// A mosaic may have thousands of pieces, so we do not open them. A local file is recognised by its
+// first bytes, and a file on a server or in an archive by its name.
+bool is_geotiff(const std::string& path) {
+  if (std::error_code error; std::filesystem::is_regular_file(path, error)) {
+    const std::array<const char*, 2> drivers{"GTiff", nullptr};
+    return GDAL(GDALIdentifyDriverEx)(path.c_str(), GDAL_OF_RASTER, drivers.data(), nullptr) !=
+           nullptr;
+  }
+  const std::filesystem::path name = path.substr(0, path.find('?'));
+  return Names{".tif", ".tiff", ".TIF", ".TIFF"}.contains(name.extension().native());
+}
+
+bool is_safe(GDALDatasetH dataset, int depth) {
+  const Xml vrt = xml_of(dataset);
+  if (!vrt) return is_safe_driver(driver_of(dataset));
+  std::set<std::string> paths;
+  if (depth > deepest_nesting || !collect_sources(vrt.get(), dataset, paths)) return false;
+  return std::ranges::all_of(paths, [&](const std::string& path) {
+    if (is_geotiff(path)) return true;
+    const auto source = RasterFile::locate(path, {}).and_then(&RasterFile::open);
+    return source && is_safe(source->get(), depth + 1);
+  });
+}
+
+}  // namespace
+
+bool allows_parallel_reading(GDALDatasetH dataset) {
+  return is_safe(dataset, 0);
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,34 @@
+// The XML that describes a VRT, as GDAL holds it in memory.
+#pragma once
+
+#include <cpl_minixml.h>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "raster/gdal.h"
+
+namespace patchcensus {
+
+struct DestroyXml {
+  void operator()(CPLXMLNode* node) const { GDAL(CPLDestroyXMLNode)(node); }
+};
+using Xml = std::unique_ptr<CPLXMLNode, DestroyXml>;
+
+// The <VRTDataset> element. Null if the dataset is no VRT.
+[[nodiscard]] Xml xml_of(GDALDatasetH dataset);
+
+// Its attributes and elements, in order. `node` may be null.
+[[nodiscard]] std::vector<const CPLXMLNode*> children_of(const CPLXMLNode* node);
+
+// Null if there is none, or if `node` is null.
+[[nodiscard]] const CPLXMLNode* child_of(const CPLXMLNode* node, std::string_view name);
+
+// The text at `key`, which is a path such as "SrcRect.xOff". Empty if there is none.
+[[nodiscard]] std::string_view text_at(const CPLXMLNode* node, const char* key);
+
+// The name by which to open the raster that an element such as <SourceFilename> refers to.
+[[nodiscard]] std::string source_path(const CPLXMLNode* element, GDALDatasetH vrt);
+
+}  // namespace patchcensus

@@ -1,0 +1,134 @@
+"""Each command that a message about a raster recommends is run as printed, and must help."""
+
+import re
+import shlex
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+from osgeo import gdal
+from sample_maps import land, save
+
+CELLS = land(120, 150, codes=(1, 2, 3))
+
+
+def follow(message, index=-1, **placeholders):
+    """Runs a command of the message, and returns the name of the file that it wrote."""
+    command = re.findall(r"gdal(?:warp|_translate) .*?(?:fixed|equal-area)\.vrt", message)[index]
+    for placeholder, value in placeholders.items():
+        command = command.replace(placeholder, value)
+    subprocess.run(command, shell=True, check=True, capture_output=True)
+    return command.split()[-1]
+
+
+def areas(result):
+    return {each["class"]: each["metrics"]["ca"] for each in result["classes"]}
+
+
+def with_gap(name="map.vrt", cell=(30, 30), at=(4e6, 3e6), **place):
+    """A mosaic without a no-data value, which careless advice would fill with class 0."""
+    east = at[0] + 200 * cell[0], at[1]
+    pieces = [save(f"{name}{x}.tif", CELLS, None, cell, at=(x, y), **place) for x, y in (at, east)]
+    gdal.BuildVRT(name, pieces).FlushCache()
+    return name
+
+
+@pytest.mark.parametrize(
+    "dtype, filler", [(np.int32, -99999), (np.uint32, 2**32 - 1), (np.float32, -3.4e38)]
+)
+def test_declaring_a_no_data_value(cli, dtype, filler):
+    path = save("Bob's map.tif", np.where(CELLS == 3, filler, CELLS.astype(float)).astype(dtype))
+    assert cli.census(follow(cli.refusal("run", path))) == cli.census(save("right.tif", CELLS, 3))
+
+
+def test_a_second_no_data_value_is_not_suggested(cli):
+    assert "gdal" not in cli.refusal("run", save("map.tif", np.int32([[1, 2, 99999]]), 2))
+
+
+@pytest.mark.parametrize(
+    "index, epsg, given", [(-1, 4326, None), (0, None, None), (-1, 4326, 3857)]
+)
+def test_saying_whether_coordinates_are_degrees(cli, index, epsg, given):
+    place = {"cell": (0.25, 0.25), "at": (6, 50)}
+    path = with_gap(epsg=given, **place)
+    found = cli.census(follow(cli.census(path)["warnings"][0], index, INPUT=path))
+    if epsg:
+        assert found == cli.census(with_gap("right.vrt", epsg=epsg, **place))
+    else:
+        assert sum(areas(found).values()) == pytest.approx(2 * CELLS.size / 16 / 1e4)
+
+
+def test_assigning_a_crs(cli):
+    path = with_gap(epsg=None, at=(1e6, 2e5))
+    fixed = follow(cli.census(path)["warnings"][0], INPUT=path, CODE="2263")
+    assert cli.census(fixed) == cli.census(with_gap("right.vrt", epsg=2263, at=(1e6, 2e5)))
+
+
+def test_assigning_corners(cli):
+    gdal.Translate("map.png", save("right.tif", CELLS))
+    Path("map.png.aux.xml").unlink()
+    corners = {"WEST": "4000000", "NORTH": "3000000", "EAST": "4004500", "SOUTH": "2996400"}
+    fixed = follow(cli.census("map.png")["warnings"][0], INPUT="map.png", **corners)
+    assert areas(cli.census(fixed)) == areas(cli.census("right.tif"))
+
+
+def mercator(dtype, nodata):
+    """Also returns the same map in degrees, whose areas are true."""
+    cells = np.kron(CELLS, np.ones((5, 5))).astype(dtype)
+    if nodata is not None:
+        cells[:100] = nodata
+    path = save("map.tif", cells, nodata, (100, 100), 3857, (1e6, 8e6))
+    gdal.Warp("right.tif", path, options="-t_srs EPSG:4326 -ts 1500 1200 -dstalpha")
+    return path
+
+
+@pytest.mark.parametrize("dtype, nodata", [(np.uint8, None), (np.int16, -1), (np.float32, np.nan)])
+def test_reprojecting_a_distorted_map(cli, dtype, nodata):
+    path = mercator(dtype, nodata)
+    found = cli.census(follow(cli.census(path)["warnings"][0], INPUT=path))
+    assert found["warnings"] == []
+    assert areas(found) == pytest.approx(areas(cli.census("right.tif")), rel=0.01)
+
+
+def test_reprojecting_a_map_of_the_world(cli):
+    side = 2 * 20037508.34 / 1000
+    cells = np.ones((1000, 1000), np.uint8)
+    path = save("map.tif", cells, None, (side, side), 3857, (-500 * side, 500 * side))
+    found = cli.census(follow(cli.census(path)["warnings"][0], INPUT=path))
+    assert areas(found) == pytest.approx({1: 5.0815e10}, rel=0.01)  # Up to 85.05 degrees.
+
+
+@pytest.mark.parametrize(
+    "epsg, transform, cell_ha",
+    [(3035, (4e6, 30, 10, 3e6, 0, -30), 0.09), (4326, (6, 3e-4, 4e-4, 0, 4e-4, -3e-4), 0.30773)],
+)
+def test_reprojecting_a_slanted_or_rotated_map(cli, epsg, transform, cell_ha):
+    path = save("map.tif", np.ones((600, 500), np.uint8), epsg=epsg)
+    gdal.Open(path, gdal.GA_Update).SetGeoTransform(transform)
+    found = cli.census(follow(cli.census(path)["warnings"][0], INPUT=path))
+    assert areas(found) == pytest.approx({1: 300_000 * cell_ha}, rel=0.01)
+
+
+@pytest.mark.parametrize("tool", ["gdalbuildvrt", "gdalwarp"])
+def test_marking_gaps(cli, tool):
+    def make(option):
+        if tool == "gdalwarp":
+            commands = f"gdalwarp {option} -overwrite -te 3999700 2996400 4004500 3e6 map.tif out.vrt"
+        else:
+            commands = f"gdalbuildvrt {option} -te 3999700 2996400 4004500 3e6 in.vrt map.tif"
+            commands += " && gdal_translate -tr 15 15 in.vrt out.vrt"
+        subprocess.run(commands, shell=True, check=True, capture_output=True)
+        return "out.vrt"
+
+    expected = areas(cli.census(save("map.tif", CELLS)))
+    option = re.search(rf"{tool} (\S+) VALUE", cli.refusal("run", make("")))[1]
+    assert areas(cli.census(make(f"{option} 255"))) == pytest.approx(expected)
+
+
+def test_naming_a_subdataset(cli):
+    gdal.Translate("two.nc", save("two.tif", np.stack([CELLS, CELLS + 1])))
+    name, command = re.search(r"such as (.*)\. To .*run: (.*)", cli.refusal("run", "two.nc")).groups()
+    name = shlex.split(name)[0]
+    assert name in subprocess.check_output(command, shell=True, text=True)
+    assert cli.census(name)["digest"] == cli.census("two.tif", "--band", 1)["digest"]
