@@ -1,5 +1,10 @@
-"""An array as a raster that GDAL reads: its bare cells, and a VRT file that describes them."""
+"""A map in memory as a raster that GDAL reads: a TIFF of its cells, and a VRT that describes them.
 
+Several threads may read a TIFF at once, which is not so for a VRT's raw band. The program checks
+that the values are classes, as it does for any file.
+"""
+
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 from xml.sax.saxutils import escape
@@ -7,70 +12,108 @@ from xml.sax.saxutils import escape
 import numpy as np
 
 from .errors import BadInput
-
-LEAST_CLASS, GREATEST_CLASS = -32_768, 65_535
-MASKED = GREATEST_CLASS + 1
+from .tiff import write_tiff
 
 CellSize = float | tuple[float, float]
 
-
-def write_array(
-    array: Any,
-    nodata: int | str | None,
-    folder: Path,
-    cell_size: CellSize,
-    origin: tuple[float, float],
-    crs: Any,
-) -> Path:
-    cells, hidden = _classes_of(array, _code_of(nodata))
-    cells.tofile(folder / "cells.raw")
-    rows, cols = cells.shape
-    width, height = np.broadcast_to(cell_size, 2)
-    srs = crs.to_wkt() if hasattr(crs, "to_wkt") else str(crs or "")
-    is_bytes = cells.dtype == np.uint8
-    (folder / "cells.vrt").write_text(
-        f"""<VRTDataset rasterXSize="{cols}" rasterYSize="{rows}">
-  {f"<SRS>{escape(srs)}</SRS>" if srs else ""}
-  <GeoTransform>{origin[0]}, {width}, 0, {origin[1]}, 0, {-height}</GeoTransform>
-  <VRTRasterBand band="1" dataType="{"Byte" if is_bytes else "Int32"}" subClass="VRTRawRasterBand">
-    {"" if hidden is None else f"<NoDataValue>{hidden}</NoDataValue>"}
-    <SourceFilename relativeToVRT="1">cells.raw</SourceFilename>
-    <ByteOrder>LSB</ByteOrder>
-  </VRTRasterBand>
-</VRTDataset>
-"""
-    )
-    return folder / "cells.vrt"
+# GDAL's names for NumPy's types.
+CELL_TYPES = {
+    "uint8": "Byte",
+    "int16": "Int16",
+    "uint16": "UInt16",
+    "int32": "Int32",
+    "uint32": "UInt32",
+    "float32": "Float32",
+    "float64": "Float64",
+}
 
 
-def _code_of(nodata: int | str | None) -> int | None:
-    if nodata is None or nodata == "none":
-        return None
-    try:
-        return int(str(nodata))
-    except ValueError as error:
-        raise BadInput(f'nodata must be a whole number or "none", not {nodata!r}.') from error
+@dataclass
+class ArrayMap:
+    """An array, which may be masked, and all that a raster file would say about it."""
 
+    cells: Any
+    transform: tuple[float, ...] | None = None  # In GDAL's order.
+    crs: Any = None
+    units: tuple[str, str] = ("", "")  # Of x and y, as the CF conventions spell them.
+    nodata: float | None = None
+    scale: float = 1
+    offset: float = 0
 
-def _classes_of(array: Any, nodata: int | None) -> tuple[Any, int | None]:
-    """The cells, and the one value that means no-data among them."""
-    cells = np.ma.asarray(array)
-    if cells.ndim != 2 or cells.size == 0 or cells.dtype.kind not in "buif":
-        raise BadInput(
-            f"A map needs rows and columns of numbers, not {cells.dtype} in the shape {cells.shape}."
+    def place(self, cell_size: CellSize | None, origin: tuple[float, float] | None) -> None:
+        if self.transform is not None:
+            if cell_size is not None or origin is not None:
+                raise BadInput("This map says where it lies; leave out cell_size and origin.")
+            return
+        width, height = np.broadcast_to(1 if cell_size is None else cell_size, 2)
+        x, y = (0, 0) if origin is None else origin
+        self.transform = (x, width, 0, y, 0, -height)
+        if origin is None:
+            self.units = ("m", "m")  # Or small cells near 0, 0 would look like degrees.
+
+    def replace_nodata(self, nodata: float | str) -> None:
+        try:
+            self.nodata = None if nodata == "none" else float(nodata)
+        except ValueError as error:
+            raise BadInput(f'nodata must be a number or "none", not {nodata!r}.') from error
+
+    def write(self, folder: Path) -> Path:
+        cells = np.ma.asarray(self.cells)
+        if cells.ndim != 2 or cells.size == 0 or cells.dtype.kind not in "buif":
+            raise BadInput(
+                "A map needs rows and columns of numbers, "
+                f"not {cells.dtype} in the shape {cells.shape}."
+            )
+        properties = f"<Scale>{self.scale}</Scale><Offset>{self.offset}</Offset>"
+        if self.nodata is not None:
+            properties += f"<NoDataValue>{float(self.nodata)}</NoDataValue>"
+        bands = _write_band(folder / "cells.tif", _storable(cells.data), properties)
+        if np.any(cells.mask):
+            shown = np.where(cells.mask, np.uint8(0), np.uint8(255))
+            bands += f"<MaskBand>{_write_band(folder / 'mask.tif', shown)}</MaskBand>"
+        rows, cols = cells.shape
+        (folder / "cells.vrt").write_text(
+            f'<VRTDataset rasterXSize="{cols}" rasterYSize="{rows}">'
+            f"{self._georeference()}{bands}</VRTDataset>",
+            encoding="utf-8",
         )
-    if cells.dtype.kind == "f":
-        cells = np.ma.masked_where(np.isnan(cells.data), cells)
-    values = cells.filled(0)
-    least, greatest = values.min(), values.max()
-    has_fractions = cells.dtype.kind == "f" and bool((values != np.trunc(values)).any())
-    if has_fractions or least < LEAST_CLASS or greatest > GREATEST_CLASS:
-        raise BadInput(
-            f"Classes are whole numbers from {LEAST_CLASS} to {GREATEST_CLASS}; classify the "
-            "array, and mask what is no-data."
+        return folder / "cells.vrt"
+
+    def _georeference(self) -> str:
+        crs = self.crs.to_wkt() if hasattr(self.crs, "to_wkt") else str(self.crs or "")
+        if crs.isdigit():
+            crs = f"EPSG:{crs}"
+        units = "".join(
+            f'<MDI key="{axis}#units">{escape(unit)}</MDI>' for axis, unit in zip("xy", self.units)
         )
-    if least >= 0 and greatest <= 255 and not np.any(cells.mask):
-        return values.astype(np.uint8, copy=False), nodata if nodata in range(256) else None
-    wide = values.astype("<i4")  # Beside a narrower type, NumPy 2 would wrap MASKED round to 0.
-    hidden = cells.mask if nodata is None else cells.mask | (wide == nodata)
-    return np.where(hidden, MASKED, wide).astype("<i4", copy=False), MASKED
+        return (
+            (f"<SRS>{escape(crs)}</SRS>" if crs else "")
+            + f"<GeoTransform>{', '.join(str(float(t)) for t in self.transform or ())}</GeoTransform>"
+            + f"<Metadata>{units}</Metadata>"
+        )
+
+
+def _storable(values: Any) -> Any:
+    """The same values in one of CELL_TYPES, without a copy if they already are."""
+    kind = values.dtype
+    if kind.kind == "b":
+        kind = np.dtype(np.uint8)
+    elif kind.kind in "iu" and kind.name not in CELL_TYPES:
+        least, greatest = np.min_scalar_type(values.min()), np.min_scalar_type(values.max())
+        kind = np.result_type(np.uint8, least, greatest)
+    if kind.name not in CELL_TYPES:
+        kind = np.dtype(np.float64)
+    return np.ascontiguousarray(values, kind.newbyteorder("<"))
+
+
+def _write_band(path: Path, values: Any, properties: str = "") -> str:
+    """Writes a TIFF, and returns the VRT's band that shows it."""
+    write_tiff(path, values)
+    rows, cols = values.shape
+    whole = f'xOff="0" yOff="0" xSize="{cols}" ySize="{rows}"'
+    return f"""<VRTRasterBand dataType="{CELL_TYPES[values.dtype.name]}">{properties}
+      <SimpleSource>
+        <SourceFilename relativeToVRT="1">{path.name}</SourceFilename>
+        <SrcRect {whole}/><DstRect {whole}/>
+      </SimpleSource>
+    </VRTRasterBand>"""

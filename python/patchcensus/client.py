@@ -17,7 +17,7 @@ from .errors import BadInput, Error, JobFailed, Unavailable
 from .options import FilePath, JobOptions, flags_of, request_of
 from .program import call_program
 from .progress import progress_bar
-from .regions import geojson_of
+from .regions import geojson_of, name_type
 from .result import Result
 
 if TYPE_CHECKING:
@@ -98,7 +98,8 @@ class Client:
             json=request,
             headers={"Idempotency-Key": key or uuid.uuid4().hex},
         )
-        return self.job(answer.json()["id"])
+        names = name_type(regions, options.get("region_field"))
+        return Job(self._connection, answer.json()["id"], names)
 
     def job(self, job_id: str) -> Job:
         """One that was submitted earlier, by anyone and from anywhere."""
@@ -135,8 +136,9 @@ class Client:
 
 
 class Job:
-    def __init__(self, connection: Connection, job_id: str) -> None:
+    def __init__(self, connection: Connection, job_id: str, name_type: type = str) -> None:
         self.id = job_id
+        self._name_type = name_type
         self._connection = connection
         self._path = "/v1/jobs/" + quote(job_id, safe="")
 
@@ -154,7 +156,7 @@ class Job:
         if status["state"] == "failed":
             raise JobFailed(status["reason"], self.id, status["cause"])
         answer = self._connection.ask("GET", self._path + "/result", takes_seconds=1)
-        return Result(answer.json(), self)
+        return Result(answer.json(), self, self._name_type)
 
     def cancel(self) -> None:
         self._connection.ask("POST", self._path + "/cancel")

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import os
+import re
 import shutil
 import tempfile
 import weakref
@@ -11,15 +12,16 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from .arrays import CellSize, write_array
+from .arrays import ArrayMap, CellSize
 from .errors import BadInput
+from .from_rasterio import file_behind, is_rasterio_dataset, read_dataset
+from .from_xarray import is_data_array, read_data_array
 from .options import FilePath, JobOptions, flags_of, request_of
 from .program import call_program
-from .regions import named_polygons
+from .regions import name_type, named_polygons
 from .result import Result
 
 if TYPE_CHECKING:
-    from numpy.typing import ArrayLike
     from typing_extensions import Unpack
 
 
@@ -38,10 +40,10 @@ class Scratch:
 
 
 def run(
-    raster: FilePath | ArrayLike,
+    raster: Any,
     *,
     band: int | None = None,
-    nodata: int | str | None = None,
+    nodata: float | str | None = None,
     cell_size: CellSize | None = None,
     origin: tuple[float, float] | None = None,
     crs: Any = None,
@@ -49,13 +51,16 @@ def run(
     progress: bool | None = None,
     **options: Unpack[JobOptions],
 ) -> Result:
-    """Takes a census of anything that GDAL reads, of an imported folder, or of an array.
+    """Takes a census of a file that GDAL reads, an imported folder, a rasterio dataset, an xarray
+    DataArray or a plain array.
 
-    `nodata` replaces the file's own value, or is "none". An array's masked cells and NaNs are
-    no-data too. Its cells are `cell_size` metres (1, or a width and a height), and `origin`, its
-    upper left corner, and `crs` place it under regions. For the rest, see `JobOptions`.
+    `nodata` replaces the map's own value, or is "none". An array's masked cells and NaNs are
+    no-data too. A plain array's cells are `cell_size` wide and high (1, or a pair), in metres or
+    else in the units of `crs`, and `origin` is its upper left corner. For the rest, see `JobOptions`.
     """
-    request = request_of(options) | {"band": band, "threads": threads}
+    if is_rasterio_dataset(raster):
+        raster = file_behind(raster) or raster
+    request = request_of(options) | {"threads": threads}
     kept = Scratch()
     if request.get("patches"):
         request["patches"] = kept.folder / "patches.csv"
@@ -66,14 +71,45 @@ def run(
         if isinstance(raster, (str, os.PathLike)):
             if any(value is not None for value in (cell_size, origin, crs)):
                 raise BadInput("A file says where it lies; leave out cell_size, origin and crs.")
-            path, request["nodata"] = os.fspath(raster), nodata
+            path = os.fspath(raster)
+            request |= {"band": band, "nodata": _whole_if_possible(nodata)}
         else:
-            size = 1 if cell_size is None else cell_size
-            path = str(write_array(raster, nodata, Path(inputs), size, origin or (0, 0), crs))
+            in_memory = _array_map(raster, band, nodata)
+            in_memory.place(cell_size, origin)
+            in_memory.crs = in_memory.crs if crs is None else crs
+            path = str(in_memory.write(Path(inputs)))
         if (regions := options.get("regions")) is not None:
             request["regions"] = _regions_file(regions, options.get("region_field"), Path(inputs))
-        output = call_program(["run", "--format=json", *flags_of(request), "--", path], progress)
-    return Result(json.loads(output), kept)
+        try:
+            output = call_program(["run", "--format=json", *flags_of(request), "--", path], progress)
+        except BadInput as error:
+            raise _about_the_array(error, path) if path.startswith(inputs) else error from None
+    return Result(json.loads(output), kept, name_type(regions, options.get("region_field")))
+
+
+def _whole_if_possible(nodata: float | str | None) -> float | str | None:
+    """rasterio gives a no-data value as a float, even for a band of integers."""
+    return int(nodata) if isinstance(nodata, float) and nodata.is_integer() else nodata
+
+
+def _array_map(raster: Any, band: int | None, nodata: float | str | None) -> ArrayMap:
+    if is_rasterio_dataset(raster):
+        found = read_dataset(raster, band, nodata)
+    elif is_data_array(raster):
+        found = read_data_array(raster, band)
+    elif band in (None, 1):
+        found = ArrayMap(raster)
+    else:
+        raise BadInput("An array has one band; leave out band.")
+    if nodata is not None:
+        found.replace_nodata(nodata)
+    return found
+
+
+def _about_the_array(error: BadInput, path: str) -> BadInput:
+    """The program's message names our temporary file, which the caller has never seen."""
+    sentence = re.sub(r"with: gdal_translate -a_nodata (\S+) .*", r"with nodata=\1.", str(error))
+    return BadInput(sentence.replace(path, "The array"))
 
 
 def _regions_file(regions: Any, field: str | None, folder: Path) -> FilePath:

@@ -8,9 +8,15 @@ from .errors import BadInput
 
 
 def named_polygons(regions: Any, field: str | None) -> Any:
-    """Of a GeoDataFrame or a file: just the names and the shapes."""
+    """Of a GeoDataFrame, a GeoSeries or a file: just the names and the shapes."""
     table = _read(regions) if isinstance(regions, (str, os.PathLike)) else regions
     field = field or "name"
+    if not hasattr(table, "geometry"):
+        raise BadInput(
+            f"regions must be a GeoDataFrame, a GeoSeries or a path, not a {type(table).__name__}."
+        )
+    if not hasattr(table, "columns"):  # The polygons of a GeoSeries are named by its index.
+        table = table.reset_index(drop=True).to_frame("geometry").assign(**{field: table.index})
     if field not in table.columns and field == table.index.name:
         table = table.reset_index()
     if field not in table.columns:
@@ -21,6 +27,18 @@ def named_polygons(regions: Any, field: str | None) -> Any:
     return table[[field, table.geometry.name]].reset_index(drop=True)
 
 
+def name_type(regions: Any, field: str | None) -> type:
+    """int, float or str. The program makes names text, and pandas joins only columns of one type."""
+    if regions is None:
+        return str
+    try:
+        sample = _read(regions, rows=1) if isinstance(regions, (str, os.PathLike)) else regions
+        kind = named_polygons(sample, field).dtypes.iloc[0].kind
+    except BadInput:  # The program reads some files without geopandas's help.
+        return str
+    return {"i": int, "u": int, "f": float}.get(kind, str)
+
+
 def geojson_of(regions: Any, field: str | None) -> dict[str, Any]:
     table, crs = _in_a_named_crs(named_polygons(regions, field))
     collection: dict[str, Any] = json.loads(table.to_json())
@@ -28,13 +46,13 @@ def geojson_of(regions: Any, field: str | None) -> dict[str, Any]:
     return collection
 
 
-def _read(path: Any) -> Any:
+def _read(path: Any, rows: int | None = None) -> Any:
     try:
         import geopandas
     except ImportError as error:
         raise BadInput(f"Reading {path} needs geopandas; install it.") from error
     try:
-        return geopandas.read_file(path)
+        return geopandas.read_file(path, rows=rows)
     except Exception as error:  # Each of geopandas's engines has exceptions of its own.
         raise BadInput(f"{path} cannot be read as polygons ({error}).") from error
 

@@ -29,12 +29,17 @@ class KeptFiles(Protocol):
 class Result:
     """With regions or a grid, each table also says which region. An undefined metric is NaN."""
 
-    def __init__(self, document: dict[str, Any], files: KeptFiles) -> None:
+    def __init__(self, document: dict[str, Any], files: KeptFiles, name_type: type = str) -> None:
         self.document = document
         """Everything, as JSON has it: also histograms, the largest patches and timings."""
         self._files = files
         self._has_regions = "regions" in document
         self._landscapes: list[dict[str, Any]] = document.get("regions", [document])
+        self._name_type = name_type
+        if self._has_regions:
+            self._landscapes = [
+                each | {"region": name_type(each["region"])} for each in self._landscapes
+            ]
         for sentence in document.get("warnings", []):
             warnings.warn(sentence, MapWarning, stacklevel=3)
 
@@ -103,7 +108,7 @@ class Result:
         return pd.read_csv(
             io.BufferedReader(_Stream(self._files.read("patches"))),
             chunksize=chunksize,
-            dtype={"region": str},
+            dtype={"region": self._name_type},
             keep_default_na=False,  # A region may well be named NA.
             na_values=[""],
             float_precision="round_trip",
