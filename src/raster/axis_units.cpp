@@ -101,6 +101,7 @@ bool looks_like_degrees(const MapInfo& map) {
   }
   const auto& t = map.transform;
   const double side = std::hypot(t[1], t[4]);
+  if (!is_measurable(side)) return false;
   if (side < 1 || side * static_cast<double>(cols) == 360) return true;
   // Small maps in metres fit the globe too. They have cells of 10 m or more, or else they are
   // simulated landscapes, which have a corner at 0, 0.
