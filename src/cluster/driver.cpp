@@ -15,6 +15,7 @@ constexpr Duration tick_every = 250ms;
 // Longer than a stalled read of the store takes to be tried again.
 constexpr Duration warming_stalls_after = 15s;
 
+constexpr uint32_t failed_merges_to_fail = 3;
 constexpr int jobs_of_a_busy_lane = 2;
 constexpr Duration presence_lasts = 2 * presence_every + 1s;
 
@@ -99,7 +100,7 @@ void Driver::place_jobs() {
                                [this, weak = std::weak_ptr(drive)](Result<Product> product) {
                                  const auto same = weak.lock();
                                  if (same->is_warming()) return end_warming(*same);
-                                 if (!product) return finish(*same, fail(product.error()));
+                                 if (!product) return on_root_failure(*same, product.error());
                                  conclude(same, std::make_shared<Product>(std::move(*product)));
                                });
   }
@@ -147,9 +148,22 @@ void Driver::on_message(Lane lane, std::string bytes) {
   }
 }
 
+// An answer that does not add up may come from one worker's bad memory. Lower in the tree, the
+// parent then asks for the whole branch again, and here the driver does the same.
+void Driver::on_root_failure(Drive& drive, const Error& error) {
+  const bool is_of_merge =
+      error.problem == Problem::failed && drive.root->workload() && !drive.root->has_given_up();
+  if (!is_of_merge || ++drive.failed_merges >= failed_merges_to_fail)
+    return finish(drive, fail(error));
+  spdlog::warn("Job {}: {}", drive.order.job_id, error.message);
+  drive.root.reset();
+  place_jobs();
+}
+
 void Driver::conclude(const std::shared_ptr<Drive>& drive,
                       const std::shared_ptr<const Product>& product) {
   drive->concluding = true;
+  drive->concluding_since = station_.loop.now();
   const auto work = for_job(drive->order.job_id, [workload = drive->root->workload(), product] {
     return workload->conclude(product->bytes);
   });
@@ -257,6 +271,14 @@ Duration Driver::stuck_for(const std::string& job_id) const {
   const Drive& drive = *job->second;
   const auto since = drive.concluding ? drive.stuck_since : drive.root->stuck_since();
   return since ? station_.loop.now() - *since : Duration{};
+}
+
+Duration Driver::computing_for(const std::string& job_id) const {
+  const auto job = jobs_.find(job_id);
+  if (job == jobs_.end() || !job->second->root) return {};
+  const Drive& drive = *job->second;
+  return drive.concluding ? station_.loop.now() - drive.concluding_since
+                          : drive.root->computing_for();
 }
 
 std::vector<std::string> Driver::live_workers() const {

@@ -28,6 +28,7 @@ class Driver final : public Runner, public EngineListener {
   [[nodiscard]] std::string waiting_for(const std::string& job_id) const override;
   [[nodiscard]] bool has_lost_lane_of(const std::string& node) const override;
   [[nodiscard]] Duration stuck_for(const std::string& job_id) const override;
+  [[nodiscard]] Duration computing_for(const std::string& job_id) const override;
   [[nodiscard]] std::vector<std::string> live_workers() const override;
 
   void on_lane_up(Lane lane) override;
@@ -43,7 +44,9 @@ class Driver final : public Runner, public EngineListener {
     Lane lane = 0;
     std::shared_ptr<Lead> root;
     uint64_t attempts = 0;
+    uint32_t failed_merges = 0;
     bool concluding = false;
+    Instant concluding_since;
     std::string waiting_for;
     std::optional<Instant> stuck_since;  // While concluding.
     Outcome outcome{Json::object()};     // Of the passes so far.
@@ -69,6 +72,7 @@ class Driver final : public Runner, public EngineListener {
   void send_forecast(Lane lane, const Presence& worker);
   [[nodiscard]] std::optional<Lane> best_lane() const;
   [[nodiscard]] size_t workers_on(Lane lane) const;
+  void on_root_failure(Drive& drive, const Error& error);
   void conclude(const std::shared_ptr<Drive>& drive, const std::shared_ptr<const Product>& product);
   void end_pass(Drive& drive, Outcome outcome, const Effort& effort);
   void give_up_stalled_warming();

@@ -35,12 +35,14 @@ Lead::Lead(Station& station, Lane lane, uint64_t id, Order order, PlanSettings p
 // `then` is not called if the lead has been called off meanwhile.
 template <class Work, class Then>
 void Lead::compute(Work work, Then then) {
-  computing_ = true;
+  computing_since_ = station_.loop.now();
+  const auto step = station_.steps_begun.insert(*computing_since_);
   offload_for(station_.loop, for_job(order_.job_id, work),
-              [this, self = weak_from_this(), then](auto got) {
+              [this, &station = station_, step, self = weak_from_this(), then](auto got) {
+                station.steps_begun.erase(step);
                 const auto alive = self.lock();
                 if (!alive) return;
-                computing_ = false;
+                computing_since_.reset();
                 then(std::move(got));
               });
 }
@@ -190,7 +192,7 @@ void Lead::on_answer(PartAnswer& answer) {
 }
 
 void Lead::merge_arrivals() {
-  if (computing_ || arrivals_.empty()) return;
+  if (is_computing() || arrivals_.empty()) return;
   const auto batch = std::make_shared<std::map<uint32_t, std::string>>();
   for (const uint32_t part : std::exchange(arrivals_, {}))
     (*batch)[part] = std::move(answers_[part]);

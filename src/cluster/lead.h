@@ -14,6 +14,9 @@ struct Station {
   Engine& engine;
   Workloads& workloads;
   std::string address;  // New each time the process starts, so nothing old can reach it.
+
+  // When each of its leads' unfinished steps was offloaded, even if that lead is gone.
+  std::multiset<Instant> steps_begun;
 };
 
 // Destroying it calls the branch off: its workers are told at their next beat.
@@ -36,7 +39,10 @@ class Lead : public std::enable_shared_from_this<Lead> {
   [[nodiscard]] std::string waiting_for() const;
   [[nodiscard]] std::vector<PartRecord> timeline() const;
 
-  [[nodiscard]] bool is_computing() const { return computing_; }
+  [[nodiscard]] bool is_computing() const { return computing_since_.has_value(); }
+  [[nodiscard]] Duration computing_for() const {
+    return computing_since_ ? station_.loop.now() - *computing_since_ : Duration{};
+  }
 
   // Since when a step of its own has been failing, if one is.
   [[nodiscard]] std::optional<Instant> stuck_since() const { return stuck_since_; }
@@ -90,7 +96,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   Effort effort_;
   std::string own_wait_;
   std::optional<Instant> stuck_since_;
-  bool computing_ = false;
+  std::optional<Instant> computing_since_;
 
   Instant started_;
   Instant tick_due_;

@@ -12,7 +12,7 @@ namespace patchcensus {
 
 // Changes with any format that workers read or write, and with anything that changes an answer or
 // a plan. The engine keeps each version's queues apart.
-inline constexpr uint32_t format_version = 17;
+inline constexpr uint32_t format_version = 18;
 
 // Names one part of one lead, within the process that the lead runs in.
 struct Ticket {
@@ -43,6 +43,8 @@ struct Beat {
   bool asks = false;          // "Is it still wanted?"
   bool offers = false;        // "I would have to fetch it, so prefer anyone else who asks."
   uint16_t next_in_ms = 0;
+  bool is_stalled = false;        // "A step of this lead's own seems to hang."
+  bool uses_much_memory = false;  // "If I die now, it is most likely for this job's memory."
 };
 
 // What an answer cost, with all that went into it.

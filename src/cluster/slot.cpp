@@ -12,9 +12,6 @@ constexpr Duration first_spare_copy = 250ms;
 // own pools fall behind, and those leaves go to strangers too.
 constexpr Duration patience_for_a_cache = 1500ms;
 
-// Without siblings to go by. A whole cluster reading one store can take seconds over each pack,
-// and running those leaves twice only slows it further.
-constexpr Duration stuck_limit = 15s;
 constexpr size_t most_holders = 3;
 
 // A worker that crashes says so as it dies, which is a strike. One that just vanishes was most
@@ -22,6 +19,7 @@ constexpr size_t most_holders = 3;
 // the task.
 constexpr uint32_t strikes_to_fail = 3;
 constexpr size_t vanishings_to_fail = 25;
+constexpr size_t vanishings_for_memory_to_fail = 3;
 
 Duration doubled(Duration first, uint32_t times, Duration most) {
   return std::min(most, first * (int64_t{1} << std::min(times, 20U)));
@@ -88,14 +86,28 @@ void Slot::forget_silent(Instant now, const std::optional<Pace>& pace, Duration 
   const size_t lost = std::erase_if(holders_, [&](const auto& holder) {
     const bool silent =
         now - holder.second.heard > std::max(limit, holder.second.beat_period * 7 / 2) + slack;
-    if (silent && !holder.second.is_bystander) vanished_workers_.insert(holder.first);
+    if (silent && !holder.second.is_bystander) {
+      vanished_workers_[holder.first] = holder.second.uses_much_memory;
+    }
     return silent;
   });
   // One that has been given company already needs no replacement.
   const size_t spare_holders = std::min(lost, holders_wanted_ - 1);
   holders_wanted_ -= spare_holders;
   if (lost > spare_holders && holders_.empty()) ask_again(now + stagger(salt_, retries_));
-  if (vanished_workers_.size() >= vanishings_to_fail) {
+  if (lost > 0) judge_vanishings();
+}
+
+void Slot::judge_vanishings() {
+  const size_t for_memory =
+      std::ranges::count_if(vanished_workers_, [](const auto& worker) { return worker.second; });
+  if (for_memory >= vanishings_for_memory_to_fail) {
+    hopeless_ = Error{
+        Problem::failed,
+        fmt::format("{} workers died with their memory nearly used up by one task of this job; "
+                    "ask for fewer regions or metrics, or choose a smaller --window.",
+                    for_memory)};
+  } else if (vanished_workers_.size() >= vanishings_to_fail) {
     hopeless_ = Error{Problem::failed,
                       fmt::format("{} workers in a row died while they held one task of this job; "
                                   "check whether they ran out of memory.",
@@ -103,11 +115,13 @@ void Slot::forget_silent(Instant now, const std::optional<Pace>& pace, Duration 
   }
 }
 
-// A lead looks after its own slow parts, so it is doubled only when it seems to be gone.
+// A lead looks after its own slow parts, so it is doubled only when it seems to be gone, or says
+// that it is stalled.
 bool Slot::is_slow(Instant now, const std::optional<Pace>& pace, Duration slack) const {
   if (holders_wanted_ >= most_holders) return false;
   return std::ranges::all_of(holders_, [&](const auto& entry) {
     const Holder& holder = entry.second;
+    if (holder.is_stalled) return true;
     const bool was_young = holder.heard - holder.since < youth - 2 * young_beat_every;
     const Duration four_beats = 4 * std::max(young_beat_every, holder.beat_period);
     if (pace && was_young &&
@@ -140,6 +154,8 @@ bool Slot::on_beat(const Beat& beat, Instant now) {
   holder.beat_period = std::chrono::milliseconds(beat.next_in_ms);
   holder.is_bystander = beat.is_bystander;
   holder.offers = beat.offers;
+  holder.is_stalled = beat.is_stalled;
+  holder.uses_much_memory = beat.uses_much_memory;
   if (beat.cells_done > cells_done_) advanced_ = now;
   if (beat.cells_done > cells_done_ || !is_leaf_) waiting_for_ = beat.waiting_for;
   cells_done_ = std::max(cells_done_, beat.cells_done);

@@ -69,12 +69,15 @@ class Slot {
     Duration beat_period{};  // As it last promised.
     bool is_bystander = false;
     bool offers = false;
+    bool is_stalled = false;
+    bool uses_much_memory = false;
   };
 
   [[nodiscard]] Publish review_untaken(Instant now, const std::optional<Pace>& pace,
                                        Duration slack);
   void forget_silent(Instant now, const std::optional<Pace>& pace, Duration slack);
   [[nodiscard]] bool is_slow(Instant now, const std::optional<Pace>& pace, Duration slack) const;
+  void judge_vanishings();
   void ask_again(Instant when);
 
   bool is_leaf_;
@@ -96,7 +99,7 @@ class Slot {
   std::string waiting_for_;
 
   Strikes strikes_;
-  std::set<std::string> vanished_workers_;
+  std::map<std::string, bool> vanished_workers_;  // And whether each was using much memory.
   std::optional<Error> hopeless_;
 };
 

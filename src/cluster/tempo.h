@@ -18,6 +18,11 @@ inline constexpr Duration youth = std::chrono::milliseconds(300);
 inline constexpr Duration beat_every = std::chrono::milliseconds(100);
 inline constexpr Duration longest_beat_period = std::chrono::seconds(2);
 
+// Work that shows no progress for this long may hang, so someone else is asked as well. A whole
+// cluster reading one store can take seconds over each pack, and running those leaves twice only
+// slows it further.
+inline constexpr Duration stuck_limit = std::chrono::seconds(15);
+
 // An old task's death is noticed within a quarter of the time that it has run, or 1.75 s.
 [[nodiscard]] constexpr Duration beat_period(Duration age, Duration lag) {
   const Duration by_age =

@@ -19,6 +19,9 @@ constexpr size_t silent_leads_remembered = 256;
 // Well within the moment that a crashed process has left.
 constexpr Duration look_for_a_crash_every = 100ms;
 
+// Half of a worker's recommended memory. An ordinary task takes a fraction of this.
+constexpr uint64_t much_memory_bytes = uint64_t{512} << 20;
+
 // A worker that fails at once would otherwise swallow every task in its queues.
 constexpr Duration rest_after_failure = 300ms;
 
@@ -37,6 +40,7 @@ void Worker::announce() {
   for (const auto& [lane, pulls] : pulls_) {
     send_presence(lane);
   }
+  pull_what_we_can();  // In case a step that seemed to hang has ended.
   station_.loop.after(presence_every, [this] { announce(); });
 }
 
@@ -170,10 +174,12 @@ void Worker::beat(Held& held) {
   beat.offers = now < held.offered_until;
   beat.asks = !beat.offers && (!held.may_start || now - held.ruled > ask_again_after);
   beat.next_in_ms = static_cast<uint16_t>(period / 1ms);
+  beat.uses_much_memory = uses_much_memory_ && jobs_computing_.contains(held.task.order.job_id);
   if (held.watch) beat.cells_done = held.watch->cells_done;
   if (held.lead) {
     beat.cells_done = held.lead->cells_done();
     beat.waiting_for = held.lead->waiting_for();
+    beat.is_stalled = held.lead->computing_for() > stuck_limit;
   }
   station_.engine.send(held.lane, held.task.reply_to, encode(beat));
   if (held.watch && held.offered_until != Instant()) {
@@ -213,8 +219,11 @@ void Worker::tick() {
   note_jobs_computing();
   if (settings_.is_crashing && settings_.is_crashing()) report_crash();
   const Instant now = station_.loop.now();
+  const bool is_much = !jobs_computing_.empty() && settings_.memory_bytes() > much_memory_bytes;
+  const bool is_news = std::exchange(uses_much_memory_, is_much) != is_much;
   for (Held& held : held_) {
-    if (held.beat_due <= now + young_beat_every / 2) beat(held);  // Those nearly due, too.
+    // Those nearly due, too.
+    if (is_news || held.beat_due <= now + young_beat_every / 2) beat(held);
   }
   release_orphans();
 }
@@ -249,6 +258,8 @@ void Worker::carry_on_after(Duration delay) {
 void Worker::pull_what_we_can() {
   const Instant now = station_.loop.now();
   if (leaving_ || now < resting_until_) return;
+  // A worker whose threads hang would delay every task that it took.
+  if (!station_.steps_begun.empty() && now - *station_.steps_begun.begin() > stuck_limit) return;
   bool busy = leaf_running_;
   bool busy_with_urgent = false;
   for (const Held& held : held_) {
@@ -298,7 +309,10 @@ void Worker::report(const Held& held, Result<Product> outcome) {
   }
   spdlog::warn("Job {}, region {}: {}", task.order.job_id, to_string(task.branch.rect),
                outcome.error().message);
-  const bool is_final = held.lead && held.lead->has_given_up();
+  // A census that is too large stays so. An import's source may just have been misread.
+  const bool is_too_large = outcome.error().problem == Problem::bad_input &&
+                            std::holds_alternative<CensusOrder>(task.order.what);
+  const bool is_final = is_too_large || (held.lead && held.lead->has_given_up());
   station_.engine.send(held.lane, task.reply_to,
                        encode(Failure{station_.address, task.ticket, outcome.error(), is_final}));
   resting_until_ = station_.loop.now() + rest_after_failure;

@@ -22,6 +22,8 @@ struct WorkerSettings {
   // If set, asked often while there is work. Once it is true, the process has crashed
   // and has a moment left to tell its leads.
   std::function<bool()> is_crashing;
+
+  std::function<uint64_t()> memory_bytes = [] { return 0; };  // What this process has in use.
 };
 
 class Worker final : public EngineListener {
@@ -98,6 +100,7 @@ class Worker final : public EngineListener {
   std::deque<std::string> silent_leads_;  // The last few addresses that gave no ruling.
   Instant tick_due_ = Instant::max();
   bool leaving_ = false;
+  bool uses_much_memory_ = false;  // As of the last tick.
   Instant idle_since_;
   Instant resting_until_;
 };

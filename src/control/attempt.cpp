@@ -1,6 +1,7 @@
 #include "control/attempt.h"
 
 #include "census/report.h"
+#include "cluster/tempo.h"
 #include "cluster/working_for.h"
 #include "control/ending.h"
 #include "control/store_layout.h"
@@ -61,9 +62,15 @@ Activity Attempt::activity() const {
   return {context_.runner.progress(job_.record.id), context_.runner.waiting_for(job_.record.id)};
 }
 
+// Each takeover allows a step more time, so that one which is merely long ends on some node.
 Duration Attempt::stuck_for() const {
-  if (computing_) return context_.runner.stuck_for(job_.record.id);
-  return stuck_since_ ? context_.loop.now() - *stuck_since_ : Duration{};
+  const JobRecord& job = job_.record;
+  const Instant now = context_.loop.now();
+  const Duration refused_for =
+      computing_ ? context_.runner.stuck_for(job.id) : now - stuck_since_.value_or(now);
+  const Duration step_for =
+      computing_ ? context_.runner.computing_for(job.id) : now - saving_since_.value_or(now);
+  return std::max(refused_for, step_for - stuck_limit * (1 + job.takeovers));
 }
 
 void Attempt::on_outcome(Result<Outcome> outcome) {
@@ -78,12 +85,14 @@ void Attempt::on_outcome(Result<Outcome> outcome) {
 }
 
 void Attempt::save() {
+  saving_since_ = context_.loop.now();
   store_gate_.offload([&store = context_.store, job = job_.record, name = name_,
                        result = result_] { return make_durable(store, job, name, *result); },
                       while_alive([this](const Result<Manifest>& saved) { on_saved(saved); }));
 }
 
 void Attempt::on_saved(const Result<Manifest>& saved) {
+  saving_since_.reset();
   if (!saved && saved.error().problem == Problem::unavailable) {
     if (!stuck_since_) stuck_since_ = context_.loop.now();
     stuck_on_ = saved.error().message;

@@ -23,7 +23,8 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   [[nodiscard]] Activity activity() const;
   [[nodiscard]] Duration age() const { return context_.loop.now() - started_; }
 
-  // For how long the store has been refusing this node what the job needs.
+  // For how long the store has been refusing this node what the job needs, or a step has been
+  // overdue.
   [[nodiscard]] Duration stuck_for() const;
 
  private:
@@ -50,6 +51,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   Instant started_;
   bool computing_ = false;
   std::shared_ptr<const Outcome> result_;
+  std::optional<Instant> saving_since_;
   std::optional<Instant> stuck_since_;
   std::string stuck_on_;
 };

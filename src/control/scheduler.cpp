@@ -25,7 +25,8 @@ constexpr size_t most_jobs_with_parts = 2;
 Scheduler::Scheduler(Context& context)
     : context_(context),
       store_gate_(context.loop, store_calls_at_once),
-      silence_(context.settings.poll_every) {}
+      silence_(context.settings.poll_every),
+      suspects_(context.settings.node_name) {}
 
 // A node that is cut off from the workers or the store stops beating, and so gives its jobs to one
 // that is not. It takes none either, so jobs do not circle while the fault is everybody's.
@@ -53,11 +54,31 @@ bool Scheduler::is_orphan(const JobRecord& job) const {
   return silence_.of(job.driver) >= deference * patience * context_.settings.take_over_after;
 }
 
+// A node that isolates a suspect starts nothing else, so its queue is for the others to take.
+bool Scheduler::is_set_aside(const JobRecord& job) const {
+  const auto* beat = find_in(context_.live().beats, job.driver);
+  return beat && beat->record.isolating != job.id && !beat->record.running.contains(job.id) &&
+         context_.live().pending.contains(beat->record.isolating) && is_fit();
+}
+
+// Then its next life would count our death against a job that we no longer run.
+bool Scheduler::has_outdated_beat() const {
+  const auto* beat = find_in(context_.live().beats, context_.settings.node_name);
+  const auto is_pending = [&](const auto& job) {
+    return context_.live().pending.contains(job.first);
+  };
+  return beat &&
+         (!beat->record.isolating.empty() || std::ranges::any_of(beat->record.running, is_pending));
+}
+
 std::optional<Put> Scheduler::beat() {
   const Instant now = context_.loop.now();
-  if (now < next_beat_ || attempts_.empty() || !is_fit()) return std::nullopt;
+  const bool has_news = !attempts_.empty() || !isolating_.empty() || has_outdated_beat();
+  if (now < next_beat_ || !has_news || !is_fit()) return std::nullopt;
   next_beat_ = now + context_.settings.poll_every;
-  BeatRecord beat;
+  BeatRecord beat{.deaths = suspects_.own_deaths(), .isolating = isolating_};
+  beat.uses_much_memory =
+      !isolating_.empty() && context_.surroundings.memory_bytes() > much_control_memory_bytes;
   for (const auto& [id, attempt] : attempts_) {
     beat.running[id] = attempt->activity();
     if (attempt->age() >= parts_in_beats_after && beat.parts.size() < most_jobs_with_parts) {
@@ -69,6 +90,8 @@ std::optional<Put> Scheduler::beat() {
 
 void Scheduler::on_poll() {
   if (const auto job_id = context_.surroundings.job_that_crashed()) return report_crash(*job_id);
+  suspects_.observe(context_.live(), context_.loop.now());
+  fail_convicted_jobs();
   workers_ = context_.runner.live_workers().size();
   if (is_fit()) {
     silence_.observe(context_.live(), context_.loop.now());
@@ -92,6 +115,51 @@ void Scheduler::report_crash(const std::string& job_id) {
   context_.ledger.update(plan, [](const Result<>& /*or_the_next_crash_counts*/) {});
 }
 
+void Scheduler::fail_convicted_jobs() {
+  for (const auto& [id, error] : suspects_.convicted()) {
+    if (!failing_.insert(id).second) continue;
+    spdlog::error("Job {}: {}", id, error.message);
+    context_.ledger.transact(
+        ending_as_failed(context_, context_.live().pending.at(id), error),
+        [this, id = id](const Result<Answer>& /*or_we_try_again*/) { failing_.erase(id); });
+  }
+}
+
+// A beat may be that of a dead node, whose jobs are then orphans or gone.
+bool Scheduler::is_another_node_isolating() const {
+  const LiveRecords& live = context_.live();
+  return std::ranges::any_of(live.beats, [&](const auto& beat) {
+    const auto is_driven_by_it = [&](const auto& entry) {
+      const JobRecord& job = entry.second.record;
+      return job.driver == beat.first && !is_mine(job) && !is_orphan(job);
+    };
+    return live.pending.contains(beat.second.record.isolating) &&
+           std::ranges::any_of(live.pending, is_driven_by_it);
+  });
+}
+
+// One node at a time does this, so that the others go on with the other jobs.
+void Scheduler::isolate_a_suspect() {
+  const LiveRecords& live = context_.live();
+  const auto may_take = [&](const std::string& id) {
+    const auto* job = find_in(live.pending, id);
+    return job && (is_mine(job->record) || is_orphan(job->record) || claiming_.contains(id));
+  };
+  if (!may_take(isolating_)) isolating_.clear();
+  if (isolating_.empty() && !is_another_node_isolating()) {
+    const auto suspects = suspects_.all();
+    const auto next = std::ranges::find_if(suspects, may_take);
+    if (next != suspects.end()) isolating_ = *next;
+  }
+  if (isolating_.empty() || !attempts_.empty() || !claiming_.empty()) return;
+  const Stored<JobRecord>& job = live.pending.at(isolating_);
+  if (suspects_.may_retry(isolating_, context_.loop.now())) take(job);
+}
+
+void Scheduler::take(const Stored<JobRecord>& job) {
+  is_mine(job.record) ? start(job) : claim(job);
+}
+
 void Scheduler::reconcile() {
   std::erase_if(attempts_, [this](const auto& entry) {
     const auto* job = find_in(context_.live().pending, entry.first);
@@ -100,6 +168,8 @@ void Scheduler::reconcile() {
     return true;
   });
   if (crashing_ || !has_workers()) return;
+  isolate_a_suspect();
+  if (!isolating_.empty()) return;
   fill_slots(JobKind::small_census, context_.settings.small_census_slots);
   fill_slots(JobKind::census, context_.settings.census_slots);
   fill_slots(JobKind::import, context_.settings.import_slots);
@@ -107,16 +177,15 @@ void Scheduler::reconcile() {
 
 void Scheduler::fill_slots(JobKind kind, uint32_t slots) {
   while (const auto id = shares_[kind].take_next(candidates(kind), slots)) {
-    const Stored<JobRecord>& job = context_.live().pending.at(*id);
-    is_mine(job.record) ? start(job) : claim(job);
+    take(context_.live().pending.at(*id));
   }
 }
 
 std::vector<Contender> Scheduler::candidates(JobKind kind) const {
   std::vector<Contender> found;
   for (const auto& [id, job] : context_.live().pending) {
-    if (job.record.kind != kind) continue;
-    if (is_mine(job.record) || is_orphan(job.record)) {
+    if (job.record.kind != kind || suspects_.contains(id)) continue;
+    if (is_mine(job.record) || is_orphan(job.record) || is_set_aside(job.record)) {
       found.push_back(
           {id, job.record.user, job.created, attempts_.contains(id) || claiming_.contains(id)});
     }

@@ -6,7 +6,8 @@
 // it can start, which spreads a dead node's queue over the living.
 //
 // A job may be taken over any number of times, as a silent node is no evidence against it. Only a
-// node that crashes in the job's own work holds that against it, with its last write.
+// node that crashes in the job's own work holds that against it, with its last write. suspects.h is
+// about nodes that are killed.
 #pragma once
 
 #include <map>
@@ -17,6 +18,7 @@
 #include "control/attempt.h"
 #include "control/fair_share.h"
 #include "control/silence.h"
+#include "control/suspects.h"
 
 namespace patchcensus {
 
@@ -45,12 +47,18 @@ class Scheduler {
  private:
   void report_crash(const std::string& job_id);
   void reconcile();
+  void fail_convicted_jobs();
+  void isolate_a_suspect();
+  void take(const Stored<JobRecord>& job);
   void fill_slots(JobKind kind, uint32_t slots);
   [[nodiscard]] std::vector<Contender> candidates(JobKind kind) const;
   void start(const Stored<JobRecord>& job);
   void claim(const Stored<JobRecord>& job);
   [[nodiscard]] bool is_mine(const JobRecord& job) const;
   [[nodiscard]] bool is_orphan(const JobRecord& job) const;
+  [[nodiscard]] bool is_set_aside(const JobRecord& job) const;
+  [[nodiscard]] bool is_another_node_isolating() const;
+  [[nodiscard]] bool has_outdated_beat() const;
   [[nodiscard]] bool has_workers() const { return workers_ >= context_.settings.min_workers; }
   [[nodiscard]] bool is_fit() const;
   [[nodiscard]] const Activity* reported_activity(const JobRecord& job) const;
@@ -63,6 +71,9 @@ class Scheduler {
   std::map<JobKind, FairShare> shares_;
   std::map<std::string, std::shared_ptr<Attempt>> attempts_;
   std::set<std::string> claiming_;
+  Suspects suspects_;
+  std::string isolating_;  // The suspect that runs alone here, or will once the others have ended.
+  std::set<std::string> failing_;
   size_t workers_ = 0;
   bool crashing_ = false;
   Instant next_beat_;

@@ -16,6 +16,8 @@ struct Surroundings {
   // moment left.
   std::function<std::optional<std::string>()> job_that_crashed = [] { return std::nullopt; };
 
+  std::function<uint64_t()> memory_bytes = [] { return 0; };  // What this process has in use.
+
   // Sixteen hexadecimal digits.
   [[nodiscard]] std::string random_id() const;
 };

@@ -103,10 +103,20 @@ struct Activity {
   std::string waiting_for;
 };
 
+// Of control nodes that were running one job. control/suspects.h says what follows from them.
+struct Deaths {
+  uint32_t all = 0;
+  uint32_t alone = 0;          // While the job was run alone as a suspect.
+  bool out_of_memory = false;  // At one of those.
+};
+
 // Written again and again by a control node that has jobs and is fit to run them.
 struct BeatRecord {
   std::map<std::string, Activity> running;   // By job id.
   std::map<std::string, std::string> parts;  // Of a few long jobs, as control/live_parts.h has it.
+  std::map<std::string, Deaths> deaths;      // This node's own, by the id of a pending job.
+  std::string isolating;                     // The job that it runs alone, or is about to.
+  bool uses_much_memory = false;
 };
 
 // How long the cluster has been up, at least. A node adds to it only what it has seen pass on its

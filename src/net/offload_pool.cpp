@@ -3,6 +3,8 @@
 #include <malloc.h>
 #include <utility>
 
+#include "net/signal_stack.h"
+
 namespace patchcensus {
 namespace {
 
@@ -39,6 +41,7 @@ void OffloadPool::post(std::function<void()> work) {
 
 void OffloadPool::serve(Hand& hand) {
   thread_local const TrimAtThreadEnd trim;
+  const SignalStack signal_stack;
   std::unique_lock lock(mutex_);
   while (!joining_) {
     if (!waiting_.empty()) {

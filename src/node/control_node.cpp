@@ -68,6 +68,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   allow_last_words_on_jobs(time_to_report_a_crash);
   Surroundings surroundings = real_surroundings();
   surroundings.job_that_crashed = job_that_crashed;
+  surroundings.memory_bytes = private_memory_bytes;
   Control control(loop, servers, *store, driver, control_settings(config), std::move(surroundings));
   control.context.meters.votes = [&state] { return state.waiting_for().empty(); };
   TRY_ASSIGN(const auto api, serve_api(api_settings(config, node), control));

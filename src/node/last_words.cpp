@@ -1,8 +1,10 @@
 #include "node/last_words.h"
 
 #include <poll.h>
+#include <unistd.h>
 #include <atomic>
 #include <csignal>
+#include <fstream>
 
 #include "cluster/working_for.h"
 
@@ -33,7 +35,11 @@ void name_job_and_die(int signal) {
 
 void handle_crashes(void (*handler)(int), std::chrono::milliseconds moment) {
   moment_ms = static_cast<int>(moment.count());
-  for (const int signal : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT}) std::signal(signal, handler);
+  struct sigaction action {};
+  action.sa_handler = handler;
+  action.sa_flags = SA_ONSTACK;  // The offload threads have such a stack.
+  for (const int signal : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT})
+    sigaction(signal, &action, nullptr);
 }
 
 }  // namespace
@@ -48,6 +54,14 @@ bool is_crashing() {
 
 void allow_last_words_on_jobs(std::chrono::milliseconds moment) {
   handle_crashes(name_job_and_die, moment);
+}
+
+uint64_t private_memory_bytes() {
+  uint64_t mapped_pages = 0;
+  uint64_t resident_pages = 0;
+  uint64_t file_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages >> file_pages;
+  return (resident_pages - file_pages) * getpagesize();
 }
 
 std::optional<std::string> job_that_crashed() {

@@ -49,7 +49,8 @@ Result<> run_worker_node(const Config& config) {
                 {.name = config.name,
                  .pool = settings.pool,
                  .has_cached = [&](const Task& task) { return workloads.has_cached(task); },
-                 .is_crashing = is_crashing});
+                 .is_crashing = is_crashing,
+                 .memory_bytes = private_memory_bytes});
   engine->start(worker);
   loop.on_stop_signal([&] {
     worker.leave();

@@ -67,7 +67,8 @@ void Clients::run_errand() {
   if (dice_.chance(0.05)) return list_jobs();
   Request& request = judge_.enter(draw_census(++requests_, fleet_.scenario.map, dice_));
   if (fleet_.scenario.has_poison && dice_.chance(0.4)) {
-    request.poison = dice_.one_of({Poison::crashes, Poison::kills_silently});
+    request.poison = dice_.one_of({Poison::crashes, Poison::kills_silently,
+                                   Poison::exhausts_workers, Poison::exhausts_drivers});
     request.body["patches"] = true;
   }
   submit(request);

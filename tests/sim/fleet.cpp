@@ -15,7 +15,8 @@ ControlSettings settings_of(const Scenario& scenario, uint32_t number) {
 Surroundings surroundings_of(World& world, const Process& process) {
   return {.wall_clock_ms =
               [&] { return process.wall_clock_offset_ms + world.now().time_since_epoch() / 1ms; },
-          .random = [&] { return world.dice.next(); }};
+          .random = [&] { return world.dice.next(); },
+          .memory_bytes = [&] { return process.memory_bytes(); }};
 }
 
 }  // namespace
@@ -34,7 +35,8 @@ WorkerNode::WorkerNode(Fleet& fleet, uint32_t number)
       worker(station, {.name = fmt::format("worker-{}", number),
                        .pool = number % fleet.scenario.plan.pools,
                        .has_cached = [&fleet](const Task&) { return fleet.world.dice.chance(0.6); },
-                       .is_crashing = [this] { return process.is_crashing(); }}) {
+                       .is_crashing = [this] { return process.is_crashing(); },
+                       .memory_bytes = [this] { return process.memory_bytes(); }}) {
   store->before_put = [this, &fleet](const auto& key) { fleet.before_worker_puts(process, key); };
   engine.start(worker);
 }
@@ -48,6 +50,7 @@ ControlNode::ControlNode(Fleet& fleet, uint32_t number)
                        .lane_of_node = {{"control-0", 0}, {"control-1", 1}, {"control-2", 2}}}),
       control(process, ledger, *store, driver, settings_of(fleet.scenario, number),
               surroundings_of(fleet.world, process)) {
+  store->before_put = [this, &fleet](const auto& key) { fleet.before_driver_puts(process, key); };
   engine.start(driver);
 }
 

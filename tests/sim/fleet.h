@@ -59,6 +59,7 @@ class Fleet {
   std::vector<WorkerNode*> workers;
 
   std::function<void(Process& worker, const std::string& key)> before_worker_puts;
+  std::function<void(Process& driver, const std::string& key)> before_driver_puts;
 
  private:
   void start_lane(Lane lane);

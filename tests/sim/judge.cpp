@@ -26,10 +26,25 @@ Request& Judge::enter(Request request) {
 void Judge::before_worker_puts(Process& worker, const std::string& key) {
   if (!scenario_.has_poison) return;
   for (auto& [id, job] : jobs_) {
-    if (job.request->poison == Poison::none || !key.starts_with(results_area + id)) continue;
+    const Poison poison = job.request->poison;
+    if (poison == Poison::none || poison == Poison::exhausts_drivers ||
+        !key.starts_with(results_area + id))
+      continue;
     world_.note("workers poisoned", worker.name());
     ++job.workers_killed;
-    job.request->poison == Poison::crashes ? worker.crash_this_thread() : worker.kill();
+    if (poison == Poison::crashes) worker.crash_this_thread();
+    if (poison == Poison::kills_silently) worker.kill();
+    if (poison == Poison::exhausts_workers) worker.exhaust_memory();
+  }
+}
+
+void Judge::before_driver_puts(Process& driver, const std::string& key) {
+  for (auto& [id, job] : jobs_) {
+    if (job.request->poison != Poison::exhausts_drivers || !key.starts_with(results_area + id))
+      continue;
+    world_.note("control nodes poisoned", driver.name());
+    ++job.drivers_killed;
+    driver.exhaust_memory();
   }
 }
 
@@ -121,6 +136,7 @@ bool Judge::is_true_reason(const Known& job) const {
     return job.request->source && job.request->body["overwrite"] == false &&
            live_.maps.contains(map_name);
   }
+  if (mentions("control nodes died")) return job.drivers_killed > 0;
   return job.workers_killed > 0 && mentions("workers");
 }
 

@@ -23,6 +23,7 @@ class Judge {
   void on_cancel_sent(const std::string& job_id) { jobs_.at(job_id).cancel_sent = true; }
   void on_damage(const std::string& key) { damaged_keys_.insert(key); }
   void before_worker_puts(Process& worker, const std::string& key);
+  void before_driver_puts(Process& driver, const std::string& key);
 
   // What the system does.
   void on_commit(const Transaction& transaction);
@@ -47,6 +48,7 @@ class Judge {
     uint64_t end = 0;  // Its number among the ends, from 1.
     bool cancel_sent = false;
     uint32_t workers_killed = 0;
+    uint32_t drivers_killed = 0;
   };
 
   void on_pending(const JobRecord& job);

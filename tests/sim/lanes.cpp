@@ -1,5 +1,7 @@
 #include "sim/lanes.h"
 
+#include "cluster/messages.h"
+
 namespace patchcensus::sim {
 namespace {
 
@@ -120,6 +122,14 @@ void Endpoint::receive(Connection& connection, std::function<void(EngineListener
 
 void Endpoint::send(Lane lane, std::string_view address, std::string message) {
   if (address != control_address) lanes_.last_work = world_.now();
+  if (lanes_.garbling == Lanes::Garbling::next_answer) {
+    Message decoded = decode_message(message).value();
+    if (auto* answer = std::get_if<PartAnswer>(&decoded); answer && !answer->bytes.empty()) {
+      answer->bytes.pop_back();
+      message = encode(decoded);
+      lanes_.garbling = Lanes::Garbling::done;
+    }
+  }
   transmit(lane, false, [to = std::string(address), message = std::move(message)](Connection& on) {
     on.server.route(to, message);
   });

@@ -54,6 +54,9 @@ class Server {
 struct Lanes {
   std::vector<Server*> servers;  // The latest life of each.
   Instant last_work;             // When anything but a worker's presence was last sent.
+
+  // One answer in a run may lose its end before it is sealed, as if in a worker's bad memory.
+  enum class Garbling { not_yet, next_answer, done } garbling = Garbling::not_yet;
 };
 
 // One process's Engine.

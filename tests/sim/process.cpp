@@ -61,6 +61,12 @@ void Process::crash_this_thread() {
   after(400ms, [this] { kill(); });
 }
 
+void Process::exhaust_memory() {
+  in_crashed_thread_ = true;
+  memory_bytes_ = uint64_t{8} << 30;
+  after(400ms, [this] { kill(); });
+}
+
 void Process::risk_death() {
   if (!alive_ || !world_.dice.chance(world_.weather.sudden_death)) return;
   world_.note("fault: death between two steps", name_);

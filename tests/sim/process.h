@@ -26,6 +26,13 @@ class Process final : public Loop {
   // The offload that is running never returns, and the process dies a moment later.
   void crash_this_thread();
 
+  // From now on no offload returns, as on a mount that hangs. The logic's thread runs on.
+  void hang_threads() { free_threads_ = INT32_MIN; }
+
+  // The offload that is running takes memory until the process is killed for it.
+  void exhaust_memory();
+  [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
+
   // Called after each step that others can see.
   void risk_death();
 
@@ -59,6 +66,7 @@ class Process final : public Loop {
   Duration clock_origin_;
   std::deque<Offload> offloads_;
   std::vector<std::function<void()>> backlog_;  // What came due during a pause.
+  uint64_t memory_bytes_ = 0;
   int pauses_ = 0;
   bool alive_ = true;
   bool crashing_ = false;

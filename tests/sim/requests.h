@@ -10,8 +10,9 @@ namespace patchcensus::sim {
 
 inline constexpr const char* map_name = "land";
 
-// What a poisonous job's tasks do to a worker as they write a part of the patch table.
-enum class Poison { none, crashes, kills_silently };
+// What a poisonous job's tasks do to a worker as they write a part of the patch table, or
+// what its result does to the control node that stores it.
+enum class Poison { none, crashes, kills_silently, exhausts_workers, exhausts_drivers };
 
 // The body carries the request's number where it alters nothing that matters: as "max_classes", or
 // as a synthetic map's seed. So each job in the ledger can be traced to the request that made it.

@@ -20,6 +20,7 @@ class Run {
     fleet_.ledger.on_commit = std::bind_front(&Judge::on_commit, &judge_);
     fleet_.objects.on_remove = std::bind_front(&Judge::on_remove, &judge_);
     fleet_.before_worker_puts = std::bind_front(&Judge::before_worker_puts, &judge_);
+    fleet_.before_driver_puts = std::bind_front(&Judge::before_driver_puts, &judge_);
   }
   ~Run() { world_.forget_events(); }
 

@@ -41,6 +41,14 @@ class Faults {
     for (WorkerNode* node : some_workers()) node->process.cut_from_store_until = end();
   }
 
+  // Always the same worker, so that some other can do the work.
+  void hang_a_workers_threads() {
+    if (fleet_.workers.size() > 1) fleet_.workers.back()->process.hang_threads();
+  }
+  void garble_an_answer() {
+    fleet_.lanes.garbling = std::max(fleet_.lanes.garbling, Lanes::Garbling::next_answer);
+  }
+
   // The first worker and the first control node always come back.
   void lose_workers() {
     for (WorkerNode* node : some_workers()) {
@@ -142,6 +150,8 @@ constexpr std::array kinds{KIND(kill_workers),
                            KIND(pause_workers),
                            KIND(cut_workers_from_a_lane),
                            KIND(cut_workers_from_the_store),
+                           KIND(hang_a_workers_threads),
+                           KIND(garble_an_answer),
                            KIND(lose_workers),
                            KIND(lose_a_control_node),
                            KIND(lose_a_control_nodes_store),

@@ -50,6 +50,25 @@ TEST_F(LeafSlot, ASecondTakerIsTurnedAwayUntilTheFirstFallsSilent) {
   EXPECT_TRUE(beat("second"));
 }
 
+TEST_F(LeafSlot, ThreeWorkersThatVanishWithMuchMemoryInUseFailTheJobAndOthersDoNot) {
+  for (const std::string worker : {"a", "b", "c", "d", "full-1", "full-2", "full-3"}) {
+    EXPECT_FALSE(slot.hopeless());
+    EXPECT_TRUE(slot.on_beat({.worker = worker, .uses_much_memory = worker.size() > 1}, now));
+    after(4s);
+  }
+  EXPECT_TRUE(slot.hopeless());
+}
+
+TEST_F(LeafSlot, ALeadGetsABackupOnlyWhenItSaysThatItIsStalled) {
+  slot = Slot(/*is_leaf=*/false, /*needs_cache=*/false, 1, now);
+  EXPECT_EQ(after(0ms), home);
+  for (const bool is_stalled : {false, false, true}) {
+    now += 1min;
+    EXPECT_TRUE(slot.on_beat({.worker = "lead", .is_stalled = is_stalled}, now));
+    EXPECT_EQ(after(0ms), is_stalled ? home : no);
+  }
+}
+
 TEST_F(LeafSlot, AWorkerFarSlowerThanItsSiblingsGetsCompany) {
   beat("slow");
   now += 200ms;

@@ -29,10 +29,12 @@ class HeldOrders final : public Runner {
   double progress(const std::string& /*job_id*/) const override { return 0.5; }
   std::vector<PartRecord> parts(const std::string& /*job_id*/) const override { return {}; }
   std::string waiting_for(const std::string& /*job_id*/) const override { return ""; }
+  Duration computing_for(const std::string& /*job_id*/) const override { return step_time; }
   std::vector<std::string> live_workers() const override { return workers; }
 
   std::map<std::string, Held> orders;
   std::vector<std::string> workers{"worker"};
+  Duration step_time{};
 };
 
 class FaultyLine final : public KeyValue {
@@ -63,10 +65,11 @@ class ControlTest : public testing::Test {
         : line(test.etcd),
           control(test.loop, line, *test.store, runner, own_settings,
                   {[this] { return wall_clock_ms; }, real_surroundings().random,
-                   [this] { return job_that_crashed; }}) {}
+                   [this] { return job_that_crashed; }, [this] { return memory_bytes; }}) {}
 
     int64_t wall_clock_ms = 1'700'000'000'000;
     std::optional<std::string> job_that_crashed;
+    uint64_t memory_bytes = 0;
     HeldOrders runner;
     FaultyLine line;
     Control control;
@@ -74,8 +77,10 @@ class ControlTest : public testing::Test {
 
   ~ControlTest() override { loop.join_offloads(); }
 
-  Node& add_node() {
-    settings.node_name = fmt::format("control-{}", nodes.size());
+  Node& add_node() { return add_node(fmt::format("control-{}", nodes.size())); }
+
+  Node& add_node(const std::string& name) {
+    settings.node_name = name;
     Node& node = *nodes.emplace_back(std::make_unique<Node>(*this, settings));
     run_until([&] { return check_founded(node.control.context.live()).has_value(); });
     admin = identify(node, "secret").value();

@@ -22,6 +22,21 @@ class TakeoverTest : public ControlTest {
     return add_node();
   }
 
+  // Once its beat tells of that many jobs, `first` dies and starts again.
+  void kill_and_restart(size_t running, uint64_t memory_bytes = 0) {
+    first->memory_bytes = memory_bytes;
+    run_until([&] { return first->runner.orders.size() == running; });
+    for (int beats = 0; beats < 3; ++beats) {
+      const auto revision = [&] {
+        return first->control.context.live().beats.at("control-0").revision;
+      };
+      run_until([&] { return first->control.context.live().beats.contains("control-0"); });
+      run_until([&, before = revision()] { return revision() != before; });
+    }
+    first->line.cut = true;
+    first = &add_node("control-0");
+  }
+
   Node* first;
   std::string id;
 };
@@ -70,6 +85,35 @@ TEST_F(TakeoverTest, DriversThatOnlyFallSilentAreNotHeldAgainstAJob) {
     run_until([&] { return driver->runner.orders.contains(id); });
   }
   EXPECT_EQ(finish(*driver, id).state, JobState::done);
+}
+
+TEST_F(TakeoverTest, AfterTwoDeathsJobsRunAloneAndOnlyOneThatExhaustsMemoryFails) {
+  const std::string other = submit_census(*first).value().job.id;
+  kill_and_restart(2, 2 * much_control_memory_bytes);
+  kill_and_restart(2, 2 * much_control_memory_bytes);
+  run_until([&] { return !first->runner.orders.empty(); });
+  const std::string culprit = first->runner.orders.begin()->first;
+  kill_and_restart(1, 2 * much_control_memory_bytes);
+  EXPECT_THAT(end_of(*first, culprit).error.message, testing::HasSubstr("3 control nodes died"));
+  EXPECT_EQ(finish(*first, culprit == id ? other : id).state, JobState::done);
+}
+
+TEST_F(TakeoverTest, OtherNodesTakeTheQueueOfOneThatRunsASuspectAlone) {
+  for (int death = 0; death < 3; ++death) kill_and_restart(1);
+  const std::string waiting = submit_census(*first).value().job.id;
+  EXPECT_EQ(finish(add_node(), waiting).state, JobState::done);
+  EXPECT_EQ(finish(*first, id).state, JobState::done);
+}
+
+TEST_F(TakeoverTest, ADriverThatHangsInAStepGivesUpItsJobAndTheNextHasMoreTime) {
+  first->runner.step_time = 20s;
+  Node& heir = add_watchful_node();
+  heir.runner.step_time = 20s;
+  run_until([&] { return heir.runner.orders.contains(id); });
+  const Instant taken = loop.now();
+  add_watchful_node();
+  run_until([&] { return loop.now() - taken > 700ms; });
+  EXPECT_EQ(finish(heir, id).takeovers, 1);
 }
 
 TEST_F(TakeoverTest, ACancelledJobStaysFailedThoughItsDriverFinishes) {
