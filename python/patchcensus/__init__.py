@@ -11,6 +11,7 @@ from .errors import BadInput, Denied, Error, JobFailed, NotFound, Unavailable
 from .local import run
 from .options import JobOptions
 from .result import MapWarning, Result
+from .text import to_csv
 
 __all__ = [
     "BadInput",
@@ -25,4 +26,5 @@ __all__ = [
     "Result",
     "Unavailable",
     "run",
+    "to_csv",
 ]

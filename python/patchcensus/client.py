@@ -19,6 +19,7 @@ from .program import call_program
 from .progress import progress_bar
 from .regions import geojson_of, name_type
 from .result import Result
+from .text import printable
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -189,7 +190,8 @@ class Job:
 
 def _news(status: dict[str, Any]) -> str:
     place = status.get("queue_position")
-    return str(status.get("waiting_for", f"It has place {place} in the queue." if place else ""))
+    waiting_for = printable(status.get("waiting_for", ""))
+    return waiting_for or (f"It has place {place} in the queue." if place else "")
 
 
 def _table(rows: list[dict[str, Any]], index: str) -> pd.DataFrame:

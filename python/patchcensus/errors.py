@@ -1,8 +1,13 @@
 """What can go wrong, sorted by what to do about it. The text is the program's own sentence."""
 
+from .text import printable
+
 
 class Error(Exception):
     """Any failure of patchcensus."""
+
+    def __str__(self) -> str:
+        return printable(super().__str__())  # The sentence may quote another user.
 
 
 class BadInput(Error, ValueError):

@@ -5,7 +5,7 @@ import os
 import uuid
 import warnings
 from collections.abc import Iterator
-from functools import cached_property
+from functools import cached_property, lru_cache
 from pathlib import Path
 from typing import Any, Protocol, overload
 
@@ -13,6 +13,7 @@ import pandas as pd
 
 from .errors import BadInput
 from .options import FilePath
+from .text import printable, region_named
 
 COUNTS = ["patches", "cells", "faces", "largest"]
 
@@ -41,7 +42,7 @@ class Result:
                 each | {"region": name_type(each["region"])} for each in self._landscapes
             ]
         for sentence in document.get("warnings", []):
-            warnings.warn(sentence, MapWarning, stacklevel=3)
+            warnings.warn(printable(sentence), MapWarning, stacklevel=3)
 
     @property
     def digest(self) -> "str | pd.Series[str]":
@@ -58,7 +59,7 @@ class Result:
             {
                 "region": each.get("region"),
                 "class": one["class"],
-                "name": one.get("name"),
+                "name": printable(one["name"]) if "name" in one else None,
                 **_row(one),
             }
             for each in self._landscapes
@@ -108,7 +109,7 @@ class Result:
         return pd.read_csv(
             io.BufferedReader(_Stream(self._files.read("patches"))),
             chunksize=chunksize,
-            dtype={"region": self._name_type},
+            converters={"region": lru_cache(None)(lambda name: self._name_type(region_named(name)))},
             keep_default_na=False,  # A region may well be named NA.
             na_values=[""],
             float_precision="round_trip",

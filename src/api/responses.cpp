@@ -2,13 +2,15 @@
 
 #include <boost/beast/http/status.hpp>
 
+#include "base/printable.h"
+
 namespace patchcensus {
 
 Response json_response(const Json& document, int status) {
   // A sentence may quote what a client sent, which need not be UTF-8.
   return {status,
           {{"Content-Type", "application/json"}},
-          document.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n"};
+          printable(document.dump(-1, ' ', false, Json::error_handler_t::replace)) + "\n"};
 }
 
 Response problem_response(int status, const std::string& sentence) {

@@ -6,13 +6,14 @@
 
 namespace patchcensus {
 
-// Quoted if it has to be.
-[[nodiscard]] inline std::string csv_field(const std::string& text) {
-  if (text.find_first_of(",\"\n") == std::string::npos) return text;
-  std::string quoted = "\"";
-  for (const char letter : text) quoted.append(letter == '"' ? 2 : 1, letter);
-  return quoted + '"';
-}
+// Text as a field that is harmless on a terminal and in a spreadsheet, and quoted if it has to be.
+// The page and the Python package have the same rule.
+[[nodiscard]] std::string csv_field(const std::string& text);
+
+// Puts an apostrophe before whatever a spreadsheet would run: "=1+1" becomes "'=1+1". A number such
+// as "-12.5" stays as it is.
+[[nodiscard]] std::string escape_formulas(std::string_view text);
+[[nodiscard]] std::string unescape_formulas(std::string_view escaped);
 
 // Reads records of such fields, from text that comes in pieces.
 class CsvReader {

@@ -54,7 +54,7 @@ Result<> save_points(ApiClient& client, const Options& options) {
 
 Result<> save_patches(ApiClient& client, const Options& options) {
   TRY(await_job(client, options));
-  if (options.path == "-") return client.fetch_patches(options.id, print_to_stdout);
+  if (options.path == "-") return client.fetch_patches(options.id, write_to_stdout);
   if (!is_stream(options.path)) TRY(check_not_overwriting(options.path, options.overwrite));
   if (!takes_csv(options.path)) return save_points(client, options);
   TRY_ASSIGN(auto file, OutputFile::staged_or_stream(options.path));

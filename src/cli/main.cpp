@@ -2,6 +2,7 @@
 #include <csignal>
 #include <cstdio>
 
+#include "base/printable.h"
 #include "cli/command.h"
 
 namespace patchcensus {
@@ -55,11 +56,11 @@ int run_program(int argc, char** argv) {
     if (argc == 1) {
       fmt::print(stderr, "{}", app.help());
     } else {
-      fmt::print(stderr, "patchcensus: {}; see --help.\n", error.what());
+      fmt::print(stderr, "patchcensus: {}; see --help.\n", printable(error.what()));
     }
     return bad_input;
   } catch (const Error& error) {
-    fmt::print(stderr, "patchcensus: {}\n", error.message);
+    fmt::print(stderr, "patchcensus: {}\n", printable(error.message));
     return exit_status_of(error.problem);
   }
 }

@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "base/csv.h"
+#include "base/printable.h"
 #include "base/text.h"
 #include "control/surroundings.h"
 #include "net/url.h"
@@ -39,7 +40,7 @@ class StatusLine {
 
   void show(const Json& status) {
     const std::string text =
-        on_terminal_ ? describe_state(status) : status.value("waiting_for", "");
+        printable(on_terminal_ ? describe_state(status) : status.value("waiting_for", ""));
     if (text.empty() || std::exchange(shown_, text) == text) return;
     const std::string id = status.value("id", "");
     if (on_terminal_) {

@@ -4,6 +4,8 @@
 #include <cstdio>
 #include <cstring>
 
+#include "base/printable.h"
+
 namespace patchcensus {
 namespace {
 
@@ -13,7 +15,10 @@ size_t characters_in(const std::string& utf8) {
 
 }  // namespace
 
-std::string format_table(const std::vector<TableRow>& rows, std::string_view alignment) {
+std::string format_table(std::vector<TableRow> rows, std::string_view alignment) {
+  for (TableRow& row : rows) {
+    for (std::string& cell : row) cell = printable(cell);
+  }
   std::vector<size_t> widths;
   for (const TableRow& row : rows) {
     widths.resize(std::max(widths.size(), row.size()));
@@ -43,6 +48,10 @@ std::string with_commas(double value, int decimals) {
 }
 
 Result<> print_to_stdout(std::string_view text) {
+  return write_to_stdout(printable(text, "\n\t"));
+}
+
+Result<> write_to_stdout(std::string_view text) {
   if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0) {
     return {};
   }
@@ -52,7 +61,7 @@ Result<> print_to_stdout(std::string_view text) {
 
 void print_warnings(const std::vector<std::string>& sentences) {
   for (const std::string& sentence : sentences)
-    fmt::print(stderr, "patchcensus: warning: {}\n", sentence);
+    fmt::print(stderr, "patchcensus: warning: {}\n", printable(sentence));
 }
 
 }  // namespace patchcensus

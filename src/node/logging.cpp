@@ -1,11 +1,13 @@
 #include "node/logging.h"
 
 #include <spdlog/async.h>
+#include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include "base/json.h"
+#include "base/printable.h"
 #include "base/timestamp.h"
 
 namespace patchcensus {
@@ -35,11 +37,24 @@ class JsonLines final : public spdlog::formatter {
                    {"node", view(entry.logger_name)}};
     if (const auto job = job_named_in(view(entry.payload)); !job.empty()) fields["job"] = job;
     fields["message"] = view(entry.payload);
-    line.append(fields.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n');
+    line.append(printable(fields.dump(-1, ' ', false, Json::error_handler_t::replace)) + '\n');
   }
 
   [[nodiscard]] std::unique_ptr<formatter> clone() const override {
     return std::make_unique<JsonLines>();
+  }
+};
+
+// A message may quote a user, who must not be able to forge a line or to drive the terminal.
+class PrintableMessage final : public spdlog::custom_flag_formatter {
+ public:
+  void format(const spdlog::details::log_msg& entry, const std::tm& /*time*/,
+              spdlog::memory_buf_t& line) override {
+    line.append(printable({entry.payload.data(), entry.payload.size()}));
+  }
+
+  [[nodiscard]] std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<PrintableMessage>();
   }
 };
 
@@ -53,7 +68,9 @@ bool wants_plain_lines() {
 void start_logging(const std::string& node_name, LogWriter writer) {
   const auto sink = std::make_shared<spdlog::sinks::stderr_sink_mt>();
   if (wants_plain_lines()) {
-    sink->set_pattern("%T.%e %-7l %v");
+    auto plain = std::make_unique<spdlog::pattern_formatter>();
+    plain->add_flag<PrintableMessage>('*').set_pattern("%T.%e %-7l %*");
+    sink->set_formatter(std::move(plain));
   } else {
     sink->set_formatter(std::make_unique<JsonLines>());
   }

@@ -62,12 +62,20 @@ OGRLayerH create_layer(GDALDatasetH dataset, const std::string& name, const MapI
   return layer;
 }
 
+// A text from the CSV table, as that driver is to store it. Most formats never run a text, and get
+// the user's own. GDAL writes a text that begins with "of:=" into an ODS file as a formula.
+std::string text_for(const std::string& driver, const std::string& field) {
+  if (driver == "CSV") return field;
+  return driver == "ODS" && field.starts_with("of:") ? "'" + field : unescape_formulas(field);
+}
+
 // Some formats have fields of their own, so ours are the last ones.
-void set_fields(const Record& values, const std::vector<OGRFieldType>& types, OGRFeatureH feature) {
+void set_fields(const Record& values, const std::vector<OGRFieldType>& types,
+                const std::string& driver, OGRFeatureH feature) {
   int field = GDAL(OGR_F_GetFieldCount)(feature) - static_cast<int>(values.size());
   for (size_t i = 0; i < values.size(); ++i, ++field) {
     if (types[i] == OFTString) {
-      GDAL(OGR_F_SetFieldString)(feature, field, values[i].c_str());
+      GDAL(OGR_F_SetFieldString)(feature, field, text_for(driver, values[i]).c_str());
     } else if (const auto whole = parse_number<int64_t>(values[i]); whole && types[i] != OFTReal) {
       GDAL(OGR_F_SetFieldInteger64)(feature, field, *whole);
     } else if (const auto real = parse_number<double>(values[i])) {
@@ -98,6 +106,7 @@ struct PatchPointWriter::State {
   std::string name;
   StagedOutput output;
   Dataset dataset;
+  std::string driver;
   CsvReader reader;
   std::vector<OGRFieldType> types;
   OGRLayerH layer = nullptr;
@@ -105,6 +114,7 @@ struct PatchPointWriter::State {
   int64_t written = 0;
 
   Result<> take_header(const Record& columns, const ErrorTrap& trap) {
+    driver = driver_of(dataset.get());
     layer = create_layer(dataset.get(), name, map, columns);
     if (layer == nullptr) return output.cannot_write(trap.reason());
     std::ranges::transform(columns, std::back_inserter(types), type_of);
@@ -125,7 +135,7 @@ struct PatchPointWriter::State {
     }
     OGRFeatureH feature = GDAL(OGR_F_Create)(GDAL(OGR_L_GetLayerDefn)(layer));
     set_point(map.centre_of(*col, *row), feature);
-    set_fields(values, types, feature);
+    set_fields(values, types, driver, feature);
     const OGRErr status = GDAL(OGR_L_CreateFeature)(layer, feature);
     GDAL(OGR_F_Destroy)(feature);
     if (status != OGRERR_NONE || trap.sprung()) return output.cannot_write(trap.reason());

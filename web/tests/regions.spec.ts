@@ -21,7 +21,7 @@ function box(district: string, west: number, south: number, east: number, north:
 const DISTRICTS = JSON.stringify({
   type: "FeatureCollection",
   features: [
-    box("West", -125.4, -45.2, -125.15, -44.8),
+    box("=West;@1\u009b", -125.4, -45.2, -125.15, -44.8),
     box('The "Middle", proper', -125.15, -45.2, -124.85, -44.8),
     box("East", -124.85, -45.2, -124.6, -44.8),
   ],

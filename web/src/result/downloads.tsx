@@ -1,6 +1,7 @@
 import { jobPath, send } from "../api/client";
 import type { Census, Job, Result } from "../api/types";
 import { Section } from "../ui/controls";
+import { csvField } from "../ui/csv";
 import { Problem } from "../ui/notice";
 import { useAction } from "../ui/use_action";
 
@@ -32,11 +33,9 @@ function tidyRows({ classes, landscape }: Census, ending = ""): string {
 function tidyTable(result: Result): Blob {
   const header = "layer,level,class,id,metric,value";
   if (!result.regions) return new Blob([`${header}\n`, tidyRows(result)]);
-  const field = (text: string) =>
-    /[",\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
   return new Blob([
     `${header},region\n`,
-    ...result.regions.map((each) => tidyRows(each, `,${field(each.region)}`)),
+    ...result.regions.map((each) => tidyRows(each, `,${csvField(each.region)}`)),
   ]);
 }
 
