@@ -52,6 +52,15 @@ Job census_of(const JobRecord& job) {
   return job_from_json(Json::parse(job.request, nullptr, false)).value_or(Job{});
 }
 
+Result<std::string> read_outlines(const Call& call, const std::string& folder) {
+  constexpr uint64_t memory_per_stored_byte = 6;  // For two decoded copies, and the text.
+  const std::string key = folder + outlines_name;
+  TRY_ASSIGN(const auto objects, call.context().store.list(folder));
+  const auto stored = std::ranges::find(objects, key, &ObjectInfo::key);
+  if (stored != objects.end()) TRY(call.reserve(memory_per_stored_byte * stored->size_bytes));
+  return read_promised(call.context().store, key, submit_again, outlines_as_geojson);
+}
+
 }  // namespace
 
 void get_result(const Call& call) {
@@ -81,8 +90,8 @@ void get_job_regions(const Call& call) {
     if (job.regions_key.empty()) {
       return call.refuse({Problem::not_found, "That job had no polygons; submit it with some."});
     }
-    call.run_bulk([call, key = result_folder(job.id, job.attempt) + outlines_name] {
-      auto geojson = read_promised(call.context().store, key, submit_again, outlines_as_geojson);
+    call.run_bulk([call, folder = result_folder(job.id, job.attempt)] {
+      auto geojson = read_outlines(call, folder);
       if (!geojson) return explain_unreadable(call, geojson.error());
       call.exchange->respond(
           {200, {{"Content-Type", "application/geo+json"}}, std::move(*geojson)});
