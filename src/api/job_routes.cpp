@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 
 #include "api/documents.h"
 #include "api/routes.h"
@@ -26,6 +27,9 @@ Response response_with_parts(const JobStatus& status, const Scheduler& scheduler
 void list_jobs(const Call& call) {
   const auto limit = call.target.number("limit", JobQuery().limit);
   if (!limit) return call.refuse(limit.error());
+  if (*limit != std::floor(*limit)) {
+    return call.refuse({Problem::bad_input, "'limit' must be a whole number."});
+  }
   const JobQuery query{call.target.text("user"), call.target.text("after"),
                        static_cast<uint32_t>(std::clamp<double>(*limit, 1, Jobs::max_page))};
   call.control().jobs.list(call.caller, query, call.replying([](const JobPage& page) {

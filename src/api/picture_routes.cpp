@@ -58,11 +58,6 @@ Response picture_response(const std::string& pixels) {
           std::move(deflated)};
 }
 
-// Negative, and so off the map, if it is no number.
-int number_in(const std::string& text) {
-  return parse_number<int>(text).value_or(-1);
-}
-
 // The path names the version, so that what a browser has kept is never another map's.
 void paint(const Call& call, const std::function<Result<Response>(const MapPictures&)>& painter) {
   const auto map = find_map(call.context().live(), call.parts[0]);
@@ -85,9 +80,14 @@ void get_layout(const Call& call) {
 }
 
 void get_picture(const Call& call) {
-  paint(call, [parts = call.parts](const MapPictures& map) -> Result<Response> {
-    TRY_ASSIGN(const Cells picture,
-               map.draw(number_in(parts[2]), number_in(parts[3]), number_in(parts[4])));
+  const auto level = parse_number<int>(call.parts[2]);
+  const auto across = parse_number<int>(call.parts[3]);
+  const auto down = parse_number<int>(call.parts[4]);
+  if (!level || !across || !down) {
+    return call.refuse({Problem::not_found, "A picture's level and place are whole numbers."});
+  }
+  paint(call, [=](const MapPictures& map) -> Result<Response> {
+    TRY_ASSIGN(const Cells picture, map.draw(*level, *across, *down));
     return picture_response(pixels_of(picture, map.manifest().classes));
   });
 }
