@@ -109,11 +109,14 @@ class Result:
         return pd.read_csv(
             io.BufferedReader(_Stream(self._files.read("patches"))),
             chunksize=chunksize,
-            converters={"region": lru_cache(None)(lambda name: self._name_type(region_named(name)))},
+            converters={"region": lru_cache(maxsize=None)(self._region_in)},
             keep_default_na=False,  # A region may well be named NA.
             na_values=[""],
             float_precision="round_trip",
         )
+
+    def _region_in(self, field: str) -> Any:
+        return self._name_type(region_named(field))
 
     def save_labels(self, path: FilePath, overwrite: bool = False) -> None:
         """Writes the labelled map of a census that had `labels`, as a GeoTIFF, whole or not at all."""
