@@ -73,7 +73,7 @@ Result<Config> load_config(const fs::path& file, const ConfigOverrides& override
   TRY(check(config.settings));
   if (config.control.empty() || config.dir.empty() || config.store.location.empty()) {
     return fail(Problem::bad_input,
-                "{} lacks control, dir or store; make it with: patchcensus cluster init",
+                "{} lacks control, dir or store; use a file that `cluster init` wrote.",
                 file.string());
   }
   const auto beside_file = [&](const std::string& path) {

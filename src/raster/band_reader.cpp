@@ -12,12 +12,21 @@
 namespace patchcensus {
 namespace {
 
-// The no-data value as a cell holds it. A file often spells it with more digits than a float has.
-// NaN, which equals nothing, stands for none.
+// The type in which cells are compared. It holds every class exactly, and integers are faster.
 template <class Value>
-double as_stored(std::optional<double> nodata) {
+using Number = std::conditional_t<std::is_integral_v<Value> && sizeof(Value) < 8, int64_t, double>;
+
+// The no-data value as a cell holds it, or else a number that equals no cell.
+template <class Value>
+Number<Value> as_stored(std::optional<double> nodata) {
   const double value = nodata.value_or(std::numeric_limits<double>::quiet_NaN());
-  return std::is_same_v<Value, float> ? static_cast<float>(value) : value;
+  if constexpr (std::is_integral_v<Number<Value>>) {
+    const bool is_whole = value == std::floor(value) && std::abs(value) <= UINT32_MAX;
+    return is_whole ? static_cast<int64_t>(value) : INT64_MAX;
+  } else {
+    // A file often spells the value with more digits than a float has.
+    return std::is_same_v<Value, float> ? static_cast<float>(value) : value;
+  }
 }
 
 }  // namespace
@@ -127,14 +136,13 @@ template <class Value>
 Result<> BandReader::encode_as(Cells& cells) const {
   const auto* values = reinterpret_cast<const Value*>(values_.data());
   const uint8_t* valid = valid_.empty() ? nullptr : valid_.data();
-  const double nodata = as_stored<Value>(nodata_);
+  const auto nodata = as_stored<Value>(nodata_);
   std::vector<uint8_t> byte_of_code(no_data - min_code);
   size_t classes = 0;
   cells.palette.fill(no_data);
   uint8_t* out = cells.data();
   for (size_t i = 0, count = cells.rect().cell_count(); i < count; ++i) {
-    // A double holds every class exactly, whatever the band's type.
-    const auto value = static_cast<double>(values[i]);
+    const auto value = static_cast<Number<Value>>(values[i]);
     if (value == nodata || std::isnan(value) || (valid != nullptr && valid[i] == 0)) {
       out[i] = 0;
       continue;

@@ -1,7 +1,6 @@
 #include "raster/layout.h"
 
 #include "raster/blocks.h"
-#include "raster/mosaic.h"
 #include "raster/raster_file.h"
 
 namespace patchcensus {
@@ -41,8 +40,7 @@ Storage storage_of_file(GDALRasterBandH band) {
           .top_down_only = stream || has_huge_blocks(band)};
 }
 
-Storage storage_of(GDALRasterBandH band, int depth) {
-  const auto pieces = read_mosaic(band);
+Storage storage_of(GDALRasterBandH band, const MaybeMosaic& pieces, int depth) {
   if (!pieces || pieces->empty() || depth == deepest_nesting) return storage_of_file(band);
   const MosaicPiece& largest = *std::ranges::max_element(
       *pieces, {}, [](const MosaicPiece& piece) { return piece.rect.cell_count(); });
@@ -50,7 +48,8 @@ Storage storage_of(GDALRasterBandH band, int depth) {
   if (!dataset || GDAL(GDALGetRasterCount)(dataset->get()) == 0) {
     return storage_of_file(band);  // Reading that piece will say what is wrong with it.
   }
-  Storage storage = storage_of(GDAL(GDALGetRasterBand)(dataset->get(), 1), depth + 1);
+  GDALRasterBandH inner = GDAL(GDALGetRasterBand)(dataset->get(), 1);
+  Storage storage = storage_of(inner, read_mosaic(inner), depth + 1);
   storage.aligned &= std::ranges::all_of(*pieces, [&](const MosaicPiece& piece) {
     return piece.rect.col % storage.block.cols == 0 && piece.rect.row % storage.block.rows == 0;
   });
@@ -63,8 +62,8 @@ int64_t whole_blocks(int64_t wanted, int64_t block) {
 
 }  // namespace
 
-Layout choose_layout(GDALRasterBandH band) {
-  const Storage storage = storage_of(band, 0);
+Layout choose_layout(GDALRasterBandH band, const MaybeMosaic& pieces) {
+  const Storage storage = storage_of(band, pieces, 0);
   const int64_t map_cols = GDAL(GDALGetRasterBandXSize)(band);
   const auto band_rows = [&](int64_t cols) {
     return std::clamp<int64_t>(band_budget_bytes / value_bytes_of(band) / cols, 1, chunk_side);

@@ -8,7 +8,7 @@
 #pragma once
 
 #include "grid/rect.h"
-#include "raster/gdal.h"
+#include "raster/mosaic.h"
 
 namespace patchcensus {
 
@@ -17,7 +17,8 @@ struct Layout {
   bool top_down_only = false;
 };
 
-// A mosaic is taken to be stored throughout like its largest piece.
-[[nodiscard]] Layout choose_layout(GDALRasterBandH band);
+// A mosaic is taken to be stored throughout like its largest piece. `pieces` are what read_mosaic
+// gives for the band.
+[[nodiscard]] Layout choose_layout(GDALRasterBandH band, const MaybeMosaic& pieces);
 
 }  // namespace patchcensus

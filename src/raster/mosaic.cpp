@@ -14,7 +14,7 @@
 namespace patchcensus {
 namespace {
 
-std::optional<std::vector<MosaicPiece>> read_nested(GDALRasterBandH band, int depth);
+MaybeMosaic read_nested(GDALRasterBandH band, int depth);
 
 // As x, y, width and height, each -1 if it is absent.
 std::array<double, 4> box_of(const CPLXMLNode* source, const std::string& name) {
@@ -101,13 +101,13 @@ std::vector<MosaicPiece> pieces_within(const MosaicPiece& piece, int depth) {
       .value_or(std::vector<MosaicPiece>());
 }
 
-MosaicPiece piece_of(const CPLXMLNode* source, GDALRasterBandH mosaic, int depth) {
-  MosaicPiece piece{
-      .rect = destination_of(source, rect_of(mosaic)),
-      .path = source_path(child_of(source, "SourceFilename"), GDAL(GDALGetBandDataset)(mosaic)),
-      .band = band_at(source, "SourceBand"),
-      .opaque = !has(source, "NODATA") && !has(source, "UseMaskBand"),
-      .hides_zeros = is_zero(source, "NODATA")};
+MosaicPiece piece_of(const CPLXMLNode* source, GDALRasterBandH mosaic,
+                     const std::filesystem::path& folder, int depth) {
+  MosaicPiece piece{.rect = destination_of(source, rect_of(mosaic)),
+                    .path = source_path(child_of(source, "SourceFilename"), folder),
+                    .band = band_at(source, "SourceBand"),
+                    .opaque = !has(source, "NODATA") && !has(source, "UseMaskBand"),
+                    .hides_zeros = is_zero(source, "NODATA")};
   if (!marks_gaps(mosaic)) piece.needed = origin_of(source, rect_of(mosaic));
   const auto from = box_of(source, "SrcRect");
   const auto to = box_of(source, "DstRect");
@@ -152,14 +152,15 @@ void add_what_is_left(const Rect& whole, const Rect& piece, std::vector<Rect>& l
   }
 }
 
-std::optional<std::vector<MosaicPiece>> read_nested(GDALRasterBandH band, int depth) {
+MaybeMosaic read_nested(GDALRasterBandH band, int depth) {
   const Xml vrt = xml_of(GDAL(GDALGetBandDataset)(band));
   const CPLXMLNode* element = element_of(band, vrt);
+  const auto folder = folder_of(GDAL(GDALGetBandDataset)(band));
   std::vector<MosaicPiece> pieces;
   for (const CPLXMLNode* child : children_of(element)) {
     // <SimpleSource>, <ComplexSource> and their kin.
     if (std::string_view(child->pszValue).ends_with("Source")) {
-      pieces.push_back(piece_of(child, band, depth));
+      pieces.push_back(piece_of(child, band, folder, depth));
     }
   }
   if (pieces.empty()) return std::nullopt;
@@ -179,7 +180,7 @@ void add_inner_gaps(const MosaicPiece& piece, const Rect& rect, std::vector<Rect
 
 }  // namespace
 
-std::optional<std::vector<MosaicPiece>> read_mosaic(GDALRasterBandH band) {
+MaybeMosaic read_mosaic(GDALRasterBandH band) {
   return read_nested(band, 0);
 }
 
@@ -192,10 +193,11 @@ std::optional<Warp> read_warp(GDALRasterBandH band) {
   while (mapping != nullptr && band_at(mapping, "dst") != GDAL(GDALGetBandNumber)(band)) {
     mapping = mapping->psNext;
   }
-  return Warp{.source = {.path = source_path(child_of(options, "SourceDataset"), dataset),
-                         .band = band_at(mapping, "src"),
-                         .hides_zeros = is_zero(mapping, "SrcNoDataReal")},
-              .marks_gaps = has(options, "DstAlphaBand") || has(mapping, "DstNoDataReal")};
+  return Warp{
+      .source = {.path = source_path(child_of(options, "SourceDataset"), folder_of(dataset)),
+                 .band = band_at(mapping, "src"),
+                 .hides_zeros = is_zero(mapping, "SrcNoDataReal")},
+      .marks_gaps = has(options, "DstAlphaBand") || has(mapping, "DstNoDataReal")};
 }
 
 Dataset open_if_vrt(const MosaicPiece& piece) {

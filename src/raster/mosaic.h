@@ -36,6 +36,9 @@ struct MosaicPiece {
   std::vector<MosaicPiece> inner;
 };
 
+// The pieces of a band, or nothing if it is no mosaic.
+using MaybeMosaic = std::optional<std::vector<MosaicPiece>>;
+
 // What gdalwarp writes as a VRT.
 struct Warp {
   MosaicPiece source;       // It has no place and is never verbatim.
@@ -51,7 +54,7 @@ struct MosaicView {
 
 // Nothing unless `band` belongs to a VRT that is put together from pieces. Opens only those
 // that are VRTs too.
-[[nodiscard]] std::optional<std::vector<MosaicPiece>> read_mosaic(GDALRasterBandH band);
+[[nodiscard]] MaybeMosaic read_mosaic(GDALRasterBandH band);
 
 [[nodiscard]] std::optional<Warp> read_warp(GDALRasterBandH band);
 

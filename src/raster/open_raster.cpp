@@ -33,7 +33,7 @@ class Raster final : public CellSource {
     if (!options_.says_what_zero_is()) {
       TRY(check_for_stray_zeros(reader.band(), mosaic_, file_.name()));
     }
-    layout_ = choose_layout(reader.band());
+    layout_ = choose_layout(reader.band(), mosaic_);
     give_back(std::move(reader));
     return {};
   }
@@ -92,7 +92,7 @@ class Raster final : public CellSource {
   RasterOptions options_;
   MapInfo info_;
   Layout layout_;
-  std::optional<std::vector<MosaicPiece>> mosaic_;
+  MaybeMosaic mosaic_;
   bool parallel_ = false;
   mutable std::mutex reading_mutex_;  // Held during each read, unless `parallel_`.
   mutable std::mutex idle_mutex_;

@@ -1,8 +1,8 @@
 #include "raster/parallel_reading.h"
 
 #include <algorithm>
-#include <array>
 #include <filesystem>
+#include <fstream>
 #include <set>
 
 #include "raster/mosaic.h"
@@ -33,23 +33,25 @@ bool is_safe_transformer(std::string_view name) {
 }
 
 // Adds the rasters that an element refers to. False if the element itself is not known to be safe.
-bool collect_sources(const CPLXMLNode* node, GDALDatasetH vrt, std::set<std::string>& paths) {
+bool collect_sources(const CPLXMLNode* node, const std::filesystem::path& folder,
+                     std::set<std::string>& paths) {
   const std::string_view name = node->pszValue;
   if (!is_safe_subclass(text_at(node, "subClass"))) return false;
   if (name.ends_with("Transformer") && !is_safe_transformer(name)) return false;
-  if (name == "SourceFilename" || name == "SourceDataset") paths.insert(source_path(node, vrt));
+  if (name == "SourceFilename" || name == "SourceDataset") paths.insert(source_path(node, folder));
   return std::ranges::all_of(children_of(node), [&](const CPLXMLNode* child) {
-    return collect_sources(child, vrt, paths);
+    return collect_sources(child, folder, paths);
   });
 }
 
 // A mosaic may have thousands of pieces, so we do not open them. A local file is recognised by its
 // first bytes, and a file on a server or in an archive by its name.
 bool is_geotiff(const std::string& path) {
-  if (std::error_code error; std::filesystem::is_regular_file(path, error)) {
-    const std::array<const char*, 2> drivers{"GTiff", nullptr};
-    return GDAL(GDALIdentifyDriverEx)(path.c_str(), GDAL_OF_RASTER, drivers.data(), nullptr) !=
-           nullptr;
+  if (std::ifstream file(path, std::ios::binary); file) {
+    std::string start(4, '\0');
+    file.read(start.data(), std::ssize(start));
+    using namespace std::string_view_literals;
+    return Names{"II*\0"sv, "MM\0*"sv, "II+\0"sv, "MM\0+"sv}.contains(start);
   }
   const std::filesystem::path name = path.substr(0, path.find('?'));
   return Names{".tif", ".tiff", ".TIF", ".TIFF"}.contains(name.extension().native());
@@ -59,7 +61,8 @@ bool is_safe(GDALDatasetH dataset, int depth) {
   const Xml vrt = xml_of(dataset);
   if (!vrt) return is_safe_driver(driver_of(dataset));
   std::set<std::string> paths;
-  if (depth > deepest_nesting || !collect_sources(vrt.get(), dataset, paths)) return false;
+  if (depth > deepest_nesting || !collect_sources(vrt.get(), folder_of(dataset), paths))
+    return false;
   return std::ranges::all_of(paths, [&](const std::string& path) {
     if (is_geotiff(path)) return true;
     const auto source = RasterFile::locate(path, {}).and_then(&RasterFile::open);

@@ -10,8 +10,6 @@
 namespace patchcensus {
 namespace {
 
-using MaybeMosaic = std::optional<std::vector<MosaicPiece>>;
-
 // Where a VRT stands within the one that was named.
 struct Nesting {
   const std::string& file_name;

@@ -14,8 +14,7 @@ namespace patchcensus {
 
 // Judges by how the VRTs are built, and reads no cell. So every warp is taken to leave gaps.
 // `pieces` are what read_mosaic gives for the band.
-[[nodiscard]] Result<> check_for_stray_zeros(GDALRasterBandH band,
-                                             const std::optional<std::vector<MosaicPiece>>& pieces,
+[[nodiscard]] Result<> check_for_stray_zeros(GDALRasterBandH band, const MaybeMosaic& pieces,
                                              const std::string& file_name);
 
 }  // namespace patchcensus

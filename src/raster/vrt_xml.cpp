@@ -1,19 +1,9 @@
 #include "raster/vrt_xml.h"
 
-#include <filesystem>
-
 namespace patchcensus {
 namespace {
 
 namespace fs = std::filesystem;
-
-// GDAL resolves relative names from the VRT file itself, not from a symbolic link to it.
-fs::path folder_of(GDALDatasetH vrt) {
-  const std::string_view name = GDAL(GDALGetDescription)(vrt);
-  if (name.starts_with("<") || name.starts_with("vrt://")) return {};  // It exists only in memory.
-  std::error_code error;
-  return (fs::is_symlink(name, error) ? fs::canonical(name, error) : fs::path(name)).parent_path();
-}
 
 // Where the file's name starts in the name of a subdataset, such as NETCDF:"cover.nc":class.
 size_t start_of_file_name(std::string_view name) {
@@ -51,11 +41,19 @@ std::string_view text_at(const CPLXMLNode* node, const char* key) {
   return GDAL(CPLGetXMLValue)(node, key, "");
 }
 
-std::string source_path(const CPLXMLNode* element, GDALDatasetH vrt) {
+// GDAL resolves relative names from the VRT file itself, not from a symbolic link to it.
+fs::path folder_of(GDALDatasetH vrt) {
+  const std::string_view name = GDAL(GDALGetDescription)(vrt);
+  if (name.starts_with("<") || name.starts_with("vrt://")) return {};  // It exists only in memory.
+  std::error_code error;
+  return (fs::is_symlink(name, error) ? fs::canonical(name, error) : fs::path(name)).parent_path();
+}
+
+std::string source_path(const CPLXMLNode* element, const fs::path& folder) {
   std::string name(text_at(element, ""));
   if (text_at(element, "relativeToVRT") != "1") return name;
   const size_t start = start_of_file_name(name);
-  return name.substr(0, start) + (folder_of(vrt) / name.substr(start)).string();
+  return name.substr(0, start) + (folder / name.substr(start)).string();
 }
 
 }  // namespace patchcensus

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cpl_minixml.h>
+#include <filesystem>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -28,7 +29,11 @@ using Xml = std::unique_ptr<CPLXMLNode, DestroyXml>;
 // The text at `key`, which is a path such as "SrcRect.xOff". Empty if there is none.
 [[nodiscard]] std::string_view text_at(const CPLXMLNode* node, const char* key);
 
+// The folder from which the VRT's relative names are resolved.
+[[nodiscard]] std::filesystem::path folder_of(GDALDatasetH vrt);
+
 // The name by which to open the raster that an element such as <SourceFilename> refers to.
-[[nodiscard]] std::string source_path(const CPLXMLNode* element, GDALDatasetH vrt);
+[[nodiscard]] std::string source_path(const CPLXMLNode* element,
+                                      const std::filesystem::path& folder);
 
 }  // namespace patchcensus
