@@ -16,6 +16,7 @@ the figure down. [Performance](../docs/performance.md) has the latest.
 | [One machine's threads](threads.md) | What 32 cores can give, and where `run` lost the rest. |
 | [Exact sums](exact-sums.md) | Metrics whose last bit depends on no order and no processor. |
 | [Reading rasters](reading-rasters.md) | Where GDAL is trusted, and where it is not. |
+| [Unsafe readers, floats and degrees](unsafe-readers.md) | Three ways in which reading a map gave a wrong number with no error. |
 | [Synthetic landscapes](synthetic-landscapes.md) | Maps of any size that are as ragged as real ones. |
 
 | The cluster | |

@@ -58,7 +58,10 @@ class ArrayMap:
             raise BadInput(f'nodata must be a number or "none", not {nodata!r}.') from error
 
     def write(self, folder: Path) -> Path:
-        cells = np.ma.asarray(self.cells)
+        try:
+            cells = np.ma.asarray(self.cells)
+        except ValueError as error:
+            raise BadInput(f"A map needs rows and columns of numbers ({error}).") from error
         if cells.ndim != 2 or cells.size == 0 or cells.dtype.kind not in "buif":
             raise BadInput(
                 "A map needs rows and columns of numbers, "

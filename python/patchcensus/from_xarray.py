@@ -154,6 +154,8 @@ def _pyproj() -> Any:
 
 def _nodata_values(array: Any) -> list[Any]:
     """Those that xarray has not already replaced by NaN."""
+    if array.dtype.kind == "b":  # The result of a comparison inherits attributes that no longer fit.
+        return []
     keys = "_FillValue", "missing_value", "fill_value", "nodata", "nodatavals"
     declared = [array.attrs.get(key) for key in keys]
     if hasattr(array, "rio"):

@@ -142,7 +142,7 @@ Result<> BandReader::encode_as(Cells& cells) const {
   cells.palette.fill(no_data);
   uint8_t* out = cells.data();
   for (size_t i = 0, count = cells.rect().cell_count(); i < count; ++i) {
-    const auto value = static_cast<Number<Value>>(values[i]);
+    const auto value = static_cast<Number<Value>>(+values[i]);
     if (value == nodata || std::isnan(value) || (valid != nullptr && valid[i] == 0)) {
       out[i] = 0;
       continue;
