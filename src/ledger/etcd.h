@@ -4,12 +4,16 @@
 // should not take our way into the ledger with it. A write whose outcome is unknown
 // is never sent again: a second try could find its conditions spoilt by the first, and report
 // that nothing was written.
+//
+// No answer rests on one member's word. See cross_check.h.
 #pragma once
 
 #include <atomic>
 #include <chrono>
+#include <functional>
 #include <vector>
 
+#include "ledger/cross_check.h"
 #include "ledger/etcd_gateway.h"
 #include "ledger/key_value.h"
 
@@ -17,10 +21,18 @@ namespace patchcensus {
 
 class Etcd final : public KeyValue {
  public:
-  Etcd(std::vector<EtcdGateway> members, size_t first_choice)
-      : members_(std::move(members)), first_choice_(first_choice), choice_(first_choice) {}
+  // `on_revision` learns each answer's revision early, while the answer is still being confirmed.
+  Etcd(std::vector<EtcdGateway> members, size_t first_choice,
+       std::function<void(Revision)> on_revision = nullptr)
+      : members_(std::move(members)),
+        first_choice_(first_choice),
+        on_revision_(std::move(on_revision)),
+        choice_(first_choice) {}
 
   [[nodiscard]] Result<Answer> transact(const Transaction& transaction) override;
+
+  // Whether any member has given a damaged or disputed answer since the last call.
+  [[nodiscard]] bool take_damage_seen() { return damage_seen_.exchange(false); }
 
  private:
   // How long to wait for an answer. A request that a dying leader swallowed is never answered, so
@@ -36,14 +48,17 @@ class Etcd final : public KeyValue {
     std::atomic<std::chrono::milliseconds> timeout_{least};
   };
 
-  Result<Json> ask_chosen_member(const Json& request, Patience& patience);
+  Result<Answer> ask(size_t member, const Transaction& transaction);
 
   std::vector<EtcdGateway> members_;
   size_t first_choice_;
+  std::function<void(Revision)> on_revision_;
   std::atomic<size_t> choice_;
   std::atomic<std::chrono::steady_clock::time_point> return_at_;
   Patience read_patience_;
   Patience write_patience_;
+  CrossCheck cross_check_{members_};
+  std::atomic<bool> damage_seen_ = false;
 };
 
 }  // namespace patchcensus

@@ -62,7 +62,8 @@ Result<MemberStatus> EtcdGateway::status() const {
       .learner = part_at(answer, "isLearner") == true,
       .revision = static_cast<Revision>(number_at(header, "revision")),
       .committed_index = number_at(answer, "raftIndex"),
-      .applied = {number_at(answer, "raftTerm"), number_at(answer, "raftAppliedIndex")}};
+      .applied = {number_at(answer, "raftTerm"), number_at(answer, "raftAppliedIndex")},
+      .file_bytes = number_at(answer, "dbSize")};
 }
 
 Result<std::vector<Member>> EtcdGateway::members() const {
@@ -89,9 +90,26 @@ Result<> EtcdGateway::remove(uint64_t id) const {
   return {};
 }
 
-Result<> EtcdGateway::reach_quorum() const {
-  TRY(call("kv/range", {{"key", to_base64("quorum")}}, usual_timeout));
-  return {};
+Result<Revision> EtcdGateway::reach_quorum() const {
+  TRY_ASSIGN(const Json answer, call("kv/range", {{"key", to_base64("quorum")}}, usual_timeout));
+  return static_cast<Revision>(number_at(part_at(answer, "header"), "revision"));
+}
+
+// The gateway's own "hash" is of the whole file as it is now, so we ask on the port for peers.
+Result<RecordsHash> EtcdGateway::hash_records(Revision revision,
+                                              std::chrono::milliseconds timeout) const {
+  const std::string body = Json{{"revision", revision}}.dump();
+  TRY_ASSIGN(
+      const HttpResponse response,
+      http_call(
+          {.url = peer_url_ + "/members/hashkv", .body = body, .tls = tls_, .timeout = timeout}));
+  // An idle ledger may be compacted up to its newest revision. etcd calls that one zero.
+  if (response.status == 400 && revision != absent) return hash_records(absent, timeout);
+  const Json answer = Json::parse(response.body, nullptr, false);
+  if (response.status != 200 || !answer.is_object()) {
+    return fail(Problem::unavailable, "The ledger's member at {} gave no hash.", url_);
+  }
+  return RecordsHash{answer.value("hash", uint64_t{0}), answer.value("compact_revision", absent)};
 }
 
 const Json& part_at(const Json& object, const char* name) {

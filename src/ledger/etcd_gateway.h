@@ -30,6 +30,7 @@ struct MemberStatus {
   Revision revision = absent;
   uint64_t committed_index = 0;  // No less than the index of the write that made `revision`.
   LogPosition applied;
+  uint64_t file_bytes = 0;  // Of its database.
 };
 
 struct Member {
@@ -39,9 +40,16 @@ struct Member {
   bool learner = false;
 };
 
+// Two hashes can be compared only if their members had compacted equally far.
+struct RecordsHash {
+  uint64_t hash = 0;
+  Revision compacted = absent;
+};
+
 class EtcdGateway {
  public:
-  EtcdGateway(std::string url, TlsFiles tls) : url_(std::move(url)), tls_(std::move(tls)) {}
+  EtcdGateway(std::string url, TlsFiles tls, std::string peer_url = "")
+      : url_(std::move(url)), peer_url_(std::move(peer_url)), tls_(std::move(tls)) {}
 
   // Problem::conflict means that the member refused and did nothing: it has no leader, say.
   // After Problem::unavailable the call may or may not take effect.
@@ -58,13 +66,19 @@ class EtcdGateway {
   [[nodiscard]] Result<> move(uint64_t id, const std::string& peer_url) const;
   [[nodiscard]] Result<> remove(uint64_t id) const;
 
-  // Succeeds only if a quorum answers this member now.
-  [[nodiscard]] Result<> reach_quorum() const;
+  // Succeeds only if a quorum answers this member now. Returns its revision, by which it has
+  // applied every write that was committed before the call.
+  [[nodiscard]] Result<Revision> reach_quorum() const;
+
+  // Of the records up to `revision`. Requires: the peer URL was given.
+  [[nodiscard]] Result<RecordsHash> hash_records(Revision revision,
+                                                 std::chrono::milliseconds timeout) const;
 
   [[nodiscard]] const std::string& url() const { return url_; }
 
  private:
   std::string url_;
+  std::string peer_url_;
   TlsFiles tls_;
 };
 

@@ -25,6 +25,8 @@ struct Entry {
   std::string value;
   Revision revision = absent;  // Of its last put.
   Revision created = absent;   // Of the put that made it.
+
+  friend bool operator==(const Entry&, const Entry&) = default;
 };
 
 // Holds if `key` was last written at `revision`, or does not exist and `revision` is `absent`.
@@ -55,6 +57,8 @@ struct Transaction {
   std::vector<std::string> removals;
   std::vector<Read> reads;
   std::vector<Read> reads_otherwise;
+
+  [[nodiscard]] bool writes() const { return !puts.empty() || !removals.empty(); }
 };
 
 inline constexpr size_t max_transaction_steps = 1024;

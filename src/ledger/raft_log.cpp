@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "ledger/protobuf.h"
 #include "store/files.h"
 
 namespace patchcensus {
@@ -18,24 +19,7 @@ constexpr uint64_t state_record = 3;     // Term, vote, commit.
 constexpr uint64_t crc_record = 4;       // Starts a file with the CRC that the last one ended on.
 constexpr uint64_t snapshot_record = 5;  // Index, term.
 
-// All these protocol buffers have some numbers in fields 1 to 3, and bytes in at most one.
-struct Message {
-  std::array<uint64_t, 4> numbers{};
-  std::string_view bytes;
-};
-
-Message parse(std::string_view bytes) {
-  Message message;
-  for (Reader reader(bytes); !reader.at_end();) {
-    const uint64_t tag = reader.number();
-    if (tag % 8 == 2) {
-      message.bytes = reader.text();
-    } else if (const uint64_t number = reader.number(); tag / 8 < message.numbers.size()) {
-      message.numbers[tag / 8] = number;
-    }
-  }
-  return message;
-}
+constexpr size_t sector_bytes = 512;
 
 uint32_t extend_crc(uint32_t crc, std::string_view bytes) {
   uint32_t remainder = 0;  // Boost wants it with its bits in the other order.
@@ -49,7 +33,17 @@ struct Segment {
   LogPosition end;
   uint32_t crc = 0;
   size_t sound_bytes = 0;
+  bool damaged = false;  // The record after those is not merely unfinished.
 };
+
+// A write that a crash cut short leaves some sector as it was, which is full of zeros.
+bool has_unwritten_sector(std::string_view file, size_t begin, size_t end) {
+  for (size_t at = begin; at < end; at = (at / sector_bytes + 1) * sector_bytes) {
+    const std::string_view rest_of_sector = file.substr(at, sector_bytes - at % sector_bytes);
+    if (rest_of_sector.find_first_not_of('\0') == std::string_view::npos) return true;
+  }
+  return false;
+}
 
 Segment scan(std::string_view bytes) {
   Segment segment;
@@ -57,27 +51,34 @@ Segment scan(std::string_view bytes) {
   while (const auto length = reader.fixed<uint64_t>()) {
     const std::string_view framed = reader.raw(length << 8 >> 8);
     const size_t padding = reader.raw((length >> 56) & 7).size();
-    const Message record = parse(framed);
+    const Protobuf record = parse_protobuf(framed);
     const uint64_t type = record.numbers[1];
     const auto crc = static_cast<uint32_t>(record.numbers[2]);
-    if (!reader.ok() || (type != crc_record && crc != extend_crc(segment.crc, record.bytes))) break;
+    const std::string_view data = record.bytes[3];
+    const size_t end = segment.sound_bytes + sizeof length + framed.size() + padding;
+    if (!reader.ok()) break;
+    if (type == 0 || type > snapshot_record ||
+        (type != crc_record && crc != extend_crc(segment.crc, data))) {
+      segment.damaged = !has_unwritten_sector(bytes, segment.sound_bytes, end);
+      break;
+    }
     segment.crc = crc;
-    segment.sound_bytes += sizeof length + framed.size() + padding;
+    segment.sound_bytes = end;
     if (type != entry_record && type != snapshot_record) continue;
     // A later entry replaces any at or after its index; a snapshot may be of entries long past.
-    const auto numbers = parse(record.bytes).numbers;
+    const auto numbers = parse_protobuf(data).numbers;
     segment.end = type == entry_record ? LogPosition{numbers[2], numbers[3]}
                                        : std::max(segment.end, {numbers[2], numbers[1]});
   }
   return segment;
 }
 
-std::vector<fs::path> files_newest_first(const fs::path& data_dir) {
+std::vector<fs::path> files_newest_first(const fs::path& data_dir, const std::string& kind) {
   std::vector<fs::path> files;
   std::error_code cause;
-  for (fs::directory_iterator at(data_dir / "member" / "wal", cause), end; !cause && at != end;
+  for (fs::directory_iterator at(data_dir / "member" / kind, cause), end; !cause && at != end;
        at.increment(cause)) {
-    if (at->path().extension() == ".wal") files.push_back(*at);
+    if (at->path().extension() == "." + kind) files.push_back(*at);
   }
   std::ranges::sort(files, std::greater());
   return files;
@@ -107,14 +108,39 @@ std::string framed_state(uint64_t term, uint64_t commit, uint32_t crc) {
 LogPosition end_of_raft_log(const fs::path& data_dir) {
   // The newest file may hold nothing yet but a note of an older snapshot.
   LogPosition end;
-  std::vector<fs::path> files = files_newest_first(data_dir);
+  std::vector<fs::path> files = files_newest_first(data_dir, "wal");
   files.resize(std::min<size_t>(files.size(), 2));
   for (const fs::path& file : files) end = std::max(end, scan(read_file(file).value_or("")).end);
   return end;
 }
 
+Result<> check_raft_log(const fs::path& data_dir) {
+  const auto damaged = [](const fs::path& file) {
+    return fail(Problem::damaged, "{} does not match its checksums", file.filename().string());
+  };
+  const std::vector<fs::path> files = files_newest_first(data_dir, "wal");
+  for (const fs::path& file : files) {
+    const std::string bytes = read_file(file).value_or("");
+    const Segment segment = scan(bytes);
+    const bool has_rest = file != files.front() &&
+                          bytes.find_first_not_of('\0', segment.sound_bytes) != std::string::npos;
+    if (segment.damaged || has_rest) return damaged(file);
+  }
+  // etcd starts from the newest of these: a CRC, and the members as of some entry of the log.
+  // One that a crash cut short is malformed, and etcd goes back to the one before.
+  if (const auto snapshots = files_newest_first(data_dir, "snap"); !snapshots.empty()) {
+    const fs::path& file = snapshots.front();
+    const std::string bytes = read_file(file).value_or("");
+    const Protobuf snapshot = parse_protobuf(bytes);
+    if (snapshot.well_formed && snapshot.numbers[1] != extend_crc(0, snapshot.bytes[2])) {
+      return damaged(file);
+    }
+  }
+  return {};
+}
+
 Result<> commit_raft_log(const fs::path& data_dir, uint64_t term) {
-  const std::vector<fs::path> files = files_newest_first(data_dir);
+  const std::vector<fs::path> files = files_newest_first(data_dir, "wal");
   if (files.empty()) return fail(Problem::damaged, "{} holds no ledger.", data_dir.string());
   TRY_ASSIGN(std::string bytes, read_file(files.front()));
   const Segment segment = scan(bytes);

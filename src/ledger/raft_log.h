@@ -15,6 +15,9 @@ namespace patchcensus {
 // Where the log in etcd's data folder ends: at zero if there is none, and before any damage.
 [[nodiscard]] LogPosition end_of_raft_log(const std::filesystem::path& data_dir);
 
+// Problem::damaged if a file of the log fails its checksums in a way that no crash explains.
+[[nodiscard]] Result<> check_raft_log(const std::filesystem::path& data_dir);
+
 // Declares the whole log committed, and moves the member to `term`. etcd notes its commits
 // lazily, and when forced to go on alone it drops whatever lies beyond the last note.
 [[nodiscard]] Result<> commit_raft_log(const std::filesystem::path& data_dir, uint64_t term);

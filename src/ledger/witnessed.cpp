@@ -44,16 +44,20 @@ Result<Answer> Witnessed::transact(const Transaction& transaction) {
   return answer;
 }
 
+void Witnessed::look_for(Revision revision) {
+  const std::lock_guard lock(mutex_);
+  if (revision <= to_see_) return;
+  to_see_ = revision;
+  changed_.notify_all();
+}
+
 Result<> Witnessed::wait_until_safe(Revision revision, bool mark_at_once) {
   const auto safe = [&] {
     return reached_by(members_.size(), &Progress::seen) >= revision ||
            reached_by(majority(), &Progress::confirmed) >= revision;
   };
+  look_for(revision);
   std::unique_lock lock(mutex_);
-  if (revision > to_see_) {
-    to_see_ = revision;
-    changed_.notify_all();
-  }
   if (changed_.wait_for(lock, wait_for_everyone, safe) && !mark_at_once) return {};
   to_mark_ = std::max(to_mark_, revision);
   changed_.notify_all();

@@ -28,6 +28,9 @@ class Witnessed final : public KeyValue {
 
   [[nodiscard]] Result<Answer> transact(const Transaction& transaction) override;
 
+  // Starts to ask the members whether they have this revision, as an answer will soon need.
+  void look_for(Revision revision);
+
  private:
   // How far one member has come. Each revision is at most the one above it.
   struct Progress {

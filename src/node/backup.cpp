@@ -1,7 +1,10 @@
 #include "node/backup.h"
 
+#include "ledger/comparison.h"
+#include "ledger/damage_check.h"
 #include "node/credentials.h"
 #include "node/etcd_command.h"
+#include "node/ledger_copy.h"
 #include "node/membership.h"
 #include "node/node_dir.h"
 #include "store/files.h"
@@ -12,29 +15,33 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-Result<> run_etcdctl(const Config& config, std::vector<std::string> words) {
-  const fs::path log = fs::path(config.dir) / "etcdctl.log";
-  words.insert(words.begin(), config.settings.etcdctl_program);
-  TRY(remove_folder(log));
-  TRY_ASSIGN(Child etcdctl, Child::start({words, {"ETCDCTL_API=3"}, log}));
-  if (etcdctl.ends_within(1h) && etcdctl.succeeded()) return {};
-  const std::string output = read_file(log).value_or("");
-  const size_t start = std::min(output.rfind("Error: "), output.size());
-  return fail(Problem::failed, "etcdctl could not {} the ledger ({}); check the file's path.",
-              words[2], output.substr(start, output.find('\n', start) - start));
+Result<> explain_damage(const std::string& place, const Result<>& checked) {
+  if (checked || checked.error().problem != Problem::damaged) return checked;
+  return fail(Problem::damaged, "The ledger at {} is damaged: {}; use another copy of it.", place,
+              checked.error().message);
 }
 
+// A member that a majority agrees with has applied every earlier write. The file is replaced only
+// by a copy that has passed the check.
 Result<> save_snapshot(const Config& config, const fs::path& file) {
   TRY(write_tls_files(config));
-  const TlsFiles tls = tls_files(config);
-  for (const EtcdGateway& member : ledger_members(config)) {
-    // Having answered a linearizable read, the member has applied every earlier write.
-    if (!member.reach_quorum()) continue;
-    return run_etcdctl(
-        config, {"snapshot", "save", file, "--endpoints=" + member.url(), "--cacert=" + tls.ca_file,
-                 "--cert=" + tls.cert_file, "--key=" + tls.key_file});
+  const std::vector<EtcdGateway> members = ledger_members(config);
+  const Comparison comparison = compare_members(members);
+  const fs::path unchecked = file.string() + ".unchecked";
+  Error error{Problem::unavailable,
+              "The ledger has no quorum of members that agree; start the control nodes."};
+  for (size_t member = 0; member < members.size(); ++member) {
+    if (!comparison.is_in_majority(member)) continue;
+    const auto saved = explain_damage(members[member].url(),
+                                      save_checked_copy(config, members[member], unchecked));
+    if (saved) {
+      std::error_code cause;
+      fs::rename(unchecked, file, cause);
+      return cause ? file_error("replace", file, cause) : Result<>();
+    }
+    error = saved.error();
   }
-  return fail(Problem::unavailable, "The ledger has no quorum; start the control nodes.");
+  return fail(error);
 }
 
 Result<> unpack_snapshot(const Config& config, size_t node, const fs::path& file) {
@@ -43,10 +50,13 @@ Result<> unpack_snapshot(const Config& config, size_t node, const fs::path& file
   const fs::path replaced = data.string() + ".replaced";
   const std::string url = peer_url(config.control[node]);
   TRY(remove_folder(unpacked));
-  TRY(run_etcdctl(config, {"snapshot", "restore", file, "--data-dir=" + unpacked.string(),
-                           "--name=" + config.name, "--initial-advertise-peer-urls=" + url,
-                           "--initial-cluster=" + config.name + "=" + url,
-                           "--initial-cluster-token=" + random_hex(8)}));
+  TRY(run_etcdctl(
+      config,
+      {"snapshot", "restore", file, "--data-dir=" + unpacked.string(), "--name=" + config.name,
+       "--initial-advertise-peer-urls=" + url, "--initial-cluster=" + config.name + "=" + url,
+       "--initial-cluster-token=" + random_hex(8)},
+      1h));
+  TRY(explain_damage(file, check_member_files(unpacked)));
   std::error_code cause;
   if (fs::exists(data, cause)) {
     TRY(remove_folder(replaced));
@@ -68,7 +78,8 @@ Result<> restore(const Config& config, const std::optional<fs::path>& file) {
   TRY_ASSIGN(const auto store, open_store(config.store));
   Witness witness(store, config.cluster_id, config.control.size());
   TRY(witness.refresh());
-  if (file) TRY(unpack_snapshot(config, node, *file));
+  TRY(file ? unpack_snapshot(config, node, *file)
+           : explain_damage(ledger_dir(config), check_member_files(ledger_dir(config))));
   return refound_ledger(config, node, witness);
 }
 

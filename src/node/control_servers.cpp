@@ -9,15 +9,19 @@ ControlServers::ControlServers(const Config& config, size_t node, std::shared_pt
                                NodeState& state)
     : state_(state),
       witness_(std::move(store), config.cluster_id, config.control.size()),
-      etcd_(ledger_members(config), node),
+      etcd_(ledger_members(config), node,
+            [this](Revision revision) { witnessed_.look_for(revision); }),
       witnessed_(etcd_, ledger_members(config), witness_),
-      member_(config, node, witness_, state),
+      audit_(config, node, [this] { return etcd_.take_damage_seen(); }),
+      member_(config, node, witness_, audit_, state),
+      audit_thread_([this](const std::stop_token& stop) { audit_.run(stop); }),
       ledger_thread_([this](const std::stop_token& stop) { member_.supervise(stop); }),
       engine_thread_([&config, node, &state](const std::stop_token& stop) {
         supervise_engine_server(stop, config, node, state);
       }) {}
 
 ControlServers::~ControlServers() {
+  audit_thread_.request_stop();
   ledger_thread_.request_stop();
   engine_thread_.request_stop();
 }

@@ -24,7 +24,9 @@ class ControlServers final : public KeyValue {
   Witness witness_;
   Etcd etcd_;
   Witnessed witnessed_;
+  LedgerAudit audit_;
   LedgerMember member_;
+  std::jthread audit_thread_;
   std::jthread ledger_thread_;
   std::jthread engine_thread_;
 };

@@ -84,7 +84,8 @@ std::vector<EtcdGateway> ledger_members(const Config& config) {
   std::vector<EtcdGateway> members;
   members.reserve(config.control.size());
   for (const ControlAddress& address : config.control) {
-    members.emplace_back(url_of("https", address.host, address.ledger_port), tls_files(config));
+    members.emplace_back(url_of("https", address.host, address.ledger_port), tls_files(config),
+                         peer_url(address));
   }
   return members;
 }

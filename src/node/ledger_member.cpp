@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <thread>
 
+#include "ledger/damage_check.h"
 #include "ledger/raft_log.h"
 #include "node/etcd_command.h"
 #include "node/membership.h"
@@ -28,10 +29,12 @@ constexpr auto patience_for_a_learner = 20s;
 
 }  // namespace
 
-LedgerMember::LedgerMember(const Config& config, size_t node, Witness& witness, NodeState& state)
+LedgerMember::LedgerMember(const Config& config, size_t node, Witness& witness,
+                           const LedgerAudit& audit, NodeState& state)
     : config_(config),
       node_(node),
       witness_(witness),
+      audit_(audit),
       state_(state),
       members_(ledger_members(config)) {}
 
@@ -54,6 +57,11 @@ Result<> LedgerMember::run_etcd(const std::stop_token& stop) {
   voting_ = false;
   while (!etcd.ends_within(voting_ ? 200ms : 25ms)) {
     if (stop.stop_requested()) return {};
+    if (audit_.damage_of(member_id_)) {
+      etcd.stop();
+      state_.set_ledger_pid(0);
+      return {};
+    }
     if (attend()) last_well = Clock::now();
     if (Clock::now() - last_well < (learning_ ? quiet_time_of_learner : quiet_time)) continue;
     state_.set_waiting_for(why_no_quorum());
@@ -93,6 +101,7 @@ Result<Command> LedgerMember::choose_command() {
                  vouched ? "etcd keeps failing on this node." : vouched.error().message);
     state_.set_waiting_for(still_starting);
     learning_ = true;
+    member_id_ = 0;
     return etcd_joining_command(config_, node_, *members);
   }
   if (vouched) return etcd_command(config_, node_);
@@ -111,6 +120,7 @@ Result<> LedgerMember::vouch_for_disk() {
                   config_.name, refreshed.error().message);
     }
   }
+  TRY(check_for_damage());
   const LogPosition end = end_of_raft_log(ledger_dir(config_));
   Marks marks = witness_.marks();
   auto& mark = marks[node_];
@@ -136,9 +146,20 @@ Result<> LedgerMember::vouch_for_disk() {
   return witness_.step_back_in(node_);
 }
 
+Result<> LedgerMember::check_for_damage() const {
+  auto damage = audit_.damage_of(member_id_);
+  if (!damage) {
+    const auto checked = check_member_files(ledger_dir(config_));
+    if (checked) return {};
+    damage = checked.error().message;
+  }
+  return fail(Problem::damaged, "{}'s ledger is damaged: {}.", config_.name, *damage);
+}
+
 bool LedgerMember::attend() {
   const auto status = members_[node_].status();
   if (!status || !status->has_leader) return false;
+  member_id_ = status->id;
   if (!voting_ && !take_our_place(*status)) return false;
   voting_ = true;
   if (learners_given_up_ > 0) learners_given_up_ = failures_ = 0;
@@ -168,8 +189,8 @@ std::string LedgerMember::why_no_quorum() const {
       "{} waits for a quorum of the ledger; start the control nodes that are down.", config_.name);
   for (size_t other = 0; other < members_.size(); ++other) {
     if (other == node_ || !witness_.stands_aside(other)) continue;
-    sentence +=
-        fmt::format(" {} cannot vote, for its disk is empty or old.", config_.control[other].name);
+    sentence += fmt::format(" {} cannot vote, for its disk is empty, old or damaged.",
+                            config_.control[other].name);
   }
   if (others_stand_aside() && !holds_every_mark()) {
     sentence += " No disk holds all that was acknowledged; bring one back, or restore a backup.";
@@ -191,7 +212,7 @@ bool LedgerMember::holds_every_mark() const {
 Result<> LedgerMember::carry_on_alone() {
   state_.set_ledger_pid(0);
   TRY(witness_.refresh());
-  if (!others_stand_aside() || !holds_every_mark()) return {};
+  if (!others_stand_aside() || !holds_every_mark() || !check_for_damage()) return {};
   spdlog::warn("Every other control node has lost its disk. The ledger goes on from this one.");
   return refound_ledger(config_, node_, witness_);
 }

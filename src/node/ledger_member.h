@@ -1,9 +1,13 @@
-// Keeps a control node's etcd member running, but never on a disk that has forgotten something.
+// Keeps a control node's etcd member running, but never on a disk that has forgotten something
+// or is damaged.
 //
-//     the log reaches the node's mark (ledger/witness.h)   carry on, with or without a quorum
-//     it does not, or the store cannot say, or etcd fails  rejoin through a quorum of the others
+//     the files are sound, and the log reaches its mark    carry on, with or without a quorum
+//     otherwise, or the store cannot say, or etcd fails    rejoin through a quorum of the others
 //     ... and the others have no quorum                    stand aside, wait, and say what for
 //     all others stand aside, and we hold every mark       become the ledger; they rejoin
+//
+// ledger/witness.h explains the marks. ledger/damage_check.h checks the files before each start,
+// and ledger_audit.h while etcd runs.
 //
 // A new cluster is the first case, with empty logs and no marks. A used one never is.
 #pragma once
@@ -13,6 +17,7 @@
 
 #include "ledger/witness.h"
 #include "node/config.h"
+#include "node/ledger_audit.h"
 #include "node/node_state.h"
 #include "node/process.h"
 
@@ -20,7 +25,8 @@ namespace patchcensus {
 
 class LedgerMember {
  public:
-  LedgerMember(const Config& config, size_t node, Witness& witness, NodeState& state);
+  LedgerMember(const Config& config, size_t node, Witness& witness, const LedgerAudit& audit,
+               NodeState& state);
 
   // Returns once a stop is asked for and etcd has ended.
   void supervise(const std::stop_token& stop);
@@ -30,6 +36,7 @@ class LedgerMember {
   void give_up_on_learner();
   Result<Command> choose_command();
   Result<> vouch_for_disk();
+  [[nodiscard]] Result<> check_for_damage() const;
 
   // Returns whether our member has a vote and a leader.
   bool attend();
@@ -43,12 +50,14 @@ class LedgerMember {
   const Config& config_;
   const size_t node_;
   Witness& witness_;
+  const LedgerAudit& audit_;
   NodeState& state_;
   const std::vector<EtcdGateway> members_;
 
-  bool vouched_ = false;   // For the disk, since this process began.
-  bool learning_ = false;  // From a rejoin until the vote.
-  bool voting_ = false;    // At some time since etcd last started.
+  uint64_t member_id_ = 0;  // Of the data on the disk, once etcd has told it.
+  bool vouched_ = false;    // For the disk, since this process began.
+  bool learning_ = false;   // From a rejoin until the vote.
+  bool voting_ = false;     // At some time since etcd last started.
   int learners_given_up_ = 0;
   int failures_ = 0;  // Times in a row that etcd has ended by itself.
 };

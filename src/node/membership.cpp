@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "ledger/comparison.h"
 #include "ledger/raft_log.h"
 #include "node/etcd_command.h"
 #include "node/node_dir.h"
@@ -53,6 +54,9 @@ Result<std::vector<Member>> rejoin_through(const EtcdGateway& quorum, const Conf
 
 Result<std::vector<Member>> rejoin_as_learner(const Config& config, size_t node) {
   const std::vector<EtcdGateway> members = ledger_members(config);
+  // A copy of a damaged member would join it in outvoting the sound one.
+  if (!compare_members(members).all_agree())
+    return fail(Problem::damaged, "The other control nodes disagree.");
   for (size_t other = 0; other < members.size(); ++other) {
     if (other != node && members[other].reach_quorum()) {
       return rejoin_through(members[other], config, node);

@@ -9,7 +9,8 @@
 namespace patchcensus {
 
 // Has a quorum of the others drop this node's member and add a learner in its place, and only then
-// deletes the node's data. Returns the members, for etcd_joining_command.
+// deletes the node's data. Returns the members, for etcd_joining_command. Fails while the others
+// hold different data.
 //
 // The others need for that exactly the votes that they needed while this node was away, and a
 // learner counts for nothing, so a second fault midway costs no more than it would have anyway.

@@ -33,6 +33,9 @@ STORIES = {
                              "kill-driver-as-import-fetches", "kill-all-workers-as-import-writes",
                              "no-answer-as-import-fetches"]),
     "backlog": ("s3", ["two-empty-disks-and-slow-deletes"]),
+    "flips": ("plain", ["ledger-bit-flips-while-down", "ledger-bit-flips-while-running",
+                        "control-files-bit-flips-while-down",
+                        "control-files-bit-flips-while-running"]),
     "chips": ("packs", ["stored-chips-bit-flips", "stored-chips-truncation"]),
 }
 

@@ -15,26 +15,36 @@ class EtcdServer {
  public:
   EtcdServer() { start(); }
 
-  // Returns once it serves.
+  // Returns once it serves, and has logged all that it logs unasked. Its last such entry is the
+  // cluster's version, which on a busy machine can come after a client's first writes.
   void start() {
     process_.emplace(std::vector<std::string>{
         "etcd", "--data-dir=" + data_dir().string(), "--listen-client-urls=" + url_,
-        "--advertise-client-urls=" + url_, "--listen-peer-urls=http://127.0.0.1:0",
+        "--advertise-client-urls=" + url_, "--listen-peer-urls=" + peer_url_,
         "--heartbeat-interval=10", "--election-timeout=50", "--logger=zap", "--log-level=error",
         "--log-outputs=stderr", fmt::format("--max-txn-ops={}", max_transaction_steps)});
-    while (!gateway().reach_quorum()) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    while (!gateway().reach_quorum() || !knows_its_version()) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
   }
   void kill() { process_.reset(); }
   void freeze() { process_->freeze(); }
   void thaw() { process_->signal(SIGCONT); }
 
-  [[nodiscard]] EtcdGateway gateway() const { return {url_, {}}; }
+  [[nodiscard]] EtcdGateway gateway() const { return {url_, {}, peer_url_}; }
   [[nodiscard]] std::filesystem::path data_dir() const { return folder_.path(); }
 
  private:
+  [[nodiscard]] bool knows_its_version() const {
+    const auto version = http_call({.url = url_ + "/version"});
+    return version && version->body.find("not_decided") == std::string::npos;
+  }
+
   ScratchFolder folder_;
   LoopbackSocket reservation_;
   std::string url_ = fmt::format("http://127.0.0.1:{}", reservation_.reserve_port());
+  LoopbackSocket peer_reservation_;
+  std::string peer_url_ = fmt::format("http://127.0.0.1:{}", peer_reservation_.reserve_port());
   std::optional<ChildProcess> process_;
 };
 

@@ -1,6 +1,7 @@
 """Full disks, damaged files, and control nodes that come back with an empty or an old disk."""
 
 import contextlib
+import re
 import shutil
 import signal
 import time
@@ -197,6 +198,63 @@ def _register_lost_disk(name, old):
 
 _register_lost_disk("empty", old=False)
 _register_lost_disk("old", old=True)
+
+
+def _flip_in_place(file, places, random):
+    with contextlib.suppress(OSError), open(file, "r+b", buffering=0) as opened:
+        for place in places:
+            opened.seek(place)
+            byte = opened.read(1)[0]
+            opened.seek(place)
+            opened.write(bytes([byte ^ 1 << random.randrange(8)]))
+
+
+def _flip_in_records(node, random):
+    """Random places would mostly hit unused pages. This aims at every copy of one kind of record:
+    at its key, or at the revisions and the value that follow it."""
+    database = node.dir / "ledger/member/snap/db"
+    content = database.read_bytes()
+    kind = random.choice([b"live/maps/", b"live/tokens/", b"ended/", b"history/"])
+    keys = list(re.finditer(kind + rb"[ -~]*", content))
+    after_key = random.choice([None, random.randrange(8), random.randrange(8, 40)])
+    places = [key.start() + 2 if after_key is None else key.end() + after_key for key in keys]
+    _flip_in_place(database, [place for place in places if place < len(content)], random)
+
+
+def _flip_anywhere(node, random):
+    """In the used part of some of its files: the database, the log, snapshots, certificates."""
+    files = sorted(file for file in node.dir.rglob("*") if file.is_file())
+    for file in random.sample(files, random.randint(1, len(files))):
+        with contextlib.suppress(OSError):
+            if used := len(file.read_bytes().rstrip(b"\0")):
+                count = random.choice([1, 30])
+                _flip_in_place(file, {random.randrange(used) for _ in range(count)}, random)
+
+
+def _register_flips(name, flip):
+    @fault(f"{name}-bit-flips-while-down", survivable=True, group="ledger", drawn=False)
+    def come_back_damaged(episode):
+        node = episode.any_control()
+        kill(episode, [node])
+        episode.note("damaged_node", node.name)
+        flip(node, episode.random)
+        episode.cluster.start([node])
+
+    @fault(f"{name}-bit-flips-while-running", survivable=True, group="ledger", drawn=False)
+    def damage_a_running_node(episode):
+        """Some damage shows only at the next start. That comes here too, since a later episode
+        that needs this node's disk would otherwise be a second fault."""
+        node = episode.any_control()
+        episode.note("damaged_node", node.name)
+        flip(node, episode.random)
+        episode.struck = now()
+        time.sleep(episode.random.uniform(1, 4))
+        kill(episode, [node])
+        episode.cluster.start([node])
+
+
+_register_flips("ledger", _flip_in_records)
+_register_flips("control-files", _flip_anywhere)
 
 
 @fault("two-empty-disks-and-slow-deletes", needs="s3", drawn=False)

@@ -1,0 +1,123 @@
+#include "ledger/cross_check.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "ledger/etcd_messages.h"
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+using std::chrono::milliseconds;
+
+// The first timeout is short, so that a frozen member costs little. Each round doubles it.
+constexpr auto least_timeout = 100ms;
+constexpr auto retry_span = 1s;
+constexpr auto retry_pause = 10ms;
+
+Result<Answer> read_from(const EtcdGateway& member, const Transaction& reads, Revision as_of,
+                         milliseconds timeout) {
+  const auto lacks_revision = [](const Result<Json>& response) {
+    return !response && response.error().message.ends_with("future revision).");
+  };
+  // A past revision never changes, so a member that has it need not ask the leader first.
+  auto response = member.call("kv/txn", request_for(reads, as_of, as_of != absent), timeout);
+  if (lacks_revision(response))
+    response = member.call("kv/txn", request_for(reads, as_of), timeout);
+  if (response) return answer_in(*response, reads);
+  return fail(Error{lacks_revision(response) ? Problem::damaged : Problem::unavailable,
+                    response.error().message});
+}
+
+bool found_the_same(const Answer& first, const Answer& second) {
+  return first.found == second.found && first.counts == second.counts;
+}
+
+// Returns a revision that both have reached.
+Result<Revision> compare(const EtcdGateway& first, const EtcdGateway& second,
+                         const Transaction& transaction, const Answer& answer,
+                         std::future<Result<Answer>> early_answer, milliseconds timeout) {
+  const Transaction reads{.reads = answer.held ? transaction.reads : transaction.reads_otherwise};
+  // A write is checked at its own revision. A read is checked against the newest, because a member
+  // that has skipped some writes would agree with the others about the past.
+  const bool wrote = answer.held && transaction.writes();
+  TRY_ASSIGN(const Answer other,
+             early_answer.valid()
+                 ? early_answer.get()
+                 : read_from(second, reads, wrote ? answer.revision : absent, timeout));
+  if (found_the_same(answer, other)) return std::min(answer.revision, other.revision);
+  // A write may have come in between, so the member that answered earlier is asked again.
+  if (!wrote && other.revision != answer.revision) {
+    const bool other_is_later = other.revision > answer.revision;
+    const Answer& later = other_is_later ? other : answer;
+    TRY_ASSIGN(const Answer again,
+               read_from(other_is_later ? first : second, reads, later.revision, timeout));
+    if (found_the_same(again, later)) return answer.revision;
+  }
+  return fail(Problem::damaged, "The ledger's members at {} and {} disagree.", first.url(),
+              second.url());
+}
+
+}  // namespace
+
+Transaction with_evidence(Transaction transaction) {
+  if (transaction.writes()) {
+    const Read written{.key = transaction.puts.empty() ? transaction.removals.front()
+                                                       : transaction.puts.front().key};
+    transaction.reads.push_back(written);
+    transaction.reads_otherwise.push_back(written);
+  }
+  for (const Condition& condition : transaction.conditions) {
+    if (!transaction.writes()) transaction.reads.push_back({.key = condition.key});
+    transaction.reads_otherwise.push_back({.key = condition.key});
+  }
+  return transaction;
+}
+
+Answer without_evidence(Answer answer, const Transaction& transaction) {
+  answer.found.resize((answer.held ? transaction.reads : transaction.reads_otherwise).size());
+  answer.counts.resize(answer.found.size());
+  return answer;
+}
+
+CrossCheck::Pending CrossCheck::begin(size_t first, const Transaction& transaction) {
+  Pending pending{.first = first, .second = last_to_confirm_, .start = Clock::now()};
+  if (pending.second == first) pending.second = (first + 1) % members_.size();
+  if (is_off() || transaction.writes() || !transaction.conditions.empty()) return pending;
+  const auto reading = std::make_shared<std::packaged_task<Result<Answer>()>>(
+      [&member = members_[pending.second], transaction,
+       timeout = least_timeout + 3 * usual_time_.load()] {
+        return read_from(member, transaction, absent, timeout);
+      });
+  pending.early_answer = reading->get_future();
+  threads_.post([reading] { (*reading)(); });
+  return pending;
+}
+
+Result<> CrossCheck::confirm(Pending pending, const Transaction& transaction, Answer& answer) {
+  if (is_off()) return {};
+  const auto took = std::chrono::ceil<milliseconds>(Clock::now() - pending.start);
+  usual_time_ = took;
+  const auto give_up = Clock::now() + retry_span;
+  for (milliseconds wait = least_timeout;; wait = std::min<milliseconds>(2 * wait, retry_span)) {
+    Error error;
+    for (size_t step = 0; step < members_.size(); ++step) {
+      const size_t second = (pending.second + step) % members_.size();
+      if (second == pending.first) continue;
+      const auto reached = compare(members_[pending.first], members_[second], transaction, answer,
+                                   std::move(pending.early_answer), wait + 3 * took);
+      if (reached) {
+        last_to_confirm_ = second;
+        answer.revision = *reached;
+        return {};
+      }
+      if (error.problem != Problem::damaged) error = reached.error();
+    }
+    if (error.problem == Problem::damaged || Clock::now() > give_up) return fail(error);
+    std::this_thread::sleep_for(retry_pause);
+  }
+}
+
+}  // namespace patchcensus
