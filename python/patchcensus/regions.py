@@ -40,7 +40,8 @@ def name_type(regions: Any, field: str | None) -> type:
 
 
 def geojson_of(regions: Any, field: str | None) -> dict[str, Any]:
-    table, crs = _in_a_named_crs(named_polygons(regions, field))
+    table = named_polygons(regions, field)
+    crs = "map" if table.crs is None else table.crs.to_wkt()
     collection: dict[str, Any] = json.loads(table.to_json())
     collection["crs"] = {"type": "name", "properties": {"name": crs}}
     return collection
@@ -55,13 +56,3 @@ def _read(path: Any, rows: int | None = None) -> Any:
         return geopandas.read_file(path, rows=rows)
     except Exception as error:  # Each of geopandas's engines has exceptions of its own.
         raise BadInput(f"{path} cannot be read as polygons ({error}).") from error
-
-
-def _in_a_named_crs(table: Any) -> tuple[Any, str]:
-    """GeoJSON knows a CRS only by its code."""
-    if table.crs is None:
-        return table, "map"
-    authority, code = table.crs.to_authority() or ("", "")
-    if authority in ("EPSG", "ESRI"):
-        return table, f"{authority}:{code}"
-    return table.to_crs("EPSG:4326"), "EPSG:4326"

@@ -19,7 +19,7 @@ COUNTS = ["patches", "cells", "faces", "largest"]
 
 
 class MapWarning(UserWarning):
-    """Something about the map that bears on the figures, such as a distorting projection."""
+    """Something that bears on the figures, such as a distorting projection or an empty region."""
 
 
 class KeptFiles(Protocol):
@@ -41,7 +41,12 @@ class Result:
             self._landscapes = [
                 each | {"region": name_type(each["region"])} for each in self._landscapes
             ]
-        for sentence in document.get("warnings", []):
+        of_regions = [
+            f"Region '{each['region']}': {sentence}"
+            for each in document.get("regions", [])
+            for sentence in each.get("warnings", [])
+        ]
+        for sentence in document.get("warnings", []) + of_regions[:10]:
             warnings.warn(printable(sentence), MapWarning, stacklevel=3)
 
     @property

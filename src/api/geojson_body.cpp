@@ -8,23 +8,13 @@ constexpr uint64_t memory_per_byte = 6;  // Of the text and of what it is parsed
 // For a body that comes in chunks, and so does not say how long it is.
 constexpr uint64_t max_chunked_bytes = uint64_t{64} << 20;
 
-// Text of few bytes and many values needs more memory than was reserved for its length.
-void use_if_there_is_room(const Call& call, const std::string& text, const UseText& use) {
-  const uint64_t needed = bytes_when_parsed(text);
-  const auto more = call.reserve(needed - std::min(needed, memory_per_byte * text.size()));
-  if (more) return use(call, text);
-  if (more.error().problem == Problem::overloaded) return call.refuse(more.error());
-  call.exchange->respond(problem_response(
-      413, "The regions hold more values than a node can; simplify or split them."));
-}
-
 }  // namespace
 
 void with_geojson_body(const Call& call, uint64_t most_bytes, const UseText& use) {
   if (call.text) return call.run_quick([call, use] { use(call, *call.text); });
   if (!call.exchange->head().content_bytes) most_bytes = std::min(most_bytes, max_chunked_bytes);
   call.read_body(most_bytes, memory_per_byte, [call, use](std::string text) {
-    call.run_bulk([call, use, text = std::move(text)] { use_if_there_is_room(call, text, use); });
+    call.run_bulk([call, use, text = std::move(text)] { use(call, text); });
   });
 }
 

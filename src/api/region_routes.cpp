@@ -13,14 +13,16 @@ namespace {
 constexpr uint64_t max_set_bytes = uint64_t{64} << 20;
 
 Result<RegionSetRecord> record_for(const Call& call, const std::string& text) {
-  TRY_ASSIGN(const LargeJson geojson, parse_large_json(text));
-  const auto features = geojson.find("features");
-  if (features == geojson.end() || !features->is_array() || features->empty()) {
+  TRY_ASSIGN(const JsonView geojson, JsonView::of_object(text));
+  const JsonView features = geojson["features"];
+  size_t count = 0;
+  for (auto feature = features.begin(); feature != features.end(); ++feature) ++count;
+  if (!features.is_array() || count == 0) {
     return fail(Problem::bad_input, "The regions must be a GeoJSON FeatureCollection.");
   }
   return RegionSetRecord{.name = call.parts.front(),
                          .owner = call.caller.user,
-                         .features = features->size(),
+                         .features = count,
                          .size_bytes = text.size(),
                          .checksum = checksum(text)};
 }

@@ -43,14 +43,19 @@ void submit(const Call& call, bool is_import, const SharedGeoJson& geojson = nul
 }
 
 void parse_and_submit(Call call, const std::string& text) {
-  auto whole = parse_large_json(text);
+  const auto whole = JsonView::of_object(text);
   if (!whole) return call.refuse(whole.error());
   SharedGeoJson geojson;
-  if (whole->contains("regions") && (*whole)["regions"].is_object()) {
-    geojson = std::make_shared<LargeJson>(std::move((*whole)["regions"]));
-    whole->erase("regions");
+  std::string rest = "{";
+  for (auto member = whole->begin(); member != whole->end(); ++member) {
+    if (!geojson && (*member).is_object() && member.key().string() == "regions") {
+      geojson = std::make_shared<std::string>((*member).text());
+    } else if (rest.size() <= max_json_bytes) {
+      rest += fmt::format("{}{}:{}", rest.size() > 1 ? "," : "", member.key().text(),
+                          (*member).text().substr(0, max_json_bytes));
+    }
   }
-  const std::string rest = whole->dump();
+  rest += '}';
   if (rest.size() > max_json_bytes) {
     return call.exchange->respond(problem_response(
         413, fmt::format("Apart from its regions, a job may have {} bytes at most; send less.",
@@ -60,7 +65,7 @@ void parse_and_submit(Call call, const std::string& text) {
   if (!request) return call.refuse(request.error());
   call.body = *request;
   const bool may_repeat = geojson && call.exchange->head().idempotency_key;
-  const std::string hash = may_repeat ? sha256_of(geojson->dump()) : "";
+  const std::string hash = may_repeat ? sha256_of(*geojson) : "";
   call.run_in_turn([call, geojson, hash] { submit(call, /*is_import=*/false, geojson, hash); });
 }
 

@@ -52,7 +52,7 @@ bool read_contrast(const Json& value, Job& job) {
   for (const auto& [key, weight] : value.items()) {
     const auto pair = parse_class_pair(key);
     if (!pair || !weight.is_number() || !(weight >= 0 && weight <= 1)) return false;
-    job.metric_options.contrast[*pair] = weight;
+    if (job.metric_options.contrast.emplace(*pair, weight).first->second != weight) return false;
   }
   return true;
 }
@@ -97,7 +97,9 @@ constexpr auto fields = std::to_array<Field>({
      [](const Json& v, Job& job) {
        return take_if<bool>(v.is_boolean(), v, job.metric_options.count_boundary);
      }},
-    {"contrast", "weights from 0 to 1 for pairs of different classes, such as 10:20",
+    {"contrast",
+     "weights from 0 to 1 for pairs of different classes, such as 10:20, and only one for each "
+     "pair in either order",
      read_contrast},
     {"max_classes", "a whole number of at least 1",
      [](const Json& v, Job& job) {

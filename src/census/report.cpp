@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "census/absent_classes.h"
 #include "census/region_job.h"
 
 namespace patchcensus {
@@ -133,6 +134,21 @@ void describe(const Subject& subject, const Landscape& land, const Layout& layou
   append("}", text);
 }
 
+// The formula divides by the share of the other classes, and supposes that only they break a class
+// up. The value is kept, since FRAGSTATS and landscapemetrics define it so.
+std::vector<std::string> warnings_about_clumpy(const Landscape& land, const Layout& layout) {
+  const auto clumpy = std::ranges::find(layout.metrics, "clumpy", &Metric::name);
+  if (clumpy == layout.metrics.end()) return {};
+  for (const Subject& each : land.classes) {
+    if (land.share_of_cells(each) < 0.5 || (*clumpy)->value(each, land).value_or(0) >= -1) continue;
+    return {fmt::format(
+        "The clumpy of class {} is below -1, outside its usual range, because the class has most "
+        "of the cells and is broken up by no-data or by the border; use ai or pladj for it.",
+        each.code.value_or(0))};
+  }
+  return {};
+}
+
 // A JSON object that begins with `opening`. It is written as text, since for thousands of regions
 // a tree of values would cost more than their census.
 std::string landscape_text(std::string_view opening, const Totals& totals, const Layout& layout) {
@@ -141,6 +157,9 @@ std::string landscape_text(std::string_view opening, const Totals& totals, const
   fmt::format_to(fmt::appender(text), R"({}"digest":"{:016x}","landscape":)", opening,
                  totals.digest);
   describe(land.whole, land, layout, text);
+  if (const auto warnings = warnings_about_clumpy(land, layout); !warnings.empty()) {
+    append_member("warnings", on_one_line(warnings), text);
+  }
   append(classes_opening, text);
   for (const Subject& each : land.classes) {
     if (&each != land.classes.data()) append(",", text);
@@ -151,8 +170,8 @@ std::string landscape_text(std::string_view opening, const Totals& totals, const
 }
 
 void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
-  json["warnings"] = Json::array();
-  for (const std::string& warning : map.warnings) json["warnings"].push_back(valid_text(warning));
+  if (!json.contains("warnings")) json["warnings"] = Json::array();
+  add_warnings(map.warnings, json);
   json["run"] = {{"job", to_json(job)}};
   if (job.patches) {
     json["run"]["map"] = {{"transform", map.transform}, {"crs", valid_text(map.crs_wkt)}};
@@ -161,10 +180,16 @@ void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
 
 }  // namespace
 
-Json report(const Totals& totals, const Job& job, const MapInfo& map) {
+void add_warnings(const std::vector<std::string>& sentences, Json& document) {
+  for (const std::string& each : sentences) document["warnings"].push_back(valid_text(each));
+}
+
+Json report(const Totals& totals, const Job& job, const MapInfo& map,
+            const std::set<Code>& absent) {
   Json document = Json::parse(landscape_text(
       "{", totals, {job, map, select_metrics(job.metrics, job.edge_depth > 0).value()}));
   add_warnings_and_run(document, job, map);
+  add_warnings(warnings_about_classes(job, absent, &totals), document);
   return document;
 }
 
@@ -193,6 +218,26 @@ Json RegionReporter::rest() const {
                                {"window", {w.col, w.row, w.cols, w.rows}}};
   }
   return document;
+}
+
+std::vector<std::string> warnings_of(const ResultDocument& result) {
+  constexpr size_t most_regions_named = 10;
+  auto sentences = result.json.value("warnings", std::vector<std::string>());
+  size_t regions = 0;
+  for (const std::string_view entry : result.regions) {
+    const std::string_view head = entry.substr(0, entry.find(classes_opening));
+    if (head.find(R"(,"warnings":[)") == head.npos || ++regions > most_regions_named) continue;
+    const Json region = parse_without_classes(entry);
+    for (const Json& each : region.at("warnings")) {
+      sentences.push_back(
+          fmt::format("Region '{}': {}", region.value("region", ""), each.get<std::string>()));
+    }
+  }
+  if (regions > most_regions_named) {
+    sentences.push_back(fmt::format("{} more regions have warnings, which --format json shows.",
+                                    regions - most_regions_named));
+  }
+  return sentences;
 }
 
 // No name can hold the opening of the classes, as its quotes would be escaped.

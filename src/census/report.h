@@ -9,8 +9,12 @@ namespace patchcensus {
 
 // All that depends on the map and the job alone is the same to the last bit, however the totals
 // were come by. What may differ goes under "run", where the caller adds its times.
-// Requires: `totals` are those of the whole landscape, and conserved.
-[[nodiscard]] Json report(const Totals& totals, const Job& job, const MapInfo& map);
+// Requires: `totals` are those of the whole landscape, and conserved. `absent` comes from
+// absent_from_map().
+[[nodiscard]] Json report(const Totals& totals, const Job& job, const MapInfo& map,
+                          const std::set<Code>& absent = {});
+
+void add_warnings(const std::vector<std::string>& sentences, Json& document);
 
 // The same for a job with regions. Their entries are kept as text, which takes a fifth of the
 // memory and needs no further work on its way from a worker to the user.
@@ -32,6 +36,9 @@ class RegionReporter {
   bool in_detail_;
   bool has_fewer_metrics_ = false;
 };
+
+// Those of the whole result, and those of its first few regions that have their own.
+[[nodiscard]] std::vector<std::string> warnings_of(const ResultDocument& result);
 
 // The little of such an entry that is about the whole region.
 [[nodiscard]] Json parse_without_classes(std::string_view entry);

@@ -1,12 +1,10 @@
 // How a subcommand joins the program. Each declares its options, and says what to do with them.
 #pragma once
 
-#include <CLI/App.hpp>
-#include <CLI/Config.hpp>
-#include <CLI/Formatter.hpp>
 #include <functional>
 
 #include "base/result.h"
+#include "cli/cli11.h"
 
 namespace patchcensus {
 

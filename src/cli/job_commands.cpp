@@ -56,8 +56,6 @@ Result<ResultDocument> result_of(ApiClient& client, const Json& status) {
   return parse_result(text);
 }
 
-// The polygons are moved into the map's CRS here, by the PROJ that `run` would use. They name that
-// CRS in full, so the cluster refuses them if the map has been replaced meanwhile.
 Result<Json> send(ApiClient& client, const Options& options, const Job& job,
                   const RegionLayer& layer) {
   Json request = {{"raster", options.map_name}};
@@ -72,10 +70,11 @@ Result<> submit(ApiClient& client, const Options& options) {
   TRY(options.regions.amend(job, options.overwrite));
   MapInfo map;
   RegionLayer layer;
-  if (options.regions.has_file() || options.regions.has_output()) {
+  if (options.regions.has_output()) {
     TRY_ASSIGN(map, describe_map(client, options.map_name));
-    TRY_ASSIGN(layer.regions, as_bad_input(options.regions.load(job, map)));
-    layer.crs = map.crs_wkt;
+  }
+  if (options.regions.has_file() || options.regions.has_output()) {
+    TRY_ASSIGN(layer, as_bad_input(options.regions.load(job, map)));
   }
   TRY_ASSIGN(Json status, send(client, options, job, layer));
   const std::string id = status.at("id");
@@ -84,7 +83,7 @@ Result<> submit(ApiClient& client, const Options& options) {
   }
   TRY_ASSIGN(status, wait_for_job(client, status));
   TRY_ASSIGN(const ResultDocument result, result_of(client, status));
-  TRY(options.regions.save(std::move(layer.regions), map, result));
+  TRY(options.regions.save(std::move(layer), map, result));
   TRY(print_result(result, options.format));
   if (job.patches) fmt::print(stderr, "For every patch: patchcensus patches {} FILE.csv\n", id);
   if (job.labels) fmt::print(stderr, "For the labelled map: patchcensus labels {} FILE.tif\n", id);

@@ -23,8 +23,10 @@ Json weights(std::string_view text) {
   Json object = Json::object();
   for (const auto rule : split(text, ',')) {
     const auto sides = split(rule, '=');
-    object[std::string(sides.front())] =
-        sides.size() == 2 ? number_or_text<double>(sides.back()) : Json();
+    const Json weight = sides.size() == 2 ? number_or_text<double>(sides.back()) : Json();
+    // A pair with two weights gets none, which job_from_json refuses.
+    const auto entry = object.emplace(std::string(sides.front()), Json(weight)).first;
+    if (*entry != weight) *entry = nullptr;
   }
   return object;
 }

@@ -147,7 +147,7 @@ void add_format_option(CLI::App& command, std::string& format) {
 
 Result<> print_result(const ResultDocument& result, const std::string& format) {
   const Json& json = result.json;
-  print_warnings(json.value("warnings", std::vector<std::string>()));
+  print_warnings(warnings_of(result));
   if (!result.regions.empty()) return print_regions(result, format);
   if (format == "json") return print_to_stdout(json.dump(1) + '\n');
   if (format == "csv") return print_to_stdout(fmt::format("{}\n{}", tidy_header, tidy_rows(json)));

@@ -3,7 +3,6 @@
 #include "census/region_job.h"
 #include "cli/output_file.h"
 #include "raster/read_regions.h"
-#include "raster/region_geometry.h"
 #include "raster/write_regions.h"
 
 namespace patchcensus {
@@ -44,17 +43,17 @@ Result<> RegionOptions::amend(Job& job, bool overwrite) const {
   return check_not_overwriting(output_path_, overwrite);
 }
 
-Result<std::vector<Region>> RegionOptions::load(const Job& job, const MapInfo& map) const {
-  if (!has_file()) return grid_on_the_map(job, map);
-  TRY_ASSIGN(RegionLayer layer, read_regions(path_, job.region_field, layer_));
-  TRY(check_polygons(layer.regions));
-  return reproject(std::move(layer), map);
+Result<RegionLayer> RegionOptions::load(const Job& job, const MapInfo& map) const {
+  if (has_file()) return read_regions(path_, job.region_field, layer_);
+  TRY_ASSIGN(auto squares, grid_on_the_map(job, map));
+  return RegionLayer{.regions = std::move(squares)};
 }
 
-Result<> RegionOptions::save(std::vector<Region> regions, const MapInfo& map,
+Result<> RegionOptions::save(RegionLayer layer, const MapInfo& map,
                              const ResultDocument& result) const {
   if (!has_output()) return {};
-  return write_regions(output_path_, {map.crs_wkt, std::move(regions)}, result.regions);
+  if (layer.crs.empty()) layer.crs = map.crs_wkt;
+  return write_regions(output_path_, layer, result.regions);
 }
 
 }  // namespace patchcensus

@@ -19,11 +19,11 @@ class RegionOptions {
   [[nodiscard]] bool has_output() const { return !output_path_.empty(); }
   [[nodiscard]] const std::string& output_path() const { return output_path_; }
 
-  // The file's regions, valid and in the map's coordinates; or else the squares of the job's grid.
-  [[nodiscard]] Result<std::vector<Region>> load(const Job& job, const MapInfo& map) const;
+  // The file's regions as they were drawn, or else the squares of the job's grid.
+  [[nodiscard]] Result<RegionLayer> load(const Job& job, const MapInfo& map) const;
 
   // Does nothing unless a GeoPackage was asked for.
-  [[nodiscard]] Result<> save(std::vector<Region> regions, const MapInfo& map,
+  [[nodiscard]] Result<> save(RegionLayer layer, const MapInfo& map,
                               const ResultDocument& result) const;
 
  private:

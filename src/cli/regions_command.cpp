@@ -1,6 +1,7 @@
 // patchcensus regions, regions add and regions delete.
 #include "cli/remote.h"
 #include "net/url.h"
+#include "raster/check_polygons.h"
 #include "raster/read_regions.h"
 #include "raster/region_geometry.h"
 #include "regions/geojson.h"
@@ -35,15 +36,10 @@ Result<> list_sets(ApiClient& client, const Options& options) {
   return print_sets(document, document.at("regions"), options.format);
 }
 
-// A cluster takes a CRS only by its code, so polygons in any other go as longitude and latitude.
 Result<> add_set(ApiClient& client, const Options& options) {
   TRY_ASSIGN(RegionLayer layer, read_regions(options.path, options.field, options.layer));
   TRY(check_polygons(layer.regions));
-  if (!layer.crs.empty()) {
-    const std::string crs = code_of_crs(layer.crs).value_or(std::string(lon_lat_crs));
-    TRY_ASSIGN(auto moved, reproject(std::move(layer), {.crs_wkt = crs}));
-    layer = {crs, std::move(moved)};
-  }
+  layer.crs = code_of_crs(layer.crs).value_or(layer.crs);  // The page knows CRSs by their codes.
   const std::string body = to_geojson(layer, options.field);
   TRY_ASSIGN(const Json set,
              client.ask({.method = "PUT",

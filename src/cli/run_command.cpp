@@ -2,6 +2,7 @@
 #include <malloc.h>
 #include <ctime>
 
+#include "census/absent_classes.h"
 #include "census/region_job.h"
 #include "census/run.h"
 #include "census/run_regions.h"
@@ -13,6 +14,9 @@
 #include "cli/raster_options.h"
 #include "cli/region_options.h"
 #include "paint/plain_painter.h"
+#include "raster/check_polygons.h"
+#include "raster/region_geometry.h"
+#include "regions/region_warnings.h"
 
 namespace patchcensus {
 namespace {
@@ -64,8 +68,9 @@ Result<> paint(const RunOptions& options, const CellSource& source, const Job& j
   return file.finish();
 }
 
-Result<ResultDocument> census_of_landscape(const RunOptions& options, const CellSource& source,
+Result<ResultDocument> census_of_landscape(const RunOptions& options, const ClassWatcher& watcher,
                                            const Job& job) {
+  const CellSource& source = watcher.source();
   std::unique_ptr<LabelFile> labels;
   if (const auto& path = options.labels_path) {
     TRY(check_label_path(*path, options.overwrite));
@@ -73,13 +78,17 @@ Result<ResultDocument> census_of_landscape(const RunOptions& options, const Cell
   }
   TRY_ASSIGN(const Totals totals, count(options, source, job));
   if (labels) TRY(paint(options, source, job, *labels));
-  return ResultDocument{report(totals, job, source.info())};
+  TRY_ASSIGN(const auto absent, watcher.absent());
+  return ResultDocument{report(totals, job, source.info(), absent)};
 }
 
-Result<ResultDocument> census_of_regions(const RunOptions& options, const CellSource& source,
+Result<ResultDocument> census_of_regions(const RunOptions& options, const ClassWatcher& watcher,
                                          const Job& job) {
+  const CellSource& source = watcher.source();
   const MapInfo& map = source.info();
-  TRY_ASSIGN(std::vector<Region> regions, options.regions.load(job, map));
+  TRY_ASSIGN(RegionLayer layer, options.regions.load(job, map));
+  if (!job.grid) TRY(check_polygons(layer.regions));
+  TRY_ASSIGN(const auto regions, job.grid ? layer.regions : reproject(layer, map));
   TRY_ASSIGN(const RegionSet set,
              job.grid ? grid_of(job, map) : RegionSet::place(regions, map, job.frame(map).bounds));
   TRY(check_regions(set, job, map));
@@ -92,7 +101,10 @@ Result<ResultDocument> census_of_regions(const RunOptions& options, const CellSo
                               ? run_regions_by_reference(source, job, regions, hooks)
                               : run_regions(source, job, set, options.threads, hooks));
   if (file) TRY(file->finish());
-  TRY(options.regions.save(std::move(regions), map, result));
+  TRY(options.regions.save(std::move(layer), map, result));
+  if (!job.grid) add_warnings(warnings_about(set), result.json);
+  TRY_ASSIGN(const auto absent, watcher.absent());
+  add_warnings(warnings_about_classes(job, absent, nullptr), result.json);
   return result;
 }
 
@@ -108,8 +120,9 @@ Result<> run(const RunOptions& options) {
   TRY(options.regions.amend(job, options.overwrite));
   TRY_ASSIGN(const auto source, options.raster.open());
   TRY(check_job(job, source->info()));
+  const ClassWatcher watcher(*source, job);
   TRY_ASSIGN(ResultDocument result,
-             (job.has_regions() ? census_of_regions : census_of_landscape)(options, *source, job));
+             (job.has_regions() ? census_of_regions : census_of_landscape)(options, watcher, job));
 
   Json& run = result.json["run"];
   run["seconds"] =

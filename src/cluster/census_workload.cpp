@@ -1,5 +1,6 @@
 #include "cluster/census_workload.h"
 
+#include "census/absent_classes.h"
 #include "census/report.h"
 #include "census/surveyor.h"
 #include "cluster/labels_workload.h"
@@ -140,7 +141,8 @@ class Census final : public Workload {
                  TRY_ASSIGN(all.summary, surveyor.finish(all.summary));
                  return all;
                }));
-    return Outcome{report(whole.totals, job_, map_->info()), std::move(whole.table)};
+    const auto absent = absent_from_map(job_, map_->info(), map_->manifest().classes);
+    return Outcome{report(whole.totals, job_, map_->info(), absent), std::move(whole.table)};
   }
 
  private:

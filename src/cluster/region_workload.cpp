@@ -1,5 +1,6 @@
 #include "cluster/region_workload.h"
 
+#include "census/absent_classes.h"
 #include "census/region_job.h"
 #include "cluster/census_workload.h"
 #include "cluster/merge_parts.h"
@@ -7,6 +8,7 @@
 #include "merge/summary_bytes.h"
 #include "metrics/totals_bytes.h"
 #include "regions/outlines.h"
+#include "regions/region_warnings.h"
 #include "store/promised.h"
 
 namespace patchcensus {
@@ -71,8 +73,11 @@ class RegionCensus final : public Workload {
     if (!job_.grid) {
       TRY(store_->put(output_folder_ + outlines_name, encode_outlines(set_, map_->info())));
     }
-    return Outcome{RegionReporter(job_, map_->info(), set_.size()).rest(), std::move(whole.table),
-                   std::move(entries)};
+    Json document = RegionReporter(job_, map_->info(), set_.size()).rest();
+    if (!job_.grid) add_warnings(warnings_about(set_), document);
+    const auto absent = absent_from_map(job_, map_->info(), map_->manifest().classes);
+    add_warnings(warnings_about_classes(job_, absent, nullptr), document);
+    return Outcome{std::move(document), std::move(whole.table), std::move(entries)};
   }
 
  private:

@@ -7,6 +7,7 @@
 #include "control/maps.h"
 #include "control/region_sets.h"
 #include "control/store_layout.h"
+#include "raster/check_polygons.h"
 #include "raster/region_geometry.h"
 
 namespace patchcensus {
@@ -14,7 +15,11 @@ namespace {
 
 constexpr size_t max_placing = 200;
 
-// Parsed GeoJSON is millions of small blocks, which each thread's heap would keep for itself.
+// The processor time for checking and placing one job's polygons. Ordinary ones take a tenth of it.
+constexpr double base_seconds = 3;
+constexpr double seconds_per_vertex = 5e-6;
+
+// Polygons are up to millions of small blocks, which each thread's heap would keep for itself.
 constexpr size_t bytes_worth_a_trim = 1 << 20;
 
 struct Placing {
@@ -41,13 +46,11 @@ bool is_outdated(const Placing& placing, const LiveRecords& live) {
          (!placing.geojson && (!set || set->record.upload_id != placing.set.upload_id));
 }
 
-Result<RegionLayer> layer_for(Store& store, const Placing& placing, const std::string& map_wkt) {
-  const std::string& field = placing.job.region_field;
-  if (placing.geojson)
-    return regions_from_geojson(std::exchange(*placing.geojson, {}), field, map_wkt);
-  TRY_ASSIGN(const std::string text, read_region_set(store, placing.set));
-  TRY_ASSIGN(const LargeJson geojson, parse_large_json(text));
-  return regions_from_geojson(geojson, field, map_wkt);
+Result<RegionLayer> layer_for(Store& store, const Placing& placing) {
+  TRY_ASSIGN(const std::string text, placing.geojson ? std::exchange(*placing.geojson, {})
+                                                     : read_region_set(store, placing.set));
+  TRY_ASSIGN(const JsonView geojson, JsonView::of_object(text));
+  return regions_from_geojson(geojson, placing.job.region_field);
 }
 
 Result<StoredRegions> place_and_store(Store& store, const Placing& placing,
@@ -55,9 +58,11 @@ Result<StoredRegions> place_and_store(Store& store, const Placing& placing,
   TRY_ASSIGN(const auto packed, PackedMap::open(borrowed(store), placing.map.folder));
   const MapInfo& map = packed->info();
   TRY(check_job(placing.job, map));
-  TRY_ASSIGN(RegionLayer layer, layer_for(store, placing, map.crs_wkt));
-  TRY(check_polygons(layer.regions));
-  TRY_ASSIGN(auto regions, reproject(std::move(layer), map));
+  TRY_ASSIGN(RegionLayer layer, layer_for(store, placing));
+  const TimeLimit limit(base_seconds +
+                        seconds_per_vertex * static_cast<double>(count_vertices(layer.regions)));
+  TRY(check_polygons(layer.regions, limit));
+  TRY_ASSIGN(auto regions, reproject(std::move(layer), map, limit));
   TRY_ASSIGN(const RegionSet set,
              RegionSet::place(std::move(regions), map, placing.job.frame(map).bounds));
   TRY(check_regions(set, placing.job, map));

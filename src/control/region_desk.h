@@ -11,9 +11,8 @@
 
 namespace patchcensus {
 
-// The desk empties it once it is read, as freeing a million vertices on the loop's thread would
-// make the node seem dead.
-using SharedGeoJson = std::shared_ptr<LargeJson>;
+// The desk empties the text once it is read, since copies of the pointer outlive that step.
+using SharedGeoJson = std::shared_ptr<std::string>;
 
 class RegionDesk {
  public:

@@ -105,7 +105,9 @@ std::vector<Metric> edge_metrics() {
        "area.",
        aggregation},
       {"clumpy", of_class, "", "clumpiness",
-       "How far like adjacencies depart from chance: -1 dispersed, 0 random, 1 clumped.",
+       "How far like adjacencies depart from chance: -1 dispersed, 0 random, 1 clumped. A class "
+       "with over half of the cells can fall below -1 if no-data breaks it up, and the result then "
+       "warns of it.",
        clumpiness},
   };
 }

@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "raster/advice.h"
 #include "raster/axis_units.h"
+#include "raster/crs_text.h"
 #include "raster/distortion.h"
 #include "regions/geojson.h"
 
@@ -199,6 +200,7 @@ MapInfo read_georeference(GDALDatasetH dataset) {
 }
 
 Crs crs_from(const std::string& text) {
+  if (crs_names_a_file(text)) return nullptr;
   Crs crs(GDAL(OSRNewSpatialReference)(is_code_of_crs(text) ? nullptr : text.c_str()));
   if (!crs || text.empty()) return nullptr;
   if (is_code_of_crs(text) && GDAL(OSRSetFromUserInput)(crs.get(), text.c_str()) != OGRERR_NONE) {

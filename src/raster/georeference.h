@@ -21,6 +21,7 @@ using Crs = std::unique_ptr<void, ReleaseCrs>;
 
 // With x before y, as in a geotransform. Null unless `text` is WKT, or a code such as "EPSG:5070".
 // It may be a stranger's, and GDAL would take other text for a file to read or a URL to fetch.
+// WKT that names a file gives null too.
 [[nodiscard]] Crs crs_from(const std::string& text);
 
 }  // namespace patchcensus

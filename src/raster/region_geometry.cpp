@@ -1,116 +1,69 @@
 #include "raster/region_geometry.h"
 
-#include <algorithm>
-#include <cmath>
+#include "raster/crs_pair.h"
+#include "raster/crs_text.h"
+#include "regions/project.h"
 
 namespace patchcensus {
 namespace {
 
-struct DestroyTransformation {
-  void operator()(OGRCoordinateTransformationH transformation) const {
-    GDAL(OCTDestroyCoordinateTransformation)(transformation);
-  }
-};
-using Transformation = std::unique_ptr<void, DestroyTransformation>;
-
-// How many of the ring's vertices have no place in the new CRS.
-size_t move_ring(Ring& ring, const Transformation& transformation) {
-  std::vector<double> x(ring.size());
-  std::vector<double> y(ring.size());
-  std::vector<int> moved(ring.size());
-  std::ranges::transform(ring, x.begin(), &Vertex::x);
-  std::ranges::transform(ring, y.begin(), &Vertex::y);
-  GDAL(OCTTransformEx)
-  (transformation.get(), static_cast<int>(ring.size()), x.data(), y.data(), nullptr, moved.data());
-  for (size_t i = 0; i < ring.size(); ++i) ring[i] = {x[i], y[i]};
-  return std::ranges::count(moved, 0);
-}
-
-OGREnvelope envelope_of(const Ring& ring) {
-  OGREnvelope envelope;
-  for (const Vertex& v : ring) envelope.Merge(v.x, v.y);
-  return envelope;
-}
-
-// A projection can tear a polygon on the far side of the globe, or wrap it around the whole map.
-// So whether one is far from the map is judged before it is moved.
-class Horizon {
- public:
-  Horizon(const MapInfo& map, OGRSpatialReferenceH map_crs, OGRSpatialReferenceH drawn_crs)
-      : turn_(GDAL(OSRIsGeographic)(drawn_crs) != 0 ? 360 : 0) {
-    if (map.rect().empty()) return;
-    for (const int64_t col : {int64_t{-1}, map.shape.cols}) {
-      for (const int64_t row : {int64_t{-1}, map.shape.rows}) {
-        const auto [x, y] = map.centre_of(col, row);
-        map_.Merge(x, y);
-      }
-    }
-    const Transformation back(GDAL(OCTNewCoordinateTransformation)(map_crs, drawn_crs));
-    is_known_ =
-        back && GDAL(OCTTransformBounds)(back.get(), map_.MinX, map_.MinY, map_.MaxX, map_.MaxY,
-                                         &as_drawn_.MinX, &as_drawn_.MinY, &as_drawn_.MaxX,
-                                         &as_drawn_.MaxY, /*densify_pts=*/100) != 0;
-    if (as_drawn_.MaxX < as_drawn_.MinX) as_drawn_.MaxX += turn_;
-  }
-
-  // Further than its own size, and so out of reach even of edges that a projection has bent.
-  [[nodiscard]] bool is_far(const Ring& drawn) const {
-    const OGREnvelope box = envelope_of(drawn);
-    const double size = std::max(box.MaxX - box.MinX, box.MaxY - box.MinY);
-    const auto is_apart = [&](double shift) {
-      return std::max({box.MinX + shift - as_drawn_.MaxX, as_drawn_.MinX - box.MaxX - shift,
-                       box.MinY - as_drawn_.MaxY, as_drawn_.MinY - box.MaxY}) > size + margin();
-    };
-    return is_known_ && is_apart(0) && is_apart(turn_) && is_apart(-turn_);
-  }
-
-  [[nodiscard]] bool may_cover_map(const Ring& moved) const {
-    return envelope_of(moved).Intersects(map_) != 0;
-  }
-
- private:
-  [[nodiscard]] double margin() const {
-    return std::max(as_drawn_.MaxX - as_drawn_.MinX, as_drawn_.MaxY - as_drawn_.MinY) / 10;
-  }
-
-  double turn_;  // What may be added to a longitude.
-  OGREnvelope map_;
-  OGREnvelope as_drawn_;
-  bool is_known_ = false;
-};
-
-// Leaves out the polygons that are off the map and that its CRS cannot show.
-Result<> move_region(Region& region, const Transformation& transformation, const Horizon& horizon) {
-  for (Polygon& polygon : region.polygons) {
-    const bool is_far = horizon.is_far(polygon.front());
-    size_t lost = 0;
-    for (Ring& ring : polygon) lost += move_ring(ring, transformation);
-    if (is_far && (lost > 0 || horizon.may_cover_map(polygon.front()))) polygon.clear();
-    if (is_far || lost == 0) continue;
-    return fail(Problem::bad_input,
-                "The region '{}' reaches beyond what the map's projection can show; clip it to the "
-                "map, as with ogr2ogr -clipsrc.",
-                region.name);
-  }
-  std::erase(region.polygons, Polygon());
-  return {};
+// From 177 to -177 is 354 degrees, as GeoJSON defines it, but its author may have meant 6. There is
+// no doubt about an edge that goes all the way round, or along a pole.
+bool goes_the_long_way(const Ring& ring, const Plane& plane) {
+  return ring.end() != std::ranges::adjacent_find(ring, [&](Vertex a, Vertex b) {
+           const double turns = std::abs(a.x - b.x) / plane.period;
+           return turns > 0.5 && turns < 1 - 1e-9 && std::abs(a.y + b.y) < 2 * plane.pole_y;
+         });
 }
 
 // GeoJSON that names no CRS is in degrees by definition, whatever its author meant.
-Result<> check_degrees(const std::vector<Region>& regions, OGRSpatialReferenceH crs) {
-  if (GDAL(OSRIsGeographic)(crs) == 0) return {};
-  const auto is_astray = [](Vertex v) { return std::abs(v.x) > 400 || std::abs(v.y) > 100; };
-  for (const Region& region : regions) {
+Result<> check_degrees(std::vector<Region>& regions, const Plane& plane) {
+  if (!plane.is_lon_lat()) return {};
+  const auto is_astray = [&](Vertex v) {
+    return std::abs(v.x) > 1.5 * plane.period || std::abs(v.y) > 1.1 * plane.pole_y;
+  };
+  for (Region& region : regions) {
     for (const Polygon& polygon : region.polygons) {
+      region.goes_the_long_way |= goes_the_long_way(polygon.front(), plane);
       if (std::ranges::none_of(polygon.front(), is_astray)) continue;
-      return fail(
-          Problem::bad_input,
-          "The region '{}' should be in longitude and latitude, but its coordinates are too "
-          "large; name its true CRS, as with ogr2ogr -a_srs.",
-          region.name);
+      return fail(Problem::bad_input,
+                  "The region '{}' should be in longitude and latitude, but its coordinates are "
+                  "too large; give the file its true CRS.",
+                  region.name);
     }
   }
   return {};
+}
+
+// A polygon may overhang the edge of the world, as a box around a world map does. But one with
+// neither a corner nor its middle on the Earth has the wrong CRS.
+Result<> check_on_the_earth(const std::vector<Region>& regions, OGRSpatialReferenceH crs) {
+  const Transform unproject = GDAL(OSRIsProjected)(crs) != 0 ? to_lon_lat(crs) : nullptr;
+  if (!unproject) return {};
+  const auto any_has_a_place = [&](Ring points) {
+    unproject(points);
+    return std::ranges::any_of(points, has_place);
+  };
+  for (const Region& region : regions) {
+    for (const Polygon& polygon : region.polygons) {
+      const Ring& outline = polygon.front();
+      if (any_has_a_place({box_around(outline).centre()}) || any_has_a_place(outline)) continue;
+      return fail(Problem::bad_input,
+                  "The region '{}' cannot be placed, because in its CRS it lies off the Earth; "
+                  "give the file its true CRS.",
+                  region.name);
+    }
+  }
+  return {};
+}
+
+Result<Crs> read_crs(const std::string& text, std::string_view owner) {
+  if (Crs crs = crs_from(text)) return crs;
+  return fail(Problem::bad_input,
+              "The regions cannot be placed, because the CRS of the {} {}; "
+              "give it a standard CRS, such as one with an EPSG code.",
+              owner,
+              crs_names_a_file(text) ? "names a file, which is not allowed" : "cannot be read");
 }
 
 }  // namespace
@@ -142,36 +95,33 @@ std::optional<std::string> code_of_crs(const std::string& wkt) {
   return std::nullopt;
 }
 
-Result<> check_polygons(const std::vector<Region>& regions) {
-  TRY(load_gdal());
-  for (const Region& region : regions) {
-    for (const Polygon& polygon : region.polygons) {
-      GDAL(CPLErrorReset)();
-      if (GDAL(OGR_G_IsValid)(geometry_of({&polygon, 1}).get()) != 0) continue;
-      return invalid_polygon(region.name, text_of(GDAL(CPLGetLastErrorMsg)()));
-    }
-  }
-  return {};
-}
-
-Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map) {
-  if (layer.crs.empty() || map.crs_wkt.empty()) return std::move(layer.regions);
+Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map,
+                                      const TimeLimit& limit) {
+  if (map.crs_wkt.empty()) return std::move(layer.regions);
   TRY(load_gdal());
   const ErrorTrap trap;
-  const Crs from = crs_from(layer.crs);
-  const Crs to = crs_from(map.crs_wkt);
-  if (from) TRY(check_degrees(layer.regions, from.get()));
-  if (from && to && GDAL(OSRIsSame)(from.get(), to.get()) != 0) return std::move(layer.regions);
-  const Transformation transformation(
-      from && to ? GDAL(OCTNewCoordinateTransformation)(from.get(), to.get()) : nullptr);
-  if (!transformation) {
+  if (layer.crs.empty()) {
+    if (const Crs crs = crs_from(map.crs_wkt))
+      wrap_regions(layer.regions, plane_of(crs.get()), map);
+    return std::move(layer.regions);
+  }
+  TRY_ASSIGN(const Crs from, read_crs(layer.crs, "regions"));
+  TRY_ASSIGN(const Crs to, read_crs(map.crs_wkt, "map"));
+  if (GDAL(OSRIsSame)(from.get(), to.get()) != 0) {
+    const Plane plane = plane_of(to.get());
+    TRY(check_degrees(layer.regions, plane));
+    wrap_regions(layer.regions, plane, map);
+    return std::move(layer.regions);
+  }
+  const auto pair = crs_pair(from.get(), to.get());
+  if (!pair) {
     return fail(Problem::bad_input,
                 "The regions cannot be moved from their CRS into the map's ({}); check their CRS.",
                 trap.reason());
   }
-  const Horizon horizon(map, to.get(), from.get());
-  for (Region& region : layer.regions) TRY(move_region(region, transformation, horizon));
-  return std::move(layer.regions);
+  TRY(check_degrees(layer.regions, pair->drawn));
+  TRY(check_on_the_earth(layer.regions, from.get()));
+  return project_regions(std::move(layer.regions), *pair, map, limit);
 }
 
 }  // namespace patchcensus

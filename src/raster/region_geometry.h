@@ -1,4 +1,4 @@
-// What regions need of GDAL before a census: to be judged valid, and moved into the map's CRS.
+// What regions need of GDAL before a census: to be moved into the map's CRS.
 #pragma once
 
 #include <ogr_api.h>
@@ -7,6 +7,7 @@
 
 #include "raster/georeference.h"
 #include "regions/layer.h"
+#include "regions/time_limit.h"
 
 namespace patchcensus {
 
@@ -21,11 +22,9 @@ using Geometry = std::unique_ptr<void, DestroyGeometry>;
 // Such as "EPSG:5070", if the CRS is exactly that one. Requires: GDAL is loaded.
 [[nodiscard]] std::optional<std::string> code_of_crs(const std::string& wkt);
 
-// Refuses, by its name, the first region with a polygon that is not valid by the OGC's rules.
-[[nodiscard]] Result<> check_polygons(const std::vector<Region>& regions);
-
-// Moves each vertex into the map's CRS, and as in gdal_rasterize the edges between them stay
-// straight. Where either side has no CRS, nothing moves.
-[[nodiscard]] Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map);
+// The regions in the map's own coordinates, where they cover the same ground (regions/project.h).
+// Regions without a CRS are taken to be in the map's. If the map has none, nothing moves.
+[[nodiscard]] Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map,
+                                                    const TimeLimit& limit = {});
 
 }  // namespace patchcensus

@@ -6,10 +6,20 @@
 #include <mutex>
 #include <utility>
 
+#include "raster/crs_text.h"
+
 namespace patchcensus {
 namespace {
 
 constexpr uint64_t read_ahead_bytes = 128 << 10;
+
+thread_local const HttpRequest* opening = nullptr;  // While this thread opens a file.
+
+// A GeoTIFF's citation may hold WKT, which GDAL hands to PROJ. libtiff reads that tag in one piece.
+bool cites_a_file(std::string_view bytes) {
+  const size_t citation = bytes.find("ESRI PE String");
+  return citation != bytes.npos && crs_names_a_file(bytes.substr(citation));
+}
 
 class WebFile {
  public:
@@ -31,7 +41,12 @@ class WebFile {
     count = std::min(count, size_ - position_);
     const bool held = position_ >= start_ && position_ + count <= start_ + buffer_.size();
     if (!held && !fetch(count)) return 0;
-    std::memcpy(out, buffer_.data() + (position_ - start_), count);
+    const std::string_view bytes = std::string_view(buffer_).substr(position_ - start_, count);
+    if (opening != nullptr && cites_a_file(bytes)) {
+      GDAL(CPLError)(CE_Failure, CPLE_OpenFailed, "its CRS names a file");
+      return 0;
+    }
+    std::memcpy(out, bytes.data(), count);
     position_ += count;
     return count;
   }
@@ -92,7 +107,6 @@ class WebFile {
 // The one file that exists, and only while this thread is opening it.
 constexpr const char* folder = "/vsiweb/";
 constexpr std::string_view file_name = "map.tif";
-thread_local const HttpRequest* opening = nullptr;
 
 WebFile& file_of(void* handle) {
   return *static_cast<WebFile*>(handle);

@@ -7,14 +7,6 @@
 namespace patchcensus {
 namespace {
 
-Result<> check_ring(const std::string& name, const Ring& ring) {
-  const auto is_finite = [](Vertex v) { return std::isfinite(v.x) && std::isfinite(v.y); };
-  if (!std::ranges::all_of(ring, is_finite)) return invalid_polygon(name, "a vertex is no number");
-  if (ring.size() < 4) return invalid_polygon(name, "a ring has fewer than four vertices");
-  if (ring.front() != ring.back()) return invalid_polygon(name, "a ring is not closed");
-  return {};
-}
-
 // A table has one row on each line, so a name may not break one.
 Result<> check_region_name(const std::string& name) {
   const auto is_control = [](unsigned char letter) { return letter < ' '; };
@@ -25,6 +17,20 @@ Result<> check_region_name(const std::string& name) {
 }
 
 }  // namespace
+
+size_t count_vertices(const Polygon& polygon) {
+  size_t count = 0;
+  for (const Ring& ring : polygon) count += ring.size();
+  return count;
+}
+
+size_t count_vertices(const std::vector<Region>& regions) {
+  size_t count = 0;
+  for (const Region& region : regions) {
+    for (const Polygon& polygon : region.polygons) count += count_vertices(polygon);
+  }
+  return count;
+}
 
 void transform_ring(const Geotransform& transform, Ring& ring) {
   for (Vertex& vertex : ring) {
@@ -41,10 +47,19 @@ void transform_regions(const Geotransform& transform, std::vector<Region>& regio
   }
 }
 
+Result<> check_ring(const std::string& name, const Ring& ring) {
+  const auto is_finite = [](Vertex v) { return std::isfinite(v.x) && std::isfinite(v.y); };
+  if (!std::ranges::all_of(ring, is_finite)) return invalid_polygon(name, "a vertex is no number");
+  if (ring.size() < 4) return invalid_polygon(name, "a ring has fewer than four vertices");
+  if (ring.front() != ring.back()) return invalid_polygon(name, "a ring is not closed");
+  return {};
+}
+
 Result<> RegionGatherer::add(const std::string& name, std::vector<Polygon> polygons) {
   TRY(check_region_name(name));
   const auto [entry, is_new] = index_of_.try_emplace(name, regions_.size());
   if (is_new) regions_.push_back({name});
+  regions_[entry->second].is_merged = !is_new;
   if (regions_.size() > max_regions) {
     return fail(Problem::bad_input, "A job may have {} regions at most; split them into several.",
                 max_regions);

@@ -28,6 +28,8 @@ using Polygon = std::vector<Ring>;  // The outline, and then the holes.
 struct Region {
   std::string name;
   std::vector<Polygon> polygons;
+  bool is_merged = false;          // From several features that share the name.
+  bool goes_the_long_way = false;  // It was drawn with an edge of over 180 degrees of longitude.
 
   bool operator==(const Region&) const = default;
 };
@@ -37,8 +39,14 @@ struct RegionLayer {
   std::vector<Region> regions;
 };
 
+[[nodiscard]] size_t count_vertices(const Polygon& polygon);
+[[nodiscard]] size_t count_vertices(const std::vector<Region>& regions);
+
 void transform_ring(const Geotransform& transform, Ring& ring);
 void transform_regions(const Geotransform& transform, std::vector<Region>& regions);
+
+// Refuses a ring that is open or too short, or has a vertex that is no number.
+[[nodiscard]] Result<> check_ring(const std::string& name, const Ring& ring);
 
 // Makes one region of the features that share a name, in the order in which names first appear.
 class RegionGatherer {

@@ -23,6 +23,7 @@ Result<std::string> outlines_as_geojson(std::string_view sealed) {
   const auto transform = in.fixed<Geotransform>();
   TRY_ASSIGN(const RegionSet set, decode_region_set(in.text(), {0, 0, 1, 1}));
   RegionLayer layer{.regions = set.regions()};
+  for (Region& region : layer.regions) region.is_merged = false;  // One feature for each.
   transform_regions(transform, layer.regions);
   return to_geojson(layer, default_region_field);
 }

@@ -4,11 +4,12 @@
 #include <cmath>
 
 #include "base/bytes.h"
+#include "regions/box.h"
 
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag set_tag = "PCreg001";
+constexpr FormatTag set_tag = "PCreg002";
 
 // Further out, a double no longer places a crossing to a small part of a cell.
 constexpr double farthest_cells = 1e12;
@@ -25,13 +26,12 @@ Rect around(const Rect& a, const Rect& b) {
           std::max(a.end_row(), b.end_row()) - row};
 }
 
-Rect box_around(const Ring& outline) {
-  const auto [left, right] = std::ranges::minmax(outline, {}, &Vertex::x);
-  const auto [top, bottom] = std::ranges::minmax(outline, {}, &Vertex::y);
-  const auto col = static_cast<int64_t>(std::floor(left.x));
-  const auto row = static_cast<int64_t>(std::floor(top.y));
-  return {col, row, static_cast<int64_t>(std::ceil(right.x)) - col,
-          static_cast<int64_t>(std::ceil(bottom.y)) - row};
+Rect cells_around(const Ring& outline) {
+  const Box box = box_around(outline);
+  const auto col = static_cast<int64_t>(std::floor(box.min.x));
+  const auto row = static_cast<int64_t>(std::floor(box.min.y));
+  return {col, row, static_cast<int64_t>(std::ceil(box.max.x)) - col,
+          static_cast<int64_t>(std::ceil(box.max.y)) - row};
 }
 
 bool is_clockwise(const Ring& ring) {
@@ -69,7 +69,7 @@ RegionSet::RegionSet(std::vector<Region> regions, const Rect& window)
   for (uint32_t region = 0; region < regions_.size(); ++region) {
     const std::vector<Polygon>& polygons = regions_[region].polygons;
     for (uint32_t polygon = 0; polygon < polygons.size(); ++polygon) {
-      const Rect box = intersect(box_around(polygons[polygon].front()), window);
+      const Rect box = intersect(cells_around(polygons[polygon].front()), window);
       if (box.empty()) continue;
       parcels_.push_back({box, region, polygon});
       boxes_[region] = around(boxes_[region], box);
@@ -124,6 +124,8 @@ std::string encode(const RegionSet& set) {
   out.number(set.size());
   for (const Region& region : set.regions()) {
     out.text(region.name);
+    out.number(region.is_merged ? 1 : 0);
+    out.number(region.goes_the_long_way ? 1 : 0);
     out.number(region.polygons.size());
     for (const Polygon& polygon : region.polygons) {
       out.number(polygon.size());
@@ -142,6 +144,8 @@ Result<RegionSet> decode_region_set(std::string_view sealed, const Rect& window)
   std::vector<Region> regions;
   for (size_t left = in.number_up_to(max_regions); left > 0 && in.ok(); --left) {
     Region& region = regions.emplace_back(Region{std::string(in.text())});
+    region.is_merged = in.number_up_to(1) == 1;
+    region.goes_the_long_way = in.number_up_to(1) == 1;
     for (size_t polygons = in.count(); polygons > 0 && in.ok(); --polygons) {
       region.polygons.push_back(read_polygon(in));
     }

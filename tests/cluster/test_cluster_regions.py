@@ -1,13 +1,19 @@
 """Regions on a cluster: the same answers as on one machine, and the ways in for polygons."""
 
 import fnmatch
+import itertools
 import json
 import os
 
+import geopandas
+import numpy as np
 import pytest
+import shapely.geometry
 from api_checks import accepted, census, new_user, problem
+from ground_truth import Sheet, cells_by_class, misplaced_cells
 from local_cluster import eventually
 from osgeo import gdal, ogr
+from patchcensus.regions import geojson_of as from_python
 from sample_regions import awkward_polygons, box, polygon, save_regions
 
 
@@ -178,9 +184,55 @@ def test_polygons_are_kept_while_a_job_or_a_name_needs_them_and_no_longer(cluste
     assert len(stored("geojson")) == 1
 
 
-def test_text_that_would_swell_in_memory_is_refused_unparsed(cluster):
-    body = b'{"raster": "land", "regions": {"features": [' + b"{}," * 30_000_000 + b"{}]}}"
-    assert "more values than a node can" in problem(cluster.request("POST", "/v1/jobs", data=body), 413)
+@pytest.mark.parametrize("bounds", [(0, -90, 360, 90), (177, -19, 183, -15)])
+@pytest.mark.filterwarnings("ignore::patchcensus.MapWarning")
+def test_every_way_in_places_polygons_as_run_does(cluster, tmp_path, bounds):
+    """The CRS has no code, and the square lies across the antimeridian and round a pole."""
+    sheet = Sheet("EPSG:4326", bounds)
+    cluster.run("import", sheet.save(tmp_path / "map.tif"), "--name", "round", "--overwrite")
+    shapes = [shapely.geometry.box(-9e6, -9e6, 1e6, 5e4), shapely.geometry.box(2e6, 0, 3e6, 1e5)]
+    crs = "+proj=laea +lat_0=-17 +lon_0=179 +datum=WGS84"
+    table = geopandas.GeoDataFrame({"name": ["a", "b", "b"]}, geometry=shapes + shapes[1:], crs=crs)
+    table.to_file(path := tmp_path / "r.gpkg")
+    cluster.run("regions", "add", "round", path, "--overwrite")
+    expected = census(cluster, "run", tmp_path / "map.tif", "--regions", path, "--reclass", "99=1")
+    assert misplaced_cells(cells_by_class(expected), sheet.cells_by_class(table)) == {}
+    assert all(words in str(expected["warnings"]) for words in ("share a name", "absent"))
+    for way in ("--regions", path), ("--region-set", "round"):
+        assert census(cluster, "submit", "round", "--wait", *way, "--reclass", "99=1") == expected
+    job = post(cluster, raster="round", regions=from_python(table, "name"), reclass={"99": 1})
+    assert result_of(cluster, accepted(job)) == expected
+    cluster.run("regions", "delete", "round")
+
+
+def one_feature(name, rings, **more):
+    geometry = {"type": "Polygon", "coordinates": rings}
+    feature = {"type": "Feature", "properties": {"name": name}, "geometry": geometry, **more}
+    return {"type": "FeatureCollection", "features": [feature]}
+
+
+def test_polygons_that_take_quadratic_time_to_check_are_refused_in_seconds(cluster):
+    teeth = [((i * 1e-4, 0), (i * 1e-4 + 50, 50)) for i in range(50_000)]
+    comb = [*itertools.chain(*teeth), (60, -1), (0, -1), (0, 0)]
+    circle = shapely.geometry.Point(0, 0).buffer(80, 50_000).exterior.coords[:]
+    corners = itertools.product(range(-50, 50), np.arange(-50, 50, 0.25))
+    holes = [[(x, y), (x + 0.1, y), (x, y + 0.1), (x, y)] for x, y in corners]
+    for rings in [comb], [circle, *holes]:
+        response = post(cluster, regions=one_feature("Slow", rings))
+        assert "takes too long at the region 'Slow'" in problem(response, 400)
+        assert response.elapsed.total_seconds() < 30  # Unchecked, each takes minutes.
+
+
+def test_padding_in_geojson_takes_no_memory(cluster):
+    text = json.dumps(one_feature("a", [[[0, 0], [1, 0], [1, 1], [0, 0]]], padding=[]))
+    text = text.replace("[]", "[" + "{}," * 10_000_000 + "{}]")
+    before = cluster.peak_memory_bytes("control-0")
+    assert cluster.request("PUT", "/v1/regions/padded", data=text).ok
+    accepted(post(cluster, regions="padded"))
+    body = f'{{"raster": "land", "regions": {text}}}'
+    accepted(cluster.request("POST", "/v1/jobs", data=body))
+    assert cluster.peak_memory_bytes("control-0") < before + 8 * len(text)
+    cluster.run("regions", "delete", "padded")
 
 
 def test_a_map_without_chips_is_smaller_and_gives_the_same(cluster):

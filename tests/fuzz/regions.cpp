@@ -4,6 +4,7 @@
 #include "fuzz/target.h"
 #include "regions/geojson.h"
 #include "regions/mask.h"
+#include "regions/region_warnings.h"
 #include "support/drawn_map.h"
 #include "support/memory_store.h"
 
@@ -24,15 +25,16 @@ void draw_masks(const RegionSet& set) {
 }
 
 void run_geojson(std::string_view input) {
-  const auto json = parse_large_json(input);
+  const auto json = JsonView::of_object(input);
   if (!json) return;
-  const auto layer = regions_from_geojson(*json, default_region_field, "");
+  const auto layer = regions_from_geojson(*json, default_region_field);
   if (!layer) return;
   (void)to_geojson(*layer, default_region_field);
   const auto set = RegionSet::place(layer->regions, {.shape = {40, 30}}, window);
   if (!set) return;
   CHECK(decode_region_set(encode(*set), window), "workers cannot read regions that were accepted");
   draw_masks(*set);
+  (void)warnings_about(*set);
 }
 
 Seeds geojson_seeds() {

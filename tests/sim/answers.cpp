@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "census/absent_classes.h"
 #include "census/patch_table.h"
 #include "census/region_job.h"
 #include "census/run.h"
@@ -10,6 +11,7 @@
 #include "control/result_pages.h"
 #include "packed/packed_map.h"
 #include "paint/stored.h"
+#include "regions/region_warnings.h"
 #include "support/label_cells.h"
 
 namespace patchcensus::sim {
@@ -55,7 +57,8 @@ Result<> check_labels(const StoredLabels& stored, const Job& job, const CellSour
 // In the map's own coordinates.
 Result<std::vector<Region>> regions_of(const Request& request, const Job& job, const MapInfo& map) {
   if (job.grid) return grid_on_the_map(job, map);
-  TRY_ASSIGN(const RegionLayer layer, regions_from_geojson(*request.geojson, job.region_field, ""));
+  TRY_ASSIGN(const RegionLayer layer,
+             regions_from_geojson(JsonView::of_object(*request.geojson).value(), job.region_field));
   return layer.regions;
 }
 
@@ -83,7 +86,12 @@ Result<> check_regions(Store& store, const std::string& folder, const ResultFile
     return {};
   };
   TRY_ASSIGN(const auto regions, regions_of(request, job, map.info()));
-  TRY_ASSIGN(const auto expected, run_regions_by_reference(map, job, regions, {.patches = keep}));
+  const ClassWatcher watcher(map, job);
+  TRY_ASSIGN(auto expected, run_regions_by_reference(map, job, regions, {.patches = keep}));
+  TRY_ASSIGN(const auto set, RegionSet::place(regions, map.info(), job.frame(map.info()).bounds));
+  TRY_ASSIGN(const auto absent, watcher.absent());
+  if (!job.grid) add_warnings(warnings_about(set), expected.json);
+  add_warnings(warnings_about_classes(job, absent, nullptr), expected.json);
   TRY_ASSIGN(const std::string text, text_of(store, folder, result));
   TRY(check_document(text, Json::parse(to_text(expected.json, expected.regions))));
   std::string rows;
@@ -109,8 +117,10 @@ Result<> check_census(Store& store, const std::string& result_folder, const Requ
     if (job.patches) patches.insert(patches.end(), closed.begin(), closed.end());
     return {};
   };
-  TRY_ASSIGN(const Totals totals, run_reference(map, job, {.patches = keep}));
-  TRY(check_document(result.document, report(totals, job, map.info())));
+  const ClassWatcher watcher(map, job);
+  TRY_ASSIGN(const Totals totals, run_reference(watcher.source(), job, {.patches = keep}));
+  TRY_ASSIGN(const auto absent, watcher.absent());
+  TRY(check_document(result.document, report(totals, job, map.info(), absent)));
   if (job.labels) TRY(check_labels({store, result_folder}, job, map));
   return check_table(store, result.table, std::move(patches));
 }

@@ -103,7 +103,7 @@ void Clients::submit(Request& request) {
       call.close(status || !is_passing(status.error()));
     };
     request.geojson ? call.control.region_desk.submit(
-                          submission, std::make_shared<LargeJson>(*request.geojson), hear_back)
+                          submission, std::make_shared<std::string>(*request.geojson), hear_back)
                     : call.control.admission.submit(submission, hear_back);
   };
   pursue(question, true);

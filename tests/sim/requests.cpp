@@ -70,7 +70,7 @@ Request draw_census(uint64_t number, Shape map, Dice& dice) {
   body["region_field"] = "name";
   return {.number = number,
           .body = body,
-          .geojson = std::make_shared<const LargeJson>(draw_polygons(map, dice))};
+          .geojson = std::make_shared<const std::string>(draw_polygons(map, dice).dump())};
 }
 
 Request draw_import(uint64_t number, Shape map, Dice& dice) {

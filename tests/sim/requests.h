@@ -19,8 +19,8 @@ enum class Poison { none, crashes, kills_silently, exhausts_workers, exhausts_dr
 struct Request {
   uint64_t number = 0;
   Json body;
-  std::shared_ptr<const CellSource> source;  // Null for a census.
-  std::shared_ptr<const LargeJson> geojson;  // Null unless a census has polygons.
+  std::shared_ptr<const CellSource> source;    // Null for a census.
+  std::shared_ptr<const std::string> geojson;  // Null unless a census has polygons.
   Poison poison = Poison::none;
 
   std::string job_id;  // Once the ledger holds one.

@@ -1,5 +1,6 @@
 #include <utility>
 
+#include <sys/inotify.h>
 #include <atomic>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read_until.hpp>
@@ -126,6 +127,92 @@ TEST_F(Untrusted, AMapsCrsIsNeverTakenForAUrlOrAFile) {
     EXPECT_FALSE(geo_tags_of(map, map.rect())) << text;
   }
   EXPECT_THAT(server.requests(), testing::IsEmpty());
+}
+
+// Says whether anything in this process or another has opened a file.
+class OpenWatch {
+ public:
+  explicit OpenWatch(const std::string& path) { inotify_add_watch(fd_, path.c_str(), IN_OPEN); }
+  ~OpenWatch() { close(fd_); }
+
+  [[nodiscard]] bool was_opened() const {
+    std::array<char, 4096> events{};
+    return read(fd_, events.data(), events.size()) > 0;
+  }
+
+ private:
+  int fd_ = inotify_init1(IN_NONBLOCK);
+};
+
+std::string with_extension(const std::string& proj) {
+  return R"(PROJCS["x",GEOGCS["g",DATUM["d",SPHEROID["s",6378137,298.257223563]],PRIMEM["p",0],)"
+         R"(UNIT["degree",0.0174532925199433]],PROJECTION["custom_proj4"],UNIT["metre",1],)"
+         R"(EXTENSION["PROJ4",")" +
+         proj + R"("]])";
+}
+
+std::vector<std::string> crss_that_name(const std::string& file) {
+  const std::string geographic =
+      R"(GEOGCRS["g",DATUM["d",ELLIPSOID["s",6378137,298.257223563]],CS[ellipsoidal,2],)"
+      R"(AXIS["lon",east],AXIS["lat",north],ANGLEUNIT["degree",0.0174532925199433])";
+  const auto with_method = [](const std::string& method) {
+    return R"(PROJCRS["x",BASEGEOGCRS["g",DATUM["d",ELLIPSOID["s",6378137,298.257223563]]],)"
+           R"(CONVERSION["c",METHOD[")" +
+           method + R"("]],CS[Cartesian,2],AXIS["e",east],AXIS["n",north],LENGTHUNIT["metre",1]])";
+  };
+  return {with_extension("+init=" + file + ":k"),
+          with_extension("init ; = " + file + ":k"),
+          with_extension("+proj=tinshift +file=" + file),
+          with_extension("+proj=merc +nadgrids=" + file),
+          with_extension("+proj=merc +nadgrids=@null," + file),
+          with_extension("+proj=merc +nadgrids=@null ," + file),
+          with_extension("+proj=merc +geoidgrids=" + file),
+          with_method("PROJ hgridshift grids=" + file),
+          with_method("PROJ defmodel model=" + file),
+          with_method("PROJ-based operation method: +proj=deformation +dt=1 +xy_grids=" + file),
+          geographic + R"(,REMARK["PROJ CRS string: +init=)" + file + R"(:k"]])",
+          R"(GEOGCS["g",DATUM["d",SPHEROID["s",6378137,298.257223563],EXTENSION["PROJ4_GRIDS",")" +
+              file + R"("]],PRIMEM["p",0],UNIT["degree",0.0174532925199433]])",
+          "BOUNDCRS[SOURCECRS[" + geographic + "]],TARGETCRS[" +
+              wkt_of(crs_from("EPSG:4326").get()) +
+              R"(],ABRIDGEDTRANSFORMATION["t",METHOD["NTv2",ID["EPSG",9615]],)"
+              R"(PARAMETERFILE["Latitude and longitude difference file",")" +
+              file + R"("]]])"};
+}
+
+TEST_F(Untrusted, NoCrsMakesProjOpenAFile) {
+  const std::string file = save_text("secret", "secret.txt");
+  const OpenWatch watch(file);
+  const Region square{"square", {{{{10, 50}, {11, 50}, {11, 51}, {10, 50}}}}};
+  for (const std::string& text : crss_that_name(file)) {
+    const MapInfo map{.shape = {2, 2}, .crs_wkt = text};
+    const MapInfo honest{.shape = {2, 2}, .crs_wkt = "EPSG:4326"};
+    EXPECT_THAT(reproject({"EPSG:4326", {square}}, map).error(),
+                IsError(Problem::bad_input, "a file"));
+    EXPECT_THAT(reproject({text, {square}}, honest).error(), IsError(Problem::bad_input, "a file"));
+    EXPECT_TRUE(reproject({"", {square}}, map));
+    EXPECT_FALSE(geo_tags_of(map, map.rect()));
+    EXPECT_FALSE(watch.was_opened()) << text;
+  }
+  EXPECT_TRUE(crs_from(with_extension("+proj=sinu +R=6371007.181 +nadgrids=@null +wktext")));
+}
+
+TEST_F(Untrusted, AGeoTiffsCitationMayNotNameAFile) {
+  const std::string file = save_text("secret", "secret.txt");
+  const std::string wkt = with_extension("+init=" + file + ":k");
+  {
+    // GDAL cites a CRS for which GeoTIFF has no keys. Its text is then overwritten.
+    const Dataset map(GDAL(GDALOpen)(save({}).c_str(), GA_Update));
+    GDAL(GDALSetSpatialRef)(map.get(), crs_from("ESRI:54009").get());
+  }
+  std::string bytes = bytes_of(path_of("map.tif"));
+  const size_t citation = bytes.rfind("ESRI PE String = PROJCS");
+  ASSERT_NE(citation, bytes.npos);
+  bytes.replace(bytes.find("PROJCS", citation), wkt.size() + 1, wkt + "|");
+  WebServer server(save_text(bytes, "hostile.tif"));
+  const OpenWatch watch(file);
+  EXPECT_THAT(trouble_with(server.url(), untrusted), IsError(Problem::bad_input, "names a file"));
+  EXPECT_FALSE(watch.was_opened());
 }
 
 // A job's reason is shown to whoever has its id, and is logged.

@@ -1,0 +1,28 @@
+// The part of a polygon that matters to one tile of a map, still in the CRS in which it was drawn.
+#pragma once
+
+#include <memory>
+
+#include "regions/plane.h"
+
+namespace patchcensus {
+
+struct Fragment {
+  size_t polygon = 0;  // Counted through all regions.
+  std::shared_ptr<const Polygon> rings;
+  Box box;
+  bool is_whole = true;  // Nothing has been clipped from it.
+};
+
+// Takes the polygons out of `regions`.
+[[nodiscard]] std::vector<Fragment> take_fragments(std::vector<Region>& regions,
+                                                   const Plane& plane);
+
+// What lies within `box` on the ground. Fragments move by whole periods to get there.
+[[nodiscard]] std::vector<Fragment> fragments_within(std::span<const Fragment> fragments, Box box,
+                                                     const Plane& plane);
+
+// Whether it holds the place on the ground that `point` stands for.
+[[nodiscard]] bool holds(const Fragment& fragment, Vertex point, const Plane& plane);
+
+}  // namespace patchcensus

@@ -1,0 +1,61 @@
+// What a transformation does to a box, judged from a lattice of 9 x 9 samples.
+//
+// PROJ does not say where a projection tears the Earth, ends, or runs off to infinity. But each of
+// those shows in the samples: either some have no place, or their fourth differences are as large
+// as their second. Where the transformation is smooth, the fourth differences are far smaller.
+#pragma once
+
+#include "regions/plane.h"
+
+namespace patchcensus {
+
+class Lattice {
+ public:
+  // `move` takes points of `box` into `plane`. Errors up to `tolerance`, in the plane's units, do
+  // not count against smoothness.
+  Lattice(const Box& box, Transform move, const Plane& plane, double tolerance);
+
+  // Whether all samples have a place, and whether none has.
+  [[nodiscard]] bool is_complete() const { return std::ranges::all_of(moved_, has_place); }
+  [[nodiscard]] bool is_lost() const { return std::ranges::none_of(moved_, has_place); }
+
+  [[nodiscard]] bool is_smooth() const { return is_smooth_; }
+
+  // Where the samples went. Across an antimeridian, x runs on without a jump.
+  [[nodiscard]] std::span<const Vertex> moved() const { return moved_; }
+
+  // Holds everywhere that the box goes to, with a margin for what lies between the samples.
+  [[nodiscard]] Box footprint() const;
+
+  // Whether `back` returns the samples to within `tolerance_m` of where they were in `origin`.
+  // The box's own sides are not asked, as they often lie on a pole or at the edge of the world.
+  [[nodiscard]] bool is_undone_by(const Transform& back, const Plane& origin,
+                                  double tolerance_m) const;
+
+  // Into how many parts an edge within the box must be cut, so that they are straight to within
+  // the tolerance after they are moved. Requires: is_smooth().
+  [[nodiscard]] double parts_of_edge(Vertex from, Vertex to) const;
+
+  // The x that the nearest sample went to. Requires: `point` lies in the box.
+  [[nodiscard]] double moved_x_near(Vertex point) const;
+
+ private:
+  static constexpr int side = 9;
+
+  [[nodiscard]] Vertex sample(int col, int row) const;
+  void unwrap();
+  [[nodiscard]] std::vector<Vertex> moved_near_the_edge() const;
+  [[nodiscard]] Vertex largest_difference(int order, int across, int down) const;
+  [[nodiscard]] double largest_difference(int order) const;
+
+  Box box_;
+  Vertex step_;
+  Transform move_;
+  Plane plane_;
+  double tolerance_;
+  std::vector<Vertex> moved_;  // Row by row.
+  double bend_ = 0;            // The largest second difference.
+  bool is_smooth_ = false;
+};
+
+}  // namespace patchcensus

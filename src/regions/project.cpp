@@ -1,0 +1,70 @@
+#include "regions/project.h"
+
+#include "regions/tile_projector.h"
+
+namespace patchcensus {
+namespace {
+
+// Edges are followed to 5 cm, but always within this range of parts of a cell.
+constexpr double tolerance_m = 0.05;
+constexpr double finest_tolerance_cells = 1e-5;
+constexpr double coarsest_tolerance_cells = 1e-2;
+
+constexpr double max_added_vertices = 8e6;  // 128 MB.
+
+std::vector<Region> regroup(std::vector<Region> regions, std::vector<Projected> projected) {
+  auto next = projected.begin();
+  for (Region& region : regions) {
+    const auto end = next + std::ssize(std::exchange(region.polygons, {}));
+    for (; next != end; ++next) {
+      std::ranges::move(next->polygons, std::back_inserter(region.polygons));
+    }
+  }
+  return regions;
+}
+
+const Region& owner_of(size_t polygon, const std::vector<Region>& regions) {
+  auto region = regions.begin();
+  for (; polygon >= region->polygons.size(); ++region) polygon -= region->polygons.size();
+  return *region;
+}
+
+}  // namespace
+
+Result<std::vector<Region>> project_regions(std::vector<Region> regions, const CrsPair& crs,
+                                            const MapInfo& map, const TimeLimit& limit) {
+  const Geotransform& t = map.transform;
+  const double cell = std::min(std::hypot(t[1], t[4]), std::hypot(t[2], t[5]));
+  const double coarsest = coarsest_tolerance_cells * cell;
+  ProjectionLimits limits{
+      std::clamp(tolerance_m / crs.map.metres_per_unit, finest_tolerance_cells * cell, coarsest),
+      2 * static_cast<double>(count_vertices(regions)) + max_added_vertices, limit};
+  const std::vector<Fragment> fragments = take_fragments(regions, crs.drawn);
+  auto projected = TileProjector(crs, map, limits).project(fragments);
+  if (!projected && limits.tolerance < coarsest) {
+    limits.tolerance = coarsest;
+    projected = TileProjector(crs, map, limits).project(fragments);
+  }
+  if (projected) return regroup(std::move(regions), std::move(*projected));
+  return fail(Problem::bad_input,
+              "The region '{}' cannot be placed on the map, because following its edges into the "
+              "map's CRS takes too much work; give fewer regions, or give them in the map's CRS.",
+              owner_of(projected.error(), regions).name);
+}
+
+void wrap_regions(std::vector<Region>& regions, const Plane& plane, const MapInfo& map) {
+  const Box target = box_on_the_map(map.rect(), map);
+  for (Region& region : regions) {
+    const size_t count = region.polygons.size();
+    for (size_t i = 0; i < count; ++i) {
+      const auto shifts = plane.shifts_onto(box_around(region.polygons[i].front()), target);
+      for (size_t k = 1; k < shifts.size(); ++k) {
+        region.polygons.push_back(region.polygons[i]);
+        shift(region.polygons.back(), shifts[k]);
+      }
+      if (!shifts.empty()) shift(region.polygons[i], shifts.front());
+    }
+  }
+}
+
+}  // namespace patchcensus

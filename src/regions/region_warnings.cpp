@@ -1,0 +1,91 @@
+#include "regions/region_warnings.h"
+
+#include "base/some_of.h"
+#include "regions/box.h"
+#include "regions/mask.h"
+
+namespace patchcensus {
+namespace {
+
+// Looks for a cell in each polygon. Nearly always the middle row has one. Proving that a long
+// sliver has none takes a scan of every row, so past a fixed amount of work it is taken to have
+// one.
+class CellFinder {
+ public:
+  explicit CellFinder(const RegionSet& set) : set_(set) {}
+
+  bool has_a_cell(const Parcel& parcel) {
+    const Rect& box = parcel.box;
+    if (has_one_in(parcel, box.row + box.rows / 2, 1)) return true;
+    const Polygon& polygon = set_.polygon_of(parcel);
+    if (clip(polygon, box_of(box)).empty()) return false;
+    const auto vertices = static_cast<int64_t>(count_vertices(polygon));
+    const int64_t step = std::clamp<int64_t>(crossings_at_once / vertices, 1, box.rows);
+    for (int64_t row = box.row; row < box.end_row(); row += step) {
+      crossings_left_ -= step * vertices;
+      if (crossings_left_ < 0 || has_one_in(parcel, row, step)) return true;
+    }
+    return false;
+  }
+
+ private:
+  static constexpr int64_t crossings_at_once = 1 << 20;
+
+  [[nodiscard]] bool has_one_in(const Parcel& parcel, int64_t row, int64_t rows) const {
+    const Mask mask(set_, {&parcel, 1}, {parcel.box.col, row, parcel.box.cols, rows});
+    return !mask.spans_of_rows(row, row + rows).empty();
+  }
+
+  const RegionSet& set_;
+  int64_t crossings_left_ = 1 << 27;
+};
+
+std::vector<bool> which_have_cells(const RegionSet& set) {
+  std::vector<bool> has_cells(set.size());
+  CellFinder finder(set);
+  for (const Parcel& parcel : set.parcels()) {
+    if (!has_cells[parcel.region]) has_cells[parcel.region] = finder.has_a_cell(parcel);
+  }
+  return has_cells;
+}
+
+}  // namespace
+
+std::vector<std::string> warnings_about(const RegionSet& set) {
+  const std::vector<bool> has_cells = which_have_cells(set);
+  std::vector<std::string> empty;
+  std::vector<std::string> merged;
+  std::vector<std::string> long_way;
+  for (size_t i = 0; i < set.size(); ++i) {
+    const Region& region = set.regions()[i];
+    if (!has_cells[i]) empty.push_back(fmt::format("'{}'", region.name));
+    if (region.is_merged) merged.push_back(fmt::format("'{}'", region.name));
+    if (region.goes_the_long_way) long_way.push_back(fmt::format("'{}'", region.name));
+  }
+  std::vector<std::string> warnings;
+  if (empty.size() == set.size()) {
+    warnings.emplace_back(
+        "No region holds any cell of the map or its window, so every result is empty; check that "
+        "the regions and the map each have their true CRS, which a shapefile keeps in its .prj.");
+  } else if (!empty.empty()) {
+    warnings.push_back(fmt::format(
+        "Of the {} regions, these lie outside the map or its window, or hold no cell's centre, so "
+        "their results are empty: {}.",
+        set.size(), some_of(empty)));
+  }
+  if (!merged.empty()) {
+    warnings.push_back(fmt::format(
+        "Features that share a name were merged into one region: {}; to keep them apart, choose a "
+        "--region-field whose values are unique.",
+        some_of(merged)));
+  }
+  if (!long_way.empty()) {
+    warnings.push_back(fmt::format(
+        "An edge of over 180 degrees of longitude was taken the long way round the Earth in: {}; "
+        "to cross the antimeridian, write 183 for -177, or split the polygon at 180.",
+        some_of(long_way)));
+  }
+  return warnings;
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,229 @@
+#include "regions/tile_projector.h"
+
+namespace patchcensus {
+namespace {
+
+// Asking this many cells costs about as much as the two lattices of one tile.
+constexpr uint64_t max_cells_asked = 256;
+
+// Some projections give a longitude even for the corners of a world map, which are off the Earth.
+// Such a point comes back much further away than this.
+constexpr double max_round_trip_m = 4000;
+
+// A change of datum that ignores heights comes back to a few centimetres.
+constexpr double datum_round_trip_m = 0.1;
+
+std::array<Rect, 2> halves_of(const Rect& r) {
+  if (r.cols >= r.rows) {
+    return {{{r.col, r.row, r.cols / 2, r.rows},
+             {r.col + r.cols / 2, r.row, r.cols - r.cols / 2, r.rows}}};
+  }
+  return {{{r.col, r.row, r.cols, r.rows / 2},
+           {r.col, r.row + r.rows / 2, r.cols, r.rows - r.rows / 2}}};
+}
+
+// The new vertices do not depend on an edge's direction, so neighbours still share their border.
+Ring densified(const Ring& ring, const Lattice& lattice) {
+  Ring dense{ring.front()};
+  for (size_t i = 1; i < ring.size(); ++i) {
+    Vertex from = ring[i - 1];
+    Vertex to = ring[i];
+    const bool is_reversed = std::tie(to.x, to.y) < std::tie(from.x, from.y);
+    if (is_reversed) std::swap(from, to);
+    const auto parts = static_cast<int64_t>(lattice.parts_of_edge(from, to));
+    for (int64_t k = 1; k < parts; ++k) {
+      const double t =
+          static_cast<double>(is_reversed ? parts - k : k) / static_cast<double>(parts);
+      dense.push_back({std::lerp(from.x, to.x, t), std::lerp(from.y, to.y, t)});
+    }
+    dense.push_back(ring[i]);
+  }
+  return dense;
+}
+
+double vertices_when_densified(const Polygon& polygon, const Lattice& lattice) {
+  double count = 0;
+  for (const Ring& ring : polygon) {
+    for (size_t i = 1; i < ring.size(); ++i) count += lattice.parts_of_edge(ring[i - 1], ring[i]);
+  }
+  return count;
+}
+
+}  // namespace
+
+Box box_on_the_map(const Rect& cells, const MapInfo& map) {
+  Ring corners = box_of(cells).outline();
+  transform_ring(map.transform, corners);
+  return box_around(corners);
+}
+
+TileProjector::TileProjector(const CrsPair& crs, const MapInfo& map, const ProjectionLimits& limits)
+    : crs_(crs), map_(map), limits_(limits) {}
+
+tl::expected<std::vector<Projected>, size_t> TileProjector::project(
+    std::span<const Fragment> polygons) && {
+  results_.resize(polygons.size());
+  // The first try clips nothing, so that a polygon that overhangs the map usually keeps its shape.
+  const Lattice from_map = survey(map_.rect());
+  const Box footprint = from_map.footprint();
+  std::vector<Fragment> near;
+  std::ranges::copy_if(polygons, std::back_inserter(near), [&](const Fragment& fragment) {
+    return !crs_.drawn.shifts_onto(fragment.box, footprint).empty();
+  });
+  if (!near.empty() && !try_to_move(near, map_.rect(), from_map)) visit(map_.rect(), near);
+  if (stopped_at_) return tl::unexpected(*stopped_at_);
+  return std::move(results_);
+}
+
+void TileProjector::visit(const Rect& tile, std::span<const Fragment> near_parent) {
+  if (!spend(near_parent.front(), 0)) return;
+  if (tile.cell_count() <= max_cells_asked) return ask_each_cell(tile, near_parent);
+  const Lattice from_tile = survey(tile);
+  if (from_tile.is_lost()) return;
+  const Box footprint = from_tile.footprint();
+  std::vector<Fragment> near;
+  for (Fragment& fragment : fragments_within(near_parent, footprint, crs_.drawn)) {
+    if (results_[fragment.polygon].is_finished) continue;
+    if (from_tile.is_complete() && fills(*fragment.rings, footprint)) {
+      add_from_cells(fragment, {box_of(tile).outline()});
+    } else {
+      near.push_back(std::move(fragment));
+    }
+  }
+  if (near.empty() || try_to_move(near, tile, from_tile)) return;
+  for (const Rect& half : halves_of(tile)) visit(half, near);
+}
+
+// It looks a little beyond the tile, so that ground which reaches in between two samples is seen.
+Lattice TileProjector::survey(const Rect& tile) const {
+  const Rect around = intersect(grown(tile, std::max(tile.cols, tile.rows) / 8), map_.rect());
+  Box centres = box_of(around);
+  centres = {{centres.min.x + 0.5, centres.min.y + 0.5},
+             {centres.max.x - 0.5, centres.max.y - 0.5}};
+  return {centres, [this](std::span<Vertex> points) { cells_to_drawn(points); }, crs_.drawn,
+          limits_.tolerance * crs_.map.metres_per_unit / crs_.drawn.metres_per_unit};
+}
+
+void TileProjector::cells_to_drawn(std::span<Vertex> points) const {
+  Ring on_map(points.begin(), points.end());
+  transform_ring(map_.transform, on_map);
+  std::ranges::copy(on_map, points.begin());
+  crs_.to_drawn(points);
+  Ring returned(points.begin(), points.end());
+  crs_.to_map(returned);
+  for (size_t i = 0; i < points.size(); ++i) {
+    if (!(crs_.map.metres_between(on_map[i], returned[i]) <= max_round_trip_m)) {
+      points[i] = {NAN, NAN};
+    }
+  }
+}
+
+// Returns whether the tile has been dealt with.
+bool TileProjector::try_to_move(std::span<const Fragment> fragments, const Rect& tile,
+                                const Lattice& from_tile) {
+  Box box;
+  for (const Fragment& fragment : fragments) box.add(fragment.box);
+  const Lattice to_map(box, crs_.to_map, crs_.map, limits_.tolerance);
+  if (!to_map.is_complete()) return false;
+
+  // A tile that the polygons' CRS tears has a vast footprint, so nearness is asked both ways.
+  const auto is_in_box = [&](Vertex v) { return !crs_.drawn.shifts_onto({v, v}, box).empty(); };
+  if (crs_.map.shifts_onto(to_map.footprint(), box_on_the_map(tile, map_)).empty() &&
+      std::ranges::none_of(from_tile.moved(), is_in_box)) {
+    return true;
+  }
+
+  const double tolerance_m = datum_round_trip_m + limits_.tolerance * crs_.map.metres_per_unit;
+  if (!to_map.is_smooth() || !to_map.is_undone_by(crs_.to_drawn, crs_.drawn, tolerance_m)) {
+    return false;
+  }
+  for (const Fragment& fragment : fragments) {
+    if (!spend(fragment, vertices_when_densified(*fragment.rings, to_map))) return true;
+  }
+  std::vector<Polygon> polygons;
+  for (const Fragment& fragment : fragments) {
+    auto polygon = moved(*fragment.rings, to_map);
+    if (!polygon) return false;
+    polygons.push_back(std::move(*polygon));
+  }
+  for (size_t i = 0; i < fragments.size(); ++i)
+    add_moved(fragments[i], std::move(polygons[i]), tile);
+  return true;
+}
+
+std::optional<Polygon> TileProjector::moved(const Polygon& polygon, const Lattice& lattice) const {
+  Polygon result;
+  for (const Ring& ring : polygon) {
+    const Ring drawn = densified(ring, lattice);
+    Ring& on_map = result.emplace_back(drawn);
+    crs_.to_map(on_map);
+    if (!std::ranges::all_of(on_map, has_place)) return std::nullopt;
+    if (crs_.map.period == 0) continue;
+    for (size_t i = 0; i < drawn.size(); ++i) {
+      on_map[i].x = crs_.map.unwrap(on_map[i].x, lattice.moved_x_near(drawn[i]));
+    }
+  }
+  return result;
+}
+
+// A clipped fragment is true only within its tile, so it is cut once more, along the sides of
+// cells.
+void TileProjector::add_moved(const Fragment& fragment, Polygon polygon, const Rect& tile) {
+  Projected& result = results_[fragment.polygon];
+  if (fragment.is_whole) result = {.is_finished = true};
+  const Box target = box_on_the_map(fragment.is_whole ? map_.rect() : tile, map_);
+  for (const double x : crs_.map.shifts_onto(box_around(polygon.front()), target)) {
+    Polygon copy = polygon;
+    shift(copy, x);
+    if (fragment.is_whole) {
+      result.polygons.push_back(std::move(copy));
+      continue;
+    }
+    for (Ring& ring : copy) transform_ring(inverse_of(map_.transform), ring);
+    add_from_cells(fragment, clip(copy, box_of(tile)));
+  }
+}
+
+void TileProjector::ask_each_cell(const Rect& tile, std::span<const Fragment> fragments) {
+  std::vector<Vertex> centres;
+  for (int64_t row = tile.row; row < tile.end_row(); ++row) {
+    for (int64_t col = tile.col; col < tile.end_col(); ++col) {
+      centres.push_back(box_of({col, row, 1, 1}).centre());
+    }
+  }
+  cells_to_drawn(centres);
+  for (const Fragment& fragment : fragments) {
+    if (!spend(fragment, 0)) return;
+    for (int64_t row = 0; row < tile.rows; ++row) {
+      int64_t run = 0;  // Cells inside, just before `col`.
+      for (int64_t col = 0; col <= tile.cols; ++col) {
+        if (col < tile.cols && holds(fragment, centres[row * tile.cols + col], crs_.drawn)) {
+          ++run;
+        } else if (const int64_t cols = std::exchange(run, 0); cols > 0) {
+          add_from_cells(fragment,
+                         {box_of({tile.col + col - cols, tile.row + row, cols, 1}).outline()});
+        }
+      }
+    }
+  }
+}
+
+void TileProjector::add_from_cells(const Fragment& fragment, Polygon polygon) {
+  // With its share of the lists that hold it, a rectangle takes the memory of ten vertices.
+  constexpr double overhead_vertices = 10;
+  Projected& result = results_[fragment.polygon];
+  if (polygon.empty() || result.is_finished || !spend(fragment, overhead_vertices)) return;
+  for (Ring& ring : polygon) transform_ring(map_.transform, ring);
+  result.polygons.push_back(std::move(polygon));
+}
+
+// Returns whether the work may go on.
+bool TileProjector::spend(const Fragment& fragment, double vertices) {
+  limits_.vertices -= vertices;
+  if (!stopped_at_ && (!(limits_.vertices >= 0) || limits_.time.has_passed())) {
+    stopped_at_ = fragment.polygon;
+  }
+  return !stopped_at_;
+}
+
+}  // namespace patchcensus

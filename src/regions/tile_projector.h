@@ -1,0 +1,55 @@
+// The descent through a map's tiles that project.h describes.
+#pragma once
+
+#include <optional>
+
+#include "grid/map_info.h"
+#include "regions/fragment.h"
+#include "regions/lattice.h"
+#include "regions/time_limit.h"
+
+namespace patchcensus {
+
+// What one polygon has become, in the map's coordinates.
+struct Projected {
+  std::vector<Polygon> polygons;
+  bool is_finished = false;  // It was moved whole, so no other tile need add to it.
+};
+
+struct ProjectionLimits {
+  double tolerance = 0;  // How far an edge may stray, in the map's units.
+  double vertices = 0;   // In all results together.
+  TimeLimit time;
+};
+
+class TileProjector {
+ public:
+  // Requires: `crs` and `map` outlive it.
+  TileProjector(const CrsPair& crs, const MapInfo& map, const ProjectionLimits& limits);
+
+  // One for each of `polygons`, or else the index of the polygon at which a limit was passed.
+  [[nodiscard]] tl::expected<std::vector<Projected>, size_t> project(
+      std::span<const Fragment> polygons) &&;
+
+ private:
+  void visit(const Rect& tile, std::span<const Fragment> near_parent);
+  [[nodiscard]] Lattice survey(const Rect& tile) const;
+  void cells_to_drawn(std::span<Vertex> points) const;
+  bool try_to_move(std::span<const Fragment> fragments, const Rect& tile, const Lattice& from_tile);
+  [[nodiscard]] std::optional<Polygon> moved(const Polygon& polygon, const Lattice& lattice) const;
+  void add_moved(const Fragment& fragment, Polygon polygon, const Rect& tile);
+  void ask_each_cell(const Rect& tile, std::span<const Fragment> fragments);
+  void add_from_cells(const Fragment& fragment, Polygon polygon);
+  bool spend(const Fragment& fragment, double vertices);
+
+  const CrsPair& crs_;
+  const MapInfo& map_;
+  ProjectionLimits limits_;
+  std::vector<Projected> results_;
+  std::optional<size_t> stopped_at_;
+};
+
+// Around `cells`, in the map's coordinates.
+[[nodiscard]] Box box_on_the_map(const Rect& cells, const MapInfo& map);
+
+}  // namespace patchcensus
