@@ -47,9 +47,9 @@ bool collect_sources(const CPLXMLNode* node, const std::filesystem::path& folder
 // A mosaic may have thousands of pieces, so we do not open them. A local file is recognised by its
 // first bytes, and a file on a server or in an archive by its name.
 bool is_geotiff(const std::string& path) {
-  if (std::ifstream file(path, std::ios::binary); file) {
+  if (std::error_code error; std::filesystem::is_regular_file(path, error)) {
     std::string start(4, '\0');
-    file.read(start.data(), std::ssize(start));
+    std::ifstream(path, std::ios::binary).read(start.data(), std::ssize(start));
     using namespace std::string_view_literals;
     return Names{"II*\0"sv, "MM\0*"sv, "II+\0"sv, "MM\0+"sv}.contains(start);
   }
