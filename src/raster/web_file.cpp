@@ -1,6 +1,7 @@
 #include "raster/web_file.h"
 
 #include <cpl_vsi.h>
+#include <tiffio.h>
 #include <charconv>
 #include <cstring>
 #include <mutex>
@@ -12,14 +13,6 @@ namespace patchcensus {
 namespace {
 
 constexpr uint64_t read_ahead_bytes = 128 << 10;
-
-thread_local const HttpRequest* opening = nullptr;  // While this thread opens a file.
-
-// A GeoTIFF's citation may hold WKT, which GDAL hands to PROJ. libtiff reads that tag in one piece.
-bool cites_a_file(std::string_view bytes) {
-  const size_t citation = bytes.find("ESRI PE String");
-  return citation != bytes.npos && crs_names_a_file(bytes.substr(citation));
-}
 
 class WebFile {
  public:
@@ -41,12 +34,7 @@ class WebFile {
     count = std::min(count, size_ - position_);
     const bool held = position_ >= start_ && position_ + count <= start_ + buffer_.size();
     if (!held && !fetch(count)) return 0;
-    const std::string_view bytes = std::string_view(buffer_).substr(position_ - start_, count);
-    if (opening != nullptr && cites_a_file(bytes)) {
-      GDAL(CPLError)(CE_Failure, CPLE_OpenFailed, "its CRS names a file");
-      return 0;
-    }
-    std::memcpy(out, bytes.data(), count);
+    std::memcpy(out, buffer_.data() + (position_ - start_), count);
     position_ += count;
     return count;
   }
@@ -107,6 +95,7 @@ class WebFile {
 // The one file that exists, and only while this thread is opening it.
 constexpr const char* folder = "/vsiweb/";
 constexpr std::string_view file_name = "map.tif";
+thread_local const HttpRequest* opening = nullptr;
 
 WebFile& file_of(void* handle) {
   return *static_cast<WebFile*>(handle);
@@ -136,6 +125,23 @@ void install_file_system() {
   GDAL(VSIFreeFilesystemPluginCallbacksStruct)(calls);
 }
 
+// A GeoTIFF's citations may hold WKT, which GDAL hands to PROJ when it is first asked for the CRS.
+// We check the text as libtiff parsed it, because a file can store the same text in several ways.
+bool cites_a_file(GDALDatasetH dataset) {
+  constexpr uint32_t geo_ascii_params_tag = 34737;
+  auto* tiff = static_cast<TIFF*>(GDAL(GDALGetInternalHandle)(dataset, nullptr));
+  const char* citations = nullptr;
+  return GDAL(TIFFGetField)(tiff, geo_ascii_params_tag, &citations) != 0 && citations != nullptr &&
+         crs_names_a_file(citations);
+}
+
+// GDAL keeps the result. If it parsed the CRS later, it might first fetch the tags again, and the
+// server could then send other text than we checked.
+void parse_crs_now(GDALDatasetH dataset) {
+  const ErrorTrap ignored;  // A map whose CRS cannot be understood is read without one.
+  GDAL(GDALGetSpatialRef)(dataset);
+}
+
 }  // namespace
 
 Dataset open_web_geotiff(const HttpRequest& request) {
@@ -148,10 +154,15 @@ Dataset open_web_geotiff(const HttpRequest& request) {
   Dataset dataset(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR, drivers,
                                    nullptr, siblings));
   opening = nullptr;
+  if (!dataset) return nullptr;
 
+  if (cites_a_file(dataset.get())) {
+    GDAL(CPLError)(CE_Failure, CPLE_OpenFailed, "its CRS names a file");
+    return nullptr;
+  }
+  parse_crs_now(dataset.get());
   // A GeoTIFF can name any file or URL as its overviews, and GDAL opens that to look for a mask.
-  if (dataset &&
-      GDAL(GDALGetMetadataItem)(dataset.get(), "OVERVIEW_FILE", "OVERVIEWS") != nullptr) {
+  if (GDAL(GDALGetMetadataItem)(dataset.get(), "OVERVIEW_FILE", "OVERVIEWS") != nullptr) {
     GDAL(CPLError)(CE_Failure, CPLE_OpenFailed, "it names another file as its overviews");
     return nullptr;
   }

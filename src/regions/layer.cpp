@@ -78,7 +78,8 @@ Result<std::vector<Region>> RegionGatherer::finish() {
 
 tl::unexpected<Error> invalid_polygon(const std::string& name, std::string_view flaw) {
   return fail(Problem::bad_input,
-              "The region '{}' has an invalid polygon ({}); mend it, as with ogr2ogr -makevalid.",
+              "The region '{}' has an invalid polygon ({}); repair the file with: ogr2ogr "
+              "-makevalid repaired.gpkg INPUT",
               name, flaw);
 }
 

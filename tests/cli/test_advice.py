@@ -1,5 +1,6 @@
 """Each command that a message about a raster recommends is run as printed, and must help."""
 
+import json
 import re
 import shlex
 import subprocess
@@ -132,3 +133,22 @@ def test_naming_a_subdataset(cli):
     name = shlex.split(name)[0]
     assert name in subprocess.check_output(command, shell=True, text=True)
     assert cli.census(name)["digest"] == cli.census("two.tif", "--band", 1)["digest"]
+
+
+def test_repairing_a_polygon(cli):
+    def write(name, *rings):
+        polygons = [[[[4e6 + x, 3e6 - y] for x, y in ring]] for ring in rings]
+        shape = {"type": "MultiPolygon", "coordinates": polygons}
+        feature = {"type": "Feature", "properties": {"name": "bow"}, "geometry": shape}
+        crs = {"type": "name", "properties": {"name": "EPSG:3035"}}
+        collection = {"type": "FeatureCollection", "crs": crs, "features": [feature]}
+        Path(name).write_text(json.dumps(collection))
+        return name
+
+    a, b, c, d, middle = (1, 2), (4001, 3002), (4001, 2), (1, 3002), (2001, 1502)
+    run = save("map.tif", CELLS), "--regions"
+    said = cli.refusal("run", *run, write("bow.geojson", [a, b, c, d, a]))
+    command = re.search("ogr2ogr .*", said)[0].replace("INPUT", "bow.geojson")
+    subprocess.run(command, shell=True, check=True)
+    triangles = write("right.geojson", [a, middle, d, a], [c, b, middle, c])
+    assert cli.census(*run, "repaired.gpkg") == cli.census(*run, triangles)

@@ -5,6 +5,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
+#include <cstring>
 #include <mutex>
 #include <thread>
 
@@ -197,6 +198,23 @@ TEST_F(Untrusted, NoCrsMakesProjOpenAFile) {
   EXPECT_TRUE(crs_from(with_extension("+proj=sinu +R=6371007.181 +nadgrids=@null +wktext")));
 }
 
+// Stores a classic TIFF's citations as 16-bit numbers, which libtiff turns back into the same text.
+std::string with_disguised_citations(std::string tiff) {
+  struct Entry {
+    uint16_t tag, type;
+    uint32_t count, offset;
+  } entry{};
+  const size_t at = tiff.rfind(std::string("\xb1\x87\x02\x00", 4));  // GeoAsciiParams, as ASCII.
+  std::memcpy(&entry, &tiff.at(at), sizeof entry);
+  const std::string text = tiff.substr(entry.offset, entry.count);
+  tiff.replace(entry.offset, entry.count, entry.count, ' ');
+  entry.type = 3;
+  entry.offset = tiff.size();
+  std::memcpy(&tiff.at(at), &entry, sizeof entry);
+  for (const char c : text) tiff += {c, '\0'};
+  return tiff;
+}
+
 TEST_F(Untrusted, AGeoTiffsCitationMayNotNameAFile) {
   const std::string file = save_text("secret", "secret.txt");
   const std::string wkt = with_extension("+init=" + file + ":k");
@@ -209,10 +227,12 @@ TEST_F(Untrusted, AGeoTiffsCitationMayNotNameAFile) {
   const size_t citation = bytes.rfind("ESRI PE String = PROJCS");
   ASSERT_NE(citation, bytes.npos);
   bytes.replace(bytes.find("PROJCS", citation), wkt.size() + 1, wkt + "|");
-  WebServer server(save_text(bytes, "hostile.tif"));
-  const OpenWatch watch(file);
-  EXPECT_THAT(trouble_with(server.url(), untrusted), IsError(Problem::bad_input, "names a file"));
-  EXPECT_FALSE(watch.was_opened());
+  for (const std::string& hostile : {bytes, with_disguised_citations(bytes)}) {
+    WebServer server(save_text(hostile, "hostile.tif"));
+    const OpenWatch watch(file);
+    EXPECT_THAT(trouble_with(server.url(), untrusted), IsError(Problem::bad_input, "names a file"));
+    EXPECT_FALSE(watch.was_opened());
+  }
 }
 
 // A job's reason is shown to whoever has its id, and is logged.
