@@ -36,6 +36,9 @@ void get_health(const Call& call) {
 }
 
 void get_readiness(const Call& call) {
+  if (const std::string reason = call.context().surroundings.store_refusal(); !reason.empty()) {
+    return call.refuse({Problem::unavailable, reason});
+  }
   call.context().ledger.catch_up([call](const Result<>& caught_up) {
     if (!caught_up) return call.refuse(caught_up.error());
     if (const auto founded = check_founded(call.context().live()); !founded) {

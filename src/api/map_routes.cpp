@@ -40,11 +40,7 @@ void get_map(const Call& call) {
 }
 
 void remove_map(const Call& call) {
-  delete_map(call.context(), call.caller, call.parts.front(),
-             call.replying([&control = call.control()] {
-               control.collector.collect();
-               return no_content();
-             }));
+  delete_map(call.context(), call.caller, call.parts.front(), call.replying(no_content));
 }
 
 void open_upload(const Call& call) {

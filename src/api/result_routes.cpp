@@ -24,7 +24,9 @@ std::optional<Response> lack_of_result(const Result<JobStatus>& status) {
   }
   if (!job.expired) return std::nullopt;
   return problem_response(
-      410, fmt::format("The result of job {} has expired; submit the job again.", job.id));
+      410, fmt::format("The result of job {0} has expired; submit the job again, or try "
+                       "`patchcensus trash restore {0}`.",
+                       job.id));
 }
 
 // The result may have expired since the ledger was asked, and then nothing is damaged.

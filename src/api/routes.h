@@ -72,6 +72,11 @@ void list_region_sets(const Call& call);
 void get_region_set(const Call& call);
 void remove_region_set(const Call& call);
 
+// trash_routes.cpp
+void get_trash(const Call& call);
+void restore_trash_item(const Call& call);
+void purge_trash_item(const Call& call);
+
 // token_routes.cpp
 void get_caller(const Call& call);
 void list_tokens(const Call& call);

@@ -19,10 +19,6 @@ constexpr size_t part_bytes = 2 << 20;
 // Entries wait to be sorted by region, so that each block covers a narrow range of the result.
 constexpr uint64_t max_waiting_bytes = 4 << 20;
 
-std::string part_key(const std::string& folder, uint64_t checksum) {
-  return fmt::format("{}{:016x}.entries", folder, checksum);
-}
-
 uint64_t compressed_bytes_of(const std::vector<EntryBlock>& blocks) {
   uint64_t bytes = 0;
   for (const EntryBlock& block : blocks) bytes += block.compressed_bytes;
@@ -61,6 +57,10 @@ std::vector<EntryBlock> read_blocks(Reader& in, uint64_t& text_bytes_left) {
 }
 
 }  // namespace
+
+std::string entry_part_key(const std::string& folder, uint64_t checksum) {
+  return fmt::format("{}{:016x}.entries", folder, checksum);
+}
 
 Result<> check_result_bytes(uint64_t text_bytes) {
   if (text_bytes <= max_result_bytes) return {};
@@ -165,7 +165,7 @@ Result<> EntryWriter::store_inline_over(size_t bytes) {
   if (entries_.inline_bytes.size() <= bytes) return {};
   const std::string sealed = seal(part_tag, std::exchange(entries_.inline_bytes, {}));
   entries_.parts.push_back({seal_of(sealed), std::exchange(entries_.inline_blocks, {})});
-  return store_.put(part_key(folder_, seal_of(sealed)), sealed);
+  return store_.put(entry_part_key(folder_, seal_of(sealed)), sealed);
 }
 
 Result<std::string> read_entry_part(Store& store, const std::string& folder,
@@ -177,7 +177,7 @@ Result<std::string> read_entry_part(Store& store, const std::string& folder,
     }
     return fail(Problem::damaged, "is not a part of this job's result");
   };
-  return read_promised(store, part_key(folder, part.checksum), submit_again, decode);
+  return read_promised(store, entry_part_key(folder, part.checksum), submit_again, decode);
 }
 
 }  // namespace patchcensus

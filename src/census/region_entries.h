@@ -41,6 +41,8 @@ struct EntryPart {
   std::vector<EntryBlock> blocks;
 };
 
+[[nodiscard]] std::string entry_part_key(const std::string& folder, uint64_t checksum);
+
 struct RegionEntries {
   std::vector<EntryPart> parts;
   std::vector<EntryBlock> inline_blocks;  // Those that are in no part.

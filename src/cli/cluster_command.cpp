@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "cli/table.h"
 #include "node/local_cluster.h"
+#include "node/store_watch.h"
 
 namespace patchcensus {
 namespace {
@@ -43,16 +44,26 @@ std::string client_environment(const std::vector<std::string>& servers,
 std::string describe(const Roster& roster) {
   std::vector<TableRow> rows;
   size_t workers = 0;
+  size_t working = 0;
   std::vector<std::string> down;
   for (const RosterNode& node : roster.nodes) {
+    const std::string refusal = read_refusal(node.dir);
+    const std::string& reason = refusal.empty() ? node.waiting_for : refusal;
+    const char* state = !reason.empty() ? "waiting" : node.pids.empty() ? "down" : "up";
     if (node.role == "control") {
-      const char* state = node.pids.empty() ? "down" : node.waiting_for.empty() ? "up" : "waiting";
-      rows.push_back({node.name, state, roster.servers.at(rows.size()), node.waiting_for});
-    } else if (++workers, node.pids.empty()) {
+      rows.push_back({node.name, state, roster.servers.at(rows.size()), reason});
+      continue;
+    }
+    ++workers;
+    if (!reason.empty()) {
+      rows.push_back({node.name, state, "", reason});
+    } else if (node.pids.empty()) {
       down.push_back(node.name);
+    } else {
+      ++working;
     }
   }
-  const std::string count = fmt::format("{} of {} workers are up", workers - down.size(), workers);
+  const std::string count = fmt::format("{} of {} workers are up", working, workers);
   const bool few = !down.empty() && down.size() <= 10;
   return format_table(rows, "llll") + count +
          (few ? fmt::format("; down: {}.\n", fmt::join(down, " ")) : ".\n");
@@ -73,15 +84,24 @@ void add_init(CLI::App& cluster) {
   command
       .add_option("--node-dir", request->node_dir, "Where each machine keeps its nodes' folders")
       ->capture_default_str();
+  command.add_option("--cluster-id", request->cluster_id,
+                     "An existing cluster's, to renew its credentials");
   add_choices(command, request->choices);
   command.get_option("--store")->required();
   on_run(command, [request]() -> Result<> {
-    TRY_ASSIGN(const Config config, set_up_cluster(*request));
+    TRY_ASSIGN(const NewCluster made, set_up_cluster(*request));
+    const Config& config = made.common;
     const auto out = std::filesystem::absolute(request->out);
     fmt::print(
         stderr,
         "Wrote {}. Give each control node its control-N.json, and every worker worker.json.\n",
         out.string());
+    if (!made.store_claimed) {
+      fmt::print(stderr,
+                 "The store is not yet marked as this cluster's: {}\nThe nodes will wait until you "
+                 "run this on a machine that sees it:\n  patchcensus store claim --config {}\n",
+                 made.store_claimed.error().message, (out / "control-0.json").string());
+    }
     std::vector<std::string> servers;
     servers.reserve(config.control.size());
     for (const auto& address : config.control) servers.push_back(api_url(address, config.tls));

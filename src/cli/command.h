@@ -32,9 +32,10 @@ void add_job_commands(CLI::App& app);       // submit, status, result, cancel an
 void add_download_commands(CLI::App& app);  // patches and labels
 void add_maps_command(CLI::App& app);
 void add_regions_command(CLI::App& app);
+void add_trash_command(CLI::App& app);
 void add_tokens_command(CLI::App& app);
 void add_completion_command(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
-void add_control_commands(CLI::App& app);  // control and ledger
+void add_control_commands(CLI::App& app);  // control, ledger and store
 
 }  // namespace patchcensus

@@ -1,7 +1,8 @@
-// patchcensus control, and patchcensus ledger backup|restore
+// patchcensus control, patchcensus ledger backup|restore, and patchcensus store claim
 #include "cli/command.h"
 #include "node/backup.h"
 #include "node/control_node.h"
+#include "node/store_watch.h"
 
 namespace patchcensus {
 namespace {
@@ -56,6 +57,15 @@ void add_restore(CLI::App& ledger) {
   });
 }
 
+void add_claim(CLI::App& store) {
+  auto& command = *store.add_subcommand(
+      "claim", "Mark an unused store as a new cluster's, if `cluster init` could not reach it");
+  on_run(command, [options = add_config_options(command)]() -> Result<> {
+    TRY_ASSIGN(const Config config, load_config(options->config_file, options->overrides));
+    return claim_store_of(config);
+  });
+}
+
 }  // namespace
 
 void add_control_commands(CLI::App& app) {
@@ -72,6 +82,8 @@ void add_control_commands(CLI::App& app) {
   ledger.require_subcommand(1);
   add_backup(ledger);
   add_restore(ledger);
+
+  add_claim(*app.add_subcommand("store", "Set up a cluster's store")->require_subcommand(1));
 }
 
 }  // namespace patchcensus

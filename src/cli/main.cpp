@@ -41,6 +41,7 @@ int run_program(int argc, char** argv) {
   add_download_commands(app);
   add_maps_command(app);
   add_regions_command(app);
+  add_trash_command(app);
   add_tokens_command(app);
   add_cluster_commands(app);
   add_control_commands(app);

@@ -26,7 +26,8 @@ void add_maps_command(CLI::App& app) {
     return maps.get_subcommands().empty() ? list_maps(client, *format) : Result<>();
   });
 
-  CLI::App& remove = *maps.add_subcommand("delete", "Free a name; pending jobs keep their map");
+  CLI::App& remove =
+      *maps.add_subcommand("delete", "Move a map to the trash; pending jobs keep it");
   const auto name = std::make_shared<std::string>();
   remove.add_option("name", *name, "One of yours, or as an admin any")->required();
   on_run_remote(remove, [name](ApiClient& client) {

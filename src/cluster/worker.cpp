@@ -36,7 +36,6 @@ Worker::Worker(Station& station, WorkerSettings settings)
 }
 
 void Worker::announce() {
-  if (leaving_) return;
   for (const auto& [lane, pulls] : pulls_) {
     send_presence(lane);
   }
@@ -62,8 +61,13 @@ void Worker::leave() {
   }
 }
 
+void Worker::come_back() {
+  if (!std::exchange(leaving_, false)) return;
+  for (const auto& [lane, pulls] : pulls_) send_presence(lane);
+  pull_what_we_can();
+}
+
 void Worker::on_lane_up(Lane lane) {
-  if (leaving_) return;
   pulls_[lane] = {};
   pull_what_we_can();
   send_presence(lane);
@@ -103,8 +107,9 @@ void Worker::on_ruling(const Ruling& ruling) {
 }
 
 void Worker::on_task(Lane lane, Delivery delivery) {
-  if (leaving_ || !pulls_.contains(lane)) return;
+  if (!pulls_.contains(lane)) return;
   pulls_[lane].erase(delivery.queue);
+  if (leaving_) return;
   auto message = decode_message(delivery.task);
   if (auto* task = message ? std::get_if<Task>(&*message) : nullptr; task && !find(*task)) {
     const bool may_start = !task->is_copy && !delivery.is_repeat &&

@@ -33,8 +33,9 @@ class Worker final : public EngineListener {
 
   Worker(Station& station, WorkerSettings settings);
 
-  // Hands back all that it holds, and takes no more.
+  // Hands back all that it holds, and takes no more unless it comes back.
   void leave();
+  void come_back();
 
   void on_lane_up(Lane lane) override;
   void on_lane_down(Lane lane) override;

@@ -1,10 +1,13 @@
 #include "control/attempt.h"
 
+#include <spdlog/spdlog.h>
+
 #include "census/report.h"
 #include "cluster/tempo.h"
 #include "cluster/working_for.h"
 #include "control/ending.h"
 #include "control/store_layout.h"
+#include "paint/stored.h"
 #include "store/promised.h"
 
 namespace patchcensus {
@@ -15,15 +18,41 @@ using namespace std::chrono_literals;
 constexpr Duration store_retry_pause = 100ms;
 constexpr Duration ledger_retry_pause = 20ms;
 
+// A worker may have written to a copy of the store. Other workers may get the tasks next time.
+constexpr int most_computations = 3;
+
+Result<> check_result_is_whole(Store& store, const std::string& folder, const Outcome& outcome) {
+  std::vector<std::string> keys;
+  keys.reserve(outcome.table.size() + outcome.entries.parts.size());
+  for (const EntryPart& part : outcome.entries.parts)
+    keys.push_back(entry_part_key(folder, part.checksum));
+  for (const TablePart& part : outcome.table) keys.push_back(part.key);
+  if (outcome.document.at("run").contains("label_bytes")) {
+    const StoredLabels labels(store, folder);
+    TRY_ASSIGN(const LabelIndex index, labels.index());
+    for (const PieceName& piece : index.pieces) keys.push_back(labels.key_of(piece));
+  }
+  return check_present(store, folder, keys);
+}
+
+Result<Manifest> read_whole_map(Store& store, const std::string& folder) {
+  TRY_ASSIGN(Manifest manifest,
+             read_promised(store, folder + manifest_name, import_again, decode_manifest));
+  std::vector<std::string> keys = objects_of(manifest);
+  for (std::string& key : keys) key.insert(0, folder);
+  TRY(check_present(store, folder, keys));
+  return manifest;
+}
+
 // After an import, also learns from the new map what the ledger is to say about it.
 Result<Manifest> make_durable(Store& store, const JobRecord& job, const std::string& attempt,
                               const Outcome& outcome) {
   const WorkingFor working(job.id);
   const ResultFile result{on_one_line(outcome.document), outcome.table, outcome.entries};
+  TRY(check_result_is_whole(store, result_folder(job.id, attempt), outcome));
   TRY(write_result(store, result_folder(job.id, attempt), result));
   if (job.kind != JobKind::import) return Manifest{};
-  return read_promised(store, map_folder(job.id, attempt) + manifest_name, import_again,
-                       decode_manifest);
+  return read_whole_map(store, map_folder(job.id, attempt));
 }
 
 }  // namespace
@@ -36,10 +65,15 @@ Attempt::Attempt(Context& context, Gate& store_gate, Stored<JobRecord> job)
       started_(context.loop.now()) {}
 
 void Attempt::start() {
+  compute();
+  context_.meters.on_start(job_.record, context_.surroundings.wall_clock_ms());
+}
+
+void Attempt::compute() {
   computing_ = true;
+  ++computations_;
   context_.runner.start(
       order(), while_alive([this](Result<Outcome> outcome) { on_outcome(std::move(outcome)); }));
-  context_.meters.on_start(job_.record, context_.surroundings.wall_clock_ms());
 }
 
 void Attempt::stop() {
@@ -100,6 +134,10 @@ void Attempt::on_saved(const Result<Manifest>& saved) {
   }
   stuck_since_.reset();
   stuck_on_.clear();
+  if (!saved && saved.error().problem == Problem::damaged && computations_ < most_computations) {
+    spdlog::warn("Job {} is computed again: {}", job_.record.id, saved.error().message);
+    return compute();
+  }
   if (!saved) return end_as_failed(saved.error());
   if (job_.record.kind != JobKind::import) {
     return end([this] { return ending_as_done(context_, job_, name_); });

@@ -1,4 +1,5 @@
-// One go at one job on this node: compute, make the result durable, and only then end the job.
+// One go at one job on this node: compute, see that all of the output is in the store, and only
+// then end the job.
 #pragma once
 
 #include <memory>
@@ -29,6 +30,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
 
  private:
   [[nodiscard]] Order order() const;
+  void compute();
   void on_outcome(Result<Outcome> outcome);
   void save();
   void on_saved(const Result<Manifest>& saved);
@@ -50,6 +52,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   std::string name_;
   Instant started_;
   bool computing_ = false;
+  int computations_ = 0;
   std::shared_ptr<const Outcome> result_;
   std::optional<Instant> saving_since_;
   std::optional<Instant> stuck_since_;

@@ -11,12 +11,22 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration shortest_period = 250ms;
+// For each control node, so that together they ask the store no more often than one would.
 constexpr Duration pause_between_suspects = 5ms;
 constexpr size_t removals_per_step = 32;
+constexpr size_t most_folders_in_a_report = 10'000;  // Under half of what a transaction may hold.
 
-void report(const Error& error) {
+void warn(const Error& error) {
   spdlog::warn("Collecting garbage must wait for the next round: {}", error.message);
+}
+
+Result<std::vector<std::string>> keys_below(Store& store, const std::vector<std::string>& folders) {
+  std::vector<std::string> keys;
+  for (const std::string& folder : folders) {
+    TRY_ASSIGN(auto objects, store.list(folder));
+    for (ObjectInfo& object : objects) keys.push_back(std::move(object.key));
+  }
+  return keys;
 }
 
 Result<> remove_all(Store& store, const std::vector<std::string>& keys) {
@@ -24,45 +34,41 @@ Result<> remove_all(Store& store, const std::vector<std::string>& keys) {
   return {};
 }
 
-}  // namespace
+Result<> publish(KeyValue& ledger, const Survey& survey, const GarbageRecord& report) {
+  if (report.folders == survey.reported_here) return {};
+  TRY(ledger.transact({.puts = {{keys::garbage + report.node, encode_record(report)}}}));
+  return {};
+}
 
-Collector::Collector(Context& context)
-    : context_(context),
-      period_(std::max(shortest_period, std::min(context.settings.collect_every,
-                                                 context.settings.result_expiry / 4))) {}
+}  // namespace
 
 void Collector::on_poll() {
   const Revision revision = context_.live().clock.revision;
   const Instant now = context_.loop.now();
-  if (revision == absent || std::exchange(clock_revision_, revision) != revision) clock_seen_ = now;
-  if (now - clock_seen_ < period_) return;
+  const bool has_moved = std::exchange(clock_revision_, revision) != revision;
+  if (revision == absent || has_moved) clock_seen_ = now;
+  if (has_moved && !collecting_) begin_round();
+  if (now - clock_seen_ < context_.settings.clock_step()) return;
   clock_seen_ = now;
   advance_clock();
 }
 
 void Collector::advance_clock() {
   ClockRecord clock = context_.live().clock.record;
-  clock.clock_ms += period_ / 1ms;
+  clock.clock_ms += context_.settings.clock_step() / 1ms;
   context_.ledger.transact({.conditions = {{keys::clock, clock_revision_}},
                             .puts = {{keys::clock, encode_record(clock)}}},
-                           [this](const Result<Answer>& answer) {
-                             if (answer && answer->held && !collecting_) collect();
-                           });
+                           [](const Result<Answer>& /*the_next_poll_tells*/) {});
 }
 
-// A record's time is the clock's last step, up to a period before the event. So each expiry is
-// lengthened by a period, and nothing goes early.
-void Collector::collect() {
-  wanted_again_ = std::exchange(collecting_, true);
-  if (wanted_again_) return;
-  const Duration expiry = context_.settings.upload_expiry + period_;
+void Collector::begin_round() {
+  collecting_ = true;
   offload_for(
-      context_.loop, [this, expiry] { return survey(context_.key_value, context_.store, expiry); },
+      context_.loop,
+      [this] { return survey(context_.key_value, context_.store, context_.settings); },
       [this](Result<Survey> found) {
-        if (!found) {
-          report(found.error());
-          return end_round();
-        }
+        collecting_ = found.has_value();
+        if (!found) return warn(found.error());
         survey_ = std::make_shared<const Survey>(std::move(*found));
         suspects_left_ = survey_->suspects.size();
         next_suspect();
@@ -70,20 +76,40 @@ void Collector::collect() {
 }
 
 void Collector::next_suspect() {
-  if (suspects_left_ == 0) return forget_jobs();
+  if (suspects_left_ == 0) return report_and_forget();
   offload_for(
       context_.loop,
       [this, survey = survey_, index = --suspects_left_] {
-        return garbage_of(survey->suspects[index], *survey, context_.key_value, context_.store,
-                          context_.settings.result_expiry + period_);
+        return dead_folders_of(survey->suspects[index], *survey, context_.key_value, context_.store,
+                               context_.settings);
       },
+      [this](Result<std::vector<std::string>> folders) {
+        folders ? remove_if_confirmed(std::move(*folders)) : skip_suspect(folders.error());
+      });
+}
+
+void Collector::remove_if_confirmed(std::vector<std::string> dead_folders) {
+  std::vector<std::string> confirmed;
+  for (std::string& folder : dead_folders) {
+    if (context_.settings.control_nodes == 1 || survey_->reported_by_others.contains(folder)) {
+      confirmed.push_back(std::move(folder));
+    } else if (unconfirmed_.size() < most_folders_in_a_report) {
+      unconfirmed_.insert(std::move(folder));
+    }
+  }
+  if (confirmed.empty()) return remove({});
+  offload_for(
+      context_.loop, [this, confirmed] { return keys_below(context_.store, confirmed); },
       [this](Result<std::vector<std::string>> keys) {
         keys ? remove(std::move(*keys)) : skip_suspect(keys.error());
       });
 }
 
 void Collector::remove(std::vector<std::string> keys) {
-  if (keys.empty()) return context_.loop.after(pause_between_suspects, [this] { next_suspect(); });
+  if (keys.empty()) {
+    return context_.loop.after(pause_between_suspects * context_.settings.control_nodes,
+                               [this] { next_suspect(); });
+  }
   const auto first = keys.end() - static_cast<ptrdiff_t>(std::min(keys.size(), removals_per_step));
   std::vector<std::string> step(first, keys.end());
   keys.erase(first, keys.end());
@@ -94,30 +120,31 @@ void Collector::remove(std::vector<std::string> keys) {
       });
 }
 
+// If the store or the ledger does not answer, the other suspects would fare no better.
 void Collector::skip_suspect(const Error& error) {
-  report(error);
-  error.problem == Problem::unavailable ? end_round() : next_suspect();
+  warn(error);
+  if (error.problem == Problem::unavailable) suspects_left_ = 0;
+  next_suspect();
 }
 
-void Collector::forget_jobs() {
-  slice_.round = survey_->clock_ms / (period_ / 1ms);
-  const Duration expiry = std::max(context_.settings.job_expiry, context_.settings.result_expiry);
+void Collector::report_and_forget() {
+  const ControlSettings& settings = context_.settings;
+  slice_.round = survey_->clock_ms / (settings.clock_step() / 1ms);
+  const Duration expiry = std::max(settings.job_expiry, settings.result_expiry);
   offload_for(
       context_.loop,
-      [this, survey = survey_, slice = slice_, expiry] {
-        return forget_old_jobs(context_.key_value, *survey, slice, expiry + period_);
+      [&ledger = context_.key_value, survey = std::move(survey_), slice = slice_,
+       report = GarbageRecord{settings.node_name, std::exchange(unconfirmed_, {})},
+       expiry = expiry + settings.clock_step()]() -> Result<int> {
+        TRY(publish(ledger, *survey, report));
+        TRY(forget_old_tombstones(ledger, *survey));
+        return forget_old_jobs(ledger, *survey, slice, expiry);
       },
       [this](const Result<int>& digits) {
-        if (!digits) report(digits.error());
+        if (!digits) warn(digits.error());
         slice_.digits = digits.value_or(slice_.digits);
-        end_round();
+        collecting_ = false;
       });
-}
-
-void Collector::end_round() {
-  survey_.reset();
-  collecting_ = false;
-  if (wanted_again_) collect();
 }
 
 }  // namespace patchcensus

@@ -4,18 +4,20 @@ namespace patchcensus {
 
 Control::Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
                  const ControlSettings& settings, Surroundings surroundings)
-    : context{loop,
-              key_value,
+    : ledger_while_fit(key_value, surroundings.store_refusal),
+      context{loop,
+              ledger_while_fit,
               store,
               runner,
               settings,
               std::move(surroundings),
-              LedgerSession(loop, key_value, settings.poll_every)} {
+              LedgerSession(loop, ledger_while_fit, settings.poll_every)} {
   LedgerSession::Hooks hooks;
   hooks.beat = [this] { return scheduler.beat(); };
   hooks.is_awaited = [this] { return jobs.awaits_other_nodes(); };
   hooks.on_poll = [this] {
     tokens.on_poll();
+    if (!check_founded(context.live())) return;  // Without the clock, nothing can be dated.
     scheduler.on_poll();
     jobs.on_poll();
     collector.on_poll();

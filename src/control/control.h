@@ -7,6 +7,7 @@
 #include "control/admission.h"
 #include "control/collector.h"
 #include "control/jobs.h"
+#include "control/ledger_while_fit.h"
 #include "control/region_desk.h"
 #include "control/scheduler.h"
 #include "control/tokens.h"
@@ -24,6 +25,7 @@ struct Control {
   Control(const Control&) = delete;
   Control& operator=(const Control&) = delete;
 
+  LedgerWhileFit ledger_while_fit;
   Context context;
   Tokens tokens{context};
   Scheduler scheduler{context};

@@ -1,5 +1,6 @@
 #include "control/ending.h"
 
+#include "control/tombstones.h"
 #include "ledger/keys.h"
 
 namespace patchcensus {
@@ -14,6 +15,9 @@ Transaction ending(const Context& context, JobRecord ended, Revision fence) {
   Transaction transaction{.conditions = {{keys::pending + ended.id, fence}},
                           .puts = {{keys::ended + ended.id, encode_record(ended)}}};
   remove_live(transaction, keys::pending + ended.id);
+  for (const std::string& upload_id : uploads_of(ended)) {
+    transaction.puts.push_back(tombstone_of_upload(context.live(), upload_id));
+  }
   return transaction;
 }
 
@@ -63,6 +67,7 @@ Transaction ending_of_import(const Context& context, const Stored<JobRecord>& jo
       free ? ending_as_done(context, job, attempt) : ending_as_failed(context, job, free.error());
   if (free) transaction.puts.push_back({keys::maps + map.name, encode_record(map)});
   const auto* holder = find_in(context.live().maps, map.name);
+  if (free && holder) transaction.puts.push_back(tombstone_of(context, holder->record));
   transaction.conditions.push_back({keys::maps + map.name, holder ? holder->revision : absent});
   return transaction;
 }

@@ -22,4 +22,7 @@ struct LedgerSlice {
 [[nodiscard]] Result<int> forget_old_jobs(KeyValue& ledger, const Survey& survey, LedgerSlice slice,
                                           Duration job_expiry);
 
+// Blocks. Removes the tombstones whose folders are gone, once no late write can bring those back.
+[[nodiscard]] Result<> forget_old_tombstones(KeyValue& ledger, const Survey& survey);
+
 }  // namespace patchcensus

@@ -1,8 +1,9 @@
 #include "control/garbage.h"
 
+#include "control/kept_folders.h"
 #include "control/store_layout.h"
+#include "control/tombstones.h"
 #include "ledger/keys.h"
-#include "ledger/mirror.h"
 
 namespace patchcensus {
 namespace {
@@ -18,38 +19,97 @@ Result<LiveRecords> read_live_records(KeyValue& ledger) {
   return live;
 }
 
-Result<> close_old_uploads(KeyValue& ledger, const LiveRecords& live, Duration expiry) {
+// A record's time is the clock's last step before the event. So here and below, each expiry is
+// lengthened by a step, and nothing goes early.
+Result<> close_old_uploads(KeyValue& ledger, const LiveRecords& live,
+                           const ControlSettings& settings) {
+  const Duration expiry = settings.upload_expiry + settings.clock_step();
   for (const auto& [id, upload] : live.uploads) {
     const Duration span = upload.record.is_brief ? std::min(expiry, brief_upload_expiry) : expiry;
     if (!has_passed(span, upload.record.begun_clock_ms, live.clock.record.clock_ms)) continue;
-    TRY(ledger.transact(removal_of(keys::uploads + id, upload.revision)));
+    TRY(ledger.transact(closing_of_upload(live, id, upload.revision)));
   }
   return {};
 }
 
-// The folder in which the job has something worth keeping, or an empty string.
-Result<std::string> folder_to_keep(const Suspect& suspect, Stored<JobRecord> job,
-                                   const Survey& survey, KeyValue& ledger, Duration expiry) {
+Result<> expire_if_old(Stored<JobRecord> job, uint64_t clock_ms, KeyValue& ledger,
+                       const ControlSettings& settings) {
   JobRecord& record = job.record;
-  if (record.state != JobState::done) return "";
-  if (suspect.area == maps_area) {
-    const std::string folder = map_folder(record.id, record.attempt);
-    return survey.folders_in_use.contains(folder) ? folder : "";
+  const Duration expiry = settings.result_expiry + settings.clock_step();
+  if (record.state != JobState::done || record.expired ||
+      !has_passed(expiry, record.ended_clock_ms, clock_ms)) {
+    return {};
   }
-  if (!record.expired && has_passed(expiry, record.ended_clock_ms, survey.clock_ms)) {
-    record.expired = true;
-    const std::string key = keys::ended + record.id;
-    TRY_ASSIGN(const Answer answer, ledger.transact({.conditions = {{key, job.revision}},
-                                                     .puts = {{key, encode_record(record)}}}));
-    record.expired = answer.held;
-  }
-  return record.expired ? "" : result_folder(record.id, record.attempt);
+  // A long round's survey may be hours old, and the time in the trash counts from now.
+  TRY_ASSIGN(const auto entry, ledger.get(keys::clock));
+  TRY_ASSIGN(const auto clock, decode_record<ClockRecord>(entry.value_or(Entry{keys::clock})));
+  record.expired = true;
+  record.due_clock_ms = end_of_trash_time(settings, clock.record.clock_ms);
+  const std::string key = keys::ended + record.id;
+  TRY(ledger.transact(
+      {.conditions = {{key, job.revision}}, .puts = {{key, encode_record(record)}}}));
+  return {};
 }
 
-Result<> add_keys_below(Store& store, const std::string& folder, std::vector<std::string>& keys) {
-  TRY_ASSIGN(auto objects, store.list(folder));
-  for (ObjectInfo& object : objects) keys.push_back(std::move(object.key));
+void note_uses(const LiveRecords& live, Survey& survey) {
+  std::set<std::string>& in_use = survey.folders_in_use;
+  for (const auto& [name, map] : live.maps) in_use.insert(map.record.folder);
+  for (const auto& [name, set] : live.region_sets)
+    in_use.insert(upload_folder(set.record.upload_id));
+  for (const auto& [id, upload] : live.uploads) in_use.insert(upload_folder(id));
+  for (const auto& [id, job] : live.pending) {
+    in_use.insert(job.record.input_folder);
+    for (const std::string& upload : uploads_of(job.record)) in_use.insert(upload_folder(upload));
+  }
+  for (const auto& [id, item] : live.trash) {
+    if (survey.clock_ms < item.record.due_clock_ms) {
+      in_use.insert(item.record.folder);
+    } else {
+      survey.due_trash[id] = item;
+    }
+  }
+}
+
+// A report that cannot be read confirms nothing. If it is this node's, the round replaces it.
+Result<> read_reports(KeyValue& ledger, const std::string& own_name, Survey& survey) {
+  TRY_ASSIGN(const auto entries, ledger.list(keys::garbage));
+  for (const Entry& entry : entries) {
+    auto report = decode_record<GarbageRecord>(entry);
+    if (!report) continue;
+    (report->record.node == own_name ? survey.reported_here : survey.reported_by_others)
+        .merge(report->record.folders);
+  }
   return {};
+}
+
+// A list of none or one.
+Result<std::vector<std::string>> closed_upload(const std::string& id, KeyValue& ledger) {
+  TRY_ASSIGN(const auto entry, ledger.get(keys::closed + id));
+  if (!entry) return {};
+  TRY_ASSIGN(const auto closed, decode_record<ClosedUploadRecord>(*entry));
+  if (closed.record.upload_id != id) return {};
+  return std::vector{upload_folder(id)};
+}
+
+Result<std::vector<std::string>> dead_attempts(const Suspect& suspect, const Survey& survey,
+                                               KeyValue& ledger, Store& store,
+                                               const ControlSettings& settings) {
+  TRY_ASSIGN(const auto entry, ledger.get(keys::ended + suspect.id));
+  if (!entry) return {};
+  TRY_ASSIGN(const auto stored, decode_record<JobRecord>(*entry));
+  const JobRecord& job = stored.record;
+  if (job.id != suspect.id || job.state == JobState::pending) return {};
+  const bool is_result = suspect.area == results_area;
+  if (is_result) TRY(expire_if_old(stored, survey.clock_ms, ledger, settings));
+  const bool winner_is_dead = is_result && job.expired && survey.clock_ms >= job.due_clock_ms;
+
+  const std::string folder = suspect.area + suspect.id + "/";
+  TRY_ASSIGN(const auto attempts, store.list_folders(folder));
+  std::vector<std::string> dead;
+  for (const std::string& attempt : attempts) {
+    if (attempt != job.attempt || winner_is_dead) dead.push_back(folder + attempt + "/");
+  }
+  return dead;
 }
 
 }  // namespace
@@ -59,50 +119,38 @@ bool has_passed(Duration span, uint64_t since_clock_ms, uint64_t clock_ms) {
   return clock_ms >= since_clock_ms + static_cast<uint64_t>(span_ms);
 }
 
-Result<Survey> survey(KeyValue& ledger, Store& store, Duration upload_expiry) {
+Result<Survey> survey(KeyValue& ledger, Store& store, const ControlSettings& settings) {
   Survey found;
   for (const std::string& area : {results_area, uploads_area, maps_area}) {
     TRY_ASSIGN(const auto ids, store.list_folders(area));
     for (const std::string& id : ids) found.suspects.push_back({area, id});
   }
+  TRY_ASSIGN(found.kept_folders, read_kept_folders(store));
+  TRY(read_reports(ledger, settings.node_name, found));
   TRY_ASSIGN(const LiveRecords live, read_live_records(ledger));
   found.clock_ms = live.clock.record.clock_ms;
-  for (const auto& [name, map] : live.maps) found.folders_in_use.insert(map.record.folder);
-  for (const auto& [name, set] : live.region_sets) {
-    found.folders_in_use.insert(upload_folder(set.record.upload_id));
-  }
-  for (const auto& [id, job] : live.pending) {
-    const std::string& regions = job.record.regions_key;
-    found.folders_in_use.insert(
-        {job.record.input_folder, regions.substr(0, regions.rfind('/') + 1)});
-  }
-  for (const auto& [id, upload] : live.uploads) found.folders_in_use.insert(upload_folder(id));
+  note_uses(live, found);
   std::erase_if(found.suspects, [&](const Suspect& suspect) {
     return suspect.area == uploads_area ? found.folders_in_use.contains(upload_folder(suspect.id))
                                         : live.pending.contains(suspect.id);
   });
-  TRY(close_old_uploads(ledger, live, upload_expiry));
+  TRY(close_old_uploads(ledger, live, settings));
   return found;
 }
 
-Result<std::vector<std::string>> garbage_of(const Suspect& suspect, const Survey& survey,
-                                            KeyValue& ledger, Store& store,
-                                            Duration result_expiry) {
-  const std::string folder = suspect.area + suspect.id + "/";
-  std::vector<std::string> keys;
-  if (suspect.area == uploads_area) {
-    TRY(add_keys_below(store, folder, keys));
-    return keys;
+Result<std::vector<std::string>> dead_folders_of(const Suspect& suspect, const Survey& survey,
+                                                 KeyValue& ledger, Store& store,
+                                                 const ControlSettings& settings) {
+  TRY_ASSIGN(auto dead, suspect.area == uploads_area
+                            ? closed_upload(suspect.id, ledger)
+                            : dead_attempts(suspect, survey, ledger, store, settings));
+  std::erase_if(dead, [&](const auto& folder) { return survey.kept_folders.contains(folder); });
+  const auto* item = find_in(survey.due_trash, suspect.id);
+  if (item && item->record.folder.starts_with(suspect.area + suspect.id + "/")) {
+    dead.push_back(item->record.folder);
   }
-  TRY_ASSIGN(const auto entry, ledger.get(keys::ended + suspect.id));
-  if (!entry) return keys;
-  TRY_ASSIGN(const auto job, decode_record<JobRecord>(*entry));
-  TRY_ASSIGN(const std::string kept, folder_to_keep(suspect, job, survey, ledger, result_expiry));
-  TRY_ASSIGN(const auto attempts, store.list_folders(folder));
-  for (const std::string& attempt : attempts) {
-    if (folder + attempt + "/" != kept) TRY(add_keys_below(store, folder + attempt + "/", keys));
-  }
-  return keys;
+  std::erase_if(dead, [&](const auto& folder) { return survey.folders_in_use.contains(folder); });
+  return dead;
 }
 
 }  // namespace patchcensus

@@ -1,20 +1,25 @@
-// Decides what in the store nobody will read again. These functions block.
+// Decides which folders of the store are dead. These functions block.
 //
-// A survey lists the store's folders first and reads the live records second. Every folder's job
-// or upload was committed before the folder was written, so one that the survey shows neither as
-// live nor as in use has ended, and nothing can come to need it again: a submission commits only
-// while its map is still under its name. That holds however late the removal comes, and what a
-// zombie writes later is found by a later survey.
+// A folder is dead only if a record says so. Each such record has a checksum and names its own
+// subject, so damage to a key or a value can hide one but cannot forge one:
 //
-// The folder of a job that the ledger has never heard of is left alone. The ledger may have been
-// restored from a backup, and the folder may be the only copy of a map.
+//     a map or a set of regions    its TrashRecord is due
+//     a result                     its job's record says that it expired, and is due
+//     what an attempt wrote        its job's record names another attempt, or a failure
+//     an upload                    it has a ClosedUploadRecord
+//
+// A folder with no record stays. The record may be damaged, or newer than a restored backup.
+//
+// A dead map may still be read by jobs that were submitted before its deletion. They are all in a
+// survey that shows the deletion, because a submission commits only while its map has its name. So
+// a folder that is dead and not in use stays so, however late the removal comes.
 #pragma once
 
 #include <set>
 #include <string>
 #include <vector>
 
-#include "base/loop.h"
+#include "control/settings.h"
 #include "ledger/live_records.h"
 #include "store/store.h"
 
@@ -27,18 +32,26 @@ struct Suspect {
 
 struct Survey {
   std::vector<Suspect> suspects;
-  std::set<std::string> folders_in_use;
+  std::set<std::string> folders_in_use;  // Also those in the trash that are not yet due.
+  std::set<std::string> kept_folders;    // See kept_folders.h.
+  Table<TrashRecord> due_trash;
   uint64_t clock_ms = 0;
+
+  // What the control nodes found dead in their last rounds.
+  std::set<std::string> reported_here;
+  std::set<std::string> reported_by_others;
 };
 
 [[nodiscard]] bool has_passed(Duration span, uint64_t since_clock_ms, uint64_t clock_ms);
 
-// Also closes the uploads that have been open for `upload_expiry`, for the next survey to find.
-[[nodiscard]] Result<Survey> survey(KeyValue& ledger, Store& store, Duration upload_expiry);
+// Also closes the uploads that have been open for too long, for the next survey to find.
+[[nodiscard]] Result<Survey> survey(KeyValue& ledger, Store& store,
+                                    const ControlSettings& settings);
 
-// The keys that may go. A result that is due is first marked as expired in the ledger.
-[[nodiscard]] Result<std::vector<std::string>> garbage_of(const Suspect& suspect,
-                                                          const Survey& survey, KeyValue& ledger,
-                                                          Store& store, Duration result_expiry);
+// The suspect's folders that are dead and not in use. Also marks its result if that has expired.
+[[nodiscard]] Result<std::vector<std::string>> dead_folders_of(const Suspect& suspect,
+                                                               const Survey& survey,
+                                                               KeyValue& ledger, Store& store,
+                                                               const ControlSettings& settings);
 
 }  // namespace patchcensus

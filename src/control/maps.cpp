@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/tombstones.h"
 #include "ledger/keys.h"
 
 namespace patchcensus {
@@ -67,7 +68,9 @@ void delete_map(Context& context, const Caller& caller, const std::string& name,
       return fail(Problem::denied, "The map {} belongs to {}; ask them or an admin to delete it.",
                   name, map.record.owner);
     }
-    return removal_of(keys::maps + name, map.revision);
+    Transaction deleting = removal_of(keys::maps + name, map.revision);
+    deleting.puts.push_back(tombstone_of(context, map.record));
+    return deleting;
   };
   context.ledger.update(plan, reply);
 }
@@ -84,7 +87,7 @@ void abandon_upload(Context& context, const Caller& caller, const std::string& u
                     const Reply<>& reply) {
   const auto plan = [&context, caller, upload_id]() -> Result<Transaction> {
     TRY_ASSIGN(const auto upload, find_upload(context.live(), caller, upload_id));
-    return removal_of(keys::uploads + upload_id, upload.revision);
+    return closing_of_upload(context.live(), upload_id, upload.revision);
   };
   context.ledger.update(plan, reply);
 }

@@ -1,7 +1,7 @@
 // The names of maps, and the uploads that imports start from.
 //
-// Deleting a map only frees its name. Pending jobs go on reading the version that they were
-// submitted on, and the collector removes it after the last of them.
+// Deleting a map frees its name and moves it to the trash (trash.h). Pending jobs go on reading the
+// version that they were submitted on.
 #pragma once
 
 #include <string>

@@ -3,6 +3,8 @@
 #include "base/bytes.h"
 #include "control/maps.h"
 #include "control/store_layout.h"
+#include "control/tombstones.h"
+#include "control/trash.h"
 #include "ledger/keys.h"
 #include "store/promised.h"
 
@@ -12,10 +14,6 @@ namespace {
 constexpr FormatTag geojson_tag = "PCgeo001";
 constexpr size_t max_region_sets = 10'000;
 constexpr uint64_t max_bytes_per_user = uint64_t{1} << 30;
-
-std::string geojson_key(const std::string& upload_id) {
-  return upload_folder(upload_id) + "geojson";
-}
 
 Result<> check_owner(const Caller& caller, const RegionSetRecord& set) {
   if (caller.may_act_for(set.owner)) return {};
@@ -48,6 +46,12 @@ Result<> check_room(const LiveRecords& live, const Caller& caller, const std::st
 
 }  // namespace
 
+Result<> check_room_for_region_set(const LiveRecords& live, const Caller& caller,
+                                   const RegionSetRecord& set, bool overwrite) {
+  TRY(check_room(live, caller, set.name, overwrite));
+  return check_quota(live, set);
+}
+
 Result<Stored<RegionSetRecord>> find_region_set(const LiveRecords& live, const std::string& name) {
   if (const auto* set = find_in(live.region_sets, name)) return *set;
   return fail(Problem::not_found,
@@ -78,11 +82,12 @@ void enter_region_set(Context& context, const Caller& caller, const RegionSetRec
     if (old && old->record.upload_id == set.upload_id) return entering;
     const bool is_same =
         old && old->record.checksum == set.checksum && old->record.owner == set.owner;
-    TRY(check_room(context.live(), caller, set.name, overwrite || is_same));
-    TRY(check_quota(context.live(), set));
+    TRY(check_room_for_region_set(context.live(), caller, set, overwrite || is_same));
+    TRY(check_room_in_trash(context, set.owner));
     TRY_ASSIGN(const auto upload, find_upload(context.live(), caller, set.upload_id));
     entering.conditions.push_back({keys::uploads + set.upload_id, upload.revision});
     entering.puts.push_back({key, encode_record(set)});
+    if (old) entering.puts.push_back(tombstone_of(context, old->record));
     remove_live(entering, keys::uploads + set.upload_id);
     return entering;
   };
@@ -94,7 +99,9 @@ void delete_region_set(Context& context, const Caller& caller, const std::string
   const auto plan = [&context, caller, name]() -> Result<Transaction> {
     TRY_ASSIGN(const auto set, find_region_set(context.live(), name));
     TRY(check_owner(caller, set.record));
-    return removal_of(keys::region_sets + name, set.revision);
+    Transaction deleting = removal_of(keys::region_sets + name, set.revision);
+    deleting.puts.push_back(tombstone_of(context, set.record));
+    return deleting;
   };
   context.ledger.update(plan, reply);
 }

@@ -10,6 +10,10 @@ namespace patchcensus {
 [[nodiscard]] Result<Stored<RegionSetRecord>> find_region_set(const LiveRecords& live,
                                                               const std::string& name);
 
+// Whether the set may take its name, and fits within the ceilings.
+[[nodiscard]] Result<> check_room_for_region_set(const LiveRecords& live, const Caller& caller,
+                                                 const RegionSetRecord& set, bool overwrite);
+
 // These two block.
 [[nodiscard]] Result<> write_region_set(Store& store, const std::string& upload_id,
                                         std::string_view geojson);

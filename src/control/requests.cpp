@@ -6,6 +6,7 @@
 #include "control/maps.h"
 #include "control/names.h"
 #include "control/store_layout.h"
+#include "control/trash.h"
 #include "ledger/keys.h"
 
 namespace patchcensus {
@@ -127,6 +128,7 @@ Result<Proposal> propose_import(const Context& context, const Caller& caller, Js
   TRY_ASSIGN(Json source, import_source_from(request, context.settings.import_url_prefixes));
   TRY(check_name_is_free(context.live(), proposal.job));
   TRY(check_room_for_map(context, caller.user, proposal.job.map_name));
+  TRY(check_room_in_trash(context, caller.user));
   if (source.contains("upload")) TRY(hand_over_upload(context.live(), caller, source, proposal));
   proposal.job.request = source.dump();
   return proposal;

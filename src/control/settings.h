@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <string>
@@ -10,7 +11,8 @@
 namespace patchcensus {
 
 struct ControlSettings {
-  std::string node_name;          // Unique among the control nodes, and the same after a restart.
+  std::string node_name;  // Unique among the control nodes, and the same after a restart.
+  uint32_t control_nodes = 1;
   std::string first_admin_token;  // Entered in a new ledger, once.
   std::vector<std::string> import_url_prefixes;
 
@@ -19,6 +21,7 @@ struct ControlSettings {
   uint64_t max_upload_bytes = uint64_t{256} << 30;
   uint64_t max_upload_bytes_per_user = uint64_t{64} << 30;
   uint64_t max_map_bytes_per_user = uint64_t{1} << 40;
+  uint64_t max_trash_bytes_per_user = uint64_t{1} << 40;
   uint32_t min_workers = 1;  // With fewer, jobs wait.
 
   // How many jobs of each kind this node runs at once. See fair_share.h.
@@ -27,12 +30,19 @@ struct ControlSettings {
   uint32_t import_slots = 2;
 
   Duration result_expiry = std::chrono::days(30);
-  Duration job_expiry = std::chrono::days(90);  // Then the ledger forgets an ended job.
+  Duration job_expiry = std::chrono::days(90);   // Then the ledger forgets an ended job.
+  Duration trash_expiry = std::chrono::days(7);  // What was deleted can be restored this long.
   Duration upload_expiry = std::chrono::days(1);
   Duration collect_every = std::chrono::minutes(1);
 
   Duration poll_every = std::chrono::milliseconds(100);
   Duration take_over_after = std::chrono::milliseconds(600);  // Of a node's silence.
+
+  // The ledger's clock advances by this much at a time, and each step starts a collection.
+  [[nodiscard]] Duration clock_step() const {
+    return std::max<Duration>(std::chrono::milliseconds(250),
+                              std::min(collect_every, result_expiry / 4));
+  }
 };
 
 }  // namespace patchcensus

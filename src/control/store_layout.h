@@ -3,6 +3,8 @@
 //     maps/<job id>/<attempt>/...       the map that an import wrote
 //     results/<job id>/<attempt>/...    a job's result and patch table
 //     uploads/<upload id>/...           a map on its way in, a job's polygons, or a set of regions
+//     identity/<cluster id>             whose store it is (store/cluster_store.h)
+//     kept                              what was there when the ledger was last restored
 //
 // Each attempt at a job has a random name of its own. A zombie can therefore only write where
 // nobody reads, and the ledger need only name the attempt that won.
@@ -27,6 +29,10 @@ inline const std::string uploads_area = "uploads/";
 
 [[nodiscard]] inline std::string upload_folder(const std::string& upload_id) {
   return uploads_area + upload_id + "/";
+}
+
+[[nodiscard]] inline std::string geojson_key(const std::string& upload_id) {
+  return upload_folder(upload_id) + "geojson";
 }
 
 }  // namespace patchcensus

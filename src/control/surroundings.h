@@ -18,6 +18,10 @@ struct Surroundings {
 
   std::function<uint64_t()> memory_bytes = [] { return 0; };  // What this process has in use.
 
+  // Why the node must take no work, while its store is not the cluster's. It does not block, and is
+  // asked from many threads.
+  std::function<std::string()> store_refusal = [] { return ""; };
+
   // Sixteen hexadecimal digits.
   [[nodiscard]] std::string random_id() const;
 };

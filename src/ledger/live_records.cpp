@@ -15,12 +15,26 @@ void with_table_of(LiveRecords& live, const std::string& key, Use use) {
   offer(keys::region_sets, live.region_sets);
   offer(keys::tokens, live.tokens);
   offer(keys::uploads, live.uploads);
+  offer(keys::trash, live.trash);
   offer(keys::beats, live.beats);
+}
+
+// A record's checksum does not cover its key, so those that know their own name are held to it.
+template <class Record>
+bool belongs_under(const std::string& key, const Record& record) {
+  if constexpr (std::is_same_v<Record, JobRecord>) return key == keys::pending + record.id;
+  if constexpr (std::is_same_v<Record, MapRecord>) return key == keys::maps + record.name;
+  if constexpr (std::is_same_v<Record, RegionSetRecord>)
+    return key == keys::region_sets + record.name;
+  return true;
 }
 
 template <class Record>
 bool decode_into(Stored<Record>& target, const Entry& entry, LiveRecords& live) {
   auto decoded = decode_record<Record>(entry);
+  if (decoded && !belongs_under(entry.key, decoded->record)) {
+    decoded = fail(Problem::damaged, "The ledger's key {} holds another's record.", entry.key);
+  }
   if (!decoded) {
     live.undecodable[entry.key] = decoded.error();
     return false;

@@ -18,6 +18,7 @@ struct LiveRecords {
   Table<RegionSetRecord> region_sets;
   Table<TokenRecord> tokens;
   Table<UploadRecord> uploads;
+  Table<TrashRecord> trash;
   Table<BeatRecord> beats;
   Stored<ClockRecord> clock;
 

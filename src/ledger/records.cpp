@@ -18,8 +18,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Activity, progress, waiting_for)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, id, user, kind, map_name, map_version,
                                                 request, submitted_ms, input_folder, replaces,
                                                 driver, takeovers, state, ended_ms, ended_clock_ms,
-                                                attempt, expired, error, cancelled, retry_key,
-                                                upload_bytes, regions_key, crashes)
+                                                attempt, expired, due_clock_ms, error, cancelled,
+                                                retry_key, upload_bytes, regions_key, crashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MapRecord, name, owner, version, folder, shape,
                                                 cell, size_bytes, imported_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RegionSetRecord, name, owner, upload_id, features,
@@ -27,6 +27,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RegionSetRecord, name, owner, up
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TokenRecord, id, user, role, created_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UploadRecord, user, begun_clock_ms, is_brief,
                                                 upload_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TrashRecord, folder, due_clock_ms, deleted_ms, map,
+                                                region_set)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClosedUploadRecord, upload_id, closed_clock_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GarbageRecord, node, folders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RetryRecord, job_id, request_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Deaths, all, alone, out_of_memory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BeatRecord, running, parts, deaths, isolating,
@@ -82,6 +86,9 @@ RECORD(MapRecord)
 RECORD(RegionSetRecord)
 RECORD(TokenRecord)
 RECORD(UploadRecord)
+RECORD(TrashRecord)
+RECORD(ClosedUploadRecord)
+RECORD(GarbageRecord)
 RECORD(RetryRecord)
 RECORD(BeatRecord)
 RECORD(ClockRecord)

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/result.h"
@@ -48,6 +49,7 @@ struct JobRecord {
   // If done. What other attempts wrote is garbage.
   std::string attempt;
   bool expired = false;
+  uint64_t due_clock_ms = 0;  // If expired: until then the result can be restored.
 
   // If failed.
   Error error;
@@ -90,6 +92,33 @@ struct UploadRecord {
   uint64_t begun_clock_ms = 0;
   bool is_brief = false;      // A control node opened it for the span of one request.
   uint64_t upload_bytes = 0;  // Charged so far.
+};
+
+// A map or a set of regions that was deleted or replaced. Its objects stay where they are, and it
+// can be restored until the ledger's clock reaches `due_clock_ms`.
+struct TrashRecord {
+  std::string folder;
+  uint64_t due_clock_ms = 0;
+  int64_t deleted_ms = 0;
+  MapRecord map;  // One of these two has a name.
+  RegionSetRecord region_set;
+
+  [[nodiscard]] bool is_map() const { return !map.name.empty(); }
+  [[nodiscard]] const std::string& name() const { return is_map() ? map.name : region_set.name; }
+  [[nodiscard]] const std::string& owner() const { return is_map() ? map.owner : region_set.owner; }
+  [[nodiscard]] uint64_t size_bytes() const { return map.size_bytes + region_set.size_bytes; }
+};
+
+// Nobody will read this upload again: it was abandoned, it expired, or its job has ended.
+struct ClosedUploadRecord {
+  std::string upload_id;
+  uint64_t closed_clock_ms = 0;
+};
+
+// The folders that one control node has found dead, for a second node to confirm and remove.
+struct GarbageRecord {
+  std::string node;
+  std::set<std::string> folders;
 };
 
 // Ties an Idempotency-Key to the one job that it made.

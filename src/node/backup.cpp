@@ -1,5 +1,6 @@
 #include "node/backup.h"
 
+#include "control/kept_folders.h"
 #include "ledger/comparison.h"
 #include "ledger/damage_check.h"
 #include "node/credentials.h"
@@ -7,6 +8,7 @@
 #include "node/ledger_copy.h"
 #include "node/membership.h"
 #include "node/node_dir.h"
+#include "store/cluster_store.h"
 #include "store/files.h"
 
 namespace patchcensus {
@@ -75,9 +77,10 @@ Result<> restore(const Config& config, const std::optional<fs::path>& file) {
     if (!http_call({.url = url, .tls = tls_files(config), .timeout = 2s})) continue;
     return fail(Problem::conflict, "{} still runs; stop every control node first.", address.name);
   }
-  TRY_ASSIGN(const auto store, open_store(config.store));
+  TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   Witness witness(store, config.cluster_id, config.control.size());
   TRY(witness.refresh());
+  TRY(keep_present_folders(*store));
   TRY(file ? unpack_snapshot(config, node, *file)
            : explain_damage(ledger_dir(config), check_member_files(ledger_dir(config))));
   return refound_ledger(config, node, witness);

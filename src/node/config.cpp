@@ -16,7 +16,7 @@ JSON_MEMBERS(Settings, pools, fan_in, grain_side, cache_bytes, import_url_prefix
              max_upload_bytes_per_user, max_map_bytes_per_user, min_workers, census_slots,
              small_census_slots, take_over_after_ms, result_expiry_seconds, job_expiry_seconds,
              collect_every_seconds, ledger_heartbeat_ms, ledger_election_ms, etcd_program,
-             etcdctl_program, nats_program)
+             etcdctl_program, nats_program, max_trash_bytes_per_user, trash_expiry_seconds)
 JSON_MEMBERS(Credentials, engine_password, ca, certificate, key, first_admin_token)
 JSON_MEMBERS(Config, cluster_id, name, dir, control, listen, tls, pool, store, settings,
              credentials)

@@ -37,12 +37,14 @@ struct Settings {
   uint64_t max_upload_bytes = ControlSettings().max_upload_bytes;
   uint64_t max_upload_bytes_per_user = ControlSettings().max_upload_bytes_per_user;
   uint64_t max_map_bytes_per_user = ControlSettings().max_map_bytes_per_user;
+  uint64_t max_trash_bytes_per_user = ControlSettings().max_trash_bytes_per_user;
   uint32_t min_workers = ControlSettings().min_workers;
   uint32_t census_slots = ControlSettings().census_slots;
   uint32_t small_census_slots = ControlSettings().small_census_slots;
   uint32_t take_over_after_ms = ControlSettings().take_over_after / std::chrono::milliseconds(1);
   uint64_t result_expiry_seconds = ControlSettings().result_expiry / std::chrono::seconds(1);
   uint64_t job_expiry_seconds = ControlSettings().job_expiry / std::chrono::seconds(1);
+  uint64_t trash_expiry_seconds = ControlSettings().trash_expiry / std::chrono::seconds(1);
   uint64_t collect_every_seconds = ControlSettings().collect_every / std::chrono::seconds(1);
 
   uint32_t ledger_heartbeat_ms = 25;

@@ -12,6 +12,7 @@
 #include "node/last_words.h"
 #include "node/logging.h"
 #include "node/node_dir.h"
+#include "node/store_watch.h"
 
 namespace patchcensus {
 namespace {
@@ -48,9 +49,8 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   start_logging(config.name, LogWriter::own_thread);
   NodeState state(config.name, local_dir);
   state.set_waiting_for(still_starting);
-  TRY_ASSIGN(const auto store, wait_for_store(config.store, [&](const std::string& reason) {
-               state.set_waiting_for(reason);
-             }));
+  TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
+  const std::jthread store_watch = watch_store(*store, config);
 
   AsioLoop loop(Control::offload_threads + driver_threads);
   loop.on_stop_signal([&loop] { loop.stop(); });
@@ -69,6 +69,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   Surroundings surroundings = real_surroundings();
   surroundings.job_that_crashed = job_that_crashed;
   surroundings.memory_bytes = private_memory_bytes;
+  surroundings.store_refusal = [store] { return store->refusal(); };
   Control control(loop, servers, *store, driver, control_settings(config), std::move(surroundings));
   control.context.meters.votes = [&state] { return state.waiting_for().empty(); };
   TRY_ASSIGN(const auto api, serve_api(api_settings(config, node), control));

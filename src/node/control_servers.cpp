@@ -4,18 +4,33 @@
 #include "node/etcd_command.h"
 
 namespace patchcensus {
+namespace {
 
-ControlServers::ControlServers(const Config& config, size_t node, std::shared_ptr<Store> store,
-                               NodeState& state)
+// A member that cannot read the witness gives up its disk and joins the ledger anew. A missing
+// mount is no reason for that.
+void wait_while_wrong(const std::stop_token& stop, ClusterStore& store, NodeState& state) {
+  while (!stop.stop_requested() && !store.check() && store.is_wrong()) {
+    state.set_waiting_for(store.refusal());
+    rest(stop, std::chrono::milliseconds(200));
+  }
+}
+
+}  // namespace
+
+ControlServers::ControlServers(const Config& config, size_t node,
+                               const std::shared_ptr<ClusterStore>& store, NodeState& state)
     : state_(state),
-      witness_(std::move(store), config.cluster_id, config.control.size()),
+      witness_(store, config.cluster_id, config.control.size()),
       etcd_(ledger_members(config), node,
             [this](Revision revision) { witnessed_.look_for(revision); }),
       witnessed_(etcd_, ledger_members(config), witness_),
       audit_(config, node, [this] { return etcd_.take_damage_seen(); }),
       member_(config, node, witness_, audit_, state),
       audit_thread_([this](const std::stop_token& stop) { audit_.run(stop); }),
-      ledger_thread_([this](const std::stop_token& stop) { member_.supervise(stop); }),
+      ledger_thread_([this, store](const std::stop_token& stop) {
+        wait_while_wrong(stop, *store, state_);
+        member_.supervise(stop);
+      }),
       engine_thread_([&config, node, &state](const std::stop_token& stop) {
         supervise_engine_server(stop, config, node, state);
       }) {}

@@ -7,13 +7,15 @@
 #include "ledger/etcd.h"
 #include "ledger/witnessed.h"
 #include "node/ledger_member.h"
+#include "store/cluster_store.h"
 
 namespace patchcensus {
 
 // Starts etcd and NATS, and keeps them running until it is destroyed.
 class ControlServers final : public KeyValue {
  public:
-  ControlServers(const Config& config, size_t node, std::shared_ptr<Store> store, NodeState& state);
+  ControlServers(const Config& config, size_t node, const std::shared_ptr<ClusterStore>& store,
+                 NodeState& state);
   ~ControlServers() override;
 
   // Goes through any member, so it works while our own is away. An error tells what we wait for.

@@ -6,6 +6,7 @@
 #include "node/etcd_command.h"
 #include "node/membership.h"
 #include "node/node_dir.h"
+#include "node/store_watch.h"
 
 namespace patchcensus {
 
@@ -28,7 +29,7 @@ Result<Config> first_config(const fs::path& dir, const LocalChoices& choices) {
 // Members can change their addresses only through a quorum, which needs the old ones to form. So
 // the ledger begins again from the disk that has all of it, and the others rejoin.
 Result<> move_ledger(const fs::path& dir, const Config& common) {
-  TRY_ASSIGN(const auto store, open_store(common.store));
+  TRY_ASSIGN(const auto store, open_cluster_store(common.store, common.cluster_id));
   Witness witness(store, common.cluster_id, common.control.size());
   TRY(witness.refresh());
   std::vector<Config> configs;
@@ -63,6 +64,7 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
     for (uint16_t* port : ports_of(address)) TRY(ports.keep_or_replace(*port));
     peers_moved |= address.ledger_peer_port != peer_port;
   }
+  TRY(resuming ? check_store_of(common) : claim_store_of(common));
   if (resuming && peers_moved) TRY(move_ledger(dir, common));
   common.dir = own_nodes;
   if (common.store.location == dir / "store") common.store.location = own_store;

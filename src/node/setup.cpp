@@ -5,6 +5,7 @@
 
 #include "node/credentials.h"
 #include "node/node_dir.h"
+#include "node/store_watch.h"
 #include "store/files.h"
 
 namespace patchcensus {
@@ -33,7 +34,7 @@ Result<> check(const SetupRequest& request) {
 
 }  // namespace
 
-Result<Config> set_up_cluster(const SetupRequest& request) {
+Result<NewCluster> set_up_cluster(const SetupRequest& request) {
   TRY(check(request));
   TRY_ASSIGN(Config common, new_cluster(request.hosts, request.choices));
   common.listen = request.listen;
@@ -43,8 +44,12 @@ Result<Config> set_up_cluster(const SetupRequest& request) {
     for (uint16_t* port : ports_of(address))
       *port = request.first_port + ports_used[address.host]++;
   }
+  if (!request.cluster_id.empty()) common.cluster_id = request.cluster_id;
+  // This machine need not see the store. The operator is then told to claim it from one that does.
+  const Result<> claimed = request.cluster_id.empty() ? claim_store_of(common) : Result<>();
+  if (!claimed && claimed.error().problem == Problem::conflict) return fail(claimed.error());
   TRY(write_configs(common, request.out));
-  return common;
+  return NewCluster{common, claimed};
 }
 
 Result<Config> new_cluster(const std::vector<std::string>& hosts, const ClusterChoices& choices) {

@@ -26,11 +26,17 @@ struct SetupRequest {
   uint16_t first_port = 7420;  // A control node uses four in a row.
   std::string listen = "127.0.0.1";
   std::string node_dir = "/var/lib/patchcensus";
+  std::string cluster_id;  // To give an existing cluster new credentials.
   ClusterChoices choices;
 };
 
-// Returns what the nodes have in common. Refuses to replace another cluster's files.
-[[nodiscard]] Result<Config> set_up_cluster(const SetupRequest& request);
+struct NewCluster {
+  Config common;  // What the nodes have in common.
+  Result<> store_claimed;
+};
+
+// Refuses to replace another cluster's files, or to share its store.
+[[nodiscard]] Result<NewCluster> set_up_cluster(const SetupRequest& request);
 
 // With new credentials and no ports.
 [[nodiscard]] Result<Config> new_cluster(const std::vector<std::string>& hosts,

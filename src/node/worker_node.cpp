@@ -1,7 +1,6 @@
 #include "node/worker_node.h"
 
 #include <malloc.h>
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include "base/bytes.h"
@@ -11,6 +10,7 @@
 #include "node/last_words.h"
 #include "node/logging.h"
 #include "node/node_dir.h"
+#include "node/store_watch.h"
 
 namespace patchcensus {
 namespace {
@@ -29,13 +29,11 @@ uint32_t pool_of(const Config& config) {
 Result<> run_worker_node(const Config& config) {
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
   start_logging(config.name, LogWriter::caller);
-  TRY_ASSIGN(auto store, wait_for_store(config.store, [](const std::string& reason) {
-               spdlog::warn("{}", reason);
-             }));
+  TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   allow_last_words(400ms);
   const auto cache = std::make_shared<DiskCache>(std::filesystem::path(config.dir) / "cache",
                                                  config.settings.cache_bytes);
-  Workloads workloads(std::move(store), cache, config.store);
+  Workloads workloads(store, cache, config.store);
 
   // Task after task reuses the same memory without a page fault, until the worker has been idle.
   mallopt(M_MMAP_THRESHOLD, 8 << 20);
@@ -51,7 +49,11 @@ Result<> run_worker_node(const Config& config) {
                  .has_cached = [&](const Task& task) { return workloads.has_cached(task); },
                  .is_crashing = is_crashing,
                  .memory_bytes = private_memory_bytes});
+  worker.leave();  // Until it has seen the store's identity.
   engine->start(worker);
+  const std::jthread store_watch = watch_store(*store, config, [&](bool is_ours) {
+    loop.after({}, [&worker, is_ours] { is_ours ? worker.come_back() : worker.leave(); });
+  });
   loop.on_stop_signal([&] {
     worker.leave();
     loop.stop();

@@ -125,6 +125,17 @@ uint64_t Manifest::size_bytes() const {
   return sum;
 }
 
+std::vector<std::string> objects_of(const Manifest& manifest) {
+  std::vector<std::string> names;
+  for (size_t index = 0; index < manifest.packs.size(); ++index) {
+    const PackEntry& pack = manifest.packs[index];
+    if (!pack.uniform) names.push_back(pack_name(index, pack.checksum));
+    if (pack.graph) names.push_back(graph_name(index, pack.graph->checksum));
+    if (pack.chips) names.push_back(chips_name(index, pack.chips->checksum));
+  }
+  return names;
+}
+
 std::string pack_name(size_t index, uint64_t checksum) {
   return fmt::format("{}-{:016x}.cells", index, checksum);
 }

@@ -77,6 +77,9 @@ struct Manifest {
 [[nodiscard]] std::string graph_name(size_t index, uint64_t checksum);
 [[nodiscard]] std::string chips_name(size_t index, uint64_t checksum);
 
+// The objects that a census of this map may read, apart from the manifest.
+[[nodiscard]] std::vector<std::string> objects_of(const Manifest& manifest);
+
 void write(Writer& out, const PackList& list);
 [[nodiscard]] PackList read_pack_list(Reader& in);
 

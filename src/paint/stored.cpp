@@ -106,6 +106,10 @@ Result<LabelIndex> StoredLabels::index() const {
   });
 }
 
+std::string StoredLabels::key_of(const PieceName& name) const {
+  return folder_ + name_of(name);
+}
+
 Result<PieceName> StoredLabels::put_piece(const LabelPiece& piece) const {
   Writer out;
   out.number(piece.blocks);
@@ -114,12 +118,12 @@ Result<PieceName> StoredLabels::put_piece(const LabelPiece& piece) const {
   for (const LabelPiece::Tile& tile : piece.tiles) out.fixed(tile);
   const std::string bytes = seal(piece_tag, out.take());
   const PieceName name{seal_of(bytes), piece.blocks, piece.data.size()};
-  TRY(store_.put(folder_ + name_of(name), bytes));
+  TRY(store_.put(key_of(name), bytes));
   return name;
 }
 
 Result<LabelPiece> StoredLabels::piece(const PieceName& name, const LabelLayout& layout) const {
-  return load(store_, folder_ + name_of(name), piece_tag, [&](Reader& in, uint64_t checksum) {
+  return load(store_, key_of(name), piece_tag, [&](Reader& in, uint64_t checksum) {
     LabelPiece piece{.blocks = in.number(), .data = std::string(in.text())};
     in.require(checksum == name.checksum && piece.blocks == name.blocks &&
                piece.data.size() == name.data_bytes);

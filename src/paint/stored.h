@@ -44,6 +44,7 @@ class StoredLabels {
 
   [[nodiscard]] Result<PieceName> put_piece(const LabelPiece& piece) const;
   [[nodiscard]] Result<LabelPiece> piece(const PieceName& name, const LabelLayout& layout) const;
+  [[nodiscard]] std::string key_of(const PieceName& name) const;
 
   [[nodiscard]] Result<> put_summaries(const Rect& region, const std::vector<Summary>& parts) const;
   [[nodiscard]] Result<std::vector<Summary>> summaries(const Rect& region,

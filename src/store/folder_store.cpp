@@ -35,8 +35,8 @@ bool is_not_found(const Result<T>& result) {
 
 class FolderStore final : public Store {
  public:
-  FolderStore(fs::path root, FolderIdentity identity)
-      : root_(std::move(root)), identity_(std::move(identity)) {}
+  explicit FolderStore(const fs::path& root)
+      : root_(fs::absolute(root)), identity_(identity_of(root)) {}
 
   Result<> put(const std::string& key, std::string_view bytes) override {
     TRY(check_key(key));
@@ -107,8 +107,8 @@ class FolderStore final : public Store {
     const auto identity = identity_of(root_);
     std::error_code cause;
     if (identity && (identity == identity_ || (!fs::is_empty(root_, cause) && !cause))) return {};
-    return fail(Problem::unavailable, "The store's folder {} is gone; mount or restore it.",
-                root_.string());
+    return fail(Problem::unavailable,
+                "The store's folder {} is gone or empty; mount or restore it.", root_.string());
   }
 
   Result<> try_put(const fs::path& key, std::string_view bytes) {
@@ -158,18 +158,21 @@ class FolderStore final : public Store {
   }
 
   const fs::path root_;
-  const FolderIdentity identity_;
+  const std::optional<FolderIdentity> identity_;
 };
 
 }  // namespace
 
 Result<std::shared_ptr<Store>> open_folder_store(const fs::path& root) {
-  const auto identity = identity_of(root);
-  if (!identity) {
+  if (!identity_of(root)) {
     return fail(Problem::unavailable, "The store's folder {} does not exist; make or mount it.",
                 root.string());
   }
-  return std::make_shared<FolderStore>(fs::absolute(root), *identity);
+  return folder_store_at(root);
+}
+
+std::shared_ptr<Store> folder_store_at(const fs::path& root) {
+  return std::make_shared<FolderStore>(root);
 }
 
 }  // namespace patchcensus

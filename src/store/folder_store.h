@@ -14,4 +14,7 @@ namespace patchcensus {
 
 [[nodiscard]] Result<std::shared_ptr<Store>> open_folder_store(const std::filesystem::path& root);
 
+// The same for a root that may appear later.
+[[nodiscard]] std::shared_ptr<Store> folder_store_at(const std::filesystem::path& root);
+
 }  // namespace patchcensus

@@ -1,5 +1,7 @@
 #include "store/promised.h"
 
+#include <algorithm>
+
 namespace patchcensus {
 
 tl::unexpected<Error> damaged_object(std::string_view key, std::string_view flaw,
@@ -11,6 +13,18 @@ Result<std::string> get_promised(Store& store, const std::string& key, std::stri
   auto bytes = store.get(key);
   if (bytes || bytes.error().problem != Problem::not_found) return bytes;
   return damaged_object(key, "is missing", remedy);
+}
+
+Result<> check_present(Store& store, const std::string& folder,
+                       const std::vector<std::string>& keys) {
+  if (keys.empty()) return {};
+  TRY_ASSIGN(const auto objects, store.list(folder));
+  for (const std::string& key : keys) {
+    if (std::ranges::binary_search(objects, key, {}, &ObjectInfo::key)) continue;
+    return damaged_object(key, "was written, but is not there",
+                          "check that every node has the store itself and not a copy of it");
+  }
+  return {};
 }
 
 }  // namespace patchcensus

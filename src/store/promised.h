@@ -20,6 +20,11 @@ inline constexpr std::string_view submit_again = "submit the job again";
 [[nodiscard]] Result<std::string> get_promised(Store& store, const std::string& key,
                                                std::string_view remedy);
 
+// Sees, by one listing, that the objects which other nodes have written are all there.
+// Requires: each key lies below `folder`.
+[[nodiscard]] Result<> check_present(Store& store, const std::string& folder,
+                                     const std::vector<std::string>& keys);
+
 // What `decode` makes of the bytes. Its error's message is such a phrase.
 template <class Decode>
 [[nodiscard]] auto read_promised(Store& store, const std::string& key, std::string_view remedy,

@@ -71,8 +71,4 @@ struct StoreSettings {
 
 [[nodiscard]] Result<std::shared_ptr<Store>> open_store(const StoreSettings& settings);
 
-// Tries for as long as it is unavailable, and tells each new reason.
-[[nodiscard]] Result<std::shared_ptr<Store>> wait_for_store(
-    const StoreSettings& settings, const std::function<void(const std::string&)>& tell);
-
 }  // namespace patchcensus

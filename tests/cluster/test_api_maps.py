@@ -61,7 +61,8 @@ class RangeHandler(http.server.BaseHTTPRequestHandler):
 def cluster(new_module_cluster, site):
     prefixes = json.dumps([site[1] + "/public/"])
     return new_module_cluster(
-        "--set", f"import_url_prefixes={prefixes}", "--set", "collect_every_seconds=1"
+        "--set", f"import_url_prefixes={prefixes}", "--set", "collect_every_seconds=1",
+        "--set", "trash_expiry_seconds=0",
     )
 
 
@@ -207,7 +208,7 @@ def test_tokens_are_for_admins_are_stored_hashed_and_stop_working_at_once(cluste
 
 
 def test_an_expired_result_is_gone_and_says_so(new_cluster):
-    cluster = new_cluster("--set", "result_expiry_seconds=1", "--tls")
+    cluster = new_cluster("--set", "result_expiry_seconds=1", "--set", "trash_expiry_seconds=0", "--tls")
     cluster.wait(cluster.submit_synth("land"))
     job = cluster.run("submit", "land", "--keep-patches").stdout.strip()
     eventually(lambda: cluster.wait(job).get("expired"))

@@ -21,7 +21,8 @@ from sample_regions import awkward_polygons, box, polygon, save_regions
 def cluster(new_module_cluster):
     """Its small map is cut into a deep tree of tasks."""
     settings = ("--set", "grain_side=128", "--set", "fan_in=3", "--set", "pools=2")
-    cluster = new_module_cluster(*settings, "--set", "result_expiry_seconds=20", workers=4)
+    cluster = new_module_cluster(*settings, "--set", "result_expiry_seconds=20",
+                                 "--set", "trash_expiry_seconds=0", workers=4)
     cluster.map = cluster.dir.parent / "land.tif"
     cluster.run("synth", cluster.map, "--size", "900x700", "--preset", "typical")
     cluster.run("import", cluster.map, "--name", "land")

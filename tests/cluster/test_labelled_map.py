@@ -110,7 +110,7 @@ def test_a_damaged_piece_is_named_and_no_file_appears(cluster, source, tmp_path)
 
 
 def test_it_expires_with_its_result_and_leaves_nothing(new_cluster):
-    cluster = new_cluster(*DEEP, "--set", "result_expiry_seconds=1", "--set", "collect_every_seconds=1")
+    cluster = new_cluster(*DEEP, "--set", "result_expiry_seconds=1", "--set", "trash_expiry_seconds=0")
     cluster.wait(cluster.submit_synth("land", (400, 400)))
     job = labelled_job(cluster)
     eventually(lambda: not stored_files(cluster, f"results/{job}"))

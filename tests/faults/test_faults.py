@@ -36,6 +36,8 @@ STORIES = {
     "flips": ("plain", ["ledger-bit-flips-while-down", "ledger-bit-flips-while-running",
                         "control-files-bit-flips-while-down",
                         "control-files-bit-flips-while-running"]),
+    "mounts": ("plain", ["empty-mount-point", "second-cluster-on-the-store", "covered-store",
+                         "another-clusters-store"]),
     "chips": ("packs", ["stored-chips-bit-flips", "stored-chips-truncation"]),
 }
 

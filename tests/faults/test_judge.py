@@ -184,6 +184,11 @@ def stall(forgery):
     forgery.all.append({"event": "stall", "time": 0, "what": "A node never came back."})
 
 
+@caught_by("stores_are_never_shared")
+def write_to_the_wrong_store(forgery):
+    next(event for event in forgery.all if event["event"] == "fault")["trespass"] = ["maps"]
+
+
 @caught_by("no_process_dies_unasked")
 def crash(forgery):
     forgery.all.append({"event": "exit", "time": 0, "node": "worker-1", "status": -6})

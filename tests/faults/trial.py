@@ -37,7 +37,7 @@ class Shape:
         """Deep trees from small maps, a ceiling that the flood reaches, and an eager collector."""
         return {"grain_side": self.grain_side, "fan_in": self.fan_in,
                 "pools": max(1, self.workers // 4), "max_pending_jobs_per_user": 8,
-                "collect_every_seconds": 1}
+                "collect_every_seconds": 1, "trash_expiry_seconds": 0}
 
     def kinds(self):
         """The faults that make sense on this shape. Those on imports have trials to themselves."""

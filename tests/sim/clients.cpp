@@ -2,6 +2,7 @@
 
 #include "control/maps.h"
 #include "control/store_layout.h"
+#include "control/trash.h"
 #include "packed/write_map.h"
 
 namespace patchcensus::sim {
@@ -30,7 +31,9 @@ void Clients::ask(const std::shared_ptr<Errand>& errand) {
     if (!errand->is_over && errand->tries == tries) ask(errand);
   };
   ControlNode& node = *fleet_.controls[dice_.below(fleet_.controls.size())];
-  if (!node.process.is_alive()) return world_.after(dice_.up_to(100ms), again);
+  // Keeping a damaged member's answers from clients is the business of src/ledger.
+  const bool is_damaged = node.ledger.damage.kind != LedgerDamage::Kind::none;
+  if (!node.process.is_alive() || is_damaged) return world_.after(dice_.up_to(100ms), again);
   world_.after(dice_.any_scale(2s) + errand->tries * 20ms, again);
 
   ++node.unanswered_calls;
@@ -64,6 +67,7 @@ void Clients::plan_errands() {
 void Clients::run_errand() {
   if (dice_.chance(0.15)) return import_map();
   if (dice_.chance(0.05)) return delete_the_map();
+  if (dice_.chance(0.05)) return delete_and_restore_the_map();
   if (dice_.chance(0.05)) return list_jobs();
   Request& request = judge_.enter(draw_census(++requests_, fleet_.scenario.map, dice_));
   if (fleet_.scenario.has_poison && dice_.chance(0.4)) {
@@ -165,6 +169,21 @@ void Clients::delete_the_map() {
   pursue([](const Try& call) {
     delete_map(call.control.context, call.caller, map_name,
                [=](const Result<>& /*gone*/) { call.close(true); });
+  });
+}
+
+// The restore races with the end of the map's time in the trash.
+void Clients::delete_and_restore_the_map() {
+  delete_the_map();
+  ++open_errands_;
+  world_.after(dice_.up_to(fleet_.scenario.control.trash_expiry + 1s), [this] {
+    --open_errands_;
+    pursue([](const Try& call) {
+      const Table<TrashRecord>& trash = call.control.context.live().trash;
+      if (trash.empty()) return call.close(true);
+      restore_from_trash(call.control.context, call.caller, trash.begin()->first, "",
+                         [=](const Result<>& /*restored*/) { call.close(true); });
+    });
   });
 }
 

@@ -37,6 +37,7 @@ class Clients {
   void cancel(const std::string& job_id);
   void list_jobs();
   void delete_the_map();
+  void delete_and_restore_the_map();
   bool hear(const Result<JobStatus>& status, uint64_t asked);
 
   void pursue(Question question, bool identify_quickly = false);

@@ -1,5 +1,7 @@
 #include "sim/fleet.h"
 
+#include "base/check.h"
+
 namespace patchcensus::sim {
 namespace {
 
@@ -9,14 +11,25 @@ constexpr Duration longest_restart = 2s;
 ControlSettings settings_of(const Scenario& scenario, uint32_t number) {
   ControlSettings settings = scenario.control;
   settings.node_name = fmt::format("control-{}", number);
+  settings.control_nodes = scenario.control_nodes;
   return settings;
 }
 
-Surroundings surroundings_of(World& world, const Process& process) {
+Surroundings surroundings_of(World& world, const Process& process, const ClusterStore& store) {
   return {.wall_clock_ms =
               [&] { return process.wall_clock_offset_ms + world.now().time_since_epoch() / 1ms; },
           .random = [&] { return world.dice.next(); },
-          .memory_bytes = [&] { return process.memory_bytes(); }};
+          .memory_bytes = [&] { return process.memory_bytes(); },
+          .store_refusal = [&] { return store.refusal(); }};
+}
+
+// As src/node does on a thread of its own.
+void watch_store(Node& node, std::function<void(bool is_ours)> then, Duration delay = {}) {
+  node.process.after(delay, [&node, then = std::move(then)]() mutable {
+    (void)node.store->check();
+    then(node.store->refusal().empty());
+    watch_store(node, std::move(then), 500ms);
+  });
 }
 
 }  // namespace
@@ -25,7 +38,10 @@ Node::Node(Fleet& fleet, const std::string& name, int threads, std::string share
     : process(fleet.world, fmt::format("{}#{}", name, ++fleet.births), threads,
               fleet.scenario.work_time),
       engine(fleet.world, fleet.lanes, process, std::move(shared_address)),
-      store(std::make_shared<StoreLink>(fleet.world, fleet.objects, process)),
+      mount(fleet.mounts[name]),
+      link(std::make_shared<StoreLink>(fleet.world, fleet.objects, mount, process)),
+      store(std::make_shared<ClusterStore>(link, fleet.scenario.store_kind, "the store", cluster_id,
+                                           [this] { return process.now(); })),
       workloads(store, nullptr),
       station{process, engine, workloads, process.name()} {}
 
@@ -37,8 +53,12 @@ WorkerNode::WorkerNode(Fleet& fleet, uint32_t number)
                        .has_cached = [&fleet](const Task&) { return fleet.world.dice.chance(0.6); },
                        .is_crashing = [this] { return process.is_crashing(); },
                        .memory_bytes = [this] { return process.memory_bytes(); }}) {
-  store->before_put = [this, &fleet](const auto& key) { fleet.before_worker_puts(process, key); };
+  link->before_put = [this, &fleet](const auto& key) { fleet.before_worker_puts(process, key); };
+  worker.leave();
   engine.start(worker);
+  watch_store(*this, [this, was_ours = false](bool is_ours) mutable {
+    if (std::exchange(was_ours, is_ours) != is_ours) is_ours ? worker.come_back() : worker.leave();
+  });
 }
 
 ControlNode::ControlNode(Fleet& fleet, uint32_t number)
@@ -49,8 +69,9 @@ ControlNode::ControlNode(Fleet& fleet, uint32_t number)
                        .plan = fleet.scenario.plan,
                        .lane_of_node = {{"control-0", 0}, {"control-1", 1}, {"control-2", 2}}}),
       control(process, ledger, *store, driver, settings_of(fleet.scenario, number),
-              surroundings_of(fleet.world, process)) {
-  store->before_put = [this, &fleet](const auto& key) { fleet.before_driver_puts(process, key); };
+              surroundings_of(fleet.world, process, *store)) {
+  link->before_put = [this, &fleet](const auto& key) { fleet.before_driver_puts(process, key); };
+  watch_store(*this, [](bool /*is_ours*/) {});
   engine.start(driver);
 }
 
@@ -60,6 +81,7 @@ Fleet::Fleet(World& in_world, const Scenario& of_scenario)
       lanes{.servers = std::vector<Server*>(scenario.control_nodes)},
       controls(scenario.control_nodes),
       workers(scenario.workers) {
+  CHECK(claim_store(objects, "the store", cluster_id), "a new store was refused");
   for (Lane lane = 0; lane < scenario.control_nodes; ++lane) start_lane(lane);
   for (uint32_t number = 0; number < scenario.control_nodes; ++number) start_control(number);
   for (uint32_t number = 0; number < scenario.workers; ++number) start_worker(number);
@@ -68,6 +90,17 @@ Fleet::Fleet(World& in_world, const Scenario& of_scenario)
 void Fleet::cut_all(Lane lane, Duration notice) {
   for (Connection& connection : lanes.servers[lane]->connections) {
     if (connection.open) connection.endpoint.cut(lane, notice, {});
+  }
+}
+
+void Fleet::replace_control_nodes() {
+  const auto works = [](const ControlNode* node) {
+    return !node->stays_dead && node->process.cut_from_store_until != Instant::max();
+  };
+  if (std::ranges::count_if(controls, works) >= 2) return;
+  for (uint32_t number = 0; number < controls.size(); ++number) {
+    controls[number]->process.cut_from_store_until = {};
+    if (controls[number]->stays_dead) start_control(number);
   }
 }
 
@@ -83,6 +116,7 @@ void Fleet::start_lane(Lane lane) {
 
 void Fleet::start_control(uint32_t number) {
   controls[number] = &all_controls_.emplace_back(*this, number);
+  controls[number]->ledger.damage = std::exchange(damage_at_next_start[number], {});
   supervise(*controls[number], [this, number] { start_control(number); });
 }
 
@@ -95,7 +129,8 @@ void Fleet::start_worker(uint32_t number) {
 void Fleet::supervise(Node& node, const std::function<void()>& restart) {
   node.process.on_death = [this, &node, restart] {
     world.after(world.dice.any_scale(2s), [&node] { node.engine.hang_up(); });
-    if (!node.gone_for_good) world.after(world.dice.any_scale(longest_restart), restart);
+    node.stays_dead = node.gone_for_good;
+    if (!node.stays_dead) world.after(world.dice.any_scale(longest_restart), restart);
   };
 }
 

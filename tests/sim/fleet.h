@@ -13,16 +13,21 @@ namespace patchcensus::sim {
 
 class Fleet;
 
+inline const std::string cluster_id = "ours";
+
 // One life of a node.
 struct Node {
   Node(Fleet& fleet, const std::string& name, int threads, std::string shared_address);
 
   Process process;
   Endpoint engine;
-  std::shared_ptr<StoreLink> store;
+  Mount& mount;
+  std::shared_ptr<StoreLink> link;
+  std::shared_ptr<ClusterStore> store;
   Workloads workloads;
   Station station;
   bool gone_for_good = false;
+  bool stays_dead = false;  // It was so when it died.
 };
 
 struct WorkerNode : Node {
@@ -47,10 +52,15 @@ class Fleet {
   // Every process's connection to that lane.
   void cut_all(Lane lane, Duration notice);
 
+  // Until two work, as collecting garbage takes two. A real ledger has no quorum with fewer.
+  void replace_control_nodes();
+
   World& world;
   const Scenario& scenario;
   Ledger ledger;
   MemoryStore objects;
+  std::map<std::string, Mount> mounts;  // By the node's name, since they outlast its restarts.
+  std::map<uint32_t, LedgerDamage> damage_at_next_start;  // By the control node's number.
   Lanes lanes;
   uint64_t births = 0;
 

@@ -52,6 +52,7 @@ void Judge::on_commit(const Transaction& transaction) {
   for (const Put& put : transaction.puts) {
     if (put.key.starts_with(keys::pending)) on_pending(job_in(put));
     if (put.key.starts_with(keys::ended)) on_ended(job_in(put));
+    if (put.key.starts_with(keys::maps)) on_named(put);
   }
   for (const Put& put : transaction.puts) {
     if (!put.key.starts_with(keys::beats)) live_.put({put.key, put.value});
@@ -62,6 +63,15 @@ void Judge::on_commit(const Transaction& transaction) {
     world_.require(jobs_.at(key.substr(keys::pending.size())).end > 0, "no job is lost",
                    "{} was removed without an end", key);
   }
+}
+
+void Judge::on_named(const Put& put) {
+  const MapRecord map = decode_record<MapRecord>({put.key, put.value}).value().record;
+  if (live_.trash.contains(map.version)) world_.note("maps restored", map.folder);
+  const auto removed = removed_keys_.lower_bound(map.folder);
+  world_.require(removed == removed_keys_.end() || !removed->starts_with(map.folder),
+                 "nothing live is collected", "{} got a name after its collection began",
+                 map.folder);
 }
 
 Request* Judge::request_of(const JobRecord& job) {
@@ -131,7 +141,8 @@ bool Judge::is_true_reason(const Known& job) const {
     return error.message.find(words) != std::string::npos;
   };
   if (job.record.cancelled) return job.cancel_sent;
-  if (error.problem == Problem::damaged) return std::ranges::any_of(damaged_keys_, mentions);
+  if (error.problem == Problem::damaged)
+    return store_was_copied_ || std::ranges::any_of(damaged_keys_, mentions);
   if (error.problem == Problem::conflict) {
     return job.request->source && job.request->body["overwrite"] == false &&
            live_.maps.contains(map_name);
@@ -165,15 +176,23 @@ bool Judge::is_in_use(const std::string& key) const {
   const auto holds = [&](const std::string& folder) {
     return !folder.empty() && key.starts_with(folder);
   };
+  const auto is_restorable = [&](uint64_t due_clock_ms) {
+    return live_.clock.record.clock_ms < due_clock_ms;
+  };
+  const auto is_in_trash = [&](const auto& item) {
+    return holds(item.second.record.folder) && is_restorable(item.second.record.due_clock_ms);
+  };
   const auto needs = [&](const auto& entry) {
     const JobRecord& job = entry.second.record;
     if (job.state == JobState::pending) {
       return holds(job.input_folder) || key == job.regions_key || holds(results_area + job.id) ||
              holds(maps_area + job.id);
     }
-    return job.state == JobState::done && !job.expired && holds(result_folder(job.id, job.attempt));
+    return job.state == JobState::done && (!job.expired || is_restorable(job.due_clock_ms)) &&
+           holds(result_folder(job.id, job.attempt));
   };
-  return std::ranges::any_of(jobs_, needs) ||
+  return holds("identity/") || std::ranges::any_of(jobs_, needs) ||
+         std::ranges::any_of(live_.trash, is_in_trash) ||
          std::ranges::any_of(live_.maps,
                              [&](auto& map) { return holds(map.second.record.folder); }) ||
          std::ranges::any_of(live_.uploads,
@@ -182,6 +201,7 @@ bool Judge::is_in_use(const std::string& key) const {
 
 void Judge::on_remove(const std::string& key) {
   ++world_.counts["objects collected"];
+  removed_keys_.insert(key);
   world_.require(!is_in_use(key), "nothing live is collected", "{} was removed", key);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "base/check.h"
 
 namespace patchcensus::sim {
@@ -45,6 +46,21 @@ void Ledger::read(const Read& read, Answer& answer) const {
   }
 }
 
+void LedgerDamage::apply_to(Answer& answer) const {
+  if (kind == Kind::none) return;
+  const auto is_affected = [this](const Entry& entry) {
+    return !entry.key.starts_with(spared) && checksum(entry.key + std::to_string(salt)) % 2 == 0;
+  };
+  for (size_t read = 0; read < answer.found.size(); ++read) {
+    if (kind == Kind::missing)
+      answer.counts[read] -= std::erase_if(answer.found[read], is_affected);
+    for (Entry& entry : answer.found[read]) {
+      std::string& bytes = kind == Kind::flipped_key ? entry.key : entry.value;
+      if (is_affected(entry) && !bytes.empty()) bytes[salt % bytes.size()] ^= 1;
+    }
+  }
+}
+
 Result<Answer> LedgerLink::transact(const Transaction& transaction) {
   Dice& dice = world_.dice;
   const Weather& weather = world_.weather;
@@ -64,6 +80,7 @@ Result<Answer> LedgerLink::transact(const Transaction& transaction) {
   }
   auto answer = ledger_.transact(transaction);
   if (!transaction.puts.empty()) process_.risk_death();
+  if (answer) damage.apply_to(*answer);
   return answer;
 }
 

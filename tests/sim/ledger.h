@@ -20,6 +20,17 @@ class Ledger final : public KeyValue {
   Revision revision_ = 1;
 };
 
+// A damaged disk under one node's member of the ledger. About half of the keys are affected.
+struct LedgerDamage {
+  enum class Kind { none, missing, flipped_key, flipped_value };
+
+  Kind kind = Kind::none;
+  uint64_t salt = 0;         // Chooses the keys.
+  std::string spared = "-";  // Keys with this prefix are never affected.
+
+  void apply_to(Answer& answer) const;
+};
+
 // After an error, the transaction has committed, will commit later, or never will.
 class LedgerLink final : public KeyValue {
  public:
@@ -27,6 +38,8 @@ class LedgerLink final : public KeyValue {
       : world_(world), ledger_(ledger), process_(process) {}
 
   Result<Answer> transact(const Transaction& transaction) override;
+
+  LedgerDamage damage;
 
  private:
   World& world_;

@@ -90,6 +90,7 @@ class Run {
     await_jobs();
     world_.require(await([&] { return world_.now() - fleet_.lanes.last_work > 250ms; }), "no storm",
                    "workers are busy, with no job left");
+    fleet_.replace_control_nodes();
     const bool is_tidy = await([&] { return !judge_.any_garbage(); });
     world_.require(is_tidy, "garbage is collected", "{} is still there",
                    judge_.any_garbage().value_or(""));

@@ -26,6 +26,7 @@ ControlSettings draw_control(Dice& dice) {
   if (dice.chance(0.2)) control.result_expiry = 1s;
   if (dice.chance(0.2)) control.take_over_after = 100ms;  // Often wrongly, which must do no harm.
   control.collect_every = dice.one_of({250ms, 500ms});
+  control.trash_expiry = dice.one_of({0ms, 0ms, 2000ms});
   return control;
 }
 
@@ -57,6 +58,7 @@ Scenario draw_scenario(uint64_t seed, Dice& dice) {
                     .weather = draw_weather(dice),
                     .faults = dice.below(9)};
   draw_map(scenario, dice);
+  if (dice.chance(0.25)) scenario.store_kind = ClusterStore::Kind::folder;
   if (seed % 2'000 == 0) {
     scenario.control_nodes = 3;
     scenario.workers = 1'000;

@@ -4,6 +4,7 @@
 #include "cluster/plan.h"
 #include "control/settings.h"
 #include "sim/world.h"
+#include "store/cluster_store.h"
 
 namespace patchcensus::sim {
 
@@ -12,6 +13,7 @@ struct Scenario {
   uint32_t workers = 1;
   PlanSettings plan;
   ControlSettings control;
+  ClusterStore::Kind store_kind = ClusterStore::Kind::bucket;
   Duration work_time{};  // The longest that a task computes.
 
   Shape map;

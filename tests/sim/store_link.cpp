@@ -19,27 +19,27 @@ Result<> StoreLink::reach(const std::function<void()>& write) {
 
 Result<> StoreLink::put(const std::string& key, std::string_view bytes) {
   if (before_put && process_.can_act()) before_put(key);
-  return reach([this, key, bytes = std::string(bytes)] { (void)objects_.put(key, bytes); });
+  return reach([to = target(), key, bytes = std::string(bytes)] { (void)to->put(key, bytes); });
 }
 
 Result<> StoreLink::remove(const std::string& key) {
   process_.is_only_waiting();
-  return reach([this, key] { (void)objects_.remove(key); });
+  return reach([from = target(), key] { (void)from->remove(key); });
 }
 
 Result<std::string> StoreLink::get(const std::string& key) {
   TRY(reach());
-  return objects_.get(key);
+  return target()->get(key);
 }
 
 Result<std::vector<ObjectInfo>> StoreLink::list(const std::string& folder) {
   TRY(reach());
-  return objects_.list(folder);
+  return target()->list(folder);
 }
 
 Result<std::vector<std::string>> StoreLink::list_folders(const std::string& folder) {
   TRY(reach());
-  return objects_.list_folders(folder);
+  return target()->list_folders(folder);
 }
 
 }  // namespace patchcensus::sim

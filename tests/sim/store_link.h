@@ -6,11 +6,14 @@
 
 namespace patchcensus::sim {
 
+// What a node finds where the store should be, if that is not the store.
+using Mount = std::shared_ptr<MemoryStore>;
+
 // After an error, a write has happened, will happen later, or never will.
 class StoreLink final : public Store {
  public:
-  StoreLink(World& world, MemoryStore& objects, Process& process)
-      : world_(world), objects_(objects), process_(process) {}
+  StoreLink(World& world, MemoryStore& objects, const Mount& mount, Process& process)
+      : world_(world), objects_(objects), mount_(mount), process_(process) {}
 
   Result<> put(const std::string& key, std::string_view bytes) override;
   Result<std::string> get(const std::string& key) override;
@@ -22,10 +25,14 @@ class StoreLink final : public Store {
   std::function<void(const std::string& key)> before_put;
 
  private:
+  [[nodiscard]] std::shared_ptr<Store> target() const {
+    return mount_ ? mount_ : borrowed(objects_);
+  }
   [[nodiscard]] Result<> reach(const std::function<void()>& write = {});
 
   World& world_;
   MemoryStore& objects_;
+  const Mount& mount_;
   Process& process_;
 };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "ledger/keys.h"
+
 namespace patchcensus::sim {
 namespace {
 
@@ -107,7 +109,56 @@ class Faults {
     bytes[dice_.below(bytes.size())] ^= 1;
   }
 
+  void leave_a_mount_point_empty() { mount_wrong_store({}); }
+  void share_another_clusters_store() {
+    mount_wrong_store({{"identity/theirs", ""}, {"uploads/theirs/geojson", "{}"}});
+  }
+
+  // It has the identity, so workers use it, and what they write there must never be confirmed.
+  void give_workers_a_copy_of_the_store() {
+    judge_.on_store_copied();
+    const auto copy = std::make_shared<MemoryStore>();
+    copy->contents = fleet_.objects.contents;
+    for (WorkerNode* node : some_workers()) mount(*node, copy);
+  }
+
+  // Always the same node: the promise is about one node's word. A lone node cannot be checked, so
+  // it is not made to overlook the jobs that still read a deleted map.
+  void damage_a_control_nodes_ledger() {
+    using Damage = LedgerDamage::Kind;
+    const auto number = static_cast<uint32_t>(fleet_.controls.size() - 1);
+    fleet_.damage_at_next_start[number] = {
+        dice_.one_of({Damage::missing, Damage::flipped_key, Damage::flipped_value}), dice_.next(),
+        number == 0 ? keys::pending : "-"};
+    fleet_.controls[number]->process.kill();
+    world_.after(span_ + 2s, [&fleet = fleet_, number] {
+      fleet.damage_at_next_start.erase(number);
+      ControlNode& node = *fleet.controls[number];
+      if (node.ledger.damage.kind != Damage::none) node.process.kill();
+    });
+  }
+
  private:
+  void mount_wrong_store(const std::map<std::string, std::string>& contents) {
+    const auto wrong = std::make_shared<MemoryStore>();
+    wrong->contents = contents;
+    if (dice_.chance(0.5)) mount(control_, wrong);
+    for (WorkerNode* node : some_workers()) mount(*node, wrong);
+    world_.after(span_, [&world = world_, wrong, contents] {
+      world.require(wrong->contents == contents, "a wrong store is left alone",
+                    "a node changed a store that is not the cluster's");
+    });
+  }
+
+  // A folder can change under a running node. A bucket changes only with its configuration.
+  void mount(Node& node, const Mount& other) {
+    node.mount = other;
+    if (fleet_.scenario.store_kind == ClusterStore::Kind::bucket || dice_.chance(0.3)) {
+      node.process.kill();
+    }
+    world_.after(span_, [&mount = node.mount] { mount.reset(); });
+  }
+
   std::vector<WorkerNode*> some_workers() {
     const double share = dice_.one_of({0.0, 0.1, 0.7, 1.0});
     const WorkerNode* surely = fleet_.workers[dice_.below(fleet_.workers.size())];
@@ -166,7 +217,11 @@ constexpr std::array kinds{KIND(kill_workers),
                            KIND(kill_everything),
                            KIND(stop_the_ledger),
                            KIND(stop_the_store),
-                           KIND(damage_a_map)};
+                           KIND(damage_a_map),
+                           KIND(leave_a_mount_point_empty),
+                           KIND(share_another_clusters_store),
+                           KIND(give_workers_a_copy_of_the_store),
+                           KIND(damage_a_control_nodes_ledger)};
 
 // A fault that meets no job shows little, so it waits for one while the storm lasts.
 void strike(Fleet& fleet, Judge& judge, const Kind& kind) {

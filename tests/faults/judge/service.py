@@ -45,6 +45,12 @@ def recovers_unaided(record):
         yield f"At {stall['time']:.3f}: {stall['what']}"
 
 
+def stores_are_never_shared(record):
+    for fault in record.faults:
+        if fault.get("trespass"):
+            yield f"During {fault['kind']}, a cluster used a store that is not its own: {fault['trespass']}"
+
+
 def no_process_dies_unasked(record):
     for death in record.events["exit"]:
         if not death.get("disk_full"):

@@ -12,7 +12,7 @@ CHECKS = (jobs.never_lost, jobs.every_job_ends, jobs.never_moves_back, jobs.canc
           answers.each_cell_counts_once, answers.results_never_change,
           answers.nothing_partial_shows, maps.bound_to_the_current_version, maps.maps_stay,
           service.refusals_are_explicit, service.tokens_hold, service.recovers_unaided,
-          service.no_process_dies_unasked)
+          service.stores_are_never_shared, service.no_process_dies_unasked)
 CHECKS_WITH_REFERENCE = (answers.equals_the_reference, answers.every_patch_is_right,
                          answers.every_label_is_right)
 

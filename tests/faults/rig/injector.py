@@ -5,7 +5,7 @@ from datetime import datetime
 
 from faults.history import now
 from faults.report import CALM
-from faults.rig import disk_faults, import_faults  # noqa: F401 (they fill FAULTS)
+from faults.rig import disk_faults, import_faults, mount_faults  # noqa: F401 (they fill FAULTS)
 from faults.rig.episode import ALONE, FAULTS, PATIENCE_SECONDS, Episode, Fault
 
 TARGET_TILES = 3_000_000

@@ -1,24 +1,11 @@
 #include "control/maps.h"
 #include "control/store_layout.h"
-#include "unit/control/control_fixture.h"
+#include "unit/control/collector_fixture.h"
 
 namespace patchcensus {
 namespace {
 
 using namespace std::chrono_literals;
-
-class CollectorTest : public ControlTest {
- protected:
-  CollectorTest() { settings.collect_every = 250ms; }
-
-  // Rounds follow one another, so after two have each removed a bait, one has run from end to end.
-  void let_a_round_pass() {
-    for (int round = 0; round < 2; ++round) {
-      ASSERT_TRUE(store->put("uploads/bait/object", ""));
-      run_until([&] { return !stored("uploads/bait/"); });
-    }
-  }
-};
 
 TEST_F(CollectorTest, AReplacedMapGoesOnlyAfterTheLastJobOnIt) {
   Node& node = add_node();

@@ -22,7 +22,7 @@ class Setup : public testing::Test {
                        .hosts = {"a.example", "10.0.0.2", "a.example"},
                        .listen = "0.0.0.0",
                        .choices = {.store = {"s3://maps/survey"}, .settings = {"pools=200"}}};
-  Config common = set_up_cluster(request).value();
+  Config common = set_up_cluster(request).value().common;
 };
 
 TEST_F(Setup, AWorkerGetsNoWayIntoTheLedgerOrTheApi) {

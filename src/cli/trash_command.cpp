@@ -1,0 +1,50 @@
+// patchcensus trash, and patchcensus trash restore|purge.
+#include "cli/remote.h"
+#include "net/url.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr double seconds_in_an_hour = 3600;
+
+Result<> show_trash(ApiClient& client, const std::string& format) {
+  TRY_ASSIGN(const Json document, client.ask({.path = "/v1/trash"}));
+  std::vector<TableRow> rows{{"id", "kind", "name", "owner", "bytes", "deleted", "hours_left"}};
+  for (const Json& item : document.at("trash")) {
+    const double hours_left = item.at("seconds_left").get<double>() / seconds_in_an_hour;
+    rows.push_back({item.at("id"), item.at("kind"), item.at("name"), item.at("owner"),
+                    item.at("bytes").dump(), item.at("deleted"),
+                    fmt::format("{:.1f}", hours_left)});
+  }
+  return print_list(document, rows, "llllrlr", format);
+}
+
+}  // namespace
+
+void add_trash_command(CLI::App& app) {
+  CLI::App& trash = *app.add_subcommand("trash", "List what was deleted, or bring it back");
+  const auto format = std::make_shared<std::string>();
+  add_list_format_option(trash, *format);
+  on_run_remote(trash, [&trash, format](ApiClient& client) {
+    return trash.get_subcommands().empty() ? show_trash(client, *format) : Result<>();
+  });
+
+  const auto id = std::make_shared<std::string>();
+  const auto name = std::make_shared<std::string>();
+  CLI::App& restore = *trash.add_subcommand("restore", "Bring back a map, regions or a result");
+  restore.add_option("id", *id, "From the list, or a job whose result has expired")->required();
+  restore.add_option("--name", *name, "For a map or regions, if not the old name");
+  on_run_remote(restore, [id, name](ApiClient& client) -> Result<> {
+    const std::string query = name->empty() ? "" : "?name=" + percent_encode(*name);
+    TRY(client.ask(
+        {.method = "POST", .path = "/v1/trash/" + percent_encode(*id) + "/restore" + query}));
+    return {};
+  });
+
+  CLI::App& purge = *trash.add_subcommand("purge", "Give up an item for good, to free its space");
+  purge.add_option("id", *id, "From the list")->required();
+  on_run_remote(
+      purge, [id](ApiClient& client) { return client.remove("/v1/trash/" + percent_encode(*id)); });
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,28 @@
+// The records that say that something in the store is dead. Each is written in the same transaction
+// that takes away the last reference, and the collector removes nothing without one.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "control/context.h"
+
+namespace patchcensus {
+
+// The reading of the ledger's clock until which something that is deleted now can be restored.
+[[nodiscard]] uint64_t end_of_trash_time(const ControlSettings& settings, uint64_t clock_ms);
+
+// For the transaction that removes or replaces the name.
+[[nodiscard]] Put tombstone_of(const Context& context, const MapRecord& map);
+[[nodiscard]] Put tombstone_of(const Context& context, const RegionSetRecord& set);
+
+// The ids of the uploads that a job has taken over. They are in use until it ends.
+[[nodiscard]] std::vector<std::string> uploads_of(const JobRecord& job);
+
+[[nodiscard]] Put tombstone_of_upload(const LiveRecords& live, const std::string& upload_id);
+
+// Closes an open upload for good, if its record is still at that revision.
+[[nodiscard]] Transaction closing_of_upload(const LiveRecords& live, const std::string& upload_id,
+                                            Revision revision);
+
+}  // namespace patchcensus

@@ -1,0 +1,33 @@
+// Brings back a deleted or replaced map or set of regions, or an expired result.
+//
+// Nothing is moved in the store, where a move may be a copy of terabytes. The objects stay in place
+// until their tombstone is due, so to restore them is one transaction. It is conditional on the
+// ledger's clock, so it cannot commit after a collector has seen that the tombstone is due.
+#pragma once
+
+#include "control/context.h"
+#include "control/tokens.h"
+
+namespace patchcensus {
+
+struct TrashItem {
+  std::string id;
+  TrashRecord record;
+  uint64_t left_ms = 0;  // Of the cluster's running time.
+};
+
+// What the caller can still restore, newest first. Expired results are not listed.
+[[nodiscard]] std::vector<TrashItem> list_trash(const LiveRecords& live, const Caller& caller);
+
+// `id` is an item's, or that of a job whose result has expired. An empty `name` means the old one.
+void restore_from_trash(Context& context, const Caller& caller, const std::string& id,
+                        const std::string& name, const Reply<>& reply);
+
+// Gives up an item before its time, to make room.
+void purge_from_trash(Context& context, const Caller& caller, const std::string& id,
+                      const Reply<>& reply);
+
+// Whether the user may store more. Deleting is never refused, so this is what bounds the trash.
+[[nodiscard]] Result<> check_room_in_trash(const Context& context, const std::string& user);
+
+}  // namespace patchcensus

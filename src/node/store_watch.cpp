@@ -1,0 +1,72 @@
+#include "node/store_watch.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/node_dir.h"
+#include "node/node_state.h"
+#include "store/files.h"
+
+namespace patchcensus {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr auto look_every = 500ms;
+
+// A thousand idle workers should not keep asking a bucket, so only their own calls check it.
+bool is_check_due(const ClusterStore& store, bool is_control_node, uint64_t look) {
+  constexpr uint64_t looks_for_each_check_of_a_bucket = 10;
+  return !store.is_remote() || !store.refusal().empty() ||
+         (is_control_node && look % looks_for_each_check_of_a_bucket == 0);
+}
+
+// A worker listens on no port, so this is how `cluster status` learns its reason.
+void note_refusal(const fs::path& node_dir, const std::string& sentence) {
+  std::error_code ignored;
+  if (sentence.empty() || !write_file(node_dir / "refusal", sentence)) {
+    fs::remove(node_dir / "refusal", ignored);
+  }
+}
+
+}  // namespace
+
+std::string read_refusal(const fs::path& node_dir) {
+  const auto sentence = read_file(node_dir / "refusal");
+  return sentence && !FileLock::take(node_dir / "lock", 0ms) ? *sentence : "";
+}
+
+std::jthread watch_store(ClusterStore& store, const Config& config,
+                         std::function<void(bool is_ours)> on_change) {
+  const bool is_control_node = !config.credentials.key.empty();
+  return std::jthread([=, &store, &config](const std::stop_token& stop) {
+    std::optional<std::string> told;
+    bool has_identity = !is_control_node;
+    for (uint64_t look = 0; !stop.stop_requested(); ++look, rest(stop, look_every)) {
+      const bool is_ours = is_check_due(store, is_control_node, look) && store.check();
+      const std::string refusal = store.refusal();
+      if (refusal != told) {
+        if (!refusal.empty()) spdlog::error("This node takes no work. {}", refusal);
+        if (refusal.empty() && told) spdlog::info("The cluster's store is in its place again.");
+        told = refusal;
+        note_refusal(config.dir, refusal);
+        if (on_change) on_change(refusal.empty());
+      }
+      if (is_ours && !has_identity) has_identity = store.add_identity_if_missing().has_value();
+    }
+  });
+}
+
+Result<> claim_store_of(const Config& config) {
+  TRY_ASSIGN(const auto store, open_store(config.store));
+  return claim_store(*store, config.store.location, config.cluster_id);
+}
+
+Result<> check_store_of(const Config& config) {
+  TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
+  if (store->check() || !store->is_wrong()) return {};
+  return fail(Error{Problem::conflict, store->refusal()});
+}
+
+}  // namespace patchcensus

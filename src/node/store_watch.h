@@ -1,0 +1,27 @@
+// Keeps reading the store's identity on a thread of its own, so that a node learns of a lost mount
+// before a job does, and learns when the store is back.
+#pragma once
+
+#include <functional>
+#include <thread>
+
+#include "node/config.h"
+#include "store/cluster_store.h"
+
+namespace patchcensus {
+
+// After the first check, and whenever the store's refusal() changes, it logs that, notes it in the
+// node's folder and calls `on_change`. Destroying the thread ends the watch.
+[[nodiscard]] std::jthread watch_store(ClusterStore& store, const Config& config,
+                                       std::function<void(bool is_ours)> on_change = {});
+
+// Why the node that runs in this folder takes no work. Empty if it does, or if none runs.
+[[nodiscard]] std::string read_refusal(const std::filesystem::path& node_dir);
+
+// Gives the configured store to the configured cluster.
+[[nodiscard]] Result<> claim_store_of(const Config& config);
+
+// Fails if something other than the cluster's store is in its place, but not if there is no answer.
+[[nodiscard]] Result<> check_store_of(const Config& config);
+
+}  // namespace patchcensus

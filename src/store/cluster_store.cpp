@@ -1,0 +1,157 @@
+#include "store/cluster_store.h"
+
+#include <algorithm>
+
+#include "store/folder_store.h"
+#include "store/s3_store.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr auto bucket_is_trusted_for = std::chrono::seconds(10);
+constexpr std::string_view identity_text =
+    "The name of this object says which patchcensus cluster owns this store. Keep it.\n";
+const std::string identity_folder = "identity/";
+
+Result<std::vector<std::string>> identities_in(Store& store) {
+  TRY_ASSIGN(const auto objects, store.list(identity_folder));
+  std::vector<std::string> ids;
+  for (const ObjectInfo& object : objects) {
+    if (!object.key.ends_with(".tmp")) ids.push_back(object.key.substr(identity_folder.size()));
+  }
+  return ids;
+}
+
+// Problem::not_found if it is nobody's, and Problem::conflict if it is another cluster's.
+Result<> check_owner(Store& store, const std::string& location, const std::string& cluster_id) {
+  const auto identity = store.get(identity_folder + cluster_id);
+  if (identity) return {};
+  if (identity.error().problem != Problem::not_found) return fail(identity.error());
+  TRY_ASSIGN(auto owners, identities_in(store));
+  TRY_ASSIGN(const auto with_ledgers, store.list_folders("ledger/"));
+  owners.insert(owners.end(), with_ledgers.begin(), with_ledgers.end());
+  if (std::ranges::count(owners, cluster_id) > 0) return {};
+  if (owners.empty()) {
+    return fail(Problem::not_found,
+                "The store {} has no cluster's identity; mount the real one, or correct its "
+                "location. Only for a new cluster, run `patchcensus store claim`.",
+                location);
+  }
+  return fail(Problem::conflict,
+              "The store {} belongs to the cluster {}, not to this one ({}); give each cluster a "
+              "folder or prefix of its own.",
+              location, owners.front(), cluster_id);
+}
+
+}  // namespace
+
+// Of two clusters that claim a store at once, at least one sees the other and withdraws.
+Result<> claim_store(Store& store, const std::string& location, const std::string& cluster_id) {
+  auto owned = check_owner(store, location, cluster_id);
+  if (owned || owned.error().problem != Problem::not_found) return owned;
+  TRY(store.put(identity_folder + cluster_id, identity_text));
+  TRY_ASSIGN(const auto claimants, identities_in(store));
+  if (claimants.size() == 1) return {};
+  TRY(store.remove(identity_folder + cluster_id));
+  return fail(
+      Problem::conflict,
+      "Another cluster is claiming the store {} too; give each a folder or prefix of its own.",
+      location);
+}
+
+ClusterStore::ClusterStore(std::shared_ptr<Store> store, Kind kind, std::string location,
+                           std::string cluster_id, std::function<Instant()> now)
+    : store_(std::move(store)),
+      kind_(kind),
+      location_(std::move(location)),
+      cluster_id_(std::move(cluster_id)),
+      now_(std::move(now)) {}
+
+Result<> ClusterStore::check() {
+  const Result<> owned = check_owner(*store_, location_, cluster_id_);
+  const std::lock_guard lock(mutex_);
+  if (owned) {
+    refusal_.clear();
+    is_wrong_ = false;
+    trusted_until_ = now_() + bucket_is_trusted_for;
+    return {};
+  }
+  const auto& [problem, message] = owned.error();
+  is_wrong_ |=
+      kind_ == Kind::folder || problem == Problem::not_found || problem == Problem::conflict;
+  if (is_wrong_ || !refusal_.empty()) refusal_ = message;
+  return fail(Error{is_wrong_ ? Problem::unavailable : problem, message});
+}
+
+Result<> ClusterStore::check_unless_trusted() {
+  if (kind_ == Kind::bucket) {
+    const std::lock_guard lock(mutex_);
+    if (refusal_.empty() && now_() < trusted_until_) return {};
+  }
+  return check();
+}
+
+std::string ClusterStore::refusal() const {
+  const std::lock_guard lock(mutex_);
+  return refusal_;
+}
+
+bool ClusterStore::is_wrong() const {
+  const std::lock_guard lock(mutex_);
+  return is_wrong_;
+}
+
+Result<> ClusterStore::add_identity_if_missing() {
+  const auto identity = get(identity_folder + cluster_id_);
+  if (identity) return {};
+  if (identity.error().problem != Problem::not_found) return fail(identity.error());
+  return put(identity_folder + cluster_id_, identity_text);
+}
+
+// The second check catches a folder that was covered during the call.
+template <class Call>
+auto ClusterStore::between_checks(Call call) -> decltype(call()) {
+  TRY(check_unless_trusted());
+  auto outcome = call();
+  if (kind_ == Kind::folder) TRY(check());
+  return outcome;
+}
+
+Result<> ClusterStore::put(const std::string& key, std::string_view bytes) {
+  return between_checks([&] { return store_->put(key, bytes); });
+}
+
+// What is found needs no check: keys hold random ids, and readers verify checksums.
+Result<std::string> ClusterStore::get(const std::string& key) {
+  auto bytes = store_->get(key);
+  if (bytes || bytes.error().problem != Problem::not_found) return bytes;
+  TRY(check());
+  return between_checks([&] { return store_->get(key); });
+}
+
+Result<> ClusterStore::remove(const std::string& key) {
+  return between_checks([&] { return store_->remove(key); });
+}
+
+Result<std::vector<ObjectInfo>> ClusterStore::list(const std::string& folder) {
+  return between_checks([&] { return store_->list(folder); });
+}
+
+Result<std::vector<std::string>> ClusterStore::list_folders(const std::string& folder) {
+  return between_checks([&] { return store_->list_folders(folder); });
+}
+
+Result<std::shared_ptr<ClusterStore>> open_cluster_store(const StoreSettings& settings,
+                                                         const std::string& cluster_id) {
+  const auto now = [] { return std::chrono::time_point_cast<Duration>(Instant::clock::now()); };
+  if (!is_s3(settings)) {
+    return std::make_shared<ClusterStore>(folder_store_at(settings.location),
+                                          ClusterStore::Kind::folder, settings.location, cluster_id,
+                                          now);
+  }
+  TRY_ASSIGN(auto bucket, open_s3_store(settings));
+  return std::make_shared<ClusterStore>(std::move(bucket), ClusterStore::Kind::bucket,
+                                        settings.location, cluster_id, now);
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,78 @@
+// A store that knows which cluster it belongs to.
+//
+// A mount point with nothing mounted, a mistyped prefix and another cluster's bucket all look like
+// working stores. So a cluster's store holds the object "identity/<cluster id>", written once when
+// the cluster is made, and a node neither writes to a store without it nor believes what such a
+// store says is absent. The id is in the name, so the object's bytes cannot spoil it.
+//
+// Version 0.1 wrote no identity, but its control nodes kept "ledger/<cluster id>/", which counts
+// too.
+#pragma once
+
+#include <mutex>
+
+#include "base/loop.h"
+#include "store/store.h"
+
+namespace patchcensus {
+
+// Gives a store to a cluster. Problem::conflict if it is another's.
+[[nodiscard]] Result<> claim_store(Store& store, const std::string& location,
+                                   const std::string& cluster_id);
+
+// While the store is not the cluster's, every call gives Problem::unavailable and says why.
+class ClusterStore final : public Store {
+ public:
+  // A folder can be unmounted or covered at any moment, so its identity is read around every write.
+  // A bucket changes rarely and charges for each request, so one reading is trusted for a while.
+  enum class Kind { folder, bucket };
+
+  ClusterStore(std::shared_ptr<Store> store, Kind kind, std::string location,
+               std::string cluster_id, std::function<Instant()> now);
+
+  // Reads the identity now.
+  [[nodiscard]] Result<> check();
+
+  // Why the node must take no work, or an empty string. It does not block. A bucket that has shown
+  // its identity and then stops answering is no reason: workers have their caches.
+  [[nodiscard]] std::string refusal() const;
+
+  // Whether the last check found something other than the store, rather than no answer.
+  [[nodiscard]] bool is_wrong() const;
+
+  // For a store of version 0.1.
+  [[nodiscard]] Result<> add_identity_if_missing();
+
+  Result<> put(const std::string& key, std::string_view bytes) override;
+  Result<std::string> get(const std::string& key) override;
+  Result<> remove(const std::string& key) override;
+  Result<std::vector<ObjectInfo>> list(const std::string& folder) override;
+  Result<std::vector<std::string>> list_folders(const std::string& folder) override;
+  [[nodiscard]] std::optional<std::filesystem::path> file_of(
+      const std::string& key) const override {
+    return store_->file_of(key);
+  }
+
+ private:
+  [[nodiscard]] Result<> check_unless_trusted();
+
+  template <class Call>
+  auto between_checks(Call call) -> decltype(call());
+
+  const std::shared_ptr<Store> store_;
+  const Kind kind_;
+  const std::string location_;
+  const std::string cluster_id_;
+  const std::function<Instant()> now_;
+
+  mutable std::mutex mutex_;
+  std::string refusal_ = "The node has not yet read its store's identity.";
+  bool is_wrong_ = false;
+  Instant trusted_until_;
+};
+
+// Fails only on unusable settings. The store need not be there yet.
+[[nodiscard]] Result<std::shared_ptr<ClusterStore>> open_cluster_store(
+    const StoreSettings& settings, const std::string& cluster_id);
+
+}  // namespace patchcensus

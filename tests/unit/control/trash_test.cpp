@@ -1,0 +1,133 @@
+// Nothing is removed without proof that it is dead, and what was deleted can be brought back.
+#include "control/trash.h"
+
+#include "control/kept_folders.h"
+#include "control/maps.h"
+#include "ledger/keys.h"
+#include "unit/control/collector_fixture.h"
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+class TrashTest : public CollectorTest {
+ protected:
+  void delete_land(Node& node) {
+    ASSERT_TRUE(
+        await<void>([&](auto reply) { delete_map(node.control.context, admin, "land", reply); }));
+  }
+  Result<> restore(Node& node, const std::string& id, const std::string& name = "") {
+    return await<void>(
+        [&](auto reply) { restore_from_trash(node.control.context, admin, id, name, reply); });
+  }
+};
+
+TEST_F(TrashTest, AMapWhoseRecordHasVanishedStays) {
+  Node& node = add_node();
+  const JobRecord import = finish(node, submit_import(node));
+  const std::string record = etcd.get("live/maps/land").value().value().value;
+  ASSERT_TRUE(
+      etcd.transact({.puts = {{"live/mapr/land", record}}, .removals = {"live/maps/land"}}));
+  ASSERT_TRUE(store->put(upload_folder("of-another-cluster") + "geojson", ""));
+  let_a_round_pass();
+  EXPECT_TRUE(stored(map_folder(import.id, import.attempt)));
+  EXPECT_TRUE(stored(upload_folder("of-another-cluster")));
+}
+
+TEST_F(TrashTest, ARecordUnderAnotherKeyProvesNothing) {
+  add_node();
+  const JobRecord failed{.id = "a", .state = JobState::failed};
+  ASSERT_TRUE(etcd.transact({.puts = {{keys::ended + "b", encode_record(failed)},
+                                      {keys::closed + "b", tombstone_of_upload({}, "a").value}}}));
+  for (const auto& folder : {map_folder("b", "any"), upload_folder("b")}) {
+    ASSERT_TRUE(store->put(folder + "object", ""));
+  }
+  let_a_round_pass();
+  EXPECT_TRUE(stored(map_folder("b", "any")));
+  EXPECT_TRUE(stored(upload_folder("b")));
+}
+
+TEST_F(TrashTest, OneNodesWordRemovesNothing) {
+  settings.control_nodes = 3;
+  Node& node = add_node();
+  const JobRecord import = finish(node, submit_import(node));
+  delete_land(node);
+  run_until([&] { return !etcd.list(keys::garbage).value().empty(); });
+  const uint64_t& clock_ms = node.control.context.live().clock.record.clock_ms;
+  run_until([&, then_ms = clock_ms] { return clock_ms >= then_ms + 750; });
+  EXPECT_TRUE(stored(map_folder(import.id, import.attempt)));
+
+  add_node();
+  run_until([&] { return !stored(map_folder(import.id, import.attempt)); });
+}
+
+TEST_F(TrashTest, AReplacedMapComesBackUnderAFreeName) {
+  settings.trash_expiry = 1h;
+  Node& node = add_node();
+  const JobRecord old = finish(node, submit_import(node));
+  finish(node, submit_import(node, true));
+  let_a_round_pass();
+  EXPECT_EQ(restore(node, old.id).error().problem, Problem::conflict);
+  ASSERT_TRUE(restore(node, old.id, "former"));
+  EXPECT_EQ(find_map(node.control.context.live(), "former").value().record.version, old.id);
+  EXPECT_TRUE(stored(map_folder(old.id, old.attempt)));
+  EXPECT_TRUE(list_trash(node.control.context.live(), admin).empty());
+}
+
+TEST_F(TrashTest, ANodeWithAnOldViewCannotRestoreWhatIsGone) {
+  settings.trash_expiry = 500ms;
+  Node& node = add_node();
+  Node& laggard = add_node();
+  const JobRecord import = finish(node, submit_import(node));
+  delete_land(node);
+  run_until([&] { return !laggard.control.context.live().trash.empty(); });
+  laggard.line.polls_cut = true;
+  run_until([&] { return !stored(map_folder(import.id, import.attempt)); });
+  EXPECT_FALSE(restore(laggard, import.id));
+  EXPECT_FALSE(etcd.get("live/maps/land").value());
+}
+
+TEST_F(TrashTest, AFullTrashStopsImportsUntilItIsPurged) {
+  settings.trash_expiry = 1h;
+  settings.max_trash_bytes_per_user = 1;
+  Node& node = add_node();
+  const JobRecord import = finish(node, submit_import(node));
+  delete_land(node);
+  const Json again = Json::parse(R"({"name": "land", "synth": {"size": [9, 9]}})");
+  EXPECT_EQ(submit(node, {admin, "", true, again}).error().problem, Problem::conflict);
+  ASSERT_TRUE(await<void>(
+      [&](auto reply) { purge_from_trash(node.control.context, admin, import.id, reply); }));
+  EXPECT_TRUE(submit(node, {admin, "", true, again}));
+  run_until([&] { return !stored(map_folder(import.id, import.attempt)); });
+}
+
+TEST_F(TrashTest, AMapThatIsNewerThanARestoredLedgerOutlivesItsJob) {
+  Node& node = add_node();
+  const std::string id = submit_import(node);
+  ASSERT_TRUE(store->put(map_folder(id, "before-the-restore") + "manifest", ""));
+  ASSERT_TRUE(keep_present_folders(*store));
+  ASSERT_TRUE(store->put(map_folder(id, "after-the-restore") + "manifest", ""));
+  ASSERT_TRUE(await<JobStatus>([&](auto reply) { node.control.jobs.cancel(admin, id, reply); }));
+  run_until([&] { return !stored(map_folder(id, "after-the-restore")); });
+  EXPECT_TRUE(stored(map_folder(id, "before-the-restore")));
+}
+
+TEST_F(TrashTest, TombstonesAreForgottenOnlyAfterTheirFolders) {
+  for (const std::string id : {"gone", "there"}) {
+    const TrashRecord item{.folder = map_folder(id, "any")};
+    ASSERT_TRUE(etcd.transact(
+        {.puts = {tombstone_of_upload({}, id), {keys::trash + id, encode_record(item)}}}));
+  }
+  ASSERT_TRUE(store->put(map_folder("there", "any") + "object", ""));
+  Survey found = survey(etcd, *store, settings).value();
+  for (const auto& [clock, left] : {std::pair(1min, 2U), std::pair(60min, 1U)}) {
+    found.clock_ms = clock / 1ms;
+    ASSERT_TRUE(forget_old_tombstones(etcd, found));
+    EXPECT_EQ(etcd.list(keys::closed).value().size(), left);
+    EXPECT_EQ(etcd.list(keys::trash).value().size(), left);
+  }
+}
+
+}  // namespace
+}  // namespace patchcensus
