@@ -59,6 +59,12 @@ Floats now need no conversion. The remaining commands are complete, live in `ras
 stay gaps. `test_advice.py` takes each from the message, runs it in a shell, and checks the census of its output. Where no
 command is always right, as for a second no-data value, the message has none.
 
+## A CRS that a GeoTIFF disguises
+
+A cluster imports GeoTIFFs from URLs, and a GeoTIFF's citation can hold a CRS that makes PROJ open a file. Our first defence
+searched the file's bytes for such text. But libtiff also accepts the citation stored as 16-bit numbers, and a test that did
+so had its file opened. We now check the tag as libtiff parsed it, and have GDAL read the CRS straight afterwards.
+
 ## Degrees without a CRS
 
 A file that *says* its axes are longitude and latitude is measured on WGS 84. For a file that only *looks* so, we could guess
