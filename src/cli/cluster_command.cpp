@@ -17,6 +17,12 @@ void add_choices(CLI::App& command, ClusterChoices& choices) {
   command.add_option("--s3-region", store.region, "The bucket's region")->capture_default_str();
   command.add_option("--s3-access-key", store.access_key)->envname("AWS_ACCESS_KEY_ID");
   command.add_option("--s3-secret-key", store.secret_key)->envname("AWS_SECRET_ACCESS_KEY");
+  command
+      .add_option("--worker-s3-access-key", choices.worker_access_key,
+                  "One with fewer rights, for the workers")
+      ->envname("WORKER_AWS_ACCESS_KEY_ID");
+  command.add_option("--worker-s3-secret-key", choices.worker_secret_key)
+      ->envname("WORKER_AWS_SECRET_ACCESS_KEY");
   command.add_option("--s3-ca-file", store.ca_file, "The authority that signed the endpoint");
   command.add_flag("--tls", choices.tls,
                    "Use TLS for the API and the engine too, as for the ledger");
@@ -78,6 +84,8 @@ void add_init(CLI::App& cluster) {
       ->delimiter(',');
   command.add_option("--listen", request->listen, "The IP address that control nodes listen on")
       ->capture_default_str();
+  command.add_flag("--allow-plain-text", request->allow_plain_text,
+                   "Listen beyond loopback without --tls");
   command.add_option("--port", request->first_port, "The first of a control node's four ports")
       ->check(CLI::Range(1, 65'500))
       ->capture_default_str();
@@ -96,6 +104,10 @@ void add_init(CLI::App& cluster) {
         stderr,
         "Wrote {}. Give each control node its control-N.json, and every worker worker.json.\n",
         out.string());
+    if (is_s3(config.store) && config.credentials.worker_access_key.empty()) {
+      fmt::print(stderr,
+                 "worker.json holds the control nodes' S3 keys; see --worker-s3-access-key.\n");
+    }
     if (!made.store_claimed) {
       fmt::print(stderr,
                  "The store is not yet marked as this cluster's: {}\nThe nodes will wait until you "

@@ -1,6 +1,7 @@
 #include "engine/server_config.h"
 
 #include "base/json.h"
+#include "engine/engine.h"
 
 namespace patchcensus {
 namespace {
@@ -15,6 +16,23 @@ Json tls_section(const TlsFiles& tls) {
   return section;
 }
 
+// A worker takes tasks, queues the parts of those that it leads, and exchanges messages. The
+// subjects are those of session.cpp and queues.cpp.
+Json users_section(const NatsServerSettings& settings) {
+  const Json publish = {"to.*",
+                        "in.>",
+                        "task.*.*",
+                        "$JS.ACK.>",
+                        "$JS.API.CONSUMER.INFO.*.workers",
+                        "$JS.API.CONSUMER.MSG.NEXT.*.workers"};
+  const Json subscribe = {{"allow", Json::array({"to.*", "in.>"})},
+                          {"deny", Json::array({"to." + std::string(control_address)})}};
+  return {{{"user", nats_control_user}, {"password", settings.control_password}},
+          {{"user", nats_worker_user},
+           {"password", settings.worker_password},
+           {"permissions", {{"publish", publish}, {"subscribe", subscribe}}}}};
+}
+
 }  // namespace
 
 std::string nats_server_config(const NatsServerSettings& settings) {
@@ -22,8 +40,7 @@ std::string nats_server_config(const NatsServerSettings& settings) {
       {"server_name", settings.name},
       {"host", settings.host},
       {"port", settings.port},
-      {"authorization",
-       {{"user", settings.user}, {"password", settings.password}, {"timeout", handshake_seconds}}},
+      {"authorization", {{"users", users_section(settings)}, {"timeout", handshake_seconds}}},
       {"jetstream", {{"store_dir", settings.folder}, {"max_memory_store", 1 << 30}}},
 
       // Once half of this waits for one client, the server stalls everyone who sends to it. Senders

@@ -17,9 +17,10 @@ JSON_MEMBERS(Settings, pools, fan_in, grain_side, cache_bytes, import_url_prefix
              small_census_slots, take_over_after_ms, result_expiry_seconds, job_expiry_seconds,
              collect_every_seconds, ledger_heartbeat_ms, ledger_election_ms, etcd_program,
              etcdctl_program, nats_program, max_trash_bytes_per_user, trash_expiry_seconds)
-JSON_MEMBERS(Credentials, engine_password, ca, certificate, key, first_admin_token)
-JSON_MEMBERS(Config, cluster_id, name, dir, control, listen, tls, pool, store, settings,
-             credentials)
+JSON_MEMBERS(Credentials, engine_password, ca, certificate, key, first_admin_token,
+             worker_access_key, worker_secret_key)
+JSON_MEMBERS(Config, cluster_id, name, dir, control, listen, tls, allow_plain_text, pool, store,
+             settings, credentials)
 
 namespace {
 
@@ -102,6 +103,19 @@ Result<> change_setting(Settings& settings, const std::string& assignment) {
   json[assignment.substr(0, equals)] = value.is_discarded() ? Json(text) : value;
   TRY_ASSIGN(settings, read_strictly<Settings>(json, "The setting " + assignment));
   return check(settings);
+}
+
+bool is_loopback(const std::string& host) {
+  return host == "localhost" || host == "::1" || host.starts_with("127.");
+}
+
+Result<> check_listening(const Config& config) {
+  if (config.tls || config.allow_plain_text || is_loopback(config.listen)) return {};
+  return fail(Problem::bad_input,
+              "Listening on {} without TLS lets anyone on the network read tokens and passwords. "
+              "Give `cluster init` --tls, or on a network that you trust --allow-plain-text; in a "
+              "node's file these are \"tls\" and \"allow_plain_text\".",
+              config.listen);
 }
 
 std::string url_of(std::string_view scheme, const std::string& host, uint16_t port) {

@@ -63,6 +63,12 @@ struct Credentials {
   std::string certificate;
   std::string key;
   std::string first_admin_token;  // Entered in a new ledger, once.
+
+  // If there are any, the workers' file has these in place of the store's keys.
+  std::string worker_access_key;
+  std::string worker_secret_key;
+
+  [[nodiscard]] bool are_a_control_nodes() const { return !key.empty(); }
 };
 
 struct Config {
@@ -71,8 +77,9 @@ struct Config {
   std::string dir;   // All that the node writes, apart from the store.
   std::vector<ControlAddress> control;
   std::string listen = "127.0.0.1";
-  bool tls = false;   // For the API and the engine. The ledger always has it.
-  int32_t pool = -1;  // A worker's. If negative, it follows from the name.
+  bool tls = false;               // For the API and the engine. The ledger always has it.
+  bool allow_plain_text = false;  // To listen beyond loopback without `tls`.
+  int32_t pool = -1;              // A worker's. If negative, it follows from the name.
   StoreSettings store;
   Settings settings;
   Credentials credentials;
@@ -94,6 +101,12 @@ struct ConfigOverrides {
 
 // Applies one "name=value", where the value is JSON or else plain text.
 [[nodiscard]] Result<> change_setting(Settings& settings, const std::string& assignment);
+
+[[nodiscard]] bool is_loopback(const std::string& host);
+
+// Problem::bad_input if tokens and passwords would cross a network unencrypted, unless that is
+// allowed.
+[[nodiscard]] Result<> check_listening(const Config& config);
 
 [[nodiscard]] std::string url_of(std::string_view scheme, const std::string& host, uint16_t port);
 [[nodiscard]] std::string api_url(const ControlAddress& address, bool tls);

@@ -42,6 +42,7 @@ DriverSettings driver_settings(const Config& config, size_t node, const Store& s
 
 Result<> run_control_node(const Config& config, const std::filesystem::path& local_dir) {
   TRY_ASSIGN(const size_t node, control_node_number(config));
+  TRY(check_listening(config));
   TRY(find_program(config.settings.etcd_program));
   TRY(find_program(config.settings.nats_program));
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));

@@ -14,14 +14,13 @@ using namespace std::chrono_literals;
 
 Result<Child> start_server(const Config& config, size_t node) {
   const std::filesystem::path folder = std::filesystem::path(config.dir) / "engine";
-  const NatsSettings client = engine_settings(config);
   const TlsFiles tls = tls_files(config);
   const std::string text = nats_server_config(
       {.name = config.name,
        .host = config.listen,
        .port = config.control[node].engine_port,
-       .user = client.user,
-       .password = client.password,
+       .control_password = engine_settings(config).password,
+       .worker_password = config.credentials.engine_password,
        .folder = folder,
        .tls = config.tls ? TlsFiles{"", tls.cert_file, tls.key_file} : TlsFiles{}});
   const std::string file = folder / "server.conf";

@@ -7,6 +7,8 @@
 #include <thread>
 
 #include "cluster/messages.h"
+#include "engine/server_config.h"
+#include "net/sha256.h"
 #include "store/files.h"
 
 namespace patchcensus {
@@ -75,8 +77,12 @@ TlsFiles tls_files(const Config& config) {
 
 NatsSettings engine_settings(const Config& config) {
   std::random_device random;
-  NatsSettings settings{.user = "patchcensus",
-                        .password = config.credentials.engine_password,
+  // The control nodes share a key that workers lack, so their password needs no place of its own.
+  const Credentials& credentials = config.credentials;
+  const bool is_control = credentials.are_a_control_nodes();
+  NatsSettings settings{.user = is_control ? nats_control_user : nats_worker_user,
+                        .password = is_control ? "pw" + sha256_of("engine " + credentials.key)
+                                               : credentials.engine_password,
                         .tls = {.ca_file = config.tls ? tls_files(config).ca_file : ""},
                         .address = fmt::format("{}-{:08x}{:08x}", config.name, random(), random()),
                         .queues = queue_count(config.settings.pools),

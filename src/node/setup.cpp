@@ -14,10 +14,6 @@ namespace fs = std::filesystem;
 
 namespace {
 
-bool is_loopback(const std::string& host) {
-  return host == "localhost" || host == "::1" || host.starts_with("127.");
-}
-
 Result<> check(const SetupRequest& request) {
   std::error_code ignored;
   if (fs::exists(request.out / "control-0.json", ignored)) {
@@ -27,7 +23,7 @@ Result<> check(const SetupRequest& request) {
   if (is_loopback(request.listen) && !std::ranges::all_of(request.hosts, is_loopback)) {
     return fail(Problem::bad_input,
                 "Control nodes listen on loopback unless told otherwise, where other machines "
-                "cannot reach them; add --listen 0.0.0.0.");
+                "cannot reach them; add --listen 0.0.0.0 --tls.");
   }
   return {};
 }
@@ -38,6 +34,8 @@ Result<NewCluster> set_up_cluster(const SetupRequest& request) {
   TRY(check(request));
   TRY_ASSIGN(Config common, new_cluster(request.hosts, request.choices));
   common.listen = request.listen;
+  common.allow_plain_text = request.allow_plain_text;
+  TRY(check_listening(common));
   common.dir = fs::absolute(request.node_dir);
   std::map<std::string, uint16_t> ports_used;  // Control nodes may share a host.
   for (ControlAddress& address : common.control) {
@@ -56,6 +54,10 @@ Result<Config> new_cluster(const std::vector<std::string>& hosts, const ClusterC
   if (hosts.size() % 2 == 0 || hosts.size() > 7) {
     return fail(Problem::bad_input, "Use 3 or 5 control nodes, or 1 where no fault need be borne.");
   }
+  if (choices.worker_access_key.empty() != choices.worker_secret_key.empty()) {
+    return fail(Problem::bad_input,
+                "Give the workers both an access key and a secret key, or neither.");
+  }
   Config common{.cluster_id = random_hex(8), .tls = choices.tls, .store = choices.store};
   StoreSettings& store = common.store;
   if (!store.location.empty() && !is_s3(store)) store.location = fs::absolute(store.location);
@@ -65,6 +67,8 @@ Result<Config> new_cluster(const std::vector<std::string>& hosts, const ClusterC
     common.control.push_back({fmt::format("control-{}", common.control.size()), host});
   }
   TRY_ASSIGN(common.credentials, make_credentials(hosts));
+  common.credentials.worker_access_key = choices.worker_access_key;
+  common.credentials.worker_secret_key = choices.worker_secret_key;
   return common;
 }
 
@@ -76,6 +80,10 @@ Result<> write_configs(const Config& common, const fs::path& out) {
   worker.name = "";
   worker.dir = fs::path(common.dir) / "worker";
   worker.credentials = {common.credentials.engine_password, common.credentials.ca};
+  if (!common.credentials.worker_access_key.empty()) {
+    worker.store.access_key = common.credentials.worker_access_key;
+    worker.store.secret_key = common.credentials.worker_secret_key;
+  }
   TRY(save_config(worker, out / "worker.json"));
 
   // control-0.json comes last, as the sign that the folder is complete.

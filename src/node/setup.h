@@ -16,6 +16,8 @@ namespace patchcensus {
 // What the operator chooses, for a cluster on one machine or on many.
 struct ClusterChoices {
   StoreSettings store;
+  std::string worker_access_key;  // For S3. If empty, workers get the store's keys.
+  std::string worker_secret_key;
   bool tls = false;
   std::vector<std::string> settings;  // Each is "name=value".
 };
@@ -25,6 +27,7 @@ struct SetupRequest {
   std::vector<std::string> hosts;
   uint16_t first_port = 7420;  // A control node uses four in a row.
   std::string listen = "127.0.0.1";
+  bool allow_plain_text = false;
   std::string node_dir = "/var/lib/patchcensus";
   std::string cluster_id;  // To give an existing cluster new credentials.
   ClusterChoices choices;

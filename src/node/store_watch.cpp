@@ -38,8 +38,8 @@ std::string read_refusal(const fs::path& node_dir) {
 }
 
 std::jthread watch_store(ClusterStore& store, const Config& config,
-                         std::function<void(bool is_ours)> on_change) {
-  const bool is_control_node = !config.credentials.key.empty();
+                         const std::function<void(bool is_ours)>& on_change) {
+  const bool is_control_node = config.credentials.are_a_control_nodes();
   return std::jthread([=, &store, &config](const std::stop_token& stop) {
     std::optional<std::string> told;
     bool has_identity = !is_control_node;

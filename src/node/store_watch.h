@@ -13,7 +13,7 @@ namespace patchcensus {
 // After the first check, and whenever the store's refusal() changes, it logs that, notes it in the
 // node's folder and calls `on_change`. Destroying the thread ends the watch.
 [[nodiscard]] std::jthread watch_store(ClusterStore& store, const Config& config,
-                                       std::function<void(bool is_ours)> on_change = {});
+                                       const std::function<void(bool is_ours)>& on_change = {});
 
 // Why the node that runs in this folder takes no work. Empty if it does, or if none runs.
 [[nodiscard]] std::string read_refusal(const std::filesystem::path& node_dir);

@@ -80,6 +80,10 @@ def test_a_flipped_bit_in_one_nodes_ledger_deletes_no_map(new_cluster):
     database.write_bytes(database.read_bytes().replace(b"live/maps/zebra", b"live/mapr/zebra"))
     cluster.start("control-1")
     for _ in range(3):
+        # In 0.1, deleting any map made that very node collect.
+        cluster.wait(cluster.submit_synth("other"))
+        cluster.request("DELETE", "/v1/maps/other", "control-1")
+        eventually(lambda: cluster.request("DELETE", "/v1/maps/other").status_code == 404)
         let_the_collector_pass(cluster)
     assert sorted(stored_files(cluster, f"maps/{version}")) == files
 

@@ -53,4 +53,19 @@ BUGS = [
         "src/cluster/table_writer.cpp",
         {"return store_.put(parts_.back().key, bytes);": "(void)store_.put(parts_.back().key, bytes); return {};"},
     ),
+    Bug(
+        "a map collected because its record is absent",
+        "src/control/garbage.cpp",
+        {"attempt != job.attempt || winner_is_dead": "attempt != job.attempt || winner_is_dead || !is_result"},
+    ),
+    Bug(
+        "a write to another cluster's store",
+        "src/store/cluster_store.cpp",
+        {"if (std::ranges::count(owners, cluster_id) > 0)": "if (!owners.empty())"},
+    ),
+    Bug(
+        "a job done before its objects are seen",
+        "src/store/promised.cpp",
+        {"if (keys.empty()) return {};": "if (!folder.empty()) return {};"},
+    ),
 ]

@@ -14,14 +14,14 @@ namespace patchcensus {
 
 class NatsServer {
  public:
-  static constexpr const char* user = "tester";
+  static constexpr const char* user = nats_control_user;
   static constexpr const char* password = "open sesame";
 
   explicit NatsServer(const TlsFiles& tls = {}) : port_(reservation_.reserve_port()) {
     std::ofstream(folder_.path() / "nats.conf") << nats_server_config({.name = "lane",
                                                                        .port = port_,
-                                                                       .user = user,
-                                                                       .password = password,
+                                                                       .control_password = password,
+                                                                       .worker_password = password,
                                                                        .folder = folder_.path(),
                                                                        .tls = tls});
     start();

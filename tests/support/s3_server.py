@@ -82,8 +82,7 @@ class S3Server(contextlib.AbstractContextManager):
         self.port = port or free_port()
         self.size_gib = size_gib
         self.endpoint = f"http://{host}:{self.port}"
-        self.access_key = secrets.token_hex(10)
-        self.secret_key = secrets.token_hex(20)
+        self.access_key = self.secret_key = None  # The bucket's owner's.
         self.gateway = None  # The radosgw process, for tests that freeze or kill it.
         self._daemons = []
 
@@ -91,8 +90,7 @@ class S3Server(contextlib.AbstractContextManager):
         try:
             self._write_config()
             self._start_storage()
-            self._run("radosgw-admin", "user", "create", "--uid=tester", "--display-name=tester",
-                      f"--access-key={self.access_key}", f"--secret-key={self.secret_key}")
+            self.access_key, self.secret_key = self.add_user("tester")
             self.start_gateway()
         except BaseException:
             self.__exit__()
@@ -114,16 +112,28 @@ class S3Server(contextlib.AbstractContextManager):
     def start_gateway(self):
         """Returns when the bucket answers. Call it again after killing `gateway`."""
         self.gateway = self._spawn("radosgw", "--name=client.gateway")
-        make_bucket = ["curl", "--silent", "--fail", "--noproxy", "*", "--max-time", "30",
-                       "--aws-sigv4", f"aws:amz:{self.region}:s3",
-                       "--user", f"{self.access_key}:{self.secret_key}",
-                       "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD",
-                       "--request", "PUT", f"{self.endpoint}/{self.bucket}"]
         deadline = time.monotonic() + START_SECONDS
-        while subprocess.run(make_bucket, capture_output=True, check=False).returncode != 0:
+        while self.status_of("PUT") != 200:
             if self.gateway.poll() is not None or time.monotonic() > deadline:
                 raise RuntimeError(f"radosgw did not start; read the logs in {self.folder}.")
             time.sleep(0.1)
+
+    def add_user(self, name):
+        """Returns the new user's access key and secret key."""
+        keys = secrets.token_hex(10), secrets.token_hex(20)
+        self._run("radosgw-admin", "user", "create", f"--uid={name}", f"--display-name={name}",
+                  f"--access-key={keys[0]}", f"--secret-key={keys[1]}")
+        return keys
+
+    def status_of(self, method, target="", keys=None, body=None):
+        """Of one request to the bucket, as its owner unless `keys` are given. 0 for no answer."""
+        command = ["curl", "--silent", "--noproxy", "*", "--max-time", "30", "--output", "/dev/null",
+                   "--write-out", "%{http_code}", "--aws-sigv4", f"aws:amz:{self.region}:s3",
+                   "--user", ":".join(keys or (self.access_key, self.secret_key)),
+                   "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+                   *(["--header", "Content-Type: application/json", "--data-binary", body] if body else []),
+                   "--request", method, f"{self.endpoint}/{self.bucket}{target}"]
+        return int(subprocess.run(command, capture_output=True, check=False).stdout)
 
     def _access(self):
         names = ("endpoint", "region", "access_key", "secret_key")

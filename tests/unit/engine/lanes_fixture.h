@@ -42,11 +42,12 @@ class Lanes : public testing::Test {
  protected:
   NatsSettings settings_of(const std::string& address) {
     if (servers.empty()) servers.emplace_back();
-    NatsSettings settings{.user = NatsServer::user,
+    const bool is_control = address.starts_with("control-");
+    NatsSettings settings{.user = is_control ? nats_control_user : nats_worker_user,
                           .password = NatsServer::password,
                           .tls = client_tls,
                           .address = address,
-                          .control = address.starts_with("control-"),
+                          .control = is_control,
                           .queues = 4};
     for (const NatsServer& server : servers) settings.lane_urls.push_back(server.url());
     for (Lane lane = 0; address == "control-0" && lane < servers.size(); ++lane) {

@@ -13,7 +13,7 @@ class Queues : public Lanes {
     const auto dialer = make_nats_dialer(settings_of("bare"), servers[0].url()).value();
     std::unique_ptr<NatsConnection> connection;
     eventually([&] { return connection || (connection = dial(*dialer)); });
-    Pulls pulls(*connection, 0, "bare.", expiry);
+    Pulls pulls(*connection, 0, "in.bare.", expiry);
     pulls.wish(1, loop.now());
     std::string task;
     int refusals = 0;
@@ -31,7 +31,7 @@ class Queues : public Lanes {
   }
 
   static std::unique_ptr<NatsConnection> dial(NatsDialer& dialer) {
-    auto connection = dialer.dial({"bare.>"});
+    auto connection = dialer.dial({"in.bare.>"});
     return connection ? std::move(*connection) : nullptr;
   }
 };

@@ -21,6 +21,7 @@ class Setup : public testing::Test {
   SetupRequest request{.out = folder.path(),
                        .hosts = {"a.example", "10.0.0.2", "a.example"},
                        .listen = "0.0.0.0",
+                       .allow_plain_text = true,
                        .choices = {.store = {"s3://maps/survey"}, .settings = {"pools=200"}}};
   Config common = set_up_cluster(request).value().common;
 };
@@ -33,6 +34,14 @@ TEST_F(Setup, AWorkerGetsNoWayIntoTheLedgerOrTheApi) {
   EXPECT_EQ(worker.dir, "/w");
   EXPECT_EQ(worker.settings.pools, 200);
   EXPECT_FALSE(control_node_number(worker).has_value());
+}
+
+TEST_F(Setup, ListeningBeyondLoopbackTakesTlsOrAFlag) {
+  request.out /= "second";
+  request.allow_plain_text = false;
+  EXPECT_THAT(set_up_cluster(request).error().message, HasSubstr("--allow-plain-text"));
+  request.choices.tls = true;
+  EXPECT_TRUE(set_up_cluster(request));
 }
 
 TEST_F(Setup, ControlNodesOnOneHostGetPortsOfTheirOwn) {
