@@ -20,7 +20,7 @@ class Gallery {
 
  private:
   std::shared_ptr<Store> store_;
-  Recent<MapPictures> open_{4};  // An open map's overviews take 45 MB at most.
+  Recent<MapPictures> open_{4, 512 << 20};  // An open map's overviews take 45 MB at most.
 };
 
 }  // namespace patchcensus

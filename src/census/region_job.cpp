@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/text.h"
+#include "census/region_entries.h"
 #include "metrics/catalogue.h"
 
 namespace patchcensus {
@@ -14,6 +15,11 @@ constexpr size_t max_regions_times_metrics = 2'500'000;
 // A job may cost as much as this many plain ones, or on a small map this many cells.
 constexpr double max_coverings = 200;
 constexpr double cells_always_allowed = 1e11;
+
+// Roughly what a class takes in a region's entry, and each of its metrics.
+constexpr uint64_t bytes_per_class = 70;
+constexpr uint64_t bytes_per_metric = 25;
+constexpr uint64_t max_estimate_bytes = 8 * max_result_bytes;
 
 Result<> check_result_size(const Job& job, size_t regions) {
   TRY_ASSIGN(const auto metrics,
@@ -108,6 +114,28 @@ Result<> check_regions(const RegionSet& set, const Job& job, const MapInfo& map)
                 set.covered_cells() / map_cells, max_coverings);
   }
   return check_result_size(job, set.size());
+}
+
+Result<> check_largest_result(const RegionSet& set, const Job& job,
+                              std::span<const Code> map_classes) {
+  std::set<Code> classes;
+  for (const Code code : map_classes) classes.insert(reclassed(job.reclass, code));
+  classes.erase(no_data);
+  uint64_t rows = 0;
+  for (size_t region = 0; region < set.size(); ++region) {
+    rows += std::min<uint64_t>(classes.size(), set.box_of(region).cell_count());
+  }
+  TRY_ASSIGN(const auto metrics,
+             select_metrics(metrics_for_regions(job, set.size()), job.edge_depth > 0));
+  const Subject a_class{.code = 0};
+  const uint64_t per_row = std::ranges::count_if(
+      metrics, [&](const Metric* metric) { return metric->applies_to(a_class); });
+  const uint64_t bytes = rows * (bytes_per_class + bytes_per_metric * per_row);
+  if (bytes <= max_estimate_bytes) return {};
+  return fail(Problem::bad_input,
+              "{} regions with up to {} classes could make a result of {} MiB, and it may have {}; "
+              "use fewer regions or --metrics, or merge classes with --reclass.",
+              set.size(), classes.size(), bytes >> 20, max_result_bytes >> 20);
 }
 
 std::vector<std::string> metrics_for_regions(const Job& job, size_t regions) {

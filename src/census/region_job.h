@@ -24,6 +24,11 @@ namespace patchcensus {
 // Refuses regions that overlap too much, or whose result would be too large.
 [[nodiscard]] Result<> check_regions(const RegionSet& set, const Job& job, const MapInfo& map);
 
+// Refuses a job whose result could be many times too large, given the map's own classes. A region
+// seldom has every class, so a job that passes may still fail once its result has grown too large.
+[[nodiscard]] Result<> check_largest_result(const RegionSet& set, const Job& job,
+                                            std::span<const Code> map_classes);
+
 // Every metric for every class of 100,000 plots would be a gigabyte. So for that many regions, a
 // job that names no metrics gets a short list.
 [[nodiscard]] std::vector<std::string> metrics_for_regions(const Job& job, size_t regions);

@@ -1,5 +1,6 @@
 #include "census/region_surveyor.h"
 
+#include "base/memory_meter.h"
 #include "census/halve.h"
 #include "chips/label_chips.h"
 
@@ -132,7 +133,7 @@ Result<> RegionSurveyor::file(OpenRegion part, RegionSummary& into) {
   if (part.totals.classes.size() > max_classes) return too_many_classes();
   if (!into.rect.contains(set_.box_of(part.region))) {
     into.open.push_back(std::move(part));
-    return {};
+    return check_memory_limit();
   }
   Surveyor surveyor = surveyor_for(part.region, shelf_.source());
   TRY_ASSIGN(part.summary, surveyor.finish(part.summary));

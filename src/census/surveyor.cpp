@@ -1,5 +1,6 @@
 #include "census/surveyor.h"
 
+#include "base/memory_meter.h"
 #include "census/halve.h"
 #include "chips/label_chips.h"
 #include "graph/label_graph.h"
@@ -14,9 +15,11 @@ namespace {
 // A tile of this side, its runs and its labels fit in a core's own cache.
 constexpr int64_t default_tile_side = 1024;
 
+// A wider tile has fewer rows. The cores of 4096 x 4096 cells of noise took 3.9 GB to label at
+// once.
 Shape tile_shape(const Job& job) {
   const int64_t side = std::min(job.tile.value_or(default_tile_side), max_tile_side);
-  return {side, side};
+  return {side, std::min(side, default_tile_side * default_tile_side / side)};
 }
 
 // A margin costs the decoding of every chunk around, so with one it pays to read many at a time.
@@ -162,7 +165,7 @@ Result<> Surveyor::settle(Findings& findings) {
   }
   tally_.absorb(findings);
   if (tally_.class_count() > max_classes) return too_many_classes();
-  return {};
+  return check_memory_limit();
 }
 
 }  // namespace patchcensus

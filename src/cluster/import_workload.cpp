@@ -11,6 +11,9 @@ namespace {
 constexpr double cost_of_a_pack = 4;
 constexpr double cost_of_a_uniform_pack = 1e-3;
 
+// The whole earth at 10 m has 550,000. The list of this many takes about 50 MB of memory.
+constexpr size_t max_packs_on_a_cluster = 600'000;
+
 // The cluster waits for its own store for ever, but not for someone else's server.
 template <class T>
 Result<T> without_patience(Result<T> outcome) {
@@ -133,6 +136,13 @@ class Import final : public Workload {
 
 }  // namespace
 
+Result<> check_fits_a_cluster(Shape shape) {
+  if (PackGrid(shape).count() <= max_packs_on_a_cluster) return {};
+  return fail(Problem::bad_input,
+              "A map of {} x {} cells is too large to import into a cluster; cut it in parts.",
+              shape.cols, shape.rows);
+}
+
 Result<std::shared_ptr<const CellSource>> open_import_source(const std::string& source_json,
                                                              const std::shared_ptr<Store>& store,
                                                              const StoreSettings& s3) {
@@ -146,7 +156,7 @@ Result<std::shared_ptr<const CellSource>> open_import_source(const std::string& 
 Result<std::shared_ptr<const Workload>> import_workload(const ImportOrder& order,
                                                         std::shared_ptr<const CellSource> source,
                                                         std::shared_ptr<Store> store) {
-  TRY(check_importable(source->info().shape));
+  TRY(check_fits_a_cluster(source->info().shape));
   const Json request = Json::parse(order.source_json, nullptr, false);
   const bool with_chips = !request.contains("chips") || request["chips"] != false;
   return std::make_shared<Import>(order.map_folder, std::move(source), std::move(store),

@@ -6,6 +6,9 @@
 
 namespace patchcensus {
 
+// Every worker holds the list of a map's packs, blank ones too.
+[[nodiscard]] Result<> check_fits_a_cluster(Shape shape);
+
 // From ImportOrder::source_json.
 [[nodiscard]] Result<std::shared_ptr<const CellSource>> open_import_source(
     const std::string& source_json, const std::shared_ptr<Store>& store, const StoreSettings& s3);

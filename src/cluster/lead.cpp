@@ -30,14 +30,19 @@ Lead::Lead(Station& station, Lane lane, uint64_t id, Order order, PlanSettings p
       order_(std::move(order)),
       plan_(std::move(plan)),
       branch_(branch),
-      done_(std::move(done)) {}
+      done_(std::move(done)),
+      meter_(std::make_shared<MemoryMeter>(MemoryMeter{station.workloads.task_memory_bytes()})) {}
 
 // `then` is not called if the lead has been called off meanwhile.
 template <class Work, class Then>
 void Lead::compute(Work work, Then then) {
   computing_since_ = station_.loop.now();
   const auto step = station_.steps_begun.insert(*computing_since_);
-  offload_for(station_.loop, for_job(order_.job_id, work),
+  const auto metered_work = [meter = meter_, work] {
+    const MeteredMemory metered_memory(*meter);
+    return work();
+  };
+  offload_for(station_.loop, for_job(order_.job_id, metered_work),
               [this, &station = station_, step, self = weak_from_this(), then](auto got) {
                 station.steps_begun.erase(step);
                 const auto alive = self.lock();
@@ -167,6 +172,9 @@ void Lead::on_report(Message& message) {
 void Lead::on_answer(PartAnswer& answer) {
   Slot& slot = slots_[answer.ticket.part];
   if (!done_ || slot.is_filled()) return;
+  answer_bytes_ += answer.bytes.size();
+  if (answer_bytes_ > meter_->limit_bytes)
+    return finish(needs_too_much_memory(meter_->limit_bytes));
   const Instant now = station_.loop.now();
   run_times_.push_back(slot.fill(answer.worker, now));
   PartRecord& record = records_[answer.ticket.part];

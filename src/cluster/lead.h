@@ -94,6 +94,8 @@ class Lead : public std::enable_shared_from_this<Lead> {
   std::vector<uint32_t> arrivals_;  // Answered, and not yet given to the early merge.
   std::vector<PartRecord> records_;
   Effort effort_;
+  uint64_t answer_bytes_ = 0;
+  std::shared_ptr<MemoryMeter> meter_;  // Of its own steps, which run one at a time.
   std::string own_wait_;
   std::optional<Instant> stuck_since_;
   std::optional<Instant> computing_since_;

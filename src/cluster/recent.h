@@ -1,4 +1,5 @@
-// Keeps open the few things that were used last. For many threads at once.
+// Keeps open the few things that were used last, within a number and a budget of memory. The very
+// last is kept whatever its size. For many threads at once.
 #pragma once
 
 #include <algorithm>
@@ -7,7 +8,7 @@
 #include <memory>
 #include <mutex>
 
-#include "base/result.h"
+#include "base/memory_meter.h"
 
 namespace patchcensus {
 
@@ -16,34 +17,52 @@ class Recent {
  public:
   using Shared = std::shared_ptr<const Thing>;
 
-  explicit Recent(size_t most) : most_(most) {}
+  Recent(size_t most, int64_t budget_bytes) : most_(most), budget_bytes_(budget_bytes) {}
 
   // Others need not wait while `open` runs.
   [[nodiscard]] Result<Shared> get(const std::string& key,
                                    const std::function<Result<Shared>()>& open) {
+    MemoryMeter size;  // What is kept for all tasks counts against none of them.
+    const MeteredMemory metered(size);
     std::unique_lock lock(mutex_);
     if (Shared known = take_known(key)) return known;
+    evict(0);
     lock.unlock();
+    size.held_bytes = 0;
     TRY_ASSIGN(Shared thing, open());
     lock.lock();
     if (Shared known = take_known(key)) return known;  // Another thread has opened it meanwhile.
-    kept_.emplace_front(key, thing);
-    if (kept_.size() > most_) kept_.pop_back();
+    kept_.push_front({key, thing, std::max<int64_t>(0, size.held_bytes)});
+    evict(1);
     return thing;
   }
 
  private:
-  using Kept = std::pair<std::string, Shared>;
+  struct Kept {
+    std::string key;
+    Shared thing;
+    int64_t bytes = 0;
+  };
+
+  void evict(size_t least_kept) {
+    int64_t bytes = 0;
+    for (const Kept& each : kept_) bytes += each.bytes;
+    while (kept_.size() > least_kept && (kept_.size() > most_ || bytes > budget_bytes_)) {
+      bytes -= kept_.back().bytes;
+      kept_.pop_back();
+    }
+  }
 
   // Null if it is not kept. Asking counts as using it.
   Shared take_known(const std::string& key) {
-    const auto known = std::ranges::find(kept_, key, &Kept::first);
+    const auto known = std::ranges::find(kept_, key, &Kept::key);
     if (known == kept_.end()) return nullptr;
     kept_.splice(kept_.begin(), kept_, known);
-    return known->second;
+    return known->thing;
   }
 
   size_t most_;
+  int64_t budget_bytes_;
   std::mutex mutex_;
   std::list<Kept> kept_;  // The latest first.
 };

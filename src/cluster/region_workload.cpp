@@ -184,6 +184,7 @@ Result<std::shared_ptr<const Workload>> region_workload(const CensusOrder& order
   const Rect window = job.frame(map->info()).bounds;
   TRY_ASSIGN(RegionSet set, job.grid ? grid_of(job, map->info())
                                      : fetch_region_set(*store, order.regions_key, window));
+  TRY(check_largest_result(set, job, map->manifest().classes));
   return std::make_shared<RegionCensus>(std::move(job), std::move(set), order.output_folder,
                                         std::move(map), std::move(store));
 }

@@ -143,7 +143,7 @@ bool Worker::is_bystander(const Held& held) const {
 // Once for each event and not for each task: the last worker alive may hold thousands.
 void Worker::note_jobs_computing() {
   jobs_computing_.clear();
-  if (leaf_running_) jobs_computing_.insert(job_of_leaf_);
+  for (const auto& [is_urgent, job_id] : running_leaves_) jobs_computing_.insert(job_id);
   for (const Held& held : held_) {
     if (held.lead && held.lead->is_computing()) jobs_computing_.insert(held.task.order.job_id);
   }
@@ -235,14 +235,12 @@ void Worker::tick() {
 
 // Starts whatever can start, and asks for more.
 void Worker::carry_on() {
-  const auto rank = [](const Held& held) { return held.queue == open_queue ? 0 : 1; };
-  Held* next_leaf = nullptr;
   for (Held& held : held_) {
     if (held.watch || held.lead || !held.may_start) continue;
     if (held.search == Search::due) offer_unless_cached(held);
     if (held.search != Search::over) continue;
     if (held.task.branch.is_leaf()) {
-      if (!next_leaf || rank(held) < rank(*next_leaf)) next_leaf = &held;
+      if (!running_leaves_.contains(held.task.order.urgent)) run_leaf(held);
       continue;
     }
     held.lead = leads_.start(held.lane, held.task.order, held.task.plan, held.task.branch,
@@ -251,7 +249,6 @@ void Worker::carry_on() {
                                release_if([&](const Held& other) { return &other == &held; });
                              });
   }
-  if (next_leaf && !leaf_running_) run_leaf(*next_leaf);
   keep_leads_told();
   pull_what_we_can();
 }
@@ -265,7 +262,7 @@ void Worker::pull_what_we_can() {
   if (leaving_ || now < resting_until_) return;
   // A worker whose threads hang would delay every task that it took.
   if (!station_.steps_begun.empty() && now - *station_.steps_begun.begin() > stuck_limit) return;
-  bool busy = leaf_running_;
+  bool busy = !running_leaves_.empty();
   bool busy_with_urgent = false;
   for (const Held& held : held_) {
     if (!held.may_start && now - held.came >= young_beat_every) continue;  // Its lead may be dead.
@@ -284,16 +281,16 @@ void Worker::pull_what_we_can() {
 }
 
 void Worker::run_leaf(Held& held) {
-  leaf_running_ = true;
+  const bool is_urgent = held.task.order.urgent;
+  running_leaves_[is_urgent] = held.task.order.job_id;
   warmer_.on_work(held.task);
-  job_of_leaf_ = held.task.order.job_id;
   held.watch = std::make_shared<LeafWatch>();
   const auto work = [&workloads = station_.workloads, task = held.task, watch = held.watch] {
     return metered([&] { return workloads.run_leaf(task, *watch); });
   };
-  offload_for(station_.loop, work, [this, watch = held.watch](Result<Product> outcome) {
-    leaf_running_ = false;
-    warmer_.on_rest();
+  offload_for(station_.loop, work, [this, is_urgent, watch = held.watch](Result<Product> outcome) {
+    running_leaves_.erase(is_urgent);
+    if (running_leaves_.empty()) warmer_.on_rest();
     idle_since_ = station_.loop.now();
     carry_on_after(round_trip);
     const auto still_held = std::ranges::find(held_, watch, &Held::watch);

@@ -1,5 +1,6 @@
 // A worker's logic. It pulls tasks from every lane, runs one leaf at a time, and leads any number
-// of larger regions meanwhile. It keeps nothing that anyone would miss.
+// of larger regions meanwhile. An urgent leaf runs beside an ordinary one, which may take minutes.
+// It keeps nothing that anyone would miss.
 #pragma once
 
 #include <deque>
@@ -28,8 +29,8 @@ struct WorkerSettings {
 
 class Worker final : public EngineListener {
  public:
-  // For the leaf, its leads' merges, and warming the cache.
-  static constexpr int offload_threads = 3;
+  // For two leaves, its leads' merges, and warming the cache.
+  static constexpr int offload_threads = 4;
 
   Worker(Station& station, WorkerSettings settings);
 
@@ -95,8 +96,7 @@ class Worker final : public EngineListener {
   Warmer warmer_;
   std::map<Lane, std::set<Queue>> pulls_;  // For each lane that is up, the pulls that stand.
   Holdings held_;
-  bool leaf_running_ = false;
-  std::string job_of_leaf_;
+  std::map<bool, std::string> running_leaves_;  // Their jobs, by whether they are urgent.
   std::set<std::string> jobs_computing_;
   std::deque<std::string> silent_leads_;  // The last few addresses that gave no ruling.
   Instant tick_due_ = Instant::max();

@@ -57,6 +57,8 @@ Result<Workloads::Leaf> Workloads::open_leaf(const Task& task) {
 
 Result<Product> Workloads::run_leaf(const Task& leaf, LeafWatch& watch) {
   TRY_ASSIGN(const Leaf opened, open_leaf(leaf));
+  MemoryMeter meter{task_memory_bytes_};
+  const MeteredMemory metered_memory(meter);
   return opened.workload->run_leaf(opened.rect, watch);
 }
 

@@ -78,8 +78,15 @@ class Workload {
 class Workloads {
  public:
   // `cache` may be null. `s3` is how imports reach an s3:// URL.
-  Workloads(std::shared_ptr<Store> store, std::shared_ptr<DiskCache> cache, StoreSettings s3 = {})
-      : store_(std::move(store)), cache_(std::move(cache)), s3_(std::move(s3)) {}
+  Workloads(std::shared_ptr<Store> store, std::shared_ptr<DiskCache> cache, StoreSettings s3 = {},
+            uint64_t task_memory_bytes = UINT64_MAX)
+      : store_(std::move(store)),
+        cache_(std::move(cache)),
+        s3_(std::move(s3)),
+        task_memory_bytes_(task_memory_bytes) {}
+
+  // The most that one leaf, or one lead's own steps, may hold.
+  [[nodiscard]] uint64_t task_memory_bytes() const { return task_memory_bytes_; }
 
   [[nodiscard]] Result<std::shared_ptr<const Workload>> open(const Order& order);
 
@@ -101,8 +108,9 @@ class Workloads {
   std::shared_ptr<Store> store_;
   std::shared_ptr<DiskCache> cache_;
   StoreSettings s3_;
-  Recent<CellSource> sources_{8};
-  Recent<Workload> region_jobs_{4};  // Their polygons can take many megabytes.
+  uint64_t task_memory_bytes_;
+  Recent<CellSource> sources_{8, 96 << 20};
+  Recent<Workload> region_jobs_{4, 128 << 20};  // Their polygons can take many megabytes.
 };
 
 // Runs one step of a workload, and adds the processor time and the reads that it took.

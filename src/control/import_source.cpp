@@ -6,7 +6,7 @@
 #include <cctype>
 
 #include "base/json_number.h"
-#include "packed/write_map.h"
+#include "cluster/import_workload.h"
 #include "synth/synth.h"
 
 namespace patchcensus {
@@ -38,7 +38,7 @@ Result<Json> synth_source(const Json& fields) {
                 "\"seed\" of 0 or more.");
   }
   const SynthSpec spec{preset, {size[0], size[1]}, seed};
-  TRY(check_importable(spec.shape));
+  TRY(check_fits_a_cluster(spec.shape));
   TRY(open_synthetic(spec));
   return Json{{"synth", {{"preset", preset}, {"size", size}, {"seed", seed}}}};
 }
@@ -96,6 +96,12 @@ Result<> check_url(const std::string& url, const std::vector<std::string>& prefi
   if (std::ranges::any_of(prefixes, allows) && !could_lead_elsewhere(url)) return {};
   return fail(Problem::denied, "That URL is not a plain one below {}; upload the file instead.",
               fmt::join(prefixes, " or "));
+}
+
+uint64_t bytes_to_reserve(const Json& source) {
+  if (!source.contains("synth")) return 0;
+  const Json& size = source["synth"]["size"];
+  return size[0].get<uint64_t>() * size[1].get<uint64_t>();  // A byte for each cell.
 }
 
 Result<Json> import_source_from(Json fields, const std::vector<std::string>& url_prefixes) {

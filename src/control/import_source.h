@@ -17,4 +17,8 @@ namespace patchcensus {
 // A prefix allows what lies below it, and nothing that a server might resolve to another place.
 [[nodiscard]] Result<> check_url(const std::string& url, const std::vector<std::string>& prefixes);
 
+// The room that an import takes before its size is known: for a synthetic map, whose request
+// costs nothing to send, what noise would need. Requires: import_source_from gave `source`.
+[[nodiscard]] uint64_t bytes_to_reserve(const Json& source);
+
 }  // namespace patchcensus

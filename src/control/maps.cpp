@@ -12,6 +12,12 @@ constexpr size_t max_maps = 10'000;
 constexpr int64_t max_uploads_per_user = 64;
 constexpr int64_t max_brief_uploads_per_user = 1'000;
 
+// A blank map has nearly no bytes in the store, but each job on it still walks all its packs.
+uint64_t charged_bytes(const MapRecord& map) {
+  constexpr int64_t most_cells_per_byte = 100;
+  return std::max<uint64_t>(map.size_bytes, map.shape.cols * map.shape.rows / most_cells_per_byte);
+}
+
 void enter_upload(Context& context, const UploadRecord& upload, const Reply<std::string>& reply) {
   const std::string id = context.surroundings.random_id();
   const auto plan = [&context, upload, id]() -> Result<Transaction> {
@@ -41,23 +47,27 @@ Result<Stored<MapRecord>> find_map(const LiveRecords& live, const std::string& n
 }
 
 Result<> check_room_for_map(const Context& context, const std::string& user,
-                            const std::string& name) {
+                            const std::string& name, uint64_t reserved_bytes) {
   size_t others = 0;
   uint64_t own_bytes = 0;
   for (const auto& [other, map] : context.live().maps) {
     if (other == name) continue;
     ++others;
-    if (map.record.owner == user) own_bytes += map.record.size_bytes;
+    if (map.record.owner == user) own_bytes += charged_bytes(map.record);
+  }
+  for (const auto& [id, job] : context.live().pending) {
+    if (job.record.user == user) own_bytes += job.record.reserved_bytes;
   }
   if (others >= max_maps) {
     return fail(Problem::conflict, "There are {} maps already; delete some.", others);
   }
   const uint64_t most_bytes = context.settings.max_map_bytes_per_user;
-  if (own_bytes < most_bytes) return {};
+  if (own_bytes + reserved_bytes < most_bytes) return {};
   return fail(Problem::conflict,
-              "Your maps hold {} bytes, of {} allowed; delete some, or ask an admin to raise "
+              "Your maps and imports count as {} bytes, and this one as {} so far, of {} allowed; "
+              "delete some, or ask an admin to raise "
               "max_map_bytes_per_user.",
-              own_bytes, most_bytes);
+              own_bytes, reserved_bytes, most_bytes);
 }
 
 void delete_map(Context& context, const Caller& caller, const std::string& name,

@@ -16,7 +16,7 @@ namespace patchcensus {
 // Whether the user may begin to import a map under that name. Its size is not known until it is
 // written, so only the other maps count, and imports that were accepted may pass the ceiling.
 [[nodiscard]] Result<> check_room_for_map(const Context& context, const std::string& user,
-                                          const std::string& name);
+                                          const std::string& name, uint64_t reserved_bytes);
 
 // For its owner or an admin.
 void delete_map(Context& context, const Caller& caller, const std::string& name,

@@ -66,6 +66,7 @@ Result<StoredRegions> place_and_store(Store& store, const Placing& placing,
   TRY_ASSIGN(const RegionSet set,
              RegionSet::place(std::move(regions), map, placing.job.frame(map).bounds));
   TRY(check_regions(set, placing.job, map));
+  TRY(check_largest_result(set, placing.job, packed->manifest().classes));
   const std::string bytes = encode(set);
   const std::string key = region_set_key(upload_folder(upload_id), seal_of(bytes));
   TRY(store.put(key, bytes));

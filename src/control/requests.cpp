@@ -20,6 +20,12 @@ constexpr uint64_t modest_cells = uint64_t{1} << 27;
 constexpr uint64_t small_part = 8;
 constexpr uint64_t few_tiles = 4'096;
 
+// A region costs a report, which with many classes takes as long as labeling this many tiles.
+constexpr uint64_t tiles_per_region = 32;
+
+// How many times longer cells take if their cores are wanted, apart from the depth.
+constexpr uint64_t cost_of_cores = 8;
+
 // Regions take up `cells`, which may be fewer or more than the bounds hold.
 uint64_t tiles_asked_for(const Job& job, const Rect& bounds, uint64_t cells) {
   if (!job.tile) return 1;
@@ -34,8 +40,10 @@ uint64_t squares_of(const Job& job, const MapInfo& map) {
   return divide_up(bounds.cols, side) * divide_up(bounds.rows, side);
 }
 
-bool is_small(uint64_t cells, uint64_t tiles, const MapInfo& map) {
-  const bool is_modest = cells <= modest_cells && cells * small_part <= map.rect().cell_count();
+bool is_small(const Job& job, uint64_t cells, uint64_t tiles, const MapInfo& map) {
+  const uint64_t cost = job.edge_depth > 0 ? cost_of_cores + job.edge_depth : 1;
+  const bool is_modest =
+      cells <= modest_cells / cost && cells * small_part <= map.rect().cell_count();
   return tiles <= few_tiles && (cells <= tiny_cells || is_modest);
 }
 
@@ -102,14 +110,14 @@ Result<Proposal> propose_census(const Context& context, Json request,
   TRY(check_job(job, map));
   const Rect bounds = job.frame(map).bounds;
   const uint64_t cells = regions->key.empty() ? bounds.cell_count() : regions->covered_cells;
-  const uint64_t tiles =
-      tiles_asked_for(job, bounds, cells) + (job.grid ? squares_of(job, map) : regions->count);
+  const uint64_t region_count = job.grid ? squares_of(job, map) : regions->count;
+  const uint64_t tiles = tiles_asked_for(job, bounds, cells) + region_count * tiles_per_region;
   if (tiles > max_tiles) {
     return fail(Problem::bad_input, "That makes {} tiles, and a job may have {}; use larger ones.",
                 tiles, max_tiles);
   }
   Proposal proposal;
-  proposal.job.kind = is_small(cells, tiles, map) ? JobKind::small_census : JobKind::census;
+  proposal.job.kind = is_small(job, cells, tiles, map) ? JobKind::small_census : JobKind::census;
   proposal.job.map_name = name;
   proposal.job.map_version = stored.record.version;
   proposal.job.request = to_json(job).dump();
@@ -127,8 +135,9 @@ Result<Proposal> propose_import(const Context& context, const Caller& caller, Js
   TRY_ASSIGN(proposal.job.replaces, take_overwrite(request, caller));
   TRY_ASSIGN(Json source, import_source_from(request, context.settings.import_url_prefixes));
   TRY(check_name_is_free(context.live(), proposal.job));
-  TRY(check_room_for_map(context, caller.user, proposal.job.map_name));
   TRY(check_room_in_trash(context, caller.user));
+  proposal.job.reserved_bytes = bytes_to_reserve(source);
+  TRY(check_room_for_map(context, caller.user, proposal.job.map_name, proposal.job.reserved_bytes));
   if (source.contains("upload")) TRY(hand_over_upload(context.live(), caller, source, proposal));
   proposal.job.request = source.dump();
   return proposal;

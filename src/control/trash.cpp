@@ -50,7 +50,7 @@ Result<Put> named_again(const Context& context, const Caller& caller, TrashRecor
   }
   if (item.is_map()) {
     item.map.name = name;
-    TRY(check_room_for_map(context, item.map.owner, name));
+    TRY(check_room_for_map(context, item.map.owner, name, 0));
     return Put{keys::maps + name, encode_record(item.map)};
   }
   item.region_set.name = name;

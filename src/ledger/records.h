@@ -35,7 +35,8 @@ struct JobRecord {
 
   std::string input_folder;  // That version's, or an import's upload. Kept while it is pending.
   uint64_t upload_bytes = 0;
-  std::string regions_key;  // A census's polygons, in an upload that is kept likewise.
+  uint64_t reserved_bytes = 0;  // Of its user's room for maps, while an import is pending.
+  std::string regions_key;      // A census's polygons, in an upload that is kept likewise.
   Replaces replaces = Replaces::nothing;
 
   std::string driver;  // The control node that is to run it.
@@ -49,7 +50,8 @@ struct JobRecord {
   // If done. What other attempts wrote is garbage.
   std::string attempt;
   bool expired = false;
-  uint64_t due_clock_ms = 0;  // If expired: until then the result can be restored.
+  uint64_t due_clock_ms = 0;    // If expired: until then the result can be restored.
+  bool has_small_head = false;  // Release 0.1 kept all the regions in a result's head.
 
   // If failed.
   Error error;

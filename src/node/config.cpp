@@ -11,8 +11,8 @@ namespace patchcensus {
 
 JSON_MEMBERS(ControlAddress, name, host, api_port, engine_port, ledger_port, ledger_peer_port)
 JSON_MEMBERS(StoreSettings, location, endpoint, region, access_key, secret_key, ca_file)
-JSON_MEMBERS(Settings, pools, fan_in, grain_side, cache_bytes, import_url_prefixes,
-             max_pending_jobs, max_pending_jobs_per_user, max_upload_bytes,
+JSON_MEMBERS(Settings, pools, fan_in, grain_side, cache_bytes, task_memory_bytes,
+             import_url_prefixes, max_pending_jobs, max_pending_jobs_per_user, max_upload_bytes,
              max_upload_bytes_per_user, max_map_bytes_per_user, min_workers, census_slots,
              small_census_slots, take_over_after_ms, result_expiry_seconds, job_expiry_seconds,
              collect_every_seconds, ledger_heartbeat_ms, ledger_election_ms, etcd_program,

@@ -30,6 +30,7 @@ struct Settings {
   uint32_t fan_in = 40;     // The most parts that one lead has.
   uint32_t grain_side = 0;  // Tasks are cut on multiples of this many cells; 0 for whole packs.
   uint64_t cache_bytes = uint64_t{4} << 30;
+  uint64_t task_memory_bytes = 384 << 20;  // A worker of 1 GB may run two tasks at once.
   std::vector<std::string> import_url_prefixes;
 
   uint32_t max_pending_jobs = ControlSettings().max_pending_jobs;

@@ -1,5 +1,6 @@
 #include "node/control_node.h"
 
+#include <malloc.h>
 #include <unistd.h>
 
 #include "api/api_server.h"
@@ -28,6 +29,9 @@ constexpr auto time_to_report_a_crash = 1s;
 // For planning jobs and merging their roots.
 constexpr int driver_threads = 16;
 
+// A root merges the longest seams, and has a larger machine than a worker.
+constexpr uint64_t roots_share_of_memory = 2;
+
 DriverSettings driver_settings(const Config& config, size_t node, const Store& store) {
   const Settings& tuned = config.settings;
   DriverSettings settings{static_cast<Lane>(node), {tuned.pools, tuned.fan_in, tuned.grain_side}};
@@ -53,6 +57,9 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   const std::jthread store_watch = watch_store(*store, config);
 
+  // Otherwise each thread's heap keeps the largest pages of results that it ever sent.
+  mallopt(M_MMAP_THRESHOLD, 8 << 20);
+  mallopt(M_TRIM_THRESHOLD, 8 << 20);
   AsioLoop loop(Control::offload_threads + driver_threads);
   loop.on_stop_signal([&loop] { loop.stop(); });
   ControlServers servers(config, node, store, state);
@@ -61,7 +68,8 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   lanes.control = true;
   lanes.own_lanes = {static_cast<Lane>(node)};
   TRY_ASSIGN(const auto engine, open_nats_engine(loop, lanes));
-  Workloads workloads(store, nullptr, config.store);
+  Workloads workloads(store, nullptr, config.store,
+                      roots_share_of_memory * config.settings.task_memory_bytes);
   Station station{loop, *engine, workloads, lanes.address};
   Driver driver(station, driver_settings(config, node, *store));
   engine->start(driver);

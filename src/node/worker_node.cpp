@@ -33,7 +33,7 @@ Result<> run_worker_node(const Config& config) {
   allow_last_words(400ms);
   const auto cache = std::make_shared<DiskCache>(std::filesystem::path(config.dir) / "cache",
                                                  config.settings.cache_bytes);
-  Workloads workloads(store, cache, config.store);
+  Workloads workloads(store, cache, config.store, config.settings.task_memory_bytes);
 
   // Task after task reuses the same memory without a page fault, until the worker has been idle.
   mallopt(M_MMAP_THRESHOLD, 8 << 20);

@@ -3,12 +3,11 @@
 import hashlib
 from concurrent.futures import ThreadPoolExecutor
 
-import numpy
 import pytest
 import requests
 from api_checks import problem, stored_files
 from local_cluster import eventually
-from osgeo import gdal
+from sample_regions import save_noise
 
 GRID = ("--grid", 40)
 
@@ -18,12 +17,7 @@ def cluster(new_module_cluster):
     """With 250 classes in each of 676 squares, its job's result has about 140 MB."""
     settings = ("--set", "grain_side=200", "--set", "fan_in=4", "--set", "pools=2")
     cluster = new_module_cluster(*settings, workers=3)
-    cluster.map = cluster.dir.parent / "many.tif"
-    raster = gdal.GetDriverByName("GTiff").Create(str(cluster.map), 1024, 1024)
-    raster.SetGeoTransform((0, 30, 0, 0, 0, -30))
-    raster.SetProjection("EPSG:5070")
-    raster.WriteArray(numpy.random.default_rng(1).integers(0, 250, (1024, 1024), numpy.uint8))
-    del raster
+    cluster.map = save_noise(cluster.dir.parent / "many.tif", 1024)
     cluster.run("import", cluster.map, "--name", "many")
     cluster.job = cluster.run("submit", "many", *GRID).stdout.strip()
     assert cluster.wait(cluster.job)["state"] == "done"

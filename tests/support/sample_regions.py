@@ -76,3 +76,12 @@ def cut_out(raster, regions, name, into):
     nodata = copy.GetRasterBand(1).GetNoDataValue()
     copy.GetRasterBand(1).WriteArray(np.where(inside.ReadAsArray(), copy.ReadAsArray(), nodata))
     return into
+
+
+def save_noise(path, side):
+    """A map of 30 m cells from the origin of EPSG:5070, each of any of 250 classes."""
+    raster = gdal.GetDriverByName("GTiff").Create(str(path), side, side)
+    raster.SetGeoTransform((0, 30, 0, 0, 0, -30))
+    raster.SetProjection("EPSG:5070")
+    raster.WriteArray(np.random.default_rng(1).integers(0, 250, (side, side), np.uint8))
+    return path

@@ -74,16 +74,27 @@ TEST_F(AdmissionTest, ALongRequestTakesSeveralPlacesInTheQueue) {
 }
 
 TEST_F(AdmissionTest, AUserWhoseMapsFillTheirRoomCanOnlyReplaceOrDeleteThem) {
-  settings.max_map_bytes_per_user = 1'000;
+  settings.max_map_bytes_per_user = 2'000 * 2'000 + 1;  // What `land` reserves.
   Node& node = add_node();
   finish(node, submit_import(node));
-  const Json another = Json::parse(R"({"name": "sea", "synth": {"size": [9, 9]}})");
+  const Json another = Json::parse(R"({"name": "sea", "synth": {"size": [2000, 2000]}})");
   EXPECT_EQ(submit(node, {admin, "", true, another}).error().problem, Problem::conflict);
-  EXPECT_TRUE(check_room_for_map(node.control.context, "ann", "sea"));
+  EXPECT_TRUE(check_room_for_map(node.control.context, "ann", "sea", 0));
   EXPECT_EQ(finish(node, submit_import(node, true)).state, JobState::done);
   ASSERT_TRUE(
       await<void>([&](auto reply) { delete_map(node.control.context, admin, "land", reply); }));
   EXPECT_TRUE(submit(node, {admin, "", true, another}));
+}
+
+TEST_F(AdmissionTest, SyntheticImportsTakeTheirRoomBeforeTheyRun) {
+  Node& node = add_node();
+  const auto synth = [&](const char* name, int side) {
+    return submit(node, {admin, "", true, {{"name", name}, {"synth", {{"size", {side, side}}}}}});
+  };
+  EXPECT_EQ(synth("absurd", 8'000'000).error().problem, Problem::bad_input);
+  EXPECT_EQ(synth("too-large", 2'000'000).error().problem, Problem::conflict);
+  EXPECT_TRUE(synth("large", 1'000'000));
+  EXPECT_EQ(synth("one-more", 1'000'000).error().problem, Problem::conflict);
 }
 
 TEST_F(AdmissionTest, OfTwoImportsToOneNameTheLaterFails) {
