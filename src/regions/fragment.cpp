@@ -3,20 +3,11 @@
 namespace patchcensus {
 namespace {
 
-// A polygon that was split at 180 degrees, or at 0 and 360, has a slit there. On a polar map the
-// slit can run exactly through cells' centres, and rounding would drop some. So its two sides are
-// made to overlap by a few micrometres, which is too little for PROJ to wrap them round.
-void close_slits(Polygon& polygon, const Plane& plane) {
-  const Box box = box_around(polygon.front());
-  const double half = plane.period / 2;
-  const double overlap = 8e-14 * plane.period;
-  for (Vertex& vertex : polygon.front()) {
-    const double meridian = half * std::round(vertex.x / half);
-    if (std::abs(vertex.x - meridian) > overlap) continue;
-    if (vertex.x - box.min.x <= overlap) vertex.x = meridian - overlap;
-    if (box.max.x - vertex.x <= overlap) vertex.x = meridian + overlap;
-  }
-}
+// A meridian can run exactly through the centres of cells, as on a polar map, and rounding would
+// then drop some of them into the slit of a polygon that was split at 180 degrees. So polygons move
+// east by this part of a turn, and those cells go to the western side, as mask.h has it. It is
+// three micrometres, which is too little for PROJ to wrap 180 round to -180.
+constexpr double nudge_turns = 8e-14;
 
 Fragment fragment_of(size_t polygon, Polygon rings, bool is_whole) {
   const Box box = box_around(rings.front());
@@ -29,7 +20,7 @@ std::vector<Fragment> take_fragments(std::vector<Region>& regions, const Plane& 
   std::vector<Fragment> fragments;
   for (Region& region : regions) {
     for (Polygon& polygon : region.polygons) {
-      if (plane.period > 0) close_slits(polygon, plane);
+      shift(polygon, nudge_turns * plane.period);
       fragments.push_back(fragment_of(fragments.size(), std::move(polygon), true));
     }
   }

@@ -1,6 +1,6 @@
 #include "regions/lattice.h"
 
-#include <array>
+#include <utility>
 
 namespace patchcensus {
 namespace {
@@ -109,29 +109,37 @@ Box Lattice::footprint() const {
   const Vertex across = largest_difference(1, 1, 0);
   const Vertex down = largest_difference(1, 0, 1);
   const Vertex step{std::max(across.x, down.x), std::max(across.y, down.y)};
-  // Longitude changes this fast only beside a pole, which a projection may put at infinity.
-  const bool is_near_a_pole = plane_.period > 0 && step.x > plane_.period / 6;
-  if (across.x < 0 || down.x < 0 || is_near_a_pole) return Box::everything();
+  if (across.x < 0 || down.x < 0) return Box::everything();
   Box box = box_around(moved_near_the_edge());
   for (const Vertex v : moved_) {
     if (has_place(v)) box.add({v, v});
   }
   const double steps = is_smooth_ ? smooth_margin : rough_margin;
   const Vertex margin{steps * step.x + tolerance_, steps * step.y + tolerance_};
-  return {{box.min.x - margin.x, std::max(box.min.y - margin.y, -plane_.pole_y)},
-          {box.max.x + margin.x, std::min(box.max.y + margin.y, plane_.pole_y)}};
+  Box wider{{box.min.x - margin.x, std::max(box.min.y - margin.y, -plane_.pole_y)},
+            {box.max.x + margin.x, std::min(box.max.y + margin.y, plane_.pole_y)}};
+  // Longitude changes this fast only beside a pole, which a projection may put at infinity.
+  if (plane_.period > 0 && step.x > plane_.period / 6) {
+    wider.add({{-unbounded, box.min.y < 0 ? -plane_.pole_y : box.min.y},
+               {unbounded, box.max.y > 0 ? plane_.pole_y : box.max.y}});
+  }
+  return wider;
 }
 
 bool Lattice::is_undone_by(const Transform& back, const Plane& origin, double tolerance_m) const {
-  std::vector<Vertex> returned = moved_;
-  back(returned);
-  for (int row = 1; row < side - 1; ++row) {
-    for (int col = 1; col < side - 1; ++col) {
-      const double miss_m = origin.metres_between(sample(col, row), returned[row * side + col]);
-      if (!(miss_m <= tolerance_m)) return false;
-    }
+  constexpr double inset = 1e-6;
+  const Vertex centre = box_.centre();
+  std::vector<Vertex> sent;
+  for (int i = 0; i < side * side; ++i) {
+    const Vertex v = sample(i % side, i / side);
+    sent.push_back({std::lerp(v.x, centre.x, inset), std::lerp(v.y, centre.y, inset)});
   }
-  return true;
+  std::vector<Vertex> returned = sent;
+  move_(returned);
+  back(returned);
+  return std::ranges::equal(sent, returned, [&](Vertex a, Vertex b) {
+    return origin.metres_between(a, b) <= tolerance_m;
+  });
 }
 
 // A curve whose second difference over one step is d strays d / 8 from its chord, and over a part
@@ -142,13 +150,61 @@ double Lattice::parts_of_edge(Vertex from, Vertex to) const {
   return std::max(1.0, std::ceil(steps * std::sqrt(2 * bend_ / (8 * tolerance_))));
 }
 
-double Lattice::moved_x_near(Vertex point) const {
-  const auto index = [](double steps) {
-    return std::clamp<int64_t>(std::llround(steps), 0, side - 1);
-  };
-  return moved_[index((point.y - box_.min.y) / step_.y) * side +
-                index((point.x - box_.min.x) / step_.x)]
-      .x;
+// Lagrange's weights for samples at 0, 1, ... 8.
+std::array<double, Lattice::side> Lattice::weights_at(double steps) {
+  constexpr std::array<double, side> scales{1.0 / 40320, -1.0 / 5040, 1.0 / 1440,
+                                            -1.0 / 720,  1.0 / 576,   -1.0 / 720,
+                                            1.0 / 1440,  -1.0 / 5040, 1.0 / 40320};
+  std::array<double, side> weights = scales;
+  double before = 1;
+  double after = 1;
+  for (int i = 0; i < side; ++i) {
+    weights[i] *= std::exchange(before, before * (steps - i));
+    weights[side - 1 - i] *= std::exchange(after, after * (steps - (side - 1 - i)));
+  }
+  return weights;
+}
+
+Vertex Lattice::interpolate(Vertex point) const {
+  const auto across = weights_at((point.x - box_.min.x) / step_.x);
+  const auto down = weights_at((point.y - box_.min.y) / step_.y);
+  Vertex sum;
+  for (int row = 0; row < side; ++row) {
+    Vertex in_row;
+    for (int col = 0; col < side; ++col) {
+      in_row.x += across[col] * moved_[row * side + col].x;
+      in_row.y += across[col] * moved_[row * side + col].y;
+    }
+    sum = {sum.x + down[row] * in_row.x, sum.y + down[row] * in_row.y};
+  }
+  return sum;
+}
+
+Ring Lattice::move_exactly(const Ring& ring) const {
+  Ring moved = ring;
+  move_(moved);
+  if (plane_.period == 0) return moved;
+  for (size_t i = 0; i < ring.size(); ++i) {
+    moved[i].x = plane_.unwrap(moved[i].x, interpolate(ring[i]).x);
+  }
+  return moved;
+}
+
+// PROJ may change its datum shift within an area that lies between the samples, so some vertices of
+// each ring are checked.
+Ring Lattice::move_quickly(const Ring& ring) const {
+  constexpr size_t check_every = 32;
+  Ring moved(ring.size());
+  std::ranges::transform(ring, moved.begin(), [&](Vertex v) { return interpolate(v); });
+  Ring checks;
+  for (size_t i = 0; i < ring.size(); i += check_every) checks.push_back(ring[i]);
+  checks = move_exactly(checks);
+  for (size_t i = 0; i < checks.size(); ++i) {
+    const Vertex v = moved[i * check_every];
+    const double miss = std::abs(v.x - checks[i].x) + std::abs(v.y - checks[i].y);
+    if (!(miss <= tolerance_ / 100)) return move_exactly(ring);
+  }
+  return moved;
 }
 
 }  // namespace patchcensus

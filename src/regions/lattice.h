@@ -5,6 +5,8 @@
 // as their second. Where the transformation is smooth, the fourth differences are far smaller.
 #pragma once
 
+#include <array>
+
 #include "regions/plane.h"
 
 namespace patchcensus {
@@ -28,7 +30,7 @@ class Lattice {
   [[nodiscard]] Box footprint() const;
 
   // Whether `back` returns the samples to within `tolerance_m` of where they were in `origin`.
-  // The box's own sides are not asked, as they often lie on a pole or at the edge of the world.
+  // They are moved slightly inwards first, as a box often ends on a pole or the edge of the world.
   [[nodiscard]] bool is_undone_by(const Transform& back, const Plane& origin,
                                   double tolerance_m) const;
 
@@ -36,14 +38,18 @@ class Lattice {
   // the tolerance after they are moved. Requires: is_smooth().
   [[nodiscard]] double parts_of_edge(Vertex from, Vertex to) const;
 
-  // The x that the nearest sample went to. Requires: `point` lies in the box.
-  [[nodiscard]] double moved_x_near(Vertex point) const;
+  // Both require is_smooth(), and that the ring lies in the box. The second interpolates between
+  // the samples wherever that is true to a hundredth of the tolerance.
+  [[nodiscard]] Ring move_exactly(const Ring& ring) const;
+  [[nodiscard]] Ring move_quickly(const Ring& ring) const;
 
  private:
   static constexpr int side = 9;
 
   [[nodiscard]] Vertex sample(int col, int row) const;
   void unwrap();
+  [[nodiscard]] static std::array<double, side> weights_at(double steps);
+  [[nodiscard]] Vertex interpolate(Vertex point) const;
   [[nodiscard]] std::vector<Vertex> moved_near_the_edge() const;
   [[nodiscard]] Vertex largest_difference(int order, int across, int down) const;
   [[nodiscard]] double largest_difference(int order) const;

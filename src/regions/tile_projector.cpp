@@ -13,6 +13,9 @@ constexpr double max_round_trip_m = 4000;
 // A change of datum that ignores heights comes back to a few centimetres.
 constexpr double datum_round_trip_m = 0.1;
 
+// PROJ moves this many vertices in about 15 ms.
+constexpr double many_vertices = 50'000;
+
 std::array<Rect, 2> halves_of(const Rect& r) {
   if (r.cols >= r.rows) {
     return {{{r.col, r.row, r.cols / 2, r.rows},
@@ -47,6 +50,16 @@ double vertices_when_densified(const Polygon& polygon, const Lattice& lattice) {
     for (size_t i = 1; i < ring.size(); ++i) count += lattice.parts_of_edge(ring[i - 1], ring[i]);
   }
   return count;
+}
+
+std::optional<Polygon> moved(const Polygon& polygon, const Lattice& lattice, bool quickly) {
+  Polygon result;
+  for (const Ring& ring : polygon) {
+    const Ring dense = densified(ring, lattice);
+    result.push_back(quickly ? lattice.move_quickly(dense) : lattice.move_exactly(dense));
+    if (!std::ranges::all_of(result.back(), has_place)) return std::nullopt;
+  }
+  return result;
 }
 
 }  // namespace
@@ -137,38 +150,30 @@ bool TileProjector::try_to_move(std::span<const Fragment> fragments, const Rect&
   if (!to_map.is_smooth() || !to_map.is_undone_by(crs_.to_drawn, crs_.drawn, tolerance_m)) {
     return false;
   }
+  return move(fragments, to_map, tile);
+}
+
+// Returns false, and adds nothing, if a vertex turns out to have no place on the map.
+bool TileProjector::move(std::span<const Fragment> fragments, const Lattice& to_map,
+                         const Rect& tile) {
+  const double vertices_left = limits_.vertices;
   for (const Fragment& fragment : fragments) {
     if (!spend(fragment, vertices_when_densified(*fragment.rings, to_map))) return true;
   }
+  const double vertices = vertices_left - limits_.vertices;
   std::vector<Polygon> polygons;
   for (const Fragment& fragment : fragments) {
-    auto polygon = moved(*fragment.rings, to_map);
+    auto polygon = moved(*fragment.rings, to_map, vertices > many_vertices);
     if (!polygon) return false;
     polygons.push_back(std::move(*polygon));
   }
-  for (size_t i = 0; i < fragments.size(); ++i)
-    add_moved(fragments[i], std::move(polygons[i]), tile);
+  for (size_t i = 0; i < fragments.size(); ++i) add_moved(fragments[i], polygons[i], tile);
   return true;
-}
-
-std::optional<Polygon> TileProjector::moved(const Polygon& polygon, const Lattice& lattice) const {
-  Polygon result;
-  for (const Ring& ring : polygon) {
-    const Ring drawn = densified(ring, lattice);
-    Ring& on_map = result.emplace_back(drawn);
-    crs_.to_map(on_map);
-    if (!std::ranges::all_of(on_map, has_place)) return std::nullopt;
-    if (crs_.map.period == 0) continue;
-    for (size_t i = 0; i < drawn.size(); ++i) {
-      on_map[i].x = crs_.map.unwrap(on_map[i].x, lattice.moved_x_near(drawn[i]));
-    }
-  }
-  return result;
 }
 
 // A clipped fragment is true only within its tile, so it is cut once more, along the sides of
 // cells.
-void TileProjector::add_moved(const Fragment& fragment, Polygon polygon, const Rect& tile) {
+void TileProjector::add_moved(const Fragment& fragment, const Polygon& polygon, const Rect& tile) {
   Projected& result = results_[fragment.polygon];
   if (fragment.is_whole) result = {.is_finished = true};
   const Box target = box_on_the_map(fragment.is_whole ? map_.rect() : tile, map_);

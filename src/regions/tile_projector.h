@@ -36,8 +36,8 @@ class TileProjector {
   [[nodiscard]] Lattice survey(const Rect& tile) const;
   void cells_to_drawn(std::span<Vertex> points) const;
   bool try_to_move(std::span<const Fragment> fragments, const Rect& tile, const Lattice& from_tile);
-  [[nodiscard]] std::optional<Polygon> moved(const Polygon& polygon, const Lattice& lattice) const;
-  void add_moved(const Fragment& fragment, Polygon polygon, const Rect& tile);
+  bool move(std::span<const Fragment> fragments, const Lattice& to_map, const Rect& tile);
+  void add_moved(const Fragment& fragment, const Polygon& polygon, const Rect& tile);
   void ask_each_cell(const Rect& tile, std::span<const Fragment> fragments);
   void add_from_cells(const Fragment& fragment, Polygon polygon);
   bool spend(const Fragment& fragment, double vertices);

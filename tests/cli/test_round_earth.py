@@ -67,6 +67,7 @@ DRAWINGS = {
     "EPSG:32601": [box(-2e6, -3e6, 2e6, 1.2e7)],
     "EPSG:3857": [box(1.9e7, -3e6, 2.2e7, 1e7), box(-20037508.35, -4e7, 20037508.35, -1e7)],
     "ESRI:54009": [box(-2e7, -1e7, 2e7, 1e7), box(1.2e7, -4e6, 1.9e7, 7e6), RING],
+    "ESRI:54008": [box(1.2e7, -2e6, 1.95e7, 1e6)],  # Its corner overhangs the edge of the world.
     "ESRI:54052": [box(-1.2e7, -6e6, 3e6, 7e6)],
     "EPSG:4326": [
         box(*WORLD),
@@ -143,6 +144,22 @@ def test_areas_are_the_geodesic_ones(cli, countries, crs, bounds):
     check_areas(cli, countries[countries.to_crs(6933).area > 5e11], COUNTRIES, rel=0.01)
     for drawn in "EPSG:3460", "EPSG:3413", "EPSG:3031":
         check_areas(cli, save_shapes(DRAWINGS[drawn], drawn), "regions.gpkg", rel=0.01)
+
+
+@pytest.mark.parametrize("name", ["Albers", "UTM on 180"])
+def test_polygons_of_very_many_vertices_get_their_own_cells(cli, name):
+    """Their vertices are interpolated, and not each given to PROJ."""
+    lon, lat = (-100, 40) if name == "Albers" else (180, -17)
+    table = save_shapes([Point(lon + i, lat).buffer(2, 5000) for i in range(-1, 3)], "EPSG:4326")
+    assert all(check_cells(cli, SHEETS[name], table, "regions.gpkg").values())
+
+
+def test_caps_are_placed_at_once_on_a_world_map_of_ten_metres(cli):
+    """In their CRS, the map's whole last row runs off to infinity."""
+    gdal.Translate("w.vrt", SHEETS["lon/lat"].save("map.tif"), width=4_320_000, height=2_160_000)
+    save_shapes(CAPS, "EPSG:3413")
+    result = cli.census("w.vrt", "--nodata", 0, "--regions", "regions.gpkg", "--window", "0,0,9,9")
+    assert [each["landscape"]["cells"] for each in result["regions"]] == [81, 81, 0]
 
 
 def test_a_polygon_that_cannot_be_placed_is_refused_by_name(cli):

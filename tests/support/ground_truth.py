@@ -45,7 +45,7 @@ class Sheet:
         turn = period_of(self.crs)
         with np.errstate(invalid="ignore"):
             miss_x = (back_x - x + turn / 2) % turn - turn / 2 if turn else back_x - x
-            is_real = np.hypot(miss_x, back_y - y) < (east - west) / self.cols
+            is_real = np.hypot(miss_x, back_y - y) < (east - west) / self.cols / 20
         return [np.where(is_real, each, np.nan) for each in there]
 
     def cells_by_class(self, regions):
