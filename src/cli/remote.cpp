@@ -99,7 +99,8 @@ Result<Json> submit_job(ApiClient& client, const std::string& path, const Json& 
 }
 
 std::chrono::milliseconds time_to_take_in(size_t bytes) {
-  return 1s + 1ms * (bytes / 1'000);
+  // Even a few polygons can take seconds to place on a large map of the world.
+  return 6s + 1ms * (bytes / 1'000);
 }
 
 Result<MapInfo> describe_map(ApiClient& client, const std::string& name) {

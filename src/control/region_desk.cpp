@@ -15,8 +15,10 @@ namespace {
 
 constexpr size_t max_placing = 200;
 
-// The processor time for checking and placing one job's polygons. Ordinary ones take a tenth of it.
-constexpr double base_seconds = 3;
+// The processor time for one job's polygons. Checking takes about 0.2 s for a million vertices.
+// Placing the world's countries on a 250 m map in Goode's interrupted projection took 7 s.
+constexpr double checking_seconds = 3;
+constexpr double placing_seconds = 12;
 constexpr double seconds_per_vertex = 5e-6;
 
 // Polygons are up to millions of small blocks, which each thread's heap would keep for itself.
@@ -59,10 +61,9 @@ Result<StoredRegions> place_and_store(Store& store, const Placing& placing,
   const MapInfo& map = packed->info();
   TRY(check_job(placing.job, map));
   TRY_ASSIGN(RegionLayer layer, layer_for(store, placing));
-  const TimeLimit limit(base_seconds +
-                        seconds_per_vertex * static_cast<double>(count_vertices(layer.regions)));
-  TRY(check_polygons(layer.regions, limit));
-  TRY_ASSIGN(auto regions, reproject(std::move(layer), map, limit));
+  const double for_size = seconds_per_vertex * static_cast<double>(count_vertices(layer.regions));
+  TRY(check_polygons(layer.regions, TimeLimit(checking_seconds + for_size)));
+  TRY_ASSIGN(auto regions, reproject(std::move(layer), map, TimeLimit(placing_seconds + for_size)));
   TRY_ASSIGN(const RegionSet set,
              RegionSet::place(std::move(regions), map, placing.job.frame(map).bounds));
   TRY(check_regions(set, placing.job, map));

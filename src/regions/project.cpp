@@ -6,7 +6,8 @@ namespace patchcensus {
 namespace {
 
 // Edges are followed to 5 cm, or on a large map to a part of its side, since finer edges have more
-// vertices, which slow the census too. The tolerance always stays within a range of parts of a cell.
+// vertices, which slow the census too. The tolerance always stays within a range of parts of a
+// cell.
 constexpr double tolerance_m = 0.05;
 constexpr double tolerance_sides = 2e-8;
 constexpr double finest_tolerance_cells = 1e-5;
@@ -40,9 +41,9 @@ Result<std::vector<Region>> project_regions(std::vector<Region> regions, const C
   const double coarsest = coarsest_tolerance_cells * cell;
   const double side = cell * static_cast<double>(std::max(map.shape.cols, map.shape.rows));
   const double wanted = std::max(tolerance_m / crs.map.metres_per_unit, tolerance_sides * side);
-  ProjectionLimits limits{
-      std::clamp(wanted, finest_tolerance_cells * cell, coarsest),
-      2 * static_cast<double>(count_vertices(regions)) + max_added_vertices, limit};
+  ProjectionLimits limits{std::clamp(wanted, finest_tolerance_cells * cell, coarsest),
+                          2 * static_cast<double>(count_vertices(regions)) + max_added_vertices,
+                          limit};
   const std::vector<Fragment> fragments = take_fragments(regions, crs.drawn);
   auto projected = TileProjector(crs, map, limits).project(fragments);
   if (!projected && limits.tolerance < coarsest) {
