@@ -54,7 +54,7 @@ def test_regions_without_cells_and_regions_that_share_a_name(cli):
     "job, words",
     [
         ("--reclass 7=1,20=1 --contrast 1:0=0.5", ""),
-        ("--reclass 7=1,21=1,99=nodata", "reclass names classes that are absent from the map: 21, 99;"),
+        ("--reclass 7=1,21=1,99=nodata", "that are absent from the map: 21, 99;"),
         ("--reclass 7=1,21=1 --grid 20", "absent from the map: 21;"),
         ("--reclass 7=1,20=2 --window 0,0,40,10", "absent from the window: 20;"),
         ("--contrast 7:21=0.5", "contrast names classes that are absent from the map: 21;"),

@@ -87,7 +87,7 @@ RegionSummary survey_half(RegionSurveyor& surveyor, const Rect& half) {
 
 // What is accepted is merged with a true neighbour's answer.
 void run_region_answer(std::string_view input) {
-  auto answer = decode_region_answer(input, west_half, drawn_set());
+  auto answer = decode_region_answer(input, west_half, drawn_set(), drawn().info());
   if (!answer) return;
   MemoryStore store;
   EntryWriter entries(store, "job/");
