@@ -10,6 +10,9 @@ namespace {
 // A list of empty objects grows 30 times when it is parsed, and a few copies are made of it.
 constexpr uint64_t memory_per_json_byte = 128;
 
+// Names the queue of the requests that have no valid token or no route.
+constexpr std::string_view refusals = "/refused";
+
 // What stands for each {name}, if the path fits the pattern.
 std::optional<std::vector<std::string>> match(std::string_view pattern, std::string_view path) {
   if (std::ranges::count(pattern, '/') != std::ranges::count(path, '/')) return std::nullopt;
@@ -47,7 +50,7 @@ void answer_anonymously(Services& services, const SharedExchange& exchange, std:
 }
 
 void turn_away(Services& services, const SharedExchange& exchange, Response response) {
-  answer_anonymously(services, exchange, "/refused",
+  answer_anonymously(services, exchange, refusals,
                      [exchange, response = std::move(response)] { exchange->respond(response); });
 }
 
@@ -110,7 +113,12 @@ struct Request {
 
 // Nothing of a body is read before this.
 void admit(Services& services, const Request& request, const Result<Caller>& caller) {
-  if (!caller) return turn_away(services, request.exchange, refusal_of_token(caller.error()));
+  if (!caller) {
+    return answer_anonymously(services, request.exchange, refusals,
+                              [exchange = request.exchange, caller] {
+                                exchange->respond(refusal_of_token(caller.error()));
+                              });
+  }
   const Call call = request.call_by(*caller, services);
   call.exchange->count_for(caller->user);
   const auto reserved = call.reserve(MeteredExchange::base_bytes);

@@ -18,6 +18,7 @@ using TlsStream = beast::ssl_stream<beast::tcp_stream>;
 
 constexpr uint32_t max_head_bytes = 16 * 1024;
 constexpr size_t read_step_bytes = 64 * 1024;
+constexpr size_t first_write_bytes = 16 * 1024;
 constexpr auto linger = std::chrono::seconds(5);
 
 std::string head_text(const Response& response, bool keep_alive) {
@@ -37,6 +38,8 @@ struct Outgoing {
   std::string before;
   std::string body;
   std::string_view after;
+
+  [[nodiscard]] size_t size() const { return before.size() + body.size() + after.size(); }
 
   [[nodiscard]] auto buffers_from(size_t sent) const {
     beast::buffers_suffix<std::array<asio::const_buffer, 3>> buffers(
@@ -133,6 +136,17 @@ class HttpConnection final : public Connection,
     };
   }
 
+  // The first request of a connection and the first piece of an answer never wait for a turn. So a
+  // new client, whose token is not known yet, is not held up by a flood of anonymous ones.
+  template <class Step>
+  void in_turn(Step step) {
+    if (!is_open()) return;
+    site_.connections.run_in_turn(
+        place_, [weak = this->weak_from_this(), step = std::move(step)]() mutable {
+          if (const auto self = weak.lock(); self && self->is_open()) step();
+        });
+  }
+
   void read_head() {
     if (buffer_.size() == 0) buffer_.shrink_to_fit();
     parser_.emplace();
@@ -166,7 +180,8 @@ class HttpConnection final : public Connection,
     http::async_read_some(
         stream_, buffer_, *parser_,
         [self = this->shared_from_this(), most_bytes, then](beast::error_code error, size_t) {
-          error ? self->refuse_or_close(error) : self->read_more_body(most_bytes, then);
+          if (error) return self->refuse_or_close(error);
+          self->in_turn([=, raw = self.get()] { raw->read_more_body(most_bytes, then); });
         });
   }
 
@@ -181,23 +196,23 @@ class HttpConnection final : public Connection,
 
   void write(Outgoing outgoing, std::function<void()> then) {
     outgoing_.emplace(std::move(outgoing));
-    write_from(0, std::move(then));
+    after_writing_ = std::move(then);
+    write_from(0);
   }
 
   // Piece by piece, so that a slow client is cut off only when it stands still.
-  void write_from(size_t sent, std::function<void()> then) {
-    if (!is_open()) return;
-    ConnectionTable::note_activity(place_);
-    const auto rest = outgoing_->buffers_from(sent);
-    if (beast::buffer_bytes(rest) == 0) {
-      outgoing_.reset();
-      return then();
-    }
+  void write_from(size_t sent) {
     tcp().expires_after(site_.settings.idle_timeout);
-    stream_.async_write_some(rest,
-                             on_success([this, sent, then = std::move(then)](size_t more) mutable {
-                               write_from(sent + more, std::move(then));
-                             }));
+    const size_t most_bytes = sent == 0 ? first_write_bytes : SIZE_MAX;
+    stream_.async_write_some(beast::buffers_prefix(most_bytes, outgoing_->buffers_from(sent)),
+                             on_success([this, sent](size_t more) { on_written(sent + more); }));
+  }
+
+  void on_written(size_t sent) {
+    ConnectionTable::note_activity(place_);
+    if (sent < outgoing_->size()) return in_turn([this, sent] { write_from(sent); });
+    outgoing_.reset();
+    std::exchange(after_writing_, nullptr)();
   }
 
   [[nodiscard]] bool may_keep_alive() const { return parser_->is_done() && parser_->keep_alive(); }
@@ -205,7 +220,7 @@ class HttpConnection final : public Connection,
   // Closing on unread bytes would reset the connection, and the client might never see the answer.
   void finish() {
     held_until_sent_.reset();
-    if (may_keep_alive()) return read_head();
+    if (may_keep_alive()) return in_turn([this] { read_head(); });
     parser_.reset();
     beast::error_code ignored;
     tcp().socket().shutdown(asio::socket_base::shutdown_send, ignored);
@@ -216,7 +231,7 @@ class HttpConnection final : public Connection,
 
   void drain() {
     tcp().async_read_some(buffer_.prepare(max_head_bytes),
-                          on_success([this](size_t /*bytes*/) { drain(); }));
+                          on_success([this](size_t /*bytes*/) { in_turn([this] { drain(); }); }));
   }
 
   Site& site_;
@@ -225,6 +240,7 @@ class HttpConnection final : public Connection,
   beast::flat_buffer buffer_{2 * read_step_bytes};
   std::optional<RequestParser> parser_;
   std::optional<Outgoing> outgoing_;
+  std::function<void()> after_writing_;
   std::shared_ptr<void> held_until_sent_;
   uint64_t answered_ = 0;
 };

@@ -5,6 +5,7 @@
 // has the same address, and elsewhere one client can have many.
 #pragma once
 
+#include <deque>
 #include <list>
 #include <map>
 #include <memory>
@@ -15,16 +16,21 @@
 namespace patchcensus {
 
 class ConnectionTable {
-  using Group = std::list<std::shared_ptr<Connection>>;  // The one silent for longest is first.
+  struct Group {
+    std::list<std::shared_ptr<Connection>> connections;  // The one silent for longest is first.
+    std::deque<std::function<void()>> steps;
+  };
 
  public:
   struct Place {
     Group* group = nullptr;  // Null once the connection has been removed.
-    Group::iterator position;
+    std::list<std::shared_ptr<Connection>>::iterator position;
   };
 
-  // Anonymous connections get a quarter of `max_connections`.
-  explicit ConnectionTable(size_t max_connections) : max_connections_(max_connections) {}
+  // Anonymous connections get a quarter of `max_connections`. `post` runs a function later, on
+  // the server's thread.
+  ConnectionTable(size_t max_connections, Doorway::Post post)
+      : max_connections_(max_connections), post_(std::move(post)) {}
 
   // A new connection is never turned away. If there is no room for it, this closes another: an
   // anonymous one if those are at their limit, or else one of the user who has the most.
@@ -34,11 +40,17 @@ class ConnectionTable {
   void assign(Place& place, const std::string& user) { move_to_end(groups_[user], place); }
   static void note_activity(Place& place) { move_to_end(*place.group, place); }
 
+  // Runs a connection's next read or write later. Users take turns, one step each, so a user with a
+  // thousand busy connections gets no more of the thread than a user with one.
+  void run_in_turn(const Place& place, std::function<void()> step);
+
  private:
   static void move_to_end(Group& group, Place& place);
   void make_room();
+  void run_next_step(Group& group);
 
   size_t max_connections_;
+  Doorway::Post post_;
   size_t connections_ = 0;
   std::map<std::string, Group> groups_;  // By user.
   Group& anonymous_ = groups_[""];

@@ -39,10 +39,9 @@ class Listener final : public HttpServer {
  public:
   Listener(const HttpSettings& settings, Handler handler)
       : site_{settings, std::move(handler),
-              ConnectionTable(affordable_connections(settings.max_connections))} {
+              ConnectionTable(affordable_connections(settings.max_connections), poster())} {
     if (!settings.certificate.empty()) site_.tls = tls_context(settings);
-    site_.doorway = std::make_shared<Doorway>(
-        [this](std::function<void()> call) { asio::post(io_, std::move(call)); });
+    site_.doorway = std::make_shared<Doorway>(poster());
     listen(*tcp::resolver(io_).resolve(settings.host, std::to_string(settings.port)).begin());
     accept();
     thread_ = std::thread([this] { io_.run(); });
@@ -57,6 +56,10 @@ class Listener final : public HttpServer {
   [[nodiscard]] uint16_t port() const override { return port_; }
 
  private:
+  Doorway::Post poster() {
+    return [this](std::function<void()> call) { asio::post(io_, std::move(call)); };
+  }
+
   void listen(const tcp::endpoint& endpoint) {
     acceptor_.open(endpoint.protocol());
     fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);

@@ -9,6 +9,9 @@ namespace {
 
 constexpr double longest_wait_seconds = 600;
 
+// What the ledger spends on each job of a page, roughly.
+constexpr Duration time_to_read_a_job = std::chrono::microseconds(40);
+
 Response job_response(const JobStatus& status) {
   return json_response(document_of(status));
 }
@@ -32,6 +35,7 @@ void list_jobs(const Call& call) {
   }
   const JobQuery query{call.target.text("user"), call.target.text("after"),
                        static_cast<uint32_t>(std::clamp<double>(*limit, 1, Jobs::max_page))};
+  call.services.throttle.charge(call.caller.user, query.limit * time_to_read_a_job);
   call.control().jobs.list(call.caller, query, call.replying([](const JobPage& page) {
     Json document = {{"jobs", Json::array()}};
     for (const JobStatus& status : page.jobs) document["jobs"].push_back(document_of(status));

@@ -35,14 +35,17 @@ void Throttle::post(const std::string& user, std::function<void(Turn)> work) {
 void Throttle::charge(const std::string& user, const std::function<void()>& work) {
   thread_local bool is_measuring = false;
   if (std::exchange(is_measuring, true)) return work();  // The outer call pays for this one.
-  const Instant began = loop_.now();
   const Duration before = processor_time_of_this_thread();
   work();
-  const Duration spent = processor_time_of_this_thread() - before;
   is_measuring = false;
+  charge(user, processor_time_of_this_thread() - before);
+}
+
+void Throttle::charge(const std::string& user, Duration estimate) {
   const std::lock_guard lock(mutex_);
   Instant& resume_at = users_[user].resume_at;
-  resume_at = std::max(resume_at, began - most_saved) + clock_time_per_processor_time * spent;
+  resume_at = std::max(resume_at, loop_.now() - estimate - most_saved) +
+              clock_time_per_processor_time * estimate;
 }
 
 // Requires: the mutex is held.

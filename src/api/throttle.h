@@ -31,6 +31,9 @@ class Throttle {
   // Runs `work` at once, and charges its processor time to the user.
   void charge(const std::string& user, const std::function<void()>& work);
 
+  // The same for work that cannot be measured here, such as the ledger's.
+  void charge(const std::string& user, Duration estimate);
+
  private:
   struct User {
     std::deque<std::function<void(Turn)>> waiting;

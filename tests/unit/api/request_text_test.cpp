@@ -34,7 +34,7 @@ TEST(RequestText, ABodyIsAModestObject) {
 
 TEST(RequestText, ParsingTakesTimeInProportionToLength) {
   std::string body = R"({"a":[{})";
-  while (body.size() < 1'000'000) body += ",{}";  // In quadratic time, this takes half a minute.
+  while (body.size() < 1'000'000) body += ",{}";
   const std::clock_t before = std::clock();
   ASSERT_TRUE(parse_body(body + "]}"));
   EXPECT_LT(std::clock() - before, 10 * CLOCKS_PER_SEC);

@@ -4,6 +4,7 @@
 #include <future>
 #include <latch>
 
+#include "api/connection_table.h"
 #include "api/quota.h"
 #include "api/throttle.h"
 #include "api/user_pool.h"
@@ -49,6 +50,20 @@ TEST(UserPool, OneUsersBacklogLeavesThreadsForOthers) {
   EXPECT_EQ(anns_done.get_future().wait_for(30s), std::future_status::ready);
   release.count_down();
   all_done.wait();
+}
+
+TEST(ConnectionTable, UsersTakeTurnsHoweverManyStepsEachHas) {
+  AsioLoop loop(1);
+  ConnectionTable table(100, [&](std::function<void()> call) { loop.after({}, std::move(call)); });
+  const ConnectionTable::Place eves = table.add(nullptr);
+  ConnectionTable::Place anns = table.add(nullptr);
+  table.assign(anns, "ann");
+  std::string order;
+  for (int i = 0; i < 4; ++i) table.run_in_turn(eves, [&] { order += 'e'; });
+  for (int i = 0; i < 2; ++i) table.run_in_turn(anns, [&] { order += 'a'; });
+  table.run_in_turn(eves, [&] { loop.stop(); });
+  loop.run();
+  EXPECT_EQ(order, "eaeaee");
 }
 
 TEST(Throttle, AUserWhoHoldsAllTurnsWaitsAlone) {
