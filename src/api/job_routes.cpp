@@ -48,9 +48,7 @@ void get_job(const Call& call) {
   const auto seconds = call.target.number("wait", 0);
   if (!seconds) return call.refuse(seconds.error());
   const std::chrono::duration<double> longest(std::min(*seconds, longest_wait_seconds));
-  if (*seconds > 0 && call.context().live().pending.contains(call.parts.front())) {
-    call.exchange->end_turn();  // Waiting costs the loop and the ledger nothing.
-  }
+  const bool will_wait = *seconds > 0 && call.context().live().pending.contains(call.parts.front());
   call.control().jobs.wait(call.caller, call.parts.front(),
                            std::chrono::duration_cast<Duration>(longest),
                            call.replying([call](const JobStatus& status) {
@@ -58,6 +56,9 @@ void get_job(const Call& call) {
                                         ? response_with_parts(status, call.control().scheduler)
                                         : job_response(status);
                            }));
+  if (!will_wait) return;
+  call.exchange->end_turn();  // Waiting costs the loop and the ledger nothing.
+  call.context().ledger.reschedule_poll();
 }
 
 void cancel_job(const Call& call) {

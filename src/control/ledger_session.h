@@ -44,6 +44,11 @@ class LedgerSession {
   // The same, for requests that come in floods: however many ask, at most 50 polls a second do.
   void catch_up_unhurried(Reply<> reply);
 
+  // Call it when a client has begun to wait, as the next poll may then be due sooner.
+  void reschedule_poll() {
+    if (!polling_) poll_later();
+  }
+
   // One try. If it commits, live() shows it before the reply.
   void transact(Transaction transaction, Reply<Answer> reply);
 
