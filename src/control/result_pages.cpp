@@ -29,12 +29,11 @@ ResultPages::ResultPages(ResultFile result, std::string folder, uint64_t page_by
 }
 
 Result<std::string> ResultPages::begin_page(size_t page) const {
-  constexpr size_t room_for_framing = 32;  // So that HTTP can frame the page without moving it.
   const uint32_t first = page_starts_[page];
   const uint32_t end = page_starts_[page + 1];
   const std::string_view ending = page + 1 == size() ? ending_ : std::string_view();
   std::string text;
-  text.reserve(offsets_[end] - offsets_[first] + ending.size() + room_for_framing);
+  text.reserve(offsets_[end] - offsets_[first] + ending.size());
   for (uint32_t region = first; region < end; ++region) {
     text += text_before_entry(region);
     text.resize(offsets_[region + 1] - offsets_[first]);

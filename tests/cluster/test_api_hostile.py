@@ -3,6 +3,7 @@
 import json
 import re
 import time
+import uuid
 from collections import Counter
 
 import pytest
@@ -29,8 +30,9 @@ def job(cluster):
 
 
 @pytest.fixture
-def eve(cluster, request):
-    return new_user(cluster, re.sub(r"\W", "", request.node.name)[-60:] + "-eve")
+def eve(cluster):
+    """A new user for each test, so that none inherits another's backlog."""
+    return new_user(cluster, f"eve-{uuid.uuid4().hex}")
 
 
 def announcing(size, user):
@@ -81,6 +83,17 @@ def test_unread_static_files_take_no_memory(cluster):
         assert {status_of(client) for client in clients} == {200}
         assert held_mib(cluster) - before < 200
         assert cluster.request("GET", path).ok
+
+
+def test_silent_and_trickling_strangers_make_room_and_leave_users_connected(cluster, eve):
+    ask = request_head("GET", "/v1/me", eve)
+    with stalled_clients(cluster, [ask]) as (kept_alive,):
+        assert b"eve" in kept_alive.recv(4096)
+        with stalled_clients(cluster, [b"", b"GET /healthz HTTP/1.1\r\nX: "] * 2200) as strangers:
+            assert cluster.request("GET", "/healthz").ok
+            assert strangers[0].recv(1) == b""
+            kept_alive.sendall(ask)
+            assert status_of(kept_alive) == 200
 
 
 def test_trickling_uploads_use_up_only_their_own_users_share(cluster, eve):
