@@ -108,24 +108,27 @@ TEST_F(HttpServerTest, ARequestThatStandsStillIsCutOff) {
   EXPECT_EQ(answer_to("POST / HTTP/1.1\r\nContent-Length: 3\r\n\r\nx"), "");
 }
 
-TEST_F(HttpServerTest, AnonymousConnectionsCannotPushOutAUsers) {
-  settings.max_connections = 8;
-  serve(greet_user);
+// A server with room for eight connections, of which Ann has one.
+class SmallServerTest : public HttpServerTest {
+ protected:
+  void SetUp() override {
+    settings.max_connections = 8;
+    serve(greet_user);
+    ann.connect(server->port());
+    ASSERT_THAT(ask_as("ann", ann), EndsWith("<ann.>"));
+  }
+
   LoopbackSocket ann;
-  ann.connect(server->port());
-  ASSERT_THAT(ask_as("ann", ann), EndsWith("<ann.>"));
+};
+
+TEST_F(SmallServerTest, AnonymousConnectionsCannotPushOutAUsers) {
   std::array<LoopbackSocket, 20> silent;
   for (LoopbackSocket& client : silent) ASSERT_TRUE(client.connect(server->port()));
   ASSERT_EQ(post("").value().status, 200);
   EXPECT_THAT(ask_as("ann", ann), EndsWith("<ann.>"));
 }
 
-TEST_F(HttpServerTest, TheUserWithTheMostConnectionsLosesOneToANewcomer) {
-  settings.max_connections = 8;
-  serve(greet_user);
-  LoopbackSocket ann;
-  ann.connect(server->port());
-  ASSERT_THAT(ask_as("ann", ann), EndsWith("<ann.>"));
+TEST_F(SmallServerTest, TheUserWithTheMostConnectionsLosesOneToANewcomer) {
   std::array<LoopbackSocket, 20> eves;
   for (LoopbackSocket& eve : eves) {
     eve.connect(server->port());
