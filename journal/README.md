@@ -30,6 +30,7 @@ the figure down. [Performance](../docs/performance.md) has the latest.
 | [A damaged ledger](damaged-ledger.md) | One flipped bit on one control node, and why two members give each answer. |
 | [Sharing a control node](sharing-a-node.md) | Memory, threads and sockets, counted for each user. |
 | [Untrusted text](untrusted-text.md) | Names in spreadsheets and on terminals, and what schemathesis found. |
+| [Deleting needs proof](deleting-needs-proof.md) | Tombstones, the trash, and a store that names its cluster. |
 | [Operations](operations.md) | Watching a cluster, and keeping it from filling up. |
 
 | The proof | |

@@ -69,9 +69,11 @@ Seeds part_seeds() {
 void run_record(std::string_view input) {
   LiveRecords live;
   for (const std::string& key : {keys::pending, keys::maps, keys::region_sets, keys::tokens,
-                                 keys::uploads, keys::beats, keys::clock}) {
+                                 keys::uploads, keys::trash, keys::beats, keys::clock}) {
     live.put({key, std::string(input), 1});
   }
+  (void)decode_record<GarbageRecord>({keys::garbage, std::string(input)});
+  (void)decode_record<ClosedUploadRecord>({keys::closed, std::string(input)});
   (void)decode_record<RetryRecord>({keys::retries, std::string(input)});
   for (const auto& [id, job] : live.pending) (void)encode_record(job.record);
 }
