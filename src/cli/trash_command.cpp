@@ -41,7 +41,7 @@ void add_trash_command(CLI::App& app) {
     return {};
   });
 
-  CLI::App& purge = *trash.add_subcommand("purge", "Give up an item for good, to free its space");
+  CLI::App& purge = *trash.add_subcommand("purge", "Give up an item or a job's result for good");
   purge.add_option("id", *id, "From the list")->required();
   on_run_remote(
       purge, [id](ApiClient& client) { return client.remove("/v1/trash/" + percent_encode(*id)); });

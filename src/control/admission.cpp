@@ -63,6 +63,7 @@ Result<Proposal> Admission::propose(const Case& submission, bool caught_up) cons
              submission.is_import
                  ? propose_import(context_, caller, submission.request)
                  : propose_census(context_, submission.request, submission.regions));
+  if (!submission.is_import) TRY(context_.result_usage.check_room(caller.user, context_.settings));
   TRY(check_ceilings(caller.user, caught_up ? 0 : stale_margin_jobs));
   proposal.transaction.conditions.push_back(
       {keys::tokens + caller.token_hash, context_.live().tokens.at(caller.token_hash).revision});

@@ -65,6 +65,9 @@ Attempt::Attempt(Context& context, Gate& store_gate, Stored<JobRecord> job)
       started_(context.loop.now()) {}
 
 void Attempt::start() {
+  // A queue of jobs that were all accepted in time could otherwise pass the quota many times over.
+  const auto room = context_.result_usage.check_room(job_.record.user, context_.settings);
+  if (!room && job_.record.kind != JobKind::import) return end_as_failed(room.error());
   compute();
   context_.meters.on_start(job_.record, context_.surroundings.wall_clock_ms());
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/store_layout.h"
 #include "ledger/keys.h"
 
 namespace patchcensus {
@@ -27,6 +28,14 @@ Result<std::vector<std::string>> keys_below(Store& store, const std::vector<std:
     for (ObjectInfo& object : objects) keys.push_back(std::move(object.key));
   }
   return keys;
+}
+
+std::vector<std::string> jobs_with_results(const Survey& survey) {
+  std::vector<std::string> ids;
+  for (const Suspect& suspect : survey.suspects) {
+    if (suspect.area == results_area) ids.push_back(suspect.id);
+  }
+  return ids;
 }
 
 Result<> remove_all(Store& store, const std::vector<std::string>& keys) {
@@ -69,6 +78,7 @@ void Collector::begin_round() {
       [this](Result<Survey> found) {
         collecting_ = found.has_value();
         if (!found) return warn(found.error());
+        context_.result_usage.on_survey(jobs_with_results(*found));
         survey_ = std::make_shared<const Survey>(std::move(*found));
         suspects_left_ = survey_->suspects.size();
         next_suspect();

@@ -4,6 +4,7 @@
 #include "control/gate.h"
 #include "control/ledger_session.h"
 #include "control/meters.h"
+#include "control/result_usage.h"
 #include "control/settings.h"
 #include "control/surroundings.h"
 #include "store/store.h"
@@ -20,6 +21,7 @@ struct Context {
   Surroundings surroundings;
   LedgerSession ledger;
   Meters meters;
+  ResultUsage result_usage{loop, key_value, store};
 
   [[nodiscard]] const LiveRecords& live() const { return ledger.live(); }
 };

@@ -24,6 +24,7 @@ Control::Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
   };
   hooks.on_commit = [this](const Transaction& transaction) {
     jobs.on_commit(transaction);
+    context.result_usage.on_commit(transaction);
     scheduler.on_commit();
     context.meters.on_commit(transaction);
   };

@@ -22,6 +22,7 @@ struct ControlSettings {
   uint64_t max_upload_bytes_per_user = uint64_t{64} << 30;
   uint64_t max_map_bytes_per_user = uint64_t{1} << 40;
   uint64_t max_trash_bytes_per_user = uint64_t{1} << 40;
+  uint64_t max_result_bytes_per_user = uint64_t{1} << 40;
   uint32_t min_workers = 1;  // With fewer, jobs wait.
 
   // How many jobs of each kind this node runs at once. See fair_share.h.

@@ -85,20 +85,38 @@ Result<Transaction> restoring_result(const LiveRecords& live, const Caller& call
       .puts = {{keys::ended + id, encode_record(job)}}};
 }
 
+// Due from the moment that it ended, which also tells it from a result that merely expired.
+Result<Transaction> purging_result(const LiveRecords& /*live*/, const Caller& caller,
+                                   const std::string& id, const std::vector<Entry>& found) {
+  if (found.empty()) return not_in_trash(id);
+  TRY_ASSIGN(auto stored, decode_record<JobRecord>(found.front()));
+  JobRecord& job = stored.record;
+  if (job.state != JobState::done || job.kind == JobKind::import) return not_in_trash(id);
+  if (!caller.may_act_for(job.user)) {
+    return fail(Problem::denied, "{} belongs to {}; ask them or an admin.", id, job.user);
+  }
+  job.expired = true;
+  job.due_clock_ms = job.ended_clock_ms;
+  return Transaction{.conditions = {{keys::ended + id, stored.revision}},
+                     .puts = {{keys::ended + id, encode_record(job)}}};
+}
+
+using ResultChange = decltype(&restoring_result);
+
 // Ended jobs are not in the mirror, so each try reads the job anew.
-void restore_result(Context& context, const Caller& caller, const std::string& id,
-                    const Reply<>& reply) {
+void change_result(Context& context, const Caller& caller, const std::string& id, ResultChange plan,
+                   const Reply<>& reply) {
   const auto on_written = [=, &context](const Result<Answer>& answer) {
     if (!answer) return reply(fail(answer.error()));
     if (answer->held) return reply({});
     context.ledger.catch_up([=, &context](const Result<>& caught_up) {
-      caught_up ? restore_result(context, caller, id, reply) : reply(caught_up);
+      caught_up ? change_result(context, caller, id, plan, reply) : reply(caught_up);
     });
   };
   const auto on_read = [=, &context](const Result<Answer>& answer) {
     if (!answer) return reply(fail(answer.error()));
-    const auto restoring = restoring_result(context.live(), caller, id, answer->found.front());
-    restoring ? context.ledger.transact(*restoring, on_written) : reply(fail(restoring.error()));
+    const auto change = plan(context.live(), caller, id, answer->found.front());
+    change ? context.ledger.transact(*change, on_written) : reply(fail(change.error()));
   };
   context.ledger.transact_patiently({.reads = {{.key = keys::ended + id}}}, on_read);
 }
@@ -120,12 +138,15 @@ std::vector<TrashItem> list_trash(const LiveRecords& live, const Caller& caller)
 
 void restore_from_trash(Context& context, const Caller& caller, const std::string& id,
                         const std::string& name, const Reply<>& reply) {
-  if (!context.live().trash.contains(id)) return restore_result(context, caller, id, reply);
+  if (!context.live().trash.contains(id))
+    return change_result(context, caller, id, restoring_result, reply);
   context.ledger.update([=, &context] { return restoring_item(context, caller, id, name); }, reply);
 }
 
 void purge_from_trash(Context& context, const Caller& caller, const std::string& id,
                       const Reply<>& reply) {
+  if (!context.live().trash.contains(id))
+    return change_result(context, caller, id, purging_result, reply);
   const auto plan = [&context, caller, id]() -> Result<Transaction> {
     TRY_ASSIGN(auto item, find_item(context.live(), caller, id));
     item.record.due_clock_ms = context.live().clock.record.clock_ms;

@@ -13,10 +13,11 @@ JSON_MEMBERS(ControlAddress, name, host, api_port, engine_port, ledger_port, led
 JSON_MEMBERS(StoreSettings, location, endpoint, region, access_key, secret_key, ca_file)
 JSON_MEMBERS(Settings, pools, fan_in, grain_side, cache_bytes, task_memory_bytes,
              import_url_prefixes, max_pending_jobs, max_pending_jobs_per_user, max_upload_bytes,
-             max_upload_bytes_per_user, max_map_bytes_per_user, min_workers, census_slots,
-             small_census_slots, take_over_after_ms, result_expiry_seconds, job_expiry_seconds,
-             collect_every_seconds, ledger_heartbeat_ms, ledger_election_ms, etcd_program,
-             etcdctl_program, nats_program, max_trash_bytes_per_user, trash_expiry_seconds)
+             max_upload_bytes_per_user, max_map_bytes_per_user, max_result_bytes_per_user,
+             min_workers, census_slots, small_census_slots, take_over_after_ms,
+             result_expiry_seconds, job_expiry_seconds, collect_every_seconds, ledger_heartbeat_ms,
+             ledger_election_ms, etcd_program, etcdctl_program, nats_program,
+             max_trash_bytes_per_user, trash_expiry_seconds)
 JSON_MEMBERS(Credentials, engine_password, ca, certificate, key, first_admin_token,
              worker_access_key, worker_secret_key)
 JSON_MEMBERS(Config, cluster_id, name, dir, control, listen, tls, allow_plain_text, pool, store,

@@ -39,6 +39,7 @@ struct Settings {
   uint64_t max_upload_bytes_per_user = ControlSettings().max_upload_bytes_per_user;
   uint64_t max_map_bytes_per_user = ControlSettings().max_map_bytes_per_user;
   uint64_t max_trash_bytes_per_user = ControlSettings().max_trash_bytes_per_user;
+  uint64_t max_result_bytes_per_user = ControlSettings().max_result_bytes_per_user;
   uint32_t min_workers = ControlSettings().min_workers;
   uint32_t census_slots = ControlSettings().census_slots;
   uint32_t small_census_slots = ControlSettings().small_census_slots;
