@@ -109,6 +109,10 @@ void Worker::on_ruling(const Ruling& ruling) {
 void Worker::on_task(Lane lane, Delivery delivery) {
   if (!pulls_.contains(lane)) return;
   pulls_[lane].erase(delivery.queue);
+  if (seems_to_hang()) {  // We asked for it before that.
+    station_.engine.enqueue(lane, delivery.queue, std::move(delivery.task));
+    return station_.engine.accept(lane, delivery.receipt);
+  }
   if (leaving_) return;
   auto message = decode_message(delivery.task);
   if (auto* task = message ? std::get_if<Task>(&*message) : nullptr; task && !find(*task)) {
@@ -257,11 +261,15 @@ void Worker::carry_on_after(Duration delay) {
   station_.loop.after(delay, [this] { carry_on(); });
 }
 
+// A worker whose threads hang would delay every task that it took.
+bool Worker::seems_to_hang() const {
+  const auto& steps = station_.steps_begun;
+  return !steps.empty() && station_.loop.now() - *steps.begin() > stuck_limit;
+}
+
 void Worker::pull_what_we_can() {
   const Instant now = station_.loop.now();
-  if (leaving_ || now < resting_until_) return;
-  // A worker whose threads hang would delay every task that it took.
-  if (!station_.steps_begun.empty() && now - *station_.steps_begun.begin() > stuck_limit) return;
+  if (leaving_ || now < resting_until_ || seems_to_hang()) return;
   bool busy = !running_leaves_.empty();
   bool busy_with_urgent = false;
   for (const Held& held : held_) {

@@ -85,6 +85,7 @@ class Worker final : public EngineListener {
   void tick();
   void carry_on();
   void carry_on_after(Duration delay);
+  [[nodiscard]] bool seems_to_hang() const;
   void pull_what_we_can();
   void run_leaf(Held& held);
   void report(const Held& held, Result<Product> outcome);

@@ -71,14 +71,21 @@ bool Scheduler::has_outdated_beat() const {
          (!beat->record.isolating.empty() || std::ranges::any_of(beat->record.running, is_pending));
 }
 
+// Memory that was already in use is not the suspect's: a stopped job's last step may still hold it.
+bool Scheduler::suspect_has_taken_much_memory() {
+  if (isolating_.empty() || attempts_.size() > 1) return false;
+  const bool is_much = context_.surroundings.memory_bytes() > much_control_memory_bytes;
+  if (!is_much) alone_with_little_memory_ = isolating_;
+  return is_much && alone_with_little_memory_ == isolating_;
+}
+
 std::optional<Put> Scheduler::beat() {
   const Instant now = context_.loop.now();
   const bool has_news = !attempts_.empty() || !isolating_.empty() || has_outdated_beat();
   if (now < next_beat_ || !has_news || !is_fit()) return std::nullopt;
   next_beat_ = now + context_.settings.poll_every;
   BeatRecord beat{.deaths = suspects_.own_deaths(), .isolating = isolating_};
-  beat.uses_much_memory =
-      !isolating_.empty() && context_.surroundings.memory_bytes() > much_control_memory_bytes;
+  beat.uses_much_memory = suspect_has_taken_much_memory();
   for (const auto& [id, attempt] : attempts_) {
     beat.running[id] = attempt->activity();
     if (attempt->age() >= parts_in_beats_after && beat.parts.size() < most_jobs_with_parts) {

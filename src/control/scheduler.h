@@ -58,6 +58,7 @@ class Scheduler {
   [[nodiscard]] bool is_orphan(const JobRecord& job) const;
   [[nodiscard]] bool is_set_aside(const JobRecord& job) const;
   [[nodiscard]] bool is_another_node_isolating() const;
+  [[nodiscard]] bool suspect_has_taken_much_memory();
   [[nodiscard]] bool has_outdated_beat() const;
   [[nodiscard]] bool has_workers() const { return workers_ >= context_.settings.min_workers; }
   [[nodiscard]] bool is_fit() const;
@@ -73,6 +74,7 @@ class Scheduler {
   std::set<std::string> claiming_;
   Suspects suspects_;
   std::string isolating_;  // The suspect that runs alone here, or will once the others have ended.
+  std::string alone_with_little_memory_;  // The last suspect that was.
   std::set<std::string> failing_;
   size_t workers_ = 0;
   bool crashing_ = false;

@@ -147,7 +147,7 @@ struct BeatRecord {
   std::map<std::string, std::string> parts;  // Of a few long jobs, as control/live_parts.h has it.
   std::map<std::string, Deaths> deaths;      // This node's own, by the id of a pending job.
   std::string isolating;                     // The job that it runs alone, or is about to.
-  bool uses_much_memory = false;
+  bool uses_much_memory = false;             // And it did not when that job began to run alone.
 };
 
 // How long the cluster has been up, at least. A node adds to it only what it has seen pass on its

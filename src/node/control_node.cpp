@@ -61,9 +61,6 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   const std::jthread store_watch = watch_store(*store, config);
 
-  // Otherwise each thread's heap keeps the largest pages of results that it ever sent.
-  mallopt(M_MMAP_THRESHOLD, 8 << 20);
-  mallopt(M_TRIM_THRESHOLD, 8 << 20);
   AsioLoop loop(Control::offload_threads + driver_threads);
   loop.on_stop_signal([&loop] { loop.stop(); });
   ControlServers servers(config, node, store, state);

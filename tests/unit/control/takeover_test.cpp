@@ -24,9 +24,9 @@ class TakeoverTest : public ControlTest {
 
   // Once its beat tells of that many jobs, `first` dies and starts again.
   void kill_and_restart(size_t running, uint64_t memory_bytes = 0) {
-    first->memory_bytes = memory_bytes;
     run_until([&] { return first->runner.orders.size() == running; });
-    for (int beats = 0; beats < 3; ++beats) {
+    for (int beats = 0; beats < 6; ++beats) {
+      if (beats == 3) first->memory_bytes = memory_bytes;
       const auto revision = [&] {
         return first->control.context.live().beats.at("control-0").revision;
       };
