@@ -188,7 +188,7 @@ void Worker::beat(Held& held) {
   if (held.lead) {
     beat.cells_done = held.lead->cells_done();
     beat.waiting_for = held.lead->waiting_for();
-    beat.is_stalled = held.lead->computing_for() > stuck_limit;
+    beat.is_stalled = held.lead->is_computing() && seems_to_hang();
   }
   station_.engine.send(held.lane, held.task.reply_to, encode(beat));
   if (held.watch && held.offered_until != Instant()) {
