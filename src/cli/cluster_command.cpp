@@ -18,10 +18,10 @@ void add_choices(CLI::App& command, ClusterChoices& choices) {
   command.add_option("--s3-access-key", store.access_key)->envname("AWS_ACCESS_KEY_ID");
   command.add_option("--s3-secret-key", store.secret_key)->envname("AWS_SECRET_ACCESS_KEY");
   command
-      .add_option("--worker-s3-access-key", choices.worker_access_key,
+      .add_option("--s3-worker-access-key", choices.worker_access_key,
                   "One with fewer rights, for the workers")
       ->envname("WORKER_AWS_ACCESS_KEY_ID");
-  command.add_option("--worker-s3-secret-key", choices.worker_secret_key)
+  command.add_option("--s3-worker-secret-key", choices.worker_secret_key)
       ->envname("WORKER_AWS_SECRET_ACCESS_KEY");
   command.add_option("--s3-ca-file", store.ca_file, "The authority that signed the endpoint");
   command.add_flag("--tls", choices.tls,
@@ -106,7 +106,7 @@ void add_init(CLI::App& cluster) {
         out.string());
     if (is_s3(config.store) && config.credentials.worker_access_key.empty()) {
       fmt::print(stderr,
-                 "worker.json holds the control nodes' S3 keys; see --worker-s3-access-key.\n");
+                 "worker.json holds the control nodes' S3 keys; see --s3-worker-access-key.\n");
     }
     if (!made.store_claimed) {
       fmt::print(stderr,

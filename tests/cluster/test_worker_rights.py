@@ -41,7 +41,7 @@ def test_workers_get_by_with_the_documented_policy_and_can_delete_nothing(new_cl
     assert s3_server.status_of("PUT", "?policy=", body=policy) < 300
     cluster = new_cluster("--store", store["location"], "--s3-endpoint", store["endpoint"], "--control-nodes", 1,
                           "--s3-access-key", store["access_key"], "--s3-secret-key", store["secret_key"],
-                          "--worker-s3-access-key", keys[0], "--worker-s3-secret-key", keys[1])  # fmt: skip
+                          "--s3-worker-access-key", keys[0], "--s3-worker-secret-key", keys[1])  # fmt: skip
     cluster.down()
     cluster.up()
     assert store["secret_key"] not in cluster.config_file("worker").read_text()
