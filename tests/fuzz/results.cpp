@@ -16,6 +16,14 @@ Seeds contents_of(const MemoryStore& store) {
   return seeds;
 }
 
+// The input takes the place of each object that begins with the same tag, of whichever version.
+MemoryStore with_input(MemoryStore store, std::string_view input) {
+  for (auto& [key, bytes] : store.contents) {
+    if (input.starts_with(bytes.substr(0, 5))) bytes = input;
+  }
+  return store;
+}
+
 void run_patch_part(std::string_view input) {
   if (const auto part = decode_patch_part(input)) (void)to_csv(*part);
 }
@@ -46,13 +54,9 @@ MemoryStore stored_result() {
   return store;
 }
 
-// The input takes the place of each object that begins with the same tag, of whichever version.
 void run_result(std::string_view input) {
   static const MemoryStore sound = stored_result();
-  MemoryStore store = sound;
-  for (auto& [key, bytes] : store.contents) {
-    if (input.starts_with(bytes.substr(0, 5))) bytes = input;
-  }
+  MemoryStore store = with_input(sound, input);
   auto result = read_result(store, "job/");
   if (!result) return;
   const ResultPages pages(std::move(*result), "job/", 16);
@@ -92,13 +96,9 @@ MemoryStore labelled_map() {
   return store;
 }
 
-// The input takes the place of each object that begins with the same tag.
 void run_labels(std::string_view input) {
   static const MemoryStore sound = labelled_map();
-  MemoryStore store = sound;
-  for (auto& [key, bytes] : store.contents) {
-    if (input.starts_with(bytes.substr(0, 8))) bytes = input;
-  }
+  MemoryStore store = with_input(sound, input);
   const StoredLabels stored(store, "job/");
   const auto rim = stored.rim(labelled);
   const auto summaries = stored.summaries(labelled, halves, around_labelled);
