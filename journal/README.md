@@ -27,6 +27,7 @@ the figure down. [Performance](../docs/performance.md) has the latest.
 | [Overload](overload.md) | Timers that ate a slow cluster, and rates that yield. |
 | [The ledger](ledger-and-takeover.md) | Acknowledging jobs, and taking them over. |
 | [Old and empty disks](old-disks.md) | Closing the case in which etcd loses a write. |
+| [A full ledger](full-ledger.md) | A share for each user, long requests in the store, and upkeep of etcd. |
 | [A damaged ledger](damaged-ledger.md) | One flipped bit on one control node, and why two members give each answer. |
 | [Sharing a control node](sharing-a-node.md) | Memory, threads and sockets, counted for each user. |
 | [Untrusted text](untrusted-text.md) | Names in spreadsheets and on terminals, and what schemathesis found. |

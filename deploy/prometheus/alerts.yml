@@ -9,6 +9,21 @@ groups:
         annotations:
           summary: No control node reaches a majority of the ledger; /readyz says what each waits for.
 
+      - alert: PatchcensusLedgerFull
+        expr: max(patchcensus_ledger_full) == 1 or max(patchcensus_ledger_locked) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The ledger takes no new jobs; raise max_ledger_bytes or shorten job_expiry_seconds.
+
+      # New jobs are refused from 70%.
+      - alert: PatchcensusLedgerFilling
+        expr: max(patchcensus_ledger_used_bytes / patchcensus_ledger_quota_bytes) > 0.55
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The ledger will soon be full; raise max_ledger_bytes or shorten job_expiry_seconds.
+
       - alert: PatchcensusControlNodeOut
         expr: up{job="patchcensus"} == 0 or patchcensus_ledger_votes == 0
         for: 5m

@@ -9,6 +9,10 @@ tests:
       - {series: 'up{job="patchcensus", instance="a"}', values: 1x10 0x2 1x60}
       - {series: 'patchcensus_ledger_up{instance="b"}', values: 1x70}
       - {series: 'patchcensus_ledger_votes{instance="b"}', values: 1x70}
+      - {series: 'patchcensus_ledger_full{instance="b"}', values: 0x70}
+      - {series: 'patchcensus_ledger_locked{instance="b"}', values: 0x10 1 0x59}
+      - {series: 'patchcensus_ledger_used_bytes{instance="b"}', values: 20x70}
+      - {series: 'patchcensus_ledger_quota_bytes{instance="b"}', values: 100x70}
       - {series: 'patchcensus_workers{instance="b"}', values: 800x10 780x60}
       - {series: 'patchcensus_jobs_ended_total{outcome="failed"}', values: 0x70}
       - {series: 'patchcensus_jobs_ended_total{outcome="bad_input"}', values: 0+1x70}
@@ -25,6 +29,9 @@ tests:
       - {series: 'up{job="patchcensus", instance="a"}', values: 0x70}
       - {series: 'patchcensus_ledger_up{instance="b"}', values: 0x70}
       - {series: 'patchcensus_ledger_votes{instance="b"}', values: 0x70}
+      - {series: 'patchcensus_ledger_full{instance="b"}', values: 0x40 1x30}
+      - {series: 'patchcensus_ledger_used_bytes{instance="b"}', values: 60x40 70x30}
+      - {series: 'patchcensus_ledger_quota_bytes{instance="b"}', values: 100x70}
       - {series: 'patchcensus_workers{instance="b"}', values: 800x10 400x20 0x40}
       - {series: 'patchcensus_jobs_ended_total{outcome="failed"}', values: 0x20 1x50}
       - {series: patchcensus_oldest_census_seconds, values: 0+60x70}
@@ -37,6 +44,8 @@ tests:
         eval_time: 1h
         exp_samples:
           - {labels: '{alertname="PatchcensusUnavailable"}', value: 1}
+          - {labels: '{alertname="PatchcensusLedgerFull"}', value: 1}
+          - {labels: '{alertname="PatchcensusLedgerFilling"}', value: 1}
           - {labels: '{alertname="PatchcensusControlNodeOut"}', value: 2}
           - {labels: '{alertname="PatchcensusNoWorkers"}', value: 1}
           - {labels: '{alertname="PatchcensusWorkersMissing"}', value: 1}

@@ -39,13 +39,20 @@ void get_readiness(const Call& call) {
   if (const std::string reason = call.context().surroundings.store_refusal(); !reason.empty()) {
     return call.refuse({Problem::unavailable, reason});
   }
+  if (call.context().surroundings.ledger_space().alarm) {
+    return call.refuse({Problem::unavailable,
+                        "The ledger has reached etcd's quota and takes no writes; wait while the "
+                        "control nodes compact it."});
+  }
   call.context().ledger.catch_up([call](const Result<>& caught_up) {
     if (!caught_up) return call.refuse(caught_up.error());
     if (const auto founded = check_founded(call.context().live()); !founded) {
       return call.refuse(founded.error());
     }
     call.exchange->respond(
-        json_response({{"ready", true}, {"workers", call.context().runner.live_workers().size()}}));
+        json_response({{"ready", true},
+                       {"workers", call.context().runner.live_workers().size()},
+                       {"ledger_full", call.context().surroundings.ledger_space().is_full()}}));
   });
 }
 

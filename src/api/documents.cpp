@@ -58,6 +58,7 @@ Json document_of(const JobStatus& status) {
                    {"driver", job.driver},
                    {"takeovers", job.takeovers},
                    {"submitted", rfc3339(job.submitted_ms)}};
+  if (!job.request_omits.empty()) document["request_omits"] = job.request_omits;
   add_state(status, document);
   return document;
 }

@@ -52,6 +52,13 @@ void add_node(const Context& context, Exposition& out) {
     out.single("ledger_votes", context.meters.votes() ? 1 : 0,
                "Whether this node's member of the ledger votes in a quorum.");
   }
+  const LedgerSpace space = context.surroundings.ledger_space();
+  out.single("ledger_quota_bytes", space.quota_bytes, "The most that the ledger may hold.");
+  out.single("ledger_used_bytes", space.used_bytes, "What its records and recent history take.");
+  out.single("ledger_file_bytes", space.file_bytes, "Its database file, with the free pages.");
+  out.single("ledger_full", space.is_full() ? 1 : 0, "Whether it is too full to take new jobs.");
+  out.single("ledger_locked", space.alarm ? 1 : 0,
+             "Whether etcd refuses all writes for lack of room.");
   out.single("workers", context.runner.live_workers().size(), "Workers that this node hears.");
 }
 

@@ -1,5 +1,7 @@
 #include "control/admission.h"
 
+#include "control/long_requests.h"
+#include "control/maps.h"
 #include "ledger/keys.h"
 #include "net/sha256.h"
 
@@ -13,13 +15,6 @@ constexpr uint32_t stale_margin_jobs = 100;
 constexpr uint32_t reserved_share = 10;
 constexpr uint64_t few_jobs = 10;
 
-// A node that starts must read all pending requests at once, so a long one counts as several jobs.
-constexpr uint64_t request_bytes_per_place = 8 << 10;
-
-uint64_t places_of(const JobRecord& job) {
-  return 1 + job.request.size() / request_bytes_per_place;
-}
-
 // Neither the order of keys nor white space makes a request another one.
 std::string hash_of_request(const Submission& submission) {
   return sha256_of((submission.is_import ? "import" : "census") +
@@ -32,6 +27,7 @@ struct Admission::Case : Submission {
   std::string job_id;
   std::string retry_key;  // Empty without an idempotency key.
   std::string request_hash;
+  std::string request_upload;  // Once a long request has been stored.
   Reply<JobStatus> reply;
 };
 
@@ -42,11 +38,16 @@ void Admission::submit(Submission submission, Reply<JobStatus> reply) {
     opened.request_hash = hash_of_request(opened);
   }
   opened.reply = std::move(reply);
-  judge(std::make_shared<const Case>(std::move(opened)), false);
+  const auto shared = std::make_shared<const Case>(std::move(opened));
+  context_.ledger_quota.prepare(shared->caller.user, [this, shared](const Result<>& prepared) {
+    prepared ? judge(shared, false) : shared->reply(fail(prepared.error()));
+  });
 }
 
 void Admission::judge(const Shared& submission, bool caught_up) {
   const Result<Proposal> proposal = propose(*submission, caught_up);
+  if (proposal && has_long_request(proposal->job))
+    return store_request(submission, proposal->job.request);
   if (proposal) return commit(submission, *proposal);
   caught_up ? refuse_unless_repeated(submission, proposal.error()) : judge_again(submission);
 }
@@ -65,6 +66,10 @@ Result<Proposal> Admission::propose(const Case& submission, bool caught_up) cons
                  : propose_census(context_, submission.request, submission.regions));
   if (!submission.is_import) TRY(context_.result_usage.check_room(caller.user, context_.settings));
   TRY(check_ceilings(caller.user, caught_up ? 0 : stale_margin_jobs));
+  TRY(context_.ledger_quota.check(caller.user));
+  if (!submission.request_upload.empty()) {
+    TRY(hand_over_long_request(context_.live(), submission.request_upload, proposal));
+  }
   proposal.transaction.conditions.push_back(
       {keys::tokens + caller.token_hash, context_.live().tokens.at(caller.token_hash).revision});
   proposal.job.id = submission.job_id;
@@ -80,8 +85,8 @@ Result<> Admission::check_ceilings(const std::string& user, uint32_t margin) con
   uint64_t all = 0;
   uint64_t own = 0;
   const auto count = [&](const JobRecord& job) {
-    all += places_of(job);
-    own += job.user == user ? places_of(job) : 0;
+    ++all;
+    own += job.user == user ? 1 : 0;
   };
   for (const auto& [id, job] : pending) count(job.record);
   for (const auto& [id, job] : committing_) {
@@ -98,6 +103,23 @@ Result<> Admission::check_ceilings(const std::string& user, uint32_t margin) con
                 all);
   }
   return {};
+}
+
+void Admission::store_request(const Shared& submission, const std::string& request) {
+  begin_brief_upload(context_, submission->caller, [=, this](const Result<std::string>& upload) {
+    if (!upload) return refuse_unless_repeated(submission, upload.error());
+    const auto stored = std::make_shared<Case>(*submission);
+    stored->request_upload = *upload;
+    stored->reply = [=, this](Result<JobStatus> status) {
+      abandon_if_open(context_, submission->caller, *upload);
+      submission->reply(std::move(status));
+    };
+    store_gate_.offload(
+        [=, &store = context_.store] { return write_long_request(store, *upload, request); },
+        [this, stored](const Result<>& written) {
+          written ? judge(stored, false) : refuse_unless_repeated(stored, written.error());
+        });
+  });
 }
 
 // The job's entry in the history stays for months, so the condition that it is absent lets this
@@ -117,8 +139,10 @@ void Admission::commit(const Shared& submission, const Proposal& proposal) {
     entering.reads_otherwise.push_back({.key = key});
   }
   committing_[job.id] = job;
+  context_.ledger_quota.begin_job(job.user);
   context_.ledger.transact_patiently(entering, [this, submission](const Result<Answer>& answer) {
     committing_.erase(submission->job_id);
+    context_.ledger_quota.end_job(submission->caller.user);
     on_answer(submission, answer);
   });
 }

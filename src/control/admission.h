@@ -28,6 +28,8 @@ struct Submission {
 
 class Admission {
  public:
+  static constexpr size_t offload_threads = 2;
+
   Admission(Context& context, Jobs& jobs) : context_(context), jobs_(jobs) {}
 
   // Success means that the ledger has committed the job. After Problem::unavailable it may have or
@@ -42,6 +44,7 @@ class Admission {
   void judge_again(const Shared& submission);
   [[nodiscard]] Result<Proposal> propose(const Case& submission, bool caught_up) const;
   [[nodiscard]] Result<> check_ceilings(const std::string& user, uint32_t margin) const;
+  void store_request(const Shared& submission, const std::string& request);
   void commit(const Shared& submission, const Proposal& proposal);
   void on_answer(const Shared& submission, const Result<Answer>& answer);
   void refuse_unless_repeated(const Shared& submission, const Error& refusal);
@@ -50,6 +53,7 @@ class Admission {
 
   Context& context_;
   Jobs& jobs_;
+  Gate store_gate_{context_.loop, offload_threads};
   std::map<std::string, JobRecord> committing_;  // On their way to the ledger.
 };
 

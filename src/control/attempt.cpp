@@ -6,6 +6,7 @@
 #include "cluster/tempo.h"
 #include "cluster/working_for.h"
 #include "control/ending.h"
+#include "control/long_requests.h"
 #include "control/store_layout.h"
 #include "paint/stored.h"
 #include "store/promised.h"
@@ -61,6 +62,7 @@ Attempt::Attempt(Context& context, Gate& store_gate, Stored<JobRecord> job)
     : context_(context),
       store_gate_(store_gate),
       job_(std::move(job)),
+      request_(job_.record.request),
       name_(context.surroundings.random_id()),
       started_(context.loop.now()) {}
 
@@ -68,8 +70,20 @@ void Attempt::start() {
   // A queue of jobs that were all accepted in time could otherwise pass the quota many times over.
   const auto room = context_.result_usage.check_room(job_.record.user, context_.settings);
   if (!room && job_.record.kind != JobKind::import) return end_as_failed(room.error());
-  compute();
+  job_.record.request_key.empty() ? compute() : load_request();
   context_.meters.on_start(job_.record, context_.surroundings.wall_clock_ms());
+}
+
+void Attempt::load_request() {
+  store_call_since_ = context_.loop.now();
+  store_gate_.offload(
+      [&store = context_.store, job = job_.record] { return read_long_request(store, job); },
+      while_alive([this](const Result<std::string>& request) {
+        if (retries(request, &Attempt::load_request)) return;
+        if (!request) return end_as_failed(request.error());
+        request_ = *request;
+        compute();
+      }));
 }
 
 void Attempt::compute() {
@@ -86,16 +100,16 @@ void Attempt::stop() {
 Order Attempt::order() const {
   const JobRecord& job = job_.record;
   if (job.kind == JobKind::import) {
-    return {.job_id = job.id, .what = ImportOrder{map_folder(job.id, name_), job.request}};
+    return {.job_id = job.id, .what = ImportOrder{map_folder(job.id, name_), request_}};
   }
   return {.job_id = job.id,
           .urgent = job.kind == JobKind::small_census,
-          .what = CensusOrder{job.input_folder, job.request, result_folder(job.id, name_),
+          .what = CensusOrder{job.input_folder, request_, result_folder(job.id, name_),
                               job.regions_key}};
 }
 
 Activity Attempt::activity() const {
-  if (!computing_) return {1, stuck_on_};
+  if (!computing_) return {result_ ? 1.0 : 0.0, stuck_on_};
   return {context_.runner.progress(job_.record.id), context_.runner.waiting_for(job_.record.id)};
 }
 
@@ -106,7 +120,7 @@ Duration Attempt::stuck_for() const {
   const Duration refused_for =
       computing_ ? context_.runner.stuck_for(job.id) : now - stuck_since_.value_or(now);
   const Duration step_for =
-      computing_ ? context_.runner.computing_for(job.id) : now - saving_since_.value_or(now);
+      computing_ ? context_.runner.computing_for(job.id) : now - store_call_since_.value_or(now);
   return std::max(refused_for, step_for - stuck_limit * (1 + job.takeovers));
 }
 
@@ -122,21 +136,28 @@ void Attempt::on_outcome(Result<Outcome> outcome) {
 }
 
 void Attempt::save() {
-  saving_since_ = context_.loop.now();
+  store_call_since_ = context_.loop.now();
   store_gate_.offload([&store = context_.store, job = job_.record, name = name_,
                        result = result_] { return make_durable(store, job, name, *result); },
                       while_alive([this](const Result<Manifest>& saved) { on_saved(saved); }));
 }
 
-void Attempt::on_saved(const Result<Manifest>& saved) {
-  saving_since_.reset();
-  if (!saved && saved.error().problem == Problem::unavailable) {
-    if (!stuck_since_) stuck_since_ = context_.loop.now();
-    stuck_on_ = saved.error().message;
-    return context_.loop.after(store_retry_pause, while_alive([this] { save(); }));
+template <class T>
+bool Attempt::retries(const Result<T>& outcome, void (Attempt::*step)()) {
+  store_call_since_.reset();
+  if (outcome || outcome.error().problem != Problem::unavailable) {
+    stuck_since_.reset();
+    stuck_on_.clear();
+    return false;
   }
-  stuck_since_.reset();
-  stuck_on_.clear();
+  if (!stuck_since_) stuck_since_ = context_.loop.now();
+  stuck_on_ = outcome.error().message;
+  context_.loop.after(store_retry_pause, while_alive([this, step] { (this->*step)(); }));
+  return true;
+}
+
+void Attempt::on_saved(const Result<Manifest>& saved) {
+  if (retries(saved, &Attempt::save)) return;
   if (!saved && saved.error().problem == Problem::damaged && computations_ < most_computations) {
     spdlog::warn("Job {} is computed again: {}", job_.record.id, saved.error().message);
     return compute();

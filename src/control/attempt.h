@@ -29,7 +29,13 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   [[nodiscard]] Duration stuck_for() const;
 
  private:
+  void load_request();
   [[nodiscard]] Order order() const;
+
+  // Whether the store was merely unavailable. If so, `step` is called again after a pause.
+  template <class T>
+  bool retries(const Result<T>& outcome, void (Attempt::*step)());
+
   void compute();
   void on_outcome(Result<Outcome> outcome);
   void save();
@@ -49,12 +55,13 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   Context& context_;
   Gate& store_gate_;
   Stored<JobRecord> job_;
+  std::string request_;  // All of it, once a long one has been loaded.
   std::string name_;
   Instant started_;
   bool computing_ = false;
   int computations_ = 0;
   std::shared_ptr<const Outcome> result_;
-  std::optional<Instant> saving_since_;
+  std::optional<Instant> store_call_since_;
   std::optional<Instant> stuck_since_;
   std::string stuck_on_;
 };

@@ -2,6 +2,7 @@
 
 #include "cluster/runner.h"
 #include "control/gate.h"
+#include "control/ledger_quota.h"
 #include "control/ledger_session.h"
 #include "control/meters.h"
 #include "control/result_usage.h"
@@ -22,6 +23,7 @@ struct Context {
   LedgerSession ledger;
   Meters meters;
   ResultUsage result_usage{loop, key_value, store};
+  LedgerQuota ledger_quota{*this};
 
   [[nodiscard]] const LiveRecords& live() const { return ledger.live(); }
 };

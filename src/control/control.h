@@ -17,7 +17,8 @@ namespace patchcensus {
 
 struct Control {
   // With this many threads for offloads, none of Control's ever waits for a thread.
-  static constexpr int offload_threads = 27 + RegionDesk::offload_threads;
+  static constexpr int offload_threads =
+      27 + Admission::offload_threads + RegionDesk::offload_threads;
 
   // Begins when the loop runs.
   Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,

@@ -9,6 +9,9 @@ namespace {
 // One crash may be the machine's fault. A third would leave none of three control nodes untouched.
 constexpr uint32_t crashes_to_fail = 2;
 
+// A reason may quote what a user sent, and the record must stay small.
+constexpr size_t max_reason_bytes = 1 << 10;
+
 Transaction ending(const Context& context, JobRecord ended, Revision fence) {
   ended.ended_ms = context.surroundings.wall_clock_ms();
   ended.ended_clock_ms = context.live().clock.record.clock_ms;
@@ -37,6 +40,9 @@ Transaction ending_as_failed(const Context& context, const Stored<JobRecord>& jo
   JobRecord ended = job.record;
   ended.state = JobState::failed;
   ended.error = error;
+  if (std::string& reason = ended.error.message; reason.size() > max_reason_bytes) {
+    reason.replace(max_reason_bytes / 2, reason.size() - max_reason_bytes, "...");
+  }
   return ending(context, std::move(ended), job.revision);
 }
 

@@ -9,6 +9,7 @@ namespace patchcensus {
 namespace {
 
 constexpr size_t max_maps = 10'000;
+constexpr size_t max_maps_per_user = 2'500;
 constexpr int64_t max_uploads_per_user = 64;
 constexpr int64_t max_brief_uploads_per_user = 1'000;
 
@@ -30,12 +31,17 @@ void enter_upload(Context& context, const UploadRecord& upload, const Reply<std:
       return fail(Problem::overloaded,
                   "You have {} unfinished uploads; finish some, or wait until they expire.", open);
     }
+    TRY(context.ledger_quota.check(upload.user));
+    context.ledger_quota.add_upload(upload.user);
     UploadRecord begun = upload;
     begun.begun_clock_ms = live.clock.record.clock_ms;
     return Transaction{.puts = {{keys::uploads + id, encode_record(begun)}}};
   };
-  context.ledger.update(plan, [id, reply](const Result<>& stored) {
+  const auto answer = [id, reply](const Result<>& stored) {
     stored ? reply(id) : reply(fail(stored.error()));
+  };
+  context.ledger_quota.prepare(upload.user, [&context, plan, answer](const Result<>& prepared) {
+    prepared ? context.ledger.update(plan, answer) : answer(prepared);
   });
 }
 
@@ -49,11 +55,17 @@ Result<Stored<MapRecord>> find_map(const LiveRecords& live, const std::string& n
 Result<> check_room_for_map(const Context& context, const std::string& user,
                             const std::string& name, uint64_t reserved_bytes) {
   size_t others = 0;
+  size_t own = 0;
   uint64_t own_bytes = 0;
   for (const auto& [other, map] : context.live().maps) {
     if (other == name) continue;
     ++others;
-    if (map.record.owner == user) own_bytes += charged_bytes(map.record);
+    if (map.record.owner != user) continue;
+    ++own;
+    own_bytes += charged_bytes(map.record);
+  }
+  if (own >= max_maps_per_user) {
+    return fail(Problem::conflict, "You have {} maps, the most for one user; delete some.", own);
   }
   for (const auto& [id, job] : context.live().pending) {
     if (job.record.user == user) own_bytes += job.record.reserved_bytes;

@@ -13,6 +13,7 @@ namespace {
 
 constexpr FormatTag geojson_tag = "PCgeo001";
 constexpr size_t max_region_sets = 10'000;
+constexpr size_t max_region_sets_per_user = 2'500;
 constexpr uint64_t max_bytes_per_user = uint64_t{1} << 30;
 
 Result<> check_owner(const Caller& caller, const RegionSetRecord& set) {
@@ -22,9 +23,16 @@ Result<> check_owner(const Caller& caller, const RegionSetRecord& set) {
 }
 
 Result<> check_quota(const LiveRecords& live, const RegionSetRecord& set) {
+  size_t own = 0;
   uint64_t bytes = set.size_bytes;
   for (const auto& [name, other] : live.region_sets) {
-    if (other.record.owner == set.owner && name != set.name) bytes += other.record.size_bytes;
+    if (other.record.owner != set.owner || name == set.name) continue;
+    ++own;
+    bytes += other.record.size_bytes;
+  }
+  if (own >= max_region_sets_per_user) {
+    return fail(Problem::conflict,
+                "You have {} sets of regions, the most for one user; delete some.", own);
   }
   if (bytes <= max_bytes_per_user) return {};
   return fail(Problem::conflict, "Your sets of regions would take more than {} MiB; delete some.",

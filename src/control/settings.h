@@ -23,7 +23,8 @@ struct ControlSettings {
   uint64_t max_map_bytes_per_user = uint64_t{1} << 40;
   uint64_t max_trash_bytes_per_user = uint64_t{1} << 40;
   uint64_t max_result_bytes_per_user = uint64_t{1} << 40;
-  uint32_t min_workers = 1;  // With fewer, jobs wait.
+  uint32_t max_ledger_percent_per_user = 25;  // See ledger_quota.h.
+  uint32_t min_workers = 1;                   // With fewer, jobs wait.
 
   // How many jobs of each kind this node runs at once. See fair_share.h.
   uint32_t census_slots = 4;

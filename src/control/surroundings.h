@@ -6,6 +6,8 @@
 #include <optional>
 #include <string>
 
+#include "ledger/space.h"
+
 namespace patchcensus {
 
 struct Surroundings {
@@ -21,6 +23,8 @@ struct Surroundings {
   // Why the node must take no work, while its store is not the cluster's. It does not block, and is
   // asked from many threads.
   std::function<std::string()> store_refusal = [] { return ""; };
+
+  std::function<LedgerSpace()> ledger_space = [] { return LedgerSpace(); };  // It does not block.
 
   // Sixteen hexadecimal digits.
   [[nodiscard]] std::string random_id() const;

@@ -92,6 +92,7 @@ void Tokens::create(const Caller& caller, const std::string& user, Role role,
   const auto plan = [this, caller, token]() -> Result<Transaction> {
     TRY(require_admin(caller));
     TRY(check_name("user", token.record.user));
+    TRY(context_.ledger_quota.check_ledger());
     if (context_.live().tokens.size() >= max_tokens) {
       return fail(Problem::conflict, "There are {} tokens already; revoke some.", max_tokens);
     }

@@ -30,7 +30,7 @@ Put tombstone_of(const Context& context, const RegionSetRecord& set) {
 
 std::vector<std::string> uploads_of(const JobRecord& job) {
   std::vector<std::string> ids;
-  for (const std::string& path : {job.input_folder, job.regions_key}) {
+  for (const std::string& path : {job.input_folder, job.regions_key, job.request_key}) {
     if (!path.starts_with(uploads_area)) continue;
     const std::string rest = path.substr(uploads_area.size());
     ids.push_back(rest.substr(0, rest.find('/')));

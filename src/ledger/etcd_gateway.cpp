@@ -63,7 +63,10 @@ Result<MemberStatus> EtcdGateway::status() const {
       .revision = static_cast<Revision>(number_at(header, "revision")),
       .committed_index = number_at(answer, "raftIndex"),
       .applied = {number_at(answer, "raftTerm"), number_at(answer, "raftAppliedIndex")},
-      .file_bytes = number_at(answer, "dbSize")};
+      .leads = number_at(answer, "leader") == number_at(header, "member_id"),
+      .file_bytes = number_at(answer, "dbSize"),
+      .used_bytes = number_at(answer, "dbSizeInUse"),
+      .space_alarm = part_at(answer, "errors").dump().find("NOSPACE") != std::string::npos};
 }
 
 Result<std::vector<Member>> EtcdGateway::members() const {
@@ -110,6 +113,38 @@ Result<RecordsHash> EtcdGateway::hash_records(Revision revision,
     return fail(Problem::unavailable, "The ledger's member at {} gave no hash.", url_);
   }
   return RecordsHash{answer.value("hash", uint64_t{0}), answer.value("compact_revision", absent)};
+}
+
+Result<uint64_t> EtcdGateway::quota_bytes() const {
+  constexpr std::string_view metric = "\netcd_server_quota_backend_bytes ";
+  TRY_ASSIGN(const HttpResponse response,
+             http_call({.url = url_ + "/metrics", .tls = tls_, .timeout = usual_timeout}));
+  const size_t place = response.body.find(metric);
+  if (place == std::string::npos) {
+    return fail(Problem::unavailable, "The ledger's member at {} names no quota.", url_);
+  }
+  const double bytes = std::strtod(&response.body[place + metric.size()], nullptr);
+  return bytes > 0 ? static_cast<uint64_t>(bytes) : UINT64_MAX;  // A negative one means none.
+}
+
+Result<> EtcdGateway::compact(Revision revision) const {
+  TRY(call("kv/compaction", {{"revision", revision}}, usual_timeout));
+  return {};
+}
+
+Result<> EtcdGateway::defragment(std::chrono::milliseconds timeout) const {
+  TRY(call("maintenance/defragment", Json::object(), timeout));
+  return {};
+}
+
+Result<> EtcdGateway::clear_space_alarms() const {
+  TRY_ASSIGN(const Json answer, call("maintenance/alarm", {{"action", "GET"}}, usual_timeout));
+  for (Json alarm : part_at(answer, "alarms")) {
+    if (alarm["alarm"] != "NOSPACE") continue;
+    alarm["action"] = "DEACTIVATE";
+    TRY(call("maintenance/alarm", alarm, usual_timeout));
+  }
+  return {};
 }
 
 const Json& part_at(const Json& object, const char* name) {

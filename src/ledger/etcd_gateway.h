@@ -30,7 +30,12 @@ struct MemberStatus {
   Revision revision = absent;
   uint64_t committed_index = 0;  // No less than the index of the write that made `revision`.
   LogPosition applied;
-  uint64_t file_bytes = 0;  // Of its database.
+  bool leads = false;
+
+  // As in LedgerSpace.
+  uint64_t file_bytes = 0;
+  uint64_t used_bytes = 0;
+  bool space_alarm = false;
 };
 
 struct Member {
@@ -73,6 +78,12 @@ class EtcdGateway {
   // Of the records up to `revision`. Requires: the peer URL was given.
   [[nodiscard]] Result<RecordsHash> hash_records(Revision revision,
                                                  std::chrono::milliseconds timeout) const;
+
+  // node/ledger_upkeep.h explains these.
+  [[nodiscard]] Result<uint64_t> quota_bytes() const;
+  [[nodiscard]] Result<> compact(Revision revision) const;
+  [[nodiscard]] Result<> defragment(std::chrono::milliseconds timeout) const;
+  [[nodiscard]] Result<> clear_space_alarms() const;
 
   [[nodiscard]] const std::string& url() const { return url_; }
 

@@ -1,5 +1,6 @@
 #include "ledger/mirror.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/bytes.h"
@@ -12,7 +13,10 @@ constexpr uint64_t removal_slots = 256;
 
 void remove_live(Transaction& transaction, const std::string& key) {
   transaction.removals.push_back(key);
-  transaction.puts.push_back({keys::removed + std::to_string(checksum(key) % removal_slots), key});
+  const std::string slot = keys::removed + std::to_string(checksum(key) % removal_slots);
+  // etcd refuses two puts of one key. A removal without a note is noticed by the count.
+  if (std::ranges::count(transaction.puts, slot, &Put::key) == 0)
+    transaction.puts.push_back({slot, key});
 }
 
 Transaction removal_of(const std::string& key, Revision revision) {

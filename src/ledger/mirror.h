@@ -16,7 +16,7 @@
 
 namespace patchcensus {
 
-// The only way to remove a live key. At most once in a transaction.
+// The only way to remove a live key.
 void remove_live(Transaction& transaction, const std::string& key);
 
 // Removes it, if it is still at that revision.

@@ -16,11 +16,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroundUnits, area_m2, length_m,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CellSize, width_m, height_m, known, ground)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Activity, progress, waiting_for)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, id, user, kind, map_name, map_version,
-                                                request, submitted_ms, input_folder, replaces,
-                                                driver, takeovers, state, ended_ms, ended_clock_ms,
-                                                attempt, expired, due_clock_ms, error, cancelled,
-                                                retry_key, upload_bytes, regions_key, crashes,
-                                                reserved_bytes, has_small_head)
+                                                request, request_key, request_omits, submitted_ms,
+                                                input_folder, replaces, driver, takeovers, state,
+                                                ended_ms, ended_clock_ms, attempt, expired,
+                                                due_clock_ms, error, cancelled, retry_key,
+                                                upload_bytes, regions_key, crashes, reserved_bytes,
+                                                has_small_head)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MapRecord, name, owner, version, folder, shape,
                                                 cell, size_bytes, imported_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RegionSetRecord, name, owner, upload_id, features,

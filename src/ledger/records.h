@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "grid/map_info.h"
@@ -30,6 +31,8 @@ struct JobRecord {
   std::string map_name;
   std::string map_version;  // The one that a census was submitted on.
   std::string request;      // JSON: a census's Job, or an import's source.
+  std::string request_key;  // If that is long: where all of it is. See control/long_requests.h.
+  std::vector<std::string> request_omits;  // The members that are only there.
   int64_t submitted_ms = 0;
   std::string retry_key;  // Of its RetryRecord, if it has one.
 

@@ -14,10 +14,10 @@ JSON_MEMBERS(StoreSettings, location, endpoint, region, access_key, secret_key, 
 JSON_MEMBERS(Settings, pools, fan_in, grain_side, cache_bytes, task_memory_bytes,
              import_url_prefixes, max_pending_jobs, max_pending_jobs_per_user, max_upload_bytes,
              max_upload_bytes_per_user, max_map_bytes_per_user, max_result_bytes_per_user,
-             min_workers, census_slots, small_census_slots, take_over_after_ms,
-             result_expiry_seconds, job_expiry_seconds, collect_every_seconds, ledger_heartbeat_ms,
-             ledger_election_ms, etcd_program, etcdctl_program, nats_program,
-             max_trash_bytes_per_user, trash_expiry_seconds)
+             max_ledger_bytes, max_ledger_percent_per_user, min_workers, census_slots,
+             small_census_slots, take_over_after_ms, result_expiry_seconds, job_expiry_seconds,
+             collect_every_seconds, ledger_heartbeat_ms, ledger_election_ms, etcd_program,
+             etcdctl_program, nats_program, max_trash_bytes_per_user, trash_expiry_seconds)
 JSON_MEMBERS(Credentials, engine_password, ca, certificate, key, first_admin_token,
              worker_access_key, worker_secret_key)
 JSON_MEMBERS(Config, cluster_id, name, dir, control, listen, tls, allow_plain_text, pool, store,
@@ -47,6 +47,12 @@ Result<T> read_strictly(const Json& json, const std::string& source) {
 Result<> check(const Settings& settings) {
   if (settings.fan_in < 2) return fail(Problem::bad_input, "Set fan_in to 2 or more.");
   if (settings.pools == 0) return fail(Problem::bad_input, "Set pools to 1 or more.");
+  if (settings.max_ledger_bytes < 1 << 20 || settings.max_ledger_bytes > uint64_t{1} << 40) {
+    return fail(Problem::bad_input, "Set max_ledger_bytes to between 1 MiB and 1 TiB.");
+  }
+  if (settings.max_ledger_percent_per_user == 0 || settings.max_ledger_percent_per_user > 100) {
+    return fail(Problem::bad_input, "Set max_ledger_percent_per_user to between 1 and 100.");
+  }
   if (settings.ledger_heartbeat_ms == 0 ||
       settings.ledger_election_ms < 5 * settings.ledger_heartbeat_ms) {
     return fail(Problem::bad_input,

@@ -10,6 +10,7 @@
 #include "base/json.h"
 #include "base/result.h"
 #include "control/settings.h"
+#include "ledger/space.h"
 #include "store/store.h"
 
 namespace patchcensus {
@@ -40,6 +41,8 @@ struct Settings {
   uint64_t max_map_bytes_per_user = ControlSettings().max_map_bytes_per_user;
   uint64_t max_trash_bytes_per_user = ControlSettings().max_trash_bytes_per_user;
   uint64_t max_result_bytes_per_user = ControlSettings().max_result_bytes_per_user;
+  uint64_t max_ledger_bytes = default_ledger_bytes;
+  uint32_t max_ledger_percent_per_user = ControlSettings().max_ledger_percent_per_user;
   uint32_t min_workers = ControlSettings().min_workers;
   uint32_t census_slots = ControlSettings().census_slots;
   uint32_t small_census_slots = ControlSettings().small_census_slots;

@@ -26,6 +26,8 @@ ControlServers::ControlServers(const Config& config, size_t node,
       witnessed_(etcd_, ledger_members(config), witness_),
       audit_(config, node, [this] { return etcd_.take_damage_seen(); }),
       member_(config, node, witness_, audit_, state),
+      upkeep_(config, node),
+      upkeep_thread_([this](const std::stop_token& stop) { upkeep_.run(stop); }),
       audit_thread_([this](const std::stop_token& stop) { audit_.run(stop); }),
       ledger_thread_([this, store](const std::stop_token& stop) {
         wait_while_wrong(stop, *store, state_);
@@ -36,6 +38,7 @@ ControlServers::ControlServers(const Config& config, size_t node,
       }) {}
 
 ControlServers::~ControlServers() {
+  upkeep_thread_.request_stop();
   audit_thread_.request_stop();
   ledger_thread_.request_stop();
   engine_thread_.request_stop();

@@ -7,6 +7,7 @@
 #include "ledger/etcd.h"
 #include "ledger/witnessed.h"
 #include "node/ledger_member.h"
+#include "node/ledger_upkeep.h"
 #include "store/cluster_store.h"
 
 namespace patchcensus {
@@ -21,6 +22,8 @@ class ControlServers final : public KeyValue {
   // Goes through any member, so it works while our own is away. An error tells what we wait for.
   [[nodiscard]] Result<Answer> transact(const Transaction& transaction) override;
 
+  [[nodiscard]] LedgerSpace ledger_space() const { return upkeep_.space(); }
+
  private:
   NodeState& state_;
   Witness witness_;
@@ -28,6 +31,8 @@ class ControlServers final : public KeyValue {
   Witnessed witnessed_;
   LedgerAudit audit_;
   LedgerMember member_;
+  LedgerUpkeep upkeep_;
+  std::jthread upkeep_thread_;
   std::jthread audit_thread_;
   std::jthread ledger_thread_;
   std::jthread engine_thread_;

@@ -25,6 +25,7 @@ ControlSettings control_settings(const Config& config) {
           .max_map_bytes_per_user = settings.max_map_bytes_per_user,
           .max_trash_bytes_per_user = settings.max_trash_bytes_per_user,
           .max_result_bytes_per_user = settings.max_result_bytes_per_user,
+          .max_ledger_percent_per_user = settings.max_ledger_percent_per_user,
           .min_workers = std::max(1U, settings.min_workers),
           .census_slots = settings.census_slots,
           .small_census_slots = settings.small_census_slots,

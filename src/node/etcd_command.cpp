@@ -21,7 +21,10 @@ std::vector<std::string> tuning_flags(const Settings& settings) {
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=1m",
       "--snapshot-count=10000",
-      "--quota-backend-bytes=8589934592",
+      // We enforce max_ledger_bytes ourselves. etcd's own quota stops every write, so it lies well
+      // above, even where the setting has been lowered below what the ledger holds.
+      fmt::format("--quota-backend-bytes={}",
+                  std::max(settings.max_ledger_bytes, default_ledger_bytes) / 4 * 5),
       "--max-wals=2",
       "--logger=zap",
       "--log-outputs=stderr",

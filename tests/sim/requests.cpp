@@ -57,6 +57,10 @@ Request draw_census(uint64_t number, Shape map, Dice& dice) {
   }
   if (dice.chance(0.1)) body["min_cells"] = 2;
   if (dice.chance(0.2)) body["reclass"]["10"] = dice.one_of<Json>({Json(20), Json()});
+  if (dice.chance(0.1)) {  // Too long for the ledger.
+    for (int code = 1'000; code < 1'300; ++code) body["reclass"][std::to_string(code)] = 10;
+    body["reclass"]["20"] = 10;
+  }
   if (dice.chance(0.2)) {
     const uint32_t col = dice.below(map.cols);
     const uint32_t row = dice.below(map.rows);

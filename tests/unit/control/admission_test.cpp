@@ -61,16 +61,59 @@ TEST_F(AdmissionTest, AnOldViewAdmitsNoJobFromARevokedToken) {
   EXPECT_EQ(jobs_in_ledger(), 1);
 }
 
-// A node that starts must read every pending request in one poll.
-TEST_F(AdmissionTest, ALongRequestTakesSeveralPlacesInTheQueue) {
-  settings.max_pending_jobs_per_user = 8;
+Json long_request() {
+  Json request = {{"raster", "land"}, {"patches", true}};
+  for (int code = 1'000; code < 7'000; ++code) request["patch_classes"].push_back(code);
+  return request;
+}
+
+TEST_F(AdmissionTest, ALongRequestReachesTheWorkersButNotTheLedger) {
   Node& node = add_node();
   finish(node, submit_import(node));
-  Json request = {{"raster", "land"}};
-  for (int code = 1'000; code < 7'000; ++code) request["patch_classes"].push_back(code);
-  EXPECT_TRUE(submit(node, {admin, "", false, request}));
-  EXPECT_TRUE(submit(node, {admin, "", false, request}));
-  EXPECT_FALSE(submit_census(node));
+  const std::string id = submit(node, {admin, "key", false, long_request()}).value().job.id;
+  EXPECT_LT(etcd.get("live/jobs/" + id).value()->value.size(), 2'000);
+  run_until([&] { return node.runner.orders.contains(id); });
+  const auto& [folder, request, results, regions] =
+      std::get<CensusOrder>(node.runner.orders.at(id).order.what);
+  EXPECT_EQ(Json::parse(request)["patch_classes"], long_request()["patch_classes"]);
+
+  EXPECT_EQ(submit(node, {admin, "key", false, long_request()}).value().job.id, id);
+  run_until([&] { return node.control.context.live().uploads.empty(); });
+}
+
+TEST_F(AdmissionTest, AJobWhoseStoredRequestIsDamagedFailsAndSaysSo) {
+  Node& node = add_node();
+  finish(node, submit_import(node));
+  node.runner.workers.clear();
+  ASSERT_TRUE(identify(node, "secret"));
+  const JobRecord job = submit(node, {admin, "", false, long_request()}).value().job;
+  ASSERT_TRUE(store->put(job.request_key, "something else"));
+  node.runner.workers = {"worker"};
+  EXPECT_EQ(end_of(node, job.id).error.problem, Problem::damaged);
+}
+
+TEST_F(AdmissionTest, EndedJobsCountAgainstTheirUsersShareOnEveryNode) {
+  Node& first = add_node();
+  first.control.context.surroundings.ledger_space = [] {
+    return LedgerSpace{.quota_bytes = 4 * 10 * LedgerQuota::record_bytes + 100};
+  };
+  finish(first, submit_import(first));
+  const std::string id = submit_census(first, "key").value().job.id;
+  finish(first, id);
+  // The token, the map and two jobs leave room for six more.
+  for (int left = 6; left > 0; --left) finish(first, submit_census(first).value().job.id);
+  EXPECT_EQ(submit_census(first).error().problem, Problem::overloaded);
+
+  Node& second = add_node();
+  second.control.context.surroundings.ledger_space =
+      first.control.context.surroundings.ledger_space;
+  EXPECT_EQ(submit_census(second).error().problem, Problem::overloaded);
+  EXPECT_EQ(submit_census(second, "key").value().job.id, id);
+  const NewToken token = await<NewToken>([&](auto reply) {
+                           second.control.tokens.create(admin, "ann", Role::analyst, reply);
+                         }).value();
+  const Caller ann = identify(second, token.secret).value();
+  EXPECT_TRUE(submit(second, {ann, "", false, {{"raster", "land"}}}));
 }
 
 TEST_F(AdmissionTest, AUserWhoseMapsFillTheirRoomCanOnlyReplaceOrDeleteThem) {

@@ -1,0 +1,67 @@
+// Gives each user a share of the ledger, and keeps the last of it for work that must never wait.
+//
+// Every record is small, because long requests are kept in the store (long_requests.h). So a job is
+// charged one fixed size, from its submission until the ledger forgets it, and that covers its
+// idempotency key and its places in the lists. So is each map, set of regions, token and upload,
+// and each item in the trash.
+//
+// There is no counter to keep right. A user's jobs are the keys of their history, which etcd
+// counts. A node counts them once, and then adds what it admits itself. It counts again when it has
+// handed out a sixteenth of the room that was left, which bounds what it can miss of the other
+// nodes' jobs.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/ledger_session.h"
+
+namespace patchcensus {
+
+struct Context;
+
+class LedgerQuota {
+ public:
+  static constexpr uint64_t record_bytes = 4 << 10;
+
+  explicit LedgerQuota(Context& context) : context_(context) {}
+
+  // Replies once check() can be trusted for this user, which is nearly always at once.
+  void prepare(const std::string& user, Reply<> reply);
+
+  // Whether the user may add a record. Problem::overloaded if not.
+  [[nodiscard]] Result<> check(const std::string& user);
+
+  // Whether anybody may.
+  [[nodiscard]] Result<> check_ledger() const;
+
+  // Before a job is sent to the ledger, and after the answer, whatever that is.
+  void begin_job(const std::string& user);
+  void end_job(const std::string& user);
+
+  // An upload leaves a record behind for a while after it is closed.
+  void add_upload(const std::string& user);
+
+ private:
+  struct Account {
+    uint64_t counted_jobs = 0;
+    uint64_t later_jobs = 0;  // Admitted here, and perhaps not in that count.
+    uint64_t jobs_in_flight = 0;
+    std::optional<Instant> counted_at;
+    std::deque<Instant> recent_uploads;
+    std::vector<Reply<>> waiting;  // For the count that is under way.
+  };
+
+  [[nodiscard]] uint64_t share_bytes() const;
+  [[nodiscard]] uint64_t used_bytes(const std::string& user);
+  [[nodiscard]] bool needs_count(const std::string& user);
+  void count(const std::string& user);
+
+  Context& context_;
+  std::map<std::string, Account> accounts_;
+};
+
+}  // namespace patchcensus
