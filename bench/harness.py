@@ -71,22 +71,29 @@ def spread(values):
 class Client:
     """One analyst, who keeps a connection open and turns to the next node if it fails."""
 
-    def __init__(self, servers, token, first=0):
+    def __init__(self, servers, token, first=0, timeout=3):
         self.servers, self.token, self.turn, self.connection = servers, token, first, None
+        self.timeout = timeout
 
     def call(self, method, path, body=None, headers=None):
+        return json.loads(self.fetch(method, path, body, headers))
+
+    def fetch(self, method, path, body=None, headers=None):
+        """The answer's bytes. `body` is JSON, which may be encoded already."""
         headers = {"Authorization": f"Bearer {self.token}", **(headers or {})}
         if body is not None:
-            body, headers["Content-Type"] = json.dumps(body), "application/json"
+            body = body if isinstance(body, bytes) else json.dumps(body)
+            headers["Content-Type"] = "application/json"
         for _ in range(2000):
             server = urllib.parse.urlsplit(self.servers[self.turn % len(self.servers)])
-            self.connection = self.connection or http.client.HTTPConnection(server.netloc, timeout=3)
+            if not self.connection:
+                self.connection = http.client.HTTPConnection(server.netloc, timeout=self.timeout)
             with contextlib.suppress(OSError, http.client.HTTPException):
                 self.connection.request(method, path, body, headers)
                 response = self.connection.getresponse()
                 text = response.read()
                 if response.status < 300:
-                    return json.loads(text)
+                    return text
                 if response.status not in (429, 503):
                     sys.exit(f"{method} {path}: {response.status} {text}")
             self.connection.close()
@@ -94,15 +101,27 @@ class Client:
             time.sleep(0.02)
         sys.exit("No control node answers.")
 
-    def submit(self, raster, job):
-        key = {"Idempotency-Key": uuid.uuid4().hex}
-        return self.call("POST", "/v1/jobs", {"raster": raster, **job}, key)["id"]
+    def post(self, path, request):
+        """Makes one job however often it must be sent, and returns its id."""
+        return self.call("POST", path, request, {"Idempotency-Key": uuid.uuid4().hex})["id"]
 
-    def result(self, job_id):
+    def submit(self, raster, job):
+        return self.post("/v1/jobs", {"raster": raster, **job})
+
+    def wait(self, job_id, give_up=None):
+        """Says whether the job is done. After `give_up` seconds it is cancelled instead."""
+        started = time.perf_counter()
         while (status := self.call("GET", f"/v1/jobs/{job_id}?wait=2"))["state"] == "pending":
-            pass
+            if give_up and time.perf_counter() - started > give_up:
+                with contextlib.suppress(SystemExit):  # The job may have ended just now.
+                    self.fetch("POST", f"/v1/jobs/{job_id}/cancel")
+                return False
         if status["state"] != "done":
             sys.exit(f"A job failed: {status}")
+        return True
+
+    def result(self, job_id):
+        self.wait(job_id)
         return self.call("GET", f"/v1/jobs/{job_id}/result")
 
     def timed(self, raster, job):

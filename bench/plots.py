@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Draws the plots of docs/performance.md, from the figures below and a log of bench/waits.py."""
+"""Draws the plots of docs/performance.md, from the figures below and a log of bench/day.py."""
 
 import argparse
 import json
@@ -55,9 +55,11 @@ def draw_waits():
 
 
 def draw_timeline(log):
-    records = sorted(map(json.loads, log.read_text().splitlines()), key=lambda job: job["wait"])
+    records = map(json.loads, log.read_text().splitlines())
+    records = [job for job in records if (job["step"], job["kind"]) == ("day", "habitat")]
+    records.sort(key=lambda job: job["wait"])
     median = records[len(records) // 2]
-    run = median["result"]["run"]
+    run = median["run"]
     figure, axes = plt.subplots(figsize=(11, 3.6), layout="constrained")
     for row, part in enumerate(run["timeline"], 1):
         axes.barh(row, 1000 * (part["end"] - part["start"]), left=1000 * part["start"], color="C0")

@@ -1,0 +1,230 @@
+#!/usr/bin/python3
+"""An analyst's day: how long each kind of job takes on a cluster, beside its target.
+
+    bench/day.py --workers 16 --size 60000x50000     every step, on a cluster that it starts here
+    bench/day.py import warm day check --log FILE    on that of PATCHCENSUS_SERVER and _TOKEN
+
+Jobs come a few seconds apart, each from a new client, in random order of kind and map. Each has a
+new reclass and new polygons. Its wait runs from submitting to holding the result's last byte.
+
+Steps:
+  import  Synthesize each map, and take its first answer. Then, for the last one, a minute of jobs.
+  warm    Run one untimed job on each map, and give the caches --settle seconds.
+  day     Run each kind of job --rounds times.
+  burst   Submit --burst habitat jobs at once, with one small window after another meanwhile.
+  cold    A minute of jobs after every cache was lost. On your own cluster, empty them just before.
+  check   Run each job in the log again, in other tiles and without the index, and compare.
+  report  Print the tables for the whole log.
+
+To compare two versions, give them turns with the same --seed and a log each. Any cluster with the
+same maps can check a log. The environment variable PATCHCENSUS names the program for --workers.
+"""
+
+import argparse
+import contextlib
+import hashlib
+import itertools
+import json
+import multiprocessing
+import os
+import random
+import shutil
+import sys
+import tempfile
+import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from pathlib import Path
+
+import harness
+from day_jobs import KINDS, make_job
+from day_report import print_report
+
+STEPS = ("import", "warm", "day", "burst", "cold", "check", "report")
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
+    add = parser.add_argument
+    add("steps", nargs="*", metavar="STEP", help="all by default")
+    add("--workers", type=int, help="start a cluster of this many on this machine")
+    add("--set", action="append", default=[], metavar="NAME=VALUE", help="for that cluster")
+    add("--size", default="400000x300000", help="COLSxROWS of each map")
+    add("--preset", default="continent")
+    add("--maps", type=int, default=2)
+    add("--seed", type=int, default=random.randrange(10**9), help="of the jobs")
+    add("--kinds", type=lambda text: text.split(","), default=KINDS, help=",".join(KINDS))
+    add("--rounds", type=int, default=5)
+    add("--gap", type=float, default=3, help="seconds between jobs")
+    add("--minute", type=float, default=60, help="seconds of jobs, in the steps import and cold")
+    add("--settle", type=float, default=30)
+    add("--burst", type=int, default=250)
+    add("--give-up", type=float, default=120, help="cancel a timed job after this many seconds")
+    add("--log", type=Path, help="gets a line of JSON for each job")
+    args = parser.parse_args()
+    if unknown := {*args.steps} - {*STEPS} or {*args.kinds} - {*KINDS}:
+        parser.error(f"unknown: {', '.join(unknown)}")
+    args.size = [int(side) for side in args.size.split("x")]
+    return args
+
+
+def new_client():
+    servers = os.environ["PATCHCENSUS_SERVER"].split(",")
+    first = random.randrange(len(servers))
+    return harness.Client(servers, os.environ["PATCHCENSUS_TOKEN"], first, timeout=60)
+
+
+def request_of(order, **more):
+    job = make_job(order["kind"], order["seed"], order["size"])
+    return json.dumps({"raster": order["map"], **job, **more}, separators=(",", ":")).encode()
+
+
+def take(order, request, give_up=None):
+    """Runs a job from a new client, and returns its record. Parsing the result is not timed."""
+    client, started = new_client(), time.perf_counter()
+    record = {**order, "at": time.time(), "request_bytes": len(request)}
+    job_id = client.post("/v1/jobs", request)
+    record |= {"id": job_id, "acknowledged": time.perf_counter() - started}
+    if not client.wait(job_id, give_up):
+        return {**record, "wait": time.perf_counter() - started}
+    record["ended"] = time.perf_counter() - started
+    text = client.fetch("GET", f"/v1/jobs/{job_id}/result")
+    record |= {"wait": time.perf_counter() - started, "result_bytes": len(text)}
+    result = json.loads(text)
+    run = result.pop("run")
+    answer = hashlib.sha256(json.dumps(result, sort_keys=True).encode()).hexdigest()
+    return {**record, "run": run, "answer": answer}
+
+
+def answer_from_cells(record):
+    return take(record, request_of(record, tile=1000))["answer"]
+
+
+def small_windows(order, stop, give_up):
+    """Runs in a process of its own, so that the burst's threads do not delay it."""
+    records = []
+    while not (records and stop.is_set()):
+        order = {**order, "seed": order["seed"] + 1}
+        records.append(take(order, request_of(order), give_up))
+        time.sleep(0.02)
+    return records
+
+
+class Day:
+    def __init__(self, args, cluster):
+        self.args, self.cluster = args, cluster
+        self.maps = ["{}-{}x{}-{}".format(args.preset, *args.size, i + 1) for i in range(args.maps)]
+
+    def do(self, step):
+        if step in ("check", "report"):
+            return getattr(self, step)()
+        if step == "cold" and self.cluster:
+            self.lose_caches()
+        self.dice = random.Random(f"{self.args.seed} {step}")
+        workers = new_client().call("GET", "/readyz")["workers"]
+        self.common = {"step": step, "step_began": time.time(), "workers": workers}
+        return getattr(self, "import_maps" if step == "import" else step)()
+
+    def order(self, kind, name):
+        seed = self.dice.getrandbits(48)
+        return {**self.common, "kind": kind, "map": name, "seed": seed, "size": self.args.size}
+
+    def rounds(self, maps):
+        while True:
+            for kind in self.dice.sample(self.args.kinds, len(self.args.kinds)):
+                yield self.order(kind, self.dice.choice(maps))
+
+    def write(self, *records):
+        with self.args.log.open("a") as log:
+            log.writelines(json.dumps(record) + "\n" for record in records)
+
+    def records(self):
+        return [json.loads(line) for line in self.args.log.read_text().splitlines()]
+
+    def one_by_one(self, orders, until=float("inf")):
+        """The next request is prepared in the gap."""
+        next_at = 0
+        for order in orders:
+            request = request_of(order)
+            if max(next_at, time.time()) > until:
+                break
+            time.sleep(max(0, next_at - time.time()))
+            self.write(record := take(order, request, self.args.give_up))
+            print(f"{order['step']}: {order['kind']} {record['wait']:.2f} s", file=sys.stderr)
+            next_at = record["at"] + record["wait"] + self.args.gap
+
+    def import_maps(self):
+        for seed, name in enumerate(self.maps, 1):
+            client, started = new_client(), time.time()
+            synth = {"size": self.args.size, "preset": self.args.preset, "seed": seed}
+            client.wait(client.post("/v1/maps", {"name": name, "synth": synth, "overwrite": True}))
+            order = {**self.order("habitat", name), "import_seconds": time.time() - started}
+            record = take(order, request_of(order), self.args.give_up)
+            record["first_answer_seconds"] = record["at"] + record["wait"] - started
+            self.write({**record, "map_bytes": client.call("GET", f"/v1/maps/{name}")["bytes"]})
+        self.one_by_one(self.rounds(self.maps[-1:]), time.time() + self.args.minute)
+
+    def warm(self):
+        for name in self.maps:
+            order = self.order("habitat", name)
+            take(order, request_of(order))
+        time.sleep(self.args.settle)
+
+    def day(self):
+        count = self.args.rounds * len(self.args.kinds)
+        self.one_by_one(itertools.islice(self.rounds(self.maps), count))
+
+    def cold(self):
+        self.one_by_one(self.rounds(self.maps), time.time() + self.args.minute)
+
+    def lose_caches(self):
+        self.cluster.__exit__()
+        for cache in [*self.cluster.folder.glob("nodes/worker-*"), self.cluster.folder / "cache"]:
+            shutil.rmtree(cache, ignore_errors=True)
+        os.environ.update(self.cluster.__enter__().env)
+
+    def burst(self):
+        name, give_up = self.maps[0], self.args.give_up
+        orders = [self.order("habitat", name) for _ in range(self.args.burst)]
+        with multiprocessing.Manager() as manager, ProcessPoolExecutor(1) as apart:
+            stop = manager.Event()
+            windows = apart.submit(small_windows, self.order("small window", name), stop, give_up)
+            try:
+                with ThreadPoolExecutor(len(orders)) as pool:
+                    self.write(*pool.map(lambda job: take(job, request_of(job), give_up), orders))
+            finally:
+                stop.set()
+            self.write(*windows.result())
+
+    def check(self):
+        """Everything outside "run" must be the same to the bit. Equal jobs are run only once."""
+        records = [record for record in self.records() if "answer" in record]
+        jobs = {(record["map"], record["seed"]): record for record in records}
+        with ProcessPoolExecutor(6) as pool:
+            expected = dict(zip(jobs, pool.map(answer_from_cells, jobs.values())))
+        if wrong := [job for job in records if job["answer"] != expected[job["map"], job["seed"]]]:
+            names = ", ".join(f"{job['id']} ({job['kind']})" for job in wrong)
+            sys.exit(f"WRONG ANSWERS, {len(wrong)} of {len(records)}: {names}")
+        print(f"All {len(records)} answers are right.")
+
+    def report(self):
+        print_report(self.records())
+
+
+def main():
+    args = parse_arguments()
+    with contextlib.ExitStack() as stack:
+        scratch = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        args.log, cluster = args.log or scratch / "log", None
+        if args.workers:
+            settings = [word for setting in args.set for word in ("--set", setting)]
+            cluster = harness.LocalCluster(scratch / "cluster", args.workers, *settings)
+            os.environ.update(stack.enter_context(cluster).env)
+        day = Day(args, cluster)
+        for step in args.steps or STEPS:
+            day.do(step)
+
+
+if __name__ == "__main__":
+    main()
