@@ -93,6 +93,8 @@ def take(order, request, give_up=None):
     record |= {"wait": time.perf_counter() - started, "result_bytes": len(text)}
     result = json.loads(text)
     run = result.pop("run")
+    for part in (result, *result.get("regions", ())):
+        part.pop("warnings", None)  # They differ between versions.
     answer = hashlib.sha256(json.dumps(result, sort_keys=True).encode()).hexdigest()
     return {**record, "run": run, "answer": answer}
 
@@ -198,7 +200,7 @@ class Day:
             self.write(*windows.result())
 
     def check(self):
-        """Everything outside "run" must be the same to the bit. Equal jobs are run only once."""
+        """Every count and metric must be the same to the bit. Equal jobs are run only once."""
         records = [record for record in self.records() if "answer" in record]
         jobs = {(record["map"], record["seed"]): record for record in records}
         with ProcessPoolExecutor(6) as pool:
