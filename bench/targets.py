@@ -26,7 +26,7 @@ DICE = random.Random()
 
 
 def spec(size, preset):
-    return ["--size", size, "--preset", preset, "--seed", 77, "--no-chips"]  # No row has regions.
+    return ["--size", size, "--preset", preset, "--seed", 77]
 
 
 def folder_of(args, size, preset="continent"):

@@ -122,12 +122,10 @@ class Client:
         band: int | None = None,
         nodata: int | str | None = None,
         overwrite: bool = False,
-        chips: bool = True,
         progress: bool | None = None,
     ) -> None:
         """Gives the cluster a file or a URL. Unlike all else here, this needs the program."""
         flags = {"name": name, "band": band, "nodata": nodata, "overwrite": overwrite or None}
-        flags["no_chips"] = None if chips else True
         environment = {
             "PATCHCENSUS_SERVER": ",".join(self._connection.servers),
             "PATCHCENSUS_TOKEN": self._connection.token,

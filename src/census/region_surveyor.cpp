@@ -2,12 +2,12 @@
 
 #include "base/memory_meter.h"
 #include "census/halve.h"
-#include "chips/label_chips.h"
+#include "regions/masked_source.h"
 
 namespace patchcensus {
 namespace {
 
-// About a pack: its chunks fit the shelf, and a region that covers it can use its graph.
+// About a pack: its chunks fit the cache, and a region that covers it can use its graph.
 Shape step_for(Shape chunk) {
   const int64_t cols = chunk.cols * std::max<int64_t>(1, pack_side / chunk.cols);
   return {cols, chunk.rows * std::max<int64_t>(1, pack_side * pack_side / cols / chunk.rows)};
@@ -29,12 +29,13 @@ RegionSurveyor::RegionSurveyor(const CellSource& source, const Job& job, const R
       reporter_(job, source.info(), set.size()),
       entries_(std::move(entries)),
       hooks_(std::move(hooks)),
-      shelf_(source),
+      chunks_(source),
+      source_(source.index() != nullptr ? source : chunks_),
       step_(step_for(source.chunk_shape())) {}
 
 std::vector<Parcel> RegionSurveyor::parcels_near(const Rect& rect,
                                                  std::span<const Parcel> parcels) const {
-  const MapInfo& map = shelf_.source().info();
+  const MapInfo& map = source_.info();
   const Rect near = job_.frame(map, map.rect()).neighbourhood_of(rect);
   std::vector<Parcel> found;
   std::ranges::copy_if(parcels, std::back_inserter(found), [&](const Parcel& parcel) {
@@ -51,12 +52,10 @@ Result<RegionSummary> RegionSurveyor::survey(const Rect& rect, std::span<const P
     return join(std::move(first), std::move(second));
   }
   RegionSummary all{rect};
-  auto chips = ChipReader::open(shelf_.source(), job_, rect, parcels);
   for (auto begin = parcels.begin(); begin != parcels.end();) {
     const uint32_t region = begin->region;
     const auto end = std::ranges::upper_bound(begin, parcels.end(), region, {}, &Parcel::region);
-    TRY_ASSIGN(OpenRegion part,
-               survey_region(region, rect, {begin, end}, chips ? &*chips : nullptr));
+    TRY_ASSIGN(OpenRegion part, survey_region(region, rect, {begin, end}));
     TRY(file(std::move(part), all));
     begin = end;
   }
@@ -70,27 +69,13 @@ Surveyor RegionSurveyor::surveyor_for(uint32_t region, const CellSource& source)
 }
 
 Result<OpenRegion> RegionSurveyor::survey_region(uint32_t region, const Rect& rect,
-                                                 std::span<const Parcel> own_parcels,
-                                                 ChipReader* chips) {
+                                                 std::span<const Parcel> own_parcels) {
   const Rect part = intersect(rect, set_.box_of(region));
   const Mask mask(set_, own_parcels,
-                  job_.frame(shelf_.source().info(), set_.box_of(region)).neighbourhood_of(part));
-  const MaskedSource masked(shelf_, mask);
-
-  // Where the region covers all, the map itself will do, and may have a graph for it.
-  const Coverage coverage = mask.coverage_of(mask.rect());
-  const bool is_covered = part == rect && coverage == Coverage::all;
-  Surveyor surveyor = surveyor_for(region, is_covered ? shelf_.source() : masked);
-  const auto survey_part = [&]() -> Result<Summary> {
-    if (chips == nullptr || coverage == Coverage::none ||
-        (is_covered && (surveyor.graph_for(part) || surveyor.uniform_code(part))) ||
-        !suits_chips(part, job_.frame(shelf_.source().info()))) {
-      return surveyor.survey(part);
-    }
-    TRY_ASSIGN(const PackChips* read, chips->read());
-    return surveyor.survey_chips(*read, mask.spans_of_rows(part.row, part.end_row()), part);
-  };
-  TRY_ASSIGN(Summary summary, survey_part());
+                  job_.frame(source_.info(), set_.box_of(region)).neighbourhood_of(part));
+  const MaskedSource masked(source_, mask);
+  Surveyor surveyor = surveyor_for(region, masked);
+  TRY_ASSIGN(Summary summary, surveyor.survey(part));
   tiles_labeled_ += surveyor.tiles_labeled();
   return OpenRegion{region, std::move(summary), surveyor.take_totals()};
 }
@@ -116,13 +101,13 @@ Result<OpenRegion> RegionSurveyor::take_side(RegionSummary& side, uint32_t regio
   const auto known = std::ranges::lower_bound(side.open, region, {}, &OpenRegion::region);
   if (known != side.open.end() && known->region == region) return std::move(*known);
   if (intersect(side.rect, set_.box_of(region)).empty()) return OpenRegion{region};
-  return survey_region(region, side.rect, {}, nullptr);
+  return survey_region(region, side.rect, {});
 }
 
 Result<OpenRegion> RegionSurveyor::join_region(OpenRegion first, OpenRegion second) {
   if (first.summary.rect.empty()) return second;
   if (second.summary.rect.empty()) return first;
-  Surveyor surveyor = surveyor_for(first.region, shelf_.source());
+  Surveyor surveyor = surveyor_for(first.region, source_);
   TRY_ASSIGN(first.summary, surveyor.join(first.summary, second.summary));
   first.totals += second.totals;
   first.totals += surveyor.take_totals();
@@ -135,7 +120,7 @@ Result<> RegionSurveyor::file(OpenRegion part, RegionSummary& into) {
     into.open.push_back(std::move(part));
     return check_memory_limit();
   }
-  Surveyor surveyor = surveyor_for(part.region, shelf_.source());
+  Surveyor surveyor = surveyor_for(part.region, source_);
   TRY_ASSIGN(part.summary, surveyor.finish(part.summary));
   part.totals += surveyor.take_totals();
   const std::string& name = set_.regions()[part.region].name;

@@ -6,10 +6,10 @@
 //     +-----+-----+      and its totals are dropped, so memory follows the regions on the seams.
 #pragma once
 
-#include "census/chip_reader.h"
 #include "census/report.h"
 #include "census/surveyor.h"
-#include "regions/masked_source.h"
+#include "grid/chunk_cache.h"
+#include "regions/region_set.h"
 
 namespace patchcensus {
 
@@ -65,7 +65,7 @@ class RegionSurveyor {
 
  private:
   Result<OpenRegion> survey_region(uint32_t region, const Rect& rect,
-                                   std::span<const Parcel> own_parcels, ChipReader* chips);
+                                   std::span<const Parcel> own_parcels);
   Result<OpenRegion> join_region(OpenRegion first, OpenRegion second);
   Result<OpenRegion> take_side(RegionSummary& side, uint32_t region);
   Result<> file(OpenRegion part, RegionSummary& into);
@@ -76,7 +76,8 @@ class RegionSurveyor {
   RegionReporter reporter_;
   EntrySink entries_;
   RegionHooks hooks_;
-  ChunkShelf shelf_;
+  ChunkCache chunks_;
+  const CellSource& source_;  // An imported map itself, or else the chunks of a file.
   Shape step_;
   uint64_t tiles_labeled_ = 0;
 };

@@ -2,10 +2,9 @@
 
 #include "base/memory_meter.h"
 #include "census/halve.h"
-#include "chips/label_chips.h"
 #include "graph/label_graph.h"
 #include "grid/margin.h"
-#include "label/cores.h"
+#include "label/label_tile.h"
 #include "label/regroup.h"
 #include "merge/merge.h"
 
@@ -22,17 +21,18 @@ Shape tile_shape(const Job& job) {
   return {side, std::min(side, default_tile_side * default_tile_side / side)};
 }
 
-// A margin costs the decoding of every chunk around, so with one it pays to read many at a time.
+// In a file, a margin costs the decoding of every chunk around, so it pays to read many at a time.
 Shape reading_shape(const CellSource& source, const Job& job) {
   const Shape chunk = source.chunk_shape();
-  return job.edge_depth > 0 ? Shape{4 * chunk.cols, 4 * chunk.rows} : chunk;
+  return job.edge_depth > 0 && source.index() == nullptr ? Shape{4 * chunk.cols, 4 * chunk.rows}
+                                                         : chunk;
 }
 
 }  // namespace
 
 Surveyor::Surveyor(const CellSource& source, const Job& job, SurveyHooks hooks)
     : source_(source),
-      packed_(job.uses_graphs() ? dynamic_cast<const PackedMap*>(&source) : nullptr),
+      index_(job.uses_graphs() ? source.index() : nullptr),
       job_(job),
       hooks_(std::move(hooks)),
       frame_(job.frame(source.info())),
@@ -45,8 +45,14 @@ Result<Summary> Surveyor::survey(const Rect& region) {
     if (hooks_.progress) hooks_.progress(region.cell_count());
     return settled(label_uniform(reclassed(job_.reclass, *code), region, frame_, findings_));
   }
-  if (const auto pack = graph_for(region)) return label_from_graph(*pack, region);
-  if (const auto halves = halve(region, reading_shape(source_, job_))) {
+  Shape step = reading_shape(source_, job_);
+  if (has_graphs(region)) {
+    thread_local LoadedGraph graph;
+    if (index_->load(region, job_.reclass, frame_.rule, graph))
+      return label_from_graph(graph, region);
+    step = {block_side, block_side};
+  }
+  if (const auto halves = halve(region, step)) {
     TRY_ASSIGN(const Summary first, survey(halves->first));
     TRY_ASSIGN(const Summary second, survey(halves->second));
     return join(first, second);
@@ -63,45 +69,21 @@ std::optional<Code> Surveyor::uniform_code(const Rect& region) const {
 
 Result<Summary> Surveyor::label_cells(const Rect& region) {
   thread_local Cells cells;
-  thread_local Cells cores;
   TRY(read_with_margin(source_, region, frame_, cells));
   regroup(cells, job_.reclass);
-  if (frame_.edge_depth > 0) TRY(erode(cells, frame_.edge_depth, cores));
-  auto summary = label_tiles(cells, cores, region);
+  auto summary = label_tiles(cells, region);
   if (hooks_.progress) hooks_.progress(region.cell_count());
   return summary;
 }
 
-// A graph stands for a whole pack. Where a window cuts through one, its cells are labeled.
-std::optional<size_t> Surveyor::graph_for(const Rect& region) const {
-  if (!packed_) return std::nullopt;
-  const PackGrid grid = packed_->manifest().grid();
-  const size_t pack = grid.index_at(region.col, region.row);
-  if (grid.rect_of(pack) != region || !packed_->manifest().packs[pack].graph) return std::nullopt;
-  return pack;
-}
-
-Result<Summary> Surveyor::label_from_graph(size_t pack, const Rect& region) {
-  thread_local LoadedGraph graph;
-  TRY(packed_->read_graph(pack, job_.reclass, frame_.rule, graph));
+Result<Summary> Surveyor::label_from_graph(const LoadedGraph& graph, const Rect& region) {
   auto summary = label_graph(graph, region, frame_, job_.reclass, findings_, batch_sink());
   if (!summary) {
-    return fail(Problem::damaged, "The graph of pack {} is malformed; import the map again.", pack);
+    return fail(Problem::failed, "The graph of {} is malformed; please report this as a bug.",
+                to_string(region));
   }
   ++tiles_labeled_;
   if (hooks_.progress) hooks_.progress(region.cell_count());
-  return settled(std::move(*summary));
-}
-
-Result<Summary> Surveyor::survey_chips(const PackChips& chips, std::span<const RowSpan> spans,
-                                       const Rect& region) {
-  if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");
-  auto summary = label_chips(chips, spans, region, frame_, job_.reclass, findings_, batch_sink());
-  if (!summary) {
-    return fail(Problem::damaged, "The chips of {} are malformed; import the map again.",
-                to_string(chips.rect()));
-  }
-  ++tiles_labeled_;
   return settled(std::move(*summary));
 }
 
@@ -126,17 +108,13 @@ Result<> Surveyor::keep(PatchBatch batch) {
   return kept;
 }
 
-Result<Summary> Surveyor::label_tiles(const Cells& cells, const Cells& cores, const Rect& region) {
+Result<Summary> Surveyor::label_tiles(const Cells& cells, const Rect& region) {
   if (const auto halves = halve(region, tile_)) {
-    TRY_ASSIGN(const Summary first, label_tiles(cells, cores, halves->first));
-    TRY_ASSIGN(const Summary second, label_tiles(cells, cores, halves->second));
+    TRY_ASSIGN(const Summary first, label_tiles(cells, halves->first));
+    TRY_ASSIGN(const Summary second, label_tiles(cells, halves->second));
     return join(first, second);
   }
   ++tiles_labeled_;
-  if (frame_.edge_depth > 0) {
-    thread_local CoreLabeler labeler;
-    return settled(labeler.label_tile(cells, cores, region, frame_, findings_));
-  }
   thread_local Labeler labeler;
   return settled(labeler.label_tile(cells, region, frame_, findings_, batch_sink()));
 }

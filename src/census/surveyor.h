@@ -8,10 +8,10 @@
 #include <span>
 
 #include "census/job.h"
+#include "graph/index.h"
 #include "grid/row_span.h"
 #include "grid/source.h"
 #include "metrics/tally.h"
-#include "packed/packed_map.h"
 
 namespace patchcensus {
 
@@ -39,15 +39,13 @@ class Surveyor {
   // wraps round the Earth has any.
   [[nodiscard]] Result<Summary> finish(const Summary& whole);
 
-  // Of a region in which all but `spans` is no-data. Requires: as label_chips does.
-  [[nodiscard]] Result<Summary> survey_chips(const PackChips& chips, std::span<const RowSpan> spans,
-                                             const Rect& region);
-
   // The one code that fills the region and whatever its cores depend on, if that is known unread.
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& region) const;
 
-  // The pack whose graph stands for exactly this region, if there is one.
-  [[nodiscard]] std::optional<size_t> graph_for(const Rect& region) const;
+  // Whether the region lies within one pack, whose graphs this job can use.
+  [[nodiscard]] bool has_graphs(const Rect& region) const {
+    return index_ != nullptr && index_->covers(region);
+  }
 
   // Counts findings that were made elsewhere, and empties them.
   [[nodiscard]] Result<> settle(Findings& findings);
@@ -57,15 +55,15 @@ class Surveyor {
   [[nodiscard]] uint64_t tiles_labeled() const { return tiles_labeled_; }
 
  private:
-  Result<Summary> label_from_graph(size_t pack, const Rect& region);
+  Result<Summary> label_from_graph(const LoadedGraph& graph, const Rect& region);
   BatchSink batch_sink();
   Result<> keep(PatchBatch batch);
   Result<Summary> label_cells(const Rect& region);
-  Result<Summary> label_tiles(const Cells& cells, const Cells& cores, const Rect& region);
+  Result<Summary> label_tiles(const Cells& cells, const Rect& region);
   Result<Summary> settled(Summary summary);
 
   const CellSource& source_;
-  const PackedMap* packed_;  // The same, if it is imported and its graphs may be used.
+  const GraphIndex* index_;  // Null unless the source has one and the job can use it.
   const Job& job_;
   SurveyHooks hooks_;
   Frame frame_;

@@ -37,7 +37,7 @@ Result<> import_map(const ImportOptions& options) {
   }
   TRY_ASSIGN(const auto source, as_bad_input(options.raster.open()));
   if (to_cluster) return import_by_upload(*source, options.target, options.threads);
-  return import_to_folder(*source, options.folder, options.target.with_chips, options.threads);
+  return import_to_folder(*source, options.folder, options.threads);
 }
 
 }  // namespace
@@ -53,7 +53,6 @@ void add_import_command(CLI::App& app) {
   command.add_flag("--overwrite", options->target.overwrite,
                    "Replace the cluster's map of that name");
   command.add_flag("--upload", options->upload, "Read a URL on this machine, not on the workers");
-  add_chips_option(command, options->target.with_chips);
   add_threads_option(command, options->threads);
   on_run(command, [options] { return import_map(*options); });
 }

@@ -13,7 +13,6 @@ namespace {
 Result<Json> submit_import(ApiClient& client, Json source, const MapTarget& target) {
   source["name"] = target.name;
   source["overwrite"] = target.overwrite;
-  if (!target.with_chips) source["chips"] = false;
   return submit_job(client, "/v1/maps", source);
 }
 
@@ -38,7 +37,7 @@ Result<> check_target(ApiClient& client, const MapTarget& target) {
 Result<> upload(ApiClient& client, const CellSource& source, const std::string& id, int threads) {
   UploadStore store(client, id);
   ProgressBar bar("Uploading", source.info().rect().cell_count());
-  TRY(write_packed_map(source, {.store = store, .with_graphs = false}, threads, bar.sink()));
+  TRY(write_packed_map(source, {.store = store}, threads, bar.sink()));
   return {};
 }
 

@@ -11,7 +11,6 @@ namespace patchcensus {
 struct MapTarget {
   std::string name;
   bool overwrite = false;
-  bool with_chips = true;
 };
 
 // The workers make or read the map. `source` holds "synth" or "url", as POST /v1/maps takes them.

@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/progress_bar.h"
 #include "cli/table.h"
+#include "packed/packed_map.h"
 #include "packed/write_map.h"
 #include "store/files.h"
 
@@ -16,7 +17,7 @@ namespace fs = std::filesystem;
 
 // Empties a folder that holds only what an unfinished import writes, and touches no other.
 Result<> clear_leftovers(const fs::path& folder) {
-  static const std::regex ours(R"(\d+-[0-9a-f]{16}\.[a-z]+(\..*\.tmp)?|manifest\..*\.tmp)");
+  static const std::regex ours(R"(\d+-[0-9a-f]{16}\.[a-z]+(\..*\.tmp)?|manifest\..*\.tmp|index)");
   std::error_code error;
   std::vector<fs::path> leftovers;
   for (const auto& entry : fs::directory_iterator(folder, error)) {
@@ -27,35 +28,34 @@ Result<> clear_leftovers(const fs::path& folder) {
     }
     leftovers.push_back(entry.path());
   }
-  for (const fs::path& path : leftovers) fs::remove(path, error);
+  for (const fs::path& path : leftovers) fs::remove_all(path, error);
   if (error) return file_error("clear", folder, error);
   return {};
 }
 
-Result<Manifest> write_into(const CellSource& source, const std::string& folder, bool with_chips,
-                            int threads) {
+Result<Manifest> write_into(const CellSource& source, const std::string& folder, int threads) {
   TRY(sync_folder(fs::absolute(folder) / ".."));
   TRY_ASSIGN(const auto store, open_store({.location = folder}));
   ProgressBar bar("Importing", source.info().rect().cell_count());
-  return write_packed_map(source, {.store = *store, .with_chips = with_chips}, threads, bar.sink());
+  const auto cache = cache_of_folder(folder);
+  return write_packed_map(source, {.store = *store, .cache = cache.get()}, threads, bar.sink());
 }
 
 }  // namespace
 
-Result<> import_to_folder(const CellSource& source, const std::string& folder, bool with_chips,
-                          int threads) {
+Result<> import_to_folder(const CellSource& source, const std::string& folder, int threads) {
   std::error_code error;
   const bool created = fs::create_directories(folder, error);
   if (error) return as_bad_input<void>(file_error("create", folder, error));
   TRY(as_bad_input(clear_leftovers(folder)));
 
-  const auto manifest = as_bad_input(write_into(source, folder, with_chips, threads));
+  const auto manifest = as_bad_input(write_into(source, folder, threads));
   if (!manifest) {
     if (clear_leftovers(folder) && created) fs::remove(folder, error);
     return fail(manifest.error());
   }
   print_warnings(source.info().warnings);
-  fmt::print(stderr, "Imported {} cells in {} classes to {}, in {} MB.\n",
+  fmt::print(stderr, "Imported {} cells in {} classes to {}, in {} MB and an index.\n",
              with_commas(static_cast<double>(source.info().rect().cell_count()), 0),
              manifest->classes.size(), folder,
              with_commas(static_cast<double>(manifest->size_bytes()) / 1e6, 1));

@@ -9,6 +9,6 @@ namespace patchcensus {
 // What `import --to` and `synth --to` do. The folder must be new, empty, or left by an interrupted
 // import. An error leaves nothing behind, and a crash leaves a folder without a manifest.
 [[nodiscard]] Result<> import_to_folder(const CellSource& source, const std::string& folder,
-                                        bool with_chips, int threads);
+                                        int threads);
 
 }  // namespace patchcensus

@@ -45,13 +45,7 @@ Result<std::unique_ptr<CellSource>> RasterArgument::open() const {
                 path);
   }
   TRY_ASSIGN(auto store, open_store({.location = path}));
-  return PackedMap::open(std::move(store), "");
-}
-
-void add_chips_option(CLI::App& command, bool& with_chips) {
-  command.add_flag_callback(
-      "--no-chips", [&with_chips] { with_chips = false; },
-      "Leave out the index for regions, which is over half of an imported map");
+  return PackedMap::open(std::move(store), "", cache_of_folder(path), MissingIndex::build);
 }
 
 void add_threads_option(CLI::App& command, int& threads) {

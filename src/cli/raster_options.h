@@ -23,8 +23,6 @@ struct RasterArgument {
   [[nodiscard]] Result<std::unique_ptr<CellSource>> open() const;
 };
 
-void add_chips_option(CLI::App& command, bool& with_chips);
-
 // --threads, which starts out as the number of cores that this process may use.
 void add_threads_option(CLI::App& command, int& threads);
 

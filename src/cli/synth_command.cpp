@@ -18,7 +18,6 @@ struct SynthOptions {
   std::string size;
   SynthSpec spec;
   bool overwrite = false;
-  bool with_chips = true;
   int threads = 1;
 };
 
@@ -44,11 +43,10 @@ Result<> synthesize(SynthOptions options) {
   TRY_ASSIGN(options.spec.shape, parse_size(options.size));
   TRY_ASSIGN(const auto source, open_synthetic(options.spec));
   if (!options.name.empty()) {
-    return import_by_workers(request_for(options.spec),
-                             {options.name, options.overwrite, options.with_chips});
+    return import_by_workers(request_for(options.spec), {options.name, options.overwrite});
   }
   if (!options.folder.empty()) {
-    return import_to_folder(*source, options.folder, options.with_chips, options.threads);
+    return import_to_folder(*source, options.folder, options.threads);
   }
   TRY(check_not_overwriting(options.path, options.overwrite));
   ProgressBar bar("Synthesizing", source->info().rect().cell_count());
@@ -78,7 +76,6 @@ void add_synth_command(CLI::App& app) {
       ->type_name("N");
   command.add_flag("--overwrite", options->overwrite,
                    "Replace the GeoTIFF or the named map if it exists");
-  add_chips_option(command, options->with_chips);
   add_threads_option(command, options->threads);
   on_run(command, [options] { return synthesize(*options); });
 }

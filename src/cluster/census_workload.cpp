@@ -14,13 +14,11 @@ namespace patchcensus {
 namespace {
 
 // How much longer labeling a pack's cells takes than reading its graph.
-constexpr double cells_over_graph = 20;
+constexpr double cells_over_graph = 10;
 
-// Typical land has a graph of 2 MB. A pack without one is close to noise, and slow to label.
+// A pack of typical land takes about a megabyte.
 double cost_of_pack(const PackEntry& pack) {
-  if (pack.uniform) return 1e-3;
-  if (pack.graph) return 0.02 + static_cast<double>(pack.graph->size_bytes) / 2e6;
-  return 100;
+  return pack.uniform ? 1e-3 : 0.05 + static_cast<double>(pack.size_bytes) / 1e6;
 }
 
 Result<CensusAnswer> decode_for(const Rect& rect, const Frame& frame, std::string_view bytes) {
@@ -95,13 +93,7 @@ class Census final : public Workload {
 
   [[nodiscard]] Territory territory(const PlanSettings& plan) const override {
     Territory territory = census_territory(map_, frame_.bounds, plan);
-    if (job_.uses_graphs()) {
-      territory.needs_cache = store_->is_remote();
-      return territory;
-    }
-    territory.cost_of = [by_graph = territory.cost_of](const Rect& rect) {
-      return cells_over_graph * by_graph(rect);
-    };
+    if (!job_.uses_graphs()) territory.weight = cells_over_graph;
     return territory;
   }
 
@@ -128,10 +120,6 @@ class Census final : public Workload {
       const std::vector<Part>& parts) const override {
     if (job_.patches) return nullptr;
     return std::make_unique<EarlyCensusMerge>(parts, *map_, job_);
-  }
-
-  [[nodiscard]] bool has_cached(const Rect& rect) const override {
-    return map_->has_cached(map_->manifest().grid().touching(rect));
   }
 
   Result<Outcome> conclude(const std::string& answer) const override {
@@ -187,7 +175,12 @@ Territory census_territory(const std::shared_ptr<const PackedMap>& map, const Re
     return cost_of_pack(map->manifest().packs[index]) * static_cast<double>(rect.cell_count()) /
            static_cast<double>(grid.rect_of(index).cell_count());
   };
-  return {map->info().rect(), bounds, {side, side}, cost_of};
+  return {.map = map->info().rect(),
+          .bounds = bounds,
+          .grain = {side, side},
+          .cost_of = cost_of,
+          .pool_offset = static_cast<uint32_t>(checksum(map->folder())),
+          .needs_cache = map->is_remote()};
 }
 
 std::string encode(const CensusAnswer& answer) {

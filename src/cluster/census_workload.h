@@ -18,7 +18,7 @@ struct CensusAnswer {
 // Fails unless it is well formed, and its cells and faces are conserved.
 [[nodiscard]] Result<CensusAnswer> decode_census_answer(std::string_view bytes, const Frame& frame);
 
-// The costs depend on the map alone, so every job sends a leaf to the same pool.
+// The costs depend on the map alone, so every job finds the same shards.
 [[nodiscard]] Territory census_territory(const std::shared_ptr<const PackedMap>& map,
                                          const Rect& bounds, const PlanSettings& plan);
 

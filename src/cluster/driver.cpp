@@ -12,15 +12,16 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration tick_every = 250ms;
-// Longer than a stalled read of the store takes to be tried again.
-constexpr Duration warming_stalls_after = 15s;
-
 constexpr uint32_t failed_merges_to_fail = 3;
+constexpr Duration assign_newcomers_after = 10ms;
+// A driver with this many large jobs cuts the next into half as many leaves. A busy cluster gains
+// nothing from more leaves, and pays for each.
 constexpr int jobs_of_a_busy_lane = 2;
 constexpr Duration presence_lasts = 2 * presence_every + 1s;
 
 void add_effort(Json& run, const Effort& effort, const std::vector<PartRecord>& timeline) {
   run["core_seconds"] = static_cast<double>(effort.cpu_microseconds) / 1e6;
+  run["cache_misses"] = effort.cache_misses;
   run["tiles"] = effort.tiles;
   run["tasks"] = effort.tasks;
   run["retries"] = effort.retries;
@@ -33,7 +34,10 @@ void add_effort(Json& run, const Effort& effort, const std::vector<PartRecord>& 
 }  // namespace
 
 Driver::Driver(Station& station, DriverSettings settings)
-    : station_(station), settings_(std::move(settings)), leads_(station) {
+    : station_(station),
+      settings_(std::move(settings)),
+      leads_(station),
+      pools_(settings_.plan.pools) {
   tick();
 }
 
@@ -42,33 +46,20 @@ void Driver::start(const Order& order, std::function<void(Result<Outcome>)> done
   const bool is_busy =
       !order.urgent && std::ranges::count_if(jobs_, is_large) >= jobs_of_a_busy_lane;
   jobs_[order.job_id] = std::make_shared<Drive>(Drive{order, std::move(done), is_busy});
-  const auto* census = std::get_if<CensusOrder>(&order.what);
-  if (census && !order.urgent) expect_jobs_on(census->map_folder);
   place_jobs();
-}
-
-void Driver::expect_jobs_on(const std::string& map_folder, Duration spread) {
-  if (forecast_.map_folder == map_folder) return;
-  forecast_ = {map_folder, settings_.plan,
-               static_cast<uint32_t>(std::min<Duration>(spread, 24h) / 1ms)};
-  forewarned_.clear();
-}
-
-// Answering a worker's presence reaches those that join later too. A running job needs the store's
-// bandwidth for itself.
-void Driver::send_forecast(Lane lane, const Presence& worker) {
-  if (!settings_.forecasts || forecast_.map_folder.empty() || !jobs_.empty()) return;
-  if (std::exchange(forewarned_[worker.name], worker.address) == worker.address) return;
-  station_.engine.send(lane, worker.address, encode(forecast_));
 }
 
 void Driver::tick() {
   const Instant now = station_.loop.now();
   for (auto& [lane, heard] : workers_) {
     const Duration patience = presence_lasts + slack_for(station_.engine.lag(lane));
-    std::erase_if(heard, [&](const auto& worker) { return now - worker.second.at > patience; });
+    std::erase_if(heard, [&](const auto& worker) { return now - worker.second > patience; });
   }
-  give_up_stalled_warming();
+  pools_.keep_only([&](const std::string& name) {
+    return std::ranges::any_of(workers_,
+                               [&](const auto& lane) { return lane.second.contains(name); });
+  });
+  assign_pools();
   place_jobs();
   station_.loop.after(tick_every, [this] { tick(); });
 }
@@ -99,25 +90,24 @@ void Driver::place_jobs() {
     drive->root = leads_.start(*lane, drive->order, plan_for(*drive), std::nullopt,
                                [this, weak = std::weak_ptr(drive)](Result<Product> product) {
                                  const auto same = weak.lock();
-                                 if (same->is_warming()) return end_warming(*same);
                                  if (!product) return on_root_failure(*same, product.error());
                                  conclude(same, std::make_shared<Product>(std::move(*product)));
                                });
   }
 }
 
-// No pool is called empty before every worker has had time to speak.
-PlanSettings Driver::plan_for(const Drive& drive) const {
+bool Driver::has_heard_everyone() const {
+  return !workers_.empty() && station_.loop.now() - listening_since_ >= presence_lasts;
+}
+
+PlanSettings Driver::plan_for(Drive& drive) const {
   PlanSettings plan = settings_.plan;
-  plan.whole_pairs = drive.whole_pairs;
-  if (station_.loop.now() - listening_since_ < presence_lasts) return plan;
-  std::vector<bool> is_manned(plan.pools);
-  for (const auto& [lane, heard] : workers_) {
-    for (const auto& [name, worker] : heard) is_manned[worker.pool % plan.pools] = true;
+  plan.pools = pools_.count();
+  if (has_heard_everyone()) plan.empty_pools = pools_.empty_pools();
+  if (!drive.is_later_pass) {
+    drive.wanted_leaves = leaves_per_pool * plan.pools / (drive.found_lane_busy ? 2 : 1);
   }
-  for (uint32_t pool = 0; pool < plan.pools; ++pool) {
-    if (!is_manned[pool]) plan.empty_pools.push_back(pool);
-  }
+  plan.wanted_leaves = drive.wanted_leaves;
   return plan;
 }
 
@@ -138,14 +128,38 @@ void Driver::on_message(Lane lane, std::string bytes) {
   auto message = decode_message(bytes);
   if (!message) return;
   const auto* presence = std::get_if<Presence>(&*message);
-  if (!presence) return leads_.deliver(lane, *message);
-  if (presence->leaving) {
-    workers_[lane].erase(presence->name);
-    forewarned_.erase(presence->name);
-  } else {
-    workers_[lane][presence->name] = {station_.loop.now(), presence->pool};
-    send_forecast(lane, *presence);
+  presence != nullptr ? on_presence(lane, *presence) : leads_.deliver(lane, *message);
+}
+
+void Driver::on_presence(Lane lane, const Presence& worker) {
+  if (worker.leaving) {
+    workers_[lane].erase(worker.name);
+    return;
   }
+  workers_[lane][worker.name] = station_.loop.now();
+  pools_.hear(worker);
+  if (worker.share.pools == 0 && !std::exchange(is_assignment_due_, true)) {
+    // Workers often start together, and are better assigned together.
+    station_.loop.after(assign_newcomers_after, [this] { assign_pools(); });
+  }
+  if (lane == best_lane() && worker.share.pools > 0 && worker.maps_checksum != checksum_of(maps_)) {
+    send_assignment(lane, worker.address, worker.share, worker.share);
+  }
+}
+
+// An assignment that is lost shows in the worker's next presence, and is then made again.
+void Driver::assign_pools() {
+  is_assignment_due_ = false;
+  const auto lane = best_lane();
+  if (!lane) return;
+  for (const auto& [address, from, to] : pools_.rebalance(has_heard_everyone())) {
+    send_assignment(*lane, address, from, to);
+  }
+}
+
+void Driver::send_assignment(Lane lane, const std::string& address, PoolShare from, PoolShare to) {
+  station_.engine.send(lane, address,
+                       encode(Assignment{from, to, settings_.plan.grain_side, maps_}));
 }
 
 // An answer that does not add up may come from one worker's bad memory. Lower in the tree, the
@@ -191,39 +205,12 @@ void Driver::end_pass(Drive& drive, Outcome outcome, const Effort& effort) {
   if (auto next = drive.root->workload()->next_pass(settings_.plan)) {
     drive.order.what = std::move(*next);
     drive.progress = drive.root->workload()->progress_at_end();
-    drive.pass_began = drive.warmed_at = station_.loop.now();
+    drive.is_later_pass = true;
     drive.concluding = false;
     drive.waiting_for.clear();
     drive.root.reset();
     return place_jobs();
   }
-  succeed(drive);
-}
-
-// Its leaves wait for their own pools, and one of those may be dead.
-void Driver::give_up_stalled_warming() {
-  const Instant now = station_.loop.now();
-  std::vector<std::shared_ptr<Drive>> stalled;
-  for (const auto& [id, drive] : jobs_) {
-    if (!drive->is_warming()) continue;
-    if (const double done = progress(id); done > drive->warmed) {
-      drive->warmed = done;
-      drive->warmed_at = now;
-    }
-    if (now - drive->warmed_at > warming_stalls_after) stalled.push_back(drive);
-  }
-  for (const auto& drive : stalled) end_warming(*drive);
-}
-
-// The pass has shown how long the store takes over one copy of the map. Pools of four want three
-// more, and at this pace those take a quarter of its bandwidth.
-void Driver::end_warming(Drive& drive) {
-  const Duration one_copy = station_.loop.now() - drive.pass_began;
-  expect_jobs_on(std::get<WarmOrder>(drive.order.what).map_folder, 12 * one_copy);
-  succeed(drive);
-}
-
-void Driver::succeed(Drive& drive) {
   add_effort(drive.outcome.document["run"], drive.effort, drive.timeline);
   finish(drive, std::move(drive.outcome));
 }

@@ -3,18 +3,15 @@
 #pragma once
 
 #include "cluster/lead.h"
+#include "cluster/pools.h"
 #include "cluster/runner.h"
 
 namespace patchcensus {
 
 struct DriverSettings {
   Lane own_lane = 0;  // Preferred, so that the control nodes spread their jobs over the lanes.
-  PlanSettings plan;
+  PlanSettings plan;  // With no pools, their number follows the number of workers.
   std::map<std::string, Lane> lane_of_node;
-
-  // Whether workers should copy a map before any job has read it. A store on their own disk is
-  // worth copying only for a map that has proved to be in use.
-  bool forecasts = true;
 };
 
 class Driver final : public Runner, public EngineListener {
@@ -29,6 +26,7 @@ class Driver final : public Runner, public EngineListener {
   [[nodiscard]] bool has_lost_lane_of(const std::string& node) const override;
   [[nodiscard]] Duration stuck_for(const std::string& job_id) const override;
   [[nodiscard]] Duration computing_for(const std::string& job_id) const override;
+  void expect_jobs_on(const std::vector<std::string>& maps) override { maps_ = maps; }
   [[nodiscard]] std::vector<std::string> live_workers() const override;
 
   void on_lane_up(Lane lane) override;
@@ -40,7 +38,8 @@ class Driver final : public Runner, public EngineListener {
   struct Drive {
     Order order;
     std::function<void(Result<Outcome>)> done;
-    bool whole_pairs = false;  // The same for all its passes, which must walk one tree.
+    bool found_lane_busy = false;
+    uint32_t wanted_leaves = 0;  // Of its first pass, since the later ones must walk the same tree.
     Lane lane = 0;
     std::shared_ptr<Lead> root;
     uint64_t attempts = 0;
@@ -53,31 +52,21 @@ class Driver final : public Runner, public EngineListener {
     Effort effort;
     double progress = 0;
     std::vector<PartRecord> timeline;  // Of the last pass that computed something.
-    double warmed = 0;                 // Its progress when we last saw that grow, and when.
-    Instant warmed_at;
-    Instant pass_began;
-
-    [[nodiscard]] bool is_warming() const { return std::holds_alternative<WarmOrder>(order.what); }
+    bool is_later_pass = false;
   };
 
-  struct Heard {
-    Instant at;
-    uint32_t pool = 0;
-  };
-
-  [[nodiscard]] PlanSettings plan_for(const Drive& drive) const;
+  [[nodiscard]] PlanSettings plan_for(Drive& drive) const;
   void tick();
   void place_jobs();
-  void expect_jobs_on(const std::string& map_folder, Duration spread = {});
-  void send_forecast(Lane lane, const Presence& worker);
+  [[nodiscard]] bool has_heard_everyone() const;
+  void on_presence(Lane lane, const Presence& worker);
+  void assign_pools();
+  void send_assignment(Lane lane, const std::string& address, PoolShare from, PoolShare to);
   [[nodiscard]] std::optional<Lane> best_lane() const;
   [[nodiscard]] size_t workers_on(Lane lane) const;
   void on_root_failure(Drive& drive, const Error& error);
   void conclude(const std::shared_ptr<Drive>& drive, const std::shared_ptr<const Product>& product);
   void end_pass(Drive& drive, Outcome outcome, const Effort& effort);
-  void give_up_stalled_warming();
-  void end_warming(Drive& drive);
-  void succeed(Drive& drive);
   void finish(const Drive& drive, Result<Outcome> outcome);
 
   Station& station_;
@@ -86,11 +75,12 @@ class Driver final : public Runner, public EngineListener {
   std::map<std::string, std::shared_ptr<Drive>> jobs_;
 
   // For each lane that is up, when each worker was last heard on it.
-  std::map<Lane, std::map<std::string, Heard>> workers_;
+  std::map<Lane, std::map<std::string, Instant>> workers_;
   Instant listening_since_;
 
-  Forecast forecast_;                              // Of the last map imported, or counted at large.
-  std::map<std::string, std::string> forewarned_;  // Of it: each worker's address, by its name.
+  Pools pools_;
+  bool is_assignment_due_ = false;
+  std::vector<std::string> maps_;
 };
 
 }  // namespace patchcensus

@@ -76,11 +76,11 @@ Product product_of(const PackList& list) {
 class Import final : public Workload {
  public:
   Import(std::string folder, std::shared_ptr<const CellSource> source, std::shared_ptr<Store> store,
-         bool with_chips)
+         std::shared_ptr<DiskCache> shared_cache)
       : folder_(std::move(folder)),
         source_(std::move(source)),
         store_(std::move(store)),
-        with_chips_(with_chips) {}
+        shared_cache_(std::move(shared_cache)) {}
 
   [[nodiscard]] Territory territory(const PlanSettings& /*plan*/) const override {
     const Rect map = source_->info().rect();
@@ -116,22 +116,16 @@ class Import final : public Workload {
     return Outcome{{{"size", {shape.cols, shape.rows}}, {"bytes", manifest.size_bytes()}}};
   }
 
-  [[nodiscard]] std::optional<Order::What> next_pass(const PlanSettings& /*plan*/) const override {
-    if (!store_->is_remote()) return std::nullopt;
-    return WarmOrder{folder_};
-  }
-
-  [[nodiscard]] double progress_at_end() const override { return store_->is_remote() ? 0.85 : 1; }
-
  private:
   [[nodiscard]] MapDestination destination() const {
-    return {.store = *store_, .folder = folder_, .with_chips = with_chips_, .with_overviews = true};
+    return {
+        .store = *store_, .folder = folder_, .with_overviews = true, .cache = shared_cache_.get()};
   }
 
   std::string folder_;
   std::shared_ptr<const CellSource> source_;
   std::shared_ptr<Store> store_;
-  bool with_chips_;
+  std::shared_ptr<DiskCache> shared_cache_;
 };
 
 }  // namespace
@@ -155,12 +149,11 @@ Result<std::shared_ptr<const CellSource>> open_import_source(const std::string& 
 
 Result<std::shared_ptr<const Workload>> import_workload(const ImportOrder& order,
                                                         std::shared_ptr<const CellSource> source,
-                                                        std::shared_ptr<Store> store) {
+                                                        std::shared_ptr<Store> store,
+                                                        std::shared_ptr<DiskCache> shared_cache) {
   TRY(check_fits_a_cluster(source->info().shape));
-  const Json request = Json::parse(order.source_json, nullptr, false);
-  const bool with_chips = !request.contains("chips") || request["chips"] != false;
   return std::make_shared<Import>(order.map_folder, std::move(source), std::move(store),
-                                  with_chips);
+                                  std::move(shared_cache));
 }
 
 }  // namespace patchcensus

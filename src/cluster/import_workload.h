@@ -13,8 +13,9 @@ namespace patchcensus {
 [[nodiscard]] Result<std::shared_ptr<const CellSource>> open_import_source(
     const std::string& source_json, const std::shared_ptr<Store>& store, const StoreSettings& s3);
 
+// If all workers share one cache, the indexes are built along the way and put there.
 [[nodiscard]] Result<std::shared_ptr<const Workload>> import_workload(
     const ImportOrder& order, std::shared_ptr<const CellSource> source,
-    std::shared_ptr<Store> store);
+    std::shared_ptr<Store> store, std::shared_ptr<DiskCache> shared_cache);
 
 }  // namespace patchcensus

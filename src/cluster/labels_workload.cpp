@@ -7,8 +7,9 @@
 namespace patchcensus {
 namespace {
 
-// It makes leaves of at most four packs, which take about a second to paint.
-constexpr double cost_of_painting_a_pack = 4;
+constexpr double painting_over_census = 100;
+// It makes leaves of a few packs, which take about a second to paint.
+constexpr double cost_of_painting_a_pack = 6;
 constexpr size_t enough_piece_bytes = 8 << 20;
 
 // Only a cluster that is set to cut small maps finely has smaller blocks.
@@ -30,8 +31,14 @@ class LabelPass : public Workload {
         store_(std::move(store)),
         stored_(*store_, order.output_folder) {}
 
-  // The cuts are counted from the window's corner, so that none goes through a block.
+  // The cuts are counted from the window's corner, so that none goes through a block. Only for
+  // the whole map are those the cuts of its shards.
   [[nodiscard]] Territory territory(const PlanSettings& plan) const final {
+    if (frame_.bounds == map_->info().rect() && plan.grain_side == 0) {
+      Territory shards = census_territory(map_, frame_.bounds, plan);
+      shards.weight = painting_over_census;
+      return shards;
+    }
     const int64_t block = block_side_for(plan);
     const int64_t side =
         plan.grain_side > 0 ? divide_up(plan.grain_side, block) * block : pack_side;

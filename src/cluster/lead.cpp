@@ -75,11 +75,12 @@ void Lead::start() {
        branch = branch_]() -> Result<Layout> {
         TRY_ASSIGN(auto workload, workloads.open(order));
         const Territory territory = workload->territory(plan);
-        auto parts = plan_parts(branch ? *branch : plan_root(territory, plan), territory, plan);
+        const Plan cuts(territory, plan);
+        auto parts = cuts.parts_of(branch.value_or(cuts.root()));
         TRY(workload->prepare(parts));
         auto early = workload->merge_early(parts);
-        return Layout{std::move(workload),   territory.bounds,     std::move(parts),
-                      territory.needs_cache, territory.stays_home, std::move(early)};
+        return Layout{std::move(workload), territory.bounds, std::move(parts),
+                      territory.needs_cache, std::move(early)};
       },
       [this](Layout layout) { publish_parts(std::move(layout)); });
 }
@@ -128,18 +129,15 @@ void Lead::publish(uint32_t part, Slot::Publish where) {
   using enum Slot::Publish;
   const Slot& slot = slots_[part];
   const Branch& branch = layout_.parts[part].branch;
-  if (where == spare && branch.is_leaf() && layout_.stays_home) return;
   spdlog::debug("job {}, leaves {}+{}: {}, retry {}", order_.job_id, branch.first_leaf,
                 branch.leaves,
                 where == home    ? "published"
                 : where == spare ? "published as spare"
-                                 : "offered",
+                                 : "published again",
                 slot.retries());
   const bool is_copy = where != home || slot.retries() > 0;
-  std::string task = encode(
-      Task{station_.address, {id_, part}, order_, plan_, branch, is_copy, slot.needs_cache()});
-  const uint32_t pool = pool_for(branch, plan_);
-  if (where == offer) return station_.engine.send(lane_, address_of_pool(pool), std::move(task));
+  std::string task = encode(Task{station_.address, {id_, part}, order_, plan_, branch, is_copy});
+  const uint32_t pool = layout_.parts[part].pool;
   const Queue own_queue = order_.urgent || !branch.is_leaf() ? open_queue : queue_of_pool(pool);
   station_.engine.enqueue(lane_, where == spare ? spare_queue : own_queue, std::move(task));
 }

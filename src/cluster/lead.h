@@ -62,7 +62,6 @@ class Lead : public std::enable_shared_from_this<Lead> {
     Rect bounds;
     std::vector<Part> parts;
     bool needs_cache = false;
-    bool stays_home = false;
     std::shared_ptr<EarlyMerge> early;  // May be null.
   };
 

@@ -18,31 +18,34 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, Ticket>) return std::tie(v.lead, v.part);
   if constexpr (is_same_v<Plain, Branch>) return std::tie(v.rect, v.first_leaf, v.leaves);
   if constexpr (is_same_v<Plain, PlanSettings>)
-    return std::tie(v.pools, v.fan_in, v.grain_side, v.empty_pools, v.whole_pairs);
+    return std::tie(v.pools, v.fan_in, v.grain_side, v.empty_pools, v.wanted_leaves);
   if constexpr (is_same_v<Plain, CensusOrder>)
     return std::tie(v.map_folder, v.job_json, v.output_folder, v.regions_key);
   if constexpr (is_same_v<Plain, ImportOrder>) return std::tie(v.map_folder, v.source_json);
   if constexpr (is_same_v<Plain, PaintOrder>) return std::tie(v.census, v.block_side);
-  if constexpr (is_same_v<Plain, WarmOrder>) return std::tie(v.map_folder);
   if constexpr (is_same_v<Plain, Order>) return std::tie(v.job_id, v.urgent, v.what);
   if constexpr (is_same_v<Plain, Error>) return std::tie(v.problem, v.message);
   if constexpr (is_same_v<Plain, Effort>) {
-    return std::tie(v.cpu_microseconds, v.store_bytes, v.cache_bytes, v.tiles, v.tasks, v.retries,
-                    v.largest_answer_bytes);
+    return std::tie(v.cpu_microseconds, v.store_bytes, v.cache_bytes, v.cache_misses, v.tiles,
+                    v.tasks, v.retries, v.largest_answer_bytes);
   }
   if constexpr (is_same_v<Plain, Task>)
-    return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.needs_cache);
+    return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy);
   if constexpr (is_same_v<Plain, Beat>)
     return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.is_bystander, v.asks,
-                    v.offers, v.next_in_ms, v.is_stalled, v.uses_much_memory);
+                    v.next_in_ms, v.is_stalled, v.uses_much_memory);
   if constexpr (is_same_v<Plain, PartAnswer>)
     return std::tie(v.worker, v.ticket, v.effort, v.bytes);
   if constexpr (is_same_v<Plain, Failure>) return std::tie(v.worker, v.ticket, v.error, v.is_final);
   if constexpr (is_same_v<Plain, HandBack>) return std::tie(v.worker, v.ticket);
   if constexpr (is_same_v<Plain, Ruling>) return std::tie(v.lead_address, v.ticket, v.is_wanted);
-  if constexpr (is_same_v<Plain, Presence>) return std::tie(v.name, v.leaving, v.pool, v.address);
-  if constexpr (is_same_v<Plain, Forecast>) return std::tie(v.map_folder, v.plan, v.spread_ms);
-  if constexpr (is_same_v<Plain, Fetching>) return std::tie(v.for_ms);
+  if constexpr (is_same_v<Plain, PoolShare>) return std::tie(v.pool, v.pools);
+  if constexpr (is_same_v<Plain, Presence>) {
+    return std::tie(v.name, v.leaving, v.address, v.number, v.share, v.maps_checksum);
+  }
+  if constexpr (is_same_v<Plain, Assignment>) {
+    return std::tie(v.replaces, v.share, v.grain_side, v.maps);
+  }
 }
 
 template <class T>
@@ -53,9 +56,9 @@ void put(Writer& out, const T& value) {
     out.text(value);
   } else if constexpr (std::is_same_v<T, Rect>) {
     write(out, value);
-  } else if constexpr (std::is_same_v<T, std::vector<uint32_t>>) {
+  } else if constexpr (requires { value.size(); }) {
     out.number(value.size());
-    for (const uint32_t item : value) put(out, item);
+    for (const auto& item : value) put(out, item);
   } else if constexpr (requires { value.index(); }) {
     out.number(value.index());
     std::visit([&](const auto& chosen) { put(out, chosen); }, value);
@@ -80,9 +83,9 @@ void get(Reader& in, T& value) {
     value = in.text();
   } else if constexpr (std::is_same_v<T, Rect>) {
     value = read_rect(in);
-  } else if constexpr (std::is_same_v<T, std::vector<uint32_t>>) {
+  } else if constexpr (requires { value.size(); }) {
     value.resize(in.count());
-    for (uint32_t& item : value) get(in, item);
+    for (auto& item : value) get(in, item);
   } else if constexpr (requires { value.index(); }) {
     choose(value, in.number_up_to(std::variant_size_v<T> - 1));
     std::visit([&](auto& chosen) { get(in, chosen); }, value);
@@ -101,10 +104,17 @@ void Effort::operator+=(const Effort& other) {
   cpu_microseconds += other.cpu_microseconds;
   store_bytes += other.store_bytes;
   cache_bytes += other.cache_bytes;
+  cache_misses += other.cache_misses;
   tiles += other.tiles;
   tasks += other.tasks;
   retries += other.retries;
   largest_answer_bytes = std::max(largest_answer_bytes, other.largest_answer_bytes);
+}
+
+uint64_t checksum_of(const std::vector<std::string>& maps) {
+  Writer out;
+  put(out, maps);
+  return checksum(out.take());
 }
 
 std::string encode(const Message& message) {
@@ -124,7 +134,9 @@ std::optional<Message> decode_message(std::string_view sealed) {
   if (const auto* task = std::get_if<Task>(&message)) {
     in.require(is_usable(task->plan) && task->branch.leaves > 0 && !task->branch.rect.empty());
   }
-  if (const auto* forecast = std::get_if<Forecast>(&message)) in.require(is_usable(forecast->plan));
+  if (const auto* assignment = std::get_if<Assignment>(&message)) {
+    in.require(assignment->share.pool < assignment->share.pools);
+  }
   return in.finished() ? std::optional(std::move(message)) : std::nullopt;
 }
 

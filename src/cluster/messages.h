@@ -12,7 +12,7 @@ namespace patchcensus {
 
 // Changes with any format that workers read or write, and with anything that changes an answer or
 // a plan. The engine keeps each version's queues apart.
-inline constexpr uint32_t format_version = 19;
+inline constexpr uint32_t format_version = 20;
 
 // Names one part of one lead, within the process that the lead runs in.
 struct Ticket {
@@ -22,7 +22,6 @@ struct Ticket {
   bool operator==(const Ticket&) const = default;
 };
 
-// It comes from a queue, or as a message to a pool: an offer to whoever has it cached.
 struct Task {
   std::string reply_to;
   Ticket ticket;
@@ -30,7 +29,6 @@ struct Task {
   PlanSettings plan;
   Branch branch;
   bool is_copy = false;  // Of one published before. It may well be stale, so the worker asks first.
-  bool needs_cache = false;  // A worker that lacks it offers it to its pool before fetching it.
 };
 
 // "I hold this task." Sent on taking it, and then as often as tempo.h says.
@@ -41,7 +39,6 @@ struct Beat {
   std::string waiting_for;
   bool is_bystander = false;  // "If I die now, it may be another job's doing."
   bool asks = false;          // "Is it still wanted?"
-  bool offers = false;        // "I would have to fetch it, so prefer anyone else who asks."
   uint16_t next_in_ms = 0;
   bool is_stalled = false;        // "A step of this lead's own seems to hang."
   bool uses_much_memory = false;  // "If I die now, it is most likely for this job's memory."
@@ -52,6 +49,7 @@ struct Effort {
   uint64_t cpu_microseconds = 0;
   uint64_t store_bytes = 0;
   uint64_t cache_bytes = 0;
+  uint64_t cache_misses = 0;
   uint64_t tiles = 0;
   uint64_t tasks = 0;
   uint64_t retries = 0;
@@ -87,28 +85,36 @@ struct Ruling {
   bool is_wanted = false;
 };
 
+// Which shards a worker owns: those of one pool out of so many. It starts with none.
+struct PoolShare {
+  uint32_t pool = 0;
+  uint32_t pools = 0;
+
+  bool operator==(const PoolShare&) const = default;
+};
+
 // From a worker to the control nodes.
 struct Presence {
   std::string name;
   bool leaving = false;
-  uint32_t pool = 0;
   std::string address;
+  uint32_t number = 0;  // Other things being equal, its pool is this modulo the number of pools.
+  PoolShare share;
+  uint64_t maps_checksum = 0;  // Of the maps that it was last told of.
 };
 
-// From a control node to a worker: "the next jobs will likely be on this map, so cache your share."
-struct Forecast {
-  std::string map_folder;
-  PlanSettings plan;
-  uint32_t spread_ms = 0;  // "Take at least this long over it, to leave the store room for jobs."
+// From a control node to a worker whose presence was out of date.
+struct Assignment {
+  PoolShare replaces;  // Several control nodes may answer one presence, and only the first counts.
+  PoolShare share;
+  uint32_t grain_side = 0;
+  std::vector<std::string> maps;  // The folders of the newest maps, newest first.
 };
 
-// From a worker to its pool, with each beat: "a job waits for my reads, so leave the store alone."
-struct Fetching {
-  uint32_t for_ms = 0;
-};
+[[nodiscard]] uint64_t checksum_of(const std::vector<std::string>& maps);
 
 using Message =
-    std::variant<Task, Beat, PartAnswer, Failure, HandBack, Ruling, Presence, Forecast, Fetching>;
+    std::variant<Task, Beat, PartAnswer, Failure, HandBack, Ruling, Presence, Assignment>;
 
 [[nodiscard]] std::string encode(const Message& message);
 

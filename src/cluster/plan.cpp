@@ -1,20 +1,23 @@
 #include "cluster/plan.h"
 
+#include <bit>
 #include <cmath>
+#include <numbers>
 #include <numeric>
 
 namespace patchcensus {
 namespace {
 
-// Two leaves for each of a pool's four workers: enough to even out, and few enough to be cheap.
-constexpr double leaves_per_pool = 8;
-
 // Each answer passes through one lane and one lead, one after another, while the leaves run side by
 // side. The sum of the two is least when the leaves number about the root of the work.
 constexpr double leaves_per_root_cost = 5;
 
-// A larger leaf would lose too much time when it had to be run again.
-constexpr double max_leaf_cost = 16;
+// A larger shard would lose too much time when it had to be run again.
+constexpr double max_shard_cost = 24;
+constexpr double max_shards = 1 << 20;
+
+// With more, a leaf would be smaller than the margins that it reads.
+constexpr double max_leaves_per_shard = 8;
 
 Shape grains_in(const Rect& rect, Shape grain) {
   return {divide_up(rect.cols, grain.cols), divide_up(rect.rows, grain.rows)};
@@ -82,35 +85,65 @@ std::pair<Part, Part> bisect_leaves(const Branch& branch, const Territory& terri
            total - first_cost}};
 }
 
-uint32_t leaves_per_pair(const PlanSettings& settings) {
-  return settings.whole_pairs ? 1 : 2;
+double nearest_power_of_two(double value) {
+  const auto below =
+      static_cast<double>(std::bit_floor(static_cast<uint64_t>(std::max(value, 1.0))));
+  return value < std::numbers::sqrt2 * below ? below : 2 * below;
 }
 
-// From a branch that counts pairs. A single grain cannot be halved.
-Branch counting_leaves(Branch branch, const Territory& territory, const PlanSettings& settings) {
-  branch.first_leaf *= leaves_per_pair(settings);
-  if (grain_count(branch.rect, territory.grain) > 1) branch.leaves *= leaves_per_pair(settings);
-  return branch;
+}  // namespace
+
+Plan::Plan(const Territory& territory, const PlanSettings& settings)
+    : territory_(territory), settings_(settings) {
+  const auto costs = slice_costs(territory.map, false, territory);
+  const double cost = sum_of(costs, costs.size());
+  const double worthwhile_leaves = leaves_per_root_cost * std::sqrt(cost);
+  const double wanted_leaves = settings.wanted_leaves;
+
+  // A cluster that is set to cut finely is there to test deep trees, and cuts even a tiny map.
+  const bool cuts_finely = settings.grain_side > 0;
+  const double shards =
+      cuts_finely ? std::max(wanted_leaves / 2, cost / max_shard_cost)
+                  : nearest_power_of_two(std::max(worthwhile_leaves / 2, cost / max_shard_cost));
+  const int64_t most_shards = divide_up(grain_count(territory.map, territory.grain), 2);
+  shards_ = static_cast<uint32_t>(
+      std::clamp(shards, 1.0, std::min(max_shards, static_cast<double>(most_shards))));
+
+  const double leaves = cuts_finely
+                            ? wanted_leaves
+                            : std::min(wanted_leaves, 2.0 * shards_) * std::sqrt(territory.weight);
+  leaves_per_shard_ =
+      static_cast<uint32_t>(std::clamp(std::round(leaves / shards_), 1.0, max_leaves_per_shard));
 }
 
-// Cuts between pairs fall in the same places, whether or not the pairs will be halved.
-std::pair<Part, Part> bisect(const Branch& branch, const Territory& territory,
-                             const PlanSettings& settings) {
-  const uint32_t each = leaves_per_pair(settings);
-  if (branch.leaves < 2 * each) return bisect_leaves(branch, territory);
+Branch Plan::root() const {
+  return counting_leaves({territory_.map, 0, shards_});
+}
+
+// From a branch that counts shards. A single shard may have fewer grains than it should have
+// leaves.
+Branch Plan::counting_leaves(Branch shards) const {
+  const int64_t grains = grain_count(shards.rect, territory_.grain);
+  return {shards.rect, shards.first_leaf * leaves_per_shard_,
+          shards.leaves > 1 ? shards.leaves * leaves_per_shard_
+                            : static_cast<uint32_t>(std::min<int64_t>(leaves_per_shard_, grains))};
+}
+
+// The cuts between shards fall in the same places, however many leaves each will have.
+std::pair<Part, Part> Plan::bisect(const Branch& branch) const {
+  const uint32_t each = leaves_per_shard_;
+  if (branch.leaves <= each) return bisect_leaves(branch, territory_);
   auto halves =
-      bisect_leaves({branch.rect, branch.first_leaf / each, branch.leaves / each}, territory);
-  for (Part* half : {&halves.first, &halves.second})
-    half->branch = counting_leaves(half->branch, territory, settings);
+      bisect_leaves({branch.rect, branch.first_leaf / each, branch.leaves / each}, territory_);
+  for (Part* half : {&halves.first, &halves.second}) half->branch = counting_leaves(half->branch);
   return halves;
 }
 
 // Replaces parts[at] with those of its halves that the job covers.
-void split_part(std::vector<Part>& parts, size_t at, const Territory& territory,
-                const PlanSettings& settings) {
-  auto [first, second] = bisect(parts[at].branch, territory, settings);
+void Plan::split(std::vector<Part>& parts, size_t at) const {
+  auto [first, second] = bisect(parts[at].branch);
   const auto covered = [&](const Part& part) {
-    return !intersect(part.branch.rect, territory.bounds).empty();
+    return !intersect(part.branch.rect, territory_.bounds).empty();
   };
   const bool both = covered(first) && covered(second);
   Part last = covered(second) ? second : first;
@@ -119,78 +152,61 @@ void split_part(std::vector<Part>& parts, size_t at, const Territory& territory,
   if (both) parts.insert(parts.begin() + static_cast<std::ptrdiff_t>(at), first);
 }
 
-Branch pairs_of_map(const Territory& territory, const PlanSettings& settings) {
-  const auto costs = slice_costs(territory.map, false, territory);
-  const double cost = sum_of(costs, costs.size());
-  double leaves = leaves_per_pool * settings.pools;
-  if (settings.grain_side == 0) leaves = std::min(leaves, leaves_per_root_cost * std::sqrt(cost));
-  double pairs = std::clamp(std::max(leaves, cost / max_leaf_cost) / 2, 1.0, double{1 << 23});
-  // Under a stream of jobs, a pool with one pair more than the rest would set the pace for all.
-  if (const double each = pairs / settings.pools; each > 0.75)
-    pairs = std::round(each) * settings.pools;
-  const int64_t grains = grain_count(territory.map, territory.grain);
-  return {territory.map, 0,
-          static_cast<uint32_t>(std::min<int64_t>(std::llround(pairs), divide_up(grains, 2)))};
-}
-
-}  // namespace
-
-Branch plan_root(const Territory& territory, const PlanSettings& settings) {
-  return counting_leaves(pairs_of_map(territory, settings), territory, settings);
-}
-
-std::vector<Part> plan_parts(const Branch& branch, const Territory& territory,
-                             const PlanSettings& settings) {
+std::vector<Part> Plan::parts_of(const Branch& branch) const {
   // The leaves that the job covers, roughly. Parts that fit one lead are not cut further, unless
   // all their leaves fit this one: a lead with two parts would only add a hop.
   const auto leaves_of = [&](const Part& part) {
     const Rect& rect = part.branch.rect;
     if (part.branch.is_leaf()) return 0.0;
     return part.branch.leaves *
-           static_cast<double>(intersect(rect, territory.bounds).cell_count()) /
+           static_cast<double>(intersect(rect, territory_.bounds).cell_count()) /
            static_cast<double>(rect.cell_count());
   };
   std::vector<Part> parts{{branch}};
   const double enough =
-      leaves_of(parts[0]) <= settings.fan_in
+      leaves_of(parts[0]) <= settings_.fan_in
           ? 0
-          : std::min<double>(settings.fan_in, 1.5 * std::sqrt(leaves_of(parts[0])));
-  while (parts.size() < settings.fan_in) {
+          : std::min<double>(settings_.fan_in, 1.5 * std::sqrt(leaves_of(parts[0])));
+  while (parts.size() < settings_.fan_in) {
     const auto largest = std::ranges::max_element(parts, {}, leaves_of);
     if (leaves_of(*largest) <= enough) break;
-    split_part(parts, largest - parts.begin(), territory, settings);
+    split(parts, largest - parts.begin());
   }
+  for (Part& part : parts) part.pool = pool_for(part.branch);
   return parts;
 }
 
-uint32_t pool_for(const Branch& leaf, const PlanSettings& settings) {
-  const std::vector<uint32_t>& empty = settings.empty_pools;
-  const uint32_t pair = leaf.first_leaf / leaves_per_pair(settings);
-  uint32_t pool = pair % settings.pools;
-  if (empty.size() >= settings.pools || !std::ranges::binary_search(empty, pool)) return pool;
-  pool = static_cast<uint32_t>(pair % (settings.pools - empty.size()));
+uint32_t Plan::owner_of(uint32_t shard) const {
+  return (uint64_t{shard} + territory_.pool_offset) % settings_.pools;
+}
+
+uint32_t Plan::pool_for(const Branch& leaf) const {
+  const std::vector<uint32_t>& empty = settings_.empty_pools;
+  const uint32_t shard = leaf.first_leaf / leaves_per_shard_;
+  uint32_t pool = owner_of(shard);
+  if (empty.size() >= settings_.pools || !std::ranges::binary_search(empty, pool)) return pool;
+  pool = static_cast<uint32_t>(shard % (settings_.pools - empty.size()));
   for (const uint32_t skipped : empty) pool += skipped <= pool ? 1 : 0;
   return pool;
 }
 
-std::vector<Rect> pairs_of_pool(uint32_t pool, const Territory& territory,
-                                const PlanSettings& settings) {
-  std::vector<Rect> leaves;
-  for (std::vector<Branch> stack{pairs_of_map(territory, settings)}; !stack.empty();) {
+std::vector<Rect> Plan::shards_of(uint32_t pool) const {
+  std::vector<Rect> shards;
+  for (std::vector<Branch> stack{{territory_.map, 0, shards_}}; !stack.empty();) {
     const Branch branch = stack.back();
     stack.pop_back();
     const uint32_t to_ours =
-        (pool + settings.pools - branch.first_leaf % settings.pools) % settings.pools;
+        (pool + settings_.pools - owner_of(branch.first_leaf)) % settings_.pools;
     if (to_ours >= branch.leaves) continue;
     if (branch.is_leaf()) {
-      leaves.push_back(branch.rect);
+      shards.push_back(branch.rect);
       continue;
     }
-    const auto [first, second] = bisect_leaves(branch, territory);
+    const auto [first, second] = bisect_leaves(branch, territory_);
     stack.push_back(second.branch);
     stack.push_back(first.branch);
   }
-  return leaves;
+  return shards;
 }
 
 }  // namespace patchcensus

@@ -1,13 +1,14 @@
-// How a job is cut into tasks.
+// How a map is cut into shards, and a job into tasks.
 //
-// The whole map is halved again and again into leaves of about equal cost, so cities get small
-// leaves and oceans large ones. The cuts depend on the map and not on the job. A leaf therefore
-// goes to the same pool every time, where its packs are already cached. Nobody holds the whole
-// tree: each lead works out its own parts.
+// The whole map is halved again and again into shards of about equal cost, so cities get small
+// shards and oceans large ones. The cuts depend on the map alone. Each shard belongs to one pool of
+// workers, which keep its cells and its index in their caches.
 //
-// Leaves come in pairs, the two halves of the last cut. Both go to one pool, and neighbouring pairs
-// to different ones. A busy cluster gains nothing from that cut and pays for each task, so it can
-// leave the pairs whole, and still find them cached.
+// A job cuts each shard further, into as many leaves as its own cost is worth, and every leaf goes
+// to the pool that owns the shard. Nobody holds the whole tree: each lead works out its own parts.
+//
+// Shards and pools both come in powers of two, and shard N goes to pool N modulo their number. So
+// all pools own equally many, and when the pools double, each worker keeps half of what it had.
 #pragma once
 
 #include <functional>
@@ -26,13 +27,16 @@ struct Branch {
   [[nodiscard]] bool is_leaf() const { return leaves == 1; }
 };
 
+// Two leaves for each of a pool's four workers: enough to even out, and few enough to be cheap.
+inline constexpr uint32_t leaves_per_pool = 8;
+
 // The same for every task of a job.
 struct PlanSettings {
   uint32_t pools = 1;
   uint32_t fan_in = 40;               // The most parts that one lead has.
   uint32_t grain_side = 0;            // Cuts fall on multiples of this; zero for whole packs.
   std::vector<uint32_t> empty_pools;  // Those known to have no workers, ascending.
-  bool whole_pairs = false;           // Each pair is one leaf.
+  uint32_t wanted_leaves = leaves_per_pool * pools;  // For a plain census of a large map.
 };
 
 // What the plan needs to know of the work.
@@ -40,36 +44,48 @@ struct Territory {
   Rect map;
   Rect bounds;  // The part of the map that the job covers.
   Shape grain;
-
   // Of a rectangle within one cell of the grain. A pack of typical land is about 1.
   std::function<double(const Rect&)> cost_of;
-
-  // Whether fetching a leaf takes far longer than running it from a cache.
+  // How many times as long as a plain census the job takes.
+  double weight = 1;
+  // Decides the pool of the first shard, so that small maps do not all go to the same pools.
+  uint32_t pool_offset = 0;
+  // Whether only a shard's owners can run its leaves without fetching them first.
   bool needs_cache = false;
-
-  // Whether a leaf is of use only in its own pool, however long it must wait for it.
-  bool stays_home = false;
 };
 
 struct Part {
   Branch branch;
   double cost = 0;
-
   // To put the parts together, push each on a stack and then merge the top two this many times.
   uint32_t merges_after = 0;
+  uint32_t pool = 0;  // Of a leaf: its shard's, or if that is empty, always the same other one.
 };
 
-[[nodiscard]] Branch plan_root(const Territory& territory, const PlanSettings& settings);
+class Plan {
+ public:
+  // Requires: both outlive it.
+  Plan(const Territory& territory, const PlanSettings& settings);
 
-// The parts of `branch` that the job covers. A leaf is its own only part.
-[[nodiscard]] std::vector<Part> plan_parts(const Branch& branch, const Territory& territory,
-                                           const PlanSettings& settings);
+  [[nodiscard]] Branch root() const;
 
-// A leaf's own pool, or if that is empty, always the same one of the others.
-[[nodiscard]] uint32_t pool_for(const Branch& leaf, const PlanSettings& settings);
+  // The parts of `branch` that the job covers. A leaf is its own only part.
+  [[nodiscard]] std::vector<Part> parts_of(const Branch& branch) const;
 
-// All the pairs of the whole map that go to one pool.
-[[nodiscard]] std::vector<Rect> pairs_of_pool(uint32_t pool, const Territory& territory,
-                                              const PlanSettings& settings);
+  // The shards of the whole map that one pool owns.
+  [[nodiscard]] std::vector<Rect> shards_of(uint32_t pool) const;
+
+ private:
+  [[nodiscard]] Branch counting_leaves(Branch shards) const;
+  [[nodiscard]] std::pair<Part, Part> bisect(const Branch& branch) const;
+  void split(std::vector<Part>& parts, size_t at) const;
+  [[nodiscard]] uint32_t owner_of(uint32_t shard) const;
+  [[nodiscard]] uint32_t pool_for(const Branch& leaf) const;
+
+  const Territory& territory_;
+  const PlanSettings& settings_;
+  uint32_t shards_ = 1;
+  uint32_t leaves_per_shard_ = 1;
+};
 
 }  // namespace patchcensus

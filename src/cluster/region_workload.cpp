@@ -32,7 +32,9 @@ class RegionCensus final : public Workload {
         store_(std::move(store)) {}
 
   [[nodiscard]] Territory territory(const PlanSettings& plan) const override {
-    return census_territory(map_, set_.bounds(), plan);
+    Territory territory = census_territory(map_, set_.bounds(), plan);
+    territory.weight = job_.uses_graphs() ? 4 : 12;
+    return territory;
   }
 
   Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const override {

@@ -38,13 +38,8 @@ struct PaintOrder {
   uint32_t block_side = 0;
 };
 
-// The second pass of an import into a remote store. Only a Runner gives this order.
-struct WarmOrder {
-  std::string map_folder;
-};
-
 struct Order {
-  using What = std::variant<CensusOrder, ImportOrder, PaintOrder, WarmOrder>;
+  using What = std::variant<CensusOrder, ImportOrder, PaintOrder>;
 
   std::string job_id;
   bool urgent = false;  // Its tasks pass those of the other jobs. For small windows.
@@ -116,6 +111,9 @@ class Runner {
   // Whether the lane that this control node runs is out of reach, which hints that the node is
   // dead.
   [[nodiscard]] virtual bool has_lost_lane_of(const std::string& /*node*/) const { return false; }
+
+  // The maps that the workers should have ready, as folders in the store, newest first.
+  virtual void expect_jobs_on(const std::vector<std::string>& /*maps*/) {}
 
   // The names of the workers heard lately, of our own format version.
   [[nodiscard]] virtual std::vector<std::string> live_workers() const = 0;

@@ -51,7 +51,7 @@ Slot::Publish Slot::review(Instant now, const std::optional<Pace>& pace, Duratio
     if (now < *publish_at_) return Publish::no;
     publish_at_.reset();
     published_ = now;
-    offered_ = false;
+    is_repeated_ = false;
     spare_copies_ = 0;
     return Publish::home;
   }
@@ -65,13 +65,14 @@ Slot::Publish Slot::review_untaken(Instant now, const std::optional<Pace>& pace,
   const Duration waited = now - published_ - slack;
   const bool trails_siblings = pace && waited >= 2 * pace->usual_wait + 50ms;
 
-  // The queue may have given it to a frozen worker. An offer reaches the rest of the pool at once,
-  // and makes nobody fetch.
-  if (needs_cache_ && trails_siblings && !std::exchange(offered_, true)) return Publish::offer;
-
+  // The queue may have given it to a frozen worker. A second copy in the same queue reaches another
+  // worker of the pool, who need not fetch anything.
+  if (needs_cache_ && trails_siblings && !std::exchange(is_repeated_, true)) {
+    return Publish::home_again;
+  }
   const bool is_due = spare_copies_ > 0 ? waited >= doubled(500ms, 2 * spare_copies_, 20min)
-                      : needs_cache_    ? waited >= patience_for_a_cache
-                                        : waited >= first_spare_copy || trails_siblings;
+                      : needs_cache_ ? waited >= patience_for_a_cache && (!pace || trails_siblings)
+                                     : waited >= first_spare_copy || trails_siblings;
   if (!is_due) return Publish::no;
   published_ = now;
   ++spare_copies_;
@@ -141,9 +142,6 @@ void Slot::ask_again(Instant when) {
 
 bool Slot::on_beat(const Beat& beat, Instant now) {
   vanished_workers_.erase(beat.worker);
-  if (!holders_.contains(beat.worker) && !beat.offers) {
-    std::erase_if(holders_, [](const auto& holder) { return holder.second.offers; });
-  }
   // A stranger who took a spare copy must not shut out the pool, which has the leaf in its cache.
   const size_t room = holders_wanted_ + (is_leaf_ && spare_copies_ > 0 ? 1 : 0);
   if (filled_ || (!holders_.contains(beat.worker) && holders_.size() >= room)) return false;
@@ -153,7 +151,6 @@ bool Slot::on_beat(const Beat& beat, Instant now) {
   holder.heard = now;
   holder.beat_period = std::chrono::milliseconds(beat.next_in_ms);
   holder.is_bystander = beat.is_bystander;
-  holder.offers = beat.offers;
   holder.is_stalled = beat.is_stalled;
   holder.uses_much_memory = beat.uses_much_memory;
   if (beat.cells_done > cells_done_) advanced_ = now;

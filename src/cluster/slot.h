@@ -34,7 +34,7 @@ class Strikes {
 
 class Slot {
  public:
-  enum class Publish { no, home, spare, offer };
+  enum class Publish { no, home, home_again, spare };
 
   // `salt` differs from job to job.
   Slot(bool is_leaf, bool needs_cache, uint64_t salt, Instant now)
@@ -54,7 +54,6 @@ class Slot {
   // While the lead itself stood still, others' silence proves nothing.
   void excuse_silence(Duration pause, Instant now);
 
-  [[nodiscard]] bool needs_cache() const { return needs_cache_; }
   [[nodiscard]] bool is_filled() const { return filled_; }
   [[nodiscard]] const std::optional<Error>& hopeless() const { return hopeless_; }
   [[nodiscard]] uint64_t cells_done() const { return cells_done_; }
@@ -68,7 +67,6 @@ class Slot {
     Instant heard;
     Duration beat_period{};  // As it last promised.
     bool is_bystander = false;
-    bool offers = false;
     bool is_stalled = false;
     bool uses_much_memory = false;
   };
@@ -90,7 +88,7 @@ class Slot {
 
   std::optional<Instant> publish_at_;  // To its home queue.
   Instant published_;
-  bool offered_ = false;
+  bool is_repeated_ = false;
   uint32_t spare_copies_ = 0;
   uint32_t retries_ = 0;
 

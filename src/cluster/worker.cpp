@@ -31,7 +31,7 @@ Worker::Worker(Station& station, WorkerSettings settings)
     : station_(station),
       settings_(std::move(settings)),
       leads_(station),
-      warmer_(station, settings_.pool) {
+      loader_(station, checksum(station.address)) {
   announce();
 }
 
@@ -44,9 +44,9 @@ void Worker::announce() {
 }
 
 void Worker::send_presence(Lane lane) {
-  station_.engine.send(
-      lane, control_address,
-      encode(Presence{settings_.name, leaving_, settings_.pool, station_.address}));
+  station_.engine.send(lane, control_address,
+                       encode(Presence{settings_.name, leaving_, station_.address, settings_.number,
+                                       share_, maps_checksum_}));
 }
 
 void Worker::leave() {
@@ -84,13 +84,27 @@ void Worker::on_message(Lane lane, std::string bytes) {
   auto message = decode_message(bytes);
   if (!message) return;
   if (const auto* ruling = std::get_if<Ruling>(&*message)) return on_ruling(*ruling);
-  if (const auto* offer = std::get_if<Task>(&*message)) return on_offer(lane, *offer);
-  if (const auto* forecast = std::get_if<Forecast>(&*message))
-    return warmer_.on_forecast(*forecast);
-  if (const auto* fetching = std::get_if<Fetching>(&*message))
-    return warmer_.on_fetching(*fetching);
+  if (const auto* assignment = std::get_if<Assignment>(&*message))
+    return on_assignment(*assignment);
   leads_.deliver(lane, *message);
   keep_leads_told();
+}
+
+void Worker::on_assignment(const Assignment& assignment) {
+  const uint64_t maps_checksum = checksum_of(assignment.maps);
+  if (leaving_ || assignment.replaces != share_) return;
+  if (assignment.share == share_ && maps_checksum == maps_checksum_) return;
+  maps_checksum_ = maps_checksum;
+  loader_.on_assignment(assignment);
+  const PoolShare old = std::exchange(share_, assignment.share);
+  if (old == share_) return;
+  for (auto& [lane, pulls] : pulls_) {
+    if (old.pool != share_.pool && pulls.erase(queue_of_pool(old.pool)) > 0) {
+      station_.engine.stop_pulling(lane, queue_of_pool(old.pool));
+    }
+    send_presence(lane);
+  }
+  pull_what_we_can();
 }
 
 void Worker::on_ruling(const Ruling& ruling) {
@@ -101,7 +115,7 @@ void Worker::on_ruling(const Ruling& ruling) {
   if (!ruling.is_wanted) return release_if(is_meant);
   if (const auto held = std::ranges::find_if(held_, is_meant); held != held_.end()) {
     held->ruled = station_.loop.now();
-    held->may_start = held->ruled >= held->offered_until;
+    held->may_start = true;
   }
   carry_on();
 }
@@ -131,11 +145,10 @@ Worker::Held* Worker::find(const Task& task) {
   return held == held_.end() ? nullptr : &*held;
 }
 
-Worker::Held& Worker::hold(Lane lane, Queue queue, Task task, bool may_start) {
+void Worker::hold(Lane lane, Queue queue, Task task, bool may_start) {
   held_.push_back({lane, queue, std::move(task), station_.loop.now(), may_start});
   note_jobs_computing();
   beat(held_.back());
-  return held_.back();
 }
 
 // A death counts against a job only if we were computing for no other. Otherwise one poisonous job
@@ -180,8 +193,7 @@ void Worker::beat(Held& held) {
   held.beat_due = now + period;
   Beat beat{station_.address, held.task.ticket};
   beat.is_bystander = held.is_bystander;
-  beat.offers = now < held.offered_until;
-  beat.asks = !beat.offers && (!held.may_start || now - held.ruled > ask_again_after);
+  beat.asks = !held.may_start || now - held.ruled > ask_again_after;
   beat.next_in_ms = static_cast<uint16_t>(period / 1ms);
   beat.uses_much_memory = uses_much_memory_ && jobs_computing_.contains(held.task.order.job_id);
   if (held.watch) beat.cells_done = held.watch->cells_done;
@@ -191,10 +203,6 @@ void Worker::beat(Held& held) {
     beat.is_stalled = held.lead->is_computing() && seems_to_hang();
   }
   station_.engine.send(held.lane, held.task.reply_to, encode(beat));
-  if (held.watch && held.offered_until != Instant()) {
-    station_.engine.send(held.lane, address_of_pool(settings_.pool),
-                         encode(Fetching{static_cast<uint32_t>((now - held.came) / 1ms)}));
-  }
 }
 
 // What else such a lead left in the queues must then ask before it starts.
@@ -241,8 +249,6 @@ void Worker::tick() {
 void Worker::carry_on() {
   for (Held& held : held_) {
     if (held.watch || held.lead || !held.may_start) continue;
-    if (held.search == Search::due) offer_unless_cached(held);
-    if (held.search != Search::over) continue;
     if (held.task.branch.is_leaf()) {
       if (!running_leaves_.contains(held.task.order.urgent)) run_leaf(held);
       continue;
@@ -280,7 +286,7 @@ void Worker::pull_what_we_can() {
   for (auto& [lane, pulls] : pulls_) {
     std::vector<Queue> wanted;
     if (!busy_with_urgent) wanted.push_back(open_queue);
-    if (!busy) wanted.push_back(queue_of_pool(settings_.pool));
+    if (!busy && share_.pools > 0) wanted.push_back(queue_of_pool(share_.pool));
     if (!busy && now - idle_since_ >= round_trip) wanted.push_back(spare_queue);
     for (const Queue queue : wanted) {
       if (pulls.insert(queue).second) station_.engine.pull(lane, queue);
@@ -291,20 +297,23 @@ void Worker::pull_what_we_can() {
 void Worker::run_leaf(Held& held) {
   const bool is_urgent = held.task.order.urgent;
   running_leaves_[is_urgent] = held.task.order.job_id;
-  warmer_.on_work(held.task);
+  loader_.on_leaf_start();
   held.watch = std::make_shared<LeafWatch>();
   const auto work = [&workloads = station_.workloads, task = held.task, watch = held.watch] {
     return metered([&] { return workloads.run_leaf(task, *watch); });
   };
-  offload_for(station_.loop, work, [this, is_urgent, watch = held.watch](Result<Product> outcome) {
-    running_leaves_.erase(is_urgent);
-    if (running_leaves_.empty()) warmer_.on_rest();
-    idle_since_ = station_.loop.now();
-    carry_on_after(round_trip);
-    const auto still_held = std::ranges::find(held_, watch, &Held::watch);
-    if (still_held != held_.end()) report(*still_held, std::move(outcome));
-    release_if([&](const Held& other) { return other.watch == watch; });
-  });
+  offload_for(station_.loop, work,
+              [this, is_urgent, task = held.task, watch = held.watch,
+               began = station_.loop.now()](Result<Product> outcome) {
+                running_leaves_.erase(is_urgent);
+                loader_.on_leaf_end(task, outcome ? outcome->effort : Effort(),
+                                    station_.loop.now() - began);
+                idle_since_ = station_.loop.now();
+                carry_on_after(round_trip);
+                const auto still_held = std::ranges::find(held_, watch, &Held::watch);
+                if (still_held != held_.end()) report(*still_held, std::move(outcome));
+                release_if([&](const Held& other) { return other.watch == watch; });
+              });
 }
 
 void Worker::report(const Held& held, Result<Product> outcome) {

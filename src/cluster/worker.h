@@ -7,7 +7,7 @@
 #include <list>
 
 #include "cluster/lead.h"
-#include "cluster/warmer.h"
+#include "cluster/shard_loader.h"
 
 namespace patchcensus {
 
@@ -15,11 +15,7 @@ inline constexpr Duration presence_every = std::chrono::seconds(2);
 
 struct WorkerSettings {
   std::string name;
-  uint32_t pool = 0;
-
-  // Whether our disk has all that a leaf reads. It may block.
-  std::function<bool(const Task&)> has_cached;
-
+  uint32_t number = 0;  // As in Presence.
   // If set, asked often while there is work. Once it is true, the process has crashed
   // and has a moment left to tell its leads.
   std::function<bool()> is_crashing;
@@ -29,7 +25,7 @@ struct WorkerSettings {
 
 class Worker final : public EngineListener {
  public:
-  // For two leaves, its leads' merges, and warming the cache.
+  // For two leaves, its leads' merges, and the shard loader.
   static constexpr int offload_threads = 4;
 
   Worker(Station& station, WorkerSettings settings);
@@ -44,9 +40,6 @@ class Worker final : public EngineListener {
   void on_task(Lane lane, Delivery delivery) override;
 
  private:
-  // For whoever has a leaf in their cache: first ourselves, and then the rest of its pool.
-  enum class Search { due, in_our_cache, over };
-
   struct Held {
     Lane lane = 0;
     Queue queue = 0;
@@ -58,8 +51,6 @@ class Worker final : public EngineListener {
     std::shared_ptr<LeafWatch> watch;  // For a leaf that has begun.
     std::shared_ptr<Lead> lead;        // For a larger region.
     bool is_bystander = false;         // As its last beat said.
-    Search search = task.needs_cache ? Search::due : Search::over;
-    Instant offered_until;  // Unset unless we lack the leaf.
 
     [[nodiscard]] bool is_for(const std::string& lead_address, const Ticket& ticket) const {
       return task.reply_to == lead_address && task.ticket == ticket;
@@ -70,10 +61,8 @@ class Worker final : public EngineListener {
   void announce();
   void send_presence(Lane lane);
   [[nodiscard]] Held* find(const Task& task);
-  Held& hold(Lane lane, Queue queue, Task task, bool may_start);
-  void look_in_cache(const Task& task, const std::function<void(bool)>& then);
-  void offer_unless_cached(Held& held);
-  void on_offer(Lane lane, const Task& task);
+  void hold(Lane lane, Queue queue, Task task, bool may_start);
+  void on_assignment(const Assignment& assignment);
   void on_ruling(const Ruling& ruling);
   void beat(Held& held);
   [[nodiscard]] bool is_bystander(const Held& held) const;
@@ -94,7 +83,9 @@ class Worker final : public EngineListener {
   Station& station_;
   WorkerSettings settings_;
   Leads leads_;
-  Warmer warmer_;
+  ShardLoader loader_;
+  PoolShare share_;
+  uint64_t maps_checksum_ = checksum_of({});
   std::map<Lane, std::set<Queue>> pulls_;  // For each lane that is up, the pulls that stand.
   Holdings held_;
   std::map<bool, std::string> running_leaves_;  // Their jobs, by whether they are urgent.

@@ -6,7 +6,6 @@
 #include "cluster/import_workload.h"
 #include "cluster/labels_workload.h"
 #include "cluster/region_workload.h"
-#include "cluster/warming_workload.h"
 
 namespace patchcensus {
 namespace {
@@ -26,10 +25,9 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order) {
     TRY_ASSIGN(auto source, sources_.get("source of " + import->map_folder, [&] {
       return open_import_source(import->source_json, store_, s3_);
     }));
-    return import_workload(*import, std::move(source), store_);
+    return import_workload(*import, std::move(source), store_,
+                           cache_.is_shared ? cache_.files : nullptr);
   }
-  if (const auto* warm = std::get_if<WarmOrder>(&order.what))
-    return open_map(warm->map_folder).map(warming_workload);
   const auto* paint = std::get_if<PaintOrder>(&order.what);
   const auto& census = paint ? paint->census : std::get<CensusOrder>(order.what);
   TRY_ASSIGN(const auto map, open_map(census.map_folder));
@@ -43,28 +41,18 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order) {
 
 Result<std::shared_ptr<const PackedMap>> Workloads::open_map(const std::string& folder) {
   TRY_ASSIGN(const auto map, sources_.get(folder, [&]() -> Result<Source> {
-    return PackedMap::open(store_, folder, cache_);
+    return PackedMap::open(store_, folder, cache_.files);
   }));
   return std::static_pointer_cast<const PackedMap>(map);
 }
 
-Result<Workloads::Leaf> Workloads::open_leaf(const Task& task) {
-  TRY_ASSIGN(auto workload, open(task.order));
-  const Rect rect = intersect(task.branch.rect, workload->territory(task.plan).bounds);
-  if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
-  return Leaf{std::move(workload), rect};
-}
-
 Result<Product> Workloads::run_leaf(const Task& leaf, LeafWatch& watch) {
-  TRY_ASSIGN(const Leaf opened, open_leaf(leaf));
+  TRY_ASSIGN(const auto workload, open(leaf.order));
+  const Rect rect = intersect(leaf.branch.rect, workload->territory(leaf.plan).bounds);
+  if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
   MemoryMeter meter{task_memory_bytes_};
   const MeteredMemory metered_memory(meter);
-  return opened.workload->run_leaf(opened.rect, watch);
-}
-
-bool Workloads::has_cached(const Task& leaf) {
-  const auto opened = open_leaf(leaf);
-  return !opened || opened->workload->has_cached(opened->rect);
+  return workload->run_leaf(rect, watch);
 }
 
 Result<Product> metered(const std::function<Result<Product>()>& step) {
@@ -74,6 +62,7 @@ Result<Product> metered(const std::function<Result<Product>()>& step) {
   product.effort.cpu_microseconds += thread_cpu_microseconds() - cpu_before;
   product.effort.store_bytes += bytes_read_by_thread().from_store - before.from_store;
   product.effort.cache_bytes += bytes_read_by_thread().from_cache - before.from_cache;
+  product.effort.cache_misses += bytes_read_by_thread().cache_misses - before.cache_misses;
   return product;
 }
 

@@ -59,9 +59,6 @@ class Workload {
     return nullptr;
   }
 
-  // Whether run_leaf would find all that it reads in the cache. Asked if the territory needs one.
-  [[nodiscard]] virtual bool has_cached(const Rect& /*rect*/) const { return true; }
-
   // From the answer for the whole of the bounds.
   [[nodiscard]] virtual Result<Outcome> conclude(const std::string& answer) const = 0;
 
@@ -74,11 +71,16 @@ class Workload {
   [[nodiscard]] virtual double progress_at_end() const { return 1; }
 };
 
+struct WorkerCache {
+  std::shared_ptr<DiskCache> files;  // Null on a control node.
+  bool is_shared = false;            // By all the workers, as in a cluster on one machine.
+};
+
 // Opens workloads, and keeps the maps of the latest ones open. For many threads at once.
 class Workloads {
  public:
-  // `cache` may be null. `s3` is how imports reach an s3:// URL.
-  Workloads(std::shared_ptr<Store> store, std::shared_ptr<DiskCache> cache, StoreSettings s3 = {},
+  // `s3` is how imports reach an s3:// URL.
+  Workloads(std::shared_ptr<Store> store, WorkerCache cache, StoreSettings s3 = {},
             uint64_t task_memory_bytes = UINT64_MAX)
       : store_(std::move(store)),
         cache_(std::move(cache)),
@@ -94,22 +96,20 @@ class Workloads {
 
   [[nodiscard]] Result<Product> run_leaf(const Task& leaf, LeafWatch& watch);
 
-  // Also true of a leaf that cannot be opened, so that running it reports why.
-  [[nodiscard]] bool has_cached(const Task& leaf);
+  [[nodiscard]] bool has_remote_store() const { return store_->is_remote(); }
+
+  // How much of the cache one pool's shards may fill. The rest is for what other tasks fetch.
+  [[nodiscard]] uint64_t shard_budget_bytes(uint32_t pools) const {
+    if (!cache_.files) return 0;
+    return cache_.files->budget_bytes() / 4 * 3 / (cache_.is_shared ? pools : 1);
+  }
 
  private:
-  struct Leaf {
-    std::shared_ptr<const Workload> workload;
-    Rect rect;  // Within the job's window.
-  };
-
-  [[nodiscard]] Result<Leaf> open_leaf(const Task& task);
-
   std::shared_ptr<Store> store_;
-  std::shared_ptr<DiskCache> cache_;
+  WorkerCache cache_;
   StoreSettings s3_;
   uint64_t task_memory_bytes_;
-  Recent<CellSource> sources_{8, 96 << 20};
+  Recent<CellSource> sources_{16, 96 << 20};
   Recent<Workload> region_jobs_{4, 128 << 20};  // Their polygons can take many megabytes.
 };
 

@@ -105,12 +105,8 @@ uint64_t bytes_to_reserve(const Json& source) {
 }
 
 Result<Json> import_source_from(Json fields, const std::vector<std::string>& url_prefixes) {
-  const Json chips = fields.value("chips", Json(true));
-  if (!chips.is_boolean()) return fail(Problem::bad_input, "\"chips\" must be true or false.");
-  fields.erase("chips");
-  TRY_ASSIGN(Json source, any_source(fields, url_prefixes));
-  if (chips == false) source["chips"] = false;
-  return source;
+  fields.erase("chips");  // Clients of release 0.1 may still send it.
+  return any_source(fields, url_prefixes);
 }
 
 }  // namespace patchcensus

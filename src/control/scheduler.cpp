@@ -20,6 +20,20 @@ constexpr uint32_t most_patience = 50;
 constexpr Duration parts_in_beats_after = std::chrono::seconds(1);
 constexpr size_t most_jobs_with_parts = 2;
 
+// An older map is loaded into the caches once a job uses it.
+constexpr size_t most_maps_expected = 12;
+
+std::vector<std::string> newest_maps(const LiveRecords& live) {
+  std::vector<const Stored<MapRecord>*> maps;
+  for (const auto& [name, map] : live.maps) maps.push_back(&map);
+  const size_t count = std::min(maps.size(), most_maps_expected);
+  std::ranges::partial_sort(maps, maps.begin() + static_cast<std::ptrdiff_t>(count), std::greater(),
+                            &Stored<MapRecord>::revision);
+  std::vector<std::string> folders;
+  for (size_t i = 0; i < count; ++i) folders.push_back(maps[i]->record.folder);
+  return folders;
+}
+
 }  // namespace
 
 Scheduler::Scheduler(Context& context)
@@ -100,6 +114,7 @@ void Scheduler::on_poll() {
   suspects_.observe(context_.live(), context_.loop.now());
   fail_convicted_jobs();
   workers_ = context_.runner.live_workers().size();
+  context_.runner.expect_jobs_on(newest_maps(context_.live()));
   if (is_fit()) {
     silence_.observe(context_.live(), context_.loop.now());
   } else {

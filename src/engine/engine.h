@@ -27,11 +27,8 @@ inline constexpr Queue spare_queue = 1;  // Workers pull it when they have nothi
   return queue_of_pool(pools);
 }
 
-// Besides its own, every control node listens to the first address, and a worker to its pool's.
+// Besides its own address, every control node listens to this one.
 inline constexpr std::string_view control_address = "control";
-[[nodiscard]] inline std::string address_of_pool(uint32_t pool) {
-  return "pool " + std::to_string(pool);
-}
 
 struct Delivery {
   Queue queue = 0;
@@ -55,6 +52,9 @@ class Engine {
 
   // Asks for one task. The wish stands until on_task answers it or the lane goes down.
   virtual void pull(Lane lane, Queue queue) = 0;
+
+  // Takes back every wish for a task from this queue. One that is on its way may still come.
+  virtual void stop_pulling(Lane lane, Queue queue) = 0;
 
   // Takes a delivered task off its queue. Without this it soon goes to another worker.
   // It reaches the server after every message of up to 2 MiB that was sent on this lane before it.

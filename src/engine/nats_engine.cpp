@@ -49,6 +49,10 @@ class ThreadedEngine final : public NatsEngine {
     submit(lane, {.kind = LaneCommand::Kind::pull, .queue = queue});
   }
 
+  void stop_pulling(Lane lane, Queue queue) override {
+    submit(lane, {.kind = LaneCommand::Kind::stop_pulling, .queue = queue});
+  }
+
   void accept(Lane lane, std::string_view receipt) override {
     submit(lane, {.kind = LaneCommand::Kind::accept, .target = std::string(receipt)});
   }

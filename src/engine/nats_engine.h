@@ -28,7 +28,6 @@ struct NatsSettings {
 
   std::string address;   // Our own. Any text will do.
   bool control = false;  // A control node listens to control_address too.
-  uint32_t pool = 0;     // Anyone else listens to this pool's address too.
 
   // The lanes whose queues we make. No lane may have two makers: a consumer that is made while
   // another connection is still making its stream looks sound, but never sends a task.

@@ -62,6 +62,9 @@ class Pulls {
 
   void wish(Queue queue, Instant now);
 
+  // The server cannot be told, so a task that still comes is handed back.
+  void forget_wishes(Queue queue) { ask_again_at_.erase(queue); }
+
   // Whether the task answers a wish.
   [[nodiscard]] bool take_task(Queue queue, std::string_view reply);
   void take_refusal(const Incoming& refusal, Instant now);

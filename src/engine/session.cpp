@@ -19,9 +19,9 @@ std::string inbox_of(const std::string& session_name) {
 }  // namespace
 
 std::vector<std::string> Session::subjects(const NatsSettings& settings, const std::string& name) {
-  const std::string shared =
-      settings.control ? std::string(control_address) : address_of_pool(settings.pool);
-  return {inbox_of(name) + ">", subject_of_address(settings.address), subject_of_address(shared)};
+  std::vector<std::string> subjects{inbox_of(name) + ">", subject_of_address(settings.address)};
+  if (settings.control) subjects.push_back(subject_of_address(control_address));
+  return subjects;
 }
 
 Session::Session(NatsConnection& connection, const NatsSettings& settings, Lane lane,
@@ -47,6 +47,8 @@ void Session::obey(LaneCommand&& command, Instant now) {
           {subject_of_queue(format_version_, command.queue), "", std::move(command.bytes)});
     case LaneCommand::Kind::pull:
       return pulls_.wish(command.queue, now);
+    case LaneCommand::Kind::stop_pulling:
+      return pulls_.forget_wishes(command.queue);
     case LaneCommand::Kind::accept:
       // A restarted server numbers its tasks anew, so an old receipt could take another's task.
       if (!command.target.starts_with(inbox_)) return;

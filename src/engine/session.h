@@ -16,7 +16,7 @@ namespace patchcensus {
 
 // From the loop's thread to a lane's.
 struct LaneCommand {
-  enum class Kind { send, enqueue, pull, accept };
+  enum class Kind { send, enqueue, pull, stop_pulling, accept };
   Kind kind = Kind::send;
   Queue queue = 0;
   std::string target;  // An address or a receipt.

@@ -1,29 +1,39 @@
 #include "graph/build.h"
 
-#include <map>
+#include <bit>
 #include <numeric>
 #include <tuple>
 
 #include "base/column.h"
 #include "graph/format.h"
 #include "graph/links.h"
-#include "label/weigh.h"
+#include "graph/sort_by_key.h"
 
 namespace patchcensus {
 namespace {
 
 static_assert(max_tile_side == 1 << batch_side_bits);
 
-// A quarter of a whole pack's cells. Built-up land has a fifth.
-constexpr uint64_t max_runs = max_graph_nodes - max_tile_side;
-constexpr uint64_t always_worthwhile_runs = 1 << 18;
+// A graph is built if there is at most one run for every two cells. Built-up land has one for five.
+// Nearer to noise, a graph would be larger and slower than the cells.
+constexpr uint64_t always_worthwhile_runs = 1 << 12;
+static_assert(max_tile_side * max_tile_side / 2 <= max_graph_nodes);
 
-// Misses at most one run in each row.
-uint64_t count_runs(const Cells& cells) {
-  const uint8_t* bytes = cells.data();
-  uint32_t runs = 0;
-  for (size_t i = 1; i < cells.rect().cell_count(); ++i) runs += bytes[i] != bytes[i - 1] ? 1 : 0;
+uint64_t count_runs(const Cells& cells, const Rect& rect) {
+  uint64_t runs = 0;
+  for (int64_t row = rect.row; row < rect.end_row(); ++row) {
+    const uint8_t* const bytes = cells.at(rect.col, row);
+    uint16_t changes = 0;
+    for (int64_t i = 1; i < rect.cols; ++i) changes += bytes[i] != bytes[i - 1] ? 1 : 0;
+    runs += changes + 1;
+  }
   return runs;
+}
+
+// Zero for the largest patches. Small ones are ranked exactly, and the rest by powers of two.
+constexpr size_t size_ranks = 64;
+size_t size_rank(uint64_t cells) {
+  return size_ranks - 1 - (cells < 32 ? cells : 26 + std::bit_width(cells));
 }
 
 template <class Item, class Field>
@@ -38,21 +48,22 @@ void write_field(Writer& out, std::span<const Item> items, Field field) {
 template <class Item, class Field>
 void write_wide_field(Writer& out, std::span<const Item> items, Field field) {
   std::vector<uint64_t> values(items.size());
-  std::ranges::transform(items, values.begin(),
-                         [&](const Item& item) { return static_cast<uint64_t>(item.*field); });
+  std::ranges::transform(items, values.begin(), [&](const Item& item) {
+    return static_cast<uint64_t>(std::invoke(field, item));
+  });
   write_wide_column(out, values);
 }
 
 class GraphBuilder {
  public:
-  GraphBuilder(const Cells& cells, const Ground* ground) : rect_(cells.rect()), ground_(ground) {
+  GraphBuilder(const Cells& cells, const Rect& rect, const Ground* ground, Labeler& labeler)
+      : rect_(rect), ground_(ground), labeler_(labeler) {
     Findings findings;
-    summary_ = labeler_.find_patches(cells, rect_, Connectivity::four, findings);
-    if (ground != nullptr) weigh_patches(labeler_, cells, *ground, summary_, findings);
+    summary_ = labeler_.find_patches(cells, rect_, {rect, Connectivity::four, ground}, findings);
     directory_.on_ground = ground != nullptr;
     directory_.no_data_cells = findings.no_data_cells;
     add_up_edges(findings.edges);
-    number_nodes();
+    number_nodes(cells);
   }
 
   EncodedGraph encode_all() {
@@ -64,38 +75,45 @@ class GraphBuilder {
   }
 
  private:
-  void add_up_edges(const std::vector<Edge>& edges) {
-    std::map<std::pair<Code, Code>, Edge> sums;
+  void add_up_edges(std::vector<Edge>& edges) {
+    std::ranges::sort(edges);
+    std::vector<Edge>& sums = directory_.edges;
     for (const Edge& edge : edges) {
-      Edge& sum = sums.try_emplace({edge.low, edge.high}, Edge{edge.low, edge.high}).first->second;
-      sum.faces += edge.faces;
-      sum.upright_faces += edge.upright_faces;
-      sum.ground_length += edge.ground_length;
+      if (sums.empty() || sums.back().low != edge.low || sums.back().high != edge.high) {
+        sums.push_back({edge.low, edge.high});
+      }
+      sums.back().faces += edge.faces;
+      sums.back().upright_faces += edge.upright_faces;
+      sums.back().ground_length += edge.ground_length;
     }
-    for (const auto& [codes, sum] : sums) directory_.edges.push_back(sum);
   }
 
   // By class and then by falling size, which keeps the columns short and a job's branches steady.
-  void number_nodes() {
+  void number_nodes(const Cells& cells) {
     const std::vector<Patch>& patches = summary_.open;
-    std::vector<std::pair<uint64_t, uint32_t>> order;
+    std::array<uint16_t, 256> class_of_byte{};                         // One more than its index.
+    std::vector<std::pair<uint32_t, uint32_t>> order(patches.size());  // A key, and a patch.
     for (uint32_t i = 0; i < patches.size(); ++i) {
-      const auto code = static_cast<uint64_t>(patches[i].code - min_code);
-      order.emplace_back(code << 32 | (UINT32_MAX - patches[i].area_cells), i);
-    }
-    std::ranges::sort(order);
-    node_of_patch_.resize(patches.size());
-    for (const auto& [key, index] : order) {
-      const Patch& patch = patches[index];
-      if (nodes_.empty() || nodes_.back().code != patch.code) {
+      const Patch& patch = patches[i];
+      uint16_t& number = class_of_byte[*cells.at(col_of(patch.first), row_of(patch.first))];
+      if (number == 0) {
         directory_.classes.push_back({.code = patch.code});
-        first_node_.push_back(static_cast<uint32_t>(nodes_.size()));
+        number = static_cast<uint16_t>(directory_.classes.size());
       }
-      directory_.classes.back().nodes += 1;
-      directory_.classes.back().cells += patch.area_cells;
-      node_of_patch_[index] = static_cast<uint32_t>(nodes_.size());
-      class_of_node_.push_back(static_cast<uint8_t>(first_node_.size() - 1));
-      nodes_.push_back(patch);
+      directory_.classes[number - 1].nodes += 1;
+      directory_.classes[number - 1].cells += patch.area_cells;
+      order[i] = {(number - 1) * size_ranks + size_rank(patch.area_cells), i};
+    }
+    sort_by_key(order, directory_.classes.size() * size_ranks,
+                [](auto item) { return item.first; });
+
+    node_of_patch_.resize(patches.size());
+    for (const auto& [key, patch] : order) {
+      const auto node = static_cast<uint32_t>(nodes_.size());
+      if (key / size_ranks == first_node_.size()) first_node_.push_back(node);
+      node_of_patch_[patch] = node;
+      class_of_node_.push_back(static_cast<uint8_t>(key / size_ranks));
+      nodes_.push_back(&patches[patch]);
     }
   }
 
@@ -128,15 +146,15 @@ class GraphBuilder {
 
   void write_nodes(size_t index) {
     NodeGroup& group = directory_.classes[index];
-    const std::span<const Patch> nodes(&nodes_[first_node_[index]], group.nodes);
+    const std::span<const Patch* const> nodes(&nodes_[first_node_[index]], group.nodes);
     Writer out;
-    write_field(out, nodes, [&](const Patch& patch) {
-      return (row_of(patch.first) - rect_.row) << batch_side_bits |
-             (col_of(patch.first) - rect_.col);
+    write_field(out, nodes, [&](const Patch* patch) {
+      return (row_of(patch->first) - rect_.row) << batch_side_bits |
+             (col_of(patch->first) - rect_.col);
     });
-    write_field(out, nodes, [](const Patch& patch) { return patch.area_cells - 1; });
-    write_field(out, nodes, [](const Patch& patch) { return patch.perimeter_faces / 2 - 2; });
-    write_field(out, nodes, [](const Patch& patch) { return patch.upright_faces / 2 - 1; });
+    write_field(out, nodes, [](const Patch* patch) { return patch->area_cells - 1; });
+    write_field(out, nodes, [](const Patch* patch) { return patch->perimeter_faces / 2 - 2; });
+    write_field(out, nodes, [](const Patch* patch) { return patch->upright_faces / 2 - 1; });
     group.section = add_section(out);
     if (ground_ == nullptr) return;
     Writer sums;
@@ -146,7 +164,7 @@ class GraphBuilder {
   }
 
   // The same 8-way patches, with each node linked straight to the first of its patch.
-  std::vector<Link> as_stars(const std::vector<Link>& corners) {
+  std::vector<Link> as_stars(std::span<const Link> corners) {
     const uint8_t index = class_of_node_[corners.front().a];
     const uint32_t first = first_node_[index];
     DisjointSets patches;
@@ -160,41 +178,45 @@ class GraphBuilder {
     return stars;
   }
 
+  // For each pair of classes: the links of many faces, then of few, then of none.
   void write_links() {
-    // For each pair of classes: the links of many faces, then of few, then of none.
     const size_t classes = directory_.classes.size();
-    std::vector<std::array<std::vector<Link>, 3>> groups(classes * classes);
-    for (const Link& link : find_links(labeler_, rect_, ground_, node_of_patch_)) {
-      const size_t tier = link.faces > UINT8_MAX ? 0 : (link.faces > 0 ? 1 : 2);
-      groups[class_of_node_[link.a] * classes + class_of_node_[link.b]][tier].push_back(link);
+    std::vector<Link> links = find_links(labeler_, rect_, ground_, node_of_patch_);
+    const auto ends = sort_by_key(links, 3 * classes * classes, [&](const Link& link) {
+      const size_t tier = (link.faces <= UINT8_MAX ? 1 : 0) + (link.faces == 0 ? 1 : 0);
+      return 3 * (class_of_node_[link.a] * classes + class_of_node_[link.b]) + tier;
+    });
+    for (uint32_t pair = 0, begin = 0; pair < classes * classes; begin = ends[3 * pair++ + 2]) {
+      const std::span<const Link> group(links.data() + begin, ends[3 * pair + 2] - begin);
+      if (group.empty()) continue;
+      const LinkGroup about{.low = static_cast<uint32_t>(pair / classes),
+                            .high = static_cast<uint32_t>(pair % classes),
+                            .face_links = ends[3 * pair + 1] - begin};
+      about.low == about.high ? write_group(about, as_stars(group)) : write_group(about, group);
     }
-    for (size_t pair = 0; pair < groups.size(); ++pair) {
-      auto& [links, few, none] = groups[pair];
-      links.insert(links.end(), few.begin(), few.end());
-      const auto face_links = static_cast<uint32_t>(links.size());
-      links.insert(links.end(), none.begin(), none.end());
-      if (links.empty()) continue;
-      if (pair / classes == pair % classes) links = as_stars(links);
-      Writer out;
-      write_field<Link>(out, links, [&](const Link& link) { return within_class(link.a); });
-      write_field<Link>(out, links, [&](const Link& link) { return within_class(link.b); });
-      write_field<Link>(out, links, &Link::faces);
-      write_field<Link>(out, links, &Link::upright_faces);
-      directory_.links.push_back(
-          {static_cast<uint32_t>(pair / classes), static_cast<uint32_t>(pair % classes),
-           static_cast<uint32_t>(links.size()), face_links, add_section(out)});
-      if (ground_ == nullptr) continue;
+  }
+
+  void write_group(LinkGroup group, std::span<const Link> links) {
+    Writer out;
+    write_field(out, links, [&](const Link& link) { return link.a - first_node_[group.low]; });
+    write_field(out, links, [&](const Link& link) { return link.b - first_node_[group.high]; });
+    write_field(out, links, &Link::faces);
+    write_field(out, links, &Link::upright_faces);
+    group.links = static_cast<uint32_t>(links.size());
+    group.section = add_section(out);
+    if (ground_ != nullptr) {
       Writer lengths;
-      write_wide_field<Link>(lengths, std::span(links).first(face_links), &Link::ground_length);
-      directory_.links.back().ground = add_section(lengths);
+      write_wide_field(lengths, links.first(group.face_links), &Link::ground_length);
+      group.ground = add_section(lengths);
     }
+    directory_.links.push_back(group);
   }
 
   Rect rect_;
   const Ground* ground_;
-  Labeler labeler_;
+  Labeler& labeler_;
   Summary summary_;
-  std::vector<Patch> nodes_;
+  std::vector<const Patch*> nodes_;
   std::vector<uint32_t> node_of_patch_;
   std::vector<uint8_t> class_of_node_;
   std::vector<uint32_t> first_node_;  // Of each class.
@@ -204,11 +226,11 @@ class GraphBuilder {
 
 }  // namespace
 
-std::optional<EncodedGraph> build_graph(const Cells& cells, const Ground* ground) {
-  // A narrow pack at the map's edge is noise at the same density as a whole one.
-  const uint64_t worthwhile_runs = std::max(always_worthwhile_runs, cells.rect().cell_count() / 4);
-  if (count_runs(cells) > std::min(max_runs, worthwhile_runs)) return std::nullopt;
-  return GraphBuilder(cells, ground).encode_all();
+std::optional<EncodedGraph> build_graph(const Cells& cells, const Rect& rect, const Ground* ground,
+                                        Labeler& labeler) {
+  const uint64_t worthwhile_runs = std::max(always_worthwhile_runs, rect.cell_count() / 2);
+  if (count_runs(cells, rect) > worthwhile_runs) return std::nullopt;
+  return GraphBuilder(cells, rect, ground, labeler).encode_all();
 }
 
 }  // namespace patchcensus

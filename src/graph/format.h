@@ -50,7 +50,7 @@ struct GraphDirectory {
   bool on_ground = false;  // Whether there are ground sections: see graph/ground_sums.h.
 };
 
-inline constexpr uint32_t max_graph_nodes = 1 << 22;
+inline constexpr uint32_t max_graph_nodes = 1 << 23;
 
 [[nodiscard]] std::string encode(const GraphDirectory& directory);
 

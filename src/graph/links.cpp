@@ -1,5 +1,11 @@
 #include "graph/links.h"
 
+#include <bit>
+#include <span>
+
+#include "base/room.h"
+#include "graph/sort_by_key.h"
+
 namespace patchcensus {
 namespace {
 
@@ -7,52 +13,57 @@ namespace {
 // recent pairs therefore catches nearly all the repeats, and sorting catches the rest.
 class LinkList {
  public:
-  void add(uint32_t a, uint32_t b, uint32_t faces, uint32_t upright_faces, uint64_t length = 0) {
-    const uint32_t low = std::min(a, b);
-    const uint32_t high = std::max(a, b);
-    if (low == high || high == no_patch) return;
-    Link& link = recent_[(low * 0x9e3779b1U + high * 0x85ebca6bU) >> (32 - table_bits)];
-    if (link.a != low || link.b != high) {
-      if (link.a != link.b) links_.push_back(link);
-      link = {low, high};
+  // Whether a pair is in the table is close to a coin toss, so this has no branch. It always writes
+  // out the entry that it finds, and counts that only if a different pair now takes its place.
+  void add(std::span<const Link> touches) {
+    make_room(links_, count_ + touches.size());
+    Link* out = links_.data() + count_;
+    for (const Link& touch : touches) {
+      Link& entry = recent_[(touch.a * 0x9e3779b1U + touch.b * 0x85ebca6bU) >> shift_];
+      const Link old = *out = entry;
+      const bool is_same = ((old.a ^ touch.a) | (old.b ^ touch.b)) == 0;
+      out += static_cast<size_t>(!is_same) & static_cast<size_t>(old.a != old.b);
+      const uint64_t keep = 0 - uint64_t{is_same};
+      entry = {touch.a, touch.b, touch.faces + (old.faces & static_cast<uint32_t>(keep)),
+               touch.upright_faces + (old.upright_faces & static_cast<uint32_t>(keep)),
+               touch.ground_length + (old.ground_length & keep)};
     }
-    link.faces += faces;
-    link.upright_faces += upright_faces;
-    link.ground_length += length;
+    count_ = out - links_.data();
+  }
+
+  // The table follows the tile's width, as the number of pairs in one row does.
+  void reset(int64_t cols) {
+    const int bits = std::bit_width(static_cast<uint64_t>(cols));
+    shift_ = 32 - bits;
+    recent_.assign(size_t{1} << bits, {});
+    count_ = 0;
   }
 
   std::vector<Link> finish(size_t patches) {
-    std::ranges::copy_if(recent_, std::back_inserter(links_),
+    std::vector<Link> links(links_.data(), links_.data() + count_);
+    std::ranges::copy_if(recent_, std::back_inserter(links),
                          [](const Link& link) { return link.a != link.b; });
-    sort_by(&Link::a, patches);
-    sort_by(&Link::b, patches);
-    std::vector<Link> distinct;
-    for (const Link& link : links_) {
-      if (distinct.empty() || distinct.back().a != link.a || distinct.back().b != link.b) {
-        distinct.push_back({link.a, link.b});
+    sort_by_key(links, patches, [](const Link& link) { return link.a; });
+    sort_by_key(links, patches, [](const Link& link) { return link.b; });
+    size_t distinct = 0;
+    for (const Link link : links) {
+      if (distinct == 0 || links[distinct - 1].a != link.a || links[distinct - 1].b != link.b) {
+        links[distinct++] = link;
+        continue;
       }
-      distinct.back().faces += link.faces;
-      distinct.back().upright_faces += link.upright_faces;
-      distinct.back().ground_length += link.ground_length;
+      links[distinct - 1].faces += link.faces;
+      links[distinct - 1].upright_faces += link.upright_faces;
+      links[distinct - 1].ground_length += link.ground_length;
     }
-    return distinct;
+    links.resize(distinct);
+    return links;
   }
 
  private:
-  static constexpr int table_bits = 13;
-
-  // A stable counting sort.
-  void sort_by(uint32_t Link::*field, size_t patches) {
-    std::vector<uint32_t> starts(patches + 1);
-    for (const Link& link : links_) ++starts[link.*field + 1];
-    std::partial_sum(starts.begin(), starts.end(), starts.begin());
-    std::vector<Link> sorted(links_.size());
-    for (const Link& link : links_) sorted[starts[link.*field]++] = link;
-    links_ = std::move(sorted);
-  }
-
-  std::vector<Link> recent_ = std::vector<Link>(size_t{1} << table_bits);
+  int shift_ = 0;
+  std::vector<Link> recent_;
   std::vector<Link> links_;
+  size_t count_ = 0;
 };
 
 struct Run {
@@ -60,21 +71,32 @@ struct Run {
   uint32_t patch = 0;
 };
 
-void link_rows(const std::vector<Run>& above, const std::vector<Run>& row, uint64_t width,
-               LinkList& links) {
-  const Run* a = above.data();
-  const Run* b = row.data();
-  for (uint32_t col = 0; col < row.back().end_col;) {
+// Writes a touch, and steps past it unless its two sides are one patch or one of them is no-data.
+Link* note(Link* out, uint32_t a, uint32_t b, uint32_t faces, uint32_t upright_faces,
+           uint64_t length) {
+  const uint32_t low = a < b ? a : b;
+  const uint32_t high = a ^ b ^ low;
+  *out = {low, high, faces, upright_faces, length};
+  return out + (static_cast<size_t>(a != b) & static_cast<size_t>(high != no_patch));
+}
+
+Link* note_level_touches(const Run* a, const Run* b, uint32_t cols, uint64_t width, Link* out) {
+  for (uint32_t col = 0; col < cols;) {
     const uint32_t end_col = std::min(a->end_col, b->end_col);
-    links.add(a->patch, b->patch, end_col - col, 0, (end_col - col) * width);
-    if (a->end_col == b->end_col && b != &row.back()) {
-      links.add(a->patch, b[1].patch, 0, 0);
-      links.add(a[1].patch, b->patch, 0, 0);
+    out = note(out, a->patch, b->patch, end_col - col, 0, (end_col - col) * width);
+    // Patches that meet at a corner also share a face, unless four different runs meet there.
+    const uint32_t is_corner = static_cast<uint32_t>(a->end_col == b->end_col) &
+                               static_cast<uint32_t>(a->patch != b->patch) &
+                               static_cast<uint32_t>(a[1].patch != b[1].patch);
+    if (is_corner != 0) {
+      out = note(out, a->patch, b[1].patch, 0, 0, 0);
+      out = note(out, a[1].patch, b->patch, 0, 0, 0);
     }
     a += a->end_col == end_col ? 1 : 0;
     b += b->end_col == end_col ? 1 : 0;
     col = end_col;
   }
+  return out;
 }
 
 }  // namespace
@@ -82,19 +104,27 @@ void link_rows(const std::vector<Run>& above, const std::vector<Run>& row, uint6
 std::vector<Link> find_links(const Labeler& labeler, const Rect& tile, const Ground* ground,
                              const std::vector<uint32_t>& number_of) {
   const Scan& scan = labeler.scan();
-  LinkList links;
-  std::vector<Run> above;
-  std::vector<Run> row;
+  const auto cols = static_cast<uint32_t>(tile.cols);
+  thread_local LinkList links;
+  links.reset(cols);
+  std::vector<Link> touches(4 * cols + 1);
+  std::vector<Run> above(cols + 1);
+  std::vector<Run> row(cols + 1);
   for (int64_t y = 0; y < tile.rows; ++y) {
-    row.clear();
-    for (uint32_t run = scan.first_run[y], end = scan.first_run[y + 1]; run < end; ++run) {
-      const uint32_t patch = labeler.patch_of_run(run);
-      row.push_back({static_cast<uint32_t>(run + 1 < end ? scan.run_col[run + 1] : tile.cols),
-                     patch == no_patch ? no_patch : number_of[patch]});
+    const uint32_t first = scan.first_run[y];
+    const uint32_t runs = scan.first_run[y + 1] - first;
+    for (uint32_t i = 0; i < runs; ++i) {
+      const uint32_t patch = labeler.patch_of_run(first + i);
+      row[i] = {i + 1 < runs ? scan.run_col[first + i + 1] : cols,
+                patch == no_patch ? no_patch : number_of[patch]};
     }
+    row[runs] = {cols, no_patch};  // So that the row's end makes no corner.
     const uint64_t height = ground != nullptr ? ground->height(tile.row + y) : 0;
-    for (size_t i = 1; i < row.size(); ++i) links.add(row[i - 1].patch, row[i].patch, 1, 1, height);
-    if (y > 0) link_rows(above, row, ground != nullptr ? ground->width(tile.row + y) : 0, links);
+    const uint64_t width = ground != nullptr ? ground->width(tile.row + y) : 0;
+    Link* end = touches.data();
+    for (size_t i = 1; i < runs; ++i) end = note(end, row[i - 1].patch, row[i].patch, 1, 1, height);
+    if (y > 0) end = note_level_touches(above.data(), row.data(), cols, width, end);
+    links.add({touches.data(), end});
     above.swap(row);
   }
   return links.finish(number_of.size());

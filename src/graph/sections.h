@@ -1,6 +1,6 @@
-// How a pack's graph is stored, and its chips too:  sealed directory | section | section | ...
+// How a graph is stored:  sealed directory | section | section | ...
 //
-// The manifest holds the directory's checksum, and the directory those of the sections. So a job
+// A pack's index holds the directory's checksum, and the directory those of the sections. So a job
 // can read only the sections that it needs, and still check every byte that it reads.
 #pragma once
 
@@ -18,7 +18,7 @@ struct Section {
   uint64_t checksum = 0;
 };
 
-// What a manifest knows of such an object.
+// What the index knows of such a graph.
 struct GraphEntry {
   uint64_t checksum = 0;  // The last eight bytes of the directory.
   uint64_t directory_bytes = 0;

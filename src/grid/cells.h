@@ -4,6 +4,7 @@
 // without a first pass over the map to find out which classes it holds.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <vector>
@@ -55,6 +56,11 @@ class Cells {
   [[nodiscard]] uint8_t* at(int64_t col, int64_t row) { return data() + offset(col, row); }
   [[nodiscard]] const uint8_t* at(int64_t col, int64_t row) const {
     return data() + offset(col, row);
+  }
+  void fill(const Rect& part, uint8_t byte) {
+    for (int64_t row = part.row; row < part.end_row(); ++row) {
+      std::fill_n(at(part.col, row), part.cols, byte);
+    }
   }
   [[nodiscard]] Code code_at(int64_t col, int64_t row) const { return palette[*at(col, row)]; }
 

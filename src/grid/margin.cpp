@@ -4,20 +4,30 @@
 
 namespace patchcensus {
 
+// A map that wraps repeats once for each turn round the Earth. A deep margin may take several
+// turns.
+std::vector<MarginPart> parts_with_margin(const Rect& rect, const Frame& frame) {
+  const Rect near = grown(rect, frame.edge_depth);
+  const int64_t turn = frame.bounds.cols;
+  const int64_t turns = frame.wraps ? divide_up(frame.edge_depth, turn) : 0;
+  std::vector<MarginPart> parts;
+  for (int64_t shift = -turns * turn; shift <= turns * turn; shift += turn) {
+    const Rect part = intersect({near.col - shift, near.row, near.cols, near.rows}, frame.bounds);
+    if (!part.empty()) parts.push_back({part, shift});
+  }
+  return parts;
+}
+
 Result<> read_with_margin(const CellSource& source, const Rect& rect, const Frame& frame,
                           Cells& cells) {
-  const Rect near = grown(rect, frame.edge_depth);
-  const Rect inside = intersect(near, frame.bounds);
-  if (!frame.wraps || inside.cols == near.cols) return source.read(inside, cells);
+  const std::vector<MarginPart> parts = parts_with_margin(rect, frame);
+  const Rect& first = parts.front().rect;
+  if (parts.size() == 1) return source.read(first, cells);
 
-  // The map repeats once for each turn round the Earth. A deep margin may take several turns.
-  const int64_t turn = frame.bounds.cols;
-  Paste paste({near.col, inside.row, near.cols, inside.rows}, cells);
+  const Rect near = grown(rect, frame.edge_depth);
+  Paste paste({near.col, first.row, near.cols, first.rows}, cells);
   Cells piece;
-  for (int64_t shift = -divide_up(frame.edge_depth, turn) * turn; shift < near.end_col();
-       shift += turn) {
-    const Rect part = intersect({near.col - shift, near.row, near.cols, near.rows}, frame.bounds);
-    if (part.empty()) continue;
+  for (const auto& [part, shift] : parts) {
     TRY(source.read(part, piece));
     piece.move_to_column(part.col + shift);
     TRY(paste.add(piece));

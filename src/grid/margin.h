@@ -6,6 +6,15 @@
 
 namespace patchcensus {
 
+// A rectangle of the map, and how many columns further east it lies as part of a margin.
+struct MarginPart {
+  Rect rect;
+  int64_t shift = 0;
+};
+
+// What `rect` and its margin are made of: one part, or more if they cross the antimeridian.
+[[nodiscard]] std::vector<MarginPart> parts_with_margin(const Rect& rect, const Frame& frame);
+
 // Sets `cells` to `rect` and all of the landscape within the frame's edge depth of it. If the
 // landscape wraps, the margin goes on past the antimeridian, in columns that lie outside the map.
 [[nodiscard]] Result<> read_with_margin(const CellSource& source, const Rect& rect,

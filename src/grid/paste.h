@@ -1,3 +1,4 @@
+// Puts one rectangle of cells together from pieces whose palettes may differ.
 #pragma once
 
 #include "base/result.h"
@@ -5,7 +6,6 @@
 
 namespace patchcensus {
 
-// Puts one rectangle of cells together from pieces whose palettes differ.
 class Paste {
  public:
   Paste(const Rect& rect, Cells& target);
@@ -14,8 +14,13 @@ class Paste {
   [[nodiscard]] Result<> add(const Cells& piece);
 
  private:
+  Result<> translate(const Cells& from, const Rect& rect);
+
   Cells& target_;
-  size_t codes_ = 0;
+  // The pieces of one source usually have the same palette. For as long as they do, the target has
+  // that palette too, and their bytes are copied as they are.
+  std::vector<Rect> copied_;
+  size_t codes_ = 0;  // After that, how many bytes of the target's own palette are in use.
 };
 
 }  // namespace patchcensus

@@ -10,6 +10,8 @@
 
 namespace patchcensus {
 
+class GraphIndex;
+
 // Every method may be called from many threads at once.
 class CellSource {
  public:
@@ -28,6 +30,9 @@ class CellSource {
   [[nodiscard]] virtual std::optional<Code> uniform_code(const Rect& /*rect*/) const {
     return std::nullopt;
   }
+
+  // Only an imported map has one. Such a source also reads any small rectangle cheaply.
+  [[nodiscard]] virtual const GraphIndex* index() const { return nullptr; }
 };
 
 // Told, from any thread, of each further number of cells done.

@@ -1,80 +1,135 @@
 #include "label/cores.h"
 
-#include <algorithm>
-#include <optional>
+#include <bit>
 
-#include "label/weigh.h"
+#include "grid/disjoint_sets.h"
+#include "label/erode.h"
 
 namespace patchcensus {
 namespace {
 
-// Requires: `out` is none of the three rows.
-void erode_row(const uint8_t* above, const uint8_t* row, const uint8_t* below, int64_t cols,
-               uint8_t blank, uint8_t* __restrict out) {
-  for (int64_t x = 1; x < cols - 1; ++x) {
-    const uint8_t byte = row[x];
-    const auto unlike = static_cast<uint8_t>((byte ^ row[x - 1]) | (byte ^ row[x + 1]) |
-                                             (byte ^ above[x]) | (byte ^ below[x]));
-    out[x] = unlike == 0 ? byte : blank;
-  }
-  out[0] = out[cols - 1] = blank;
-}
+// Core cells of two classes never touch, not even at a corner. So cores are the patches of a map
+// of bits, which has far fewer runs than the map of classes, and a plain two-pass labeling will do.
+class CoreFinder {
+ public:
+  Summary find(const Cells& cells, const Rect& tile, const Frame& frame) {
+    erode(cells, intersect(grown(tile, frame.edge_depth), cells.rect()), frame.edge_depth, bits_);
+    runs_.clear();
+    first_run_.assign(1, 0);
+    for (int64_t row = tile.row; row < tile.end_row(); ++row) list_runs(cells, tile, row);
+    sets_.reset(runs_.size());
+    for (int64_t y = 1; y < tile.rows; ++y) join_to_row_above(y, frame.rule);
 
-// In place, so it keeps a copy of the two rows that it has overwritten but still needs.
-void erode_once(Cells& cells, uint8_t blank) {
-  const int64_t cols = cells.rect().cols;
-  uint8_t* const first = cells.data();
-  uint8_t* const last = first + (cells.rect().rows - 1) * cols;
-  std::vector<uint8_t> above(first, first + cols);
-  std::vector<uint8_t> here(cols);
-  for (uint8_t* row = first + cols; row < last; row += cols) {
-    std::copy_n(row, cols, here.data());
-    erode_row(above.data(), here.data(), row + cols, cols, blank, row);
-    above.swap(here);
+    Summary cores{.rect = tile};
+    for (int64_t y = 0; y < tile.rows; ++y) add_up_row(y, cells, frame, cores);
+    trace_row(0, tile, cores.rims[north]);
+    trace_row(tile.rows - 1, tile, cores.rims[south]);
+    for (int64_t y = 0; y < tile.rows; ++y) trace_ends(y, cores);
+    return cores;
   }
-  std::fill_n(first, cols, blank);
-  std::fill_n(last, cols, blank);
-}
+
+ private:
+  struct Run {
+    int64_t col = 0;
+    int64_t end_col = 0;
+    uint32_t contact_faces = 0;  // With the row above.
+    uint32_t core = 0;
+  };
+
+  // A run starts or ends wherever a bit differs from the one before it. The last bit of a row is
+  // always clear, so every run ends.
+  void list_runs(const Cells& cells, const Rect& tile, int64_t row) {
+    const uint64_t* const words = bits_.row(row);
+    uint64_t last_bit = 0;
+    int64_t start = 0;
+    for (size_t i = 0; i < bits_.words_per_row; last_bit = words[i++] >> 63) {
+      for (uint64_t changes = words[i] ^ (words[i] << 1 | last_bit); changes != 0;
+           changes &= changes - 1) {
+        const int bit = std::countr_zero(changes);
+        const int64_t col = bits_.rect.col + static_cast<int64_t>(64 * i) + bit;
+        if ((words[i] >> bit & 1) != 0) {
+          start = col;
+          continue;
+        }
+        const Run run{std::max(start, tile.col), std::min(col, tile.end_col())};
+        if (run.col < run.end_col && cells.code_at(start, row) != no_data) runs_.push_back(run);
+      }
+    }
+    first_run_.push_back(static_cast<uint32_t>(runs_.size()));
+  }
+
+  void join_to_row_above(int64_t y, Connectivity rule) {
+    const int64_t least_overlap = rule == Connectivity::eight ? 0 : 1;
+    for (uint32_t above = first_run_[y - 1], here = first_run_[y];
+         above < first_run_[y] && here < first_run_[y + 1];) {
+      const Run& a = runs_[above];
+      Run& b = runs_[here];
+      const int64_t overlap = std::min(a.end_col, b.end_col) - std::max(a.col, b.col);
+      if (overlap >= least_overlap) {
+        sets_.unite(above, here);
+        b.contact_faces += overlap;
+      }
+      ++(a.end_col < b.end_col ? above : here);
+    }
+  }
+
+  void add_up_row(int64_t y, const Cells& cells, const Frame& frame, Summary& cores) {
+    const int64_t row = cores.rect.row + y;
+    for (uint32_t i = first_run_[y]; i < first_run_[y + 1]; ++i) {
+      Run& run = runs_[i];
+      if (sets_.parent(i) == i) {
+        run.core = static_cast<uint32_t>(cores.open.size());
+        cores.open.push_back(
+            {.first = place_of(run.col, row), .code = cells.code_at(run.col, row)});
+      } else {
+        run.core = runs_[sets_.parent(i)].core;
+      }
+      Patch& core = cores.open[run.core];
+      const auto length = static_cast<uint64_t>(run.end_col - run.col);
+      core.area_cells += length;
+      core.upright_faces += 2;
+      core.perimeter_faces += 2 * (1 + length - run.contact_faces);
+      if (const Ground* ground = frame.ground) {
+        core.ground_area += length * ground->area(row);
+        core.ground_length += 2 * ground->height(row) + length * ground->width(row + 1) +
+                              (length - 2 * Uint128{run.contact_faces}) * ground->width(row);
+      }
+    }
+  }
+
+  void trace_row(int64_t y, const Rect& tile, Rim& rim) const {
+    int64_t col = tile.col;
+    const auto trace_up_to = [&](int64_t end_col, uint32_t core) {
+      if (end_col > col) extend(rim, {static_cast<uint32_t>(end_col - col), core});
+      col = end_col;
+    };
+    for (uint32_t i = first_run_[y]; i < first_run_[y + 1]; ++i) {
+      trace_up_to(runs_[i].col, no_patch);
+      trace_up_to(runs_[i].end_col, runs_[i].core);
+    }
+    trace_up_to(tile.end_col(), no_patch);
+  }
+
+  void trace_ends(int64_t y, Summary& cores) const {
+    const uint32_t first = first_run_[y];
+    const uint32_t end = first_run_[y + 1];
+    const bool at_west = first < end && runs_[first].col == cores.rect.col;
+    const bool at_east = first < end && runs_[end - 1].end_col == cores.rect.end_col();
+    extend(cores.rims[west], {1, at_west ? runs_[first].core : no_patch});
+    extend(cores.rims[east], {1, at_east ? runs_[end - 1].core : no_patch});
+  }
+
+  CellBits bits_;
+  std::vector<Run> runs_;
+  std::vector<uint32_t> first_run_;  // For each row, and one past the last.
+  DisjointSets sets_;                // Of runs.
+};
 
 }  // namespace
 
-Result<> erode(const Cells& cells, int64_t depth, Cells& cores) {
-  TRY_ASSIGN(const uint8_t blank, byte_for_no_data(cells));
-  cores.reset(cells.rect());
-  std::copy_n(cells.data(), cells.rect().cell_count(), cores.data());
-  cores.palette = cells.palette;
-  cores.palette[blank] = no_data;
-  for (int64_t step = 0; step < depth; ++step) erode_once(cores, blank);
-  return {};
-}
-
-Summary CoreLabeler::label_tile(const Cells& cells, const Cells& cores, const Rect& tile,
-                                const Frame& frame, Findings& findings) {
-  Findings unwanted;
-  Summary summary = of_patches_.find_patches(cells, tile, frame.rule, findings);
-  Summary layer = of_cores_.find_patches(cores, tile, frame.rule, unwanted);
-  if (frame.ground != nullptr) {
-    weigh_patches(of_patches_, cells, *frame.ground, summary, findings);
-    weigh_patches(of_cores_, cores, *frame.ground, layer, unwanted);
-  }
-  for (const Patch& core : layer.open) {
-    Patch& patch = summary.open[patch_at(core.first, tile)];
-    patch.core_size += core.size();
-    patch.cores += 1;
-  }
-  summary.cores.push_back(std::move(layer));
-  drop_outer_rims(summary, frame, findings);
-  close_enclosed_patches(summary, findings);
-  return summary;
-}
-
-uint32_t CoreLabeler::patch_at(Place place, const Rect& tile) const {
-  const Scan& scan = of_patches_.scan();
-  const uint16_t* const cols = scan.run_col.data();
-  const int64_t y = row_of(place) - tile.row;
-  const uint16_t* const next = std::upper_bound(
-      cols + scan.first_run[y], cols + scan.first_run[y + 1], col_of(place) - tile.col);
-  return of_patches_.patch_of_run(next - cols - 1);
+Summary find_cores(const Cells& cells, const Rect& tile, const Frame& frame) {
+  thread_local CoreFinder finder;
+  return finder.find(cells, tile, frame);
 }
 
 }  // namespace patchcensus

@@ -5,31 +5,17 @@
 //     F F F F F F F     . . . . . . .     and each adds its area and a count of one to its patch.
 #pragma once
 
-#include "base/result.h"
-#include "label/label_tile.h"
+#include "grid/summary.h"
 
 namespace patchcensus {
 
 // A tile's work follows the depth, and this is a kilometre on a 10 m map.
 inline constexpr int64_t max_edge_depth = 100;
 
-// Turns into no-data each cell that has another class, no-data or the outside of `cells` within
-// `depth` steps through faces. Requires: no class has two bytes, and `depth` is at least one.
-[[nodiscard]] Result<> erode(const Cells& cells, int64_t depth, Cells& cores);
-
-// Keeps its memory from tile to tile. One for each thread.
-class CoreLabeler {
- public:
-  // Requires: `cores` were eroded from `cells`, which hold all of the landscape that lies within
-  // the frame's edge depth of `tile`.
-  [[nodiscard]] Summary label_tile(const Cells& cells, const Cells& cores, const Rect& tile,
-                                   const Frame& frame, Findings& findings);
-
- private:
-  [[nodiscard]] uint32_t patch_at(Place place, const Rect& tile) const;
-
-  Labeler of_patches_;
-  Labeler of_cores_;
-};
+// A summary whose patches are the cores of `tile`: all of them, in row-major order, and with all
+// four rims. A cell is core if no other class, no no-data and no edge of `cells` lies within the
+// frame's edge depth, counted in steps through faces.
+// Requires: no class has two bytes, and the depth is at least one.
+[[nodiscard]] Summary find_cores(const Cells& cells, const Rect& tile, const Frame& frame);
 
 }  // namespace patchcensus

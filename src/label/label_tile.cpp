@@ -1,25 +1,16 @@
 #include "label/label_tile.h"
 
-#include <span>
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
 #include "base/room.h"
-#include "label/weigh.h"
+#include "label/cores.h"
 
 namespace patchcensus {
 namespace {
 
 static_assert(max_tile_side == 1 << batch_side_bits);
-
-Patch patch_of(const LabelSums& sums, Code code, const Rect& tile) {
-  return {.first = place_of(tile.col + sums.first() % max_tile_side,
-                            tile.row + sums.first() / max_tile_side),
-          .area_cells = sums.cells(),
-          .perimeter_faces = 2 * uint64_t{sums.half_faces()},
-          .upright_faces = 2 * uint64_t{sums.runs()},
-          .code = code};
-}
 
 template <class PatchOfRun>
 void trace_rims(const Scan& scan, const PatchOfRun& patch_of_run, Summary& summary) {
@@ -42,26 +33,22 @@ void trace_rims(const Scan& scan, const PatchOfRun& patch_of_run, Summary& summa
 
 Summary Labeler::label_tile(const Cells& cells, const Rect& tile, const Frame& frame,
                             Findings& findings, const BatchSink& enclosed) {
+  scan_and_add_up(cells, tile, frame, findings);
   Summary summary{.rect = tile};
-  if (frame.ground != nullptr) {
-    summary = find_patches(cells, tile, frame.rule, findings);
-    weigh_patches(*this, cells, *frame.ground, summary, findings);
-  } else {
-    scan_and_add_up(cells, tile, frame.rule, findings);
-    open_rim_patches(cells.palette, summary);
-    hand_over_the_rest(cells.palette, tile, enclosed);
-  }
+  trace_rims(
+      scan_, [&](uint32_t run) { return open_patch_of_run(run, cells.palette, summary); }, summary);
+  if (frame.edge_depth > 0) add_cores(cells, frame, summary);
+  hand_over_the_rest(cells.palette, tile, enclosed);
   drop_outer_rims(summary, frame, findings);
   close_enclosed_patches(summary, findings);
   return summary;
 }
 
-Summary Labeler::find_patches(const Cells& cells, const Rect& tile, Connectivity rule,
+Summary Labeler::find_patches(const Cells& cells, const Rect& tile, const Frame& frame,
                               Findings& findings) {
-  scan_and_add_up(cells, tile, rule, findings);
+  scan_and_add_up(cells, tile, frame, findings);
   Summary summary{.rect = tile};
   summary.open.reserve(scan_.labels);
-  patch_of_label_.resize(scan_.labels);
   for (uint32_t label = 0; label < scan_.labels; ++label) {
     const Code code = cells.palette[scan_.sums[label].byte()];
     if (code == no_data) {
@@ -70,7 +57,7 @@ Summary Labeler::find_patches(const Cells& cells, const Rect& tile, Connectivity
       patch_of_label_[label] = patch_of_label_[root_of_label_[label]];
     } else {
       patch_of_label_[label] = static_cast<uint32_t>(summary.open.size());
-      summary.open.push_back(patch_of(scan_.sums[label], code, tile));
+      summary.open.push_back(patch_of(label, code, tile));
     }
   }
   trace_rims(
@@ -79,10 +66,11 @@ Summary Labeler::find_patches(const Cells& cells, const Rect& tile, Connectivity
 }
 
 // Leaves each patch's sums at its first label, and none at its others.
-void Labeler::scan_and_add_up(const Cells& cells, const Rect& tile, Connectivity rule,
+void Labeler::scan_and_add_up(const Cells& cells, const Rect& tile, const Frame& frame,
                               Findings& findings) {
-  scan_tile(cells, tile, rule, scan_);
-  root_of_label_.resize(scan_.labels);
+  scan_tile(cells, tile, frame.rule, scan_);
+  make_room(root_of_label_, scan_.labels);
+  make_room(patch_of_label_, scan_.labels);
   bytes_seen_.clear();
   uint64_t cells_counted = 0;
   uint64_t no_data_cells = 0;
@@ -101,6 +89,11 @@ void Labeler::scan_and_add_up(const Cells& cells, const Rect& tile, Connectivity
         cells_counted);
   findings.no_data_cells += no_data_cells;
   collect_edges(cells.palette, findings);
+  on_ground_ = frame.ground != nullptr;
+  if (on_ground_) {
+    measure_true_sizes({cells, tile, scan_, root_of_label_, bytes_seen_}, *frame.ground,
+                       true_sizes_, findings);
+  }
 
   uint32_t slots = 0;
   for (const uint8_t byte : bytes_seen_) {
@@ -109,42 +102,74 @@ void Labeler::scan_and_add_up(const Cells& cells, const Rect& tile, Connectivity
   }
 }
 
-// Takes their sums out of the scan.
-void Labeler::open_rim_patches(const Palette& palette, Summary& summary) {
-  patch_of_label_.resize(scan_.labels);
-  const auto open = [&](uint32_t run) {
-    const uint32_t root = root_of_label_[scan_.run_label[run]];
-    if (LabelSums& sums = scan_.sums[root]; sums.runs_and_cells != 0) {
-      const Code code = palette[sums.byte()];
-      patch_of_label_[root] =
-          code == no_data ? no_patch : static_cast<uint32_t>(summary.open.size());
-      if (code != no_data) summary.open.push_back(patch_of(sums, code, summary.rect));
-      sums.runs_and_cells = 0;
-    }
-    return patch_of_label_[root];
-  };
-  trace_rims(scan_, open, summary);
+Patch Labeler::patch_of(uint32_t root, Code code, const Rect& tile) const {
+  const LabelSums& sums = scan_.sums[root];
+  const TrueSize size = on_ground_ ? true_sizes_[root] : TrueSize();
+  return {.first = place_of(tile.col + sums.first() % max_tile_side,
+                            tile.row + sums.first() / max_tile_side),
+          .area_cells = sums.cells(),
+          .perimeter_faces = 2 * uint64_t{sums.half_faces()},
+          .upright_faces = 2 * uint64_t{sums.runs()},
+          .code = code,
+          .ground_area = size.area,
+          .ground_length = size.length};
+}
+
+// Moves the run's patch from the scan to the summary, unless it is there already, and returns its
+// number there.
+uint32_t Labeler::open_patch_of_run(uint32_t run, const Palette& palette, Summary& summary) {
+  const uint32_t root = root_of_label_[scan_.run_label[run]];
+  if (LabelSums& sums = scan_.sums[root]; sums.runs_and_cells != 0) {
+    const Code code = palette[sums.byte()];
+    patch_of_label_[root] = code == no_data ? no_patch : static_cast<uint32_t>(summary.open.size());
+    if (code != no_data) summary.open.push_back(patch_of(root, code, summary.rect));
+    sums.runs_and_cells = 0;
+  }
+  return patch_of_label_[root];
+}
+
+// A batch has no columns for cores, so each patch that has one goes through the summary.
+void Labeler::add_cores(const Cells& cells, const Frame& frame, Summary& summary) {
+  const Rect& tile = summary.rect;
+  const uint16_t* const cols = scan_.run_col.data();
+  Summary cores = find_cores(cells, tile, frame);
+  for (const Patch& core : cores.open) {
+    const int64_t y = row_of(core.first) - tile.row;
+    const uint16_t* const next_run = std::upper_bound(
+        cols + scan_.first_run[y], cols + scan_.first_run[y + 1], col_of(core.first) - tile.col);
+    const uint32_t number = open_patch_of_run(next_run - cols - 1, cells.palette, summary);
+    summary.open[number].core_size += core.size();
+    summary.open[number].cores += 1;
+  }
+  summary.cores.push_back(std::move(cores));
 }
 
 // A label without sums is written too, and then written over.
 void Labeler::hand_over_the_rest(const Palette& palette, const Rect& tile,
                                  const BatchSink& enclosed) {
   for (auto& column : columns_) make_room(column, scan_.labels);
+  for (auto& column : ground_columns_) make_room(column, on_ground_ ? scan_.labels : 0);
   auto& [first, cells, half_faces, half_upright_faces] = columns_;
+  auto& [area, length] = ground_columns_;
   for (const uint8_t byte : bytes_seen_) next_slot_[byte] = first_slot_[byte];
-  for (const LabelSums sums : std::span(scan_.sums).first(scan_.labels)) {
+  for (uint32_t label = 0, labels = scan_.labels; label < labels; ++label) {
+    const LabelSums sums = scan_.sums[label];
     const uint32_t slot = next_slot_[sums.byte()];
     next_slot_[sums.byte()] = slot + (sums.runs_and_cells != 0 ? 1 : 0);
     first[slot] = sums.first();
     cells[slot] = sums.cells();
     half_faces[slot] = sums.half_faces();
     half_upright_faces[slot] = sums.runs();
+    if (!on_ground_) continue;
+    area[slot] = true_sizes_[label].area;
+    length[slot] = true_sizes_[label].length;
   }
   for (const uint8_t byte : bytes_seen_) {
     const uint32_t at = first_slot_[byte];
     if (palette[byte] == no_data || next_slot_[byte] == at) continue;
     enclosed({palette[byte], place_of(tile.col, tile.row), next_slot_[byte] - at, &first[at],
-              &cells[at], &half_faces[at], &half_upright_faces[at]});
+              &cells[at], &half_faces[at], &half_upright_faces[at],
+              on_ground_ ? &area[at] : nullptr, on_ground_ ? &length[at] : nullptr});
   }
 }
 

@@ -20,8 +20,8 @@ JSON_MEMBERS(Settings, pools, fan_in, grain_side, cache_bytes, task_memory_bytes
              etcdctl_program, nats_program, max_trash_bytes_per_user, trash_expiry_seconds)
 JSON_MEMBERS(Credentials, engine_password, ca, certificate, key, first_admin_token,
              worker_access_key, worker_secret_key)
-JSON_MEMBERS(Config, cluster_id, name, dir, control, listen, tls, allow_plain_text, pool, store,
-             settings, credentials)
+JSON_MEMBERS(Config, cluster_id, name, dir, control, listen, tls, allow_plain_text, pool,
+             shared_cache, store, settings, credentials)
 
 namespace {
 
@@ -46,7 +46,6 @@ Result<T> read_strictly(const Json& json, const std::string& source) {
 
 Result<> check(const Settings& settings) {
   if (settings.fan_in < 2) return fail(Problem::bad_input, "Set fan_in to 2 or more.");
-  if (settings.pools == 0) return fail(Problem::bad_input, "Set pools to 1 or more.");
   if (settings.max_ledger_bytes < 1 << 20 || settings.max_ledger_bytes > uint64_t{1} << 40) {
     return fail(Problem::bad_input, "Set max_ledger_bytes to between 1 MiB and 1 TiB.");
   }
@@ -90,6 +89,7 @@ Result<Config> load_config(const fs::path& file, const ConfigOverrides& override
   config.dir = overrides.dir.empty() ? beside_file(config.dir) : fs::absolute(overrides.dir);
   if (!is_s3(config.store)) config.store.location = beside_file(config.store.location);
   if (!config.store.ca_file.empty()) config.store.ca_file = beside_file(config.store.ca_file);
+  if (!config.shared_cache.empty()) config.shared_cache = beside_file(config.shared_cache);
   if (!overrides.name.empty()) config.name = overrides.name;
   if (config.name.empty()) config.name = host_name();
   return config;

@@ -32,13 +32,12 @@ constexpr int driver_threads = 16;
 // A root merges the longest seams, and has a larger machine than a worker.
 constexpr uint64_t roots_share_of_memory = 2;
 
-DriverSettings driver_settings(const Config& config, size_t node, const Store& store) {
+DriverSettings driver_settings(const Config& config, size_t node) {
   const Settings& tuned = config.settings;
   DriverSettings settings{static_cast<Lane>(node), {tuned.pools, tuned.fan_in, tuned.grain_side}};
   for (Lane lane = 0; lane < config.control.size(); ++lane) {
     settings.lane_of_node[config.control[lane].name] = lane;
   }
-  settings.forecasts = store.is_remote();
   return settings;
 }
 
@@ -69,10 +68,10 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   lanes.control = true;
   lanes.own_lanes = {static_cast<Lane>(node)};
   TRY_ASSIGN(const auto engine, open_nats_engine(loop, lanes));
-  Workloads workloads(store, nullptr, config.store,
+  Workloads workloads(store, {}, config.store,
                       roots_share_of_memory * config.settings.task_memory_bytes);
   Station station{loop, *engine, workloads, lanes.address};
-  Driver driver(station, driver_settings(config, node, *store));
+  Driver driver(station, driver_settings(config, node));
   engine->start(driver);
 
   allow_last_words_on_jobs(time_to_report_a_crash);

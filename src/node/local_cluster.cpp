@@ -75,14 +75,14 @@ std::set<std::string> names_in(const Roster& roster, std::string_view role = {})
 }
 
 // While a control node runs, the configuration stays as it is.
-Result<Config> settle_config(const fs::path& dir, const LocalChoices& choices, uint32_t workers,
+Result<Config> settle_config(const fs::path& dir, const LocalChoices& choices,
                              PortReservation& ports) {
   auto config = load_config(config_file(dir, "control-0"));
   if (config) TRY(check_choices(*config, choices));
   const auto running = running_nodes(dir / "nodes");
   if (running.empty() || !running.begin()->first.starts_with("control-")) {
     TRY(end_nodes(dir / "nodes", [](const std::string&) { return true; }));
-    return configure_local_cluster(dir, choices, workers, ports);
+    return configure_local_cluster(dir, choices, ports);
   }
   if (choices.cluster.settings.empty()) return config;
   return fail(Problem::conflict,
@@ -117,7 +117,7 @@ Result<Roster> bring_cluster_up(const fs::path& given_dir, const LocalChoices& c
       choices.workers.value_or(before.nodes.empty() ? std::thread::hardware_concurrency()
                                                     : names_in(before, "worker").size());
   PortReservation ports;
-  TRY_ASSIGN(const Config config, settle_config(dir, choices, workers, ports));
+  TRY_ASSIGN(const Config config, settle_config(dir, choices, ports));
   TRY(find_program(config.settings.etcd_program));
   TRY(find_program(config.settings.nats_program));
   const Roster planned = plan_roster(dir, config, workers);

@@ -16,6 +16,7 @@ namespace {
 
 // From DIR/config, so that DIR can be moved.
 constexpr const char* own_store = "../store";
+constexpr const char* own_cache = "../cache";
 constexpr const char* own_nodes = "../nodes";
 
 Result<Config> first_config(const fs::path& dir, const LocalChoices& choices) {
@@ -48,14 +49,18 @@ Result<> move_ledger(const fs::path& dir, const Config& common) {
 }  // namespace
 
 Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& choices,
-                                       uint32_t workers, PortReservation& ports) {
+                                       PortReservation& ports) {
   std::error_code ignored;
   const fs::path first = config_file(dir, "control-0");
   const bool resuming = fs::exists(first, ignored);
   TRY_ASSIGN(Config common, resuming ? load_config(first) : first_config(dir, choices));
-  if (choices.workers || !resuming) common.settings.pools = std::max(workers / 4, 1U);
-  // A store on this very disk needs no large copies beside it.
-  if (!resuming && !is_s3(common.store)) common.settings.cache_bytes = 128 << 20;
+  // With the store on this very disk, copies for each worker would only repeat each other.
+  if (!is_s3(common.store)) {
+    if (!resuming || common.shared_cache.empty()) {
+      common.settings.cache_bytes = fs::space(dir, ignored).available / 2;
+    }
+    common.shared_cache = own_cache;
+  }
   for (const auto& setting : choices.cluster.settings)
     TRY(change_setting(common.settings, setting));
   bool peers_moved = false;

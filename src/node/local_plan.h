@@ -21,7 +21,7 @@ struct LocalChoices {
 // the last start are replaced.
 // Requires: none of the cluster's nodes runs.
 [[nodiscard]] Result<Config> configure_local_cluster(const std::filesystem::path& dir,
-                                                     const LocalChoices& choices, uint32_t workers,
+                                                     const LocalChoices& choices,
                                                      PortReservation& ports);
 
 // Problem::bad_input if `choices` ask for what the cluster of `config` cannot become.

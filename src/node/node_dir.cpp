@@ -6,7 +6,7 @@
 #include <random>
 #include <thread>
 
-#include "cluster/messages.h"
+#include "cluster/pools.h"
 #include "engine/server_config.h"
 #include "net/sha256.h"
 #include "store/files.h"
@@ -85,7 +85,8 @@ NatsSettings engine_settings(const Config& config) {
                                                : credentials.engine_password,
                         .tls = {.ca_file = config.tls ? tls_files(config).ca_file : ""},
                         .address = fmt::format("{}-{:08x}{:08x}", config.name, random(), random()),
-                        .queues = queue_count(config.settings.pools),
+                        .queues = queue_count(config.settings.pools > 0 ? config.settings.pools
+                                                                        : max_automatic_pools),
                         .format_version = format_version};
   for (const ControlAddress& address : config.control) {
     settings.lane_urls.push_back(url_of("nats", address.host, address.engine_port));

@@ -17,11 +17,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Workers named by number fill the pools evenly.
-uint32_t pool_of(const Config& config) {
+uint32_t number_of(const Config& config) {
   const std::string_view name = config.name;
   const auto number = parse_number<uint64_t>(name.substr(name.find_last_not_of("0123456789") + 1));
-  return (config.pool >= 0 ? config.pool : number.value_or(checksum(name))) % config.settings.pools;
+  return config.pool >= 0 ? config.pool : number.value_or(checksum(name));
+}
+
+WorkerCache cache_of(const Config& config) {
+  const bool is_shared = !config.shared_cache.empty();
+  const std::string folder = is_shared ? config.shared_cache : config.dir + "/cache";
+  return {std::make_shared<DiskCache>(folder, config.settings.cache_bytes), is_shared};
 }
 
 }  // namespace
@@ -31,24 +36,19 @@ Result<> run_worker_node(const Config& config) {
   start_logging(config.name, LogWriter::caller);
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   allow_last_words(400ms);
-  const auto cache = std::make_shared<DiskCache>(std::filesystem::path(config.dir) / "cache",
-                                                 config.settings.cache_bytes);
-  Workloads workloads(store, cache, config.store, config.settings.task_memory_bytes);
+  Workloads workloads(store, cache_of(config), config.store, config.settings.task_memory_bytes);
 
   // Task after task reuses the same memory without a page fault, until the worker has been idle.
   mallopt(M_MMAP_THRESHOLD, 8 << 20);
   mallopt(M_TRIM_THRESHOLD, 8 << 20);
   AsioLoop loop(Worker::offload_threads, 3s);
-  NatsSettings settings = engine_settings(config);
-  settings.pool = pool_of(config);
+  const NatsSettings settings = engine_settings(config);
   TRY_ASSIGN(auto engine, open_nats_engine(loop, settings));
   Station station{loop, *engine, workloads, settings.address};
-  Worker worker(station,
-                {.name = config.name,
-                 .pool = settings.pool,
-                 .has_cached = [&](const Task& task) { return workloads.has_cached(task); },
-                 .is_crashing = is_crashing,
-                 .memory_bytes = private_memory_bytes});
+  Worker worker(station, {.name = config.name,
+                          .number = number_of(config),
+                          .is_crashing = is_crashing,
+                          .memory_bytes = private_memory_bytes});
   worker.leave();  // Until it has seen the store's identity.
   engine->start(worker);
   const std::jthread store_watch = watch_store(*store, config, [&](bool is_ours) {

@@ -1,1 +1,1 @@
-add_layer(packed store chips TBB::tbb)
+add_layer(packed store graph TBB::tbb)

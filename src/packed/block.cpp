@@ -1,73 +1,164 @@
+// Highway compiles this file once for each instruction set, and picks one at run time.
 #include "packed/block.h"
-
-#include <algorithm>
-#include <set>
 
 #include "base/compression.h"
 #include "grid/grid_bytes.h"
-#include "packed/manifest.h"
 
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "packed/block.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "label/masks-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace patchcensus::HWY_NAMESPACE {
+
+// Longer runs are cut up, so that decoding can write any run with one store and no branch.
+constexpr size_t longest_run = 64;
+
+// Lists each run's byte and its length less one, and returns the number of runs.
+// Requires: `cells` can be read from one byte before the first to 64 bytes after the last.
+size_t list_runs(const uint8_t* cells, size_t count, uint8_t* bytes, uint8_t* lengths) {
+  size_t runs = 0;
+  size_t start = 0;
+  const auto end_run = [&](size_t end) {
+    bytes[runs] = cells[start];
+    lengths[runs++] = static_cast<uint8_t>(end - start - 1);
+    start = end;
+  };
+  for (size_t base = 1; base <= count; base += 64) {
+    uint64_t ends = ~equal_bits(cells + base, cells + base - 1);
+    if (const size_t last = count - base; last < 64) {
+      ends = (ends | uint64_t{1} << last) & ~uint64_t{0} >> (63 - last);
+    }
+    if (base + std::countr_zero(ends) - start > longest_run) end_run(start + longest_run);
+    for (; ends != 0; ends &= ends - 1) end_run(base + std::countr_zero(ends));
+  }
+  return runs;
+}
+
+// Writes at least the first `wanted` cells, and up to 63 more. Returns how many cells all the runs
+// have together.
+size_t expand_runs(const uint8_t* classes, const uint8_t* lengths, size_t runs,
+                   const uint8_t* byte_of_class, size_t wanted, uint8_t* cells) {
+  const hn::CappedTag<uint8_t, longest_run> d;
+  size_t at = 0;
+  size_t run = 0;
+  for (; run < runs && at < wanted; ++run) {
+    const auto many = hn::Set(d, byte_of_class[classes[run]]);
+    for (size_t i = 0; i < longest_run; i += hn::Lanes(d)) hn::StoreU(many, d, cells + at + i);
+    at += lengths[run] % longest_run + 1;
+  }
+  for (; run < runs; ++run) at += lengths[run] % longest_run + 1;
+  return at;
+}
+
+}  // namespace patchcensus::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag pack_tag = "PCcel001";
+HWY_EXPORT(list_runs);    // NOLINT(readability-identifier-naming)
+HWY_EXPORT(expand_runs);  // NOLINT(readability-identifier-naming)
 
-std::string_view compress(const Cells& cells) {
-  thread_local Compressor compressor(/*level=*/3);
-  return compressor.compress(cells.data(), cells.rect().cell_count());
+// One block's cells with no gap between the rows, and its runs.
+struct Scratch {
+  Cells cells;
+  std::vector<uint8_t> classes = std::vector<uint8_t>(block_side * block_side);
+  std::vector<uint8_t> lengths = std::vector<uint8_t>(block_side * block_side);
+};
+
+Scratch& scratch_for(const Rect& block) {
+  thread_local Scratch scratch;
+  scratch.cells.reset(block);
+  return scratch;
+}
+
+void copy_cells(const Cells& from, const Rect& rect, Cells& to) {
+  for (int64_t row = rect.row; row < rect.end_row(); ++row) {
+    std::copy_n(from.at(rect.col, row), rect.cols, to.at(rect.col, row));
+  }
+}
+
+// Nearly all the gain is from coding common bytes in few bits. Only long repeats are worth finding.
+std::string_view compress(const std::vector<uint8_t>& list, size_t count) {
+  thread_local Compressor compressor(/*level=*/1, {{ZSTD_c_minMatch, 7}, {ZSTD_c_hashLog, 6}});
+  return compressor.compress(list.data(), count);
 }
 
 }  // namespace
 
-std::vector<Rect> blocks_of(const Rect& rect) {
-  return tiles_of(rect, {block_side, block_side});
-}
-
-EncodedBlock encode_block(const Cells& cells) {
-  const auto used = bytes_in_use(cells, cells.rect());
-  std::set<Code> codes;
-  Writer out;
-  out.number(std::ranges::count(used, true));
-  for (size_t byte = 0; byte < used.size(); ++byte) {
-    if (!used[byte]) continue;
-    out.number(byte);
-    write_code(out, cells.palette[byte]);
-    codes.insert(cells.palette[byte]);
+EncodedBlock encode_block(const Cells& cells, const Rect& block) {
+  auto& [own, classes, lengths] = scratch_for(block);
+  copy_cells(cells, block, own);
+  const size_t runs = HWY_DYNAMIC_DISPATCH(list_runs)(own.data(), block.cell_count(),
+                                                      classes.data(), lengths.data());
+  std::array<bool, 256> is_used{};
+  for (size_t run = 0; run < runs; ++run) is_used[classes[run]] = true;
+  std::vector<Code> codes;
+  std::array<uint8_t, 256> class_of_byte{};
+  for (size_t byte = 0; byte < is_used.size(); ++byte) {
+    if (!is_used[byte]) continue;
+    class_of_byte[byte] = std::ranges::find(codes, cells.palette[byte]) - codes.begin();
+    if (class_of_byte[byte] == codes.size()) codes.push_back(cells.palette[byte]);
   }
-  out.text(codes.size() == 1 ? "" : compress(cells));
-  return {out.take(), {codes.begin(), codes.end()}};
+  for (size_t run = 0; run < runs; ++run) classes[run] = class_of_byte[classes[run]];
+
+  Writer out;
+  out.number(codes.size());
+  for (const Code code : codes) write_code(out, code);
+  if (codes.size() > 1) {
+    out.number(runs);
+    out.text(compress(classes, runs));
+    out.text(compress(lengths, runs));
+  }
+  return {out.take(), std::move(codes)};
 }
 
-bool decode_block(std::string_view bytes, const Rect& rect, Cells& cells) {
+BlockDecoder::BlockDecoder(const Rect& rect, Cells& target) : target_(target) {
+  target_.reset(rect);
+  target_.palette.fill(no_data);
+}
+
+bool BlockDecoder::add(std::string_view bytes, const Rect& block) {
   Reader in(bytes);
-  cells.reset(rect);
-  cells.palette.fill(no_data);
-  size_t byte = 0;
-  for (size_t left = in.number_up_to(256); left > 0; --left) {
-    byte = in.number_up_to(255);
-    cells.palette[byte] = read_code(in);
+  const size_t codes = in.number_up_to(256);
+  if (codes == 1) return fill(read_code(in), block) && in.finished();
+  std::array<uint8_t, 256> byte_of_class{};
+  for (size_t i = 0; i < codes; ++i) {
+    const size_t byte = byte_for(read_code(in));
+    in.require(byte < 256);
+    byte_of_class[i] = static_cast<uint8_t>(byte);
   }
-  const std::string_view compressed = in.text();
+  auto& [own, classes, lengths] = scratch_for(block);
+  const size_t runs = in.number_up_to(block.cell_count());
+  in.require(codes > 0 && decompress(in.text(), classes.data(), runs));
+  in.require(decompress(in.text(), lengths.data(), runs));
   if (!in.finished()) return false;
-  if (!compressed.empty()) return decompress(compressed, cells.data(), rect.cell_count());
-  std::fill_n(cells.data(), rect.cell_count(), static_cast<uint8_t>(byte));
-  return true;
+
+  const Rect shared = intersect(block, target_.rect());
+  const size_t wanted = (shared.end_row() - block.row) * block.cols;
+  const size_t cells = HWY_DYNAMIC_DISPATCH(expand_runs)(classes.data(), lengths.data(), runs,
+                                                         byte_of_class.data(), wanted, own.data());
+  copy_cells(own, shared, target_);
+  return cells == block.cell_count();
 }
 
-std::string encode_pack(const std::vector<EncodedBlock>& blocks) {
-  Writer out;
-  out.number(blocks.size());
-  for (const EncodedBlock& block : blocks) out.text(block.bytes);
-  return seal(pack_tag, out.take());
+bool BlockDecoder::fill(Code code, const Rect& rect) {
+  const size_t byte = byte_for(code);
+  target_.fill(intersect(rect, target_.rect()), static_cast<uint8_t>(byte));
+  return byte < 256;
 }
 
-Result<std::vector<std::string_view>> decode_pack(std::string_view sealed) {
-  TRY_ASSIGN(const std::string_view body, body_of(pack_tag, sealed));
-  Reader in(body);
-  std::vector<std::string_view> blocks(in.number_up_to(256));
-  for (std::string_view& block : blocks) block = in.text();
-  if (!in.finished()) return fail(Problem::damaged, "is not a well-formed pack");
-  return blocks;
+size_t BlockDecoder::byte_for(Code code) {
+  Code* const palette = target_.palette.data();
+  const auto byte = static_cast<size_t>(std::find(palette, palette + codes_, code) - palette);
+  if (byte == codes_ && byte < 256) palette[codes_++] = code;
+  return byte;
 }
 
 }  // namespace patchcensus
+#endif

@@ -1,30 +1,55 @@
-// The cells of one pack, as blocks that each hold a palette and zstd-compressed bytes.
+// The stored form of cells: a block of up to 256 x 256 as runs. docs/formats.md gives the layout.
+//
+//     F F F W      Rows follow one another, so a run may go on into the next row. The runs' classes
+//     W W F F      (F, W, F) and their lengths (3, 3, 2) are two lists, each compressed alone.
+//
+// That is a third smaller than the cells under zstd, and decodes four times as fast.
 #pragma once
 
 #include <string>
 #include <vector>
 
-#include "base/bytes.h"
+#include "graph/index.h"
 #include "grid/cells.h"
 
 namespace patchcensus {
 
 // The blocks that `rect` touches, in row-major order and cut to `rect`.
-[[nodiscard]] std::vector<Rect> blocks_of(const Rect& rect);
+[[nodiscard]] inline std::vector<Rect> blocks_of(const Rect& rect) {
+  return tiles_of(rect, {block_side, block_side});
+}
+
+// Where the block with this corner comes in blocks_of(pack).
+[[nodiscard]] inline size_t number_of_block(const Rect& pack, const Rect& block) {
+  return (block.row - pack.row) / block_side * divide_up(pack.cols, block_side) +
+         (block.col - pack.col) / block_side;
+}
 
 struct EncodedBlock {
   std::string bytes;
-  std::vector<Code> codes;  // Those that occur, ascending, no_data too.
+  std::vector<Code> codes;  // Those that occur, no_data too.
 };
 
-[[nodiscard]] EncodedBlock encode_block(const Cells& cells);
+// Requires: `block` lies within `cells`.
+[[nodiscard]] EncodedBlock encode_block(const Cells& cells, const Rect& block);
 
-// False if `bytes` are not a block of the size of `rect`.
-[[nodiscard]] bool decode_block(std::string_view bytes, const Rect& rect, Cells& cells);
+// Fills one rectangle of cells from blocks, and gives each code that it meets a byte of its own.
+class BlockDecoder {
+ public:
+  BlockDecoder(const Rect& rect, Cells& target);
 
-[[nodiscard]] std::string encode_pack(const std::vector<EncodedBlock>& blocks);
+  // Copies what `block` and the target share. False if `bytes` are not a block of that size, or if
+  // the target then has too many codes.
+  [[nodiscard]] bool add(std::string_view bytes, const Rect& block);
 
-// Views of each block's bytes within `sealed`. Requires: is_intact(sealed).
-[[nodiscard]] Result<std::vector<std::string_view>> decode_pack(std::string_view sealed);
+  // The same for a rectangle that one code fills.
+  [[nodiscard]] bool fill(Code code, const Rect& rect);
+
+ private:
+  [[nodiscard]] size_t byte_for(Code code);  // 256 if there is none left.
+
+  Cells& target_;
+  size_t codes_ = 0;
+};
 
 }  // namespace patchcensus

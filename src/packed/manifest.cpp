@@ -8,39 +8,38 @@
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag manifest_tag = "PCmap005";
+constexpr FormatTag manifest_tag = "PCmap006";
+constexpr FormatTag old_manifest_tag = "PCmap005";
 
-constexpr uint64_t max_pack_bytes = 2 * pack_side * pack_side;  // Noise takes a byte a cell.
+constexpr uint64_t max_pack_bytes = 3 * pack_side * pack_side;  // Noise takes under two a cell.
 
 constexpr uint64_t has_ground = 1;
 constexpr uint64_t has_wrapping = 2;
-
-void write_index(Writer& out, const std::optional<GraphEntry>& index) {
-  out.number(index ? index->size_bytes : 0);
-  if (!index) return;
-  out.number(index->directory_bytes);
-  out.fixed(index->checksum);
-}
-
-std::optional<GraphEntry> read_index(Reader& in) {
-  const uint64_t size_bytes = in.number_up_to(1 << 30);
-  if (size_bytes == 0) return std::nullopt;
-  const uint64_t directory_bytes = in.number_up_to(std::min<uint64_t>(size_bytes, 1 << 22));
-  return GraphEntry{in.fixed<uint64_t>(), directory_bytes, size_bytes};
-}
 
 void write_entry(Writer& out, const PackEntry& entry) {
   out.number(entry.size_bytes);
   if (entry.uniform) return write_code(out, *entry.uniform);
   out.fixed(entry.checksum);
-  write_index(out, entry.graph);
-  write_index(out, entry.chips);
+  out.number(entry.border_bytes);
 }
 
-PackEntry read_entry(Reader& in) {
+// Release 0.1 listed two indexes in the store for each pack, which nothing reads any more.
+void skip_old_indexes(Reader& in) {
+  for (int i = 0; i < 2; ++i) {
+    if (in.number() == 0) continue;
+    in.number();
+    in.fixed<uint64_t>();
+  }
+}
+
+PackEntry read_entry(Reader& in, bool is_old = false) {
   const uint64_t size_bytes = in.number_up_to(max_pack_bytes);
   if (size_bytes == 0) return {.uniform = read_code(in)};
-  return {std::nullopt, in.fixed<uint64_t>(), size_bytes, read_index(in), read_index(in)};
+  const PackEntry entry{.checksum = in.fixed<uint64_t>(),
+                        .size_bytes = size_bytes,
+                        .border_bytes = is_old ? 0 : in.number_up_to(size_bytes)};
+  if (is_old) skip_old_indexes(in);
+  return entry;
 }
 
 void write_classes(Writer& out, const std::vector<Code>& classes) {
@@ -118,10 +117,7 @@ Result<> PackList::add(const PackList& other) {
 
 uint64_t Manifest::size_bytes() const {
   uint64_t sum = 0;
-  for (const PackEntry& pack : packs) {
-    sum += pack.size_bytes + pack.graph.value_or(GraphEntry{}).size_bytes +
-           pack.chips.value_or(GraphEntry{}).size_bytes;
-  }
+  for (const PackEntry& pack : packs) sum += pack.size_bytes;
   return sum;
 }
 
@@ -130,22 +126,12 @@ std::vector<std::string> objects_of(const Manifest& manifest) {
   for (size_t index = 0; index < manifest.packs.size(); ++index) {
     const PackEntry& pack = manifest.packs[index];
     if (!pack.uniform) names.push_back(pack_name(index, pack.checksum));
-    if (pack.graph) names.push_back(graph_name(index, pack.graph->checksum));
-    if (pack.chips) names.push_back(chips_name(index, pack.chips->checksum));
   }
   return names;
 }
 
 std::string pack_name(size_t index, uint64_t checksum) {
   return fmt::format("{}-{:016x}.cells", index, checksum);
-}
-
-std::string graph_name(size_t index, uint64_t checksum) {
-  return fmt::format("{}-{:016x}.graph", index, checksum);
-}
-
-std::string chips_name(size_t index, uint64_t checksum) {
-  return fmt::format("{}-{:016x}.chips", index, checksum);
 }
 
 void write(Writer& out, const PackList& list) {
@@ -178,11 +164,12 @@ std::string encode(const Manifest& manifest) {
 }
 
 Result<Manifest> decode_manifest(std::string_view bytes) {
-  TRY_ASSIGN(const std::string_view body, unseal(manifest_tag, bytes));
+  const bool is_old = bytes.starts_with(old_manifest_tag);
+  TRY_ASSIGN(const std::string_view body, unseal(is_old ? old_manifest_tag : manifest_tag, bytes));
   Reader in(body);
-  Manifest manifest{.info = read_info(in), .classes = read_classes(in)};
+  Manifest manifest{.info = read_info(in), .classes = read_classes(in), .checksum = seal_of(bytes)};
   manifest.packs.resize(std::min(in.count(), max_packs));
-  for (PackEntry& entry : manifest.packs) entry = read_entry(in);
+  for (PackEntry& entry : manifest.packs) entry = read_entry(in, is_old);
   if (!in.finished() || manifest.packs.size() != manifest.grid().count()) {
     return fail(Problem::damaged, "is not a well-formed manifest");
   }

@@ -1,9 +1,8 @@
 // The table of contents of an imported map. docs/formats.md gives the layout.
 //
 // A map is cut into packs, each one object in the store, and a pack into blocks that are compressed
-// alone. Two more objects hold its graph (graph/format.h) and its chips (chips/chip.h). A pack
-// that one code fills has no object. The manifest is written last and holds each pack's checksum,
-// so a map either has a manifest and is whole, or has none and is not a map.
+// alone. A pack that one code fills has no object. The manifest is written last and holds each
+// pack's checksum, so a map either has a manifest and is whole, or has none and is not a map.
 #pragma once
 
 #include <optional>
@@ -11,22 +10,22 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "graph/load.h"
+#include "graph/index.h"
 #include "grid/map_info.h"
 
 namespace patchcensus {
 
-inline constexpr int64_t block_side = 1024;
-inline constexpr int64_t pack_side = 4096;
 inline constexpr uint64_t max_packs = 1 << 22;  // 70 trillion cells.
 inline constexpr const char* manifest_name = "manifest";
 
 struct PackEntry {
   std::optional<Code> uniform;
-  uint64_t checksum = 0;  // The last eight bytes of its object.
+  uint64_t checksum = 0;  // The last eight bytes of its border part (packed/pack.h).
   uint64_t size_bytes = 0;
-  std::optional<GraphEntry> graph;
-  std::optional<GraphEntry> chips;
+  uint64_t border_bytes = 0;
+
+  // A pack that release 0.1 wrote has no border part, and its checksum is that of the whole.
+  [[nodiscard]] bool is_old() const { return border_bytes == 0; }
 };
 
 // Packs are numbered in row-major order.
@@ -67,6 +66,7 @@ struct Manifest {
   MapInfo info;
   std::vector<Code> classes;
   std::vector<PackEntry> packs;
+  uint64_t checksum = 0;  // Of the stored manifest.
 
   [[nodiscard]] PackGrid grid() const { return PackGrid(info.shape); }
   [[nodiscard]] uint64_t size_bytes() const;
@@ -74,8 +74,6 @@ struct Manifest {
 
 // The checksum is part of the name, so two attempts never write different bytes to one key.
 [[nodiscard]] std::string pack_name(size_t index, uint64_t checksum);
-[[nodiscard]] std::string graph_name(size_t index, uint64_t checksum);
-[[nodiscard]] std::string chips_name(size_t index, uint64_t checksum);
 
 // The objects that a census of this map may read, apart from the manifest.
 [[nodiscard]] std::vector<std::string> objects_of(const Manifest& manifest);

@@ -1,7 +1,6 @@
 #include "packed/map_pictures.h"
 
 #include "grid/paste.h"
-#include "packed/block.h"
 #include "packed/overview.h"
 #include "packed/shrink.h"
 #include "store/promised.h"
@@ -35,7 +34,7 @@ Result<Cells> MapPictures::draw(int level, int64_t across, int64_t down) const {
     }
   } else {
     Cells cells;
-    for (const Rect& block : blocks_of(rect)) {
+    for (const Rect& block : tiles_of(rect, map_->chunk_shape())) {
       TRY(map_->read(block, cells));
       TRY(paste.add(shrink(cells, level)));
     }

@@ -1,7 +1,7 @@
 #include "packed/overview.h"
 
 #include "grid/paste.h"
-#include "packed/block.h"
+#include "packed/plain_block.h"
 #include "packed/shrink.h"
 
 namespace patchcensus {
@@ -33,7 +33,7 @@ std::string view_name(size_t index, const PackEntry& pack) {
 std::string encode_view(const Cells& view, const PackEntry& pack) {
   Writer out;
   out.fixed(pack.checksum);
-  out.text(encode_block(view).bytes);
+  out.text(encode_plain_block(view));
   return seal(view_tag, out.take());
 }
 
@@ -42,17 +42,17 @@ Result<Cells> decode_view(std::string_view bytes, const Rect& rect, const PackEn
   Reader in(body);
   in.require(in.fixed<uint64_t>() == pack.checksum);
   Cells view;
-  if (!decode_block(in.text(), rect, view) || !in.finished()) return malformed();
+  if (!decode_plain_block(in.text(), rect, view) || !in.finished()) return malformed();
   return view;
 }
 
 std::string stamp_of(const Cells& view, Shape map) {
-  return encode_block(shrink(view, stamp_level(map) - view_level)).bytes;
+  return encode_plain_block(shrink(view, stamp_level(map) - view_level));
 }
 
 std::string encode_overview(const Stamps& stamps, const Manifest& manifest) {
   Writer out;
-  out.fixed(seal_of(encode(manifest)));
+  out.fixed(manifest.checksum);
   for (const auto& [index, stamp] : stamps) out.text(stamp);
   return seal(overview_tag, out.take());
 }
@@ -60,7 +60,7 @@ std::string encode_overview(const Stamps& stamps, const Manifest& manifest) {
 Result<Cells> decode_overview(std::string_view bytes, const Manifest& manifest) {
   TRY_ASSIGN(const std::string_view body, unseal(overview_tag, bytes));
   Reader in(body);
-  in.require(in.fixed<uint64_t>() == seal_of(encode(manifest)));
+  in.require(in.fixed<uint64_t>() == manifest.checksum);
   const int level = stamp_level(manifest.info.shape);
   Cells whole;
   Cells stamp;
@@ -68,7 +68,7 @@ Result<Cells> decode_overview(std::string_view bytes, const Manifest& manifest) 
   for (size_t index = 0; index < manifest.packs.size(); ++index) {
     const Rect rect = shrunk(manifest.grid().rect_of(index), level);
     const auto& uniform = manifest.packs[index].uniform;
-    if (!uniform && !decode_block(in.text(), rect, stamp)) return malformed();
+    if (!uniform && !decode_plain_block(in.text(), rect, stamp)) return malformed();
     if (!(uniform ? paste.add(filled_with(*uniform, rect)) : paste.add(stamp))) return malformed();
   }
   if (!in.finished()) return malformed();

@@ -1,172 +1,217 @@
 #include "packed/packed_map.h"
 
 #include <algorithm>
+#include <list>
 
-#include "grid/paste.h"
-#include "packed/block.h"
-#include "store/file_reader.h"
+#include "packed/pack.h"
+#include "packed/pack_index.h"
 #include "store/promised.h"
 
 namespace patchcensus {
 namespace {
 
-tl::unexpected<Error> damaged(const std::string& key, std::string_view flaw) {
-  return damaged_object(key, flaw, import_again);
-}
+constexpr const char* border_suffix = ".border";
 
-thread_local BytesRead bytes_read;
+// A thread reads many parts of one pack in turn, with margins from its eight neighbours.
+constexpr size_t packs_held = 9;
+constexpr uint64_t most_bytes_held = 32 << 20;
 
-// A thread reads a pack's blocks one after another, so it keeps the pack that it read last.
+// A pack of an open map: the map's serial number, and the pack's.
+using PackId = std::pair<uint64_t, size_t>;
+
 struct HeldPack {
-  std::string key;
-  std::string bytes;
-  std::vector<std::string_view> blocks;
+  PackId id;
+  Pack pack;
 };
+
+struct HeldIndex {
+  PackId id;
+  std::optional<PackIndex> index;
+};
+
+std::atomic<uint64_t> maps_opened = 0;
+thread_local BytesRead bytes_read;
+thread_local std::list<HeldPack> held_packs;  // The latest first.
+thread_local HeldIndex last_index;
 
 }  // namespace
 
 Result<std::unique_ptr<PackedMap>> PackedMap::open(std::shared_ptr<Store> store, std::string folder,
-                                                   std::shared_ptr<DiskCache> cache) {
+                                                   std::shared_ptr<DiskCache> cache,
+                                                   MissingIndex missing_index) {
   TRY_ASSIGN(Manifest manifest,
              read_promised(*store, folder + manifest_name, import_again, decode_manifest));
-  return std::unique_ptr<PackedMap>(
-      new PackedMap(std::move(store), std::move(cache), std::move(folder), std::move(manifest)));
+  return std::unique_ptr<PackedMap>(new PackedMap(
+      std::move(store), std::move(cache), std::move(folder), std::move(manifest), missing_index));
+}
+
+PackedMap::PackedMap(std::shared_ptr<Store> store, std::shared_ptr<DiskCache> cache,
+                     std::string folder, Manifest manifest, MissingIndex missing_index)
+    : store_(std::move(store)),
+      cache_(std::move(cache)),
+      folder_(std::move(folder)),
+      manifest_(std::move(manifest)),
+      missing_index_(missing_index),
+      serial_(++maps_opened) {}
+
+std::string PackedMap::key_of(size_t pack) const {
+  return folder_ + pack_name(pack, manifest_.packs[pack].checksum);
+}
+
+std::string PackedMap::index_key_of(size_t pack) const {
+  return folder_ + index_name(pack, manifest_.packs[pack]);
 }
 
 std::optional<Code> PackedMap::uniform_code(const Rect& rect) const {
   const PackGrid grid = manifest_.grid();
   const auto code = manifest_.packs[grid.index_at(rect.col, rect.row)].uniform;
-  const auto same = [&](size_t index) { return manifest_.packs[index].uniform == code; };
+  const auto same = [&](size_t pack) { return manifest_.packs[pack].uniform == code; };
   return code && std::ranges::all_of(grid.touching(rect), same) ? code : std::nullopt;
 }
 
 Result<> PackedMap::read(const Rect& rect, Cells& cells) const {
-  const auto whole_block = [&](const Rect& part) {
-    return intersect(tile_at(part.col, part.row, chunk_shape()), info().rect());
+  const PackGrid grid = manifest_.grid();
+  BlockDecoder decoder(rect, cells);
+  for (const size_t number : grid.touching(rect)) {
+    const Rect part = intersect(grid.rect_of(number), rect);
+    if (const auto code = manifest_.packs[number].uniform) {
+      if (!decoder.fill(*code, part)) return too_many_classes();
+      continue;
+    }
+    TRY_ASSIGN(const Pack* pack, held_pack(number, needs_interior(grid.rect_of(number), part)));
+    if (!pack->read(part, decoder)) {
+      return damaged_object(key_of(number), "holds a block that cannot be decoded", import_again);
+    }
+  }
+  return {};
+}
+
+Result<const Pack*> PackedMap::held_pack(size_t pack, bool with_interior) const {
+  const PackId id{serial_, pack};
+  auto held = std::ranges::find(held_packs, id, &HeldPack::id);
+  if (held == held_packs.end()) {
+    uint64_t held_bytes = 0;
+    for (const HeldPack& each : held_packs) held_bytes += each.pack.bytes.capacity();
+    if (held_packs.size() < packs_held && held_bytes < most_bytes_held) held_packs.emplace_back();
+    held = std::prev(held_packs.end());
+  }
+  if (held->id != id || (with_interior && !held->pack.has_interior())) {
+    held->id = {};
+    TRY(read_pack(pack, with_interior, held->pack));
+    held->id = id;
+  }
+  held_packs.splice(held_packs.begin(), held_packs, held);
+  return &held->pack;
+}
+
+// Tries the files on this machine, and then the store. A cached copy that proves bad is replaced.
+Result<> PackedMap::read_pack(size_t pack, bool with_interior, Pack& into) const {
+  const PackEntry& entry = manifest_.packs[pack];
+  const Rect rect = manifest_.grid().rect_of(pack);
+  const bool whole = with_interior || entry.is_old();
+  const uint64_t size_bytes = whole ? entry.size_bytes : entry.border_bytes;
+  const auto read_file = [&](const std::filesystem::path& path, uint64_t& count) {
+    into.bytes.resize(size_bytes);
+    if (!FileReader(path).read_at(0, into.bytes) || !into.open(rect, entry)) return false;
+    count += size_bytes;
+    return true;
   };
-  if (rect == whole_block(rect)) return read_block(rect, cells);
-  thread_local Cells block;
-  Paste paste(rect, cells);
-  for (const Rect& part : blocks_of(rect)) {
-    TRY(read_block(whole_block(part), block));
-    TRY(paste.add(block));
-  }
-  return {};
-}
-
-Result<> PackedMap::read_block(const Rect& block, Cells& cells) const {
-  const size_t index = manifest_.grid().index_at(block.col, block.row);
-  const PackEntry& entry = manifest_.packs[index];
-  if (entry.uniform) {
-    cells.reset(block);
-    cells.palette.fill(no_data);
-    cells.palette[0] = *entry.uniform;
-    std::fill_n(cells.data(), block.cell_count(), 0);
-    return {};
-  }
-
-  thread_local HeldPack held;
-  const std::string key = folder_ + pack_name(index, entry.checksum);
-  if (held.key != key) {
-    held.key.clear();
-    held.bytes.resize(entry.size_bytes);
-    TRY(read_object(key, [&](const ReadAt& read_at) -> Result<> {
-      if (read_at(0, held.bytes) && seal_of(held.bytes) == entry.checksum && is_intact(held.bytes))
-        return {};
-      return fail(Problem::damaged, "does not match its checksum");
-    }));
-    auto blocks = decode_pack(held.bytes);
-    if (!blocks) return damaged(key, blocks.error().message);
-    held.blocks = std::move(*blocks);
-    held.key = key;
-  }
-  const auto rects = blocks_of(manifest_.grid().rect_of(index));
-  const auto at = static_cast<size_t>(std::ranges::find(rects, block) - rects.begin());
-  if (at >= held.blocks.size() || !decode_block(held.blocks[at], block, cells)) {
-    return damaged(key, "holds a block that cannot be decoded");
-  }
-  return {};
-}
-
-Result<> PackedMap::read_graph(size_t index, const Reclass& reclass, Connectivity rule,
-                               LoadedGraph& graph) const {
-  const GraphEntry& entry = *manifest_.packs[index].graph;
-  return read_object(folder_ + graph_name(index, entry.checksum), [&](const ReadAt& read_at) {
-    return load_graph(read_at, entry, reclass, rule, graph);
-  });
-}
-
-Result<> PackedMap::read_chips(size_t index, Strips wanted, PackChips& chips) const {
-  const PackEntry& pack = manifest_.packs[index];
-  const Rect rect = manifest_.grid().rect_of(index);
-  if (pack.uniform) {
-    chips.fill(rect, *pack.uniform);
-    return {};
-  }
-  return read_object(folder_ + chips_name(index, pack.chips->checksum), [&](const ReadAt& read_at) {
-    return chips.load(read_at, *pack.chips, rect, wanted);
-  });
-}
-
-std::string PackedMap::usual_key(size_t index) const {
-  const PackEntry& entry = manifest_.packs[index];
-  return folder_ + (entry.graph ? graph_name(index, entry.graph->checksum)
-                                : pack_name(index, entry.checksum));
-}
-
-bool PackedMap::has_cached(const std::vector<size_t>& packs) const {
-  return std::ranges::all_of(packs, [&](size_t index) {
-    return manifest_.packs[index].uniform || (cache_ && cache_->file_of(usual_key(index)));
-  });
-}
-
-std::vector<size_t> PackedMap::worth_prefetching(std::vector<size_t> packs) const {
-  uint64_t size_bytes = 0;
-  for (const size_t index : packs) {
-    const PackEntry& entry = manifest_.packs[index];
-    if (!entry.uniform) size_bytes += entry.graph ? entry.graph->size_bytes : entry.size_bytes;
-  }
-  if (!cache_ || size_bytes > cache_->budget_bytes() / 2) return {};
-  std::erase_if(packs, [&](size_t index) { return has_cached({index}); });
-  return packs;
-}
-
-Result<> PackedMap::prefetch(size_t index) const {
-  if (has_cached({index})) return {};  // A job has read it meanwhile.
-  const std::string key = usual_key(index);
-  TRY_ASSIGN(const std::string bytes, fetch(key));
-  cache_->put(key, bytes);
-  return {};
-}
-
-Result<> PackedMap::read_object(const std::string& key,
-                                const std::function<Result<>(const ReadAt&)>& use) const {
-  const auto use_file = [&](const std::filesystem::path& path, bool is_stores) {
-    const FileReader file(path);
-    return use([&](uint64_t offset, std::span<char> into) {
-      (is_stores ? bytes_read.from_store : bytes_read.from_cache) += into.size();
-      return file.read_at(offset, into);
-    });
+  const auto read_copy = [&](const std::string& key) {
+    if (!cache_ || !cache_->size_of(key)) return false;
+    if (read_file(cache_->path_of(key), bytes_read.from_cache)) return true;
+    cache_->remove(key);
+    return false;
   };
-  // A copy that proves bad is replaced below.
-  if (const auto copy = cache_ ? cache_->file_of(key) : std::nullopt) {
-    if (use_file(*copy, false)) return {};
-  } else if (const auto file = store_->file_of(key); file && use_file(*file, true)) {
+  const std::string key = key_of(pack);
+  const auto stored = store_->file_of(key);
+  if (stored ? read_file(*stored, bytes_read.from_store)
+             : read_copy(key) || (!whole && read_copy(key + border_suffix))) {
     return {};
   }
-  TRY_ASSIGN(const std::string bytes, fetch(key));
-  const Result<> outcome = use([&](uint64_t offset, std::span<char> into) {
-    return offset <= bytes.size() && bytes.copy(into.data(), into.size(), offset) == into.size();
-  });
-  if (!outcome) return damaged(key, outcome.error().message);
-  if (cache_) cache_->put(key, bytes);
+  TRY_ASSIGN(
+      const std::string bytes,
+      promised(whole ? store_->get(key) : store_->get_prefix(key, size_bytes), key, import_again));
+  bytes_read.from_store += bytes.size();
+  ++bytes_read.cache_misses;
+  into.bytes = bytes;
+  const Result<> opened = bytes.size() == size_bytes ? into.open(rect, entry)
+                                                     : fail(Problem::damaged, "has the wrong size");
+  if (!opened) return damaged_object(key, opened.error().message, import_again);
+  if (cache_ && !stored) cache_->put(whole ? key : key + border_suffix, bytes);
   return {};
 }
 
-Result<std::string> PackedMap::fetch(const std::string& key) const {
-  auto bytes = get_promised(*store_, key, import_again);
-  if (bytes) bytes_read.from_store += bytes->size();
-  return bytes;
+PackIndex* PackedMap::held_index(size_t pack) const {
+  const PackEntry& entry = manifest_.packs[pack];
+  if (!cache_ || entry.uniform) return nullptr;
+  if (last_index.id == PackId{serial_, pack} && last_index.index) return &*last_index.index;
+  last_index.id = {serial_, pack};
+  last_index.index.reset();
+  const Rect rect = manifest_.grid().rect_of(pack);
+
+  // If it cannot be built, the census reads the cells and reports whatever is wrong with them.
+  if (missing_index_ == MissingIndex::build && cache_index(rect).value_or(1) == 0) {
+    missing_index_ = MissingIndex::use_cells;  // The cache is full or read-only.
+  }
+  const std::string key = index_key_of(pack);
+  if (cache_->size_of(key)) {
+    last_index.index.emplace(cache_->path_of(key), rect, index_identity(info(), rect, entry));
+    if (last_index.index->is_open()) return &*last_index.index;
+    last_index.index.reset();
+    cache_->remove(key);
+  }
+  ++bytes_read.cache_misses;
+  return nullptr;
+}
+
+bool PackedMap::covers(const Rect& rect) const {
+  const size_t pack = manifest_.grid().index_at(rect.col, rect.row);
+  return manifest_.grid().rect_of(pack).contains(rect) && held_index(pack) != nullptr;
+}
+
+bool PackedMap::load(const Rect& rect, const Reclass& reclass, Connectivity rule,
+                     LoadedGraph& graph) const {
+  if (!covers(rect)) return false;
+  PackIndex& index = *last_index.index;
+  const uint64_t read_before = index.bytes_read();
+  const Result<bool> loaded = index.load(rect, reclass, rule, graph);
+  bytes_read.from_cache += index.bytes_read() - read_before;
+  if (loaded) return *loaded;
+  cache_->remove(index_key_of(last_index.id.second));
+  last_index.index.reset();
+  ++bytes_read.cache_misses;
+  return false;
+}
+
+Result<uint64_t> PackedMap::cache_cells(const Rect& part) const {
+  const size_t pack = manifest_.grid().index_at(part.col, part.row);
+  if (manifest_.packs[pack].uniform || !store_->is_remote()) return 0;
+  const bool whole = needs_interior(manifest_.grid().rect_of(pack), part);
+  const auto cached_bytes = [&] {
+    const auto size_bytes = cache_->size_of(key_of(pack));
+    return size_bytes || whole ? size_bytes : cache_->size_of(key_of(pack) + border_suffix);
+  };
+  if (const auto size_bytes = cached_bytes()) return *size_bytes;
+  Pack fetched;
+  TRY(read_pack(pack, whole, fetched));
+  return cached_bytes().value_or(0);
+}
+
+Result<uint64_t> PackedMap::cache_index(const Rect& part) const {
+  const size_t pack = manifest_.grid().index_at(part.col, part.row);
+  const PackEntry& entry = manifest_.packs[pack];
+  if (entry.uniform) return 0;
+  if (const auto size_bytes = cache_->size_of(index_key_of(pack))) return *size_bytes;
+  const Rect rect = manifest_.grid().rect_of(pack);
+  Cells cells;
+  TRY(read(rect, cells));
+  const std::string index =
+      build_index(cells, info().ground.get(), index_identity(info(), rect, entry));
+  return cache_->put(index_key_of(pack), index) ? index.size() : 0;
+}
+
+std::shared_ptr<DiskCache> cache_of_folder(const std::filesystem::path& folder) {
+  return std::make_shared<DiskCache>(folder / "index", UINT64_MAX);
 }
 
 BytesRead bytes_read_by_thread() {

@@ -1,9 +1,13 @@
-// Reads an imported map from a store. Every byte is checked before it is used.
+// Reads an imported map. Every byte is checked before it is used.
+//
+// The store holds only the cells. A cache on this machine holds copies of them, and the indexes
+// that are built from them. What the cache lacks or has damaged is fetched again, or done without.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
-#include "chips/pack_chips.h"
+#include "graph/index.h"
 #include "grid/source.h"
 #include "packed/manifest.h"
 #include "store/disk_cache.h"
@@ -11,62 +15,70 @@
 
 namespace patchcensus {
 
-// An object that is damaged or missing is Problem::damaged, and the sentence names it.
-class PackedMap final : public CellSource {
- public:
-  // `folder` is empty or ends in a slash.
-  [[nodiscard]] static Result<std::unique_ptr<PackedMap>> open(
-      std::shared_ptr<Store> store, std::string folder, std::shared_ptr<DiskCache> cache = {});
+class Pack;
+class PackIndex;
 
+// When a census finds that a pack has no index.
+enum class MissingIndex {
+  use_cells,  // Labeling the cells once is several times faster than building the index.
+  build,      // For a process that has no later chance to build it.
+};
+
+// An object of the store that is damaged or missing is Problem::damaged, and the sentence names it.
+class PackedMap final : public CellSource, public GraphIndex {
+ public:
+  // `folder` is empty or ends in a slash. Without a cache there are no indexes.
+  [[nodiscard]] static Result<std::unique_ptr<PackedMap>> open(
+      std::shared_ptr<Store> store, std::string folder, std::shared_ptr<DiskCache> cache = {},
+      MissingIndex missing_index = MissingIndex::use_cells);
+
+  [[nodiscard]] const std::string& folder() const { return folder_; }
+  [[nodiscard]] bool is_remote() const { return store_->is_remote(); }
   [[nodiscard]] const Manifest& manifest() const { return manifest_; }
 
   [[nodiscard]] const MapInfo& info() const override { return manifest_.info; }
-  [[nodiscard]] Shape chunk_shape() const override { return {block_side, block_side}; }
+  [[nodiscard]] Shape chunk_shape() const override { return {4 * block_side, 4 * block_side}; }
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override;
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override;
+  [[nodiscard]] const GraphIndex* index() const override { return this; }
 
-  // Requires: the pack has a graph.
-  [[nodiscard]] Result<> read_graph(size_t index, const Reclass& reclass, Connectivity rule,
-                                    LoadedGraph& graph) const;
+  [[nodiscard]] bool covers(const Rect& rect) const override;
+  [[nodiscard]] bool load(const Rect& rect, const Reclass& reclass, Connectivity rule,
+                          LoadedGraph& graph) const override;
 
-  // Requires: the pack has chips, or one code fills it.
-  [[nodiscard]] Result<> read_chips(size_t index, Strips wanted, PackChips& chips) const;
-
-  [[nodiscard]] bool has_cached(const std::vector<size_t>& packs) const;
-
-  // Those of these packs that the cache lacks, or none if all of them together would crowd it.
-  [[nodiscard]] std::vector<size_t> worth_prefetching(std::vector<size_t> packs) const;
-
-  // Copies into the cache what whole-map jobs read of a pack. Requires: it was worth prefetching.
-  [[nodiscard]] Result<> prefetch(size_t index) const;
+  // These two fill the cache ahead of the jobs, unless it already has what they ask for. They
+  // return the bytes that it takes there. `part` lies within one pack. Requires: there is a cache.
+  [[nodiscard]] Result<uint64_t> cache_cells(const Rect& part) const;
+  [[nodiscard]] Result<uint64_t> cache_index(const Rect& part) const;
 
  private:
-  // What a whole-map job reads of a pack that is not uniform.
-  [[nodiscard]] std::string usual_key(size_t index) const;
-
   PackedMap(std::shared_ptr<Store> store, std::shared_ptr<DiskCache> cache, std::string folder,
-            Manifest manifest)
-      : store_(std::move(store)),
-        cache_(std::move(cache)),
-        folder_(std::move(folder)),
-        manifest_(std::move(manifest)) {}
+            Manifest manifest, MissingIndex missing_index);
 
-  [[nodiscard]] Result<> read_block(const Rect& block, Cells& cells) const;
+  [[nodiscard]] std::string key_of(size_t pack) const;
+  [[nodiscard]] std::string index_key_of(size_t pack) const;
 
-  // Tries the object's files on this machine, and then the store, until one will do.
-  [[nodiscard]] Result<> read_object(const std::string& key,
-                                     const std::function<Result<>(const ReadAt&)>& use) const;
-  [[nodiscard]] Result<std::string> fetch(const std::string& key) const;
+  // These two last until this thread asks again. The second is null if there is no index.
+  [[nodiscard]] Result<const Pack*> held_pack(size_t pack, bool with_interior) const;
+  [[nodiscard]] PackIndex* held_index(size_t pack) const;
+
+  [[nodiscard]] Result<> read_pack(size_t pack, bool with_interior, Pack& into) const;
 
   std::shared_ptr<Store> store_;
   std::shared_ptr<DiskCache> cache_;  // May be null.
   std::string folder_;
   Manifest manifest_;
+  mutable std::atomic<MissingIndex> missing_index_;
+  uint64_t serial_;  // Unique in this process, for what threads hold of the map.
 };
+
+// A folder that `import --to` has made. It keeps its indexes in a cache of its own.
+[[nodiscard]] std::shared_ptr<DiskCache> cache_of_folder(const std::filesystem::path& folder);
 
 struct BytesRead {
   uint64_t from_store = 0;
   uint64_t from_cache = 0;
+  uint64_t cache_misses = 0;  // How often an index or a copy was looked for in vain.
 };
 
 // What this thread has read of any map so far.

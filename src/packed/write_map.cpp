@@ -3,88 +3,97 @@
 #include <tbb/parallel_for.h>
 #include <tbb/task_arena.h>
 
+#include <set>
+
 #include "base/check.h"
 #include "base/first_error.h"
-#include "chips/build_chips.h"
-#include "graph/build.h"
 #include "grid/paste.h"
-#include "packed/block.h"
 #include "packed/overview.h"
+#include "packed/pack.h"
+#include "packed/pack_index.h"
 #include "packed/shrink.h"
 
 namespace patchcensus {
 namespace {
 
-Result<PackList> list_of(size_t index, const PackEntry& entry,
-                         const std::vector<EncodedBlock>& blocks) {
-  PackList list{.entries = {{index, entry}}};
-  for (const EncodedBlock& block : blocks) {
-    PackList found{.classes = block.codes};
-    std::erase(found.classes, no_data);
-    TRY(list.add(found));
+// Sources are read in squares of this side, or in rows of them.
+constexpr Shape chunk_shape{1024, 1024};
+
+// One pack's blocks, in row-major order.
+class PackBlocks {
+ public:
+  explicit PackBlocks(const Rect& pack) : pack_(pack), blocks_(blocks_of(pack).size()) {}
+
+  // Different threads may add different cells at once. Requires: they are whole blocks of the pack.
+  void add(const Cells& cells) {
+    for (const Rect& block : blocks_of(cells.rect())) {
+      blocks_[number_of_block(pack_, block)] = encode_block(cells, block);
+    }
   }
+
+  [[nodiscard]] std::set<Code> codes() const {
+    std::set<Code> codes;
+    for (const EncodedBlock& block : blocks_) codes.insert(block.codes.begin(), block.codes.end());
+    return codes;
+  }
+
+  [[nodiscard]] EncodedPack encode() const { return encode_pack(pack_, blocks_); }
+
+  // From the blocks as they are stored, so that no index can disagree with the cells.
+  // Requires: they hold no more than max_classes classes.
+  [[nodiscard]] const Cells& decode() const {
+    thread_local Cells cells;
+    BlockDecoder decoder(pack_, cells);
+    for (const Rect& block : blocks_of(pack_)) {
+      CHECK(decoder.add(blocks_[number_of_block(pack_, block)].bytes, block),
+            "the block {} does not read back", to_string(block));
+    }
+    return cells;
+  }
+
+ private:
+  Rect pack_;
+  std::vector<EncodedBlock> blocks_;
+};
+
+Result<PackList> list_of(size_t index, const PackEntry& entry, std::set<Code> codes) {
+  codes.erase(no_data);
+  PackList list{.entries = {{index, entry}}};
+  TRY(list.add({.classes = {codes.begin(), codes.end()}}));
   return list;
 }
 
-// From the blocks as they are stored, so that no index can disagree with the cells.
-// Requires: they hold no more than max_classes classes.
-Cells cells_of(const Rect& rect, const std::vector<EncodedBlock>& blocks) {
-  Cells cells;
-  Cells block;
-  Paste paste(rect, cells);
-  const auto rects = blocks_of(rect);
-  for (size_t i = 0; i < rects.size(); ++i) {
-    CHECK(decode_block(blocks[i].bytes, rects[i], block) && paste.add(block),
-          "the block {} does not read back", to_string(rects[i]));
-  }
-  return cells;
-}
+Result<PackList> store_pack(const MapInfo& map, size_t index, const PackBlocks& blocks,
+                            const MapDestination& to) {
+  const std::set<Code> codes = blocks.codes();
+  if (codes.size() == 1) return list_of(index, {.uniform = *codes.begin()}, codes);
+  const auto [bytes, entry] = blocks.encode();
+  TRY_ASSIGN(PackList list, list_of(index, entry, codes));
+  TRY(to.store.put(to.folder + pack_name(index, entry.checksum), bytes));
+  if (to.cache == nullptr && !to.with_overviews) return list;
 
-Result<> store_indexes(const MapInfo& map, size_t index, const Cells& cells,
-                       const MapDestination& to, PackList& list) {
-  PackEntry& entry = list.entries[index];
-  if (const auto graph = build_graph(cells, map.ground.get())) {
-    entry.graph = graph->entry();
-    TRY(to.store.put(to.folder + graph_name(index, entry.graph->checksum), graph->bytes));
+  const Cells& cells = blocks.decode();
+  if (to.cache != nullptr) {
+    to.cache->put(to.folder + index_name(index, entry),
+                  build_index(cells, map.ground.get(), index_identity(map, cells.rect(), entry)));
   }
-  if (entry.graph && to.with_chips) {
-    const EncodedGraph chips = build_chips(cells, map.ground.get());
-    entry.chips = chips.entry();
-    TRY(to.store.put(to.folder + chips_name(index, entry.chips->checksum), chips.bytes));
-  }
-  if (!to.with_overviews) return {};
-  const Cells view = shrink(cells, view_level);
-  list.stamps[index] = stamp_of(view, map.shape);
-  return to.store.put(to.folder + view_name(index, entry), encode_view(view, entry));
-}
-
-Result<PackList> store_pack(const MapInfo& map, size_t index,
-                            const std::vector<EncodedBlock>& blocks, const MapDestination& to) {
-  const auto& codes = blocks.front().codes;
-  if (codes.size() == 1 &&
-      std::ranges::all_of(blocks, [&](const auto& block) { return block.codes == codes; })) {
-    return list_of(index, {.uniform = codes.front()}, blocks);
-  }
-  const std::string bytes = encode_pack(blocks);
-  TRY_ASSIGN(PackList list,
-             list_of(index, {.checksum = seal_of(bytes), .size_bytes = bytes.size()}, blocks));
-  TRY(to.store.put(to.folder + pack_name(index, seal_of(bytes)), bytes));
-  if (to.with_graphs) {
-    TRY(store_indexes(map, index, cells_of(PackGrid(map.shape).rect_of(index), blocks), to, list));
+  if (to.with_overviews) {
+    const Cells view = shrink(cells, view_level);
+    list.stamps[index] = stamp_of(view, map.shape);
+    TRY(to.store.put(to.folder + view_name(index, entry), encode_view(view, entry)));
   }
   return list;
 }
 
 Result<PackList> write_pack(const CellSource& source, size_t index, const MapDestination& to) {
   const Rect rect = PackGrid(source.info().shape).rect_of(index);
-  if (const auto code = source.uniform_code(rect)) {
-    return store_pack(source.info(), index, {{.codes = {*code}}}, to);
-  }
+  if (const auto code = source.uniform_code(rect))
+    return list_of(index, {.uniform = code}, {*code});
   thread_local Cells cells;
-  std::vector<EncodedBlock> blocks;
-  for (const Rect& block : blocks_of(rect)) {
-    TRY(source.read(block, cells));
-    blocks.push_back(encode_block(cells));
+  PackBlocks blocks(rect);
+  for (const Rect& chunk : tiles_of(rect, chunk_shape)) {
+    TRY(source.read(chunk, cells));
+    blocks.add(cells);
   }
   return store_pack(source.info(), index, blocks, to);
 }
@@ -121,38 +130,34 @@ class Import {
     return packs_.add(*pack);
   }
 
-  // For a file in strips, which reading pack by pack would decode once for each block across.
-  // Holds one row of blocks as cells, and one row of packs compressed.
+  // For a file in strips, which reading pack by pack would decode once for each chunk across.
+  // Holds one row of chunks as cells, and one row of packs compressed.
   void write_row_of_packs(size_t first) {
     const Rect pack = grid_.rect_of(first);
-    std::vector<std::vector<EncodedBlock>> packs(grid_.cols());
-    for (const Rect& left : blocks_of({0, pack.row, 1, pack.rows})) {
-      auto blocks = encode_row({0, left.row, source_.info().shape.cols, left.rows});
-      for (size_t i = 0; i < blocks.size(); ++i) {
-        packs[i / (pack_side / block_side)].push_back(std::move(blocks[i]));
-      }
+    std::vector<PackBlocks> packs;
+    for (int64_t i = 0; i < grid_.cols(); ++i) packs.emplace_back(grid_.rect_of(first + i));
+    for (const Rect& left : tiles_of({0, pack.row, 1, pack.rows}, chunk_shape)) {
+      encode_row({0, left.row, source_.info().shape.cols, left.rows}, packs);
     }
     for_each(packs.size(),
              [&](size_t i) { return add(store_pack(source_.info(), first + i, packs[i], to_)); });
   }
 
-  std::vector<EncodedBlock> encode_row(const Rect& row) {
+  void encode_row(const Rect& row, std::vector<PackBlocks>& packs) {
     const int64_t step = source_.chunk_shape().rows;
     std::vector<Cells> bands(divide_up(row.end_row(), step) - row.row / step);
     for_each(bands.size(), [&](size_t i) {
       const Rect band{0, (row.row / step + static_cast<int64_t>(i)) * step, row.cols, step};
       return source_.read(intersect(band, row), bands[i]);
     });
-    const auto rects = blocks_of(row);
-    std::vector<EncodedBlock> blocks(rects.size());
+    const auto rects = tiles_of(row, chunk_shape);
     for_each(rects.size(), [&](size_t i) -> Result<> {
       Cells cells;
       Paste paste(rects[i], cells);
       for (const Cells& band : bands) TRY(paste.add(band));
-      blocks[i] = encode_block(cells);
+      packs[rects[i].col / pack_side].add(cells);
       return {};
     });
-    return blocks;
   }
 
   const CellSource& source_;
@@ -192,10 +197,12 @@ Result<Manifest> write_manifest(const MapInfo& info, const PackList& packs,
     return fail(Problem::failed, "The import wrote {} packs of {}; please report this as a bug.",
                 manifest.packs.size(), manifest.grid().count());
   }
+  const std::string bytes = encode(manifest);
+  manifest.checksum = seal_of(bytes);
   if (to.with_overviews) {
     TRY(to.store.put(to.folder + overview_name, encode_overview(packs.stamps, manifest)));
   }
-  TRY(to.store.put(to.folder + manifest_name, encode(manifest)));
+  TRY(to.store.put(to.folder + manifest_name, bytes));
   return manifest;
 }
 

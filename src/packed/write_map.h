@@ -3,6 +3,7 @@
 
 #include "grid/source.h"
 #include "packed/manifest.h"
+#include "store/disk_cache.h"
 #include "store/store.h"
 
 namespace patchcensus {
@@ -10,9 +11,10 @@ namespace patchcensus {
 struct MapDestination {
   Store& store;
   std::string folder;           // Empty, or ending in a slash.
-  bool with_graphs = true;      // An upload has none: the cluster trusts only those that it builds.
-  bool with_chips = true;       // Which only regions need. None are built without graphs.
-  bool with_overviews = false;  // For the page, so only in a cluster. Requires: with_graphs.
+  bool with_overviews = false;  // For the page, so only in a cluster.
+  // If set, each pack's index is built at once and put here. That is of use only if whoever will
+  // count the map reads this same cache.
+  DiskCache* cache = nullptr;
 };
 
 [[nodiscard]] Result<> check_importable(Shape shape);

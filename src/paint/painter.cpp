@@ -6,8 +6,8 @@
 #include "base/first_error.h"
 #include "census/halve.h"
 #include "census/surveyor.h"
+#include "label/label_tile.h"
 #include "label/regroup.h"
-#include "label/weigh.h"
 
 namespace patchcensus {
 namespace {
@@ -122,8 +122,7 @@ class Painter {
   Result<> paint_sheet(const Cells& cells, const Rect& sheet, const RimLabels& rim,
                        Labeler& labeler) const {
     Findings unused;
-    Summary patches = labeler.find_patches(cells, sheet, frame_.rule, unused);
-    if (frame_.ground != nullptr) weigh_patches(labeler, cells, *frame_.ground, patches, unused);
+    const Summary patches = labeler.find_patches(cells, sheet, frame_, unused);
     TRY_ASSIGN(const auto labels, labels_within(patches, rim, frame_, label_of_));
     thread_local Canvas canvas;
     canvas.rect = sheet;

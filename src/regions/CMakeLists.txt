@@ -1,1 +1,1 @@
-add_layer(regions grid)
+add_layer(regions graph)

@@ -2,50 +2,36 @@
 // this is the region's census, so labeling and merging know nothing of polygons.
 #pragma once
 
-#include <list>
-
+#include "graph/index.h"
 #include "grid/source.h"
 #include "regions/mask.h"
 
 namespace patchcensus {
 
-// The chunks that one thread read last, so that neighbouring regions decode none twice.
-class ChunkShelf {
- public:
-  struct Chunk {
-    Rect whole;
-    Cells cells;
-    uint8_t no_data_byte = 0;
-  };
-
-  explicit ChunkShelf(const CellSource& source) : source_(source) {}
-
-  [[nodiscard]] const CellSource& source() const { return source_; }
-
-  // The one that holds this cell. It lasts until the next call.
-  [[nodiscard]] Result<const Chunk*> chunk_at(int64_t col, int64_t row);
-
- private:
-  const CellSource& source_;
-  std::list<Chunk> chunks_;  // The latest first.
-};
-
 // Unlike other sources, it is for one thread.
-class MaskedSource final : public CellSource {
+class MaskedSource final : public CellSource, public GraphIndex {
  public:
   // Requires: both outlive this, and only what lies within the mask's rectangle is asked for.
-  MaskedSource(ChunkShelf& shelf, const Mask& mask) : shelf_(shelf), mask_(mask) {}
+  MaskedSource(const CellSource& map, const Mask& mask) : map_(map), mask_(mask) {}
 
-  [[nodiscard]] const MapInfo& info() const override { return shelf_.source().info(); }
-  [[nodiscard]] Shape chunk_shape() const override { return shelf_.source().chunk_shape(); }
+  [[nodiscard]] const MapInfo& info() const override { return map_.info(); }
+  [[nodiscard]] Shape chunk_shape() const override { return map_.chunk_shape(); }
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override;
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override;
+  [[nodiscard]] const GraphIndex* index() const override { return map_.index() ? this : nullptr; }
+
+  [[nodiscard]] bool covers(const Rect& rect) const override { return map_.index()->covers(rect); }
+  [[nodiscard]] bool load(const Rect& rect, const Reclass& reclass, Connectivity rule,
+                          LoadedGraph& graph) const override {
+    return coverage_of(rect) == Coverage::all && map_.index()->load(rect, reclass, rule, graph);
+  }
 
  private:
-  [[nodiscard]] Result<> read_within_chunk(const Rect& rect, Cells& cells) const;
+  [[nodiscard]] Coverage coverage_of(const Rect& rect) const;
 
-  ChunkShelf& shelf_;
+  const CellSource& map_;
   const Mask& mask_;
+  mutable std::pair<Rect, Coverage> last_coverage_;  // A census asks about each rectangle twice.
 };
 
 }  // namespace patchcensus

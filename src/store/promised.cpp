@@ -9,10 +9,14 @@ tl::unexpected<Error> damaged_object(std::string_view key, std::string_view flaw
   return fail(Problem::damaged, "The stored object {} {}; {}.", key, flaw, remedy);
 }
 
-Result<std::string> get_promised(Store& store, const std::string& key, std::string_view remedy) {
-  auto bytes = store.get(key);
-  if (bytes || bytes.error().problem != Problem::not_found) return bytes;
+Result<std::string> promised(Result<std::string> outcome, std::string_view key,
+                             std::string_view remedy) {
+  if (outcome || outcome.error().problem != Problem::not_found) return outcome;
   return damaged_object(key, "is missing", remedy);
+}
+
+Result<std::string> get_promised(Store& store, const std::string& key, std::string_view remedy) {
+  return promised(store.get(key), key, remedy);
 }
 
 Result<> check_present(Store& store, const std::string& folder,

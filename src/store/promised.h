@@ -17,6 +17,10 @@ inline constexpr std::string_view submit_again = "submit the job again";
 [[nodiscard]] tl::unexpected<Error> damaged_object(std::string_view key, std::string_view flaw,
                                                    std::string_view remedy);
 
+// `outcome` is what the store answered when it was asked for the object.
+[[nodiscard]] Result<std::string> promised(Result<std::string> outcome, std::string_view key,
+                                           std::string_view remedy);
+
 [[nodiscard]] Result<std::string> get_promised(Store& store, const std::string& key,
                                                std::string_view remedy);
 

@@ -77,6 +77,13 @@ class S3Store final : public Store {
 
   Result<std::string> get(const std::string& key) override { return call_on_object("GET", key); }
 
+  Result<std::string> get_prefix(const std::string& key, uint64_t size_bytes) override {
+    TRY(check_key(key));
+    auto bytes = call("GET", path_of(key), {}, fmt::format("Range: bytes=0-{}", size_bytes - 1));
+    if (bytes && bytes->size() > size_bytes) bytes->resize(size_bytes);  // It ignored the range.
+    return bytes;
+  }
+
   Result<> remove(const std::string& key) override {
     const auto outcome = call_on_object("DELETE", key);
     if (!outcome && outcome.error().problem != Problem::not_found) return fail(outcome.error());
@@ -107,10 +114,11 @@ class S3Store final : public Store {
   }
 
  private:
-  Result<std::string> call(std::string method, const std::string& target, std::string_view body) {
+  Result<std::string> call(std::string method, const std::string& target, std::string_view body,
+                           std::string header = "Content-Type: application/octet-stream") {
     return call_with_retries({.method = std::move(method),
                               .url = bucket_url_ + target,
-                              .headers = {"Content-Type: application/octet-stream"},
+                              .headers = {std::move(header)},
                               .body = body,
                               .tls = {.ca_file = settings_.ca_file},
                               .timeout = request_timeout,
@@ -123,7 +131,11 @@ class S3Store final : public Store {
   Result<std::string> call_on_object(std::string method, const std::string& key,
                                      std::string_view body = {}) {
     TRY(check_key(key));
-    return call(std::move(method), "/" + percent_encode(prefix_ + key, "-._~/"), body);
+    return call(std::move(method), path_of(key), body);
+  }
+
+  [[nodiscard]] std::string path_of(const std::string& key) const {
+    return "/" + percent_encode(prefix_ + key, "-._~/");
   }
 
   Result<S3Page> page(const std::string& folder, bool stop_at_slashes, const std::string& token) {

@@ -30,6 +30,12 @@ class Store {
   [[nodiscard]] virtual Result<> put(const std::string& key, std::string_view bytes) = 0;
   [[nodiscard]] virtual Result<std::string> get(const std::string& key) = 0;
 
+  // The object's first bytes, or all of them if it has no more than that.
+  [[nodiscard]] virtual Result<std::string> get_prefix(const std::string& key,
+                                                       uint64_t size_bytes) {
+    return get(key).map([&](const std::string& bytes) { return bytes.substr(0, size_bytes); });
+  }
+
   // Where the object would be, if the store is a folder, for those who want only parts of it.
   // Whatever goes wrong with that file, get() has the last word.
   [[nodiscard]] virtual std::optional<std::filesystem::path> file_of(

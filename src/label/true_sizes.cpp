@@ -1,4 +1,4 @@
-#include "label/weigh.h"
+#include "label/true_sizes.h"
 
 #include <utility>
 
@@ -8,26 +8,22 @@ namespace {
 static_assert(max_tile_side * max_tile_side <= most_narrow_cells);
 
 // No step branches on the cells. So no-data has sums too, and like faces have a length, unread.
-class Scales {
+class TrueSizePass {
  public:
-  void weigh(const Labeler& labeler, const Cells& cells, const Ground& ground, Summary& summary) {
-    const Rect& tile = summary.rect;
-    sums_.assign(summary.open.size() + 1, {});
-    for (int64_t y = 0; y < tile.rows; ++y) {
-      const int64_t row = tile.row + y;
-      list_runs(labeler, y, cells.at(tile.col, row), tile.cols);
+  void measure(const ScannedTile& tile, const Ground& ground, std::vector<TrueSize>& sizes) {
+    sizes.assign(tile.scan.labels, {});
+    sums_ = sizes.data();
+    for (int64_t y = 0; y < tile.rect.rows; ++y) {
+      const int64_t row = tile.rect.row + y;
+      list_runs(tile, y);
       add_runs(ground.area(row), ground.height(row), ground.width(row) + ground.width(row + 1));
       if (y > 0) add_level_faces(ground.width(row));
       above_.swap(runs_);
     }
-    for (size_t i = 0; i < summary.open.size(); ++i) {
-      summary.open[i].ground_area = sums_[i + 1].area;
-      summary.open[i].ground_length = sums_[i + 1].length;
-    }
   }
 
   // Leaves the table of lengths all zeros again.
-  void report_edges(const std::vector<uint8_t>& bytes, const Palette& palette, Findings& findings) {
+  void report_edges(std::span<const uint8_t> bytes, const Palette& palette, Findings& findings) {
     for (const uint8_t a : bytes) {
       for (const uint8_t b : bytes) {
         const uint64_t length = std::exchange(lengths_[a * 256 + b], 0);
@@ -40,21 +36,18 @@ class Scales {
   struct Run {
     uint16_t end_col;
     uint16_t byte;
-    uint32_t slot;  // Its patch plus one, which wraps no_patch round to zero.
-  };
-  struct Sums {
-    uint64_t area = 0;
-    uint64_t length = 0;
+    uint32_t slot;  // Its root label.
   };
 
-  void list_runs(const Labeler& labeler, int64_t y, const uint8_t* bytes, int64_t cols) {
-    const Scan& scan = labeler.scan();
+  void list_runs(const ScannedTile& tile, int64_t y) {
+    const Scan& scan = tile.scan;
+    const uint8_t* const bytes = tile.cells.at(tile.rect.col, tile.rect.row + y);
     const uint32_t first = scan.first_run[y];
     runs_.resize(scan.first_run[y + 1] - first);
-    auto end_col = static_cast<uint16_t>(cols);
+    auto end_col = static_cast<uint16_t>(tile.rect.cols);
     for (size_t i = runs_.size(); i-- > 0;) {
       const uint16_t col = scan.run_col[first + i];
-      runs_[i] = {end_col, bytes[col], labeler.patch_of_run(first + i) + 1};
+      runs_[i] = {end_col, bytes[col], tile.root_of_label[scan.run_label[first + i]]};
       end_col = col;
     }
   }
@@ -88,17 +81,17 @@ class Scales {
 
   std::vector<Run> above_;
   std::vector<Run> runs_;
-  std::vector<Sums> sums_;
+  TrueSize* sums_ = nullptr;
   std::vector<uint64_t> lengths_ = std::vector<uint64_t>(256 * 256);  // As Scan::level_faces.
 };
 
 }  // namespace
 
-void weigh_patches(const Labeler& labeler, const Cells& cells, const Ground& ground,
-                   Summary& summary, Findings& findings) {
-  thread_local Scales scales;
-  scales.weigh(labeler, cells, ground, summary);
-  scales.report_edges(labeler.bytes_seen(), cells.palette, findings);
+void measure_true_sizes(const ScannedTile& tile, const Ground& ground, std::vector<TrueSize>& sizes,
+                        Findings& findings) {
+  thread_local TrueSizePass pass;
+  pass.measure(tile, ground, sizes);
+  pass.report_edges(tile.bytes_seen, tile.cells.palette, findings);
 }
 
 }  // namespace patchcensus

@@ -1,0 +1,57 @@
+// Sorts the live workers into pools of about four, which own the same shards (plan.h).
+//
+// The workers themselves hold the assignment, and report it with each presence. Every control node
+// applies the same rules to those reports, so there is nothing to agree on or to recover. While two
+// control nodes differ, some tasks go to workers that must fetch their cells first. That costs time
+// and changes no result.
+#pragma once
+
+#include <map>
+
+#include "cluster/messages.h"
+
+namespace patchcensus {
+
+// The lanes have queues for this many. A larger cluster has larger pools.
+inline constexpr uint32_t max_automatic_pools = 256;
+
+class Pools {
+ public:
+  struct Move {
+    std::string address;
+    PoolShare from;
+    PoolShare to;
+  };
+
+  // With zero, the number of pools follows the number of workers.
+  explicit Pools(uint32_t fixed_count)
+      : fixed_count_(fixed_count), count_(std::max(fixed_count, 1U)) {}
+
+  void hear(const Presence& worker);
+
+  // Forgets the workers for whose names this is false.
+  void keep_only(const std::function<bool(const std::string& name)>& is_alive);
+
+  // Gives each worker a pool, and returns what they must be told. A control node that has only just
+  // begun to listen cannot know that pools are short of workers, so it passes false.
+  [[nodiscard]] std::vector<Move> rebalance(bool has_heard_everyone);
+
+  [[nodiscard]] uint32_t count() const { return count_; }
+  [[nodiscard]] std::vector<uint32_t> empty_pools() const;
+
+ private:
+  struct Member {
+    std::string address;
+    uint32_t number = 0;
+    PoolShare share;
+  };
+
+  [[nodiscard]] uint32_t best_count(bool may_shrink) const;
+  [[nodiscard]] std::vector<uint32_t> sizes() const;
+
+  uint32_t fixed_count_;
+  uint32_t count_;
+  std::map<std::string, Member> members_;  // By name.
+};
+
+}  // namespace patchcensus

@@ -1,0 +1,96 @@
+#include "packed/pack.h"
+
+#include "packed/plain_block.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr FormatTag pack_tag = "PCcel002";
+
+constexpr FormatTag old_pack_tag = "PCcel001";
+constexpr int64_t old_block_side = 1024;
+
+tl::unexpected<Error> altered() {
+  return fail(Problem::damaged, "does not match its checksum");
+}
+
+tl::unexpected<Error> malformed() {
+  return fail(Problem::damaged, "is not a well-formed pack");
+}
+
+}  // namespace
+
+bool needs_interior(const Rect& pack, const Rect& part) {
+  const auto inner_side = [](int64_t side) {
+    return (divide_up(side, block_side) - 2) * block_side;
+  };
+  const Rect interior{pack.col + block_side, pack.row + block_side, inner_side(pack.cols),
+                      inner_side(pack.rows)};
+  return !intersect(interior, part).empty();
+}
+
+EncodedPack encode_pack(const Rect& pack, const std::vector<EncodedBlock>& blocks) {
+  Writer border;
+  Writer inner;
+  const std::vector<Rect> rects = blocks_of(pack);
+  for (size_t i = 0; i < rects.size(); ++i) {
+    (needs_interior(pack, rects[i]) ? inner : border).text(blocks[i].bytes);
+  }
+  const std::string interior = inner.take();
+  border.fixed(checksum(interior));
+  const std::string sealed = seal(pack_tag, border.take());
+  return {sealed + interior,
+          {.checksum = seal_of(sealed),
+           .size_bytes = sealed.size() + interior.size(),
+           .border_bytes = sealed.size()}};
+}
+
+Result<> Pack::open(const Rect& rect, const PackEntry& entry) {
+  rect_ = rect;
+  if (entry.is_old()) return convert_old_pack(entry);
+  has_interior_ = bytes.size() == entry.size_bytes;
+  if (!has_interior_ && bytes.size() != entry.border_bytes) return altered();
+  const std::string_view sealed = std::string_view(bytes).substr(0, entry.border_bytes);
+  const std::string_view interior = std::string_view(bytes).substr(entry.border_bytes);
+  if (seal_of(sealed) != entry.checksum) return altered();
+  TRY_ASSIGN(const std::string_view body, unseal(pack_tag, sealed));
+
+  Reader border(body);
+  Reader inner(interior);
+  blocks_.clear();
+  for (const Rect& block : blocks_of(rect)) {
+    blocks_.push_back((needs_interior(rect, block) ? inner : border).text());
+  }
+  if (border.fixed<uint64_t>() != checksum(interior) && has_interior_) return altered();
+  if (!border.finished() || (has_interior_ && !inner.finished())) return malformed();
+  return {};
+}
+
+bool Pack::read(const Rect& part, BlockDecoder& into) const {
+  return std::ranges::all_of(blocks_of(part), [&](const Rect& cut) {
+    const Rect block = intersect(tile_at(cut.col, cut.row, {block_side, block_side}), rect_);
+    return into.add(blocks_[number_of_block(rect_, block)], block);
+  });
+}
+
+// Release 0.1 stored a list of larger blocks, each as plain bytes under zstd.
+Result<> Pack::convert_old_pack(const PackEntry& entry) {
+  if (seal_of(bytes) != entry.checksum) return altered();
+  TRY_ASSIGN(const std::string_view body, unseal(old_pack_tag, bytes));
+  Reader in(body);
+  const std::vector<Rect> old_blocks = tiles_of(rect_, {old_block_side, old_block_side});
+  in.require(in.number() == old_blocks.size());
+  std::vector<EncodedBlock> blocks(blocks_of(rect_).size());
+  Cells cells;
+  for (const Rect& old_block : old_blocks) {
+    if (!decode_plain_block(in.text(), old_block, cells)) return malformed();
+    for (const Rect& block : blocks_of(old_block)) {
+      blocks[number_of_block(rect_, block)] = encode_block(cells, block);
+    }
+  }
+  EncodedPack converted = encode_pack(rect_, blocks);
+  bytes = std::move(converted.bytes);
+  return open(rect_, converted.entry);
+}
+
+}  // namespace patchcensus

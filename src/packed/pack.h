@@ -1,0 +1,46 @@
+// One pack's blocks as a stored object. docs/formats.md gives the layout.
+//
+//     B B B B      The blocks on the pack's border come first, and are sealed by themselves. Core
+//     B . . B      areas need a margin from the neighbouring packs. A worker that does not own a
+//     B B B B      neighbour fetches only this first part of it, which is under a quarter.
+#pragma once
+
+#include "packed/block.h"
+#include "packed/manifest.h"
+
+namespace patchcensus {
+
+struct EncodedPack {
+  std::string bytes;
+  PackEntry entry;
+};
+
+// Requires: `blocks` are all those of `pack`, in row-major order.
+[[nodiscard]] EncodedPack encode_pack(const Rect& pack, const std::vector<EncodedBlock>& blocks);
+
+// Whether reading `part` of the pack needs more than the blocks on its border.
+[[nodiscard]] bool needs_interior(const Rect& pack, const Rect& part);
+
+// A pack in memory, or only its border. It keeps its memory from pack to pack.
+class Pack {
+ public:
+  // To be filled with the whole object or its border part, before a call to open().
+  std::string bytes;
+
+  // Checks the bytes. An error's message is a phrase that can follow the object's name.
+  [[nodiscard]] Result<> open(const Rect& rect, const PackEntry& entry);
+
+  [[nodiscard]] bool has_interior() const { return has_interior_; }
+
+  // False if a block is malformed. Requires: `part` lies within what is held of the pack.
+  [[nodiscard]] bool read(const Rect& part, BlockDecoder& into) const;
+
+ private:
+  [[nodiscard]] Result<> convert_old_pack(const PackEntry& entry);
+
+  Rect rect_;
+  bool has_interior_ = false;
+  std::vector<std::string_view> blocks_;  // In row-major order.
+};
+
+}  // namespace patchcensus
