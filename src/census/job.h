@@ -71,7 +71,7 @@ struct Job {
   std::optional<Rect> extent;  // Set only while one region is surveyed: the box around it.
 
   [[nodiscard]] bool has_regions() const { return grid || !region_field.empty(); }
-  [[nodiscard]] bool uses_graphs() const { return !tile && edge_depth == 0; }
+  [[nodiscard]] bool uses_index() const { return !tile && edge_depth == 0; }
   [[nodiscard]] Frame frame(const MapInfo& map) const {
     return frame(map, extent.value_or(window.value_or(map.rect())));
   }

@@ -44,7 +44,7 @@ class ParallelSurvey {
     const auto halves = halve(region, chunk_);
     const uint64_t leaf_cells = std::min(pack_sized_cells, cells_left_ / least_leaves_left_);
     if (halves && region.cell_count() > leaf_cells && !surveyor.uniform_code(region) &&
-        !surveyor.has_graphs(region)) {
+        !surveyor.has_index(region)) {
       return halves;
     }
     cells_left_ -= region.cell_count();

@@ -2,6 +2,7 @@
 
 #include "base/memory_meter.h"
 #include "census/halve.h"
+#include "chips/label_chips.h"
 #include "graph/label_graph.h"
 #include "grid/margin.h"
 #include "label/label_tile.h"
@@ -32,7 +33,7 @@ Shape reading_shape(const CellSource& source, const Job& job) {
 
 Surveyor::Surveyor(const CellSource& source, const Job& job, SurveyHooks hooks)
     : source_(source),
-      index_(job.uses_graphs() ? source.index() : nullptr),
+      index_(job.uses_index() ? source.index() : nullptr),
       job_(job),
       hooks_(std::move(hooks)),
       frame_(job.frame(source.info())),
@@ -45,14 +46,18 @@ Result<Summary> Surveyor::survey(const Rect& region) {
     if (hooks_.progress) hooks_.progress(region.cell_count());
     return settled(label_uniform(reclassed(job_.reclass, *code), region, frame_, findings_));
   }
-  Shape step = reading_shape(source_, job_);
-  if (has_graphs(region)) {
+  if (has_index(region)) {
     thread_local LoadedGraph graph;
-    if (index_->load(region, job_.reclass, frame_.rule, graph))
-      return label_from_graph(graph, region);
-    step = {block_side, block_side};
+    if (index_->load_graph_of(region, job_.reclass, frame_.rule, graph)) {
+      return from_index(region,
+                        label_graph(graph, region, frame_, job_.reclass, findings_, batch_sink()));
+    }
+    if (const PackChips* chips = suits_chips(region, frame_) ? index_->chips_of(region) : nullptr) {
+      return from_index(region, label_chips(*chips, index_->spans_of(region), region, frame_,
+                                            job_.reclass, findings_, batch_sink()));
+    }
   }
-  if (const auto halves = halve(region, step)) {
+  if (const auto halves = halve(region, reading_shape(source_, job_))) {
     TRY_ASSIGN(const Summary first, survey(halves->first));
     TRY_ASSIGN(const Summary second, survey(halves->second));
     return join(first, second);
@@ -76,10 +81,9 @@ Result<Summary> Surveyor::label_cells(const Rect& region) {
   return summary;
 }
 
-Result<Summary> Surveyor::label_from_graph(const LoadedGraph& graph, const Rect& region) {
-  auto summary = label_graph(graph, region, frame_, job_.reclass, findings_, batch_sink());
+Result<Summary> Surveyor::from_index(const Rect& region, std::optional<Summary> summary) {
   if (!summary) {
-    return fail(Problem::failed, "The graph of {} is malformed; please report this as a bug.",
+    return fail(Problem::failed, "The index of {} is malformed; please report this as a bug.",
                 to_string(region));
   }
   ++tiles_labeled_;

@@ -8,9 +8,9 @@
 #include <span>
 
 #include "census/job.h"
-#include "graph/index.h"
 #include "grid/row_span.h"
 #include "grid/source.h"
+#include "index/map_index.h"
 #include "metrics/tally.h"
 
 namespace patchcensus {
@@ -42,8 +42,8 @@ class Surveyor {
   // The one code that fills the region and whatever its cores depend on, if that is known unread.
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& region) const;
 
-  // Whether the region lies within one pack, whose graphs this job can use.
-  [[nodiscard]] bool has_graphs(const Rect& region) const {
+  // Whether the region lies within one pack, whose index this job can use.
+  [[nodiscard]] bool has_index(const Rect& region) const {
     return index_ != nullptr && index_->covers(region);
   }
 
@@ -55,7 +55,7 @@ class Surveyor {
   [[nodiscard]] uint64_t tiles_labeled() const { return tiles_labeled_; }
 
  private:
-  Result<Summary> label_from_graph(const LoadedGraph& graph, const Rect& region);
+  Result<Summary> from_index(const Rect& region, std::optional<Summary> summary);
   BatchSink batch_sink();
   Result<> keep(PatchBatch batch);
   Result<Summary> label_cells(const Rect& region);
@@ -63,7 +63,7 @@ class Surveyor {
   Result<Summary> settled(Summary summary);
 
   const CellSource& source_;
-  const GraphIndex* index_;  // Null unless the source has one and the job can use it.
+  const MapIndex* index_;  // Null unless the source has one and the job can use it.
   const Job& job_;
   SurveyHooks hooks_;
   Frame frame_;

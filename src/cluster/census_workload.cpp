@@ -93,7 +93,7 @@ class Census final : public Workload {
 
   [[nodiscard]] Territory territory(const PlanSettings& plan) const override {
     Territory territory = census_territory(map_, frame_.bounds, plan);
-    if (!job_.uses_graphs()) territory.weight = cells_over_graph;
+    if (!job_.uses_index()) territory.weight = cells_over_graph;
     return territory;
   }
 

@@ -33,7 +33,7 @@ class RegionCensus final : public Workload {
 
   [[nodiscard]] Territory territory(const PlanSettings& plan) const override {
     Territory territory = census_territory(map_, set_.bounds(), plan);
-    territory.weight = job_.uses_graphs() ? 4 : 12;
+    territory.weight = job_.uses_index() ? 4 : 12;
     return territory;
   }
 

@@ -16,10 +16,11 @@ static_assert(max_tile_side == 1 << batch_side_bits);
 
 // A graph is built if there is at most one run for every two cells. Built-up land has one for five.
 // Nearer to noise, a graph would be larger and slower than the cells.
-constexpr uint64_t always_worthwhile_runs = 1 << 12;
+constexpr uint64_t always_worthwhile_runs = 1 << 18;
 static_assert(max_tile_side * max_tile_side / 2 <= max_graph_nodes);
 
-uint64_t count_runs(const Cells& cells, const Rect& rect) {
+uint64_t count_runs(const Cells& cells) {
+  const Rect& rect = cells.rect();
   uint64_t runs = 0;
   for (int64_t row = rect.row; row < rect.end_row(); ++row) {
     const uint8_t* const bytes = cells.at(rect.col, row);
@@ -56,10 +57,9 @@ void write_wide_field(Writer& out, std::span<const Item> items, Field field) {
 
 class GraphBuilder {
  public:
-  GraphBuilder(const Cells& cells, const Rect& rect, const Ground* ground, Labeler& labeler)
-      : rect_(rect), ground_(ground), labeler_(labeler) {
+  GraphBuilder(const Cells& cells, const Ground* ground) : rect_(cells.rect()), ground_(ground) {
     Findings findings;
-    summary_ = labeler_.find_patches(cells, rect_, {rect, Connectivity::four, ground}, findings);
+    summary_ = labeler_.find_patches(cells, rect_, {rect_, Connectivity::four, ground}, findings);
     directory_.on_ground = ground != nullptr;
     directory_.no_data_cells = findings.no_data_cells;
     add_up_edges(findings.edges);
@@ -214,7 +214,7 @@ class GraphBuilder {
 
   Rect rect_;
   const Ground* ground_;
-  Labeler& labeler_;
+  Labeler labeler_;
   Summary summary_;
   std::vector<const Patch*> nodes_;
   std::vector<uint32_t> node_of_patch_;
@@ -226,11 +226,10 @@ class GraphBuilder {
 
 }  // namespace
 
-std::optional<EncodedGraph> build_graph(const Cells& cells, const Rect& rect, const Ground* ground,
-                                        Labeler& labeler) {
-  const uint64_t worthwhile_runs = std::max(always_worthwhile_runs, rect.cell_count() / 2);
-  if (count_runs(cells, rect) > worthwhile_runs) return std::nullopt;
-  return GraphBuilder(cells, rect, ground, labeler).encode_all();
+std::optional<EncodedGraph> build_graph(const Cells& cells, const Ground* ground) {
+  const uint64_t worthwhile_runs = std::max(always_worthwhile_runs, cells.rect().cell_count() / 2);
+  if (count_runs(cells) > worthwhile_runs) return std::nullopt;
+  return GraphBuilder(cells, ground).encode_all();
 }
 
 }  // namespace patchcensus

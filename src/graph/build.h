@@ -5,14 +5,12 @@
 #include "graph/sections.h"
 #include "grid/cells.h"
 #include "grid/ground.h"
-#include "label/label_tile.h"
 
 namespace patchcensus {
 
 // Nothing where the cells are so close to noise that a graph would cost more than they do.
-// Requires: `rect` lies within `cells` and is no larger than a pack, and no class has two bytes.
+// Requires: `cells` fit one tile, and no class has two bytes.
 // `ground` is the map's, if it has one.
-[[nodiscard]] std::optional<EncodedGraph> build_graph(const Cells& cells, const Rect& rect,
-                                                      const Ground* ground, Labeler& labeler);
+[[nodiscard]] std::optional<EncodedGraph> build_graph(const Cells& cells, const Ground* ground);
 
 }  // namespace patchcensus

@@ -1,4 +1,4 @@
-// How a graph is stored:  sealed directory | section | section | ...
+// How a pack's graph is stored, and its chips too:  sealed directory | section | section | ...
 //
 // A pack's index holds the directory's checksum, and the directory those of the sections. So a job
 // can read only the sections that it needs, and still check every byte that it reads.
@@ -18,7 +18,7 @@ struct Section {
   uint64_t checksum = 0;
 };
 
-// What the index knows of such a graph.
+// What the index knows of such an object.
 struct GraphEntry {
   uint64_t checksum = 0;  // The last eight bytes of the directory.
   uint64_t directory_bytes = 0;

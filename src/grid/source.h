@@ -10,7 +10,7 @@
 
 namespace patchcensus {
 
-class GraphIndex;
+class MapIndex;
 
 // Every method may be called from many threads at once.
 class CellSource {
@@ -32,7 +32,7 @@ class CellSource {
   }
 
   // Only an imported map has one. Such a source also reads any small rectangle cheaply.
-  [[nodiscard]] virtual const GraphIndex* index() const { return nullptr; }
+  [[nodiscard]] virtual const MapIndex* index() const { return nullptr; }
 };
 
 // Told, from any thread, of each further number of cells done.

@@ -1,1 +1,1 @@
-add_layer(packed store graph TBB::tbb)
+add_layer(packed index TBB::tbb)

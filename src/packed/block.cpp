@@ -38,20 +38,20 @@ size_t list_runs(const uint8_t* cells, size_t count, uint8_t* bytes, uint8_t* le
   return runs;
 }
 
-// Writes at least the first `wanted` cells, and up to 63 more. Returns how many cells all the runs
-// have together.
-size_t expand_runs(const uint8_t* classes, const uint8_t* lengths, size_t runs,
-                   const uint8_t* byte_of_class, size_t wanted, uint8_t* cells) {
+size_t count_cells(const uint8_t* lengths, size_t runs) {
+  uint32_t cells = runs;
+  for (size_t run = 0; run < runs; ++run) cells += lengths[run] % longest_run;
+  return cells;
+}
+
+// Writes the first `wanted` cells, and up to 63 more. Requires: the runs have that many.
+void expand_runs(const uint8_t* classes, const uint8_t* lengths, const uint8_t* byte_of_class,
+                 size_t wanted, uint8_t* cells) {
   const hn::CappedTag<uint8_t, longest_run> d;
-  size_t at = 0;
-  size_t run = 0;
-  for (; run < runs && at < wanted; ++run) {
+  for (size_t run = 0, at = 0; at < wanted; at += lengths[run++] % longest_run + 1) {
     const auto many = hn::Set(d, byte_of_class[classes[run]]);
     for (size_t i = 0; i < longest_run; i += hn::Lanes(d)) hn::StoreU(many, d, cells + at + i);
-    at += lengths[run] % longest_run + 1;
   }
-  for (; run < runs; ++run) at += lengths[run] % longest_run + 1;
-  return at;
 }
 
 }  // namespace patchcensus::HWY_NAMESPACE
@@ -62,6 +62,7 @@ namespace patchcensus {
 namespace {
 
 HWY_EXPORT(list_runs);    // NOLINT(readability-identifier-naming)
+HWY_EXPORT(count_cells);  // NOLINT(readability-identifier-naming)
 HWY_EXPORT(expand_runs);  // NOLINT(readability-identifier-naming)
 
 // One block's cells with no gap between the rows, and its runs.
@@ -118,33 +119,40 @@ EncodedBlock encode_block(const Cells& cells, const Rect& block) {
   return {out.take(), std::move(codes)};
 }
 
+bool decompress_block(std::string_view bytes, const Rect& block, BlockRuns& runs) {
+  Reader in(bytes);
+  runs.codes.resize(in.number_up_to(256));
+  for (Code& code : runs.codes) code = read_code(in);
+  if (runs.codes.size() <= 1) return in.finished() && !runs.codes.empty();
+  const size_t count = in.number_up_to(block.cell_count());
+  for (auto* list : {&runs.classes, &runs.lengths}) {
+    list->resize(count);
+    in.require(decompress(in.text(), list->data(), count));
+  }
+  return in.finished() &&
+         HWY_DYNAMIC_DISPATCH(count_cells)(runs.lengths.data(), count) == block.cell_count();
+}
+
 BlockDecoder::BlockDecoder(const Rect& rect, Cells& target) : target_(target) {
   target_.reset(rect);
   target_.palette.fill(no_data);
 }
 
-bool BlockDecoder::add(std::string_view bytes, const Rect& block) {
-  Reader in(bytes);
-  const size_t codes = in.number_up_to(256);
-  if (codes == 1) return fill(read_code(in), block) && in.finished();
+bool BlockDecoder::add(const BlockRuns& runs, const Rect& block) {
+  if (runs.codes.size() == 1) return fill(runs.codes.front(), block);
   std::array<uint8_t, 256> byte_of_class{};
-  for (size_t i = 0; i < codes; ++i) {
-    const size_t byte = byte_for(read_code(in));
-    in.require(byte < 256);
+  for (size_t i = 0; i < runs.codes.size(); ++i) {
+    const size_t byte = byte_for(runs.codes[i]);
+    if (byte >= 256) return false;
     byte_of_class[i] = static_cast<uint8_t>(byte);
   }
-  auto& [own, classes, lengths] = scratch_for(block);
-  const size_t runs = in.number_up_to(block.cell_count());
-  in.require(codes > 0 && decompress(in.text(), classes.data(), runs));
-  in.require(decompress(in.text(), lengths.data(), runs));
-  if (!in.finished()) return false;
-
+  Cells& own = scratch_for(block).cells;
   const Rect shared = intersect(block, target_.rect());
   const size_t wanted = (shared.end_row() - block.row) * block.cols;
-  const size_t cells = HWY_DYNAMIC_DISPATCH(expand_runs)(classes.data(), lengths.data(), runs,
-                                                         byte_of_class.data(), wanted, own.data());
+  const auto expand = HWY_DYNAMIC_DISPATCH(expand_runs);
+  expand(runs.classes.data(), runs.lengths.data(), byte_of_class.data(), wanted, own.data());
   copy_cells(own, shared, target_);
-  return cells == block.cell_count();
+  return true;
 }
 
 bool BlockDecoder::fill(Code code, const Rect& rect) {

@@ -9,10 +9,11 @@
 #include <string>
 #include <vector>
 
-#include "graph/index.h"
 #include "grid/cells.h"
 
 namespace patchcensus {
+
+inline constexpr int64_t block_side = 256;
 
 // The blocks that `rect` touches, in row-major order and cut to `rect`.
 [[nodiscard]] inline std::vector<Rect> blocks_of(const Rect& rect) {
@@ -33,14 +34,23 @@ struct EncodedBlock {
 // Requires: `block` lies within `cells`.
 [[nodiscard]] EncodedBlock encode_block(const Cells& cells, const Rect& block);
 
+// A block after decompression.
+struct BlockRuns {
+  std::vector<Code> codes;
+  std::vector<uint8_t> classes;  // Indexes into `codes`. There are no runs if there is one code.
+  std::vector<uint8_t> lengths;  // Less one.
+};
+
+// False if `bytes` are not a block of that size.
+[[nodiscard]] bool decompress_block(std::string_view bytes, const Rect& block, BlockRuns& runs);
+
 // Fills one rectangle of cells from blocks, and gives each code that it meets a byte of its own.
 class BlockDecoder {
  public:
   BlockDecoder(const Rect& rect, Cells& target);
 
-  // Copies what `block` and the target share. False if `bytes` are not a block of that size, or if
-  // the target then has too many codes.
-  [[nodiscard]] bool add(std::string_view bytes, const Rect& block);
+  // Copies what `block` and the target share. False if the target then has too many codes.
+  [[nodiscard]] bool add(const BlockRuns& runs, const Rect& block);
 
   // The same for a rectangle that one code fills.
   [[nodiscard]] bool fill(Code code, const Rect& rect);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "grid/grid_bytes.h"
+#include "index/pack_index.h"
 
 namespace patchcensus {
 namespace {
@@ -132,6 +133,19 @@ std::vector<std::string> objects_of(const Manifest& manifest) {
 
 std::string pack_name(size_t index, uint64_t checksum) {
   return fmt::format("{}-{:016x}.cells", index, checksum);
+}
+
+std::string index_name(size_t index, const PackEntry& entry) {
+  return fmt::format("{}-{:016x}{}", index, entry.checksum, index_extension);
+}
+
+uint64_t index_identity(const MapInfo& map, const Rect& pack, const PackEntry& entry) {
+  Writer out;
+  out.fixed(entry.checksum);
+  write(out, pack);
+  write(out, map.rect());
+  if (map.ground) out.fixed(map.ground->grid());
+  return checksum(out.take());
 }
 
 void write(Writer& out, const PackList& list) {

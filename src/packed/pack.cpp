@@ -1,5 +1,7 @@
 #include "packed/pack.h"
 
+#include <atomic>
+
 #include "packed/plain_block.h"
 
 namespace patchcensus {
@@ -9,6 +11,15 @@ constexpr FormatTag pack_tag = "PCcel002";
 
 constexpr FormatTag old_pack_tag = "PCcel001";
 constexpr int64_t old_block_side = 1024;
+
+// A block is read again for the margins of the tiles around it. So a thread keeps the last block
+// that it has decompressed in each place of a pack.
+struct RecentBlock {
+  uint64_t pack_serial = 0;
+  BlockRuns runs;
+};
+thread_local std::vector<RecentBlock> recent_blocks;
+std::atomic<uint64_t> packs_opened = 0;
 
 tl::unexpected<Error> altered() {
   return fail(Problem::damaged, "does not match its checksum");
@@ -47,6 +58,7 @@ EncodedPack encode_pack(const Rect& pack, const std::vector<EncodedBlock>& block
 
 Result<> Pack::open(const Rect& rect, const PackEntry& entry) {
   rect_ = rect;
+  serial_ = ++packs_opened;
   if (entry.is_old()) return convert_old_pack(entry);
   has_interior_ = bytes.size() == entry.size_bytes;
   if (!has_interior_ && bytes.size() != entry.border_bytes) return altered();
@@ -67,9 +79,13 @@ Result<> Pack::open(const Rect& rect, const PackEntry& entry) {
 }
 
 bool Pack::read(const Rect& part, BlockDecoder& into) const {
+  if (recent_blocks.size() < blocks_.size()) recent_blocks.resize(blocks_.size());
   return std::ranges::all_of(blocks_of(part), [&](const Rect& cut) {
     const Rect block = intersect(tile_at(cut.col, cut.row, {block_side, block_side}), rect_);
-    return into.add(blocks_[number_of_block(rect_, block)], block);
+    const size_t number = number_of_block(rect_, block);
+    auto& [serial, runs] = recent_blocks[number];
+    if (serial != serial_) serial = decompress_block(blocks_[number], block, runs) ? serial_ : 0;
+    return serial == serial_ && into.add(runs, block);
   });
 }
 

@@ -38,6 +38,7 @@ class Pack {
  private:
   [[nodiscard]] Result<> convert_old_pack(const PackEntry& entry);
 
+  uint64_t serial_ = 0;  // New each time that a pack is opened.
   Rect rect_;
   bool has_interior_ = false;
   std::vector<std::string_view> blocks_;  // In row-major order.

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <list>
 
+#include "index/pack_index.h"
 #include "packed/pack.h"
-#include "packed/pack_index.h"
 #include "store/promised.h"
 
 namespace patchcensus {
@@ -27,6 +27,7 @@ struct HeldPack {
 struct HeldIndex {
   PackId id;
   std::optional<PackIndex> index;
+  PackChips chips;
 };
 
 std::atomic<uint64_t> maps_opened = 0;
@@ -155,7 +156,7 @@ PackIndex* PackedMap::held_index(size_t pack) const {
   }
   const std::string key = index_key_of(pack);
   if (cache_->size_of(key)) {
-    last_index.index.emplace(cache_->path_of(key), rect, index_identity(info(), rect, entry));
+    last_index.index.emplace(cache_->path_of(key), index_identity(info(), rect, entry));
     if (last_index.index->is_open()) return &*last_index.index;
     last_index.index.reset();
     cache_->remove(key);
@@ -166,17 +167,43 @@ PackIndex* PackedMap::held_index(size_t pack) const {
 
 bool PackedMap::covers(const Rect& rect) const {
   const size_t pack = manifest_.grid().index_at(rect.col, rect.row);
-  return manifest_.grid().rect_of(pack).contains(rect) && held_index(pack) != nullptr;
+  if (!manifest_.grid().rect_of(pack).contains(rect)) return false;
+  if (manifest_.packs[pack].uniform) return true;
+  const PackIndex* const index = held_index(pack);
+  return index != nullptr && !index->is_empty();
 }
 
-bool PackedMap::load(const Rect& rect, const Reclass& reclass, Connectivity rule,
-                     LoadedGraph& graph) const {
-  if (!covers(rect)) return false;
-  PackIndex& index = *last_index.index;
-  const uint64_t read_before = index.bytes_read();
-  const Result<bool> loaded = index.load(rect, reclass, rule, graph);
-  bytes_read.from_cache += index.bytes_read() - read_before;
-  if (loaded) return *loaded;
+bool PackedMap::load_graph_of(const Rect& rect, const Reclass& reclass, Connectivity rule,
+                              LoadedGraph& graph) const {
+  const size_t pack = manifest_.grid().index_at(rect.col, rect.row);
+  return rect == manifest_.grid().rect_of(pack) && !manifest_.packs[pack].uniform && covers(rect) &&
+         is_sound(last_index.index->load_graph(reclass, rule, graph));
+}
+
+const PackChips* PackedMap::chips_of(const Rect& rect) const {
+  if (!covers(rect)) return nullptr;
+  const size_t pack = manifest_.grid().index_at(rect.col, rect.row);
+  const Rect whole = manifest_.grid().rect_of(pack);
+  if (const auto code = manifest_.packs[pack].uniform) {
+    last_index.index.reset();
+    last_index.chips.fill(whole, *code);
+  } else if (!is_sound(last_index.index->load_chips(whole, rect, last_index.chips))) {
+    return nullptr;
+  }
+  return &last_index.chips;
+}
+
+std::vector<RowSpan> PackedMap::spans_of(const Rect& rect) const {
+  std::vector<RowSpan> spans;
+  for (auto row = static_cast<int32_t>(rect.row); row < rect.end_row(); ++row) {
+    spans.push_back({row, static_cast<int32_t>(rect.col), static_cast<int32_t>(rect.end_col())});
+  }
+  return spans;
+}
+
+bool PackedMap::is_sound(const Result<>& read) const {
+  bytes_read.from_cache += last_index.index->take_bytes_read();
+  if (read) return true;
   cache_->remove(index_key_of(last_index.id.second));
   last_index.index.reset();
   ++bytes_read.cache_misses;

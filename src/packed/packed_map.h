@@ -7,8 +7,8 @@
 #include <atomic>
 #include <memory>
 
-#include "graph/index.h"
 #include "grid/source.h"
+#include "index/map_index.h"
 #include "packed/manifest.h"
 #include "store/disk_cache.h"
 #include "store/store.h"
@@ -25,7 +25,7 @@ enum class MissingIndex {
 };
 
 // An object of the store that is damaged or missing is Problem::damaged, and the sentence names it.
-class PackedMap final : public CellSource, public GraphIndex {
+class PackedMap final : public CellSource, public MapIndex {
  public:
   // `folder` is empty or ends in a slash. Without a cache there are no indexes.
   [[nodiscard]] static Result<std::unique_ptr<PackedMap>> open(
@@ -37,14 +37,16 @@ class PackedMap final : public CellSource, public GraphIndex {
   [[nodiscard]] const Manifest& manifest() const { return manifest_; }
 
   [[nodiscard]] const MapInfo& info() const override { return manifest_.info; }
-  [[nodiscard]] Shape chunk_shape() const override { return {4 * block_side, 4 * block_side}; }
+  [[nodiscard]] Shape chunk_shape() const override { return {1024, 1024}; }
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override;
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override;
-  [[nodiscard]] const GraphIndex* index() const override { return this; }
+  [[nodiscard]] const MapIndex* index() const override { return this; }
 
   [[nodiscard]] bool covers(const Rect& rect) const override;
-  [[nodiscard]] bool load(const Rect& rect, const Reclass& reclass, Connectivity rule,
-                          LoadedGraph& graph) const override;
+  [[nodiscard]] bool load_graph_of(const Rect& rect, const Reclass& reclass, Connectivity rule,
+                                   LoadedGraph& graph) const override;
+  [[nodiscard]] const PackChips* chips_of(const Rect& rect) const override;
+  [[nodiscard]] std::vector<RowSpan> spans_of(const Rect& rect) const override;
 
   // These two fill the cache ahead of the jobs, unless it already has what they ask for. They
   // return the bytes that it takes there. `part` lies within one pack. Requires: there is a cache.
@@ -61,6 +63,9 @@ class PackedMap final : public CellSource, public GraphIndex {
   // These two last until this thread asks again. The second is null if there is no index.
   [[nodiscard]] Result<const Pack*> held_pack(size_t pack, bool with_interior) const;
   [[nodiscard]] PackIndex* held_index(size_t pack) const;
+
+  // Counts what was read from the held index, and drops the index if that failed.
+  [[nodiscard]] bool is_sound(const Result<>& read) const;
 
   [[nodiscard]] Result<> read_pack(size_t pack, bool with_interior, Pack& into) const;
 

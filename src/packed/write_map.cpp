@@ -8,9 +8,9 @@
 #include "base/check.h"
 #include "base/first_error.h"
 #include "grid/paste.h"
+#include "index/pack_index.h"
 #include "packed/overview.h"
 #include "packed/pack.h"
-#include "packed/pack_index.h"
 #include "packed/shrink.h"
 
 namespace patchcensus {
@@ -44,8 +44,10 @@ class PackBlocks {
   [[nodiscard]] const Cells& decode() const {
     thread_local Cells cells;
     BlockDecoder decoder(pack_, cells);
+    BlockRuns runs;
     for (const Rect& block : blocks_of(pack_)) {
-      CHECK(decoder.add(blocks_[number_of_block(pack_, block)].bytes, block),
+      CHECK(decompress_block(blocks_[number_of_block(pack_, block)].bytes, block, runs) &&
+                decoder.add(runs, block),
             "the block {} does not read back", to_string(block));
     }
     return cells;

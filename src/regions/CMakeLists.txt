@@ -1,1 +1,1 @@
-add_layer(regions graph)
+add_layer(regions index)

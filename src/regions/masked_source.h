@@ -2,14 +2,14 @@
 // this is the region's census, so labeling and merging know nothing of polygons.
 #pragma once
 
-#include "graph/index.h"
 #include "grid/source.h"
+#include "index/map_index.h"
 #include "regions/mask.h"
 
 namespace patchcensus {
 
 // Unlike other sources, it is for one thread.
-class MaskedSource final : public CellSource, public GraphIndex {
+class MaskedSource final : public CellSource, public MapIndex {
  public:
   // Requires: both outlive this, and only what lies within the mask's rectangle is asked for.
   MaskedSource(const CellSource& map, const Mask& mask) : map_(map), mask_(mask) {}
@@ -18,13 +18,18 @@ class MaskedSource final : public CellSource, public GraphIndex {
   [[nodiscard]] Shape chunk_shape() const override { return map_.chunk_shape(); }
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override;
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override;
-  [[nodiscard]] const GraphIndex* index() const override { return map_.index() ? this : nullptr; }
+  [[nodiscard]] const MapIndex* index() const override { return map_.index() ? this : nullptr; }
 
   [[nodiscard]] bool covers(const Rect& rect) const override { return map_.index()->covers(rect); }
-  [[nodiscard]] bool load(const Rect& rect, const Reclass& reclass, Connectivity rule,
-                          LoadedGraph& graph) const override {
-    return coverage_of(rect) == Coverage::all && map_.index()->load(rect, reclass, rule, graph);
+  [[nodiscard]] bool load_graph_of(const Rect& rect, const Reclass& reclass, Connectivity rule,
+                                   LoadedGraph& graph) const override {
+    return coverage_of(rect) == Coverage::all &&
+           map_.index()->load_graph_of(rect, reclass, rule, graph);
   }
+  [[nodiscard]] const PackChips* chips_of(const Rect& rect) const override {
+    return map_.index()->chips_of(rect);
+  }
+  [[nodiscard]] std::vector<RowSpan> spans_of(const Rect& rect) const override;
 
  private:
   [[nodiscard]] Coverage coverage_of(const Rect& rect) const;

@@ -1,0 +1,12 @@
+// True areas and lengths for a chip of a longitude/latitude map.
+#pragma once
+
+#include "chips/scan_chip.h"
+
+namespace patchcensus {
+
+// For the `labels` pieces that `scan` has just put after the last of `pieces`, and their upright
+// edges.
+void weigh_chip(const ChipScan& scan, size_t labels, const StripGround& ground, Pieces& pieces);
+
+}  // namespace patchcensus
