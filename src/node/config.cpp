@@ -11,7 +11,7 @@ namespace patchcensus {
 
 JSON_MEMBERS(ControlAddress, name, host, api_port, engine_port, ledger_port, ledger_peer_port)
 JSON_MEMBERS(StoreSettings, location, endpoint, region, access_key, secret_key, ca_file)
-JSON_MEMBERS(Settings, pools, fan_in, grain_side, cache_bytes, task_memory_bytes,
+JSON_MEMBERS(Settings, pools, fan_in, grain_side, cache_bytes, shared_cache, task_memory_bytes,
              import_url_prefixes, max_pending_jobs, max_pending_jobs_per_user, max_upload_bytes,
              max_upload_bytes_per_user, max_map_bytes_per_user, max_result_bytes_per_user,
              max_ledger_bytes, max_ledger_percent_per_user, min_workers, census_slots,
@@ -20,8 +20,8 @@ JSON_MEMBERS(Settings, pools, fan_in, grain_side, cache_bytes, task_memory_bytes
              etcdctl_program, nats_program, max_trash_bytes_per_user, trash_expiry_seconds)
 JSON_MEMBERS(Credentials, engine_password, ca, certificate, key, first_admin_token,
              worker_access_key, worker_secret_key)
-JSON_MEMBERS(Config, cluster_id, name, dir, control, listen, tls, allow_plain_text, pool,
-             shared_cache, store, settings, credentials)
+JSON_MEMBERS(Config, cluster_id, name, dir, control, listen, tls, allow_plain_text, pool, store,
+             settings, credentials)
 
 namespace {
 
@@ -89,7 +89,7 @@ Result<Config> load_config(const fs::path& file, const ConfigOverrides& override
   config.dir = overrides.dir.empty() ? beside_file(config.dir) : fs::absolute(overrides.dir);
   if (!is_s3(config.store)) config.store.location = beside_file(config.store.location);
   if (!config.store.ca_file.empty()) config.store.ca_file = beside_file(config.store.ca_file);
-  if (!config.shared_cache.empty()) config.shared_cache = beside_file(config.shared_cache);
+  if (std::string& cache = config.settings.shared_cache; !cache.empty()) cache = beside_file(cache);
   if (!overrides.name.empty()) config.name = overrides.name;
   if (config.name.empty()) config.name = host_name();
   return config;

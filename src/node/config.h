@@ -31,6 +31,8 @@ struct Settings {
   uint32_t fan_in = 40;     // The most parts that one lead has.
   uint32_t grain_side = 0;  // Tasks are cut on multiples of this many cells; 0 for whole packs.
   uint64_t cache_bytes = uint64_t{8} << 30;
+  // If all workers run on one machine, a folder that they share in place of caches of their own.
+  std::string shared_cache;
   uint64_t task_memory_bytes = 384 << 20;  // A worker of 1 GB may run two tasks at once.
   std::vector<std::string> import_url_prefixes;
 
@@ -85,8 +87,6 @@ struct Config {
   bool tls = false;               // For the API and the engine. The ledger always has it.
   bool allow_plain_text = false;  // To listen beyond loopback without `tls`.
   int32_t pool = -1;              // A worker's. If negative, it follows from the name.
-  // If all workers run on one machine, a folder that they share as their cache.
-  std::string shared_cache;
   StoreSettings store;
   Settings settings;
   Credentials credentials;

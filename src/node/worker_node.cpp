@@ -24,8 +24,8 @@ uint32_t number_of(const Config& config) {
 }
 
 WorkerCache cache_of(const Config& config) {
-  const bool is_shared = !config.shared_cache.empty();
-  const std::string folder = is_shared ? config.shared_cache : config.dir + "/cache";
+  const bool is_shared = !config.settings.shared_cache.empty();
+  const std::string folder = is_shared ? config.settings.shared_cache : config.dir + "/cache";
   return {std::make_shared<DiskCache>(folder, config.settings.cache_bytes), is_shared};
 }
 

@@ -232,6 +232,7 @@ Result<uint64_t> PackedMap::cache_index(const Rect& part) const {
   const Rect rect = manifest_.grid().rect_of(pack);
   Cells cells;
   TRY(read(rect, cells));
+  if (std::ranges::count(cells.palette, no_data) == 0) return too_many_classes();
   const std::string index =
       build_index(cells, info().ground.get(), index_identity(info(), rect, entry));
   return cache_->put(index_key_of(pack), index) ? index.size() : 0;

@@ -129,6 +129,13 @@ Result<std::string> ClusterStore::get(const std::string& key) {
   return between_checks([&] { return store_->get(key); });
 }
 
+// Whether the object is really absent is for get() to decide.
+Result<std::string> ClusterStore::get_prefix(const std::string& key, uint64_t size_bytes) {
+  auto bytes = store_->get_prefix(key, size_bytes);
+  if (bytes || bytes.error().problem != Problem::not_found) return bytes;
+  return Store::get_prefix(key, size_bytes);
+}
+
 Result<> ClusterStore::remove(const std::string& key) {
   return between_checks([&] { return store_->remove(key); });
 }

@@ -1,5 +1,6 @@
 """The imported form: whole or absent, checksummed, sparse."""
 
+import shutil
 import signal
 import subprocess
 import time
@@ -43,33 +44,42 @@ def test_an_interrupted_import_does_not_look_whole_and_can_be_repeated(cli, how)
     assert cli.census("imported") == cli.census("map.vrt")
 
 
-def test_damage_to_any_file_is_an_error_and_never_a_number(cli):
-    cli("import", save("map.tif", land(100, 1100)), "--to", "imported")
-    plain = cli.census("imported")
+def test_damage_to_any_file_is_an_error_or_heals_and_is_never_a_number(cli):
+    cli("import", save("map.tif", land(600, 1100)), "--to", "imported")
     # A job reads only what it needs. Tiles need all the cells, a grid all the chips, and one class
     # all the graph.
-    all_in_one = ("--reclass", ",".join(f"{each['class']}=1" for each in plain["classes"]))
+    all_in_one = ("--reclass", ",".join(f"{each['class']}=1" for each in cli.census("imported")["classes"]))
+    expected = {job: cli.census("imported", *job) for job in (all_in_one, ("--grid", 90))}
     for file in files_in("imported"):
-        needs_it = {".cells": ("--tile", 1024), ".chips": ("--grid", 90)}.get(file.suffix, all_in_one)
         whole = file.read_bytes()
         flips = [
             whole[:at] + bytes([whole[at] ^ 4]) + whole[at + 1 :]
-            for at in (0, len(whole) // 2, len(whole) - 1)
+            for at in (0, len(whole) // 8, len(whole) // 2, len(whole) - 1)
         ]
-        for damaged in flips + [whole[:-1], b""]:
-            file.write_bytes(damaged)
-            assert file.name in cli.refusal("run", "imported", *needs_it)
-            assert cli.attempt("run", "imported").returncode == 2 or cli.census("imported") == plain
-        file.unlink()
-        cli.refusal("run", "imported", *needs_it)
+        for damaged in flips + [whole[:-1], b"", None]:
+            file.unlink(missing_ok=True) if damaged is None else file.write_bytes(damaged)
+            if file.parent.name == "index":
+                assert {job: cli.census("imported", *job) for job in expected} == expected
+            else:
+                complaint = cli.refusal("run", "imported", "--tile", 1024)
+                assert damaged is None or file.name in complaint
         file.write_bytes(whole)
 
 
-def test_regions_are_the_same_with_and_without_chips(cli):
-    cli("import", save("map.tif", land(300, 400)), "--to", "whole")
-    cli("import", "map.tif", "--to", "lean", "--no-chips")
-    assert {file.suffix for file in files_in("lean")} == {"", ".cells", ".graph"}
-    assert cli.census("lean", "--grid", 150) == cli.census("whole", "--grid", 150)
+def test_a_lost_index_is_built_again(cli):
+    cli("import", save("map.tif", land(300, 400)), "--to", "imported")
+    before = {file: file.read_bytes() for file in files_in("imported")}
+    shutil.rmtree("imported/index")
+    assert cli.census("imported") == cli.census("map.tif")
+    assert {file: file.read_bytes() for file in files_in("imported")} == before
+
+
+def test_a_map_that_release_0_1_imported_gives_the_same_and_can_be_converted(cli):
+    shutil.copytree(Path(__file__).parent.parent / "data" / "imported-by-0.1", "old")
+    cli("synth", "map.tif", "--size", "4200x24", "--preset", "typical", "--seed", 3)
+    cli("import", "old", "--to", "new")
+    for job in (), ("--grid", 20), ("--edge-depth", 2):
+        assert cli.census("old", *job) == cli.census("new", *job) == cli.census("map.tif", *job)
 
 
 def test_empty_and_uniform_land_takes_no_room(cli):

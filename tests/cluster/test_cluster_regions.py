@@ -234,11 +234,3 @@ def test_padding_in_geojson_takes_no_memory(cluster):
     accepted(cluster.request("POST", "/v1/jobs", data=body))
     assert cluster.peak_memory_bytes("control-0") < before + 8 * len(text)
     cluster.run("regions", "delete", "padded")
-
-
-def test_a_map_without_chips_is_smaller_and_gives_the_same(cluster):
-    cluster.run("import", cluster.map, "--name", "lean", "--no-chips")
-    lean, land = (cluster.request("GET", f"/v1/maps/{name}").json() for name in ("lean", "land"))
-    assert lean["bytes"] < land["bytes"] * 0.6
-    job = ("--regions", cluster.regions, "--wait")
-    assert census(cluster, "submit", "lean", *job) == census(cluster, "submit", "land", *job)

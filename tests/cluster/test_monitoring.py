@@ -32,8 +32,6 @@ def test_the_figures_are_those_of_the_results_and_the_log_follows_each_job(clust
         via = f"control-{len(runs) % 3}"
         job = cluster.wait(cluster.submit({"raster": "land"}, via=via), via)["id"]
         runs[job] = cluster.request("GET", f"/v1/jobs/{job}/result").json()["run"]
-        # Workers fill their caches only while idle.
-        eventually(lambda: any(cluster.dir.glob("nodes/worker-*/cache/*")))
         return len(runs) >= 3 and runs[job]["cache_bytes_read"] > 0
 
     eventually(census_reads_from_the_cache)

@@ -38,7 +38,7 @@ STORIES = {
                         "control-files-bit-flips-while-running"]),
     "mounts": ("plain", ["empty-mount-point", "second-cluster-on-the-store", "covered-store",
                          "another-clusters-store"]),
-    "chips": ("packs", ["stored-chips-bit-flips", "stored-chips-truncation"]),
+    "chips": ("packs", ["cache-of-regions-bit-flips", "cache-of-regions-truncation"]),
 }
 
 

@@ -2,9 +2,11 @@
 #include "base/check.h"
 #include "cluster/workload.h"
 #include "fuzz/target.h"
+#include "index/pack_index.h"
 #include "packed/write_map.h"
 #include "support/drawn_map.h"
 #include "support/memory_store.h"
+#include "support/scratch_folder.h"
 #include "synth/synth.h"
 
 namespace patchcensus::fuzz {
@@ -46,11 +48,8 @@ const StoredMap& sample_map() {
   return map;
 }
 
-// Each copy has a folder of its own, because a thread remembers its last pack by the key.
 struct Copy {
   explicit Copy(const StoredMap& map) {
-    static uint64_t copies = 0;
-    folder = fmt::format("{}/", ++copies);
     for (const auto& [key, bytes] : map.store->contents) store->contents[folder + key] = bytes;
   }
 
@@ -59,10 +58,11 @@ struct Copy {
   }
   [[nodiscard]] std::shared_ptr<const Workload> census_of(const char* job) const {
     const Order order{.what = CensusOrder{folder, job, "out/"}};
-    return Workloads(store, nullptr).open(order).value_or(nullptr);
+    return Workloads(store, {cache}).open(order).value_or(nullptr);
   }
 
-  std::string folder;
+  std::string folder = "map/";
+  std::shared_ptr<DiskCache> cache;
   std::shared_ptr<MemoryStore> store = std::make_shared<MemoryStore>();
 };
 
@@ -99,79 +99,32 @@ Seeds answer_seeds() {
   return seeds;
 }
 
-// The input for a pack's graph or its chips: the job and the size of the directory, padded to a
-// fixed length, and then the object.
-struct IndexInput {
-  static constexpr size_t head_bytes = 3;
-
-  explicit IndexInput(std::string_view input)
-      : bytes(input.substr(std::min(input.size(), head_bytes))) {
-    Reader in(input);
-    job = in.number();
-    entry = {0, in.number_up_to(input.size()), bytes.size()};
-  }
-
-  static std::string seed(size_t job, const GraphEntry& entry, const std::string& object) {
-    Writer out;
-    out.number(job);
-    out.number(entry.directory_bytes);
-    std::string head = out.take();
-    head.resize(head_bytes);
-    return head + object;
-  }
-
-  std::string_view bytes;
-  size_t job = 0;
-  GraphEntry entry;
-};
-
-void run_graph(std::string_view input) {
-  const IndexInput graph(input);
-  Manifest manifest = decode_manifest(sample_map().object(manifest_name)).value();
-  manifest.packs[0].graph = graph.entry;
-  const Copy copy(sample_map());
-  copy.store->contents[copy.folder + manifest_name] = encode(manifest);
-  copy.store->contents[copy.folder + graph_name(0, 0)] = graph.bytes;
-  if (const auto census = copy.census(graph.job)) (void)conclude(*census, run_leaf(*census, whole));
-}
-
-Seeds graph_seeds() {
-  Seeds seeds;
-  for (const int seed : map_seeds) {
-    const StoredMap map(seed);
-    const Manifest manifest = decode_manifest(map.object(manifest_name)).value();
-    for (size_t job = 0; job < jobs.size(); ++job) {
-      seeds.push_back(
-          IndexInput::seed(job, *manifest.packs[0].graph, map.object(graph_name(0, 0))));
-    }
-  }
-  return seeds;
-}
-
 // Two chips across and two down, so that a square of the grid holds one whole and cuts the others.
-const StoredMap& chipped_map() {
+const StoredMap& indexed_map() {
   static const StoredMap map(40, {80, 70});
   return map;
 }
 
-void run_chips(std::string_view input) {
-  const IndexInput chips(input);
-  Manifest manifest = decode_manifest(chipped_map().object(manifest_name)).value();
-  manifest.packs[0].chips = chips.entry;
-  const Copy copy(chipped_map());
-  copy.store->contents[copy.folder + manifest_name] = encode(manifest);
-  copy.store->contents[copy.folder + chips_name(0, 0)] = chips.bytes;
-  if (const auto census = copy.census_of(grid_jobs[chips.job % grid_jobs.size()])) {
-    (void)conclude(*census, run_leaf(*census, manifest.info.rect()));
-  }
+// The job, and then the index of the map's one pack.
+void run_index(std::string_view input) {
+  static const ScratchFolder folder;
+  static const Manifest manifest = decode_manifest(indexed_map().object(manifest_name)).value();
+  Reader in(input);
+  const size_t job = in.number();
+  Copy copy(indexed_map());
+  copy.cache = cache_of_folder(folder.path());
+  copy.cache->put(copy.folder + index_name(0, manifest.packs[0]), in.rest());
+  const auto census = job < grid_jobs.size() ? copy.census_of(grid_jobs[job]) : copy.census(job);
+  (void)conclude(*census, run_leaf(*census, manifest.info.rect()));
 }
 
-Seeds chips_seeds() {
-  const Manifest manifest = decode_manifest(chipped_map().object(manifest_name)).value();
+Seeds index_seeds() {
+  const auto map = PackedMap::open(indexed_map().store, "").value();
+  Cells cells;
+  map->read(map->info().rect(), cells).value();
   Seeds seeds;
-  for (size_t job = 0; job < grid_jobs.size(); ++job) {
-    seeds.push_back(
-        IndexInput::seed(job, *manifest.packs[0].chips, chipped_map().object(chips_name(0, 0))));
+  for (size_t job = 0; job < grid_jobs.size() + jobs.size(); ++job) {
+    seeds.push_back(static_cast<char>(job) + build_index(cells, nullptr, 0));
   }
   return seeds;
 }
@@ -183,7 +136,9 @@ void run_upload(std::string_view input) {
   auto manifest = decode_manifest(in.text());
   if (!manifest || manifest->info.rect().cell_count() > 10'000) return;
   const std::string_view pack = in.text();
-  if (!manifest->packs[0].uniform && !pack.empty()) manifest->packs[0].size_bytes = pack.size();
+  if (!manifest->packs[0].uniform && !pack.empty()) {
+    manifest->packs[0].size_bytes = manifest->packs[0].border_bytes = pack.size();
+  }
   const Copy upload(sample_map());
   upload.store->contents[upload.folder + manifest_name] = encode(*manifest);
   upload.store->contents[upload.folder + pack_name(0, 0)] = pack;
@@ -191,7 +146,7 @@ void run_upload(std::string_view input) {
   Copy map = upload;
   map.folder += "imported/";
   const ImportOrder order{map.folder, Json{{"upload", upload.folder}}.dump()};
-  const auto import = Workloads(upload.store, nullptr).open({.what = order});
+  const auto import = Workloads(upload.store, {}).open({.what = order});
   const Rect all = manifest->info.rect();
   if (!import || !conclude(**import, run_leaf(**import, all))) return;
   const auto census = map.census(input.size());
@@ -224,7 +179,7 @@ Seeds manifest_seeds() {
 // What the tasks of an import answer.
 void run_pack_list(std::string_view input) {
   const ImportOrder order{"map/", R"({"synth": {"preset": "spiral", "size": [5000, 1]}})"};
-  const auto import = Workloads(std::make_shared<MemoryStore>(), nullptr).open({.what = order});
+  const auto import = Workloads(std::make_shared<MemoryStore>(), {}).open({.what = order});
   (void)conclude(**import, (*import)->combine({{}}, {std::string(input)}));
 }
 
@@ -239,10 +194,11 @@ Seeds pack_list_seeds() {
 }  // namespace
 
 std::vector<Decoder> map_targets() {
-  return {
-      {"answers", run_answers, answer_seeds},     {"graph", run_graph, graph_seeds},
-      {"chips", run_chips, chips_seeds},          {"upload", run_upload, upload_seeds},
-      {"manifest", run_manifest, manifest_seeds}, {"pack_list", run_pack_list, pack_list_seeds}};
+  return {{"answers", run_answers, answer_seeds},
+          {"index", run_index, index_seeds},
+          {"upload", run_upload, upload_seeds},
+          {"manifest", run_manifest, manifest_seeds},
+          {"pack_list", run_pack_list, pack_list_seeds}};
 }
 
 }  // namespace patchcensus::fuzz

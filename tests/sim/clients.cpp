@@ -86,8 +86,7 @@ void Clients::import_map() {
         call.control.context, call.caller, [=, this, &request](const Result<std::string>& id) {
           if (id && !request.body.contains("upload")) {
             request.body["upload"] = *id;
-            write_packed_map(*request.source, {fleet_.objects, upload_folder(*id), false}, 1)
-                .value();
+            write_packed_map(*request.source, {fleet_.objects, upload_folder(*id)}, 1).value();
             submit(request);
           }
           call.close(id.has_value());

@@ -42,15 +42,13 @@ Node::Node(Fleet& fleet, const std::string& name, int threads, std::string share
       link(std::make_shared<StoreLink>(fleet.world, fleet.objects, mount, process)),
       store(std::make_shared<ClusterStore>(link, fleet.scenario.store_kind, "the store", cluster_id,
                                            [this] { return process.now(); })),
-      workloads(store, nullptr),
+      workloads(store, {}),
       station{process, engine, workloads, process.name()} {}
 
 WorkerNode::WorkerNode(Fleet& fleet, uint32_t number)
-    : Node(fleet, fmt::format("worker-{}", number), Worker::offload_threads,
-           address_of_pool(number % fleet.scenario.plan.pools)),
+    : Node(fleet, fmt::format("worker-{}", number), Worker::offload_threads, ""),
       worker(station, {.name = fmt::format("worker-{}", number),
-                       .pool = number % fleet.scenario.plan.pools,
-                       .has_cached = [&fleet](const Task&) { return fleet.world.dice.chance(0.6); },
+                       .number = number,
                        .is_crashing = [this] { return process.is_crashing(); },
                        .memory_bytes = [this] { return process.memory_bytes(); }}) {
   link->before_put = [this, &fleet](const auto& key) { fleet.before_worker_puts(process, key); };

@@ -146,6 +146,10 @@ void Endpoint::pull(Lane lane, Queue queue) {
   transmit(lane, true, [queue](Connection& on) { on.server.pull(queue, on); });
 }
 
+void Endpoint::stop_pulling(Lane lane, Queue queue) {
+  transmit(lane, true, [queue](Connection& on) { on.server.forget_wishes(queue, on); });
+}
+
 // What an echo would meet now.
 Duration Endpoint::lag(Lane lane) const {
   const Connection* connection = connections_[lane];

@@ -31,6 +31,9 @@ class Server {
   void route(const std::string& address, const std::string& message);
   void enqueue(Queue queue, std::string task);
   void pull(Queue queue, Connection& connection);
+  void forget_wishes(Queue queue, Connection& connection) {
+    std::erase(lines_[queue].wishes, &connection);
+  }
   void accept(uint64_t receipt) { unaccepted_.erase(receipt); }
 
   Process process;
@@ -69,6 +72,7 @@ class Endpoint final : public Engine {
   void send(Lane lane, std::string_view address, std::string message) override;
   void enqueue(Lane lane, Queue queue, std::string task) override;
   void pull(Lane lane, Queue queue) override;
+  void stop_pulling(Lane lane, Queue queue) override;
   void accept(Lane lane, std::string_view receipt) override;
   [[nodiscard]] Duration lag(Lane lane) const override;
 

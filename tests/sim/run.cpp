@@ -55,7 +55,7 @@ class Run {
   // smaller run reaches that bound.
   [[nodiscard]] Duration patience_for_jobs() const {
     if (scenario_.has_poison) return patience();
-    const int64_t leaves = int64_t{8} * scenario_.plan.pools * scenario_.errands;
+    const int64_t leaves = int64_t{8} * std::max(scenario_.plan.pools, 1U) * scenario_.errands;
     return std::max(time_to_recover, scenario_.work_time * leaves / workers_left());
   }
 

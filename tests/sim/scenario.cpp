@@ -59,6 +59,7 @@ Scenario draw_scenario(uint64_t seed, Dice& dice) {
                     .faults = dice.below(9)};
   draw_map(scenario, dice);
   if (dice.chance(0.25)) scenario.store_kind = ClusterStore::Kind::folder;
+  if (seed % 3 == 1) scenario.plan.pools = 0;  // They then follow the number of workers.
   if (seed % 2'000 == 0) {
     scenario.control_nodes = 3;
     scenario.workers = 1'000;

@@ -18,8 +18,8 @@ def _fill(episode, name):
 
 
 def _cached_files(episode, version=""):
-    return [file for node in episode.cluster.workers
-            for file in node.dir.glob("cache/*") if version in file.name]
+    owners = [episode.rig.store.parent, *(node.dir for node in episode.cluster.workers)]
+    return [file for owner in owners for file in owner.glob("cache/*") if version in file.name]
 
 
 def _empty_caches(episode, version=""):
@@ -36,7 +36,7 @@ def leave_no_room_for_caches(episode):
 def _register_loss_of_warm_workers(verb, harm):
     @fault(f"{verb}-warm-workers", needs="caches", survivable=True, drawn=False)
     def strike_those_who_take_the_leaves(episode):
-        """Half lose their caches and so pass leaves on, to others who are struck meanwhile."""
+        """Half lose their caches, and some of the others are struck meanwhile."""
         cold = episode.share_of_workers(0.5)
         for file in (file for node in cold for file in node.dir.glob("cache/*")):
             file.unlink(missing_ok=True)
@@ -107,17 +107,16 @@ def _register_damage(name, spoil):
     @fault(f"stored-map-{name}", needs="folder", survivable=True, group="store")
     def damage_the_map(episode):
         files = (episode.rig.store / "maps" / episode.job["version"]).rglob("*")
-        kind = episode.random.choice([("cells", "graph"), ("cells", "graph"), "manifest"])
+        kind = episode.random.choice(["cells", "cells", "manifest"])
         _damage_store(episode, [file for file in files if file.name.endswith(kind)], spoil)
         _empty_caches(episode, episode.job["version"])
         # The target, which has a tile size, reads no graph.
         episode.analyst.submit_and_forget({"raster": episode.job["raster"]})
 
-    @fault(f"stored-chips-{name}", needs="chips", survivable=True, drawn=False)
+    @fault(f"cache-of-regions-{name}", needs="chips", survivable=True, drawn=False)
     def damage_what_regions_read(episode):
         version = episode.job["version"]
-        _damage_store(episode, (episode.rig.store / "maps" / version).rglob("*.chips"), spoil)
-        _empty_caches(episode, version)
+        episode.note("cached_files", len(_damage(episode, _cached_files(episode, version), spoil)))
         episode.analyst.submit_and_forget({"raster": episode.job["raster"], "grid": 3000})
 
     @fault(f"stored-results-{name}", needs="folder", group="store")

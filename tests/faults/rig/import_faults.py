@@ -1,5 +1,5 @@
-"""The same faults, aimed at an import into S3: while it writes its packs, or as it ends by
-fetching their graphs into the workers' caches."""
+"""The same faults, aimed at an import into S3: while it writes its packs, or as the workers
+then fetch them into their caches."""
 
 import dataclasses
 
@@ -17,7 +17,7 @@ BLOWS = ("kill-70%-of-workers", "freeze-70%-of-workers", "kill-all-workers", "te
 
 def _stop_at(episode, method):
     """Either step is over in a moment, so the store keeps it waiting for the blow."""
-    gate = episode.rig.proxy.hold(method, f"/{episode.job['version']}/", ".graph",
+    gate = episode.rig.proxy.hold(method, f"/{episode.job['version']}/", ".cells",
                                   after=episode.random.randrange(4))
     episode.repairs.callback(gate.opened.set)
     episode.note("import_held", gate.reached.wait(SECONDS_TO_REACH_THE_STORE))
@@ -42,7 +42,7 @@ for _step in STEPS:
 
 @fault("no-answer-as-import-fetches", survivable=True, drawn=False, on_import=True)
 def never_let_the_caches_fill(episode):
-    """The map is whole by then, so the import must give this step up and end as done."""
+    """The map is whole by then, so the import must end as done, whatever becomes of the caches."""
     _stop_at(episode, "GET")
 
 

@@ -30,6 +30,8 @@ class Rig(contextlib.ExitStack):
     def assemble(self):
         options = [word for name, value in self._shape.settings.items()
                    for word in ("--set", f"{name}={value}")]
+        if self._isolated:
+            options += ["--set", "shared_cache="]  # Each cache must lie on its worker's own disk.
         self.cluster = Cluster(self._program, self.folder / "cluster", self._shape.workers,
                                options + self._prepare_store(), self._launcher)
         self.callback(self.cluster.kill, self.cluster.nodes)

@@ -4,9 +4,11 @@
 #include <cmath>
 
 #include "census/run_regions.h"
+#include "packed/packed_map.h"
 #include "packed/write_map.h"
 #include "support/full_census.h"
 #include "support/memory_store.h"
+#include "support/scratch_folder.h"
 #include "synth/synth.h"
 
 namespace patchcensus {
@@ -75,17 +77,20 @@ std::vector<Region> random_regions(Shape map, std::mt19937_64& dice) {
 
 class Chips : public testing::Test {
  protected:
-  // Without its cells, if it has chips, so that a job which fell back on them would fail.
+  // Without its cells, so that a job which fell back on them would fail.
   std::unique_ptr<PackedMap> import(const CellSource& source) {
     const std::string folder = fmt::format("{}/", ++imports);
     store->contents.clear();
-    const Manifest manifest = write_packed_map(source, {*store, folder}, 2).value();
+    const Manifest manifest =
+        write_packed_map(source, {.store = *store, .folder = folder, .cache = cache.get()}, 2)
+            .value();
+    auto map = PackedMap::open(store, folder, cache).value();
     for (size_t i = 0; i < manifest.packs.size(); ++i) {
-      if (manifest.packs[i].chips) {
+      if (map->covers(manifest.grid().rect_of(i))) {
         store->contents.erase(folder + pack_name(i, manifest.packs[i].checksum));
       }
     }
-    return PackedMap::open(store, folder).value();
+    return map;
   }
 
   void expect_right(const CellSource& source, std::mt19937_64& dice, int jobs) {
@@ -107,6 +112,8 @@ class Chips : public testing::Test {
   }
 
   std::shared_ptr<MemoryStore> store = std::make_shared<MemoryStore>();
+  ScratchFolder scratch;
+  std::shared_ptr<DiskCache> cache = cache_of_folder(scratch.path());
   static inline int imports = 0;  // A thread remembers its last pack by the key.
 };
 
@@ -156,20 +163,6 @@ TEST_F(Chips, TheMostClassesFitOneChip) {
     codes[i] = code == 77 ? no_data : code;
   }
   expect_right(DrawnMap({130, 130}, codes), dice, 4);
-}
-
-TEST_F(Chips, AFlippedBitIsCaughtAndTheObjectNamed) {
-  const auto map = import(*open_synthetic({"typical", {130, 70}}).value());
-  const RegionSet set = RegionSet::grid(66, map->info().rect());
-  const std::string key =
-      fmt::format("{}/{}", imports, chips_name(0, map->manifest().packs[0].chips->checksum));
-  for (char& byte : store->contents[key]) {
-    byte ^= 4;
-    const auto result = run_regions(*map, {}, set, 1);
-    ASSERT_FALSE(result);
-    ASSERT_THAT(result.error().message, testing::HasSubstr(key));
-    byte ^= 4;
-  }
 }
 
 }  // namespace

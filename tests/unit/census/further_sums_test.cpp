@@ -6,6 +6,7 @@
 #include "census/report.h"
 #include "merge/summary_bytes.h"
 #include "metrics/totals_bytes.h"
+#include "packed/packed_map.h"
 #include "packed/write_map.h"
 #include "support/full_census.h"
 #include "support/scratch_folder.h"
@@ -234,7 +235,8 @@ TEST(FurtherSums, AnImportedMapGivesWhatItsSourceGivesOnEverySimdTarget) {
     const DrawnMap source = blocky_map(seed % 2 == 0 ? Shape{wide, thin} : Shape{thin, wide}, dice);
     const std::string name = fmt::format("{}/", seed);
     ASSERT_TRUE(write_packed_map(source, {*store, name}, 2));
-    const auto map = PackedMap::open(store, name).value();
+    const auto map =
+        PackedMap::open(store, name, cache_of_folder(folder.path()), MissingIndex::build).value();
     for (const int64_t depth : {0, 0, 0, 1, 2}) {
       Job job = random_job(source.info().shape, dice);
       job.edge_depth = depth;

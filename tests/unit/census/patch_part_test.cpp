@@ -6,6 +6,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "census/patch_table.h"
+#include "packed/packed_map.h"
 #include "packed/write_map.h"
 #include "support/full_census.h"
 #include "support/scratch_folder.h"

@@ -10,7 +10,7 @@ namespace {
 // Walks the tree as leads would, checking that each one's parts merge into its region.
 void find_leaves(const Branch& branch, const Territory& territory, const PlanSettings& settings,
                  std::vector<Part>& leaves) {
-  const auto parts = plan_parts(branch, territory, settings);
+  const auto parts = Plan(territory, settings).parts_of(branch);
   RC_ASSERT(parts.size() <= settings.fan_in);
   std::vector<Rect> stack;
   for (const Part& part : parts) {
@@ -38,69 +38,72 @@ double city_in_a_desert(const Rect& rect) {
   return rect.col < 200 && rect.row < 200 ? 5 : 0.1;
 }
 
-RC_GTEST_PROP(Plan, LeavesCoverAnyWindowOnceAndKeepTheirPools, ()) {
+std::vector<Part> leaves_of(const Territory& territory, const PlanSettings& settings) {
+  std::vector<Part> leaves;
+  find_leaves(Plan(territory, settings).root(), territory, settings, leaves);
+  return leaves;
+}
+
+RC_GTEST_PROP(Plan, LeavesOfAnyJobCoverItsWindowOnceAndGoToTheOwnersOfTheirShards, ()) {
   const auto up_to = [](int64_t most) { return *rc::gen::inRange<int64_t>(1, most + 1); };
   const Rect map{0, 0, up_to(900), up_to(900)};
   const Rect window =
       intersect({up_to(map.cols) - 1, up_to(map.rows) - 1, up_to(900), up_to(900)}, map);
-  const Territory territory{map, *rc::gen::element(map, window), {20, 20}, city_in_a_desert};
-  const PlanSettings settings{static_cast<uint32_t>(up_to(60)),
-                              static_cast<uint32_t>(1 + up_to(40)),
-                              0,
-                              {},
-                              *rc::gen::arbitrary<bool>()};
-  std::vector<Part> leaves;
-  find_leaves(plan_root(territory, settings), territory, settings, leaves);
+  const Territory whole{map, map, {20, 20}, city_in_a_desert, 1, static_cast<uint32_t>(up_to(99))};
+  const PlanSettings idle{.pools = static_cast<uint32_t>(up_to(60))};
+  const Plan owners(whole, idle);
 
-  const Branch& leaf = (*rc::gen::elementOf(leaves)).branch;
-  const auto of_pool = pairs_of_pool(pool_for(leaf, settings), territory, settings);
-  RC_ASSERT(std::ranges::count_if(of_pool,
-                                  [&](const Rect& pair) { return pair.contains(leaf.rect); }) == 1);
+  Territory job = whole;
+  job.bounds = *rc::gen::element(map, window);
+  job.weight = static_cast<double>(up_to(100));
+  const PlanSettings settings{.pools = idle.pools,
+                              .fan_in = static_cast<uint32_t>(1 + up_to(40)),
+                              .wanted_leaves = static_cast<uint32_t>(up_to(500))};
+  const Part leaf = *rc::gen::elementOf(leaves_of(job, settings));
+  RC_ASSERT(std::ranges::count_if(owners.shards_of(leaf.pool), [&](const Rect& shard) {
+              return shard.contains(leaf.branch.rect);
+            }) == 1);
 
-  // A pair that is too large would contain its leaf as well.
+  // A shard that is too large would contain its leaf as well.
   uint64_t cells = 0;
-  for (uint32_t pool = 0; pool < settings.pools; ++pool) {
-    for (const Rect& pair : pairs_of_pool(pool, territory, settings)) {
-      cells += intersect(pair, territory.bounds).cell_count();
-    }
+  for (uint32_t pool = 0; pool < idle.pools; ++pool) {
+    for (const Rect& shard : owners.shards_of(pool)) cells += shard.cell_count();
   }
-  RC_ASSERT(cells == static_cast<uint64_t>(territory.bounds.cell_count()));
+  RC_ASSERT(cells == map.cell_count());
 }
 
-TEST(Plan, OnlyTheLeavesOfEmptyPoolsMoveAndTheySpreadOut) {
-  const PlanSettings settings{.pools = 5, .empty_pools = {0, 2}, .whole_pairs = true};
-  std::map<uint32_t, int> leaves;
-  for (uint32_t leaf = 0; leaf < 30; ++leaf) {
-    const uint32_t pool = pool_for({.first_leaf = leaf}, settings);
-    EXPECT_TRUE(pool == leaf % 5 || leaf % 5 == 0 || leaf % 5 == 2);
-    ++leaves[pool];
+const Territory country{{0, 0, 1000, 1000}, {0, 0, 1000, 1000}, {5, 5}, city_in_a_desert};
+
+RC_GTEST_PROP(Plan, OnlyTheLeavesOfEmptyPoolsMoveAndTheySpreadOut, ()) {
+  const auto usual = leaves_of(country, {.pools = 4});
+  const auto moved = leaves_of(country, {.pools = 4, .empty_pools = {0}});
+  std::map<uint32_t, size_t> leaves;
+  for (size_t i = 0; i < usual.size(); ++i) {
+    RC_ASSERT(moved[i].pool == usual[i].pool || usual[i].pool == 0);
+    ++leaves[moved[i].pool];
   }
-  EXPECT_EQ(leaves, (std::map<uint32_t, int>{{1, 10}, {3, 10}, {4, 10}}));
+  RC_ASSERT(leaves.size() == 3 && !leaves.contains(0));
+  for (const auto& [pool, count] : leaves) RC_ASSERT(count <= usual.size() / 3 + 1);
 }
 
-TEST(Plan, AlsoWhenPairsAreSplitOnlyTheLeavesOfEmptyPoolsMoveAndTheySpreadOut) {
-  const PlanSettings settings{.pools = 5, .empty_pools = {0, 2}};
-  std::map<uint32_t, int> leaves;
-  for (uint32_t leaf = 0; leaf < 60; ++leaf) {
-    const uint32_t home = pool_for({.first_leaf = leaf}, {.pools = 5});
-    const uint32_t pool = pool_for({.first_leaf = leaf}, settings);
-    EXPECT_TRUE(pool == home || home == 0 || home == 2);
-    ++leaves[pool];
+TEST(Plan, WhenThePoolsDoubleEachKeepsHalfOfItsShards) {
+  const PlanSettings few{.pools = 8};
+  const PlanSettings many{.pools = 16};
+  const std::vector<Rect> before = Plan(country, few).shards_of(3);
+  for (const uint32_t pool : {3, 11}) {
+    const std::vector<Rect> after = Plan(country, many).shards_of(pool);
+    EXPECT_EQ(2 * after.size(), before.size());
+    for (const Rect& shard : after) EXPECT_EQ(std::ranges::count(before, shard), 1);
   }
-  EXPECT_EQ(leaves, (std::map<uint32_t, int>{{1, 20}, {3, 20}, {4, 20}}));
 }
 
 TEST(Plan, PoolsGetEqualWorkThoughCitiesCostFiftyTimesMore) {
-  const Territory territory{{0, 0, 1000, 1000}, {0, 0, 1000, 1000}, {5, 5}, city_in_a_desert};
-  const PlanSettings settings{.pools = 20};
+  const PlanSettings settings{.pools = 16};
   std::vector<double> costs(settings.pools);
   for (uint32_t pool = 0; pool < settings.pools; ++pool) {
-    for (const Rect& leaf : pairs_of_pool(pool, territory, settings)) {
-      for (int64_t row = leaf.row; row < leaf.end_row(); row += 5) {
-        for (int64_t col = leaf.col; col < leaf.end_col(); col += 5) {
-          costs[pool] += city_in_a_desert({col, row, 5, 5});
-        }
-      }
+    for (const Rect& shard : Plan(country, settings).shards_of(pool)) {
+      for (const Rect& grain : tiles_of(shard, country.grain))
+        costs[pool] += city_in_a_desert(grain);
     }
   }
   EXPECT_LT(std::ranges::max(costs), 1.15 * std::ranges::min(costs));

@@ -32,12 +32,12 @@ TEST_F(LeafSlot, WaitingInAQueueIsNotLateness) {
   EXPECT_LT(copies, 8);
 }
 
-TEST_F(LeafSlot, OneThatNeedsACacheIsOfferedToItsPoolLongBeforeAStrangerMayFetchIt) {
+TEST_F(LeafSlot, OneThatNeedsACacheIsQueuedAgainForItsPoolLongBeforeAStrangerMayFetchIt) {
   slot = Slot(/*is_leaf=*/true, /*needs_cache=*/true, 1, now);
   const Pace pace{30ms, 10ms};
   EXPECT_EQ(after(0ms), home);
   EXPECT_EQ(after(100ms, pace), no);
-  EXPECT_EQ(after(20ms, pace), offer);
+  EXPECT_EQ(after(20ms, pace), home_again);
   EXPECT_EQ(after(1s, pace), no);
   EXPECT_EQ(after(400ms, pace), spare);
 }
@@ -99,14 +99,6 @@ TEST_F(LeafSlot, AWorkerIsHeldToTheBeatThatItPromised) {
   EXPECT_TRUE(slot.on_beat({.worker = "unhurried", .next_in_ms = 500}, now));
   EXPECT_EQ(after(1s), no);
   EXPECT_EQ(after(1s), home);
-}
-
-TEST_F(LeafSlot, AWorkerThatOffersItGivesWayToTheFirstWhoAsks) {
-  EXPECT_TRUE(slot.on_beat({.worker = "cold", .offers = true}, now));
-  EXPECT_TRUE(beat("warm"));
-  EXPECT_FALSE(beat("also warm"));
-  EXPECT_FALSE(beat("cold"));
-  EXPECT_EQ(slot.retries(), 0);
 }
 
 TEST_F(LeafSlot, CrashesFailItButAnAbsentStoreNeverDoes) {

@@ -79,7 +79,7 @@ TEST(Settings, TakeJsonOrPlainTextOfTheRightKind) {
   ASSERT_TRUE(change_setting(settings, "etcd_program=/opt/etcd"));
   EXPECT_EQ(settings.import_url_prefixes.at(0), "https://a/");
   EXPECT_EQ(settings.etcd_program, "/opt/etcd");
-  for (const char* wrong : {"pools", "pools=many", "pools=-1", "pools=1.5", "pools=0", "pool=1"}) {
+  for (const char* wrong : {"pools", "pools=many", "pools=-1", "pools=1.5", "pool=1"}) {
     Settings fresh;
     EXPECT_FALSE(change_setting(fresh, wrong).has_value()) << wrong;
   }

@@ -4,9 +4,11 @@
 #include <cmath>
 #include <fstream>
 
+#include "census/run_regions.h"
 #include "packed/write_map.h"
 #include "store/files.h"
 #include "support/full_census.h"
+#include "support/memory_store.h"
 #include "support/scratch_folder.h"
 #include "synth/synth.h"
 
@@ -19,7 +21,8 @@ class Packed : public testing::Test {
  protected:
   std::unique_ptr<PackedMap> import(const CellSource& source) {
     const std::string name = fmt::format("{}/", ++imports);
-    EXPECT_TRUE(write_packed_map(source, {*store, name}, 2));
+    EXPECT_TRUE(
+        write_packed_map(source, {.store = *store, .folder = name, .cache = cache.get()}, 2));
     return PackedMap::open(store, name, cache).value();
   }
 
@@ -31,7 +34,7 @@ class Packed : public testing::Test {
 
   ScratchFolder folder;
   std::shared_ptr<Store> store = open_store({.location = folder.path()}).value();
-  std::shared_ptr<DiskCache> cache;
+  std::shared_ptr<DiskCache> cache = cache_of_folder(folder.path());
   int imports = 0;
 };
 
@@ -50,6 +53,8 @@ TEST_F(Packed, AnyJobGivesWhatTheSourceGives) {
       const FullCensus expected = plain_census(source, job);
       ASSERT_EQ(fast_census(*map, job, 2), expected) << seed << ' ' << to_json(job);
       ASSERT_EQ(run_census(*map, job, 1).value(), expected.totals) << seed << ' ' << to_json(job);
+      const auto unindexed = PackedMap::open(store, map->folder()).value();
+      ASSERT_EQ(fast_census(*unindexed, job, 2), expected) << seed << ' ' << to_json(job);
     }
   }
 }
@@ -63,7 +68,7 @@ TEST_F(Packed, PacksThatOneClassFillsTakeNoRoom) {
 TEST_F(Packed, LandGivesTheSameFromGraphsAsFromCells) {
   const auto source = open_synthetic({"continent", {pack_side + 700, pack_side + 300}}).value();
   const auto map = import(*source);
-  ASSERT_TRUE(map->manifest().packs[0].graph);
+  ASSERT_TRUE(map->covers({0, 0, pack_side, pack_side}));
   for (const Connectivity rule : {Connectivity::four, Connectivity::eight}) {
     for (const char* reclass : {"1=2", "20=10,30=10,40=50,60=nodata,110=80", "10=30,30=10,50=-7"}) {
       const Job job{rule, parse_reclass(reclass).value()};
@@ -73,38 +78,77 @@ TEST_F(Packed, LandGivesTheSameFromGraphsAsFromCells) {
 }
 
 TEST_F(Packed, DamageInTheCacheHealsAndDamageInTheStoreIsNamed) {
-  cache = std::make_shared<DiskCache>(folder.path() / "cache", 1 << 30);
-  const auto map = import(*open_synthetic({"typical", {pack_side + 99, 60}}).value());
-  const Totals expected = run_census(*map, {}, 1).value();
-  for (const size_t pack : {0, 1}) ASSERT_TRUE(map->prefetch(pack));
-  cut_each_in_half(folder.path() / "cache");
-  EXPECT_EQ(run_census(*map, {}, 1).value(), expected);
+  const auto remote = std::make_shared<MemoryStore>();
+  ASSERT_TRUE(write_packed_map(*open_synthetic({"typical", {pack_side + 99, 60}}).value(),
+                               {*remote, "map/"}, 1));
+  // A thread holds on to what it has read, but only for as long as the map is open.
+  const auto census = [&](const Job& job) {
+    return run_census(*PackedMap::open(remote, "map/", cache, MissingIndex::build).value(), job, 1);
+  };
+  const Totals expected = census({}).value();
+  cut_each_in_half(folder.path() / "index");
+  EXPECT_EQ(census({}).value(), expected);
 
-  cut_each_in_half(folder.path() / "1");
-  EXPECT_EQ(run_census(*map, {}, 1).value(), expected);
-  cut_each_in_half(folder.path() / "cache");
+  for (auto& [key, bytes] : remote->contents) {
+    if (key.ends_with(".cells")) bytes.resize(bytes.size() / 2);
+  }
+  EXPECT_EQ(census({}).value(), expected);
+  cut_each_in_half(folder.path() / "index");
   for (const Job& job : {Job{}, Job{.tile = 100}}) {
-    const Error error = run_census(*map, job, 1).error();
+    const Error error = census(job).error();
     EXPECT_EQ(error.problem, Problem::damaged);
-    EXPECT_THAT(error.message, testing::HasSubstr("object 1/"));
+    EXPECT_THAT(error.message, testing::HasSubstr("object map/"));
   }
 }
 
-// A job reads only some of a graph, so a flipped bit is either caught or never looked at.
-TEST_F(Packed, NoFlippedBitInAGraphChangesAnAnswer) {
-  const auto map = import(*open_synthetic({"dense", {40, 30}}).value());
+TEST_F(Packed, AMarginFetchesOnlyTheBorderOfANeighbouringPack) {
+  const auto remote = std::make_shared<MemoryStore>();
+  const auto source = open_synthetic({"typical", {2 * pack_side, pack_side}}).value();
+  const auto packs = write_packed_map(*source, {*remote, ""}, 2).value().packs;
+  const auto map = PackedMap::open(remote, "", cache).value();
+  const uint64_t before = bytes_read_by_thread().from_store;
+  ASSERT_TRUE(map->cache_cells({0, 0, pack_side, pack_side}));
+  ASSERT_TRUE(map->cache_cells({pack_side, 0, 100, pack_side}));
+  EXPECT_LT(packs[1].border_bytes, packs[1].size_bytes / 3);
+  const Job job{.edge_depth = 100};
+  EXPECT_EQ(Surveyor(*map, job, {}).survey({0, 0, pack_side, pack_side}).value(),
+            Surveyor(*source, job, {}).survey({0, 0, pack_side, pack_side}).value());
+  EXPECT_EQ(bytes_read_by_thread().from_store - before,
+            packs[0].size_bytes + packs[1].border_bytes);
+}
+
+TEST_F(Packed, NoFlippedBitInAnIndexChangesAnAnswer) {
+  const auto map = import(*open_synthetic({"dense", {70, 20}}).value());
   const Job job{.reclass = {{20, 10}, {30, 10}, {50, 40}}};
-  const Totals expected = run_census(*map, job, 1).value();
-  const fs::path file =
-      folder.path() / "1" / graph_name(0, map->manifest().packs[0].graph->checksum);
+  const RegionSet squares = RegionSet::grid(66, map->info().rect());
+  const auto answers = [&] {
+    const auto fresh = PackedMap::open(store, "1/", cache).value();
+    return std::pair(run_census(*fresh, job, 1).value(),
+                     run_regions(*fresh, job, squares, 1).value().regions);
+  };
+  const auto expected = answers();
+  const fs::path file = cache->path_of("1/" + index_name(0, map->manifest().packs[0]));
   const std::string whole = read_file(file).value();
-  for (size_t at = 0; at < whole.size(); ++at) {
+  for (size_t at = 0; at < whole.size(); at += 1 + at / 1000) {
     std::string bytes = whole;
     bytes[at] = static_cast<char>(bytes[at] ^ 1 << at % 8);
     std::ofstream(file, std::ios::binary) << bytes;
-    const auto totals = run_census(*map, job, 1);
-    ASSERT_TRUE(totals ? *totals == expected : totals.error().problem == Problem::damaged) << at;
+    ASSERT_TRUE(answers() == expected) << at;
   }
+}
+
+TEST(DiskCache, DropsWhatWasUsedLongestAgoWhoeverWroteIt) {
+  const ScratchFolder folder;
+  DiskCache ours(folder.path(), 1000);
+  for (const char* key : {"old", "used"}) {
+    ASSERT_TRUE(DiskCache(folder.path(), 1000).put(key, std::string(400, 'x')));
+    fs::last_write_time(ours.path_of(key),
+                        fs::file_time_type::clock::now() - std::chrono::hours(1));
+  }
+  EXPECT_EQ(ours.size_of("used"), 400);
+  ASSERT_TRUE(ours.put("new", std::string(400, 'x')));
+  EXPECT_FALSE(ours.size_of("old"));
+  EXPECT_TRUE(ours.size_of("used") && ours.size_of("new"));
 }
 
 // An uploaded one is a stranger's. Its cell size goes into the ledger, whose JSON has no NaN, and a

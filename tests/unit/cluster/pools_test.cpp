@@ -1,0 +1,109 @@
+#include "cluster/pools.h"
+
+#include <gmock/gmock.h>
+
+namespace patchcensus {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::Each;
+using ::testing::Ge;
+using ::testing::Le;
+
+// Workers that do as they are told. Each one's name and address are its number.
+class Fleet : public testing::Test {
+ protected:
+  void start(uint32_t first, uint32_t end) {
+    for (uint32_t number = first; number < end; ++number) workers[number] = {};
+  }
+  void kill(uint32_t first, uint32_t end) {
+    workers.erase(workers.lower_bound(first), workers.lower_bound(end));
+  }
+
+  // Returns how many workers had to load shards that they did not have.
+  size_t settle(bool has_heard_everyone = true) {
+    pools.keep_only([&](const std::string& name) { return workers.contains(std::stoul(name)); });
+    for (const auto& [number, share] : workers) {
+      const std::string name = std::to_string(number);
+      pools.hear({.name = name, .address = name, .number = number, .share = share});
+    }
+    size_t loads = 0;
+    while (true) {
+      const auto moves = pools.rebalance(has_heard_everyone);
+      if (moves.empty()) return loads;
+      for (const auto& [address, from, to] : moves) {
+        workers[std::stoul(address)] = to;
+        loads +=
+            from.pools > 0 && (to.pools < from.pools || to.pool % from.pools != from.pool) ? 1 : 0;
+      }
+    }
+  }
+
+  [[nodiscard]] std::vector<int> sizes() const {
+    std::vector<int> sizes(pools.count());
+    for (const auto& [number, share] : workers) ++sizes.at(share.pool);
+    return sizes;
+  }
+
+  Pools pools{0};
+  std::map<uint32_t, PoolShare> workers;
+};
+
+TEST_F(Fleet, TheNumberOfPoolsFollowsTheWorkers) {
+  for (const auto& [count, expected] : {std::pair{1, 1}, {5, 1}, {6, 2}, {64, 16}, {800, 256}}) {
+    start(static_cast<uint32_t>(workers.size()), count);
+    settle();
+    EXPECT_EQ(pools.count(), expected);
+    EXPECT_THAT(sizes(), Each(AllOf(Ge(count / expected), Le(count / expected + 1))));
+  }
+  kill(20, 800);
+  settle();
+  EXPECT_EQ(pools.count(), 8);
+  EXPECT_THAT(sizes(), Each(AllOf(Ge(2), Le(3))));
+}
+
+TEST_F(Fleet, WorkersNumberedByMachineShareNoPoolWithTheirNeighbours) {
+  start(0, 64);
+  settle();
+  for (const auto& [number, share] : workers) EXPECT_EQ(share.pool, number % 16);
+}
+
+TEST_F(Fleet, GrowingMakesNoOldWorkerLoadAnything) {
+  start(0, 32);
+  settle();
+  start(32, 128);
+  EXPECT_EQ(settle(), 0);
+}
+
+TEST_F(Fleet, AMachineThatRestartsGetsItsOwnPoolsBackAndNobodyMoves) {
+  start(0, 64);
+  settle();
+  const auto before = workers;
+  kill(8, 16);
+  EXPECT_EQ(settle(), 0);
+  start(8, 16);
+  settle();
+  EXPECT_EQ(workers, before);
+}
+
+TEST_F(Fleet, APoolThatHasLostAllItsWorkersIsRefilled) {
+  start(0, 64);
+  settle();
+  for (const uint32_t number : {3, 19, 35, 51}) kill(number, number + 1);
+  EXPECT_EQ(settle(), 3);
+  EXPECT_THAT(pools.empty_pools(), testing::IsEmpty());
+}
+
+TEST_F(Fleet, ARestartedControlNodeChangesNothingWhileItHasHeardOnlyAFew) {
+  start(0, 64);
+  settle();
+  kill(5, 64);
+  const auto before = workers;
+  pools = Pools(0);
+  settle(/*has_heard_everyone=*/false);
+  EXPECT_EQ(pools.count(), 16);
+  EXPECT_EQ(workers, before);
+}
+
+}  // namespace
+}  // namespace patchcensus
