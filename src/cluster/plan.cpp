@@ -56,10 +56,8 @@ int64_t grain_count(const Rect& rect, Shape grain) {
 }
 
 // Requires: `branch` has at least two leaves, and no more leaves than grains.
-std::pair<Part, Part> bisect_leaves(const Branch& branch, const Territory& territory) {
+std::pair<Part, Part> cut_between(bool columns, const Branch& branch, const Territory& territory) {
   const Rect& rect = branch.rect;
-  const Shape count = grains_in(rect, territory.grain);
-  const bool columns = count.cols > count.rows;
   const auto costs = slice_costs(rect, columns, territory);
   const double total = sum_of(costs, costs.size());
   const int64_t leaves = branch.leaves;
@@ -83,6 +81,23 @@ std::pair<Part, Part> bisect_leaves(const Branch& branch, const Territory& terri
   return {{{first, branch.first_leaf, first_leaves}, first_cost},
           {{second, branch.first_leaf + first_leaves, branch.leaves - first_leaves},
            total - first_cost}};
+}
+
+// Cuts across the longer side, which keeps the rims short. But one row of grains is a large share
+// of a small branch. So if that is about square, it is cut whichever way comes out more even.
+std::pair<Part, Part> bisect_leaves(const Branch& branch, const Territory& territory) {
+  constexpr int64_t small_side = 24;
+  const Shape count = grains_in(branch.rect, territory.grain);
+  const auto [shorter, longer] = std::minmax(count.cols, count.rows);
+  const auto usual = cut_between(count.cols > count.rows, branch, territory);
+  if (longer > small_side || longer > 2 * shorter || shorter == 1) return usual;
+  const auto costliest_leaf = [](const std::pair<Part, Part>& halves) {
+    return std::max(halves.first.cost / halves.first.branch.leaves,
+                    halves.second.cost / halves.second.branch.leaves);
+  };
+  return std::min(
+      usual, cut_between(count.cols <= count.rows, branch, territory),
+      [&](const auto& a, const auto& b) { return costliest_leaf(a) < costliest_leaf(b); });
 }
 
 double nearest_power_of_two(double value) {

@@ -11,16 +11,22 @@ namespace {
 constexpr double size_to_split = 6;
 constexpr double size_to_merge = 2.5;
 
-// The smallest of the pools that a worker may go to. After a split, those are the parts of its old
-// pool, whose shards it has already. Among equals it takes the one that its number points to, which
-// puts workers that are numbered machine by machine into pools that span several machines.
-uint32_t best_pool(uint32_t number, PoolShare old, const std::vector<uint32_t>& sizes) {
-  const auto count = static_cast<uint32_t>(sizes.size());
-  const uint32_t step = old.pools > 0 ? std::min(old.pools, count) : 1;
-  const auto rank = [&](uint32_t pool) { return std::pair(sizes[pool], pool != number % count); };
+// Workers are usually numbered machine by machine, so these pools span several machines.
+uint32_t own_pool(uint32_t number, uint32_t count) {
+  return number % count;
+}
+
+// When the pools double, a worker has the shards of either half of its old pool already. When they
+// halve, it keeps its own. So it may go to each pool that is a multiple of this step away.
+uint32_t step_between_choices(PoolShare old, uint32_t count) {
+  return old.pools > 0 ? std::min(old.pools, count) : 1;
+}
+
+uint32_t smallest_choice(PoolShare old, const std::vector<uint32_t>& sizes) {
+  const uint32_t step = step_between_choices(old, static_cast<uint32_t>(sizes.size()));
   uint32_t best = old.pool % step;
-  for (uint32_t pool = best; pool < count; pool += step) {
-    if (rank(pool) < rank(best)) best = pool;
+  for (uint32_t pool = best; pool < sizes.size(); pool += step) {
+    if (sizes[pool] < sizes[best]) best = pool;
   }
   return best;
 }
@@ -70,18 +76,33 @@ std::vector<Pools::Move> Pools::rebalance(bool has_heard_everyone) {
     const PoolShare share{pool, count_};
     moves.push_back({member.address, std::exchange(member.share, share), share});
   };
+  const auto full_size = static_cast<size_t>(divide_up(std::ssize(members_), count_));
   for (auto& [name, member] : members_) {
-    if (member.share.pools != count_) move(member, best_pool(member.number, member.share, size_of));
+    const uint32_t own = own_pool(member.number, count_);
+    const uint32_t step = step_between_choices(member.share, count_);
+    const bool is_a_choice = own % step == member.share.pool % step;
+    if (member.share.pools != count_ && is_a_choice && size_of[own] < full_size) move(member, own);
+  }
+  for (auto& [name, member] : members_) {
+    if (member.share.pools != count_) move(member, smallest_choice(member.share, size_of));
   }
   if (!moves.empty() || !has_heard_everyone) return moves;
 
-  // A worker that changes pools must load other shards, so it does that only to close a gap of two.
-  uint32_t smallest = std::ranges::min(size_of);
+  // A worker that changes pools must load other shards. So it does that only to go back to its own
+  // pool if that is smaller, or else to close a gap of two.
   for (auto& [name, member] : members_) {
-    if (size_of[member.share.pool] < smallest + 2) continue;
+    const uint32_t own = own_pool(member.number, count_);
+    if (size_of[own] >= size_of[member.share.pool]) continue;
     --size_of[member.share.pool];
-    move(member, best_pool(member.number, {}, size_of));
-    smallest = std::ranges::min(size_of);
+    move(member, own);
+  }
+  if (!moves.empty()) return moves;
+  uint32_t smallest = smallest_choice({}, size_of);
+  for (auto& [name, member] : members_) {
+    if (size_of[member.share.pool] < size_of[smallest] + 2) continue;
+    --size_of[member.share.pool];
+    move(member, smallest);
+    smallest = smallest_choice({}, size_of);
   }
   return moves;
 }

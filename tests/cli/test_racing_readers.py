@@ -114,7 +114,7 @@ def mosaic(path, kind):
 def check_repeatedly(cli, path, digest):
     for threads in (5, 16, 2) * (REPEATS // 3):
         assert cli.census(path, "--threads", threads, "--metrics", "np")["digest"] == digest
-    cli("import", path, "--to", "imported", "--threads", 5, "--no-chips")
+    cli("import", path, "--to", "imported", "--threads", 5)
     assert cli.census("imported")["digest"] == digest
 
 

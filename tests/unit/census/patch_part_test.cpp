@@ -122,7 +122,8 @@ TEST(PatchPart, FromGraphsHoldsWhatThePlainLabelerFindsUnderAnyFilter) {
     if (seed % 2 == 1) source.about.lay_on(on_earth(60, -1e-5, 1e-5));
     const std::string name = fmt::format("{}/", seed);
     ASSERT_TRUE(write_packed_map(source, {*store, name}, 2));
-    const auto map = PackedMap::open(store, name).value();
+    const auto map =
+        PackedMap::open(store, name, cache_of_folder(folder.path()), MissingIndex::build).value();
     Job job = random_job(source.info().shape, dice);
     job.window.reset();
     job.filter = filters[seed / 2];
