@@ -1,6 +1,7 @@
 #include "cluster/shard_loader.h"
 
 #include <algorithm>
+#include <new>
 
 #include "cluster/census_workload.h"
 #include "grid/margin.h"
@@ -82,7 +83,13 @@ void ShardLoader::carry_on() {
   offload_for(
       station_.loop,
       [pass = pass_, assignment = assignment_, &workloads = station_.workloads] {
-        return advance(*pass, assignment, workloads);
+        try {
+          return advance(*pass, assignment, workloads);
+        } catch (const std::bad_alloc&) {
+          // Nobody waits for this work, and every worker does it, so it must not end the process.
+          pass->steps.clear();
+          return false;
+        }
       },
       [this, now](bool has_read_store) {
         is_stepping_ = false;
@@ -94,8 +101,9 @@ void ShardLoader::carry_on() {
 // A map that cannot be read is skipped. A job on it will report why, and ask for another pass.
 bool ShardLoader::advance(Pass& pass, const Assignment& assignment, Workloads& workloads) {
   if (pass.steps.empty()) {
-    pass.map = workloads.open_map(pass.maps.back()).value_or(nullptr);
+    const std::string folder = pass.maps.back();
     pass.maps.pop_back();
+    pass.map = workloads.open_map(folder).value_or(nullptr);
     if (pass.map) pass.steps = steps_for(pass, assignment);
     return false;
   }
