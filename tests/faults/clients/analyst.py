@@ -3,6 +3,7 @@
 import contextlib
 import threading
 import time
+from pathlib import Path
 
 from faults.clients.client import Client, OutOfTime
 
@@ -80,7 +81,7 @@ class Analyst(Client):
                 return False
             upload = opened["answer"]["id"]
             self.target.recorder.write("upload", id=upload, source=source)
-            for file in files.iterdir():
+            for file in filter(Path.is_file, files.iterdir()):  # The index is not uploaded.
                 self.insist("PUT", f"/v1/uploads/{upload}/{file.name}", file.read_bytes())
             request = {"name": name, "overwrite": True, "upload": upload}
         job = self.submit(request, "/v1/maps")
