@@ -11,6 +11,8 @@ the figure down. [Performance](../docs/performance.md) has the latest.
 | [The cell kernel](kernel.md) | Runs, vector compares, and no branch on the cells. |
 | [The stored form](stored-form.md) | Cells, runs, or a graph of touching patches. |
 | [The census from graphs](graph-census.md) | Exact sums in vectors, and links that do not wait for each other. |
+| [One index](one-index.md) | Chips against graphs of small blocks, and against no index. |
+| [Core areas, a bit for each cell](cores-by-bits.md) | Erosion on words of bits. |
 | [The patch table](patch-table.md) | Columns of packed bits, straight from the graphs. |
 | [The merge](merge-topology.md) | A tree, a distributed union-find, or one gatherer. |
 | [One machine's threads](threads.md) | What 32 cores can give, and where `run` lost the rest. |
@@ -22,7 +24,8 @@ the figure down. [Performance](../docs/performance.md) has the latest.
 | The cluster | |
 |---|---|
 | [Dispatch](dispatch.md) | Pools, the number of leaves, and when to ask twice. The baseline's figures. |
-| [Caches](caches.md) | The first jobs on a map, and finding the worker that has a leaf. |
+| [Caches](caches.md) | The first jobs on a map in release 0.1, and finding the worker that had a leaf. |
+| [Shards](shards.md) | The store holds only cells, and workers own shards and build their indexes. |
 | [The engine](engine-lanes.md) | Independent NATS servers. |
 | [Overload](overload.md) | Timers that ate a slow cluster, and rates that yield. |
 | [The ledger](ledger-and-takeover.md) | Acknowledging jobs, and taking them over. |
