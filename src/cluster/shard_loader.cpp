@@ -34,9 +34,8 @@ void ShardLoader::on_assignment(const Assignment& assignment) {
   start_pass();
 }
 
-void ShardLoader::on_leaf_end(const Task& task, const Effort& effort, Duration took) {
+void ShardLoader::on_leaf_end(const Task& task, const Effort& effort) {
   --leaves_running_;
-  if (effort.store_bytes > 0 && station_.workloads.has_remote_store()) rest_after_reading(took);
   const auto* census = std::get_if<CensusOrder>(&task.order.what);
   if (census != nullptr && !task.order.urgent) {
     const bool is_other_map = put_first(census->map_folder);
@@ -60,7 +59,12 @@ bool ShardLoader::put_first(const std::string& map) {
 void ShardLoader::start_pass() {
   if (assignment_.share.pools == 0 || station_.workloads.shard_budget_bytes(1) == 0) return;
   needs_another_pass_ = false;
-  pass_ = std::make_shared<Pass>(Pass{.maps = {maps_.rbegin(), maps_.rend()}, .seed = dice_()});
+  pass_ = std::make_shared<Pass>(Pass{.seed = dice_()});
+  for (const Content content : {Content::indexes, Content::cells}) {
+    for (auto map = maps_.rbegin(); map != maps_.rend(); ++map) {
+      pass_->rounds.push_back({*map, content});
+    }
+  }
   carry_on();
 }
 
@@ -74,7 +78,7 @@ void ShardLoader::rest_after_reading(Duration took) {
 void ShardLoader::carry_on() {
   const Instant now = station_.loop.now();
   if (!pass_ || leaves_running_ > 0 || is_stepping_ || now < rests_until_) return;
-  if (pass_->maps.empty() && pass_->steps.empty()) {
+  if (pass_->is_over()) {
     pass_.reset();
     if (needs_another_pass_) start_pass();
     return;
@@ -87,7 +91,7 @@ void ShardLoader::carry_on() {
           return advance(*pass, assignment, workloads);
         } catch (const std::bad_alloc&) {
           // Nobody waits for this work, and every worker does it, so it must not end the process.
-          pass->steps.clear();
+          pass->parts.clear();
           return false;
         }
       },
@@ -98,48 +102,57 @@ void ShardLoader::carry_on() {
       });
 }
 
-// A map that cannot be read is skipped. A job on it will report why, and ask for another pass.
+// Passes over whatever is cached already, which costs a look at each file.
 bool ShardLoader::advance(Pass& pass, const Assignment& assignment, Workloads& workloads) {
-  if (pass.steps.empty()) {
-    const std::string folder = pass.maps.back();
-    pass.maps.pop_back();
-    pass.map = workloads.open_map(folder).value_or(nullptr);
-    if (pass.map) pass.steps = steps_for(pass, assignment);
-    return false;
+  const BytesRead before = bytes_read_by_thread();
+  while (!pass.is_over()) {
+    pass.parts.empty() ? begin_round(pass, assignment, workloads) : cache_next_part(pass);
+    if (pass.cached_bytes > workloads.shard_budget_bytes(assignment.share.pools)) pass = {};
+    const BytesRead after = bytes_read_by_thread();
+    if (after.from_store > before.from_store) return workloads.has_remote_store();
+    if (after.from_cache > before.from_cache) break;
   }
-  const auto [rect, is_index] = pass.steps.back();
-  pass.steps.pop_back();
-  const uint64_t read_before = bytes_read_by_thread().from_store;
-  const Result<uint64_t> size_bytes =
-      is_index ? pass.map->cache_index(rect) : pass.map->cache_cells(rect);
-  if (!size_bytes) pass.steps.clear();
-  pass.cached_bytes += size_bytes.value_or(0);
-  if (pass.cached_bytes > workloads.shard_budget_bytes(assignment.share.pools)) pass = {};
-  return !is_index && bytes_read_by_thread().from_store > read_before;
+  return false;
 }
 
-// Each pack is indexed right after it is fetched, which gives the store a rest anyway. The packs
-// come in random order, so that workers who share a cache seldom build the same index.
-std::vector<ShardLoader::Step> ShardLoader::steps_for(const Pass& pass,
-                                                      const Assignment& assignment) {
+// A map that cannot be read is skipped. A job on it will report why, and ask for another pass.
+void ShardLoader::begin_round(Pass& pass, const Assignment& assignment, Workloads& workloads) {
+  const Round round = pass.rounds.back();
+  pass.rounds.pop_back();
+  pass.content = round.content;
+  pass.map = workloads.open_map(round.map_folder).value_or(nullptr);
+  if (!pass.map) return;
+
   const PackedMap& map = *pass.map;
   const PlanSettings settings{.pools = assignment.share.pools, .grain_side = assignment.grain_side};
   const Territory territory = census_territory(pass.map, map.info().rect(), settings);
   const Frame frame{
       .bounds = map.info().rect(), .edge_depth = max_edge_depth, .wraps = map.info().wraps};
   std::vector<Rect> own;
-  std::vector<Step> steps;
   for (const Rect& shard : Plan(territory, settings).shards_of(assignment.share.pool)) {
     for (const MarginPart& near : parts_with_margin(shard, frame)) {
       for (const Rect& part : tiles_of(near.rect, {pack_side, pack_side})) {
         if (map.uniform_code(part)) continue;
-        intersect(part, shard).empty() ? steps.push_back({part}) : own.push_back(part);
+        if (!intersect(part, shard).empty()) {
+          own.push_back(part);
+        } else if (round.content == Content::cells) {
+          pass.parts.push_back(part);
+        }
       }
     }
   }
+  // Workers who share a cache then seldom build the same index.
   std::ranges::shuffle(own, std::minstd_rand(pass.seed));
-  for (const Rect& part : own) steps.insert(steps.end(), {{part, true}, {part, false}});
-  return steps;
+  pass.parts.insert(pass.parts.end(), own.begin(), own.end());
+}
+
+void ShardLoader::cache_next_part(Pass& pass) {
+  const Rect part = pass.parts.back();
+  pass.parts.pop_back();
+  const Result<uint64_t> size_bytes =
+      pass.content == Content::cells ? pass.map->cache_cells(part) : pass.map->cache_index(part);
+  if (!size_bytes) pass.parts.clear();
+  pass.cached_bytes += size_bytes.value_or(0);
 }
 
 }  // namespace patchcensus

@@ -2,7 +2,9 @@
 //
 // Nothing depends on it. A task that finds something missing fetches the cells and labels those.
 // The loader only makes that rare: whenever the worker is idle, it goes through the shards of the
-// maps that were used last, one pack at a time, until the cache's budget is spent.
+// maps that were used last, one pack at a time, until the cache's budget is spent. The cells of
+// all maps come before any index. They are a sixth of its size and arrive many times sooner, and
+// from then on no job waits for the store.
 #pragma once
 
 #include <random>
@@ -17,30 +19,34 @@ class ShardLoader {
 
   void on_assignment(const Assignment& assignment);
   void on_leaf_start() { ++leaves_running_; }
-  void on_leaf_end(const Task& task, const Effort& effort, Duration took);
+  void on_leaf_end(const Task& task, const Effort& effort);
 
  private:
-  // A pack to index, or the part of a pack whose cells to copy.
-  struct Step {
-    Rect rect;
-    bool is_index = false;
+  enum class Content { cells, indexes };
+  struct Round {
+    std::string map_folder;
+    Content content = Content::cells;
   };
   // One pass over all the maps.
   struct Pass {
-    std::vector<std::string> maps;  // Still to be opened, the next one last.
+    std::vector<Round> rounds;  // Still to begin, the next one last.
     std::shared_ptr<const PackedMap> map;
-    std::vector<Step> steps;  // Of that map, the next one last.
+    Content content = Content::cells;
+    std::vector<Rect> parts;  // What is left of this round, each within a pack, the next one last.
     uint64_t cached_bytes = 0;
     uint64_t seed = 0;
+
+    [[nodiscard]] bool is_over() const { return rounds.empty() && parts.empty(); }
   };
 
   bool put_first(const std::string& map);
   void start_pass();
   void rest_after_reading(Duration took);
   void carry_on();
-  // Does the next step, and says whether that read from the store.
+  // Adds one file to the cache, and says whether that read from a remote store.
   static bool advance(Pass& pass, const Assignment& assignment, Workloads& workloads);
-  static std::vector<Step> steps_for(const Pass& pass, const Assignment& assignment);
+  static void begin_round(Pass& pass, const Assignment& assignment, Workloads& workloads);
+  static void cache_next_part(Pass& pass);
 
   Station& station_;
   std::minstd_rand dice_;

@@ -303,11 +303,9 @@ void Worker::run_leaf(Held& held) {
     return metered([&] { return workloads.run_leaf(task, *watch); });
   };
   offload_for(station_.loop, work,
-              [this, is_urgent, task = held.task, watch = held.watch,
-               began = station_.loop.now()](Result<Product> outcome) {
+              [this, is_urgent, task = held.task, watch = held.watch](Result<Product> outcome) {
                 running_leaves_.erase(is_urgent);
-                loader_.on_leaf_end(task, outcome ? outcome->effort : Effort(),
-                                    station_.loop.now() - began);
+                loader_.on_leaf_end(task, outcome ? outcome->effort : Effort());
                 idle_since_ = station_.loop.now();
                 carry_on_after(round_trip);
                 const auto still_held = std::ranges::find(held_, watch, &Held::watch);
