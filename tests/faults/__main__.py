@@ -11,11 +11,13 @@ from random import Random
 
 sys.path[0] = str(Path(__file__).resolve().parent.parent)
 
-from faults.campaign import Campaign, draw_kinds
+from faults.campaign import HOSTILE_PERIODS, Campaign, draw_kinds
 from faults.clients.client import Target
 from faults.clients.load import Load
 from faults.clients.questions import SMALL_MAPS, synth_source
 from faults.history import Recorder, read_events
+from faults.hostile.attacks import run_attacks
+from faults.hostile.periods import ALL_ATTACKS, HOSTILE_KINDS
 from faults.judge.verdict import judge
 from faults.reference import Reference
 from faults.report import report
@@ -33,6 +35,19 @@ def campaign(args):
         args.faults, args.jobs, clusters, not args.no_thousand)
     print(text)
     return held
+
+
+def sweep(args):
+    """The suite's stories, every other kind of fault once, and then the hostile user."""
+    clusters = args.clusters or max(1, len(os.sched_getaffinity(0)) // 2)
+    text, held = Campaign(args.program, args.folder, args.seed).sweep(clusters, not args.no_hostile)
+    print(text)
+    return held
+
+
+def hostile(args):
+    """One cluster under load, in quiet periods and in periods with a hostile user."""
+    return _show(run_trial(args.program, args.folder, "hostile", args.kinds * args.repeat, args.seed))
 
 
 def trial(args):
@@ -74,6 +89,13 @@ def inside(args):
     return True
 
 
+def attack(args):
+    """What `hostile` runs as the hostile user."""
+    run_attacks(args.plan)
+    sys.stdout.flush()
+    os._exit(0)  # Its threads may be in the middle of requests.
+
+
 def _show(verdict):
     print(report([verdict]))
     return not verdict["violations"]
@@ -102,10 +124,20 @@ def _parser():
                            clusters=(0, "side by side; 0 is one for two cores"))
     command.add_argument("folder", type=_absolute, help="a new one, for histories and logs")
     command.add_argument("--no-thousand", action="store_true", help="leave out the 1,000 workers")
+    command = _add_command(commands, sweep, seed=seed,
+                           clusters=(0, "side by side; 0 is one for two cores"))
+    command.add_argument("folder", type=_absolute, help="a new one, for histories and logs")
+    command.add_argument("--no-hostile", action="store_true", help="leave out the hostile user")
+    command = _add_command(commands, hostile, seed=seed,
+                           repeat=(HOSTILE_PERIODS, "times through the kinds"))
+    command.add_argument("folder", type=_absolute, help="a new one, for the history and logs")
+    command.add_argument("--kinds", nargs="+", choices=HOSTILE_KINDS, default=[ALL_ATTACKS],
+                         metavar="KIND", help=" ".join(HOSTILE_KINDS))
     command = _add_command(commands, trial, seed=seed, episodes=(20, "drawn if no kinds are given"),
                            repeat=(1, "times through the kinds"))
     command.add_argument("folder", type=_absolute, help="a new one, for the history and logs")
-    command.add_argument("--shape", choices=SHAPES, default="plain")
+    command.add_argument("--shape", choices=[name for name in SHAPES if name != "hostile"],
+                         default="plain")
     command.add_argument("--kinds", nargs="+", choices=KINDS, metavar="KIND",
                          help=" ".join(KINDS).replace("%", "%%"))
     command = _add_command(commands, load, seed=seed, seconds=(60.0, "or until SIGTERM"),
@@ -119,6 +151,7 @@ def _parser():
     command.add_argument("--map", action="append", default=[], metavar="NAME=LOCAL_COPY")
     _add_command(commands, check).add_argument("history", nargs="+")
     _add_command(commands, inside).add_argument("folder", type=_absolute)
+    _add_command(commands, attack).add_argument("plan", type=_absolute)
     return parser
 
 

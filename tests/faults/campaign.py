@@ -6,13 +6,15 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
+from faults.hostile.periods import ALL_ATTACKS
 from faults.report import faults_that_hit, report, violations_text
 from faults.rig.episode import FAULTS
 from faults.rig.import_faults import ON_IMPORTS
-from faults.rig.injector import COMBINATIONS, LONG_OUTAGE
+from faults.rig.injector import COMBINATIONS, DRAWN, LONG_OUTAGE
+from faults.stories import STORIES
 from faults.trial import SHAPES, run_trial
 
-ROTATION = ("plain", "s3", "wide", "clocks", "packs", "s3-packs")
+ROTATION = ("plain", "s3", "wide", "clocks", "packs", "s3-packs", "elastic", "s3-elastic")
 EPISODES = 36
 ON_A_THOUSAND = ["kill-busy-workers", "freeze-busy-workers", "kill-10%-of-workers",
                  "freeze-10%-of-workers", "kill-70%-of-workers", "freeze-70%-of-workers",
@@ -27,7 +29,9 @@ ON_A_THOUSAND_WITH_CACHES = ["cache-bit-flips", "cache-truncation", "kill-warm-w
                              "freeze-70%-of-workers-as-import-fetches",
                              "kill-driver-as-import-fetches"]
 IMPORT_TRIALS = 3
-OWN_NEEDS = ("s3", "clocks", "caches")
+OWN_NEEDS = ("s3", "clocks", "caches", "elastic")
+EPISODES_IN_A_SWEEP = 12
+HOSTILE_PERIODS = 4
 
 
 def draw_kinds(shape, count, random):
@@ -39,6 +43,23 @@ def draw_kinds(shape, count, random):
     rest = [kind for kind in kinds if kind in FAULTS and kind not in own]
     drawn += itertools.islice(itertools.cycle(random.sample(rest, len(rest))), count - len(drawn))
     return random.sample(drawn, count)
+
+
+def sweep_lists(random):
+    """(shape, kinds): each kind that the stories lack, on a shape that it fits; and on the elastic
+    shapes, changes of the pools between other faults."""
+    told = {kind for _, kinds in STORIES.values() for kind in kinds}
+    by_shape = {shape: [] for shape in ROTATION}
+    for kind in FAULTS:
+        fitting = [shape for shape in ROTATION if kind in SHAPES[shape].kinds()] or ["s3-packs"]
+        if kind not in told:
+            by_shape[random.choice(fitting)].append(kind)
+    changes = [kind for kind in FAULTS if FAULTS[kind].needs == "elastic"]
+    for shape, kinds in by_shape.items():
+        kinds += [*DRAWN, *(2 * changes if SHAPES[shape].elastic else [])]
+        random.shuffle(kinds)
+        count = -(-len(kinds) // EPISODES_IN_A_SWEEP)
+        yield from ((shape, kinds[first::count]) for first in range(count))
 
 
 class Campaign:
@@ -61,6 +82,23 @@ class Campaign:
             self._trial("thousand", "thousand", ON_A_THOUSAND, self._seed, self._large)
             self._trial("thousand-packs", "thousand-packs", ON_A_THOUSAND_WITH_CACHES, self._seed,
                         self._large)
+        return self._conclude()
+
+    def sweep(self, clusters, hostile):
+        trials = [(name, *story) for name, story in STORIES.items()]
+        trials += [(f"{number}-{shape}", shape, kinds)
+                   for number, (shape, kinds) in enumerate(sweep_lists(Random(self._seed)))]
+        trials.sort(key=lambda trial: (LONG_OUTAGE in trial[2], len(trial[2])), reverse=True)
+        with ThreadPoolExecutor(clusters) as pool:
+            for running in [pool.submit(self._trial, *trial, self._seed * 1000 + number, self._small)
+                            for number, trial in enumerate(trials)]:
+                running.result()
+        if hostile:
+            # Alone, since it compares waits.
+            self._trial("hostile", "hostile", [ALL_ATTACKS] * HOSTILE_PERIODS, self._seed, self._small)
+        return self._conclude()
+
+    def _conclude(self):
         text = report(self._small)
         if self._large:
             text += "\n\nOn 1,000 workers:\n\n" + report(self._large)

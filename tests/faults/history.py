@@ -11,6 +11,9 @@ fault   kind, start, struck, end, target (a job), and what it may excuse: damage
         store), store_out, disk_full
 stall   what: something that the cluster did not do in the time allowed
 exit    node, status: a process that ended unasked, or uncleanly when asked
+period  kind, start, end: a time with or without a hostile user; statuses, what each of his attacks
+        got back; breaches, what he made a node do that it must not
+memory  node, peak_bytes, limit_bytes
 audit   the faults are over, and everything is about to be read again
 audited and it has been
 

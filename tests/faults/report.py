@@ -46,4 +46,5 @@ def report(verdicts):
     broken = [violations_text(verdict) for verdict in verdicts if verdict["violations"]]
     return "\n".join([*_waits_table(verdicts), "",
                       ", ".join(f"{name}: {count:,}" for name, count in counts.items()),
+                      *(line for verdict in verdicts for line in verdict["sharing"]),
                       *sorted(skipped), *(broken or ["Every promise held."])])

@@ -2,6 +2,7 @@
 
 import copy
 import json
+import math
 
 from faults.history import read_events
 from faults.judge.record import Record
@@ -192,6 +193,33 @@ def write_to_the_wrong_store(forgery):
 @caught_by("no_process_dies_unasked")
 def crash(forgery):
     forgery.all.append({"event": "exit", "time": 0, "node": "worker-1", "status": -6})
+
+
+def add_period(forgery, kind, start, end, **more):
+    forgery.all.append({"event": "period", "time": end, "kind": kind, "start": start, "end": end,
+                        **more})
+
+
+@caught_by("others_wait_as_usual")
+def delay_a_result_in_a_hostile_period(forgery):
+    sent = forgery.job.first_sent
+    add_period(forgery, "attack", sent, sent + 1e-6)
+    add_period(forgery, "none", sent + 1e-6, math.inf)
+    for call in forgery.job.calls["result"]:
+        call["received"] += 1000
+
+
+@caught_by("only_the_hostile_user_is_refused")
+def refuse_a_bystander(forgery):
+    add_period(forgery, "attack", forgery.calls[-1]["received"], math.inf)
+    forgery.add({**forgery.job.acks[0], "key": "new"}, status=429, retry_after="1",
+                answer={"detail": "No."})
+
+
+@caught_by("memory_stays_within_limits")
+def use_a_byte_too_many(forgery):
+    forgery.all.append({"event": "memory", "time": 0, "node": "worker-1", "peak_bytes": 2,
+                        "limit_bytes": 1})
 
 
 def test_each_check_has_a_doctoring():

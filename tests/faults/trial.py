@@ -12,12 +12,19 @@ from faults.clients.client import OutOfTime, Target
 from faults.clients.load import Load
 from faults.clients.questions import SMALL_MAPS, synth_source
 from faults.history import Recorder, read_events
+from faults.hostile.periods import Hostile
 from faults.judge.verdict import judge
 from faults.reference import Reference
 from faults.rig.episode import FAULTS
 from faults.rig.injector import KINDS, PATIENCE_SECONDS, Injector, Stalled, wait_for_health
 from faults.rig.machine import isolating_prefix
 from faults.rig.rig import WHY_MISSING, Rig
+
+# One user's quotas must be less than the store, which has 8 GiB. All other limits are the defaults.
+QUOTAS_FOR_A_SMALL_STORE = {
+    "max_map_bytes_per_user": 2 << 30, "max_result_bytes_per_user": 2 << 30,
+    "max_upload_bytes_per_user": 1 << 30, "max_trash_bytes_per_user": 1 << 30,
+    "max_ledger_bytes": 256 << 20, "collect_every_seconds": 1}
 
 
 @dataclass
@@ -30,19 +37,26 @@ class Shape:
     s3: bool = False
     clocks: bool = False
     sweeps: bool = False
+    elastic: bool = False  # The pools follow the number of workers, which faults change.
+    shared_cache: bool = False
+    hostile: bool = False  # Attacks take the place of faults, and memory is limited.
     maps: tuple = SMALL_MAPS
 
     @property
     def settings(self):
         """Deep trees from small maps, a ceiling that the flood reaches, and an eager collector."""
-        return {"grain_side": self.grain_side, "fan_in": self.fan_in,
-                "pools": max(1, self.workers // 4), "max_pending_jobs_per_user": 8,
+        if self.hostile:
+            return QUOTAS_FOR_A_SMALL_STORE
+        pools = {} if self.elastic else {"pools": max(1, self.workers // 4)}
+        return {"grain_side": self.grain_side, "fan_in": self.fan_in, **pools,
+                "max_pending_jobs_per_user": 8,
                 "collect_every_seconds": 1, "trash_expiry_seconds": 0}
 
     def kinds(self):
         """The faults that make sense on this shape. Those on imports have trials to themselves."""
         absent = {"folder", "store disk"} if self.s3 else {"s3"}
         absent |= set() if self.clocks else {"clocks"}
+        absent |= set() if self.elastic else {"elastic"}
         absent |= {"chips"} if self.grain_side or self.s3 else set()
         absent |= {"caches"} if self.grain_side or not self.s3 else set()
         return [kind for kind in KINDS if kind not in FAULTS
@@ -52,10 +66,14 @@ class Shape:
 PACKED_MAPS = ("continent:12400x8300", *SMALL_MAPS[1:])
 SHAPES = {"plain": Shape(), "wide": Shape(workers=24, grain_side=128, fan_in=8),
           "s3": Shape(s3=True), "clocks": Shape(clocks=True),
-          # Whole packs, as in production: only these are counted from their stored graphs.
+          # Whole packs, as in production: only these are counted from their indexes.
           "packs": Shape(grain_side=0, maps=PACKED_MAPS),
-          # With S3 too, workers fetch ahead and pass leaves to those that have them.
+          # With S3 too, workers fetch their shards ahead of the jobs.
           "s3-packs": Shape(grain_side=0, maps=PACKED_MAPS, s3=True, sweeps=True),
+          "elastic": Shape(grain_side=0, maps=PACKED_MAPS, sweeps=True, elastic=True,
+                           shared_cache=True),
+          "s3-elastic": Shape(grain_side=0, maps=PACKED_MAPS, s3=True, sweeps=True, elastic=True),
+          "hostile": Shape(workers=6, grain_side=0, maps=PACKED_MAPS, hostile=True),
           "thousand": Shape(workers=1000, grain_side=48, fan_in=16, pause_seconds=1.0),
           "thousand-packs": Shape(workers=1000, grain_side=0, fan_in=16, pause_seconds=1.0,
                                   maps=PACKED_MAPS, s3=True, sweeps=True)}
@@ -99,9 +117,11 @@ def _run_load(rig, shape, kinds, seed, recorder, reference):
     for text in shape.maps:
         load.import_map(synth_source(text, seed))
     load.ask_for_everything()
+    # He uploads his maps before the load begins.
+    trouble = Hostile(rig, load) if shape.hostile else Injector(rig, load, Random(seed))
     load.start(shape.analysts, shape.pause_seconds, shape.sweeps)
     try:
-        Injector(rig, load, Random(seed)).run(kinds)
+        trouble.run(kinds)
     except Stalled:
         rig.cluster.save_stacks()
     except OutOfTime:

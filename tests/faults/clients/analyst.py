@@ -46,6 +46,11 @@ class Analyst(Client):
         if self._submitted:
             self.call("POST", *self.random.choice(self._submitted))
 
+    def wait_for_start(self, job):
+        while job and "queue_position" in job:
+            job = self.insist("GET", f"/v1/jobs/{job['id']}?wait=0.02")["answer"]
+        return job
+
     def wait(self, job):
         """The ended job, or None if the cluster denies knowing it."""
         while job["state"] == "pending":
@@ -54,6 +59,14 @@ class Analyst(Client):
                 return None
             job = call["answer"]
         return job
+
+    def all_jobs(self):
+        """The newest first."""
+        path = "/v1/jobs?limit=500"
+        while path:
+            page = self.insist("GET", path)["answer"]
+            yield from page.get("jobs", [])
+            path = "next" in page and f"/v1/jobs?limit=500&after={page['next']}"
 
     def download(self, job, once=False):
         get = self.call if once else self.insist

@@ -143,18 +143,10 @@ class Load:
         for leaver, node in itertools.product(self._revoked, nodes):
             leaver.insist("GET", "/v1/maps", node=node)
         for auditor in map(self.analyst, USERS):
-            for job in _all_jobs(auditor):
+            for job in auditor.all_jobs():
                 self.target.deadline = now() + patience_seconds
                 ended = auditor.wait(job)
                 for node in nodes:
                     auditor.insist("GET", f"/v1/jobs/{job['id']}", node=node)
                 if ended and ended["state"] == "done":
                     auditor.download(ended)
-
-
-def _all_jobs(client):
-    path = "/v1/jobs?limit=500"
-    while path:
-        page = client.insist("GET", path)["answer"]
-        yield from page.get("jobs", [])
-        path = "next" in page and f"/v1/jobs?limit=500&after={page['next']}"

@@ -4,7 +4,7 @@ import os
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from faults.judge import answers, jobs, maps, service
+from faults.judge import answers, jobs, maps, service, sharing
 from faults.judge.record import Record
 
 CHECKS = (jobs.never_lost, jobs.every_job_ends, jobs.never_moves_back, jobs.cancelling_holds,
@@ -12,19 +12,21 @@ CHECKS = (jobs.never_lost, jobs.every_job_ends, jobs.never_moves_back, jobs.canc
           answers.each_cell_counts_once, answers.results_never_change,
           answers.nothing_partial_shows, maps.bound_to_the_current_version, maps.maps_stay,
           service.refusals_are_explicit, service.tokens_hold, service.recovers_unaided,
-          service.stores_are_never_shared, service.no_process_dies_unasked)
+          service.stores_are_never_shared, service.no_process_dies_unasked,
+          sharing.others_wait_as_usual, sharing.only_the_hostile_user_is_refused,
+          sharing.memory_stays_within_limits)
 CHECKS_WITH_REFERENCE = (answers.equals_the_reference, answers.every_patch_is_right,
                          answers.every_label_is_right)
 
 
 def judge(events, reference):
-    """{"violations": {check: [sentence]}, "counts": {...}, "episodes": [...]}"""
+    """{"violations": {check: [sentence]}, "counts": {...}, "sharing": [sentence], "episodes": [...]}"""
     record = Record(events)
     _ask_in_parallel(record, reference)
     found = {check.__name__: list(check(record)) for check in CHECKS}
     found |= {check.__name__: list(check(record, reference)) for check in CHECKS_WITH_REFERENCE}
     return {"violations": {name: breaches for name, breaches in found.items() if breaches},
-            "counts": _counts(record),
+            "counts": _counts(record), "sharing": sharing.summary(record),
             "episodes": [_episode(record, fault) for fault in record.faults if "target" in fault]}
 
 

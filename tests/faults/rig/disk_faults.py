@@ -1,6 +1,7 @@
 """Full disks, damaged files, and control nodes that come back with an empty or an old disk."""
 
 import contextlib
+import os
 import re
 import shutil
 import signal
@@ -18,8 +19,8 @@ def _fill(episode, name):
 
 
 def _cached_files(episode, version=""):
-    owners = [episode.rig.store.parent, *(node.dir for node in episode.cluster.workers)]
-    return [file for owner in owners for file in owner.glob("cache/*") if version in file.name]
+    return [file for folder in episode.rig.cache_folders() for file in folder.glob("*")
+            if version in file.name]
 
 
 def _empty_caches(episode, version=""):
@@ -30,7 +31,8 @@ def _empty_caches(episode, version=""):
 @fault("full-worker-disks", needs="disks", survivable=True)
 def leave_no_room_for_caches(episode):
     _empty_caches(episode)
-    _fill(episode, "workers")
+    for name in {"workers", "shared cache"} & episode.rig.disks.keys():
+        _fill(episode, name)
 
 
 def _register_loss_of_warm_workers(verb, harm):
@@ -62,15 +64,21 @@ def fill_the_store(episode):
     _fill(episode, "store")
 
 
-def _flip_bits(content, random):
-    damaged = bytearray(content)
-    for place in {random.randrange(len(content)) for _ in range(random.choice([1, 30]))}:
-        damaged[place] ^= 1 << random.randrange(8)
-    return damaged
+def _flip_in_place(file, places, random):
+    with contextlib.suppress(OSError), open(file, "r+b", buffering=0) as opened:
+        for place in places:
+            opened.seek(place)
+            for byte in opened.read(1):  # None, if the file has shrunk meanwhile.
+                opened.seek(place)
+                opened.write(bytes([byte ^ 1 << random.randrange(8)]))
 
 
-def _truncate(content, random):
-    return content[:random.choice([0, len(content) - 1, random.randrange(len(content))])]
+def _flip_bits(file, size, random):
+    _flip_in_place(file, {random.randrange(size) for _ in range(random.choice([1, 30]))}, random)
+
+
+def _truncate(file, size, random):
+    os.truncate(file, random.choice([0, size - 1, random.randrange(size)]))
 
 
 def _overwrite(file, content):
@@ -81,26 +89,29 @@ def _overwrite(file, content):
 
 
 def _damage(episode, files, spoil):
-    """Returns each damaged file with what it held."""
-    originals = {}
+    """Returns how many. They are not read, since reading every cache would outlast the target."""
+    count = 0
     for file in files:
         with contextlib.suppress(OSError):
-            if content := file.read_bytes():
-                originals[file] = content
-                _overwrite(file, spoil(content, episode.random))
-    return originals
+            if size := file.stat().st_size:
+                spoil(file, size, episode.random)
+                count += 1
+    return count
 
 
 def _damage_store(episode, files, spoil):
-    for file, content in _damage(episode, [f for f in files if f.is_file()], spoil).items():
-        episode.note("damaged", str(file.relative_to(episode.rig.store)))
-        episode.repairs.callback(_overwrite, file, content)
+    for file in list(files):
+        with contextlib.suppress(OSError):
+            content = file.read_bytes()
+            if _damage(episode, [file], spoil):
+                episode.note("damaged", str(file.relative_to(episode.rig.store)))
+                episode.repairs.callback(_overwrite, file, content)
 
 
 def _register_damage(name, spoil):
     @fault(f"cache-{name}", survivable=True)
     def damage_caches(episode):
-        episode.note("cached_files", len(_damage(episode, _cached_files(episode), spoil)))
+        episode.note("cached_files", _damage(episode, _cached_files(episode), spoil))
         for name in episode.maps:
             episode.analyst.submit_and_forget({"raster": name})
 
@@ -110,13 +121,20 @@ def _register_damage(name, spoil):
         kind = episode.random.choice(["cells", "cells", "manifest"])
         _damage_store(episode, [file for file in files if file.name.endswith(kind)], spoil)
         _empty_caches(episode, episode.job["version"])
-        # The target, which has a tile size, reads no graph.
+        # The target, which has a tile size, reads no index.
         episode.analyst.submit_and_forget({"raster": episode.job["raster"]})
 
     @fault(f"cache-of-regions-{name}", needs="chips", survivable=True, drawn=False)
     def damage_what_regions_read(episode):
         version = episode.job["version"]
-        episode.note("cached_files", len(_damage(episode, _cached_files(episode, version), spoil)))
+        episode.note("cached_files", _damage(episode, _cached_files(episode, version), spoil))
+        episode.analyst.submit_and_forget({"raster": episode.job["raster"], "grid": 3000})
+
+    @fault(f"stored-cells-of-regions-{name}", needs="chips", survivable=True, drawn=False)
+    def damage_what_the_index_is_built_from(episode):
+        version = episode.job["version"]
+        _damage_store(episode, (episode.rig.store / "maps" / version).rglob("*.cells"), spoil)
+        _empty_caches(episode, version)
         episode.analyst.submit_and_forget({"raster": episode.job["raster"], "grid": 3000})
 
     @fault(f"stored-results-{name}", needs="folder", group="store")
@@ -197,15 +215,6 @@ def _register_lost_disk(name, old):
 
 _register_lost_disk("empty", old=False)
 _register_lost_disk("old", old=True)
-
-
-def _flip_in_place(file, places, random):
-    with contextlib.suppress(OSError), open(file, "r+b", buffering=0) as opened:
-        for place in places:
-            opened.seek(place)
-            byte = opened.read(1)[0]
-            opened.seek(place)
-            opened.write(bytes([byte ^ 1 << random.randrange(8)]))
 
 
 def _flip_in_records(node, random):

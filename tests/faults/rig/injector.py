@@ -5,7 +5,8 @@ from datetime import datetime
 
 from faults.history import now
 from faults.report import CALM
-from faults.rig import disk_faults, import_faults, mount_faults  # noqa: F401 (they fill FAULTS)
+from faults.rig import (disk_faults, import_faults, membership_faults,  # noqa: F401 (they fill FAULTS)
+                        mount_faults)
 from faults.rig.episode import ALONE, FAULTS, PATIENCE_SECONDS, Episode, Fault
 
 TARGET_TILES = 3_000_000
@@ -66,14 +67,13 @@ class Injector:
         else:
             job = self._analyst.submit(
                 self._load.maps[0].request(self._random, TARGET_TILES, whole=True))
-        while job and "queue_position" in job:
-            job = self._analyst.insist("GET", f"/v1/jobs/{job['id']}?wait=0.02")["answer"]
+        job = self._analyst.wait_for_start(job)
         self._load.target.deadline = float("inf")
         if not job or "id" not in job:
             raise Stalled
         if not on_import:
             time.sleep(self._random.choice([0, 0.01, 0.03, 0.08]))
-        driver = next((node for node in cluster.controls if node.name == job.get("driver")), leader)
+        driver = cluster.control_named(job.get("driver")) or leader
         maps = [known.name for known in self._load.maps]
         return Episode(self._rig, self._random, self._analyst, maps, job, driver, leader, term)
 

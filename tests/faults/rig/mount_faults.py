@@ -62,7 +62,7 @@ def cover_the_store_while_all_run(episode):
 @fault("second-cluster-on-the-store", needs="folder", survivable=True, drawn=False)
 def share_the_store_by_mistake(episode):
     """If it does come up, it runs for a while, so that the history shows what its collector did."""
-    program, folder = episode.cluster.controls[0].command[0], episode.rig.folder / "second"
+    program, folder = episode.cluster.program, episode.rig.folder / "second"
     episode.repairs.callback(shutil.rmtree, folder)
     episode.repairs.callback(subprocess.run, [program, "cluster", "down", "--dir", folder],
                              capture_output=True)

@@ -2,8 +2,10 @@
 
 import contextlib
 import http.client
+import itertools
 import json
 import os
+import re
 import shutil
 import signal
 import ssl
@@ -39,6 +41,21 @@ class Node:
                         return int(pid)
         return None
 
+    @property
+    def recommended_memory_bytes(self):
+        """As docs/operations.md gives it."""
+        return (8 if self.ports else 1) << 30
+
+    def peak_memory_bytes(self):
+        """The sum of the most that each of its processes has had resident."""
+        pids = [self.process.pid, *map(self.server, ("etcd", "nats-server"))]
+        total = 0
+        for pid in filter(None, pids):
+            with contextlib.suppress(OSError):
+                peaks = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
+                total += 1024 * sum(map(int, peaks))
+        return total
+
     def cpu_nanoseconds(self):
         total = 0
         with contextlib.suppress(OSError):
@@ -59,7 +76,7 @@ def _ask(connection, method, path):
 class Cluster:
     def __init__(self, program, folder, workers, options, launcher):
         """`launcher(node)` gives the words that go before a node's command."""
-        self.folder = folder
+        self.program, self.folder = program, folder
         self._launcher = launcher
         # `up` is the way to get configurations with free ports.
         for words in (["up", "--workers", "1", *options], ["down"]):
@@ -74,17 +91,36 @@ class Cluster:
                  [program, "control", "--config", config / f"{entry['name']}.json"],
                  FIRST_GROUP_ID + number, {k: v for k, v in entry.items() if k.endswith("_port")})
             for number, entry in enumerate(entries)]
-        self.workers = [
-            Node(f"worker-{number}", folder / "workers" / str(number),
-                 [program, "worker", "--config", config / "worker.json", "--name",
-                  f"worker-{number}", "--dir", folder / "workers" / str(number)],
-                 FIRST_GROUP_ID + len(self.controls) + number % WORKER_RACKS, {})
-            for number in range(workers)]
-        self.nodes = self.controls + self.workers
+        self.workers, self.nodes = [], list(self.controls)
+        self._worker_numbers = itertools.count()
+        self.add_workers(workers)
         tls = self.controls[0].dir / "tls"
         self._ledger_tls = ssl.create_default_context(cafile=tls / "ca.pem")
         self._ledger_tls.check_hostname = False
         self._ledger_tls.load_cert_chain(tls / "certificate.pem", tls / "key.pem")
+
+    def add_workers(self, count):
+        """They have new names and empty disks, and are not started yet."""
+        added = []
+        for number in itertools.islice(self._worker_numbers, count):
+            name, disk = f"worker-{number}", self.folder / "workers" / str(number)
+            command = [self.program, "worker", "--config", self.folder / "config" / "worker.json",
+                       "--name", name, "--dir", disk]
+            machine = FIRST_GROUP_ID + len(self.controls) + number % WORKER_RACKS
+            added.append(Node(name, disk, command, machine, {}))
+        self.workers += added
+        self.nodes += added
+        return added
+
+    def remove_workers(self, nodes):
+        self.kill(nodes)
+        for node in nodes:
+            self.workers.remove(node)
+            self.nodes.remove(node)
+            shutil.rmtree(node.dir, ignore_errors=True)
+
+    def control_named(self, name):
+        return next((node for node in self.controls if node.name == name), None)
 
     def start(self, nodes):
         for node in nodes:

@@ -12,7 +12,8 @@ from support.s3_server import S3Server
 WHY_MISSING = {"network": "root, namespaces and nftables", "delay": "root, iptables and NFQUEUE",
                "disks": "root and a mount namespace", "clocks": "root and libfaketime",
                "store disk": "root and a mount namespace", "s3": "Ceph's radosgw",
-               "chips": "whole packs in a folder", "caches": "whole packs and Ceph's radosgw"}
+               "chips": "whole packs in a folder", "caches": "whole packs and Ceph's radosgw",
+               "elastic": "pools that follow the number of workers"}
 
 
 class Rig(contextlib.ExitStack):
@@ -30,16 +31,23 @@ class Rig(contextlib.ExitStack):
     def assemble(self):
         options = [word for name, value in self._shape.settings.items()
                    for word in ("--set", f"{name}={value}")]
-        if self._isolated:
+        if self._isolated and not self._shape.shared_cache:
             options += ["--set", "shared_cache="]  # Each cache must lie on its worker's own disk.
         self.cluster = Cluster(self._program, self.folder / "cluster", self._shape.workers,
                                options + self._prepare_store(), self._launcher)
         self.callback(self.cluster.kill, self.cluster.nodes)
         if self._shape.grain_side == 0:
             self.has.add("chips" if "folder" in self.has else "caches")
+        if self._shape.elastic:
+            self.has.add("elastic")
         if self._isolated:
             self._prepare_isolated_parts()
         self.cluster.start(self.cluster.nodes)
+
+    def cache_folders(self):
+        """Each worker's own, and the one that workers on one machine share."""
+        return [owner / "cache"
+                for owner in (self.cluster.folder, *(node.dir for node in self.cluster.workers))]
 
     def _prepare_store(self):
         if not (self._shape.s3 and shutil.which("radosgw")):
@@ -55,6 +63,8 @@ class Rig(contextlib.ExitStack):
     def _prepare_isolated_parts(self):
         self.disks = {node.name: Disk(node.dir) for node in self.cluster.controls}
         self.disks["workers"] = Disk(self.cluster.workers[0].dir.parent)
+        if self._shape.shared_cache:
+            self.disks["shared cache"] = Disk(self.cache_folders()[0])
         self.has.add("disks")
         if "folder" in self.has:
             self.disks["store"] = Disk(self.store)
@@ -68,4 +78,5 @@ class Rig(contextlib.ExitStack):
 
     def _launcher(self, node):
         group = ["setpriv", f"--regid={node.machine}", "--clear-groups"] if self._isolated else []
-        return group + (self.clocks.launcher(node.machine) if self.clocks else [])
+        limit = ["prlimit", f"--data={node.recommended_memory_bytes}"] if self._shape.hostile else []
+        return group + limit + (self.clocks.launcher(node.machine) if self.clocks else [])
