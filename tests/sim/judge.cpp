@@ -135,6 +135,19 @@ void Judge::check_answer(const Known& job) {
                  "job {} is done, but {}", record.id, right.error().message);
 }
 
+// An object that a worker wrote to its copy of the store, or that came too late to be in the copy.
+bool Judge::names_a_difference_from_a_copy(const std::string& message) const {
+  const auto is_only_in = [&](const MemoryStore& one, const MemoryStore& other) {
+    return std::ranges::any_of(one.contents, [&](const auto& object) {
+      return message.find(object.first) != std::string::npos &&
+             !other.contents.contains(object.first);
+    });
+  };
+  return std::ranges::any_of(store_copies_, [&](const Mount& copy) {
+    return is_only_in(*copy, objects_) || is_only_in(objects_, *copy);
+  });
+}
+
 bool Judge::is_true_reason(const Known& job) const {
   const Error& error = job.record.error;
   const auto mentions = [&](const std::string& words) {
@@ -142,7 +155,8 @@ bool Judge::is_true_reason(const Known& job) const {
   };
   if (job.record.cancelled) return job.cancel_sent;
   if (error.problem == Problem::damaged)
-    return store_was_copied_ || std::ranges::any_of(damaged_keys_, mentions);
+    return std::ranges::any_of(damaged_keys_, mentions) ||
+           names_a_difference_from_a_copy(error.message);
   if (error.problem == Problem::conflict) {
     return job.request->source && job.request->body["overwrite"] == false &&
            live_.maps.contains(map_name);

@@ -22,7 +22,7 @@ class Judge {
   Request& enter(Request request);
   void on_cancel_sent(const std::string& job_id) { jobs_.at(job_id).cancel_sent = true; }
   void on_damage(const std::string& key) { damaged_keys_.insert(key); }
-  void on_store_copied() { store_was_copied_ = true; }
+  void on_store_copied(Mount copy) { store_copies_.push_back(std::move(copy)); }
   void before_worker_puts(Process& worker, const std::string& key);
   void before_driver_puts(Process& driver, const std::string& key);
 
@@ -56,6 +56,7 @@ class Judge {
   void on_ended(const JobRecord& job);
   void on_named(const Put& put);
   void check_answer(const Known& job);
+  [[nodiscard]] bool names_a_difference_from_a_copy(const std::string& message) const;
   [[nodiscard]] bool is_true_reason(const Known& job) const;
   [[nodiscard]] Request* request_of(const JobRecord& job);
   [[nodiscard]] bool is_in_use(const std::string& key) const;
@@ -68,7 +69,7 @@ class Judge {
   LiveRecords live_;
   std::set<std::string> damaged_keys_;
   std::set<std::string> removed_keys_;
-  bool store_was_copied_ = false;
+  std::vector<Mount> store_copies_;
   uint64_t ends_ = 0;
 };
 

@@ -116,9 +116,9 @@ class Faults {
 
   // It has the identity, so workers use it, and what they write there must never be confirmed.
   void give_workers_a_copy_of_the_store() {
-    judge_.on_store_copied();
     const auto copy = std::make_shared<MemoryStore>();
     copy->contents = fleet_.objects.contents;
+    judge_.on_store_copied(copy);
     for (WorkerNode* node : some_workers()) mount(*node, copy);
   }
 

@@ -98,7 +98,7 @@ TEST(Plan, WhenThePoolsDoubleEachKeepsHalfOfItsShards) {
 }
 
 TEST(Plan, PoolsGetEqualWorkThoughCitiesCostFiftyTimesMore) {
-  const PlanSettings settings{.pools = 16};
+  const PlanSettings settings{.pools = 20};
   std::vector<double> costs(settings.pools);
   for (uint32_t pool = 0; pool < settings.pools; ++pool) {
     for (const Rect& shard : Plan(country, settings).shards_of(pool)) {
