@@ -2,10 +2,10 @@
 # this list and holds every #include to it.
 set(layers
     base grid label merge metrics graph chips reference net store index packed regions raster synth census
-    paint ledger engine cluster control api node cli)
+    paint exec analyses ledger engine cluster control api node cli)
 
 function(add_layer name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   add_library(${name} STATIC ${sources})
   target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)

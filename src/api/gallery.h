@@ -1,7 +1,7 @@
 // Keeps open the maps that people are looking at. It may be used from any thread.
 #pragma once
 
-#include "cluster/recent.h"
+#include "base/recent.h"
 #include "packed/map_pictures.h"
 
 namespace patchcensus {

@@ -1,1 +1,1 @@
-add_layer(cluster census paint raster synth spdlog::spdlog)
+add_layer(cluster analyses spdlog::spdlog)

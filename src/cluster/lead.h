@@ -2,8 +2,9 @@
 // A worker that pulls a large region runs one, and a control node runs one for the root.
 #pragma once
 
+#include "analyses/workloads.h"
+#include "cluster/messages.h"
 #include "cluster/slot.h"
-#include "cluster/workload.h"
 #include "engine/engine.h"
 
 namespace patchcensus {

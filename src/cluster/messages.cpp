@@ -100,17 +100,6 @@ bool is_usable(const PlanSettings& plan) {
 
 }  // namespace
 
-void Effort::operator+=(const Effort& other) {
-  cpu_microseconds += other.cpu_microseconds;
-  store_bytes += other.store_bytes;
-  cache_bytes += other.cache_bytes;
-  cache_misses += other.cache_misses;
-  tiles += other.tiles;
-  tasks += other.tasks;
-  retries += other.retries;
-  largest_answer_bytes = std::max(largest_answer_bytes, other.largest_answer_bytes);
-}
-
 uint64_t checksum_of(const std::vector<std::string>& maps) {
   Writer out;
   put(out, maps);

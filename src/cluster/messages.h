@@ -5,8 +5,9 @@
 #include <string>
 #include <variant>
 
-#include "cluster/plan.h"
 #include "cluster/runner.h"
+#include "exec/effort.h"
+#include "exec/plan.h"
 
 namespace patchcensus {
 
@@ -42,20 +43,6 @@ struct Beat {
   uint16_t next_in_ms = 0;
   bool is_stalled = false;        // "A step of this lead's own seems to hang."
   bool uses_much_memory = false;  // "If I die now, it is most likely for this job's memory."
-};
-
-// What an answer cost, with all that went into it.
-struct Effort {
-  uint64_t cpu_microseconds = 0;
-  uint64_t store_bytes = 0;
-  uint64_t cache_bytes = 0;
-  uint64_t cache_misses = 0;
-  uint64_t tiles = 0;
-  uint64_t tasks = 0;
-  uint64_t retries = 0;
-  uint64_t largest_answer_bytes = 0;
-
-  void operator+=(const Effort& other);
 };
 
 struct PartAnswer {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <new>
 
-#include "cluster/census_workload.h"
+#include "analyses/census/census_workload.h"
 #include "grid/margin.h"
 #include "label/cores.h"
 

@@ -300,7 +300,8 @@ void Worker::run_leaf(Held& held) {
   loader_.on_leaf_start();
   held.watch = std::make_shared<LeafWatch>();
   const auto work = [&workloads = station_.workloads, task = held.task, watch = held.watch] {
-    return metered([&] { return workloads.run_leaf(task, *watch); });
+    return metered(
+        [&] { return workloads.run_leaf(task.order, task.plan, task.branch.rect, *watch); });
   };
   offload_for(station_.loop, work,
               [this, is_urgent, task = held.task, watch = held.watch](Result<Product> outcome) {

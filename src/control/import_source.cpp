@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <cctype>
 
+#include "analyses/import/import_workload.h"
 #include "base/json_number.h"
-#include "cluster/import_workload.h"
 #include "synth/synth.h"
 
 namespace patchcensus {

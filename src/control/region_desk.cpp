@@ -2,8 +2,8 @@
 
 #include <malloc.h>
 
+#include "analyses/regions/region_workload.h"
 #include "census/region_job.h"
-#include "cluster/region_workload.h"
 #include "control/maps.h"
 #include "control/region_sets.h"
 #include "control/store_layout.h"

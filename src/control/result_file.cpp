@@ -1,7 +1,7 @@
 #include "control/result_file.h"
 
 #include "base/bytes.h"
-#include "cluster/table_writer.h"
+#include "exec/table_writer.h"
 #include "store/promised.h"
 
 namespace patchcensus {

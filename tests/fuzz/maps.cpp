@@ -1,6 +1,6 @@
 // What is read from a stored map, and the answers that are computed from it.
+#include "analyses/workloads.h"
 #include "base/check.h"
-#include "cluster/workload.h"
 #include "fuzz/target.h"
 #include "index/pack_index.h"
 #include "packed/write_map.h"

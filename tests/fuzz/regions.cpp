@@ -1,6 +1,6 @@
 // Polygons, as an analyst sends them and as they are stored for the workers, and tasks' answers.
+#include "analyses/regions/region_workload.h"
 #include "base/check.h"
-#include "cluster/region_workload.h"
 #include "fuzz/target.h"
 #include "regions/geojson.h"
 #include "regions/mask.h"

@@ -50,7 +50,7 @@ BUGS = [
     ),
     Bug(
         "a result visible before its patch table",
-        "src/cluster/table_writer.cpp",
+        "src/exec/table_writer.cpp",
         {"return store_.put(parts_.back().key, bytes);": "(void)store_.put(parts_.back().key, bytes); return {};"},
     ),
     Bug(

@@ -1,8 +1,8 @@
 // What a seed decides before its run begins.
 #pragma once
 
-#include "cluster/plan.h"
 #include "control/settings.h"
+#include "exec/plan.h"
 #include "sim/world.h"
 #include "store/cluster_store.h"
 

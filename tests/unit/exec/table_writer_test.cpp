@@ -1,4 +1,4 @@
-#include "cluster/table_writer.h"
+#include "exec/table_writer.h"
 
 #include <gtest/gtest.h>
 

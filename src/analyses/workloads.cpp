@@ -1,22 +1,14 @@
-#include "cluster/workload.h"
+#include "analyses/workloads.h"
 
-#include <ctime>
-
-#include "cluster/census_workload.h"
-#include "cluster/import_workload.h"
-#include "cluster/labels_workload.h"
-#include "cluster/region_workload.h"
+#include "analyses/census/census_workload.h"
+#include "analyses/import/import_workload.h"
+#include "analyses/labels/labels_workload.h"
+#include "analyses/regions/region_workload.h"
 
 namespace patchcensus {
 namespace {
 
 using Source = std::shared_ptr<const CellSource>;
-
-uint64_t thread_cpu_microseconds() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1'000'000 + time.tv_nsec / 1'000;
-}
 
 }  // namespace
 
@@ -46,24 +38,14 @@ Result<std::shared_ptr<const PackedMap>> Workloads::open_map(const std::string& 
   return std::static_pointer_cast<const PackedMap>(map);
 }
 
-Result<Product> Workloads::run_leaf(const Task& leaf, LeafWatch& watch) {
-  TRY_ASSIGN(const auto workload, open(leaf.order));
-  const Rect rect = intersect(leaf.branch.rect, workload->territory(leaf.plan).bounds);
+Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan, const Rect& leaf,
+                                    LeafWatch& watch) {
+  TRY_ASSIGN(const auto workload, open(order));
+  const Rect rect = intersect(leaf, workload->territory(plan).bounds);
   if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
   MemoryMeter meter{task_memory_bytes_};
   const MeteredMemory metered_memory(meter);
   return workload->run_leaf(rect, watch);
-}
-
-Result<Product> metered(const std::function<Result<Product>()>& step) {
-  const uint64_t cpu_before = thread_cpu_microseconds();
-  const BytesRead before = bytes_read_by_thread();
-  TRY_ASSIGN(Product product, step());
-  product.effort.cpu_microseconds += thread_cpu_microseconds() - cpu_before;
-  product.effort.store_bytes += bytes_read_by_thread().from_store - before.from_store;
-  product.effort.cache_bytes += bytes_read_by_thread().from_cache - before.from_cache;
-  product.effort.cache_misses += bytes_read_by_thread().cache_misses - before.cache_misses;
-  return product;
 }
 
 }  // namespace patchcensus

@@ -1,6 +1,6 @@
-#include "cluster/labels_workload.h"
+#include "analyses/labels/labels_workload.h"
 
-#include "cluster/census_workload.h"
+#include "analyses/census/census_workload.h"
 #include "paint/painter.h"
 #include "paint/stored.h"
 

@@ -5,7 +5,7 @@
 
 #include "base/check.h"
 #include "base/result.h"
-#include "cluster/plan.h"
+#include "exec/plan.h"
 
 namespace patchcensus {
 

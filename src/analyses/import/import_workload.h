@@ -2,7 +2,8 @@
 // writes the manifest once it has them all.
 #pragma once
 
-#include "cluster/workload.h"
+#include "exec/workload.h"
+#include "packed/packed_map.h"
 
 namespace patchcensus {
 

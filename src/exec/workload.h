@@ -5,10 +5,9 @@
 #include <atomic>
 #include <memory>
 
-#include "cluster/messages.h"
-#include "cluster/recent.h"
-#include "grid/source.h"
-#include "packed/packed_map.h"
+#include "exec/effort.h"
+#include "exec/order.h"
+#include "exec/plan.h"
 
 namespace patchcensus {
 
@@ -69,48 +68,6 @@ class Workload {
 
   // About how much of the job is done by then, from 0 to 1.
   [[nodiscard]] virtual double progress_at_end() const { return 1; }
-};
-
-struct WorkerCache {
-  std::shared_ptr<DiskCache> files;  // Null on a control node.
-  bool is_shared = false;            // By all the workers, as in a cluster on one machine.
-};
-
-// Opens workloads, and keeps the maps of the latest ones open. For many threads at once.
-class Workloads {
- public:
-  // `s3` is how imports reach an s3:// URL.
-  Workloads(std::shared_ptr<Store> store, WorkerCache cache, StoreSettings s3 = {},
-            uint64_t task_memory_bytes = UINT64_MAX)
-      : store_(std::move(store)),
-        cache_(std::move(cache)),
-        s3_(std::move(s3)),
-        task_memory_bytes_(task_memory_bytes) {}
-
-  // The most that one leaf, or one lead's own steps, may hold.
-  [[nodiscard]] uint64_t task_memory_bytes() const { return task_memory_bytes_; }
-
-  [[nodiscard]] Result<std::shared_ptr<const Workload>> open(const Order& order);
-
-  [[nodiscard]] Result<std::shared_ptr<const PackedMap>> open_map(const std::string& folder);
-
-  [[nodiscard]] Result<Product> run_leaf(const Task& leaf, LeafWatch& watch);
-
-  [[nodiscard]] bool has_remote_store() const { return store_->is_remote(); }
-
-  // How much of the cache one pool's shards may fill. The rest is for what other tasks fetch.
-  [[nodiscard]] uint64_t shard_budget_bytes(uint32_t pools) const {
-    if (!cache_.files) return 0;
-    return cache_.files->budget_bytes() / 4 * 3 / (cache_.is_shared ? pools : 1);
-  }
-
- private:
-  std::shared_ptr<Store> store_;
-  WorkerCache cache_;
-  StoreSettings s3_;
-  uint64_t task_memory_bytes_;
-  Recent<CellSource> sources_{16, 96 << 20};
-  Recent<Workload> region_jobs_{4, 128 << 20};  // Their polygons can take many megabytes.
 };
 
 // Runs one step of a workload, and adds the processor time and the reads that it took.

@@ -1,4 +1,4 @@
-#include "cluster/plan.h"
+#include "exec/plan.h"
 
 #include <bit>
 #include <cmath>

@@ -4,7 +4,8 @@
 #pragma once
 
 #include "census/region_surveyor.h"
-#include "cluster/workload.h"
+#include "exec/workload.h"
+#include "packed/packed_map.h"
 
 namespace patchcensus {
 

@@ -1,4 +1,4 @@
-#include "cluster/merge_parts.h"
+#include "exec/merge_parts.h"
 
 #include <gtest/gtest.h>
 #include <algorithm>

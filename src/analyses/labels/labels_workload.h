@@ -6,7 +6,8 @@
 #pragma once
 
 #include "census/job.h"
-#include "cluster/workload.h"
+#include "exec/workload.h"
+#include "packed/packed_map.h"
 
 namespace patchcensus {
 

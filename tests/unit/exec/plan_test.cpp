@@ -1,4 +1,4 @@
-#include "cluster/plan.h"
+#include "exec/plan.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

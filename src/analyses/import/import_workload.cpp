@@ -1,4 +1,4 @@
-#include "cluster/import_workload.h"
+#include "analyses/import/import_workload.h"
 
 #include "packed/write_map.h"
 #include "raster/open_raster.h"

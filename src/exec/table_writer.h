@@ -4,7 +4,7 @@
 
 #include "base/bytes.h"
 #include "census/patch_part.h"
-#include "cluster/runner.h"
+#include "exec/order.h"
 #include "store/store.h"
 
 namespace patchcensus {

@@ -1,0 +1,1 @@
+add_layer(analyses exec paint raster synth)

@@ -1,0 +1,53 @@
+// Turns an order into the workload that carries it out.
+#pragma once
+
+#include "base/recent.h"
+#include "exec/workload.h"
+#include "packed/packed_map.h"
+
+namespace patchcensus {
+
+struct WorkerCache {
+  std::shared_ptr<DiskCache> files;  // Null on a control node.
+  bool is_shared = false;            // By all the workers, as in a cluster on one machine.
+};
+
+// Opens workloads, and keeps the maps of the latest ones open. For many threads at once.
+class Workloads {
+ public:
+  // `s3` is how imports reach an s3:// URL.
+  Workloads(std::shared_ptr<Store> store, WorkerCache cache, StoreSettings s3 = {},
+            uint64_t task_memory_bytes = UINT64_MAX)
+      : store_(std::move(store)),
+        cache_(std::move(cache)),
+        s3_(std::move(s3)),
+        task_memory_bytes_(task_memory_bytes) {}
+
+  // The most that one leaf, or one lead's own steps, may hold.
+  [[nodiscard]] uint64_t task_memory_bytes() const { return task_memory_bytes_; }
+
+  [[nodiscard]] Result<std::shared_ptr<const Workload>> open(const Order& order);
+
+  [[nodiscard]] Result<std::shared_ptr<const PackedMap>> open_map(const std::string& folder);
+
+  [[nodiscard]] Result<Product> run_leaf(const Order& order, const PlanSettings& plan,
+                                         const Rect& leaf, LeafWatch& watch);
+
+  [[nodiscard]] bool has_remote_store() const { return store_->is_remote(); }
+
+  // How much of the cache one pool's shards may fill. The rest is for what other tasks fetch.
+  [[nodiscard]] uint64_t shard_budget_bytes(uint32_t pools) const {
+    if (!cache_.files) return 0;
+    return cache_.files->budget_bytes() / 4 * 3 / (cache_.is_shared ? pools : 1);
+  }
+
+ private:
+  std::shared_ptr<Store> store_;
+  WorkerCache cache_;
+  StoreSettings s3_;
+  uint64_t task_memory_bytes_;
+  Recent<CellSource> sources_{16, 96 << 20};
+  Recent<Workload> region_jobs_{4, 128 << 20};  // Their polygons can take many megabytes.
+};
+
+}  // namespace patchcensus

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+namespace patchcensus {
+
+// What an answer cost, with all that went into it.
+struct Effort {
+  uint64_t cpu_microseconds = 0;
+  uint64_t store_bytes = 0;
+  uint64_t cache_bytes = 0;
+  uint64_t cache_misses = 0;
+  uint64_t tiles = 0;
+  uint64_t tasks = 0;
+  uint64_t retries = 0;
+  uint64_t largest_answer_bytes = 0;
+
+  void operator+=(const Effort& other);
+};
+
+}  // namespace patchcensus

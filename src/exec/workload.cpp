@@ -1,0 +1,40 @@
+#include "exec/workload.h"
+
+#include <ctime>
+
+#include "packed/packed_map.h"
+
+namespace patchcensus {
+namespace {
+
+uint64_t thread_cpu_microseconds() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1'000'000 + time.tv_nsec / 1'000;
+}
+
+}  // namespace
+
+void Effort::operator+=(const Effort& other) {
+  cpu_microseconds += other.cpu_microseconds;
+  store_bytes += other.store_bytes;
+  cache_bytes += other.cache_bytes;
+  cache_misses += other.cache_misses;
+  tiles += other.tiles;
+  tasks += other.tasks;
+  retries += other.retries;
+  largest_answer_bytes = std::max(largest_answer_bytes, other.largest_answer_bytes);
+}
+
+Result<Product> metered(const std::function<Result<Product>()>& step) {
+  const uint64_t cpu_before = thread_cpu_microseconds();
+  const BytesRead before = bytes_read_by_thread();
+  TRY_ASSIGN(Product product, step());
+  product.effort.cpu_microseconds += thread_cpu_microseconds() - cpu_before;
+  product.effort.store_bytes += bytes_read_by_thread().from_store - before.from_store;
+  product.effort.cache_bytes += bytes_read_by_thread().from_cache - before.from_cache;
+  product.effort.cache_misses += bytes_read_by_thread().cache_misses - before.cache_misses;
+  return product;
+}
+
+}  // namespace patchcensus
