@@ -4,4 +4,4 @@ target_include_directories(engine_lanes PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(engine_lanes PRIVATE engine store)
 
 add_executable(kernel EXCLUDE_FROM_ALL kernel.cpp)
-target_link_libraries(kernel PRIVATE census raster)
+target_link_libraries(kernel PRIVATE analyses)

@@ -8,8 +8,9 @@
 #include <algorithm>
 #include <ctime>
 
+#include "analyses/census/census_workload.h"
 #include "base/check.h"
-#include "census/run.h"
+#include "census/run_reference.h"
 #include "raster/open_raster.h"
 
 namespace patchcensus {

@@ -4,43 +4,57 @@
 #include "analyses/import/import_workload.h"
 #include "analyses/labels/labels_workload.h"
 #include "analyses/regions/region_workload.h"
+#include "census/absent_classes.h"
 
 namespace patchcensus {
-namespace {
 
-using Source = std::shared_ptr<const CellSource>;
+Result<std::shared_ptr<const LocalWorkload>> open_pass(Inputs inputs, std::string_view carried) {
+  if (inputs.regions) return regions_pass(std::move(inputs));
+  if (inputs.job.labels) return labels_pass(std::move(inputs), carried);
+  return std::make_shared<CensusPass>(std::move(inputs));
+}
 
-}  // namespace
-
-Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order) {
-  if (const auto* import = std::get_if<ImportOrder>(&order.what)) {
-    TRY_ASSIGN(auto source, sources_.get("source of " + import->map_folder, [&] {
-      return open_import_source(import->source_json, store_, s3_);
+Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
+                                                        const PlanSettings& plan) {
+  if (order.kind == import_kind) {
+    TRY_ASSIGN(auto source, sources_.get("source of " + order.output_folder, [&] {
+      return open_import_source(order.request, store_, s3_);
     }));
-    return import_workload(*import, std::move(source), store_,
+    return import_workload(order, std::move(source), store_,
                            cache_.is_shared ? cache_.files : nullptr);
   }
-  const auto* paint = std::get_if<PaintOrder>(&order.what);
-  const auto& census = paint ? paint->census : std::get<CensusOrder>(order.what);
-  TRY_ASSIGN(const auto map, open_map(census.map_folder));
-  if (paint) return paint_workload(*paint, map, store_);
-  TRY_ASSIGN(Job job, job_from_json(Json::parse(census.job_json, nullptr, false)));
-  TRY(check_job(job, map->info()));
-  if (!job.has_regions()) return census_workload(census, std::move(job), map, store_);
-  return region_jobs_.get(census.output_folder,
-                          [&] { return region_workload(census, job, map, store_); });
+  TRY_ASSIGN(Inputs inputs, inputs_of(order));
+  inputs.grain_side = plan.grain_side;
+  return open_pass(std::move(inputs), order.carried);
+}
+
+Result<Inputs> Workloads::inputs_of(const Order& order) {
+  TRY_ASSIGN(const auto map, open_map(order.map_folder));
+  Inputs inputs{.map = map, .store = store_, .folder = order.output_folder};
+  TRY_ASSIGN(inputs.job, job_from_json(Json::parse(order.request, nullptr, false)));
+  TRY(check_job(inputs.job, map->info()));
+  inputs.absent_classes = [map, job = inputs.job] {
+    return absent_from_map(job, map->info(), map->manifest().classes);
+  };
+  if (inputs.job.has_regions()) {
+    TRY_ASSIGN(inputs.regions, region_sets_.get(order.output_folder, [&] {
+      return load_regions(order, inputs.job, *map, *store_);
+    }));
+  }
+  return inputs;
 }
 
 Result<std::shared_ptr<const PackedMap>> Workloads::open_map(const std::string& folder) {
-  TRY_ASSIGN(const auto map, sources_.get(folder, [&]() -> Result<Source> {
-    return PackedMap::open(store_, folder, cache_.files);
-  }));
+  TRY_ASSIGN(const auto map,
+             sources_.get(folder, [&]() -> Result<std::shared_ptr<const CellSource>> {
+               return PackedMap::open(store_, folder, cache_.files);
+             }));
   return std::static_pointer_cast<const PackedMap>(map);
 }
 
 Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan, const Rect& leaf,
                                     LeafWatch& watch) {
-  TRY_ASSIGN(const auto workload, open(order));
+  TRY_ASSIGN(const auto workload, open(order, plan));
   const Rect rect = intersect(leaf, workload->territory(plan).bounds);
   if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
   MemoryMeter meter{task_memory_bytes_};

@@ -1,11 +1,20 @@
-// Turns an order into the workload that carries it out.
+// The list of the kinds of analysis. It turns an order into the pass that carries it out.
 #pragma once
 
+#include "analyses/inputs.h"
 #include "base/recent.h"
-#include "exec/workload.h"
+#include "exec/pass.h"
 #include "packed/packed_map.h"
 
 namespace patchcensus {
+
+// An order's request is what job_from_json reads, or what open_import_source does.
+inline constexpr const char* census_kind = "census";
+inline constexpr const char* import_kind = "import";
+
+// The pass of a job on a map that comes after the one which left `carried`, or else its first.
+[[nodiscard]] Result<std::shared_ptr<const LocalWorkload>> open_pass(Inputs inputs,
+                                                                     std::string_view carried);
 
 struct WorkerCache {
   std::shared_ptr<DiskCache> files;  // Null on a control node.
@@ -26,7 +35,8 @@ class Workloads {
   // The most that one leaf, or one lead's own steps, may hold.
   [[nodiscard]] uint64_t task_memory_bytes() const { return task_memory_bytes_; }
 
-  [[nodiscard]] Result<std::shared_ptr<const Workload>> open(const Order& order);
+  [[nodiscard]] Result<std::shared_ptr<const Workload>> open(const Order& order,
+                                                             const PlanSettings& plan = {});
 
   [[nodiscard]] Result<std::shared_ptr<const PackedMap>> open_map(const std::string& folder);
 
@@ -42,12 +52,14 @@ class Workloads {
   }
 
  private:
+  Result<Inputs> inputs_of(const Order& order);
+
   std::shared_ptr<Store> store_;
   WorkerCache cache_;
   StoreSettings s3_;
   uint64_t task_memory_bytes_;
   Recent<CellSource> sources_{16, 96 << 20};
-  Recent<Workload> region_jobs_{4, 128 << 20};  // Their polygons can take many megabytes.
+  Recent<RegionSet> region_sets_{4, 128 << 20};  // Their polygons can take many megabytes.
 };
 
 }  // namespace patchcensus

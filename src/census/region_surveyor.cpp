@@ -5,15 +5,11 @@
 #include "regions/masked_source.h"
 
 namespace patchcensus {
-namespace {
 
-// About a pack: its chunks fit the cache, and a region that covers it can use its graph.
-Shape step_for(Shape chunk) {
+Shape region_step(Shape chunk) {
   const int64_t cols = chunk.cols * std::max<int64_t>(1, pack_side / chunk.cols);
   return {cols, chunk.rows * std::max<int64_t>(1, pack_side * pack_side / cols / chunk.rows)};
 }
-
-}  // namespace
 
 SurveyHooks RegionHooks::of_region(const std::string& region) const {
   SurveyHooks hooks{.abandoned = abandoned};
@@ -31,7 +27,7 @@ RegionSurveyor::RegionSurveyor(const CellSource& source, const Job& job, const R
       hooks_(std::move(hooks)),
       chunks_(source),
       source_(source.index() != nullptr ? source : chunks_),
-      step_(step_for(source.chunk_shape())) {}
+      step_(region_step(source.chunk_shape())) {}
 
 std::vector<Parcel> RegionSurveyor::parcels_near(const Rect& rect,
                                                  std::span<const Parcel> parcels) const {

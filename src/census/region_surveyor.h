@@ -39,6 +39,10 @@ struct RegionHooks {
   [[nodiscard]] SurveyHooks of_region(const std::string& region) const;
 };
 
+// The grid of the rectangles that are surveyed whole, region by region. Each is about a pack: its
+// chunks fit the cache, and a region that covers it can use its graph.
+[[nodiscard]] Shape region_step(Shape chunk);
+
 // For one thread.
 class RegionSurveyor {
  public:
@@ -59,8 +63,6 @@ class RegionSurveyor {
   // Reports the regions that have no cell in the window, which no survey comes across.
   [[nodiscard]] Result<> report_empty_regions() const;
 
-  // The grid of the rectangles that are surveyed whole, region by region.
-  [[nodiscard]] Shape step() const { return step_; }
   [[nodiscard]] uint64_t tiles_labeled() const { return tiles_labeled_; }
 
  private:

@@ -39,14 +39,6 @@ class Surveyor {
   // wraps round the Earth has any.
   [[nodiscard]] Result<Summary> finish(const Summary& whole);
 
-  // The one code that fills the region and whatever its cores depend on, if that is known unread.
-  [[nodiscard]] std::optional<Code> uniform_code(const Rect& region) const;
-
-  // Whether the region lies within one pack, whose index this job can use.
-  [[nodiscard]] bool has_index(const Rect& region) const {
-    return index_ != nullptr && index_->covers(region);
-  }
-
   // Counts findings that were made elsewhere, and empties them.
   [[nodiscard]] Result<> settle(Findings& findings);
 
@@ -55,6 +47,14 @@ class Surveyor {
   [[nodiscard]] uint64_t tiles_labeled() const { return tiles_labeled_; }
 
  private:
+  // The one code that fills the region and whatever its cores depend on, if that is known unread.
+  [[nodiscard]] std::optional<Code> uniform_code(const Rect& region) const;
+
+  // Whether the region lies within one pack, whose index this job can use.
+  [[nodiscard]] bool has_index(const Rect& region) const {
+    return index_ != nullptr && index_->covers(region);
+  }
+
   Result<Summary> from_index(const Rect& region, std::optional<Summary> summary);
   BatchSink batch_sink();
   Result<> keep(PatchBatch batch);

@@ -2,10 +2,9 @@
 #include <malloc.h>
 #include <ctime>
 
+#include "analyses/run_locally.h"
 #include "census/absent_classes.h"
 #include "census/region_job.h"
-#include "census/run.h"
-#include "census/run_regions.h"
 #include "cli/job_options.h"
 #include "cli/label_file.h"
 #include "cli/patch_file.h"
@@ -13,10 +12,8 @@
 #include "cli/progress_bar.h"
 #include "cli/raster_options.h"
 #include "cli/region_options.h"
-#include "paint/plain_painter.h"
 #include "raster/check_polygons.h"
 #include "raster/region_geometry.h"
-#include "regions/region_warnings.h"
 
 namespace patchcensus {
 namespace {
@@ -46,65 +43,54 @@ Result<std::unique_ptr<PatchFile>> patch_file(const RunOptions& options, const M
   return PatchFile::create(*options.patches_path, map, job.table_form(map));
 }
 
-Result<Totals> count(const RunOptions& options, const CellSource& source, const Job& job) {
-  TRY_ASSIGN(const auto file, patch_file(options, source.info(), job));
-  ProgressBar bar("Labeling", job.frame(source.info()).bounds.cell_count());
-  SurveyHooks hooks{.progress = bar.sink()};
-  if (file) hooks.patches = [&](auto patches) { return file->write(patches, ""); };
-  auto totals = options.reference ? run_reference(source, job, hooks)
-                                  : run_census(source, job, options.threads, hooks);
-  if (totals && file) TRY(file->finish());
-  return totals;
+// Null if none was asked for.
+Result<std::unique_ptr<LabelFile>> label_file(const RunOptions& options, const MapInfo& map,
+                                              const Job& job) {
+  if (!options.labels_path) return nullptr;
+  TRY(check_label_path(*options.labels_path, options.overwrite));
+  return LabelFile::create(*options.labels_path, label_layout(job, map), map);
 }
 
-Result<> paint(const RunOptions& options, const CellSource& source, const Job& job,
-               LabelFile& file) {
-  const LabelLayout layout = label_layout(job, source.info());
-  ProgressBar bar("Painting", layout.bounds.cell_count());
-  const PaintHooks hooks{[&](const LabelPiece& piece) { return file.write(piece); }, bar.sink()};
-  TRY(options.reference
-          ? paint_plainly(source, job, layout, hooks)
-          : paint_region(source, job, layout, layout.bounds, {}, options.threads, hooks));
-  return file.finish();
-}
+struct PlacedRegions {
+  RegionLayer layer;            // As they were given.
+  std::vector<Region> regions;  // In the map's coordinates.
+  std::shared_ptr<const RegionSet> set;
+};
 
-Result<ResultDocument> census_of_landscape(const RunOptions& options, const ClassWatcher& watcher,
-                                           const Job& job) {
-  const CellSource& source = watcher.source();
-  std::unique_ptr<LabelFile> labels;
-  if (const auto& path = options.labels_path) {
-    TRY(check_label_path(*path, options.overwrite));
-    TRY_ASSIGN(labels, LabelFile::create(*path, label_layout(job, source.info()), source.info()));
-  }
-  TRY_ASSIGN(const Totals totals, count(options, source, job));
-  if (labels) TRY(paint(options, source, job, *labels));
-  TRY_ASSIGN(const auto absent, watcher.absent());
-  return ResultDocument{report(totals, job, source.info(), absent)};
-}
-
-Result<ResultDocument> census_of_regions(const RunOptions& options, const ClassWatcher& watcher,
-                                         const Job& job) {
-  const CellSource& source = watcher.source();
-  const MapInfo& map = source.info();
-  TRY_ASSIGN(RegionLayer layer, options.regions.load(job, map));
-  if (!job.grid) TRY(check_polygons(layer.regions));
-  TRY_ASSIGN(const auto regions, job.grid ? layer.regions : reproject(layer, map));
-  TRY_ASSIGN(const RegionSet set,
-             job.grid ? grid_of(job, map) : RegionSet::place(regions, map, job.frame(map).bounds));
+Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& map, const Job& job) {
+  PlacedRegions placed;
+  if (!job.has_regions()) return placed;
+  TRY_ASSIGN(placed.layer, options.regions.load(job, map));
+  if (!job.grid) TRY(check_polygons(placed.layer.regions));
+  TRY_ASSIGN(placed.regions, job.grid ? placed.layer.regions : reproject(placed.layer, map));
+  TRY_ASSIGN(RegionSet set, job.grid
+                                ? grid_of(job, map)
+                                : RegionSet::place(placed.regions, map, job.frame(map).bounds));
   TRY(check_regions(set, job, map));
-  TRY_ASSIGN(const auto file, patch_file(options, map, job));
-  ProgressBar bar("Labeling", set.bounds().cell_count());
-  RegionHooks hooks{.progress = bar.sink()};
-  if (file)
-    hooks.patches = [&](auto& region, auto patches) { return file->write(patches, region); };
-  TRY_ASSIGN(auto result, options.reference
-                              ? run_regions_by_reference(source, job, regions, hooks)
-                              : run_regions(source, job, set, options.threads, hooks));
-  if (file) TRY(file->finish());
-  TRY(options.regions.save(std::move(layer), map, result));
-  if (!job.grid) add_warnings(warnings_about(set), result.json);
-  TRY_ASSIGN(const auto absent, watcher.absent());
-  add_warnings(warnings_about_classes(job, absent, nullptr), result.json);
+  placed.set = std::make_shared<RegionSet>(std::move(set));
+  return placed;
+}
+
+Result<ResultDocument> take_census(const RunOptions& options, const ClassWatcher& watcher,
+                                   const Job& job) {
+  const MapInfo& map = watcher.source().info();
+  TRY_ASSIGN(PlacedRegions placed, place_regions(options, map, job));
+  TRY_ASSIGN(const auto labels, label_file(options, map, job));
+  TRY_ASSIGN(const auto patches, patch_file(options, map, job));
+  Inputs inputs{job, borrowed(watcher.source()), placed.set, [&] { return watcher.absent(); }};
+  if (labels) inputs.sinks.pieces = [&](const LabelPiece& piece) { return labels->write(piece); };
+  if (patches) {
+    inputs.sinks.patches = [&](auto& region, auto some) { return patches->write(some, region); };
+  }
+  std::optional<ProgressBar> bar;
+  const PassListener show = [&](const char* activity, uint64_t cells) {
+    return bar.emplace(activity, cells).sink();
+  };
+  TRY_ASSIGN(auto result, options.reference ? verify_locally(inputs, placed.regions, show)
+                                            : run_locally(inputs, options.threads, show));
+  if (patches) TRY(patches->finish());
+  if (labels) TRY(labels->finish());
+  if (placed.set) TRY(options.regions.save(std::move(placed.layer), map, result));
   return result;
 }
 
@@ -121,8 +107,7 @@ Result<> run(const RunOptions& options) {
   TRY_ASSIGN(const auto source, options.raster.open());
   TRY(check_job(job, source->info()));
   const ClassWatcher watcher(*source, job);
-  TRY_ASSIGN(ResultDocument result,
-             (job.has_regions() ? census_of_regions : census_of_landscape)(options, watcher, job));
+  TRY_ASSIGN(ResultDocument result, take_census(options, watcher, job));
 
   Json& run = result.json["run"];
   run["seconds"] =

@@ -196,14 +196,12 @@ void Driver::conclude(const std::shared_ptr<Drive>& drive,
 }
 
 void Driver::end_pass(Drive& drive, Outcome outcome, const Effort& effort) {
-  drive.outcome.document.update(outcome.document, /*merge_objects=*/true);
-  std::ranges::copy(outcome.table, std::back_inserter(drive.outcome.table));
-  drive.outcome.entries = std::move(outcome.entries);
+  drive.outcome.add(std::move(outcome));
   drive.effort += effort;
   drive.effort.retries += std::exchange(drive.attempts, 0) - 1;
   drive.timeline = drive.root->timeline();
-  if (auto next = drive.root->workload()->next_pass(settings_.plan)) {
-    drive.order.what = std::move(*next);
+  if (drive.outcome.next_pass) {
+    drive.order.carried = *drive.outcome.next_pass;
     drive.progress = drive.root->workload()->progress_at_end();
     drive.is_later_pass = true;
     drive.concluding = false;

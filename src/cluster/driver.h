@@ -48,7 +48,7 @@ class Driver final : public Runner, public EngineListener {
     Instant concluding_since;
     std::string waiting_for;
     std::optional<Instant> stuck_since;  // While concluding.
-    Outcome outcome{Json::object()};     // Of the passes so far.
+    Outcome outcome;                     // Of the passes so far.
     Effort effort;
     double progress = 0;
     std::vector<PartRecord> timeline;  // Of the last pass that computed something.

@@ -73,7 +73,7 @@ void Lead::start() {
   persist(
       [&workloads = station_.workloads, order = order_, plan = plan_,
        branch = branch_]() -> Result<Layout> {
-        TRY_ASSIGN(auto workload, workloads.open(order));
+        TRY_ASSIGN(auto workload, workloads.open(order, plan));
         const Territory territory = workload->territory(plan);
         const Plan cuts(territory, plan);
         auto parts = cuts.parts_of(branch.value_or(cuts.root()));

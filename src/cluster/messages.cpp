@@ -19,11 +19,10 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, Branch>) return std::tie(v.rect, v.first_leaf, v.leaves);
   if constexpr (is_same_v<Plain, PlanSettings>)
     return std::tie(v.pools, v.fan_in, v.grain_side, v.empty_pools, v.wanted_leaves);
-  if constexpr (is_same_v<Plain, CensusOrder>)
-    return std::tie(v.map_folder, v.job_json, v.output_folder, v.regions_key);
-  if constexpr (is_same_v<Plain, ImportOrder>) return std::tie(v.map_folder, v.source_json);
-  if constexpr (is_same_v<Plain, PaintOrder>) return std::tie(v.census, v.block_side);
-  if constexpr (is_same_v<Plain, Order>) return std::tie(v.job_id, v.urgent, v.what);
+  if constexpr (is_same_v<Plain, Order>) {
+    return std::tie(v.job_id, v.urgent, v.kind, v.request, v.map_folder, v.output_folder,
+                    v.regions_key, v.carried);
+  }
   if constexpr (is_same_v<Plain, Error>) return std::tie(v.problem, v.message);
   if constexpr (is_same_v<Plain, Effort>) {
     return std::tie(v.cpu_microseconds, v.store_bytes, v.cache_bytes, v.cache_misses, v.tiles,

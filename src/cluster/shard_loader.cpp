@@ -36,9 +36,8 @@ void ShardLoader::on_assignment(const Assignment& assignment) {
 
 void ShardLoader::on_leaf_end(const Task& task, const Effort& effort) {
   --leaves_running_;
-  const auto* census = std::get_if<CensusOrder>(&task.order.what);
-  if (census != nullptr && !task.order.urgent) {
-    const bool is_other_map = put_first(census->map_folder);
+  if (!task.order.map_folder.empty() && !task.order.urgent) {
+    const bool is_other_map = put_first(task.order.map_folder);
     if (effort.cache_misses > 0) {
       if (is_other_map || !pass_) return start_pass();
       needs_another_pass_ = true;

@@ -327,9 +327,9 @@ void Worker::report(const Held& held, Result<Product> outcome) {
   }
   spdlog::warn("Job {}, region {}: {}", task.order.job_id, to_string(task.branch.rect),
                outcome.error().message);
-  // A census that is too large stays so. An import's source may just have been misread.
-  const bool is_too_large = outcome.error().problem == Problem::bad_input &&
-                            std::holds_alternative<CensusOrder>(task.order.what);
+  // A job on an imported map that is too large stays so. Any other source may have been misread.
+  const bool is_too_large =
+      outcome.error().problem == Problem::bad_input && !task.order.map_folder.empty();
   const bool is_final = is_too_large || (held.lead && held.lead->has_given_up());
   station_.engine.send(held.lane, task.reply_to,
                        encode(Failure{station_.address, task.ticket, outcome.error(), is_final}));

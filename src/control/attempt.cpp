@@ -1,6 +1,7 @@
 #include "control/attempt.h"
 
 #include <spdlog/spdlog.h>
+#include "analyses/workloads.h"
 
 #include "census/report.h"
 #include "cluster/tempo.h"
@@ -100,12 +101,18 @@ void Attempt::stop() {
 Order Attempt::order() const {
   const JobRecord& job = job_.record;
   if (job.kind == JobKind::import) {
-    return {.job_id = job.id, .what = ImportOrder{map_folder(job.id, name_), request_}};
+    return {.job_id = job.id,
+            .kind = import_kind,
+            .request = request_,
+            .output_folder = map_folder(job.id, name_)};
   }
   return {.job_id = job.id,
           .urgent = job.kind == JobKind::small_census,
-          .what = CensusOrder{job.input_folder, request_, result_folder(job.id, name_),
-                              job.regions_key}};
+          .kind = census_kind,
+          .request = request_,
+          .map_folder = job.input_folder,
+          .output_folder = result_folder(job.id, name_),
+          .regions_key = job.regions_key};
 }
 
 Activity Attempt::activity() const {

@@ -9,7 +9,7 @@
 
 namespace patchcensus {
 
-// Checks the fields and fills in the defaults. The answer has the form of ImportOrder::source_json,
+// Checks the fields and fills in the defaults. The answer is what open_import_source reads,
 // except that "upload" is still the upload's id.
 [[nodiscard]] Result<Json> import_source_from(Json fields,
                                               const std::vector<std::string>& url_prefixes);

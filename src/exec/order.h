@@ -1,8 +1,8 @@
 // What an executor is asked to compute, and what it gives back.
 #pragma once
 
+#include <optional>
 #include <string>
-#include <variant>
 #include <vector>
 
 #include "base/json.h"
@@ -10,34 +10,16 @@
 
 namespace patchcensus {
 
-struct CensusOrder {
-  std::string map_folder;     // In the store, ending in a slash.
-  std::string job_json;       // What job_from_json reads.
-  std::string output_folder;  // For a patch table or a labelled map, ending in a slash.
-  std::string regions_key;    // The object that holds the job's polygons, if it has any.
-};
-
-struct ImportOrder {
-  std::string map_folder;  // Where the map goes, ending in a slash.
-
-  // One of  {"synth": {"preset", "size": [cols, rows], "seed"}}
-  //         {"url": an allowed one, "band", "nodata"}
-  //         {"upload": the folder in the store that holds the uploaded map}
-  std::string source_json;
-};
-
-// The second pass of a census that keeps a labelled map. Only a Runner gives this order.
-struct PaintOrder {
-  CensusOrder census;
-  uint32_t block_side = 0;
-};
-
+// The executors pass this on. Only analyses/workloads.cpp knows the kinds and their requests.
 struct Order {
-  using What = std::variant<CensusOrder, ImportOrder, PaintOrder>;
-
   std::string job_id;
   bool urgent = false;  // Its tasks pass those of the other jobs. For small windows.
-  What what;
+  std::string kind;
+  std::string request;        // JSON.
+  std::string map_folder;     // The imported map that it reads, if any. Folders end in a slash.
+  std::string output_folder;  // For all that it stores.
+  std::string regions_key;    // The object that holds the job's polygons, if it has any.
+  std::string carried;        // The Outcome::next_pass of the pass before. Empty in the first.
 };
 
 // A durable part of a patch table.
@@ -50,9 +32,20 @@ struct TablePart {
 struct Outcome {
   // A census's whole result, with `run.core_seconds` and more in `run`. After an import, which has
   // made the map durable and whole in its folder: {"size": [cols, rows], "bytes", "run"}.
-  Json document;
+  Json document = Json::object();
   std::vector<TablePart> table;
   RegionEntries entries;  // With regions, the document lacks these.
+
+  // If set, the job goes on with another pass, which is told this. Every task carries it.
+  std::optional<std::string> next_pass;
+
+  // A job's outcome is that of all its passes together.
+  void add(Outcome later) {
+    document.update(later.document, /*merge_objects=*/true);
+    table.insert(table.end(), later.table.begin(), later.table.end());
+    entries = std::move(later.entries);
+    next_pass = std::move(later.next_pass);
+  }
 };
 
 }  // namespace patchcensus

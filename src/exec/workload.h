@@ -1,5 +1,5 @@
-// What the tasks of one job compute: a census, a labelled map or an import. Leads and workers move
-// its answers around as bytes, and know nothing else of it.
+// What the tasks of one pass compute, as the cluster sees it. Leads and workers move its answers
+// around as bytes, and know nothing else of it. Most workloads are written as a Pass (pass.h).
 #pragma once
 
 #include <atomic>
@@ -8,6 +8,7 @@
 #include "exec/effort.h"
 #include "exec/order.h"
 #include "exec/plan.h"
+#include "grid/source.h"
 
 namespace patchcensus {
 
@@ -15,6 +16,12 @@ namespace patchcensus {
 struct LeafWatch {
   std::atomic<bool> abandoned = false;
   std::atomic<uint64_t> cells_done = 0;
+  ProgressSink on_progress;  // If set.
+
+  void add_progress(uint64_t cells) {
+    cells_done += cells;
+    if (on_progress) on_progress(cells);
+  }
 };
 
 struct Product {
@@ -60,11 +67,6 @@ class Workload {
 
   // From the answer for the whole of the bounds.
   [[nodiscard]] virtual Result<Outcome> conclude(const std::string& answer) const = 0;
-
-  // What the job goes on with once this is concluded, if anything. It does not block.
-  [[nodiscard]] virtual std::optional<Order::What> next_pass(const PlanSettings& /*plan*/) const {
-    return std::nullopt;
-  }
 
   // About how much of the job is done by then, from 0 to 1.
   [[nodiscard]] virtual double progress_at_end() const { return 1; }

@@ -1,9 +1,5 @@
 #include "paint/painter.h"
 
-#include <tbb/parallel_for.h>
-#include <tbb/task_arena.h>
-
-#include "base/first_error.h"
 #include "census/halve.h"
 #include "census/surveyor.h"
 #include "label/label_tile.h"
@@ -15,6 +11,11 @@ namespace {
 // A region is halved this often at a time. The parts' rims then come to 16 times its own.
 constexpr int halvings = 8;
 
+// Of what is labeled at once.
+int64_t sheet_side(const LabelLayout& layout) {
+  return 2 * layout.block_side;
+}
+
 struct Cutting {
   std::vector<Rect> parts;
   std::vector<uint32_t> merges_after;
@@ -22,42 +23,33 @@ struct Cutting {
 
 class Painter {
  public:
-  Painter(const CellSource& source, const Job& job, const LabelLayout& layout, bool in_parallel,
+  Painter(const CellSource& source, const Job& job, const LabelLayout& layout,
           const PaintHooks& hooks)
       : source_(source),
         job_(bare(job)),
         frame_(job_.frame(source.info())),
         layout_(layout),
         label_of_([&](const Patch& patch) { return label_of(patch, job, source.info()); }),
-        sheet_side_(2 * layout.block_side),
-        in_parallel_(in_parallel),
+        sheet_side_(sheet_side(layout)),
         hooks_(hooks) {}
 
   [[nodiscard]] Result<> paint(const Rect& region, RimLabels rim) const {
     if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");
     if (const auto code = source_.uniform_code(region)) return paint_uniform(*code, region, rim);
-    const Cutting cutting = cut(region, chunk_shape(), halvings);
+    const Cutting cutting = cut(region, painting_chunk(source_, layout_), halvings);
     if (cutting.parts.size() == 1) return paint_chunk(region, std::move(rim));
     std::vector<Summary> summaries(cutting.parts.size());
-    TRY(for_each(summaries.size(), [&](size_t i) -> Result<> {
-      Surveyor surveyor(source_, job_, {.abandoned = hooks_.abandoned});
+    Surveyor surveyor(source_, job_, {.abandoned = hooks_.abandoned});
+    for (size_t i = 0; i < summaries.size(); ++i) {
       TRY_ASSIGN(summaries[i], surveyor.survey(cutting.parts[i]));
-      return {};
-    }));
+    }
     TRY_ASSIGN(auto rims, hand_down(std::move(rim), std::move(summaries), cutting.merges_after,
                                     frame_, label_of_));
-    return for_each(rims.size(),
-                    [&](size_t i) { return paint(cutting.parts[i], std::move(rims[i])); });
+    for (size_t i = 0; i < rims.size(); ++i) TRY(paint(cutting.parts[i], std::move(rims[i])));
+    return {};
   }
 
  private:
-  // What is read at once: one sheet, or a row of them from a file in strips.
-  [[nodiscard]] Shape chunk_shape() const {
-    const Shape stored = source_.chunk_shape();
-    return {divide_up(stored.cols, sheet_side_) * sheet_side_,
-            divide_up(stored.rows, sheet_side_) * sheet_side_};
-  }
-
   // On a grid anchored at the corner of the bounds, as the blocks are.
   [[nodiscard]] Cutting cut(const Rect& region, Shape step, int depth) const {
     const Rect& bounds = frame_.bounds;
@@ -74,19 +66,6 @@ class Painter {
     };
     visit({region.col - bounds.col, region.row - bounds.row, region.cols, region.rows}, depth);
     return cutting;
-  }
-
-  Result<> for_each(size_t count, const std::function<Result<>(size_t)>& step) const {
-    FirstError error;
-    const auto guarded = [&](size_t i) {
-      if (!error.failed()) error.note(step(i));
-    };
-    if (in_parallel_) {
-      tbb::parallel_for(size_t{0}, count, guarded);
-    } else {
-      for (size_t i = 0; i < count; ++i) guarded(i);
-    }
-    return error.result();
   }
 
   Result<> paint_uniform(Code code, const Rect& region, const RimLabels& rim) const {
@@ -150,18 +129,21 @@ class Painter {
   Frame frame_;
   const LabelLayout& layout_;
   LabelOfPatch label_of_;
-  int64_t sheet_side_;  // Of what is labeled at once.
-  bool in_parallel_;
+  int64_t sheet_side_;
   const PaintHooks& hooks_;
 };
 
 }  // namespace
 
+Shape painting_chunk(const CellSource& source, const LabelLayout& layout) {
+  const Shape stored = source.chunk_shape();
+  const int64_t side = sheet_side(layout);
+  return {divide_up(stored.cols, side) * side, divide_up(stored.rows, side) * side};
+}
+
 Result<> paint_region(const CellSource& source, const Job& job, const LabelLayout& layout,
-                      const Rect& region, RimLabels rim, int threads, const PaintHooks& hooks) {
-  const Painter painter(source, job, layout, threads > 1, hooks);
-  const auto paint = [&] { return painter.paint(region, std::move(rim)); };
-  return threads > 1 ? tbb::task_arena(threads).execute(paint) : paint();
+                      const Rect& region, RimLabels rim, const PaintHooks& hooks) {
+  return Painter(source, job, layout, hooks).paint(region, std::move(rim));
 }
 
 }  // namespace patchcensus

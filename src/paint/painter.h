@@ -5,7 +5,7 @@
 //
 // Keeping every tile's summary from the first pass would take memory in step with the area. So a
 // region surveys its parts anew, a few hundred at a time, which costs one census for each 256-fold
-// of area. `patchcensus run` paints the whole window so, and a worker paints one leaf.
+// of area. One leaf of the merge tree is painted so.
 #pragma once
 
 #include "grid/source.h"
@@ -20,11 +20,13 @@ struct PaintHooks {
   std::function<bool()> abandoned;  // If set, asked between chunks whether to give up.
 };
 
-// With one thread it starts none, and gives the same pieces in the same order each time. With more,
-// the hooks are called from many at once.
+// What is read at once: one sheet, or a row of them from a file in strips.
+[[nodiscard]] Shape painting_chunk(const CellSource& source, const LabelLayout& layout);
+
+// It gives the same pieces in the same order each time.
 // Requires: `region` is made of whole blocks, as far as the bounds allow.
 [[nodiscard]] Result<> paint_region(const CellSource& source, const Job& job,
                                     const LabelLayout& layout, const Rect& region, RimLabels rim,
-                                    int threads, const PaintHooks& hooks);
+                                    const PaintHooks& hooks);
 
 }  // namespace patchcensus

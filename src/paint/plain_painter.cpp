@@ -2,7 +2,7 @@
 
 #include <unordered_map>
 
-#include "census/run.h"
+#include "census/run_reference.h"
 #include "reference/plain_namer.h"
 
 namespace patchcensus {

@@ -57,9 +57,10 @@ class Store {
       const std::string& folder) = 0;
 };
 
-// For those who take a share of a store, where that store outlives them anyway.
-[[nodiscard]] inline std::shared_ptr<Store> borrowed(Store& store) {
-  return {std::shared_ptr<Store>(), &store};
+// For those who take a share of something, such as a store, that outlives them anyway.
+template <class Thing>
+[[nodiscard]] std::shared_ptr<Thing> borrowed(Thing& thing) {
+  return {std::shared_ptr<Thing>(), &thing};
 }
 
 struct StoreSettings {

@@ -4,8 +4,8 @@
 #include "fuzz/target.h"
 #include "index/pack_index.h"
 #include "packed/write_map.h"
+#include "store/memory_store.h"
 #include "support/drawn_map.h"
-#include "support/memory_store.h"
 #include "support/scratch_folder.h"
 #include "synth/synth.h"
 
@@ -57,7 +57,8 @@ struct Copy {
     return census_of(jobs[job % jobs.size()]);
   }
   [[nodiscard]] std::shared_ptr<const Workload> census_of(const char* job) const {
-    const Order order{.what = CensusOrder{folder, job, "out/"}};
+    const Order order{
+        .kind = census_kind, .request = job, .map_folder = folder, .output_folder = "out/"};
     return Workloads(store, {cache}).open(order).value_or(nullptr);
   }
 
@@ -121,7 +122,7 @@ void run_index(std::string_view input) {
 Seeds index_seeds() {
   const auto map = PackedMap::open(indexed_map().store, "").value();
   Cells cells;
-  map->read(map->info().rect(), cells).value();
+  CHECK(map->read(map->info().rect(), cells), "a sound map cannot be read");
   Seeds seeds;
   for (size_t job = 0; job < grid_jobs.size() + jobs.size(); ++job) {
     seeds.push_back(static_cast<char>(job) + build_index(cells, nullptr, 0));
@@ -145,8 +146,10 @@ void run_upload(std::string_view input) {
 
   Copy map = upload;
   map.folder += "imported/";
-  const ImportOrder order{map.folder, Json{{"upload", upload.folder}}.dump()};
-  const auto import = Workloads(upload.store, {}).open({.what = order});
+  const Order order{.kind = import_kind,
+                    .request = Json{{"upload", upload.folder}}.dump(),
+                    .output_folder = map.folder};
+  const auto import = Workloads(upload.store, {}).open(order);
   const Rect all = manifest->info.rect();
   if (!import || !conclude(**import, run_leaf(**import, all))) return;
   const auto census = map.census(input.size());
@@ -178,8 +181,10 @@ Seeds manifest_seeds() {
 
 // What the tasks of an import answer.
 void run_pack_list(std::string_view input) {
-  const ImportOrder order{"map/", R"({"synth": {"preset": "spiral", "size": [5000, 1]}})"};
-  const auto import = Workloads(std::make_shared<MemoryStore>(), {}).open({.what = order});
+  const Order order{.kind = import_kind,
+                    .request = R"({"synth": {"preset": "spiral", "size": [5000, 1]}})",
+                    .output_folder = "map/"};
+  const auto import = Workloads(std::make_shared<MemoryStore>(), {}).open(order);
   (void)conclude(**import, (*import)->combine({{}}, {std::string(input)}));
 }
 

@@ -5,8 +5,8 @@
 #include "regions/geojson.h"
 #include "regions/mask.h"
 #include "regions/region_warnings.h"
+#include "store/memory_store.h"
 #include "support/drawn_map.h"
-#include "support/memory_store.h"
 
 namespace patchcensus::fuzz {
 namespace {

@@ -5,7 +5,7 @@
 #include "fuzz/target.h"
 #include "packed/overview.h"
 #include "paint/stored.h"
-#include "support/memory_store.h"
+#include "store/memory_store.h"
 
 namespace patchcensus::fuzz {
 namespace {

@@ -1,8 +1,9 @@
 // What strangers and other people's servers write.
+#include "analyses/census/census_workload.h"
 #include "api/request_text.h"
 #include "base/check.h"
 #include "census/report.h"
-#include "census/run.h"
+#include "census/run_reference.h"
 #include "control/import_source.h"
 #include "fuzz/target.h"
 #include "store/s3_xml.h"

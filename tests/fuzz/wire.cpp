@@ -19,17 +19,16 @@ void run_message(std::string_view input) {
 
 Seeds message_seeds() {
   const Branch branch{{1, 2, 30, 40}, 5, 6};
-  return {encode(Task{"lead", {1, 2}, {"job", true, CensusOrder{"a/", "{}", "b/"}}, {}, branch}),
-          encode(Task{"lead", {1, 2}, {"job", false, ImportOrder{"a/", "{}"}}, {}, branch}),
-          encode(Task{"lead", {1, 2}, {"job", false, WarmOrder{"a/"}}, {}, branch}),
+  return {encode(Task{
+              "lead", {1, 2}, {"job", true, "census", "{}", "a/", "b/", "c", "paint"}, {}, branch}),
+          encode(Task{"lead", {1, 2}, {"job", false, "import", "{}", "", "a/"}, {}, branch}),
           encode(Beat{"worker", {1, 2}, 3, "the store"}),
           encode(PartAnswer{"worker", {1, 2}, {3, 4}, "bytes"}),
           encode(Failure{"worker", {1, 2}, {Problem::damaged, "why"}, true}),
           encode(HandBack{"worker", {1, 2}}),
           encode(Ruling{"lead", {1, 2}}),
           encode(Presence{"worker", true}),
-          encode(Forecast{"a/"}),
-          encode(Fetching{1})};
+          encode(Assignment{{}, {1, 2}, 0, {"a/"}})};
 }
 
 // Keeps what is published, as one text after another.

@@ -6,8 +6,8 @@
 #include "census/absent_classes.h"
 #include "census/patch_table.h"
 #include "census/region_job.h"
-#include "census/run.h"
-#include "census/run_regions.h"
+#include "census/run_reference.h"
+
 #include "control/result_pages.h"
 #include "packed/packed_map.h"
 #include "paint/stored.h"

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "sim/process.h"
-#include "support/memory_store.h"
+#include "store/memory_store.h"
 
 namespace patchcensus::sim {
 

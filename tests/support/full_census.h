@@ -5,7 +5,8 @@
 #include <mutex>
 #include <ostream>
 
-#include "census/run.h"
+#include "analyses/census/census_workload.h"
+#include "census/run_reference.h"
 #include "support/drawn_map.h"
 
 namespace patchcensus {

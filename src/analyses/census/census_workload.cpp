@@ -1,12 +1,6 @@
 #include "analyses/census/census_workload.h"
 
-#include "analyses/labels/labels_workload.h"
-#include "census/absent_classes.h"
 #include "census/report.h"
-#include "census/surveyor.h"
-#include "exec/merge_parts.h"
-#include "exec/table_writer.h"
-#include "grid/paste.h"
 #include "merge/summary_bytes.h"
 #include "metrics/totals_bytes.h"
 
@@ -21,153 +15,114 @@ double cost_of_pack(const PackEntry& pack) {
   return pack.uniform ? 1e-3 : 0.05 + static_cast<double>(pack.size_bytes) / 1e6;
 }
 
-Result<CensusAnswer> decode_for(const Rect& rect, const Frame& frame, std::string_view bytes) {
-  auto answer = decode_census_answer(bytes, frame);
-  if (!answer || answer->summary.rect == rect) return answer;
-  return fail(Problem::failed, "A worker asked for the region {} answered for another.",
+tl::unexpected<Error> not_conserved(const Rect& rect) {
+  return fail(Problem::failed,
+              "The cells or faces of the region {} do not add up; please report this as a bug.",
               to_string(rect));
 }
 
-Result<> add_closed(Surveyor& surveyor, CensusAnswer& answer) {
-  answer.totals += surveyor.take_totals();
-  if (answer.totals.classes.size() > max_classes) return too_many_classes();
-  return {};
-}
-
-// The answers of a lead's parts, but for what their merges close, which stays with the surveyor.
-class Gathering {
+class CensusReducer final : public Reducer<CensusAnswer> {
  public:
-  Gathering(const std::vector<Part>& parts, const Frame& frame, Surveyor& surveyor)
-      : parts_(parts), frame_(frame), surveyor_(surveyor), tree_(parts) {}
+  CensusReducer(const Inputs& inputs, LeafWatch& watch)
+      : output_(inputs, watch), surveyor_(*inputs.map, inputs.job, hooks()) {}
 
-  Result<> add(size_t part, std::string_view answer) {
-    TRY_ASSIGN(auto one,
-               decode_for(intersect(parts_[part].branch.rect, frame_.bounds), frame_, answer));
-    all_.totals += one.totals;
-    all_.table.insert(all_.table.end(), one.table.begin(), one.table.end());
-    return tree_.add(part, std::move(one.summary), std::bind_front(&Surveyor::join, &surveyor_));
+  Result<Summary> leaf(const Rect& rect) override { return surveyor_.survey(rect); }
+  Result<Summary> join(Summary first, Summary second) override {
+    return surveyor_.join(first, second);
+  }
+  Result<Summary> finish(const Summary& whole) { return surveyor_.finish(whole); }
+
+  Result<> add(CensusAnswer other) override {
+    totals_ += other.totals;
+    output_.add(other.table);
+    return {};
   }
 
-  CensusAnswer take() {
-    all_.summary = tree_.take_whole();
-    return std::move(all_);
-  }
-
- private:
-  std::vector<Part> parts_;
-  Frame frame_;
-  Surveyor& surveyor_;
-  PartTree<Summary> tree_;
-  CensusAnswer all_;
-};
-
-class EarlyCensusMerge final : public EarlyMerge {
- public:
-  EarlyCensusMerge(const std::vector<Part>& parts, const PackedMap& map, const Job& job)
-      : surveyor_(map, job, {}), gathering_(parts, job.frame(map.info()), surveyor_) {}
-
-  Result<> add(size_t part, std::string_view answer) override {
-    return gathering_.add(part, answer);
-  }
-
-  Result<Product> finish() override {
-    CensusAnswer answer = gathering_.take();
-    TRY(add_closed(surveyor_, answer));
-    return Product{encode(answer)};
-  }
-
- private:
-  Surveyor surveyor_;
-  Gathering gathering_;
-};
-
-class Census final : public Workload {
- public:
-  Census(Job job, std::string output_folder, std::shared_ptr<const PackedMap> map,
-         std::shared_ptr<Store> store)
-      : job_(std::move(job)),
-        output_folder_(std::move(output_folder)),
-        map_(std::move(map)),
-        store_(std::move(store)),
-        frame_(job_.frame(map_->info())) {}
-
-  [[nodiscard]] Territory territory(const PlanSettings& plan) const override {
-    Territory territory = census_territory(map_, frame_.bounds, plan);
-    if (!job_.uses_index()) territory.weight = cells_over_graph;
-    return territory;
-  }
-
-  Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const override {
-    return produce({.progress = [&](uint64_t cells) { watch.cells_done += cells; },
-                    .abandoned = [&] { return watch.abandoned.load(); }},
-                   [&](Surveyor& surveyor) -> Result<CensusAnswer> {
-                     TRY_ASSIGN(Summary summary, surveyor.survey(rect));
-                     return CensusAnswer{std::move(summary)};
-                   });
-  }
-
-  Result<Product> combine(const std::vector<Part>& parts,
-                          const std::vector<std::string>& answers) const override {
-    return produce({}, [&](Surveyor& surveyor) -> Result<CensusAnswer> {
-      Gathering gathering(parts, frame_, surveyor);
-      for (size_t part = 0; part < parts.size(); ++part) TRY(gathering.add(part, answers[part]));
-      return gathering.take();
-    });
-  }
-
-  // A table's parts follow the order of the merges, and a second attempt must write the same ones.
-  [[nodiscard]] std::unique_ptr<EarlyMerge> merge_early(
-      const std::vector<Part>& parts) const override {
-    if (job_.patches) return nullptr;
-    return std::make_unique<EarlyCensusMerge>(parts, *map_, job_);
-  }
-
-  Result<Outcome> conclude(const std::string& answer) const override {
-    uint64_t tiles = 0;
-    TRY_ASSIGN(auto whole, complete({}, tiles, [&](Surveyor& surveyor) -> Result<CensusAnswer> {
-                 TRY_ASSIGN(auto all, decode_for(frame_.bounds, frame_, answer));
-                 TRY_ASSIGN(all.summary, surveyor.finish(all.summary));
-                 return all;
-               }));
-    const auto absent = absent_from_map(job_, map_->info(), map_->manifest().classes);
-    return Outcome{report(whole.totals, job_, map_->info(), absent), std::move(whole.table)};
-  }
-
- private:
-  using Step = std::function<Result<CensusAnswer>(Surveyor&)>;
-
-  Result<Product> produce(SurveyHooks hooks, const Step& step) const {
-    uint64_t tiles = 0;
-    TRY_ASSIGN(const CensusAnswer answer, complete(std::move(hooks), tiles, step));
-    return Product{encode(answer), {.tiles = tiles}};
-  }
-
-  // Completes the answer of `step` with whatever its surveyor closed.
-  Result<CensusAnswer> complete(SurveyHooks hooks, uint64_t& tiles, const Step& step) const {
-    TableWriter table(*store_, output_folder_, job_.table_form(map_->info()));
-    if (job_.patches) {
-      hooks.patches = [&](auto patches) { return table.add(patches); };
-      hooks.batches = [&](const PatchBatch& batch) { return table.add(batch); };
-    }
-    Surveyor surveyor(*map_, job_, std::move(hooks));
-    TRY_ASSIGN(CensusAnswer answer, step(surveyor));
-    TRY(add_closed(surveyor, answer));
-    TRY(table.finish(answer.table));
-    tiles = surveyor.tiles_labeled();
+  Result<CensusAnswer> take(Summary summary) override {
+    CensusAnswer answer{std::move(summary), surveyor_.take_totals()};
+    answer.totals += totals_;
+    if (answer.totals.classes.size() > max_classes) return too_many_classes();
+    TRY_ASSIGN(answer.table, output_.finish());
     return answer;
   }
 
-  Job job_;
-  std::string output_folder_;
-  std::shared_ptr<const PackedMap> map_;
-  std::shared_ptr<Store> store_;
-  Frame frame_;
+  [[nodiscard]] uint64_t tiles_labeled() const override { return surveyor_.tiles_labeled(); }
+
+ private:
+  [[nodiscard]] SurveyHooks hooks() const {
+    static const std::string no_region;
+    SurveyHooks hooks = output_.hooks().of_region(no_region);
+    hooks.progress = output_.hooks().progress;
+    return hooks;
+  }
+
+  TaskOutput output_;
+  Surveyor surveyor_;
+  Totals totals_;  // Of other reducers.
 };
 
 }  // namespace
 
-Territory census_territory(const std::shared_ptr<const PackedMap>& map, const Rect& bounds,
+Territory CensusPass::territory(const PlanSettings& plan) const {
+  Territory territory = census_territory(inputs_.map, frame_.bounds, plan);
+  if (!inputs_.job.uses_index()) territory.weight = cells_over_graph;
+  return territory;
+}
+
+// A thread takes a whole pack, so that two do not fetch the same. An index is fastest uncut.
+LocalCuts CensusPass::local_cuts(int /*threads*/) const {
+  const bool has_index = inputs_.job.uses_index() && inputs_.map->index() != nullptr;
+  return {.bounds = frame_.bounds,
+          .grain = has_index ? Shape{pack_side, pack_side} : inputs_.map->chunk_shape(),
+          .leaf_cells = pack_side * pack_side};
+}
+
+std::unique_ptr<Reducer<CensusAnswer>> CensusPass::make_reducer(LeafWatch& watch) const {
+  return std::make_unique<CensusReducer>(inputs_, watch);
+}
+
+std::string CensusPass::encode(const CensusAnswer& answer) const {
+  Writer out;
+  write(out, answer.summary);
+  write(out, answer.totals, answer.summary.rect);
+  write(out, answer.table);
+  return out.take();
+}
+
+Result<CensusAnswer> CensusPass::decode(const Rect& rect, std::string_view bytes) const {
+  Reader in(bytes);
+  CensusAnswer answer{.summary = read_summary(in, frame_)};
+  answer.totals = read_totals(in, answer.summary.rect);
+  answer.table = read_table(in);
+  if (!in.finished() || !is_conserved(answer.summary, answer.totals)) return not_conserved(rect);
+  if (answer.summary.rect == rect) return answer;
+  return fail(Problem::failed, "A worker asked for the region {} answered for another.",
+              to_string(rect));
+}
+
+Result<CensusAnswer> CensusPass::close_all(CensusAnswer whole) const {
+  LeafWatch unwatched;
+  CensusReducer reducer(inputs_, unwatched);
+  TRY_ASSIGN(Summary closed, reducer.finish(whole.summary));
+  TRY(reducer.add(std::move(whole)));
+  TRY_ASSIGN(CensusAnswer all, reducer.take(std::move(closed)));
+  if (!all.summary.open.empty() || !is_conserved(all.summary, all.totals)) {
+    return not_conserved(frame_.bounds);
+  }
+  return all;
+}
+
+Result<Outcome> CensusPass::finish(CensusAnswer whole) const {
+  TRY_ASSIGN(CensusAnswer all, close_all(std::move(whole)));
+  TRY_ASSIGN(const auto absent, inputs_.absent_classes());
+  return Outcome{report(all.totals, inputs_.job, inputs_.map->info(), absent),
+                 std::move(all.table)};
+}
+
+Territory census_territory(const std::shared_ptr<const CellSource>& source, const Rect& bounds,
                            const PlanSettings& plan) {
+  const auto map = std::dynamic_pointer_cast<const PackedMap>(source);
+  CHECK(map != nullptr, "only an imported map has shards");
   const int64_t side = plan.grain_side > 0 ? plan.grain_side : pack_side;
   const auto cost_of = [map](const Rect& rect) {
     const PackGrid grid = map->manifest().grid();
@@ -183,31 +138,18 @@ Territory census_territory(const std::shared_ptr<const PackedMap>& map, const Re
           .needs_cache = map->is_remote()};
 }
 
-std::string encode(const CensusAnswer& answer) {
-  Writer out;
-  write(out, answer.summary);
-  write(out, answer.totals, answer.summary.rect);
-  write(out, answer.table);
-  return out.take();
-}
-
-Result<CensusAnswer> decode_census_answer(std::string_view bytes, const Frame& frame) {
-  Reader in(bytes);
-  CensusAnswer answer{.summary = read_summary(in, frame)};
-  answer.totals = read_totals(in, answer.summary.rect);
-  answer.table = read_table(in);
-  if (in.finished() && is_conserved(answer.summary, answer.totals)) return answer;
-  return fail(Problem::failed,
-              "The cells or faces of the region {} do not add up; please report this as a bug.",
-              to_string(answer.summary.rect));
-}
-
-Result<std::shared_ptr<const Workload>> census_workload(const CensusOrder& order, Job job,
-                                                        std::shared_ptr<const PackedMap> map,
-                                                        std::shared_ptr<Store> store) {
-  auto census = std::make_shared<Census>(job, order.output_folder, map, store);
-  if (!job.labels) return census;
-  return before_painting(census, order, std::move(job), std::move(map), std::move(store));
+Result<Totals> run_census(const CellSource& source, const Job& job, int threads,
+                          const SurveyHooks& hooks) {
+  TRY(check_job(job, source.info()));
+  Inputs inputs{.job = job, .map = borrowed(source)};
+  inputs.job.patches = false;
+  if (hooks.patches) inputs.sinks.patches = [&](auto&, auto some) { return hooks.patches(some); };
+  if (hooks.batches) inputs.sinks.batches = [&](auto&, auto& some) { return hooks.batches(some); };
+  const CensusPass pass(std::move(inputs));
+  LeafWatch watch{.on_progress = hooks.progress};
+  TRY_ASSIGN(CensusAnswer whole, pass.reduce_locally(threads, watch));
+  TRY_ASSIGN(CensusAnswer all, pass.close_all(std::move(whole)));
+  return std::move(all.totals);
 }
 
 }  // namespace patchcensus

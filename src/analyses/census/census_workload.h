@@ -1,9 +1,9 @@
-// A census as tasks. A task's answer is its region's summary, the totals of the patches closed
-// within it, and the names of the parts of the patch table that hold those patches.
+// The census of one landscape. A task's answer is its region's summary, the totals of the patches
+// closed within it, and the names of the parts of the patch table that hold those patches.
 #pragma once
 
-#include "census/job.h"
-#include "exec/workload.h"
+#include "analyses/inputs.h"
+#include "exec/pass.h"
 #include "packed/packed_map.h"
 
 namespace patchcensus {
@@ -14,17 +14,35 @@ struct CensusAnswer {
   std::vector<TablePart> table;
 };
 
-[[nodiscard]] std::string encode(const CensusAnswer& answer);
+class CensusPass : public Pass<CensusAnswer> {
+ public:
+  explicit CensusPass(Inputs inputs) : inputs_(std::move(inputs)), frame_(inputs_.frame()) {}
 
-// Fails unless it is well formed, and its cells and faces are conserved.
-[[nodiscard]] Result<CensusAnswer> decode_census_answer(std::string_view bytes, const Frame& frame);
+  [[nodiscard]] Territory territory(const PlanSettings& plan) const override;
+  [[nodiscard]] LocalCuts local_cuts(int threads) const override;
+
+  // Closes the patches that cross the antimeridian, which are the last to be open.
+  [[nodiscard]] Result<CensusAnswer> close_all(CensusAnswer whole) const;
+
+ protected:
+  [[nodiscard]] Rect bounds() const final { return frame_.bounds; }
+  [[nodiscard]] std::unique_ptr<Reducer<CensusAnswer>> make_reducer(LeafWatch& watch) const final;
+  [[nodiscard]] std::string encode(const CensusAnswer& answer) const final;
+  [[nodiscard]] Result<CensusAnswer> decode(const Rect& rect, std::string_view bytes) const final;
+  [[nodiscard]] Result<Outcome> finish(CensusAnswer whole) const override;
+  [[nodiscard]] bool stores_while_merging() const override { return inputs_.job.patches; }
+
+  Inputs inputs_;
+  Frame frame_;
+};
 
 // The costs depend on the map alone, so every job finds the same shards.
-[[nodiscard]] Territory census_territory(const std::shared_ptr<const PackedMap>& map,
+// Requires: `map` is a PackedMap.
+[[nodiscard]] Territory census_territory(const std::shared_ptr<const CellSource>& map,
                                          const Rect& bounds, const PlanSettings& plan);
 
-[[nodiscard]] Result<std::shared_ptr<const Workload>> census_workload(
-    const CensusOrder& order, Job job, std::shared_ptr<const PackedMap> map,
-    std::shared_ptr<Store> store);
+// The totals of one pass on this machine, for those who want no result document.
+[[nodiscard]] Result<Totals> run_census(const CellSource& source, const Job& job, int threads,
+                                        const SurveyHooks& hooks = {});
 
 }  // namespace patchcensus

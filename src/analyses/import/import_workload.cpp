@@ -147,12 +147,12 @@ Result<std::shared_ptr<const CellSource>> open_import_source(const std::string& 
   }
 }
 
-Result<std::shared_ptr<const Workload>> import_workload(const ImportOrder& order,
+Result<std::shared_ptr<const Workload>> import_workload(const Order& order,
                                                         std::shared_ptr<const CellSource> source,
                                                         std::shared_ptr<Store> store,
                                                         std::shared_ptr<DiskCache> shared_cache) {
   TRY(check_fits_a_cluster(source->info().shape));
-  return std::make_shared<Import>(order.map_folder, std::move(source), std::move(store),
+  return std::make_shared<Import>(order.output_folder, std::move(source), std::move(store),
                                   std::move(shared_cache));
 }
 

@@ -10,13 +10,15 @@ namespace patchcensus {
 // Every worker holds the list of a map's packs, blank ones too.
 [[nodiscard]] Result<> check_fits_a_cluster(Shape shape);
 
-// From ImportOrder::source_json.
+// From one of  {"synth": {"preset", "size": [cols, rows], "seed"}}
+//              {"url": an allowed one, "band", "nodata"}
+//              {"upload": the folder in the store that holds the uploaded map}
 [[nodiscard]] Result<std::shared_ptr<const CellSource>> open_import_source(
     const std::string& source_json, const std::shared_ptr<Store>& store, const StoreSettings& s3);
 
 // If all workers share one cache, the indexes are built along the way and put there.
 [[nodiscard]] Result<std::shared_ptr<const Workload>> import_workload(
-    const ImportOrder& order, std::shared_ptr<const CellSource> source,
-    std::shared_ptr<Store> store, std::shared_ptr<DiskCache> shared_cache);
+    const Order& order, std::shared_ptr<const CellSource> source, std::shared_ptr<Store> store,
+    std::shared_ptr<DiskCache> shared_cache);
 
 }  // namespace patchcensus

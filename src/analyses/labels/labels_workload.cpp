@@ -1,5 +1,7 @@
 #include "analyses/labels/labels_workload.h"
 
+#include <variant>
+
 #include "analyses/census/census_workload.h"
 #include "paint/painter.h"
 #include "paint/stored.h"
@@ -7,122 +9,142 @@
 namespace patchcensus {
 namespace {
 
+constexpr std::string_view time_to_paint = "paint";
+
 constexpr double painting_over_census = 100;
 // It makes leaves of a few packs, which take about a second to paint.
 constexpr double cost_of_painting_a_pack = 6;
 constexpr size_t enough_piece_bytes = 8 << 20;
 
+// One machine keeps the summary of every leaf. Their rims then come to 16 times the map's own.
+constexpr uint64_t local_leaves = 256;
+
 // Only a cluster that is set to cut small maps finely has smaller blocks.
-int64_t block_side_for(const PlanSettings& plan) {
-  if (plan.grain_side == 0) return labelled_block_side;
-  return std::min(labelled_block_side,
-                  divide_up(plan.grain_side, least_block_side) * least_block_side);
+LabelLayout layout_of(const Inputs& inputs) {
+  const int64_t fine = divide_up(inputs.grain_side, least_block_side) * least_block_side;
+  return label_layout(inputs.job, inputs.map->info(),
+                      fine == 0 ? labelled_block_side : std::min(labelled_block_side, fine));
 }
 
-// What the two passes share.
-class LabelPass : public Workload {
+// Both passes cut from the window's corner, so that no cut goes through a block. Only for the whole
+// map are those the cuts of its shards.
+Territory label_territory(const Inputs& inputs, const PlanSettings& plan) {
+  const Rect bounds = inputs.frame().bounds;
+  if (bounds == inputs.map->info().rect() && plan.grain_side == 0) {
+    Territory shards = census_territory(inputs.map, bounds, plan);
+    shards.weight = painting_over_census;
+    return shards;
+  }
+  const int64_t block = layout_of(inputs).block_side;
+  const int64_t side = plan.grain_side > 0 ? divide_up(plan.grain_side, block) * block : pack_side;
+  return {bounds, bounds, {side, side}, [map = inputs.map](const Rect& rect) {
+            return (map->uniform_code(rect) ? 1e-3 : cost_of_painting_a_pack) *
+                   static_cast<double>(rect.cell_count()) / (pack_side * pack_side);
+          }};
+}
+
+LocalCuts label_cuts(const Inputs& inputs) {
+  const Rect bounds = inputs.frame().bounds;
+  return {.bounds = bounds,
+          .grain = painting_chunk(*inputs.map, layout_of(inputs)),
+          .from_corner = true,
+          .leaf_cells = bounds.cell_count() / local_leaves};
+}
+
+Rect region_of(const std::vector<Part>& parts) {
+  const Rect& first = parts.front().branch.rect;
+  const Rect& last = parts.back().branch.rect;
+  return {first.col, first.row, last.end_col() - first.col, last.end_row() - first.row};
+}
+
+class RisingPass final : public CensusPass {
  public:
-  LabelPass(const CensusOrder& order, Job job, std::shared_ptr<const PackedMap> map,
-            std::shared_ptr<Store> store)
-      : order_(order),
-        job_(std::move(job)),
-        frame_(job_.frame(map->info())),
-        map_(std::move(map)),
-        store_(std::move(store)),
-        stored_(*store_, order.output_folder) {}
+  using CensusPass::CensusPass;
 
-  // The cuts are counted from the window's corner, so that none goes through a block. Only for
-  // the whole map are those the cuts of its shards.
-  [[nodiscard]] Territory territory(const PlanSettings& plan) const final {
-    if (frame_.bounds == map_->info().rect() && plan.grain_side == 0) {
-      Territory shards = census_territory(map_, frame_.bounds, plan);
-      shards.weight = painting_over_census;
-      return shards;
-    }
-    const int64_t block = block_side_for(plan);
-    const int64_t side =
-        plan.grain_side > 0 ? divide_up(plan.grain_side, block) * block : pack_side;
-    return {frame_.bounds, frame_.bounds, {side, side}, [map = map_](const Rect& rect) {
-              return (map->uniform_code(rect) ? 1e-3 : cost_of_painting_a_pack) *
-                     static_cast<double>(rect.cell_count()) / (pack_side * pack_side);
-            }};
+  [[nodiscard]] Territory territory(const PlanSettings& plan) const override {
+    return label_territory(inputs_, plan);
   }
-
- protected:
-  static Rect region_of(const std::vector<Part>& parts) {
-    const Rect& first = parts.front().branch.rect;
-    const Rect& last = parts.back().branch.rect;
-    return {first.col, first.row, last.end_col() - first.col, last.end_row() - first.row};
-  }
-
-  CensusOrder order_;
-  Job job_;
-  Frame frame_;
-  std::shared_ptr<const PackedMap> map_;
-  std::shared_ptr<Store> store_;
-  StoredLabels stored_;
-};
-
-class RisingPass final : public LabelPass {
- public:
-  template <class... Rest>
-  explicit RisingPass(std::shared_ptr<const Workload> census, Rest&&... rest)
-      : LabelPass(std::forward<Rest>(rest)...), census_(std::move(census)) {}
-
-  Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const override {
-    return census_->run_leaf(rect, watch);
-  }
-
-  Result<Product> combine(const std::vector<Part>& parts,
-                          const std::vector<std::string>& answers) const override {
-    TRY_ASSIGN(Product product, census_->combine(parts, answers));
-    if (parts.size() == 1) return product;
-    std::vector<Summary> summaries;
-    for (const std::string& bytes : answers) {
-      TRY_ASSIGN(CensusAnswer answer, decode_census_answer(bytes, frame_));
-      summaries.push_back(std::move(answer.summary));
-    }
-    TRY(stored_.put_summaries(region_of(parts), summaries));
-    return product;
-  }
-
-  Result<Outcome> conclude(const std::string& answer) const override {
-    return census_->conclude(answer);
-  }
-
-  [[nodiscard]] std::optional<Order::What> next_pass(const PlanSettings& plan) const override {
-    return PaintOrder{order_, static_cast<uint32_t>(block_side_for(plan))};
-  }
-
+  [[nodiscard]] LocalCuts local_cuts(int /*threads*/) const override { return label_cuts(inputs_); }
   [[nodiscard]] double progress_at_end() const override { return 0; }  // Painting takes far longer.
 
  private:
-  std::shared_ptr<const Workload> census_;
+  [[nodiscard]] bool stores_while_merging() const override { return true; }
+  [[nodiscard]] bool keeps_summaries() const override { return true; }
+  Result<> keep(const std::vector<Part>& parts,
+                const std::vector<Summary>& summaries) const override {
+    return StoredLabels(*inputs_.store, inputs_.folder).put_summaries(region_of(parts), summaries);
+  }
+
+  Result<Outcome> finish(CensusAnswer whole) const override {
+    TRY_ASSIGN(Outcome outcome, CensusPass::finish(std::move(whole)));
+    if (!outcome.next_pass) outcome.next_pass = time_to_paint;
+    return outcome;
+  }
 };
 
-Product product_of(const std::vector<PieceName>& names) {
-  Writer out;
-  write(out, names);
-  return {out.take()};
+struct PaintAnswer {
+  std::monostate summary;  // Neighbours need nothing more of each other.
+  std::vector<PieceName> pieces;
+};
+
+Result<RimLabels> rim_of(const Rect& region, const Rect& bounds, const StoredLabels& stored) {
+  return region == bounds ? RimLabels() : stored.rim(region);
 }
 
-Result<std::vector<PieceName>> names_in(const std::vector<std::string>& answers) {
-  std::vector<PieceName> all;
-  for (const std::string& answer : answers) {
-    Reader in(answer);
-    std::ranges::copy(read_piece_names(in), std::back_inserter(all));
-    if (in.finished()) continue;
-    return fail(Problem::failed, "A worker sent a malformed list of pieces; please report this.");
-  }
-  return all;
-}
-
-class FallingPass final : public LabelPass {
+class PaintReducer final : public Reducer<PaintAnswer> {
  public:
-  template <class... Rest>
-  explicit FallingPass(int64_t block_side, Rest&&... rest)
-      : LabelPass(std::forward<Rest>(rest)...),
-        layout_(label_layout(job_, map_->info(), block_side)) {}
+  PaintReducer(const Inputs& inputs, const StoredLabels& stored, LeafWatch& watch)
+      : inputs_(inputs), stored_(stored), watch_(watch) {}
+
+  Result<Summary> leaf(const Rect& rect) override {
+    const PieceSink gather = [&](const LabelPiece& piece) {
+      waiting_.append(piece);
+      return waiting_.data.size() < enough_piece_bytes ? Result<>() : store_waiting();
+    };
+    const LabelLayout layout = layout_of(inputs_);
+    TRY_ASSIGN(RimLabels rim, rim_of(rect, layout.bounds, stored_));
+    TRY(paint_region(*inputs_.map, inputs_.job, layout, rect, std::move(rim),
+                     {inputs_.sinks.pieces ? inputs_.sinks.pieces : gather,
+                      [&](uint64_t cells) { watch_.add_progress(cells); },
+                      [&] { return watch_.abandoned.load(); }}));
+    return {};
+  }
+
+  Result<Summary> join(Summary /*first*/, Summary /*second*/) override { return {}; }
+
+  Result<> add(PaintAnswer other) override {
+    pieces_.insert(pieces_.end(), other.pieces.begin(), other.pieces.end());
+    return {};
+  }
+
+  Result<PaintAnswer> take(Summary /*summary*/) override {
+    if (waiting_.blocks > 0) TRY(store_waiting());
+    return PaintAnswer{.pieces = std::move(pieces_)};
+  }
+
+ private:
+  Result<> store_waiting() {
+    TRY_ASSIGN(pieces_.emplace_back(), stored_.put_piece(std::exchange(waiting_, {})));
+    return {};
+  }
+
+  const Inputs& inputs_;
+  const StoredLabels& stored_;
+  LeafWatch& watch_;
+  LabelPiece waiting_;
+  std::vector<PieceName> pieces_;
+};
+
+class FallingPass final : public Pass<PaintAnswer> {
+ public:
+  explicit FallingPass(Inputs inputs)
+      : inputs_(std::move(inputs)), stored_(*inputs_.store, inputs_.folder) {}
+
+  [[nodiscard]] Territory territory(const PlanSettings& plan) const override {
+    return label_territory(inputs_, plan);
+  }
+  [[nodiscard]] LocalCuts local_cuts(int /*threads*/) const override { return label_cuts(inputs_); }
+  [[nodiscard]] const char* activity() const override { return "Painting"; }
 
   Result<> prepare(const std::vector<Part>& parts) const override {
     if (parts.size() == 1) return {};
@@ -132,43 +154,42 @@ class FallingPass final : public LabelPass {
       rects.push_back(part.branch.rect);
       merges_after.push_back(part.merges_after);
     }
-    TRY_ASSIGN(RimLabels own, rim_of(region_of(parts)));
-    TRY_ASSIGN(auto summaries, stored_.summaries(region_of(parts), rects, frame_));
-    const auto label = [&](const Patch& patch) { return label_of(patch, job_, map_->info()); };
+    const Frame frame = inputs_.frame();
+    TRY_ASSIGN(RimLabels own, rim_of(region_of(parts), frame.bounds, stored_));
+    TRY_ASSIGN(auto summaries, stored_.summaries(region_of(parts), rects, frame));
+    const auto label = [&](const Patch& patch) {
+      return label_of(patch, inputs_.job, inputs_.map->info());
+    };
     TRY_ASSIGN(const auto rims,
-               hand_down(std::move(own), std::move(summaries), merges_after, frame_, label));
+               hand_down(std::move(own), std::move(summaries), merges_after, frame, label));
     for (size_t i = 0; i < rims.size(); ++i) TRY(stored_.put_rim(rects[i], rims[i]));
     return {};
   }
 
-  Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const override {
-    std::vector<PieceName> names;
-    LabelPiece waiting;
-    const auto flush = [&]() -> Result<> {
-      TRY_ASSIGN(names.emplace_back(), stored_.put_piece(std::exchange(waiting, {})));
-      return {};
-    };
-    const auto gather = [&](const LabelPiece& piece) {
-      waiting.append(piece);
-      return waiting.data.size() < enough_piece_bytes ? Result<>() : flush();
-    };
-    TRY_ASSIGN(RimLabels rim, rim_of(rect));
-    TRY(paint_region(*map_, job_, layout_, rect, std::move(rim), 1,
-                     {gather, [&](uint64_t cells) { watch.cells_done += cells; },
-                      [&] { return watch.abandoned.load(); }}));
-    if (waiting.blocks > 0) TRY(flush());
-    return product_of(names);
+ private:
+  [[nodiscard]] Rect bounds() const override { return inputs_.frame().bounds; }
+
+  std::unique_ptr<Reducer<PaintAnswer>> make_reducer(LeafWatch& watch) const override {
+    return std::make_unique<PaintReducer>(inputs_, stored_, watch);
   }
 
-  Result<Product> combine(const std::vector<Part>& /*parts*/,
-                          const std::vector<std::string>& answers) const override {
-    return names_in(answers).map(product_of);
+  [[nodiscard]] std::string encode(const PaintAnswer& answer) const override {
+    Writer out;
+    write(out, answer.pieces);
+    return out.take();
   }
 
-  Result<Outcome> conclude(const std::string& answer) const override {
-    LabelIndex index{layout_};
-    TRY_ASSIGN(index.geo_tags, geo_tags_of(map_->info(), frame_.bounds));
-    TRY_ASSIGN(index.pieces, names_in({answer}));
+  Result<PaintAnswer> decode(const Rect& /*rect*/, std::string_view bytes) const override {
+    Reader in(bytes);
+    PaintAnswer answer{.pieces = read_piece_names(in)};
+    if (in.finished()) return answer;
+    return fail(Problem::failed, "A worker sent a malformed list of pieces; please report this.");
+  }
+
+  Result<Outcome> finish(PaintAnswer whole) const override {
+    if (inputs_.sinks.pieces) return Outcome{};
+    LabelIndex index{.layout = layout_of(inputs_), .pieces = std::move(whole.pieces)};
+    TRY_ASSIGN(index.geo_tags, geo_tags_of(inputs_.map->info(), bounds()));
     if (!index.is_complete()) {
       return fail(Problem::failed, "The labelled map lost or repeated blocks; please report this.");
     }
@@ -176,34 +197,15 @@ class FallingPass final : public LabelPass {
     return Outcome{{{"run", {{"label_bytes", index.data_bytes()}}}}};
   }
 
- private:
-  [[nodiscard]] Result<RimLabels> rim_of(const Rect& region) const {
-    return region == frame_.bounds ? RimLabels() : stored_.rim(region);
-  }
-
-  LabelLayout layout_;
+  Inputs inputs_;
+  StoredLabels stored_;
 };
 
 }  // namespace
 
-std::shared_ptr<const Workload> before_painting(std::shared_ptr<const Workload> census,
-                                                const CensusOrder& order, Job job,
-                                                std::shared_ptr<const PackedMap> map,
-                                                std::shared_ptr<Store> store) {
-  return std::make_shared<RisingPass>(std::move(census), order, std::move(job), std::move(map),
-                                      std::move(store));
-}
-
-Result<std::shared_ptr<const Workload>> paint_workload(const PaintOrder& order,
-                                                       std::shared_ptr<const PackedMap> map,
-                                                       std::shared_ptr<Store> store) {
-  TRY_ASSIGN(Job job, job_from_json(Json::parse(order.census.job_json, nullptr, false)));
-  TRY(check_job(job, map->info()));
-  if (!job.labels || order.block_side != block_side_for({.grain_side = order.block_side})) {
-    return fail(Problem::failed, "A task to paint a map is malformed; please report this.");
-  }
-  return std::make_shared<FallingPass>(order.block_side, order.census, std::move(job),
-                                       std::move(map), std::move(store));
+std::shared_ptr<const LocalWorkload> labels_pass(Inputs inputs, std::string_view carried) {
+  if (carried == time_to_paint) return std::make_shared<FallingPass>(std::move(inputs));
+  return std::make_shared<RisingPass>(std::move(inputs));
 }
 
 }  // namespace patchcensus

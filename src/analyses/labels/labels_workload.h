@@ -5,18 +5,13 @@
 // rim before it publishes the parts. The leaves paint, and answer with the names of their pieces.
 #pragma once
 
-#include "census/job.h"
-#include "exec/workload.h"
-#include "packed/packed_map.h"
+#include "analyses/inputs.h"
+#include "exec/pass.h"
 
 namespace patchcensus {
 
-// The first pass. Requires: `census` is the workload of `order`, whose job asks for labels.
-[[nodiscard]] std::shared_ptr<const Workload> before_painting(
-    std::shared_ptr<const Workload> census, const CensusOrder& order, Job job,
-    std::shared_ptr<const PackedMap> map, std::shared_ptr<Store> store);
-
-[[nodiscard]] Result<std::shared_ptr<const Workload>> paint_workload(
-    const PaintOrder& order, std::shared_ptr<const PackedMap> map, std::shared_ptr<Store> store);
+// Requires: the job asks for labels.
+[[nodiscard]] std::shared_ptr<const LocalWorkload> labels_pass(Inputs inputs,
+                                                               std::string_view carried);
 
 }  // namespace patchcensus

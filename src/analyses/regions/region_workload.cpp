@@ -3,8 +3,7 @@
 #include "analyses/census/census_workload.h"
 #include "census/absent_classes.h"
 #include "census/region_job.h"
-#include "exec/merge_parts.h"
-#include "exec/table_writer.h"
+#include "grid/margin.h"
 #include "merge/summary_bytes.h"
 #include "metrics/totals_bytes.h"
 #include "regions/outlines.h"
@@ -21,103 +20,113 @@ constexpr size_t max_inline_answer_bytes = 128 << 10;
 // The same for the whole job, whose inline entries go into the result's head.
 constexpr size_t max_inline_head_bytes = 1 << 20;
 
-class RegionCensus final : public Workload {
+// A thread's next leaves lie near its last, so it keeps a list of the parcels within this many
+// cells.
+constexpr int64_t nearby_cells = 16 * pack_side;
+
+class RegionReducer final : public Reducer<RegionAnswer> {
  public:
-  RegionCensus(Job job, RegionSet set, std::string output_folder,
-               std::shared_ptr<const PackedMap> map, std::shared_ptr<Store> store)
-      : job_(std::move(job)),
-        set_(std::move(set)),
-        output_folder_(std::move(output_folder)),
-        map_(std::move(map)),
-        store_(std::move(store)) {}
+  RegionReducer(const Inputs& inputs, LeafWatch& watch)
+      : set_(*inputs.regions),
+        output_(inputs, watch),
+        entries_(*inputs.store, inputs.folder),
+        surveyor_(*inputs.map, inputs.job, set_,
+                  inputs.sinks.entries ? inputs.sinks.entries
+                                       : EntrySink([this](auto region, auto entry) {
+                                           return entries_.add(region, std::move(entry));
+                                         }),
+                  output_.hooks()) {}
+
+  Result<RegionSummary> leaf(const Rect& rect) override {
+    if (!block_.contains(rect)) {
+      block_ = grown(rect, nearby_cells);
+      in_block_ = surveyor_.parcels_near(block_, set_.parcels());
+    }
+    return surveyor_.survey(rect, surveyor_.parcels_near(rect, in_block_));
+  }
+
+  Result<RegionSummary> join(RegionSummary first, RegionSummary second) override {
+    return surveyor_.join(std::move(first), std::move(second));
+  }
+
+  Result<> add(RegionAnswer other) override {
+    output_.add(other.table);
+    return entries_.add(std::move(other.entries));
+  }
+
+  Result<RegionAnswer> take(RegionSummary summary) override {
+    const bool is_whole = summary.rect == set_.bounds();
+    RegionAnswer answer{std::move(summary)};
+    TRY_ASSIGN(answer.entries,
+               entries_.finish(is_whole ? max_inline_head_bytes : max_inline_answer_bytes));
+    TRY_ASSIGN(answer.table, output_.finish());
+    return answer;
+  }
+
+  [[nodiscard]] uint64_t tiles_labeled() const override { return surveyor_.tiles_labeled(); }
+  Result<> report_empty_regions() { return surveyor_.report_empty_regions(); }
+
+ private:
+  const RegionSet& set_;
+  TaskOutput output_;
+  EntryWriter entries_;
+  RegionSurveyor surveyor_;
+  Rect block_;
+  std::vector<Parcel> in_block_;
+};
+
+class RegionCensus final : public Pass<RegionAnswer> {
+ public:
+  explicit RegionCensus(Inputs inputs) : inputs_(std::move(inputs)), set_(*inputs_.regions) {}
 
   [[nodiscard]] Territory territory(const PlanSettings& plan) const override {
-    Territory territory = census_territory(map_, set_.bounds(), plan);
-    territory.weight = job_.uses_index() ? 4 : 12;
+    Territory territory = census_territory(inputs_.map, bounds(), plan);
+    territory.weight = inputs_.job.uses_index() ? 4 : 12;
     return territory;
   }
 
-  Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const override {
-    return produce({.progress = [&](uint64_t cells) { watch.cells_done += cells; },
-                    .abandoned = [&] { return watch.abandoned.load(); }},
-                   [&](RegionSurveyor& surveyor, EntryWriter& /*entries*/) -> Result<RegionAnswer> {
-                     TRY_ASSIGN(auto summary,
-                                surveyor.survey(rect, surveyor.parcels_near(rect, set_.parcels())));
-                     return RegionAnswer{std::move(summary)};
-                   });
-  }
-
-  Result<Product> combine(const std::vector<Part>& parts,
-                          const std::vector<std::string>& answers) const override {
-    return produce({}, [&](RegionSurveyor& surveyor, EntryWriter& entries) -> Result<RegionAnswer> {
-      RegionAnswer all;
-      const auto summary_of = [&](size_t i) -> Result<RegionSummary> {
-        TRY_ASSIGN(auto one,
-                   decode_for(intersect(parts[i].branch.rect, set_.bounds()), answers[i]));
-        all.table.insert(all.table.end(), one.table.begin(), one.table.end());
-        TRY(entries.add(std::move(one.entries)));
-        return std::move(one.summary);
-      };
-      TRY_ASSIGN(all.summary,
-                 merge_parts<RegionSummary>(parts, summary_of,
-                                            std::bind_front(&RegionSurveyor::join, &surveyor)));
-      return all;
-    });
-  }
-
-  Result<Outcome> conclude(const std::string& answer) const override {
-    TRY_ASSIGN(auto whole, decode_for(set_.bounds(), answer));
-    EntryWriter writer(*store_, output_folder_);
-    TRY(writer.add(std::move(whole.entries)));
-    TRY(RegionSurveyor(*map_, job_, set_, sink_of(writer)).report_empty_regions());
-    TRY_ASSIGN(RegionEntries entries, writer.finish(max_inline_head_bytes));
-    if (!entries.has_each_once(set_.size())) return regions_lost_or_repeated();
-    if (!job_.grid) {
-      TRY(store_->put(output_folder_ + outlines_name, encode_outlines(set_, map_->info())));
-    }
-    Json document = RegionReporter(job_, map_->info(), set_.size()).rest();
-    if (!job_.grid) add_warnings(warnings_about(set_), document);
-    const auto absent = absent_from_map(job_, map_->info(), map_->manifest().classes);
-    add_warnings(warnings_about_classes(job_, absent, nullptr), document);
-    return Outcome{std::move(document), std::move(whole.table), std::move(entries)};
+  // A small map has too few packs to go round, so there threads share out the chunks.
+  [[nodiscard]] LocalCuts local_cuts(int threads) const override {
+    const Shape chunk = inputs_.map->chunk_shape();
+    const Shape step = region_step(chunk);
+    const auto steps = divide_up(bounds().cols, step.cols) * divide_up(bounds().rows, step.rows);
+    return {.bounds = bounds(), .grain = steps < threads ? chunk : step};
   }
 
  private:
-  using Step = std::function<Result<RegionAnswer>(RegionSurveyor&, EntryWriter&)>;
+  [[nodiscard]] Rect bounds() const override { return set_.bounds(); }
 
-  static EntrySink sink_of(EntryWriter& writer) {
-    return [&](uint32_t region, std::string entry) { return writer.add(region, std::move(entry)); };
+  std::unique_ptr<Reducer<RegionAnswer>> make_reducer(LeafWatch& watch) const override {
+    return std::make_unique<RegionReducer>(inputs_, watch);
   }
 
-  Result<Product> produce(RegionHooks hooks, const Step& step) const {
-    TableWriter table(*store_, output_folder_, job_.table_form(map_->info()));
-    if (job_.patches) {
-      hooks.patches = [&](const std::string& region, auto patches) {
-        return table.add(patches, region);
-      };
-      hooks.batches = [&](const std::string& region, const PatchBatch& batch) {
-        return table.add(batch, region);
-      };
+  [[nodiscard]] std::string encode(const RegionAnswer& answer) const override {
+    return patchcensus::encode(answer);
+  }
+
+  Result<RegionAnswer> decode(const Rect& rect, std::string_view bytes) const override {
+    return decode_region_answer(bytes, rect, set_, inputs_.map->info());
+  }
+
+  Result<Outcome> finish(RegionAnswer whole) const override {
+    LeafWatch unwatched;
+    RegionReducer reducer(inputs_, unwatched);
+    TRY(reducer.add(std::move(whole)));
+    TRY(reducer.report_empty_regions());
+    TRY_ASSIGN(RegionAnswer all, reducer.take({bounds()}));
+    if (!inputs_.sinks.entries) {
+      if (!all.entries.has_each_once(set_.size())) return regions_lost_or_repeated();
+      if (!inputs_.job.grid) {
+        TRY(inputs_.store->put(inputs_.folder + outlines_name,
+                               encode_outlines(set_, inputs_.map->info())));
+      }
     }
-    EntryWriter entries(*store_, output_folder_);
-    RegionSurveyor surveyor(*map_, job_, set_, sink_of(entries), std::move(hooks));
-    TRY_ASSIGN(RegionAnswer answer, step(surveyor, entries));
-    const bool is_whole = answer.summary.rect == set_.bounds();
-    TRY_ASSIGN(answer.entries,
-               entries.finish(is_whole ? max_inline_head_bytes : max_inline_answer_bytes));
-    TRY(table.finish(answer.table));
-    return Product{encode(answer), {.tiles = surveyor.tiles_labeled()}};
+    TRY_ASSIGN(Json document, document_without_regions(inputs_));
+    return Outcome{std::move(document), std::move(all.table), std::move(all.entries)};
   }
 
-  [[nodiscard]] Result<RegionAnswer> decode_for(const Rect& rect, std::string_view bytes) const {
-    return decode_region_answer(bytes, rect, set_, map_->info());
-  }
-
-  Job job_;
-  RegionSet set_;
-  std::string output_folder_;
-  std::shared_ptr<const PackedMap> map_;
-  std::shared_ptr<Store> store_;
+  Inputs inputs_;
+  const RegionSet& set_;
 };
 
 Result<RegionSet> fetch_region_set(Store& store, const std::string& key, const Rect& window) {
@@ -180,15 +189,25 @@ std::string region_set_key(const std::string& folder, uint64_t checksum) {
   return fmt::format("{}{:016x}.regions", folder, checksum);
 }
 
-Result<std::shared_ptr<const Workload>> region_workload(const CensusOrder& order, Job job,
-                                                        std::shared_ptr<const PackedMap> map,
-                                                        std::shared_ptr<Store> store) {
-  const Rect window = job.frame(map->info()).bounds;
-  TRY_ASSIGN(RegionSet set, job.grid ? grid_of(job, map->info())
-                                     : fetch_region_set(*store, order.regions_key, window));
-  TRY(check_largest_result(set, job, map->manifest().classes));
-  return std::make_shared<RegionCensus>(std::move(job), std::move(set), order.output_folder,
-                                        std::move(map), std::move(store));
+Result<std::shared_ptr<const RegionSet>> load_regions(const Order& order, const Job& job,
+                                                      const PackedMap& map, Store& store) {
+  const Rect window = job.frame(map.info()).bounds;
+  TRY_ASSIGN(RegionSet set, job.grid ? grid_of(job, map.info())
+                                     : fetch_region_set(store, order.regions_key, window));
+  TRY(check_largest_result(set, job, map.manifest().classes));
+  return std::make_shared<RegionSet>(std::move(set));
+}
+
+Result<Json> document_without_regions(const Inputs& inputs) {
+  Json document = RegionReporter(inputs.job, inputs.map->info(), inputs.regions->size()).rest();
+  if (!inputs.job.grid) add_warnings(warnings_about(*inputs.regions), document);
+  TRY_ASSIGN(const auto absent, inputs.absent_classes());
+  add_warnings(warnings_about_classes(inputs.job, absent, nullptr), document);
+  return document;
+}
+
+std::shared_ptr<const LocalWorkload> regions_pass(Inputs inputs) {
+  return std::make_shared<RegionCensus>(std::move(inputs));
 }
 
 }  // namespace patchcensus

@@ -3,8 +3,8 @@
 // finished within it.
 #pragma once
 
-#include "census/region_surveyor.h"
-#include "exec/workload.h"
+#include "analyses/inputs.h"
+#include "exec/pass.h"
 #include "packed/packed_map.h"
 
 namespace patchcensus {
@@ -25,8 +25,14 @@ struct RegionAnswer {
 // Where a job's polygons lie in the store. The name holds the object's checksum.
 [[nodiscard]] std::string region_set_key(const std::string& folder, uint64_t checksum);
 
-[[nodiscard]] Result<std::shared_ptr<const Workload>> region_workload(
-    const CensusOrder& order, Job job, std::shared_ptr<const PackedMap> map,
-    std::shared_ptr<Store> store);
+[[nodiscard]] Result<std::shared_ptr<const RegionSet>> load_regions(const Order& order,
+                                                                    const Job& job,
+                                                                    const PackedMap& map,
+                                                                    Store& store);
+
+// The result, less its "regions". Requires: the map has been read.
+[[nodiscard]] Result<Json> document_without_regions(const Inputs& inputs);
+
+[[nodiscard]] std::shared_ptr<const LocalWorkload> regions_pass(Inputs inputs);
 
 }  // namespace patchcensus

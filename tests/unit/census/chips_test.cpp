@@ -3,11 +3,11 @@
 #include <hwy/targets.h>
 #include <cmath>
 
-#include "census/run_regions.h"
 #include "packed/packed_map.h"
 #include "packed/write_map.h"
+#include "store/memory_store.h"
 #include "support/full_census.h"
-#include "support/memory_store.h"
+#include "support/local_run.h"
 #include "support/scratch_folder.h"
 #include "synth/synth.h"
 

@@ -1,5 +1,6 @@
 // The patch table, in the store and as CSV.
 #include "census/patch_part.h"
+#include "analyses/census/census_workload.h"
 
 #include <gmock/gmock.h>
 #include <hwy/targets.h>

@@ -1,4 +1,4 @@
-#include "census/run_regions.h"
+#include "support/local_run.h"
 
 #include <gtest/gtest.h>
 

@@ -73,8 +73,7 @@ TEST_F(AdmissionTest, ALongRequestReachesTheWorkersButNotTheLedger) {
   const std::string id = submit(node, {admin, "key", false, long_request()}).value().job.id;
   EXPECT_LT(etcd.get("live/jobs/" + id).value()->value.size(), 2'000);
   run_until([&] { return node.runner.orders.contains(id); });
-  const auto& [folder, request, results, regions] =
-      std::get<CensusOrder>(node.runner.orders.at(id).order.what);
+  const std::string& request = node.runner.orders.at(id).order.request;
   EXPECT_EQ(Json::parse(request)["patch_classes"], long_request()["patch_classes"]);
 
   EXPECT_EQ(submit(node, {admin, "key", false, long_request()}).value().job.id, id);

@@ -124,9 +124,9 @@ class ControlTest : public testing::Test {
   void compute(Node& node, const std::string& id) {
     run_until([&] { return node.runner.orders.contains(id); });
     const HeldOrders::Held held = node.runner.orders.extract(id).mapped();
-    if (const auto* import = std::get_if<ImportOrder>(&held.order.what)) {
+    if (held.order.kind == "import") {
       const auto land = open_synthetic({.shape = {2000, 2000}}).value();
-      ASSERT_TRUE(write_packed_map(*land, {*store, import->map_folder}, 1));
+      ASSERT_TRUE(write_packed_map(*land, {*store, held.order.output_folder}, 1));
     }
     held.done(Outcome{{{"by", node.control.context.settings.node_name}}});
   }

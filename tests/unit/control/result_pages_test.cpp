@@ -5,7 +5,7 @@
 #include <random>
 
 #include "census/result_text.h"
-#include "support/memory_store.h"
+#include "store/memory_store.h"
 
 namespace patchcensus {
 namespace {

@@ -16,7 +16,7 @@ TEST_F(CollectorTest, AUserWhoseResultsFillTheirRoomMustGiveOneUp) {
       submit(node, {admin, "", false, {{"raster", "land"}, {"patches", true}}}).value().job.id;
   const std::string running = submit_census(node).value().job.id;
   const std::string queued = submit_census(node).value().job.id;
-  const auto& order = std::get<CensusOrder>(node.runner.orders.at(large).order.what);
+  const auto& order = node.runner.orders.at(large).order;
   const std::string folder = order.output_folder;
   ASSERT_TRUE(store->put(folder + "1.patches", std::string(10'000, 'x')));
   finish(node, large);

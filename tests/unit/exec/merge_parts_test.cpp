@@ -24,8 +24,8 @@ TEST(PartTree, AnyOrderOfArrivalGivesTheSameMerges) {
 
 TEST(PartTreeDeathTest, OnePartTwiceCannotStandInForAnother) {
   PartTree<std::string> tree(parts);
-  for (const char part : {'a', 'b', 'c', 'd', 'd'})
-    ASSERT_TRUE(tree.add(part - 'a', {part}, bracket));
+  for (const char part : {'a', 'b', 'c', 'd'}) ASSERT_TRUE(tree.add(part - 'a', {part}, bracket));
+  EXPECT_DEATH(std::ignore = tree.add(3, "d", bracket), "a part came twice");
   EXPECT_DEATH(std::ignore = tree.take_whole(), "a part is missing");
 }
 

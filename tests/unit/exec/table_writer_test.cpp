@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "support/memory_store.h"
+#include "store/memory_store.h"
 
 namespace patchcensus {
 

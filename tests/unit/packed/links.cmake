@@ -1,1 +1,1 @@
-set(links census synth)
+set(links analyses)

@@ -1,14 +1,15 @@
 #include "packed/packed_map.h"
+#include "analyses/census/census_workload.h"
 
 #include <gmock/gmock.h>
 #include <cmath>
 #include <fstream>
 
-#include "census/run_regions.h"
 #include "packed/write_map.h"
 #include "store/files.h"
+#include "store/memory_store.h"
 #include "support/full_census.h"
-#include "support/memory_store.h"
+#include "support/local_run.h"
 #include "support/scratch_folder.h"
 #include "synth/synth.h"
 

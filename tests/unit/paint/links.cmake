@@ -1,1 +1,1 @@
-set(links synth)
+set(links analyses)

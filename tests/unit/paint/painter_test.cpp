@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
-#include <mutex>
 
-#include "census/run.h"
+#include "analyses/census/census_workload.h"
+#include "census/run_reference.h"
 #include "support/drawn_map.h"
 #include "support/label_cells.h"
 #include "synth/synth.h"
@@ -12,16 +12,14 @@ namespace {
 using ::testing::ElementsAre;
 
 // Blocks far smaller than a TIFF allows make a deep tree of a small map.
-LabelCells painted(const CellSource& map, const Job& job, int64_t block_side, int threads = 1) {
+LabelCells painted(const CellSource& map, const Job& job, int64_t block_side) {
   const LabelLayout layout = label_layout(job, map.info(), block_side);
   LabelCells cells(layout);
-  std::mutex mutex;
   const auto keep = [&](const LabelPiece& piece) {
-    const std::lock_guard lock(mutex);
     cells.add(piece);
     return Result<>();
   };
-  EXPECT_TRUE(paint_region(map, job, layout, layout.bounds, {}, threads, {keep}));
+  EXPECT_TRUE(paint_region(map, job, layout, layout.bounds, {}, {keep}));
   return cells;
 }
 
@@ -59,7 +57,7 @@ TEST(Paint, AnyTilingWindowAndReclassMatchesThePlainLabelers) {
     map.about.wraps = seed % 4 == 3;
     const Job job = random_job(map.about.shape, dice);
     const int64_t side = up_to(seed % 2 == 0 ? 2 : 20);
-    ASSERT_TRUE(painted(map, job, side, seed % 7 == 0 ? 3 : 1) ==
+    ASSERT_TRUE(painted(map, job, side) ==
                 plain_labels(map, job, label_layout(job, map.about, side)))
         << "seed " << seed;
   }
@@ -78,7 +76,7 @@ TEST(Paint, CountingIdsGivesTheTableOnEveryKindOfLand) {
     };
     ASSERT_TRUE(run_census(*map, job, 1, {.patches = keep}));
     std::map<double, uint64_t> counted;
-    for (const double id : painted(*map, job, 128, 2).labels) ++counted[id];
+    for (const double id : painted(*map, job, 128).labels) ++counted[id];
     EXPECT_TRUE(counted == table) << preset;
   }
 }

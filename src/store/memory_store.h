@@ -1,4 +1,4 @@
-// A store in memory, for one thread.
+// A store that lasts only as long as the process. Many threads may read it, while none writes.
 #pragma once
 
 #include <functional>
@@ -48,7 +48,7 @@ class MemoryStore final : public Store {
   }
 
   std::map<std::string, std::string> contents;
-  std::function<void(const std::string& key)> on_remove;
+  std::function<void(const std::string& key)> on_remove;  // If set.
 };
 
 }  // namespace patchcensus

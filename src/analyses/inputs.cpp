@@ -1,0 +1,20 @@
+#include "analyses/inputs.h"
+
+namespace patchcensus {
+
+TaskOutput::TaskOutput(const Inputs& inputs, LeafWatch& watch)
+    : hooks_{inputs.sinks.patches, inputs.sinks.batches,
+             [&watch](uint64_t cells) { watch.add_progress(cells); },
+             [&watch] { return watch.abandoned.load(); }} {
+  if (!inputs.job.patches || hooks_.patches) return;
+  table_.emplace(*inputs.store, inputs.folder, inputs.job.table_form(inputs.map->info()));
+  hooks_.patches = [this](auto& region, auto patches) { return table_->add(patches, region); };
+  hooks_.batches = [this](auto& region, auto& batch) { return table_->add(batch, region); };
+}
+
+Result<std::vector<TablePart>> TaskOutput::finish() {
+  if (table_) TRY(table_->finish(parts_));
+  return std::move(parts_);
+}
+
+}  // namespace patchcensus

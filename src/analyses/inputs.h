@@ -1,0 +1,61 @@
+// What an analysis of a map works on, and where its bulky results go. Only this differs between
+// `run` and the cluster.
+#pragma once
+
+#include "census/region_surveyor.h"
+#include "exec/table_writer.h"
+#include "exec/workload.h"
+#include "paint/piece.h"
+
+namespace patchcensus {
+
+// Results that the caller takes as they come, from many threads at once. Any other goes to the
+// store.
+struct Sinks {
+  decltype(RegionHooks::patches) patches;
+  decltype(RegionHooks::batches) batches;
+  EntrySink entries;
+  PieceSink pieces;
+};
+
+struct Inputs {
+  Job job;                                   // check_job has passed.
+  std::shared_ptr<const CellSource> map;     // On a cluster, a PackedMap.
+  std::shared_ptr<const RegionSet> regions;  // Null unless the job has some.
+
+  // What absent_from_map() gives. It is asked once the map has been read.
+  std::function<Result<std::set<Code>>()> absent_classes;
+
+  std::shared_ptr<Store> store;
+  std::string folder;  // In the store.
+  Sinks sinks;
+  uint32_t grain_side = 0;  // As in PlanSettings.
+
+  [[nodiscard]] Frame frame() const { return job.frame(map->info()); }
+};
+
+// Where one reducer reports its progress and puts its patches.
+class TaskOutput {
+ public:
+  // Requires: both outlive it.
+  TaskOutput(const Inputs& inputs, LeafWatch& watch);
+  TaskOutput(const TaskOutput&) = delete;
+  TaskOutput& operator=(const TaskOutput&) = delete;
+
+  [[nodiscard]] const RegionHooks& hooks() const { return hooks_; }
+
+  // Takes over parts of the patch table that others have stored.
+  void add(const std::vector<TablePart>& parts) {
+    parts_.insert(parts_.end(), parts.begin(), parts.end());
+  }
+
+  // Stores what is left, and lists all the parts.
+  [[nodiscard]] Result<std::vector<TablePart>> finish();
+
+ private:
+  std::optional<TableWriter> table_;
+  RegionHooks hooks_;
+  std::vector<TablePart> parts_;
+};
+
+}  // namespace patchcensus
