@@ -5,12 +5,35 @@
 
 #include "grid/reclass.h"
 #include "packed/packed_map.h"
-#include "raster/open_raster.h"
+#include "raster/tile_set.h"
 
 namespace patchcensus {
+namespace {
+
+Result<std::unique_ptr<CellSource>> open_files(const std::string& path,
+                                               const RasterOptions& options) {
+  std::error_code ignored;
+  const bool is_directory = std::filesystem::is_directory(path, ignored);
+  if (!is_directory && !is_folder_url(path)) return open_raster(path, options);
+
+  const std::string folder = path.ends_with('/') ? path : path + "/";
+  TRY_ASSIGN(const auto files, list_tiles(folder, options));
+  if (files.empty() && is_directory) {
+    // Some of GDAL's formats are folders too.
+    if (auto raster = open_raster(path, options)) return raster;
+    return fail(Problem::bad_input,
+                "The folder {} holds no .tif files and no whole imported map; if an import was "
+                "interrupted, run it again.",
+                path);
+  }
+  TRY_ASSIGN(const TileHeaders headers, read_tile_headers(folder, files, options));
+  return open_tile_set(folder, headers, options);
+}
+
+}  // namespace
 
 void RasterArgument::add_to(CLI::App& command) {
-  command.add_option("raster", path, "Anything that GDAL reads, or an imported folder")
+  command.add_option("raster", path, "Anything that GDAL reads, a folder of GeoTIFF tiles, or an imported folder")
       ->type_name("RASTER")
       ->required();
   command.add_option("--band", band, "Which band holds the classes, from 1")->type_name("N");
@@ -30,13 +53,7 @@ Result<std::unique_ptr<CellSource>> RasterArgument::open() const {
   TRY_ASSIGN(const auto nodata_override, nodata_code());
   std::error_code ignored;
   if (!std::filesystem::exists(std::filesystem::path(path) / manifest_name, ignored)) {
-    // Some of GDAL's formats are folders too.
-    auto raster = open_raster(path, {.band = band, .nodata = nodata_override});
-    if (raster || !std::filesystem::is_directory(path, ignored)) return raster;
-    return fail(Problem::bad_input,
-                "The folder {} holds no whole imported map; if an import was interrupted, run it "
-                "again.",
-                path);
+    return open_files(path, {.band = band, .nodata = nodata_override});
   }
   if (band || nodata) {
     return fail(Problem::bad_input,

@@ -19,7 +19,7 @@ struct RasterArgument {
   // --nodata as a code, which is no_data for "none".
   [[nodiscard]] Result<std::optional<Code>> nodata_code() const;
 
-  // A raster, or a folder that `import --to` wrote.
+  // A raster, a folder of tiles, or a folder that `import --to` wrote.
   [[nodiscard]] Result<std::unique_ptr<CellSource>> open() const;
 };
 

@@ -108,6 +108,7 @@ Result<> run(const RunOptions& options) {
   TRY(check_job(job, source->info()));
   const ClassWatcher watcher(*source, job);
   TRY_ASSIGN(ResultDocument result, take_census(options, watcher, job));
+  TRY(source->check_unchanged());
 
   Json& run = result.json["run"];
   run["seconds"] =

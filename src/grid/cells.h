@@ -45,8 +45,8 @@ class Cells {
 
   [[nodiscard]] const Rect& rect() const { return rect_; }
 
-  // Gives the same cells other column numbers.
-  void move_to_column(int64_t col) { rect_.col = col; }
+  // Gives the same cells other column and row numbers.
+  void move_to(int64_t col, int64_t row) { rect_ = {col, row, rect_.cols, rect_.rows}; }
 
   // Rows follow one another with no gap.
   [[nodiscard]] uint8_t* data() { return bytes_.data() + slack_bytes; }

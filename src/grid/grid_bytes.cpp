@@ -15,4 +15,22 @@ Rect read_rect(Reader& in) {
   return rect;
 }
 
+void write_legend(Writer& out, const Legend& legend) {
+  out.number(legend.size());
+  for (const auto& [code, style] : legend) {
+    write_code(out, code);
+    out.text(style.name);
+    out.text(style.colour);
+  }
+}
+
+Legend read_legend(Reader& in) {
+  Legend legend;
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    const Code code = read_code(in);
+    legend[code] = {std::string(in.text()), std::string(in.text())};
+  }
+  return legend;
+}
+
 }  // namespace patchcensus

@@ -1,8 +1,8 @@
-// Codes and rectangles, as every stored format writes them.
+// Codes, rectangles and legends, as every stored format writes them.
 #pragma once
 
 #include "base/bytes.h"
-#include "grid/cells.h"
+#include "grid/map_info.h"
 
 namespace patchcensus {
 
@@ -17,5 +17,8 @@ inline void write_code(Writer& out, Code code) {
 
 void write(Writer& out, const Rect& rect);
 [[nodiscard]] Rect read_rect(Reader& in);
+
+void write_legend(Writer& out, const Legend& legend);
+[[nodiscard]] Legend read_legend(Reader& in);
 
 }  // namespace patchcensus

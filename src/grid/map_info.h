@@ -18,12 +18,14 @@ struct ClassStyle {
   std::string colour;  // "#rrggbb", or empty.
 };
 
+using Legend = std::map<Code, ClassStyle>;
+
 struct MapInfo {
   Shape shape;
   CellSize cell;
   Geotransform transform{0, 1, 0, 0, 0, 1};
   std::string crs_wkt;  // Empty if the raster has none.
-  std::map<Code, ClassStyle> legend;
+  Legend legend;
   std::vector<std::string> warnings;     // Sentences that every result from this map repeats.
   std::shared_ptr<const Ground> ground;  // Of a longitude/latitude map.
   bool wraps = false;  // Whether it spans 360 degrees, so that its last column touches its first.

@@ -29,7 +29,7 @@ Result<> read_with_margin(const CellSource& source, const Rect& rect, const Fram
   Cells piece;
   for (const auto& [part, shift] : parts) {
     TRY(source.read(part, piece));
-    piece.move_to_column(part.col + shift);
+    piece.move_to(part.col + shift, piece.rect().row);
     TRY(paste.add(piece));
   }
   return {};

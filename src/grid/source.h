@@ -26,6 +26,12 @@ class CellSource {
   // Sets the rectangle, the bytes and the palette of `cells`. `rect` is any part of the map.
   [[nodiscard]] virtual Result<> read(const Rect& rect, Cells& cells) const = 0;
 
+  // Whether `rect` is known to be all no-data. It must answer at once, as plans ask it very often.
+  [[nodiscard]] virtual bool is_gap(const Rect& /*rect*/) const { return false; }
+
+  // To be asked after the last read. Fails if the cells may have changed since this was opened.
+  [[nodiscard]] virtual Result<> check_unchanged() const { return {}; }
+
   // The one code (or no_data) that fills `rect`, if that is known without reading it.
   [[nodiscard]] virtual std::optional<Code> uniform_code(const Rect& /*rect*/) const {
     return std::nullopt;

@@ -62,12 +62,7 @@ void write_info(Writer& out, const MapInfo& info) {
   out.number(info.cell.known ? 1 : 0);
   out.fixed(info.transform);
   out.text(info.crs_wkt);
-  out.number(info.legend.size());
-  for (const auto& [code, style] : info.legend) {
-    write_code(out, code);
-    out.text(style.name);
-    out.text(style.colour);
-  }
+  write_legend(out, info.legend);
   out.number(info.warnings.size());
   for (const std::string& warning : info.warnings) out.text(warning);
   out.number((info.ground ? has_ground : 0) | (info.wraps ? has_wrapping : 0));
@@ -82,10 +77,7 @@ MapInfo read_info(Reader& in) {
                .crs_wkt = std::string(in.text())};
   in.require(!rect.empty() && is_measurable(info.cell.width_m) &&
              is_measurable(info.cell.height_m));
-  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-    const Code code = read_code(in);
-    info.legend[code] = {std::string(in.text()), std::string(in.text())};
-  }
+  info.legend = read_legend(in);
   info.warnings.resize(in.number_up_to(100));
   for (std::string& warning : info.warnings) warning = in.text();
   const uint64_t flags = in.number_up_to(has_ground | has_wrapping);

@@ -44,8 +44,9 @@ class BandReader {
   std::optional<double> nodata_;
   PieceReader pieces_;
 
-  std::vector<uint8_t> values_;  // As stored, whenever they cannot go straight into the cells.
-  std::vector<uint8_t> valid_;   // Zero for each hidden cell; empty if none is hidden.
+  // Used only during a read. They belong to the thread, so that an idle reader holds little memory.
+  static inline thread_local std::vector<uint8_t> values_;  // As stored, if they need converting.
+  static inline thread_local std::vector<uint8_t> valid_;  // Zero for a hidden cell; empty if none.
 };
 
 }  // namespace patchcensus

@@ -142,6 +142,12 @@ void measure_unlocated(MapInfo& map, OGRSpatialReferenceH local_crs, const AxisU
       declare_crs_command("EPSG:CODE"));
 }
 
+void measure(MapInfo& map, OGRSpatialReferenceH crs, const AxisUnits& units) {
+  if (crs != nullptr && GDAL(OSRIsGeographic)(crs) != 0) return measure_in_degrees(map, crs);
+  if (crs != nullptr && GDAL(OSRIsProjected)(crs) != 0) return measure_projected(map, crs, units);
+  measure_unlocated(map, crs, units);
+}
+
 void measure_without_geotransform(MapInfo& map, GDALDatasetH dataset, bool in_degrees) {
   if (in_degrees || has_other_coordinates(dataset)) {
     return give_up_on_sizes(map, "The map's coordinates, perhaps in degrees, give no regular grid",
@@ -189,12 +195,19 @@ MapInfo read_georeference(GDALDatasetH dataset) {
     map.crs_wkt.clear();  // GDAL has taken the latitudes for x, so regions would be misplaced.
     give_up_on_sizes(map, "The map is in degrees, with a row for each longitude",
                      "store it with its dimensions in the order (latitude, longitude).");
-  } else if (in_degrees) {
-    measure_in_degrees(map, crs);
-  } else if (crs != nullptr && GDAL(OSRIsProjected)(crs) != 0) {
-    measure_projected(map, crs, units);
   } else {
-    measure_unlocated(map, crs, units);
+    measure(map, crs, units);
+  }
+  return map;
+}
+
+MapInfo describe_grid(Shape shape, const Geotransform& transform, const std::string& crs_wkt) {
+  MapInfo map{.shape = shape, .transform = transform, .crs_wkt = crs_wkt};
+  const Crs crs = crs_from(crs_wkt);
+  if (crs || crs_wkt.empty()) {
+    measure(map, crs.get(), {});
+  } else {
+    give_up_on_sizes(map, "The map's CRS names a file or cannot be understood", check_georeference);
   }
   return map;
 }

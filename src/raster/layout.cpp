@@ -82,4 +82,12 @@ Layout choose_layout(GDALRasterBandH band, const MaybeMosaic& pieces) {
   return {{whole_blocks(side, storage.block.cols), whole_blocks(side, storage.block.rows)}};
 }
 
+Shape chunk_for_tiles(Shape chunk, int64_t tile_cols, const std::vector<Rect>& places) {
+  if (chunk.cols == tile_cols) return {whole_blocks(chunk_side, tile_cols), chunk.rows};  // Strips.
+  const bool aligned = std::ranges::all_of(places, [&](const Rect& place) {
+    return place.col % chunk.cols == 0 && place.row % chunk.rows == 0;
+  });
+  return aligned ? chunk : Shape{2 * chunk.cols, 2 * chunk.rows};
+}
+
 }  // namespace patchcensus

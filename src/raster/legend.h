@@ -1,14 +1,10 @@
 // The names and colours of a raster's classes.
 #pragma once
 
-#include <map>
-
 #include "grid/map_info.h"
 #include "raster/gdal.h"
 
 namespace patchcensus {
-
-using Legend = std::map<Code, ClassStyle>;
 
 // From the band's attribute table, category names, colour table and CLASS_n metadata.
 [[nodiscard]] Legend read_legend(GDALRasterBandH band);

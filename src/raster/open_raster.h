@@ -22,12 +22,15 @@ struct RasterOptions {
   // for "none": every cell of the file that is not NaN then counts, whatever its mask says.
   std::optional<Code> nodata;
 
-  // The path is an http(s):// or s3:// URL that someone else chose. Only that object is read, and
-  // only as a GeoTIFF: no side files, no redirects. Network trouble is then Problem::unavailable.
+  // The path is an http(s)://, s3:// or file:// URL that someone else chose. Only that object is
+  // read, and only as a GeoTIFF: no side files, no redirects, no symbolic links. Network trouble is then Problem::unavailable.
   bool untrusted = false;
 
   // The endpoint and keys for an untrusted s3:// URL. Others use GDAL's AWS_* variables.
   StoreSettings s3;
+
+  // The file:// URL of the folder that an untrusted file:// URL must not lead out of.
+  std::string allowed_folder;
 
   // If so, zeros that GDAL makes up for a VRT are no reason to refuse it.
   [[nodiscard]] bool says_what_zero_is() const { return nodata == 0 || nodata == no_data; }

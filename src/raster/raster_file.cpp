@@ -3,6 +3,7 @@
 #include <cpl_vsi.h>
 
 #include "net/url.h"
+#include "raster/untrusted_geotiff.h"
 #include "raster/web_file.h"
 
 namespace patchcensus {
@@ -42,17 +43,23 @@ Dataset open_with(const std::string& path, const char* const* drivers) {
 
 }  // namespace
 
+std::string gdal_path_of(const std::string& path) {
+  if (path.starts_with(s3_scheme)) return "/vsis3/" + path.substr(s3_scheme.size());
+  if (path.starts_with(file_scheme)) return path.substr(file_scheme.size());
+  return is_web_url(path) ? "/vsicurl/" + path : path;
+}
+
 Result<RasterFile> RasterFile::locate(const std::string& path, const RasterOptions& options) {
   TRY(load_gdal());
   RasterFile file;
   file.name_ = path;
-  if (options.untrusted) {
-    file.name_ = path.substr(0, path.find('?'));  // The query may hold a signature.
-    TRY_ASSIGN(file.untrusted_, request_for(path, options.s3));
-  } else if (path.starts_with(s3_scheme)) {
-    file.gdal_path_ = "/vsis3/" + path.substr(s3_scheme.size());
+  if (!options.untrusted) {
+    file.gdal_path_ = gdal_path_of(path);
+  } else if (path.starts_with(file_scheme)) {
+    TRY_ASSIGN(file.shared_, SharedFile::open(path, options.allowed_folder));
   } else {
-    file.gdal_path_ = is_web_url(path) ? "/vsicurl/" + path : path;
+    file.name_ = path.substr(0, path.find('?'));  // The query may hold a signature.
+    TRY_ASSIGN(file.request_, request_for(path, options.s3));
   }
   return file;
 }
@@ -61,10 +68,10 @@ Result<Dataset> RasterFile::open() const {
   {
     const ErrorTrap trap;
     const char* const geotiff[] = {"GTiff", nullptr};
-    Dataset dataset = untrusted_ ? open_web_geotiff(*untrusted_) : open_with(gdal_path_, geotiff);
+    Dataset dataset = request_ ? open_web_geotiff(*request_) : shared_ ? open_untrusted_geotiff(shared_->path()) : open_with(gdal_path_, geotiff);
     if (dataset && !trap.sprung()) return dataset;
     if (dataset) return fail(unreadable(trap));
-    if (untrusted_ || trap.remote()) return fail(unopenable(trap));
+    if (is_untrusted() || trap.remote()) return fail(unopenable(trap));
   }
   register_all_drivers();
   const ErrorTrap trap;
@@ -75,7 +82,7 @@ Result<Dataset> RasterFile::open() const {
 
 Error RasterFile::unopenable(const ErrorTrap& trap) const {
   if (trap.remote()) return unreachable(trap);
-  if (untrusted_) {
+  if (is_untrusted()) {
     return {Problem::bad_input,
             fmt::format("{} cannot be opened as a GeoTIFF ({}); check the URL, or download the map "
                         "and import the file.",
@@ -101,7 +108,7 @@ Error RasterFile::unreadable(const ErrorTrap& trap) const {
 
 // GDAL's own errors do not tell a wrong address from a server that is down.
 Error RasterFile::unreachable(const ErrorTrap& trap) const {
-  return {untrusted_ ? Problem::unavailable : Problem::bad_input,
+  return {is_untrusted() ? Problem::unavailable : Problem::bad_input,
           fmt::format("{} could not be fetched ({}); check the address, the credentials and the "
                       "server, and try again.",
                       name_, trap.reason())};

@@ -7,8 +7,12 @@
 #include "net/http_client.h"
 #include "raster/gdal.h"
 #include "raster/open_raster.h"
+#include "raster/shared_file.h"
 
 namespace patchcensus {
+
+// What GDAL calls a path or a URL that we trust.
+[[nodiscard]] std::string gdal_path_of(const std::string& path);
 
 class RasterFile {
  public:
@@ -25,12 +29,15 @@ class RasterFile {
   [[nodiscard]] Error unreadable(const ErrorTrap& trap) const;
 
  private:
+  [[nodiscard]] bool is_untrusted() const { return request_ || shared_; }
   [[nodiscard]] Error unopenable(const ErrorTrap& trap) const;
   [[nodiscard]] Error unreachable(const ErrorTrap& trap) const;
 
   std::string name_;
   std::string gdal_path_;
-  std::optional<HttpRequest> untrusted_;  // The only way to an untrusted file.
+  // The only ways to an untrusted file.
+  std::optional<HttpRequest> request_;
+  std::shared_ptr<const SharedFile> shared_;
 };
 
 }  // namespace patchcensus

@@ -17,6 +17,7 @@ namespace patchcensus {
 struct ObjectInfo {
   std::string key;
   uint64_t size_bytes = 0;
+  std::string version;  // From S3 alone: the ETag and the time of writing.
 };
 
 // Every method may be called from many threads at once, and returns in bounded time.
