@@ -100,8 +100,8 @@ Result<> check_url(const std::string& url, const std::vector<std::string>& prefi
 
 uint64_t bytes_to_reserve(const Json& source) {
   if (!source.contains("synth")) return 0;
-  const Json& size = source["synth"]["size"];
-  return size[0].get<uint64_t>() * size[1].get<uint64_t>();  // A byte for each cell.
+  const Json& synth = source["synth"];
+  return most_imported_bytes({synth["preset"], {synth["size"][0], synth["size"][1]}});
 }
 
 Result<Json> import_source_from(Json fields, const std::vector<std::string>& url_prefixes) {

@@ -18,7 +18,7 @@ namespace patchcensus {
 [[nodiscard]] Result<> check_url(const std::string& url, const std::vector<std::string>& prefixes);
 
 // The room that an import takes before its size is known: for a synthetic map, whose request
-// costs nothing to send, what noise would need. Requires: import_source_from gave `source`.
+// costs nothing to send, the most that it could need. Requires: import_source_from gave `source`.
 [[nodiscard]] uint64_t bytes_to_reserve(const Json& source);
 
 }  // namespace patchcensus

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "synth/geography.h"
 #include "synth/land.h"
 #include "synth/routes.h"
 
@@ -18,8 +17,8 @@ bool is_sea(Zone zone) {
 
 class Continent final : public Painter {
  public:
-  Continent(Shape shape, Dice dice)
-      : geography_(shape, dice[0]),
+  Continent(Geography geography, Shape shape, Dice dice)
+      : geography_(std::move(geography)),
         zones_{.top_level = geography_.level(),
                .fill_top = [this](Plane& top) { geography_.fill(top); },
                .texture_of = outline_texture,
@@ -84,7 +83,11 @@ class Continent final : public Painter {
 }  // namespace
 
 std::unique_ptr<Painter> make_continent(Shape shape, Dice dice) {
-  return std::make_unique<Continent>(shape, dice);
+  return make_continents(Geography(shape, dice[0]), shape, dice);
+}
+
+std::unique_ptr<Painter> make_continents(Geography geography, Shape shape, Dice dice) {
+  return std::make_unique<Continent>(std::move(geography), shape, dice);
 }
 
 }  // namespace patchcensus::synth

@@ -7,10 +7,14 @@
 #include <memory>
 
 #include "synth/dice.h"
+#include "synth/geography.h"
 #include "synth/painter.h"
 
 namespace patchcensus::synth {
 
 [[nodiscard]] std::unique_ptr<Painter> make_continent(Shape shape, Dice dice);
+
+// The same kinds of land within any coasts.
+[[nodiscard]] std::unique_ptr<Painter> make_continents(Geography geography, Shape shape, Dice dice);
 
 }  // namespace patchcensus::synth

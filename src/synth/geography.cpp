@@ -41,6 +41,22 @@ Geography::Geography(Shape map, Dice dice)
       shape_(shape_at(map, level_)),
       zones_(shape_.cols * shape_.rows, zone_of(Land::typical)) {
   flood_sea(dice[0]);
+  divide_land(dice);
+}
+
+// The chart has a further column and row, so that land can reach the map's edges.
+Geography::Geography(Shape map, const std::function<bool(int64_t, int64_t)>& is_land, Dice dice)
+    : level_(chart_level(map)),
+      shape_{shape_at(map, level_).cols + 1, shape_at(map, level_).rows + 1} {
+  for (int64_t y = 0; y < shape_.rows; ++y) {
+    for (int64_t x = 0; x < shape_.cols; ++x) {
+      zones_.push_back(is_land(x << level_, y << level_) ? zone_of(Land::typical) : sea_zone);
+    }
+  }
+  divide_land(dice);
+}
+
+void Geography::divide_land(Dice dice) {
   const int64_t land = std::ranges::count(zones_, zone_of(Land::typical));
   const auto dryness = field(dice[1], 4);
   settle(Land::sparse, land * desert_percent_of_land / 100, dryness);

@@ -7,6 +7,9 @@
 
 namespace patchcensus::synth {
 
+// Stands for no-data in every synthetic map. It is no class's code.
+inline constexpr uint8_t no_data_byte = 255;
+
 class Painter {
  public:
   virtual ~Painter() = default;
@@ -17,6 +20,8 @@ class Painter {
   [[nodiscard]] virtual std::optional<Code> uniform_code(const Rect& /*rect*/) const {
     return std::nullopt;
   }
+
+  [[nodiscard]] virtual bool is_gap(const Rect& /*rect*/) const { return false; }
 };
 
 }  // namespace patchcensus::synth

@@ -8,6 +8,7 @@
 #include "synth/cover.h"
 #include "synth/hostile.h"
 #include "synth/land.h"
+#include "synth/planet.h"
 
 namespace patchcensus {
 namespace {
@@ -24,11 +25,16 @@ std::unique_ptr<Painter> make_land(Shape /*shape*/, Dice dice) {
 struct Maker {
   SynthPreset preset;
   std::unique_ptr<Painter> (*make)(Shape, Dice);
+  MapInfo (*describe)(Shape) = synth::describe_map;
+  std::vector<Rect> (*tiles)(Shape) = nullptr;  // If the preset has tiles of its own.
+  uint64_t least_cells_per_byte = 1;  // Once imported.
 };
 
-constexpr std::array<Maker, 8> makers{{
+constexpr std::array<Maker, 9> makers{{
     {{"continent", "land with cities, deserts, rivers and roads, in one ocean that covers 30%"},
      synth::make_continent},
+    {{"planet", "2,651 tiles in degrees, like ESA WorldCover, which is 4320000x1728000"},
+     synth::make_planet, synth::describe_planet, synth::planet_tiles, 16},
     {{"typical", "countryside throughout, as broken as real land on average"},
      make_land<Land::typical>},
     {{"dense", "city throughout, with 50 times the patches of sparse"}, make_land<Land::dense>},
@@ -45,8 +51,8 @@ constexpr std::array<Maker, 8> makers{{
 
 class SyntheticSource final : public CellSource {
  public:
-  SyntheticSource(Shape shape, std::unique_ptr<Painter> painter)
-      : info_(synth::describe_map(shape)), painter_(std::move(painter)) {}
+  SyntheticSource(MapInfo info, std::unique_ptr<Painter> painter)
+      : info_(std::move(info)), painter_(std::move(painter)) {}
 
   [[nodiscard]] const MapInfo& info() const override { return info_; }
   [[nodiscard]] Shape chunk_shape() const override { return {1024, 1024}; }
@@ -55,6 +61,7 @@ class SyntheticSource final : public CellSource {
     CHECK(info_.rect().contains(rect), "{} is not inside the map", to_string(rect));
     cells.reset(rect);
     cells.palette = plain_palette();
+    cells.palette[synth::no_data_byte] = no_data;
     if (!rect.empty()) painter_->paint(cells);
     return {};
   }
@@ -63,10 +70,18 @@ class SyntheticSource final : public CellSource {
     return rect.empty() ? std::nullopt : painter_->uniform_code(rect);
   }
 
+  [[nodiscard]] bool is_gap(const Rect& rect) const override { return painter_->is_gap(rect); }
+
  private:
   MapInfo info_;
   std::unique_ptr<Painter> painter_;
 };
+
+// Null if there is none.
+const Maker* maker_of(const SynthSpec& spec) {
+  const auto* maker = std::ranges::find(makers, spec.preset, [](auto& m) { return m.preset.name; });
+  return maker == makers.end() ? nullptr : maker;
+}
 
 std::string preset_names() {
   std::string names;
@@ -91,12 +106,21 @@ Result<std::unique_ptr<CellSource>> open_synthetic(const SynthSpec& spec) {
     return fail(Problem::bad_input, "A map cannot be {}x{} cells; give each side from 1 to {}.",
                 cols, rows, max_side_cells);
   }
-  for (const Maker& maker : makers) {
-    if (maker.preset.name != spec.preset) continue;
-    return std::make_unique<SyntheticSource>(spec.shape, maker.make(spec.shape, Dice(spec.seed)));
+  if (const Maker* maker = maker_of(spec)) {
+    return std::make_unique<SyntheticSource>(maker->describe(spec.shape), maker->make(spec.shape, Dice(spec.seed)));
   }
   return fail(Problem::bad_input, "There is no preset '{}'; choose one of {}.", spec.preset,
               preset_names());
+}
+
+std::vector<Rect> synthetic_tiles(const SynthSpec& spec) {
+  if (const auto tiles = maker_of(spec)->tiles) return tiles(spec.shape);
+  constexpr int64_t side = 36'000;  // As in ESA WorldCover.
+  return tiles_of({0, 0, spec.shape.cols, spec.shape.rows}, {side, side});
+}
+
+uint64_t most_imported_bytes(const SynthSpec& spec) {
+  return spec.shape.cols * spec.shape.rows / maker_of(spec)->least_cells_per_byte;
 }
 
 }  // namespace patchcensus

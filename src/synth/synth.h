@@ -28,8 +28,12 @@ struct SynthPreset {
 // The default comes first.
 [[nodiscard]] std::vector<SynthPreset> synth_presets();
 
-// Takes a few milliseconds at most, whatever the size. Every cell's byte is its class's code,
-// and no cell is no-data.
+// Takes a few milliseconds, whatever the size. Every cell's byte is its class's code, or 255 for
+// no-data, which only `planet` has.
 [[nodiscard]] Result<std::unique_ptr<CellSource>> open_synthetic(const SynthSpec& spec);
+
+// These two require that open_synthetic accepts `spec`.
+[[nodiscard]] std::vector<Rect> synthetic_tiles(const SynthSpec& spec);  // Gaps included.
+[[nodiscard]] uint64_t most_imported_bytes(const SynthSpec& spec);
 
 }  // namespace patchcensus
