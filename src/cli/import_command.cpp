@@ -16,7 +16,7 @@ struct ImportOptions {
 };
 
 bool is_url(const std::string& path) {
-  return path.starts_with("http://") || path.starts_with("https://") || path.starts_with("s3://");
+  return std::ranges::any_of(std::array{"http://", "https://", "s3://", "file://"}, [&](const char* scheme) { return path.starts_with(scheme); });
 }
 
 Result<> import_url(const RasterArgument& raster, const MapTarget& target) {

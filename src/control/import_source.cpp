@@ -43,6 +43,11 @@ Result<Json> synth_source(const Json& fields) {
   return Json{{"synth", {{"preset", preset}, {"size", size}, {"seed", seed}}}};
 }
 
+bool is_below(const std::string& url, const std::string& prefix) {
+  if (prefix.empty() || !url.starts_with(prefix)) return false;
+  return prefix.ends_with('/') || url.size() == prefix.size() || url[prefix.size()] == '/';
+}
+
 Result<Json> url_source(const Json& fields, const std::vector<std::string>& prefixes) {
   TRY(check_fields(fields, {"url", "band", "nodata"}));
   Json source = fields;
@@ -53,7 +58,11 @@ Result<Json> url_source(const Json& fields, const std::vector<std::string>& pref
                 "\"url\" must be text, \"band\" a number from 1, and \"nodata\" a class or "
                 "\"none\".");
   }
-  TRY(check_url(source["url"], prefixes));
+  const std::string url = source["url"];
+  TRY(check_url(url, prefixes));
+  if (url.starts_with("file://")) {
+    source["within"] = *std::ranges::find_if(prefixes, [&](auto& prefix) { return is_below(url, prefix); });
+  }
   return source;
 }
 
@@ -65,11 +74,6 @@ Result<Json> any_source(const Json& fields, const std::vector<std::string>& url_
     return fields;
   }
   return fail(Problem::bad_input, "An import needs one of \"synth\", \"url\" and \"upload\".");
-}
-
-bool is_below(const std::string& url, const std::string& prefix) {
-  if (prefix.empty() || !url.starts_with(prefix)) return false;
-  return prefix.ends_with('/') || url.size() == prefix.size() || url[prefix.size()] == '/';
 }
 
 bool could_lead_elsewhere(const std::string& url) {

@@ -213,6 +213,7 @@ Result<Manifest> write_packed_map(const CellSource& source, const MapDestination
   TRY(check_importable(source.info().shape));
   TRY_ASSIGN(const PackList packs,
              write_packs(source, source.info().rect(), to, threads, progress));
+  TRY(source.check_unchanged());
   return write_manifest(source.info(), packs, to);
 }
 

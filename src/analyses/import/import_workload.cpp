@@ -1,7 +1,7 @@
 #include "analyses/import/import_workload.h"
 
+#include "analyses/import/url_source.h"
 #include "packed/write_map.h"
-#include "raster/open_raster.h"
 #include "synth/synth.h"
 
 namespace patchcensus {
@@ -14,32 +14,6 @@ constexpr double cost_of_a_uniform_pack = 1e-3;
 // The whole earth at 10 m has 550,000. The list of this many takes about 50 MB of memory.
 constexpr size_t max_packs_on_a_cluster = 600'000;
 
-// The cluster waits for its own store for ever, but not for someone else's server.
-template <class T>
-Result<T> without_patience(Result<T> outcome) {
-  if (!outcome && outcome.error().problem == Problem::unavailable) {
-    outcome.error().problem = Problem::failed;
-  }
-  return outcome;
-}
-
-class RemoteRaster final : public CellSource {
- public:
-  explicit RemoteRaster(std::unique_ptr<CellSource> raster) : raster_(std::move(raster)) {}
-
-  [[nodiscard]] const MapInfo& info() const override { return raster_->info(); }
-  [[nodiscard]] Shape chunk_shape() const override { return raster_->chunk_shape(); }
-  [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
-    return without_patience(raster_->read(rect, cells));
-  }
-  [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override {
-    return raster_->uniform_code(rect);
-  }
-
- private:
-  std::unique_ptr<CellSource> raster_;
-};
-
 Result<std::shared_ptr<const CellSource>> open_source(const Json& source,
                                                       const std::shared_ptr<Store>& store,
                                                       const StoreSettings& s3) {
@@ -51,13 +25,8 @@ Result<std::shared_ptr<const CellSource>> open_source(const Json& source,
     spec.seed = synth.value("seed", spec.seed);
     return open_synthetic(spec);
   }
-  RasterOptions options{.untrusted = true, .s3 = s3};
-  if (const Json band = source.value("band", Json()); !band.is_null()) options.band = band;
-  if (const Json nodata = source.value("nodata", Json()); !nodata.is_null()) {
-    options.nodata = nodata.get<Code>();
-  }
-  TRY_ASSIGN(auto raster, without_patience(open_raster(source.at("url"), options)));
-  return std::make_shared<RemoteRaster>(std::move(raster));
+  TRY_ASSIGN(const UrlSource url, url_source_of(source, s3));
+  return open_url_source(url, *store);
 }
 
 Result<PackList> decode_list(std::string_view bytes) {
@@ -84,10 +53,10 @@ class Import final : public Workload {
 
   [[nodiscard]] Territory territory(const PlanSettings& /*plan*/) const override {
     const Rect map = source_->info().rect();
-    // Only an upload says for nothing where it is blank, as most of a sparse mosaic is.
+    // Only an upload says at no cost where it is uniform. Other sources know only their gaps.
     const auto upload = std::dynamic_pointer_cast<const PackedMap>(source_);
-    return {map, map, import_grain(*source_), [upload](const Rect& rect) {
-              if (upload && upload->uniform_code(rect)) return cost_of_a_uniform_pack;
+    return {map, map, import_grain(*source_), [source = source_, upload](const Rect& rect) {
+              if (source->is_gap(rect) || (upload && upload->uniform_code(rect))) {return cost_of_a_uniform_pack;}
               return cost_of_a_pack * static_cast<double>(rect.cell_count()) /
                      (pack_side * pack_side);
             }};
@@ -111,6 +80,7 @@ class Import final : public Workload {
 
   Result<Outcome> conclude(const std::string& answer) const override {
     TRY_ASSIGN(const PackList packs, decode_list(answer));
+    TRY(source_->check_unchanged());
     TRY_ASSIGN(const Manifest manifest, write_manifest(source_->info(), packs, destination()));
     const Shape shape = manifest.info.shape;
     return Outcome{{{"size", {shape.cols, shape.rows}}, {"bytes", manifest.size_bytes()}}};
