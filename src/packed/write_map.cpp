@@ -93,7 +93,9 @@ Result<PackList> write_pack(const CellSource& source, size_t index, const MapDes
     return list_of(index, {.uniform = code}, {*code});
   thread_local Cells cells;
   PackBlocks blocks(rect);
-  for (const Rect& chunk : tiles_of(rect, chunk_shape)) {
+  // A block of a file that straddles two reads is decoded for both, so those get one large read.
+  const Shape step = source.chunk_shape() == chunk_shape ? chunk_shape : Shape{pack_side, pack_side};
+  for (const Rect& chunk : tiles_of(rect, step)) {
     TRY(source.read(chunk, cells));
     blocks.add(cells);
   }
@@ -106,13 +108,16 @@ class Import {
       : source_(source), to_(to), progress_(progress) {}
 
   Result<PackList> run(const Rect& rect) {
-    if (import_grain(source_).cols > pack_side) {
-      for (const size_t first : grid_.touching({0, rect.row, 1, rect.rows})) {
-        write_row_of_packs(first);
+    if (const Shape grain = import_grain(source_); grain.cols > pack_side) {
+      for (const Rect& row : tiles_of(rect, grain)) {
+        if (!source_.is_gap(row)) {
+          write_row_of_packs(row);
+        } else {
+          write_each_pack(row);
+        }
       }
     } else {
-      const auto indexes = grid_.touching(rect);
-      for_each(indexes.size(), [&](size_t i) { return add(write_pack(source_, indexes[i], to_)); });
+      write_each_pack(rect);
     }
     TRY(error_.result());
     return std::move(packs_);
@@ -132,24 +137,28 @@ class Import {
     return packs_.add(*pack);
   }
 
+  void write_each_pack(const Rect& rect) {
+    const auto indexes = grid_.touching(rect);
+    for_each(indexes.size(), [&](size_t i) { return add(write_pack(source_, indexes[i], to_)); });
+  }
+
   // For a file in strips, which reading pack by pack would decode once for each chunk across.
   // Holds one row of chunks as cells, and one row of packs compressed.
-  void write_row_of_packs(size_t first) {
-    const Rect pack = grid_.rect_of(first);
+  void write_row_of_packs(const Rect& rect) {
+    const auto indexes = grid_.touching(rect);
     std::vector<PackBlocks> packs;
-    for (int64_t i = 0; i < grid_.cols(); ++i) packs.emplace_back(grid_.rect_of(first + i));
-    for (const Rect& left : tiles_of({0, pack.row, 1, pack.rows}, chunk_shape)) {
-      encode_row({0, left.row, source_.info().shape.cols, left.rows}, packs);
-    }
+    packs.reserve(indexes.size());
+    for (const size_t index : indexes) packs.emplace_back(grid_.rect_of(index));
+    for (const Rect& row : tiles_of(rect, {max_side_cells, chunk_shape.rows})) encode_row(row, packs);
     for_each(packs.size(),
-             [&](size_t i) { return add(store_pack(source_.info(), first + i, packs[i], to_)); });
+             [&](size_t i) { return add(store_pack(source_.info(), indexes[i], packs[i], to_)); });
   }
 
   void encode_row(const Rect& row, std::vector<PackBlocks>& packs) {
     const int64_t step = source_.chunk_shape().rows;
     std::vector<Cells> bands(divide_up(row.end_row(), step) - row.row / step);
     for_each(bands.size(), [&](size_t i) {
-      const Rect band{0, (row.row / step + static_cast<int64_t>(i)) * step, row.cols, step};
+      const Rect band{row.col, (row.row / step + static_cast<int64_t>(i)) * step, row.cols, step};
       return source_.read(intersect(band, row), bands[i]);
     });
     const auto rects = tiles_of(row, chunk_shape);
@@ -157,7 +166,7 @@ class Import {
       Cells cells;
       Paste paste(rects[i], cells);
       for (const Cells& band : bands) TRY(paste.add(band));
-      packs[rects[i].col / pack_side].add(cells);
+      packs[(rects[i].col - row.col) / pack_side].add(cells);
       return {};
     });
   }
@@ -180,8 +189,7 @@ Result<> check_importable(Shape shape) {
 }
 
 Shape import_grain(const CellSource& source) {
-  const bool in_strips = source.chunk_shape().cols > pack_side;
-  return {in_strips ? source.info().shape.cols : pack_side, pack_side};
+  return {divide_up(source.chunk_shape().cols, pack_side) * pack_side, pack_side};
 }
 
 Result<PackList> write_packs(const CellSource& source, const Rect& rect, const MapDestination& to,

@@ -19,7 +19,7 @@ struct MapDestination {
 
 [[nodiscard]] Result<> check_importable(Shape shape);
 
-// Rectangles on this grid can be written apart without decoding any of the source twice.
+// Rectangles on this grid can be written apart and little of the source is decoded twice.
 [[nodiscard]] Shape import_grain(const CellSource& source);
 
 // Writes the packs of `rect`, which lies on that grid. Doing it twice does no harm.

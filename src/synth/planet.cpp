@@ -22,7 +22,7 @@ constexpr const char* wgs84_wkt =
     R"(AXIS["Latitude",NORTH],AXIS["Longitude",EAST],AUTHORITY["EPSG","4326"]])";
 
 int64_t height_at(Dice dice, int64_t x, int64_t y) {
-  constexpr int64_t wavelength = relief.cols / 6;
+  constexpr int64_t wavelength = relief.cols / 10;
   int64_t height = hills(dice, x + relief.cols, y, wavelength);
   // In the far east, the hills turn into those that lie west of the first column.
   if (const int64_t into = x - (relief.cols - wavelength); into > 0) {

@@ -33,8 +33,6 @@ struct Maker {
 constexpr std::array<Maker, 9> makers{{
     {{"continent", "land with cities, deserts, rivers and roads, in one ocean that covers 30%"},
      synth::make_continent},
-    {{"planet", "2,651 tiles in degrees, like ESA WorldCover, which is 4320000x1728000"},
-     synth::make_planet, synth::describe_planet, synth::planet_tiles, 16},
     {{"typical", "countryside throughout, as broken as real land on average"},
      make_land<Land::typical>},
     {{"dense", "city throughout, with 50 times the patches of sparse"}, make_land<Land::dense>},
@@ -47,6 +45,8 @@ constexpr std::array<Maker, 9> makers{{
      synth::make_spiral},
     {{"percolation", "noise at the percolation threshold, with tangled patches of every size"},
      synth::make_percolation},
+    {{"planet", "2,651 tiles in degrees, like ESA WorldCover, which is 4320000x1728000"},
+     synth::make_planet, synth::describe_planet, synth::planet_tiles, 16},
 }};
 
 class SyntheticSource final : public CellSource {

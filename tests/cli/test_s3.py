@@ -10,14 +10,7 @@ from sample_maps import land, save
 
 
 def test_maps_in_a_bucket_are_read_exactly_or_not_at_all(cli, s3_server):
-    access = {
-        "AWS_S3_ENDPOINT": s3_server.endpoint.removeprefix("http://"),
-        "AWS_HTTPS": "NO",
-        "AWS_VIRTUAL_HOSTING": "FALSE",
-        "AWS_ACCESS_KEY_ID": s3_server.access_key,
-        "AWS_SECRET_ACCESS_KEY": s3_server.secret_key,
-        "no_proxy": "127.0.0.1",
-    }
+    access = s3_server.gdal_settings()
     env = os.environ | access
     bucket = f"/vsis3/{s3_server.bucket}/cli"
 

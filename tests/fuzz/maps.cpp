@@ -5,6 +5,7 @@
 #include "index/pack_index.h"
 #include "packed/write_map.h"
 #include "store/memory_store.h"
+#include "raster/tile_grid.h"
 #include "support/drawn_map.h"
 #include "support/scratch_folder.h"
 #include "synth/synth.h"
@@ -196,6 +197,20 @@ Seeds pack_list_seeds() {
   return {out.take()};
 }
 
+// The headers of a folder's tiles, which a stranger may have written.
+void run_tiles(std::string_view input) {
+  const auto grid = decode_tile_headers(input).and_then(
+      [](const TileHeaders& headers) { return TileGrid::place("tiles/", headers); });
+  if (!grid) return;
+  CHECK(grid->touching(grid->info().rect()).size() == grid->tiles().size(), "a tile is off the map");
+}
+
+Seeds tile_seeds() {
+  const std::vector<TileHeader> tiles{{{"a.tif"}, {9, 9}, {0, 1, 0, 0, 0, -1}, {9, 9}},
+                                      {{"b.tif"}, {5, 9}, {9, 1, 0, 3, 0, -1}, {5, 9}}};
+  return {encode(TileHeaders{.by_format = {{{"", "Byte", "0"}, tiles}}})};
+}
+
 }  // namespace
 
 std::vector<Decoder> map_targets() {
@@ -203,6 +218,7 @@ std::vector<Decoder> map_targets() {
           {"index", run_index, index_seeds},
           {"upload", run_upload, upload_seeds},
           {"manifest", run_manifest, manifest_seeds},
+          {"tiles", run_tiles, tile_seeds},
           {"pack_list", run_pack_list, pack_list_seeds}};
 }
 

@@ -106,6 +106,17 @@ class S3Server(contextlib.AbstractContextManager):
         """The `store` section of a node's configuration."""
         return {"location": f"s3://{self.bucket}/{prefix}", **self._access()}
 
+    def gdal_settings(self):
+        """The environment variables with which GDAL reaches the bucket."""
+        return {
+            "AWS_S3_ENDPOINT": self.endpoint.removeprefix("http://"),
+            "AWS_HTTPS": "NO",
+            "AWS_VIRTUAL_HOSTING": "FALSE",
+            "AWS_ACCESS_KEY_ID": self.access_key,
+            "AWS_SECRET_ACCESS_KEY": self.secret_key,
+            "no_proxy": "127.0.0.1",
+        }
+
     def describe(self):
         return {"bucket": self.bucket, "gateway_pid": self.gateway.pid, **self._access()}
 

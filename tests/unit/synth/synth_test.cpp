@@ -31,7 +31,7 @@ void expect_parts_to_match_whole(const CellSource& map, const Rect& whole) {
     ASSERT_TRUE(read_bytes(map, part) == expected) << to_string(part);
   }
   for (const char code : std::set(bytes.begin(), bytes.end())) {
-    EXPECT_TRUE(map.info().legend.contains(code)) << int{code};
+    EXPECT_TRUE(code == '\xff' || map.info().legend.contains(code)) << int{code};
   }
 }
 
@@ -68,7 +68,7 @@ TEST(Synth, EveryProcessorGivesTheSameCells) {
       {"continent", 0xa2fc190f411fc0ab}, {"typical", 0x99e838148ec95fcb},
       {"dense", 0xa507bf979d9a6559},     {"sparse", 0x891d10e337675a4f},
       {"ocean", 0x86b815ff7cd0055},      {"checkerboard", 0xba4040bebda4d0b9},
-      {"spiral", 0xf342ae6f7dbe0f3d},    {"percolation", 0x8bcdea9887ed1899}};
+      {"spiral", 0xf342ae6f7dbe0f3d},    {"percolation", 0x8bcdea9887ed1899}, {"planet", 0x1a01b91dfb2c2177}};
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
     for (const SynthPreset& preset : synth_presets()) {
@@ -92,6 +92,27 @@ TEST(Synth, NoTileRepeatsAtAnyPowerOfTwoOrUnderAnotherSeed) {
         }
       }
     }
+  }
+}
+
+TEST(Synth, ThePlanetHasWorldCoversShapeAndLandAcrossTheAntimeridian) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    const SynthSpec spec{"planet", {4'320'000, 1'728'000}, seed};
+    const auto map = open_map(spec.preset, spec.shape, seed);
+    EXPECT_TRUE(map->info().wraps);
+    auto tiles = synthetic_tiles(spec);
+    std::erase_if(tiles, [&](const Rect& tile) { return map->is_gap(tile); });
+    ASSERT_EQ(tiles.size(), 2651);
+    const auto is_land = [&](int64_t col, int64_t row) {
+      return static_cast<uint8_t>(read_bytes(*map, {col, row, 1, 1})[0]) <= 100;
+    };
+    const auto on_land = std::ranges::count_if(tiles, [&](const Rect& tile) {
+      EXPECT_EQ(tile.cell_count(), 36'000 * 36'000);
+      return is_land(tile.col + 18'000, tile.row + 18'000);
+    });
+    EXPECT_NEAR(on_land, 2651 * 0.55, 80);
+    constexpr int64_t row_of_60_north = 24 * 12'000;
+    EXPECT_TRUE(is_land(0, row_of_60_north) && is_land(spec.shape.cols - 1, row_of_60_north));
   }
 }
 
