@@ -39,8 +39,9 @@ Result<> run_worker_node(const Config& config) {
   Workloads workloads(store, cache_of(config), config.store, config.settings.task_memory_bytes);
 
   // Task after task reuses the same memory without a page fault, until the worker has been idle.
-  mallopt(M_MMAP_THRESHOLD, 8 << 20);
-  mallopt(M_TRIM_THRESHOLD, 8 << 20);
+  // Indexing one pack takes about 50 MB, and faulting that in afresh cost a tenth of an import.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 64 << 20);
   AsioLoop loop(Worker::offload_threads, 3s);
   const NatsSettings settings = engine_settings(config);
   TRY_ASSIGN(auto engine, open_nats_engine(loop, settings));
