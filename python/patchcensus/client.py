@@ -124,7 +124,7 @@ class Client:
         overwrite: bool = False,
         progress: bool | None = None,
     ) -> None:
-        """Gives the cluster a file or a URL. Unlike all else here, this needs the program."""
+        """Gives the cluster a file, a folder of tiles or a URL. Only this method needs the program."""
         flags = {"name": name, "band": band, "nodata": nodata, "overwrite": overwrite or None}
         environment = {
             "PATCHCENSUS_SERVER": ",".join(self._connection.servers),

@@ -51,8 +51,8 @@ def run(
     progress: bool | None = None,
     **options: Unpack[JobOptions],
 ) -> Result:
-    """Takes a census of a file that GDAL reads, an imported folder, a rasterio dataset, an xarray
-    DataArray or a plain array.
+    """Takes a census of a file that GDAL reads, a folder of tiles, an imported folder, a rasterio
+    dataset, an xarray DataArray or a plain array.
 
     `nodata` replaces the map's own value, or is "none". An array's masked cells and NaNs are
     no-data too. A plain array's cells are `cell_size` wide and high (1, or a pair), in metres or

@@ -12,6 +12,10 @@
 namespace patchcensus {
 namespace {
 
+// Used only during a read. They belong to the thread, so that an idle reader holds little memory.
+thread_local std::vector<uint8_t> stored_values;  // If they cannot go straight into the cells.
+thread_local std::vector<uint8_t> validity;  // Zero for each hidden cell; empty if none is hidden.
+
 // The type in which cells are compared. It holds every class exactly, and integers are faster.
 template <class Value>
 using Number = std::conditional_t<std::is_integral_v<Value> && sizeof(Value) < 8, int64_t, double>;
@@ -56,9 +60,9 @@ Result<> BandReader::read(const MosaicView& view, Cells& cells) {
   const ErrorTrap trap;
   if (!read_validity(rect, view.gaps)) return fail(blame(view, trap));
 
-  const bool ready_as_stored = value_bytes_of(band_) == 1 && valid_.empty();
-  if (!ready_as_stored) values_.resize(rect.cell_count() * value_bytes_of(band_));
-  uint8_t* values = ready_as_stored ? cells.data() : values_.data();
+  const bool ready_as_stored = value_bytes_of(band_) == 1 && validity.empty();
+  if (!ready_as_stored) stored_values.resize(rect.cell_count() * value_bytes_of(band_));
+  uint8_t* values = ready_as_stored ? cells.data() : stored_values.data();
   TRY_ASSIGN(bool done, pieces_.read(view, GDAL(GDALGetRasterDataType)(band_), values));
   if (!done) done = read_values(band_, rect, values, rect.cols);
   if (!done || trap.sprung()) return fail(blame(view, trap));
@@ -77,16 +81,16 @@ Error BandReader::blame(const MosaicView& view, const ErrorTrap& trap) const {
 }
 
 bool BandReader::read_validity(const Rect& rect, std::span<const Rect> gaps) {
-  valid_.clear();
+  validity.clear();
   if (mask_ == nullptr && gaps.empty()) return true;
-  valid_.resize(rect.cell_count(), 1);
-  if (mask_ != nullptr && !read_mask(mask_, rect, valid_.data())) return false;
+  validity.resize(rect.cell_count(), 1);
+  if (mask_ != nullptr && !read_mask(mask_, rect, validity.data())) return false;
   for (const Rect& gap : gaps) {
     for (int64_t row = gap.row; row < gap.end_row(); ++row) {
-      std::memset(&valid_[(row - rect.row) * rect.cols + (gap.col - rect.col)], 0, gap.cols);
+      std::memset(&validity[(row - rect.row) * rect.cols + (gap.col - rect.col)], 0, gap.cols);
     }
   }
-  if (std::memchr(valid_.data(), 0, valid_.size()) == nullptr) valid_.clear();
+  if (std::memchr(validity.data(), 0, validity.size()) == nullptr) validity.clear();
   return true;
 }
 
@@ -134,8 +138,8 @@ Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const
 // Byte 0 is no-data, and the others go to the codes in the order in which they are met.
 template <class Value>
 Result<> BandReader::encode_as(Cells& cells) const {
-  const auto* values = reinterpret_cast<const Value*>(values_.data());
-  const uint8_t* valid = valid_.empty() ? nullptr : valid_.data();
+  const auto* values = reinterpret_cast<const Value*>(stored_values.data());
+  const uint8_t* valid = validity.empty() ? nullptr : validity.data();
   const auto nodata = as_stored<Value>(nodata_);
   std::vector<uint8_t> byte_of_code(no_data - min_code);
   size_t classes = 0;

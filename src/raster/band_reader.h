@@ -43,10 +43,6 @@ class BandReader {
   bool checks_pieces_ = false;
   std::optional<double> nodata_;
   PieceReader pieces_;
-
-  // Used only during a read. They belong to the thread, so that an idle reader holds little memory.
-  static inline thread_local std::vector<uint8_t> values_;  // As stored, if they need converting.
-  static inline thread_local std::vector<uint8_t> valid_;  // Zero for a hidden cell; empty if none.
 };
 
 }  // namespace patchcensus
