@@ -126,6 +126,9 @@ class Import {
  private:
   void for_each(size_t count, const std::function<Result<>(size_t)>& step) {
     tbb::parallel_for(size_t{0}, count, [&](size_t i) {
+      if (to_.abandoned != nullptr && *to_.abandoned) {
+        error_.note<void>(fail(Problem::failed, "The import was abandoned."));
+      }
       if (!error_.failed()) error_.note(step(i));
     });
   }

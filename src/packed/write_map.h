@@ -1,6 +1,8 @@
 // Imports a map: writes its packs, in any order and from anywhere, and then its manifest.
 #pragma once
 
+#include <atomic>
+
 #include "grid/source.h"
 #include "packed/manifest.h"
 #include "store/disk_cache.h"
@@ -15,6 +17,7 @@ struct MapDestination {
   // If set, each pack's index is built at once and put here. That is of use only if whoever will
   // count the map reads this same cache.
   DiskCache* cache = nullptr;
+  const std::atomic<bool>* abandoned = nullptr;  // Once it is true, no further pack is begun.
 };
 
 [[nodiscard]] Result<> check_importable(Shape shape);

@@ -63,8 +63,9 @@ class Import final : public Workload {
   }
 
   Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const override {
-    return write_packs(*source_, rect, destination(), 1,
-                       [&](uint64_t cells) { watch.cells_done += cells; })
+    MapDestination to = destination();
+    to.abandoned = &watch.abandoned;
+    return write_packs(*source_, rect, to, 1, [&](uint64_t cells) { watch.cells_done += cells; })
         .map(product_of);
   }
 
