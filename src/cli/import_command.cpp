@@ -16,7 +16,8 @@ struct ImportOptions {
 };
 
 bool is_url(const std::string& path) {
-  return std::ranges::any_of(std::array{"http://", "https://", "s3://", "file://"}, [&](const char* scheme) { return path.starts_with(scheme); });
+  return std::ranges::any_of(std::array{"http://", "https://", "s3://", "file://"},
+                             [&](const char* scheme) { return path.starts_with(scheme); });
 }
 
 Result<> import_url(const RasterArgument& raster, const MapTarget& target) {

@@ -33,7 +33,9 @@ Result<std::unique_ptr<CellSource>> open_files(const std::string& path,
 }  // namespace
 
 void RasterArgument::add_to(CLI::App& command) {
-  command.add_option("raster", path, "Anything that GDAL reads, a folder of GeoTIFF tiles, or an imported folder")
+  command
+      .add_option("raster", path,
+                  "Anything that GDAL reads, a folder of GeoTIFF tiles, or an imported folder")
       ->type_name("RASTER")
       ->required();
   command.add_option("--band", band, "Which band holds the classes, from 1")->type_name("N");

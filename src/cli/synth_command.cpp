@@ -38,9 +38,12 @@ Json request_for(const SynthSpec& spec) {
 }
 
 Result<> synthesize(SynthOptions options) {
-  if (options.path.empty() + options.folder.empty() + options.tiles_folder.empty() + options.name.empty() != 3) {
-    return fail(Problem::bad_input,
-                "Say where the map goes: one of OUT.tif, --tiles FOLDER, --to FOLDER and --name NAME.");
+  if (options.path.empty() + options.folder.empty() + options.tiles_folder.empty() +
+          options.name.empty() !=
+      3) {
+    return fail(
+        Problem::bad_input,
+        "Say where the map goes: one of OUT.tif, --tiles FOLDER, --to FOLDER and --name NAME.");
   }
   TRY_ASSIGN(options.spec.shape, parse_size(options.size));
   TRY_ASSIGN(const auto source, open_synthetic(options.spec));
@@ -52,7 +55,8 @@ Result<> synthesize(SynthOptions options) {
   }
   ProgressBar bar("Synthesizing", source->info().rect().cell_count());
   if (!options.tiles_folder.empty()) {
-    return write_tiles(*source, synthetic_tiles(options.spec), options.tiles_folder, options.threads, bar.sink());
+    return write_tiles(*source, synthetic_tiles(options.spec), options.tiles_folder,
+                       options.threads, bar.sink());
   }
   TRY(check_not_overwriting(options.path, options.overwrite));
   return as_bad_input(write_geotiff(*source, options.path, options.threads, bar.sink()));
@@ -72,7 +76,9 @@ void add_synth_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("synth", "Make a synthetic map of any size");
   const auto options = std::make_shared<SynthOptions>();
   command.add_option("out", options->path, "The GeoTIFF to write")->type_name("OUT.tif");
-  command.add_option("--tiles", options->tiles_folder, "Write a new folder of GeoTIFF tiles instead")->type_name("FOLDER");
+  command
+      .add_option("--tiles", options->tiles_folder, "Write a new folder of GeoTIFF tiles instead")
+      ->type_name("FOLDER");
   command.add_option("--to", options->folder, "Write an imported map instead")->type_name("FOLDER");
   command.add_option("--name", options->name, "Have a cluster's workers make it instead")
       ->type_name("NAME");

@@ -61,7 +61,8 @@ Result<Json> url_source(const Json& fields, const std::vector<std::string>& pref
   const std::string url = source["url"];
   TRY(check_url(url, prefixes));
   if (url.starts_with("file://")) {
-    source["within"] = *std::ranges::find_if(prefixes, [&](auto& prefix) { return is_below(url, prefix); });
+    source["within"] =
+        *std::ranges::find_if(prefixes, [&](auto& prefix) { return is_below(url, prefix); });
   }
   return source;
 }

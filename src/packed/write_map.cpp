@@ -94,7 +94,8 @@ Result<PackList> write_pack(const CellSource& source, size_t index, const MapDes
   thread_local Cells cells;
   PackBlocks blocks(rect);
   // A block of a file that straddles two reads is decoded for both, so those get one large read.
-  const Shape step = source.chunk_shape() == chunk_shape ? chunk_shape : Shape{pack_side, pack_side};
+  const Shape step =
+      source.chunk_shape() == chunk_shape ? chunk_shape : Shape{pack_side, pack_side};
   for (const Rect& chunk : tiles_of(rect, step)) {
     TRY(source.read(chunk, cells));
     blocks.add(cells);
@@ -152,7 +153,8 @@ class Import {
     std::vector<PackBlocks> packs;
     packs.reserve(indexes.size());
     for (const size_t index : indexes) packs.emplace_back(grid_.rect_of(index));
-    for (const Rect& row : tiles_of(rect, {max_side_cells, chunk_shape.rows})) encode_row(row, packs);
+    for (const Rect& row : tiles_of(rect, {max_side_cells, chunk_shape.rows}))
+      encode_row(row, packs);
     for_each(packs.size(),
              [&](size_t i) { return add(store_pack(source_.info(), indexes[i], packs[i], to_)); });
   }

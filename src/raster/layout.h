@@ -22,6 +22,7 @@ struct Layout {
 [[nodiscard]] Layout choose_layout(GDALRasterBandH band, const MaybeMosaic& pieces);
 
 // For tiles at `places`, if the largest is `tile_cols` wide and alone would be read in `chunk`.
-[[nodiscard]] Shape chunk_for_tiles(Shape chunk, int64_t tile_cols, const std::vector<Rect>& places);
+[[nodiscard]] Shape chunk_for_tiles(Shape chunk, int64_t tile_cols,
+                                    const std::vector<Rect>& places);
 
 }  // namespace patchcensus

@@ -23,7 +23,8 @@ struct RasterOptions {
   std::optional<Code> nodata;
 
   // The path is an http(s)://, s3:// or file:// URL that someone else chose. Only that object is
-  // read, and only as a GeoTIFF: no side files, no redirects, no symbolic links. Network trouble is then Problem::unavailable.
+  // read, and only as a GeoTIFF: no side files, no redirects, no symbolic links. Network trouble is
+  // then Problem::unavailable.
   bool untrusted = false;
 
   // The endpoint and keys for an untrusted s3:// URL. Others use GDAL's AWS_* variables.

@@ -68,7 +68,9 @@ Result<Dataset> RasterFile::open() const {
   {
     const ErrorTrap trap;
     const char* const geotiff[] = {"GTiff", nullptr};
-    Dataset dataset = request_ ? open_web_geotiff(*request_) : shared_ ? open_untrusted_geotiff(shared_->path()) : open_with(gdal_path_, geotiff);
+    Dataset dataset = request_  ? open_web_geotiff(*request_)
+                      : shared_ ? open_untrusted_geotiff(shared_->path())
+                                : open_with(gdal_path_, geotiff);
     if (dataset && !trap.sprung()) return dataset;
     if (dataset) return fail(unreadable(trap));
     if (is_untrusted() || trap.remote()) return fail(unopenable(trap));

@@ -44,7 +44,8 @@ Result<std::shared_ptr<const SharedFile>> SharedFile::open(const std::string& ur
   }
   const mode_t mode = mode_of(descriptor);
   if (url.ends_with('/') ? S_ISDIR(mode) : S_ISREG(mode)) return file;
-  return cannot_open(url, S_ISDIR(mode) ? "a folder's URL ends in a slash" : "it is the wrong kind of file");
+  return cannot_open(
+      url, S_ISDIR(mode) ? "a folder's URL ends in a slash" : "it is the wrong kind of file");
 }
 
 SharedFile::~SharedFile() {

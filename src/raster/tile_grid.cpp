@@ -148,7 +148,8 @@ Result<TileGrid> TileGrid::place(const std::string& folder, const TileHeaders& h
   if (tiles.empty()) {
     return fail(Problem::bad_input, "{} holds no .tif files; check the path.", folder);
   }
-  std::ranges::sort(tiles, {}, [](const Tile& tile) -> const auto& { return tile.header->file; });
+  std::ranges::sort(
+      tiles, {}, [](const Tile& tile) -> const auto& { return tile.header->file; });
   TRY_ASSIGN(Placement placement, place_all(folder, tiles));
 
   TileGrid grid;
@@ -182,8 +183,10 @@ Result<TileGrid> TileGrid::place(const std::string& folder, const TileHeaders& h
 
   // The corner is taken from the outermost tiles, so that no rounding error adds up.
   Geotransform transform = placement.standard.header->transform;
-  transform[0] = transformed(tiles[west].header->transform, 0, -static_cast<double>(rects[west].row))[0];
-  transform[3] = transformed(tiles[north].header->transform, -static_cast<double>(rects[north].col), 0)[1];
+  transform[0] =
+      transformed(tiles[west].header->transform, 0, -static_cast<double>(rects[west].row))[0];
+  transform[3] =
+      transformed(tiles[north].header->transform, -static_cast<double>(rects[north].col), 0)[1];
   grid.info_ = describe_grid(shape, transform, placement.standard.format->crs_wkt);
   grid.info_.legend = headers.legend;
   std::ranges::copy(headers.warnings, std::back_inserter(grid.info_.warnings));

@@ -47,9 +47,10 @@ Result<TileHeaders> read_header(const std::string& folder, const TileFile& tile,
                     .shape = {rect.cols, rect.rows},
                     .chunk = choose_layout(reader.band(), std::nullopt).chunk};
   if (GDAL(GDALGetGeoTransform)(reader.dataset(), header.transform.data()) != CE_None) {
-    return fail(Problem::bad_input,
-                "The tile {} has no geotransform, so its place is unknown; assign one or remove it.",
-                file.name());
+    return fail(
+        Problem::bad_input,
+        "The tile {} has no geotransform, so its place is unknown; assign one or remove it.",
+        file.name());
   }
   std::vector<std::string> warnings;
   warn_of_ignored_properties(reader.band(), options, warnings);

@@ -32,8 +32,8 @@ bool is_mask(std::string_view name) {
 }
 
 tl::unexpected<Error> cannot_list(const std::string& folder, const std::string& reason) {
-  return fail(Problem::bad_input, "{} cannot be listed ({}); check the path and its rights.", folder,
-              reason);
+  return fail(Problem::bad_input, "{} cannot be listed ({}); check the path and its rights.",
+              folder, reason);
 }
 
 Result<std::string> version_of(const fs::path& path, const std::string& shown_name) {
@@ -57,7 +57,8 @@ Result<Files> list_on_disk(const fs::path& path, const std::string& folder, bool
     std::error_code gone;
     if (is_hidden(name)) {
       at.disable_recursion_pending();
-    } else if (!follows_links && at->is_symlink(gone) && (is_tile(name) || at->is_directory(gone))) {
+    } else if (!follows_links && at->is_symlink(gone) &&
+               (is_tile(name) || at->is_directory(gone))) {
       return link_refused(folder + name);
     } else if ((is_tile(name) || is_mask(name)) && !at->is_directory(gone)) {
       TRY_ASSIGN(std::string version, version_of(at->path(), folder + name));

@@ -37,7 +37,8 @@ std::optional<S3Page> parse_s3_page(const std::string& xml) try {
   S3Page page;
   for (const auto& [name, item] : listing) {
     if (name == "Contents") {
-      page.objects.push_back({item.get<std::string>("Key"), item.get<uint64_t>("Size"), item.get("ETag", "") + " " + item.get("LastModified", "")});
+      page.objects.push_back({item.get<std::string>("Key"), item.get<uint64_t>("Size"),
+                              item.get("ETag", "") + " " + item.get("LastModified", "")});
     } else if (name == "CommonPrefixes") {
       page.prefixes.push_back(item.get<std::string>("Prefix"));
     }

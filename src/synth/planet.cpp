@@ -32,7 +32,8 @@ int64_t height_at(Dice dice, int64_t x, int64_t y) {
   constexpr int64_t radius = 12;
   const int64_t dx = std::min(x, relief.cols - x);
   const int64_t dy = y - relief.rows / 6;
-  return height + std::max<int64_t>(0, radius * radius - dx * dx - dy * dy) * 4 * noise_peak / (radius * radius);
+  return height + std::max<int64_t>(0, radius * radius - dx * dx - dy * dy) * 4 * noise_peak /
+                      (radius * radius);
 }
 
 // Marks the `count` greatest.
@@ -52,7 +53,8 @@ std::vector<bool> choose_tiles(const std::vector<int64_t>& heights) {
   for (const Rect& tile : tiles_of({0, 0, relief.cols, relief.rows}, {2, 2})) {
     const Rect near = grown(tile, 1);
     int64_t highest = INT32_MIN;
-    for (int64_t y = std::max<int64_t>(0, near.row); y < std::min(relief.rows, near.end_row()); ++y) {
+    for (int64_t y = std::max<int64_t>(0, near.row); y < std::min(relief.rows, near.end_row());
+         ++y) {
       for (int64_t x = near.col; x < near.end_col(); ++x) {
         highest = std::max(highest, heights[y * relief.cols + (x + relief.cols) % relief.cols]);
       }

@@ -27,7 +27,7 @@ struct Maker {
   std::unique_ptr<Painter> (*make)(Shape, Dice);
   MapInfo (*describe)(Shape) = synth::describe_map;
   std::vector<Rect> (*tiles)(Shape) = nullptr;  // If the preset has tiles of its own.
-  uint64_t least_cells_per_byte = 1;  // Once imported.
+  uint64_t least_cells_per_byte = 1;            // Once imported.
 };
 
 constexpr std::array<Maker, 9> makers{{
@@ -46,7 +46,10 @@ constexpr std::array<Maker, 9> makers{{
     {{"percolation", "noise at the percolation threshold, with tangled patches of every size"},
      synth::make_percolation},
     {{"planet", "2,651 tiles in degrees, like ESA WorldCover, which is 4320000x1728000"},
-     synth::make_planet, synth::describe_planet, synth::planet_tiles, 16},
+     synth::make_planet,
+     synth::describe_planet,
+     synth::planet_tiles,
+     16},
 }};
 
 class SyntheticSource final : public CellSource {
@@ -107,7 +110,8 @@ Result<std::unique_ptr<CellSource>> open_synthetic(const SynthSpec& spec) {
                 cols, rows, max_side_cells);
   }
   if (const Maker* maker = maker_of(spec)) {
-    return std::make_unique<SyntheticSource>(maker->describe(spec.shape), maker->make(spec.shape, Dice(spec.seed)));
+    return std::make_unique<SyntheticSource>(maker->describe(spec.shape),
+                                             maker->make(spec.shape, Dice(spec.seed)));
   }
   return fail(Problem::bad_input, "There is no preset '{}'; choose one of {}.", spec.preset,
               preset_names());

@@ -4,8 +4,8 @@
 #include "fuzz/target.h"
 #include "index/pack_index.h"
 #include "packed/write_map.h"
-#include "store/memory_store.h"
 #include "raster/tile_grid.h"
+#include "store/memory_store.h"
 #include "support/drawn_map.h"
 #include "support/scratch_folder.h"
 #include "synth/synth.h"
@@ -202,7 +202,8 @@ void run_tiles(std::string_view input) {
   const auto grid = decode_tile_headers(input).and_then(
       [](const TileHeaders& headers) { return TileGrid::place("tiles/", headers); });
   if (!grid) return;
-  CHECK(grid->touching(grid->info().rect()).size() == grid->tiles().size(), "a tile is off the map");
+  CHECK(grid->touching(grid->info().rect()).size() == grid->tiles().size(),
+        "a tile is off the map");
 }
 
 Seeds tile_seeds() {
@@ -214,12 +215,9 @@ Seeds tile_seeds() {
 }  // namespace
 
 std::vector<Decoder> map_targets() {
-  return {{"answers", run_answers, answer_seeds},
-          {"index", run_index, index_seeds},
-          {"upload", run_upload, upload_seeds},
-          {"manifest", run_manifest, manifest_seeds},
-          {"tiles", run_tiles, tile_seeds},
-          {"pack_list", run_pack_list, pack_list_seeds}};
+  return {{"answers", run_answers, answer_seeds}, {"index", run_index, index_seeds},
+          {"upload", run_upload, upload_seeds},   {"manifest", run_manifest, manifest_seeds},
+          {"tiles", run_tiles, tile_seeds},       {"pack_list", run_pack_list, pack_list_seeds}};
 }
 
 }  // namespace patchcensus::fuzz

@@ -15,6 +15,7 @@ constexpr double cost_of_a_uniform_pack = 1e-3;
 constexpr size_t max_packs_on_a_cluster = 600'000;
 
 Result<std::shared_ptr<const CellSource>> open_source(const Json& source,
+                                                      const std::string& tiles_key,
                                                       const std::shared_ptr<Store>& store,
                                                       const StoreSettings& s3) {
   if (source.contains("upload")) return PackedMap::open(store, source.at("upload"));
@@ -25,7 +26,8 @@ Result<std::shared_ptr<const CellSource>> open_source(const Json& source,
     spec.seed = synth.value("seed", spec.seed);
     return open_synthetic(spec);
   }
-  TRY_ASSIGN(const UrlSource url, url_source_of(source, s3));
+  TRY_ASSIGN(UrlSource url, url_source_of(source, s3));
+  url.tiles_key = tiles_key;
   return open_url_source(url, *store);
 }
 
@@ -56,7 +58,9 @@ class Import final : public Workload {
     // Only an upload says at no cost where it is uniform. Other sources know only their gaps.
     const auto upload = std::dynamic_pointer_cast<const PackedMap>(source_);
     return {map, map, import_grain(*source_), [source = source_, upload](const Rect& rect) {
-              if (source->is_gap(rect) || (upload && upload->uniform_code(rect))) {return cost_of_a_uniform_pack;}
+              if (source->is_gap(rect) || (upload && upload->uniform_code(rect))) {
+                return cost_of_a_uniform_pack;
+              }
               return cost_of_a_pack * static_cast<double>(rect.cell_count()) /
                      (pack_side * pack_side);
             }};
@@ -108,11 +112,11 @@ Result<> check_fits_a_cluster(Shape shape) {
               shape.cols, shape.rows);
 }
 
-Result<std::shared_ptr<const CellSource>> open_import_source(const std::string& source_json,
+Result<std::shared_ptr<const CellSource>> open_import_source(const Order& order,
                                                              const std::shared_ptr<Store>& store,
                                                              const StoreSettings& s3) {
   try {
-    return open_source(Json::parse(source_json), store, s3);
+    return open_source(Json::parse(order.request), order.carried, store, s3);
   } catch (const Json::exception& error) {
     return fail(Problem::bad_input, "The source of the import is malformed: {}.", error.what());
   }

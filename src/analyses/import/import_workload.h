@@ -11,10 +11,10 @@ namespace patchcensus {
 [[nodiscard]] Result<> check_fits_a_cluster(Shape shape);
 
 // From one of  {"synth": {"preset", "size": [cols, rows], "seed"}}
-//              {"url": an allowed one, "band", "nodata"}
+//              {"url": an allowed one, "band", "nodata", "within": the folder that allows a file}
 //              {"upload": the folder in the store that holds the uploaded map}
 [[nodiscard]] Result<std::shared_ptr<const CellSource>> open_import_source(
-    const std::string& source_json, const std::shared_ptr<Store>& store, const StoreSettings& s3);
+    const Order& order, const std::shared_ptr<Store>& store, const StoreSettings& s3);
 
 // If all workers share one cache, the indexes are built along the way and put there.
 [[nodiscard]] Result<std::shared_ptr<const Workload>> import_workload(

@@ -11,8 +11,8 @@ constexpr Rect all_shares{0, 0, 64, 1};
 
 class TileSurvey final : public Workload {
  public:
-  TileSurvey(ImportOrder order, UrlSource source, std::shared_ptr<Store> store)
-      : order_(std::move(order)), source_(std::move(source)), store_(std::move(store)) {}
+  TileSurvey(std::string folder, UrlSource source, std::shared_ptr<Store> store)
+      : folder_(std::move(folder)), source_(std::move(source)), store_(std::move(store)) {}
 
   [[nodiscard]] Territory territory(const PlanSettings& /*plan*/) const override {
     return {all_shares, all_shares, {1, 1}, [](const Rect&) { return 1.0; }};
@@ -44,16 +44,9 @@ class TileSurvey final : public Workload {
     // The leaves may not all have seen the same files, if one worker's mount is out of date.
     TRY(without_patience(check_listing(source_.url, source_.options, headers.files())));
     TRY(TileGrid::place(source_.url, headers));
-    const std::string key = fmt::format("{}{:016x}.tiles", order_.map_folder, seal_of(answer));
+    const std::string key = fmt::format("{}{:016x}.tiles", folder_, seal_of(answer));
     TRY(store_->put(key, answer));
-    Json source = Json::parse(order_.source_json);
-    source["tiles"] = key;
-    next_ = {order_.map_folder, source.dump()};
-    return Outcome{Json::object()};
-  }
-
-  [[nodiscard]] std::optional<Order::What> next_pass(const PlanSettings& /*plan*/) const override {
-    return next_;
+    return Outcome{.next_pass = key};
   }
 
   [[nodiscard]] double progress_at_end() const override { return 0.01; }
@@ -61,23 +54,23 @@ class TileSurvey final : public Workload {
  private:
   static Result<TileHeaders> decode_answer(std::string_view answer) {
     if (auto headers = decode_tile_headers(answer)) return headers;
-    return fail(Problem::failed, "A worker sent a malformed list of tiles; please report this bug.");
+    return fail(Problem::failed,
+                "A worker sent a malformed list of tiles; please report this bug.");
   }
 
-  ImportOrder order_;
+  std::string folder_;
   UrlSource source_;
   std::shared_ptr<Store> store_;
-  mutable ImportOrder next_;  // Set by conclude.
 };
 
 }  // namespace
 
-std::shared_ptr<const Workload> tile_survey_workload(const ImportOrder& order,
+std::shared_ptr<const Workload> tile_survey_workload(const Order& order,
                                                      std::shared_ptr<Store> store,
                                                      const StoreSettings& s3) {
-  auto source = url_source_of(Json::parse(order.source_json, nullptr, false), s3);
-  if (!source || !is_folder_url(source->url) || !source->tiles_key.empty()) return nullptr;
-  return std::make_shared<TileSurvey>(order, std::move(*source), std::move(store));
+  auto source = url_source_of(Json::parse(order.request, nullptr, false), s3);
+  if (!source || !is_folder_url(source->url) || !order.carried.empty()) return nullptr;
+  return std::make_shared<TileSurvey>(order.output_folder, std::move(*source), std::move(store));
 }
 
 }  // namespace patchcensus

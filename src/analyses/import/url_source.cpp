@@ -38,9 +38,9 @@ Result<std::unique_ptr<CellSource>> open_files(const UrlSource& source, Store& s
 
 Result<UrlSource> url_source_of(const Json& source, const StoreSettings& s3) try {
   if (!source.contains("url")) return fail(Problem::bad_input, "The import names no source.");
-  UrlSource found{.url = source.at("url"),
-                  .options = {.untrusted = true, .s3 = s3, .allowed_folder = source.value("within", "")},
-                  .tiles_key = source.value("tiles", "")};
+  UrlSource found{
+      .url = source.at("url"),
+      .options = {.untrusted = true, .s3 = s3, .allowed_folder = source.value("within", "")}};
   if (const Json band = source.value("band", Json()); !band.is_null()) found.options.band = band;
   if (const Json nodata = source.value("nodata", Json()); !nodata.is_null()) {
     found.options.nodata = nodata.get<Code>();

@@ -12,7 +12,7 @@ struct UrlSource {
   std::string tiles_key;  // For a folder: the object with its tiles' headers, once they are read.
 };
 
-// From ImportOrder::source_json. Fails for any other kind of source.
+// From an import's request. Fails for any other kind of source.
 [[nodiscard]] Result<UrlSource> url_source_of(const Json& source, const StoreSettings& s3);
 
 [[nodiscard]] Result<std::shared_ptr<const CellSource>> open_url_source(const UrlSource& source,

@@ -5,7 +5,7 @@
 
 #include "packed/write_map.h"
 #include "raster/write_tiles.h"
-#include "support/memory_store.h"
+#include "store/memory_store.h"
 #include "support/scratch_folder.h"
 #include "synth/synth.h"
 
@@ -20,11 +20,13 @@ class TileSetTest : public testing::TestWithParam<bool> {
  protected:
   void SetUp() override {
     const auto land = open_synthetic({"typical", {200, 200}});
-    ASSERT_TRUE(write_tiles(**land, tiles_of({0, 0, 200, 200}, {100, 100}), folder_, 1, [](auto) {}));
+    ASSERT_TRUE(
+        write_tiles(**land, tiles_of({0, 0, 200, 200}, {100, 100}), folder_, 1, [](auto) {}));
     const std::string url = "file://" + folder_.string();
     const RasterOptions options{.untrusted = GetParam(), .allowed_folder = url};
     const auto headers = read_tile_headers(url, list_tiles(url, options).value(), options);
-    tiles_ = open_tile_set(url, decode_tile_headers(encode(headers.value())).value(), options).value();
+    tiles_ =
+        open_tile_set(url, decode_tile_headers(encode(headers.value())).value(), options).value();
   }
 
   [[nodiscard]] std::string import_error() const {

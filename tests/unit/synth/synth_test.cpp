@@ -68,7 +68,8 @@ TEST(Synth, EveryProcessorGivesTheSameCells) {
       {"continent", 0xa2fc190f411fc0ab}, {"typical", 0x99e838148ec95fcb},
       {"dense", 0xa507bf979d9a6559},     {"sparse", 0x891d10e337675a4f},
       {"ocean", 0x86b815ff7cd0055},      {"checkerboard", 0xba4040bebda4d0b9},
-      {"spiral", 0xf342ae6f7dbe0f3d},    {"percolation", 0x8bcdea9887ed1899}, {"planet", 0x1a01b91dfb2c2177}};
+      {"spiral", 0xf342ae6f7dbe0f3d},    {"percolation", 0x8bcdea9887ed1899},
+      {"planet", 0x1a01b91dfb2c2177}};
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
     for (const SynthPreset& preset : synth_presets()) {
