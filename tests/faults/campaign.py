@@ -95,7 +95,8 @@ class Campaign:
                 running.result()
         if hostile:
             # Alone, since it compares waits.
-            self._trial("hostile", "hostile", [ALL_ATTACKS] * HOSTILE_PERIODS, self._seed, self._small)
+            kinds = [ALL_ATTACKS] * HOSTILE_PERIODS
+            self._trial("hostile", "hostile", kinds, self._seed, self._small)
         return self._conclude()
 
     def _conclude(self):

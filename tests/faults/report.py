@@ -12,6 +12,13 @@ def faults_that_hit(verdicts):
                for verdict in verdicts for episode in verdict["episodes"])
 
 
+def _never_hit(verdicts):
+    """Such a fault has tested nothing."""
+    episodes = [episode for verdict in verdicts for episode in verdict["episodes"]]
+    kinds = {e["kind"] for e in episodes} - {e["kind"] for e in episodes if e["hit"]} - {CALM}
+    return [f"Never hit its job: {', '.join(sorted(kinds))}."] if kinds else []
+
+
 def _waits_table(verdicts):
     """A target job's extra wait is over the median of its own cluster's unharmed targets."""
     by_kind = defaultdict(list)
@@ -47,4 +54,5 @@ def report(verdicts):
     return "\n".join([*_waits_table(verdicts), "",
                       ", ".join(f"{name}: {count:,}" for name, count in counts.items()),
                       *(line for verdict in verdicts for line in verdict["sharing"]),
-                      *sorted(skipped), *(broken or ["Every promise held."])])
+                      *sorted(skipped), *_never_hit(verdicts),
+                      *(broken or ["Every promise held."])])

@@ -142,11 +142,14 @@ class Load:
         self.target.deadline = now() + patience_seconds
         for leaver, node in itertools.product(self._revoked, nodes):
             leaver.insist("GET", "/v1/maps", node=node)
-        for auditor in map(self.analyst, USERS):
-            for job in auditor.all_jobs():
-                self.target.deadline = now() + patience_seconds
-                ended = auditor.wait(job)
-                for node in nodes:
-                    auditor.insist("GET", f"/v1/jobs/{job['id']}", node=node)
-                if ended and ended["state"] == "done":
-                    auditor.download(ended)
+        with ThreadPoolExecutor(len(USERS)) as pool:
+            list(pool.map(lambda user: self._audit_jobs(self.analyst(user), patience_seconds), USERS))
+
+    def _audit_jobs(self, auditor, patience_seconds):
+        for job in auditor.all_jobs():
+            self.target.deadline = now() + patience_seconds
+            ended = auditor.wait(job)
+            for node in range(len(self.target.servers)):
+                auditor.insist("GET", f"/v1/jobs/{job['id']}", node=node)
+            if ended and ended["state"] == "done":
+                auditor.download(ended)

@@ -1,4 +1,4 @@
-"""Maps, polygons and CRSs that are legal, or nearly so, and made to cost a node as much as they can."""
+"""Maps, polygons and CRSs that are made to cost a node as much as they can."""
 
 import ctypes
 import itertools

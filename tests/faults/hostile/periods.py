@@ -19,7 +19,7 @@ from faults.history import Recorder, now
 from faults.hostile import payloads
 from faults.hostile.attacks import ATTACKS, MIB
 from faults.report import CALM
-from faults.rig.injector import restart_the_dead, wait_for_health
+from faults.rig.injector import PATIENCE_SECONDS, restart_the_dead, wait_for_health
 
 ALL_ATTACKS = "all-attacks"
 HOSTILE_KINDS = [ALL_ATTACKS, *ATTACKS]
@@ -80,6 +80,7 @@ class Hostile:
     def _tidy_up(self):
         """He cancels and purges, so that the next quiet period is quiet and his quotas have room.
         A node may still be checking his polygons, so he goes on until no new job appears."""
+        self._user.target.deadline = now() + PATIENCE_SECONDS
         while jobs := self._new_jobs():
             for job in jobs:
                 if job["state"] == "pending":
@@ -97,8 +98,7 @@ class Hostile:
 
     def _watch_places(self):
         """A pipe and a port that no node has any business to open."""
-        pipe, listener = "/dev/shm/secret", socket.create_server(("127.0.0.1", 0))
-        pipe += str(listener.getsockname()[1])
+        pipe, listener = str(self._folder / "pipe"), socket.create_server(("127.0.0.1", 0))
         os.mkfifo(pipe)
 
         def watch(wait_for_a_visit, what):
@@ -113,6 +113,7 @@ class Hostile:
 
     def _prepare(self):
         user = self._user
+        user.target.deadline = now() + 3 * PATIENCE_SECONDS
         for name, vrt in (("noise", payloads.noise_vrt(self._folder)),
                           ("blank", payloads.blank_vrt())):
             (self._folder / f"{name}.vrt").write_text(vrt)

@@ -40,9 +40,9 @@ def others_wait_as_usual(record):
 def only_the_hostile_user_is_refused(record):
     for period in record.events["period"]:
         yield from period.get("breaches", [])
-        yield from (f"During {period['kind']}, {call['user']}'s {describe(call)}"
-                    for call in record.calls if period["kind"] != CALM
-                    and call["status"] in (429, 503) and period["start"] <= call["sent"] < period["end"])
+        for call in record.calls if period["kind"] != CALM else []:
+            if call["status"] in (429, 503) and period["start"] <= call["sent"] < period["end"]:
+                yield f"During {period['kind']}, {call['user']}'s {describe(call)}"
 
 
 def memory_stays_within_limits(record):
@@ -58,7 +58,7 @@ def summary(record):
     for memory in record.events["memory"]:
         role = memory["node"].partition("-")[0]
         peaks[role] = max(peaks[role], memory["peak_bytes"] >> 20)
-    return [*(f"Period {kind}: {len(waits)} jobs waited {percentile(waits, 0.5):.2f} s at the median, "
+    return [*(f"Period {kind}: {len(waits)} jobs waited {percentile(waits, 0.5):.2f} s at p50, "
               f"{percentile(waits, 0.9):.2f} s at p90 and {percentile(waits, 0.99):.2f} s at p99."
               for kind, waits in waits_by_kind_of_period(record).items()),
             *(f"A {role} node had at most {peak:,} MiB resident." for role, peak in peaks.items())]

@@ -20,7 +20,7 @@ CHECKS_WITH_REFERENCE = (answers.equals_the_reference, answers.every_patch_is_ri
 
 
 def judge(events, reference):
-    """{"violations": {check: [sentence]}, "counts": {...}, "sharing": [sentence], "episodes": [...]}"""
+    """{"violations": {check: [sentence]}, "counts": {...}, "sharing": [...], "episodes": [...]}"""
     record = Record(events)
     _ask_in_parallel(record, reference)
     found = {check.__name__: list(check(record)) for check in CHECKS}
