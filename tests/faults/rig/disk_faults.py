@@ -229,12 +229,22 @@ def _flip_in_records(node, random):
     _flip_in_place(database, [place for place in places if place < len(content)], random)
 
 
+def _used_bytes(file):
+    """etcd reserves 64 MB for each log. Reading all that would outlast the target."""
+    with open(file, "rb", buffering=0) as opened:
+        end = 0
+        with contextlib.suppress(OSError):  # When no data follows.
+            while True:
+                end = opened.seek(opened.seek(end, os.SEEK_DATA), os.SEEK_HOLE)
+        return len(os.pread(opened.fileno(), end, 0).rstrip(b"\0"))
+
+
 def _flip_anywhere(node, random):
     """In the used part of some of its files: the database, the log, snapshots, certificates."""
     files = sorted(file for file in node.dir.rglob("*") if file.is_file())
     for file in random.sample(files, random.randint(1, len(files))):
         with contextlib.suppress(OSError):
-            if used := len(file.read_bytes().rstrip(b"\0")):
+            if used := _used_bytes(file):
                 count = random.choice([1, 30])
                 _flip_in_place(file, {random.randrange(used) for _ in range(count)}, random)
 
