@@ -42,6 +42,7 @@ the figure down. [Performance](../docs/performance.md) has the latest.
 | The proof | |
 |---|---|
 | [The fault campaign](fault-campaign.md) | Recorded histories, and what they found. |
+| [A hostile user](hostile-user.md) | What one user can still do to the others, and fault tests that had stopped hitting. |
 | [Simulation](simulation.md) | Seeds, fuzzers and planted bugs. |
 | [The whole suite in one run](one-run.md) | Six minutes, and what failed only on a busy machine. |
 | [Reading it again](reading-it-again.md) | What a read of the whole tree found, with every test green. |
