@@ -42,8 +42,8 @@ def options_of(job):
         options += ["--reclass", ",".join(f"{a}={b}" for a, b in job["reclass"].items())]
     if "window" in job:
         options += ["--window", ",".join(map(str, job["window"]))]
-    if "tile" in job:
-        options += ["--tile", job["tile"]]
+    for name in {"tile", "grid"} & job.keys():
+        options += [f"--{name}", job[name]]
     return options
 
 
