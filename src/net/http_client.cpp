@@ -2,12 +2,16 @@
 
 #include <curl/curl.h>
 #include <fmt/format.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
+#include <unistd.h>
 #include <algorithm>
 #include <array>
 #include <cctype>
 #include <cstdlib>
 #include <memory>
+#include <set>
 
 #include "base/check.h"
 #include "net/sha256.h"
@@ -16,20 +20,28 @@ namespace patchcensus {
 namespace {
 
 using HeaderList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
+using Sockets = std::set<curl_socket_t>;
 
 struct Exchange {
   CURL* handle;
   const HttpRequest& request;
+  Sockets& sockets;
   HttpResponse response;
+  std::chrono::steady_clock::time_point start = std::chrono::steady_clock::now();
+  const char* why_given_up = nullptr;
 };
 
 // A handle owns its open connections and keeps them when it is reset.
-CURL* handle_of_this_thread() {
+struct Session {
+  Sockets sockets;
+  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle{curl_easy_init(), curl_easy_cleanup};
+};
+
+Session& session_of_this_thread() {
   static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
-  thread_local const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle(curl_easy_init(),
-                                                                                curl_easy_cleanup);
-  CHECK(started == CURLE_OK && handle, "libcurl did not start");
-  return handle.get();
+  thread_local Session session;
+  CHECK(started == CURLE_OK && session.handle, "libcurl did not start");
+  return session;
 }
 
 int status_of(CURL* handle) {
@@ -63,8 +75,37 @@ size_t take_body(char* bytes, size_t /*one*/, size_t size, Exchange* exchange) {
 }
 
 // The servers that a control node starts must not inherit its connections.
-curl_socket_t open_private_socket(void* /*context*/, curlsocktype /*use*/, curl_sockaddr* peer) {
-  return socket(peer->family, peer->socktype | SOCK_CLOEXEC, peer->protocol);
+curl_socket_t open_private_socket(Sockets* sockets, curlsocktype /*use*/, curl_sockaddr* peer) {
+  const curl_socket_t opened = socket(peer->family, peer->socktype | SOCK_CLOEXEC, peer->protocol);
+  if (opened >= 0) sockets->insert(opened);
+  return opened;
+}
+
+int close_socket(Sockets* sockets, curl_socket_t socket) {
+  sockets->erase(socket);
+  return close(socket);
+}
+
+// TCP has sent one packet twice more in vain, which takes at least 0.6 s. Idle sockets send
+// nothing.
+bool loses_packets(curl_socket_t socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_retransmits >= 2;
+}
+
+int watch_progress(Exchange* exchange, curl_off_t /*to_receive*/, curl_off_t /*received*/,
+                   curl_off_t /*to_send*/, curl_off_t /*sent*/) {
+  const HttpRequest& request = exchange->request;
+  const auto waited = std::chrono::steady_clock::now() - exchange->start;
+  if (request.answer_timeout.count() > 0 && waited > request.answer_timeout &&
+      exchange->response.headers.empty()) {
+    exchange->why_given_up = "it did not begin to answer";
+  } else if (request.gives_up_on_lost_packets && waited > std::chrono::milliseconds(600) &&
+             std::ranges::any_of(exchange->sockets, loses_packets)) {
+    exchange->why_given_up = "packets to it are lost";
+  }
+  return exchange->why_given_up == nullptr ? 0 : 1;
 }
 
 HeaderList headers_of(const HttpRequest& request) {
@@ -112,11 +153,14 @@ void set_credentials(CURL* handle, const HttpRequest& request) {
   }
 }
 
-void set_connection(CURL* handle, const HttpRequest& request) {
+void set_connection(CURL* handle, const HttpRequest& request, Sockets& sockets) {
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_MAXCONNECTS, 16L);
   curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, 128L * 1024);
   curl_easy_setopt(handle, CURLOPT_OPENSOCKETFUNCTION, open_private_socket);
+  curl_easy_setopt(handle, CURLOPT_OPENSOCKETDATA, &sockets);
+  curl_easy_setopt(handle, CURLOPT_CLOSESOCKETFUNCTION, close_socket);
+  curl_easy_setopt(handle, CURLOPT_CLOSESOCKETDATA, &sockets);
   // Over HTTP/2 a request that timed out would leave its dead connection to the next one.
   curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, long{request.connect_timeout.count()});
@@ -128,26 +172,31 @@ void set_connection(CURL* handle, const HttpRequest& request) {
 }  // namespace
 
 Result<HttpResponse> http_call(const HttpRequest& request) {
-  CURL* handle = handle_of_this_thread();
-  Exchange exchange{handle, request, {}};
+  Session& session = session_of_this_thread();
+  CURL* handle = session.handle.get();
+  Exchange exchange{handle, request, session.sockets, {}};
   const HeaderList headers = headers_of(request);
   std::array<char, CURL_ERROR_SIZE> detail{};
   set_target(handle, request);
   set_credentials(handle, request);
-  set_connection(handle, request);
+  set_connection(handle, request, session.sockets);
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
   curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, detail.data());
   curl_easy_setopt(handle, CURLOPT_HEADERFUNCTION, take_header);
   curl_easy_setopt(handle, CURLOPT_HEADERDATA, &exchange);
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, take_body);
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &exchange);
+  curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, watch_progress);
+  curl_easy_setopt(handle, CURLOPT_XFERINFODATA, &exchange);
+  curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
 
   const CURLcode outcome = curl_easy_perform(handle);
   exchange.response.status = status_of(handle);
   curl_easy_reset(handle);
   if (outcome != CURLE_OK) {
+    const char* reason = detail[0] != 0 ? detail.data() : curl_easy_strerror(outcome);
     return fail(Problem::unavailable, "{} gave no whole answer ({}); check that it can be reached.",
-                request.url, detail[0] != 0 ? detail.data() : curl_easy_strerror(outcome));
+                request.url, exchange.why_given_up != nullptr ? exchange.why_given_up : reason);
   }
   return std::move(exchange.response);
 }

@@ -30,6 +30,11 @@ struct HttpRequest {
   std::chrono::milliseconds timeout{30'000};  // For the whole exchange; zero for none.
   std::chrono::seconds stall_timeout{0};      // For a transfer that stands still; zero for none.
 
+  // These two are looked at about once a second. A slow server still acknowledges our packets, so
+  // the second finds a broken network long before a timeout could.
+  std::chrono::milliseconds answer_timeout{0};  // Until the answer begins; zero for none.
+  bool gives_up_on_lost_packets = false;
+
   // If set, the body of a 2xx answer goes here piece by piece. Returning false breaks off.
   std::function<bool(std::string_view)> on_body;
 

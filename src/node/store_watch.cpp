@@ -13,13 +13,20 @@ using namespace std::chrono_literals;
 
 namespace {
 
-constexpr auto look_every = 500ms;
+// Waking a thousand idle workers is what costs.
+std::chrono::milliseconds look_period(bool is_control_node) {
+  return is_control_node ? 100ms : 500ms;
+}
 
-// A thousand idle workers should not keep asking a bucket, so only their own calls check it.
+// A thousand idle workers should not keep asking a bucket, so only their own calls check it. While
+// a call is unanswered, a check tells a long call from a lost store.
 bool is_check_due(const ClusterStore& store, bool is_control_node, uint64_t look) {
-  constexpr uint64_t looks_for_each_check_of_a_bucket = 10;
-  return !store.is_remote() || !store.refusal().empty() ||
-         (is_control_node && look % looks_for_each_check_of_a_bucket == 0);
+  const auto is_time_for = [&](Duration period) {
+    return look % (period / look_period(is_control_node)) == 0;
+  };
+  if (store.silence() >= look_period(is_control_node)) return true;
+  if (!store.is_remote() || !store.refusal().empty()) return is_time_for(500ms);
+  return is_control_node && is_time_for(5s);
 }
 
 // A worker listens on no port, so this is how `cluster status` learns its reason.
@@ -43,7 +50,8 @@ std::jthread watch_store(ClusterStore& store, const Config& config,
   return std::jthread([=, &store, &config](const std::stop_token& stop) {
     std::optional<std::string> told;
     bool has_identity = !is_control_node;
-    for (uint64_t look = 0; !stop.stop_requested(); ++look, rest(stop, look_every)) {
+    for (uint64_t look = 0; !stop.stop_requested();
+         ++look, rest(stop, look_period(is_control_node))) {
       const bool is_ours = is_check_due(store, is_control_node, look) && store.check();
       const std::string refusal = store.refusal();
       if (refusal != told) {

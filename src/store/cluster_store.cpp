@@ -68,7 +68,8 @@ ClusterStore::ClusterStore(std::shared_ptr<Store> store, Kind kind, std::string 
       now_(std::move(now)) {}
 
 Result<> ClusterStore::check() {
-  const Result<> owned = check_owner(*store_, location_, cluster_id_);
+  const Result<> owned =
+      breaker_.probe([&] { return check_owner(*store_, location_, cluster_id_); });
   const std::lock_guard lock(mutex_);
   if (owned) {
     refusal_.clear();
@@ -111,8 +112,10 @@ Result<> ClusterStore::add_identity_if_missing() {
 // The second check catches a folder that was covered during the call.
 template <class Call>
 auto ClusterStore::between_checks(Call call) -> decltype(call()) {
-  TRY(check_unless_trusted());
-  auto outcome = call();
+  auto outcome = breaker_.guard([&]() -> decltype(call()) {
+    TRY(check_unless_trusted());
+    return call();
+  });
   if (kind_ == Kind::folder) TRY(check());
   return outcome;
 }
@@ -123,7 +126,7 @@ Result<> ClusterStore::put(const std::string& key, std::string_view bytes) {
 
 // What is found needs no check: keys hold random ids, and readers verify checksums.
 Result<std::string> ClusterStore::get(const std::string& key) {
-  auto bytes = store_->get(key);
+  auto bytes = breaker_.guard([&] { return store_->get(key); });
   if (bytes || bytes.error().problem != Problem::not_found) return bytes;
   TRY(check());
   return between_checks([&] { return store_->get(key); });
@@ -131,7 +134,7 @@ Result<std::string> ClusterStore::get(const std::string& key) {
 
 // Whether the object is really absent is for get() to decide.
 Result<std::string> ClusterStore::get_prefix(const std::string& key, uint64_t size_bytes) {
-  auto bytes = store_->get_prefix(key, size_bytes);
+  auto bytes = breaker_.guard([&] { return store_->get_prefix(key, size_bytes); });
   if (bytes || bytes.error().problem != Problem::not_found) return bytes;
   return Store::get_prefix(key, size_bytes);
 }

@@ -12,6 +12,7 @@
 #include <mutex>
 
 #include "base/loop.h"
+#include "store/circuit_breaker.h"
 #include "store/store.h"
 
 namespace patchcensus {
@@ -40,6 +41,9 @@ class ClusterStore final : public Store {
   // Whether the last check found something other than the store, rather than no answer.
   [[nodiscard]] bool is_wrong() const;
 
+  // For how long the store has answered no call of this node's. check() is the way to probe it.
+  [[nodiscard]] Duration silence() const { return breaker_.silence(); }
+
   // For a store of version 0.1.
   [[nodiscard]] Result<> add_identity_if_missing();
 
@@ -65,6 +69,7 @@ class ClusterStore final : public Store {
   const std::string location_;
   const std::string cluster_id_;
   const std::function<Instant()> now_;
+  CircuitBreaker breaker_{now_};
 
   mutable std::mutex mutex_;
   std::string refusal_ = "The node has not yet read its store's identity.";

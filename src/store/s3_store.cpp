@@ -18,6 +18,10 @@ using namespace std::chrono_literals;
 // Whoever needs the object tries again too, and can say meanwhile what it is waiting for.
 constexpr int most_attempts = 4;
 constexpr auto no_new_attempt_after = 5s;
+
+// Two failures that took this long mean a broken network, and the caller should hear of it soon.
+constexpr auto no_third_attempt_after = 1s;
+constexpr auto connect_timeout = 1200ms;  // TCP repeats a lost first packet after a second.
 constexpr auto first_pause = 20ms;
 constexpr auto stall_timeout = 10s;
 constexpr auto request_timeout = 10min;
@@ -51,12 +55,13 @@ Result<std::string> body_of(const HttpRequest& request, HttpResponse response) {
 
 // Every request of ours can be repeated without harm.
 Result<std::string> call_with_retries(const HttpRequest& request) {
-  const auto last_start = std::chrono::steady_clock::now() + no_new_attempt_after;
+  const auto start = std::chrono::steady_clock::now();
   for (int attempt = 1;; ++attempt) {
     auto body = http_call(request).and_then(
         [&](HttpResponse response) { return body_of(request, std::move(response)); });
     if (body || body.error().problem != Problem::unavailable || attempt == most_attempts ||
-        std::chrono::steady_clock::now() > last_start) {
+        std::chrono::steady_clock::now() - start >
+            (attempt == 1 ? no_new_attempt_after : no_third_attempt_after)) {
       return body;
     }
     pause_before(attempt);
@@ -121,8 +126,10 @@ class S3Store final : public Store {
                               .headers = {std::move(header)},
                               .body = body,
                               .tls = {.ca_file = settings_.ca_file},
+                              .connect_timeout = connect_timeout,
                               .timeout = request_timeout,
                               .stall_timeout = stall_timeout,
+                              .gives_up_on_lost_packets = true,
                               .aws_region = settings_.region,
                               .aws_access_key = settings_.access_key,
                               .aws_secret_key = settings_.secret_key});

@@ -53,6 +53,12 @@ TEST_F(HttpClient, SilenceTimesOut) {
   EXPECT_EQ(http_call({.url = url, .timeout = 50ms}).error().problem, Problem::unavailable);
 }
 
+TEST_F(HttpClient, AServerThatIsOnlySlowLosesNoPackets) {
+  const auto answer = http_call(
+      {.url = url, .timeout = {}, .answer_timeout = 1100ms, .gives_up_on_lost_packets = true});
+  EXPECT_THAT(answer.error().message, testing::HasSubstr("did not begin to answer"));
+}
+
 TEST_F(HttpClient, ReadsNoFiles) {
   EXPECT_FALSE(http_call({.url = "file:///etc/passwd"}));
 }

@@ -1,0 +1,37 @@
+#include "store/circuit_breaker.h"
+
+namespace patchcensus {
+namespace {
+
+// A node probes its store more often than this. Where nothing does, the next call is the probe.
+constexpr Duration try_again_after = std::chrono::seconds(1);
+
+}  // namespace
+
+Duration CircuitBreaker::silence() const {
+  const std::lock_guard lock(mutex_);
+  return silent_since_ ? now_() - *silent_since_ : Duration{};
+}
+
+Result<> CircuitBreaker::check_closed() const {
+  if (silence() < store_silence_limit) return {};
+  const std::lock_guard lock(mutex_);
+  if (failure_ && (calls_ > 0 || now_() - returned_ < try_again_after)) return fail(*failure_);
+  return {};
+}
+
+void CircuitBreaker::on_call() {
+  const std::lock_guard lock(mutex_);
+  ++calls_;
+  if (!silent_since_) silent_since_ = now_();
+}
+
+void CircuitBreaker::on_return(std::optional<Error> failure) {
+  const std::lock_guard lock(mutex_);
+  --calls_;
+  returned_ = now_();
+  failure_ = std::move(failure);
+  if (!failure_) silent_since_ = calls_ > 0 ? std::optional(returned_) : std::nullopt;
+}
+
+}  // namespace patchcensus
