@@ -32,7 +32,7 @@ auto fields_of(T& v) {
     return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy);
   if constexpr (is_same_v<Plain, Beat>)
     return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.is_bystander, v.asks,
-                    v.next_in_ms, v.is_stalled, v.uses_much_memory);
+                    v.next_in_ms, v.is_stalled, v.uses_much_memory, v.lacks_store);
   if constexpr (is_same_v<Plain, PartAnswer>)
     return std::tie(v.worker, v.ticket, v.effort, v.bytes);
   if constexpr (is_same_v<Plain, Failure>) return std::tie(v.worker, v.ticket, v.error, v.is_final);

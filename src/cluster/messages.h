@@ -41,8 +41,9 @@ struct Beat {
   bool is_bystander = false;  // "If I die now, it may be another job's doing."
   bool asks = false;          // "Is it still wanted?"
   uint16_t next_in_ms = 0;
-  bool is_stalled = false;        // "A step of this lead's own seems to hang."
+  bool is_stalled = false;        // "This task seems to hang; ask another worker too."
   bool uses_much_memory = false;  // "If I die now, it is most likely for this job's memory."
+  bool lacks_store = false;       // "The store does not answer me, and this task may need it."
 };
 
 struct PartAnswer {

@@ -52,8 +52,9 @@ Slot::Publish Slot::review(Instant now, const std::optional<Pace>& pace, Duratio
     publish_at_.reset();
     published_ = now;
     is_repeated_ = false;
-    spare_copies_ = 0;
-    return Publish::home;
+    // The rest of that worker's pool may have lost the store too. They are asked second.
+    spare_copies_ = needs_cache_ && std::exchange(pool_lacks_store_, false) ? 1 : 0;
+    return spare_copies_ > 0 ? Publish::spare : Publish::home;
   }
   return review_untaken(now, pace, slack);
 }
@@ -122,7 +123,7 @@ bool Slot::is_slow(Instant now, const std::optional<Pace>& pace, Duration slack)
   if (holders_wanted_ >= most_holders) return false;
   return std::ranges::all_of(holders_, [&](const auto& entry) {
     const Holder& holder = entry.second;
-    if (holder.is_stalled) return true;
+    if (holder.is_stalled || (holder.lacks_store && pace && !is_leaf_)) return true;
     const bool was_young = holder.heard - holder.since < youth - 2 * young_beat_every;
     const Duration four_beats = 4 * std::max(young_beat_every, holder.beat_period);
     if (pace && was_young &&
@@ -152,6 +153,8 @@ bool Slot::on_beat(const Beat& beat, Instant now) {
   holder.beat_period = std::chrono::milliseconds(beat.next_in_ms);
   holder.is_bystander = beat.is_bystander;
   holder.is_stalled = beat.is_stalled;
+  holder.lacks_store = beat.lacks_store;
+  pool_lacks_store_ |= beat.lacks_store;
   holder.uses_much_memory = beat.uses_much_memory;
   if (beat.cells_done > cells_done_) advanced_ = now;
   if (beat.cells_done > cells_done_ || !is_leaf_) waiting_for_ = beat.waiting_for;
@@ -170,6 +173,7 @@ void Slot::on_failure(const Failure& failure, Instant now) {
   ask_again(now + doubled(20ms, retries_, 1s));
   if (failure.error.problem == Problem::unavailable) {
     waiting_for_ = failure.error.message;
+    pool_lacks_store_ = true;
     return;
   }
   if (failure.is_final || strikes_.add(failure.worker)) hopeless_ = failure.error;

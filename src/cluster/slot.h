@@ -69,6 +69,7 @@ class Slot {
     bool is_bystander = false;
     bool is_stalled = false;
     bool uses_much_memory = false;
+    bool lacks_store = false;
   };
 
   [[nodiscard]] Publish review_untaken(Instant now, const std::optional<Pace>& pace,
@@ -89,6 +90,7 @@ class Slot {
   std::optional<Instant> publish_at_;  // To its home queue.
   Instant published_;
   bool is_repeated_ = false;
+  bool pool_lacks_store_ = false;  // One of its workers has said so.
   uint32_t spare_copies_ = 0;
   uint32_t retries_ = 0;
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "store/circuit_breaker.h"
+
 namespace patchcensus {
 namespace {
 
@@ -202,6 +204,9 @@ void Worker::beat(Held& held) {
     beat.waiting_for = held.lead->waiting_for();
     beat.is_stalled = held.lead->is_computing() && seems_to_hang();
   }
+  beat.lacks_store =
+      settings_.store_silence() >= store_silence_limit && (!held.lead || held.lead->is_computing());
+  beat.is_stalled |= beat.lacks_store && held.task.order.urgent;  // Those are cheap to run twice.
   station_.engine.send(held.lane, held.task.reply_to, encode(beat));
 }
 
@@ -277,7 +282,7 @@ void Worker::pull_what_we_can() {
   const Instant now = station_.loop.now();
   if (leaving_ || now < resting_until_ || seems_to_hang()) return;
   bool busy = !running_leaves_.empty();
-  bool busy_with_urgent = false;
+  bool busy_with_urgent = running_leaves_.contains(true);
   for (const Held& held : held_) {
     if (!held.may_start && now - held.came >= young_beat_every) continue;  // Its lead may be dead.
     busy |= held.task.branch.is_leaf();

@@ -16,6 +16,10 @@ inline constexpr Duration presence_every = std::chrono::seconds(2);
 struct WorkerSettings {
   std::string name;
   uint32_t number = 0;  // As in Presence.
+
+  // For how long the store has answered no call of this worker's.
+  std::function<Duration()> store_silence = [] { return Duration{}; };
+
   // If set, asked often while there is work. Once it is true, the process has crashed
   // and has a moment left to tell its leads.
   std::function<bool()> is_crashing;

@@ -7,9 +7,12 @@
 #include "control/ending.h"
 #include "control/live_parts.h"
 #include "ledger/keys.h"
+#include "store/circuit_breaker.h"
 
 namespace patchcensus {
 namespace {
+
+using namespace std::chrono_literals;
 
 constexpr size_t store_calls_at_once = 8;
 constexpr Duration store_patience = std::chrono::seconds(2);
@@ -75,14 +78,32 @@ bool Scheduler::is_set_aside(const JobRecord& job) const {
          context_.live().pending.contains(beat->record.isolating) && is_fit();
 }
 
-// Then its next life would count our death against a job that we no longer run.
+bool Scheduler::lacks_store() const {
+  return context_.surroundings.store_silence() >= store_silence_limit;
+}
+
+// A node that has lost the store still accepts jobs, as the store may be away for everybody, and
+// says so in its beat. A takeover throws away the work done so far, so it is worth it only once the
+// outage has lasted as long as that work took.
+bool Scheduler::is_kept_from_store(const JobRecord& job) const {
+  const auto* beat = find_in(context_.live().beats, job.driver);
+  if (!beat || beat->record.store_silence_ms == 0 || lacks_store() || !is_fit()) return false;
+  const std::chrono::milliseconds silence(beat->record.store_silence_ms);
+  const Activity* activity = reported_activity(job);
+  const std::chrono::milliseconds age(activity ? activity->age_ms : 0);
+  return silence >= store_silence_limit * (1 + job.takeovers) && silence >= age - silence;
+}
+
+// An old beat could make this node's next life count our death against a job that we no longer run,
+// or make others take our jobs although the store is back.
 bool Scheduler::has_outdated_beat() const {
   const auto* beat = find_in(context_.live().beats, context_.settings.node_name);
   const auto is_pending = [&](const auto& job) {
     return context_.live().pending.contains(job.first);
   };
-  return beat &&
-         (!beat->record.isolating.empty() || std::ranges::any_of(beat->record.running, is_pending));
+  return beat && (!beat->record.isolating.empty() ||
+                  (beat->record.store_silence_ms > 0 && !lacks_store()) ||
+                  std::ranges::any_of(beat->record.running, is_pending));
 }
 
 // Memory that was already in use is not the suspect's: a stopped job's last step may still hold it.
@@ -100,8 +121,10 @@ std::optional<Put> Scheduler::beat() {
   next_beat_ = now + context_.settings.poll_every;
   BeatRecord beat{.deaths = suspects_.own_deaths(), .isolating = isolating_};
   beat.uses_much_memory = suspect_has_taken_much_memory();
+  if (lacks_store()) beat.store_silence_ms = context_.surroundings.store_silence() / 1ms;
   for (const auto& [id, attempt] : attempts_) {
     beat.running[id] = attempt->activity();
+    beat.running[id].age_ms = attempt->age() / 1ms;
     if (attempt->age() >= parts_in_beats_after && beat.parts.size() < most_jobs_with_parts) {
       beat.parts[id] = encode_parts(parts_here(id));
     }
@@ -207,7 +230,8 @@ std::vector<Contender> Scheduler::candidates(JobKind kind) const {
   std::vector<Contender> found;
   for (const auto& [id, job] : context_.live().pending) {
     if (job.record.kind != kind || suspects_.contains(id)) continue;
-    if (is_mine(job.record) || is_orphan(job.record) || is_set_aside(job.record)) {
+    if (is_mine(job.record) || is_orphan(job.record) || is_set_aside(job.record) ||
+        is_kept_from_store(job.record)) {
       found.push_back(
           {id, job.record.user, job.created, attempts_.contains(id) || claiming_.contains(id)});
     }

@@ -57,6 +57,8 @@ class Scheduler {
   [[nodiscard]] bool is_mine(const JobRecord& job) const;
   [[nodiscard]] bool is_orphan(const JobRecord& job) const;
   [[nodiscard]] bool is_set_aside(const JobRecord& job) const;
+  [[nodiscard]] bool is_kept_from_store(const JobRecord& job) const;
+  [[nodiscard]] bool lacks_store() const;
   [[nodiscard]] bool is_another_node_isolating() const;
   [[nodiscard]] bool suspect_has_taken_much_memory();
   [[nodiscard]] bool has_outdated_beat() const;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "base/loop.h"
 #include "ledger/space.h"
 
 namespace patchcensus {
@@ -25,6 +26,9 @@ struct Surroundings {
   std::function<std::string()> store_refusal = [] { return ""; };
 
   std::function<LedgerSpace()> ledger_space = [] { return LedgerSpace(); };  // It does not block.
+
+  // For how long the store has answered no call of this node's. It does not block.
+  std::function<Duration()> store_silence = [] { return Duration{}; };
 
   // Sixteen hexadecimal digits.
   [[nodiscard]] std::string random_id() const;

@@ -135,6 +135,7 @@ struct RetryRecord {
 struct Activity {
   double progress = 0;
   std::string waiting_for;
+  uint64_t age_ms = 0;  // Of this attempt.
 };
 
 // Of control nodes that were running one job. control/suspects.h says what follows from them.
@@ -151,6 +152,7 @@ struct BeatRecord {
   std::map<std::string, Deaths> deaths;      // This node's own, by the id of a pending job.
   std::string isolating;                     // The job that it runs alone, or is about to.
   bool uses_much_memory = false;             // And it did not when that job began to run alone.
+  uint64_t store_silence_ms = 0;             // Zero unless the node seems to have lost the store.
 };
 
 // How long the cluster has been up, at least. A node adds to it only what it has seen pass on its

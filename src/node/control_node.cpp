@@ -80,6 +80,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   surroundings.memory_bytes = private_memory_bytes;
   surroundings.store_refusal = [store] { return store->refusal(); };
   surroundings.ledger_space = [&servers] { return servers.ledger_space(); };
+  surroundings.store_silence = [store] { return store->silence(); };
   Control control(loop, servers, *store, driver, control_settings(config), std::move(surroundings));
   control.context.meters.votes = [&state] { return state.waiting_for().empty(); };
   TRY_ASSIGN(const auto api, serve_api(api_settings(config, node), control));

@@ -48,6 +48,7 @@ Result<> run_worker_node(const Config& config) {
   Station station{loop, *engine, workloads, settings.address};
   Worker worker(station, {.name = config.name,
                           .number = number_of(config),
+                          .store_silence = [store] { return store->silence(); },
                           .is_crashing = is_crashing,
                           .memory_bytes = private_memory_bytes});
   worker.leave();  // Until it has seen the store's identity.

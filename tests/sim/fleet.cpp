@@ -20,7 +20,8 @@ Surroundings surroundings_of(World& world, const Process& process, const Cluster
               [&] { return process.wall_clock_offset_ms + world.now().time_since_epoch() / 1ms; },
           .random = [&] { return world.dice.next(); },
           .memory_bytes = [&] { return process.memory_bytes(); },
-          .store_refusal = [&] { return store.refusal(); }};
+          .store_refusal = [&] { return store.refusal(); },
+          .store_silence = [&] { return store.silence(); }};
 }
 
 // As src/node does on a thread of its own.
@@ -49,6 +50,7 @@ WorkerNode::WorkerNode(Fleet& fleet, uint32_t number)
     : Node(fleet, fmt::format("worker-{}", number), Worker::offload_threads, ""),
       worker(station, {.name = fmt::format("worker-{}", number),
                        .number = number,
+                       .store_silence = [this] { return store->silence(); },
                        .is_crashing = [this] { return process.is_crashing(); },
                        .memory_bytes = [this] { return process.memory_bytes(); }}) {
   link->before_put = [this, &fleet](const auto& key) { fleet.before_worker_puts(process, key); };

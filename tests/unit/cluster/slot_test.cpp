@@ -42,6 +42,23 @@ TEST_F(LeafSlot, OneThatNeedsACacheIsQueuedAgainForItsPoolLongBeforeAStrangerMay
   EXPECT_EQ(after(400ms, pace), spare);
 }
 
+TEST_F(LeafSlot, OneThatItsPoolCannotStoreGoesToOtherPoolsFirst) {
+  slot = Slot(/*is_leaf=*/true, /*needs_cache=*/true, 1, now);
+  const Pace pace{30ms, 10ms};
+  EXPECT_EQ(after(0ms), home);
+  slot.on_failure({.worker = "first", .error = {Problem::unavailable, "No store."}}, now);
+  EXPECT_EQ(after(50ms, pace), spare);
+  EXPECT_EQ(after(120ms, pace), home_again);
+}
+
+TEST_F(LeafSlot, ALeadWithoutTheStoreIsDoubledOnlyIfItsSiblingsGetOn) {
+  slot = Slot(/*is_leaf=*/false, /*needs_cache=*/false, 1, now);
+  EXPECT_EQ(after(0ms), home);
+  EXPECT_TRUE(slot.on_beat({.worker = "first", .lacks_store = true}, now));
+  EXPECT_EQ(after(10ms), no);
+  EXPECT_EQ(after(10ms, Pace{30ms, 10ms}), home);
+}
+
 TEST_F(LeafSlot, ASecondTakerIsTurnedAwayUntilTheFirstFallsSilent) {
   EXPECT_TRUE(beat("first"));
   EXPECT_FALSE(beat("second"));

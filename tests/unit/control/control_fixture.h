@@ -65,11 +65,14 @@ class ControlTest : public testing::Test {
         : line(test.etcd),
           control(test.loop, line, *test.store, runner, own_settings,
                   {[this] { return wall_clock_ms; }, real_surroundings().random,
-                   [this] { return job_that_crashed; }, [this] { return memory_bytes; }}) {}
+                   [this] { return job_that_crashed; }, [this] { return memory_bytes; }}) {
+      control.context.surroundings.store_silence = [this] { return store_silence; };
+    }
 
     int64_t wall_clock_ms = 1'700'000'000'000;
     std::optional<std::string> job_that_crashed;
     uint64_t memory_bytes = 0;
+    Duration store_silence{};
     HeldOrders runner;
     FaultyLine line;
     Control control;

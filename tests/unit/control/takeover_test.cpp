@@ -63,6 +63,33 @@ TEST_F(TakeoverTest, ANodeThatSeesNoWorkersGivesItsJobsToOneThatDoes) {
   EXPECT_EQ(finish(heir, id).state, JobState::done);
 }
 
+TEST_F(TakeoverTest, JobsLeaveANodeThatHasLostTheStoreOnlyForOneThatHasIt) {
+  Node& heir = add_node();
+  const auto silence_in_beat = [&] {
+    const auto* beat = find_in(heir.control.context.live().beats, "control-0");
+    return beat ? beat->record.store_silence_ms : 0;
+  };
+  first->store_silence = heir.store_silence = 1min;
+  run_until([&] { return silence_in_beat() > 0; });
+  const std::string later = submit_census(*first).value().job.id;
+  EXPECT_EQ(look_up(heir, id, 100ms).driver, "control-0");
+
+  heir.store_silence = {};
+  EXPECT_EQ(finish(heir, id).takeovers, 1);
+  EXPECT_EQ(finish(heir, later).takeovers, 1);
+
+  first->store_silence = {};
+  run_until([&] { return silence_in_beat() == 0; });
+  EXPECT_EQ(finish(*first, submit_census(*first).value().job.id).takeovers, 0);
+}
+
+TEST_F(TakeoverTest, ALongJobSitsOutAShortLossOfTheStore) {
+  Node& heir = add_node();
+  run_until([&, until = loop.now() + 1100ms] { return loop.now() > until; });
+  first->store_silence = 500ms;
+  EXPECT_EQ(look_up(heir, id, 200ms).driver, "control-0");
+}
+
 TEST_F(TakeoverTest, AJobFailsAtItsSecondCrashAndTheJobsBesideItGoOn) {
   const std::string bystander = submit_census(*first).value().job.id;
   first->job_that_crashed = id;
