@@ -55,6 +55,8 @@ void Driver::tick() {
     const Duration patience = presence_lasts + slack_for(station_.engine.lag(lane));
     std::erase_if(heard, [&](const auto& worker) { return now - worker.second > patience; });
   }
+  // After a partition, the first few workers to be heard must not pass for all of them.
+  if (!best_lane()) listening_since_ = now;
   pools_.keep_only([&](const std::string& name) {
     return std::ranges::any_of(workers_,
                                [&](const auto& lane) { return lane.second.contains(name); });

@@ -117,7 +117,7 @@ void LaneThread::run() {
 }
 
 Result<> LaneThread::connect_and_serve() {
-  const std::string name = fmt::format("{:016x}", random_());
+  const std::string name = fmt::format("{:016x}.{:016x}", id_, random_());
   TRY_ASSIGN(const auto connection, dialer_->dial(Session::subjects(settings_, name)));
   Session session(*connection, settings_, lane_, name, jittered(typical_pull_expiry, random_));
   set_socket(connection->socket());

@@ -74,6 +74,7 @@ class LaneThread {
   // The thread's own.
   Report report_;
   std::mt19937_64 random_;
+  const uint64_t id_ = random_();  // The first word of each session's name.
   bool up_ = false;
   std::thread thread_;
 };

@@ -12,14 +12,19 @@ std::string subject_of_address(std::string_view address) {
   return "to." + percent_encode(address, "-_");
 }
 
+constexpr std::string_view inbox_prefix = "in.";
+
 std::string inbox_of(const std::string& session_name) {
-  return "in." + session_name + ".";
+  return std::string(inbox_prefix) + session_name + ".";
 }
 
 }  // namespace
 
+// After a partition the server does not know that our last connection is dead, and gives tasks to
+// the pulls that it left standing. So each session also receives what is meant for earlier ones.
 std::vector<std::string> Session::subjects(const NatsSettings& settings, const std::string& name) {
-  std::vector<std::string> subjects{inbox_of(name) + ">", subject_of_address(settings.address)};
+  std::vector<std::string> subjects{inbox_of(name.substr(0, name.find('.'))) + ">",
+                                    subject_of_address(settings.address)};
   if (settings.control) subjects.push_back(subject_of_address(control_address));
   return subjects;
 }
@@ -58,7 +63,7 @@ void Session::obey(LaneCommand&& command, Instant now) {
 
 void Session::take(const Incoming& incoming, Instant now, std::vector<LaneEvent>& events) {
   if (incoming.subject.starts_with(inbox_)) return take_answer(incoming, now, events);
-  if (!setup_.done()) return;
+  if (!setup_.done() || incoming.subject.starts_with(inbox_prefix)) return;
   if (const auto queue = queue_of_subject(incoming.subject)) {
     if (!pulls_.take_task(*queue, incoming.reply)) return;
     events.push_back(

@@ -33,7 +33,8 @@ struct LaneEvent {
 
 class Session {
  public:
-  // What a connection must subscribe to. `name` is one that no other session ever has.
+  // What a connection must subscribe to. `name` is one that no other session ever has. It is two
+  // words with a dot between, and successive sessions of one lane share the first.
   [[nodiscard]] static std::vector<std::string> subjects(const NatsSettings& settings,
                                                          const std::string& name);
 

@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 #include <unistd.h>
+#include <array>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -54,6 +55,15 @@ class LoopbackSocket {
     while (!bytes.ends_with(ending) && read(descriptor_, &letter, 1) == 1) bytes += letter;
     return bytes;
   }
+
+  // Passes on what arrives, until this socket ends or is shut down.
+  void copy_to(LoopbackSocket& other) {
+    std::array<char, 4096> bytes{};
+    for (ssize_t size = 0; (size = read(descriptor_, bytes.data(), bytes.size())) > 0;) {
+      other.write({bytes.data(), static_cast<size_t>(size)});
+    }
+  }
+  void shut_down() { shutdown(descriptor_, SHUT_RDWR); }
 
  private:
   static sockaddr_in address_of(uint16_t port) {
