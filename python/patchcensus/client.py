@@ -26,7 +26,10 @@ if TYPE_CHECKING:
 
 # An acknowledged job outlives any outage, so it is worth waiting for longer than a new one.
 OUTAGE_SECONDS = 300
-POLL_SECONDS = 0.5
+# A node that freezes under a poll is noticed only when the poll is overdue, so they are short while
+# the job may end soon.
+SHORT_POLL_SECONDS, LONG_POLL_SECONDS = 0.25, 2
+NEAR_THE_FRONT = 8
 
 
 class Client:
@@ -154,7 +157,9 @@ class Job:
             raise Unavailable(f'{error} The job goes on; see Client.job("{self.id}").') from error
         if status["state"] == "failed":
             raise JobFailed(status["reason"], self.id, status["cause"])
-        answer = self._connection.ask("GET", self._path + "/result", takes_seconds=1)
+        may_be_large = {"region_field", "grid"} & status["request"].keys()
+        takes_seconds = 0.4 if may_be_large else 0  # For each piece of it, not for the whole.
+        answer = self._connection.ask("GET", self._path + "/result", takes_seconds)
         return Result(answer.json(), self, self._name_type)
 
     def cancel(self) -> None:
@@ -169,11 +174,12 @@ class Job:
 
     def _wait(self, give_up: float | None, progress: bool | None) -> dict[str, Any]:
         with progress_bar(self.id, progress) as bar:
+            poll_seconds = SHORT_POLL_SECONDS
             while True:
                 status: dict[str, Any] = self._connection.ask(
                     "GET",
-                    f"{self._path}?wait={POLL_SECONDS}",
-                    takes_seconds=POLL_SECONDS,
+                    f"{self._path}?wait={poll_seconds}",
+                    takes_seconds=poll_seconds,
                     retry_seconds=OUTAGE_SECONDS if give_up is None else 0,
                 ).json()
                 if status["state"] != "pending":
@@ -182,6 +188,8 @@ class Job:
                     raise TimeoutError(
                         f"The job {self.id} is still pending. {_news(status)}".strip()
                     )
+                is_far_back = status.get("queue_position", 0) > NEAR_THE_FRONT
+                poll_seconds = LONG_POLL_SECONDS if is_far_back and not give_up else SHORT_POLL_SECONDS
                 bar.set_postfix_str(_news(status), refresh=False)
                 bar.update(round(100 * status.get("progress", 0)) - bar.n)
 

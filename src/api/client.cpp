@@ -129,6 +129,7 @@ Result<HttpResponse> ApiClient::download(const std::string& path,
   const Try try_once = [&](HttpRequest request, milliseconds patience) -> Result<HttpResponse> {
     request.connect_timeout = patience;
     request.timeout = {};
+    request.answer_timeout = patience;
     request.stall_timeout = std::chrono::ceil<std::chrono::seconds>(2 * patience);
     request.on_body = [&](std::string_view bytes) { return stream.receive(bytes); };
     stream.seen_bytes = 0;

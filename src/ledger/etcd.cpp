@@ -15,6 +15,7 @@ using Clock = std::chrono::steady_clock;
 constexpr auto retry_span = 700ms;
 constexpr auto retry_pause = 10ms;
 constexpr auto time_away = 3s;
+constexpr auto status_timeout = 100ms;
 
 }  // namespace
 
@@ -22,14 +23,17 @@ Result<Answer> Etcd::transact(const Transaction& transaction) {
   const Transaction checkable = with_evidence(transaction);
   const auto give_up = Clock::now() + retry_span;
   for (size_t tries = 1;; ++tries) {
-    if (Clock::now() > return_at_.load()) choice_ = first_choice_;
+    if (choice_ != first_choice_ && Clock::now() > return_at_.load()) {
+      return_at_ = Clock::now() + time_away;
+      choice_ = first_alive_from(first_choice_);
+    }
     size_t choice = choice_;
     auto answer = ask(choice, checkable);
     if (answer) return without_evidence(std::move(*answer), transaction);
     if (answer.error().problem == Problem::damaged) damage_seen_ = true;
     // Of many calls that fail together, only the first moves the choice on.
     return_at_ = Clock::now() + time_away;
-    choice_.compare_exchange_strong(choice, (choice + 1) % members_.size());
+    if (choice == choice_) choice_.compare_exchange_strong(choice, first_alive_from(choice + 1));
     const bool may_have_written =
         transaction.writes() && answer.error().problem != Problem::conflict;
     if (may_have_written || Clock::now() > give_up) {
@@ -40,6 +44,17 @@ Result<Answer> Etcd::transact(const Transaction& transaction) {
     }
     if (tries % members_.size() == 0) std::this_thread::sleep_for(retry_pause);
   }
+}
+
+// During an election the next member may be the very one that has died, and a transaction sent
+// there would wait out its whole timeout. Its status needs no quorum, so that can be given far less
+// time.
+size_t Etcd::first_alive_from(size_t member) const {
+  for (size_t step = 0; step < members_.size(); ++step) {
+    const size_t other = (member + step) % members_.size();
+    if (members_[other].status(status_timeout)) return other;
+  }
+  return member % members_.size();
 }
 
 Result<Answer> Etcd::ask(size_t member, const Transaction& transaction) {

@@ -1,9 +1,9 @@
 // KeyValue over the members of an etcd cluster.
 //
-// Calls go to our own member until it fails, and then for a while to the next: another node's death
-// should not take our way into the ledger with it. A write whose outcome is unknown
-// is never sent again: a second try could find its conditions spoilt by the first, and report
-// that nothing was written.
+// Calls go to our own member until it fails, and then for a while to the next that is alive:
+// another node's death should not take our way into the ledger with it. A write whose outcome is
+// unknown is never sent again: a second try could find its conditions spoilt by the first, and
+// report that nothing was written.
 //
 // No answer rests on one member's word. See cross_check.h.
 #pragma once
@@ -48,6 +48,7 @@ class Etcd final : public KeyValue {
     std::atomic<std::chrono::milliseconds> timeout_{least};
   };
 
+  [[nodiscard]] size_t first_alive_from(size_t member) const;
   Result<Answer> ask(size_t member, const Transaction& transaction);
 
   std::vector<EtcdGateway> members_;

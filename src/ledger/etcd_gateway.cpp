@@ -6,11 +6,6 @@
 namespace patchcensus {
 namespace {
 
-using namespace std::chrono_literals;
-
-// Short, because etcd silently drops a change of members that meets another.
-constexpr auto usual_timeout = 1s;
-
 std::string text_of(const Json& value) {
   return value.is_string() ? value.get<std::string>() : std::string();
 }
@@ -53,8 +48,8 @@ Result<Json> EtcdGateway::call(std::string_view method, const Json& request,
               "The ledger's member at {} answered {} ({}).", url_, response.status, reason);
 }
 
-Result<MemberStatus> EtcdGateway::status() const {
-  TRY_ASSIGN(const Json answer, call("maintenance/status", Json::object(), usual_timeout));
+Result<MemberStatus> EtcdGateway::status(std::chrono::milliseconds timeout) const {
+  TRY_ASSIGN(const Json answer, call("maintenance/status", Json::object(), timeout));
   const Json& header = part_at(answer, "header");
   return MemberStatus{
       .id = number_at(header, "member_id"),

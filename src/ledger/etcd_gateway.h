@@ -53,6 +53,9 @@ struct RecordsHash {
 
 class EtcdGateway {
  public:
+  // Short, because etcd silently drops a change of members that meets another.
+  static constexpr std::chrono::milliseconds usual_timeout{1'000};
+
   EtcdGateway(std::string url, TlsFiles tls, std::string peer_url = "")
       : url_(std::move(url)), peer_url_(std::move(peer_url)), tls_(std::move(tls)) {}
 
@@ -62,7 +65,8 @@ class EtcdGateway {
                                   std::chrono::milliseconds timeout) const;
 
   // These two tell what this member believes, which may be stale.
-  [[nodiscard]] Result<MemberStatus> status() const;
+  [[nodiscard]] Result<MemberStatus> status(
+      std::chrono::milliseconds timeout = usual_timeout) const;
   [[nodiscard]] Result<std::vector<Member>> members() const;
 
   // Returns the members afterwards.
