@@ -32,8 +32,8 @@ The delayed jobs were acknowledged and started within about 0.2 s, and then wait
 but workers take tasks in the order of their queues, and finish each.
 
 Workers also aborted under their limit of 1 GiB: four times in the first run, and three in the second, there in a task that labelled 1024 x 1024 cells of 250 classes in tiles of 16.
-On a fresh worker that task adds 320 MB. `RLIMIT_DATA` counts memory that is reserved but untouched, which was about 275 MB more than
-the resident peak in a run without the limit, so a limit on resident memory might have spared them.
+On a fresh worker that task adds 320 MB. `RLIMIT_DATA` also counts memory that is reserved but untouched. In a later run with the limit
+lifted, a worker had at most 797 MiB resident, so a limit on resident memory would probably have spared them.
 
 All attacks at once are not the worst case of each. His requests wait behind each other, since a user has eight in progress, so
 fewer of his heavy jobs get in. He also never reached his share of the ledger, which `cluster/test_full_ledger.py` covers.
