@@ -39,8 +39,8 @@ void lists_are_sorted_and_stay_in_their_folder(Store& store) {
     ASSERT_TRUE(store.put(key, key));
   }
   EXPECT_THAT(store.list("m/").value(),
-              ElementsAre(FieldsAre("m/a-1/3", 7), FieldsAre("m/a/x/1", 7), FieldsAre("m/b/2", 5),
-                          FieldsAre("m/c", 3)));
+              ElementsAre(FieldsAre("m/a-1/3", 7, testing::_), FieldsAre("m/a/x/1", 7, testing::_),
+                          FieldsAre("m/b/2", 5, testing::_), FieldsAre("m/c", 3, testing::_)));
   EXPECT_THAT(store.list_folders("m/").value(), ElementsAre("a", "a-1", "b"));
   EXPECT_THAT(store.list_folders("").value(), ElementsAre("m", "more"));
 }
@@ -65,7 +65,7 @@ void odd_names_are_kept(Store& store) {
   const std::string key = "São Tomé/a+b &<c>?#%2F=~";
   ASSERT_TRUE(store.put(key, "x"));
   EXPECT_EQ(store.get(key).value(), "x");
-  EXPECT_THAT(store.list("São Tomé/").value(), ElementsAre(FieldsAre(key, 1)));
+  EXPECT_THAT(store.list("São Tomé/").value(), ElementsAre(FieldsAre(key, 1, testing::_)));
 }
 
 void no_key_leads_outside(Store& store) {

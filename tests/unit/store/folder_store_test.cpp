@@ -48,7 +48,8 @@ TEST_F(FolderStore, APutThatRunsOutOfRoomLeavesTheOldObjectAlone) {
   const Result<> outcome = store->put("maps/1", std::string(2000, 'x'));
   setrlimit(RLIMIT_FSIZE, &usual);
   EXPECT_EQ(problem_of(outcome), Problem::unavailable);
-  EXPECT_THAT(store->list("").value(), testing::ElementsAre(testing::FieldsAre("maps/1", 3)));
+  EXPECT_THAT(store->list("").value(),
+              testing::ElementsAre(testing::FieldsAre("maps/1", 3, testing::_)));
 }
 
 TEST_F(FolderStore, WhatAnInterruptedPutLeftIsListedAndCanBeRemoved) {
