@@ -33,9 +33,9 @@ class LoopbackSocket {
     getsockname(descriptor_, generic, &size);
     return ntohs(address.sin_port);
   }
-  uint16_t listen() {
+  uint16_t listen(int backlog = 16) {
     const uint16_t port = reserve_port();
-    ::listen(descriptor_, 16);
+    ::listen(descriptor_, backlog);
     return port;
   }
   LoopbackSocket accept() {

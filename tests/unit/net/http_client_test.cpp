@@ -59,6 +59,17 @@ TEST_F(HttpClient, AServerThatIsOnlySlowLosesNoPackets) {
   EXPECT_THAT(answer.error().message, testing::HasSubstr("did not begin to answer"));
 }
 
+TEST_F(HttpClient, GivesUpOnLostPacketsLongBeforeItsTimeout) {
+  LoopbackSocket full;
+  const uint16_t port = full.listen(/*backlog=*/0);
+  LoopbackSocket earlier;
+  ASSERT_TRUE(earlier.connect(port));  // From now on the kernel drops what comes to that port.
+  const auto answer = http_call({.url = fmt::format("http://127.0.0.1:{}/", port),
+                                 .connect_timeout = 20s,
+                                 .gives_up_on_lost_packets = true});
+  EXPECT_THAT(answer.error().message, testing::HasSubstr("packets to it are lost"));
+}
+
 TEST_F(HttpClient, ReadsNoFiles) {
   EXPECT_FALSE(http_call({.url = "file:///etc/passwd"}));
 }
