@@ -26,6 +26,7 @@ the figure down. [Performance](../docs/performance.md) has the latest.
 | [Dispatch](dispatch.md) | Pools, the number of leaves, and when to ask twice. The baseline's figures. |
 | [Caches](caches.md) | The first jobs on a map in release 0.1, and finding the worker that had a leaf. |
 | [Shards](shards.md) | The store holds only cells, and workers own shards and build their indexes. |
+| [Bursts](bursts.md) | A burst waited for one pool that owned a city, and not for the brokers. |
 | [The engine](engine-lanes.md) | Independent NATS servers. |
 | [Overload](overload.md) | Timers that ate a slow cluster, and rates that yield. |
 | [The ledger](ledger-and-takeover.md) | Acknowledging jobs, and taking them over. |

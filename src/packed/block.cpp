@@ -38,6 +38,18 @@ size_t list_runs(const uint8_t* cells, size_t count, uint8_t* bytes, uint8_t* le
   return runs;
 }
 
+// Counts the runs, below the first row, that have no cell of their own class directly above them.
+// Each patch begins with such a run, but so does each bump on a large patch's outline. Multiplying
+// by their share of all runs discounts the bumps. journal/bursts.md compares other estimates.
+size_t estimate_patches(const uint8_t* cells, size_t cols, const uint8_t* lengths, size_t runs) {
+  size_t tops = 0;
+  for (size_t run = 0, at = 0; run < runs; at += lengths[run++] + 1) {
+    if (at < cols) continue;
+    tops += equal_bits(cells + at, cells + at - cols) << (63 - lengths[run]) == 0 ? 1 : 0;
+  }
+  return tops * tops / runs;
+}
+
 size_t count_cells(const uint8_t* lengths, size_t runs) {
   uint32_t cells = runs;
   for (size_t run = 0; run < runs; ++run) cells += lengths[run] % longest_run;
@@ -61,9 +73,10 @@ HWY_AFTER_NAMESPACE();
 namespace patchcensus {
 namespace {
 
-HWY_EXPORT(list_runs);    // NOLINT(readability-identifier-naming)
-HWY_EXPORT(count_cells);  // NOLINT(readability-identifier-naming)
-HWY_EXPORT(expand_runs);  // NOLINT(readability-identifier-naming)
+HWY_EXPORT(list_runs);         // NOLINT(readability-identifier-naming)
+HWY_EXPORT(estimate_patches);  // NOLINT(readability-identifier-naming)
+HWY_EXPORT(count_cells);       // NOLINT(readability-identifier-naming)
+HWY_EXPORT(expand_runs);       // NOLINT(readability-identifier-naming)
 
 // One block's cells with no gap between the rows, and its runs.
 struct Scratch {
@@ -116,7 +129,8 @@ EncodedBlock encode_block(const Cells& cells, const Rect& block) {
     out.text(compress(classes, runs));
     out.text(compress(lengths, runs));
   }
-  return {out.take(), std::move(codes)};
+  return {out.take(), std::move(codes),
+          HWY_DYNAMIC_DISPATCH(estimate_patches)(own.data(), block.cols, lengths.data(), runs)};
 }
 
 bool decompress_block(std::string_view bytes, const Rect& block, BlockRuns& runs) {

@@ -28,7 +28,8 @@ inline constexpr int64_t block_side = 256;
 
 struct EncodedBlock {
   std::string bytes;
-  std::vector<Code> codes;  // Those that occur, no_data too.
+  std::vector<Code> codes;         // Those that occur, no_data too.
+  uint64_t estimated_patches = 0;  // As in PackEntry.
 };
 
 // Requires: `block` lies within `cells`.

@@ -22,6 +22,7 @@ void write_entry(Writer& out, const PackEntry& entry) {
   if (entry.uniform) return write_code(out, *entry.uniform);
   out.fixed(entry.checksum);
   out.number(entry.border_bytes);
+  out.number(entry.estimated_patches);
 }
 
 // Release 0.1 listed two indexes in the store for each pack, which nothing reads any more.
@@ -38,7 +39,8 @@ PackEntry read_entry(Reader& in, bool is_old = false) {
   if (size_bytes == 0) return {.uniform = read_code(in)};
   const PackEntry entry{.checksum = in.fixed<uint64_t>(),
                         .size_bytes = size_bytes,
-                        .border_bytes = is_old ? 0 : in.number_up_to(size_bytes)};
+                        .border_bytes = is_old ? 0 : in.number_up_to(size_bytes),
+                        .estimated_patches = is_old ? 0 : in.number_up_to(pack_side * pack_side)};
   if (is_old) skip_old_indexes(in);
   return entry;
 }

@@ -43,9 +43,11 @@ bool needs_interior(const Rect& pack, const Rect& part) {
 EncodedPack encode_pack(const Rect& pack, const std::vector<EncodedBlock>& blocks) {
   Writer border;
   Writer inner;
+  uint64_t estimated_patches = 0;
   const std::vector<Rect> rects = blocks_of(pack);
   for (size_t i = 0; i < rects.size(); ++i) {
     (needs_interior(pack, rects[i]) ? inner : border).text(blocks[i].bytes);
+    estimated_patches += blocks[i].estimated_patches;
   }
   const std::string interior = inner.take();
   border.fixed(checksum(interior));
@@ -53,7 +55,8 @@ EncodedPack encode_pack(const Rect& pack, const std::vector<EncodedBlock>& block
   return {sealed + interior,
           {.checksum = seal_of(sealed),
            .size_bytes = sealed.size() + interior.size(),
-           .border_bytes = sealed.size()}};
+           .border_bytes = sealed.size(),
+           .estimated_patches = estimated_patches}};
 }
 
 Result<> Pack::open(const Rect& rect, const PackEntry& entry) {

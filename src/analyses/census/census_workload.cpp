@@ -10,9 +10,14 @@ namespace {
 // How much longer labeling a pack's cells takes than reading its graph.
 constexpr double cells_over_graph = 10;
 
-// A pack of typical land takes about a megabyte.
+// Typical land costs about 1. Labeling cells follows their bytes, and a graph follows the patches:
+// a city has twice the bytes of farmland, but its graph takes seven times as long. All jobs share
+// the shards, so this mixes the two, and favours the graph since most jobs use it.
 double cost_of_pack(const PackEntry& pack) {
-  return pack.uniform ? 1e-3 : 0.05 + static_cast<double>(pack.size_bytes) / 1e6;
+  if (pack.uniform) return 1e-3;
+  const double megabytes = static_cast<double>(pack.size_bytes) / 1e6;
+  if (pack.is_old()) return 0.05 + megabytes;
+  return 0.05 + 0.2 * megabytes + static_cast<double>(pack.estimated_patches) / 42'000;
 }
 
 tl::unexpected<Error> not_conserved(const Rect& rect) {

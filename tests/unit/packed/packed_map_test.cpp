@@ -39,6 +39,18 @@ class Packed : public testing::Test {
   int imports = 0;
 };
 
+// A census of a city takes seven times as long as one of farmland, though it has twice the bytes.
+TEST_F(Packed, ThePlanExpectsACityToCostSeveralTimesAsMuchAsFarmland) {
+  const auto cost_of = [&](const std::string& preset) {
+    const Rect pack{0, 0, pack_side, pack_side};
+    const auto source = open_synthetic({preset, {pack.cols, pack.rows}}).value();
+    return census_territory(import(*source), pack, {}).cost_of(pack);
+  };
+  const double farmland = cost_of("typical");
+  EXPECT_NEAR(farmland, 1, 0.4);
+  EXPECT_GT(cost_of("dense"), 3.5 * farmland);
+}
+
 TEST_F(Packed, AnyJobGivesWhatTheSourceGives) {
   for (uint64_t seed = 0; seed < 40; ++seed) {
     std::mt19937_64 dice(seed);
