@@ -99,7 +99,7 @@ void Judge::on_pending(const JobRecord& job) {
   world_.require(request.source || (map && map->record.version == job.map_version),
                  "a job is bound to its map", "job {} is not on the current version", job.id);
   request.job_id = job.id;
-  jobs_[job.id] = {job, &request};
+  jobs_[job.id] = {.record = job, .request = &request, .began = world_.now()};
 }
 
 void Judge::on_ended(const JobRecord& job) {
@@ -114,6 +114,7 @@ void Judge::on_ended(const JobRecord& job) {
   known.end = ++ends_;
   if (job.state == JobState::done) {
     world_.note("jobs done", job.id);
+    world_.counts["cost: milliseconds until jobs were done"] += (world_.now() - known.began) / 1ms;
     return check_answer(known);
   }
   world_.note(job.cancelled ? "jobs cancelled" : "jobs failed", job.id + " " + job.error.message);

@@ -50,6 +50,7 @@ class Judge {
     bool cancel_sent = false;
     uint32_t workers_killed = 0;
     uint32_t drivers_killed = 0;
+    Instant began;
   };
 
   void on_pending(const JobRecord& job);

@@ -122,6 +122,7 @@ void Endpoint::receive(Connection& connection, std::function<void(EngineListener
 
 void Endpoint::send(Lane lane, std::string_view address, std::string message) {
   if (address != control_address) lanes_.last_work = world_.now();
+  ++world_.counts["cost: messages sent"];
   if (lanes_.garbling == Lanes::Garbling::next_answer) {
     Message decoded = decode_message(message).value();
     if (auto* answer = std::get_if<PartAnswer>(&decoded); answer && !answer->bytes.empty()) {
@@ -137,6 +138,7 @@ void Endpoint::send(Lane lane, std::string_view address, std::string message) {
 
 void Endpoint::enqueue(Lane lane, Queue queue, std::string task) {
   lanes_.last_work = world_.now();
+  ++world_.counts["cost: tasks queued"];
   transmit(lane, false,
            [queue, task = std::move(task)](Connection& on) { on.server.enqueue(queue, task); });
 }

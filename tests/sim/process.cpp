@@ -34,6 +34,7 @@ void Process::begin_offloads() {
 void Process::run_offload(Offload& offload) {
   only_waiting_ = false;
   offload.work();
+  if (name_.starts_with("worker")) ++world_.counts["cost: steps that workers computed"];
   if (std::exchange(in_crashed_thread_, false)) return;
   Dice& dice = world_.dice;
   Duration taken = dice.up_to(only_waiting_ ? 2ms : work_time_);
