@@ -3,21 +3,10 @@
 #include <spdlog/spdlog.h>
 #include <cmath>
 
-#include "cluster/worker.h"
 #include "cluster/working_for.h"
 
 namespace patchcensus {
 namespace {
-
-using namespace std::chrono_literals;
-
-constexpr Duration tick_every = 250ms;
-constexpr uint32_t failed_merges_to_fail = 3;
-constexpr Duration assign_newcomers_after = 10ms;
-// A driver with this many large jobs cuts the next into half as many leaves. A busy cluster gains
-// nothing from more leaves, and pays for each.
-constexpr int jobs_of_a_busy_lane = 2;
-constexpr Duration presence_lasts = 2 * presence_every + 1s;
 
 void add_effort(Json& run, const Effort& effort, const std::vector<PartRecord>& timeline) {
   run["core_seconds"] = static_cast<double>(effort.cpu_microseconds) / 1e6;
@@ -42,18 +31,29 @@ Driver::Driver(Station& station, DriverSettings settings)
 }
 
 void Driver::start(const Order& order, std::function<void(Result<Outcome>)> done) {
-  const auto is_large = [](const auto& job) { return !job.second->order.urgent; };
-  const bool is_busy =
-      !order.urgent && std::ranges::count_if(jobs_, is_large) >= jobs_of_a_busy_lane;
-  jobs_[order.job_id] = std::make_shared<Drive>(Drive{order, std::move(done), is_busy});
+  const bool found_driver_busy = !order.urgent && is_busy();
+  jobs_[order.job_id] = std::make_shared<Drive>(Drive{order, std::move(done), found_driver_busy});
   place_jobs();
 }
 
+// A busy cluster gains nothing from more leaves, and pays for each, so it gets half as many.
+bool Driver::is_busy() const {
+  const auto is_large = [](const auto& job) { return !job.second->order.urgent; };
+  return std::ranges::count_if(jobs_, is_large) >= timing::jobs_of_a_busy_driver;
+}
+
 void Driver::tick() {
+  forget_silent_workers();
+  assign_pools();
+  place_jobs();
+  station_.loop.after(timing::driver_review_every, [this] { tick(); });
+}
+
+void Driver::forget_silent_workers() {
   const Instant now = station_.loop.now();
   for (auto& [lane, heard] : workers_) {
-    const Duration patience = presence_lasts + slack_for(station_.engine.lag(lane));
-    std::erase_if(heard, [&](const auto& worker) { return now - worker.second > patience; });
+    const Duration timeout = timing::presence_timeout + timing::slack_for(station_.engine.lag(lane));
+    std::erase_if(heard, [&](const auto& worker) { return now - worker.second > timeout; });
   }
   // After a partition, the first few workers to be heard must not pass for all of them.
   if (!best_lane()) listening_since_ = now;
@@ -61,9 +61,6 @@ void Driver::tick() {
     return std::ranges::any_of(workers_,
                                [&](const auto& lane) { return lane.second.contains(name); });
   });
-  assign_pools();
-  place_jobs();
-  station_.loop.after(tick_every, [this] { tick(); });
 }
 
 size_t Driver::workers_on(Lane lane) const {
@@ -71,6 +68,7 @@ size_t Driver::workers_on(Lane lane) const {
   return heard == workers_.end() ? 0 : heard->second.size();
 }
 
+// This node's own lane, unless another reaches over a tenth more workers.
 std::optional<Lane> Driver::best_lane() const {
   Lane best = settings_.own_lane;
   for (const auto& [lane, heard] : workers_) {
@@ -79,14 +77,16 @@ std::optional<Lane> Driver::best_lane() const {
   return workers_on(best) > 0 ? std::optional(best) : std::nullopt;
 }
 
-// A job also moves if its lane is up for us, but nearly all the workers have lost it.
+// A running job starts again on the best lane if three quarters of the workers have lost its own.
+bool Driver::must_move(const Drive& drive, Lane best) const {
+  return 4 * workers_on(drive.lane) <= workers_on(best);
+}
+
 void Driver::place_jobs() {
   const auto lane = best_lane();
   if (!lane) return;
   for (const auto& [id, drive] : jobs_) {
-    if (drive->concluding || (drive->root && 4 * workers_on(drive->lane) > workers_on(*lane))) {
-      continue;
-    }
+    if (drive->concluding || (drive->root && !must_move(*drive, *lane))) continue;
     if (++drive->attempts > 1) spdlog::info("Job {} starts again, on lane {}.", id, *lane);
     drive->lane = *lane;
     drive->root = leads_.start(*lane, drive->order, plan_for(*drive), std::nullopt,
@@ -98,8 +98,9 @@ void Driver::place_jobs() {
   }
 }
 
+// Until every live worker has had time to announce itself, no pool can be called empty.
 bool Driver::has_heard_everyone() const {
-  return !workers_.empty() && station_.loop.now() - listening_since_ >= presence_lasts;
+  return !workers_.empty() && station_.loop.now() - listening_since_ >= timing::presence_timeout;
 }
 
 PlanSettings Driver::plan_for(Drive& drive) const {
@@ -107,7 +108,7 @@ PlanSettings Driver::plan_for(Drive& drive) const {
   plan.pools = pools_.count();
   if (has_heard_everyone()) plan.empty_pools = pools_.empty_pools();
   if (!drive.is_later_pass) {
-    drive.wanted_leaves = leaves_per_pool * plan.pools / (drive.found_lane_busy ? 2 : 1);
+    drive.wanted_leaves = leaves_per_pool * plan.pools / (drive.found_driver_busy ? 2 : 1);
   }
   plan.wanted_leaves = drive.wanted_leaves;
   return plan;
@@ -141,8 +142,7 @@ void Driver::on_presence(Lane lane, const Presence& worker) {
   workers_[lane][worker.name] = station_.loop.now();
   pools_.hear(worker);
   if (worker.share.pools == 0 && !std::exchange(is_assignment_due_, true)) {
-    // Workers often start together, and are better assigned together.
-    station_.loop.after(assign_newcomers_after, [this] { assign_pools(); });
+    station_.loop.after(timing::assign_new_workers_after, [this] { assign_pools(); });
   }
   if (lane == best_lane() && worker.share.pools > 0 && worker.maps_checksum != checksum_of(maps_)) {
     send_assignment(lane, worker.address, worker.share, worker.share);
@@ -169,7 +169,7 @@ void Driver::send_assignment(Lane lane, const std::string& address, PoolShare fr
 void Driver::on_root_failure(Drive& drive, const Error& error) {
   const bool is_of_merge =
       error.problem == Problem::failed && drive.root->workload() && !drive.root->has_given_up();
-  if (!is_of_merge || ++drive.failed_merges >= failed_merges_to_fail)
+  if (!is_of_merge || ++drive.failed_merges >= timing::failures_to_give_up)
     return finish(drive, fail(error));
   spdlog::warn("Job {}: {}", drive.order.job_id, error.message);
   drive.root.reset();
@@ -191,7 +191,7 @@ void Driver::conclude(const std::shared_ptr<Drive>& drive,
     if (outcome.error().problem != Problem::unavailable) return finish(*same, std::move(outcome));
     same->stuck_since = stuck_since.value_or(station_.loop.now());
     same->waiting_for = outcome.error().message;
-    station_.loop.after(tick_every, [this, weak, product] {
+    station_.loop.after(timing::own_retry_after, [this, weak, product] {
       if (const auto still = weak.lock()) conclude(still, product);
     });
   });

@@ -38,7 +38,7 @@ class Driver final : public Runner, public EngineListener {
   struct Drive {
     Order order;
     std::function<void(Result<Outcome>)> done;
-    bool found_lane_busy = false;
+    bool found_driver_busy = false;
     uint32_t wanted_leaves = 0;  // Of its first pass, since the later ones must walk the same tree.
     Lane lane = 0;
     std::shared_ptr<Lead> root;
@@ -57,7 +57,10 @@ class Driver final : public Runner, public EngineListener {
 
   [[nodiscard]] PlanSettings plan_for(Drive& drive) const;
   void tick();
+  void forget_silent_workers();
   void place_jobs();
+  [[nodiscard]] bool must_move(const Drive& drive, Lane best) const;
+  [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool has_heard_everyone() const;
   void on_presence(Lane lane, const Presence& worker);
   void assign_pools();

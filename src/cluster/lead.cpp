@@ -8,11 +8,6 @@
 namespace patchcensus {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration own_retry_after = 250ms;
-constexpr uint32_t own_strikes_to_fail = 3;
-
 using Seconds = std::chrono::duration<double>;
 
 // An address is a name, a dash and something random.
@@ -55,15 +50,15 @@ void Lead::compute(Work work, Then then) {
 // Runs a blocking step of the lead's own until it succeeds. The root waits for the store as long
 // as it takes. Any other lead soon gives its branch back, as another worker may fare better.
 template <class Work, class Then>
-void Lead::persist(Work work, Then then, uint32_t strikes) {
-  compute(work, [this, work, then, strikes](auto got) {
+void Lead::persist(Work work, Then then, uint32_t failures) {
+  compute(work, [this, work, then, failures](auto got) {
     own_wait_ = got ? "" : got.error().message;
     stuck_since_ = got ? std::nullopt : std::optional(stuck_since_.value_or(station_.loop.now()));
     if (got) return then(std::move(*got));
     const bool waits = !branch_ && got.error().problem == Problem::unavailable;
-    const uint32_t more = strikes + (waits ? 0 : 1);
-    if (more >= own_strikes_to_fail) return finish(fail(got.error()));
-    station_.loop.after(own_retry_after, [=, this, self = weak_from_this()] {
+    const uint32_t more = failures + (waits ? 0 : 1);
+    if (more >= timing::failures_to_give_up) return finish(fail(got.error()));
+    station_.loop.after(timing::own_retry_after, [=, this, self = weak_from_this()] {
       if (!self.expired()) persist(work, then, more);
     });
   });
@@ -104,14 +99,15 @@ void Lead::publish_parts(Layout layout) {
   tick();
 }
 
+// A tick that comes late means that this process was paused, and not that its workers were silent.
 void Lead::tick() {
   const Instant now = station_.loop.now();
   for (uint32_t part = 0; part < slots_.size(); ++part) {
-    if (now - tick_due_ > young_beat_every) slots_[part].excuse_silence(now - tick_due_, now);
+    if (now - tick_due_ > timing::young_beat_every) slots_[part].excuse_silence(now - tick_due_, now);
     review(part);
   }
   if (!done_ || run_times_.size() == slots_.size()) return;
-  tick_due_ = now + review_period(now - started_, station_.engine.lag(lane_));
+  tick_due_ = now + timing::review_period(now - started_, station_.engine.lag(lane_));
   station_.loop.after(tick_due_ - now, [self = weak_from_this()] {
     if (const auto lead = self.lock()) lead->tick();
   });
@@ -120,7 +116,7 @@ void Lead::tick() {
 void Lead::review(uint32_t part) {
   Slot& slot = slots_[part];
   if (!done_ || slot.is_filled()) return;
-  const Slot::Publish where = slot.review(station_.loop.now(), pace_, station_.engine.lag(lane_));
+  const Slot::Publish where = slot.review(station_.loop.now(), sibling_times_, station_.engine.lag(lane_));
   if (slot.hopeless()) return finish(fail(*slot.hopeless()));
   if (where != Slot::Publish::no) publish(part, where);
 }
@@ -184,17 +180,23 @@ void Lead::on_answer(PartAnswer& answer) {
   effort_ += {.tasks = 1, .retries = slot.retries(), .largest_answer_bytes = answer.bytes.size()};
   answers_[answer.ticket.part] = std::move(answer.bytes);
 
-  if (2 * run_times_.size() >= slots_.size()) {
-    std::ranges::sort(run_times_);
-    pace_ = {pace_ ? pace_->usual_wait : now - started_, run_times_[run_times_.size() * 3 / 4],
-             std::ranges::max_element(slots_, {}, &Slot::longest_gap)->longest_gap()};
-  }
+  update_sibling_times();
   if (layout_.early) {
     arrivals_.push_back(answer.ticket.part);
     merge_arrivals();
   } else if (run_times_.size() == slots_.size()) {
     combine();
   }
+}
+
+// Once half the parts are done, the others are compared with them.
+void Lead::update_sibling_times() {
+  if (2 * run_times_.size() < slots_.size()) return;
+  std::ranges::sort(run_times_);
+  sibling_times_ = {
+      .usual_wait = sibling_times_ ? sibling_times_->usual_wait : station_.loop.now() - started_,
+      .usual_run = run_times_[run_times_.size() * 3 / 4],
+      .longest_gap = std::ranges::max_element(slots_, {}, &Slot::longest_gap)->longest_gap()};
 }
 
 void Lead::merge_arrivals() {
@@ -277,9 +279,9 @@ std::shared_ptr<Lead> Leads::start(Lane lane, const Order& order, const PlanSett
   return lead;
 }
 
-// One damaged object can fail every part, and they need not each find that out for themselves. But
-// while answers still come, the fault may be the reporting worker's own.
-void Leads::pool_damage(Message& message) {
+// One damaged object can fail every part, so reports of it are counted across all parts and leads.
+// Any answer resets the count, because the fault may then be in the reporting workers.
+void Leads::count_damage(Message& message) {
   if (std::holds_alternative<PartAnswer>(message)) damage_.clear();
   auto* failure = std::get_if<Failure>(&message);
   if (failure && failure->error.problem == Problem::damaged) {
@@ -288,7 +290,7 @@ void Leads::pool_damage(Message& message) {
 }
 
 void Leads::deliver(Lane lane, Message& message) {
-  pool_damage(message);
+  count_damage(message);
   const auto lead_of = [&](const Ticket& ticket) {
     const auto entry = leads_.find(ticket.lead);
     return entry == leads_.end() ? nullptr : entry->second.lock();

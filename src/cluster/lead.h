@@ -33,7 +33,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   void start();
 
   [[nodiscard]] bool on_beat(const Beat& beat);
-  void on_report(Message& message);  // An PartAnswer, a Failure or a HandBack.
+  void on_report(Message& message);  // A PartAnswer, a Failure or a HandBack.
 
   [[nodiscard]] uint64_t cells_done() const;
   [[nodiscard]] uint64_t cells_in_all() const;
@@ -69,12 +69,13 @@ class Lead : public std::enable_shared_from_this<Lead> {
   template <class Work, class Then>
   void compute(Work work, Then then);
   template <class Work, class Then>
-  void persist(Work work, Then then, uint32_t strikes = 0);
+  void persist(Work work, Then then, uint32_t failures = 0);
   void publish_parts(Layout layout);
   void tick();
   void review(uint32_t part);
   void publish(uint32_t part, Slot::Publish where);
   void on_answer(PartAnswer& answer);
+  void update_sibling_times();
   void combine();
   void merge_arrivals();
   void finish(Result<Product> outcome);
@@ -103,7 +104,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   Instant started_;
   Instant tick_due_;
   std::vector<Duration> run_times_;  // One for each answer so far.
-  std::optional<Pace> pace_;
+  std::optional<SiblingTimes> sibling_times_;
 };
 
 // The leads of one process.
@@ -119,10 +120,10 @@ class Leads {
   void deliver(Lane lane, Message& message);
 
  private:
-  void pool_damage(Message& message);
+  void count_damage(Message& message);
 
   Station& station_;
-  std::map<std::string, Strikes> damage_;  // By the sentence, which names the object.
+  std::map<std::string, FailureCount> damage_;  // By the sentence, which names the object.
   uint64_t next_id_ = 1;
   std::map<uint64_t, std::weak_ptr<Lead>> leads_;
 };

@@ -32,7 +32,7 @@ struct Task {
   bool is_copy = false;  // Of one published before. It may well be stale, so the worker asks first.
 };
 
-// "I hold this task." Sent on taking it, and then as often as tempo.h says.
+// "I hold this task." Sent on taking it, and then as often as timing.h says.
 struct Beat {
   std::string worker;
   Ticket ticket;

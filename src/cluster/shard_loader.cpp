@@ -8,20 +8,6 @@
 #include "label/cores.h"
 
 namespace patchcensus {
-namespace {
-
-using namespace std::chrono_literals;
-
-constexpr size_t most_maps = 16;
-
-// Hundreds of workers that each kept one request open would put seconds of queue in front of every
-// job that needs the store. So after a read, a worker rests for the square of its duration over
-// this time. That is next to nothing while the store is prompt, and it holds the store's delay to a
-// few tenths of a second when it is saturated, with nobody counting the workers.
-constexpr Duration delay_that_doubles = 40ms;
-constexpr Duration longest_rest = 5s;
-
-}  // namespace
 
 void ShardLoader::on_assignment(const Assignment& assignment) {
   const Assignment old = std::exchange(assignment_, assignment);
@@ -34,6 +20,7 @@ void ShardLoader::on_assignment(const Assignment& assignment) {
   start_pass();
 }
 
+// A large job puts its map first. If its leaf missed the cache, the shards are checked again.
 void ShardLoader::on_leaf_end(const Task& task, const Effort& effort) {
   --leaves_running_;
   if (!task.order.map_folder.empty() && !task.order.urgent) {
@@ -51,7 +38,7 @@ bool ShardLoader::put_first(const std::string& map) {
   if (!maps_.empty() && maps_.front() == map) return false;
   std::erase(maps_, map);
   maps_.insert(maps_.begin(), map);
-  if (maps_.size() > most_maps) maps_.pop_back();
+  if (maps_.size() > timing::most_preloaded_maps) maps_.pop_back();
   return true;
 }
 
@@ -67,16 +54,17 @@ void ShardLoader::start_pass() {
   carry_on();
 }
 
-void ShardLoader::rest_after_reading(Duration took) {
-  const Duration usual = std::min(took * took.count() / delay_that_doubles.count(), longest_rest);
-  const Duration rest = usual * static_cast<int64_t>(50 + dice_() % 100) / 100;
-  rests_until_ = station_.loop.now() + rest;
-  station_.loop.after(rest, [this] { carry_on(); });
+// The pause leaves the store free for jobs. Its length varies, so that loaders do not read in step.
+void ShardLoader::pause_after_read(Duration took) {
+  const auto percent = static_cast<int64_t>(50 + dice_() % 100);
+  const Duration pause = timing::pause_after_read(took) * percent / 100;
+  paused_until_ = station_.loop.now() + pause;
+  station_.loop.after(pause, [this] { carry_on(); });
 }
 
 void ShardLoader::carry_on() {
   const Instant now = station_.loop.now();
-  if (!pass_ || leaves_running_ > 0 || is_stepping_ || now < rests_until_) return;
+  if (!pass_ || leaves_running_ > 0 || is_stepping_ || now < paused_until_) return;
   if (pass_->is_over()) {
     pass_.reset();
     if (needs_another_pass_) start_pass();
@@ -96,7 +84,7 @@ void ShardLoader::carry_on() {
       },
       [this, now](bool has_read_store) {
         is_stepping_ = false;
-        if (has_read_store) rest_after_reading(station_.loop.now() - now);
+        if (has_read_store) pause_after_read(station_.loop.now() - now);
         carry_on();
       });
 }

@@ -41,7 +41,7 @@ class ShardLoader {
 
   bool put_first(const std::string& map);
   void start_pass();
-  void rest_after_reading(Duration took);
+  void pause_after_read(Duration took);
   void carry_on();
   // Adds one file to the cache, and says whether that read from a remote store.
   static bool advance(Pass& pass, const Assignment& assignment, Workloads& workloads);
@@ -56,7 +56,7 @@ class ShardLoader {
   bool needs_another_pass_ = false;
   int leaves_running_ = 0;
   bool is_stepping_ = false;
-  Instant rests_until_;
+  Instant paused_until_;
 };
 
 }  // namespace patchcensus

@@ -1,161 +1,159 @@
 #include "cluster/slot.h"
 
 namespace patchcensus {
-namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration silence_limit = 350ms;
-constexpr Duration first_spare_copy = 250ms;
-
-// A stranger would have to fetch the leaf. When many do so at once they block on the store, their
-// own pools fall behind, and those leaves go to strangers too.
-constexpr Duration patience_for_a_cache = 1500ms;
-
-constexpr size_t most_holders = 3;
-
-// A worker that crashes says so as it dies, which is a strike. One that just vanishes was most
-// likely killed for reasons of its own, so only a count that chance cannot reach is held against
-// the task.
-constexpr uint32_t strikes_to_fail = 3;
-constexpr size_t vanishings_to_fail = 25;
-constexpr size_t vanishings_for_memory_to_fail = 3;
-
-Duration doubled(Duration first, uint32_t times, Duration most) {
-  return std::min(most, first * (int64_t{1} << std::min(times, 20U)));
-}
-
-// Two jobs that lose the same worker would come back in step, to die together again and each pass
-// for the other's bystander. After many losses they come back at different times.
-Duration stagger(uint64_t salt, uint32_t retries) {
-  return retries < 8 ? 0ms : std::chrono::milliseconds((salt * (2 * retries + 1) >> 32) % 1000);
-}
-
-}  // namespace
-
-bool Strikes::add(const std::string& worker) {
+bool FailureCount::add(const std::string& worker) {
   workers_.insert(worker);
-  return ++count_ >= strikes_to_fail * (workers_.size() > 1 ? 1 : 2);
+  return ++count_ >= timing::failures_to_give_up * (workers_.size() > 1 ? 1 : 2);
 }
 
-Slot::Publish Slot::review(Instant now, const std::optional<Pace>& pace, Duration lag) {
+Slot::Publish Slot::review(Instant now, const std::optional<SiblingTimes>& siblings, Duration lag) {
   if (filled_) return Publish::no;
-  const Duration slack = slack_for(lag);
-  forget_silent(now, pace, slack);
+  const Review at{now, siblings, timing::slack_for(lag)};
+  replace_dead_holders(at);
   if (holders_.size() >= holders_wanted_) {
-    if (!is_slow(now, pace, slack)) return Publish::no;
+    if (!needs_backup(at)) return Publish::no;
     ++holders_wanted_;
-    ask_again(now);
+    retry_at(now);
   }
-  if (publish_at_) {
-    if (now < *publish_at_) return Publish::no;
-    publish_at_.reset();
-    published_ = now;
-    is_repeated_ = false;
-    // The rest of that worker's pool may have lost the store too. They are asked second.
-    spare_copies_ = needs_cache_ && std::exchange(pool_lacks_store_, false) ? 1 : 0;
-    return spare_copies_ > 0 ? Publish::spare : Publish::home;
-  }
-  return review_untaken(now, pace, slack);
+  if (!publish_at_) return publish_copy_if_due(at);
+  return now < *publish_at_ ? Publish::no : publish_attempt(now);
 }
 
-// Waiting in a queue is not lateness, so a copy goes where only idle workers look. Further copies
-// cover a task that the engine lost. They come ever more seldom, as on a cluster that has shrunk to
-// a few workers each one is left over at the end.
-Slot::Publish Slot::review_untaken(Instant now, const std::optional<Pace>& pace, Duration slack) {
-  const Duration waited = now - published_ - slack;
-  const bool trails_siblings = pace && waited >= 2 * pace->usual_wait + 50ms;
+// If a worker of the pool has lost the store, the others may have too. That attempt then goes to
+// the spare queue first.
+Slot::Publish Slot::publish_attempt(Instant now) {
+  publish_at_.reset();
+  published_ = now;
+  is_repeated_ = false;
+  spare_copies_ = needs_cache_ && std::exchange(pool_lacks_store_, false) ? 1 : 0;
+  return spare_copies_ > 0 ? Publish::spare : Publish::home;
+}
 
-  // The queue may have given it to a frozen worker. A second copy in the same queue reaches another
-  // worker of the pool, who need not fetch anything.
-  if (needs_cache_ && trails_siblings && !std::exchange(is_repeated_, true)) {
+// No worker has taken the task yet. That is normal on a busy cluster, so copies go to the spare
+// queue, which only idle workers pull. But the queue may also have given a late leaf to a frozen
+// worker. One more copy in the same queue reaches another worker that has the leaf cached.
+Slot::Publish Slot::publish_copy_if_due(const Review& at) {
+  if (needs_cache_ && is_late_in_queue(at) && !std::exchange(is_repeated_, true)) {
     return Publish::home_again;
   }
-  const bool is_due = spare_copies_ > 0 ? waited >= doubled(500ms, 2 * spare_copies_, 20min)
-                      : needs_cache_ ? waited >= patience_for_a_cache && (!pace || trails_siblings)
-                                     : waited >= first_spare_copy || trails_siblings;
-  if (!is_due) return Publish::no;
-  published_ = now;
+  if (!is_spare_copy_due(at)) return Publish::no;
+  published_ = at.now;
   ++spare_copies_;
   return Publish::spare;
 }
 
-// Patience grows with each retry, so that a machine too busy to beat in time still finishes.
-void Slot::forget_silent(Instant now, const std::optional<Pace>& pace, Duration slack) {
-  const Duration limit =
-      std::clamp<Duration>(pace ? 3 * pace->longest_gap : 0s,
-                           std::min<Duration>(silence_limit * (1 + retries_), 3s), 3s);
-  const size_t lost = std::erase_if(holders_, [&](const auto& holder) {
-    const bool silent =
-        now - holder.second.heard > std::max(limit, holder.second.beat_period * 7 / 2) + slack;
-    if (silent && !holder.second.is_bystander) {
-      vanished_workers_[holder.first] = holder.second.uses_much_memory;
-    }
-    return silent;
-  });
-  // One that has been given company already needs no replacement.
-  const size_t spare_holders = std::min(lost, holders_wanted_ - 1);
-  holders_wanted_ -= spare_holders;
-  if (lost > spare_holders && holders_.empty()) ask_again(now + stagger(salt_, retries_));
-  if (lost > 0) judge_vanishings();
+bool Slot::is_late_in_queue(const Review& at) const {
+  return at.siblings &&
+         at.now - published_ >= timing::late_after(at.siblings->usual_wait) + at.slack;
 }
 
-void Slot::judge_vanishings() {
+// A worker of another pool would have to fetch a cached leaf first, so such a leaf waits longer.
+bool Slot::is_spare_copy_due(const Review& at) const {
+  const Duration waited = at.now - published_ - at.slack;
+  if (spare_copies_ > 0) return waited >= timing::next_spare_copy_after(spare_copies_);
+  if (!needs_cache_) return waited >= timing::spare_copy_after || is_late_in_queue(at);
+  return waited >= timing::spare_copy_of_cached_leaf_after &&
+         (!at.siblings || is_late_in_queue(at));
+}
+
+// If a backup was already asked for in a dead worker's place, no other is.
+void Slot::replace_dead_holders(const Review& at) {
+  const size_t lost = std::erase_if(holders_, [&](const auto& entry) {
+    const auto& [worker, holder] = entry;
+    if (!is_dead(holder, at)) return false;
+    if (!holder.latest.is_bystander) dead_workers_[worker] = holder.latest.uses_much_memory;
+    return true;
+  });
+  if (lost == 0) return;
+  const size_t backups = std::min(lost, holders_wanted_ - 1);
+  holders_wanted_ -= backups;
+  if (lost > backups && holders_.empty()) {
+    retry_at(at.now + timing::jitter_after_death(job_hash_, retries_));
+  }
+  give_up_after_many_deaths();
+}
+
+bool Slot::is_dead(const Holder& holder, const Review& at) const {
+  const Duration by_gap = at.siblings ? std::min<Duration>(3 * at.siblings->longest_gap, std::chrono::seconds(3)) : Duration{};
+  return at.now - holder.heard >
+         std::max(by_gap, timing::silence_timeout(retries_, holder.announced_period())) + at.slack;
+}
+
+void Slot::give_up_after_many_deaths() {
   const size_t for_memory =
-      std::ranges::count_if(vanished_workers_, [](const auto& worker) { return worker.second; });
-  if (for_memory >= vanishings_for_memory_to_fail) {
+      std::ranges::count_if(dead_workers_, [](const auto& worker) { return worker.second; });
+  if (for_memory >= timing::deaths_for_memory_to_give_up) {
     hopeless_ = Error{
         Problem::failed,
         fmt::format("{} workers died with their memory nearly used up by one task of this job; "
                     "ask for fewer regions or metrics, or choose a smaller --window.",
                     for_memory)};
-  } else if (vanished_workers_.size() >= vanishings_to_fail) {
+  } else if (dead_workers_.size() >= timing::deaths_to_give_up) {
     hopeless_ = Error{Problem::failed,
                       fmt::format("{} workers in a row died while they held one task of this job; "
                                   "check whether they ran out of memory.",
-                                  vanished_workers_.size())};
+                                  dead_workers_.size())};
   }
 }
 
-// A lead looks after its own slow parts, so it is doubled only when it seems to be gone, or says
-// that it is stalled.
-bool Slot::is_slow(Instant now, const std::optional<Pace>& pace, Duration slack) const {
-  if (holders_wanted_ >= most_holders) return false;
-  return std::ranges::all_of(holders_, [&](const auto& entry) {
-    const Holder& holder = entry.second;
-    if (holder.is_stalled || (holder.lacks_store && pace && !is_leaf_)) return true;
-    const bool was_young = holder.heard - holder.since < youth - 2 * young_beat_every;
-    const Duration four_beats = 4 * std::max(young_beat_every, holder.beat_period);
-    if (pace && was_young &&
-        now - holder.heard > std::max(four_beats, 3 * pace->longest_gap) + slack) {
-      return true;
-    }
-    const Duration held = now - holder.since;
-    return is_leaf_ && (pace ? held > 3 * pace->usual_run + 100ms + slack
-                             : std::min(held, now - advanced_) > stuck_limit);
-  });
+// One more worker is asked when none of those that have the task looks likely to finish soon.
+bool Slot::needs_backup(const Review& at) const {
+  return holders_wanted_ < timing::most_workers_per_task &&
+         std::ranges::all_of(holders_, [&](const auto& entry) {
+           const Holder& holder = entry.second;
+           return asks_for_backup(holder, at) || fell_silent_young(holder, at) ||
+                  is_straggler(holder, at);
+         });
 }
 
-void Slot::ask_again(Instant when) {
+// A lead without the store gets a backup only if its siblings show that others can reach it.
+bool Slot::asks_for_backup(const Holder& holder, const Review& at) const {
+  return holder.latest.is_stalled || (holder.latest.lacks_store && at.siblings && !is_leaf_);
+}
+
+// The job is nearly done and the worker has missed several fast heartbeats. A backup costs less
+// than waiting until the worker is presumed dead. If workers that turned out to be alive have been
+// silent too, the limit is three times their longest silence.
+bool Slot::fell_silent_young(const Holder& holder, const Review& at) {
+  const bool was_young =
+      holder.heard - holder.since < timing::young_task_age - 2 * timing::young_beat_every;
+  if (!at.siblings || !was_young) return false;
+  const Duration limit = std::max(timing::young_silence_timeout(holder.announced_period()),
+                                  3 * at.siblings->longest_gap);
+  return at.now - holder.heard > limit + at.slack;
+}
+
+// A leaf is compared with its siblings, or until half of them are done, with its own progress.
+// A lead is never a straggler, because it asks for backups of its own slow parts.
+bool Slot::is_straggler(const Holder& holder, const Review& at) const {
+  if (!is_leaf_) return false;
+  const Duration held = at.now - holder.since;
+  return at.siblings ? held > timing::straggler_after(at.siblings->usual_run) + at.slack
+                     : std::min(held, at.now - advanced_) > timing::stuck_limit;
+}
+
+void Slot::retry_at(Instant when) {
   ++retries_;
   publish_at_ = when;
 }
 
-bool Slot::on_beat(const Beat& beat, Instant now) {
-  vanished_workers_.erase(beat.worker);
-  // A stranger who took a spare copy must not shut out the pool, which has the leaf in its cache.
+// A worker that took a spare copy may have to fetch the leaf. So one more worker is let in, which
+// may be from the pool and finish first.
+bool Slot::has_room_for(const std::string& worker) const {
   const size_t room = holders_wanted_ + (is_leaf_ && spare_copies_ > 0 ? 1 : 0);
-  if (filled_ || (!holders_.contains(beat.worker) && holders_.size() >= room)) return false;
+  return holders_.contains(worker) || holders_.size() < room;
+}
+
+bool Slot::on_beat(const Beat& beat, Instant now) {
+  dead_workers_.erase(beat.worker);
+  if (filled_ || !has_room_for(beat.worker)) return false;
   Holder& holder =
       holders_.try_emplace(beat.worker, Holder{.since = now, .heard = now}).first->second;
   longest_gap_ = std::max(longest_gap_, now - holder.heard);
   holder.heard = now;
-  holder.beat_period = std::chrono::milliseconds(beat.next_in_ms);
-  holder.is_bystander = beat.is_bystander;
-  holder.is_stalled = beat.is_stalled;
-  holder.lacks_store = beat.lacks_store;
+  holder.latest = beat;
   pool_lacks_store_ |= beat.lacks_store;
-  holder.uses_much_memory = beat.uses_much_memory;
   if (beat.cells_done > cells_done_) advanced_ = now;
   if (beat.cells_done > cells_done_ || !is_leaf_) waiting_for_ = beat.waiting_for;
   cells_done_ = std::max(cells_done_, beat.cells_done);
@@ -163,20 +161,21 @@ bool Slot::on_beat(const Beat& beat, Instant now) {
 }
 
 void Slot::on_hand_back(const std::string& worker, Instant now) {
-  if (holders_.erase(worker) > 0) ask_again(now);
+  if (holders_.erase(worker) > 0) retry_at(now);
 }
 
+// A store that is out of reach is waited for, however long that takes. Other failures are counted.
 void Slot::on_failure(const Failure& failure, Instant now) {
   if (filled_) return;
   holders_.erase(failure.worker);
-  vanished_workers_.erase(failure.worker);
-  ask_again(now + doubled(20ms, retries_, 1s));
+  dead_workers_.erase(failure.worker);
+  retry_at(now + timing::retry_delay(retries_));
   if (failure.error.problem == Problem::unavailable) {
     waiting_for_ = failure.error.message;
     pool_lacks_store_ = true;
     return;
   }
-  if (failure.is_final || strikes_.add(failure.worker)) hopeless_ = failure.error;
+  if (failure.is_final || failures_.add(failure.worker)) hopeless_ = failure.error;
 }
 
 Duration Slot::fill(const std::string& worker, Instant now) {

@@ -2,27 +2,27 @@
 //
 // The first answer fills it and any later one is ignored. Nothing is ever added into it, which is
 // why a retry, a duplicate or a zombie cannot count twice. So all the timing below is a matter of
-// cost alone: a wrong guess wastes some work and changes no result.
+// cost alone: a wrong guess wastes some work and changes no result. timing.h has the numbers.
 #pragma once
 
 #include <map>
 #include <set>
 
 #include "cluster/messages.h"
-#include "cluster/tempo.h"
+#include "cluster/timing.h"
 
 namespace patchcensus {
 
-// What a slot's siblings suggest, once half of them are done.
-struct Pace {
+// How long the lead's other parts took. It is known once half of them are done.
+struct SiblingTimes {
   Duration usual_wait{};   // From publishing to the answer.
   Duration usual_run{};    // From a worker taking it to the answer.
-  Duration longest_gap{};  // Between two beats of a worker that turned out to be alive.
+  Duration longest_gap{};  // Between two heartbeats of a worker that turned out to be alive.
 };
 
-// Failures that trying again did not mend. One worker's word is worth less than two's: its own
-// disk or memory may be at fault.
-class Strikes {
+// Counts failures that trying again did not mend. If they all come from one worker, it takes twice
+// as many to give up, because that worker's own disk or memory may be at fault.
+class FailureCount {
  public:
   // Whether there are now enough to give up.
   [[nodiscard]] bool add(const std::string& worker);
@@ -34,14 +34,15 @@ class Strikes {
 
 class Slot {
  public:
+  // A task's home is its pool's queue, or the open queue if any worker can run it equally well.
   enum class Publish { no, home, home_again, spare };
 
-  // `salt` differs from job to job.
-  Slot(bool is_leaf, bool needs_cache, uint64_t salt, Instant now)
-      : is_leaf_(is_leaf), needs_cache_(needs_cache), salt_(salt), publish_at_(now) {}
+  Slot(bool is_leaf, bool needs_cache, uint64_t job_hash, Instant now)
+      : is_leaf_(is_leaf), needs_cache_(needs_cache), job_hash_(job_hash), publish_at_(now) {}
 
   // Where the task should be published now, if anywhere. Call it often.
-  [[nodiscard]] Publish review(Instant now, const std::optional<Pace>& pace, Duration lag = {});
+  [[nodiscard]] Publish review(Instant now, const std::optional<SiblingTimes>& siblings,
+                               Duration lag = {});
 
   // Whether the worker should go on.
   [[nodiscard]] bool on_beat(const Beat& beat, Instant now);
@@ -51,7 +52,7 @@ class Slot {
   // Returns how long that worker held the task.
   Duration fill(const std::string& worker, Instant now);
 
-  // While the lead itself stood still, others' silence proves nothing.
+  // While the lead itself was paused it could hear no heartbeats, so that time is not silence.
   void excuse_silence(Duration pause, Instant now);
 
   [[nodiscard]] bool is_filled() const { return filled_; }
@@ -62,34 +63,52 @@ class Slot {
   [[nodiscard]] const std::string& waiting_for() const { return waiting_for_; }
 
  private:
+  // A worker that has the task.
   struct Holder {
     Instant since;
     Instant heard;
-    Duration beat_period{};  // As it last promised.
-    bool is_bystander = false;
-    bool is_stalled = false;
-    bool uses_much_memory = false;
-    bool lacks_store = false;
+    Beat latest;
+
+    [[nodiscard]] Duration announced_period() const {
+      return std::chrono::milliseconds(latest.next_in_ms);
+    }
   };
 
-  [[nodiscard]] Publish review_untaken(Instant now, const std::optional<Pace>& pace,
-                                       Duration slack);
-  void forget_silent(Instant now, const std::optional<Pace>& pace, Duration slack);
-  [[nodiscard]] bool is_slow(Instant now, const std::optional<Pace>& pace, Duration slack) const;
-  void judge_vanishings();
-  void ask_again(Instant when);
+  // What the rules know at one review.
+  struct Review {
+    Instant now;
+    std::optional<SiblingTimes> siblings;
+    Duration slack{};  // Added to every wait for a message.
+  };
+
+  [[nodiscard]] Publish publish_attempt(Instant now);
+  [[nodiscard]] Publish publish_copy_if_due(const Review& at);
+  [[nodiscard]] bool is_late_in_queue(const Review& at) const;
+  [[nodiscard]] bool is_spare_copy_due(const Review& at) const;
+
+  void replace_dead_holders(const Review& at);
+  [[nodiscard]] bool is_dead(const Holder& holder, const Review& at) const;
+  void give_up_after_many_deaths();
+
+  [[nodiscard]] bool needs_backup(const Review& at) const;
+  [[nodiscard]] bool asks_for_backup(const Holder& holder, const Review& at) const;
+  [[nodiscard]] static bool fell_silent_young(const Holder& holder, const Review& at);
+  [[nodiscard]] bool is_straggler(const Holder& holder, const Review& at) const;
+
+  [[nodiscard]] bool has_room_for(const std::string& worker) const;
+  void retry_at(Instant when);
 
   bool is_leaf_;
   bool needs_cache_;
-  uint64_t salt_;
+  uint64_t job_hash_;
   Duration longest_gap_{};
   bool filled_ = false;
   std::map<std::string, Holder> holders_;
   size_t holders_wanted_ = 1;
 
-  std::optional<Instant> publish_at_;  // To its home queue.
+  std::optional<Instant> publish_at_;  // When the next attempt is due.
   Instant published_;
-  bool is_repeated_ = false;
+  bool is_repeated_ = false;       // This attempt has gone to its home queue twice.
   bool pool_lacks_store_ = false;  // One of its workers has said so.
   uint32_t spare_copies_ = 0;
   uint32_t retries_ = 0;
@@ -98,8 +117,8 @@ class Slot {
   Instant advanced_;
   std::string waiting_for_;
 
-  Strikes strikes_;
-  std::map<std::string, bool> vanished_workers_;  // And whether each was using much memory.
+  FailureCount failures_;
+  std::map<std::string, bool> dead_workers_;  // And whether each was using much memory.
   std::optional<Error> hopeless_;
 };
 

@@ -5,29 +5,8 @@
 #include "store/circuit_breaker.h"
 
 namespace patchcensus {
-namespace {
 
 using namespace std::chrono_literals;
-
-// Long enough for a pull to be answered if our own pool has more.
-constexpr Duration round_trip = 10ms;
-
-// A lead that has not said by then whether it wants a task is taken for dead. Nobody else would
-// call its tasks off, so one that has begun asks again from time to time.
-constexpr Duration patience_for_a_ruling = 3s;
-constexpr Duration ask_again_after = 3s;
-constexpr size_t silent_leads_remembered = 256;
-
-// Well within the moment that a crashed process has left.
-constexpr Duration look_for_a_crash_every = 100ms;
-
-// Half of a worker's recommended memory. An ordinary task takes a fraction of this.
-constexpr uint64_t much_memory_bytes = uint64_t{512} << 20;
-
-// A worker that fails at once would otherwise swallow every task in its queues.
-constexpr Duration rest_after_failure = 300ms;
-
-}  // namespace
 
 Worker::Worker(Station& station, WorkerSettings settings)
     : station_(station),
@@ -42,7 +21,7 @@ void Worker::announce() {
     send_presence(lane);
   }
   pull_what_we_can();  // In case a step that seemed to hang has ended.
-  station_.loop.after(presence_every, [this] { announce(); });
+  station_.loop.after(timing::presence_every, [this] { announce(); });
 }
 
 void Worker::send_presence(Lane lane) {
@@ -75,8 +54,8 @@ void Worker::on_lane_up(Lane lane) {
   send_presence(lane);
 }
 
-// Messages may have been lost, so our leads cannot know what they wait for. Their parents will
-// notice the silence and ask again.
+// Messages may have been lost, so the tasks from that lane are dropped. Their leads will notice the
+// silence and ask again.
 void Worker::on_lane_down(Lane lane) {
   pulls_.erase(lane);
   release_if([&](const Held& held) { return held.lane == lane; });
@@ -89,7 +68,7 @@ void Worker::on_message(Lane lane, std::string bytes) {
   if (const auto* assignment = std::get_if<Assignment>(&*message))
     return on_assignment(*assignment);
   leads_.deliver(lane, *message);
-  keep_leads_told();
+  send_changed_beats();
 }
 
 void Worker::on_assignment(const Assignment& assignment) {
@@ -113,10 +92,10 @@ void Worker::on_ruling(const Ruling& ruling) {
   const auto is_meant = [&](const Held& held) {
     return held.is_for(ruling.lead_address, ruling.ticket);
   };
-  std::erase(silent_leads_, ruling.lead_address);
+  std::erase(dead_leads_, ruling.lead_address);
   if (!ruling.is_wanted) return release_if(is_meant);
   if (const auto held = std::ranges::find_if(held_, is_meant); held != held_.end()) {
-    held->ruled = station_.loop.now();
+    held->confirmed = station_.loop.now();
     held->may_start = true;
   }
   carry_on();
@@ -125,20 +104,25 @@ void Worker::on_ruling(const Ruling& ruling) {
 void Worker::on_task(Lane lane, Delivery delivery) {
   if (!pulls_.contains(lane)) return;
   pulls_[lane].erase(delivery.queue);
-  if (seems_to_hang()) {  // We asked for it before that.
+  if (seems_to_hang()) {  // The pull was sent before the step began to hang.
     station_.engine.enqueue(lane, delivery.queue, std::move(delivery.task));
     return station_.engine.accept(lane, delivery.receipt);
   }
   if (leaving_) return;
   auto message = decode_message(delivery.task);
   if (auto* task = message ? std::get_if<Task>(&*message) : nullptr; task && !find(*task)) {
-    const bool may_start = !task->is_copy && !delivery.is_repeat &&
-                           std::ranges::count(silent_leads_, task->reply_to) == 0;
-    // It beats before the accept, so that the queue or the lead always has the task.
+    // The heartbeat goes out before the accept, so the queue or the lead always has the task.
+    const bool may_start = may_start_at_once(*task, delivery);
     hold(lane, delivery.queue, std::move(*task), may_start);
   }
   station_.engine.accept(lane, delivery.receipt);
   carry_on();
+}
+
+// A copy, a task that the queue hands out again, and a task of a lead that seemed dead may all be
+// stale. They wait until the lead says that it wants them.
+bool Worker::may_start_at_once(const Task& task, const Delivery& delivery) const {
+  return !task.is_copy && !delivery.is_repeat && std::ranges::count(dead_leads_, task.reply_to) == 0;
 }
 
 Worker::Held* Worker::find(const Task& task) {
@@ -153,13 +137,13 @@ void Worker::hold(Lane lane, Queue queue, Task task, bool may_start) {
   beat(held_.back());
 }
 
-// A death counts against a job only if we were computing for no other. Otherwise one poisonous job
-// would drag down all whose tasks its victims happened to hold.
+// If this worker dies, a task's lead blames the task only if no other job was computing here.
+// Otherwise a job that kills workers would also fail every job whose tasks they held.
 bool Worker::is_bystander(const Held& held) const {
   return jobs_computing_.size() > (jobs_computing_.contains(held.task.order.job_id) ? 1 : 0);
 }
 
-// Once for each event and not for each task: the last worker alive may hold thousands.
+// This is done once for each event, not for each task: the last worker alive may hold thousands.
 void Worker::note_jobs_computing() {
   jobs_computing_.clear();
   for (const auto& [is_urgent, job_id] : running_leaves_) jobs_computing_.insert(job_id);
@@ -168,7 +152,8 @@ void Worker::note_jobs_computing() {
   }
 }
 
-void Worker::keep_leads_told() {
+// A lead must know which jobs are computing here before one of them kills the worker.
+void Worker::send_changed_beats() {
   note_jobs_computing();
   for (Held& held : held_) {
     if (held.is_bystander != is_bystander(held)) beat(held);
@@ -176,7 +161,8 @@ void Worker::keep_leads_told() {
   plan_tick();
 }
 
-// Our leads report it too, since whatever their parts have told them dies with us.
+// The crash is also reported for the branches that this worker leads for that job. Their counts of
+// failures die with the process, so otherwise a job that crashes workers might never end.
 void Worker::report_crash() {
   for (const Held& held : held_) {
     if (is_bystander(held) || (!held.watch && !held.lead)) continue;
@@ -191,11 +177,11 @@ void Worker::report_crash() {
 void Worker::beat(Held& held) {
   held.is_bystander = is_bystander(held);
   const Instant now = station_.loop.now();
-  const Duration period = beat_period(now - held.came, station_.engine.lag(held.lane));
+  const Duration period = timing::beat_period(now - held.came, station_.engine.lag(held.lane));
   held.beat_due = now + period;
   Beat beat{station_.address, held.task.ticket};
   beat.is_bystander = held.is_bystander;
-  beat.asks = !held.may_start || now - held.ruled > ask_again_after;
+  beat.asks = !held.may_start || now - held.confirmed > timing::ask_lead_every;
   beat.next_in_ms = static_cast<uint16_t>(period / 1ms);
   beat.uses_much_memory = uses_much_memory_ && jobs_computing_.contains(held.task.order.job_id);
   if (held.watch) beat.cells_done = held.watch->cells_done;
@@ -210,16 +196,17 @@ void Worker::beat(Held& held) {
   station_.engine.send(held.lane, held.task.reply_to, encode(beat));
 }
 
-// What else such a lead left in the queues must then ask before it starts.
-void Worker::release_orphans() {
+// A lead that does not answer is presumed dead. It is remembered, because it may have left more
+// tasks in the queues.
+void Worker::drop_tasks_of_dead_leads() {
   const Instant now = station_.loop.now();
   release_if([&](const Held& held) {
-    const Duration patience = patience_for_a_ruling + (held.may_start ? 2 * ask_again_after : 0s) +
-                              slack_for(station_.engine.lag(held.lane));
-    if (now - held.ruled <= patience) return false;
-    std::erase(silent_leads_, held.task.reply_to);
-    silent_leads_.push_back(held.task.reply_to);
-    if (silent_leads_.size() > silent_leads_remembered) silent_leads_.pop_front();
+    const Duration timeout =
+        timing::lead_timeout(held.may_start) + timing::slack_for(station_.engine.lag(held.lane));
+    if (now - held.confirmed <= timeout) return false;
+    std::erase(dead_leads_, held.task.reply_to);
+    dead_leads_.push_back(held.task.reply_to);
+    if (dead_leads_.size() > timing::dead_leads_remembered) dead_leads_.pop_front();
     return true;
   });
 }
@@ -227,7 +214,7 @@ void Worker::release_orphans() {
 // We wake only when a beat is due, or to see whether what we compute has crashed.
 void Worker::plan_tick() {
   const Instant now = station_.loop.now();
-  Instant due = jobs_computing_.empty() ? Instant::max() : now + look_for_a_crash_every;
+  Instant due = jobs_computing_.empty() ? Instant::max() : now + timing::look_for_a_crash_every;
   for (const Held& held : held_) due = std::min(due, held.beat_due);
   if (due >= tick_due_) return;
   tick_due_ = due;
@@ -241,13 +228,13 @@ void Worker::tick() {
   note_jobs_computing();
   if (settings_.is_crashing && settings_.is_crashing()) report_crash();
   const Instant now = station_.loop.now();
-  const bool is_much = !jobs_computing_.empty() && settings_.memory_bytes() > much_memory_bytes;
+  const bool is_much = !jobs_computing_.empty() && settings_.memory_bytes() > timing::much_memory_bytes;
   const bool is_news = std::exchange(uses_much_memory_, is_much) != is_much;
   for (Held& held : held_) {
-    // Those nearly due, too.
-    if (is_news || held.beat_due <= now + young_beat_every / 2) beat(held);
+    // Heartbeats that are nearly due go now too, which saves waking again.
+    if (is_news || held.beat_due <= now + timing::young_beat_every / 2) beat(held);
   }
-  release_orphans();
+  drop_tasks_of_dead_leads();
 }
 
 // Starts whatever can start, and asks for more.
@@ -264,7 +251,7 @@ void Worker::carry_on() {
                                release_if([&](const Held& other) { return &other == &held; });
                              });
   }
-  keep_leads_told();
+  send_changed_beats();
   pull_what_we_can();
 }
 
@@ -275,25 +262,33 @@ void Worker::carry_on_after(Duration delay) {
 // A worker whose threads hang would delay every task that it took.
 bool Worker::seems_to_hang() const {
   const auto& steps = station_.steps_begun;
-  return !steps.empty() && station_.loop.now() - *steps.begin() > stuck_limit;
+  return !steps.empty() && station_.loop.now() - *steps.begin() > timing::stuck_limit;
 }
 
-void Worker::pull_what_we_can() {
+// A worker runs one ordinary leaf and one urgent leaf at a time. It takes spare copies only when it
+// is idle, and its own pool has had time to send it more.
+std::vector<Queue> Worker::queues_to_pull() const {
   const Instant now = station_.loop.now();
-  if (leaving_ || now < resting_until_ || seems_to_hang()) return;
+  if (leaving_ || now < paused_until_ || seems_to_hang()) return {};
   bool busy = !running_leaves_.empty();
   bool busy_with_urgent = running_leaves_.contains(true);
   for (const Held& held : held_) {
-    if (!held.may_start && now - held.came >= young_beat_every) continue;  // Its lead may be dead.
+    // A task that its lead is slow to confirm may never start, so it does not make us busy.
+    if (!held.may_start && now - held.came >= timing::young_beat_every) continue;
     busy |= held.task.branch.is_leaf();
     busy_with_urgent |= held.task.branch.is_leaf() && held.queue == open_queue;
   }
+  std::vector<Queue> queues;
+  if (!busy_with_urgent) queues.push_back(open_queue);
+  if (!busy && share_.pools > 0) queues.push_back(queue_of_pool(share_.pool));
+  if (!busy && now - idle_since_ >= timing::pull_spare_queue_after) queues.push_back(spare_queue);
+  return queues;
+}
+
+void Worker::pull_what_we_can() {
+  const std::vector<Queue> queues = queues_to_pull();
   for (auto& [lane, pulls] : pulls_) {
-    std::vector<Queue> wanted;
-    if (!busy_with_urgent) wanted.push_back(open_queue);
-    if (!busy && share_.pools > 0) wanted.push_back(queue_of_pool(share_.pool));
-    if (!busy && now - idle_since_ >= round_trip) wanted.push_back(spare_queue);
-    for (const Queue queue : wanted) {
+    for (const Queue queue : queues) {
       if (pulls.insert(queue).second) station_.engine.pull(lane, queue);
     }
   }
@@ -313,7 +308,7 @@ void Worker::run_leaf(Held& held) {
                 running_leaves_.erase(is_urgent);
                 loader_.on_leaf_end(task, outcome ? outcome->effort : Effort());
                 idle_since_ = station_.loop.now();
-                carry_on_after(round_trip);
+                carry_on_after(timing::pull_spare_queue_after);
                 const auto still_held = std::ranges::find(held_, watch, &Held::watch);
                 if (still_held != held_.end()) report(*still_held, std::move(outcome));
                 release_if([&](const Held& other) { return other.watch == watch; });
@@ -338,8 +333,8 @@ void Worker::report(const Held& held, Result<Product> outcome) {
   const bool is_final = is_too_large || (held.lead && held.lead->has_given_up());
   station_.engine.send(held.lane, task.reply_to,
                        encode(Failure{station_.address, task.ticket, outcome.error(), is_final}));
-  resting_until_ = station_.loop.now() + rest_after_failure;
-  carry_on_after(rest_after_failure);
+  paused_until_ = station_.loop.now() + timing::pause_after_failure;
+  carry_on_after(timing::pause_after_failure);
 }
 
 void Worker::release_if(const std::function<bool(const Held&)>& condition) {

@@ -11,8 +11,6 @@
 
 namespace patchcensus {
 
-inline constexpr Duration presence_every = std::chrono::seconds(2);
-
 struct WorkerSettings {
   std::string name;
   uint32_t number = 0;  // As in Presence.
@@ -50,7 +48,7 @@ class Worker final : public EngineListener {
     Task task;
     Instant came;
     bool may_start = false;
-    Instant ruled = came;  // When its lead last said that it wants it.
+    Instant confirmed = came;  // When its lead last said that it wants it.
     Instant beat_due;
     std::shared_ptr<LeafWatch> watch;  // For a leaf that has begun.
     std::shared_ptr<Lead> lead;        // For a larger region.
@@ -71,14 +69,16 @@ class Worker final : public EngineListener {
   void beat(Held& held);
   [[nodiscard]] bool is_bystander(const Held& held) const;
   void note_jobs_computing();
-  void release_orphans();
-  void keep_leads_told();
+  [[nodiscard]] bool may_start_at_once(const Task& task, const Delivery& delivery) const;
+  void drop_tasks_of_dead_leads();
+  void send_changed_beats();
   void report_crash();
   void plan_tick();
   void tick();
   void carry_on();
   void carry_on_after(Duration delay);
   [[nodiscard]] bool seems_to_hang() const;
+  [[nodiscard]] std::vector<Queue> queues_to_pull() const;
   void pull_what_we_can();
   void run_leaf(Held& held);
   void report(const Held& held, Result<Product> outcome);
@@ -94,12 +94,12 @@ class Worker final : public EngineListener {
   Holdings held_;
   std::map<bool, std::string> running_leaves_;  // Their jobs, by whether they are urgent.
   std::set<std::string> jobs_computing_;
-  std::deque<std::string> silent_leads_;  // The last few addresses that gave no ruling.
+  std::deque<std::string> dead_leads_;  // The last few that did not answer when asked.
   Instant tick_due_ = Instant::max();
   bool leaving_ = false;
   bool uses_much_memory_ = false;  // As of the last tick.
   Instant idle_since_;
-  Instant resting_until_;
+  Instant paused_until_;
 };
 
 }  // namespace patchcensus

@@ -4,7 +4,7 @@
 #include "analyses/workloads.h"
 
 #include "census/report.h"
-#include "cluster/tempo.h"
+#include "cluster/timing.h"
 #include "cluster/working_for.h"
 #include "control/ending.h"
 #include "control/long_requests.h"
@@ -128,7 +128,7 @@ Duration Attempt::stuck_for() const {
       computing_ ? context_.runner.stuck_for(job.id) : now - stuck_since_.value_or(now);
   const Duration step_for =
       computing_ ? context_.runner.computing_for(job.id) : now - store_call_since_.value_or(now);
-  return std::max(refused_for, step_for - stuck_limit * (1 + job.takeovers));
+  return std::max(refused_for, step_for - timing::stuck_limit * (1 + job.takeovers));
 }
 
 void Attempt::on_outcome(Result<Outcome> outcome) {

@@ -1,0 +1,164 @@
+// Every timing and count that the scheduling rules use, with the measurement or fault behind it.
+//
+// None of them can change an answer: a wrong guess costs time or repeats work. Each rule has a
+// script in tests/unit/cluster/scripts/, and journal/scheduling-rules.md says what happens without
+// it. The names in brackets below are the files in journal/ that hold the measurements.
+#pragma once
+
+#include <algorithm>
+
+#include "base/loop.h"
+
+namespace patchcensus::timing {
+
+using namespace std::chrono_literals;
+
+// Heartbeats and reviews
+//
+// Their rates fall as a task ages and as the lane's lag rises. At fixed rates, 1,000 workers on 8
+// cores spent the processors on timers, and jobs of a few core-seconds took minutes [overload].
+
+// A warm job is over in 150 ms, so noticing a death used to be most of its cost. A young task
+// therefore sends heartbeats faster [dispatch].
+inline constexpr Duration young_task_age = 300ms;
+inline constexpr Duration young_beat_every = 25ms;
+
+// An older task's death is noticed within a quarter of the time that it has run, or 1.75 s.
+[[nodiscard]] constexpr Duration beat_period(Duration age, Duration lag) {
+  const Duration by_age =
+      age < young_task_age ? young_beat_every : std::clamp<Duration>(age / 14, 100ms, 500ms);
+  return std::clamp<Duration>(lag, by_age, 2s);
+}
+
+// How often a lead looks at its parts.
+[[nodiscard]] constexpr Duration review_period(Duration age, Duration lag) {
+  return std::clamp<Duration>(std::max(age / 20, lag / 2), 10ms, 500ms);
+}
+
+// Added to every wait for a message, because the sender's connection may be slower than ours.
+// Without it, four times as many jobs had tasks retried on an overloaded cluster [overload].
+[[nodiscard]] constexpr Duration slack_for(Duration lag) {
+  return 4 * lag;
+}
+
+// A task that no worker has taken (Slot)
+
+// It is late compared with the other parts, half of which were done after `usual_wait`.
+[[nodiscard]] constexpr Duration late_after(Duration usual_wait) {
+  return 2 * usual_wait + 50ms;
+}
+
+// When a copy first goes to the spare queue, if any worker can run the task equally well.
+inline constexpr Duration spare_copy_after = 250ms;
+
+// The same for a leaf that only its pool has cached. At 250 ms, a burst of 250 jobs took 23.8 s,
+// because workers left their own pools to fetch others' leaves. At 1.5 s it took 8.8 s [dispatch].
+inline constexpr Duration spare_copy_of_cached_leaf_after = 1500ms;
+
+// Further copies replace a task that the lane lost, and each waits four times as long as the last.
+// On a cluster that had shrunk, 4,900 tasks once left 40,000 copies to drain [simulation].
+[[nodiscard]] constexpr Duration next_spare_copy_after(uint32_t copies) {
+  return std::min<Duration>(500ms * (int64_t{1} << std::min(2 * copies, 20U)), 20min);
+}
+
+// A task that a worker holds (Slot)
+
+// A worker is presumed dead after this long without a heartbeat. The timeout grows with each retry,
+// so that a machine too busy to send them in time still finishes, and it covers three and a half of
+// the periods that the worker announced [overload].
+[[nodiscard]] constexpr Duration silence_timeout(uint32_t retries, Duration announced_period) {
+  return std::max(std::min<Duration>(350ms * (1 + retries), 3s), announced_period * 7 / 2);
+}
+
+// Once half the parts are done, a shorter silence starts a backup of a young task. With it, killing
+// 10% of 800 workers raised the worst wait only from 0.38 to 0.42 s [dispatch].
+[[nodiscard]] constexpr Duration young_silence_timeout(Duration announced_period) {
+  return 4 * std::max(young_beat_every, announced_period);
+}
+
+// A leaf is a straggler after this long. Twice the usual time plus 20 ms raised the p99 of 384
+// workers from 0.29 to 0.41 s [dispatch].
+[[nodiscard]] constexpr Duration straggler_after(Duration usual_run) {
+  return 3 * usual_run + 100ms;
+}
+
+// Work that shows no progress for this long is presumed to hang. At 3 s, 800 workers that shared
+// one store ran their leaves again and again, and the first cold job never ended [dispatch].
+inline constexpr Duration stuck_limit = 15s;
+
+// The original and its backups.
+inline constexpr size_t most_workers_per_task = 3;
+
+// Failures (Slot, Lead and Driver)
+
+[[nodiscard]] constexpr Duration retry_delay(uint32_t retries) {
+  return std::min<Duration>(20ms * (int64_t{1} << std::min(retries, 20U)), 1s);
+}
+
+// Two jobs that killed the last worker together came back together, for ever, and neither could be
+// blamed. So after many deaths, each job adds a delay of its own [simulation].
+[[nodiscard]] constexpr Duration jitter_after_death(uint64_t job_hash, uint32_t retries) {
+  return retries < 8 ? 0ms : std::chrono::milliseconds((job_hash * (2 * retries + 1) >> 32) % 1000);
+}
+
+// How often a task, a lead's own step or a root's merge may fail before the job does.
+inline constexpr uint32_t failures_to_give_up = 3;
+
+// A crashing worker reports a failure. One that only vanishes was probably killed for another
+// reason, so it takes more deaths than chance could explain, unless memory was short [heavy-jobs].
+inline constexpr size_t deaths_to_give_up = 25;
+inline constexpr size_t deaths_for_memory_to_give_up = 3;
+
+// Half of a worker's recommended memory. An ordinary task takes a fraction of this.
+inline constexpr uint64_t much_memory_bytes = uint64_t{512} << 20;
+
+// Between two attempts at a step of a lead's or a driver's own, such as opening the map.
+inline constexpr Duration own_retry_after = 250ms;
+
+// Worker
+
+inline constexpr Duration presence_every = 2s;
+
+// After a leaf, the spare queue is pulled only once the worker's own pool has had time to answer.
+inline constexpr Duration pull_spare_queue_after = 10ms;
+
+// Nobody else would call off the tasks of a dead lead [simulation]. So a worker asks this often
+// whether a task is still wanted, and drops it if the lead does not say so in time.
+inline constexpr Duration ask_lead_every = 3s;
+[[nodiscard]] constexpr Duration lead_timeout(bool may_start) {
+  return may_start ? 3 * ask_lead_every : ask_lead_every;
+}
+inline constexpr size_t dead_leads_remembered = 256;
+
+// Well within the time that a crashed process has left to report (node/last_words.h).
+inline constexpr Duration look_for_a_crash_every = 100ms;
+
+// A worker that fails at once would otherwise take and fail every task in its queues.
+inline constexpr Duration pause_after_failure = 300ms;
+
+// Driver
+
+inline constexpr Duration driver_review_every = 250ms;
+
+// One presence may be lost.
+inline constexpr Duration presence_timeout = 2 * presence_every + 1s;
+
+// Workers often start together, and assigning them together saves moving them between pools.
+inline constexpr Duration assign_new_workers_after = 10ms;
+
+// A driver with this many large jobs cuts the next into half as many leaves. That raised a burst on
+// real machines from 36-40 jobs a second to 43-53 [dispatch].
+inline constexpr int jobs_of_a_busy_driver = 2;
+
+// ShardLoader
+
+// The pause after a read is the square of its duration over 40 ms: next to nothing while the store
+// is prompt, and seconds once it is saturated. Without a pause, hundreds of loaders filled the
+// store's queue, and jobs took 10 to 15 s instead of 3 to 4 [caches].
+[[nodiscard]] constexpr Duration pause_after_read(Duration took) {
+  return std::min<Duration>(took * took.count() / Duration(40ms).count(), 5s);
+}
+
+inline constexpr size_t most_preloaded_maps = 16;
+
+}  // namespace patchcensus::timing

@@ -1,0 +1,99 @@
+// Runs scripts/driver.txt against a real Driver, which prefers lane 0 and keeps two pools.
+//
+//     lane-up LANE, lane-down LANE
+//     workers LANE COUNT    From now on, the first COUNT workers announce themselves on that lane.
+//     submit JOB [urgent]
+//     answer JOB [garbled]  Answers every task of the job's latest attempt.
+//     maps MAP...           The maps that workers should have ready.
+//     status JOB            Records how many workers are alive, and what the job waits for.
+#include "cluster/driver.h"
+
+#include "script.h"
+
+namespace patchcensus {
+namespace {
+
+class DriverStage final : public Stage {
+ public:
+  DriverStage() {
+    commands["lane-up"] = [this](const Arguments& in) { driver_.on_lane_up(in.number(0)); };
+    commands["lane-down"] = [this](const Arguments& in) {
+      counts_[in.number(0)] = 0;
+      driver_.on_lane_down(in.number(0));
+    };
+    commands["workers"] = [this](const Arguments& in) { set_workers(in.number(0), in.number(1)); };
+    commands["submit"] = [this](const Arguments& in) {
+      driver_.start(order_for(in[0], in), [this, id = in[0]](const Result<Outcome>& outcome) {
+        record(fmt::format("end of job {}: {}", id, outcome ? "done" : "failed"));
+      });
+    };
+    commands["answer"] = [this](const Arguments& in) { answer(attempts_.at(in[0]), in); };
+    commands["maps"] = [this](const Arguments& in) { driver_.expect_jobs_on(in.words); };
+    commands["status"] = [this](const Arguments& in) {
+      record(fmt::format("status {} alive, waiting for \"{}\"", driver_.live_workers().size(),
+                         driver_.waiting_for(in[0])));
+    };
+  }
+
+ private:
+  struct Attempt {
+    uint64_t lead = 0;
+    Lane lane = 0;
+    std::map<uint32_t, Task> tasks;
+  };
+
+  void set_workers(Lane lane, uint32_t count) {
+    counts_[lane] = count;
+    const uint64_t turn = ++turns_[lane];
+    repeat(timing::presence_every, [=, this] {
+      if (turns_[lane] != turn) return false;
+      for (uint32_t number = 0; number < counts_[lane]; ++number) {
+        const std::string name = fmt::format("worker-{}", number);
+        Presence& worker =
+            workers_.try_emplace(name, Presence{name, false, name, number, {}, checksum_of({})})
+                .first->second;
+        driver_.on_message(lane, encode(worker));
+      }
+      return true;
+    });
+  }
+
+  void answer(Attempt attempt, const Arguments& in) {
+    for (const auto& [part, task] : attempt.tasks) {
+      const std::string bytes = in.has("garbled") ? "garbled" : answer_to(task);
+      driver_.on_message(attempt.lane, encode(PartAnswer{"worker-0", task.ticket, {}, bytes}));
+    }
+  }
+
+  void on_sent(std::string_view address, const Message& message) override {
+    const auto& assignment = std::get<Assignment>(message);
+    Presence& worker = workers_.at(std::string(address));
+    worker.share = assignment.share;
+    worker.maps_checksum = checksum_of(assignment.maps);
+    record(fmt::format("assign {} to pool {}, with {} maps", address, assignment.share.pool,
+                       assignment.maps.size()));
+  }
+
+  void on_queued(Lane lane, Queue queue, const Task& task) override {
+    Attempt& attempt = attempts_[task.order.job_id];
+    if (attempt.lead != task.ticket.lead) {
+      attempt = {task.ticket.lead, lane};
+      record(fmt::format("start job {} on lane {}, for {} leaves, avoiding {} pools",
+                         task.order.job_id, lane, task.plan.wanted_leaves,
+                         task.plan.empty_pools.size()));
+    }
+    attempt.tasks[task.ticket.part] = task;
+    record("queue a task on " + name_of(queue));
+  }
+
+  std::map<Lane, uint32_t> counts_;
+  std::map<Lane, uint64_t> turns_;  // How often each count has been set.
+  std::map<std::string, Presence> workers_;
+  std::map<std::string, Attempt> attempts_;
+  Driver driver_{station, {.plan = {.pools = 2}}};
+};
+
+const bool has_scripts = register_scripts("DriverScript", "driver.txt", std::make_unique<DriverStage>);
+
+}  // namespace
+}  // namespace patchcensus

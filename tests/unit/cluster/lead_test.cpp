@@ -1,0 +1,113 @@
+// Runs scripts/lead.txt and scripts/slot.txt against a real Lead and its slots.
+//
+//     start [leaves=N] [fan_in=N] [urgent] [branch]   With "branch", the lead is not a job's root.
+//     take PART WORKER [every=MS] [FLAG...]   The worker sends heartbeats until it is turned away.
+//     silence WORKER                          It stops sending them.
+//     die PART COUNT [FLAG...]                So many workers in turn take the part and vanish.
+//     answer PART WORKER
+//     fail PART WORKER [unavailable|damaged] [final]
+//     hand-back PART WORKER
+#include "script.h"
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+class LeadStage final : public Stage {
+ public:
+  LeadStage() {
+    commands["start"] = [this](const Arguments& in) { start(in); };
+    commands["take"] = [this](const Arguments& in) { take(in); };
+    commands["silence"] = [this](const Arguments& in) { holders_.erase(in[0]); };
+    commands["die"] = [this](const Arguments& in) { die_in_turn(in); };
+    commands["answer"] = [this](const Arguments& in) {
+      const Task& task = tasks_.at(in.number(0));
+      report(in, PartAnswer{in[1], task.ticket, {}, answer_to(task)});
+    };
+    commands["fail"] = [this](const Arguments& in) {
+      const Problem problem = in.has("unavailable") ? Problem::unavailable
+                              : in.has("damaged")   ? Problem::damaged
+                                                    : Problem::failed;
+      report(in, Failure{in[1], ticket_of(in), {problem, "It went wrong."}, in.has("final")});
+    };
+    commands["hand-back"] = [this](const Arguments& in) {
+      report(in, HandBack{in[1], ticket_of(in)});
+    };
+  }
+
+ private:
+  void start(const Arguments& in) {
+    const PlanSettings plan{.fan_in = in.option("fan_in", 40),
+                            .grain_side = 512,
+                            .wanted_leaves = in.option("leaves", 2)};
+    std::optional<Branch> branch;
+    if (in.has("branch")) branch = Branch{{0, 0, 2 * pack_side, 2}, 0, plan.wanted_leaves};
+    lead_ = leads_.start(0, order_for("job", in), plan, branch, [this](Result<Product> product) {
+      record(product ? "end with an answer" : fmt::format("end with \"{:.60}\"", product.error().message));
+    });
+  }
+
+  [[nodiscard]] Ticket ticket_of(const Arguments& in) const {
+    return tasks_.at(in.number(0)).ticket;
+  }
+
+  [[nodiscard]] Beat heartbeat_of(const std::string& worker, const Arguments& in) const {
+    return {.worker = worker,
+            .ticket = ticket_of(in),
+            .is_bystander = in.has("other-job"),
+            .next_in_ms = static_cast<uint16_t>(in.option("every", 25)),
+            .is_stalled = in.has("stalled"),
+            .uses_much_memory = in.has("much-memory"),
+            .lacks_store = in.has("no-store")};
+  }
+
+  void take(const Arguments& in) {
+    const uint64_t turn = holders_[in[1]] = ++turns_;
+    repeat(1ms * in.option("every", 25), [=, this] {
+      if (!holders_.contains(in[1]) || holders_[in[1]] != turn) return false;
+      Beat heartbeat = heartbeat_of(in[1], in);
+      if (in.has("advancing")) heartbeat.cells_done = now().time_since_epoch() / 1s;
+      if (!is_frozen()) deliver(heartbeat);
+      return true;
+    });
+  }
+
+  void die_in_turn(const Arguments& in) {
+    for (uint32_t left = in.number(1); left > 0; --left) {
+      deliver(heartbeat_of(fmt::format("worker-{}", ++turns_), in));
+      commands["wait"]({{"5s"}});
+    }
+  }
+
+  void report(const Arguments& in, Message message) {
+    holders_.erase(in[1]);
+    deliver(std::move(message));
+  }
+
+  void deliver(Message message) { leads_.deliver(0, message); }
+
+  void on_sent(std::string_view address, const Message& message) override {
+    if (std::get<Ruling>(message).is_wanted) return;
+    record(fmt::format("refuse {}", address));
+    holders_.erase(std::string(address));
+  }
+
+  void on_queued(Lane /*lane*/, Queue queue, const Task& task) override {
+    tasks_[task.ticket.part] = task;
+    record(fmt::format("queue part {} on {}{}", task.ticket.part, name_of(queue),
+                       task.is_copy ? ", as a copy" : ""));
+  }
+
+  Leads leads_{station};
+  std::shared_ptr<Lead> lead_;
+  std::map<uint32_t, Task> tasks_;
+  std::map<std::string, uint64_t> holders_;  // The number of each worker's latest "take".
+  uint64_t turns_ = 0;
+};
+
+const bool has_slot_scripts = register_scripts("SlotScript", "slot.txt", std::make_unique<LeadStage>);
+const bool has_lead_scripts = register_scripts("LeadScript", "lead.txt", std::make_unique<LeadStage>);
+
+}  // namespace
+}  // namespace patchcensus

@@ -1,0 +1,1 @@
+list(APPEND sources sim/world.cpp)  # The scripts run on the simulator's clock.

@@ -1,0 +1,138 @@
+// Runs scripts/worker.txt and scripts/shard_loader.txt against a real Worker and its ShardLoader.
+//
+//     join [pool=N pools=N] [MAP...]
+//                               Its lane comes up, and it is given a pool and these maps.
+//     task ID [job=N] [lead=N] [map=new] [urgent] [copy] [repeat] [branch] [outside]
+//     confirm ID, refuse ID     The task's lead says whether it is wanted.
+//     leads-answer              From now on, every lead confirms whenever it is asked.
+//     crash, fill-memory, leave, lane-down
+//     store-silent-for TIME
+//     cache, wipe-cache         List the cache's files, or remove them.
+#include "cluster/worker.h"
+
+#include "script.h"
+
+namespace patchcensus {
+namespace {
+
+class WorkerStage final : public Stage {
+ public:
+  explicit WorkerStage(uint64_t cache_bytes) : Stage(cache_bytes) {
+    commands["join"] = [this](const Arguments& in) { join(in); };
+    commands["task"] = [this](const Arguments& in) { deliver_task(in); };
+    commands["confirm"] = [this](const Arguments& in) { decide(in.number(0), true); };
+    commands["refuse"] = [this](const Arguments& in) { decide(in.number(0), false); };
+    commands["leads-answer"] = [this](const Arguments&) { leads_answer_ = true; };
+    commands["crash"] = [this](const Arguments&) { is_crashing_ = true; };
+    commands["fill-memory"] = [this](const Arguments&) { memory_bytes_ = uint64_t{8} << 30; };
+    commands["leave"] = [this](const Arguments&) { worker_.leave(); };
+    commands["lane-down"] = [this](const Arguments&) { worker_.on_lane_down(0); };
+    commands["store-silent-for"] = [this](const Arguments& in) { store_silence_ = in.duration(0); };
+    commands["cache"] = [this](const Arguments&) { list_cache(); };
+    commands["wipe-cache"] = [this](const Arguments&) {
+      for (const auto& file : cached_files()) std::filesystem::remove(file);
+    };
+  }
+
+ private:
+  void join(const Arguments& in) {
+    if (share_.pools == 0) worker_.on_lane_up(0);
+    const PoolShare share{in.option("pool", 0), in.option("pools", 1)};
+    Assignment assignment{std::exchange(share_, share), share};
+    for (const std::string& word : in.words) {
+      if (word.find('=') == std::string::npos) assignment.maps.push_back(word + "/");
+    }
+    worker_.on_message(0, encode(assignment));
+  }
+
+  void deliver_task(const Arguments& in) {
+    const Task task{
+        .reply_to = fmt::format("lead-{}", in.option("lead", 0)),
+        .ticket = {.part = in.number(0)},
+        .order = order_for(fmt::format("job-{}", in.option("job", 0)), in),
+        .plan = {.grain_side = 512, .wanted_leaves = 2},
+        .branch = {.rect = {0, in.has("outside") ? 100 : 0, pack_side, 2},
+                   .leaves = in.has("branch") ? 2U : 1U},
+        .is_copy = in.has("copy")};
+    leads_[in.number(0)] = task.reply_to;
+    const bool is_open = in.has("urgent") || in.has("branch");
+    worker_.on_task(0, {.queue = is_open ? open_queue : queue_of_pool(share_.pool),
+                        .task = encode(task),
+                        .is_repeat = in.has("repeat")});
+  }
+
+  void decide(uint32_t id, bool is_wanted) {
+    worker_.on_message(0, encode(Ruling{leads_.at(id), {.part = id}, is_wanted}));
+  }
+
+  [[nodiscard]] std::set<std::filesystem::path> cached_files() const {
+    std::set<std::filesystem::path> files;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(cache_folder.path())) {
+      if (entry.is_regular_file()) files.insert(entry.path());
+    }
+    return files;
+  }
+
+  void list_cache() {
+    for (const auto& file : cached_files()) {
+      record("cached " + file.lexically_relative(cache_folder.path()).string());
+    }
+  }
+
+  // Every heartbeat is a "heartbeat" event. One whose flags have changed is a "status" event too.
+  void on_heartbeat(const Beat& heartbeat) {
+    const uint32_t id = heartbeat.ticket.part;
+    std::string flags = heartbeat.asks ? "asks" : "runs";
+    if (heartbeat.is_bystander) flags += " other-job";
+    if (heartbeat.is_stalled) flags += " stalled";
+    if (heartbeat.uses_much_memory) flags += " much-memory";
+    if (heartbeat.lacks_store) flags += " no-store";
+    record(fmt::format("heartbeat for task {}, the next in {} ms", id, heartbeat.next_in_ms));
+    if (std::exchange(flags_[id], flags) != flags) {
+      record(fmt::format("status of task {}: {}", id, flags));
+    }
+    if (heartbeat.asks && leads_answer_) after({}, [this, id] { decide(id, true); });
+  }
+
+  void on_sent(std::string_view /*address*/, const Message& message) override {
+    if (const auto* heartbeat = std::get_if<Beat>(&message)) {
+      on_heartbeat(*heartbeat);
+    } else if (const auto* answer = std::get_if<PartAnswer>(&message)) {
+      record(fmt::format("answer task {}", answer->ticket.part));
+    } else if (const auto* failure = std::get_if<Failure>(&message)) {
+      record(fmt::format("fail task {}: {:.50}", failure->ticket.part, failure->error.message));
+    } else if (const auto* back = std::get_if<HandBack>(&message)) {
+      record(fmt::format("hand-back task {}", back->ticket.part));
+    } else if (const auto* presence = std::get_if<Presence>(&message)) {
+      record(presence->leaving ? "leave" : "presence");
+    }
+  }
+
+  void on_queued(Lane /*lane*/, Queue queue, const Task& task) override {
+    record(task.reply_to == station.address
+               ? fmt::format("queue its own part {}", task.ticket.part)
+               : fmt::format("return task {} to {}", task.ticket.part, name_of(queue)));
+  }
+
+  PoolShare share_;
+  std::map<uint32_t, std::string> leads_;  // By the task's id.
+  std::map<uint32_t, std::string> flags_;
+  bool leads_answer_ = false;
+  bool is_crashing_ = false;
+  uint64_t memory_bytes_ = 0;
+  Duration store_silence_{};
+  Worker worker_{station,
+                 {.name = "worker",
+                  .store_silence = [this] { return store_silence_; },
+                  .is_crashing = [this] { return is_crashing_; },
+                  .memory_bytes = [this] { return memory_bytes_; }}};
+};
+
+const bool has_worker_scripts = register_scripts(
+    "WorkerScript", "worker.txt", [] { return std::make_unique<WorkerStage>(/*cache_bytes=*/0); });
+const bool has_loader_scripts = register_scripts("ShardLoaderScript", "shard_loader.txt", [] {
+  return std::make_unique<WorkerStage>(/*cache_bytes=*/1 << 30);
+});
+
+}  // namespace
+}  // namespace patchcensus
