@@ -52,7 +52,8 @@ void Driver::tick() {
 void Driver::forget_silent_workers() {
   const Instant now = station_.loop.now();
   for (auto& [lane, heard] : workers_) {
-    const Duration timeout = timing::presence_timeout + timing::slack_for(station_.engine.lag(lane));
+    const Duration timeout =
+        timing::presence_timeout + timing::slack_for(station_.engine.lag(lane));
     std::erase_if(heard, [&](const auto& worker) { return now - worker.second > timeout; });
   }
   // After a partition, the first few workers to be heard must not pass for all of them.

@@ -103,7 +103,8 @@ void Lead::publish_parts(Layout layout) {
 void Lead::tick() {
   const Instant now = station_.loop.now();
   for (uint32_t part = 0; part < slots_.size(); ++part) {
-    if (now - tick_due_ > timing::young_beat_every) slots_[part].excuse_silence(now - tick_due_, now);
+    if (now - tick_due_ > timing::young_beat_every)
+      slots_[part].excuse_silence(now - tick_due_, now);
     review(part);
   }
   if (!done_ || run_times_.size() == slots_.size()) return;
@@ -116,7 +117,8 @@ void Lead::tick() {
 void Lead::review(uint32_t part) {
   Slot& slot = slots_[part];
   if (!done_ || slot.is_filled()) return;
-  const Slot::Publish where = slot.review(station_.loop.now(), sibling_times_, station_.engine.lag(lane_));
+  const Slot::Publish where =
+      slot.review(station_.loop.now(), sibling_times_, station_.engine.lag(lane_));
   if (slot.hopeless()) return finish(fail(*slot.hopeless()));
   if (where != Slot::Publish::no) publish(part, where);
 }

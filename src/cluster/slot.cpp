@@ -57,7 +57,7 @@ bool Slot::is_spare_copy_due(const Review& at) const {
          (!at.siblings || is_late_in_queue(at));
 }
 
-// If a backup was already asked for in a dead worker's place, no other is.
+// A dead worker is replaced, unless another worker has the task too.
 void Slot::replace_dead_holders(const Review& at) {
   const size_t lost = std::erase_if(holders_, [&](const auto& entry) {
     const auto& [worker, holder] = entry;
@@ -66,18 +66,14 @@ void Slot::replace_dead_holders(const Review& at) {
     return true;
   });
   if (lost == 0) return;
-  const size_t backups = std::min(lost, holders_wanted_ - 1);
-  holders_wanted_ -= backups;
-  if (lost > backups && holders_.empty()) {
-    retry_at(at.now + timing::jitter_after_death(job_hash_, retries_));
-  }
+  holders_wanted_ -= std::min(lost, holders_wanted_ - 1);
+  if (holders_.empty()) retry_at(at.now + timing::jitter_after_death(job_hash_, retries_));
   give_up_after_many_deaths();
 }
 
 bool Slot::is_dead(const Holder& holder, const Review& at) const {
-  const Duration by_gap = at.siblings ? std::min<Duration>(3 * at.siblings->longest_gap, std::chrono::seconds(3)) : Duration{};
   return at.now - holder.heard >
-         std::max(by_gap, timing::silence_timeout(retries_, holder.announced_period())) + at.slack;
+         timing::silence_timeout(retries_, holder.announced_period()) + at.slack;
 }
 
 void Slot::give_up_after_many_deaths() {
@@ -102,7 +98,7 @@ bool Slot::needs_backup(const Review& at) const {
   return holders_wanted_ < timing::most_workers_per_task &&
          std::ranges::all_of(holders_, [&](const auto& entry) {
            const Holder& holder = entry.second;
-           return asks_for_backup(holder, at) || fell_silent_young(holder, at) ||
+           return asks_for_backup(holder, at) || missed_beats(holder, at) ||
                   is_straggler(holder, at);
          });
 }
@@ -112,14 +108,12 @@ bool Slot::asks_for_backup(const Holder& holder, const Review& at) const {
   return holder.latest.is_stalled || (holder.latest.lacks_store && at.siblings && !is_leaf_);
 }
 
-// The job is nearly done and the worker has missed several fast heartbeats. A backup costs less
+// The job is nearly done and the worker has missed several heartbeats. A backup costs less
 // than waiting until the worker is presumed dead. If workers that turned out to be alive have been
 // silent too, the limit is three times their longest silence.
-bool Slot::fell_silent_young(const Holder& holder, const Review& at) {
-  const bool was_young =
-      holder.heard - holder.since < timing::young_task_age - 2 * timing::young_beat_every;
-  if (!at.siblings || !was_young) return false;
-  const Duration limit = std::max(timing::young_silence_timeout(holder.announced_period()),
+bool Slot::missed_beats(const Holder& holder, const Review& at) {
+  if (!at.siblings) return false;
+  const Duration limit = std::max(timing::backup_after_silence(holder.announced_period()),
                                   3 * at.siblings->longest_gap);
   return at.now - holder.heard > limit + at.slack;
 }

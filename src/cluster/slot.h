@@ -92,7 +92,7 @@ class Slot {
 
   [[nodiscard]] bool needs_backup(const Review& at) const;
   [[nodiscard]] bool asks_for_backup(const Holder& holder, const Review& at) const;
-  [[nodiscard]] static bool fell_silent_young(const Holder& holder, const Review& at);
+  [[nodiscard]] static bool missed_beats(const Holder& holder, const Review& at);
   [[nodiscard]] bool is_straggler(const Holder& holder, const Review& at) const;
 
   [[nodiscard]] bool has_room_for(const std::string& worker) const;

@@ -70,9 +70,10 @@ inline constexpr Duration spare_copy_of_cached_leaf_after = 1500ms;
   return std::max(std::min<Duration>(350ms * (1 + retries), 3s), announced_period * 7 / 2);
 }
 
-// Once half the parts are done, a shorter silence starts a backup of a young task. With it, killing
-// 10% of 800 workers raised the worst wait only from 0.38 to 0.42 s [dispatch].
-[[nodiscard]] constexpr Duration young_silence_timeout(Duration announced_period) {
+// Once half the parts are done, four missed heartbeats start a backup: 100 ms for a young task.
+// With that, killing 10% of 800 workers made the worst wait 0.42 s, against a usual p99 of 0.38
+// [dispatch].
+[[nodiscard]] constexpr Duration backup_after_silence(Duration announced_period) {
   return 4 * std::max(young_beat_every, announced_period);
 }
 
@@ -128,7 +129,6 @@ inline constexpr Duration ask_lead_every = 3s;
 [[nodiscard]] constexpr Duration lead_timeout(bool may_start) {
   return may_start ? 3 * ask_lead_every : ask_lead_every;
 }
-inline constexpr size_t dead_leads_remembered = 256;
 
 // Well within the time that a crashed process has left to report (node/last_words.h).
 inline constexpr Duration look_for_a_crash_every = 100ms;
@@ -146,8 +146,8 @@ inline constexpr Duration presence_timeout = 2 * presence_every + 1s;
 // Workers often start together, and assigning them together saves moving them between pools.
 inline constexpr Duration assign_new_workers_after = 10ms;
 
-// A driver with this many large jobs cuts the next into half as many leaves. That raised a burst on
-// real machines from 36-40 jobs a second to 43-53 [dispatch].
+// A driver with this many large jobs cuts the next into half as many leaves. A burst on real
+// machines was limited by the bytes that pass through the control nodes [dispatch].
 inline constexpr int jobs_of_a_busy_driver = 2;
 
 // ShardLoader

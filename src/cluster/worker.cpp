@@ -5,8 +5,17 @@
 #include "store/circuit_breaker.h"
 
 namespace patchcensus {
+namespace {
 
 using namespace std::chrono_literals;
+
+// A copy, or a task that the queue hands out again, may be stale. It waits until its lead says that
+// it is still wanted.
+bool may_start_at_once(const Task& task, const Delivery& delivery) {
+  return !task.is_copy && !delivery.is_repeat;
+}
+
+}  // namespace
 
 Worker::Worker(Station& station, WorkerSettings settings)
     : station_(station),
@@ -92,7 +101,6 @@ void Worker::on_ruling(const Ruling& ruling) {
   const auto is_meant = [&](const Held& held) {
     return held.is_for(ruling.lead_address, ruling.ticket);
   };
-  std::erase(dead_leads_, ruling.lead_address);
   if (!ruling.is_wanted) return release_if(is_meant);
   if (const auto held = std::ranges::find_if(held_, is_meant); held != held_.end()) {
     held->confirmed = station_.loop.now();
@@ -111,18 +119,12 @@ void Worker::on_task(Lane lane, Delivery delivery) {
   if (leaving_) return;
   auto message = decode_message(delivery.task);
   if (auto* task = message ? std::get_if<Task>(&*message) : nullptr; task && !find(*task)) {
-    // The heartbeat goes out before the accept, so the queue or the lead always has the task.
     const bool may_start = may_start_at_once(*task, delivery);
+    // The heartbeat goes out before the accept, so the queue or the lead always has the task.
     hold(lane, delivery.queue, std::move(*task), may_start);
   }
   station_.engine.accept(lane, delivery.receipt);
   carry_on();
-}
-
-// A copy, a task that the queue hands out again, and a task of a lead that seemed dead may all be
-// stale. They wait until the lead says that it wants them.
-bool Worker::may_start_at_once(const Task& task, const Delivery& delivery) const {
-  return !task.is_copy && !delivery.is_repeat && std::ranges::count(dead_leads_, task.reply_to) == 0;
 }
 
 Worker::Held* Worker::find(const Task& task) {
@@ -196,18 +198,13 @@ void Worker::beat(Held& held) {
   station_.engine.send(held.lane, held.task.reply_to, encode(beat));
 }
 
-// A lead that does not answer is presumed dead. It is remembered, because it may have left more
-// tasks in the queues.
+// A lead that does not say whether it still wants a task is presumed dead.
 void Worker::drop_tasks_of_dead_leads() {
   const Instant now = station_.loop.now();
   release_if([&](const Held& held) {
     const Duration timeout =
         timing::lead_timeout(held.may_start) + timing::slack_for(station_.engine.lag(held.lane));
-    if (now - held.confirmed <= timeout) return false;
-    std::erase(dead_leads_, held.task.reply_to);
-    dead_leads_.push_back(held.task.reply_to);
-    if (dead_leads_.size() > timing::dead_leads_remembered) dead_leads_.pop_front();
-    return true;
+    return now - held.confirmed > timeout;
   });
 }
 
@@ -228,11 +225,10 @@ void Worker::tick() {
   note_jobs_computing();
   if (settings_.is_crashing && settings_.is_crashing()) report_crash();
   const Instant now = station_.loop.now();
-  const bool is_much = !jobs_computing_.empty() && settings_.memory_bytes() > timing::much_memory_bytes;
-  const bool is_news = std::exchange(uses_much_memory_, is_much) != is_much;
+  uses_much_memory_ =
+      !jobs_computing_.empty() && settings_.memory_bytes() > timing::much_memory_bytes;
   for (Held& held : held_) {
-    // Heartbeats that are nearly due go now too, which saves waking again.
-    if (is_news || held.beat_due <= now + timing::young_beat_every / 2) beat(held);
+    if (held.beat_due <= now) beat(held);
   }
   drop_tasks_of_dead_leads();
 }

@@ -3,7 +3,6 @@
 // It keeps nothing that anyone would miss.
 #pragma once
 
-#include <deque>
 #include <list>
 
 #include "cluster/lead.h"
@@ -69,7 +68,6 @@ class Worker final : public EngineListener {
   void beat(Held& held);
   [[nodiscard]] bool is_bystander(const Held& held) const;
   void note_jobs_computing();
-  [[nodiscard]] bool may_start_at_once(const Task& task, const Delivery& delivery) const;
   void drop_tasks_of_dead_leads();
   void send_changed_beats();
   void report_crash();
@@ -94,7 +92,6 @@ class Worker final : public EngineListener {
   Holdings held_;
   std::map<bool, std::string> running_leaves_;  // Their jobs, by whether they are urgent.
   std::set<std::string> jobs_computing_;
-  std::deque<std::string> dead_leads_;  // The last few that did not answer when asked.
   Instant tick_due_ = Instant::max();
   bool leaving_ = false;
   bool uses_much_memory_ = false;  // As of the last tick.

@@ -93,7 +93,8 @@ class DriverStage final : public Stage {
   Driver driver_{station, {.plan = {.pools = 2}}};
 };
 
-const bool has_scripts = register_scripts("DriverScript", "driver.txt", std::make_unique<DriverStage>);
+const bool has_scripts =
+    register_scripts("DriverScript", "driver.txt", std::make_unique<DriverStage>);
 
 }  // namespace
 }  // namespace patchcensus

@@ -44,7 +44,8 @@ class LeadStage final : public Stage {
     std::optional<Branch> branch;
     if (in.has("branch")) branch = Branch{{0, 0, 2 * pack_side, 2}, 0, plan.wanted_leaves};
     lead_ = leads_.start(0, order_for("job", in), plan, branch, [this](Result<Product> product) {
-      record(product ? "end with an answer" : fmt::format("end with \"{:.60}\"", product.error().message));
+      record(product ? "end with an answer"
+                     : fmt::format("end with \"{:.60}\"", product.error().message));
     });
   }
 
@@ -106,8 +107,10 @@ class LeadStage final : public Stage {
   uint64_t turns_ = 0;
 };
 
-const bool has_slot_scripts = register_scripts("SlotScript", "slot.txt", std::make_unique<LeadStage>);
-const bool has_lead_scripts = register_scripts("LeadScript", "lead.txt", std::make_unique<LeadStage>);
+const bool has_slot_scripts =
+    register_scripts("SlotScript", "slot.txt", std::make_unique<LeadStage>);
+const bool has_lead_scripts =
+    register_scripts("LeadScript", "lead.txt", std::make_unique<LeadStage>);
 
 }  // namespace
 }  // namespace patchcensus

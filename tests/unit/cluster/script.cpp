@@ -84,7 +84,8 @@ class Stage::RecordedStore final : public Store {
     std::vector<Code> codes(4 * pack_side);
     for (size_t cell = 0; cell < codes.size(); ++cell) codes[cell] = cell / 100 % 2 == 0 ? 10 : 20;
     const DrawnMap map({2 * pack_side, 2}, codes);
-    for (const char* folder : {"old/", "new/"}) write_packed_map(map, {objects_, folder}, 1).value();
+    for (const char* folder : {"old/", "new/"})
+      write_packed_map(map, {objects_, folder}, 1).value();
   }
 
   Result<std::string> get(const std::string& key) override {
@@ -112,9 +113,9 @@ class Stage::RecordedStore final : public Store {
 
 Stage::Stage(uint64_t cache_bytes)
     : store_(std::make_shared<RecordedStore>(*this)),
-      workloads_(store_, {cache_bytes > 0
-                              ? std::make_shared<DiskCache>(cache_folder.path(), cache_bytes)
-                              : nullptr}) {
+      workloads_(store_,
+                 {cache_bytes > 0 ? std::make_shared<DiskCache>(cache_folder.path(), cache_bytes)
+                                  : nullptr}) {
   spdlog::set_level(spdlog::level::off);
   commands["show"] = [this](const Arguments& in) { shown_ = {in.words.begin(), in.words.end()}; };
   commands["wait"] = [this](const Arguments& in) { world_.run_for(in.duration(0)); };

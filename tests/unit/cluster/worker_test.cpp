@@ -46,14 +46,13 @@ class WorkerStage final : public Stage {
   }
 
   void deliver_task(const Arguments& in) {
-    const Task task{
-        .reply_to = fmt::format("lead-{}", in.option("lead", 0)),
-        .ticket = {.part = in.number(0)},
-        .order = order_for(fmt::format("job-{}", in.option("job", 0)), in),
-        .plan = {.grain_side = 512, .wanted_leaves = 2},
-        .branch = {.rect = {0, in.has("outside") ? 100 : 0, pack_side, 2},
-                   .leaves = in.has("branch") ? 2U : 1U},
-        .is_copy = in.has("copy")};
+    const Task task{.reply_to = fmt::format("lead-{}", in.option("lead", 0)),
+                    .ticket = {.part = in.number(0)},
+                    .order = order_for(fmt::format("job-{}", in.option("job", 0)), in),
+                    .plan = {.grain_side = 512, .wanted_leaves = 2},
+                    .branch = {.rect = {0, in.has("outside") ? 100 : 0, pack_side, 2},
+                               .leaves = in.has("branch") ? 2U : 1U},
+                    .is_copy = in.has("copy")};
     leads_[in.number(0)] = task.reply_to;
     const bool is_open = in.has("urgent") || in.has("branch");
     worker_.on_task(0, {.queue = is_open ? open_queue : queue_of_pool(share_.pool),
