@@ -29,6 +29,7 @@ the figure down. [Performance](../docs/performance.md) has the latest.
 | [Bursts](bursts.md) | A burst waited for one pool that owned a city, and not for the brokers. |
 | [The engine](engine-lanes.md) | Independent NATS servers. |
 | [Overload](overload.md) | Timers that ate a slow cluster, and rates that yield. |
+| [The scheduling rules](scheduling-rules.md) | Each rule, its script, and what happens without it. |
 | [The ledger](ledger-and-takeover.md) | Acknowledging jobs, and taking them over. |
 | [Old and empty disks](old-disks.md) | Closing the case in which etcd loses a write. |
 | [A full ledger](full-ledger.md) | A share for each user, long requests in the store, and upkeep of etcd. |
