@@ -94,8 +94,11 @@ void Slot::give_up_after_many_deaths() {
 }
 
 // One more worker is asked when none of those that have the task looks likely to finish soon.
+// Backups may use up the limit before their pool is known to lack the store, so another pool gets
+// one too.
 bool Slot::needs_backup(const Review& at) const {
-  return holders_wanted_ < timing::most_workers_per_task &&
+  const size_t for_another_pool = needs_cache_ && pool_lacks_store_ ? 1 : 0;
+  return holders_wanted_ < timing::most_workers_per_task + for_another_pool &&
          std::ranges::all_of(holders_, [&](const auto& entry) {
            const Holder& holder = entry.second;
            return asks_for_backup(holder, at) || missed_beats(holder, at) ||
