@@ -16,6 +16,8 @@ the figure down. [Performance](../docs/performance.md) has the latest.
 | [The patch table](patch-table.md) | Columns of packed bits, straight from the graphs. |
 | [The merge](merge-topology.md) | A tree, a distributed union-find, or one gatherer. |
 | [One machine's threads](threads.md) | What 32 cores can give, and where `run` lost the rest. |
+| [One description](one-description.md) | `run` and the cluster execute the same passes. |
+| [Medians](medians.md) | Exact, from small histograms in several passes. |
 | [Exact sums](exact-sums.md) | Metrics whose last bit depends on no order and no processor. |
 | [Reading rasters](reading-rasters.md) | Where GDAL is trusted, and where it is not. |
 | [Unsafe readers, floats and degrees](unsafe-readers.md) | Three ways in which reading a map gave a wrong number with no error. |

@@ -30,7 +30,7 @@ Checksums and copying were innocent: about 2% and 5%, on one thread or on 32. Th
   find out how much of the delay was the lock's and how much was TBB's way of waking workers.
 - **A tail of 70 ms on one core.** The main thread measured the counted outlines of all 32 threads, at
   about 2 ms each. Now each thread does its own. And a thread that waited for a half stole other work, so
-  merges piled up behind it. Now nobody waits: whoever finishes the second half merges (`census/sweep.h`;
+  merges piled up behind it. Now nobody waits: whoever finishes the second half merges (now `exec/merge_parts.h`;
   39878b1, "census: threads sweep the map from one stack, and never wait for a half"). On a shared Xeon VM
   that commit alone took 3 G cells from 51 to 35 ms. Regions use the same sweep, and gained nothing from it.
 - **Fresh memory**: 72,000 page faults for 3 G cells on 32 threads, against 6,300 on one. Lists that grew

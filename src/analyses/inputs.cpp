@@ -6,6 +6,11 @@ TaskOutput::TaskOutput(const Inputs& inputs, LeafWatch& watch)
     : hooks_{inputs.sinks.patches, inputs.sinks.batches,
              [&watch](uint64_t cells) { watch.add_progress(cells); },
              [&watch] { return watch.abandoned.load(); }} {
+  if (inputs.has_listed_patches) {
+    hooks_.patches = nullptr;
+    hooks_.batches = nullptr;
+    return;
+  }
   if (!inputs.job.patches || hooks_.patches) return;
   table_.emplace(*inputs.store, inputs.folder, inputs.job.table_form(inputs.map->info()));
   hooks_.patches = [this](auto& region, auto patches) { return table_->add(patches, region); };

@@ -29,7 +29,9 @@ struct Inputs {
   std::shared_ptr<Store> store;
   std::string folder;  // In the store.
   Sinks sinks;
-  uint32_t grain_side = 0;  // As in PlanSettings.
+  uint32_t grain_side = 0;          // As in PlanSettings.
+  bool is_local = false;            // If so, answers are never sent anywhere.
+  bool has_listed_patches = false;  // In an earlier pass, so this one does not.
 
   [[nodiscard]] Frame frame() const { return job.frame(map->info()); }
 };

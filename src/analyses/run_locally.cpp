@@ -9,6 +9,7 @@
 namespace patchcensus {
 
 Result<ResultDocument> run_locally(Inputs inputs, int threads, const PassListener& on_pass) {
+  inputs.is_local = true;
   inputs.store = std::make_shared<MemoryStore>();  // For what one pass leaves to the next.
   std::vector<std::string> entries(inputs.regions ? inputs.regions->size() : 0);
   std::atomic<size_t> count = 0;

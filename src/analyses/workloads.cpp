@@ -12,7 +12,8 @@ namespace patchcensus {
 Result<std::shared_ptr<const LocalWorkload>> open_pass(Inputs inputs, std::string_view carried) {
   if (inputs.regions) return regions_pass(std::move(inputs));
   if (inputs.job.labels) return labels_pass(std::move(inputs), carried);
-  return std::make_shared<CensusPass>(std::move(inputs));
+  TRY_ASSIGN(auto search, median_search_for(inputs, carried));
+  return std::make_shared<CensusPass>(std::move(inputs), std::move(search));
 }
 
 Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,

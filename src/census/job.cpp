@@ -8,7 +8,8 @@
 namespace patchcensus {
 namespace {
 
-// About two million patches, of which hardly two have the same true area and perimeter.
+// About two million patches, of which hardly two have the same true area and perimeter. Only a
+// census of regions keeps them all, since it finishes each region in one pass.
 constexpr uint64_t max_lon_lat_median_cells = 1 << 28;
 
 Result<> check_labels(const Job& job, const MapInfo& map) {
@@ -42,10 +43,14 @@ void PatchFilter::make_gaps(const PatchBatch& batch, const CellSize& cell,
   }
 }
 
-bool Job::needs_outlines() const {
-  if (metrics.empty()) return false;
-  const auto selected = select_metrics(metrics);
-  return selected && std::ranges::any_of(*selected, &Metric::needs_outlines);
+std::vector<size_t> Job::median_measures() const {
+  std::vector<size_t> measures;
+  if (metrics.empty()) return measures;
+  for (const Metric* metric :
+       select_metrics(metrics, edge_depth > 0).value_or(std::vector<const Metric*>())) {
+    if (metric->median_of) measures.push_back(*metric->median_of);
+  }
+  return measures;
 }
 
 Result<> check_job(const Job& job, const MapInfo& map) {
@@ -59,12 +64,12 @@ Result<> check_job(const Job& job, const MapInfo& map) {
                 "This map's cells cannot be measured, so its patches have no area in hectares; use "
                 "--min-cells instead of --min-area.");
   }
-  if (map.cell.varies_by_row() && job.needs_outlines() &&
+  if (map.cell.varies_by_row() && job.has_regions() && !job.median_measures().empty() &&
       job.frame(map).bounds.cell_count() > max_lon_lat_median_cells) {
     return fail(
         Problem::bad_input,
-        "On a longitude/latitude map, exact medians need memory for every patch; leave them "
-        "out, or choose a window of at most {} cells.",
+        "On a longitude/latitude map, exact medians by region need memory for every patch; leave "
+        "them out, or choose a window of at most {} cells.",
         max_lon_lat_median_cells);
   }
   TRY(check_region_options(job, map));

@@ -85,7 +85,7 @@ struct Job {
   [[nodiscard]] TableForm table_form(const MapInfo& map) const {
     return {map.cell, edge_depth > 0, labels ? map.shape.cols : 0, has_regions()};
   }
-  [[nodiscard]] bool needs_outlines() const;
+  [[nodiscard]] std::vector<size_t> median_measures() const;
 };
 
 // The body of POST /v1/jobs, less "raster". A key that it does not know is bad input.

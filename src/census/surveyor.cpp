@@ -31,14 +31,15 @@ Shape reading_shape(const CellSource& source, const Job& job) {
 
 }  // namespace
 
-Surveyor::Surveyor(const CellSource& source, const Job& job, SurveyHooks hooks)
+Surveyor::Surveyor(const CellSource& source, const Job& job, SurveyHooks hooks,
+                   const MedianSearch* search)
     : source_(source),
       index_(job.uses_index() ? source.index() : nullptr),
       job_(job),
       hooks_(std::move(hooks)),
       frame_(job.frame(source.info())),
       tile_(tile_shape(job)),
-      tally_(job.ruler(source.info()), job.needs_outlines()) {}
+      tally_(job.ruler(source.info()), !job.median_measures().empty(), search) {}
 
 Result<Summary> Surveyor::survey(const Rect& region) {
   if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");

@@ -29,8 +29,9 @@ struct SurveyHooks {
 
 class Surveyor {
  public:
-  // Requires: check_job has passed, and `source` and `job` outlive the surveyor.
-  Surveyor(const CellSource& source, const Job& job, SurveyHooks hooks);
+  // Requires: check_job has passed, and `source`, `job` and `search` outlive the surveyor.
+  Surveyor(const CellSource& source, const Job& job, SurveyHooks hooks,
+           const MedianSearch* search = nullptr);
 
   [[nodiscard]] Result<Summary> survey(const Rect& region);
   [[nodiscard]] Result<Summary> join(const Summary& first, const Summary& second);

@@ -9,9 +9,9 @@ namespace {
 
 bool stands_for(const std::string& name, const Metric& metric, bool with_cores) {
   if (name == metric.name) return true;
-  if (name == "cores") return metric.needs_cores && !metric.needs_outlines;
+  if (name == "cores") return metric.needs_cores && !metric.median_of;
   if (metric.needs_cores && !with_cores) return false;
-  return name == "all" || name == (metric.needs_outlines ? "medians" : "default");
+  return name == "all" || name == (metric.median_of ? "medians" : "default");
 }
 
 }  // namespace
@@ -70,7 +70,7 @@ Json describe_metrics() {
                     {"unit", m.unit},
                     {"title", m.title},
                     {"definition", m.definition},
-                    {"default", !m.needs_outlines && !m.needs_cores},
+                    {"default", !m.median_of && !m.needs_cores},
                     {"needs_metres", m.needs_metres},
                     {"needs_cores", m.needs_cores},
                     {"counts_cells", m.counts_cells}});

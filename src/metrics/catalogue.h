@@ -25,11 +25,13 @@ struct Metric {
   // NaN or infinite where the metric is undefined.
   std::function<double(const Subject&, const Landscape&)> formula;
 
-  bool needs_metres = false;    // So a map that cannot be measured has no value for it.
-  bool needs_outlines = false;  // A median. It costs memory, so it is computed only on request.
-  bool needs_cores = false;     // So it is computed only on request.
-  bool counts_cells = false;    // Even on a longitude/latitude map, where their sizes differ.
-  bool is_count = false;        // So a result shows it as a whole number.
+  bool needs_metres = false;  // So a map that cannot be measured has no value for it.
+  bool needs_cores = false;   // So it is computed only on request.
+  bool counts_cells = false;  // Even on a longitude/latitude map, where their sizes differ.
+  bool is_count = false;      // So a result shows it as a whole number.
+
+  // The measure, if this is a median. Those cost more, so they are computed only on request.
+  std::optional<size_t> median_of;
 
   [[nodiscard]] bool applies_to(const Subject& subject) const {
     return level == Level::both || (level == Level::of_class) == subject.code.has_value();

@@ -62,7 +62,7 @@ std::vector<Metric> core_area_metrics() {
   const auto add = [&](CoreMetric metric, const std::string& name, const std::string& unit,
                        const char* title, const char* definition) {
     add_statistics(
-        {name, both, unit, title, definition, {}, unit == "ha"},
+        {name, both, unit, title, definition, {}, unit == "ha"}, measure_of(metric),
         [metric](const Subject& subject, const Landscape& land) {
           return sample_of(metric, subject, land.ruler);
         },

@@ -11,6 +11,7 @@ struct MetricOptions {
   bool count_boundary = false;  // Whether TE and ED count faces against no-data and the outside.
   std::map<std::pair<Code, Code>, double> contrast;  // By lower and higher code; 1 if not named.
   std::optional<int64_t> max_classes;                // For RPR.
+  std::map<MedianKey, double> medians;               // What a MedianSearch found, in fixed point.
 };
 
 // One class, or all of them together.

@@ -23,7 +23,7 @@ std::vector<Metric> patch_statistic_metrics() {
   const auto add = [&](PatchMetric metric, const char* name, const char* unit, const char* title,
                        const char* definition) {
     add_statistics(
-        {name, Level::both, unit, title, definition, {}, metric != shape},
+        {name, Level::both, unit, title, definition, {}, metric != shape}, metric,
         [metric](const Subject& subject, const Landscape& land) {
           return sample_of(metric, subject.totals, land.ruler);
         },

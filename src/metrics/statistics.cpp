@@ -31,6 +31,7 @@ double range(const Sample& sample) {
 }
 
 double median(const Sample& sample) {
+  if (sample.median) return *sample.median;
   ValueCounts counts = sample.list_values();
   std::ranges::sort(counts);
   const auto value_at = [&](uint64_t rank) {
@@ -61,7 +62,7 @@ constexpr std::array<Statistic, 6> statistics{{
 
 }  // namespace
 
-void add_statistics(const Metric& measure,
+void add_statistics(const Metric& measure, size_t number,
                     const std::function<Sample(const Subject&, const Landscape&)>& sample_of,
                     std::vector<Metric>& metrics) {
   for (const Statistic& statistic : statistics) {
@@ -72,12 +73,14 @@ void add_statistics(const Metric& measure,
     metric.title = fmt::format("{} {}", statistic.title, measure.title);
     metric.definition = fmt::format("{} of {}.", statistic.definition, measure.definition);
     metric.formula = [=](const Subject& subject, const Landscape& land) {
-      const Sample sample = sample_of(subject, land);
+      Sample sample = sample_of(subject, land);
+      const auto found = land.options.medians.find({subject.code.value_or(no_data), number});
+      if (found != land.options.medians.end()) sample.median = found->second;
       return sample.count == 0 ? undefined : statistic.of(sample) * (relative ? 1 : sample.unit);
     };
     // A change of scale cancels in a ratio, unless the measure takes logarithms and has no unit.
     metric.needs_metres = measure.needs_metres && (!relative || measure.unit.empty());
-    metric.needs_outlines = statistic.of == median;
+    if (statistic.of == median) metric.median_of = number;
   }
 }
 

@@ -13,11 +13,13 @@ struct Sample {
   uint64_t count = 0;
   Uint128 size = 0;  // Of all that was measured, as Patch::size counts it.
   double unit = 1;
-  std::function<ValueCounts()> list_values;  // In any order. Only a median asks.
+  std::function<ValueCounts()> list_values;  // In any order. Only a median asks,
+  std::optional<double> median;              // and only if no search has found it already.
 };
 
 // `measure` has a name, unit, title and needs, and a definition that can follow "The mean of".
-void add_statistics(const Metric& measure,
+// `number` is its number among the measures that have medians.
+void add_statistics(const Metric& measure, size_t number,
                     const std::function<Sample(const Subject&, const Landscape&)>& sample_of,
                     std::vector<Metric>& metrics);
 

@@ -40,20 +40,19 @@ void Tally::absorb(Findings& findings) {
     edge_of({edge.low, edge.high}) += {edge.faces, edge.upright_faces, edge.ground_length};
   }
   for (const Patch& core : findings.closed_cores) {
-    rest_.cores[core.code].add_core(core, keep_outlines_);
+    rest_.cores[core.code].add_core(core, for_medians_);
   }
+  if (search_ != nullptr) count_core_values();
   rest_.no_data_cells += findings.no_data_cells;
   findings.clear();
 }
 
 void Tally::absorb(const PatchBatch& batch) {
   if (ruler_.is_square()) return count_outlines(batch);
-  if (!keep_outlines_) {
-    rest_.digest += weigh_batch(batch, ruler_, class_of(batch.code).totals);
-    return;
-  }
-  for (size_t i = 0; i < batch.size; ++i) {
-    if (batch.cells[i] != 0) add_patch(batch.at(i));
+  OfClass& tally = class_of(batch.code);
+  rest_.digest += weigh_batch(batch, ruler_, tally.totals);
+  for (size_t i = 0; for_medians_ && i < batch.size; ++i) {
+    if (batch.cells[i] != 0) note_for_medians(tally, ruler_.outline_of(batch.at(i)), 1);
   }
 }
 
@@ -80,9 +79,9 @@ void Tally::count_outlines(const PatchBatch& batch) {
 }
 
 Totals Tally::take() {
+  for (auto& [code, tally] : classes_) flush(tally);
   Totals totals = std::exchange(rest_, {});
   for (auto& [code, tally] : classes_) {
-    flush(tally);
     known_classes_[code & 0xff] = {};
     if (tally.totals.patches > 0) totals.classes.emplace(code, std::move(tally.totals));
   }
@@ -93,7 +92,10 @@ Totals Tally::take() {
 
 Tally::OfClass& Tally::class_of(Code code) {
   KnownClass& known = known_classes_[code & 0xff];
-  if (known.code != code) known = {code, &classes_[code]};
+  if (known.code == code) return *known.tally;
+  known = {code, &classes_[code]};
+  if (search_ != nullptr && !known.tally->values)
+    known.tally->values.emplace(*search_, code, rest_.values);
   return *known.tally;
 }
 
@@ -114,13 +116,13 @@ void Tally::expect_patches(OfClass& tally, size_t count) {
 void Tally::add_patch(const Patch& patch) {
   rest_.digest += digest_of(patch.first, patch.area_cells, patch.perimeter_faces, patch.code);
   OfClass& tally = class_of(patch.code);
-  if (patch.cores != 0) rest_.cores[patch.code].add_patch(patch, keep_outlines_);
+  if (patch.cores != 0) rest_.cores[patch.code].add_patch(patch, for_medians_);
   if (patch.size() >= tally.totals.size_to_rank()) tally.totals.consider_for_largest(patch);
 
   // The table knows nothing of upright faces, so it serves square cells alone.
   if (!ruler_.is_square()) {
     const Outline outline = ruler_.outline_of(patch);
-    if (keep_outlines_) tally.totals.outlines[outline] += 1;
+    if (for_medians_) note_for_medians(tally, outline, 1);
     return tally.totals.add(outline, 1, ruler_);
   }
   expect_patches(tally, 1);
@@ -132,11 +134,31 @@ void Tally::add_patch(const Patch& patch) {
   }
 }
 
+void Tally::note_for_medians(OfClass& tally, const Outline& outline, uint64_t times) {
+  if (tally.values) {
+    tally.values->add(0, ruler_.measure(outline).values, times);
+  } else {
+    tally.totals.outlines[outline] += times;
+  }
+}
+
+// Moves the values that the cores have listed into the histograms.
+void Tally::count_core_values() {
+  for (auto& [code, cores] : rest_.cores) {
+    for (size_t metric = 0; metric < core_metric_count; ++metric) {
+      for (const auto& [value, times] : std::exchange(cores.counts[metric], {})) {
+        class_of(code).values->add(measure_of(CoreMetric(metric)), {{static_cast<Int128>(value)}},
+                                   times);
+      }
+    }
+  }
+}
+
 // A few outlines wait for more, to be worth the vectors.
 void Tally::add_outlines(OfClass& tally, std::span<const RepeatedOutline> outlines) {
-  for (size_t i = 0; keep_outlines_ && i < outlines.size(); ++i) {
-    tally.totals.outlines[{outlines[i].area_cells, outlines[i].perimeter_faces}] +=
-        outlines[i].times;
+  for (size_t i = 0; for_medians_ && i < outlines.size(); ++i) {
+    note_for_medians(tally, {outlines[i].area_cells, outlines[i].perimeter_faces},
+                     outlines[i].times);
   }
   if (outlines.size() >= outlines_at_a_time) return weigh_outlines(outlines, ruler_, tally.totals);
   tally.waiting.insert(tally.waiting.end(), outlines.begin(), outlines.end());

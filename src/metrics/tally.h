@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "grid/patch_batch.h"
+#include "metrics/median_search.h"
 #include "metrics/totals.h"
 #include "metrics/weigh_batch.h"
 
@@ -15,7 +16,9 @@ namespace patchcensus {
 
 class Tally {
  public:
-  Tally(const Ruler& ruler, bool keep_outlines) : ruler_(ruler), keep_outlines_(keep_outlines) {}
+  // For medians, it fills the histograms of `search` if that is set, or else keeps every outline.
+  Tally(const Ruler& ruler, bool for_medians, const MedianSearch* search = nullptr)
+      : ruler_(ruler), for_medians_(for_medians), search_(search) {}
 
   // The short cuts point into this tally's own maps, so a copy would add to the original.
   Tally(const Tally&) = delete;
@@ -36,6 +39,7 @@ class Tally {
     std::vector<uint32_t> repeats;  // By outline. It gains rows as the class has more patches.
     std::vector<RepeatedOutline> waiting;  // To be measured together.
     uint64_t patches_seen = 0;             // Since the repeats were last emptied.
+    std::optional<ValueCounter> values;    // In a search.
   };
   struct KnownClass {
     Code code = no_data;
@@ -51,12 +55,15 @@ class Tally {
   void count_outlines(const PatchBatch& batch);
   void expect_patches(OfClass& tally, size_t count);
   void add_patch(const Patch& patch);
+  void note_for_medians(OfClass& tally, const Outline& outline, uint64_t times);
+  void count_core_values();
   void add_outlines(OfClass& tally, std::span<const RepeatedOutline> outlines);
   void weigh_waiting(OfClass& tally);
   void flush(OfClass& tally);
 
   Ruler ruler_;
-  bool keep_outlines_;
+  bool for_medians_;
+  const MedianSearch* search_;
   std::map<Code, OfClass> classes_;
   Totals rest_;  // All but the classes.
 

@@ -93,6 +93,7 @@ void Totals::operator+=(const Totals& other) {
   for (const auto& [code, totals] : other.classes) classes[code] += totals;
   for (const auto& [codes, faces] : other.edges) edges[codes] += faces;
   for (const auto& [code, totals] : other.cores) cores[code] += totals;
+  for (const auto& [key, histogram] : other.values) values[key] += histogram;
 }
 
 bool is_conserved(const Summary& summary, const Totals& totals) {

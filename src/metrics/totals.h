@@ -9,6 +9,7 @@
 #include "grid/summary.h"
 #include "metrics/core_totals.h"
 #include "metrics/ruler.h"
+#include "metrics/value_histogram.h"
 
 namespace patchcensus {
 
@@ -34,7 +35,7 @@ struct ClassTotals {
   WideSum ln_products;
   std::vector<SizeBin> histogram;
   std::vector<Patch> largest;            // Largest first; among equals, the first on the map.
-  std::map<Outline, uint64_t> outlines;  // Patches of each outline. Kept only for medians.
+  std::map<Outline, uint64_t> outlines;  // Patches of each outline. Only for medians in one pass.
 
   // The sum of its patches' sizes.
   [[nodiscard]] Uint128 size() const { return static_cast<Uint128>(spreads[area].sum); }
@@ -69,12 +70,22 @@ struct EdgeFaces {
   bool operator==(const EdgeFaces&) const = default;
 };
 
+// A measure that has a median is a PatchMetric, or one of these.
+inline constexpr size_t measure_count = patch_metric_count + core_metric_count;
+[[nodiscard]] constexpr size_t measure_of(CoreMetric metric) {
+  return patch_metric_count + metric;
+}
+
+// A class, or no_data for the landscape, and a measure.
+using MedianKey = std::pair<Code, size_t>;
+
 struct Totals {
   uint64_t digest = 0;
   uint64_t no_data_cells = 0;
   std::map<Code, ClassTotals> classes;
   std::map<std::pair<Code, Code>, EdgeFaces> edges;  // By Edge's low and high.
   std::map<Code, CoreTotals> cores;
+  std::map<MedianKey, ValueHistogram> values;  // Only in a MedianSearch.
 
   void operator+=(const Totals& other);
   bool operator==(const Totals&) const = default;

@@ -145,6 +145,12 @@ void write(Writer& out, const Totals& totals, const Rect& within) {
     write_code(out, code);
     write_cores(out, cores);
   }
+  out.number(totals.values.size());
+  for (const auto& [key, histogram] : totals.values) {
+    write_code(out, key.first);
+    out.number(key.second);
+    write(out, histogram);
+  }
 }
 
 Totals read_totals(Reader& in, const Rect& within) {
@@ -165,6 +171,10 @@ Totals read_totals(Reader& in, const Rect& within) {
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     const Code code = read_code(in);
     in.require(code != no_data && totals.cores.emplace(code, read_cores(in)).second);
+  }
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    const MedianKey key{read_code(in), in.number_up_to(measure_count - 1)};
+    in.require(totals.values.emplace(key, read_value_histogram(in)).second);
   }
   return totals;
 }

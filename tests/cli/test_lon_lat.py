@@ -120,7 +120,11 @@ def test_a_sparse_global_mosaic_costs_what_it_holds(cli):
     whole = metrics_of(cli.census("world.vrt", "--edge-depth", 1))  # Of 7 trillion cells.
     for name in ("np", "ndca", "ta", "te", "tca"):
         assert whole[None, name] == pytest.approx(sum(each[None, name] for each in apart), rel=1e-6)
-    assert "medians" in cli.refusal("run", "world.vrt", "--medians")
+    assert "by region" in cli.refusal("run", "world.vrt", "--medians", "--grid", 2_000_000)
+    medians = metrics_of(cli.census("world.vrt", "--medians", "--patches", "patches.csv"))
+    areas = np.genfromtxt("patches.csv", delimiter=",", names=True)["area_ha"]
+    assert len(areas) == whole[None, "np"]
+    assert medians[None, "area_md"] == pytest.approx(np.median(areas), rel=1e-6)
 
 
 @pytest.mark.parametrize("top", [90, 89.75, 84, 72, 0, -59])

@@ -17,7 +17,8 @@ constexpr Shape shape{24, 10};
 constexpr Rect whole{0, 0, shape.cols, shape.rows};
 constexpr std::array<Rect, 3> thirds{{{0, 0, 9, 4}, {0, 4, 9, 6}, {9, 0, 15, 10}}};
 constexpr std::array map_seeds{1, 3, 20};  // Also the mean length of a run.
-constexpr std::array jobs{R"({"connectivity": 4, "patches": true})", R"({"metrics": ["area_md"]})",
+constexpr std::array jobs{R"({"connectivity": 4, "patches": true})",
+                          R"({"metrics": ["area_md", "frac_md"]})",
                           R"({"reclass": {"10": 50, "30": 50, "40": null}, "patches": true})",
                           R"({"edge_depth": 1, "patches": true})"};
 constexpr std::array grid_jobs{

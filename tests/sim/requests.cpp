@@ -49,7 +49,7 @@ Request draw_census(uint64_t number, Shape map, Dice& dice) {
   body["connectivity"] = dice.one_of({4, 8});
   body["patches"] = dice.chance(0.6);
   if (dice.chance(0.25)) body["labels"] = dice.one_of({"id", "area", "cells"});
-  if (dice.chance(0.9)) body["metrics"] = Json::array({"np", "ed", "lpi", "area_sd"});
+  if (dice.chance(0.9)) body["metrics"] = Json::array({"np", "ed", "lpi", "area_sd", "frac_md"});
   if (dice.chance(0.2)) body["tile"] = dice.between(1, 4);
   if (dice.chance(0.25)) {
     body["edge_depth"] = dice.between(1, 2);

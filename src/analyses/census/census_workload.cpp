@@ -28,8 +28,9 @@ tl::unexpected<Error> not_conserved(const Rect& rect) {
 
 class CensusReducer final : public Reducer<CensusAnswer> {
  public:
-  CensusReducer(const Inputs& inputs, LeafWatch& watch)
-      : output_(inputs, watch), surveyor_(*inputs.map, inputs.job, hooks()) {}
+  CensusReducer(const Inputs& inputs, const std::optional<MedianSearch>& search, LeafWatch& watch)
+      : output_(inputs, watch),
+        surveyor_(*inputs.map, inputs.job, hooks(), search ? &*search : nullptr) {}
 
   Result<Summary> leaf(const Rect& rect) override { return surveyor_.survey(rect); }
   Result<Summary> join(Summary first, Summary second) override {
@@ -68,6 +69,30 @@ class CensusReducer final : public Reducer<CensusAnswer> {
 
 }  // namespace
 
+// Patches repeat few outlines on a projected map, so one machine can keep them all.
+Result<std::optional<MedianSearch>> median_search_for(const Inputs& inputs,
+                                                      std::string_view carried) {
+  std::vector<size_t> measures = inputs.job.median_measures();
+  if (measures.empty() || (inputs.is_local && !inputs.map->info().cell.varies_by_row()))
+    return std::nullopt;
+  TRY_ASSIGN(MedianSearch search, carried.empty() ? MedianSearch() : decode_median_search(carried));
+  search.measures = std::move(measures);
+  // A cluster that is set to cut small maps finely is a test, and should need several passes too.
+  if (inputs.grain_side > 0) search.first_buckets = search.later_buckets = 8;
+  return search;
+}
+
+CensusPass::CensusPass(Inputs inputs, std::optional<MedianSearch> search)
+    : inputs_(std::move(inputs)), frame_(inputs_.frame()), search_(std::move(search)) {
+  inputs_.has_listed_patches = search_ && !search_->is_first_pass();
+}
+
+// Nobody knows how many passes a search will take.
+double CensusPass::progress_at_end() const {
+  if (!search_) return 1;
+  return search_->is_first_pass() ? 0.5 : 0.95;
+}
+
 Territory CensusPass::territory(const PlanSettings& plan) const {
   Territory territory = census_territory(inputs_.map, frame_.bounds, plan);
   if (!inputs_.job.uses_index()) territory.weight = cells_over_graph;
@@ -83,7 +108,7 @@ LocalCuts CensusPass::local_cuts(int /*threads*/) const {
 }
 
 std::unique_ptr<Reducer<CensusAnswer>> CensusPass::make_reducer(LeafWatch& watch) const {
-  return std::make_unique<CensusReducer>(inputs_, watch);
+  return std::make_unique<CensusReducer>(inputs_, search_, watch);
 }
 
 std::string CensusPass::encode(const CensusAnswer& answer) const {
@@ -107,7 +132,7 @@ Result<CensusAnswer> CensusPass::decode(const Rect& rect, std::string_view bytes
 
 Result<CensusAnswer> CensusPass::close_all(CensusAnswer whole) const {
   LeafWatch unwatched;
-  CensusReducer reducer(inputs_, unwatched);
+  CensusReducer reducer(inputs_, search_, unwatched);
   TRY_ASSIGN(Summary closed, reducer.finish(whole.summary));
   TRY(reducer.add(std::move(whole)));
   TRY_ASSIGN(CensusAnswer all, reducer.take(std::move(closed)));
@@ -119,9 +144,16 @@ Result<CensusAnswer> CensusPass::close_all(CensusAnswer whole) const {
 
 Result<Outcome> CensusPass::finish(CensusAnswer whole) const {
   TRY_ASSIGN(CensusAnswer all, close_all(std::move(whole)));
+  Job job = inputs_.job;
+  if (search_) {
+    TRY_ASSIGN(MedianSearch next, narrow(*search_, all.totals));
+    if (!next.ranges.empty()) {
+      return Outcome{.table = std::move(all.table), .next_pass = patchcensus::encode(next)};
+    }
+    job.metric_options.medians = std::move(next.found);
+  }
   TRY_ASSIGN(const auto absent, inputs_.absent_classes());
-  return Outcome{report(all.totals, inputs_.job, inputs_.map->info(), absent),
-                 std::move(all.table)};
+  return Outcome{report(all.totals, job, inputs_.map->info(), absent), std::move(all.table)};
 }
 
 Territory census_territory(const std::shared_ptr<const CellSource>& source, const Rect& bounds,
@@ -150,7 +182,7 @@ Result<Totals> run_census(const CellSource& source, const Job& job, int threads,
   inputs.job.patches = false;
   if (hooks.patches) inputs.sinks.patches = [&](auto&, auto some) { return hooks.patches(some); };
   if (hooks.batches) inputs.sinks.batches = [&](auto&, auto& some) { return hooks.batches(some); };
-  const CensusPass pass(std::move(inputs));
+  const CensusPass pass(std::move(inputs), std::nullopt);
   LeafWatch watch{.on_progress = hooks.progress};
   TRY_ASSIGN(CensusAnswer whole, pass.reduce_locally(threads, watch));
   TRY_ASSIGN(CensusAnswer all, pass.close_all(std::move(whole)));

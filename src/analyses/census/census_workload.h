@@ -1,5 +1,6 @@
 // The census of one landscape. A task's answer is its region's summary, the totals of the patches
 // closed within it, and the names of the parts of the patch table that hold those patches.
+// A census with medians is repeated until its MedianSearch is over.
 #pragma once
 
 #include "analyses/inputs.h"
@@ -16,10 +17,11 @@ struct CensusAnswer {
 
 class CensusPass : public Pass<CensusAnswer> {
  public:
-  explicit CensusPass(Inputs inputs) : inputs_(std::move(inputs)), frame_(inputs_.frame()) {}
+  CensusPass(Inputs inputs, std::optional<MedianSearch> search);
 
   [[nodiscard]] Territory territory(const PlanSettings& plan) const override;
   [[nodiscard]] LocalCuts local_cuts(int threads) const override;
+  [[nodiscard]] double progress_at_end() const override;
 
   // Closes the patches that cross the antimeridian, which are the last to be open.
   [[nodiscard]] Result<CensusAnswer> close_all(CensusAnswer whole) const;
@@ -34,7 +36,12 @@ class CensusPass : public Pass<CensusAnswer> {
 
   Inputs inputs_;
   Frame frame_;
+  std::optional<MedianSearch> search_;
 };
+
+// Nothing if the job wants no medians, or if one pass that keeps every outline serves it better.
+[[nodiscard]] Result<std::optional<MedianSearch>> median_search_for(const Inputs& inputs,
+                                                                    std::string_view carried);
 
 // The costs depend on the map alone, so every job finds the same shards.
 // Requires: `map` is a PackedMap.

@@ -203,9 +203,10 @@ class FallingPass final : public Pass<PaintAnswer> {
 
 }  // namespace
 
-std::shared_ptr<const LocalWorkload> labels_pass(Inputs inputs, std::string_view carried) {
+Result<std::shared_ptr<const LocalWorkload>> labels_pass(Inputs inputs, std::string_view carried) {
   if (carried == time_to_paint) return std::make_shared<FallingPass>(std::move(inputs));
-  return std::make_shared<RisingPass>(std::move(inputs));
+  TRY_ASSIGN(auto search, median_search_for(inputs, carried));
+  return std::make_shared<RisingPass>(std::move(inputs), std::move(search));
 }
 
 }  // namespace patchcensus

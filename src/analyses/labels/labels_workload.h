@@ -11,7 +11,7 @@
 namespace patchcensus {
 
 // Requires: the job asks for labels.
-[[nodiscard]] std::shared_ptr<const LocalWorkload> labels_pass(Inputs inputs,
-                                                               std::string_view carried);
+[[nodiscard]] Result<std::shared_ptr<const LocalWorkload>> labels_pass(Inputs inputs,
+                                                                       std::string_view carried);
 
 }  // namespace patchcensus
