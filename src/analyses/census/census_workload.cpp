@@ -20,6 +20,10 @@ double cost_of_pack(const PackEntry& pack) {
   return 0.05 + 0.2 * megabytes + static_cast<double>(pack.estimated_patches) / 42'000;
 }
 
+bool has_index(const Inputs& inputs) {
+  return inputs.job.uses_index() && inputs.map->index() != nullptr;
+}
+
 tl::unexpected<Error> not_conserved(const Rect& rect) {
   return fail(Problem::failed,
               "The cells or faces of the region {} do not add up; please report this as a bug.",
@@ -39,14 +43,14 @@ class CensusReducer final : public Reducer<CensusAnswer> {
   Result<Summary> finish(const Summary& whole) { return surveyor_.finish(whole); }
 
   Result<> add(CensusAnswer other) override {
-    totals_ += other.totals;
+    add_totals(std::move(other.totals));
     output_.add(other.table);
     return {};
   }
 
   Result<CensusAnswer> take(Summary summary) override {
-    CensusAnswer answer{std::move(summary), surveyor_.take_totals()};
-    answer.totals += totals_;
+    add_totals(surveyor_.take_totals());
+    CensusAnswer answer{std::move(summary), std::move(totals_)};
     if (answer.totals.classes.size() > max_classes) return too_many_classes();
     TRY_ASSIGN(answer.table, output_.finish());
     return answer;
@@ -55,6 +59,12 @@ class CensusReducer final : public Reducer<CensusAnswer> {
   [[nodiscard]] uint64_t tiles_labeled() const override { return surveyor_.tiles_labeled(); }
 
  private:
+  // Totals that hold every outline take long to copy, so the first ones are moved.
+  void add_totals(Totals more) {
+    if (totals_.classes.empty()) std::swap(totals_, more);
+    totals_ += more;
+  }
+
   [[nodiscard]] SurveyHooks hooks() const {
     static const std::string no_region;
     SurveyHooks hooks = output_.hooks().of_region(no_region);
@@ -64,17 +74,19 @@ class CensusReducer final : public Reducer<CensusAnswer> {
 
   TaskOutput output_;
   Surveyor surveyor_;
-  Totals totals_;  // Of other reducers.
+  Totals totals_;
 };
 
 }  // namespace
 
-// Patches repeat few outlines on a projected map, so one machine can keep them all.
+// Patches repeat few outlines on a projected map, so one machine can keep them all. That costs less
+// than labeling the cells again, but more than reading an index again.
 Result<std::optional<MedianSearch>> median_search_for(const Inputs& inputs,
                                                       std::string_view carried) {
   std::vector<size_t> measures = inputs.job.median_measures();
-  if (measures.empty() || (inputs.is_local && !inputs.map->info().cell.varies_by_row()))
-    return std::nullopt;
+  const bool keeps_outlines =
+      inputs.is_local && !has_index(inputs) && !inputs.map->info().cell.varies_by_row();
+  if (measures.empty() || keeps_outlines) return std::nullopt;
   TRY_ASSIGN(MedianSearch search, carried.empty() ? MedianSearch() : decode_median_search(carried));
   search.measures = std::move(measures);
   // A cluster that is set to cut small maps finely is a test, and should need several passes too.
@@ -101,9 +113,8 @@ Territory CensusPass::territory(const PlanSettings& plan) const {
 
 // A thread takes a whole pack, so that two do not fetch the same. An index is fastest uncut.
 LocalCuts CensusPass::local_cuts(int /*threads*/) const {
-  const bool has_index = inputs_.job.uses_index() && inputs_.map->index() != nullptr;
   return {.bounds = frame_.bounds,
-          .grain = has_index ? Shape{pack_side, pack_side} : inputs_.map->chunk_shape(),
+          .grain = has_index(inputs_) ? Shape{pack_side, pack_side} : inputs_.map->chunk_shape(),
           .leaf_cells = pack_side * pack_side};
 }
 

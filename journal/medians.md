@@ -1,0 +1,60 @@
+# Medians
+
+A median used to send every distinct patch outline up the tree, over 1 MB in one answer.
+Now each task sends a small histogram, and the census is repeated within the bucket that holds the middle patch.
+The results are the same to the bit, and the limit on maps in degrees is gone, except by region.
+
+## The problem
+
+In 0.1 a job with medians took 5 to 7 s on 800 workers, for 39 core-seconds. Each answer held a sorted map from
+(area, perimeter) to a count. A lead decoded and merged those one after another, and the control node then measured
+and sorted them all, once for each metric. That part ran on one core, however many workers there were. In degrees hardly
+two patches are alike, so memory followed the number of patches, and large maps were refused.
+
+The old checks missed it because every benchmark on a cluster used the default metrics.
+
+## Options
+
+1. **Keep the outlines, in sorted vectors.** One pass, and cheaper merges. But answers still grow with the map, and
+   degrees gain nothing. Not built.
+2. **Histograms, refined over several passes.** Chosen ("metrics, analyses: exact medians from small histograms, in
+   several passes"). A histogram has at most 256 occupied buckets in the first pass and 1,024 later. It joins buckets
+   until they fit, which gives the same buckets in any order of adding. Values are keyed as doubles: the median was
+   always computed from doubles, and rounding keeps the order.
+
+Six workers on one busy 32-core machine, `continent`, 11 classes, all five patch medians, median of five jobs. "Merged"
+joins six of the classes into two and drops the water. Waits are inflated by the load, so trust the other columns.
+
+| Cells | Job | Largest answer, KB | Core-seconds | Wait, s | Passes |
+|---|---|--:|--:|--:|--:|
+| 3 G | outlines | 306 | 1.65 | 2.11 | 1 |
+| | **histograms** | 49 | 0.80 | 0.22 | 2 |
+| | no medians | 17 | 0.15 | 0.06 | 1 |
+| 12 G | outlines | 1,451 | 6.84 | 5.05 | 1 |
+| | **histograms** | 66 | 2.54 | 0.72 | 2 |
+| | no medians | 42 | 0.50 | 0.15 | 1 |
+| 12 G, merged | outlines | 610 | 3.63 | 2.50 | 1 |
+| | **histograms** | 35 | 2.39 | 0.62 | 2 |
+| | no medians | 24 | 0.77 | 0.22 | 1 |
+
+Each pair gave the same result document. Larger maps were not measured here, and may need a third pass.
+
+## On one machine
+
+A further pass is cheap from an index, and dear from a file. CPU seconds and peak memory of `run`, with four threads:
+
+@RUN@
+
+So `run` keeps the outlines on a projected map without an index, and searches otherwise. `verify` always sorts the
+outlines, which makes it an independent check of the search.
+
+## What is left
+
+A region is reported by the task that completes it, in one pass, so regions still carry outlines while they are open.
+A search for them would put a range for each region, class and measure into every task. Medians by region
+are therefore still refused on a large map in degrees, and a few very large regions still send large answers.
+
+## A wrong guess
+
+We expected one pass with outlines to be the fastest way on one machine, and first used it for imports too. Keeping
+the outlines costs about ten times as much as the census from an index itself.
