@@ -107,7 +107,7 @@ bool close_pieces(Pieces& pieces, std::span<const Code> codes, Place origin, Sum
   if (!columns.are_possible()) return false;
   for (Rim& rim : summary.rims) {
     for (const RimRun run : std::exchange(rim, {})) {
-      const uint32_t root = pieces.root_of(run.patch);
+      const uint32_t root = pieces.patches.root_of(run.patch);
       const size_t number = pieces.class_number[root];
       const uint32_t at = pieces.sums[root].first;
       extend(rim, {run.length_cells,

@@ -80,7 +80,8 @@ bool ChipDrafter::draft_nodes(const StripGround* ground, ChipDraft& chip) {
     chip.node_areas.push_back(exact.area - rough.area);
     chip.node_lengths.push_back(exact.length - rough.length);
   }
-  for (size_t i = 0; i < pieces_.count; ++i) node_of_piece_[i] = node_of_piece_[pieces_.parent[i]];
+  for (size_t i = 0; i < pieces_.count; ++i)
+    node_of_piece_[i] = node_of_piece_[pieces_.patches.parent(i)];
   return true;
 }
 

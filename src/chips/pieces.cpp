@@ -1,20 +1,9 @@
 #include "chips/pieces.h"
 
-#include <numeric>
-
 #include "base/room.h"
 
 namespace patchcensus {
 namespace {
-
-// Two steps without a branch reach nearly every root.
-uint32_t find(uint32_t* parent, uint32_t piece) {
-  uint32_t root = parent[parent[piece]];
-  while (parent[root] != root) [[unlikely]] {
-      root = parent[root] = parent[parent[root]];
-    }
-  return root;
-}
 
 // As one vector: a load that spans several recent stores must wait for them all.
 void add_to(Piece& whole, const Piece& piece) {
@@ -57,14 +46,9 @@ void Pieces::expect_chip(size_t links) {
 }
 
 void Pieces::unite() {
-  make_room(parent, count);
-  uint32_t* const up = parent.data();
-  std::iota(up, up + count, 0U);
+  patches.reset(count);
   for (const Join join : std::span(joins.data(), join_count)) {
-    const uint32_t a = find(up, join.a);
-    const uint32_t b = find(up, join.b);
-    const uint32_t root = a < b ? a : b;
-    up[a ^ b ^ root] = up[join.a] = up[join.b] = root;
+    patches.unite(patches.look_up(join.a, join.b));
   }
 }
 
@@ -75,7 +59,7 @@ std::span<const uint32_t> Pieces::add_up() {
   make_room(roots, count);
   expect_chip();
   uint32_t* const list = roots.data();
-  const uint32_t* const up = parent.data();
+  const uint32_t* const up = patches.parents();
   Piece* const all = sums.data();
   GroundPiece* const on_the_ground = on_ground ? ground.data() : nullptr;
   const auto first_spare = static_cast<uint32_t>(count);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "chips/chip.h"
+#include "grid/disjoint_sets.h"
 #include "grid/patch_batch.h"
 #include "grid/summary.h"
 
@@ -85,12 +86,8 @@ struct Pieces {
   // For the worst that one chip can add, so that its loops check nothing.
   void expect_chip(size_t links = 0);
 
-  // Follows the joins. Each piece then has a lower one of its patch as its parent, or is a root.
+  // Follows the joins, into `patches`.
   void unite();
-  [[nodiscard]] uint32_t root_of(uint32_t piece) const {
-    while (parent[piece] != piece) piece = parent[piece];
-    return piece;
-  }
 
   // Adds each patch up in its root, and lists the roots. Requires: unite() has been called.
   std::span<const uint32_t> add_up();
@@ -107,7 +104,7 @@ struct Pieces {
   size_t classes = 0;        // No-data too.
   std::vector<Faces> faces;  // At [a * classes + b], for either order. Nothing where a is b.
 
-  std::vector<uint32_t> parent;
+  DisjointSets patches;
   std::vector<uint32_t> roots;
 };
 

@@ -31,7 +31,7 @@ bool GroundSums::add_up(const LoadedGraph& graph, const UnitedNodes& nodes, Patc
     }
   }
   for (uint32_t node = 0; node < nodes.size; ++node) {
-    const uint32_t root = nodes.root_of(node);
+    const uint32_t root = nodes.patches.root_of(node);
     if (root == node) continue;
     area[root] += area[node];
     length[root] += length[node];

@@ -54,7 +54,7 @@ void open_rim_patches(const LoadedGraph& graph, const PatchBatch& batch, UnitedN
   for (size_t index = 0; index < graph.code_of_class.size(); ++index) {
     if (graph.code_of_class[index] != batch.code) continue;
     for (uint32_t i = rim.first_of_class[index + 1]; i != no_run; i = rim.next_of_class[i]) {
-      const uint32_t root = nodes.root_of(nodes.first_node[index] + rim.node[i]);
+      const uint32_t root = nodes.patches.root_of(nodes.first_node[index] + rim.node[i]);
       if (nodes.cells[root] != 0) {
         patch_of_root[root] = static_cast<uint32_t>(summary.open.size());
         summary.open.push_back(batch.at(root));

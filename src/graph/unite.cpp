@@ -1,6 +1,5 @@
 #include "graph/unite.h"
 
-#include <numeric>
 #include <utility>
 
 #include "base/column.h"
@@ -28,7 +27,7 @@ bool expand_nodes(const LoadedGraph& graph, Code code, UnitedNodes& nodes) {
     if (graph.code_of_class[i] == code) nodes.size += classes[i].nodes;
   }
   for (auto* list : {&nodes.first, &nodes.cells, &nodes.half_faces, &nodes.half_upright_faces,
-                     &nodes.parent, &nodes.absorbed}) {
+                     &nodes.absorbed}) {
     make_room(*list, nodes.size + most_lanes);
   }
   for (size_t i = 0; i < classes.size(); ++i) {
@@ -42,8 +41,7 @@ bool expand_nodes(const LoadedGraph& graph, Code code, UnitedNodes& nodes) {
     Column(in, count).expand(count, 1, &nodes.half_upright_faces[at]);
     if (!in.finished()) return false;
   }
-  uint32_t* const parent = nodes.parent.data();
-  for (uint32_t i = 0, size = nodes.size; i < size; ++i) parent[i] = i;
+  nodes.patches.reset(nodes.size + most_lanes);
   return true;
 }
 
@@ -63,16 +61,11 @@ bool expand_links(const LoadedGraph& graph, const LinkGroup& group, UnitedNodes&
   return in.finished() && highest < nodes.size;
 }
 
-HWY_INLINE uint32_t find(uint32_t* parent, uint32_t node) {
-  while (parent[node] != node) node = parent[node] = parent[parent[node]];
-  return node;
-}
-
 // Requires: no link has touched this class yet.
 void adopt_stars(const LinkGroup& group, UnitedNodes& nodes) {
   const uint32_t* const root = nodes.link_columns[0].data();
   const uint32_t* const node = nodes.link_columns[1].data();
-  uint32_t* const parent = nodes.parent.data();
+  uint32_t* const parent = nodes.patches.parents();
   for (size_t i = 0, count = group.links; i < count; ++i) {
     parent[node[i]] = std::min(root[i], node[i]);
   }
@@ -97,52 +90,32 @@ void heal_faces(const LinkGroup& group, UnitedNodes& nodes) {
   for (size_t i = 4 * quarter, count = group.face_links; i < count; ++i) heal(i);
 }
 
-// A link's two nodes, and an ancestor of each that is most likely its root. Two steps reach
-// nearly every root, as nodes hang from larger ones.
-struct Sighting {
-  uint32_t a, b, above_a, above_b;
-};
-
-HWY_INLINE void join(uint32_t* parent, Sighting link) {
-  uint32_t x = link.above_a;
-  uint32_t y = link.above_b;
-  if (HWY_UNLIKELY(((parent[x] ^ x) | (parent[y] ^ y)) != 0)) {
-    x = find(parent, x);
-    y = find(parent, y);
-  }
-  const uint32_t root = x < y ? x : y;
-  parent[x ^ y ^ root] = parent[link.a] = parent[link.b] = root;
-}
-
 // Neighbouring links share a node, so each would wait for what the last has stored. Links from
 // four quarters of the list seldom meet, and are looked up side by side.
 void follow_links(const LinkGroup& group, UnitedNodes& nodes) {
   const uint32_t* const a = nodes.link_columns[0].data();
   const uint32_t* const b = nodes.link_columns[1].data();
-  uint32_t* const parent = nodes.parent.data();
-  const auto sight = [&](size_t i) {
-    return Sighting{a[i], b[i], parent[parent[a[i]]], parent[parent[b[i]]]};
-  };
+  DisjointSets& patches = nodes.patches;
+  const auto look_up = [&](size_t i) { return patches.look_up(a[i], b[i]); };
   const size_t quarter = group.links / 4;
   for (size_t i = 0; i < quarter; ++i) {
-    const Sighting first = sight(i);
-    const Sighting second = sight(quarter + i);
-    const Sighting third = sight(2 * quarter + i);
-    const Sighting fourth = sight(3 * quarter + i);
-    join(parent, first);
-    join(parent, second);
-    join(parent, third);
-    join(parent, fourth);
+    const DisjointSets::Pair first = look_up(i);
+    const DisjointSets::Pair second = look_up(quarter + i);
+    const DisjointSets::Pair third = look_up(2 * quarter + i);
+    const DisjointSets::Pair fourth = look_up(3 * quarter + i);
+    patches.unite(first);
+    patches.unite(second);
+    patches.unite(third);
+    patches.unite(fourth);
   }
-  for (size_t i = 4 * quarter; i < group.links; ++i) join(parent, sight(i));
+  for (size_t i = 4 * quarter; i < group.links; ++i) patches.unite(look_up(i));
 }
 
 // Lists the nodes that are not roots, in order, and returns their number.
 size_t list_absorbed(UnitedNodes& nodes) {
   const hn::CappedTag<uint32_t, most_lanes> d;
-  uint32_t* const parent = nodes.parent.data();
+  uint32_t* const parent = nodes.patches.parents();
   uint32_t* const absorbed = nodes.absorbed.data();
-  std::iota(parent + nodes.size, parent + nodes.size + most_lanes, nodes.size);
   size_t count = 0;
   for (uint32_t at = 0, size = nodes.size; at < size; at += hn::Lanes(d)) {
     const auto node = hn::Add(hn::Iota(d, 0), hn::Set(d, at));
@@ -166,7 +139,7 @@ void add_up_patches(UnitedNodes& nodes) {
   uint32_t* const cells = nodes.cells.data();
   uint32_t* const half_faces = nodes.half_faces.data();
   uint32_t* const half_upright_faces = nodes.half_upright_faces.data();
-  uint32_t* const parent = nodes.parent.data();
+  uint32_t* const parent = nodes.patches.parents();
   const uint32_t* const absorbed = nodes.absorbed.data();
 
   // A node's parent comes before it, and so is a root or has just been pointed at one.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "graph/load.h"
+#include "grid/disjoint_sets.h"
 
 namespace patchcensus {
 
@@ -17,14 +18,9 @@ struct UnitedNodes {
   std::vector<uint32_t> half_faces;
   std::vector<uint32_t> half_upright_faces;
 
-  std::vector<uint32_t> parent;    // Never after the node itself.
+  DisjointSets patches;
   std::vector<uint32_t> absorbed;  // The nodes that are not roots.
   std::array<std::vector<uint32_t>, 4> link_columns;
-
-  [[nodiscard]] uint32_t root_of(uint32_t node) const {
-    while (parent[node] != node) node = parent[node];
-    return node;
-  }
 };
 
 // False if the graph is malformed.
