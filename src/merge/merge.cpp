@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "grid/disjoint_sets.h"
+#include "grid/seam_walk.h"
 
 namespace patchcensus {
 namespace {
@@ -53,7 +54,7 @@ class Join {
     merged_.rect = {a.col, a.row, b.end_col() - a.col, b.end_row() - a.row};
     merged_.open.reserve(patch_of_piece_.size());
     sets_.reset(patch_of_piece_.size());
-    walk_seam();
+    join_seam();
     if (&first != &second) {
       for (const Side side : all_sides) carry_rims(side);
     }
@@ -94,32 +95,21 @@ class Join {
     int64_t row;
   };
 
-  // Steps along both rims at once, from one end of a run to the next.
-  void walk_seam() {
+  void join_seam() {
     const Rim& near = first_.rims[near_];
     const Rim& far = second_.rims[far_];
     contacts_.reserve(near.size() + far.size());
     int64_t row = second_.rect.row;
-    auto a = near.begin();
-    auto b = far.begin();
-    uint32_t a_left = a->length_cells;
-    uint32_t b_left = b->length_cells;
-    for (;;) {
-      const uint32_t faces = std::min(a_left, b_left);
-      meet(a->patch, in_second(b->patch), faces, row);
+    const auto along = [&](uint32_t a, uint32_t b, uint32_t faces) {
+      meet(a, in_second(b), faces, row);
       if (is_upright(near_)) row += faces;
-      a_left -= faces;
-      b_left -= faces;
-      if (a_left == 0 && b_left == 0) {
-        if (a + 1 == near.end()) return;
-        if (frame_.rule == Connectivity::eight) {
-          touch(a->patch, in_second((b + 1)->patch));
-          touch((a + 1)->patch, in_second(b->patch));
-        }
-      }
-      if (a_left == 0) a_left = (++a)->length_cells;
-      if (b_left == 0) b_left = (++b)->length_cells;
-    }
+    };
+    const auto corner = [&](uint32_t a, uint32_t b, uint32_t next_a, uint32_t next_b) {
+      if (frame_.rule != Connectivity::eight) return;
+      touch(a, in_second(next_b));
+      touch(next_a, in_second(b));
+    };
+    walk_seam(near, far, along, corner);
   }
 
   // Numbers the open patches in the order in which the rims meet them, as a tile does.

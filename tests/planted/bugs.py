@@ -33,7 +33,7 @@ BUGS = [
     Bug(
         "a missed corner",
         "src/merge/merge.cpp",
-        {"touch((a + 1)->patch, in_second(b->patch));": ""},
+        {"touch(next_a, in_second(b));": ""},
     ),
     Bug(
         "an acknowledgement before the commit",
