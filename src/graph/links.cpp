@@ -5,6 +5,7 @@
 
 #include "base/room.h"
 #include "graph/sort_by_key.h"
+#include "grid/seam_walk.h"
 
 namespace patchcensus {
 namespace {
@@ -66,11 +67,6 @@ class LinkList {
   size_t count_ = 0;
 };
 
-struct Run {
-  uint32_t end_col = 0;
-  uint32_t patch = 0;
-};
-
 // Writes a touch, and steps past it unless its two sides are one patch or one of them is no-data.
 Link* note(Link* out, uint32_t a, uint32_t b, uint32_t faces, uint32_t upright_faces,
            uint64_t length) {
@@ -80,22 +76,17 @@ Link* note(Link* out, uint32_t a, uint32_t b, uint32_t faces, uint32_t upright_f
   return out + (static_cast<size_t>(a != b) & static_cast<size_t>(high != no_patch));
 }
 
-Link* note_level_touches(const Run* a, const Run* b, uint32_t cols, uint64_t width, Link* out) {
-  for (uint32_t col = 0; col < cols;) {
-    const uint32_t end_col = std::min(a->end_col, b->end_col);
-    out = note(out, a->patch, b->patch, end_col - col, 0, (end_col - col) * width);
-    // Patches that meet at a corner also share a face, unless four different runs meet there.
-    const uint32_t is_corner = static_cast<uint32_t>(a->end_col == b->end_col) &
-                               static_cast<uint32_t>(a->patch != b->patch) &
-                               static_cast<uint32_t>(a[1].patch != b[1].patch);
-    if (is_corner != 0) {
-      out = note(out, a->patch, b[1].patch, 0, 0, 0);
-      out = note(out, a[1].patch, b->patch, 0, 0, 0);
-    }
-    a += a->end_col == end_col ? 1 : 0;
-    b += b->end_col == end_col ? 1 : 0;
-    col = end_col;
-  }
+Link* note_level_touches(const Rim& above, const Rim& row, uint64_t width, Link* out) {
+  const auto along = [&](uint32_t a, uint32_t b, uint32_t faces) {
+    out = note(out, a, b, faces, 0, faces * width);
+  };
+  // Patches that meet at a corner also share a face, unless four different runs meet there.
+  const auto corner = [&](uint32_t a, uint32_t b, uint32_t next_a, uint32_t next_b) {
+    if (a == b || next_a == next_b) return;
+    out = note(out, a, next_b, 0, 0, 0);
+    out = note(out, next_a, b, 0, 0, 0);
+  };
+  walk_seam(above, row, along, corner);
   return out;
 }
 
@@ -108,22 +99,22 @@ std::vector<Link> find_links(const Labeler& labeler, const Rect& tile, const Gro
   thread_local LinkList links;
   links.reset(cols);
   std::vector<Link> touches(4 * cols + 1);
-  std::vector<Run> above(cols + 1);
-  std::vector<Run> row(cols + 1);
+  Rim above;
+  Rim row;
   for (int64_t y = 0; y < tile.rows; ++y) {
     const uint32_t first = scan.first_run[y];
     const uint32_t runs = scan.first_run[y + 1] - first;
+    row.resize(runs);
     for (uint32_t i = 0; i < runs; ++i) {
       const uint32_t patch = labeler.patch_of_run(first + i);
-      row[i] = {i + 1 < runs ? scan.run_col[first + i + 1] : cols,
+      row[i] = {(i + 1 < runs ? scan.run_col[first + i + 1] : cols) - scan.run_col[first + i],
                 patch == no_patch ? no_patch : number_of[patch]};
     }
-    row[runs] = {cols, no_patch};  // So that the row's end makes no corner.
     const uint64_t height = ground != nullptr ? ground->height(tile.row + y) : 0;
     const uint64_t width = ground != nullptr ? ground->width(tile.row + y) : 0;
     Link* end = touches.data();
     for (size_t i = 1; i < runs; ++i) end = note(end, row[i - 1].patch, row[i].patch, 1, 1, height);
-    if (y > 0) end = note_level_touches(above.data(), row.data(), cols, width, end);
+    if (y > 0) end = note_level_touches(above, row, width, end);
     links.add({touches.data(), end});
     above.swap(row);
   }
