@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "grid/disjoint_sets.h"
+#include "grid/seam_walk.h"
 
 namespace patchcensus {
 namespace {
@@ -114,20 +115,24 @@ void ChipDrafter::find_touches(const StripGround* ground, size_t nodes) {
     touch.upright_faces += 1;
     if (ground != nullptr) touch.length += ground->height(cell / chip_side);
   }
-  size_t next = scan_.first_run[1];
-  size_t next_above = 0;
-  for (uint32_t cell = chip_side, faces = 0; cell < chip_cells; cell += faces) {
-    const bool starts = scan_.run_cell[next] == cell;
-    const bool starts_above = scan_.run_cell[next_above] + chip_side == cell;
-    next += starts ? 1 : 0;
-    next_above += starts_above ? 1 : 0;
-    faces = scan_.segment_length(cell);
-    Touch& touch = touch_of(next - 1, next_above - 1);
-    touch.level_faces += faces;
-    if (ground != nullptr) touch.length += faces * ground->width[cell / chip_side];
-    const size_t corner = starts && starts_above && cell % chip_side != 0 ? 1 : 0;
-    touch_of(next - 1, next_above - 1 - corner);
-    touch_of(next - 1 - corner, next_above - 1);
+  thread_local std::array<RimRun, chip_cells> runs;
+  for (uint32_t run = 0; run < scan_.run_count(); ++run) {
+    runs[run] = {static_cast<uint32_t>(scan_.run_cell[run + 1] - scan_.run_cell[run]), run};
+  }
+  const auto row = [&](size_t y) {
+    return std::span(runs.data() + scan_.first_run[y], runs.data() + scan_.first_run[y + 1]);
+  };
+  for (size_t y = 1; y < chip_side; ++y) {
+    const auto along = [&](uint32_t run, uint32_t above, uint32_t faces) {
+      Touch& touch = touch_of(run, above);
+      touch.level_faces += faces;
+      if (ground != nullptr) touch.length += faces * ground->width[y];
+    };
+    const auto corner = [&](uint32_t run, uint32_t above, uint32_t next, uint32_t next_above) {
+      touch_of(next, above);
+      touch_of(run, next_above);
+    };
+    walk_seam(row(y), row(y - 1), along, corner);
   }
 }
 
