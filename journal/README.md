@@ -17,6 +17,7 @@ the figure down. [Performance](../docs/performance.md) has the latest.
 | [The merge](merge-topology.md) | A tree, a distributed union-find, or one gatherer. |
 | [One machine's threads](threads.md) | What 32 cores can give, and where `run` lost the rest. |
 | [One description](one-description.md) | `run` and the cluster execute the same passes. |
+| [One union-find, two seam walks](one-union-find.md) | Which copies paid for themselves. |
 | [Medians](medians.md) | Exact, from small histograms in several passes. |
 | [Exact sums](exact-sums.md) | Metrics whose last bit depends on no order and no processor. |
 | [Reading rasters](reading-rasters.md) | Where GDAL is trusted, and where it is not. |

@@ -43,7 +43,12 @@ Each pair gave the same result document. Larger maps were not measured here, and
 
 A further pass is cheap from an index, and dear from a file. CPU seconds and peak memory of `run`, with four threads:
 
-@RUN@
+| Map | 0.1's method | Now |
+|---|---|---|
+| 3 G cells, imported | 1.93 s, 215 MB | 0.51 s, 52 MB, by search |
+| The same from its GeoTIFF, where a pass takes 4.4 s | 7.36 s, 256 MB | 6.20 s, 258 MB, by outlines |
+| 0.26 G cells in degrees | 6.71 s, 542 MB | 3.32 s, 95 MB, by search |
+| 3 G cells in degrees, where a pass takes 5.4 s | refused | 25.6 s, 116 MB, by search |
 
 So `run` keeps the outlines on a projected map without an index, and searches otherwise. `verify` always sorts the
 outlines, which makes it an independent check of the search.

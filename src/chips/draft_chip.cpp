@@ -115,12 +115,12 @@ void ChipDrafter::find_touches(const StripGround* ground, size_t nodes) {
     touch.upright_faces += 1;
     if (ground != nullptr) touch.length += ground->height(cell / chip_side);
   }
-  thread_local std::array<RimRun, chip_cells> runs;
+  runs_.resize(scan_.run_count());
   for (uint32_t run = 0; run < scan_.run_count(); ++run) {
-    runs[run] = {static_cast<uint32_t>(scan_.run_cell[run + 1] - scan_.run_cell[run]), run};
+    runs_[run] = {static_cast<uint32_t>(scan_.run_cell[run + 1] - scan_.run_cell[run]), run};
   }
   const auto row = [&](size_t y) {
-    return std::span(runs.data() + scan_.first_run[y], runs.data() + scan_.first_run[y + 1]);
+    return std::span(runs_.data() + scan_.first_run[y], runs_.data() + scan_.first_run[y + 1]);
   };
   for (size_t y = 1; y < chip_side; ++y) {
     const auto along = [&](uint32_t run, uint32_t above, uint32_t faces) {

@@ -38,6 +38,7 @@ class ChipDrafter {
   Pieces pieces_;
   ChipRims rims_;
   std::vector<uint16_t> node_of_piece_;
+  std::vector<RimRun> runs_;  // Each names itself in place of a patch.
   std::vector<Touch> touches_;
   std::vector<uint16_t> touch_of_nodes_;  // One more than its index, at [a * nodes + b].
 };

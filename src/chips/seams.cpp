@@ -1,26 +1,13 @@
 #include "chips/seams.h"
 
 #include "base/room.h"
-#include "grid/seam_walk.h"
 
 namespace patchcensus {
 namespace {
 
-using RimRuns = std::array<RimRun, chip_side>;
-
-std::span<const RimRun> runs_of(const ChipRim& rim, RimRuns& runs) {
-  size_t count = 0;
-  uint32_t at = 0;
-  for (uint64_t starts = rim.starts; starts != 0; ++count) {
-    starts &= starts - 1;
-    const uint32_t end = std::countr_zero(starts);
-    runs[count] = {end - at, rim.piece(count)};
-    at = end;
-  }
-  return {runs.data(), count};
-}
-
-// Steps along both rims at once. `length_of` gives the true length between two of their cells.
+// Steps along both rims at once, by the bits that start their runs. Listing the runs for the common
+// walk_seam took half as long again (journal/one-union-find.md). `length_of` gives the true length
+// between two of their cells.
 template <bool Upright, class Length>
 SeamEnd sew(const ChipRim& a, const ChipRim& b, SeamEnd before, Connectivity rule, Pieces& pieces,
             Length length_of) {
@@ -32,12 +19,19 @@ SeamEnd sew(const ChipRim& a, const ChipRim& b, SeamEnd before, Connectivity rul
   Piece* const sums = pieces.sums.data();
   Pieces::Faces* const table = pieces.faces.data();
   Pieces::Join* join = &pieces.joins[pieces.join_count];
+  const uint64_t a_starts = a.starts;
+  const uint64_t b_starts = b.starts;
+  size_t a_runs = 0;
+  size_t b_runs = 0;
   uint32_t a_class_before = class_of[before.a];
   uint32_t b_class_before = class_of[before.b];
   uint32_t at = 0;
-  const auto along = [&](uint32_t of_a, uint32_t of_b, uint32_t faces) {
-    const uint32_t end = at + faces;
-    const SeamEnd here{of_a, of_b};
+  for (uint64_t cuts = a_starts | b_starts; cuts != 0;) {
+    cuts &= cuts - 1;
+    const uint32_t end = std::countr_zero(cuts);
+    a_runs += a_starts >> at & 1;
+    b_runs += b_starts >> at & 1;
+    const SeamEnd here{a.piece(a_runs - 1), b.piece(b_runs - 1)};
     const uint32_t a_class = class_of[here.a];
     const uint32_t b_class = class_of[here.b];
     Pieces::Faces& between = table[a_class * classes + b_class];
@@ -64,10 +58,7 @@ SeamEnd sew(const ChipRim& a, const ChipRim& b, SeamEnd before, Connectivity rul
     a_class_before = a_class;
     b_class_before = b_class;
     at = end;
-  };
-  static thread_local RimRuns a_runs;
-  static thread_local RimRuns b_runs;
-  walk_seam(runs_of(a, a_runs), runs_of(b, b_runs), along, [](auto...) {});
+  }
   pieces.join_count = join - pieces.joins.data();
   return before;
 }
