@@ -21,7 +21,7 @@ show this; a review of the source did.
    thread, and the cluster one for each task. One `PartTree` serves both.
 
 `run` now lists its leaves in advance, where the sweep found them as it went. It no longer asks whether a rectangle
-is blank before cutting it; a limit of about 32,768 leaves keeps a vast, blank mosaic cheap instead. A labelled map keeps the
+is blank before cutting it; a limit of about 8,192 leaves keeps a vast, blank mosaic cheap instead. A labelled map keeps the
 first pass's summaries, as leads do, which saves one census.
 
 `continent`, 3 G cells, six threads on a busy machine, in turns. Medians of 3 or 11 runs, which vary by about 10%.
@@ -41,6 +41,9 @@ Every pair gave the same result document.
 
 The first version copied the totals three times on their way to the report. That showed only with medians, where
 totals are large: 2.96 CPU seconds against 2.31. They are now moved.
+
+Larger leaves also showed that the sweep had bounded how much a census of cores reads at once. On a sparse global
+mosaic, memory rose from 197 to 304 MB. The surveyor now sets that bound itself, which gives 189 MB.
 
 ## What is left
 

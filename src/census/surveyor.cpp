@@ -22,11 +22,15 @@ Shape tile_shape(const Job& job) {
   return {side, std::min(side, default_tile_side * default_tile_side / side)};
 }
 
-// In a file, a margin costs the decoding of every chunk around, so it pays to read many at a time.
+// In a file, a margin costs the decoding of every chunk around, so it pays to read many at a time:
+// up to four by four, within the cells of a pack.
 Shape reading_shape(const CellSource& source, const Job& job) {
   const Shape chunk = source.chunk_shape();
-  return job.edge_depth > 0 && source.index() == nullptr ? Shape{4 * chunk.cols, 4 * chunk.rows}
-                                                         : chunk;
+  if (job.edge_depth == 0 || source.index() != nullptr) return chunk;
+  const int64_t chunks =
+      std::clamp<int64_t>(pack_side * pack_side / (chunk.cols * chunk.rows), 1, 16);
+  const int64_t down = std::min<int64_t>(chunks, 4);
+  return {chunks / down * chunk.cols, down * chunk.rows};
 }
 
 }  // namespace

@@ -8,7 +8,7 @@ namespace {
 constexpr uint64_t least_leaves_left_per_thread = 3;
 
 // A vast map, which is mostly blank, gets larger leaves and not a longer list of them.
-constexpr uint64_t enough_leaves = 1 << 15;
+constexpr uint64_t enough_leaves = 1 << 13;
 
 }  // namespace
 
