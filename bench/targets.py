@@ -139,19 +139,15 @@ def workers(args):
     print("workers, median/worst:", *medians, f"run {mean_of(local, 'seconds'):.3f}")
 
 
-def download(cluster, raster, job):
-    """The seconds that a job's table takes to arrive, and the cluster's core-seconds meanwhile."""
+def download(cluster, raster, job, path):
+    """The seconds from submitting a job to holding its table, and the cluster's core-seconds."""
     client = harness.Client(cluster.servers, cluster.token)
-    job_id = client.submit(raster, {**job, "patches": True})
-    patches = client.result(job_id)["landscape"]["patches"]
-    url = f"{cluster.servers[0]}/v1/jobs/{job_id}/patches"
-    command = ["curl", "-sf", "-H", f"Authorization: Bearer {cluster.token}", url]
     started, cpu_before = time.perf_counter(), cluster.cpu_seconds()
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as curl:
-        lines = int(subprocess.check_output(["wc", "-l"], stdin=curl.stdout))
-    if lines != patches + 1:
-        sys.exit(f"WRONG TABLE for {job}: {lines - 1} rows against {patches} patches")
-    return time.perf_counter() - started, cluster.cpu_seconds() - cpu_before
+    job_id = client.submit(raster, {**job, "patches": True})
+    harness.patchcensus("patches", job_id, path, "--wait", "--overwrite", env=cluster.env)
+    spent = time.perf_counter() - started, cluster.cpu_seconds() - cpu_before
+    path.unlink()
+    return spent
 
 
 def table(args):
@@ -165,12 +161,12 @@ def table(args):
         before = stored()
         waits, kept, _ = on_cluster(up, folder, [{**job, "patches": True} for job in jobs])
         added = sum(size for file, size in stored().items() if file not in before)
-        seconds, core_seconds = download(up, folder.name, jobs[0])
+        seconds, core_seconds = download(up, folder.name, jobs[0], args.folder / "patches.parquet")
     patches = sum(result["landscape"]["patches"] for result in kept)
     print(
         f"table: {mean_of(kept, 'core_seconds'):.2f} core-s against "
         f"{mean_of(plain, 'core_seconds'):.2f}, {added / patches:.2f} bytes a patch, "
-        f"wait {statistics.mean(waits):.2f} s; download {seconds:.2f} s, {core_seconds:.2f} core-s"
+        f"wait {statistics.mean(waits):.2f} s; with the download {seconds:.2f} s, {core_seconds:.2f} core-s"
     )
 
 

@@ -1,6 +1,8 @@
 """What all the end-to-end tests share: the program under test, the real maps and a real S3."""
 
+import json
 import os
+import subprocess
 import shutil
 import signal
 from pathlib import Path
@@ -28,6 +30,18 @@ def venv_bin():
     folder = ROOT / "build-venv" / "bin"
     assert folder.is_dir(), f"{folder} does not exist; run tools/install_venv.sh."
     return folder
+
+
+@pytest.fixture
+def parquet_readers(venv_bin, patchcensus_path, tmp_path):
+    """Runs a check of tests/support/parquet_readers.py in the test's folder, and gives its answer."""
+
+    def check(*words):
+        command = [venv_bin / "python", ROOT / "tests" / "support" / "parquet_readers.py", *words]
+        ours = {"PYTHONPATH": str(ROOT / "python"), "PATCHCENSUS": str(patchcensus_path)}
+        return json.loads(subprocess.check_output(command, cwd=tmp_path, env=os.environ | ours))
+
+    return check
 
 
 @pytest.fixture(scope="session")

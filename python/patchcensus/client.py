@@ -17,6 +17,7 @@ from .errors import BadInput, Error, JobFailed, Unavailable
 from .options import FilePath, JobOptions, flags_of, request_of
 from .program import call_program
 from .progress import progress_bar
+from .ranges import download_by_ranges
 from .regions import geojson_of, name_type
 from .result import Result
 from .text import printable
@@ -166,7 +167,9 @@ class Job:
         self._connection.ask("POST", self._path + "/cancel")
 
     def read(self, name: str) -> Iterator[bytes]:
-        """The bytes of its "patches" (CSV) or its "labels" (GeoTIFF)."""
+        """The bytes of its "patches.parquet", its "patches" (CSV) or its "labels" (GeoTIFF)."""
+        if name.endswith(".parquet"):
+            return download_by_ranges(self._connection, f"{self._path}/{name}")
         return self._connection.download(f"{self._path}/{name}")
 
     def __repr__(self) -> str:

@@ -62,6 +62,12 @@ class Connection:
             time.sleep(pause)
             patience = min(2 * patience, MOST_PATIENCE_SECONDS)
 
+    def starting_further(self, steps: int) -> "Connection":
+        """A new one, which first tries the node that comes `steps` after this one's current node."""
+        other = Connection(self.servers, self.token, self.ca_file, self._retry_seconds)
+        other._favourite = self._favourite + steps
+        return other
+
     def download(self, path: str) -> Iterator[bytes]:
         """Every node sends the same bytes, so a broken stream goes on from another."""
         taken = 0

@@ -17,6 +17,7 @@ from .errors import BadInput
 from .from_rasterio import file_behind, is_rasterio_dataset, read_dataset
 from .from_xarray import is_data_array, read_data_array
 from .options import FilePath, JobOptions, flags_of, request_of
+from .patch_table import has_pyarrow
 from .program import call_program
 from .regions import name_type, named_polygons
 from .result import Result
@@ -33,8 +34,11 @@ class Scratch:
         weakref.finalize(self, shutil.rmtree, self.folder, ignore_errors=True)
 
     def read(self, name: str) -> Iterator[bytes]:
-        if not (path := next(self.folder.glob(f"{name}.???"), None)):
-            raise BadInput(f"That census kept no {name}; run it with {name}=True.")
+        kind = Path(name).stem
+        if not (path := next(self.folder.glob(f"{kind}.*"), None)):
+            raise BadInput(f"That census kept no {kind}; run it with {kind}=True.")
+        if name.endswith(".parquet") and path.name != name:
+            raise BadInput("That census kept its table as CSV; install pyarrow and run it again.")
         with open(path, "rb") as file:
             yield from iter(lambda: file.read(1 << 20), b"")
 
@@ -63,7 +67,7 @@ def run(
     request = request_of(options) | {"threads": threads}
     kept = Scratch()
     if request.get("patches"):
-        request["patches"] = kept.folder / "patches.csv"
+        request["patches"] = kept.folder / ("patches.parquet" if has_pyarrow() else "patches.csv")
     if labels := request.get("labels"):
         request["labels"] = kept.folder / "labels.tif"
         request["label_with"] = "id" if labels is True else labels

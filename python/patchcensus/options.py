@@ -43,6 +43,8 @@ class JobOptions(TypedDict, total=False):
     """Hectares. This and the next two thin that table, and change no metric."""
     min_cells: int | None
     patch_classes: Iterable[int] | None
+    geoparquet: bool
+    """Give each patch a point in the file that `Result.save_patches` writes."""
     labels: bool | Literal["id", "area", "cells"]
     """Keep a map of each cell's patch, for `Result.save_labels`."""
     tile: int | None

@@ -1,11 +1,10 @@
 """A result document as pandas tables."""
 
-import io
 import os
 import uuid
 import warnings
 from collections.abc import Iterator
-from functools import cached_property, lru_cache
+from functools import cached_property
 from pathlib import Path
 from typing import Any, Protocol, overload
 
@@ -13,7 +12,8 @@ import pandas as pd
 
 from .errors import BadInput
 from .options import FilePath
-from .text import printable, region_named
+from .patch_table import has_pyarrow, read_csv, read_parquet
+from .text import printable
 
 COUNTS = ["patches", "cells", "faces", "largest"]
 
@@ -24,7 +24,7 @@ class MapWarning(UserWarning):
 
 class KeptFiles(Protocol):
     def read(self, name: str) -> Iterator[bytes]:
-        """All of "patches" or "labels", or else an exception."""
+        """All of "patches.parquet", "patches" or "labels", or else an exception."""
 
 
 class Result:
@@ -109,29 +109,31 @@ class Result:
     def patches(self, chunksize: int | None = None) -> Any:
         """A row for each patch, in no special order, if the census had `patches=True`.
 
-        With `chunksize`, tables of so many rows, which are read only as they are asked for.
+        With `chunksize`, tables of so many rows, of which only one is in memory at a time.
+        This is much faster if pyarrow is installed.
         """
-        return pd.read_csv(
-            io.BufferedReader(_Stream(self._files.read("patches"))),
-            chunksize=chunksize,
-            converters={"region": lru_cache(maxsize=None)(self._region_in)},
-            keep_default_na=False,  # A region may well be named NA.
-            na_values=[""],
-            float_precision="round_trip",
-        )
+        if has_pyarrow():
+            return read_parquet(self._files.read("patches.parquet"), self._name_type, chunksize)
+        return read_csv(self._files.read("patches"), self._name_type, chunksize)
 
-    def _region_in(self, field: str) -> Any:
-        return self._name_type(region_named(field))
+    def save_patches(self, path: FilePath, overwrite: bool = False) -> None:
+        """Writes the table of a census that had `patches=True`, as Parquet, whole or not at all."""
+        if Path(path).suffix.lower() != ".parquet":
+            raise BadInput("save_patches writes Parquet; end the name with .parquet.")
+        self._save("patches.parquet", path, overwrite)
 
     def save_labels(self, path: FilePath, overwrite: bool = False) -> None:
         """Writes the labelled map of a census that had `labels`, as a GeoTIFF, whole or not at all."""
+        self._save("labels", path, overwrite)
+
+    def _save(self, name: str, path: FilePath, overwrite: bool) -> None:
         target = Path(path)
         if target.exists() and not overwrite:
             raise BadInput(f"{target} exists; choose another name, or pass overwrite=True.")
         staged = target.with_name(f".{target.name}.{uuid.uuid4().hex}")
         try:
             with open(staged, "wb") as file:
-                file.writelines(self._files.read("labels"))
+                file.writelines(self._files.read(name))
             os.replace(staged, target)
         finally:
             staged.unlink(missing_ok=True)
@@ -147,20 +149,3 @@ def _row(subject: dict[str, Any]) -> dict[str, Any]:
     metrics = subject["metrics"]
     row = {name: float("nan") if value is None else value for name, value in metrics.items()}
     return {name: subject[name] for name in COUNTS if name in subject} | row
-
-
-class _Stream(io.RawIOBase):
-    """Pieces of bytes as the file that pandas wants."""
-
-    def __init__(self, pieces: Iterator[bytes]) -> None:
-        self._pieces = pieces
-        self._left = memoryview(next(pieces))  # A refusal comes now, and not from inside pandas.
-
-    def readable(self) -> bool:
-        return True
-
-    def readinto(self, buffer: Any) -> int:
-        self._left = self._left or memoryview(next(self._pieces, b""))
-        size = min(len(buffer), len(self._left))
-        buffer[:size], self._left = self._left[:size], self._left[size:]
-        return size

@@ -2,6 +2,11 @@
 
 namespace patchcensus {
 
+Result<> Inputs::complete_table(std::vector<TablePart>& parts) const {
+  if (!stores_table()) return {};
+  return store_footer(*store, folder, job.table_form(map->info()), parts);
+}
+
 TaskOutput::TaskOutput(const Inputs& inputs, LeafWatch& watch)
     : hooks_{inputs.sinks.patches, inputs.sinks.batches,
              [&watch](uint64_t cells) { watch.add_progress(cells); },
@@ -11,7 +16,7 @@ TaskOutput::TaskOutput(const Inputs& inputs, LeafWatch& watch)
     hooks_.batches = nullptr;
     return;
   }
-  if (!inputs.job.patches || hooks_.patches) return;
+  if (!inputs.stores_table()) return;
   table_.emplace(*inputs.store, inputs.folder, inputs.job.table_form(inputs.map->info()));
   hooks_.patches = [this](auto& region, auto patches) { return table_->add(patches, region); };
   hooks_.batches = [this](auto& region, auto& batch) { return table_->add(batch, region); };

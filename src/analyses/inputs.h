@@ -34,6 +34,12 @@ struct Inputs {
   bool has_listed_patches = false;  // In an earlier pass, so this one does not.
 
   [[nodiscard]] Frame frame() const { return job.frame(map->info()); }
+  [[nodiscard]] bool stores_table() const {
+    return job.patches && !sinks.patches && !has_listed_patches;
+  }
+
+  // Makes the parts of the whole job one Parquet file, if this pass stores a table.
+  [[nodiscard]] Result<> complete_table(std::vector<TablePart>& parts) const;
 };
 
 // Where one reducer reports its progress and puts its patches.

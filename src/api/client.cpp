@@ -172,17 +172,42 @@ Result<> ApiClient::fetch_labels(const std::string& job_id,
   return fail(Problem::damaged, "The labelled map of job {} is cut short; fetch it again.", job_id);
 }
 
-Result<> ApiClient::fetch_patches(const std::string& job_id,
-                                  const std::function<Result<>(std::string_view)>& take) {
-  uint64_t lines = 0;
-  TRY_ASSIGN(auto response, download(job_path(job_id) + "/patches", [&](std::string_view bytes) {
-               lines += std::ranges::count(bytes, '\n');
-               return take(bytes);
-             }));
-  if (parse_number<uint64_t>(response.headers["patch-count"]) != lines - 1) {
-    return fail(Problem::damaged, "The patch table of job {} lacks rows; fetch it again.", job_id);
+Result<HttpResponse> ApiClient::fetch_range(const std::string& path, ByteRange range) {
+  std::string bytes;
+  const Try try_once = [&](HttpRequest request, milliseconds patience) {
+    if (bytes.size() >= range.size()) bytes.clear();  // The last answer was too long.
+    request.connect_timeout = patience;
+    request.timeout = {};
+    request.answer_timeout = patience;
+    request.stall_timeout = std::chrono::ceil<std::chrono::seconds>(2 * patience);
+    request.range = {range.first + bytes.size(), range.end};
+    request.on_body = [&](std::string_view more) {
+      bytes.reserve(range.size());
+      return bytes.append(more).size() <= range.size();
+    };
+    return http_call(request);
+  };
+  while (true) {
+    const size_t before = bytes.size();
+    auto response =
+        persist({.path = path, .persistence = settings_.download_persistence}, try_once);
+    if (response && bytes.size() == range.size()) {
+      response->body = std::move(bytes);
+      return response;
+    }
+    const bool got_further = bytes.size() > before && bytes.size() < range.size();
+    if (got_further && (response || response.error().problem == Problem::unavailable)) continue;
+    if (!response) return response;
+    return fail(Problem::damaged, "The answer to GET {} is cut short; fetch it again.", path);
   }
-  return {};
+}
+
+ApiClient ApiClient::starting_further(size_t steps) const {
+  ClientSettings settings = settings_;
+  auto& servers = settings.servers;
+  std::rotate(servers.begin(), servers.begin() + (favourite_ + steps) % servers.size(),
+              servers.end());
+  return ApiClient(std::move(settings));
 }
 
 }  // namespace patchcensus

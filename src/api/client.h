@@ -44,17 +44,21 @@ class ApiClient {
   // Fails if there is no such thing. What a later try cannot find, an earlier one has deleted.
   [[nodiscard]] Result<> remove(const std::string& path);
 
-  // Gives `take` every byte of a job's patch table once, even if the stream has to be resumed from
-  // another node. Success means that all rows came.
-  [[nodiscard]] Result<> fetch_patches(const std::string& job_id,
-                                       const std::function<Result<>(std::string_view)>& take);
+  // Gives `take` every byte of a job's labelled map once, even if the stream has to be resumed from
+  // another node. Success means that all of it came.
+  [[nodiscard]] Result<> fetch_labels(const std::string& job_id,
+                                      const std::function<Result<>(std::string_view)>& take);
 
   // The text of a job's result, resumed in the same way.
   [[nodiscard]] Result<std::string> fetch_result(const std::string& job_id);
 
-  // As fetch_patches, for a job's labelled map.
-  [[nodiscard]] Result<> fetch_labels(const std::string& job_id,
-                                      const std::function<Result<>(std::string_view)>& take);
+  // The answer's body is exactly those bytes of a file. If a node breaks off, the next is asked
+  // only for the rest.
+  [[nodiscard]] Result<HttpResponse> fetch_range(const std::string& path, ByteRange range);
+
+  // A client that first tries the server which comes `steps` after this one's current server.
+  [[nodiscard]] ApiClient starting_further(size_t steps) const;
+  [[nodiscard]] size_t server_count() const { return settings_.servers.size(); }
 
  private:
   using Try = std::function<Result<HttpResponse>(HttpRequest, std::chrono::milliseconds patience)>;

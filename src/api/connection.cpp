@@ -49,12 +49,6 @@ struct Outgoing {
   }
 };
 
-// An empty chunk would end the stream.
-Outgoing as_chunk(const std::string& head, std::string bytes) {
-  if (bytes.empty()) return {head};
-  return {fmt::format("{}{:x}\r\n", head, bytes.size()), std::move(bytes), "\r\n"};
-}
-
 template <class Stream>
 class HttpConnection final : public Connection,
                              public std::enable_shared_from_this<HttpConnection<Stream>> {
@@ -98,8 +92,9 @@ class HttpConnection final : public Connection,
     ++answered_;
     held_until_sent_ = response.held_until_sent;
     if (response.status != 204) {
-      response.headers["Content-Length"] =
-          std::to_string(response.body.size() + response.static_body.size());
+      // The answer to HEAD may already give the length that GET would have.
+      response.headers.try_emplace(
+          "Content-Length", std::to_string(response.body.size() + response.static_body.size()));
     }
     Outgoing answer{head_text(response, may_keep_alive()), std::move(response.body),
                     response.static_body};
@@ -109,7 +104,8 @@ class HttpConnection final : public Connection,
 
   void begin_stream(Response response, std::function<void()> then) override {
     held_until_sent_ = response.held_until_sent;
-    response.headers["Transfer-Encoding"] = "chunked";
+    is_chunked_ = !response.headers.contains("Content-Length");
+    if (is_chunked_) response.headers["Transfer-Encoding"] = "chunked";
     const std::string head = head_text(response, may_keep_alive());
     write(as_chunk(head, std::move(response.body)), std::move(then));
   }
@@ -120,12 +116,18 @@ class HttpConnection final : public Connection,
 
   void end_stream() override {
     ++answered_;
-    write({"0\r\n\r\n"}, [this] { finish(); });
+    is_chunked_ ? write({"0\r\n\r\n"}, [this] { finish(); }) : finish();
   }
 
  private:
   beast::tcp_stream& tcp() { return beast::get_lowest_layer(stream_); }
   [[nodiscard]] bool is_open() const { return place_.group != nullptr; }
+
+  // An empty chunk would end the stream.
+  [[nodiscard]] Outgoing as_chunk(const std::string& head, std::string bytes) const {
+    if (!is_chunked_ || bytes.empty()) return {head, std::move(bytes)};
+    return {fmt::format("{}{:x}\r\n", head, bytes.size()), std::move(bytes), "\r\n"};
+  }
 
   template <class Then>
   auto on_success(Then then) {
@@ -243,6 +245,7 @@ class HttpConnection final : public Connection,
   std::function<void()> after_writing_;
   std::shared_ptr<void> held_until_sent_;
   uint64_t answered_ = 0;
+  bool is_chunked_ = true;  // Of the stream that is being sent.
 };
 
 }  // namespace

@@ -17,6 +17,8 @@ struct RequestHead {
   std::string authorization;
   std::optional<std::string> idempotency_key;
   std::optional<uint64_t> content_bytes;  // Unknown if the body comes in chunks.
+  std::string range;                      // These two headers are empty if they were not sent.
+  std::string if_range;
 };
 
 struct Response {
@@ -48,7 +50,8 @@ class Exchange {
 
   // Sends the status and the headers, with the response's body as a first chunk. Each `then` is
   // called once the client has taken what was sent, and never if it has gone. A stream that is
-  // dropped without end_stream lacks its last chunk, so no client takes it for whole.
+  // dropped without end_stream lacks its last chunk, so no client takes it for whole. If the
+  // response has a Content-Length, the bytes go without chunk framing, and must add up to it.
   virtual void begin_stream(Response response, std::function<void()> then) = 0;
   virtual void send_chunk(std::string bytes, std::function<void()> then) = 0;
   virtual void end_stream() = 0;

@@ -1,8 +1,8 @@
-// Sends a long answer as one chunked stream, in bounded memory that is reserved for the user first.
+// Sends a long answer as one stream, in bounded memory that is reserved for the user first.
 //
 // A few parts are loaded ahead, in parallel, and no more until the client has taken the oldest. A
-// part that cannot be read ends the stream without its last chunk. By then the status is long
-// sent, so the client learns the reason by asking again, with `check=1`.
+// part that cannot be read ends the stream early, which its last chunk or its Content-Length shows.
+// By then the status is long sent, so the client learns the reason by asking again, with `check=1`.
 #pragma once
 
 #include <vector>

@@ -30,6 +30,8 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
   void on_field_impl(Field field, Text name, Text value, Code& /*error*/) override {
     using boost::beast::iequals;
     if (field == Field::authorization) head.authorization = std::string(value);
+    if (field == Field::range) head.range = std::string(value);
+    if (field == Field::if_range) head.if_range = std::string(value);
     if (field == Field::expect) expects_continue = iequals(value, "100-continue");
     if (iequals(name, "Idempotency-Key")) head.idempotency_key = std::string(value);
   }

@@ -4,7 +4,6 @@
 #include "api/routes.h"
 #include "api/table_stream.h"
 #include "census/job.h"
-#include "census/patch_table.h"
 #include "control/store_layout.h"
 #include "regions/outlines.h"
 #include "store/promised.h"
@@ -66,6 +65,23 @@ void with_result(const Call& call, const std::function<void(const JobRecord&, Re
   });
 }
 
+void send_table(const Call& call, decltype(stream_csv_table)* stream) {
+  with_result(call, [call, stream](const JobRecord& job, ResultFile result) {
+    if (!census_of(job).patches) {
+      return call.exchange->respond(problem_response(
+          404, "That job kept no patch table; submit it with --keep-patches (\"patches\": true)."));
+    }
+    if (result.table.empty()) {
+      return call.exchange->respond(problem_response(
+          410, fmt::format("Release 0.1 wrote the patch table of job {} in a format that this "
+                           "release does not read; submit the job again.",
+                           job.id)));
+    }
+    stream(call, std::move(result.table),
+           [call](const Error& error) { explain_unreadable(call, error); });
+  });
+}
+
 Result<std::string> read_outlines(const Call& call, const std::string& folder) {
   constexpr uint64_t memory_per_stored_byte = 6;  // For two decoded copies, and the text.
   const std::string key = folder + outlines_name;
@@ -85,16 +101,11 @@ void get_result(const Call& call) {
 }
 
 void get_patches(const Call& call) {
-  with_result(call, [call](const JobRecord& job, ResultFile result) {
-    const Job census = census_of(job);
-    if (!census.patches) {
-      return call.exchange->respond(problem_response(
-          404, "That job kept no patch table; submit it with --keep-patches (\"patches\": true)."));
-    }
-    // The columns are the same on any map. Each part knows what its own map was like.
-    const TableForm columns = census.table_form({.shape = {1, 1}});
-    stream_table(call, std::move(result.table), patch_csv_header(columns));
-  });
+  send_table(call, stream_csv_table);
+}
+
+void get_parquet_patches(const Call& call) {
+  send_table(call, stream_parquet_table);
 }
 
 void get_job_regions(const Call& call) {

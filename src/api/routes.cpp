@@ -10,6 +10,8 @@ std::span<const ApiRoute> api_routes() {
       {"POST", "/v1/jobs/{id}/cancel", cancel_job},
       {"GET", "/v1/jobs/{id}/result", get_result},
       {"GET", "/v1/jobs/{id}/patches", get_patches},
+      {"GET", "/v1/jobs/{id}/patches.parquet", get_parquet_patches},
+      {"HEAD", "/v1/jobs/{id}/patches.parquet", get_parquet_patches},
       {"GET", "/v1/jobs/{id}/regions", get_job_regions},
       {"GET", "/v1/jobs/{id}/labels", get_labels},
       {"POST", "/v1/maps", submit_import, Access::submission, Body::json},

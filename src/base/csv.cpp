@@ -36,16 +36,6 @@ std::string escape_formulas(std::string_view text) {
   return escaped;
 }
 
-std::string unescape_formulas(std::string_view escaped) {
-  std::string text;
-  for (size_t at = 0; at < escaped.size(); ++at) {
-    const bool was_added = escaped[at] == '\'' && may_begin_a_cell(escaped, at) &&
-                           begins_a_formula(escaped.substr(at));
-    if (!was_added) text += escaped[at];
-  }
-  return text;
-}
-
 std::string csv_field(const std::string& text) {
   std::string field = escape_formulas(printable(text));
   if (field.find_first_of(",\"") == std::string::npos) return field;

@@ -7,11 +7,11 @@
 #include <vector>
 
 #include "base/json.h"
-#include "census/patch_table.h"
 #include "grid/patch_batch.h"
 #include "grid/reclass.h"
 #include "label/label_tile.h"
 #include "metrics/landscape.h"
+#include "table/patch_columns.h"
 
 namespace patchcensus {
 
@@ -60,6 +60,7 @@ struct Job {
   MetricOptions metric_options;
   std::optional<int64_t> tile;  // The most cells along a tile's side. It never changes the answer.
   bool patches = false;         // Whether to keep the patch table.
+  bool geoparquet = false;      // Whether its Parquet file has a point for each patch.
   PatchFilter filter;
   std::optional<LabelWith> labels;  // If set, the job also makes a labelled map.
   int64_t edge_depth = 0;           // In cells. Zero if core areas are not wanted.
@@ -83,7 +84,8 @@ struct Job {
     return {map.cell, window.value_or(map.rect()).cell_count()};
   }
   [[nodiscard]] TableForm table_form(const MapInfo& map) const {
-    return {map.cell, edge_depth > 0, labels ? map.shape.cols : 0, has_regions()};
+    return {map.cell,      edge_depth > 0, labels ? map.shape.cols : 0, has_regions(), geoparquet,
+            map.transform, map.crs_wkt};
   }
   [[nodiscard]] std::vector<size_t> median_measures() const;
 };

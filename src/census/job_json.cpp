@@ -115,6 +115,8 @@ constexpr auto fields = std::to_array<Field>({
      }},
     {"patches", "true or false",
      [](const Json& v, Job& job) { return take_if<bool>(v.is_boolean(), v, job.patches); }},
+    {"geoparquet", "true or false",
+     [](const Json& v, Job& job) { return take_if<bool>(v.is_boolean(), v, job.geoparquet); }},
     {"labels", R"("id", "area" or "cells")", read_labels},
     {"min_area", "a number of hectares, 0 or more",
      [](const Json& v, Job& job) {
@@ -167,6 +169,7 @@ Json to_json(const Job& job) {
   if (job.edge_depth > 0) json["edge_depth"] = job.edge_depth;
   if (job.tile) json["tile"] = *job.tile;
   if (job.patches) json["patches"] = true;
+  if (job.geoparquet) json["geoparquet"] = true;
   if (job.labels) json["labels"] = label_names[static_cast<size_t>(*job.labels)];
   if (job.filter.min_area_ha > 0) json["min_area"] = job.filter.min_area_ha;
   if (job.filter.min_cells > 0) json["min_cells"] = job.filter.min_cells;

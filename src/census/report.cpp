@@ -1,5 +1,7 @@
 #include "census/report.h"
 
+#include "base/valid_text.h"
+
 #include <fmt/compile.h>
 #include <cmath>
 #include <utility>
@@ -24,10 +26,6 @@ void append(std::string_view more, Text& text) {
 std::string in_quotes(const std::string& text) {
   const auto is_plain = [](char c) { return c >= ' ' && c <= '~' && c != '"' && c != '\\'; };
   return std::ranges::all_of(text, is_plain) ? '"' + text + '"' : on_one_line(text);
-}
-
-Json valid_text(const std::string& text) {
-  return Json::parse(on_one_line(text));
 }
 
 // A class keeps its name only if it is still that class and no other.

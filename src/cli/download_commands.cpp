@@ -1,9 +1,13 @@
 // patchcensus patches, and patchcensus labels.
-#include "census/result_text.h"
+#include "api/remote_table.h"
+#include "cli/keep_freed_memory.h"
 #include "cli/label_file.h"
 #include "cli/patch_file.h"
 #include "cli/remote.h"
 #include "raster/patch_point_writer.h"
+#include "raster/table_metadata.h"
+#include "table/csv_rows.h"
+#include "table/row_group.h"
 
 namespace patchcensus {
 namespace {
@@ -31,34 +35,51 @@ Result<> save_labels(ApiClient& client, const Options& options) {
   return finish_labels(file);
 }
 
-// The result says where its map lay, as that may have been replaced or deleted since.
-Result<MapInfo> map_of_job(ApiClient& client, const std::string& id) {
-  TRY_ASSIGN(const std::string text, client.fetch_result(id));
-  TRY_ASSIGN(const ResultDocument result, parse_result(text));
-  try {
-    const Json& map = result.json.at("run").at("map");
-    return MapInfo{.transform = map.at("transform").get<std::array<double, 6>>(),
-                   .crs_wkt = map.at("crs").get<std::string>()};
-  } catch (const Json::exception&) {
-    return fail(Problem::not_found, "That job kept no patch table; submit it with --keep-patches.");
-  }
+using ByteSink = std::function<Result<>(std::string_view)>;
+
+Result<> copy_parquet(const RemoteTable& table, const ByteSink& write) {
+  TRY(write(parquet_magic));
+  // Unconverted rows are small, so each request can be for more of them.
+  TRY(table.download(
+      {.rows_per_request = 4 * usual_row_group_rows,
+       .take = [&](const RowGroupInfo&, std::string_view bytes) { return write(bytes); }}));
+  return write(table.encoded_footer());
 }
 
-Result<> save_points(ApiClient& client, const Options& options) {
-  TRY_ASSIGN(const MapInfo map, map_of_job(client, options.id));
-  TRY_ASSIGN(const auto writer, as_bad_input(PatchPointWriter::create(options.path, map)));
-  TRY(client.fetch_patches(options.id,
-                           [&](std::string_view csv) { return as_bad_input(writer->write(csv)); }));
+Result<> copy_as_csv(const RemoteTable& table, const ByteSink& write) {
+  const TableSchema& schema = table.footer().schema;
+  TRY(write(csv_header(schema)));
+  return table.download(
+      {.convert = std::bind_front(row_group_as_csv, schema),
+       .take = [&](const RowGroupInfo&, std::string_view csv) { return write(csv); }});
+}
+
+// The table says where its map lay, as the map may have been replaced or deleted since.
+Result<> save_points(const RemoteTable& table, const std::string& path) {
+  const TableSchema& schema = table.footer().schema;
+  TRY_ASSIGN(const MapInfo map, map_of_table(table.footer().metadata));
+  TRY_ASSIGN(const auto writer, as_bad_input(PatchPointWriter::create(path, map, schema)));
+  const auto write = [&](const TableBatch& batch) { return as_bad_input(writer->write(batch)); };
+  TRY(table.download({.take = [&](const RowGroupInfo& group, std::string_view bytes) {
+    return read_row_group(schema, group, bytes, write);
+  }}));
   return as_bad_input(writer->finish());
 }
 
 Result<> save_patches(ApiClient& client, const Options& options) {
+  keep_freed_memory();
   TRY(await_job(client, options));
-  if (options.path == "-") return client.fetch_patches(options.id, write_to_stdout);
-  if (!is_stream(options.path)) TRY(check_not_overwriting(options.path, options.overwrite));
-  if (!takes_csv(options.path)) return save_points(client, options);
+  const bool to_stdout = options.path == "-";
+  if (!to_stdout && !is_stream(options.path)) {
+    TRY(check_not_overwriting(options.path, options.overwrite));
+  }
+  TRY_ASSIGN(const RemoteTable table, RemoteTable::open(client, options.id));
+  if (to_stdout) return copy_as_csv(table, write_to_stdout);
+  const TableFormat format = table_format_of(options.path);
+  if (format == TableFormat::points) return save_points(table, options.path);
   TRY_ASSIGN(auto file, OutputFile::staged_or_stream(options.path));
-  TRY(client.fetch_patches(options.id, [&](std::string_view csv) { return file.write(csv); }));
+  const auto write = [&](std::string_view bytes) { return file.write(bytes); };
+  TRY(format == TableFormat::csv ? copy_as_csv(table, write) : copy_parquet(table, write));
   return file.finish();
 }
 
@@ -75,10 +96,11 @@ void add_download(CLI::App& command, const char* job_help, const char* file_help
 }  // namespace
 
 void add_download_commands(CLI::App& app) {
-  add_download(*app.add_subcommand("patches", "Download a job's table of every patch"),
-               "A job submitted with --keep-patches",
-               "A .csv file, or points as .gpkg, .fgb, .shp and so on; or - for stdout",
-               save_patches);
+  add_download(
+      *app.add_subcommand("patches", "Download a job's table of every patch"),
+      "A job submitted with --keep-patches",
+      "A .parquet or .csv file, points as .gpkg, .fgb, .shp and so on, or - for CSV on stdout",
+      save_patches);
   add_download(*app.add_subcommand("labels", "Download a job's labelled map"),
                "A job submitted with --keep-labels", "A .tif file, which appears only when whole",
                save_labels);

@@ -85,7 +85,7 @@ Result<> submit(ApiClient& client, const Options& options) {
   TRY_ASSIGN(const ResultDocument result, result_of(client, status));
   TRY(options.regions.save(std::move(layer), map, result));
   TRY(print_result(result, options.format));
-  if (job.patches) fmt::print(stderr, "For every patch: patchcensus patches {} FILE.csv\n", id);
+  if (job.patches) fmt::print(stderr, "For every patch: patchcensus patches {} FILE.parquet\n", id);
   if (job.labels) fmt::print(stderr, "For the labelled map: patchcensus labels {} FILE.tif\n", id);
   return {};
 }

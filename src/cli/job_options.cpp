@@ -62,6 +62,7 @@ void JobOptions::add_to(CLI::App& command) {
   add("--min-area", min_area_ha_, "HECTARES", "Leave smaller patches out of the patch table");
   add("--min-cells", min_cells_, "N", "The same, in cells");
   add("--patch-classes", patch_classes_, "LIST", "Keep only these classes in the patch table");
+  flag("--geoparquet", geoparquet_, "Give each patch a point in the table's .parquet file");
   add("--label-with", label_with_, "id|area|cells", "What the labelled map's cells hold (id)");
 }
 
@@ -73,6 +74,7 @@ Result<Job> JobOptions::job(bool with_labels) const {
   }
   Json json = {{"connectivity", connectivity_},
                {"count_boundary", count_boundary_},
+               {"geoparquet", geoparquet_},
                {"min_area", min_area_ha_},
                {"min_cells", min_cells_}};
   if (window_) json["window"] = whole_numbers(*window_);

@@ -22,6 +22,7 @@ class JobOptions {
   std::optional<std::string> label_with_;
   bool medians_ = false;
   bool count_boundary_ = false;
+  bool geoparquet_ = false;
   std::optional<int64_t> max_classes_;
   std::optional<int64_t> edge_depth_;
   std::optional<int64_t> tile_;

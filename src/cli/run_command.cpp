@@ -1,11 +1,11 @@
 // patchcensus run, and patchcensus verify.
-#include <malloc.h>
 #include <ctime>
 
 #include "analyses/run_locally.h"
 #include "census/absent_classes.h"
 #include "census/region_job.h"
 #include "cli/job_options.h"
+#include "cli/keep_freed_memory.h"
 #include "cli/label_file.h"
 #include "cli/patch_file.h"
 #include "cli/print_result.h"
@@ -81,6 +81,7 @@ Result<ResultDocument> take_census(const RunOptions& options, const ClassWatcher
   if (labels) inputs.sinks.pieces = [&](const LabelPiece& piece) { return labels->write(piece); };
   if (patches) {
     inputs.sinks.patches = [&](auto& region, auto some) { return patches->write(some, region); };
+    inputs.sinks.batches = [&](auto& region, auto& some) { return patches->write(some, region); };
   }
   std::optional<ProgressBar> bar;
   const PassListener show = [&](const char* activity, uint64_t cells) {
@@ -95,11 +96,7 @@ Result<ResultDocument> take_census(const RunOptions& options, const ClassWatcher
 }
 
 Result<> run(const RunOptions& options) {
-  // Threads that hand memory back after each tile only queue up in the kernel to get it again.
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, 256 << 20);
-  // A heap that grows takes a lock which holds up the start of every other thread.
-  mallopt(M_TOP_PAD, 16 << 20);
+  keep_freed_memory();
   const auto started = std::chrono::steady_clock::now();
   const std::clock_t cpu_started = std::clock();
   TRY_ASSIGN(Job job, options.job.job(options.labels_path.has_value()));
@@ -127,7 +124,7 @@ void add_command(CLI::App& command, bool reference) {
   add_format_option(command, options->format);
   command
       .add_option("--patches", options->patches_path,
-                  "Write every patch: .csv, or points as .gpkg, .fgb, .shp and so on")
+                  "Write every patch: .parquet, .csv, or points as .gpkg, .fgb, .shp and so on")
       ->type_name("FILE");
   command
       .add_option("--labels", options->labels_path,

@@ -1,17 +1,25 @@
 #include "control/result_file.h"
 
 #include "base/bytes.h"
-#include "exec/table_writer.h"
 #include "store/promised.h"
 
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag result_tag = "PCres002";
+constexpr FormatTag result_tag = "PCres003";
 constexpr FormatTag tag_without_entries = "PCres001";  // Of release 0.1.
 
 std::string result_key(const std::string& folder) {
   return folder + "result";
+}
+
+// Its parts are in a format that is no longer read.
+void skip_old_table(Reader& in) {
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    in.text();
+    in.fixed<uint64_t>();
+    in.number();
+  }
 }
 
 }  // namespace
@@ -32,8 +40,13 @@ Result<ResultFile> read_result(Store& store, const std::string& folder) {
                unseal(is_old ? tag_without_entries : result_tag, bytes));
     Reader in(body);
     in.require(in.text() == folder);
-    ResultFile result{std::string(in.text()), read_table(in)};
-    if (!is_old) result.entries = read_region_entries(in);
+    ResultFile result{std::string(in.text())};
+    if (is_old) {
+      skip_old_table(in);
+    } else {
+      result.table = read_table(in);
+      result.entries = read_region_entries(in);
+    }
     in.require(result.document.starts_with('{') &&
                result.entries.has_each_once(result.entries.count()));
     if (in.finished()) return result;
@@ -42,13 +55,21 @@ Result<ResultFile> read_result(Store& store, const std::string& folder) {
   return read_promised(store, result_key(folder), submit_again, decode);
 }
 
-Result<PatchPart> read_table_part(Store& store, const TablePart& part) {
-  TRY_ASSIGN(const std::string bytes, get_promised(store, part.key, submit_again));
-  auto decoded = decode_patch_part(bytes);
-  if (!decoded || seal_of(bytes) != part.checksum || decoded->patches != part.patches) {
+Result<std::string> read_table_part(Store& store, const TablePart& part) {
+  TRY_ASSIGN(std::string bytes, get_promised(store, part.key, submit_again));
+  const auto body = unseal(table_part_tag, bytes);
+  if (!body || seal_of(bytes) != part.checksum || body->size() != part.size_bytes) {
     return damaged_object(part.key, "is damaged", submit_again);
   }
-  return decoded;
+  bytes.erase(0, table_part_tag.size()).resize(part.size_bytes);
+  return bytes;
+}
+
+Result<ParquetFooter> read_table_footer(Store& store, const std::vector<TablePart>& table) {
+  TRY_ASSIGN(const std::string bytes, read_table_part(store, table.back()));
+  auto footer = decode_footer(bytes);
+  if (footer && footer->groups.size() + 1 == table.size()) return footer;
+  return damaged_object(table.back().key, "is not this table's footer", submit_again);
 }
 
 }  // namespace patchcensus

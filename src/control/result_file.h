@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "census/patch_part.h"
 #include "cluster/runner.h"
 #include "store/store.h"
 
@@ -13,6 +12,8 @@ namespace patchcensus {
 
 struct ResultFile {
   std::string document;  // JSON, served as it is, so every node gives the same bytes.
+
+  // Ends with the footer. Empty if the job kept no table, or if release 0.1 wrote it.
   std::vector<TablePart> table;
 
   // The regions, which the document lacks. Release 0.1 kept them in the document instead.
@@ -25,6 +26,12 @@ struct ResultFile {
 
 // An object that is missing or altered is Problem::damaged, and the sentence names it.
 [[nodiscard]] Result<ResultFile> read_result(Store& store, const std::string& folder);
-[[nodiscard]] Result<PatchPart> read_table_part(Store& store, const TablePart& part);
+
+// The part's bytes within the Parquet file.
+[[nodiscard]] Result<std::string> read_table_part(Store& store, const TablePart& part);
+
+// It has a row group for each part but the last. Requires: `table` is not empty.
+[[nodiscard]] Result<ParquetFooter> read_table_footer(Store& store,
+                                                      const std::vector<TablePart>& table);
 
 }  // namespace patchcensus

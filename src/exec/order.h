@@ -7,6 +7,7 @@
 
 #include "base/json.h"
 #include "census/region_entries.h"
+#include "table/table_part.h"
 
 namespace patchcensus {
 
@@ -20,13 +21,6 @@ struct Order {
   std::string output_folder;  // For all that it stores.
   std::string regions_key;    // The object that holds the job's polygons, if it has any.
   std::string carried;        // The Outcome::next_pass of the pass before. Empty in the first.
-};
-
-// A durable part of a patch table.
-struct TablePart {
-  std::string key;
-  uint64_t checksum = 0;
-  uint64_t patches = 0;
 };
 
 struct Outcome {

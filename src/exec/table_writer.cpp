@@ -1,60 +1,49 @@
 #include "exec/table_writer.h"
 
+#include "raster/table_metadata.h"
+
 namespace patchcensus {
 namespace {
 
-// A part is stored once it has this many, and so has less than a step more.
-constexpr size_t patches_per_part = 1 << 18;
-constexpr size_t patches_in_a_step = 1 << 16;
+Result<> store_part(Store& store, const std::string& folder, RowGroup part,
+                    std::vector<TablePart>& table) {
+  const std::string sealed = seal(table_part_tag, part.bytes);
+  table.push_back({fmt::format("{}{:016x}.patches", folder, seal_of(sealed)), seal_of(sealed),
+                   part.bytes.size(), std::move(part.info)});
+  return store.put(table.back().key, sealed);
+}
 
 }  // namespace
 
-Result<> TableWriter::add(std::span<const Patch> patches, const std::string& region) {
-  for (size_t at = 0; at < patches.size(); at += patches_in_a_step) {
-    waiting_.add(patches.subspan(at, std::min(patches_in_a_step, patches.size() - at)), region);
-    TRY(flush_at(patches_per_part));
-  }
-  return {};
-}
-
-Result<> TableWriter::add(const PatchBatch& batch, const std::string& region) {
-  for (size_t at = 0; at < batch.size; at += patches_in_a_step) {
-    waiting_.add(batch.from(at, patches_in_a_step), region);
-    TRY(flush_at(patches_per_part));
-  }
-  return {};
-}
+TableWriter::TableWriter(Store& store, const std::string& folder, const TableForm& form)
+    : groups_(patch_schema(form),
+              [this, &store, folder](RowGroup group) {
+                return store_part(store, folder, std::move(group), parts_);
+              }),
+      rows_(form, [this](const TableBatch& batch) { return groups_.add(batch); }) {}
 
 Result<> TableWriter::finish(std::vector<TablePart>& table) {
-  TRY(flush_at(1));
+  TRY(rows_.flush());
+  TRY(groups_.flush());
   table.insert(table.end(), parts_.begin(), parts_.end());
   return {};
 }
 
-Result<> TableWriter::flush_at(uint64_t patches) {
-  const uint64_t count = waiting_.patches();
-  if (count < patches) return {};
-  const std::string bytes = waiting_.take();
-  parts_.push_back(
-      {fmt::format("{}{:016x}.patches", folder_, seal_of(bytes)), seal_of(bytes), count});
-  return store_.put(parts_.back().key, bytes);
-}
-
-void write(Writer& out, const std::vector<TablePart>& table) {
-  out.number(table.size());
-  for (const TablePart& part : table) {
-    out.text(part.key);
-    out.fixed(part.checksum);
-    out.number(part.patches);
+Result<> store_footer(Store& store, const std::string& folder, const TableForm& form,
+                      std::vector<TablePart>& table) {
+  ParquetFooter footer{patch_schema(form)};
+  TRY_ASSIGN(footer.metadata, table_metadata(form));
+  for (TablePart& part : table) {
+    if (part.group.chunks.size() != footer.schema.size() ||
+        part.group.size_bytes() != part.size_bytes) {
+      return fail(
+          Problem::failed,
+          "A worker described the part {} of the patch table wrongly; please report this as a bug.",
+          part.key);
+    }
+    footer.groups.push_back({part.group.rows, std::exchange(part.group.chunks, {})});
   }
-}
-
-std::vector<TablePart> read_table(Reader& in) {
-  std::vector<TablePart> table;
-  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-    table.push_back({std::string(in.text()), in.fixed<uint64_t>(), in.number()});
-  }
-  return table;
+  return store_part(store, folder, {.bytes = encode_footer(footer)}, table);
 }
 
 }  // namespace patchcensus

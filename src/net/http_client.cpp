@@ -67,6 +67,7 @@ size_t take_header(char* bytes, size_t /*one*/, size_t size, Exchange* exchange)
 }
 
 size_t take_body(char* bytes, size_t /*one*/, size_t size, Exchange* exchange) {
+  if (exchange->request.range && status_of(exchange->handle) == 200) return CURL_WRITEFUNC_ERROR;
   if (exchange->request.on_body && status_of(exchange->handle) / 100 == 2) {
     return exchange->request.on_body({bytes, size}) ? size : CURL_WRITEFUNC_ERROR;
   }
@@ -130,6 +131,10 @@ void set_target(CURL* handle, const HttpRequest& request) {
   curl_easy_setopt(handle, CURLOPT_URL, request.url.c_str());
   curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
+  if (const auto& range = request.range) {
+    curl_easy_setopt(handle, CURLOPT_RANGE,
+                     fmt::format("{}-{}", range->first, range->end - 1).c_str());
+  }
   if (request.method == "HEAD") {
     curl_easy_setopt(handle, CURLOPT_NOBODY, 1L);
   } else if (!request.body.empty() || request.method == "POST" || request.method == "PUT") {
@@ -193,6 +198,10 @@ Result<HttpResponse> http_call(const HttpRequest& request) {
   const CURLcode outcome = curl_easy_perform(handle);
   exchange.response.status = status_of(handle);
   curl_easy_reset(handle);
+  if (request.range && exchange.response.status == 200) {
+    return fail(Problem::failed,
+                "{} ignores the Range header; let any proxy in between pass it on.", request.url);
+  }
   if (outcome != CURLE_OK) {
     const char* reason = detail[0] != 0 ? detail.data() : curl_easy_strerror(outcome);
     return fail(Problem::unavailable, "{} gave no whole answer ({}); check that it can be reached.",

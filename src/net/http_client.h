@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "net/byte_range.h"
 
 namespace patchcensus {
 
@@ -37,6 +38,9 @@ struct HttpRequest {
 
   // If set, the body of a 2xx answer goes here piece by piece. Returning false breaks off.
   std::function<bool(std::string_view)> on_body;
+
+  // If set, asks for only these bytes. A server that answers with the whole file is an error.
+  std::optional<ByteRange> range;
 
   // If set, the request is signed with AWS Signature V4.
   std::string aws_region;

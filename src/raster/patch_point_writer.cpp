@@ -3,21 +3,29 @@
 #include <ogr_api.h>
 #include <algorithm>
 #include <cctype>
+#include <cmath>
 
 #include "base/csv.h"
-#include "base/text.h"
+#include "base/printable.h"
 #include "raster/georeference.h"
 #include "raster/staged_output.h"
 
 namespace patchcensus {
 namespace {
 
-using Record = std::vector<std::string>;
+OGRFieldType field_type_of(ColumnType type) {
+  if (type == ColumnType::text) return OFTString;
+  if (type == ColumnType::real) return OFTReal;
+  return type == ColumnType::int32 ? OFTInteger : OFTInteger64;
+}
 
-OGRFieldType type_of(const std::string& column) {
-  if (column == "region") return OFTString;
-  if (column.ends_with("_ha") || column.ends_with("_m")) return OFTReal;
-  return column == "class" || column == "row" || column == "col" ? OFTInteger : OFTInteger64;
+// Every table begins with class, row and col.
+constexpr size_t row_column = 1;
+constexpr size_t col_column = 2;
+
+bool has_places(const TableSchema& schema) {
+  return schema.size() > col_column && schema[row_column].type == ColumnType::int32 &&
+         schema[col_column].type == ColumnType::int32;
 }
 
 std::string property_of(GDALDriverH driver, const char* name) {
@@ -38,22 +46,23 @@ Result<GDALDriverH> driver_for(const std::filesystem::path& path) {
       return driver;
     }
   }
-  return fail(Problem::bad_input,
-              "No format for points goes by the extension of {}; end the name with .csv, .gpkg, "
-              ".fgb, .geojson or .shp.",
-              path.string());
+  return fail(
+      Problem::bad_input,
+      "No format for points goes by the extension of {}; end the name with .parquet, .csv, .gpkg, "
+      ".fgb, .geojson or .shp.",
+      path.string());
 }
 
 OGRLayerH create_layer(GDALDatasetH dataset, const std::string& name, const MapInfo& map,
-                       const Record& columns) {
+                       const TableSchema& schema) {
   // FlatGeobuf builds its index from every point at once, in memory.
   const char* options[] = {driver_of(dataset) == "FlatGeobuf" ? "SPATIAL_INDEX=NO" : nullptr,
                            nullptr};
   OGRLayerH layer = GDAL(GDALDatasetCreateLayer)(dataset, name.c_str(), crs_from(map.crs_wkt).get(),
                                                  wkbPoint, const_cast<char**>(options));
-  for (const std::string& column : columns) {
-    if (layer == nullptr) break;
-    OGRFieldDefnH field = GDAL(OGR_Fld_Create)(column.c_str(), type_of(column));
+  for (const TableColumn& column : schema) {
+    if (layer == nullptr || column.type == ColumnType::point) continue;
+    OGRFieldDefnH field = GDAL(OGR_Fld_Create)(column.name.c_str(), field_type_of(column.type));
     if (GDAL(OGR_L_CreateField)(layer, field, /*approximately=*/TRUE) != OGRERR_NONE) {
       layer = nullptr;
     }
@@ -62,28 +71,37 @@ OGRLayerH create_layer(GDALDatasetH dataset, const std::string& name, const MapI
   return layer;
 }
 
-// A text from the CSV table, as that driver is to store it. Most formats never run a text, and get
-// the user's own. GDAL writes a text that begins with "of:=" into an ODS file as a formula.
-std::string text_for(const std::string& driver, const std::string& field) {
-  if (driver == "CSV") return field;
-  return driver == "ODS" && field.starts_with("of:") ? "'" + field : unescape_formulas(field);
+// A text as that driver is to store it. Most formats never run a text, and get the user's own.
+// GDAL writes a text that begins with "of:=" into an ODS file as a formula.
+std::string text_for(const std::string& driver, const std::string& text) {
+  if (driver == "CSV") return escape_formulas(printable(text));
+  return (driver == "ODS" && text.starts_with("of:") ? "'" : "") + printable(text);
 }
 
-// Some formats have fields of their own, so ours are the last ones.
-void set_fields(const Record& values, const std::vector<OGRFieldType>& types,
-                const std::string& driver, OGRFeatureH feature) {
-  int field = GDAL(OGR_F_GetFieldCount)(feature) - static_cast<int>(values.size());
-  for (size_t i = 0; i < values.size(); ++i, ++field) {
-    if (types[i] == OFTString) {
-      GDAL(OGR_F_SetFieldString)(feature, field, text_for(driver, values[i]).c_str());
-    } else if (const auto whole = parse_number<int64_t>(values[i]); whole && types[i] != OFTReal) {
-      GDAL(OGR_F_SetFieldInteger64)(feature, field, *whole);
-    } else if (const auto real = parse_number<double>(values[i])) {
-      GDAL(OGR_F_SetFieldDouble)(feature, field, *real);
-    } else {
-      GDAL(OGR_F_SetFieldNull)(feature, field);
+using FieldSetter = std::function<void(OGRFeatureH, int field, size_t row)>;
+
+// One for each column that is a field. Each must be called for the rows in order.
+std::vector<FieldSetter> setters_of(const TableBatch& batch, const std::string& driver) {
+  std::vector<FieldSetter> setters;
+  for (const ColumnValues& column : batch.columns) {
+    if (const auto* integers = std::get_if<IntegerValues>(&column)) {
+      setters.emplace_back([integers](OGRFeatureH feature, int field, size_t row) {
+        GDAL(OGR_F_SetFieldInteger64)(feature, field, (*integers)[row]);
+      });
+    } else if (const auto* reals = std::get_if<RealValues>(&column)) {
+      setters.emplace_back([reals](OGRFeatureH feature, int field, size_t row) {
+        if (std::isnan((*reals)[row])) return GDAL(OGR_F_SetFieldNull)(feature, field);
+        GDAL(OGR_F_SetFieldDouble)(feature, field, (*reals)[row]);
+      });
+    } else if (const auto* runs = std::get_if<TextValues>(&column)) {
+      setters.emplace_back([&driver, next = runs->begin(), end = size_t{0}, text = std::string()](
+                               OGRFeatureH feature, int field, size_t row) mutable {
+        for (; row >= end; end += next++->rows) text = text_for(driver, next->text);
+        GDAL(OGR_F_SetFieldString)(feature, field, text.c_str());
+      });
     }
   }
+  return setters;
 }
 
 void set_point(std::array<double, 2> place, OGRFeatureH feature) {
@@ -103,68 +121,55 @@ bool holds_points(const std::string& path, int64_t count) {
 
 struct PatchPointWriter::State {
   MapInfo map;
-  std::string name;
   StagedOutput output;
   Dataset dataset;
   std::string driver;
-  CsvReader reader;
-  std::vector<OGRFieldType> types;
   OGRLayerH layer = nullptr;
   bool in_transaction = false;
   int64_t written = 0;
-
-  Result<> take_header(const Record& columns, const ErrorTrap& trap) {
-    driver = driver_of(dataset.get());
-    layer = create_layer(dataset.get(), name, map, columns);
-    if (layer == nullptr) return output.cannot_write(trap.reason());
-    std::ranges::transform(columns, std::back_inserter(types), type_of);
-    // Outside a transaction, a GeoPackage commits each point by itself.
-    in_transaction =
-        GDAL(GDALDatasetStartTransaction)(dataset.get(), /*force=*/FALSE) == OGRERR_NONE;
-    return {};
-  }
-
-  // Every table begins with class, row and col.
-  Result<> take_row(const Record& values, const ErrorTrap& trap) {
-    const bool is_whole = values.size() == types.size() && values.size() >= 3;
-    const auto row = is_whole ? parse_number<int64_t>(values[1]) : std::nullopt;
-    const auto col = is_whole ? parse_number<int64_t>(values[2]) : std::nullopt;
-    if (!row || !col) {
-      return fail(Problem::damaged, "Row {} of the patch table is malformed; fetch it again.",
-                  written + 1);
-    }
-    OGRFeatureH feature = GDAL(OGR_F_Create)(GDAL(OGR_L_GetLayerDefn)(layer));
-    set_point(map.centre_of(*col, *row), feature);
-    set_fields(values, types, driver, feature);
-    const OGRErr status = GDAL(OGR_L_CreateFeature)(layer, feature);
-    GDAL(OGR_F_Destroy)(feature);
-    if (status != OGRERR_NONE || trap.sprung()) return output.cannot_write(trap.reason());
-    ++written;
-    return {};
-  }
 };
 
 PatchPointWriter::PatchPointWriter(std::unique_ptr<State> state) : state_(std::move(state)) {}
 PatchPointWriter::~PatchPointWriter() = default;
 
 Result<std::unique_ptr<PatchPointWriter>> PatchPointWriter::create(const std::string& path,
-                                                                   const MapInfo& map) {
+                                                                   const MapInfo& map,
+                                                                   const TableSchema& schema) {
+  if (!has_places(schema)) {
+    return fail(Problem::damaged, "The patch table lacks its rows and columns; fetch it again.");
+  }
   TRY(load_gdal());
   TRY_ASSIGN(GDALDriverH driver, driver_for(path));
   TRY_ASSIGN(StagedOutput output, StagedOutput::create(path));
-  auto state =
-      std::make_unique<State>(State{map, std::filesystem::path(path).stem(), std::move(output)});
+  auto state = std::make_unique<State>(State{map, std::move(output)});
   const ErrorTrap trap;
   state->dataset.reset(
       GDAL(GDALCreate)(driver, state->output.path().c_str(), 0, 0, 0, GDT_Unknown, nullptr));
   if (!state->dataset) return state->output.cannot_write(trap.reason());
+  GDALDatasetH dataset = state->dataset.get();
+  state->driver = driver_of(dataset);
+  state->layer = create_layer(dataset, std::filesystem::path(path).stem(), map, schema);
+  if (state->layer == nullptr) return state->output.cannot_write(trap.reason());
+  // Outside a transaction, a GeoPackage commits each point by itself.
+  state->in_transaction =
+      GDAL(GDALDatasetStartTransaction)(dataset, /*force=*/FALSE) == OGRERR_NONE;
   return std::unique_ptr<PatchPointWriter>(new PatchPointWriter(std::move(state)));
 }
 
-Result<> PatchPointWriter::write(std::string_view csv) {
+Result<> PatchPointWriter::write(const TableBatch& batch) {
   const ErrorTrap trap;
-  while (const Record* record = state_->reader.next_record(csv)) {
-    TRY(state_->layer ? state_->take_row(*record, trap) : state_->take_header(*record, trap));
+  const auto& rows = std::get<IntegerValues>(batch.columns[row_column]);
+  const auto& cols = std::get<IntegerValues>(batch.columns[col_column]);
+  const auto setters = setters_of(batch, state_->driver);
+  for (size_t i = 0; i < batch.rows; ++i, ++state_->written) {
+    OGRFeatureH feature = GDAL(OGR_F_Create)(GDAL(OGR_L_GetLayerDefn)(state_->layer));
+    set_point(state_->map.centre_of(cols[i], rows[i]), feature);
+    // Some formats have fields of their own, so ours are the last ones.
+    int field = GDAL(OGR_F_GetFieldCount)(feature) - static_cast<int>(setters.size());
+    for (const FieldSetter& set : setters) set(feature, field++, i);
+    const OGRErr status = GDAL(OGR_L_CreateFeature)(state_->layer, feature);
+    GDAL(OGR_F_Destroy)(feature);
+    if (status != OGRERR_NONE || trap.sprung()) return state_->output.cannot_write(trap.reason());
   }
   return {};
 }

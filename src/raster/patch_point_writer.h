@@ -1,16 +1,15 @@
 // Streams patches as points to a GeoPackage, a shapefile or any other format that OGR writes.
 //
 // A patch's point is the centre of its first cell, which unlike its centroid always lies inside it.
-// It takes the patch table as CSV, whose columns become the fields, so that a table from a cluster
-// and one from this machine make the same file. An empty number becomes null.
+// The table's columns become the fields.
 #pragma once
 
 #include <memory>
 #include <string>
-#include <string_view>
 
 #include "base/result.h"
 #include "grid/map_info.h"
+#include "table/schema.h"
 
 namespace patchcensus {
 
@@ -19,11 +18,12 @@ class PatchPointWriter {
  public:
   // The path's extension picks the format. Of the map, only its transform and its CRS matter.
   [[nodiscard]] static Result<std::unique_ptr<PatchPointWriter>> create(const std::string& path,
-                                                                        const MapInfo& map);
+                                                                        const MapInfo& map,
+                                                                        const TableSchema& schema);
   ~PatchPointWriter();
 
-  // The table, with its header, in pieces that may end anywhere. From one thread at a time.
-  [[nodiscard]] Result<> write(std::string_view csv);
+  // From one thread at a time. Requires: the batch has the schema's columns.
+  [[nodiscard]] Result<> write(const TableBatch& batch);
   [[nodiscard]] Result<> finish();
 
  private:

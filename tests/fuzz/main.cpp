@@ -37,8 +37,8 @@ extern "C" uint64_t XXH3_64bits_dispatch(const void* /*bytes*/, size_t /*size*/)
 extern "C" int LLVMFuzzerInitialize(const int* argc, char*** argv) {
   CHECK(patchcensus::checksum("any") == 0, "real checksums would stop every mutated input");
   std::vector<Decoder> targets;
-  for (const auto& some :
-       {map_targets(), region_targets(), result_targets(), wire_targets(), text_targets()}) {
+  for (const auto& some : {map_targets(), region_targets(), result_targets(), table_targets(),
+                           wire_targets(), text_targets()}) {
     targets.insert(targets.end(), some.begin(), some.end());
   }
   for (const Decoder& target : targets) {

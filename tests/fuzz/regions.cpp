@@ -104,7 +104,7 @@ Seeds region_answer_seeds() {
     EntryWriter entries(store, "job/");
     RegionSurveyor surveyor = surveyor_into(entries);
     seeds.push_back(encode(RegionAnswer{survey_half(surveyor, west_half),
-                                        {{"job/1.patches", 1, 2}},
+                                        {{"job/1.patches", 1, 2, {3, {{2, 4, 1, 0, "a", "z"}}}}},
                                         entries.finish(max_inline_bytes).value()}));
   }
   return seeds;

@@ -24,24 +24,6 @@ MemoryStore with_input(MemoryStore store, std::string_view input) {
   return store;
 }
 
-void run_patch_part(std::string_view input) {
-  if (const auto part = decode_patch_part(input)) (void)to_csv(*part);
-}
-
-Seeds patch_part_seeds() {
-  const std::vector<Patch> patches{{place_of(1, 2), 1, 4, 2, 10}, {place_of(0, 3), 6, 10, 4, -3}};
-  const std::vector<Patch> wide(300,
-                                {place_of(5, 6), 1ULL << 33, 1 << 20, 1 << 19, 7, 8, 9, 10, 11});
-  Seeds seeds;
-  for (const TableForm& form : {TableForm{}, {.cores = true, .map_cols = 9}, {.regions = true}}) {
-    PartWriter part(form);
-    part.add(patches, "a");
-    part.add(form.cores ? wide : patches, "b,");
-    seeds.push_back(part.take());
-  }
-  return seeds;
-}
-
 // One entry is in a part, and the others are in the head.
 MemoryStore stored_result() {
   MemoryStore store;
@@ -49,7 +31,8 @@ MemoryStore stored_result() {
   EntryWriter rest(store, "job/");
   CHECK(first.add(1, "{}") && rest.add(first.finish(0).value()) && rest.add(0, "{}") &&
             rest.add(2, "{}") &&
-            write_result(store, "job/", {"{}", {{"job/1.patches", 1, 2}}, rest.finish(99).value()}),
+            write_result(store, "job/",
+                         {"{}", {{"job/1.patches", 1, 2, {3}}}, rest.finish(99).value()}),
         "no result was written");
   return store;
 }
@@ -144,8 +127,7 @@ Seeds picture_seeds() {
 }  // namespace
 
 std::vector<Decoder> result_targets() {
-  return {{"patch_part", run_patch_part, patch_part_seeds},
-          {"result", run_result, result_seeds},
+  return {{"result", run_result, result_seeds},
           {"live_parts", run_live_parts, live_part_seeds},
           {"labels", run_labels, label_seeds},
           {"pictures", run_picture, picture_seeds}};

@@ -18,6 +18,7 @@ struct Decoder {
 [[nodiscard]] std::vector<Decoder> map_targets();
 [[nodiscard]] std::vector<Decoder> region_targets();
 [[nodiscard]] std::vector<Decoder> result_targets();
+[[nodiscard]] std::vector<Decoder> table_targets();
 [[nodiscard]] std::vector<Decoder> wire_targets();
 [[nodiscard]] std::vector<Decoder> text_targets();
 

@@ -51,7 +51,7 @@ BUGS = [
     Bug(
         "a result visible before its patch table",
         "src/exec/table_writer.cpp",
-        {"return store_.put(parts_.back().key, bytes);": "(void)store_.put(parts_.back().key, bytes); return {};"},
+        {"return store.put(table.back().key, sealed);": "(void)store.put(table.back().key, sealed); return {};"},
     ),
     Bug(
         "a map collected because its record is absent",

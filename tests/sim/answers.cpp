@@ -4,7 +4,6 @@
 
 #include "base/text.h"
 #include "census/absent_classes.h"
-#include "census/patch_table.h"
 #include "census/region_job.h"
 #include "census/run_reference.h"
 
@@ -13,6 +12,7 @@
 #include "paint/stored.h"
 #include "regions/region_warnings.h"
 #include "support/label_cells.h"
+#include "support/parquet_file.h"
 
 namespace patchcensus::sim {
 namespace {
@@ -26,20 +26,25 @@ Result<> check_document(const std::string& text, Json expected) {
               Json::diff(document, expected).at(0).value("path", ""));
 }
 
-Result<> check_table(Store& store, const std::vector<TablePart>& parts,
-                     std::vector<Patch> expected) {
-  std::vector<Patch> patches;
-  for (const TablePart& name : parts) {
-    TRY_ASSIGN(const PatchPart part, read_table_part(store, name));
-    for_all_rows(part, [&](std::span<const Patch> rows, std::string_view /*region*/) {
-      patches.insert(patches.end(), rows.begin(), rows.end());
-    });
+std::multiset<std::string_view> lines_of(const std::string& csv) {
+  const auto lines = split(csv, '\n');
+  return {lines.begin(), lines.end()};
+}
+
+// Reads the parts as the one Parquet file that a client would get.
+Result<> check_table(Store& store, const std::vector<TablePart>& parts, const Job& job,
+                     const MapInfo& map, const std::string& expected_rows) {
+  if (!job.patches && parts.empty()) return {};
+  std::string file(parquet_magic);
+  for (const TablePart& part : parts) {
+    TRY_ASSIGN(const std::string bytes, read_table_part(store, part));
+    file += bytes;
   }
-  std::ranges::sort(patches);
-  std::ranges::sort(expected);
-  if (patches == expected) return {};
-  return fail(Problem::failed, "the table's {} patches are not the plain labeler's {}",
-              patches.size(), expected.size());
+  TRY_ASSIGN(const std::string csv, csv_of_parquet(file));
+  const std::string expected = csv_header(patch_schema(job.table_form(map))) + expected_rows;
+  if (job.patches && lines_of(csv) == lines_of(expected)) return {};
+  return fail(Problem::failed, "the table's {} lines are not the plain labeler's {}",
+              lines_of(csv).size(), lines_of(expected).size());
 }
 
 Result<> check_labels(const StoredLabels& stored, const Job& job, const CellSource& map) {
@@ -62,11 +67,6 @@ Result<std::vector<Region>> regions_of(const Request& request, const Job& job, c
   return layer.regions;
 }
 
-std::multiset<std::string_view> lines_of(const std::string& csv) {
-  const auto lines = split(csv, '\n');
-  return {lines.begin(), lines.end()};
-}
-
 // Pages of a few entries each.
 Result<std::string> text_of(Store& store, const std::string& folder, const ResultFile& result) {
   const ResultPages pages(result, folder, 4'096);
@@ -82,7 +82,7 @@ Result<> check_regions(Store& store, const std::string& folder, const ResultFile
                        const Request& request, const Job& job, const CellSource& map) {
   std::string expected_rows;
   const auto keep = [&](const std::string& region, std::span<const Patch> closed) -> Result<> {
-    if (job.patches) append_patch_csv(closed, job.table_form(map.info()), expected_rows, region);
+    if (job.patches) expected_rows += csv_of(closed, job.table_form(map.info()), region);
     return {};
   };
   TRY_ASSIGN(const auto regions, regions_of(request, job, map.info()));
@@ -94,13 +94,7 @@ Result<> check_regions(Store& store, const std::string& folder, const ResultFile
   add_warnings(warnings_about_classes(job, absent, nullptr), expected.json);
   TRY_ASSIGN(const std::string text, text_of(store, folder, result));
   TRY(check_document(text, Json::parse(to_text(expected.json, expected.regions))));
-  std::string rows;
-  for (const TablePart& name : result.table) {
-    TRY_ASSIGN(const PatchPart part, read_table_part(store, name));
-    rows += to_csv(part);
-  }
-  if (lines_of(rows) == lines_of(expected_rows)) return {};
-  return fail(Problem::failed, "the regions' table is not the plain labeler's");
+  return check_table(store, result.table, job, map.info(), expected_rows);
 }
 
 }  // namespace
@@ -122,7 +116,8 @@ Result<> check_census(Store& store, const std::string& result_folder, const Requ
   TRY_ASSIGN(const auto absent, watcher.absent());
   TRY(check_document(result.document, report(totals, job, map.info(), absent)));
   if (job.labels) TRY(check_labels({store, result_folder}, job, map));
-  return check_table(store, result.table, std::move(patches));
+  return check_table(store, result.table, job, map.info(),
+                     csv_of(patches, job.table_form(map.info())));
 }
 
 Result<> check_import(Store& store, const std::string& map_folder, const CellSource& source) {

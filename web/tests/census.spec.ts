@@ -52,9 +52,12 @@ test("a census set up on the map is the one that the command line gives", async 
 
   const id = page.url().split("/").pop()!;
   cluster.run("patches", id, `${cluster.dir}/patches.csv`);
-  expect(await download(page, "Every patch")).toBe(
+  expect(await download(page, "Every patch (CSV)")).toBe(
     readFileSync(`${cluster.dir}/patches.csv`, "utf8"),
   );
+  cluster.run("patches", id, `${cluster.dir}/patches.parquet`);
+  const parquet = readFileSync(`${cluster.dir}/patches.parquet`, "utf8");
+  expect((await download(page, "Every patch (Parquet)")) === parquet).toBe(true);
   cluster.run("labels", id, `${cluster.dir}/labels.tif`);
   const labels = readFileSync(`${cluster.dir}/labels.tif`, "utf8");
   expect((await download(page, "Labelled map")) === labels).toBe(true);

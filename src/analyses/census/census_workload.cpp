@@ -155,6 +155,7 @@ Result<CensusAnswer> CensusPass::close_all(CensusAnswer whole) const {
 
 Result<Outcome> CensusPass::finish(CensusAnswer whole) const {
   TRY_ASSIGN(CensusAnswer all, close_all(std::move(whole)));
+  TRY(inputs_.complete_table(all.table));
   Job job = inputs_.job;
   if (search_) {
     TRY_ASSIGN(MedianSearch next, narrow(*search_, all.totals));

@@ -121,6 +121,7 @@ class RegionCensus final : public Pass<RegionAnswer> {
                                encode_outlines(set_, inputs_.map->info())));
       }
     }
+    TRY(inputs_.complete_table(all.table));
     TRY_ASSIGN(Json document, document_without_regions(inputs_));
     return Outcome{std::move(document), std::move(all.table), std::move(all.entries)};
   }

@@ -13,7 +13,7 @@ TEST(ApiClient, GoesOnWithADownloadForAsLongAsEachTryGetsFurther) {
   size_t sent = 3;
   const auto send_a_little_more = [&](const SharedExchange& exchange) {
     sent += 2;
-    exchange->begin_stream({200, {{"Patch-Count", "3"}}, table.substr(0, sent)},
+    exchange->begin_stream({200, {{"File-Bytes", "11"}}, table.substr(0, sent)},
                            [exchange, is_whole = sent == table.size()] {
                              if (is_whole) exchange->end_stream();
                            });
@@ -23,11 +23,43 @@ TEST(ApiClient, GoesOnWithADownloadForAsLongAsEachTryGetsFurther) {
                     .download_persistence = {}});
 
   std::string taken;
-  EXPECT_TRUE(client.fetch_patches("job", [&](std::string_view bytes) {
+  EXPECT_TRUE(client.fetch_labels("job", [&](std::string_view bytes) {
     taken += bytes;
     return Result<>();
   }));
   EXPECT_EQ(taken, table);
+}
+
+std::string url_of(const HttpServer& server) {
+  return fmt::format("http://127.0.0.1:{}", server.port());
+}
+
+TEST(ApiClient, AsksOnlyForTheRestOfARangeThatBrokeOff) {
+  const std::string file = "0123456789";
+  std::vector<std::string> asked;
+  const auto send_three_bytes = [&](const SharedExchange& exchange) {
+    asked.push_back(exchange->head().range);
+    const ByteRange range = parse_range(asked.back(), file.size()).value();
+    exchange->begin_stream({206,
+                            {{"Content-Length", std::to_string(range.size())}},
+                            file.substr(range.first, std::min<size_t>(3, range.size()))},
+                           [exchange] {});
+  };
+  const auto server = HttpServer::start({}, send_three_bytes).value();
+  ApiClient client({.servers = {url_of(*server)}, .download_persistence = {}});
+
+  EXPECT_EQ(client.fetch_range("/file", {1, 9}).value().body, "12345678");
+  EXPECT_EQ(asked, (std::vector<std::string>{"bytes=1-8", "bytes=4-8", "bytes=7-8"}));
+}
+
+TEST(ApiClient, TakesNeitherAWholeFileNorTooFewOrTooManyBytesForARange) {
+  for (const Response& answer : {Response{200, {}, "0123"}, {206, {}, ""}, {206, {}, "01234"}}) {
+    const auto server = HttpServer::start({}, [&](const SharedExchange& exchange) {
+                          exchange->respond(answer);
+                        }).value();
+    ApiClient client({.servers = {url_of(*server)}, .download_persistence = {}});
+    EXPECT_FALSE(client.fetch_range("/file", {4, 8})) << answer.body;
+  }
 }
 
 }  // namespace

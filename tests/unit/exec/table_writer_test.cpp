@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "store/memory_store.h"
+#include "support/parquet_file.h"
 
 namespace patchcensus {
 
@@ -23,19 +24,17 @@ TEST(TableWriter, CutsAHugeBatchIntoPartsThatANodeCanAffordToSend) {
     TableWriter writer(store, folder, {});
     std::vector<TablePart> table;
     ASSERT_TRUE(writer.add(batch) && writer.finish(table));
+    ASSERT_TRUE(store_footer(store, folder, {}, table));
 
-    size_t seen = 0;
-    size_t wrong = 0;
-    for (const TablePart& name : table) {
-      const PatchPart part = decode_patch_part(store.contents.at(name.key)).value();
-      EXPECT_EQ(part.patches, name.patches);
-      EXPECT_LT(part.patches, 400'000);
-      for_all_rows(part, [&](std::span<const Patch> patches, std::string_view /*region*/) {
-        for (const Patch& patch : patches) wrong += patch != batch.at(seen++) ? 1 : 0;
-      });
+    std::string file(parquet_magic);
+    for (const TablePart& part : table) {
+      EXPECT_LT(part.group.rows, 400'000);
+      file += unseal(table_part_tag, store.contents.at(part.key)).value();
     }
-    EXPECT_EQ(seen, size);
-    EXPECT_EQ(wrong, 0);
+    std::string expected = csv_header(patch_schema({}));
+    for_all_patches(batch,
+                    [&](std::span<const Patch> patches) { expected += csv_of(patches, {}); });
+    EXPECT_TRUE(csv_of_parquet(file) == expected);
   }
 }
 

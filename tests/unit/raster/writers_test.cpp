@@ -4,6 +4,7 @@
 
 #include "raster/patch_point_writer.h"
 #include "raster/write_geotiff.h"
+#include "table/patch_columns.h"
 #include "unit/raster/sample_files.h"
 
 namespace patchcensus {
@@ -30,12 +31,17 @@ class FileSizeLimit {
 };
 
 Result<> write_points(const std::string& path, const MapInfo& map, size_t count) {
-  TRY_ASSIGN(const auto writer, PatchPointWriter::create(path, map));
-  TRY(writer->write("class,row,col,cells,faces,area_ha,perimeter_m\n"));
-  for (size_t i = 0; i < count; ++i) {
-    TRY(writer->write("-7,2,3,5000"));
-    TRY(writer->write(map.cell.known ? "000000,10,100000000,140\n" : "000000,10,,\n"));
-  }
+  const TableForm form{.cell = map.cell};
+  TRY_ASSIGN(const auto writer, PatchPointWriter::create(path, map, patch_schema(form)));
+  TableBatch batch(patch_schema(form));
+  batch.rows = count;
+  const auto each = [&](int64_t value) { return IntegerValues(count, value); };
+  const auto measured = [&](double value) {
+    return RealValues(count, map.cell.known ? value : NAN);
+  };
+  batch.columns = {each(-7), each(2),       each(3),      each(5'000'000'000),
+                   each(10), measured(1e8), measured(140)};
+  TRY(writer->write(batch));
   return writer->finish();
 }
 
@@ -98,7 +104,7 @@ TEST_F(Points, EachFormatHoldsThePlaceAndTheSizes) {
 
 TEST_F(Points, FailureLeavesNothing) {
   EXPECT_THAT(write_points(path_of("p.what"), {}, 1).error(), IsError(Problem::bad_input, ".gpkg"));
-  EXPECT_TRUE(PatchPointWriter::create(path_of("never_finished.shp"), {}));
+  EXPECT_TRUE(PatchPointWriter::create(path_of("never_finished.shp"), {}, patch_schema({})));
   const FileSizeLimit full_disk(200'000);
   for (const std::string name : {"p.gpkg", "p.shp", "p.geojson", "p.geojsonl", "p.fgb", "p.gml"}) {
     EXPECT_FALSE(write_points(path_of(name), {}, 5000)) << name;

@@ -39,11 +39,11 @@ function tidyTable(result: Result): Blob {
   ]);
 }
 
-async function largeFile(id: string, what: "patches" | "labels", fileName: string): Promise<Blob> {
-  const response = await send(`${jobPath(id)}/${what}`);
-  const instead = `use \`patchcensus ${what} ${id} ${fileName}\``;
+async function largeFile(id: string, route: string, fileName: string): Promise<Blob> {
+  const response = await send(`${jobPath(id)}/${route}`);
+  const instead = `use \`patchcensus ${route.replace(".parquet", "")} ${id} ${fileName}\``;
   const header = (name: string) => Number(response.headers.get(name));
-  if (header("File-Bytes") + BYTES_PER_ROW * header("Patch-Count") > MAX_BYTES) {
+  if ((header("File-Bytes") || BYTES_PER_ROW * header("Patch-Count")) > MAX_BYTES) {
     await response.body?.cancel();
     throw new Error(`That file is too large for a browser to fetch; ${instead}.`);
   }
@@ -74,6 +74,10 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
         {job.request.patches &&
           button("Every patch (CSV)", "-patches.csv", () =>
             largeFile(job.id, "patches", "patches.csv"),
+          )}
+        {job.request.patches &&
+          button("Every patch (Parquet)", "-patches.parquet", () =>
+            largeFile(job.id, "patches.parquet", "patches.parquet"),
           )}
         {job.request.labels &&
           button("Labelled map (GeoTIFF)", ".tif", () => largeFile(job.id, "labels", "labels.tif"))}

@@ -1,0 +1,50 @@
+#include "raster/table_metadata.h"
+
+#include "base/json.h"
+#include "base/valid_text.h"
+#include "raster/georeference.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr const char* map_key = "patchcensus";
+
+// Null means an unknown CRS. Leaving the key out would mean longitude and latitude.
+Result<Json> projjson_of(const std::string& wkt) {
+  if (wkt.empty()) return Json();
+  TRY(load_gdal());
+  const ErrorTrap trap;
+  const Crs crs = crs_from(wkt);
+  char* text = nullptr;
+  if (crs) GDAL(OSRExportToPROJJSON)(crs.get(), &text, nullptr);
+  const Json json = Json::parse(text_of(text), nullptr, false);
+  GDAL(VSIFree)(text);
+  return json.is_object() ? json : Json();
+}
+
+}  // namespace
+
+Result<TableMetadata> table_metadata(const TableForm& form) {
+  const Json map = {{"transform", form.transform}, {"crs", valid_text(form.crs_wkt)}};
+  TableMetadata metadata{{map_key, map.dump()}};
+  if (!form.points) return metadata;
+  Json column = {{"encoding", "WKB"}, {"geometry_types", Json::array({"Point"})}};
+  TRY_ASSIGN(column["crs"], projjson_of(form.crs_wkt));
+  const Json geo = {
+      {"version", "1.1.0"}, {"primary_column", "geometry"}, {"columns", {{"geometry", column}}}};
+  metadata["geo"] = geo.dump();
+  return metadata;
+}
+
+Result<MapInfo> map_of_table(const TableMetadata& metadata) {
+  try {
+    const Json map = Json::parse(metadata.at(map_key));
+    return MapInfo{.transform = map.at("transform").get<Geotransform>(),
+                   .crs_wkt = map.at("crs").get<std::string>()};
+  } catch (const std::exception&) {
+    return fail(Problem::damaged,
+                "The patch table does not say where its map lies; fetch it again.");
+  }
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,12 @@
+// Typed rows as CSV. A null is an empty field, and a column of points is left out.
+#pragma once
+
+#include "table/schema.h"
+
+namespace patchcensus {
+
+[[nodiscard]] std::string csv_header(const TableSchema& schema);
+
+void append_csv(const TableBatch& batch, std::string& csv);
+
+}  // namespace patchcensus

@@ -1,0 +1,136 @@
+#include "table/patch_columns.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/valid_text.h"
+
+namespace patchcensus {
+namespace {
+
+// Stands for the value of a column that holds the name of the patch's region.
+struct RegionName {};
+
+// Calls `column(name, type, encoding, value)` for each column that the form has, in order. `value`
+// is compiled into the loop over the rows, so only the fields of a patch that it reads are loaded.
+void for_each_column(const TableForm& form, auto column) {
+  using enum ColumnType;
+  using enum ColumnEncoding;
+  using P = const Patch&;
+  const CellSize cell = form.cell;
+  const auto measured = [known = cell.gives_metres()](double value) {
+    return known ? value : std::numeric_limits<double>::quiet_NaN();
+  };
+  const auto centre = [&](Place place) {
+    return transformed(form.transform, static_cast<double>(col_of(place)) + 0.5,
+                       static_cast<double>(row_of(place)) + 0.5);
+  };
+
+  column("class", int32, dictionary, [](P p) { return p.code; });
+  column("row", int32, delta, [](P p) { return row_of(p.first); });
+  column("col", int32, delta, [](P p) { return col_of(p.first); });
+  column("cells", int64, delta, [](P p) { return p.area_cells; });
+  column("faces", int64, delta, [](P p) { return p.perimeter_faces; });
+  column("area_ha", real, dictionary, [=](P p) { return measured(area_ha(cell, p)); });
+  column("perimeter_m", real, dictionary, [=](P p) { return measured(perimeter_m(cell, p)); });
+  if (form.cores) {
+    column("core_ha", real, dictionary, [=](P p) { return measured(area_ha(cell, p.core_size)); });
+    column("cores", int64, dictionary, [](P p) { return p.cores; });
+  }
+  if (form.map_cols > 0)
+    column("id", int64, delta, [&](P p) { return id_of(p.first, form.map_cols); });
+  if (form.regions) column("region", text, dictionary, RegionName());
+  if (form.points) column("geometry", point, plain, [&](P p) { return centre(p.first); });
+}
+
+// The patches of a PatchBatch, without its gaps.
+struct KeptPatches {
+  PatchBatch batch;
+  std::span<const uint32_t> entries;
+
+  [[nodiscard]] size_t size() const { return entries.size(); }
+  [[nodiscard]] KeptPatches subspan(size_t at, size_t count) const {
+    return {batch, entries.subspan(at, count)};
+  }
+  Patch operator[](size_t i) const { return batch.at(entries[i]); }
+};
+
+// `patches` is a copy, so the compiler knows that storing a value cannot change it.
+template <class Patches, class Value>
+[[gnu::flatten]] void append_values(const Patches patches, const Value value,
+                                    ColumnValues& column) {
+  using Type = decltype(value(Patch()));
+  using Stored = std::conditional_t<std::is_integral_v<Type>, int64_t, Type>;
+  auto& values = std::get<std::vector<Stored>>(column);
+  values.resize(values.size() + patches.size());
+  Stored* const out = values.data() + values.size() - patches.size();
+  for (size_t i = 0; i < patches.size(); ++i) out[i] = static_cast<Stored>(value(patches[i]));
+}
+
+void append_text(std::string text, size_t rows, ColumnValues& column) {
+  auto& runs = std::get<TextValues>(column);
+  if (runs.empty() || runs.back().text != text) runs.push_back({std::move(text)});
+  runs.back().rows += rows;
+}
+
+}  // namespace
+
+TableSchema patch_schema(const TableForm& form) {
+  TableSchema schema;
+  for_each_column(form,
+                  [&](const char* name, ColumnType type, ColumnEncoding encoding, auto /*value*/) {
+                    schema.push_back({name, type, encoding});
+                  });
+  return schema;
+}
+
+PatchRows::PatchRows(TableForm form, TableBatchSink sink)
+    : form_(std::move(form)), sink_(std::move(sink)), batch_(patch_schema(form_)) {}
+
+template <class Patches>
+Result<> PatchRows::add_rows(const Patches& patches, const std::string& region) {
+  // Each column passes over the patches once, so take only as many as the first-level cache holds.
+  constexpr size_t rows_at_a_time = 512;
+  for (size_t at = 0; at < patches.size();) {
+    const size_t rows =
+        std::min({patches.size() - at, max_batch_rows - batch_.rows, rows_at_a_time});
+    ColumnValues* column = batch_.columns.data();
+    for_each_column(form_, [&](const char* /*name*/, ColumnType, ColumnEncoding, auto value) {
+      if constexpr (std::is_same_v<decltype(value), RegionName>) {
+        append_text(valid_text(region), rows, *column++);  // Parquet requires valid UTF-8.
+      } else {
+        append_values(patches.subspan(at, rows), value, *column++);
+      }
+    });
+    at += rows;
+    batch_.rows += rows;
+    if (batch_.rows == max_batch_rows) TRY(flush());
+  }
+  return {};
+}
+
+Result<> PatchRows::add(std::span<const Patch> patches, const std::string& region) {
+  return add_rows(patches, region);
+}
+
+Result<> PatchRows::add(const PatchBatch& patches, const std::string& region) {
+  for (size_t at = 0; at < patches.size; at += max_batch_rows) {
+    const PatchBatch some = patches.from(at, max_batch_rows);
+    kept_.resize(std::max(kept_.size(), some.size));
+    size_t count = 0;
+    for (uint32_t i = 0; i < some.size; ++i) {
+      kept_[count] = i;
+      count += some.cells[i] != 0 ? 1 : 0;
+    }
+    TRY(add_rows(KeptPatches{some, {kept_.data(), count}}, region));
+  }
+  return {};
+}
+
+Result<> PatchRows::flush() {
+  if (batch_.rows > 0) TRY(sink_(batch_));
+  batch_.clear();
+  return {};
+}
+
+}  // namespace patchcensus

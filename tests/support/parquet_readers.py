@@ -1,0 +1,93 @@
+"""Runs in the virtual environment: shows a patch table to other people's Parquet readers.
+
+    parquet_readers.py file TABLE.parquet TABLE.csv       prints the file's description as JSON
+    parquet_readers.py url URL TOKEN CONDITION            prints what DuckDB selects in place
+    parquet_readers.py client URLS TOKEN JOB TABLE.csv    checks the Python client
+    parquet_readers.py local RASTER TABLE.csv             checks patchcensus.run
+"""
+
+import json
+import struct
+import sys
+
+import duckdb
+import duckdb_extensions
+import pandas as pd
+import pyarrow.compute
+import pyarrow.parquet
+
+
+def assert_same_rows(found, csv):
+    expected = pd.read_csv(
+        csv, float_precision="round_trip", dtype={"region": str}, keep_default_na=False, na_values=[""]
+    )
+    found, expected = (
+        each.sort_values(["row", "col", *each.filter(["region"])], ignore_index=True)
+        for each in (found.drop(columns="geometry", errors="ignore"), expected)
+    )
+    pd.testing.assert_frame_equal(found, expected, check_dtype=False, check_exact=True)
+
+
+def assert_true_statistics(file):
+    for index in range(file.num_row_groups):
+        for number, column in enumerate(file.read_row_group(index).columns):
+            stated = file.metadata.row_group(index).column(number).statistics
+            assert stated.null_count == column.null_count
+            if file.schema.names[number] != "geometry":
+                true = pyarrow.compute.min_max(column).as_py()
+                assert {"min": stated.min, "max": stated.max} == true
+
+
+def check_file(path, csv):
+    file = pyarrow.parquet.ParquetFile(path)
+    table = pd.read_parquet(path)
+    assert_same_rows(table, csv)
+    assert_same_rows(duckdb.sql(f"select columns(c -> c != 'geometry') from '{path}'").df(), csv)
+    assert_true_statistics(file)
+    return {
+        "types": {field.name: str(field.type) for field in file.schema_arrow},
+        "duckdb_types": [str(each) for each in duckdb.read_parquet(path).types],
+        "rows": file.metadata.num_rows,
+        "groups": file.num_row_groups,
+        "metadata": {key.decode(): json.loads(text) for key, text in file.metadata.metadata.items()},
+        "points": [
+            [row.row, row.col, *struct.unpack("<BIdd", row.geometry)]
+            for row in table.head(100).itertuples()
+            if "geometry" in table
+        ],
+    }
+
+
+def check_url(url, token, condition):
+    database = duckdb.connect(config={"extension_directory": "extensions"})
+    duckdb_extensions.import_extension("httpfs", con=database)
+    database.sql(f"load httpfs; create secret (type http, bearer_token '{token}')")
+    database.sql("call enable_logging('HTTP')")
+    found = database.sql(f"select count(*), sum(cells) from '{url}' where {condition}").fetchone()
+    sizes = "select sum(response.headers['Content-Length']::bigint) from duckdb_logs_parsed('HTTP')"
+    return [*found, database.sql(f"{sizes} where request.type = 'GET'").fetchone()[0]]
+
+
+def check_result(result, csv):
+    table = result.patches()
+    assert_same_rows(table, csv)
+    assert table["row"].dtype == "int64"
+    pd.testing.assert_frame_equal(pd.concat(result.patches(chunksize=10_000)), table)
+    result.save_patches("saved.parquet")
+    assert_same_rows(pd.read_parquet("saved.parquet"), csv)
+
+
+def check_client(urls, token, job, csv):
+    import patchcensus
+
+    check_result(patchcensus.Client(urls, token).job(job).result(), csv)
+
+
+def check_local(raster, csv):
+    import patchcensus
+
+    check_result(patchcensus.run(raster, patches=True, geoparquet=True), csv)
+
+
+if __name__ == "__main__":
+    print(json.dumps(globals()[f"check_{sys.argv[1]}"](*sys.argv[2:])))
