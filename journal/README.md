@@ -14,6 +14,7 @@ the figure down. [Performance](../docs/performance.md) has the latest.
 | [One index](one-index.md) | Chips against graphs of small blocks, and against no index. |
 | [Core areas, a bit for each cell](cores-by-bits.md) | Erosion on words of bits. |
 | [The patch table](patch-table.md) | Columns of packed bits, straight from the graphs. |
+| [The patch table as Parquet](parquet.md) | Row groups from the workers, served as one file by ranges. |
 | [The merge](merge-topology.md) | A tree, a distributed union-find, or one gatherer. |
 | [One machine's threads](threads.md) | What 32 cores can give, and where `run` lost the rest. |
 | [One description](one-description.md) | `run` and the cluster execute the same passes. |

@@ -1,5 +1,7 @@
 # The patch table
 
+The block format described here has since been replaced by [Parquet](parquet.md).
+
 Keeping the table of every patch cost 11 to 13 times the core-seconds of a census from graphs, against
 a target of 3. Nobody had profiled it.
 

@@ -56,6 +56,15 @@ def test_workers_write_points_and_regions_on_request(shared, parquet_readers, tm
         assert point == [x + width * (col + 0.5), y + height * (row + 0.5)]
 
 
+def test_a_job_of_several_passes_has_one_footer(shared, parquet_readers, tmp_path):
+    job = "land", "--window", "0,0,900,700", "--medians", "--keep-labels", "--keep-patches"
+    job_id = shared.run("submit", *job).stdout.strip()
+    for name in "p.parquet", "p.csv":
+        shared.run("patches", job_id, tmp_path / name, "--wait")
+    patches = shared.request("GET", f"/v1/jobs/{job_id}/result").json()["landscape"]["patches"]
+    assert parquet_readers("file", "p.parquet", "p.csv")["rows"] == patches
+
+
 def test_every_node_gives_any_range_of_the_same_file(shared):
     size, dice = len(shared.table), random.Random(1)
     ranges = [(0, 0), (1, 2), (3, 4), (0, size - 1), (size - 1, size - 1)]
