@@ -35,6 +35,7 @@ the figure down. [Performance](../docs/performance.md) has the latest.
 | [Overload](overload.md) | Timers that ate a slow cluster, and rates that yield. |
 | [The scheduling rules](scheduling-rules.md) | Each rule, its script, and what happens without it. |
 | [The ledger](ledger-and-takeover.md) | Acknowledging jobs, and taking them over. |
+| [Recovery](recovery.md) | The extra wait under each fault, and a node that loses only the store. |
 | [Old and empty disks](old-disks.md) | Closing the case in which etcd loses a write. |
 | [A full ledger](full-ledger.md) | A share for each user, long requests in the store, and upkeep of etcd. |
 | [A damaged ledger](damaged-ledger.md) | One flipped bit on one control node, and why two members give each answer. |
