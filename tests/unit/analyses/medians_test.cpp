@@ -57,7 +57,7 @@ TEST(Medians, ASearchFindsWhatSortingEveryPatchDoes) {
     const Passes passes = run_as_tasks(inputs_of(map, job));
     ASSERT_EQ(passes.outcome.document, document) << "seed " << seed;
     uint64_t listed = 0;
-    for (const TablePart& part : passes.outcome.table) listed += part.patches;
+    for (const TablePart& part : passes.outcome.table) listed += part.group.rows;
     ASSERT_EQ(listed, expected.patches.size()) << "seed " << seed;
     with_several_passes += passes.count > 1 ? 1 : 0;
 
