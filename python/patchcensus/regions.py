@@ -1,5 +1,6 @@
 """Polygons, on their way to the program or to a cluster."""
 
+import base64
 import json
 import os
 from typing import Any
@@ -42,7 +43,14 @@ def name_type(regions: Any, field: str | None) -> type:
 def geojson_of(regions: Any, field: str | None) -> dict[str, Any]:
     table = named_polygons(regions, field)
     crs = "map" if table.crs is None else table.crs.to_wkt()
-    collection: dict[str, Any] = json.loads(table.to_json())
+    # Polygons travel as WKB, since writing their coordinates as text takes seconds.
+    shapes = table.geometry
+    is_wkb = shapes.geom_type.isin(["Polygon", "MultiPolygon"]) & ~shapes.has_z & ~shapes.is_empty
+    others = table.set_geometry(shapes.where(~is_wkb, None))
+    collection: dict[str, Any] = json.loads(others.to_json())
+    for row, wkb in shapes[is_wkb].to_wkb().items():
+        text = base64.b64encode(wkb).decode()
+        collection["features"][row]["geometry"] = {"type": "WKB", "base64": text}
     collection["crs"] = {"type": "name", "properties": {"name": crs}}
     return collection
 

@@ -17,7 +17,8 @@ Result<std::shared_ptr<const LocalWorkload>> open_pass(Inputs inputs, std::strin
 }
 
 Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
-                                                        const PlanSettings& plan) {
+                                                        const PlanSettings& plan,
+                                                        const TaskScope* scope) {
   if (order.kind == import_kind) {
     if (auto survey = tile_survey_workload(order, store_, s3_)) return survey;
     TRY_ASSIGN(auto source, sources_.get("source of " + order.output_folder + order.carried,
@@ -25,12 +26,12 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
     return import_workload(order, std::move(source), store_,
                            cache_.is_shared ? cache_.files : nullptr);
   }
-  TRY_ASSIGN(Inputs inputs, inputs_of(order));
+  TRY_ASSIGN(Inputs inputs, inputs_of(order, scope));
   inputs.grain_side = plan.grain_side;
   return open_pass(std::move(inputs), order.carried);
 }
 
-Result<Inputs> Workloads::inputs_of(const Order& order) {
+Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) {
   TRY_ASSIGN(const auto map, open_map(order.map_folder));
   Inputs inputs{.map = map, .store = store_, .folder = order.output_folder};
   TRY_ASSIGN(inputs.job, job_from_json(Json::parse(order.request, nullptr, false)));
@@ -39,11 +40,16 @@ Result<Inputs> Workloads::inputs_of(const Order& order) {
     return absent_from_map(job, map->info(), map->manifest().classes);
   };
   if (inputs.job.has_regions()) {
-    TRY_ASSIGN(inputs.regions, region_sets_.get(order.output_folder, [&] {
-      return load_regions(order, inputs.job, *map, *store_);
-    }));
+    auto kept = scope != nullptr ? nullptr : kept_regions_.take(order.regions_key);
+    TRY_ASSIGN(inputs.regions,
+               load_regions(order, scope, std::move(kept), inputs.job, *map, *store_));
   }
   return inputs;
+}
+
+void Workloads::keep_regions(const std::string& key, std::shared_ptr<const RegionSet> set) {
+  const auto bytes = static_cast<int64_t>(set->memory_bytes());
+  kept_regions_.put(key, std::move(set), bytes);
 }
 
 Result<std::shared_ptr<const PackedMap>> Workloads::open_map(const std::string& folder) {
@@ -54,13 +60,13 @@ Result<std::shared_ptr<const PackedMap>> Workloads::open_map(const std::string& 
   return std::static_pointer_cast<const PackedMap>(map);
 }
 
-Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan, const Rect& leaf,
-                                    LeafWatch& watch) {
-  TRY_ASSIGN(const auto workload, open(order, plan));
-  const Rect rect = intersect(leaf, workload->territory(plan).bounds);
-  if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
+Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan,
+                                    const TaskScope& leaf, LeafWatch& watch) {
   MemoryMeter meter{task_memory_bytes_};
   const MeteredMemory metered_memory(meter);
+  TRY_ASSIGN(const auto workload, open(order, plan, &leaf));
+  const Rect rect = intersect(leaf.rect, workload->territory(plan).bounds);
+  if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
   return workload->run_leaf(rect, watch);
 }
 

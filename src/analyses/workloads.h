@@ -36,12 +36,16 @@ class Workloads {
   [[nodiscard]] uint64_t task_memory_bytes() const { return task_memory_bytes_; }
 
   [[nodiscard]] Result<std::shared_ptr<const Workload>> open(const Order& order,
-                                                             const PlanSettings& plan = {});
+                                                             const PlanSettings& plan = {},
+                                                             const TaskScope* scope = nullptr);
+
+  // Spares the root of a job that starts soon from reading these polygons back from the store.
+  void keep_regions(const std::string& key, std::shared_ptr<const RegionSet> set);
 
   [[nodiscard]] Result<std::shared_ptr<const PackedMap>> open_map(const std::string& folder);
 
   [[nodiscard]] Result<Product> run_leaf(const Order& order, const PlanSettings& plan,
-                                         const Rect& leaf, LeafWatch& watch);
+                                         const TaskScope& leaf, LeafWatch& watch);
 
   [[nodiscard]] bool has_remote_store() const { return store_->is_remote(); }
 
@@ -52,14 +56,14 @@ class Workloads {
   }
 
  private:
-  Result<Inputs> inputs_of(const Order& order);
+  Result<Inputs> inputs_of(const Order& order, const TaskScope* scope);
 
   std::shared_ptr<Store> store_;
   WorkerCache cache_;
   StoreSettings s3_;
   uint64_t task_memory_bytes_;
   Recent<CellSource> sources_{16, 96 << 20};
-  Recent<RegionSet> region_sets_{4, 128 << 20};  // Their polygons can take many megabytes.
+  Recent<RegionSet> kept_regions_{16, 64 << 20};
 };
 
 }  // namespace patchcensus

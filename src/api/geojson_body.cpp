@@ -14,7 +14,7 @@ void with_geojson_body(const Call& call, uint64_t most_bytes, const UseText& use
   if (call.text) return call.run_quick([call, use] { use(call, *call.text); });
   if (!call.exchange->head().content_bytes) most_bytes = std::min(most_bytes, max_chunked_bytes);
   call.read_body(most_bytes, memory_per_byte, [call, use](std::string text) {
-    call.run_bulk([call, use, text = std::move(text)] { use(call, text); });
+    call.run_bulk([call, use, text = std::move(text)]() mutable { use(call, std::move(text)); });
   });
 }
 

@@ -6,7 +6,7 @@
 
 namespace patchcensus {
 
-using UseText = std::function<void(const Call&, const std::string&)>;
+using UseText = std::function<void(const Call&, std::string)>;
 
 // Refuses the call, or else runs `use` on a thread that may block.
 void with_geojson_body(const Call& call, uint64_t most_bytes, const UseText& use);

@@ -49,10 +49,10 @@ void put_region_set(const Call& call) {
   if (const auto named = check_name("set of regions", call.parts.front()); !named) {
     return call.refuse(named.error());
   }
-  with_geojson_body(call, max_set_bytes, [](const Call& held, const std::string& body) {
+  with_geojson_body(call, max_set_bytes, [](const Call& held, std::string body) {
     const auto set = record_for(held, body);
     if (!set) return held.refuse(set.error());
-    const auto text = std::make_shared<const std::string>(body);
+    const auto text = std::make_shared<const std::string>(std::move(body));
     const auto store_in = [held, set, text](const Result<std::string>& upload) {
       if (!upload) return held.refuse(upload.error());
       held.run_bulk([=] {

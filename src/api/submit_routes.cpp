@@ -2,7 +2,7 @@
 #include "api/documents.h"
 #include "api/geojson_body.h"
 #include "api/routes.h"
-#include "net/sha256.h"
+#include "base/bytes.h"
 
 namespace patchcensus {
 namespace {
@@ -42,14 +42,21 @@ void submit(const Call& call, bool is_import, const SharedGeoJson& geojson = nul
   call.control().admission.submit(submission, reply);
 }
 
-void parse_and_submit(Call call, const std::string& text) {
+// Keeps only that part of the text. Moving it within its memory is much quicker than a copy.
+SharedGeoJson cut_down(std::string text, size_t start, size_t length) {
+  text.resize(start + length);
+  text.erase(0, start);
+  return std::make_shared<std::string>(std::move(text));
+}
+
+void parse_and_submit(Call call, std::string text) {
   const auto whole = JsonView::of_object(text);
   if (!whole) return call.refuse(whole.error());
-  SharedGeoJson geojson;
+  std::string_view regions;
   std::string rest = "{";
   for (auto member = whole->begin(); member != whole->end(); ++member) {
-    if (!geojson && (*member).is_object() && member.key().string() == "regions") {
-      geojson = std::make_shared<std::string>((*member).text());
+    if (regions.empty() && (*member).is_object() && member.key().string() == "regions") {
+      regions = (*member).text();
     } else if (rest.size() <= max_json_bytes) {
       rest += fmt::format("{}{}:{}", rest.size() > 1 ? "," : "", member.key().text(),
                           (*member).text().substr(0, max_json_bytes));
@@ -64,8 +71,10 @@ void parse_and_submit(Call call, const std::string& text) {
   const auto request = parse_body(rest);
   if (!request) return call.refuse(request.error());
   call.body = *request;
+  const size_t start = regions.empty() ? 0 : regions.data() - text.data();
+  const auto geojson = regions.empty() ? nullptr : cut_down(std::move(text), start, regions.size());
   const bool may_repeat = geojson && call.exchange->head().idempotency_key;
-  const std::string hash = may_repeat ? sha256_of(*geojson) : "";
+  const std::string hash = may_repeat ? std::to_string(checksum(*geojson)) : "";
   call.run_in_turn([call, geojson, hash] { submit(call, /*is_import=*/false, geojson, hash); });
 }
 

@@ -37,6 +37,22 @@ class Recent {
     return thing;
   }
 
+  // For a thing that is open already. It is not kept if it exceeds the budget by itself.
+  void put(const std::string& key, Shared thing, int64_t bytes) {
+    if (bytes > budget_bytes_) return;
+    const std::lock_guard lock(mutex_);
+    kept_.push_front({key, std::move(thing), bytes});
+    evict(1);
+  }
+
+  // Null if it is not kept. Afterwards it is not.
+  [[nodiscard]] Shared take(const std::string& key) {
+    const std::lock_guard lock(mutex_);
+    Shared known = take_known(key);
+    if (known) kept_.pop_front();
+    return known;
+  }
+
  private:
   struct Kept {
     std::string key;

@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "census/region_entries.h"
 #include "metrics/catalogue.h"
+#include "regions/box.h"
 
 namespace patchcensus {
 namespace {
@@ -89,6 +90,9 @@ Result<RegionSet> grid_of(const Job& job, const MapInfo& map) {
 Result<std::vector<Region>> grid_on_the_map(const Job& job, const MapInfo& map) {
   TRY_ASSIGN(const RegionSet grid, grid_of(job, map));
   std::vector<Region> squares = grid.regions();
+  for (const Parcel& parcel : grid.parcels()) {
+    squares[parcel.region].polygons = {Polygon{box_of(parcel.box).outline()}};
+  }
   transform_regions(map.transform, squares);
   return squares;
 }

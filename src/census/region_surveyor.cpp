@@ -32,13 +32,7 @@ RegionSurveyor::RegionSurveyor(const CellSource& source, const Job& job, const R
 std::vector<Parcel> RegionSurveyor::parcels_near(const Rect& rect,
                                                  std::span<const Parcel> parcels) const {
   const MapInfo& map = source_.info();
-  const Rect near = job_.frame(map, map.rect()).neighbourhood_of(rect);
-  std::vector<Parcel> found;
-  std::ranges::copy_if(parcels, std::back_inserter(found), [&](const Parcel& parcel) {
-    return !intersect(parcel.box, near).empty() &&
-           !intersect(set_.box_of(parcel.region), rect).empty();
-  });
-  return found;
+  return set_.parcels_for(rect, job_.frame(map, map.rect()).neighbourhood_of(rect), parcels);
 }
 
 Result<RegionSummary> RegionSurveyor::survey(const Rect& rect, std::span<const Parcel> parcels) {
@@ -61,7 +55,7 @@ Result<RegionSummary> RegionSurveyor::survey(const Rect& rect, std::span<const P
 
 Surveyor RegionSurveyor::surveyor_for(uint32_t region, const CellSource& source) {
   job_.extent = set_.box_of(region);
-  return {source, job_, hooks_.of_region(set_.regions()[region].name)};
+  return {source, job_, hooks_.of_region(set_.name_of(region))};
 }
 
 Result<OpenRegion> RegionSurveyor::survey_region(uint32_t region, const Rect& rect,
@@ -119,7 +113,7 @@ Result<> RegionSurveyor::file(OpenRegion part, RegionSummary& into) {
   Surveyor surveyor = surveyor_for(part.region, source_);
   TRY_ASSIGN(part.summary, surveyor.finish(part.summary));
   part.totals += surveyor.take_totals();
-  const std::string& name = set_.regions()[part.region].name;
+  const std::string& name = set_.name_of(part.region);
   if (!part.summary.open.empty() || !is_conserved(part.summary, part.totals)) {
     return fail(Problem::failed,
                 "The cells or faces of the region '{}' do not add up; please report this as a bug.",
@@ -131,7 +125,7 @@ Result<> RegionSurveyor::file(OpenRegion part, RegionSummary& into) {
 Result<> RegionSurveyor::report_empty_regions() const {
   for (uint32_t region = 0; region < set_.size(); ++region) {
     if (!set_.box_of(region).empty()) continue;
-    TRY(entries_(region, reporter_.entry(set_.regions()[region].name, {})));
+    TRY(entries_(region, reporter_.entry(set_.name_of(region), {})));
   }
   return {};
 }

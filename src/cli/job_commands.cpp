@@ -60,7 +60,8 @@ Result<Json> send(ApiClient& client, const Options& options, const Job& job,
                   const RegionLayer& layer) {
   Json request = {{"raster", options.map_name}};
   request.update(to_json(job));
-  const std::string geojson = options.regions.has_file() ? to_geojson(layer, job.region_field) : "";
+  const std::string geojson =
+      options.regions.has_file() ? to_geojson(layer, job.region_field, Geometries::wkb) : "";
   return submit_job(client, "/v1/jobs", request, options.idempotency_key, geojson);
 }
 

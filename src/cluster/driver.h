@@ -27,6 +27,10 @@ class Driver final : public Runner, public EngineListener {
   [[nodiscard]] Duration stuck_for(const std::string& job_id) const override;
   [[nodiscard]] Duration computing_for(const std::string& job_id) const override;
   void expect_jobs_on(const std::vector<std::string>& maps) override { maps_ = maps; }
+  void expect_regions(const std::string& key,
+                      const std::shared_ptr<const RegionSet>& set) override {
+    station_.workloads.keep_regions(key, set);
+  }
   [[nodiscard]] std::vector<std::string> live_workers() const override;
 
   void on_lane_up(Lane lane) override;

@@ -64,18 +64,23 @@ void Lead::persist(Work work, Then then, uint32_t failures) {
   });
 }
 
-void Lead::start() {
+void Lead::start(std::string attachment) {
+  const auto scope =
+      branch_ ? std::make_shared<const TaskScope>(TaskScope{branch_->rect, std::move(attachment)})
+              : nullptr;
   persist(
-      [&workloads = station_.workloads, order = order_, plan = plan_,
-       branch = branch_]() -> Result<Layout> {
-        TRY_ASSIGN(auto workload, workloads.open(order, plan));
+      [&workloads = station_.workloads, order = order_, plan = plan_, branch = branch_,
+       scope]() -> Result<Layout> {
+        TRY_ASSIGN(auto workload, workloads.open(order, plan, scope.get()));
         const Territory territory = workload->territory(plan);
         const Plan cuts(territory, plan);
         auto parts = cuts.parts_of(branch.value_or(cuts.root()));
         TRY(workload->prepare(parts));
+        TRY_ASSIGN(auto attachments, workload->attachments(parts));
+        attachments.resize(parts.size());
         auto early = workload->merge_early(parts);
-        return Layout{std::move(workload), territory.bounds, std::move(parts),
-                      territory.needs_cache, std::move(early)};
+        return Layout{std::move(workload),    territory.bounds,      std::move(parts),
+                      std::move(attachments), territory.needs_cache, std::move(early)};
       },
       [this](Layout layout) { publish_parts(std::move(layout)); });
 }
@@ -97,6 +102,15 @@ void Lead::publish_parts(Layout layout) {
                            [&](uint32_t part) { return layout_.parts[part].cost; });
   for (const uint32_t part : costliest_first) review(part);
   tick();
+  const auto step = branch_ ? nullptr : layout_.workload->step_beside_the_parts();
+  if (!step) return;
+  is_busy_meanwhile_ = true;
+  // The workload is captured so that it outlives the step, should we be called off meanwhile.
+  persist([workload = layout_.workload, step] { return step().map([] { return true; }); },
+          [this](bool /*is_done*/) {
+            is_busy_meanwhile_ = false;
+            merge_what_is_ready();
+          });
 }
 
 // A tick that comes late means that this process was paused, and not that its workers were silent.
@@ -134,7 +148,8 @@ void Lead::publish(uint32_t part, Slot::Publish where) {
                                  : "published again",
                 slot.retries());
   const bool is_copy = where != home || slot.retries() > 0;
-  std::string task = encode(Task{station_.address, {id_, part}, order_, plan_, branch, is_copy});
+  std::string task = encode(Task{
+      station_.address, {id_, part}, order_, plan_, branch, is_copy, layout_.attachments[part]});
   const uint32_t pool = layout_.parts[part].pool;
   const Queue own_queue = order_.urgent || !branch.is_leaf() ? open_queue : queue_of_pool(pool);
   station_.engine.enqueue(lane_, where == spare ? spare_queue : own_queue, std::move(task));
@@ -183,8 +198,13 @@ void Lead::on_answer(PartAnswer& answer) {
   answers_[answer.ticket.part] = std::move(answer.bytes);
 
   update_sibling_times();
+  arrivals_.push_back(answer.ticket.part);
+  merge_what_is_ready();
+}
+
+void Lead::merge_what_is_ready() {
+  if (!done_ || is_busy_meanwhile_) return;
   if (layout_.early) {
-    arrivals_.push_back(answer.ticket.part);
     merge_arrivals();
   } else if (run_times_.size() == slots_.size()) {
     combine();
@@ -223,14 +243,12 @@ void Lead::merge_arrivals() {
 
 void Lead::combine() {
   const auto answers = std::make_shared<const std::vector<std::string>>(std::move(answers_));
-  persist(
-      [layout = layout_, answers] {
-        return metered([&] { return layout.workload->combine(layout.parts, *answers); });
-      },
-      [this](Product product) {
-        product.effort += effort_;
-        finish(std::move(product));
-      });
+  persist([workload = layout_.workload, parts = layout_.parts,
+           answers] { return metered([&] { return workload->combine(parts, *answers); }); },
+          [this](Product product) {
+            product.effort += effort_;
+            finish(std::move(product));
+          });
 }
 
 void Lead::finish(Result<Product> outcome) {
@@ -272,12 +290,13 @@ std::string Lead::waiting_for() const {
 }
 
 std::shared_ptr<Lead> Leads::start(Lane lane, const Order& order, const PlanSettings& plan,
-                                   const std::optional<Branch>& branch, Lead::Done done) {
+                                   const std::optional<Branch>& branch, Lead::Done done,
+                                   std::string attachment) {
   std::erase_if(leads_, [](const auto& entry) { return entry.second.expired(); });
   auto lead =
       std::make_shared<Lead>(station_, lane, next_id_, order, plan, branch, std::move(done));
   leads_[next_id_++] = lead;
-  lead->start();
+  lead->start(std::move(attachment));
   return lead;
 }
 

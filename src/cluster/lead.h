@@ -29,8 +29,8 @@ class Lead : public std::enable_shared_from_this<Lead> {
   Lead(Station& station, Lane lane, uint64_t id, Order order, PlanSettings plan,
        std::optional<Branch> branch, Done done);
 
-  // `done` is called once, later.
-  void start();
+  // `done` is called once, later. The attachment is that of the branch's task.
+  void start(std::string attachment);
 
   [[nodiscard]] bool on_beat(const Beat& beat);
   void on_report(Message& message);  // A PartAnswer, a Failure or a HandBack.
@@ -62,6 +62,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
     std::shared_ptr<const Workload> workload;
     Rect bounds;
     std::vector<Part> parts;
+    std::vector<std::string> attachments;
     bool needs_cache = false;
     std::shared_ptr<EarlyMerge> early;  // May be null.
   };
@@ -76,6 +77,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   void publish(uint32_t part, Slot::Publish where);
   void on_answer(PartAnswer& answer);
   void update_sibling_times();
+  void merge_what_is_ready();
   void combine();
   void merge_arrivals();
   void finish(Result<Product> outcome);
@@ -97,6 +99,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   Effort effort_;
   uint64_t answer_bytes_ = 0;
   std::shared_ptr<MemoryMeter> meter_;  // Of its own steps, which run one at a time.
+  bool is_busy_meanwhile_ = false;      // With Workload::step_beside_the_parts.
   std::string own_wait_;
   std::optional<Instant> stuck_since_;
   std::optional<Instant> computing_since_;
@@ -114,7 +117,8 @@ class Leads {
 
   // The lead lasts as long as the caller keeps it.
   [[nodiscard]] std::shared_ptr<Lead> start(Lane lane, const Order& order, const PlanSettings& plan,
-                                            const std::optional<Branch>& branch, Lead::Done done);
+                                            const std::optional<Branch>& branch, Lead::Done done,
+                                            std::string attachment = "");
 
   // Passes on a message from a worker to its lead, and ignores any other.
   void deliver(Lane lane, Message& message);

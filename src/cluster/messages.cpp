@@ -29,7 +29,7 @@ auto fields_of(T& v) {
                     v.tasks, v.retries, v.largest_answer_bytes);
   }
   if constexpr (is_same_v<Plain, Task>)
-    return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy);
+    return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.attachment);
   if constexpr (is_same_v<Plain, Beat>)
     return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.is_bystander, v.asks,
                     v.next_in_ms, v.is_stalled, v.uses_much_memory, v.lacks_store);

@@ -30,6 +30,7 @@ struct Task {
   PlanSettings plan;
   Branch branch;
   bool is_copy = false;  // Of one published before. It may well be stale, so the worker asks first.
+  std::string attachment;  // From Workload::attachments.
 };
 
 // "I hold this task." Sent on taking it, and then as often as timing.h says.

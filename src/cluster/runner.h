@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "exec/order.h"
 #include "grid/rect.h"
+#include "regions/region_set.h"
 
 namespace patchcensus {
 
@@ -68,6 +69,10 @@ class Runner {
 
   // The maps that the workers should have ready, as folders in the store, newest first.
   virtual void expect_jobs_on(const std::vector<std::string>& /*maps*/) {}
+
+  // The polygons that this node has just stored under that key, for a job that may start soon.
+  virtual void expect_regions(const std::string& /*key*/,
+                              const std::shared_ptr<const RegionSet>& /*set*/) {}
 
   // The names of the workers heard lately, of our own format version.
   [[nodiscard]] virtual std::vector<std::string> live_workers() const = 0;

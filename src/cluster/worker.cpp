@@ -241,11 +241,13 @@ void Worker::carry_on() {
       if (!running_leaves_.contains(held.task.order.urgent)) run_leaf(held);
       continue;
     }
-    held.lead = leads_.start(held.lane, held.task.order, held.task.plan, held.task.branch,
-                             [this, &held](Result<Product> outcome) {
-                               report(held, std::move(outcome));
-                               release_if([&](const Held& other) { return &other == &held; });
-                             });
+    held.lead = leads_.start(
+        held.lane, held.task.order, held.task.plan, held.task.branch,
+        [this, &held](Result<Product> outcome) {
+          report(held, std::move(outcome));
+          release_if([&](const Held& other) { return &other == &held; });
+        },
+        std::exchange(held.task.attachment, {}));
   }
   send_changed_beats();
   pull_what_we_can();
@@ -296,8 +298,9 @@ void Worker::run_leaf(Held& held) {
   loader_.on_leaf_start();
   held.watch = std::make_shared<LeafWatch>();
   const auto work = [&workloads = station_.workloads, task = held.task, watch = held.watch] {
-    return metered(
-        [&] { return workloads.run_leaf(task.order, task.plan, task.branch.rect, *watch); });
+    return metered([&] {
+      return workloads.run_leaf(task.order, task.plan, {task.branch.rect, task.attachment}, *watch);
+    });
   };
   offload_for(station_.loop, work,
               [this, is_urgent, task = held.task, watch = held.watch](Result<Product> outcome) {

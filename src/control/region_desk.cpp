@@ -2,11 +2,12 @@
 
 #include <malloc.h>
 
-#include "analyses/regions/region_workload.h"
+#include "analyses/regions/region_attachments.h"
 #include "census/region_job.h"
 #include "control/maps.h"
 #include "control/region_sets.h"
 #include "control/store_layout.h"
+#include "packed/packed_map.h"
 #include "raster/check_polygons.h"
 #include "raster/region_geometry.h"
 
@@ -31,6 +32,11 @@ struct Placing {
   RegionSetRecord set;  // If there is no GeoJSON.
 };
 
+struct Placed {
+  StoredRegions stored;
+  std::shared_ptr<const RegionSet> set;
+};
+
 Result<Placing> placing_for(const LiveRecords& live, Json request, const SharedGeoJson& geojson) {
   TRY_ASSIGN(const std::string name, take_map_name(request, "raster"));
   TRY_ASSIGN(Job job, job_from_json(request));
@@ -51,12 +57,10 @@ bool is_outdated(const Placing& placing, const LiveRecords& live) {
 Result<RegionLayer> layer_for(Store& store, const Placing& placing) {
   TRY_ASSIGN(const std::string text, placing.geojson ? std::exchange(*placing.geojson, {})
                                                      : read_region_set(store, placing.set));
-  TRY_ASSIGN(const JsonView geojson, JsonView::of_object(text));
-  return regions_from_geojson(geojson, placing.job.region_field);
+  return regions_from_geojson(JsonView::of_checked_object(text), placing.job.region_field);
 }
 
-Result<StoredRegions> place_and_store(Store& store, const Placing& placing,
-                                      const std::string& upload_id) {
+Result<Placed> place_and_store(Store& store, const Placing& placing, const std::string& upload_id) {
   TRY_ASSIGN(const auto packed, PackedMap::open(borrowed(store), placing.map.folder));
   const MapInfo& map = packed->info();
   TRY(check_job(placing.job, map));
@@ -64,7 +68,7 @@ Result<StoredRegions> place_and_store(Store& store, const Placing& placing,
   const double for_size = seconds_per_vertex * static_cast<double>(count_vertices(layer.regions));
   TRY(check_polygons(layer.regions, TimeLimit(checking_seconds + for_size)));
   TRY_ASSIGN(auto regions, reproject(std::move(layer), map, TimeLimit(placing_seconds + for_size)));
-  TRY_ASSIGN(const RegionSet set,
+  TRY_ASSIGN(RegionSet set,
              RegionSet::place(std::move(regions), map, placing.job.frame(map).bounds));
   TRY(check_regions(set, placing.job, map));
   TRY(check_largest_result(set, placing.job, packed->manifest().classes));
@@ -72,8 +76,9 @@ Result<StoredRegions> place_and_store(Store& store, const Placing& placing,
   const std::string key = region_set_key(upload_folder(upload_id), seal_of(bytes));
   TRY(store.put(key, bytes));
   if (bytes.size() > bytes_worth_a_trim) malloc_trim(0);
-  return StoredRegions{upload_id, key, placing.map.version,
+  StoredRegions stored{upload_id, key, placing.map.version,
                        static_cast<uint64_t>(set.covered_cells()), set.size()};
+  return Placed{std::move(stored), std::make_shared<const RegionSet>(std::move(set))};
 }
 
 }  // namespace
@@ -98,8 +103,10 @@ void RegionDesk::place(const Submission& submission, const SharedGeoJson& geojso
   if (!placing) return admit(submission, fail(placing.error()), reply);
   ++placing_;
   begin_brief_upload(context_, submission.caller, [=, this](const Result<std::string>& upload) {
-    const auto go_on = [=, this](Result<StoredRegions> regions) {
+    const auto go_on = [=, this](const Result<Placed>& placed) {
       --placing_;
+      if (placed) context_.runner.expect_regions(placed->stored.key, placed->set);
+      auto regions = placed.map([](const Placed& each) { return each.stored; });
       if (is_outdated(*placing, context_.live())) regions = outdated_regions();
       admit(submission, std::move(regions), [=, this](Result<JobStatus> status) {
         if (upload) abandon_if_open(context_, submission.caller, *upload);

@@ -11,7 +11,8 @@
 
 namespace patchcensus {
 
-// The desk empties the text once it is read, since copies of the pointer outlive that step.
+// A JSON object that has been checked. The desk empties the text once it is read, since copies of
+// the pointer outlive that step.
 using SharedGeoJson = std::shared_ptr<std::string>;
 
 class RegionDesk {

@@ -46,7 +46,7 @@ class Engine {
   // goes at its receiver's pace, and later ones may pass it.
   virtual void send(Lane lane, std::string_view address, std::string message) = 0;
 
-  // Adds a task of at most 512 KiB to the end of a queue. A lane forgets tasks that have waited for
+  // Adds a task of at most 5 MiB to the end of a queue. A lane forgets tasks that have waited for
   // half an hour or behind which 100,000 are waiting, and drops new ones while it holds 1 GiB.
   virtual void enqueue(Lane lane, Queue queue, std::string task) = 0;
 

@@ -7,7 +7,7 @@
 namespace patchcensus {
 namespace {
 
-constexpr size_t largest_task_bytes = 512 << 10;
+constexpr size_t largest_task_bytes = 5 << 20;
 constexpr auto longest_farewell = std::chrono::milliseconds(500);
 
 // The side of the engine that lives on the loop's thread.

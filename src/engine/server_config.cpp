@@ -42,6 +42,7 @@ std::string nats_server_config(const NatsServerSettings& settings) {
       {"port", settings.port},
       {"authorization", {{"users", users_section(settings)}, {"timeout", handshake_seconds}}},
       {"jetstream", {{"store_dir", settings.folder}, {"max_memory_store", 1 << 30}}},
+      {"max_payload", 8 << 20},  // A task travels in one piece, and may carry polygons.
 
       // Once half of this waits for one client, the server stalls everyone who sends to it. Senders
       // pace their large messages, so a frozen client is dropped long before it gets there.

@@ -24,6 +24,12 @@ struct LeafWatch {
   }
 };
 
+// What a workload is opened for, unless that is the whole job.
+struct TaskScope {
+  Rect rect;
+  std::string attachment;
+};
+
 struct Product {
   std::string bytes;
   Effort effort;
@@ -51,6 +57,15 @@ class Workload {
 
   // A lead's first step, before it publishes these parts.
   [[nodiscard]] virtual Result<> prepare(const std::vector<Part>& /*parts*/) const { return {}; }
+
+  // What each of these parts needs besides the order. Empty if they need nothing.
+  [[nodiscard]] virtual Result<std::vector<std::string>> attachments(
+      const std::vector<Part>& /*parts*/) const {
+    return {};
+  }
+
+  // Work that needs no answer, or null. The root does it while the parts run, before it merges.
+  [[nodiscard]] virtual std::function<Result<>()> step_beside_the_parts() const { return nullptr; }
 
   // `rect` lies within the territory's bounds.
   [[nodiscard]] virtual Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const = 0;

@@ -10,6 +10,7 @@
 #include "base/json.h"
 #include "base/result.h"
 #include "ledger/key_value.h"
+#include "net/base64.h"
 #include "net/http_client.h"
 
 namespace patchcensus {
@@ -101,6 +102,5 @@ class EtcdGateway {
 [[nodiscard]] uint64_t number_at(const Json& object, const char* name);
 [[nodiscard]] std::string bytes_at(const Json& object, const char* name);
 [[nodiscard]] const Json& part_at(const Json& object, const char* name);
-[[nodiscard]] std::string to_base64(std::string_view bytes);
 
 }  // namespace patchcensus

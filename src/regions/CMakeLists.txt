@@ -1,1 +1,1 @@
-add_layer(regions index)
+add_layer(regions index net)

@@ -5,6 +5,9 @@
 
 #include "base/json.h"
 #include "base/text.h"
+#include "net/base64.h"
+#include "regions/in_parallel.h"
+#include "regions/wkb.h"
 
 namespace patchcensus {
 namespace {
@@ -12,6 +15,8 @@ namespace {
 constexpr size_t max_crs_bytes = 1 << 16;
 constexpr size_t fields_listed = 20;
 constexpr size_t longest_quotation = 60;
+constexpr size_t features_at_once = 4096;
+constexpr size_t usual_bytes_per_vertex = 40;
 
 Result<std::string> crs_named_in(JsonView crs) {
   const std::string name = crs["properties"]["name"].string();
@@ -29,15 +34,6 @@ Result<std::string> crs_named_in(JsonView crs) {
               "map's own coordinates; leave it out for longitude and latitude.");
 }
 
-std::optional<Vertex> vertex_from(JsonView position) {
-  auto value = position.begin();
-  if (!position.is_array() || value == position.end()) return std::nullopt;
-  const auto x = (*value).number();
-  const auto y = ++value == position.end() ? std::nullopt : (*value).number();
-  if (x && y) return Vertex{*x, *y};
-  return std::nullopt;
-}
-
 // Each ring is checked at once and empty polygons are dropped, so that "[]," takes no memory.
 Result<> add_polygon(JsonView rings, const std::string& name, std::vector<Polygon>& polygons) {
   if (!rings.is_array()) return invalid_polygon(name, "it is not a list of rings");
@@ -46,9 +42,9 @@ Result<> add_polygon(JsonView rings, const std::string& name, std::vector<Polygo
     if (!positions.is_array()) return invalid_polygon(name, "a ring is not a list of vertices");
     Ring& ring = polygon.emplace_back();
     for (const JsonView position : positions) {
-      const auto vertex = vertex_from(position);
+      const auto vertex = position.first_two_numbers();
       if (!vertex) return invalid_polygon(name, "a vertex is not a pair of numbers");
-      ring.push_back(*vertex);
+      ring.push_back({vertex->front(), vertex->back()});
     }
     ring.shrink_to_fit();
     TRY(check_ring(name, ring));
@@ -60,6 +56,7 @@ Result<> add_polygon(JsonView rings, const std::string& name, std::vector<Polygo
 Result<> add_polygons(JsonView geometry, const std::string& name, std::vector<Polygon>& polygons) {
   const std::string type = geometry["type"].string();
   if (type == "Polygon") return add_polygon(geometry["coordinates"], name, polygons);
+  if (type == "WKB") return add_wkb(from_base64(geometry["base64"].string()), name, polygons);
   if (type == "MultiPolygon") {
     const JsonView parts = geometry["coordinates"];
     if (!parts.is_array()) return invalid_polygon(name, "it is not a list of polygons");
@@ -90,6 +87,31 @@ Result<std::string> name_of(JsonView feature, size_t number, const std::string& 
   return unnamed_feature(number, field, fields);
 }
 
+Result<Region> region_from(JsonView feature, size_t number, const std::string& field) {
+  Region region;
+  TRY_ASSIGN(region.name, name_of(feature, number, field));
+  TRY(add_polygons(feature["geometry"], region.name, region.polygons));
+  return region;
+}
+
+// They are read side by side and gathered in order, so the first flaw is the one reported.
+Result<> add_features(std::span<const JsonView> features, size_t first_number,
+                      const std::string& field, RegionGatherer& gatherer) {
+  size_t bytes = 0;
+  for (const JsonView feature : features) bytes += feature.text().size();
+  std::vector<Result<Region>> regions(features.size());
+  in_parallel(threads_for_vertices(bytes / usual_bytes_per_vertex), features.size(),
+              [&](auto next) {
+                while (const auto i = next())
+                  regions[*i] = region_from(features[*i], first_number + *i, field);
+              });
+  for (Result<Region>& region : regions) {
+    TRY(region);
+    TRY(gatherer.add(region->name, std::move(region->polygons)));
+  }
+  return {};
+}
+
 void append_polygon(const Polygon& polygon, std::string& text) {
   for (const Ring& ring : polygon) {
     text += &ring == polygon.data() ? "[" : ",";
@@ -107,8 +129,13 @@ std::string quoted(const std::string& text) {
 }
 
 void append_feature(const std::string& field, const std::string& name,
-                    std::span<const Polygon> polygons, std::string& text) {
+                    std::span<const Polygon> polygons, Geometries form, std::string& text) {
   text += fmt::format(R"({{"type":"Feature","properties":{{{}:{}}},)", quoted(field), quoted(name));
+  if (form == Geometries::wkb) {
+    text += R"("geometry":{"type":"WKB","base64":")";
+    text.append(to_base64(to_wkb(polygons))).append("\"}}");
+    return;
+  }
   text += R"("geometry":{"type":"MultiPolygon","coordinates":[)";
   for (const Polygon& polygon : polygons) {
     if (&polygon != polygons.data()) text += ',';
@@ -120,37 +147,38 @@ void append_feature(const std::string& field, const std::string& name,
 }  // namespace
 
 Result<RegionLayer> regions_from_geojson(JsonView geojson, const std::string& field) {
-  const std::string type = geojson["type"].string();
-  const JsonView features = type == "FeatureCollection" ? geojson["features"] : JsonView();
+  const auto [type_value, listed, crs] = geojson.members<3>({"type", "features", "crs"});
+  const std::string type = type_value.string();
+  const JsonView features = type == "FeatureCollection" ? listed : JsonView();
   if (type != "Feature" && !features.is_array()) {
     return fail(Problem::bad_input, "The regions must be a GeoJSON FeatureCollection.");
   }
   RegionLayer layer;
-  TRY_ASSIGN(layer.crs, crs_named_in(geojson["crs"]));
+  TRY_ASSIGN(layer.crs, crs_named_in(crs));
   RegionGatherer gatherer;
-  size_t number = 0;
-  const auto add = [&](JsonView feature) -> Result<> {
-    TRY_ASSIGN(const std::string name, name_of(feature, ++number, field));
-    std::vector<Polygon> polygons;
-    TRY(add_polygons(feature["geometry"], name, polygons));
-    return gatherer.add(name, std::move(polygons));
-  };
-  if (type == "Feature") TRY(add(geojson));
-  for (const JsonView feature : features) TRY(add(feature));
+  if (type == "Feature") TRY(add_features({&geojson, 1}, 1, field, gatherer));
+  auto next = features.begin();
+  for (size_t number = 1; next != features.end(); number += features_at_once) {
+    std::vector<JsonView> batch;
+    for (; next != features.end() && batch.size() < features_at_once; ++next)
+      batch.push_back(*next);
+    TRY(add_features(batch, number, field, gatherer));
+  }
   TRY_ASSIGN(layer.regions, gatherer.finish());
   return layer;
 }
 
-std::string to_geojson(const RegionLayer& layer, const std::string& field) {
+std::string to_geojson(const RegionLayer& layer, const std::string& field, Geometries form) {
   std::string text = fmt::format(
       R"({{"type":"FeatureCollection","crs":{{"type":"name","properties":{{"name":{}}}}},"features":[)",
       quoted(layer.crs.empty() ? "map" : layer.crs));
   for (const Region& region : layer.regions) {
     if (&region != layer.regions.data()) text += ",\n";
-    append_feature(field, region.name, region.polygons, text);
-    if (region.is_merged) append_feature(field, region.name, {}, text.append(",\n"));
+    append_feature(field, region.name, region.polygons, form, text);
+    if (region.is_merged) append_feature(field, region.name, {}, form, text.append(",\n"));
   }
-  return text + "]}";
+  text += "]}";
+  return text;
 }
 
 }  // namespace patchcensus

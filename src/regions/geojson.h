@@ -13,8 +13,13 @@ inline constexpr std::string_view lon_lat_crs = "OGC:CRS84";
 // take at most five times the memory of their text, whatever else that holds.
 [[nodiscard]] Result<RegionLayer> regions_from_geojson(JsonView geojson, const std::string& field);
 
+// As the standard writes them, or as {"type": "WKB", "base64": "..."}. Only this program reads the
+// second form, which is half the size and needs no decimal conversions.
+enum class Geometries { standard, wkb };
+
 // With every coordinate to its last bit. A merged region is followed by an empty feature of the
 // same name, so that it is merged again when it is read.
-[[nodiscard]] std::string to_geojson(const RegionLayer& layer, const std::string& field);
+[[nodiscard]] std::string to_geojson(const RegionLayer& layer, const std::string& field,
+                                     Geometries form = Geometries::standard);
 
 }  // namespace patchcensus

@@ -4,11 +4,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "regions/json_syntax.h"
 
 namespace patchcensus {
 namespace {
-
-constexpr int max_depth = 32;
 
 constexpr std::array<bool, 256> set_of(std::string_view letters) {
   std::array<bool, 256> set{};
@@ -18,30 +17,6 @@ constexpr std::array<bool, 256> set_of(std::string_view letters) {
 
 constexpr auto separators = set_of(" \t\r\n,:");
 constexpr auto structure = set_of("[]{}\"");
-
-// From its opening quotation mark.
-size_t string_length(std::string_view text) {
-  size_t i = 1;
-  while (i < text.size() && text[i] != '"') i += text[i] == '\\' ? 2 : 1;
-  return i + 1;
-}
-
-// Of the string, array or object with which `text` begins; or npos if that is nested too deep.
-size_t nested_length(std::string_view text) {
-  int depth = 0;
-  for (size_t i = 0; i < text.size(); ++i) {
-    if (!structure[static_cast<uint8_t>(text[i])]) continue;
-    if (text[i] == '"') {
-      i += string_length(text.substr(i)) - 1;
-    } else if (text[i] == ']' || text[i] == '}') {
-      --depth;
-    } else if (++depth > max_depth) {
-      return std::string_view::npos;
-    }
-    if (depth == 0) return i + 1;
-  }
-  return text.size();
-}
 
 // Removes the next value from `text`, which is valid JSON, and returns it. Empty at the end.
 std::string_view take_value(std::string_view& text) {
@@ -59,15 +34,18 @@ std::string_view take_value(std::string_view& text) {
 }  // namespace
 
 Result<JsonView> JsonView::of_object(std::string_view text) {
-  const std::string_view object = text.substr(std::min(text.find_first_of("[{\""), text.size()));
-  const size_t length = nested_length(object);
-  if (length == std::string_view::npos) {
-    return fail(Problem::bad_input, "The body may have {} levels at most.", max_depth);
+  const JsonSyntax syntax = check_json(text);
+  if (syntax == JsonSyntax::too_deep) {
+    return fail(Problem::bad_input, "The body may have {} levels at most.", max_json_depth);
   }
-  if (object.starts_with('{') && nlohmann::json::accept(text)) {
-    return JsonView(object.substr(0, length));
+  if (syntax == JsonSyntax::valid && text[text.find_last_not_of(" \t\r\n")] == '}') {
+    return of_checked_object(text);
   }
   return fail(Problem::bad_input, "The body must be a JSON object.");
+}
+
+JsonView JsonView::of_checked_object(std::string_view text) {
+  return JsonView(text.substr(0, text.rfind('}') + 1).substr(text.find('{')));
 }
 
 std::string JsonView::string() const {
@@ -78,6 +56,20 @@ std::string JsonView::string() const {
 
 std::optional<double> JsonView::number() const {
   return parse_number<double>(text_);
+}
+
+// This is where nearly all of a GeoJSON text goes, so it passes over each number only once.
+std::optional<std::array<double, 2>> JsonView::first_two_numbers() const {
+  if (!is_array()) return std::nullopt;
+  std::array<double, 2> numbers{};
+  const char* at = text_.data() + 1;
+  for (double& number : numbers) {
+    while (separators[static_cast<uint8_t>(*at)]) ++at;
+    const auto [end, error] = std::from_chars(at, text_.data() + text_.size(), number);
+    if (error != std::errc{}) return std::nullopt;
+    at = end;
+  }
+  return numbers;
 }
 
 std::optional<JsonView> JsonView::find(std::string_view key) const {

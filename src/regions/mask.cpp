@@ -99,6 +99,12 @@ class PolygonScan {
   std::vector<uint8_t> flips_;      // Rows at which an edge west of the rectangle begins or ends.
 };
 
+void add_rows_of(const Rect& rect, std::vector<RowSpan>& spans) {
+  for (auto row = static_cast<int32_t>(rect.row); row < rect.end_row(); ++row) {
+    spans.push_back({row, static_cast<int32_t>(rect.col), static_cast<int32_t>(rect.end_col())});
+  }
+}
+
 }  // namespace
 
 Mask::Mask(const RegionSet& set, std::span<const Parcel> parcels, const Rect& rect) : rect_(rect) {
@@ -106,6 +112,10 @@ Mask::Mask(const RegionSet& set, std::span<const Parcel> parcels, const Rect& re
   for (const Parcel& parcel : parcels) {
     const Rect shared = intersect(parcel.box, rect);
     if (shared.empty()) continue;
+    if (!parcel.polygon) {
+      add_rows_of(shared, spans_);
+      continue;
+    }
     PolygonScan scan(shared, spans_);
     for (const Ring& ring : set.polygon_of(parcel)) {
       for (size_t i = 1; i < ring.size(); ++i) scan.add_edge(ring[i - 1], ring[i]);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/bytes.h"
 #include "regions/box.h"
 
 namespace patchcensus {
@@ -50,33 +49,23 @@ bool move_to_cells(Ring& ring, const Geotransform& to) {
   return std::ranges::all_of(ring, is_in_reach);
 }
 
-Polygon read_polygon(Reader& in) {
-  Polygon polygon;
-  for (size_t rings = in.count(); rings > 0 && in.ok(); --rings) {
-    Ring& ring = polygon.emplace_back(in.count());
-    for (Vertex& vertex : ring) vertex = in.fixed<Vertex>();
-    in.require(ring.size() >= 4 && ring.front() == ring.back() &&
-               std::ranges::all_of(ring, is_in_reach));
-  }
-  in.require(!polygon.empty());
-  return polygon;
-}
-
 }  // namespace
 
 RegionSet::RegionSet(std::vector<Region> regions, const Rect& window)
-    : regions_(std::move(regions)), boxes_(regions_.size()) {
-  for (uint32_t region = 0; region < regions_.size(); ++region) {
-    const std::vector<Polygon>& polygons = regions_[region].polygons;
+    : held_{.size = regions.size(), .regions = std::move(regions)} {
+  for (uint32_t region = 0; region < size(); ++region) {
+    const std::vector<Polygon>& polygons = held_.regions[region].polygons;
+    held_.numbers.push_back(region);
+    Rect& region_box = held_.boxes.emplace_back();
     for (uint32_t polygon = 0; polygon < polygons.size(); ++polygon) {
       const Rect box = intersect(cells_around(polygons[polygon].front()), window);
       if (box.empty()) continue;
-      parcels_.push_back({box, region, polygon});
-      boxes_[region] = around(boxes_[region], box);
-      bounds_ = around(bounds_, box);
+      held_.parcels.push_back({box, region, polygon});
+      region_box = around(region_box, box);
+      held_.bounds = around(held_.bounds, box);
     }
   }
-  if (bounds_.empty()) bounds_ = {window.col, window.row, 1, 1};
+  if (held_.bounds.empty()) held_.bounds = {window.col, window.row, 1, 1};
 }
 
 Result<RegionSet> RegionSet::place(std::vector<Region> regions, const MapInfo& map,
@@ -96,44 +85,93 @@ Result<RegionSet> RegionSet::place(std::vector<Region> regions, const MapInfo& m
 }
 
 RegionSet RegionSet::grid(int64_t side_cells, const Rect& window) {
-  std::vector<Region> squares;
-  for (int64_t down = 0; down < divide_up(window.rows, side_cells); ++down) {
-    for (int64_t across = 0; across < divide_up(window.cols, side_cells); ++across) {
+  return grid(side_cells, window, window);
+}
+
+RegionSet RegionSet::grid(int64_t side_cells, const Rect& window, const Rect& part) {
+  const int64_t in_a_row = divide_up(window.cols, side_cells);
+  Contents squares{static_cast<size_t>(in_a_row * divide_up(window.rows, side_cells)), window};
+  const int64_t end_down = divide_up(part.end_row() - window.row, side_cells);
+  const int64_t end_across = divide_up(part.end_col() - window.col, side_cells);
+  for (int64_t down = (part.row - window.row) / side_cells; down < end_down; ++down) {
+    for (int64_t across = (part.col - window.col) / side_cells; across < end_across; ++across) {
       const Rect square = intersect({window.col + across * side_cells,
                                      window.row + down * side_cells, side_cells, side_cells},
                                     window);
-      const auto left = static_cast<double>(square.col);
-      const auto right = static_cast<double>(square.end_col());
-      const auto top = static_cast<double>(square.row);
-      const auto bottom = static_cast<double>(square.end_row());
-      const Ring outline{{left, top}, {right, top}, {right, bottom}, {left, bottom}, {left, top}};
-      squares.push_back({fmt::format("r{}c{}", down, across), {Polygon{outline}}});
+      squares.numbers.push_back(static_cast<uint32_t>(down * in_a_row + across));
+      squares.regions.push_back({fmt::format("r{}c{}", down, across)});
+      squares.boxes.push_back(square);
+      squares.parcels.push_back({square, squares.numbers.back()});
     }
   }
-  return {std::move(squares), window};
+  return RegionSet(std::move(squares));
+}
+
+size_t RegionSet::position_of(size_t region) const {
+  if (held_.numbers.size() == size()) return region;
+  return std::ranges::lower_bound(held_.numbers, region) - held_.numbers.begin();
+}
+
+bool RegionSet::holds(size_t region) const {
+  const size_t position = position_of(region);
+  return position < held_.numbers.size() && held_.numbers[position] == region;
+}
+
+std::vector<Parcel> RegionSet::parcels_for(const Rect& rect, const Rect& near,
+                                           std::span<const Parcel> parcels) const {
+  std::vector<Parcel> found;
+  std::ranges::copy_if(parcels, std::back_inserter(found), [&](const Parcel& parcel) {
+    return !intersect(parcel.box, near).empty() && !intersect(box_of(parcel.region), rect).empty();
+  });
+  return found;
 }
 
 double RegionSet::covered_cells() const {
   double cells = 0;
-  for (const Parcel& parcel : parcels_) cells += static_cast<double>(parcel.box.cell_count());
+  for (const Parcel& parcel : parcels()) cells += static_cast<double>(parcel.box.cell_count());
   return cells;
 }
 
+size_t RegionSet::memory_bytes() const {
+  constexpr size_t bytes_per_part = 128;
+  size_t bytes = count_vertices(regions()) * sizeof(Vertex);
+  for (const Region& region : regions()) {
+    bytes += region.name.size() + (1 + region.polygons.size()) * bytes_per_part;
+  }
+  return bytes;
+}
+
+void write_polygon(Writer& out, const Polygon& polygon) {
+  out.number(polygon.size());
+  for (const Ring& ring : polygon) {
+    out.number(ring.size());
+    out.raw({reinterpret_cast<const char*>(ring.data()), ring.size() * sizeof(Vertex)});
+  }
+}
+
+Polygon read_polygon(Reader& in, size_t least_vertices) {
+  Polygon polygon;
+  for (size_t rings = in.count(); rings > 0 && in.ok(); --rings) {
+    const std::string_view bytes = in.raw(in.count() * sizeof(Vertex));
+    if (!in.require(bytes.size() >= least_vertices * sizeof(Vertex))) break;
+    Ring& ring = polygon.emplace_back(bytes.size() / sizeof(Vertex));
+    std::memcpy(ring.data(), bytes.data(), bytes.size());
+    in.require(ring.front() == ring.back() && std::ranges::all_of(ring, is_in_reach));
+  }
+  return polygon;
+}
+
 std::string encode(const RegionSet& set) {
+  constexpr size_t usual_bytes_per_region = 32;
   Writer out;
+  out.reserve(count_vertices(set.regions()) * sizeof(Vertex) + set.size() * usual_bytes_per_region);
   out.number(set.size());
   for (const Region& region : set.regions()) {
     out.text(region.name);
     out.number(region.is_merged ? 1 : 0);
     out.number(region.goes_the_long_way ? 1 : 0);
     out.number(region.polygons.size());
-    for (const Polygon& polygon : region.polygons) {
-      out.number(polygon.size());
-      for (const Ring& ring : polygon) {
-        out.number(ring.size());
-        for (const Vertex& vertex : ring) out.fixed(vertex);
-      }
-    }
+    for (const Polygon& polygon : region.polygons) write_polygon(out, polygon);
   }
   return seal(set_tag, out.take());
 }
@@ -147,7 +185,8 @@ Result<RegionSet> decode_region_set(std::string_view sealed, const Rect& window)
     region.is_merged = in.number_up_to(1) == 1;
     region.goes_the_long_way = in.number_up_to(1) == 1;
     for (size_t polygons = in.count(); polygons > 0 && in.ok(); --polygons) {
-      region.polygons.push_back(read_polygon(in));
+      region.polygons.push_back(read_polygon(in, /*least_vertices=*/4));
+      in.require(!region.polygons.back().empty());
     }
   }
   in.require(!regions.empty());

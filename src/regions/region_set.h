@@ -2,8 +2,10 @@
 // and the centre of the first cell is 0.5, 0.5. From here on nothing needs GDAL.
 #pragma once
 
+#include <optional>
 #include <span>
 
+#include "base/bytes.h"
 #include "grid/map_info.h"
 #include "regions/layer.h"
 
@@ -13,11 +15,24 @@ namespace patchcensus {
 struct Parcel {
   Rect box;  // It holds none outside this.
   uint32_t region = 0;
-  uint32_t polygon = 0;
+  std::optional<uint32_t> polygon;  // A grid's square has none, and simply fills its box.
 };
 
+// All of a job's regions, or the subset of them that one task needs (see region_subset.h). A region
+// has the same number and the same box in both.
 class RegionSet {
  public:
+  struct Contents {
+    size_t size = 0;  // Of the whole set, as are the bounds.
+    Rect bounds;
+    std::vector<uint32_t> numbers;  // Ascending. These three have an entry for each region held.
+    std::vector<Region> regions;
+    std::vector<Rect> boxes;
+    std::vector<Parcel> parcels;
+  };
+
+  explicit RegionSet(Contents contents) : held_(std::move(contents)) {}
+
   // `regions` are in cell coordinates. What lies outside `window` does not count.
   RegionSet(std::vector<Region> regions, const Rect& window);
 
@@ -25,35 +40,55 @@ class RegionSet {
   [[nodiscard]] static Result<RegionSet> place(std::vector<Region> regions, const MapInfo& map,
                                                const Rect& window);
 
-  // Squares from the window's corner, row by row, named r0c0, r0c1 and so on.
+  // Squares from the window's corner, row by row, named r0c0, r0c1 and so on. They have no
+  // polygons, so they are neither stored nor sent.
   [[nodiscard]] static RegionSet grid(int64_t side_cells, const Rect& window);
 
-  [[nodiscard]] size_t size() const { return regions_.size(); }
-  [[nodiscard]] const std::vector<Region>& regions() const { return regions_; }
+  // The subset of those squares that meet `part`, which lies within the window.
+  [[nodiscard]] static RegionSet grid(int64_t side_cells, const Rect& window, const Rect& part);
+
+  // Of the whole set, even in a subset.
+  [[nodiscard]] size_t size() const { return held_.size; }
+
+  [[nodiscard]] bool holds(size_t region) const;
+  [[nodiscard]] const std::vector<Region>& regions() const { return held_.regions; }
+
+  // These three require that the region is held. Its box lies around its parcels in the whole set,
+  // and is empty if it has none.
+  [[nodiscard]] const std::string& name_of(size_t region) const {
+    return held_.regions[position_of(region)].name;
+  }
+  [[nodiscard]] const Rect& box_of(size_t region) const { return held_.boxes[position_of(region)]; }
   [[nodiscard]] const Polygon& polygon_of(const Parcel& parcel) const {
-    return regions_[parcel.region].polygons[parcel.polygon];
+    return held_.regions[position_of(parcel.region)].polygons[parcel.polygon.value()];
   }
 
   // Ordered by region.
-  [[nodiscard]] const std::vector<Parcel>& parcels() const { return parcels_; }
+  [[nodiscard]] const std::vector<Parcel>& parcels() const { return held_.parcels; }
 
-  // Around a region's parcels, and empty if it has none.
-  [[nodiscard]] const Rect& box_of(size_t region) const { return boxes_[region]; }
+  // Those of `parcels` on which a census of `rect` depends, if it reads the cells of `near`.
+  [[nodiscard]] std::vector<Parcel> parcels_for(const Rect& rect, const Rect& near,
+                                                std::span<const Parcel> parcels) const;
 
-  // Around all parcels; never empty, so that there is always something to survey.
-  [[nodiscard]] const Rect& bounds() const { return bounds_; }
+  // Around all parcels of the whole set; never empty, so that there is always something to survey.
+  [[nodiscard]] const Rect& bounds() const { return held_.bounds; }
 
   // The cells in all parcels' boxes, which is what the work follows.
   [[nodiscard]] double covered_cells() const;
 
+  [[nodiscard]] size_t memory_bytes() const;  // Roughly.
+
  private:
-  std::vector<Region> regions_;
-  std::vector<Parcel> parcels_;
-  std::vector<Rect> boxes_;
-  Rect bounds_;
+  [[nodiscard]] size_t position_of(size_t region) const;
+
+  Contents held_;
 };
 
-// A sealed object. docs/formats.md gives the layout.
+// In cell coordinates. Each ring that is read must be closed, and have that many vertices.
+void write_polygon(Writer& out, const Polygon& polygon);
+[[nodiscard]] Polygon read_polygon(Reader& in, size_t least_vertices);
+
+// A whole set as a sealed object. docs/formats.md gives the layout.
 [[nodiscard]] std::string encode(const RegionSet& set);
 
 // An error's message is a phrase that can follow the object's name.

@@ -10,19 +10,30 @@ namespace patchcensus {
 class TimeLimit {
  public:
   TimeLimit() = default;  // No limit.
-  explicit TimeLimit(double seconds) : end_seconds_(seconds_used() + seconds) {}
+  explicit TimeLimit(double seconds)
+      : end_seconds_(seconds_on(CLOCK_THREAD_CPUTIME_ID) + seconds),
+        earliest_end_seconds_(seconds_on(CLOCK_MONOTONIC) + seconds) {}
 
-  [[nodiscard]] double seconds_left() const { return end_seconds_ - seconds_used(); }
-  [[nodiscard]] bool has_passed() const { return seconds_left() < 0; }
+  [[nodiscard]] double seconds_left() const {
+    return end_seconds_ - seconds_on(CLOCK_THREAD_CPUTIME_ID);
+  }
+
+  // A thread's time passes no faster than the wall clock's, which is read without a system call.
+  [[nodiscard]] bool has_left(double seconds) const {
+    return seconds_on(CLOCK_MONOTONIC_COARSE) + seconds <= earliest_end_seconds_ ||
+           seconds <= seconds_left();
+  }
+  [[nodiscard]] bool has_passed() const { return !has_left(0); }
 
  private:
-  static double seconds_used() {
-    timespec used{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-    return static_cast<double>(used.tv_sec) + 1e-9 * static_cast<double>(used.tv_nsec);
+  static double seconds_on(clockid_t clock) {
+    timespec time{};
+    clock_gettime(clock, &time);
+    return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
   }
 
   double end_seconds_ = std::numeric_limits<double>::infinity();
+  double earliest_end_seconds_ = end_seconds_;  // On the wall clock.
 };
 
 }  // namespace patchcensus

@@ -212,6 +212,19 @@ def one_feature(name, rings, **more):
     return {"type": "FeatureCollection", "features": [feature]}
 
 
+def test_tasks_carry_their_polygons_unless_those_are_too_large_for_a_queue(cluster, tmp_path):
+    circles = [(60, 60, 40), (450, 350, 330)]
+    for vertices, is_carried in (5_000, True), (400_000, False):
+        turns = np.linspace(0, 2 * np.pi, vertices, endpoint=False)
+        discs = [np.c_[x + r * np.cos(turns), y + r * np.sin(turns)] for x, y, r in circles]
+        features = [(f"d{i}", polygon(cluster.map, disc.tolist())) for i, disc in enumerate(discs)]
+        path = save_regions(tmp_path / f"{vertices}.gpkg", features, cluster.map)
+        job_id = cluster.run("submit", "land", "--regions", path).stdout.strip()
+        assert result_of(cluster, job_id) == census(cluster, "run", cluster.map, "--regions", path)
+        subsets = list((cluster.dir / "store" / "results" / job_id).rglob("*.regions"))
+        assert (not subsets) == is_carried
+
+
 def test_polygons_that_take_quadratic_time_to_check_are_refused_in_seconds(cluster):
     teeth = [((i * 1e-4, 0), (i * 1e-4 + 50, 50)) for i in range(50_000)]
     comb = [*itertools.chain(*teeth), (60, -1), (0, -1), (0, 0)]

@@ -4,6 +4,7 @@
 #include "fuzz/target.h"
 #include "regions/geojson.h"
 #include "regions/mask.h"
+#include "regions/region_subset.h"
 #include "regions/region_warnings.h"
 #include "store/memory_store.h"
 #include "support/drawn_map.h"
@@ -24,9 +25,18 @@ void draw_masks(const RegionSet& set) {
   }
 }
 
+RegionSet triangles() {
+  std::vector<Region> regions;
+  for (const double x : {0.0, 7.5, 14.0, 21.25}) {
+    regions.push_back({fmt::format("{}", x), {{{{x, 0}, {x + 9, 4}, {x + 2, 19}, {x, 0}}}}});
+  }
+  return {std::move(regions), window};
+}
+
 void run_geojson(std::string_view input) {
   const auto json = JsonView::of_object(input);
   if (!json) return;
+  CHECK(Json::accept(input), "text passed that is no JSON");
   const auto layer = regions_from_geojson(*json, default_region_field);
   if (!layer) return;
   (void)to_geojson(*layer, default_region_field);
@@ -39,6 +49,7 @@ void run_geojson(std::string_view input) {
 
 Seeds geojson_seeds() {
   return {
+      to_geojson({.regions = triangles().regions()}, default_region_field, Geometries::wkb),
       R"({"type": "Feature", "properties": {"name": "a"}, "geometry": {"type": "Polygon",
               "coordinates": [[[1, 1], [25.5, 3], [9, 18.5], [1, 1]], [[8, 5], [9, 5], [9, 8], [8, 5]]]}})",
       R"({"type": "FeatureCollection", "crs": {"type": "name", "properties": {"name": "EPSG:5070"}},
@@ -51,7 +62,20 @@ void run_region_set(std::string_view input) {
 }
 
 Seeds region_set_seeds() {
-  return {encode(RegionSet::grid(16, window))};
+  return {encode(triangles())};
+}
+
+void run_region_subset(std::string_view input) {
+  const auto subset = decode_subset(input, window);
+  if (!subset) return;
+  draw_masks(*subset);
+  CHECK(decode_subset(encode_subset(*subset, subset->parcels(), {5, 5, 4, 4}), window),
+        "a lead passed on a subset that its parts cannot read");
+}
+
+Seeds region_subset_seeds() {
+  const RegionSet set = triangles();
+  return {encode_subset(set, std::span(set.parcels()).subspan(1, 2), {9, 3, 12, 9})};
 }
 
 const DrawnMap& drawn() {
@@ -123,6 +147,7 @@ Seeds result_text_seeds() {
 std::vector<Decoder> region_targets() {
   return {{"geojson", run_geojson, geojson_seeds},
           {"region_set", run_region_set, region_set_seeds},
+          {"region_subset", run_region_subset, region_subset_seeds},
           {"region_answer", run_region_answer, region_answer_seeds},
           {"result_text", run_result_text, result_text_seeds}};
 }

@@ -1,6 +1,8 @@
 #include "analyses/regions/region_workload.h"
 
 #include "analyses/census/census_workload.h"
+#include "analyses/regions/region_attachments.h"
+#include "base/memory_meter.h"
 #include "census/absent_classes.h"
 #include "census/region_job.h"
 #include "grid/margin.h"
@@ -8,7 +10,6 @@
 #include "metrics/totals_bytes.h"
 #include "regions/outlines.h"
 #include "regions/region_warnings.h"
-#include "store/promised.h"
 
 namespace patchcensus {
 namespace {
@@ -85,6 +86,21 @@ class RegionCensus final : public Pass<RegionAnswer> {
     return territory;
   }
 
+  Result<std::vector<std::string>> attachments(const std::vector<Part>& parts) const override {
+    if (inputs_.job.grid) return {};
+    const MapInfo& map = inputs_.map->info();
+    return attach_regions(set_, inputs_.job.frame(map, map.rect()), parts,
+                          attachment_budget(set_, parts), *inputs_.store, inputs_.folder);
+  }
+
+  [[nodiscard]] std::function<Result<>()> step_beside_the_parts() const override {
+    if (inputs_.job.grid) return nullptr;
+    return [this] {
+      return inputs_.store->put(inputs_.folder + outlines_name,
+                                encode_outlines(set_, inputs_.map->info()));
+    };
+  }
+
   // A small map has too few packs to go round, so there threads share out the chunks.
   [[nodiscard]] LocalCuts local_cuts(int threads) const override {
     const Shape chunk = inputs_.map->chunk_shape();
@@ -114,13 +130,8 @@ class RegionCensus final : public Pass<RegionAnswer> {
     TRY(reducer.add(std::move(whole)));
     TRY(reducer.report_empty_regions());
     TRY_ASSIGN(RegionAnswer all, reducer.take({bounds()}));
-    if (!inputs_.sinks.entries) {
-      if (!all.entries.has_each_once(set_.size())) return regions_lost_or_repeated();
-      if (!inputs_.job.grid) {
-        TRY(inputs_.store->put(inputs_.folder + outlines_name,
-                               encode_outlines(set_, inputs_.map->info())));
-      }
-    }
+    if (!inputs_.sinks.entries && !all.entries.has_each_once(set_.size()))
+      return regions_lost_or_repeated();
     TRY(inputs_.complete_table(all.table));
     TRY_ASSIGN(Json document, document_without_regions(inputs_));
     return Outcome{std::move(document), std::move(all.table), std::move(all.entries)};
@@ -130,11 +141,17 @@ class RegionCensus final : public Pass<RegionAnswer> {
   const RegionSet& set_;
 };
 
-Result<RegionSet> fetch_region_set(Store& store, const std::string& key, const Rect& window) {
-  return read_promised(store, key, submit_again, [&](std::string_view bytes) -> Result<RegionSet> {
-    if (key.ends_with(region_set_key("", seal_of(bytes)))) return decode_region_set(bytes, window);
-    return fail(Problem::damaged, "does not match its checksum");
-  });
+// Each task makes its own squares of a grid, which is quicker than being sent them.
+Result<RegionSet> regions_for(const TaskScope* scope, const Order& order, const Job& job,
+                              const MapInfo& map, Store& store) {
+  const Rect window = job.frame(map).bounds;
+  if (job.grid) {
+    TRY_ASSIGN(const int64_t side, grid_side_cells(job, map));
+    return RegionSet::grid(side, window,
+                           scope != nullptr ? intersect(scope->rect, window) : window);
+  }
+  if (scope == nullptr) return fetch_region_set(store, order.regions_key, window);
+  return attached_regions(scope->attachment, window, store, order.output_folder);
 }
 
 // An open region reaches into `rect` and beyond it, and is listed once.
@@ -142,6 +159,7 @@ void read_open_regions(Reader& in, const RegionSet& set, const MapInfo& map,
                        RegionSummary& summary) {
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     OpenRegion part{static_cast<uint32_t>(in.number_up_to(set.size() - 1))};
+    if (!in.require(set.holds(part.region))) return;
     const Rect& box = set.box_of(part.region);
     part.summary = read_summary(in, Job().frame(map, box));
     part.totals = read_totals(in, part.summary.rect);
@@ -176,7 +194,7 @@ Result<RegionAnswer> decode_region_answer(std::string_view bytes, const Rect& re
   read_open_regions(in, set, map, answer.summary);
   answer.entries = read_region_entries(in);
   answer.entries.for_each_entry([&](const EntryInfo& entry) {
-    in.require(entry.region < set.size() && !set.box_of(entry.region).empty() &&
+    in.require(set.holds(entry.region) && !set.box_of(entry.region).empty() &&
                rect.contains(set.box_of(entry.region)));
   });
   answer.table = read_table(in);
@@ -186,17 +204,17 @@ Result<RegionAnswer> decode_region_answer(std::string_view bytes, const Rect& re
               to_string(rect));
 }
 
-std::string region_set_key(const std::string& folder, uint64_t checksum) {
-  return fmt::format("{}{:016x}.regions", folder, checksum);
-}
-
-Result<std::shared_ptr<const RegionSet>> load_regions(const Order& order, const Job& job,
-                                                      const PackedMap& map, Store& store) {
-  const Rect window = job.frame(map.info()).bounds;
-  TRY_ASSIGN(RegionSet set, job.grid ? grid_of(job, map.info())
-                                     : fetch_region_set(store, order.regions_key, window));
-  TRY(check_largest_result(set, job, map.manifest().classes));
-  return std::make_shared<RegionSet>(std::move(set));
+Result<std::shared_ptr<const RegionSet>> load_regions(const Order& order, const TaskScope* scope,
+                                                      std::shared_ptr<const RegionSet> kept,
+                                                      const Job& job, const PackedMap& map,
+                                                      Store& store) {
+  if (!kept) {
+    TRY_ASSIGN(RegionSet set, regions_for(scope, order, job, map.info(), store));
+    kept = std::make_shared<const RegionSet>(std::move(set));
+  }
+  TRY(scope != nullptr ? check_memory_limit()
+                       : check_largest_result(*kept, job, map.manifest().classes));
+  return kept;
 }
 
 Result<Json> document_without_regions(const Inputs& inputs) {

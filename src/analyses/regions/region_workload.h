@@ -22,13 +22,10 @@ struct RegionAnswer {
 [[nodiscard]] Result<RegionAnswer> decode_region_answer(std::string_view bytes, const Rect& rect,
                                                         const RegionSet& set, const MapInfo& map);
 
-// Where a job's polygons lie in the store. The name holds the object's checksum.
-[[nodiscard]] std::string region_set_key(const std::string& folder, uint64_t checksum);
-
-[[nodiscard]] Result<std::shared_ptr<const RegionSet>> load_regions(const Order& order,
-                                                                    const Job& job,
-                                                                    const PackedMap& map,
-                                                                    Store& store);
+// Those of one task, or without a scope all of the job's. `kept` is those, if they are at hand.
+[[nodiscard]] Result<std::shared_ptr<const RegionSet>> load_regions(
+    const Order& order, const TaskScope* scope, std::shared_ptr<const RegionSet> kept,
+    const Job& job, const PackedMap& map, Store& store);
 
 // The result, less its "regions". Requires: the map has been read.
 [[nodiscard]] Result<Json> document_without_regions(const Inputs& inputs);

@@ -177,7 +177,7 @@ Order Stage::order_for(const std::string& job_id, const Arguments& arguments) {
 
 std::string Stage::answer_to(const Task& task) {
   LeafWatch watch;
-  return workloads_.run_leaf(task.order, task.plan, task.branch.rect, watch).value().bytes;
+  return workloads_.run_leaf(task.order, task.plan, {task.branch.rect}, watch).value().bytes;
 }
 
 std::string Stage::name_of(Queue queue) {

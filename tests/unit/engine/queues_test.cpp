@@ -73,10 +73,10 @@ TEST_F(Queues, AWorkerOfAnotherFormatVersionTakesNoTask) {
 
 TEST_F(Queues, TheLargestTaskGetsThrough) {
   Peer& control = join("control-0");
-  control.engine->enqueue(0, open_queue, noise(512 << 10));
+  control.engine->enqueue(0, open_queue, noise(5 << 20));
   control.engine->pull(0, open_queue);
   ASSERT_TRUE(eventually([&] { return !control.tasks.empty(); }));
-  EXPECT_TRUE(control.tasks[0].task == noise(512 << 10));
+  EXPECT_TRUE(control.tasks[0].task == noise(5 << 20));
 }
 
 TEST_F(Queues, AnUnacceptedTaskGoesToAnotherWorker) {

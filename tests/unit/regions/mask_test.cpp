@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "regions/region_subset.h"
+
 namespace patchcensus {
 namespace {
 
@@ -47,6 +49,29 @@ TEST(Mask, TakesCentresOnItsEasternAndLevelEdgesWhicheverWayItTurns) {
                                                                  ".##.",  //
                                                                  ".##.",  //
                                                                  "...."));
+  }
+}
+
+TEST(Mask, ASubsetOfASubsetShowsWhatTheWholeSetDoes) {
+  const Rect all{0, 0, 24, 24};
+  std::mt19937_64 dice(1);
+  const auto below = [&](int64_t limit) { return static_cast<int64_t>(dice() % limit); };
+  for (int round = 0; round < 20'000; ++round) {
+    Polygon polygon(1 + below(2), Ring(3 + below(20)));
+    const double step = round % 2 == 0 ? 0.5 : 0.1;
+    for (Ring& ring : polygon) {
+      for (Vertex& v : ring) v = {step * below(32 / step) - 4, step * below(32 / step) - 4};
+    }
+    const RegionSet whole = placed({polygon}, all);
+    RegionSet subset = whole;
+    Rect rect = all;
+    for (int level = 0; level < 2; ++level) {
+      rect = intersect(rect, {rect.col + below(rect.cols), rect.row + below(rect.rows),
+                              1 + below(16), 1 + below(16)});
+      const auto parcels = subset.parcels_for(rect, rect, subset.parcels());
+      subset = decode_subset(encode_subset(subset, parcels, rect), all).value();
+      ASSERT_EQ(picture(subset, rect), picture(whole, rect)) << "round " << round;
+    }
   }
 }
 

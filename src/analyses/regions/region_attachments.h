@@ -1,0 +1,36 @@
+// How polygons travel down the tree of tasks.
+//
+// Only the root holds all of a job's polygons. Each lead attaches to each of its parts the subset
+// that the part needs, so no worker reads the job's own object, and a vertex travels about once on
+// each level. The queues live in memory, so a subset that is too large for them goes to the store
+// instead, and the attachment names it.
+#pragma once
+
+#include "exec/plan.h"
+#include "grid/frame.h"
+#include "regions/region_set.h"
+#include "store/store.h"
+
+namespace patchcensus {
+
+// Where polygons lie in the store. The name holds the object's checksum.
+[[nodiscard]] std::string region_set_key(const std::string& folder, uint64_t checksum);
+
+[[nodiscard]] Result<RegionSet> fetch_region_set(Store& store, const std::string& key,
+                                                 const Rect& window);
+
+// How many bytes these parts may carry together, so that one job cannot fill a lane's queues.
+[[nodiscard]] size_t attachment_budget(const RegionSet& set, const std::vector<Part>& parts);
+
+// One for each part. `frame` is the job's, over the whole map. Subsets that do not fit the budget
+// are written to `folder`.
+[[nodiscard]] Result<std::vector<std::string>> attach_regions(const RegionSet& set,
+                                                              const Frame& frame,
+                                                              const std::vector<Part>& parts,
+                                                              size_t budget_bytes, Store& store,
+                                                              const std::string& folder);
+
+[[nodiscard]] Result<RegionSet> attached_regions(std::string_view attachment, const Rect& window,
+                                                 Store& store, const std::string& folder);
+
+}  // namespace patchcensus

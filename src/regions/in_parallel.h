@@ -1,0 +1,31 @@
+// Spreads the work on one job's polygons over a few threads, since their owner is waiting for it.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <optional>
+#include <thread>
+#include <vector>
+
+namespace patchcensus {
+
+// A thread is worth starting for a few milliseconds of work, and more than eight gain little.
+[[nodiscard]] inline size_t threads_for_vertices(size_t vertices) {
+  const size_t cores = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+  return std::clamp<size_t>(vertices / 10'000, 1, cores);
+}
+
+// Runs `work` on that many threads, of which the caller's is one. It is given a function that
+// returns each of the numbers below `count` once, to whichever thread asks first, and then nothing.
+void in_parallel(size_t threads, size_t count, const auto& work) {
+  std::atomic<size_t> taken = 0;
+  const auto next = [&] {
+    const size_t number = taken++;
+    return number < count ? std::optional(number) : std::nullopt;
+  };
+  std::vector<std::jthread> others;
+  for (size_t i = 1; i < std::min(threads, count); ++i) others.emplace_back([&] { work(next); });
+  work(next);
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,66 @@
+#include "analyses/regions/region_attachments.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <numbers>
+
+#include "store/memory_store.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr Rect window{0, 0, 1000, 1000};
+
+Region disc(std::string name, Vertex centre, double radius) {
+  constexpr int vertices = 1000;
+  Ring ring;
+  for (int i = 0; i <= vertices; ++i) {
+    const double angle = 2 * std::numbers::pi * (i % vertices) / vertices;
+    ring.push_back({centre.x + radius * std::cos(angle), centre.y + radius * std::sin(angle)});
+  }
+  return {std::move(name), {{ring}}};
+}
+
+class RegionAttachments : public testing::Test {
+ protected:
+  std::vector<std::string> attach(const std::vector<Rect>& rects, size_t budget_bytes) {
+    std::vector<Part> parts;
+    parts.reserve(rects.size());
+    for (const Rect& rect : rects) parts.push_back({{rect}});
+    return attach_regions(set_, {window}, parts, budget_bytes, store_, "job/").value();
+  }
+
+  Result<RegionSet> open(const std::string& attachment) {
+    return attached_regions(attachment, window, store_, "job/");
+  }
+
+  RegionSet set_{
+      {disc("north", {100, 100}, 50), disc("wide", {500, 500}, 500), disc("south", {900, 900}, 50)},
+      window};
+  MemoryStore store_;
+};
+
+TEST_F(RegionAttachments, ATaskGetsOnlyTheRegionsAndVerticesNearIt) {
+  const auto attachments = attach({{800, 800, 200, 200}, {450, 450, 100, 100}}, 1 << 20);
+  const RegionSet corner = open(attachments[0]).value();
+  EXPECT_FALSE(corner.holds(0));
+  EXPECT_EQ(corner.name_of(2), "south");
+  EXPECT_EQ(corner.box_of(1), set_.box_of(1));
+  EXPECT_EQ(corner.size(), 3);
+  EXPECT_LT(count_vertices(open(attachments[1]).value().regions()), 10);
+  EXPECT_THAT(store_.contents, testing::IsEmpty());
+}
+
+TEST_F(RegionAttachments, WhatExceedsTheBudgetGoesThroughTheStore) {
+  const auto attachments = attach({{0, 0, 200, 200}, {800, 800, 200, 200}}, 20'000);
+  ASSERT_EQ(store_.contents.size(), 1);
+  EXPECT_LT(attachments[1].size(), 10);
+  EXPECT_EQ(open(attachments[1]).value().name_of(2), "south");
+
+  store_.contents.begin()->second[100] ^= 1;
+  EXPECT_EQ(open(attachments[1]).error().problem, Problem::damaged);
+}
+
+}  // namespace
+}  // namespace patchcensus
