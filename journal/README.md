@@ -59,6 +59,7 @@ the figure down. [Performance](../docs/performance.md) has the latest.
 | [Regions](regions.md) | Polygons as landscapes of their own. |
 | [Sets of tiles](tile-sets.md) | Thousands of GeoTIFFs as one map, with each header read once. |
 | [The round Earth](round-earth.md) | Polygons in any pair of CRSs, with no rule for any one projection. |
+| [A million vertices](many-polygons.md) | Reading polygons quickly, and sending each task only its own. |
 | [Chips](chips.md) | Small graphs for the inside of a region, and why districts still miss their target. |
 | [True areas and core areas](true-areas-and-cores.md) | More sums for each patch. |
 | [The antimeridian](antimeridian.md) | One last merge, for a map that goes round the Earth. |
