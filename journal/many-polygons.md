@@ -75,3 +75,6 @@ One job of 100,000 circles of 64 vertices took 3.5 s to submit. The control node
 - Polygons in another CRS are still moved on one thread, which adds about 0.1 s for a million vertices.
 - `submit` reads a GeoJSON file through OGR, which is slow: converting these districts with `ogr2ogr` took 1.3 s. A GeoPackage is quick.
 - The result of a fine grid is large, 69 MB here, and takes 0.2 s or more to download.
+- The subsets pass through one lane, about 15 MB on each level of the tree. On real machines a lane has carried only about
+  45 MB/s, at which each level would take a third of a second. If that shows, the root's parts should read their ranges of
+  one stored object, and only the leaves be sent theirs.
