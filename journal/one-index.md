@@ -48,5 +48,15 @@ the chips. That took a large window from about 0.5 core-seconds to 0.2.
 
 ## Land close to noise
 
-A pack got no graph if it had many runs, and a city then cost four times as much as farmland. With the index out of the store its
-size matters less, so a pack now has one up to a run for every two cells.
+In 0.1 a pack got no graph if it had over a run for every four cells, which real cities do. With the index out of the store its size
+matters less, so we raised the limit. Mirrored to 67 M cells, on one thread, in core-seconds from the index and from the cells:
+
+| | Runs a cell | Plain | Forest classes merged | Forest against the rest | The same, by a grid |
+|---|--:|--:|--:|--:|--:|
+| Rhode Island's most broken 256 x 256 cells | 0.34 | 0.05, 0.35 | 0.08, 0.32 | 0.22, 0.15 | 0.25, 0.20 |
+| Augusta | 0.30 | 0.07, 0.51 | 0.21, 0.21 | 0.18, 0.24 | 0.26, 0.17 |
+
+So on such land the index is seven times as fast for a plain census, and no better or somewhat worse once most classes merge.
+
+Our first new limit, a run for every two cells, was too high. It let in the `percolation` preset, at 0.48, whose import then took 15 times as
+long and whose habitat jobs took nine times as long. The limit is now three runs for every eight cells.

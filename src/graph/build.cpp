@@ -14,10 +14,10 @@ namespace {
 
 static_assert(max_tile_side == 1 << batch_side_bits);
 
-// A graph is built if there is at most one run for every two cells. Built-up land has one for five.
-// Nearer to noise, a graph would be larger and slower than the cells.
+// A graph is built if there are at most three runs for every eight cells. The most broken real land
+// that we have has one for three. Nearer to noise, a graph would be slower than the cells.
 constexpr uint64_t always_worthwhile_runs = 1 << 18;
-static_assert(max_tile_side * max_tile_side / 2 <= max_graph_nodes);
+static_assert(max_tile_side * max_tile_side * 3 / 8 <= max_graph_nodes);
 
 uint64_t count_runs(const Cells& cells) {
   const Rect& rect = cells.rect();
@@ -227,7 +227,8 @@ class GraphBuilder {
 }  // namespace
 
 std::optional<EncodedGraph> build_graph(const Cells& cells, const Ground* ground) {
-  const uint64_t worthwhile_runs = std::max(always_worthwhile_runs, cells.rect().cell_count() / 2);
+  const uint64_t worthwhile_runs =
+      std::max(always_worthwhile_runs, cells.rect().cell_count() * 3 / 8);
   if (count_runs(cells) > worthwhile_runs) return std::nullopt;
   return GraphBuilder(cells, ground).encode_all();
 }
