@@ -2,10 +2,10 @@
 // `run` and the cluster.
 #pragma once
 
-#include "census/region_surveyor.h"
+#include "census/region_summarizer.h"
 #include "exec/table_writer.h"
 #include "exec/workload.h"
-#include "paint/piece.h"
+#include "paint/fragment.h"
 
 namespace patchcensus {
 
@@ -15,7 +15,7 @@ struct Sinks {
   decltype(RegionHooks::patches) patches;
   decltype(RegionHooks::batches) batches;
   EntrySink entries;
-  PieceSink pieces;
+  FragmentSink fragments;
 };
 
 struct Inputs {

@@ -45,12 +45,12 @@ Result<ResultDocument> verify_locally(const Inputs& inputs, const std::vector<Re
   }
   const uint64_t cells = inputs.frame().bounds.cell_count();
   const std::string no_region;
-  SurveyHooks of_map = hooks.of_region(no_region);
+  CensusHooks of_map = hooks.of_region(no_region);
   of_map.progress = on_pass("Labeling", cells);
   TRY_ASSIGN(const Totals totals, run_reference(map, inputs.job, of_map));
   if (inputs.job.labels) {
     TRY(paint_plainly(map, inputs.job, label_layout(inputs.job, map.info()),
-                      {inputs.sinks.pieces, on_pass("Painting", cells)}));
+                      {inputs.sinks.fragments, on_pass("Painting", cells)}));
   }
   TRY_ASSIGN(const auto absent, inputs.absent_classes());
   return ResultDocument{report(totals, inputs.job, map.info(), absent)};

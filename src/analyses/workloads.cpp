@@ -65,7 +65,7 @@ Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan
   MemoryMeter meter{task_memory_bytes_};
   const MeteredMemory metered_memory(meter);
   TRY_ASSIGN(const auto workload, open(order, plan, &leaf));
-  const Rect rect = intersect(leaf.rect, workload->territory(plan).bounds);
+  const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);
   if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
   return workload->run_leaf(rect, watch);
 }

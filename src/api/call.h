@@ -4,8 +4,8 @@
 // a Throttle, other threads by a UserPool, and its socket by the ConnectionTable.
 #pragma once
 
-#include "api/gallery.h"
 #include "api/metered_exchange.h"
+#include "api/picture_cache.h"
 #include "api/request_text.h"
 #include "api/responses.h"
 #include "api/user_pool.h"
@@ -19,13 +19,13 @@ inline constexpr uint64_t max_json_bytes = 64 * 1024;
 // What the routes share.
 struct Services {
   Control& control;
-  Gallery gallery{control.context.store};
+  PictureCache picture_cache{control.context.store};
   Quota memory{uint64_t{4} << 30};
 
   // One user gets half of the calls that a node sends to the ledger at once, and all but one of the
   // threads that place polygons on a map.
   Throttle throttle{control.context.loop, 8};
-  Throttle region_throttle{control.context.loop, RegionDesk::offload_threads - 1};
+  Throttle region_throttle{control.context.loop, RegionAdmission::offload_threads - 1};
 
   // Separate pools, so that a user's result does not wait behind the same user's gigabytes of
   // tables. Pictures get only the time that nothing else wants, so panning cannot slow a job.

@@ -165,7 +165,7 @@ class HttpConnection final : public Connection,
     if (error || !is_open()) return refuse_or_close(error);
     ConnectionTable::note_activity(place_);
     site_.handler(
-        relayed_exchange(parser_->head, answered_, this->weak_from_this(), site_.doorway));
+        relayed_exchange(parser_->head, answered_, this->weak_from_this(), site_.mailbox));
   }
 
   void read_more_body(uint64_t most_bytes, const std::function<void(std::string)>& then) {

@@ -18,7 +18,7 @@ struct Site {
   HttpServer::Handler handler;
   ConnectionTable connections;
   std::optional<boost::asio::ssl::context> tls;
-  std::shared_ptr<Doorway> doorway;
+  std::shared_ptr<Mailbox> mailbox;
 };
 
 void serve_connection(Site& site, boost::asio::ip::tcp::socket socket);

@@ -29,7 +29,7 @@ class ConnectionTable {
 
   // Anonymous connections get a quarter of `max_connections`. `post` runs a function later, on
   // the server's thread.
-  ConnectionTable(size_t max_connections, Doorway::Post post)
+  ConnectionTable(size_t max_connections, Mailbox::Post post)
       : max_connections_(max_connections), post_(std::move(post)) {}
 
   // A new connection is never turned away. If there is no room for it, this closes another: an
@@ -50,7 +50,7 @@ class ConnectionTable {
   void run_next_step(Group& group);
 
   size_t max_connections_;
-  Doorway::Post post_;
+  Mailbox::Post post_;
   size_t connections_ = 0;
   std::map<std::string, Group> groups_;  // By user.
   Group& anonymous_ = groups_[""];

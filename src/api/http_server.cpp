@@ -41,14 +41,14 @@ class Listener final : public HttpServer {
       : site_{settings, std::move(handler),
               ConnectionTable(affordable_connections(settings.max_connections), poster())} {
     if (!settings.certificate.empty()) site_.tls = tls_context(settings);
-    site_.doorway = std::make_shared<Doorway>(poster());
+    site_.mailbox = std::make_shared<Mailbox>(poster());
     listen(*tcp::resolver(io_).resolve(settings.host, std::to_string(settings.port)).begin());
     accept();
     thread_ = std::thread([this] { io_.run(); });
   }
 
   ~Listener() override {
-    site_.doorway->shut();
+    site_.mailbox->shut();
     io_.stop();
     thread_.join();
   }
@@ -56,7 +56,7 @@ class Listener final : public HttpServer {
   [[nodiscard]] uint16_t port() const override { return port_; }
 
  private:
-  Doorway::Post poster() {
+  Mailbox::Post poster() {
     return [this](std::function<void()> call) { asio::post(io_, std::move(call)); };
   }
 

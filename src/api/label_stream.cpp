@@ -7,12 +7,13 @@
 namespace patchcensus {
 namespace {
 
-// A download remembers where each tile lies, and holds one piece at a time: as stored, and decoded.
+// A download remembers where each tile lies, and holds one fragment at a time: as stored, and
+// decoded.
 uint64_t memory_to_send(const LabelIndex& index) {
   constexpr uint64_t bytes_per_tile = 64;
   uint64_t largest_bytes = 0;
-  for (const PieceName& piece : index.pieces) {
-    largest_bytes = std::max(largest_bytes, piece.data_bytes);
+  for (const FragmentName& fragment : index.fragments) {
+    largest_bytes = std::max(largest_bytes, fragment.data_bytes);
   }
   return bytes_per_tile * index.layout.tile_count() + 2 * largest_bytes;
 }
@@ -36,7 +37,7 @@ class LabelStream : public std::enable_shared_from_this<LabelStream> {
   }
 
   [[nodiscard]] Result<> check() const {
-    for (const PieceName& name : index_.pieces) TRY(stored_.piece(name, index_.layout));
+    for (const FragmentName& name : index_.fragments) TRY(stored_.fragment(name, index_.layout));
     return {};
   }
 
@@ -46,15 +47,15 @@ class LabelStream : public std::enable_shared_from_this<LabelStream> {
   }
 
   void send_more() {
-    while (sent_ < index_.pieces.size()) {
-      auto piece = stored_.piece(index_.pieces[sent_++], index_.layout);
-      if (!piece) {
+    while (sent_ < index_.fragments.size()) {
+      auto fragment = stored_.fragment(index_.fragments[sent_++], index_.layout);
+      if (!fragment) {
         return spdlog::warn("The labelled map of job {} is not sent: {}", call_.parts.front(),
-                            piece.error().message);
+                            fragment.error().message);
       }
-      assembly_.add(*piece);
-      if (piece->data.empty()) continue;
-      return call_.exchange->send_chunk(std::move(piece->data), then_send_more());
+      assembly_.add(*fragment);
+      if (fragment->data.empty()) continue;
+      return call_.exchange->send_chunk(std::move(fragment->data), then_send_more());
     }
     call_.exchange->send_chunk(assembly_.closing(),
                                [self = shared_from_this()] { self->call_.exchange->end_stream(); });

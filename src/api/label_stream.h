@@ -1,6 +1,7 @@
-// Sends a labelled map as one chunked GeoTIFF, a piece at a time. Every node sends the same bytes.
+// Sends a labelled map as one chunked GeoTIFF, a fragment at a time. Every node sends the same
+// bytes.
 //
-// As with a patch table, a piece that cannot be read ends the stream without its last chunk, and
+// As with a patch table, a fragment that cannot be read ends the stream without its last chunk, and
 // the client learns the reason by asking again with `check=1`.
 #pragma once
 

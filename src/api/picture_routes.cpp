@@ -67,7 +67,7 @@ void paint(const Call& call, const std::function<Result<Response>(const MapPictu
         410, fmt::format("The map {} has been replaced; open it again.", map->record.name)));
   }
   call.run_on(call.services.pictures, [call, folder = map->record.folder, painter] {
-    auto response = call.services.gallery.open(folder).and_then(
+    auto response = call.services.picture_cache.open(folder).and_then(
         [&](const auto& pictures) { return painter(*pictures); });
     response ? call.exchange->respond(std::move(*response)) : call.refuse(response.error());
   });

@@ -8,11 +8,11 @@ namespace {
 class RelayedExchange final : public Exchange {
  public:
   RelayedExchange(RequestHead head, uint64_t request, std::weak_ptr<Connection> connection,
-                  std::shared_ptr<Doorway> doorway)
+                  std::shared_ptr<Mailbox> mailbox)
       : head_(std::move(head)),
         request_(request),
         connection_(std::move(connection)),
-        doorway_(std::move(doorway)) {}
+        mailbox_(std::move(mailbox)) {}
 
   // Calls from different threads may reach the connection out of order, so an exchange that has
   // been answered must not be abandoned as well: that could overtake the end of its answer.
@@ -45,7 +45,7 @@ class RelayedExchange final : public Exchange {
  private:
   template <class Method, class... Arguments>
   void relay(Method method, Arguments... arguments) {
-    doorway_->post([weak = connection_, method, ... moved = std::move(arguments)]() mutable {
+    mailbox_->post([weak = connection_, method, ... moved = std::move(arguments)]() mutable {
       if (const auto connection = weak.lock()) ((*connection).*method)(std::move(moved)...);
     });
   }
@@ -54,26 +54,26 @@ class RelayedExchange final : public Exchange {
   uint64_t request_;
   std::atomic<bool> answered_ = false;
   std::weak_ptr<Connection> connection_;
-  std::shared_ptr<Doorway> doorway_;
+  std::shared_ptr<Mailbox> mailbox_;
 };
 
 }  // namespace
 
-void Doorway::post(std::function<void()> call) {
+void Mailbox::post(std::function<void()> call) {
   const std::lock_guard lock(mutex_);
   if (post_) post_(std::move(call));
 }
 
-void Doorway::shut() {
+void Mailbox::shut() {
   const std::lock_guard lock(mutex_);
   post_ = nullptr;
 }
 
 SharedExchange relayed_exchange(RequestHead head, uint64_t request,
                                 std::weak_ptr<Connection> connection,
-                                std::shared_ptr<Doorway> doorway) {
+                                std::shared_ptr<Mailbox> mailbox) {
   return std::make_shared<RelayedExchange>(std::move(head), request, std::move(connection),
-                                           std::move(doorway));
+                                           std::move(mailbox));
 }
 
 }  // namespace patchcensus

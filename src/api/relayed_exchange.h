@@ -30,11 +30,11 @@ class Connection {
 };
 
 // The way to another thread. Once shut, it drops what it is given.
-class Doorway {
+class Mailbox {
  public:
   using Post = std::function<void(std::function<void()>)>;
 
-  explicit Doorway(Post post) : post_(std::move(post)) {}
+  explicit Mailbox(Post post) : post_(std::move(post)) {}
 
   void post(std::function<void()> call);
   void shut();
@@ -47,6 +47,6 @@ class Doorway {
 // `request` counts the requests on that connection.
 [[nodiscard]] SharedExchange relayed_exchange(RequestHead head, uint64_t request,
                                               std::weak_ptr<Connection> connection,
-                                              std::shared_ptr<Doorway> doorway);
+                                              std::shared_ptr<Mailbox> mailbox);
 
 }  // namespace patchcensus

@@ -36,8 +36,9 @@ void submit(const Call& call, bool is_import, const SharedGeoJson& geojson = nul
     call.refuse(status.error());
   };
   if (!is_import && (geojson || !call.body.value("regions", Json()).is_null())) {
-    return call.run_in_turn(call.services.region_throttle,
-                            [=] { call.control().region_desk.submit(submission, geojson, reply); });
+    return call.run_in_turn(call.services.region_throttle, [=] {
+      call.control().region_admission.submit(submission, geojson, reply);
+    });
   }
   call.control().admission.submit(submission, reply);
 }

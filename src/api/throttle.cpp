@@ -23,7 +23,7 @@ Duration processor_time_of_this_thread() {
 Throttle::Throttle(Loop& loop, int max_turns)
     : loop_(loop),
       max_turns_(max_turns),
-      doorway_(std::make_shared<Doorway>(
+      mailbox_(std::make_shared<Mailbox>(
           [&loop](std::function<void()> call) { loop.after({}, std::move(call)); })) {}
 
 void Throttle::post(const std::string& user, std::function<void(Turn)> work) {
@@ -63,8 +63,8 @@ void Throttle::start_next(const std::string& name) {
   user.waiting.pop_front();
   ++user.turns;
   lock.unlock();
-  const auto on_drop = [this, name, doorway = doorway_](void* /*user*/) {
-    doorway->post([this, name] { end_turn(name); });
+  const auto on_drop = [this, name, mailbox = mailbox_](void* /*user*/) {
+    mailbox->post([this, name] { end_turn(name); });
   };
   charge(name, [&] { work(Turn(&user, on_drop)); });
   lock.lock();

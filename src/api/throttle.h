@@ -23,7 +23,7 @@ class Throttle {
   using Turn = std::shared_ptr<void>;
 
   Throttle(Loop& loop, int max_turns);
-  ~Throttle() { doorway_->shut(); }
+  ~Throttle() { mailbox_->shut(); }
 
   // Runs `work` on the loop's thread when its turn comes, and charges its time to the user.
   void post(const std::string& user, std::function<void(Turn)> work);
@@ -48,7 +48,7 @@ class Throttle {
 
   Loop& loop_;
   const int max_turns_;
-  std::shared_ptr<Doorway> doorway_;  // For turns, which may outlive this object.
+  std::shared_ptr<Mailbox> mailbox_;  // For turns, which may outlive this object.
   std::mutex mutex_;
   std::map<std::string, User> users_;
 };

@@ -90,8 +90,8 @@ Result<RegionSet> grid_of(const Job& job, const MapInfo& map) {
 Result<std::vector<Region>> grid_on_the_map(const Job& job, const MapInfo& map) {
   TRY_ASSIGN(const RegionSet grid, grid_of(job, map));
   std::vector<Region> squares = grid.regions();
-  for (const Parcel& parcel : grid.parcels()) {
-    squares[parcel.region].polygons = {Polygon{box_of(parcel.box).outline()}};
+  for (const PlacedPolygon& placed_polygon : grid.placed_polygons()) {
+    squares[placed_polygon.region].polygons = {Polygon{box_of(placed_polygon.box).outline()}};
   }
   transform_regions(map.transform, squares);
   return squares;

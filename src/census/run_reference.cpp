@@ -43,11 +43,11 @@ Result<> for_each_row(const CellSource& source, const Job& job,
   return {};
 }
 
-Result<Totals> run_reference(const CellSource& source, const Job& job, const SurveyHooks& hooks) {
+Result<Totals> run_reference(const CellSource& source, const Job& job, const CensusHooks& hooks) {
   TRY(check_job(job, source.info()));
   const Rect bounds = job.frame(source.info()).bounds;
   PlainCoreLabeler labeler(job.frame(source.info()));
-  Surveyor bookkeeper(source, job, hooks);
+  Summarizer bookkeeper(source, job, hooks);
   Findings findings;
   TRY(for_each_row(source, job, [&](const std::vector<Code>& codes) {
     findings.no_data_cells = std::ranges::count(codes, no_data);

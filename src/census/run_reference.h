@@ -1,13 +1,13 @@
 // A census by the plain labeler, with no merge tree. `verify` and the tests judge the rest by it.
 #pragma once
 
-#include "census/region_surveyor.h"
+#include "census/region_summarizer.h"
 
 namespace patchcensus {
 
 // The totals of a census from the plain labeler, on one thread.
 [[nodiscard]] Result<Totals> run_reference(const CellSource& source, const Job& job,
-                                           const SurveyHooks& hooks = {});
+                                           const CensusHooks& hooks = {});
 
 // Gives `take` the reclassed codes of each row of the job's window, from top to bottom.
 [[nodiscard]] Result<> for_each_row(const CellSource& source, const Job& job,

@@ -3,7 +3,7 @@
 #include "chips/add_chip.h"
 #include "chips/close_pieces.h"
 #include "chips/seams.h"
-#include "chips/stencil.h"
+#include "chips/strip_mask.h"
 
 namespace patchcensus {
 namespace {
@@ -40,7 +40,7 @@ class ChipWalk {
     pieces_.reset(codes_.size(), frame.ground != nullptr);
     for (int64_t row = hull_.row; row < hull_.end_row(); row += chip_side) {
       const auto end = std::ranges::lower_bound(spans, row + chip_side, {}, &RowSpan::row);
-      stencil_.lay({spans.begin(), end}, {hull_.col, row, hull_.cols, chip_side});
+      strip_mask_.lay({spans.begin(), end}, {hull_.col, row, hull_.cols, chip_side});
       spans = {end, spans.end()};
       if (!add_strip(row)) return std::nullopt;
     }
@@ -84,7 +84,7 @@ class ChipWalk {
     const int64_t col = col_of_chip(i);
     const ChipPlace place{
         static_cast<uint32_t>((row - pack.row) << batch_side_bits | (col - pack.col)), ground};
-    const Coverage coverage = stencil_.coverage_of(i);
+    const Coverage coverage = strip_mask_.coverage_of(i);
     if (coverage == Coverage::none) {
       add_filled_chip(0, place, pieces_, strip_[i]);
       return true;
@@ -101,7 +101,7 @@ class ChipWalk {
     } else if (coverage == Coverage::all && chip_.nodes.size() > 0) {
       return add_chip(chip_, numbers_, place, frame_.rule, pieces_, strip_[i]);
     }
-    if (!unpack_chip(chip_, numbers_, stencil_.mask_of(i), scan_)) return false;
+    if (!unpack_chip(chip_, numbers_, strip_mask_.mask_of(i), scan_)) return false;
     scan_chip(scan_, place, frame_.rule, pieces_, strip_[i]);
     return true;
   }
@@ -161,7 +161,7 @@ class ChipWalk {
   std::vector<Code> codes_;  // By the job's class numbers.
   ClassNumbers numbers_{};
   Pieces pieces_;
-  Stencil stencil_;
+  StripMask strip_mask_;
   Chip chip_;
   ChipScan scan_;
   std::vector<ChipRims> strip_;

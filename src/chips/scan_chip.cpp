@@ -1,6 +1,6 @@
 #include "chips/scan_chip.h"
 
-#include "chips/weigh_chip.h"
+#include "chips/chip_true_sizes.h"
 
 // Highway compiles this file once for each instruction set, and picks one at run time.
 #define HWY_WANT_AVX3_DL
@@ -223,7 +223,7 @@ void scan_chip_on_target(ChipScan& scan, const ChipPlace& place, Connectivity ru
   add_pieces(scan, labels, place, pieces);
   count_level_edges(scan, segments.edges, place.ground, pieces);
   note_joins(scan, segments, pieces);
-  if (place.ground != nullptr) weigh_chip(scan, labels, *place.ground, pieces);
+  if (place.ground != nullptr) add_chip_true_sizes(scan, labels, *place.ground, pieces);
   trace_row(scan, 0, rims[north]);
   trace_row(scan, chip_side - 1, rims[south]);
   trace_column(scan, scan.first_run.data(), 0, rims[west]);

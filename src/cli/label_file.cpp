@@ -17,10 +17,10 @@ Result<std::unique_ptr<LabelFile>> LabelFile::create(const std::string& path,
   return std::make_unique<LabelFile>(std::move(file), TiffAssembly(layout, std::move(geo_tags)));
 }
 
-Result<> LabelFile::write(const LabelPiece& piece) {
+Result<> LabelFile::write(const LabelFragment& fragment) {
   const std::lock_guard lock(mutex_);
-  assembly_.add(piece);
-  return file_.write(piece.data);
+  assembly_.add(fragment);
+  return file_.write(fragment.data);
 }
 
 Result<> LabelFile::finish() {

@@ -19,7 +19,7 @@ class LabelFile {
       : file_(std::move(file)), assembly_(std::move(assembly)) {}
 
   // From many threads at once.
-  [[nodiscard]] Result<> write(const LabelPiece& piece);
+  [[nodiscard]] Result<> write(const LabelFragment& fragment);
   [[nodiscard]] Result<> finish();
 
  private:

@@ -78,7 +78,8 @@ Result<ResultDocument> take_census(const RunOptions& options, const ClassWatcher
   TRY_ASSIGN(const auto labels, label_file(options, map, job));
   TRY_ASSIGN(const auto patches, patch_file(options, map, job));
   Inputs inputs{job, borrowed(watcher.source()), placed.set, [&] { return watcher.absent(); }};
-  if (labels) inputs.sinks.pieces = [&](const LabelPiece& piece) { return labels->write(piece); };
+  if (labels)
+    inputs.sinks.fragments = [&](const LabelFragment& fragment) { return labels->write(fragment); };
   if (patches) {
     inputs.sinks.patches = [&](auto& region, auto some) { return patches->write(some, region); };
     inputs.sinks.batches = [&](auto& region, auto& some) { return patches->write(some, region); };

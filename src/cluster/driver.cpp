@@ -22,10 +22,10 @@ void add_effort(Json& run, const Effort& effort, const std::vector<PartRecord>& 
 
 }  // namespace
 
-Driver::Driver(Station& station, DriverSettings settings)
-    : station_(station),
+Driver::Driver(Runtime& runtime, DriverSettings settings)
+    : runtime_(runtime),
       settings_(std::move(settings)),
-      leads_(station),
+      leads_(runtime),
       pools_(settings_.plan.pools) {
   tick();
 }
@@ -46,14 +46,14 @@ void Driver::tick() {
   forget_silent_workers();
   assign_pools();
   place_jobs();
-  station_.loop.after(timing::driver_review_every, [this] { tick(); });
+  runtime_.loop.after(timing::driver_review_every, [this] { tick(); });
 }
 
 void Driver::forget_silent_workers() {
-  const Instant now = station_.loop.now();
+  const Instant now = runtime_.loop.now();
   for (auto& [lane, heard] : workers_) {
     const Duration timeout =
-        timing::presence_timeout + timing::slack_for(station_.engine.lag(lane));
+        timing::presence_timeout + timing::slack_for(runtime_.engine.lag(lane));
     std::erase_if(heard, [&](const auto& worker) { return now - worker.second > timeout; });
   }
   // After a partition, the first few workers to be heard must not pass for all of them.
@@ -101,7 +101,7 @@ void Driver::place_jobs() {
 
 // Until every live worker has had time to announce itself, no pool can be called empty.
 bool Driver::has_heard_everyone() const {
-  return !workers_.empty() && station_.loop.now() - listening_since_ >= timing::presence_timeout;
+  return !workers_.empty() && runtime_.loop.now() - listening_since_ >= timing::presence_timeout;
 }
 
 PlanSettings Driver::plan_for(Drive& drive) const {
@@ -116,7 +116,7 @@ PlanSettings Driver::plan_for(Drive& drive) const {
 }
 
 void Driver::on_lane_up(Lane lane) {
-  if (workers_.empty()) listening_since_ = station_.loop.now();
+  if (workers_.empty()) listening_since_ = runtime_.loop.now();
   workers_[lane] = {};
 }
 
@@ -140,10 +140,10 @@ void Driver::on_presence(Lane lane, const Presence& worker) {
     workers_[lane].erase(worker.name);
     return;
   }
-  workers_[lane][worker.name] = station_.loop.now();
+  workers_[lane][worker.name] = runtime_.loop.now();
   pools_.hear(worker);
   if (worker.share.pools == 0 && !std::exchange(is_assignment_due_, true)) {
-    station_.loop.after(timing::assign_new_workers_after, [this] { assign_pools(); });
+    runtime_.loop.after(timing::assign_new_workers_after, [this] { assign_pools(); });
   }
   if (lane == best_lane() && worker.share.pools > 0 && worker.maps_checksum != checksum_of(maps_)) {
     send_assignment(lane, worker.address, worker.share, worker.share);
@@ -161,7 +161,7 @@ void Driver::assign_pools() {
 }
 
 void Driver::send_assignment(Lane lane, const std::string& address, PoolShare from, PoolShare to) {
-  station_.engine.send(lane, address,
+  runtime_.engine.send(lane, address,
                        encode(Assignment{from, to, settings_.plan.grain_side, maps_}));
 }
 
@@ -180,19 +180,19 @@ void Driver::on_root_failure(Drive& drive, const Error& error) {
 void Driver::conclude(const std::shared_ptr<Drive>& drive,
                       const std::shared_ptr<const Product>& product) {
   drive->concluding = true;
-  drive->concluding_since = station_.loop.now();
+  drive->concluding_since = runtime_.loop.now();
   const auto work = for_job(drive->order.job_id, [workload = drive->root->workload(), product] {
     return workload->conclude(product->bytes);
   });
-  offload_for(station_.loop, work, [this, weak = std::weak_ptr(drive), product](auto outcome) {
+  offload_for(runtime_.loop, work, [this, weak = std::weak_ptr(drive), product](auto outcome) {
     const auto same = weak.lock();
     if (!same) return;
     const auto stuck_since = std::exchange(same->stuck_since, {});
     if (outcome) return end_pass(*same, std::move(*outcome), product->effort);
     if (outcome.error().problem != Problem::unavailable) return finish(*same, std::move(outcome));
-    same->stuck_since = stuck_since.value_or(station_.loop.now());
+    same->stuck_since = stuck_since.value_or(runtime_.loop.now());
     same->waiting_for = outcome.error().message;
-    station_.loop.after(timing::own_retry_after, [this, weak, product] {
+    runtime_.loop.after(timing::own_retry_after, [this, weak, product] {
       if (const auto still = weak.lock()) conclude(still, product);
     });
   });
@@ -258,14 +258,14 @@ Duration Driver::stuck_for(const std::string& job_id) const {
   if (job == jobs_.end() || !job->second->root) return {};
   const Drive& drive = *job->second;
   const auto since = drive.concluding ? drive.stuck_since : drive.root->stuck_since();
-  return since ? station_.loop.now() - *since : Duration{};
+  return since ? runtime_.loop.now() - *since : Duration{};
 }
 
 Duration Driver::computing_for(const std::string& job_id) const {
   const auto job = jobs_.find(job_id);
   if (job == jobs_.end() || !job->second->root) return {};
   const Drive& drive = *job->second;
-  return drive.concluding ? station_.loop.now() - drive.concluding_since
+  return drive.concluding ? runtime_.loop.now() - drive.concluding_since
                           : drive.root->computing_for();
 }
 

@@ -16,7 +16,7 @@ struct DriverSettings {
 
 class Driver final : public Runner, public EngineListener {
  public:
-  Driver(Station& station, DriverSettings settings);
+  Driver(Runtime& runtime, DriverSettings settings);
 
   void start(const Order& order, std::function<void(Result<Outcome>)> done) override;
   void stop(const std::string& job_id) override { jobs_.erase(job_id); }
@@ -29,7 +29,7 @@ class Driver final : public Runner, public EngineListener {
   void expect_jobs_on(const std::vector<std::string>& maps) override { maps_ = maps; }
   void expect_regions(const std::string& key,
                       const std::shared_ptr<const RegionSet>& set) override {
-    station_.workloads.keep_regions(key, set);
+    runtime_.workloads.keep_regions(key, set);
   }
   [[nodiscard]] std::vector<std::string> live_workers() const override;
 
@@ -76,7 +76,7 @@ class Driver final : public Runner, public EngineListener {
   void end_pass(Drive& drive, Outcome outcome, const Effort& effort);
   void finish(const Drive& drive, Result<Outcome> outcome);
 
-  Station& station_;
+  Runtime& runtime_;
   DriverSettings settings_;
   Leads leads_;
   std::map<std::string, std::shared_ptr<Drive>> jobs_;

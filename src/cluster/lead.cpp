@@ -17,29 +17,29 @@ std::string name_in(const std::string& address) {
 
 }  // namespace
 
-Lead::Lead(Station& station, Lane lane, uint64_t id, Order order, PlanSettings plan,
+Lead::Lead(Runtime& runtime, Lane lane, uint64_t id, Order order, PlanSettings plan,
            std::optional<Branch> branch, Done done)
-    : station_(station),
+    : runtime_(runtime),
       lane_(lane),
       id_(id),
       order_(std::move(order)),
       plan_(std::move(plan)),
       branch_(branch),
       done_(std::move(done)),
-      meter_(std::make_shared<MemoryMeter>(MemoryMeter{station.workloads.task_memory_bytes()})) {}
+      meter_(std::make_shared<MemoryMeter>(MemoryMeter{runtime.workloads.task_memory_bytes()})) {}
 
 // `then` is not called if the lead has been called off meanwhile.
 template <class Work, class Then>
 void Lead::compute(Work work, Then then) {
-  computing_since_ = station_.loop.now();
-  const auto step = station_.steps_begun.insert(*computing_since_);
+  computing_since_ = runtime_.loop.now();
+  const auto step = runtime_.steps_begun.insert(*computing_since_);
   const auto metered_work = [meter = meter_, work] {
     const MeteredMemory metered_memory(*meter);
     return work();
   };
-  offload_for(station_.loop, for_job(order_.job_id, metered_work),
-              [this, &station = station_, step, self = weak_from_this(), then](auto got) {
-                station.steps_begun.erase(step);
+  offload_for(runtime_.loop, for_job(order_.job_id, metered_work),
+              [this, &runtime = runtime_, step, self = weak_from_this(), then](auto got) {
+                runtime.steps_begun.erase(step);
                 const auto alive = self.lock();
                 if (!alive) return;
                 computing_since_.reset();
@@ -53,12 +53,12 @@ template <class Work, class Then>
 void Lead::persist(Work work, Then then, uint32_t failures) {
   compute(work, [this, work, then, failures](auto got) {
     own_wait_ = got ? "" : got.error().message;
-    stuck_since_ = got ? std::nullopt : std::optional(stuck_since_.value_or(station_.loop.now()));
+    stuck_since_ = got ? std::nullopt : std::optional(stuck_since_.value_or(runtime_.loop.now()));
     if (got) return then(std::move(*got));
     const bool waits = !branch_ && got.error().problem == Problem::unavailable;
     const uint32_t more = failures + (waits ? 0 : 1);
     if (more >= timing::failures_to_give_up) return finish(fail(got.error()));
-    station_.loop.after(timing::own_retry_after, [=, this, self = weak_from_this()] {
+    runtime_.loop.after(timing::own_retry_after, [=, this, self = weak_from_this()] {
       if (!self.expired()) persist(work, then, more);
     });
   });
@@ -69,25 +69,25 @@ void Lead::start(std::string attachment) {
       branch_ ? std::make_shared<const TaskScope>(TaskScope{branch_->rect, std::move(attachment)})
               : nullptr;
   persist(
-      [&workloads = station_.workloads, order = order_, plan = plan_, branch = branch_,
+      [&workloads = runtime_.workloads, order = order_, plan = plan_, branch = branch_,
        scope]() -> Result<Layout> {
         TRY_ASSIGN(auto workload, workloads.open(order, plan, scope.get()));
-        const Territory territory = workload->territory(plan);
-        const Plan cuts(territory, plan);
+        const WorkArea work_area = workload->work_area(plan);
+        const Plan cuts(work_area, plan);
         auto parts = cuts.parts_of(branch.value_or(cuts.root()));
         TRY(workload->prepare(parts));
         TRY_ASSIGN(auto attachments, workload->attachments(parts));
         attachments.resize(parts.size());
         auto early = workload->merge_early(parts);
-        return Layout{std::move(workload),    territory.bounds,      std::move(parts),
-                      std::move(attachments), territory.needs_cache, std::move(early)};
+        return Layout{std::move(workload),    work_area.bounds,      std::move(parts),
+                      std::move(attachments), work_area.needs_cache, std::move(early)};
       },
       [this](Layout layout) { publish_parts(std::move(layout)); });
 }
 
 void Lead::publish_parts(Layout layout) {
   layout_ = std::move(layout);
-  started_ = tick_due_ = station_.loop.now();
+  started_ = tick_due_ = runtime_.loop.now();
   answers_.resize(layout_.parts.size());
   for (const Part& part : layout_.parts) {
     const bool is_leaf = part.branch.is_leaf();
@@ -115,15 +115,15 @@ void Lead::publish_parts(Layout layout) {
 
 // A tick that comes late means that this process was paused, and not that its workers were silent.
 void Lead::tick() {
-  const Instant now = station_.loop.now();
+  const Instant now = runtime_.loop.now();
   for (uint32_t part = 0; part < slots_.size(); ++part) {
-    if (now - tick_due_ > timing::young_beat_every)
+    if (now - tick_due_ > timing::young_heartbeat_every)
       slots_[part].excuse_silence(now - tick_due_, now);
     review(part);
   }
   if (!done_ || run_times_.size() == slots_.size()) return;
-  tick_due_ = now + timing::review_period(now - started_, station_.engine.lag(lane_));
-  station_.loop.after(tick_due_ - now, [self = weak_from_this()] {
+  tick_due_ = now + timing::review_period(now - started_, runtime_.engine.lag(lane_));
+  runtime_.loop.after(tick_due_ - now, [self = weak_from_this()] {
     if (const auto lead = self.lock()) lead->tick();
   });
 }
@@ -132,7 +132,7 @@ void Lead::review(uint32_t part) {
   Slot& slot = slots_[part];
   if (!done_ || slot.is_filled()) return;
   const Slot::Publish where =
-      slot.review(station_.loop.now(), sibling_times_, station_.engine.lag(lane_));
+      slot.review(runtime_.loop.now(), sibling_times_, runtime_.engine.lag(lane_));
   if (slot.hopeless()) return finish(fail(*slot.hopeless()));
   if (where != Slot::Publish::no) publish(part, where);
 }
@@ -149,24 +149,24 @@ void Lead::publish(uint32_t part, Slot::Publish where) {
                 slot.retries());
   const bool is_copy = where != home || slot.retries() > 0;
   std::string task = encode(Task{
-      station_.address, {id_, part}, order_, plan_, branch, is_copy, layout_.attachments[part]});
+      runtime_.address, {id_, part}, order_, plan_, branch, is_copy, layout_.attachments[part]});
   const uint32_t pool = layout_.parts[part].pool;
   const Queue own_queue = order_.urgent || !branch.is_leaf() ? open_queue : queue_of_pool(pool);
-  station_.engine.enqueue(lane_, where == spare ? spare_queue : own_queue, std::move(task));
+  runtime_.engine.enqueue(lane_, where == spare ? spare_queue : own_queue, std::move(task));
 }
 
-bool Lead::on_beat(const Beat& beat) {
-  const bool wanted = done_ && beat.ticket.part < slots_.size() &&
-                      slots_[beat.ticket.part].on_beat(beat, station_.loop.now());
-  if (wanted && records_[beat.ticket.part].worker.empty()) {
-    records_[beat.ticket.part].worker = name_in(beat.worker);
-    records_[beat.ticket.part].start_seconds = Seconds(station_.loop.now() - started_).count();
+bool Lead::on_heartbeat(const Heartbeat& heartbeat) {
+  const bool wanted = done_ && heartbeat.ticket.part < slots_.size() &&
+                      slots_[heartbeat.ticket.part].on_heartbeat(heartbeat, runtime_.loop.now());
+  if (wanted && records_[heartbeat.ticket.part].worker.empty()) {
+    records_[heartbeat.ticket.part].worker = name_in(heartbeat.worker);
+    records_[heartbeat.ticket.part].start_seconds = Seconds(runtime_.loop.now() - started_).count();
   }
   return wanted;
 }
 
 void Lead::on_report(Message& message) {
-  const Instant now = station_.loop.now();
+  const Instant now = runtime_.loop.now();
   if (auto* answer = std::get_if<PartAnswer>(&message)) {
     if (answer->ticket.part < slots_.size()) on_answer(*answer);
   } else if (const auto* failure = std::get_if<Failure>(&message)) {
@@ -186,7 +186,7 @@ void Lead::on_answer(PartAnswer& answer) {
   answer_bytes_ += answer.bytes.size();
   if (answer_bytes_ > meter_->limit_bytes)
     return finish(needs_too_much_memory(meter_->limit_bytes));
-  const Instant now = station_.loop.now();
+  const Instant now = runtime_.loop.now();
   run_times_.push_back(slot.fill(answer.worker, now));
   PartRecord& record = records_[answer.ticket.part];
   record.worker = name_in(answer.worker);
@@ -216,7 +216,7 @@ void Lead::update_sibling_times() {
   if (2 * run_times_.size() < slots_.size()) return;
   std::ranges::sort(run_times_);
   sibling_times_ = {
-      .usual_wait = sibling_times_ ? sibling_times_->usual_wait : station_.loop.now() - started_,
+      .usual_wait = sibling_times_ ? sibling_times_->usual_wait : runtime_.loop.now() - started_,
       .usual_run = run_times_[run_times_.size() * 3 / 4],
       .longest_gap = std::ranges::max_element(slots_, {}, &Slot::longest_gap)->longest_gap()};
 }
@@ -294,7 +294,7 @@ std::shared_ptr<Lead> Leads::start(Lane lane, const Order& order, const PlanSett
                                    std::string attachment) {
   std::erase_if(leads_, [](const auto& entry) { return entry.second.expired(); });
   auto lead =
-      std::make_shared<Lead>(station_, lane, next_id_, order, plan, branch, std::move(done));
+      std::make_shared<Lead>(runtime_, lane, next_id_, order, plan, branch, std::move(done));
   leads_[next_id_++] = lead;
   lead->start(std::move(attachment));
   return lead;
@@ -316,11 +316,11 @@ void Leads::deliver(Lane lane, Message& message) {
     const auto entry = leads_.find(ticket.lead);
     return entry == leads_.end() ? nullptr : entry->second.lock();
   };
-  if (const auto* beat = std::get_if<Beat>(&message)) {
-    const auto lead = lead_of(beat->ticket);
-    if (const bool wanted = lead && lead->on_beat(*beat); !wanted || beat->asks) {
-      station_.engine.send(lane, beat->worker,
-                           encode(Ruling{station_.address, beat->ticket, wanted}));
+  if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
+    const auto lead = lead_of(heartbeat->ticket);
+    if (const bool wanted = lead && lead->on_heartbeat(*heartbeat); !wanted || heartbeat->asks) {
+      runtime_.engine.send(lane, heartbeat->worker,
+                           encode(Decision{runtime_.address, heartbeat->ticket, wanted}));
     }
     return;
   }

@@ -1,5 +1,5 @@
 // Sees one branch of a job through: publishes its parts, watches them, and combines their answers.
-// A worker that pulls a large region runs one, and a control node runs one for the root.
+// A worker that pulls a large branch runs one, and a control node runs one for the root.
 #pragma once
 
 #include "analyses/workloads.h"
@@ -10,7 +10,7 @@
 namespace patchcensus {
 
 // What all the logic in one process shares.
-struct Station {
+struct Runtime {
   Loop& loop;
   Engine& engine;
   Workloads& workloads;
@@ -20,19 +20,19 @@ struct Station {
   std::multiset<Instant> steps_begun;
 };
 
-// Destroying it calls the branch off: its workers are told at their next beat.
+// Destroying it calls the branch off: its workers are told at their next heartbeat.
 class Lead : public std::enable_shared_from_this<Lead> {
  public:
   using Done = std::function<void(Result<Product>)>;
 
   // Without a branch, it leads the whole job.
-  Lead(Station& station, Lane lane, uint64_t id, Order order, PlanSettings plan,
+  Lead(Runtime& runtime, Lane lane, uint64_t id, Order order, PlanSettings plan,
        std::optional<Branch> branch, Done done);
 
   // `done` is called once, later. The attachment is that of the branch's task.
   void start(std::string attachment);
 
-  [[nodiscard]] bool on_beat(const Beat& beat);
+  [[nodiscard]] bool on_heartbeat(const Heartbeat& heartbeat);
   void on_report(Message& message);  // A PartAnswer, a Failure or a HandBack.
 
   [[nodiscard]] uint64_t cells_done() const;
@@ -42,7 +42,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
 
   [[nodiscard]] bool is_computing() const { return computing_since_.has_value(); }
   [[nodiscard]] Duration computing_for() const {
-    return computing_since_ ? station_.loop.now() - *computing_since_ : Duration{};
+    return computing_since_ ? runtime_.loop.now() - *computing_since_ : Duration{};
   }
 
   // Since when a step of its own has been failing, if one is.
@@ -83,7 +83,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   void finish(Result<Product> outcome);
   [[nodiscard]] uint64_t cells_of(size_t part) const;
 
-  Station& station_;
+  Runtime& runtime_;
   Lane lane_;
   uint64_t id_;
   Order order_;
@@ -113,7 +113,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
 // The leads of one process.
 class Leads {
  public:
-  explicit Leads(Station& station) : station_(station) {}
+  explicit Leads(Runtime& runtime) : runtime_(runtime) {}
 
   // The lead lasts as long as the caller keeps it.
   [[nodiscard]] std::shared_ptr<Lead> start(Lane lane, const Order& order, const PlanSettings& plan,
@@ -126,7 +126,7 @@ class Leads {
  private:
   void count_damage(Message& message);
 
-  Station& station_;
+  Runtime& runtime_;
   std::map<std::string, FailureCount> damage_;  // By the sentence, which names the object.
   uint64_t next_id_ = 1;
   std::map<uint64_t, std::weak_ptr<Lead>> leads_;

@@ -30,14 +30,14 @@ auto fields_of(T& v) {
   }
   if constexpr (is_same_v<Plain, Task>)
     return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.attachment);
-  if constexpr (is_same_v<Plain, Beat>)
-    return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.is_bystander, v.asks,
-                    v.next_in_ms, v.is_stalled, v.uses_much_memory, v.lacks_store);
+  if constexpr (is_same_v<Plain, Heartbeat>)
+    return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.other_job_is_computing,
+                    v.asks, v.next_in_ms, v.is_stalled, v.uses_much_memory, v.lacks_store);
   if constexpr (is_same_v<Plain, PartAnswer>)
     return std::tie(v.worker, v.ticket, v.effort, v.bytes);
   if constexpr (is_same_v<Plain, Failure>) return std::tie(v.worker, v.ticket, v.error, v.is_final);
   if constexpr (is_same_v<Plain, HandBack>) return std::tie(v.worker, v.ticket);
-  if constexpr (is_same_v<Plain, Ruling>) return std::tie(v.lead_address, v.ticket, v.is_wanted);
+  if constexpr (is_same_v<Plain, Decision>) return std::tie(v.lead_address, v.ticket, v.is_wanted);
   if constexpr (is_same_v<Plain, PoolShare>) return std::tie(v.pool, v.pools);
   if constexpr (is_same_v<Plain, Presence>) {
     return std::tie(v.name, v.leaving, v.address, v.number, v.share, v.maps_checksum);

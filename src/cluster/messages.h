@@ -34,13 +34,13 @@ struct Task {
 };
 
 // "I hold this task." Sent on taking it, and then as often as timing.h says.
-struct Beat {
+struct Heartbeat {
   std::string worker;
   Ticket ticket;
   uint64_t cells_done = 0;
   std::string waiting_for;
-  bool is_bystander = false;  // "If I die now, it may be another job's doing."
-  bool asks = false;          // "Is it still wanted?"
+  bool other_job_is_computing = false;  // "If I die now, it may be another job's doing."
+  bool asks = false;                    // "Is it still wanted?"
   uint16_t next_in_ms = 0;
   bool is_stalled = false;        // "This task seems to hang; ask another worker too."
   bool uses_much_memory = false;  // "If I die now, it is most likely for this job's memory."
@@ -68,7 +68,7 @@ struct HandBack {
 };
 
 // From a lead to a worker: "go ahead" if it asked, or "that is no longer needed."
-struct Ruling {
+struct Decision {
   std::string lead_address;
   Ticket ticket;
   bool is_wanted = false;
@@ -103,7 +103,7 @@ struct Assignment {
 [[nodiscard]] uint64_t checksum_of(const std::vector<std::string>& maps);
 
 using Message =
-    std::variant<Task, Beat, PartAnswer, Failure, HandBack, Ruling, Presence, Assignment>;
+    std::variant<Task, Heartbeat, PartAnswer, Failure, HandBack, Decision, Presence, Assignment>;
 
 [[nodiscard]] std::string encode(const Message& message);
 

@@ -43,7 +43,7 @@ bool ShardLoader::put_first(const std::string& map) {
 }
 
 void ShardLoader::start_pass() {
-  if (assignment_.share.pools == 0 || station_.workloads.shard_budget_bytes(1) == 0) return;
+  if (assignment_.share.pools == 0 || runtime_.workloads.shard_budget_bytes(1) == 0) return;
   needs_another_pass_ = false;
   pass_ = std::make_shared<Pass>(Pass{.seed = dice_()});
   for (const Content content : {Content::indexes, Content::cells}) {
@@ -58,12 +58,12 @@ void ShardLoader::start_pass() {
 void ShardLoader::pause_after_read(Duration took) {
   const auto percent = static_cast<int64_t>(50 + dice_() % 100);
   const Duration pause = timing::pause_after_read(took) * percent / 100;
-  paused_until_ = station_.loop.now() + pause;
-  station_.loop.after(pause, [this] { carry_on(); });
+  paused_until_ = runtime_.loop.now() + pause;
+  runtime_.loop.after(pause, [this] { carry_on(); });
 }
 
 void ShardLoader::carry_on() {
-  const Instant now = station_.loop.now();
+  const Instant now = runtime_.loop.now();
   if (!pass_ || leaves_running_ > 0 || is_stepping_ || now < paused_until_) return;
   if (pass_->is_over()) {
     pass_.reset();
@@ -72,8 +72,8 @@ void ShardLoader::carry_on() {
   }
   is_stepping_ = true;
   offload_for(
-      station_.loop,
-      [pass = pass_, assignment = assignment_, &workloads = station_.workloads] {
+      runtime_.loop,
+      [pass = pass_, assignment = assignment_, &workloads = runtime_.workloads] {
         try {
           return advance(*pass, assignment, workloads);
         } catch (const std::bad_alloc&) {
@@ -84,7 +84,7 @@ void ShardLoader::carry_on() {
       },
       [this, now](bool has_read_store) {
         is_stepping_ = false;
-        if (has_read_store) pause_after_read(station_.loop.now() - now);
+        if (has_read_store) pause_after_read(runtime_.loop.now() - now);
         carry_on();
       });
 }
@@ -112,11 +112,11 @@ void ShardLoader::begin_round(Pass& pass, const Assignment& assignment, Workload
 
   const PackedMap& map = *pass.map;
   const PlanSettings settings{.pools = assignment.share.pools, .grain_side = assignment.grain_side};
-  const Territory territory = census_territory(pass.map, map.info().rect(), settings);
+  const WorkArea work_area = census_work_area(pass.map, map.info().rect(), settings);
   const Frame frame{
       .bounds = map.info().rect(), .edge_depth = max_edge_depth, .wraps = map.info().wraps};
   std::vector<Rect> own;
-  for (const Rect& shard : Plan(territory, settings).shards_of(assignment.share.pool)) {
+  for (const Rect& shard : Plan(work_area, settings).shards_of(assignment.share.pool)) {
     for (const MarginPart& near : parts_with_margin(shard, frame)) {
       for (const Rect& part : tiles_of(near.rect, {pack_side, pack_side})) {
         if (map.uniform_code(part)) continue;

@@ -15,7 +15,7 @@ namespace patchcensus {
 
 class ShardLoader {
  public:
-  ShardLoader(Station& station, uint64_t seed) : station_(station), dice_(seed) {}
+  ShardLoader(Runtime& runtime, uint64_t seed) : runtime_(runtime), dice_(seed) {}
 
   void on_assignment(const Assignment& assignment);
   void on_leaf_start() { ++leaves_running_; }
@@ -48,7 +48,7 @@ class ShardLoader {
   static void begin_round(Pass& pass, const Assignment& assignment, Workloads& workloads);
   static void cache_next_part(Pass& pass);
 
-  Station& station_;
+  Runtime& runtime_;
   std::minstd_rand dice_;
   Assignment assignment_;
   std::vector<std::string> maps_;  // The one that was imported or used last comes first.

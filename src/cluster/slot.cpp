@@ -62,7 +62,8 @@ void Slot::replace_dead_holders(const Review& at) {
   const size_t lost = std::erase_if(holders_, [&](const auto& entry) {
     const auto& [worker, holder] = entry;
     if (!is_dead(holder, at)) return false;
-    if (!holder.latest.is_bystander) dead_workers_[worker] = holder.latest.uses_much_memory;
+    if (!holder.latest.other_job_is_computing)
+      dead_workers_[worker] = holder.latest.uses_much_memory;
     return true;
   });
   if (lost == 0) return;
@@ -101,7 +102,7 @@ bool Slot::needs_backup(const Review& at) const {
   return holders_wanted_ < timing::most_workers_per_task + for_another_pool &&
          std::ranges::all_of(holders_, [&](const auto& entry) {
            const Holder& holder = entry.second;
-           return asks_for_backup(holder, at) || missed_beats(holder, at) ||
+           return asks_for_backup(holder, at) || missed_heartbeats(holder, at) ||
                   is_straggler(holder, at);
          });
 }
@@ -114,7 +115,7 @@ bool Slot::asks_for_backup(const Holder& holder, const Review& at) const {
 // The job is nearly done and the worker has missed several heartbeats. A backup costs less
 // than waiting until the worker is presumed dead. If workers that turned out to be alive have been
 // silent too, the limit is three times their longest silence.
-bool Slot::missed_beats(const Holder& holder, const Review& at) {
+bool Slot::missed_heartbeats(const Holder& holder, const Review& at) {
   if (!at.siblings) return false;
   const Duration limit = std::max(timing::backup_after_silence(holder.announced_period()),
                                   3 * at.siblings->longest_gap);
@@ -142,18 +143,18 @@ bool Slot::has_room_for(const std::string& worker) const {
   return holders_.contains(worker) || holders_.size() < room;
 }
 
-bool Slot::on_beat(const Beat& beat, Instant now) {
-  dead_workers_.erase(beat.worker);
-  if (filled_ || !has_room_for(beat.worker)) return false;
+bool Slot::on_heartbeat(const Heartbeat& heartbeat, Instant now) {
+  dead_workers_.erase(heartbeat.worker);
+  if (filled_ || !has_room_for(heartbeat.worker)) return false;
   Holder& holder =
-      holders_.try_emplace(beat.worker, Holder{.since = now, .heard = now}).first->second;
+      holders_.try_emplace(heartbeat.worker, Holder{.since = now, .heard = now}).first->second;
   longest_gap_ = std::max(longest_gap_, now - holder.heard);
   holder.heard = now;
-  holder.latest = beat;
-  pool_lacks_store_ |= beat.lacks_store;
-  if (beat.cells_done > cells_done_) advanced_ = now;
-  if (beat.cells_done > cells_done_ || !is_leaf_) waiting_for_ = beat.waiting_for;
-  cells_done_ = std::max(cells_done_, beat.cells_done);
+  holder.latest = heartbeat;
+  pool_lacks_store_ |= heartbeat.lacks_store;
+  if (heartbeat.cells_done > cells_done_) advanced_ = now;
+  if (heartbeat.cells_done > cells_done_ || !is_leaf_) waiting_for_ = heartbeat.waiting_for;
+  cells_done_ = std::max(cells_done_, heartbeat.cells_done);
   return true;
 }
 

@@ -45,7 +45,7 @@ class Slot {
                                Duration lag = {});
 
   // Whether the worker should go on.
-  [[nodiscard]] bool on_beat(const Beat& beat, Instant now);
+  [[nodiscard]] bool on_heartbeat(const Heartbeat& heartbeat, Instant now);
   void on_hand_back(const std::string& worker, Instant now);
   void on_failure(const Failure& failure, Instant now);
 
@@ -67,7 +67,7 @@ class Slot {
   struct Holder {
     Instant since;
     Instant heard;
-    Beat latest;
+    Heartbeat latest;
 
     [[nodiscard]] Duration announced_period() const {
       return std::chrono::milliseconds(latest.next_in_ms);
@@ -92,7 +92,7 @@ class Slot {
 
   [[nodiscard]] bool needs_backup(const Review& at) const;
   [[nodiscard]] bool asks_for_backup(const Holder& holder, const Review& at) const;
-  [[nodiscard]] static bool missed_beats(const Holder& holder, const Review& at);
+  [[nodiscard]] static bool missed_heartbeats(const Holder& holder, const Review& at);
   [[nodiscard]] bool is_straggler(const Holder& holder, const Review& at) const;
 
   [[nodiscard]] bool has_room_for(const std::string& worker) const;

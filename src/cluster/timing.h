@@ -21,12 +21,12 @@ using namespace std::chrono_literals;
 // A warm job is over in 150 ms, so noticing a death used to be most of its cost. A young task
 // therefore sends heartbeats faster [dispatch].
 inline constexpr Duration young_task_age = 300ms;
-inline constexpr Duration young_beat_every = 25ms;
+inline constexpr Duration young_heartbeat_every = 25ms;
 
 // An older task's death is noticed within a quarter of the time that it has run, or 1.75 s.
-[[nodiscard]] constexpr Duration beat_period(Duration age, Duration lag) {
+[[nodiscard]] constexpr Duration heartbeat_period(Duration age, Duration lag) {
   const Duration by_age =
-      age < young_task_age ? young_beat_every : std::clamp<Duration>(age / 14, 100ms, 500ms);
+      age < young_task_age ? young_heartbeat_every : std::clamp<Duration>(age / 14, 100ms, 500ms);
   return std::clamp<Duration>(lag, by_age, 2s);
 }
 
@@ -74,7 +74,7 @@ inline constexpr Duration spare_copy_of_cached_leaf_after = 1500ms;
 // With that, killing 10% of 800 workers made the worst wait 0.42 s, against a usual p99 of 0.38
 // [dispatch].
 [[nodiscard]] constexpr Duration backup_after_silence(Duration announced_period) {
-  return 4 * std::max(young_beat_every, announced_period);
+  return 4 * std::max(young_heartbeat_every, announced_period);
 }
 
 // A leaf is a straggler after this long. Twice the usual time plus 20 ms raised the p99 of 384

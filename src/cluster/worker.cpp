@@ -17,11 +17,11 @@ bool may_start_at_once(const Task& task, const Delivery& delivery) {
 
 }  // namespace
 
-Worker::Worker(Station& station, WorkerSettings settings)
-    : station_(station),
+Worker::Worker(Runtime& runtime, WorkerSettings settings)
+    : runtime_(runtime),
       settings_(std::move(settings)),
-      leads_(station),
-      loader_(station, checksum(station.address)) {
+      leads_(runtime),
+      loader_(runtime, checksum(runtime.address)) {
   announce();
 }
 
@@ -30,20 +30,20 @@ void Worker::announce() {
     send_presence(lane);
   }
   pull_what_we_can();  // In case a step that seemed to hang has ended.
-  station_.loop.after(timing::presence_every, [this] { announce(); });
+  runtime_.loop.after(timing::presence_every, [this] { announce(); });
 }
 
 void Worker::send_presence(Lane lane) {
-  station_.engine.send(lane, control_address,
-                       encode(Presence{settings_.name, leaving_, station_.address, settings_.number,
+  runtime_.engine.send(lane, control_address,
+                       encode(Presence{settings_.name, leaving_, runtime_.address, settings_.number,
                                        share_, maps_checksum_}));
 }
 
 void Worker::leave() {
   leaving_ = true;
   release_if([&](const Held& held) {
-    station_.engine.send(held.lane, held.task.reply_to,
-                         encode(HandBack{station_.address, held.task.ticket}));
+    runtime_.engine.send(held.lane, held.task.reply_to,
+                         encode(HandBack{runtime_.address, held.task.ticket}));
     return true;
   });
   for (const auto& [lane, pulls] : pulls_) {
@@ -73,11 +73,11 @@ void Worker::on_lane_down(Lane lane) {
 void Worker::on_message(Lane lane, std::string bytes) {
   auto message = decode_message(bytes);
   if (!message) return;
-  if (const auto* ruling = std::get_if<Ruling>(&*message)) return on_ruling(*ruling);
+  if (const auto* decision = std::get_if<Decision>(&*message)) return on_decision(*decision);
   if (const auto* assignment = std::get_if<Assignment>(&*message))
     return on_assignment(*assignment);
   leads_.deliver(lane, *message);
-  send_changed_beats();
+  send_changed_heartbeats();
 }
 
 void Worker::on_assignment(const Assignment& assignment) {
@@ -90,20 +90,20 @@ void Worker::on_assignment(const Assignment& assignment) {
   if (old == share_) return;
   for (auto& [lane, pulls] : pulls_) {
     if (old.pool != share_.pool && pulls.erase(queue_of_pool(old.pool)) > 0) {
-      station_.engine.stop_pulling(lane, queue_of_pool(old.pool));
+      runtime_.engine.stop_pulling(lane, queue_of_pool(old.pool));
     }
     send_presence(lane);
   }
   pull_what_we_can();
 }
 
-void Worker::on_ruling(const Ruling& ruling) {
+void Worker::on_decision(const Decision& decision) {
   const auto is_meant = [&](const Held& held) {
-    return held.is_for(ruling.lead_address, ruling.ticket);
+    return held.is_for(decision.lead_address, decision.ticket);
   };
-  if (!ruling.is_wanted) return release_if(is_meant);
+  if (!decision.is_wanted) return release_if(is_meant);
   if (const auto held = std::ranges::find_if(held_, is_meant); held != held_.end()) {
-    held->confirmed = station_.loop.now();
+    held->confirmed = runtime_.loop.now();
     held->may_start = true;
   }
   carry_on();
@@ -113,8 +113,8 @@ void Worker::on_task(Lane lane, Delivery delivery) {
   if (!pulls_.contains(lane)) return;
   pulls_[lane].erase(delivery.queue);
   if (seems_to_hang()) {  // The pull was sent before the step began to hang.
-    station_.engine.enqueue(lane, delivery.queue, std::move(delivery.task));
-    return station_.engine.accept(lane, delivery.receipt);
+    runtime_.engine.enqueue(lane, delivery.queue, std::move(delivery.task));
+    return runtime_.engine.accept(lane, delivery.receipt);
   }
   if (leaving_) return;
   auto message = decode_message(delivery.task);
@@ -123,7 +123,7 @@ void Worker::on_task(Lane lane, Delivery delivery) {
     // The heartbeat goes out before the accept, so the queue or the lead always has the task.
     hold(lane, delivery.queue, std::move(*task), may_start);
   }
-  station_.engine.accept(lane, delivery.receipt);
+  runtime_.engine.accept(lane, delivery.receipt);
   carry_on();
 }
 
@@ -134,14 +134,14 @@ Worker::Held* Worker::find(const Task& task) {
 }
 
 void Worker::hold(Lane lane, Queue queue, Task task, bool may_start) {
-  held_.push_back({lane, queue, std::move(task), station_.loop.now(), may_start});
+  held_.push_back({lane, queue, std::move(task), runtime_.loop.now(), may_start});
   note_jobs_computing();
-  beat(held_.back());
+  send_heartbeat(held_.back());
 }
 
 // If this worker dies, a task's lead blames the task only if no other job was computing here.
 // Otherwise a job that kills workers would also fail every job whose tasks they held.
-bool Worker::is_bystander(const Held& held) const {
+bool Worker::other_job_is_computing(const Held& held) const {
   return jobs_computing_.size() > (jobs_computing_.contains(held.task.order.job_id) ? 1 : 0);
 }
 
@@ -155,10 +155,10 @@ void Worker::note_jobs_computing() {
 }
 
 // A lead must know which jobs are computing here before one of them kills the worker.
-void Worker::send_changed_beats() {
+void Worker::send_changed_heartbeats() {
   note_jobs_computing();
   for (Held& held : held_) {
-    if (held.is_bystander != is_bystander(held)) beat(held);
+    if (held.other_job_is_computing != other_job_is_computing(held)) send_heartbeat(held);
   }
   plan_tick();
 }
@@ -167,7 +167,7 @@ void Worker::send_changed_beats() {
 // failures die with the process, so otherwise a job that crashes workers might never end.
 void Worker::report_crash() {
   for (const Held& held : held_) {
-    if (is_bystander(held) || (!held.watch && !held.lead)) continue;
+    if (other_job_is_computing(held) || (!held.watch && !held.lead)) continue;
     report(held, fail(Problem::failed,
                       "The task for the region {} crashed the workers that took it, the last of "
                       "them {}; see that worker's log.",
@@ -176,46 +176,48 @@ void Worker::report_crash() {
   leave();
 }
 
-void Worker::beat(Held& held) {
-  held.is_bystander = is_bystander(held);
-  const Instant now = station_.loop.now();
-  const Duration period = timing::beat_period(now - held.came, station_.engine.lag(held.lane));
-  held.beat_due = now + period;
-  Beat beat{station_.address, held.task.ticket};
-  beat.is_bystander = held.is_bystander;
-  beat.asks = !held.may_start || now - held.confirmed > timing::ask_lead_every;
-  beat.next_in_ms = static_cast<uint16_t>(period / 1ms);
-  beat.uses_much_memory = uses_much_memory_ && jobs_computing_.contains(held.task.order.job_id);
-  if (held.watch) beat.cells_done = held.watch->cells_done;
+void Worker::send_heartbeat(Held& held) {
+  held.other_job_is_computing = other_job_is_computing(held);
+  const Instant now = runtime_.loop.now();
+  const Duration period = timing::heartbeat_period(now - held.came, runtime_.engine.lag(held.lane));
+  held.heartbeat_due = now + period;
+  Heartbeat heartbeat{runtime_.address, held.task.ticket};
+  heartbeat.other_job_is_computing = held.other_job_is_computing;
+  heartbeat.asks = !held.may_start || now - held.confirmed > timing::ask_lead_every;
+  heartbeat.next_in_ms = static_cast<uint16_t>(period / 1ms);
+  heartbeat.uses_much_memory =
+      uses_much_memory_ && jobs_computing_.contains(held.task.order.job_id);
+  if (held.watch) heartbeat.cells_done = held.watch->cells_done;
   if (held.lead) {
-    beat.cells_done = held.lead->cells_done();
-    beat.waiting_for = held.lead->waiting_for();
-    beat.is_stalled = held.lead->is_computing() && seems_to_hang();
+    heartbeat.cells_done = held.lead->cells_done();
+    heartbeat.waiting_for = held.lead->waiting_for();
+    heartbeat.is_stalled = held.lead->is_computing() && seems_to_hang();
   }
-  beat.lacks_store =
+  heartbeat.lacks_store =
       settings_.store_silence() >= store_silence_limit && (!held.lead || held.lead->is_computing());
-  beat.is_stalled |= beat.lacks_store && held.task.order.urgent;  // Those are cheap to run twice.
-  station_.engine.send(held.lane, held.task.reply_to, encode(beat));
+  heartbeat.is_stalled |=
+      heartbeat.lacks_store && held.task.order.urgent;  // Those are cheap to run twice.
+  runtime_.engine.send(held.lane, held.task.reply_to, encode(heartbeat));
 }
 
 // A lead that does not say whether it still wants a task is presumed dead.
 void Worker::drop_tasks_of_dead_leads() {
-  const Instant now = station_.loop.now();
+  const Instant now = runtime_.loop.now();
   release_if([&](const Held& held) {
     const Duration timeout =
-        timing::lead_timeout(held.may_start) + timing::slack_for(station_.engine.lag(held.lane));
+        timing::lead_timeout(held.may_start) + timing::slack_for(runtime_.engine.lag(held.lane));
     return now - held.confirmed > timeout;
   });
 }
 
-// We wake only when a beat is due, or to see whether what we compute has crashed.
+// We wake only when a heartbeat is due, or to see whether what we compute has crashed.
 void Worker::plan_tick() {
-  const Instant now = station_.loop.now();
+  const Instant now = runtime_.loop.now();
   Instant due = jobs_computing_.empty() ? Instant::max() : now + timing::look_for_a_crash_every;
-  for (const Held& held : held_) due = std::min(due, held.beat_due);
+  for (const Held& held : held_) due = std::min(due, held.heartbeat_due);
   if (due >= tick_due_) return;
   tick_due_ = due;
-  station_.loop.after(due - now, [this, due] {
+  runtime_.loop.after(due - now, [this, due] {
     if (due == tick_due_) tick();
   });
 }
@@ -224,11 +226,11 @@ void Worker::tick() {
   tick_due_ = Instant::max();
   note_jobs_computing();
   if (settings_.is_crashing && settings_.is_crashing()) report_crash();
-  const Instant now = station_.loop.now();
+  const Instant now = runtime_.loop.now();
   uses_much_memory_ =
       !jobs_computing_.empty() && settings_.memory_bytes() > timing::much_memory_bytes;
   for (Held& held : held_) {
-    if (held.beat_due <= now) beat(held);
+    if (held.heartbeat_due <= now) send_heartbeat(held);
   }
   drop_tasks_of_dead_leads();
 }
@@ -249,30 +251,30 @@ void Worker::carry_on() {
         },
         std::exchange(held.task.attachment, {}));
   }
-  send_changed_beats();
+  send_changed_heartbeats();
   pull_what_we_can();
 }
 
 void Worker::carry_on_after(Duration delay) {
-  station_.loop.after(delay, [this] { carry_on(); });
+  runtime_.loop.after(delay, [this] { carry_on(); });
 }
 
 // A worker whose threads hang would delay every task that it took.
 bool Worker::seems_to_hang() const {
-  const auto& steps = station_.steps_begun;
-  return !steps.empty() && station_.loop.now() - *steps.begin() > timing::stuck_limit;
+  const auto& steps = runtime_.steps_begun;
+  return !steps.empty() && runtime_.loop.now() - *steps.begin() > timing::stuck_limit;
 }
 
 // A worker runs one ordinary leaf and one urgent leaf at a time. It takes spare copies only when it
 // is idle, and its own pool has had time to send it more.
 std::vector<Queue> Worker::queues_to_pull() const {
-  const Instant now = station_.loop.now();
+  const Instant now = runtime_.loop.now();
   if (leaving_ || now < paused_until_ || seems_to_hang()) return {};
   bool busy = !running_leaves_.empty();
   bool busy_with_urgent = running_leaves_.contains(true);
   for (const Held& held : held_) {
     // A task that its lead is slow to confirm may never start, so it does not make us busy.
-    if (!held.may_start && now - held.came >= timing::young_beat_every) continue;
+    if (!held.may_start && now - held.came >= timing::young_heartbeat_every) continue;
     busy |= held.task.branch.is_leaf();
     busy_with_urgent |= held.task.branch.is_leaf() && held.queue == open_queue;
   }
@@ -287,7 +289,7 @@ void Worker::pull_what_we_can() {
   const std::vector<Queue> queues = queues_to_pull();
   for (auto& [lane, pulls] : pulls_) {
     for (const Queue queue : queues) {
-      if (pulls.insert(queue).second) station_.engine.pull(lane, queue);
+      if (pulls.insert(queue).second) runtime_.engine.pull(lane, queue);
     }
   }
 }
@@ -297,16 +299,16 @@ void Worker::run_leaf(Held& held) {
   running_leaves_[is_urgent] = held.task.order.job_id;
   loader_.on_leaf_start();
   held.watch = std::make_shared<LeafWatch>();
-  const auto work = [&workloads = station_.workloads, task = held.task, watch = held.watch] {
+  const auto work = [&workloads = runtime_.workloads, task = held.task, watch = held.watch] {
     return metered([&] {
       return workloads.run_leaf(task.order, task.plan, {task.branch.rect, task.attachment}, *watch);
     });
   };
-  offload_for(station_.loop, work,
+  offload_for(runtime_.loop, work,
               [this, is_urgent, task = held.task, watch = held.watch](Result<Product> outcome) {
                 running_leaves_.erase(is_urgent);
                 loader_.on_leaf_end(task, outcome ? outcome->effort : Effort());
-                idle_since_ = station_.loop.now();
+                idle_since_ = runtime_.loop.now();
                 carry_on_after(timing::pull_spare_queue_after);
                 const auto still_held = std::ranges::find(held_, watch, &Held::watch);
                 if (still_held != held_.end()) report(*still_held, std::move(outcome));
@@ -319,9 +321,9 @@ void Worker::report(const Held& held, Result<Product> outcome) {
   if (outcome) {
     spdlog::debug("job {}, leaves {}+{} from queue {}: done {} us after it came, in {} us of CPU",
                   task.order.job_id, task.branch.first_leaf, task.branch.leaves, held.queue,
-                  (station_.loop.now() - held.came).count(), outcome->effort.cpu_microseconds);
-    return station_.engine.send(held.lane, task.reply_to,
-                                encode(PartAnswer{station_.address, task.ticket, outcome->effort,
+                  (runtime_.loop.now() - held.came).count(), outcome->effort.cpu_microseconds);
+    return runtime_.engine.send(held.lane, task.reply_to,
+                                encode(PartAnswer{runtime_.address, task.ticket, outcome->effort,
                                                   std::move(outcome->bytes)}));
   }
   spdlog::warn("Job {}, region {}: {}", task.order.job_id, to_string(task.branch.rect),
@@ -330,9 +332,9 @@ void Worker::report(const Held& held, Result<Product> outcome) {
   const bool is_too_large =
       outcome.error().problem == Problem::bad_input && !task.order.map_folder.empty();
   const bool is_final = is_too_large || (held.lead && held.lead->has_given_up());
-  station_.engine.send(held.lane, task.reply_to,
-                       encode(Failure{station_.address, task.ticket, outcome.error(), is_final}));
-  paused_until_ = station_.loop.now() + timing::pause_after_failure;
+  runtime_.engine.send(held.lane, task.reply_to,
+                       encode(Failure{runtime_.address, task.ticket, outcome.error(), is_final}));
+  paused_until_ = runtime_.loop.now() + timing::pause_after_failure;
   carry_on_after(timing::pause_after_failure);
 }
 

@@ -1,5 +1,5 @@
 // A worker's logic. It pulls tasks from every lane, runs one leaf at a time, and leads any number
-// of larger regions meanwhile. An urgent leaf runs beside an ordinary one, which may take minutes.
+// of branches meanwhile. An urgent leaf runs beside an ordinary one, which may take minutes.
 // It keeps nothing that anyone would miss.
 #pragma once
 
@@ -29,7 +29,7 @@ class Worker final : public EngineListener {
   // For two leaves, its leads' merges, and the shard loader.
   static constexpr int offload_threads = 4;
 
-  Worker(Station& station, WorkerSettings settings);
+  Worker(Runtime& runtime, WorkerSettings settings);
 
   // Hands back all that it holds, and takes no more unless it comes back.
   void leave();
@@ -48,10 +48,10 @@ class Worker final : public EngineListener {
     Instant came;
     bool may_start = false;
     Instant confirmed = came;  // When its lead last said that it wants it.
-    Instant beat_due;
-    std::shared_ptr<LeafWatch> watch;  // For a leaf that has begun.
-    std::shared_ptr<Lead> lead;        // For a larger region.
-    bool is_bystander = false;         // As its last beat said.
+    Instant heartbeat_due;
+    std::shared_ptr<LeafWatch> watch;     // For a leaf that has begun.
+    std::shared_ptr<Lead> lead;           // For a branch.
+    bool other_job_is_computing = false;  // As its last heartbeat said.
 
     [[nodiscard]] bool is_for(const std::string& lead_address, const Ticket& ticket) const {
       return task.reply_to == lead_address && task.ticket == ticket;
@@ -64,12 +64,12 @@ class Worker final : public EngineListener {
   [[nodiscard]] Held* find(const Task& task);
   void hold(Lane lane, Queue queue, Task task, bool may_start);
   void on_assignment(const Assignment& assignment);
-  void on_ruling(const Ruling& ruling);
-  void beat(Held& held);
-  [[nodiscard]] bool is_bystander(const Held& held) const;
+  void on_decision(const Decision& decision);
+  void send_heartbeat(Held& held);
+  [[nodiscard]] bool other_job_is_computing(const Held& held) const;
   void note_jobs_computing();
   void drop_tasks_of_dead_leads();
-  void send_changed_beats();
+  void send_changed_heartbeats();
   void report_crash();
   void plan_tick();
   void tick();
@@ -82,7 +82,7 @@ class Worker final : public EngineListener {
   void report(const Held& held, Result<Product> outcome);
   void release_if(const std::function<bool(const Held&)>& condition);
 
-  Station& station_;
+  Runtime& runtime_;
   WorkerSettings settings_;
   Leads leads_;
   ShardLoader loader_;

@@ -32,7 +32,7 @@ Result<> check_result_is_whole(Store& store, const std::string& folder, const Ou
   if (outcome.document.at("run").contains("label_bytes")) {
     const StoredLabels labels(store, folder);
     TRY_ASSIGN(const LabelIndex index, labels.index());
-    for (const PieceName& piece : index.pieces) keys.push_back(labels.key_of(piece));
+    for (const FragmentName& fragment : index.fragments) keys.push_back(labels.key_of(fragment));
   }
   return check_present(store, folder, keys);
 }

@@ -30,9 +30,9 @@ Result<std::vector<std::string>> keys_below(Store& store, const std::vector<std:
   return keys;
 }
 
-std::vector<std::string> jobs_with_results(const Survey& survey) {
+std::vector<std::string> jobs_with_results(const Inventory& inventory) {
   std::vector<std::string> ids;
-  for (const Suspect& suspect : survey.suspects) {
+  for (const Suspect& suspect : inventory.suspects) {
     if (suspect.area == results_area) ids.push_back(suspect.id);
   }
   return ids;
@@ -43,8 +43,8 @@ Result<> remove_all(Store& store, const std::vector<std::string>& keys) {
   return {};
 }
 
-Result<> publish(KeyValue& ledger, const Survey& survey, const GarbageRecord& report) {
-  if (report.folders == survey.reported_here) return {};
+Result<> publish(KeyValue& ledger, const Inventory& inventory, const GarbageRecord& report) {
+  if (report.folders == inventory.reported_here) return {};
   TRY(ledger.transact({.puts = {{keys::garbage + report.node, encode_record(report)}}}));
   return {};
 }
@@ -74,13 +74,13 @@ void Collector::begin_round() {
   collecting_ = true;
   offload_for(
       context_.loop,
-      [this] { return survey(context_.key_value, context_.store, context_.settings); },
-      [this](Result<Survey> found) {
+      [this] { return take_inventory(context_.key_value, context_.store, context_.settings); },
+      [this](Result<Inventory> found) {
         collecting_ = found.has_value();
         if (!found) return warn(found.error());
-        context_.result_usage.on_survey(jobs_with_results(*found));
-        survey_ = std::make_shared<const Survey>(std::move(*found));
-        suspects_left_ = survey_->suspects.size();
+        context_.result_usage.on_inventory(jobs_with_results(*found));
+        inventory_ = std::make_shared<const Inventory>(std::move(*found));
+        suspects_left_ = inventory_->suspects.size();
         next_suspect();
       });
 }
@@ -89,9 +89,9 @@ void Collector::next_suspect() {
   if (suspects_left_ == 0) return report_and_forget();
   offload_for(
       context_.loop,
-      [this, survey = survey_, index = --suspects_left_] {
-        return dead_folders_of(survey->suspects[index], *survey, context_.key_value, context_.store,
-                               context_.settings);
+      [this, inventory = inventory_, index = --suspects_left_] {
+        return dead_folders_of(inventory->suspects[index], *inventory, context_.key_value,
+                               context_.store, context_.settings);
       },
       [this](Result<std::vector<std::string>> folders) {
         folders ? remove_if_confirmed(std::move(*folders)) : skip_suspect(folders.error());
@@ -101,7 +101,7 @@ void Collector::next_suspect() {
 void Collector::remove_if_confirmed(std::vector<std::string> dead_folders) {
   std::vector<std::string> confirmed;
   for (std::string& folder : dead_folders) {
-    if (context_.settings.control_nodes == 1 || survey_->reported_by_others.contains(folder)) {
+    if (context_.settings.control_nodes == 1 || inventory_->reported_by_others.contains(folder)) {
       confirmed.push_back(std::move(folder));
     } else if (unconfirmed_.size() < most_folders_in_a_report) {
       unconfirmed_.insert(std::move(folder));
@@ -139,16 +139,16 @@ void Collector::skip_suspect(const Error& error) {
 
 void Collector::report_and_forget() {
   const ControlSettings& settings = context_.settings;
-  slice_.round = survey_->clock_ms / (settings.clock_step() / 1ms);
+  slice_.round = inventory_->clock_ms / (settings.clock_step() / 1ms);
   const Duration expiry = std::max(settings.job_expiry, settings.result_expiry);
   offload_for(
       context_.loop,
-      [&ledger = context_.key_value, survey = std::move(survey_), slice = slice_,
+      [&ledger = context_.key_value, inventory = std::move(inventory_), slice = slice_,
        report = GarbageRecord{settings.node_name, std::exchange(unconfirmed_, {})},
        expiry = expiry + settings.clock_step()]() -> Result<int> {
-        TRY(publish(ledger, *survey, report));
-        TRY(forget_old_tombstones(ledger, *survey));
-        return forget_old_jobs(ledger, *survey, slice, expiry);
+        TRY(publish(ledger, *inventory, report));
+        TRY(forget_old_tombstones(ledger, *inventory));
+        return forget_old_jobs(ledger, *inventory, slice, expiry);
       },
       [this](const Result<int>& digits) {
         if (!digits) warn(digits.error());

@@ -33,7 +33,7 @@ class Collector {
   Instant clock_seen_;
 
   bool collecting_ = false;
-  std::shared_ptr<const Survey> survey_;
+  std::shared_ptr<const Inventory> inventory_;
   size_t suspects_left_ = 0;
   std::set<std::string> unconfirmed_;
   LedgerSlice slice_;

@@ -13,7 +13,7 @@ Control::Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
               std::move(surroundings),
               LedgerSession(loop, ledger_while_fit, settings.poll_every)} {
   LedgerSession::Hooks hooks;
-  hooks.beat = [this] { return scheduler.beat(); };
+  hooks.heartbeat = [this] { return scheduler.heartbeat(); };
   hooks.is_awaited = [this] { return jobs.awaits_other_nodes(); };
   hooks.on_poll = [this] {
     tokens.on_poll();

@@ -8,7 +8,7 @@
 #include "control/collector.h"
 #include "control/jobs.h"
 #include "control/ledger_while_fit.h"
-#include "control/region_desk.h"
+#include "control/region_admission.h"
 #include "control/scheduler.h"
 #include "control/tokens.h"
 #include "control/upload_quota.h"
@@ -18,7 +18,7 @@ namespace patchcensus {
 struct Control {
   // With this many threads for offloads, none of Control's ever waits for a thread.
   static constexpr int offload_threads =
-      27 + Admission::offload_threads + RegionDesk::offload_threads;
+      27 + Admission::offload_threads + RegionAdmission::offload_threads;
 
   // Begins when the loop runs.
   Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
@@ -33,7 +33,7 @@ struct Control {
   Jobs jobs{context, scheduler};
   Admission admission{context, jobs};
   UploadQuota upload_quota{context};
-  RegionDesk region_desk{context, admission};
+  RegionAdmission region_admission{context, admission};
   Collector collector{context};
 };
 

@@ -27,14 +27,14 @@ void add_removal(const Stored<JobRecord>& stored, Transaction& transaction) {
   if (!job.retry_key.empty()) transaction.removals.push_back(job.retry_key);
 }
 
-std::set<std::string_view> ids_with_folders(const Survey& survey) {
+std::set<std::string_view> ids_with_folders(const Inventory& inventory) {
   std::set<std::string_view> ids;
-  for (const Suspect& suspect : survey.suspects) ids.insert(suspect.id);
+  for (const Suspect& suspect : inventory.suspects) ids.insert(suspect.id);
   return ids;
 }
 
-Result<> forget_closed_uploads(KeyValue& ledger, const Survey& survey) {
-  const auto with_folders = ids_with_folders(survey);
+Result<> forget_closed_uploads(KeyValue& ledger, const Inventory& inventory) {
+  const auto with_folders = ids_with_folders(inventory);
   Read page{.key = keys::closed, .prefix = true, .limit = max_transaction_steps / 2};
   while (true) {
     TRY_ASSIGN(const Answer answer, ledger.transact({.reads = {page}}));
@@ -43,7 +43,7 @@ Result<> forget_closed_uploads(KeyValue& ledger, const Survey& survey) {
     for (const Entry& entry : entries) {
       const auto closed = decode_record<ClosedUploadRecord>(entry);
       if (closed && !with_folders.contains(closed->record.upload_id) &&
-          has_passed(late_writes_end_after, closed->record.closed_clock_ms, survey.clock_ms)) {
+          has_passed(late_writes_end_after, closed->record.closed_clock_ms, inventory.clock_ms)) {
         forgetting.removals.push_back(entry.key);
       }
     }
@@ -55,19 +55,19 @@ Result<> forget_closed_uploads(KeyValue& ledger, const Survey& survey) {
 
 }  // namespace
 
-Result<int> forget_old_jobs(KeyValue& ledger, const Survey& survey, LedgerSlice slice,
+Result<int> forget_old_jobs(KeyValue& ledger, const Inventory& inventory, LedgerSlice slice,
                             Duration job_expiry) {
-  if (!has_passed(job_expiry, 0, survey.clock_ms)) return slice.digits;
+  if (!has_passed(job_expiry, 0, inventory.clock_ms)) return slice.digits;
   const Read read{.key = prefix_of(slice), .prefix = true, .limit = most_in_a_slice};
   TRY_ASSIGN(const Answer answer, ledger.transact({.reads = {read}}));
-  const auto with_folders = ids_with_folders(survey);
+  const auto with_folders = ids_with_folders(inventory);
 
   std::vector<Transaction> batches;
   size_t due = 0;
   for (const Entry& entry : answer.found.front()) {
     const auto job = decode_record<JobRecord>(entry);
     if (!job || with_folders.contains(job->record.id)) continue;
-    if (!has_passed(job_expiry, job->record.ended_clock_ms, survey.clock_ms)) continue;
+    if (!has_passed(job_expiry, job->record.ended_clock_ms, inventory.clock_ms)) continue;
     if (due++ % jobs_per_transaction == 0) batches.emplace_back();
     add_removal(*job, batches.back());
   }
@@ -78,19 +78,19 @@ Result<int> forget_old_jobs(KeyValue& ledger, const Survey& survey, LedgerSlice 
   return count < most_in_a_slice / 20 ? std::max(0, slice.digits - 1) : slice.digits;
 }
 
-Result<> forget_old_tombstones(KeyValue& ledger, const Survey& survey) {
+Result<> forget_old_tombstones(KeyValue& ledger, const Inventory& inventory) {
   // An import's result has the id of its map, and may well outlive it.
   std::set<std::string> with_folders;
-  for (const Suspect& suspect : survey.suspects) {
+  for (const Suspect& suspect : inventory.suspects) {
     if (suspect.area != results_area) with_folders.insert(suspect.id);
   }
-  for (const auto& [id, item] : survey.due_trash) {
+  for (const auto& [id, item] : inventory.due_trash) {
     if (!with_folders.contains(id) &&
-        has_passed(late_writes_end_after, item.record.due_clock_ms, survey.clock_ms)) {
+        has_passed(late_writes_end_after, item.record.due_clock_ms, inventory.clock_ms)) {
       TRY(ledger.transact(removal_of(keys::trash + id, item.revision)));
     }
   }
-  return forget_closed_uploads(ledger, survey);
+  return forget_closed_uploads(ledger, inventory);
 }
 
 }  // namespace patchcensus

@@ -17,12 +17,12 @@ struct LedgerSlice {
 
 // Blocks. Returns the digits that will give the next slice a good size.
 //
-// A job that has a folder in the survey stays, whatever its age. The folder may be a map in use,
+// A job that has a folder in the inventory stays, whatever its age. The folder may be a map in use,
 // and otherwise could never be collected once the ledger did not know its job.
-[[nodiscard]] Result<int> forget_old_jobs(KeyValue& ledger, const Survey& survey, LedgerSlice slice,
-                                          Duration job_expiry);
+[[nodiscard]] Result<int> forget_old_jobs(KeyValue& ledger, const Inventory& inventory,
+                                          LedgerSlice slice, Duration job_expiry);
 
 // Blocks. Removes the tombstones whose folders are gone, once no late write can bring those back.
-[[nodiscard]] Result<> forget_old_tombstones(KeyValue& ledger, const Survey& survey);
+[[nodiscard]] Result<> forget_old_tombstones(KeyValue& ledger, const Inventory& inventory);
 
 }  // namespace patchcensus

@@ -40,7 +40,7 @@ Result<> expire_if_old(Stored<JobRecord> job, uint64_t clock_ms, KeyValue& ledge
       !has_passed(expiry, record.ended_clock_ms, clock_ms)) {
     return {};
   }
-  // A long round's survey may be hours old, and the time in the trash counts from now.
+  // A long round's inventory may be hours old, and the time in the trash counts from now.
   TRY_ASSIGN(const auto entry, ledger.get(keys::clock));
   TRY_ASSIGN(const auto clock, decode_record<ClockRecord>(entry.value_or(Entry{keys::clock})));
   record.expired = true;
@@ -51,8 +51,8 @@ Result<> expire_if_old(Stored<JobRecord> job, uint64_t clock_ms, KeyValue& ledge
   return {};
 }
 
-void note_uses(const LiveRecords& live, Survey& survey) {
-  std::set<std::string>& in_use = survey.folders_in_use;
+void note_uses(const LiveRecords& live, Inventory& inventory) {
+  std::set<std::string>& in_use = inventory.folders_in_use;
   for (const auto& [name, map] : live.maps) in_use.insert(map.record.folder);
   for (const auto& [name, set] : live.region_sets)
     in_use.insert(upload_folder(set.record.upload_id));
@@ -62,21 +62,21 @@ void note_uses(const LiveRecords& live, Survey& survey) {
     for (const std::string& upload : uploads_of(job.record)) in_use.insert(upload_folder(upload));
   }
   for (const auto& [id, item] : live.trash) {
-    if (survey.clock_ms < item.record.due_clock_ms) {
+    if (inventory.clock_ms < item.record.due_clock_ms) {
       in_use.insert(item.record.folder);
     } else {
-      survey.due_trash[id] = item;
+      inventory.due_trash[id] = item;
     }
   }
 }
 
 // A report that cannot be read confirms nothing. If it is this node's, the round replaces it.
-Result<> read_reports(KeyValue& ledger, const std::string& own_name, Survey& survey) {
+Result<> read_reports(KeyValue& ledger, const std::string& own_name, Inventory& inventory) {
   TRY_ASSIGN(const auto entries, ledger.list(keys::garbage));
   for (const Entry& entry : entries) {
     auto report = decode_record<GarbageRecord>(entry);
     if (!report) continue;
-    (report->record.node == own_name ? survey.reported_here : survey.reported_by_others)
+    (report->record.node == own_name ? inventory.reported_here : inventory.reported_by_others)
         .merge(report->record.folders);
   }
   return {};
@@ -91,7 +91,7 @@ Result<std::vector<std::string>> closed_upload(const std::string& id, KeyValue& 
   return std::vector{upload_folder(id)};
 }
 
-Result<std::vector<std::string>> dead_attempts(const Suspect& suspect, const Survey& survey,
+Result<std::vector<std::string>> dead_attempts(const Suspect& suspect, const Inventory& inventory,
                                                KeyValue& ledger, Store& store,
                                                const ControlSettings& settings) {
   TRY_ASSIGN(const auto entry, ledger.get(keys::ended + suspect.id));
@@ -100,8 +100,8 @@ Result<std::vector<std::string>> dead_attempts(const Suspect& suspect, const Sur
   const JobRecord& job = stored.record;
   if (job.id != suspect.id || job.state == JobState::pending) return {};
   const bool is_result = suspect.area == results_area;
-  if (is_result) TRY(expire_if_old(stored, survey.clock_ms, ledger, settings));
-  const bool winner_is_dead = is_result && job.expired && survey.clock_ms >= job.due_clock_ms;
+  if (is_result) TRY(expire_if_old(stored, inventory.clock_ms, ledger, settings));
+  const bool winner_is_dead = is_result && job.expired && inventory.clock_ms >= job.due_clock_ms;
 
   const std::string folder = suspect.area + suspect.id + "/";
   TRY_ASSIGN(const auto attempts, store.list_folders(folder));
@@ -119,8 +119,8 @@ bool has_passed(Duration span, uint64_t since_clock_ms, uint64_t clock_ms) {
   return clock_ms >= since_clock_ms + static_cast<uint64_t>(span_ms);
 }
 
-Result<Survey> survey(KeyValue& ledger, Store& store, const ControlSettings& settings) {
-  Survey found;
+Result<Inventory> take_inventory(KeyValue& ledger, Store& store, const ControlSettings& settings) {
+  Inventory found;
   for (const std::string& area : {results_area, uploads_area, maps_area}) {
     TRY_ASSIGN(const auto ids, store.list_folders(area));
     for (const std::string& id : ids) found.suspects.push_back({area, id});
@@ -138,18 +138,19 @@ Result<Survey> survey(KeyValue& ledger, Store& store, const ControlSettings& set
   return found;
 }
 
-Result<std::vector<std::string>> dead_folders_of(const Suspect& suspect, const Survey& survey,
+Result<std::vector<std::string>> dead_folders_of(const Suspect& suspect, const Inventory& inventory,
                                                  KeyValue& ledger, Store& store,
                                                  const ControlSettings& settings) {
   TRY_ASSIGN(auto dead, suspect.area == uploads_area
                             ? closed_upload(suspect.id, ledger)
-                            : dead_attempts(suspect, survey, ledger, store, settings));
-  std::erase_if(dead, [&](const auto& folder) { return survey.kept_folders.contains(folder); });
-  const auto* item = find_in(survey.due_trash, suspect.id);
+                            : dead_attempts(suspect, inventory, ledger, store, settings));
+  std::erase_if(dead, [&](const auto& folder) { return inventory.kept_folders.contains(folder); });
+  const auto* item = find_in(inventory.due_trash, suspect.id);
   if (item && item->record.folder.starts_with(suspect.area + suspect.id + "/")) {
     dead.push_back(item->record.folder);
   }
-  std::erase_if(dead, [&](const auto& folder) { return survey.folders_in_use.contains(folder); });
+  std::erase_if(dead,
+                [&](const auto& folder) { return inventory.folders_in_use.contains(folder); });
   return dead;
 }
 

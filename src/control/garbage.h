@@ -11,8 +11,8 @@
 // A folder with no record stays. The record may be damaged, or newer than a restored backup.
 //
 // A dead map may still be read by jobs that were submitted before its deletion. They are all in a
-// survey that shows the deletion, because a submission commits only while its map has its name. So
-// a folder that is dead and not in use stays so, however late the removal comes.
+// inventory that shows the deletion, because a submission commits only while its map has its name.
+// So a folder that is dead and not in use stays so, however late the removal comes.
 #pragma once
 
 #include <set>
@@ -30,7 +30,7 @@ struct Suspect {
   std::string id;  // Of a job or an upload.
 };
 
-struct Survey {
+struct Inventory {
   std::vector<Suspect> suspects;
   std::set<std::string> folders_in_use;  // Also those in the trash that are not yet due.
   std::set<std::string> kept_folders;    // See kept_folders.h.
@@ -44,13 +44,13 @@ struct Survey {
 
 [[nodiscard]] bool has_passed(Duration span, uint64_t since_clock_ms, uint64_t clock_ms);
 
-// Also closes the uploads that have been open for too long, for the next survey to find.
-[[nodiscard]] Result<Survey> survey(KeyValue& ledger, Store& store,
-                                    const ControlSettings& settings);
+// Also closes the uploads that have been open for too long, for the next inventory to find.
+[[nodiscard]] Result<Inventory> take_inventory(KeyValue& ledger, Store& store,
+                                               const ControlSettings& settings);
 
 // The suspect's folders that are dead and not in use. Also marks its result if that has expired.
 [[nodiscard]] Result<std::vector<std::string>> dead_folders_of(const Suspect& suspect,
-                                                               const Survey& survey,
+                                                               const Inventory& inventory,
                                                                KeyValue& ledger, Store& store,
                                                                const ControlSettings& settings);
 

@@ -48,7 +48,7 @@ void LedgerSession::poll() {
   poll_left_ = loop_.now();
   for (auto& reply : std::exchange(on_next_poll_, {})) on_this_poll_.push_back(std::move(reply));
   Transaction transaction{.reads = {mirror_.next_poll()}};
-  if (auto beat = hooks_.beat()) transaction.puts.push_back(std::move(*beat));
+  if (auto heartbeat = hooks_.heartbeat()) transaction.puts.push_back(std::move(*heartbeat));
   offload_for(
       loop_, [this, transaction] { return key_value_.transact(transaction); },
       [this](const Result<Answer>& answer) { on_poll_answer(answer); });

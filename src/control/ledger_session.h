@@ -22,9 +22,9 @@ using Reply = std::function<void(Result<T>)>;
 class LedgerSession {
  public:
   struct Hooks {
-    std::function<std::optional<Put>()> beat;  // What the next poll shall write, if anything.
-    std::function<bool()> is_awaited;          // Whether a client is waiting for news.
-    std::function<void()> on_poll;             // After each that succeeded.
+    std::function<std::optional<Put>()> heartbeat;  // What the next poll shall write, if anything.
+    std::function<bool()> is_awaited;               // Whether a client is waiting for news.
+    std::function<void()> on_poll;                  // After each that succeeded.
     std::function<void(const Transaction&)> on_commit;  // After each of this node's own.
     std::function<void(const Error&)> on_lost;          // The polls have been failing for a while.
   };

@@ -1,5 +1,5 @@
-// A running job's parts as a beat carries them to the other control nodes: JSON arrays of whole
-// numbers, at about 55 bytes a part.
+// A running job's parts as a heartbeat carries them to the other control nodes: JSON arrays of
+// whole numbers, at about 55 bytes a part.
 #pragma once
 
 #include <string>

@@ -12,7 +12,7 @@ struct Proposal {
   Transaction transaction;  // What must hold, and what else must happen, as the job is entered.
 };
 
-// A job's polygons, as the RegionDesk has stored them. All is empty if it has none.
+// A job's polygons, as the RegionAdmission has stored them. All is empty if it has none.
 struct StoredRegions {
   std::string upload_id;
   std::string key;

@@ -24,15 +24,15 @@ bool is_given_up(const JobRecord& job) {
 
 }  // namespace
 
-void ResultUsage::on_survey(const std::vector<std::string>& job_ids) {
+void ResultUsage::on_inventory(const std::vector<std::string>& job_ids) {
   const std::set<std::string_view> present(job_ids.begin(), job_ids.end());
   std::erase_if(by_job_, [&](const auto& job) {
     if (present.contains(job.first)) return false;
     bytes_by_user_[job.second.user] -= job.second.bytes;
     return true;
   });
-  surveyed_.clear();
-  std::ranges::copy_if(job_ids, std::back_inserter(surveyed_),
+  inventoried_.clear();
+  std::ranges::copy_if(job_ids, std::back_inserter(inventoried_),
                        [&](const std::string& id) { return !by_job_.contains(id); });
   measure_next();
 }
@@ -60,12 +60,12 @@ Result<> ResultUsage::check_room(const std::string& user, const ControlSettings&
               used->second, settings.max_result_bytes_per_user);
 }
 
-// After an error, the next survey asks again.
+// After an error, the next inventory asks again.
 void ResultUsage::measure_next() {
-  if (is_measuring_ || (just_ended_.empty() && surveyed_.empty())) return;
+  if (is_measuring_ || (just_ended_.empty() && inventoried_.empty())) return;
   is_measuring_ = true;
-  const std::string id = just_ended_.empty() ? surveyed_.back() : just_ended_.front();
-  just_ended_.empty() ? surveyed_.pop_back() : just_ended_.pop_front();
+  const std::string id = just_ended_.empty() ? inventoried_.back() : just_ended_.front();
+  just_ended_.empty() ? inventoried_.pop_back() : just_ended_.pop_front();
   offload_for(
       loop_, [this, id] { return measure(id); },
       [this, id](const Result<Usage>& usage) {

@@ -21,7 +21,7 @@ class ResultUsage {
       : loop_(loop), ledger_(ledger), store_(store) {}
 
   // The ids of all ended jobs that have a folder of results.
-  void on_survey(const std::vector<std::string>& job_ids);
+  void on_inventory(const std::vector<std::string>& job_ids);
   void on_commit(const Transaction& transaction);
 
   [[nodiscard]] Result<> check_room(const std::string& user, const ControlSettings& settings) const;
@@ -42,7 +42,7 @@ class ResultUsage {
   std::map<std::string, Usage> by_job_;
   std::map<std::string, uint64_t> bytes_by_user_;
   std::deque<std::string> just_ended_;  // These two wait to be measured, in this order.
-  std::vector<std::string> surveyed_;
+  std::vector<std::string> inventoried_;
   bool is_measuring_ = false;
 };
 

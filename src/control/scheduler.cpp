@@ -19,8 +19,9 @@ constexpr Duration store_patience = std::chrono::seconds(2);
 constexpr Duration defer_after_being_stuck = std::chrono::minutes(1);
 constexpr uint32_t most_patience = 50;
 
-// Parts take some 2 KB a job in each beat, so a job that is over before anyone looks sends none.
-constexpr Duration parts_in_beats_after = std::chrono::seconds(1);
+// Parts take some 2 KB a job in each heartbeat, so a job that is over before anyone looks sends
+// none.
+constexpr Duration parts_in_heartbeats_after = std::chrono::seconds(1);
 constexpr size_t most_jobs_with_parts = 2;
 
 // An older map is loaded into the caches once a job uses it.
@@ -45,8 +46,8 @@ Scheduler::Scheduler(Context& context)
       silence_(context.settings.poll_every),
       suspects_(context.settings.node_name) {}
 
-// A node that is cut off from the workers or the store stops beating, and so gives its jobs to one
-// that is not. It takes none either, so jobs do not circle while the fault is everybody's.
+// A node that is cut off from the workers or the store stops its heartbeats, and so gives its jobs
+// to one that is not. It takes none either, so jobs do not circle while the fault is everybody's.
 bool Scheduler::is_fit() const {
   return has_workers() && std::ranges::none_of(attempts_, [](const auto& attempt) {
            return attempt.second->stuck_for() > store_patience;
@@ -61,7 +62,7 @@ bool Scheduler::is_mine(const JobRecord& job) const {
 // another would pass a job around for ever.
 bool Scheduler::is_orphan(const JobRecord& job) const {
   const uint32_t patience = std::clamp(job.takeovers, 1U, most_patience);
-  // A node that dies takes its lane along. One missed beat is then evidence enough.
+  // A node that dies takes its lane along. One missed heartbeat is then evidence enough.
   if (job.takeovers == 0 && context_.runner.has_lost_lane_of(job.driver) &&
       silence_.of(job.driver) >= context_.settings.poll_every * 3 / 2) {
     return true;
@@ -73,9 +74,10 @@ bool Scheduler::is_orphan(const JobRecord& job) const {
 
 // A node that isolates a suspect starts nothing else, so its queue is for the others to take.
 bool Scheduler::is_set_aside(const JobRecord& job) const {
-  const auto* beat = find_in(context_.live().beats, job.driver);
-  return beat && beat->record.isolating != job.id && !beat->record.running.contains(job.id) &&
-         context_.live().pending.contains(beat->record.isolating) && is_fit();
+  const auto* heartbeat = find_in(context_.live().heartbeats, job.driver);
+  return heartbeat && heartbeat->record.isolating != job.id &&
+         !heartbeat->record.running.contains(job.id) &&
+         context_.live().pending.contains(heartbeat->record.isolating) && is_fit();
 }
 
 bool Scheduler::lacks_store() const {
@@ -83,27 +85,28 @@ bool Scheduler::lacks_store() const {
 }
 
 // A node that has lost the store still accepts jobs, as the store may be away for everybody, and
-// says so in its beat. A takeover throws away the work done so far, so it is worth it only once the
-// outage has lasted as long as that work took.
+// says so in its heartbeat. A takeover throws away the work done so far, so it is worth it only
+// once the outage has lasted as long as that work took.
 bool Scheduler::is_kept_from_store(const JobRecord& job) const {
-  const auto* beat = find_in(context_.live().beats, job.driver);
-  if (!beat || beat->record.store_silence_ms == 0 || lacks_store() || !is_fit()) return false;
-  const std::chrono::milliseconds silence(beat->record.store_silence_ms);
+  const auto* heartbeat = find_in(context_.live().heartbeats, job.driver);
+  if (!heartbeat || heartbeat->record.store_silence_ms == 0 || lacks_store() || !is_fit())
+    return false;
+  const std::chrono::milliseconds silence(heartbeat->record.store_silence_ms);
   const Activity* activity = reported_activity(job);
   const std::chrono::milliseconds age(activity ? activity->age_ms : 0);
   return silence >= store_silence_limit * (1 + job.takeovers) && silence >= age - silence;
 }
 
-// An old beat could make this node's next life count our death against a job that we no longer run,
-// or make others take our jobs although the store is back.
-bool Scheduler::has_outdated_beat() const {
-  const auto* beat = find_in(context_.live().beats, context_.settings.node_name);
+// An old heartbeat could make this node's next life count our death against a job that we no longer
+// run, or make others take our jobs although the store is back.
+bool Scheduler::has_outdated_heartbeat() const {
+  const auto* heartbeat = find_in(context_.live().heartbeats, context_.settings.node_name);
   const auto is_pending = [&](const auto& job) {
     return context_.live().pending.contains(job.first);
   };
-  return beat && (!beat->record.isolating.empty() ||
-                  (beat->record.store_silence_ms > 0 && !lacks_store()) ||
-                  std::ranges::any_of(beat->record.running, is_pending));
+  return heartbeat && (!heartbeat->record.isolating.empty() ||
+                       (heartbeat->record.store_silence_ms > 0 && !lacks_store()) ||
+                       std::ranges::any_of(heartbeat->record.running, is_pending));
 }
 
 // Memory that was already in use is not the suspect's: a stopped job's last step may still hold it.
@@ -114,22 +117,23 @@ bool Scheduler::suspect_has_taken_much_memory() {
   return is_much && alone_with_little_memory_ == isolating_;
 }
 
-std::optional<Put> Scheduler::beat() {
+std::optional<Put> Scheduler::heartbeat() {
   const Instant now = context_.loop.now();
-  const bool has_news = !attempts_.empty() || !isolating_.empty() || has_outdated_beat();
-  if (now < next_beat_ || !has_news || !is_fit()) return std::nullopt;
-  next_beat_ = now + context_.settings.poll_every;
-  BeatRecord beat{.deaths = suspects_.own_deaths(), .isolating = isolating_};
-  beat.uses_much_memory = suspect_has_taken_much_memory();
-  if (lacks_store()) beat.store_silence_ms = context_.surroundings.store_silence() / 1ms;
+  const bool has_news = !attempts_.empty() || !isolating_.empty() || has_outdated_heartbeat();
+  if (now < next_heartbeat_ || !has_news || !is_fit()) return std::nullopt;
+  next_heartbeat_ = now + context_.settings.poll_every;
+  HeartbeatRecord heartbeat{.deaths = suspects_.own_deaths(), .isolating = isolating_};
+  heartbeat.uses_much_memory = suspect_has_taken_much_memory();
+  if (lacks_store()) heartbeat.store_silence_ms = context_.surroundings.store_silence() / 1ms;
   for (const auto& [id, attempt] : attempts_) {
-    beat.running[id] = attempt->activity();
-    beat.running[id].age_ms = attempt->age() / 1ms;
-    if (attempt->age() >= parts_in_beats_after && beat.parts.size() < most_jobs_with_parts) {
-      beat.parts[id] = encode_parts(parts_here(id));
+    heartbeat.running[id] = attempt->activity();
+    heartbeat.running[id].age_ms = attempt->age() / 1ms;
+    if (attempt->age() >= parts_in_heartbeats_after &&
+        heartbeat.parts.size() < most_jobs_with_parts) {
+      heartbeat.parts[id] = encode_parts(parts_here(id));
     }
   }
-  return Put{keys::beats + context_.settings.node_name, encode_record(beat)};
+  return Put{keys::heartbeats + context_.settings.node_name, encode_record(heartbeat)};
 }
 
 void Scheduler::on_poll() {
@@ -170,15 +174,15 @@ void Scheduler::fail_convicted_jobs() {
   }
 }
 
-// A beat may be that of a dead node, whose jobs are then orphans or gone.
+// A heartbeat may be that of a dead node, whose jobs are then orphans or gone.
 bool Scheduler::is_another_node_isolating() const {
   const LiveRecords& live = context_.live();
-  return std::ranges::any_of(live.beats, [&](const auto& beat) {
+  return std::ranges::any_of(live.heartbeats, [&](const auto& heartbeat) {
     const auto is_driven_by_it = [&](const auto& entry) {
       const JobRecord& job = entry.second.record;
-      return job.driver == beat.first && !is_mine(job) && !is_orphan(job);
+      return job.driver == heartbeat.first && !is_mine(job) && !is_orphan(job);
     };
-    return live.pending.contains(beat.second.record.isolating) &&
+    return live.pending.contains(heartbeat.second.record.isolating) &&
            std::ranges::any_of(live.pending, is_driven_by_it);
   });
 }
@@ -264,10 +268,10 @@ void Scheduler::claim(const Stored<JobRecord>& job) {
 }
 
 const Activity* Scheduler::reported_activity(const JobRecord& job) const {
-  const auto* beat = find_in(context_.live().beats, job.driver);
-  if (is_mine(job) || !beat) return nullptr;
-  const auto found = beat->record.running.find(job.id);
-  return found == beat->record.running.end() ? nullptr : &found->second;
+  const auto* heartbeat = find_in(context_.live().heartbeats, job.driver);
+  if (is_mine(job) || !heartbeat) return nullptr;
+  const auto found = heartbeat->record.running.find(job.id);
+  return found == heartbeat->record.running.end() ? nullptr : &found->second;
 }
 
 // A part that is under way ends, for the time being, now.
@@ -282,9 +286,9 @@ std::vector<PartRecord> Scheduler::parts_here(const std::string& job_id) const {
 
 std::vector<PartRecord> Scheduler::parts_of(const JobRecord& job) const {
   if (attempts_.contains(job.id)) return parts_here(job.id);
-  const auto* beat = find_in(context_.live().beats, job.driver);
-  if (!reported_activity(job) || !beat->record.parts.contains(job.id)) return {};
-  return decode_parts(beat->record.parts.at(job.id));
+  const auto* heartbeat = find_in(context_.live().heartbeats, job.driver);
+  if (!reported_activity(job) || !heartbeat->record.parts.contains(job.id)) return {};
+  return decode_parts(heartbeat->record.parts.at(job.id));
 }
 
 bool Scheduler::is_running(const JobRecord& job) const {

@@ -32,13 +32,13 @@ class Scheduler {
  public:
   explicit Scheduler(Context& context);
 
-  [[nodiscard]] std::optional<Put> beat();
+  [[nodiscard]] std::optional<Put> heartbeat();
   void on_poll();
   void on_commit() { reconcile(); }
 
   [[nodiscard]] JobStatus status_of(const Stored<JobRecord>& job) const;
 
-  // Empty unless it is running, and on another node also unless that node's beat has them.
+  // Empty unless it is running, and on another node also unless that node's heartbeat has them.
   [[nodiscard]] std::vector<PartRecord> parts_of(const JobRecord& job) const;
 
   // On whichever node.
@@ -61,7 +61,7 @@ class Scheduler {
   [[nodiscard]] bool lacks_store() const;
   [[nodiscard]] bool is_another_node_isolating() const;
   [[nodiscard]] bool suspect_has_taken_much_memory();
-  [[nodiscard]] bool has_outdated_beat() const;
+  [[nodiscard]] bool has_outdated_heartbeat() const;
   [[nodiscard]] bool has_workers() const { return workers_ >= context_.settings.min_workers; }
   [[nodiscard]] bool is_fit() const;
   [[nodiscard]] const Activity* reported_activity(const JobRecord& job) const;
@@ -80,7 +80,7 @@ class Scheduler {
   std::set<std::string> failing_;
   size_t workers_ = 0;
   bool crashing_ = false;
-  Instant next_beat_;
+  Instant next_heartbeat_;
   Instant defer_until_;  // To other nodes, when a job is orphaned.
 };
 

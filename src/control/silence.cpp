@@ -12,8 +12,8 @@ void Silence::observe(const LiveRecords& live, Instant now) {
     last_write = std::max(last_write, job.revision);
   }
   for (auto& [name, driver] : drivers) {
-    if (const auto* beat = find_in(live.beats, name)) {
-      driver.last_write = std::max(driver.last_write, beat->revision);
+    if (const auto* heartbeat = find_in(live.heartbeats, name)) {
+      driver.last_write = std::max(driver.last_write, heartbeat->revision);
     }
     const auto before = drivers_.find(name);
     if (before != drivers_.end() && driver.last_write <= before->second.last_write) {

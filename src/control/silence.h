@@ -1,7 +1,7 @@
 // Tells which control nodes have stopped driving their jobs.
 //
 // Silence is counted on our own monotonic clock, and only between polls that succeeded. A pause
-// of this process, or an election that held up everybody's beats, counts for little. A wrong
+// of this process, or an election that held up everybody's heartbeats, counts for little. A wrong
 // verdict costs a job's work done twice and nothing else, because finishing is fenced.
 #pragma once
 
@@ -25,7 +25,7 @@ class Silence {
 
  private:
   struct Watched {
-    Revision last_write = absent;  // Its beat, or a job that it accepted or claimed.
+    Revision last_write = absent;  // Its heartbeat, or a job that it accepted or claimed.
     Duration silent_for{};
   };
 

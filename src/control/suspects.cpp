@@ -31,14 +31,14 @@ std::optional<Error> verdict_on(const Deaths& deaths) {
 }  // namespace
 
 void Suspects::observe(const LiveRecords& live, Instant now) {
-  const auto* own_beat = find_in(live.beats, node_name_);
-  if (!std::exchange(has_observed_, true) && own_beat) count_own_death(own_beat->record);
+  const auto* own_heartbeat = find_in(live.heartbeats, node_name_);
+  if (!std::exchange(has_observed_, true) && own_heartbeat) count_own_death(own_heartbeat->record);
   std::erase_if(own_deaths_, [&](const auto& job) { return !live.pending.contains(job.first); });
 
   std::map<std::string, Deaths> sums = own_deaths_;
-  for (const auto& [name, beat] : live.beats) {
+  for (const auto& [name, heartbeat] : live.heartbeats) {
     if (name == node_name_) continue;
-    for (const auto& [id, deaths] : beat.record.deaths) add(sums[id], deaths);
+    for (const auto& [id, deaths] : heartbeat.record.deaths) add(sums[id], deaths);
   }
   const auto before = std::exchange(suspects_, {});
   for (const auto& [id, deaths] : sums) {
@@ -48,12 +48,12 @@ void Suspects::observe(const LiveRecords& live, Instant now) {
   }
 }
 
-// Our first beat replaces that one, so no death is counted twice.
-void Suspects::count_own_death(const BeatRecord& last_beat) {
-  own_deaths_ = last_beat.deaths;
-  for (const auto& [id, activity] : last_beat.running) {
-    const bool was_alone = last_beat.isolating == id && last_beat.running.size() == 1;
-    add(own_deaths_[id], {1, was_alone ? 1U : 0U, was_alone && last_beat.uses_much_memory});
+// Our first heartbeat replaces that one, so no death is counted twice.
+void Suspects::count_own_death(const HeartbeatRecord& last_heartbeat) {
+  own_deaths_ = last_heartbeat.deaths;
+  for (const auto& [id, activity] : last_heartbeat.running) {
+    const bool was_alone = last_heartbeat.isolating == id && last_heartbeat.running.size() == 1;
+    add(own_deaths_[id], {1, was_alone ? 1U : 0U, was_alone && last_heartbeat.uses_much_memory});
   }
 }
 

@@ -1,8 +1,9 @@
 // Finds a job that kills its control nodes without a word, as by using up their memory.
 //
-// A node's beat names the jobs that it runs. So a node that starts can read what its last life was
-// running when it died, and counts that death against each of those jobs. Freezes and partitions
-// count for nothing. The counts live in the beats, where changing them disturbs no running job.
+// A node's heartbeat names the jobs that it runs. So a node that starts can read what its last life
+// was running when it died, and counts that death against each of those jobs. Freezes and
+// partitions count for nothing. The counts live in the heartbeats, where changing them disturbs no
+// running job.
 //
 // A job that has seen two deaths is a suspect, and runs alone on its node, so that it can take no
 // other job down with it. It fails if that node then dies with its memory nearly used up. A death
@@ -25,10 +26,10 @@ class Suspects {
  public:
   explicit Suspects(std::string node_name) : node_name_(std::move(node_name)) {}
 
-  // Call after each poll that succeeded, and so before this node's first beat.
+  // Call after each poll that succeeded, and so before this node's first heartbeat.
   void observe(const LiveRecords& live, Instant now);
 
-  // For this node's beat.
+  // For this node's heartbeat.
   [[nodiscard]] std::map<std::string, Deaths> own_deaths() const { return own_deaths_; }
 
   [[nodiscard]] bool contains(const std::string& job_id) const {
@@ -46,7 +47,7 @@ class Suspects {
     Instant learned;  // Of the last one.
   };
 
-  void count_own_death(const BeatRecord& last_beat);
+  void count_own_death(const HeartbeatRecord& last_heartbeat);
 
   std::string node_name_;
   bool has_observed_ = false;

@@ -16,7 +16,7 @@ Json tls_section(const TlsFiles& tls) {
   return section;
 }
 
-// A worker takes tasks, queues the parts of those that it leads, and exchanges messages. The
+// A worker takes tasks, queues the subtasks of those that it leads, and exchanges messages. The
 // subjects are those of session.cpp and queues.cpp.
 Json users_section(const NatsServerSettings& settings) {
   const Json publish = {"to.*",

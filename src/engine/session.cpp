@@ -42,7 +42,7 @@ Session::Session(NatsConnection& connection, const NatsSettings& settings, Lane 
 void Session::obey(LaneCommand&& command, Instant now) {
   switch (command.kind) {
     case LaneCommand::Kind::send:
-      if (command.bytes.size() > part_bytes) {
+      if (command.bytes.size() > chunk_bytes) {
         return sender_.send(subject_of_address(command.target), std::move(command.bytes), now);
       }
       return connection_.publish(
@@ -73,7 +73,7 @@ void Session::take(const Incoming& incoming, Instant now, std::vector<LaneEvent>
     return;
   }
   auto message = incoming.reply.empty() ? std::optional(std::string(incoming.bytes))
-                                        : receiver_.take_part(incoming, now);
+                                        : receiver_.take_chunk(incoming, now);
   if (message) events.push_back({.kind = LaneEvent::Kind::message, .bytes = std::move(*message)});
 }
 

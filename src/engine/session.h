@@ -1,6 +1,6 @@
 // What is said on one connection to a lane, from its set-up to its end. Nothing outlives it.
 //
-//     to.ADDRESS        a message, or with a reply subject one part of it
+//     to.ADDRESS        a message, or with a reply subject one chunk of it
 //     task.FORMAT.QUEUE a task
 //     in.SESSION.KIND   answers to this connection alone
 #pragma once
@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "engine/chunks.h"
 #include "engine/nats_connection.h"
-#include "engine/parts.h"
 #include "engine/queues.h"
 
 namespace patchcensus {
@@ -63,8 +63,8 @@ class Session {
   const std::string inbox_;
   QueueSetup setup_;
   Pulls pulls_;
-  PartSender sender_;
-  PartReceiver receiver_;
+  ChunkSender sender_;
+  ChunkReceiver receiver_;
   bool said_farewell_ = false;
   bool heard_farewell_ = false;
 };

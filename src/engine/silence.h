@@ -1,6 +1,6 @@
 // Decides when a silent server is down.
 //
-// A lane's thread pings its server at a steady beat. The loop's thread
+// A lane's thread pings its server at a steady rate. The loop's thread
 // looks at regular ticks whether anything has come. It counts ticks and not seconds, so time during
 // which our own process stood still is never held against a server.
 #pragma once

@@ -24,14 +24,14 @@ Shape grains_in(const Rect& rect, Shape grain) {
 }
 
 // The cost of each column of grains, or of each row.
-std::vector<double> slice_costs(const Rect& rect, bool columns, const Territory& territory) {
-  const Shape grain = territory.grain;
+std::vector<double> slice_costs(const Rect& rect, bool columns, const WorkArea& work_area) {
+  const Shape grain = work_area.grain;
   const Shape count = grains_in(rect, grain);
   std::vector<double> costs(columns ? count.cols : count.rows);
   for (int64_t y = 0; y < count.rows; ++y) {
     for (int64_t x = 0; x < count.cols; ++x) {
       const Rect cell{rect.col + x * grain.cols, rect.row + y * grain.rows, grain.cols, grain.rows};
-      costs[columns ? x : y] += territory.cost_of(intersect(cell, rect));
+      costs[columns ? x : y] += work_area.cost_of(intersect(cell, rect));
     }
   }
   return costs;
@@ -56,9 +56,9 @@ int64_t grain_count(const Rect& rect, Shape grain) {
 }
 
 // Requires: `branch` has at least two leaves, and no more leaves than grains.
-std::pair<Part, Part> cut_between(bool columns, const Branch& branch, const Territory& territory) {
+std::pair<Part, Part> cut_between(bool columns, const Branch& branch, const WorkArea& work_area) {
   const Rect& rect = branch.rect;
-  const auto costs = slice_costs(rect, columns, territory);
+  const auto costs = slice_costs(rect, columns, work_area);
   const double total = sum_of(costs, costs.size());
   const int64_t leaves = branch.leaves;
   const int64_t half = leaves / 2;
@@ -68,7 +68,7 @@ std::pair<Part, Part> cut_between(bool columns, const Branch& branch, const Terr
   Rect first = rect;
   Rect second = rect;
   const int64_t cut =
-      static_cast<int64_t>(slices) * (columns ? territory.grain.cols : territory.grain.rows);
+      static_cast<int64_t>(slices) * (columns ? work_area.grain.cols : work_area.grain.rows);
   (columns ? first.cols : first.rows) = cut;
   (columns ? second.col : second.row) += cut;
   (columns ? second.cols : second.rows) -= cut;
@@ -76,8 +76,8 @@ std::pair<Part, Part> cut_between(bool columns, const Branch& branch, const Terr
   const double first_cost = sum_of(costs, slices);
   const auto first_leaves = static_cast<uint32_t>(
       std::clamp<int64_t>(std::llround(static_cast<double>(leaves) * first_cost / total),
-                          std::max<int64_t>(1, leaves - grain_count(second, territory.grain)),
-                          std::min(leaves - 1, grain_count(first, territory.grain))));
+                          std::max<int64_t>(1, leaves - grain_count(second, work_area.grain)),
+                          std::min(leaves - 1, grain_count(first, work_area.grain))));
   return {{{first, branch.first_leaf, first_leaves}, first_cost},
           {{second, branch.first_leaf + first_leaves, branch.leaves - first_leaves},
            total - first_cost}};
@@ -85,18 +85,18 @@ std::pair<Part, Part> cut_between(bool columns, const Branch& branch, const Terr
 
 // Cuts across the longer side, which keeps the rims short. But one row of grains is a large share
 // of a small branch. So if that is about square, it is cut whichever way comes out more even.
-std::pair<Part, Part> bisect_leaves(const Branch& branch, const Territory& territory) {
+std::pair<Part, Part> bisect_leaves(const Branch& branch, const WorkArea& work_area) {
   constexpr int64_t small_side = 24;
-  const Shape count = grains_in(branch.rect, territory.grain);
+  const Shape count = grains_in(branch.rect, work_area.grain);
   const auto [shorter, longer] = std::minmax(count.cols, count.rows);
-  const auto usual = cut_between(count.cols > count.rows, branch, territory);
+  const auto usual = cut_between(count.cols > count.rows, branch, work_area);
   if (longer > small_side || longer > 2 * shorter || shorter == 1) return usual;
   const auto costliest_leaf = [](const std::pair<Part, Part>& halves) {
     return std::max(halves.first.cost / halves.first.branch.leaves,
                     halves.second.cost / halves.second.branch.leaves);
   };
   return std::min(
-      usual, cut_between(count.cols <= count.rows, branch, territory),
+      usual, cut_between(count.cols <= count.rows, branch, work_area),
       [&](const auto& a, const auto& b) { return costliest_leaf(a) < costliest_leaf(b); });
 }
 
@@ -108,9 +108,9 @@ double nearest_power_of_two(double value) {
 
 }  // namespace
 
-Plan::Plan(const Territory& territory, const PlanSettings& settings)
-    : territory_(territory), settings_(settings) {
-  const auto costs = slice_costs(territory.map, false, territory);
+Plan::Plan(const WorkArea& work_area, const PlanSettings& settings)
+    : work_area_(work_area), settings_(settings) {
+  const auto costs = slice_costs(work_area.map, false, work_area);
   const double cost = sum_of(costs, costs.size());
   const double worthwhile_leaves = leaves_per_root_cost * std::sqrt(cost);
   const double wanted_leaves = settings.wanted_leaves;
@@ -120,25 +120,25 @@ Plan::Plan(const Territory& territory, const PlanSettings& settings)
   const double shards =
       cuts_finely ? std::max(wanted_leaves / 2, cost / max_shard_cost)
                   : nearest_power_of_two(std::max(worthwhile_leaves / 2, cost / max_shard_cost));
-  const int64_t most_shards = divide_up(grain_count(territory.map, territory.grain), 2);
+  const int64_t most_shards = divide_up(grain_count(work_area.map, work_area.grain), 2);
   shards_ = static_cast<uint32_t>(
       std::clamp(shards, 1.0, std::min(max_shards, static_cast<double>(most_shards))));
 
   const double leaves = cuts_finely
                             ? wanted_leaves
-                            : std::min(wanted_leaves, 2.0 * shards_) * std::sqrt(territory.weight);
+                            : std::min(wanted_leaves, 2.0 * shards_) * std::sqrt(work_area.weight);
   leaves_per_shard_ =
       static_cast<uint32_t>(std::clamp(std::round(leaves / shards_), 1.0, max_leaves_per_shard));
 }
 
 Branch Plan::root() const {
-  return counting_leaves({territory_.map, 0, shards_});
+  return counting_leaves({work_area_.map, 0, shards_});
 }
 
 // From a branch that counts shards. A single shard may have fewer grains than it should have
 // leaves.
 Branch Plan::counting_leaves(Branch shards) const {
-  const int64_t grains = grain_count(shards.rect, territory_.grain);
+  const int64_t grains = grain_count(shards.rect, work_area_.grain);
   return {shards.rect, shards.first_leaf * leaves_per_shard_,
           shards.leaves > 1 ? shards.leaves * leaves_per_shard_
                             : static_cast<uint32_t>(std::min<int64_t>(leaves_per_shard_, grains))};
@@ -147,9 +147,9 @@ Branch Plan::counting_leaves(Branch shards) const {
 // The cuts between shards fall in the same places, however many leaves each will have.
 std::pair<Part, Part> Plan::bisect(const Branch& branch) const {
   const uint32_t each = leaves_per_shard_;
-  if (branch.leaves <= each) return bisect_leaves(branch, territory_);
+  if (branch.leaves <= each) return bisect_leaves(branch, work_area_);
   auto halves =
-      bisect_leaves({branch.rect, branch.first_leaf / each, branch.leaves / each}, territory_);
+      bisect_leaves({branch.rect, branch.first_leaf / each, branch.leaves / each}, work_area_);
   for (Part* half : {&halves.first, &halves.second}) half->branch = counting_leaves(half->branch);
   return halves;
 }
@@ -158,7 +158,7 @@ std::pair<Part, Part> Plan::bisect(const Branch& branch) const {
 void Plan::split(std::vector<Part>& parts, size_t at) const {
   auto [first, second] = bisect(parts[at].branch);
   const auto covered = [&](const Part& part) {
-    return !intersect(part.branch.rect, territory_.bounds).empty();
+    return !intersect(part.branch.rect, work_area_.bounds).empty();
   };
   const bool both = covered(first) && covered(second);
   Part last = covered(second) ? second : first;
@@ -174,7 +174,7 @@ std::vector<Part> Plan::parts_of(const Branch& branch) const {
     const Rect& rect = part.branch.rect;
     if (part.branch.is_leaf()) return 0.0;
     return part.branch.leaves *
-           static_cast<double>(intersect(rect, territory_.bounds).cell_count()) /
+           static_cast<double>(intersect(rect, work_area_.bounds).cell_count()) /
            static_cast<double>(rect.cell_count());
   };
   std::vector<Part> parts{{branch}};
@@ -192,7 +192,7 @@ std::vector<Part> Plan::parts_of(const Branch& branch) const {
 }
 
 uint32_t Plan::owner_of(uint32_t shard) const {
-  return (uint64_t{shard} + territory_.pool_offset) % settings_.pools;
+  return (uint64_t{shard} + work_area_.pool_offset) % settings_.pools;
 }
 
 uint32_t Plan::pool_for(const Branch& leaf) const {
@@ -207,7 +207,7 @@ uint32_t Plan::pool_for(const Branch& leaf) const {
 
 std::vector<Rect> Plan::shards_of(uint32_t pool) const {
   std::vector<Rect> shards;
-  for (std::vector<Branch> stack{{territory_.map, 0, shards_}}; !stack.empty();) {
+  for (std::vector<Branch> stack{{work_area_.map, 0, shards_}}; !stack.empty();) {
     const Branch branch = stack.back();
     stack.pop_back();
     const uint32_t to_ours =
@@ -217,7 +217,7 @@ std::vector<Rect> Plan::shards_of(uint32_t pool) const {
       shards.push_back(branch.rect);
       continue;
     }
-    const auto [first, second] = bisect_leaves(branch, territory_);
+    const auto [first, second] = bisect_leaves(branch, work_area_);
     stack.push_back(second.branch);
     stack.push_back(first.branch);
   }

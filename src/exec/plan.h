@@ -40,7 +40,7 @@ struct PlanSettings {
 };
 
 // What the plan needs to know of the work.
-struct Territory {
+struct WorkArea {
   Rect map;
   Rect bounds;  // The part of the map that the job covers.
   Shape grain;
@@ -65,7 +65,7 @@ struct Part {
 class Plan {
  public:
   // Requires: both outlive it.
-  Plan(const Territory& territory, const PlanSettings& settings);
+  Plan(const WorkArea& work_area, const PlanSettings& settings);
 
   [[nodiscard]] Branch root() const;
 
@@ -82,7 +82,7 @@ class Plan {
   [[nodiscard]] uint32_t owner_of(uint32_t shard) const;
   [[nodiscard]] uint32_t pool_for(const Branch& leaf) const;
 
-  const Territory& territory_;
+  const WorkArea& work_area_;
   const PlanSettings& settings_;
   uint32_t shards_ = 1;
   uint32_t leaves_per_shard_ = 1;

@@ -53,7 +53,7 @@ class Workload {
  public:
   virtual ~Workload() = default;
 
-  [[nodiscard]] virtual Territory territory(const PlanSettings& plan) const = 0;
+  [[nodiscard]] virtual WorkArea work_area(const PlanSettings& plan) const = 0;
 
   // A lead's first step, before it publishes these parts.
   [[nodiscard]] virtual Result<> prepare(const std::vector<Part>& /*parts*/) const { return {}; }
@@ -67,7 +67,7 @@ class Workload {
   // Work that needs no answer, or null. The root does it while the parts run, before it merges.
   [[nodiscard]] virtual std::function<Result<>()> step_beside_the_parts() const { return nullptr; }
 
-  // `rect` lies within the territory's bounds.
+  // `rect` lies within the work area's bounds.
   [[nodiscard]] virtual Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const = 0;
 
   // `answers` has one entry for each part.

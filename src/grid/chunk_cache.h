@@ -1,5 +1,5 @@
-// Keeps the chunks of a raster file that were read last, so that neighbouring regions do not decode
-// them again. Unlike other sources, it is for one thread.
+// Keeps the chunks of a raster file that were read last, so that neighbouring rectangles do not
+// decode them again. Unlike other sources, it is for one thread.
 #pragma once
 
 #include <list>

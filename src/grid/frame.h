@@ -5,7 +5,7 @@
 
 namespace patchcensus {
 
-// What a region's summary depends on, besides its cells.
+// What a rectangle's summary depends on, besides its cells.
 struct Frame {
   Rect bounds;  // The landscape: the window, or else the whole map.
   Connectivity rule = Connectivity::eight;

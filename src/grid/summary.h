@@ -1,8 +1,8 @@
-// What a region's neighbours need to know about it.
+// What a rectangle's neighbours need to know about it.
 //
 //     F F . W      Two open patches, F and W, and four rims made of runs that point at them.
 //     . g . W      The patch g reaches no rim, so it is closed, and no part of the summary.
-//     F F F F      Its size follows the region's rim, never its area.
+//     F F F F      Its size follows the rectangle's rim, never its area.
 #pragma once
 
 #include <array>
@@ -53,7 +53,8 @@ struct Summary {
   std::vector<Patch> open;
   std::array<Rim, 4> rims;  // By Side. Empty on the landscape's own edge, which is no rim.
 
-  // None, or one summary of the same region whose patches are the disjunct cores (label/cores.h).
+  // None, or one summary of the same rectangle whose patches are the disjunct cores
+  // (label/cores.h).
   std::vector<Summary> cores;
 
   bool operator==(const Summary&) const = default;
@@ -83,7 +84,7 @@ struct Findings {
 void drop_outer_rims(Summary& summary, const Frame& frame, Findings& findings);
 
 // Moves the patches that no rim points at into `findings`. The rest are numbered in the order in
-// which the rims meet them, so a region's summary is the same however it was put together.
+// which the rims meet them, so a rectangle's summary is the same however it was put together.
 void close_enclosed_patches(Summary& summary, Findings& findings);
 
 }  // namespace patchcensus

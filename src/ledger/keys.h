@@ -16,10 +16,10 @@ inline const std::string maps = "live/maps/";            // + name: a MapRecord.
 inline const std::string region_sets = "live/regions/";  // + name: a RegionSetRecord.
 inline const std::string tokens = "live/tokens/";        // + hash of the secret: a TokenRecord.
 inline const std::string uploads = "live/uploads/";      // + upload id: an UploadRecord.
-inline const std::string trash = "live/trash/";      // + map version or upload id: a TrashRecord.
-inline const std::string beats = "live/beats/";      // + control node's name: a BeatRecord.
-inline const std::string removed = "live/removed/";  // + slot: a key that is gone. See mirror.h.
-inline const std::string clock = "live/clock";       // A ClockRecord. The ledger's first write.
+inline const std::string trash = "live/trash/";       // + map version or upload id: a TrashRecord.
+inline const std::string heartbeats = "live/beats/";  // + control node's name: a HeartbeatRecord.
+inline const std::string removed = "live/removed/";   // + slot: a key that is gone. See mirror.h.
+inline const std::string clock = "live/clock";        // A ClockRecord. The ledger's first write.
 
 inline const std::string ended = "ended/";      // + job id: a JobRecord.
 inline const std::string closed = "closed/";    // + upload id: a ClosedUploadRecord.

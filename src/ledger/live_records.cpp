@@ -16,7 +16,7 @@ void with_table_of(LiveRecords& live, const std::string& key, Use use) {
   offer(keys::tokens, live.tokens);
   offer(keys::uploads, live.uploads);
   offer(keys::trash, live.trash);
-  offer(keys::beats, live.beats);
+  offer(keys::heartbeats, live.heartbeats);
 }
 
 // A record's checksum does not cover its key, so those that know their own name are held to it.

@@ -19,7 +19,7 @@ struct LiveRecords {
   Table<TokenRecord> tokens;
   Table<UploadRecord> uploads;
   Table<TrashRecord> trash;
-  Table<BeatRecord> beats;
+  Table<HeartbeatRecord> heartbeats;
   Stored<ClockRecord> clock;
 
   // The tables lack these, so while there are any, absence from a table proves nothing.

@@ -35,7 +35,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClosedUploadRecord, upload_id, c
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GarbageRecord, node, folders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RetryRecord, job_id, request_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Deaths, all, alone, out_of_memory)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BeatRecord, running, parts, deaths, isolating,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeartbeatRecord, running, parts, deaths, isolating,
                                                 uses_much_memory, store_silence_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClockRecord, clock_ms)
 
@@ -92,7 +92,7 @@ RECORD(TrashRecord)
 RECORD(ClosedUploadRecord)
 RECORD(GarbageRecord)
 RECORD(RetryRecord)
-RECORD(BeatRecord)
+RECORD(HeartbeatRecord)
 RECORD(ClockRecord)
 
 }  // namespace patchcensus

@@ -146,7 +146,7 @@ struct Deaths {
 };
 
 // Written again and again by a control node that has jobs and is fit to run them.
-struct BeatRecord {
+struct HeartbeatRecord {
   std::map<std::string, Activity> running;   // By job id.
   std::map<std::string, std::string> parts;  // Of a few long jobs, as control/live_parts.h has it.
   std::map<std::string, Deaths> deaths;      // This node's own, by the id of a pending job.

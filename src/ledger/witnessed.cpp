@@ -16,9 +16,9 @@ constexpr auto idle_period = 1s;
 constexpr auto pause_after_failure = 50ms;
 constexpr auto longest_pause = 20ms;
 
-bool writes_more_than_a_beat(const Transaction& transaction) {
-  const auto is_beat = [](const Put& put) { return put.key.starts_with(keys::beats); };
-  return !transaction.removals.empty() || !std::ranges::all_of(transaction.puts, is_beat);
+bool writes_more_than_a_heartbeat(const Transaction& transaction) {
+  const auto is_heartbeat = [](const Put& put) { return put.key.starts_with(keys::heartbeats); };
+  return !transaction.removals.empty() || !std::ranges::all_of(transaction.puts, is_heartbeat);
 }
 
 }  // namespace
@@ -40,7 +40,7 @@ Witnessed::~Witnessed() {
 
 Result<Answer> Witnessed::transact(const Transaction& transaction) {
   TRY_ASSIGN(Answer answer, inner_.transact(transaction));
-  TRY(wait_until_safe(answer.revision, answer.held && writes_more_than_a_beat(transaction)));
+  TRY(wait_until_safe(answer.revision, answer.held && writes_more_than_a_heartbeat(transaction)));
   return answer;
 }
 

@@ -32,7 +32,7 @@ void add_piece(const Patch& piece, Patch& patch) {
   patch.cores += piece.cores;
 }
 
-// The pieces are the open patches of both regions, the first's and then the second's. Most of a
+// The pieces are the open patches of both rectangles, the first's and then the second's. Most of a
 // merge's time goes into copying them, so they are united and numbered where they lie, and each is
 // then copied once, to its final place.
 //
@@ -213,7 +213,7 @@ class Join {
   uint64_t healed_faces_ = 0;
 };
 
-// A region without open cores leaves that layer out.
+// A rectangle without open cores leaves that layer out.
 Summary cores_of(const Summary& summary) {
   if (!summary.cores.empty()) return summary.cores.front();
   Summary blank{.rect = summary.rect};

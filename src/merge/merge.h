@@ -1,4 +1,4 @@
-// Joins the summaries of two regions that share a whole side.
+// Joins the summaries of two rectangles that share a whole side.
 //
 //     F F | F .     Each side has counted its faces on the seam as perimeter. Where forest
 //     . F | . .     meets forest they are not: 8 + 4 - 2 = 10.

@@ -13,7 +13,7 @@ void write(Writer& out, const Patch& patch, const Rect& within);
 void write(Writer& out, const Summary& summary);
 
 // If `in` is still ok afterwards, the summary is safe to merge: its rims have the right lengths
-// for a region of this landscape, and point at patches that exist.
+// for a rectangle of this landscape, and point at patches that exist.
 [[nodiscard]] Summary read_summary(Reader& in, const Frame& frame);
 
 }  // namespace patchcensus

@@ -116,7 +116,7 @@ uint64_t count_on_target(const PatchBatch& whole, uint32_t cells_limit, uint32_t
   return digest;
 }
 
-void take_on_target(std::span<uint32_t> repeats, std::vector<RepeatedOutline>& outlines) {
+void take_on_target(std::span<uint32_t> repeats, std::vector<RepeatedPatchSize>& patch_sizes) {
   const hn::CappedTag<uint32_t, most_lanes> d;
   for (uint32_t cells = 1; cells < repeats.size() / table_side; ++cells) {
     uint32_t* const row = &repeats[size_t{cells} * table_side];
@@ -128,8 +128,8 @@ void take_on_target(std::span<uint32_t> repeats, std::vector<RepeatedOutline>& o
       store_chosen(d, hn::Add(hn::Iota(d, 0), hn::Set(d, at)), is_used, used + count);
       count += hn::CountTrue(d, is_used);
     }
-    outlines.resize(outlines.size() + count);
-    RepeatedOutline* const added = outlines.data() + outlines.size() - count;
+    patch_sizes.resize(patch_sizes.size() + count);
+    RepeatedPatchSize* const added = patch_sizes.data() + patch_sizes.size() - count;
     for (size_t i = 0; i < count; ++i) {
       added[i] = {cells, 2 * uint64_t{used[i]}, std::exchange(row[used[i]], 0)};
     }
@@ -150,8 +150,8 @@ uint64_t count_batch(const PatchBatch& batch, uint32_t cells_limit, uint32_t* re
   return HWY_DYNAMIC_DISPATCH(count_on_target)(batch, cells_limit, repeats, others);
 }
 
-void take_repeats(std::span<uint32_t> repeats, std::vector<RepeatedOutline>& outlines) {
-  HWY_DYNAMIC_DISPATCH(take_on_target)(repeats, outlines);
+void take_repeats(std::span<uint32_t> repeats, std::vector<RepeatedPatchSize>& patch_sizes) {
+  HWY_DYNAMIC_DISPATCH(take_on_target)(repeats, patch_sizes);
 }
 
 }  // namespace patchcensus

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "metrics/weigh_batch.h"
+#include "metrics/measure_batch.h"
 
 namespace patchcensus {
 
@@ -18,7 +18,7 @@ inline constexpr uint32_t least_table_rows = 4;
 [[nodiscard]] uint64_t count_batch(const PatchBatch& batch, uint32_t cells_limit, uint32_t* repeats,
                                    std::vector<uint32_t>& others);
 
-// Adds the outlines that `repeats` has counted to `outlines`, and empties it.
-void take_repeats(std::span<uint32_t> repeats, std::vector<RepeatedOutline>& outlines);
+// Adds the patch sizes that `repeats` has counted to `patch_sizes`, and empties it.
+void take_repeats(std::span<uint32_t> repeats, std::vector<RepeatedPatchSize>& patch_sizes);
 
 }  // namespace patchcensus

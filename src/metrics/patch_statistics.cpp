@@ -4,15 +4,15 @@
 namespace patchcensus {
 namespace {
 
-Sample sample_of(PatchMetric metric, const ClassTotals& totals, const Ruler& ruler) {
-  const auto list_values = [metric, &totals, &ruler] {
+Sample sample_of(PatchMetric metric, const ClassTotals& totals, const Measurer& measurer) {
+  const auto list_values = [metric, &totals, &measurer] {
     ValueCounts counts;
-    for (const auto& [outline, count] : totals.outlines) {
-      counts.emplace_back(ruler.measure(outline).values[metric], count);
+    for (const auto& [patch_size, count] : totals.patch_sizes) {
+      counts.emplace_back(measurer.measure(patch_size).values[metric], count);
     }
     return counts;
   };
-  return {totals.spreads[metric], totals.patches, totals.size(), ruler.unit_of(metric),
+  return {totals.spreads[metric], totals.patches, totals.size(), measurer.unit_of(metric),
           list_values};
 }
 
@@ -25,7 +25,7 @@ std::vector<Metric> patch_statistic_metrics() {
     add_statistics(
         {name, Level::both, unit, title, definition, {}, metric != shape}, metric,
         [metric](const Subject& subject, const Landscape& land) {
-          return sample_of(metric, subject.totals, land.ruler);
+          return sample_of(metric, subject.totals, land.measurer);
         },
         metrics);
   };

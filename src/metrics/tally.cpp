@@ -12,7 +12,7 @@ namespace {
 // Clearing and reading a row of the table costs about as much as measuring a few patches.
 constexpr uint64_t patches_worth_a_row = 24;
 
-constexpr size_t outlines_at_a_time = 192;
+constexpr size_t patch_sizes_at_a_time = 192;
 
 // A size that largest_patches_kept patches of the batch reach, or else zero.
 uint32_t size_of_large_patches(const PatchBatch& batch) {
@@ -48,15 +48,15 @@ void Tally::absorb(Findings& findings) {
 }
 
 void Tally::absorb(const PatchBatch& batch) {
-  if (ruler_.is_square()) return count_outlines(batch);
+  if (measurer_.is_square()) return count_patch_sizes(batch);
   OfClass& tally = class_of(batch.code);
-  rest_.digest += weigh_batch(batch, ruler_, tally.totals);
+  rest_.digest += measure_batch(batch, measurer_, tally.totals);
   for (size_t i = 0; for_medians_ && i < batch.size; ++i) {
-    if (batch.cells[i] != 0) note_for_medians(tally, ruler_.outline_of(batch.at(i)), 1);
+    if (batch.cells[i] != 0) note_for_medians(tally, measurer_.patch_size_of(batch.at(i)), 1);
   }
 }
 
-void Tally::count_outlines(const PatchBatch& batch) {
+void Tally::count_patch_sizes(const PatchBatch& batch) {
   OfClass& tally = class_of(batch.code);
   expect_patches(tally, batch.size);
   Uint128 size_to_rank = tally.totals.size_to_rank();
@@ -66,16 +66,16 @@ void Tally::count_outlines(const PatchBatch& batch) {
   const auto limit = std::min<Uint128>(size_to_rank, tally.repeats.size() / table_side);
   rest_.digest += count_batch(batch, static_cast<uint32_t>(limit), tally.repeats.data(), others);
 
-  thread_local std::vector<RepeatedOutline> outlines;
-  make_room(outlines, others.size());
-  RepeatedOutline* end = outlines.data();
+  thread_local std::vector<RepeatedPatchSize> patch_sizes;
+  make_room(patch_sizes, others.size());
+  RepeatedPatchSize* end = patch_sizes.data();
   for (const uint32_t i : others) {
     *end++ = {batch.cells[i], 2 * uint64_t{batch.half_faces[i]}, 1};
     if (batch.cells[i] < size_to_rank) continue;
     tally.totals.consider_for_largest(batch.at(i));
     size_to_rank = std::max(size_to_rank, tally.totals.size_to_rank());
   }
-  add_outlines(tally, {outlines.data(), end});
+  add_patch_sizes(tally, {patch_sizes.data(), end});
 }
 
 Totals Tally::take() {
@@ -120,25 +120,25 @@ void Tally::add_patch(const Patch& patch) {
   if (patch.size() >= tally.totals.size_to_rank()) tally.totals.consider_for_largest(patch);
 
   // The table knows nothing of upright faces, so it serves square cells alone.
-  if (!ruler_.is_square()) {
-    const Outline outline = ruler_.outline_of(patch);
-    if (for_medians_) note_for_medians(tally, outline, 1);
-    return tally.totals.add(outline, 1, ruler_);
+  if (!measurer_.is_square()) {
+    const PatchSize patch_size = measurer_.patch_size_of(patch);
+    if (for_medians_) note_for_medians(tally, patch_size, 1);
+    return tally.totals.add(patch_size, 1, measurer_);
   }
   expect_patches(tally, 1);
   const uint64_t half_faces = patch.perimeter_faces / 2;
   if (patch.area_cells < tally.repeats.size() / table_side && half_faces < table_side) {
     ++tally.repeats[patch.area_cells * table_side + half_faces];
   } else {
-    add_outlines(tally, {{{patch.area_cells, patch.perimeter_faces, 1}}});
+    add_patch_sizes(tally, {{{patch.area_cells, patch.perimeter_faces, 1}}});
   }
 }
 
-void Tally::note_for_medians(OfClass& tally, const Outline& outline, uint64_t times) {
+void Tally::note_for_medians(OfClass& tally, const PatchSize& patch_size, uint64_t times) {
   if (tally.values) {
-    tally.values->add(0, ruler_.measure(outline).values, times);
+    tally.values->add(0, measurer_.measure(patch_size).values, times);
   } else {
-    tally.totals.outlines[outline] += times;
+    tally.totals.patch_sizes[patch_size] += times;
   }
 }
 
@@ -154,29 +154,30 @@ void Tally::count_core_values() {
   }
 }
 
-// A few outlines wait for more, to be worth the vectors.
-void Tally::add_outlines(OfClass& tally, std::span<const RepeatedOutline> outlines) {
-  for (size_t i = 0; for_medians_ && i < outlines.size(); ++i) {
-    note_for_medians(tally, {outlines[i].area_cells, outlines[i].perimeter_faces},
-                     outlines[i].times);
+// A few patch sizes wait for more, to be worth the vectors.
+void Tally::add_patch_sizes(OfClass& tally, std::span<const RepeatedPatchSize> patch_sizes) {
+  for (size_t i = 0; for_medians_ && i < patch_sizes.size(); ++i) {
+    note_for_medians(tally, {patch_sizes[i].area_cells, patch_sizes[i].perimeter_faces},
+                     patch_sizes[i].times);
   }
-  if (outlines.size() >= outlines_at_a_time) return weigh_outlines(outlines, ruler_, tally.totals);
-  tally.waiting.insert(tally.waiting.end(), outlines.begin(), outlines.end());
-  if (tally.waiting.size() >= outlines_at_a_time) weigh_waiting(tally);
+  if (patch_sizes.size() >= patch_sizes_at_a_time)
+    return measure_patch_sizes(patch_sizes, measurer_, tally.totals);
+  tally.waiting.insert(tally.waiting.end(), patch_sizes.begin(), patch_sizes.end());
+  if (tally.waiting.size() >= patch_sizes_at_a_time) measure_waiting(tally);
 }
 
-void Tally::weigh_waiting(OfClass& tally) {
-  weigh_outlines(tally.waiting, ruler_, tally.totals);
+void Tally::measure_waiting(OfClass& tally) {
+  measure_patch_sizes(tally.waiting, measurer_, tally.totals);
   tally.waiting.clear();
 }
 
 void Tally::flush(OfClass& tally) {
   tally.patches_seen = 0;
-  thread_local std::vector<RepeatedOutline> outlines;
-  outlines.clear();
-  take_repeats(tally.repeats, outlines);
-  add_outlines(tally, outlines);
-  weigh_waiting(tally);
+  thread_local std::vector<RepeatedPatchSize> patch_sizes;
+  patch_sizes.clear();
+  take_repeats(tally.repeats, patch_sizes);
+  add_patch_sizes(tally, patch_sizes);
+  measure_waiting(tally);
 }
 
 }  // namespace patchcensus

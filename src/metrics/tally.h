@@ -1,24 +1,25 @@
 // Turns a stream of findings into totals.
 //
 // Measuring a patch takes two logarithms, a root and some wide products. But a third of all patches
-// are single cells, and most others repeat a few hundred outlines. So small outlines are only
+// are single cells, and most others repeat a few hundred patch sizes. So small patch sizes are only
 // counted, in a table, and each is measured once when the totals are taken.
 #pragma once
 
 #include <memory>
 
 #include "grid/patch_batch.h"
+#include "metrics/measure_batch.h"
 #include "metrics/median_search.h"
 #include "metrics/totals.h"
-#include "metrics/weigh_batch.h"
 
 namespace patchcensus {
 
 class Tally {
  public:
-  // For medians, it fills the histograms of `search` if that is set, or else keeps every outline.
-  Tally(const Ruler& ruler, bool for_medians, const MedianSearch* search = nullptr)
-      : ruler_(ruler), for_medians_(for_medians), search_(search) {}
+  // For medians, it fills the histograms of `search` if that is set, or else keeps every patch
+  // size.
+  Tally(const Measurer& measurer, bool for_medians, const MedianSearch* search = nullptr)
+      : measurer_(measurer), for_medians_(for_medians), search_(search) {}
 
   // The short cuts point into this tally's own maps, so a copy would add to the original.
   Tally(const Tally&) = delete;
@@ -36,10 +37,10 @@ class Tally {
  private:
   struct OfClass {
     ClassTotals totals;
-    std::vector<uint32_t> repeats;  // By outline. It gains rows as the class has more patches.
-    std::vector<RepeatedOutline> waiting;  // To be measured together.
-    uint64_t patches_seen = 0;             // Since the repeats were last emptied.
-    std::optional<ValueCounter> values;    // In a search.
+    std::vector<uint32_t> repeats;  // By patch size. It gains rows as the class has more patches.
+    std::vector<RepeatedPatchSize> waiting;  // To be measured together.
+    uint64_t patches_seen = 0;               // Since the repeats were last emptied.
+    std::optional<ValueCounter> values;      // In a search.
   };
   struct KnownClass {
     Code code = no_data;
@@ -52,16 +53,16 @@ class Tally {
 
   OfClass& class_of(Code code);
   EdgeFaces& edge_of(std::pair<Code, Code> codes);
-  void count_outlines(const PatchBatch& batch);
+  void count_patch_sizes(const PatchBatch& batch);
   void expect_patches(OfClass& tally, size_t count);
   void add_patch(const Patch& patch);
-  void note_for_medians(OfClass& tally, const Outline& outline, uint64_t times);
+  void note_for_medians(OfClass& tally, const PatchSize& patch_size, uint64_t times);
   void count_core_values();
-  void add_outlines(OfClass& tally, std::span<const RepeatedOutline> outlines);
-  void weigh_waiting(OfClass& tally);
+  void add_patch_sizes(OfClass& tally, std::span<const RepeatedPatchSize> patch_sizes);
+  void measure_waiting(OfClass& tally);
   void flush(OfClass& tally);
 
-  Ruler ruler_;
+  Measurer measurer_;
   bool for_medians_;
   const MedianSearch* search_;
   std::map<Code, OfClass> classes_;

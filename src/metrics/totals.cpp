@@ -38,21 +38,21 @@ bool lengths_balance(const Totals& totals) {
 
 }  // namespace
 
-void ClassTotals::add(const Outline& outline, uint64_t times, const Ruler& ruler) {
+void ClassTotals::add(const PatchSize& patch_size, uint64_t times, const Measurer& measurer) {
   patches += times;
-  cells += outline.area_cells * times;
-  faces += outline.perimeter_faces * times;
+  cells += patch_size.area_cells * times;
+  faces += patch_size.perimeter_faces * times;
 
-  const Measures measures = ruler.measure(outline);
+  const Measures measures = measurer.measure(patch_size);
   for (size_t metric = 0; metric < patch_metric_count; ++metric) {
     spreads[metric].add(measures.values[metric], times, measures.values[area] * times);
   }
-  faces_by_root_area.add_product(outline.perimeter_faces, Int128{measures.root_area} * times);
+  faces_by_root_area.add_product(patch_size.perimeter_faces, Int128{measures.root_area} * times);
   ln_area += Int128{measures.ln_area} * times;
   ln_perimeter += Int128{measures.ln_perimeter} * times;
   ln_perimeter_squares.add_product(measures.ln_perimeter, Int128{measures.ln_perimeter} * times);
   ln_products.add_product(measures.ln_perimeter, Int128{measures.ln_area} * times);
-  add_to_histogram(outline.area_cells, times);
+  add_to_histogram(patch_size.area_cells, times);
 }
 
 void ClassTotals::consider_for_largest(const Patch& patch) {
@@ -84,7 +84,7 @@ void ClassTotals::operator+=(const ClassTotals& other) {
     histogram[bin].cells += other.histogram[bin].cells;
   }
   for (const Patch& patch : other.largest) consider_for_largest(patch);
-  for (const auto& [outline, count] : other.outlines) outlines[outline] += count;
+  for (const auto& [patch_size, count] : other.patch_sizes) patch_sizes[patch_size] += count;
 }
 
 void Totals::operator+=(const Totals& other) {

@@ -8,7 +8,7 @@
 #include "base/result.h"
 #include "grid/summary.h"
 #include "metrics/core_totals.h"
-#include "metrics/ruler.h"
+#include "metrics/measurer.h"
 #include "metrics/value_histogram.h"
 
 namespace patchcensus {
@@ -34,8 +34,9 @@ struct ClassTotals {
   WideSum ln_perimeter_squares;
   WideSum ln_products;
   std::vector<SizeBin> histogram;
-  std::vector<Patch> largest;            // Largest first; among equals, the first on the map.
-  std::map<Outline, uint64_t> outlines;  // Patches of each outline. Only for medians in one pass.
+  std::vector<Patch> largest;  // Largest first; among equals, the first on the map.
+  std::map<PatchSize, uint64_t>
+      patch_sizes;  // Patches of each patch size. Only for medians in one pass.
 
   // The sum of its patches' sizes.
   [[nodiscard]] Uint128 size() const { return static_cast<Uint128>(spreads[area].sum); }
@@ -51,7 +52,7 @@ struct ClassTotals {
     histogram[bin].patches += times;
     histogram[bin].cells += area_cells * times;
   }
-  void add(const Outline& outline, uint64_t times, const Ruler& ruler);
+  void add(const PatchSize& patch_size, uint64_t times, const Measurer& measurer);
   void consider_for_largest(const Patch& patch);
   void operator+=(const ClassTotals& other);
   bool operator==(const ClassTotals&) const = default;
@@ -104,9 +105,9 @@ struct Totals {
                       static_cast<uint64_t>(code));
 }
 
-// Whether a region's books balance. Each cell is no-data or in one patch; and for each class, the
-// perimeters that the union-find added up equal the faces that were counted between classes and on
-// the rims. A part counted twice or a seam subtracted twice breaks one or the other. Likewise,
+// Whether a rectangle's books balance. Each cell is no-data or in one patch; and for each class,
+// the perimeters that the union-find added up equal the faces that were counted between classes and
+// on the rims. A part counted twice or a seam subtracted twice breaks one or the other. Likewise,
 // the patches own to exactly the cores that were found, and true lengths agree once all is closed.
 [[nodiscard]] bool is_conserved(const Summary& summary, const Totals& totals);
 

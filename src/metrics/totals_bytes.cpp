@@ -56,14 +56,14 @@ void write_class(Writer& out, const ClassTotals& totals, const Rect& within, boo
   }
   out.number(totals.largest.size());
   for (const Patch& patch : totals.largest) write(out, patch, within);
-  out.number(totals.outlines.size());
-  for (const auto& [outline, count] : totals.outlines) {
-    out.number(outline.area_cells);
-    out.number(outline.perimeter_faces);
-    out.number(outline.upright_faces);
+  out.number(totals.patch_sizes.size());
+  for (const auto& [patch_size, count] : totals.patch_sizes) {
+    out.number(patch_size.area_cells);
+    out.number(patch_size.perimeter_faces);
+    out.number(patch_size.upright_faces);
     if (by_row) {
-      out.wide_number(outline.ground_area);
-      out.wide_number(outline.ground_length);
+      out.wide_number(patch_size.ground_area);
+      out.wide_number(patch_size.ground_length);
     }
     out.number(count);
   }
@@ -79,12 +79,12 @@ ClassTotals read_class(Reader& in, const Rect& within, bool by_row) {
   for (Patch& patch : totals.largest) patch = read_patch(in, within);
   in.require(totals.patches > 0 && totals.patches <= totals.cells && !totals.largest.empty());
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-    const Outline outline{in.number_up_to(within.cell_count()), in.number(), in.number(),
-                          by_row ? in.wide_number() : 0, by_row ? in.wide_number() : 0};
-    in.require(outline.area_cells > 0 && outline.perimeter_faces >= 4 &&
-               outline.perimeter_faces <= 4 * outline.area_cells &&
-               outline.upright_faces <= outline.perimeter_faces);
-    totals.outlines.emplace_hint(totals.outlines.end(), outline, in.number());
+    const PatchSize patch_size{in.number_up_to(within.cell_count()), in.number(), in.number(),
+                               by_row ? in.wide_number() : 0, by_row ? in.wide_number() : 0};
+    in.require(patch_size.area_cells > 0 && patch_size.perimeter_faces >= 4 &&
+               patch_size.perimeter_faces <= 4 * patch_size.area_cells &&
+               patch_size.upright_faces <= patch_size.perimeter_faces);
+    totals.patch_sizes.emplace_hint(totals.patch_sizes.end(), patch_size, in.number());
   }
   return totals;
 }

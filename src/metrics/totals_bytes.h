@@ -6,7 +6,7 @@
 
 namespace patchcensus {
 
-// `within` is the region whose patches they count.
+// `within` is the rectangle whose patches they count.
 void write(Writer& out, const Totals& totals, const Rect& within);
 [[nodiscard]] Totals read_totals(Reader& in, const Rect& within);
 

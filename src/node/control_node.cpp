@@ -70,8 +70,8 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   TRY_ASSIGN(const auto engine, open_nats_engine(loop, lanes));
   Workloads workloads(store, {}, config.store,
                       roots_share_of_memory * config.settings.task_memory_bytes);
-  Station station{loop, *engine, workloads, lanes.address};
-  Driver driver(station, driver_settings(config, node));
+  Runtime runtime{loop, *engine, workloads, lanes.address};
+  Driver driver(runtime, driver_settings(config, node));
   engine->start(driver);
 
   allow_last_words_on_jobs(time_to_report_a_crash);

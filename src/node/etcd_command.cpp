@@ -17,7 +17,7 @@ std::vector<std::string> tuning_flags(const Settings& settings) {
       // Its check would hold up a rejoin for five seconds. We add only learners and remove only
       // members that are down, and neither can cost a quorum.
       "--strict-reconfig-check=false",
-      // Beats make revisions all the time, and nothing reads old ones.
+      // Heartbeats make revisions all the time, and nothing reads old ones.
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=1m",
       "--snapshot-count=10000",

@@ -45,8 +45,8 @@ Result<> run_worker_node(const Config& config) {
   AsioLoop loop(Worker::offload_threads, 3s);
   const NatsSettings settings = engine_settings(config);
   TRY_ASSIGN(auto engine, open_nats_engine(loop, settings));
-  Station station{loop, *engine, workloads, settings.address};
-  Worker worker(station, {.name = config.name,
+  Runtime runtime{loop, *engine, workloads, settings.address};
+  Worker worker(runtime, {.name = config.name,
                           .number = number_of(config),
                           .store_silence = [store] { return store->silence(); },
                           .is_crashing = is_crashing,

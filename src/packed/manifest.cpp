@@ -102,7 +102,7 @@ std::vector<size_t> PackGrid::touching(const Rect& rect) const {
 
 Result<> PackList::add(const PackList& other) {
   entries.insert(other.entries.begin(), other.entries.end());
-  stamps.insert(other.stamps.begin(), other.stamps.end());
+  thumbnails.insert(other.thumbnails.begin(), other.thumbnails.end());
   std::vector<Code> both;
   std::ranges::set_union(classes, other.classes, std::back_inserter(both));
   classes = std::move(both);
@@ -148,7 +148,7 @@ void write(Writer& out, const PackList& list) {
   for (const auto& [index, entry] : list.entries) {
     out.number(index);
     write_entry(out, entry);
-    out.text(list.stamps.contains(index) ? list.stamps.at(index) : "");
+    out.text(list.thumbnails.contains(index) ? list.thumbnails.at(index) : "");
   }
 }
 
@@ -157,7 +157,8 @@ PackList read_pack_list(Reader& in) {
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     const size_t index = in.number_up_to(max_packs);
     list.entries[index] = read_entry(in);
-    if (const std::string_view stamp = in.text(); !stamp.empty()) list.stamps[index] = stamp;
+    if (const std::string_view thumbnail = in.text(); !thumbnail.empty())
+      list.thumbnails[index] = thumbnail;
   }
   return list;
 }

@@ -51,13 +51,13 @@ class PackGrid {
 };
 
 // By the number of the pack. overview.h says what they are.
-using Stamps = std::map<size_t, std::string>;
+using Thumbnails = std::map<size_t, std::string>;
 
 // What importing some of a map's packs has produced.
 struct PackList {
   std::map<size_t, PackEntry> entries;
   std::vector<Code> classes;  // Ascending.
-  Stamps stamps;
+  Thumbnails thumbnails;
 
   // Fails if there are then too many classes.
   [[nodiscard]] Result<> add(const PackList& other);

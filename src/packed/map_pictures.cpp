@@ -24,7 +24,7 @@ Result<Cells> MapPictures::draw(int level, int64_t across, int64_t down) const {
   const Rect rect = intersect({across * side, down * side, side, side}, map);
   Cells picture;
   Paste paste(shrunk(rect, level), picture);
-  if (level >= stamp_level(map_->info().shape)) {
+  if (level >= thumbnail_level(map_->info().shape)) {
     TRY_ASSIGN(const Cells* overview, overview_at(level));
     TRY(paste.add(*overview));
   } else if (level >= view_level) {
@@ -52,7 +52,7 @@ Result<Cells> MapPictures::view_of(size_t index) const {
 
 Result<const Cells*> MapPictures::overview_at(int level) const {
   const std::lock_guard lock(mutex_);
-  const int first = stamp_level(map_->info().shape);
+  const int first = thumbnail_level(map_->info().shape);
   if (overviews_.empty()) {
     const auto decode = [&](std::string_view bytes) { return decode_overview(bytes, manifest()); };
     TRY_ASSIGN(Cells whole, read_promised(*store_, folder_ + overview_name, import_again, decode));

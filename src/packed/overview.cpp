@@ -17,7 +17,7 @@ tl::unexpected<Error> malformed() {
 
 }  // namespace
 
-int stamp_level(Shape map) {
+int thumbnail_level(Shape map) {
   int level = 6;
   while ((pack_side >> level) > 1 &&
          shrunk({0, 0, map.cols, map.rows}, level).cell_count() > max_overview_pixels) {
@@ -46,14 +46,14 @@ Result<Cells> decode_view(std::string_view bytes, const Rect& rect, const PackEn
   return view;
 }
 
-std::string stamp_of(const Cells& view, Shape map) {
-  return encode_plain_block(shrink(view, stamp_level(map) - view_level));
+std::string thumbnail_of(const Cells& view, Shape map) {
+  return encode_plain_block(shrink(view, thumbnail_level(map) - view_level));
 }
 
-std::string encode_overview(const Stamps& stamps, const Manifest& manifest) {
+std::string encode_overview(const Thumbnails& thumbnails, const Manifest& manifest) {
   Writer out;
   out.fixed(manifest.checksum);
-  for (const auto& [index, stamp] : stamps) out.text(stamp);
+  for (const auto& [index, thumbnail] : thumbnails) out.text(thumbnail);
   return seal(overview_tag, out.take());
 }
 
@@ -61,15 +61,16 @@ Result<Cells> decode_overview(std::string_view bytes, const Manifest& manifest) 
   TRY_ASSIGN(const std::string_view body, unseal(overview_tag, bytes));
   Reader in(body);
   in.require(in.fixed<uint64_t>() == manifest.checksum);
-  const int level = stamp_level(manifest.info.shape);
+  const int level = thumbnail_level(manifest.info.shape);
   Cells whole;
-  Cells stamp;
+  Cells thumbnail;
   Paste paste(shrunk(manifest.info.rect(), level), whole);
   for (size_t index = 0; index < manifest.packs.size(); ++index) {
     const Rect rect = shrunk(manifest.grid().rect_of(index), level);
     const auto& uniform = manifest.packs[index].uniform;
-    if (!uniform && !decode_plain_block(in.text(), rect, stamp)) return malformed();
-    if (!(uniform ? paste.add(filled_with(*uniform, rect)) : paste.add(stamp))) return malformed();
+    if (!uniform && !decode_plain_block(in.text(), rect, thumbnail)) return malformed();
+    if (!(uniform ? paste.add(filled_with(*uniform, rect)) : paste.add(thumbnail)))
+      return malformed();
   }
   if (!in.finished()) return malformed();
   return whole;

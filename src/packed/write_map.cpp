@@ -81,7 +81,7 @@ Result<PackList> store_pack(const MapInfo& map, size_t index, const PackBlocks& 
   }
   if (to.with_overviews) {
     const Cells view = shrink(cells, view_level);
-    list.stamps[index] = stamp_of(view, map.shape);
+    list.thumbnails[index] = thumbnail_of(view, map.shape);
     TRY(to.store.put(to.folder + view_name(index, entry), encode_view(view, entry)));
   }
   return list;
@@ -215,7 +215,7 @@ Result<Manifest> write_manifest(const MapInfo& info, const PackList& packs,
   const std::string bytes = encode(manifest);
   manifest.checksum = seal_of(bytes);
   if (to.with_overviews) {
-    TRY(to.store.put(to.folder + overview_name, encode_overview(packs.stamps, manifest)));
+    TRY(to.store.put(to.folder + overview_name, encode_overview(packs.thumbnails, manifest)));
   }
   TRY(to.store.put(to.folder + manifest_name, bytes));
   return manifest;

@@ -1,8 +1,8 @@
 // The merge tree, backwards.
 //
-//     F F | F .     A region knows the final label of each patch on its rim. It merges its parts'
-//     . g | g .     summaries once more: F reaches the rim and inherits its label, while g closes
-//     . . | . .     here and is named here. Each part then knows the labels on its own rim.
+//     F F | F .     A rectangle knows the final label of each patch on its rim. It merges its
+//     parts' . g | g .     summaries once more: F reaches the rim and inherits its label, while g
+//     closes . . | . .     here and is named here. Each part then knows the labels on its own rim.
 #pragma once
 
 #include <functional>
@@ -24,9 +24,9 @@ using LabelOfPatch = std::function<double(const Patch&)>;
                                                         const Frame& frame,
                                                         const LabelOfPatch& label_of);
 
-// From the rim labels of a region to those of each part. The parts make up the region in this way:
-// push each on a stack, and then merge the top two as often as `merges_after` says.
-// Time and memory follow the parts' rims.
+// From the rim labels of a rectangle to those of each part. The parts make up the rectangle in this
+// way: push each on a stack, and then merge the top two as often as `merges_after` says. Time and
+// memory follow the parts' rims.
 [[nodiscard]] Result<std::vector<RimLabels>> hand_down(RimLabels whole, std::vector<Summary> parts,
                                                        const std::vector<uint32_t>& merges_after,
                                                        const Frame& frame,

@@ -1,6 +1,6 @@
 #include "paint/layout.h"
 
-#include "metrics/ruler.h"
+#include "metrics/measurer.h"
 
 namespace patchcensus {
 namespace {

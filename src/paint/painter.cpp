@@ -1,18 +1,18 @@
 #include "paint/painter.h"
 
 #include "census/halve.h"
-#include "census/surveyor.h"
+#include "census/summarizer.h"
 #include "label/label_tile.h"
 #include "label/regroup.h"
 
 namespace patchcensus {
 namespace {
 
-// A region is halved this often at a time. The parts' rims then come to 16 times its own.
+// A rectangle is halved this often at a time. The parts' rims then come to 16 times its own.
 constexpr int halvings = 8;
 
 // Of what is labeled at once.
-int64_t sheet_side(const LabelLayout& layout) {
+int64_t canvas_side(const LabelLayout& layout) {
   return 2 * layout.block_side;
 }
 
@@ -30,18 +30,18 @@ class Painter {
         frame_(job_.frame(source.info())),
         layout_(layout),
         label_of_([&](const Patch& patch) { return label_of(patch, job, source.info()); }),
-        sheet_side_(sheet_side(layout)),
+        canvas_side_(canvas_side(layout)),
         hooks_(hooks) {}
 
-  [[nodiscard]] Result<> paint(const Rect& region, RimLabels rim) const {
+  [[nodiscard]] Result<> paint(const Rect& rect, RimLabels rim) const {
     if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");
-    if (const auto code = source_.uniform_code(region)) return paint_uniform(*code, region, rim);
-    const Cutting cutting = cut(region, painting_chunk(source_, layout_), halvings);
-    if (cutting.parts.size() == 1) return paint_chunk(region, std::move(rim));
+    if (const auto code = source_.uniform_code(rect)) return paint_uniform(*code, rect, rim);
+    const Cutting cutting = cut(rect, painting_chunk(source_, layout_), halvings);
+    if (cutting.parts.size() == 1) return paint_chunk(rect, std::move(rim));
     std::vector<Summary> summaries(cutting.parts.size());
-    Surveyor surveyor(source_, job_, {.abandoned = hooks_.abandoned});
+    Summarizer summarizer(source_, job_, {.abandoned = hooks_.abandoned});
     for (size_t i = 0; i < summaries.size(); ++i) {
-      TRY_ASSIGN(summaries[i], surveyor.survey(cutting.parts[i]));
+      TRY_ASSIGN(summaries[i], summarizer.summarize(cutting.parts[i]));
     }
     TRY_ASSIGN(auto rims, hand_down(std::move(rim), std::move(summaries), cutting.merges_after,
                                     frame_, label_of_));
@@ -51,7 +51,7 @@ class Painter {
 
  private:
   // On a grid anchored at the corner of the bounds, as the blocks are.
-  [[nodiscard]] Cutting cut(const Rect& region, Shape step, int depth) const {
+  [[nodiscard]] Cutting cut(const Rect& whole, Shape step, int depth) const {
     const Rect& bounds = frame_.bounds;
     Cutting cutting;
     const std::function<void(const Rect&, int)> visit = [&](const Rect& rect, int left) {
@@ -64,17 +64,16 @@ class Painter {
       cutting.parts.push_back({rect.col + bounds.col, rect.row + bounds.row, rect.cols, rect.rows});
       cutting.merges_after.push_back(0);
     };
-    visit({region.col - bounds.col, region.row - bounds.row, region.cols, region.rows}, depth);
+    visit({whole.col - bounds.col, whole.row - bounds.row, whole.cols, whole.rows}, depth);
     return cutting;
   }
 
-  Result<> paint_uniform(Code code, const Rect& region, const RimLabels& rim) const {
+  Result<> paint_uniform(Code code, const Rect& rect, const RimLabels& rim) const {
     Findings findings;
-    Summary summary = label_uniform(reclassed(job_.reclass, code), region, frame_, findings);
+    Summary summary = label_uniform(reclassed(job_.reclass, code), rect, frame_, findings);
     if (!findings.closed.empty()) summary.open = findings.closed;
     TRY_ASSIGN(const auto labels, labels_within(summary, rim, frame_, label_of_));
-    return deliver(compress_uniform(region, labels.empty() ? no_label : labels[0], layout_),
-                   region);
+    return deliver(compress_uniform(rect, labels.empty() ? no_label : labels[0], layout_), rect);
   }
 
   Result<> paint_chunk(const Rect& chunk, RimLabels rim) const {
@@ -82,46 +81,46 @@ class Painter {
     thread_local Labeler labeler;
     TRY(source_.read(chunk, cells));
     regroup(cells, job_.reclass);
-    const Cutting cutting = cut(chunk, {sheet_side_, sheet_side_}, INT32_MAX);
-    if (cutting.parts.size() == 1) return paint_sheet(cells, chunk, rim, labeler);
+    const Cutting cutting = cut(chunk, {canvas_side_, canvas_side_}, INT32_MAX);
+    if (cutting.parts.size() == 1) return paint_canvas(cells, chunk, rim, labeler);
     std::vector<Summary> summaries;
-    for (const Rect& sheet : cutting.parts) {
+    for (const Rect& canvas_rect : cutting.parts) {
       Findings unused;
       summaries.push_back(
-          labeler.label_tile(cells, sheet, frame_, unused, [](const PatchBatch&) {}));
+          labeler.label_tile(cells, canvas_rect, frame_, unused, [](const PatchBatch&) {}));
     }
     TRY_ASSIGN(const auto rims, hand_down(std::move(rim), std::move(summaries),
                                           cutting.merges_after, frame_, label_of_));
     for (size_t i = 0; i < rims.size(); ++i) {
-      TRY(paint_sheet(cells, cutting.parts[i], rims[i], labeler));
+      TRY(paint_canvas(cells, cutting.parts[i], rims[i], labeler));
     }
     return {};
   }
 
-  Result<> paint_sheet(const Cells& cells, const Rect& sheet, const RimLabels& rim,
-                       Labeler& labeler) const {
+  Result<> paint_canvas(const Cells& cells, const Rect& canvas_rect, const RimLabels& rim,
+                        Labeler& labeler) const {
     Findings unused;
-    const Summary patches = labeler.find_patches(cells, sheet, frame_, unused);
+    const Summary patches = labeler.find_patches(cells, canvas_rect, frame_, unused);
     TRY_ASSIGN(const auto labels, labels_within(patches, rim, frame_, label_of_));
     thread_local Canvas canvas;
-    canvas.rect = sheet;
-    canvas.labels.resize(sheet.cell_count());
+    canvas.rect = canvas_rect;
+    canvas.labels.resize(canvas_rect.cell_count());
     const Scan& scan = labeler.scan();
-    for (int64_t y = 0; y < sheet.rows; ++y) {
-      double* const row = &canvas.labels[y * sheet.cols];
+    for (int64_t y = 0; y < canvas_rect.rows; ++y) {
+      double* const row = &canvas.labels[y * canvas_rect.cols];
       for (uint32_t run = scan.first_run[y], end = scan.first_run[y + 1]; run < end; ++run) {
         const uint32_t patch = labeler.patch_of_run(run);
         std::fill(row + scan.run_col[run],
-                  row + (run + 1 < end ? scan.run_col[run + 1] : sheet.cols),
+                  row + (run + 1 < end ? scan.run_col[run + 1] : canvas_rect.cols),
                   patch == no_patch ? no_label : labels[patch]);
       }
     }
-    return deliver(compress_canvas(canvas, layout_), sheet);
+    return deliver(compress_canvas(canvas, layout_), canvas_rect);
   }
 
-  Result<> deliver(const LabelPiece& piece, const Rect& rect) const {
+  Result<> deliver(const LabelFragment& fragment, const Rect& rect) const {
     if (hooks_.progress) hooks_.progress(rect.cell_count());
-    return hooks_.pieces(piece);
+    return hooks_.fragments(fragment);
   }
 
   const CellSource& source_;
@@ -129,7 +128,7 @@ class Painter {
   Frame frame_;
   const LabelLayout& layout_;
   LabelOfPatch label_of_;
-  int64_t sheet_side_;
+  int64_t canvas_side_;
   const PaintHooks& hooks_;
 };
 
@@ -137,13 +136,13 @@ class Painter {
 
 Shape painting_chunk(const CellSource& source, const LabelLayout& layout) {
   const Shape stored = source.chunk_shape();
-  const int64_t side = sheet_side(layout);
+  const int64_t side = canvas_side(layout);
   return {divide_up(stored.cols, side) * side, divide_up(stored.rows, side) * side};
 }
 
-Result<> paint_region(const CellSource& source, const Job& job, const LabelLayout& layout,
-                      const Rect& region, RimLabels rim, const PaintHooks& hooks) {
-  return Painter(source, job, layout, hooks).paint(region, std::move(rim));
+Result<> paint_rect(const CellSource& source, const Job& job, const LabelLayout& layout,
+                    const Rect& rect, RimLabels rim, const PaintHooks& hooks) {
+  return Painter(source, job, layout, hooks).paint(rect, std::move(rim));
 }
 
 }  // namespace patchcensus

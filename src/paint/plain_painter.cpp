@@ -31,7 +31,7 @@ Result<> paint_plainly(const CellSource& source, const Job& job, const LabelLayo
     }
     if (hooks.progress) hooks.progress(codes.size());
     if (++band.rect.rows < layout.block_side && band.rect.end_row() < bounds.end_row()) return {};
-    TRY(hooks.pieces(compress_canvas(band, layout)));
+    TRY(hooks.fragments(compress_canvas(band, layout)));
     band = {{bounds.col, band.rect.end_row(), bounds.cols, 0}};
     return {};
   });

@@ -5,7 +5,7 @@
 
 namespace patchcensus {
 
-// The same cells as paint_region gives for the whole of the bounds. It keeps every patch in memory.
+// The same cells as paint_rect gives for the whole of the bounds. It keeps every patch in memory.
 [[nodiscard]] Result<> paint_plainly(const CellSource& source, const Job& job,
                                      const LabelLayout& layout, const PaintHooks& hooks);
 

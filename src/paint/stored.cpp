@@ -7,7 +7,7 @@ namespace patchcensus {
 namespace {
 
 constexpr FormatTag index_tag = "PClab002";
-constexpr FormatTag piece_tag = "PClap001";
+constexpr FormatTag fragment_tag = "PClap001";
 constexpr FormatTag summaries_tag = "PClas002";
 constexpr FormatTag rim_tag = "PClar001";
 
@@ -18,8 +18,8 @@ std::string name_of(const Rect& rect, std::string_view extension) {
   return fmt::format("{}-{}-{}-{}.{}", rect.col, rect.row, rect.cols, rect.rows, extension);
 }
 
-std::string name_of(const PieceName& piece) {
-  return fmt::format("{:016x}.labels", piece.checksum);
+std::string name_of(const FragmentName& fragment) {
+  return fmt::format("{:016x}.labels", fragment.checksum);
 }
 
 // `decode` reads the body, and is also given the object's checksum.
@@ -46,18 +46,18 @@ LabelLayout read_layout(Reader& in) {
 
 }  // namespace
 
-void write(Writer& out, const std::vector<PieceName>& names) {
+void write(Writer& out, const std::vector<FragmentName>& names) {
   out.number(names.size());
-  for (const PieceName& name : names) {
+  for (const FragmentName& name : names) {
     out.fixed(name.checksum);
     out.number(name.blocks);
     out.number(name.data_bytes);
   }
 }
 
-std::vector<PieceName> read_piece_names(Reader& in) {
-  std::vector<PieceName> names(in.count());
-  for (PieceName& name : names) {
+std::vector<FragmentName> read_fragment_names(Reader& in) {
+  std::vector<FragmentName> names(in.count());
+  for (FragmentName& name : names) {
     name = {in.fixed<uint64_t>(), in.number_up_to(max_tiles), in.number_up_to(UINT32_MAX)};
   }
   return names;
@@ -65,13 +65,13 @@ std::vector<PieceName> read_piece_names(Reader& in) {
 
 uint64_t LabelIndex::data_bytes() const {
   uint64_t bytes = 0;
-  for (const PieceName& piece : pieces) bytes += piece.data_bytes;
+  for (const FragmentName& fragment : fragments) bytes += fragment.data_bytes;
   return bytes;
 }
 
 bool LabelIndex::is_complete() const {
   uint64_t blocks = 0;
-  for (const PieceName& piece : pieces) blocks += piece.blocks;
+  for (const FragmentName& fragment : fragments) blocks += fragment.blocks;
   return blocks == layout.blocks_in(layout.bounds);
 }
 
@@ -88,7 +88,7 @@ Result<> StoredLabels::put_index(const LabelIndex& index) const {
     out.number(field.count);
     out.text(field.bytes);
   }
-  write(out, index.pieces);
+  write(out, index.fragments);
   return store_.put(folder_ + "labels", seal(index_tag, out.take()));
 }
 
@@ -100,55 +100,56 @@ Result<LabelIndex> StoredLabels::index() const {
     for (TiffField& field : index.geo_tags) {
       field = {in.fixed<uint16_t>(), in.fixed<uint16_t>(), in.number(), std::string(in.text())};
     }
-    index.pieces = read_piece_names(in);
+    index.fragments = read_fragment_names(in);
     in.require(index.is_complete());
     return index;
   });
 }
 
-std::string StoredLabels::key_of(const PieceName& name) const {
+std::string StoredLabels::key_of(const FragmentName& name) const {
   return folder_ + name_of(name);
 }
 
-Result<PieceName> StoredLabels::put_piece(const LabelPiece& piece) const {
+Result<FragmentName> StoredLabels::put_fragment(const LabelFragment& fragment) const {
   Writer out;
-  out.number(piece.blocks);
-  out.text(piece.data);
-  out.number(piece.tiles.size());
-  for (const LabelPiece::Tile& tile : piece.tiles) out.fixed(tile);
-  const std::string bytes = seal(piece_tag, out.take());
-  const PieceName name{seal_of(bytes), piece.blocks, piece.data.size()};
+  out.number(fragment.blocks);
+  out.text(fragment.data);
+  out.number(fragment.tiles.size());
+  for (const LabelFragment::Tile& tile : fragment.tiles) out.fixed(tile);
+  const std::string bytes = seal(fragment_tag, out.take());
+  const FragmentName name{seal_of(bytes), fragment.blocks, fragment.data.size()};
   TRY(store_.put(key_of(name), bytes));
   return name;
 }
 
-Result<LabelPiece> StoredLabels::piece(const PieceName& name, const LabelLayout& layout) const {
-  return load(store_, key_of(name), piece_tag, [&](Reader& in, uint64_t checksum) {
-    LabelPiece piece{.blocks = in.number(), .data = std::string(in.text())};
-    in.require(checksum == name.checksum && piece.blocks == name.blocks &&
-               piece.data.size() == name.data_bytes);
+Result<LabelFragment> StoredLabels::fragment(const FragmentName& name,
+                                             const LabelLayout& layout) const {
+  return load(store_, key_of(name), fragment_tag, [&](Reader& in, uint64_t checksum) {
+    LabelFragment fragment{.blocks = in.number(), .data = std::string(in.text())};
+    in.require(checksum == name.checksum && fragment.blocks == name.blocks &&
+               fragment.data.size() == name.data_bytes);
     const uint64_t tile_count = layout.tile_count();
-    piece.tiles.resize(in.count());
-    for (LabelPiece::Tile& tile : piece.tiles) {
+    fragment.tiles.resize(in.count());
+    for (LabelFragment::Tile& tile : fragment.tiles) {
       tile = {in.fixed<uint32_t>(), in.fixed<uint32_t>(), in.fixed<uint32_t>()};
       in.require(tile.number < tile_count &&
-                 uint64_t{tile.offset_bytes} + tile.size_bytes <= piece.data.size());
+                 uint64_t{tile.offset_bytes} + tile.size_bytes <= fragment.data.size());
     }
-    return piece;
+    return fragment;
   });
 }
 
-Result<> StoredLabels::put_summaries(const Rect& region, const std::vector<Summary>& parts) const {
+Result<> StoredLabels::put_summaries(const Rect& rect, const std::vector<Summary>& parts) const {
   Writer out;
   out.text(folder_);
   for (const Summary& part : parts) write(out, part);
-  return store_.put(folder_ + name_of(region, "summaries"), seal(summaries_tag, out.take()));
+  return store_.put(folder_ + name_of(rect, "summaries"), seal(summaries_tag, out.take()));
 }
 
-Result<std::vector<Summary>> StoredLabels::summaries(const Rect& region,
+Result<std::vector<Summary>> StoredLabels::summaries(const Rect& rect,
                                                      const std::vector<Rect>& parts,
                                                      const Frame& frame) const {
-  const std::string key = folder_ + name_of(region, "summaries");
+  const std::string key = folder_ + name_of(rect, "summaries");
   return load(store_, key, summaries_tag, [&](Reader& in, uint64_t /*checksum*/) {
     in.require(in.text() == folder_);
     std::vector<Summary> found;
@@ -159,8 +160,8 @@ Result<std::vector<Summary>> StoredLabels::summaries(const Rect& region,
   });
 }
 
-Result<> StoredLabels::put_rim(const Rect& region, const RimLabels& labels) const {
-  const std::string key = folder_ + name_of(region, "rim");
+Result<> StoredLabels::put_rim(const Rect& rect, const RimLabels& labels) const {
+  const std::string key = folder_ + name_of(rect, "rim");
   Writer out;
   out.text(key);
   out.number(labels.size());
@@ -168,8 +169,8 @@ Result<> StoredLabels::put_rim(const Rect& region, const RimLabels& labels) cons
   return store_.put(key, seal(rim_tag, out.take()));
 }
 
-Result<RimLabels> StoredLabels::rim(const Rect& region) const {
-  const std::string key = folder_ + name_of(region, "rim");
+Result<RimLabels> StoredLabels::rim(const Rect& rect) const {
+  const std::string key = folder_ + name_of(rect, "rim");
   return load(store_, key, rim_tag, [&](Reader& in, uint64_t /*checksum*/) {
     in.require(in.text() == key);
     RimLabels labels(in.count());

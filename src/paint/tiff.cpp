@@ -70,13 +70,13 @@ uint64_t TiffAssembly::file_bytes(uint64_t data_bytes) const {
   return opening_bytes + data_bytes + closing_after(data_bytes).size();
 }
 
-void TiffAssembly::add(const LabelPiece& piece) {
-  for (const LabelPiece::Tile& tile : piece.tiles) {
+void TiffAssembly::add(const LabelFragment& fragment) {
+  for (const LabelFragment::Tile& tile : fragment.tiles) {
     offsets_[tile.number] = opening_bytes + data_bytes_ + tile.offset_bytes;
     sizes_[tile.number] = tile.size_bytes;
   }
-  data_bytes_ += piece.data.size();
-  blocks_ += piece.blocks;
+  data_bytes_ += fragment.data.size();
+  blocks_ += fragment.blocks;
 }
 
 std::string TiffAssembly::closing_after(uint64_t data_bytes) const {

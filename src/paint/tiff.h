@@ -1,12 +1,12 @@
-// Puts the pieces of a labelled map together as one BigTIFF, without decompressing any.
+// Puts the fragments of a labelled map together as one BigTIFF, without decompressing any.
 //
-//     opening | the data of each piece, in any order | closing
+//     opening | the data of each fragment, in any order | closing
 //
 // The closing holds the directories, which say where each tile lies. So the file can be sent as
 // it is made, and all that is remembered meanwhile is 12 bytes for each tile.
 #pragma once
 
-#include "paint/piece.h"
+#include "paint/fragment.h"
 #include "raster/geo_tags.h"
 
 namespace patchcensus {
@@ -17,12 +17,12 @@ class TiffAssembly {
 
   TiffAssembly(const LabelLayout& layout, std::vector<TiffField> geo_tags);
 
-  // For a file whose pieces hold this much data in all.
+  // For a file whose fragments hold this much data in all.
   [[nodiscard]] static std::string opening(uint64_t data_bytes);
   [[nodiscard]] uint64_t file_bytes(uint64_t data_bytes) const;
 
-  // Notes that the piece's data comes next. Requires: its tiles belong to the layout.
-  void add(const LabelPiece& piece);
+  // Notes that the fragment's data comes next. Requires: its tiles belong to the layout.
+  void add(const LabelFragment& fragment);
 
   [[nodiscard]] uint64_t data_bytes() const { return data_bytes_; }
   [[nodiscard]] bool is_complete() const { return blocks_ == layout_.blocks_in(layout_.bounds); }

@@ -42,7 +42,7 @@ Result<BandReader> BandReader::open(const RasterFile& file, const RasterOptions&
   const ErrorTrap trap;
   TRY_ASSIGN(reader.band_, choose_band(reader.dataset(), options.band, file.name()));
   reader.signed_ = is_signed(reader.band_);
-  reader.checks_pieces_ = !options.says_what_zero_is() && nodata_of(reader.band_) != 0;
+  reader.checks_members_ = !options.says_what_zero_is() && nodata_of(reader.band_) != 0;
   if (options.nodata != no_data) {
     reader.mask_ = mask_of(reader.band_);
     reader.nodata_ =
@@ -56,14 +56,14 @@ Result<> BandReader::read(const MosaicView& view, Cells& cells) {
   const Rect& rect = view.rect;
   cells.reset(rect);
   if (rect.empty()) return {};
-  if (checks_pieces_) TRY(pieces_.check_sizes(view));
+  if (checks_members_) TRY(members_.check_sizes(view));
   const ErrorTrap trap;
   if (!read_validity(rect, view.gaps)) return fail(blame(view, trap));
 
   const bool ready_as_stored = value_bytes_of(band_) == 1 && validity.empty();
   if (!ready_as_stored) stored_values.resize(rect.cell_count() * value_bytes_of(band_));
   uint8_t* values = ready_as_stored ? cells.data() : stored_values.data();
-  TRY_ASSIGN(bool done, pieces_.read(view, GDAL(GDALGetRasterDataType)(band_), values));
+  TRY_ASSIGN(bool done, members_.read(view, GDAL(GDALGetRasterDataType)(band_), values));
   if (!done) done = read_values(band_, rect, values, rect.cols);
   if (!done || trap.sprung()) return fail(blame(view, trap));
   if (!ready_as_stored) return encode(cells);
@@ -71,10 +71,10 @@ Result<> BandReader::read(const MosaicView& view, Cells& cells) {
   return {};
 }
 
-// GDAL does not always say which piece of a mosaic it could not open.
+// GDAL does not always say which member of a mosaic it could not open.
 Error BandReader::blame(const MosaicView& view, const ErrorTrap& trap) const {
-  for (const MosaicPiece* piece : view.pieces) {
-    const auto dataset = RasterFile::locate(piece->path, {}).and_then(&RasterFile::open);
+  for (const MosaicMember* member : view.members) {
+    const auto dataset = RasterFile::locate(member->path, {}).and_then(&RasterFile::open);
     if (!dataset) return dataset.error();
   }
   return file_->unreadable(trap);

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "grid/cells.h"
+#include "raster/member_reader.h"
 #include "raster/open_raster.h"
-#include "raster/piece_reader.h"
 #include "raster/raster_file.h"
 
 namespace patchcensus {
@@ -22,7 +22,7 @@ class BandReader {
   [[nodiscard]] GDALRasterBandH band() const { return band_; }
   [[nodiscard]] bool masked() const { return mask_ != nullptr; }
 
-  // The view's gaps become no-data. A raster that is no mosaic has neither gaps nor pieces.
+  // The view's gaps become no-data. A raster that is no mosaic has neither gaps nor members.
   [[nodiscard]] Result<> read(const MosaicView& view, Cells& cells);
 
  private:
@@ -40,9 +40,9 @@ class BandReader {
   GDALRasterBandH band_ = nullptr;
   GDALRasterBandH mask_ = nullptr;
   bool signed_ = false;
-  bool checks_pieces_ = false;
+  bool checks_members_ = false;
   std::optional<double> nodata_;
-  PieceReader pieces_;
+  MemberReader members_;
 };
 
 }  // namespace patchcensus

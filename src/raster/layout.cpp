@@ -40,18 +40,18 @@ Storage storage_of_file(GDALRasterBandH band) {
           .top_down_only = stream || has_huge_blocks(band)};
 }
 
-Storage storage_of(GDALRasterBandH band, const MaybeMosaic& pieces, int depth) {
-  if (!pieces || pieces->empty() || depth == deepest_nesting) return storage_of_file(band);
-  const MosaicPiece& largest = *std::ranges::max_element(
-      *pieces, {}, [](const MosaicPiece& piece) { return piece.rect.cell_count(); });
+Storage storage_of(GDALRasterBandH band, const MaybeMosaic& members, int depth) {
+  if (!members || members->empty() || depth == deepest_nesting) return storage_of_file(band);
+  const MosaicMember& largest = *std::ranges::max_element(
+      *members, {}, [](const MosaicMember& member) { return member.rect.cell_count(); });
   const auto dataset = RasterFile::locate(largest.path, {}).and_then(&RasterFile::open);
   if (!dataset || GDAL(GDALGetRasterCount)(dataset->get()) == 0) {
-    return storage_of_file(band);  // Reading that piece will say what is wrong with it.
+    return storage_of_file(band);  // Reading that member will say what is wrong with it.
   }
   GDALRasterBandH inner = GDAL(GDALGetRasterBand)(dataset->get(), 1);
   Storage storage = storage_of(inner, read_mosaic(inner), depth + 1);
-  storage.aligned &= std::ranges::all_of(*pieces, [&](const MosaicPiece& piece) {
-    return piece.rect.col % storage.block.cols == 0 && piece.rect.row % storage.block.rows == 0;
+  storage.aligned &= std::ranges::all_of(*members, [&](const MosaicMember& member) {
+    return member.rect.col % storage.block.cols == 0 && member.rect.row % storage.block.rows == 0;
   });
   return storage;
 }
@@ -62,15 +62,15 @@ int64_t whole_blocks(int64_t wanted, int64_t block) {
 
 }  // namespace
 
-Layout choose_layout(GDALRasterBandH band, const MaybeMosaic& pieces) {
-  const Storage storage = storage_of(band, pieces, 0);
+Layout choose_layout(GDALRasterBandH band, const MaybeMosaic& members) {
+  const Storage storage = storage_of(band, members, 0);
   const int64_t map_cols = GDAL(GDALGetRasterBandXSize)(band);
   const auto band_rows = [&](int64_t cols) {
     return std::clamp<int64_t>(band_budget_bytes / value_bytes_of(band) / cols, 1, chunk_side);
   };
   if (storage.top_down_only) return {{map_cols, band_rows(map_cols)}, true};
   if (storage.striped) {
-    // In a wide mosaic a band is as wide as one piece, so a strip is decoded twice at worst.
+    // In a wide mosaic a band is as wide as one member, so a strip is decoded twice at worst.
     const bool whole_width = storage.block.cols < chunk_side || 4 * storage.block.cols > map_cols;
     const int64_t cols = whole_width && storage.block.rows <= band_rows(map_cols)
                              ? map_cols

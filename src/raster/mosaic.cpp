@@ -24,7 +24,7 @@ std::array<double, 4> box_of(const CPLXMLNode* source, const std::string& name) 
   return {number(".xOff"), number(".yOff"), number(".xSize"), number(".ySize")};
 }
 
-// A piece may start or end inside a cell, which GDAL then fills.
+// A member may start or end inside a cell, which GDAL then fills.
 Rect destination_of(const CPLXMLNode* source, const Rect& map) {
   const auto [x, y, width, height] = box_of(source, "DstRect");
   if (!(width >= 0 && height >= 0)) return map;
@@ -39,7 +39,7 @@ Rect destination_of(const CPLXMLNode* source, const Rect& map) {
           within(std::ceil(y + height - rounding), map.rows) - row};
 }
 
-// The cells of a piece that land within the mosaic.
+// The cells of a member that land within the mosaic.
 Rect origin_of(const CPLXMLNode* source, const Rect& map) {
   const auto from = box_of(source, "SrcRect");
   const auto to = box_of(source, "DstRect");
@@ -66,7 +66,7 @@ int band_at(const CPLXMLNode* node, const char* key) {
   return std::atoi(GDAL(CPLGetXMLValue)(node, key, "1"));
 }
 
-// A piece's no-data cells are left as the mosaic's no-data value, which may be the same.
+// A member's no-data cells are left as the mosaic's no-data value, which may be the same.
 bool keeps_values(const CPLXMLNode* source, GDALRasterBandH mosaic) {
   const std::set<std::string_view> harmless{"SimpleSource",     "ComplexSource", "SourceFilename",
                                             "SourceProperties", "SourceBand",    "resampling",
@@ -81,7 +81,7 @@ bool keeps_values(const CPLXMLNode* source, GDALRasterBandH mosaic) {
          (hidden == nullptr || (nodata && same(*nodata, GDAL(CPLAtof)(hidden))));
 }
 
-// Opening each of thousands of pieces would take seconds, or minutes over a network. So we look at
+// Opening each of thousands of members would take seconds, or minutes over a network. So we look at
 // the start of a local file, as GDAL does, and believe the name of a remote TIFF.
 bool may_be_vrt(const std::string& path) {
   if (std::error_code error; !std::filesystem::is_regular_file(path, error)) {
@@ -94,36 +94,36 @@ bool may_be_vrt(const std::string& path) {
   return start.find("<VRTDataset") != std::string::npos;
 }
 
-std::vector<MosaicPiece> pieces_within(const MosaicPiece& piece, int depth) {
-  const Dataset dataset = depth < deepest_nesting ? open_if_vrt(piece) : nullptr;
+std::vector<MosaicMember> members_within(const MosaicMember& member, int depth) {
+  const Dataset dataset = depth < deepest_nesting ? open_if_vrt(member) : nullptr;
   if (!dataset) return {};
-  return read_nested(GDAL(GDALGetRasterBand)(dataset.get(), piece.band), depth + 1)
-      .value_or(std::vector<MosaicPiece>());
+  return read_nested(GDAL(GDALGetRasterBand)(dataset.get(), member.band), depth + 1)
+      .value_or(std::vector<MosaicMember>());
 }
 
-MosaicPiece piece_of(const CPLXMLNode* source, GDALRasterBandH mosaic,
-                     const std::filesystem::path& folder, int depth) {
-  MosaicPiece piece{.rect = destination_of(source, rect_of(mosaic)),
-                    .path = source_path(child_of(source, "SourceFilename"), folder),
-                    .band = band_at(source, "SourceBand"),
-                    .opaque = !has(source, "NODATA") && !has(source, "UseMaskBand"),
-                    .hides_zeros = is_zero(source, "NODATA")};
-  if (!marks_gaps(mosaic)) piece.needed = origin_of(source, rect_of(mosaic));
+MosaicMember member_of(const CPLXMLNode* source, GDALRasterBandH mosaic,
+                       const std::filesystem::path& folder, int depth) {
+  MosaicMember member{.rect = destination_of(source, rect_of(mosaic)),
+                      .path = source_path(child_of(source, "SourceFilename"), folder),
+                      .band = band_at(source, "SourceBand"),
+                      .opaque = !has(source, "NODATA") && !has(source, "UseMaskBand"),
+                      .hides_zeros = is_zero(source, "NODATA")};
+  if (!marks_gaps(mosaic)) member.needed = origin_of(source, rect_of(mosaic));
   const auto from = box_of(source, "SrcRect");
   const auto to = box_of(source, "DstRect");
   const auto whole = [](double n) { return n == std::floor(n) && std::abs(n) <= max_side_cells; };
-  piece.verbatim = piece.band > 0 && std::ranges::all_of(from, whole) &&
-                   std::ranges::all_of(to, whole) && from[2] > 0 && from[2] == to[2] &&
-                   from[3] == to[3] && keeps_values(source, mosaic);
-  if (piece.verbatim) {
-    piece.col_shift = static_cast<int64_t>(from[0] - to[0]);
-    piece.row_shift = static_cast<int64_t>(from[1] - to[1]);
-    if (piece.opaque) piece.inner = pieces_within(piece, depth);
+  member.verbatim = member.band > 0 && std::ranges::all_of(from, whole) &&
+                    std::ranges::all_of(to, whole) && from[2] > 0 && from[2] == to[2] &&
+                    from[3] == to[3] && keeps_values(source, mosaic);
+  if (member.verbatim) {
+    member.col_shift = static_cast<int64_t>(from[0] - to[0]);
+    member.row_shift = static_cast<int64_t>(from[1] - to[1]);
+    if (member.opaque) member.inner = members_within(member, depth);
   }
-  return piece;
+  return member;
 }
 
-// Whether a band applies a function to its pieces' values, or clamps them to fewer bits.
+// Whether a band applies a function to its members' values, or clamps them to fewer bits.
 bool computes_values(GDALRasterBandH band, const CPLXMLNode* element) {
   return text_at(element, "subClass") == "VRTDerivedRasterBand" ||
          GDAL(GDALGetMetadataItem)(band, "NBITS", "IMAGE_STRUCTURE") != nullptr;
@@ -139,8 +139,8 @@ const CPLXMLNode* element_of(GDALRasterBandH band, const Xml& vrt) {
   return nullptr;
 }
 
-void add_what_is_left(const Rect& whole, const Rect& piece, std::vector<Rect>& left) {
-  const Rect cut = intersect(whole, piece);
+void add_what_is_left(const Rect& whole, const Rect& member, std::vector<Rect>& left) {
+  const Rect cut = intersect(whole, member);
   if (cut.empty()) return left.push_back(whole);
   for (const Rect& part : {
            Rect{whole.col, whole.row, whole.cols, cut.row - whole.row},
@@ -156,25 +156,25 @@ MaybeMosaic read_nested(GDALRasterBandH band, int depth) {
   const Xml vrt = xml_of(GDAL(GDALGetBandDataset)(band));
   const CPLXMLNode* element = element_of(band, vrt);
   const auto folder = folder_of(GDAL(GDALGetBandDataset)(band));
-  std::vector<MosaicPiece> pieces;
+  std::vector<MosaicMember> members;
   for (const CPLXMLNode* child : children_of(element)) {
     // <SimpleSource>, <ComplexSource> and their kin.
     if (std::string_view(child->pszValue).ends_with("Source")) {
-      pieces.push_back(piece_of(child, band, folder, depth));
+      members.push_back(member_of(child, band, folder, depth));
     }
   }
-  if (pieces.empty()) return std::nullopt;
+  if (members.empty()) return std::nullopt;
   if (computes_values(band, element)) {
-    for (MosaicPiece& piece : pieces) piece.verbatim = false;
+    for (MosaicMember& member : members) member.verbatim = false;
   }
-  return pieces;
+  return members;
 }
 
 // GDAL paints them over whatever lies beneath.
-void add_inner_gaps(const MosaicPiece& piece, const Rect& rect, std::vector<Rect>& gaps) {
-  if (piece.inner.empty()) return;
-  for (const Rect& gap : view_within(rect, piece).gaps) {
-    gaps.push_back({gap.col - piece.col_shift, gap.row - piece.row_shift, gap.cols, gap.rows});
+void add_inner_gaps(const MosaicMember& member, const Rect& rect, std::vector<Rect>& gaps) {
+  if (member.inner.empty()) return;
+  for (const Rect& gap : view_within(rect, member).gaps) {
+    gaps.push_back({gap.col - member.col_shift, gap.row - member.row_shift, gap.cols, gap.rows});
   }
 }
 
@@ -200,41 +200,41 @@ std::optional<Warp> read_warp(GDALRasterBandH band) {
       .marks_gaps = has(options, "DstAlphaBand") || has(mapping, "DstNoDataReal")};
 }
 
-Dataset open_if_vrt(const MosaicPiece& piece) {
-  if (!may_be_vrt(piece.path)) return nullptr;
-  auto dataset = RasterFile::locate(piece.path, {}).and_then(&RasterFile::open);
-  if (!dataset || piece.band < 1 || piece.band > GDAL(GDALGetRasterCount)(dataset->get())) {
+Dataset open_if_vrt(const MosaicMember& member) {
+  if (!may_be_vrt(member.path)) return nullptr;
+  auto dataset = RasterFile::locate(member.path, {}).and_then(&RasterFile::open);
+  if (!dataset || member.band < 1 || member.band > GDAL(GDALGetRasterCount)(dataset->get())) {
     return nullptr;
   }
   return std::move(*dataset);
 }
 
-Result<> check_size(const MosaicPiece& piece, GDALDatasetH dataset) {
+Result<> check_size(const MosaicMember& member, GDALDatasetH dataset) {
   const Rect held{0, 0, GDAL(GDALGetRasterXSize)(dataset), GDAL(GDALGetRasterYSize)(dataset)};
-  if (held.contains(piece.needed)) return {};
+  if (held.contains(member.needed)) return {};
   return fail(Problem::bad_input,
               "{} is smaller than its place in the mosaic, and the rest would count as class 0; "
               "build the VRT again.",
-              piece.path);
+              member.path);
 }
 
-MosaicView view_of(const Rect& rect, const std::vector<MosaicPiece>& pieces) {
+MosaicView view_of(const Rect& rect, const std::vector<MosaicMember>& members) {
   MosaicView view{.rect = rect, .gaps = {rect}};
-  for (const MosaicPiece& piece : pieces) {
-    if (intersect(rect, piece.rect).empty()) continue;
-    view.pieces.push_back(&piece);
+  for (const MosaicMember& member : members) {
+    if (intersect(rect, member.rect).empty()) continue;
+    view.members.push_back(&member);
     std::vector<Rect> left;
-    for (const Rect& gap : view.gaps) add_what_is_left(gap, piece.rect, left);
+    for (const Rect& gap : view.gaps) add_what_is_left(gap, member.rect, left);
     view.gaps = std::move(left);
-    add_inner_gaps(piece, rect, view.gaps);
+    add_inner_gaps(member, rect, view.gaps);
   }
   return view;
 }
 
-MosaicView view_within(const Rect& rect, const MosaicPiece& piece) {
-  const Rect part = intersect(rect, piece.rect);
-  return view_of({part.col + piece.col_shift, part.row + piece.row_shift, part.cols, part.rows},
-                 piece.inner);
+MosaicView view_within(const Rect& rect, const MosaicMember& member) {
+  const Rect part = intersect(rect, member.rect);
+  return view_of({part.col + member.col_shift, part.row + member.row_shift, part.cols, part.rows},
+                 member.inner);
 }
 
 }  // namespace patchcensus

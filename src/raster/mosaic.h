@@ -1,4 +1,4 @@
-// The pieces of a VRT mosaic, and so its gaps.
+// The members of a VRT mosaic, and so its gaps.
 //
 // GDAL reads a gap as the no-data value or, if there is none, as zeros that look like a class.
 #pragma once
@@ -16,7 +16,7 @@ namespace patchcensus {
 // Of VRTs within VRTs, so that one that names itself comes to an end.
 inline constexpr int deepest_nesting = 4;
 
-struct MosaicPiece {
+struct MosaicMember {
   Rect rect;  // Where it lies in the mosaic.
   std::string path;
   int band = 1;
@@ -26,48 +26,48 @@ struct MosaicPiece {
   // The cells that it must have, or GDAL makes up zeros. Empty if the mosaic marks its gaps.
   Rect needed;
 
-  // Whether the mosaic shows the piece's values unchanged, cell for cell. If so, adding these
-  // shifts to a place in the mosaic gives the place in the piece.
+  // Whether the mosaic shows the member's values unchanged, cell for cell. If so, adding these
+  // shifts to a place in the mosaic gives the place in the member.
   bool verbatim = false;
   int64_t col_shift = 0;
   int64_t row_shift = 0;
 
-  // If it is verbatim, opaque and a mosaic itself: its pieces, in its own cells.
-  std::vector<MosaicPiece> inner;
+  // If it is verbatim, opaque and a mosaic itself: its members, in its own cells.
+  std::vector<MosaicMember> inner;
 };
 
-// The pieces of a band, or nothing if it is no mosaic.
-using MaybeMosaic = std::optional<std::vector<MosaicPiece>>;
+// The members of a band, or nothing if it is no mosaic.
+using MaybeMosaic = std::optional<std::vector<MosaicMember>>;
 
 // What gdalwarp writes as a VRT.
 struct Warp {
-  MosaicPiece source;       // It has no place and is never verbatim.
+  MosaicMember source;      // It has no place and is never verbatim.
   bool marks_gaps = false;  // With a no-data value or an alpha band.
 };
 
 // What a rectangle of a mosaic is made of.
 struct MosaicView {
   Rect rect;
-  std::vector<const MosaicPiece*> pieces;
+  std::vector<const MosaicMember*> members;
   std::vector<Rect> gaps;  // They do not overlap.
 };
 
-// Nothing unless `band` belongs to a VRT that is put together from pieces. Opens only those
+// Nothing unless `band` belongs to a VRT that is put together from members. Opens only those
 // that are VRTs too.
 [[nodiscard]] MaybeMosaic read_mosaic(GDALRasterBandH band);
 
 [[nodiscard]] std::optional<Warp> read_warp(GDALRasterBandH band);
 
-// Null unless the piece may be a VRT and has its band. If it cannot be opened, reading it will say
+// Null unless the member may be a VRT and has its band. If it cannot be opened, reading it will say
 // why.
-[[nodiscard]] Dataset open_if_vrt(const MosaicPiece& piece);
+[[nodiscard]] Dataset open_if_vrt(const MosaicMember& member);
 
-// Fails unless the piece's dataset has the cells that are needed of it. Requires: some are.
-[[nodiscard]] Result<> check_size(const MosaicPiece& piece, GDALDatasetH dataset);
+// Fails unless the member's dataset has the cells that are needed of it. Requires: some are.
+[[nodiscard]] Result<> check_size(const MosaicMember& member, GDALDatasetH dataset);
 
-[[nodiscard]] MosaicView view_of(const Rect& rect, const std::vector<MosaicPiece>& pieces);
+[[nodiscard]] MosaicView view_of(const Rect& rect, const std::vector<MosaicMember>& members);
 
-// Of the inner pieces of `piece`, where `rect` shows them, and in its own cells.
-[[nodiscard]] MosaicView view_within(const Rect& rect, const MosaicPiece& piece);
+// Of the inner members of `member`, where `rect` shows them, and in its own cells.
+[[nodiscard]] MosaicView view_within(const Rect& rect, const MosaicMember& member);
 
 }  // namespace patchcensus

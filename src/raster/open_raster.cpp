@@ -52,7 +52,7 @@ class Raster final : public CellSource {
   }
 
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override {
-    if (mosaic_ && view_of(rect, *mosaic_).pieces.empty()) return no_data;
+    if (mosaic_ && view_of(rect, *mosaic_).members.empty()) return no_data;
     if (mosaic_ || rect.empty() || layout_.top_down_only) return std::nullopt;
     const auto turn = wait_for_turn();
     auto reader = take_reader();

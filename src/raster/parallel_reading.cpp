@@ -44,7 +44,7 @@ bool collect_sources(const CPLXMLNode* node, const std::filesystem::path& folder
   });
 }
 
-// A mosaic may have thousands of pieces, so we do not open them. A local file is recognised by its
+// A mosaic may have thousands of members, so we do not open them. A local file is recognised by its
 // first bytes, and a file on a server or in an archive by its name.
 bool is_geotiff(const std::string& path) {
   if (std::error_code error; std::filesystem::is_regular_file(path, error)) {

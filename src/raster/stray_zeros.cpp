@@ -33,28 +33,28 @@ tl::unexpected<Error> unmarked_gaps(GDALRasterBandH band, const Nesting& nesting
                                     "there are no gaps");
 }
 
-// A piece that hides some of its cells leaves gaps too, and we cannot tell where.
-bool has_unplaced_gaps(const std::vector<MosaicPiece>& pieces, const Rect& whole, bool placed) {
-  if (placed && std::ranges::all_of(pieces, &MosaicPiece::opaque)) return false;
-  std::vector<MosaicPiece> opaque;
-  std::ranges::copy_if(pieces, std::back_inserter(opaque), &MosaicPiece::opaque);
+// A member that hides some of its cells leaves gaps too, and we cannot tell where.
+bool has_unplaced_gaps(const std::vector<MosaicMember>& members, const Rect& whole, bool placed) {
+  if (placed && std::ranges::all_of(members, &MosaicMember::opaque)) return false;
+  std::vector<MosaicMember> opaque;
+  std::ranges::copy_if(members, std::back_inserter(opaque), &MosaicMember::opaque);
   const std::vector<Rect> gaps = view_of(whole, opaque).gaps;
   if (!placed) return !gaps.empty();
   return std::ranges::any_of(gaps, [&](const Rect& gap) {
-    return !std::ranges::all_of(view_of(gap, pieces).pieces, &MosaicPiece::opaque);
+    return !std::ranges::all_of(view_of(gap, members).members, &MosaicMember::opaque);
   });
 }
 
-Result<> check_band(GDALRasterBandH band, const MaybeMosaic& pieces, const Nesting& nesting);
+Result<> check_band(GDALRasterBandH band, const MaybeMosaic& members, const Nesting& nesting);
 
-Result<> check_piece(const MosaicPiece& piece, Nesting nesting) {
-  if (piece.hides_zeros) return {};
-  if (!nesting.gaps_are_placed && !piece.needed.empty()) {
+Result<> check_member(const MosaicMember& member, Nesting nesting) {
+  if (member.hides_zeros) return {};
+  if (!nesting.gaps_are_placed && !member.needed.empty()) {
     // Only GDAL will read it, so there is no later chance to look.
-    const auto opened = RasterFile::locate(piece.path, {}).and_then(&RasterFile::open);
-    if (opened) TRY(check_size(piece, opened->get()));
+    const auto opened = RasterFile::locate(member.path, {}).and_then(&RasterFile::open);
+    if (opened) TRY(check_size(member, opened->get()));
   }
-  const Dataset dataset = open_if_vrt(piece);
+  const Dataset dataset = open_if_vrt(member);
   if (!dataset) return {};
   if (++nesting.depth > deepest_nesting) {
     return fail(Problem::bad_input,
@@ -62,31 +62,31 @@ Result<> check_piece(const MosaicPiece& piece, Nesting nesting) {
                 "directly from the files that hold the cells.",
                 nesting.file_name, deepest_nesting);
   }
-  nesting.gaps_are_placed &= !piece.inner.empty();
-  GDALRasterBandH band = GDAL(GDALGetRasterBand)(dataset.get(), piece.band);
+  nesting.gaps_are_placed &= !member.inner.empty();
+  GDALRasterBandH band = GDAL(GDALGetRasterBand)(dataset.get(), member.band);
   return check_band(band, read_mosaic(band), nesting);
 }
 
-Result<> check_band(GDALRasterBandH band, const MaybeMosaic& pieces, const Nesting& nesting) {
+Result<> check_band(GDALRasterBandH band, const MaybeMosaic& members, const Nesting& nesting) {
   if (nodata_of(band) == 0) return {};
-  if (!pieces) {
+  if (!members) {
     const auto warp = read_warp(band);
     if (!warp) return {};
     if (!warp->marks_gaps) return unmarked_gaps(band, nesting, "gdalwarp -dstnodata");
-    return check_piece(warp->source, nesting);
+    return check_member(warp->source, nesting);
   }
-  if (!marks_gaps(band) && has_unplaced_gaps(*pieces, rect_of(band), nesting.gaps_are_placed)) {
+  if (!marks_gaps(band) && has_unplaced_gaps(*members, rect_of(band), nesting.gaps_are_placed)) {
     return unmarked_gaps(band, nesting, "gdalbuildvrt -vrtnodata");
   }
-  for (const MosaicPiece& piece : *pieces) TRY(check_piece(piece, nesting));
+  for (const MosaicMember& member : *members) TRY(check_member(member, nesting));
   return {};
 }
 
 }  // namespace
 
-Result<> check_for_stray_zeros(GDALRasterBandH band, const MaybeMosaic& pieces,
+Result<> check_for_stray_zeros(GDALRasterBandH band, const MaybeMosaic& members,
                                const std::string& file_name) {
-  return check_band(band, pieces, {file_name, nodata_of(band) && marks_gaps(band)});
+  return check_band(band, members, {file_name, nodata_of(band) && marks_gaps(band)});
 }
 
 }  // namespace patchcensus

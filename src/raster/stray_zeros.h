@@ -13,8 +13,8 @@
 namespace patchcensus {
 
 // Judges by how the VRTs are built, and reads no cell. So every warp is taken to leave gaps.
-// `pieces` are what read_mosaic gives for the band.
-[[nodiscard]] Result<> check_for_stray_zeros(GDALRasterBandH band, const MaybeMosaic& pieces,
+// `members` are what read_mosaic gives for the band.
+[[nodiscard]] Result<> check_for_stray_zeros(GDALRasterBandH band, const MaybeMosaic& members,
                                              const std::string& file_name);
 
 }  // namespace patchcensus

@@ -43,13 +43,13 @@ class TileSet final : public CellSource {
     }
     thread_local Cells part;
     Paste paste(rect, cells);
-    std::vector<MosaicPiece> pieces;
+    std::vector<MosaicMember> members;
     for (const size_t index : touched) {
-      pieces.push_back({.rect = intersect(rect, grid_.tiles()[index].rect)});
-      TRY(read_tile(index, pieces.back().rect, part));
+      members.push_back({.rect = intersect(rect, grid_.tiles()[index].rect)});
+      TRY(read_tile(index, members.back().rect, part));
       TRY(paste.add(part));
     }
-    for (const Rect& gap : view_of(rect, pieces).gaps) {
+    for (const Rect& gap : view_of(rect, members).gaps) {
       make_gap(gap, part);
       TRY(paste.add(part));
     }

@@ -50,7 +50,9 @@ class WebFile {
     request.headers.push_back(fmt::format("Range: bytes={}-{}", position_, position_ + count - 1));
     start_ = position_;
     buffer_.clear();
-    request.on_body = [&](std::string_view piece) { return buffer_.append(piece).size() <= count; };
+    request.on_body = [&](std::string_view member) {
+      return buffer_.append(member).size() <= count;
+    };
     auto response = http_call(request);
     if (buffer_.size() > count) return fail(Problem::bad_input, "the server does not serve ranges");
     if (!response) return fail(Problem::unavailable, "the server gave no whole answer");

@@ -107,17 +107,18 @@ void add_rows_of(const Rect& rect, std::vector<RowSpan>& spans) {
 
 }  // namespace
 
-Mask::Mask(const RegionSet& set, std::span<const Parcel> parcels, const Rect& rect) : rect_(rect) {
-  spans_.reserve(parcels.empty() ? 0 : rect.rows + rect.rows / 2);
-  for (const Parcel& parcel : parcels) {
-    const Rect shared = intersect(parcel.box, rect);
+Mask::Mask(const RegionSet& set, std::span<const PlacedPolygon> placed_polygons, const Rect& rect)
+    : rect_(rect) {
+  spans_.reserve(placed_polygons.empty() ? 0 : rect.rows + rect.rows / 2);
+  for (const PlacedPolygon& placed_polygon : placed_polygons) {
+    const Rect shared = intersect(placed_polygon.box, rect);
     if (shared.empty()) continue;
-    if (!parcel.polygon) {
+    if (!placed_polygon.polygon) {
       add_rows_of(shared, spans_);
       continue;
     }
     PolygonScan scan(shared, spans_);
-    for (const Ring& ring : set.polygon_of(parcel)) {
+    for (const Ring& ring : set.polygon_of(placed_polygon)) {
       for (size_t i = 1; i < ring.size(); ++i) scan.add_edge(ring[i - 1], ring[i]);
     }
     scan.finish();

@@ -16,8 +16,8 @@ namespace patchcensus {
 
 class Mask {
  public:
-  // Of all that the parcels cover. Time follows their vertices and the rows, not the cells.
-  Mask(const RegionSet& set, std::span<const Parcel> parcels, const Rect& rect);
+  // Of all that the placed polygons cover. Time follows their vertices and the rows, not the cells.
+  Mask(const RegionSet& set, std::span<const PlacedPolygon> placed_polygons, const Rect& rect);
 
   [[nodiscard]] const Rect& rect() const { return rect_; }
 

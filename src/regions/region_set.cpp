@@ -60,7 +60,7 @@ RegionSet::RegionSet(std::vector<Region> regions, const Rect& window)
     for (uint32_t polygon = 0; polygon < polygons.size(); ++polygon) {
       const Rect box = intersect(cells_around(polygons[polygon].front()), window);
       if (box.empty()) continue;
-      held_.parcels.push_back({box, region, polygon});
+      held_.placed_polygons.push_back({box, region, polygon});
       region_box = around(region_box, box);
       held_.bounds = around(held_.bounds, box);
     }
@@ -101,7 +101,7 @@ RegionSet RegionSet::grid(int64_t side_cells, const Rect& window, const Rect& pa
       squares.numbers.push_back(static_cast<uint32_t>(down * in_a_row + across));
       squares.regions.push_back({fmt::format("r{}c{}", down, across)});
       squares.boxes.push_back(square);
-      squares.parcels.push_back({square, squares.numbers.back()});
+      squares.placed_polygons.push_back({square, squares.numbers.back()});
     }
   }
   return RegionSet(std::move(squares));
@@ -117,18 +117,21 @@ bool RegionSet::holds(size_t region) const {
   return position < held_.numbers.size() && held_.numbers[position] == region;
 }
 
-std::vector<Parcel> RegionSet::parcels_for(const Rect& rect, const Rect& near,
-                                           std::span<const Parcel> parcels) const {
-  std::vector<Parcel> found;
-  std::ranges::copy_if(parcels, std::back_inserter(found), [&](const Parcel& parcel) {
-    return !intersect(parcel.box, near).empty() && !intersect(box_of(parcel.region), rect).empty();
-  });
+std::vector<PlacedPolygon> RegionSet::placed_polygons_for(
+    const Rect& rect, const Rect& near, std::span<const PlacedPolygon> placed_polygons) const {
+  std::vector<PlacedPolygon> found;
+  std::ranges::copy_if(placed_polygons, std::back_inserter(found),
+                       [&](const PlacedPolygon& placed_polygon) {
+                         return !intersect(placed_polygon.box, near).empty() &&
+                                !intersect(box_of(placed_polygon.region), rect).empty();
+                       });
   return found;
 }
 
 double RegionSet::covered_cells() const {
   double cells = 0;
-  for (const Parcel& parcel : parcels()) cells += static_cast<double>(parcel.box.cell_count());
+  for (const PlacedPolygon& placed_polygon : placed_polygons())
+    cells += static_cast<double>(placed_polygon.box.cell_count());
   return cells;
 }
 

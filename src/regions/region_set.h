@@ -12,7 +12,7 @@
 namespace patchcensus {
 
 // One polygon that may hold cells of the landscape.
-struct Parcel {
+struct PlacedPolygon {
   Rect box;  // It holds none outside this.
   uint32_t region = 0;
   std::optional<uint32_t> polygon;  // A grid's square has none, and simply fills its box.
@@ -28,7 +28,7 @@ class RegionSet {
     std::vector<uint32_t> numbers;  // Ascending. These three have an entry for each region held.
     std::vector<Region> regions;
     std::vector<Rect> boxes;
-    std::vector<Parcel> parcels;
+    std::vector<PlacedPolygon> placed_polygons;
   };
 
   explicit RegionSet(Contents contents) : held_(std::move(contents)) {}
@@ -53,27 +53,32 @@ class RegionSet {
   [[nodiscard]] bool holds(size_t region) const;
   [[nodiscard]] const std::vector<Region>& regions() const { return held_.regions; }
 
-  // These three require that the region is held. Its box lies around its parcels in the whole set,
-  // and is empty if it has none.
+  // These three require that the region is held. Its box lies around its placed polygons in the
+  // whole set, and is empty if it has none.
   [[nodiscard]] const std::string& name_of(size_t region) const {
     return held_.regions[position_of(region)].name;
   }
   [[nodiscard]] const Rect& box_of(size_t region) const { return held_.boxes[position_of(region)]; }
-  [[nodiscard]] const Polygon& polygon_of(const Parcel& parcel) const {
-    return held_.regions[position_of(parcel.region)].polygons[parcel.polygon.value()];
+  [[nodiscard]] const Polygon& polygon_of(const PlacedPolygon& placed_polygon) const {
+    return held_.regions[position_of(placed_polygon.region)]
+        .polygons[placed_polygon.polygon.value()];
   }
 
   // Ordered by region.
-  [[nodiscard]] const std::vector<Parcel>& parcels() const { return held_.parcels; }
+  [[nodiscard]] const std::vector<PlacedPolygon>& placed_polygons() const {
+    return held_.placed_polygons;
+  }
 
-  // Those of `parcels` on which a census of `rect` depends, if it reads the cells of `near`.
-  [[nodiscard]] std::vector<Parcel> parcels_for(const Rect& rect, const Rect& near,
-                                                std::span<const Parcel> parcels) const;
+  // Those of `placed_polygons` on which a census of `rect` depends, if it reads the cells of
+  // `near`.
+  [[nodiscard]] std::vector<PlacedPolygon> placed_polygons_for(
+      const Rect& rect, const Rect& near, std::span<const PlacedPolygon> placed_polygons) const;
 
-  // Around all parcels of the whole set; never empty, so that there is always something to survey.
+  // Around all placed polygons of the whole set; never empty, so that there is always something to
+  // summarize.
   [[nodiscard]] const Rect& bounds() const { return held_.bounds; }
 
-  // The cells in all parcels' boxes, which is what the work follows.
+  // The cells in the boxes of all placed polygons, which is what the work follows.
   [[nodiscard]] double covered_cells() const;
 
   [[nodiscard]] size_t memory_bytes() const;  // Roughly.

@@ -49,32 +49,35 @@ void read_region(Reader& in, RegionSet::Contents& subset) {
   const Rect box = subset.boxes.emplace_back(read_rect(in));
   in.require(!box.empty() && subset.bounds.contains(box));
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-    const Parcel parcel{read_rect(in), number, static_cast<uint32_t>(region.polygons.size())};
-    in.require(!parcel.box.empty() && box.contains(parcel.box));
-    subset.parcels.push_back(parcel);
+    const PlacedPolygon placed_polygon{read_rect(in), number,
+                                       static_cast<uint32_t>(region.polygons.size())};
+    in.require(!placed_polygon.box.empty() && box.contains(placed_polygon.box));
+    subset.placed_polygons.push_back(placed_polygon);
     region.polygons.push_back(read_polygon(in, /*least_vertices=*/3));
   }
 }
 
 }  // namespace
 
-std::string encode_subset(const RegionSet& set, std::span<const Parcel> parcels, const Rect& rect) {
+std::string encode_subset(const RegionSet& set, std::span<const PlacedPolygon> placed_polygons,
+                          const Rect& rect) {
   Writer out;
   out.number(set.size());
   write(out, set.bounds());
-  while (!parcels.empty()) {
-    const uint32_t region = parcels.front().region;
-    const std::span own(parcels.begin(),
-                        std::ranges::upper_bound(parcels, region, {}, &Parcel::region));
+  while (!placed_polygons.empty()) {
+    const uint32_t region = placed_polygons.front().region;
+    const std::span own(
+        placed_polygons.begin(),
+        std::ranges::upper_bound(placed_polygons, region, {}, &PlacedPolygon::region));
     out.number(region);
     out.text(set.name_of(region));
     write(out, set.box_of(region));
     out.number(own.size());
-    for (const Parcel& parcel : own) {
-      write(out, parcel.box);
-      write_polygon(out, trimmed(set.polygon_of(parcel), box_of(rect)));
+    for (const PlacedPolygon& placed_polygon : own) {
+      write(out, placed_polygon.box);
+      write_polygon(out, trimmed(set.polygon_of(placed_polygon), box_of(rect)));
     }
-    parcels = parcels.subspan(own.size());
+    placed_polygons = placed_polygons.subspan(own.size());
   }
   return out.take();
 }

@@ -11,9 +11,10 @@
 
 namespace patchcensus {
 
-// `parcels` are some of the set's, in its order, and have polygons. Their masks stay true within
-// `rect`.
-[[nodiscard]] std::string encode_subset(const RegionSet& set, std::span<const Parcel> parcels,
+// `placed_polygons` are some of the set's, in its order, and have polygons. Their masks stay true
+// within `rect`.
+[[nodiscard]] std::string encode_subset(const RegionSet& set,
+                                        std::span<const PlacedPolygon> placed_polygons,
                                         const Rect& rect);
 
 // An error's message is a phrase that can follow the object's name.

@@ -14,16 +14,16 @@ class CellFinder {
  public:
   explicit CellFinder(const RegionSet& set) : set_(set) {}
 
-  bool has_a_cell(const Parcel& parcel) {
-    const Rect& box = parcel.box;
-    if (has_one_in(parcel, box.row + box.rows / 2, 1)) return true;
-    const Polygon& polygon = set_.polygon_of(parcel);
+  bool has_a_cell(const PlacedPolygon& placed_polygon) {
+    const Rect& box = placed_polygon.box;
+    if (has_one_in(placed_polygon, box.row + box.rows / 2, 1)) return true;
+    const Polygon& polygon = set_.polygon_of(placed_polygon);
     if (clip(polygon, box_of(box)).empty()) return false;
     const auto vertices = static_cast<int64_t>(count_vertices(polygon));
     const int64_t step = std::clamp<int64_t>(crossings_at_once / vertices, 1, box.rows);
     for (int64_t row = box.row; row < box.end_row(); row += step) {
       crossings_left_ -= step * vertices;
-      if (crossings_left_ < 0 || has_one_in(parcel, row, step)) return true;
+      if (crossings_left_ < 0 || has_one_in(placed_polygon, row, step)) return true;
     }
     return false;
   }
@@ -31,8 +31,10 @@ class CellFinder {
  private:
   static constexpr int64_t crossings_at_once = 1 << 20;
 
-  [[nodiscard]] bool has_one_in(const Parcel& parcel, int64_t row, int64_t rows) const {
-    const Mask mask(set_, {&parcel, 1}, {parcel.box.col, row, parcel.box.cols, rows});
+  [[nodiscard]] bool has_one_in(const PlacedPolygon& placed_polygon, int64_t row,
+                                int64_t rows) const {
+    const Mask mask(set_, {&placed_polygon, 1},
+                    {placed_polygon.box.col, row, placed_polygon.box.cols, rows});
     return !mask.spans_of_rows(row, row + rows).empty();
   }
 
@@ -43,8 +45,9 @@ class CellFinder {
 std::vector<bool> which_have_cells(const RegionSet& set) {
   std::vector<bool> has_cells(set.size());
   CellFinder finder(set);
-  for (const Parcel& parcel : set.parcels()) {
-    if (!has_cells[parcel.region]) has_cells[parcel.region] = finder.has_a_cell(parcel);
+  for (const PlacedPolygon& placed_polygon : set.placed_polygons()) {
+    if (!has_cells[placed_polygon.region])
+      has_cells[placed_polygon.region] = finder.has_a_cell(placed_polygon);
   }
   return has_cells;
 }

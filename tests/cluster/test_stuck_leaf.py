@@ -28,7 +28,7 @@ def busy_thread(pid):
 
 @contextlib.contextmanager
 def stopped_alone(thread):
-    """SIGSTOP would stop its whole process, and so the beats too."""
+    """SIGSTOP would stop its whole process, and so the heartbeats too."""
     if LIBC.ptrace(PTRACE_SEIZE, thread, None, None) != 0:
         pytest.skip("Stopping one thread needs the right to trace it.")
     LIBC.ptrace(PTRACE_INTERRUPT, thread, None, None)

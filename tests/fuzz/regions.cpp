@@ -15,11 +15,12 @@ namespace {
 constexpr Rect window{2, 1, 30, 20};
 
 void draw_masks(const RegionSet& set) {
-  for (const Parcel& parcel : set.parcels()) {
-    CHECK(window.contains(parcel.box), "a parcel lies outside the window");
-    const Mask mask(set, {&parcel, 1}, parcel.box);
-    for (const RowSpan& span : mask.spans_of_rows(parcel.box.row, parcel.box.end_row())) {
-      CHECK(parcel.box.contains({span.col, span.row, span.end_col - span.col, 1}),
+  for (const PlacedPolygon& placed_polygon : set.placed_polygons()) {
+    CHECK(window.contains(placed_polygon.box), "a placed polygon lies outside the window");
+    const Mask mask(set, {&placed_polygon, 1}, placed_polygon.box);
+    for (const RowSpan& span :
+         mask.spans_of_rows(placed_polygon.box.row, placed_polygon.box.end_row())) {
+      CHECK(placed_polygon.box.contains({span.col, span.row, span.end_col - span.col, 1}),
             "a mask reaches outside its rectangle");
     }
   }
@@ -69,13 +70,13 @@ void run_region_subset(std::string_view input) {
   const auto subset = decode_subset(input, window);
   if (!subset) return;
   draw_masks(*subset);
-  CHECK(decode_subset(encode_subset(*subset, subset->parcels(), {5, 5, 4, 4}), window),
+  CHECK(decode_subset(encode_subset(*subset, subset->placed_polygons(), {5, 5, 4, 4}), window),
         "a lead passed on a subset that its parts cannot read");
 }
 
 Seeds region_subset_seeds() {
   const RegionSet set = triangles();
-  return {encode_subset(set, std::span(set.parcels()).subspan(1, 2), {9, 3, 12, 9})};
+  return {encode_subset(set, std::span(set.placed_polygons()).subspan(1, 2), {9, 3, 12, 9})};
 }
 
 const DrawnMap& drawn() {
@@ -99,14 +100,16 @@ const RegionSet& drawn_set() {
 constexpr Rect west_half{0, 0, 3, 3};
 constexpr Rect east_half{3, 0, 3, 3};
 
-RegionSurveyor surveyor_into(EntryWriter& entries) {
+RegionSummarizer summarizer_into(EntryWriter& entries) {
   return {drawn(), {.metrics = {"np"}}, drawn_set(), [&](uint32_t region, std::string entry) {
             return entries.add(region, std::move(entry));
           }};
 }
 
-RegionSummary survey_half(RegionSurveyor& surveyor, const Rect& half) {
-  return surveyor.survey(half, surveyor.parcels_near(half, drawn_set().parcels())).value();
+RegionSummary summarize_half(RegionSummarizer& summarizer, const Rect& half) {
+  return summarizer
+      .summarize(half, summarizer.placed_polygons_near(half, drawn_set().placed_polygons()))
+      .value();
 }
 
 // What is accepted is merged with a true neighbour's answer.
@@ -115,9 +118,9 @@ void run_region_answer(std::string_view input) {
   if (!answer) return;
   MemoryStore store;
   EntryWriter entries(store, "job/");
-  RegionSurveyor surveyor = surveyor_into(entries);
+  RegionSummarizer summarizer = summarizer_into(entries);
   if (!entries.add(std::move(answer->entries))) return;
-  (void)surveyor.join(std::move(answer->summary), survey_half(surveyor, east_half));
+  (void)summarizer.join(std::move(answer->summary), summarize_half(summarizer, east_half));
   (void)entries.finish(0).value().has_each_once(drawn_set().size());
 }
 
@@ -126,8 +129,8 @@ Seeds region_answer_seeds() {
   for (const size_t max_inline_bytes : {0, 1'000}) {
     MemoryStore store;
     EntryWriter entries(store, "job/");
-    RegionSurveyor surveyor = surveyor_into(entries);
-    seeds.push_back(encode(RegionAnswer{survey_half(surveyor, west_half),
+    RegionSummarizer summarizer = summarizer_into(entries);
+    seeds.push_back(encode(RegionAnswer{summarize_half(summarizer, west_half),
                                         {{"job/1.patches", 1, 2, {3, {{2, 4, 1, 0, "a", "z"}}}}},
                                         entries.finish(max_inline_bytes).value()}));
   }

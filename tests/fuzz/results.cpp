@@ -67,14 +67,14 @@ MemoryStore labelled_map() {
   MemoryStore store;
   const StoredLabels stored(store, "job/");
   const LabelLayout layout{labelled, least_block_side};
-  const PieceName piece = stored.put_piece(compress_uniform(labelled, 7, layout)).value();
+  const FragmentName fragment = stored.put_fragment(compress_uniform(labelled, 7, layout)).value();
   Findings findings;
   std::vector<Summary> summaries;
   for (const Rect& half : halves) {
     summaries.push_back(label_uniform(1, half, around_labelled, findings));
   }
-  CHECK(stored.put_index({.layout = layout, .pieces = {piece}}) && stored.put_rim(labelled, {7}) &&
-            stored.put_summaries(labelled, summaries),
+  CHECK(stored.put_index({.layout = layout, .fragments = {fragment}}) &&
+            stored.put_rim(labelled, {7}) && stored.put_summaries(labelled, summaries),
         "no labelled map was written");
   return store;
 }
@@ -91,8 +91,8 @@ void run_labels(std::string_view input) {
   const auto index = stored.index();
   if (!index) return;
   TiffAssembly assembly(index->layout, index->geo_tags);
-  for (const PieceName& name : index->pieces) {
-    if (const auto piece = stored.piece(name, index->layout)) assembly.add(*piece);
+  for (const FragmentName& name : index->fragments) {
+    if (const auto fragment = stored.fragment(name, index->layout)) assembly.add(*fragment);
   }
   (void)assembly.closing();
 }
@@ -121,7 +121,7 @@ Seeds picture_seeds() {
   std::fill_n(view.data(), view_rect.cell_count() / 2, 1);
   const Manifest manifest = pictured_map();
   return {encode_view(view, manifest.packs[0]),
-          encode_overview({{0, stamp_of(view, pictured)}}, manifest)};
+          encode_overview({{0, thumbnail_of(view, pictured)}}, manifest)};
 }
 
 }  // namespace

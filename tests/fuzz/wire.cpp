@@ -2,7 +2,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "cluster/messages.h"
-#include "engine/parts.h"
+#include "engine/chunks.h"
 #include "fuzz/target.h"
 #include "ledger/keys.h"
 #include "ledger/live_records.h"
@@ -22,11 +22,11 @@ Seeds message_seeds() {
   return {encode(Task{
               "lead", {1, 2}, {"job", true, "census", "{}", "a/", "b/", "c", "paint"}, {}, branch}),
           encode(Task{"lead", {1, 2}, {"job", false, "import", "{}", "", "a/"}, {}, branch}),
-          encode(Beat{"worker", {1, 2}, 3, "the store"}),
+          encode(Heartbeat{"worker", {1, 2}, 3, "the store"}),
           encode(PartAnswer{"worker", {1, 2}, {3, 4}, "bytes"}),
           encode(Failure{"worker", {1, 2}, {Problem::damaged, "why"}, true}),
           encode(HandBack{"worker", {1, 2}}),
-          encode(Ruling{"lead", {1, 2}}),
+          encode(Decision{"lead", {1, 2}}),
           encode(Presence{"worker", true}),
           encode(Assignment{{}, {1, 2}, 0, {"a/"}})};
 }
@@ -47,13 +47,14 @@ class Recorder final : public NatsConnection {
 // A series of texts. Each is tried as a part of one transfer, and as an answer to another.
 void run_parts(std::string_view input) {
   Recorder connection;
-  PartReceiver receiver(connection);
-  PartSender sender(connection, "inbox.");
-  if (input.size() % 8 == 0) sender.send("to", std::string(window_bytes + 3 * part_bytes, 'x'), {});
+  ChunkReceiver receiver(connection);
+  ChunkSender sender(connection, "inbox.");
+  if (input.size() % 8 == 0)
+    sender.send("to", std::string(window_bytes + 3 * chunk_bytes, 'x'), {});
   for (Reader in(input); !in.at_end();) {
     const Incoming incoming{.subject = "inbox.1", .reply = "transfer", .bytes = in.text()};
     sender.take_answer(incoming, {});
-    if (const auto whole = receiver.take_part(incoming, {})) {
+    if (const auto whole = receiver.take_chunk(incoming, {})) {
       CHECK(whole->size() == Reader(incoming.bytes).number(), "a message has the wrong size");
     }
   }
@@ -61,14 +62,14 @@ void run_parts(std::string_view input) {
 
 Seeds part_seeds() {
   Recorder connection;
-  PartSender(connection, "inbox.").send("to", "a short message", {});
+  ChunkSender(connection, "inbox.").send("to", "a short message", {});
   return {connection.published.take(), {"\6\6\0\3abc\6\6\3\3def", 14}};
 }
 
 void run_record(std::string_view input) {
   LiveRecords live;
   for (const std::string& key : {keys::pending, keys::maps, keys::region_sets, keys::tokens,
-                                 keys::uploads, keys::trash, keys::beats, keys::clock}) {
+                                 keys::uploads, keys::trash, keys::heartbeats, keys::clock}) {
     live.put({key, std::string(input), 1});
   }
   (void)decode_record<GarbageRecord>({keys::garbage, std::string(input)});
@@ -78,11 +79,14 @@ void run_record(std::string_view input) {
 }
 
 Seeds record_seeds() {
-  return {
-      encode_record(JobRecord{.id = "1"}), encode_record(MapRecord{.shape = {2, 3}}),
-      encode_record(TokenRecord{}),        encode_record(UploadRecord{}),
-      encode_record(RetryRecord{}),        encode_record(BeatRecord{{{"job", {0.5, "the store"}}}}),
-      encode_record(ClockRecord{}),        encode_record(RegionSetRecord{})};
+  return {encode_record(JobRecord{.id = "1"}),
+          encode_record(MapRecord{.shape = {2, 3}}),
+          encode_record(TokenRecord{}),
+          encode_record(UploadRecord{}),
+          encode_record(RetryRecord{}),
+          encode_record(HeartbeatRecord{{{"job", {0.5, "the store"}}}}),
+          encode_record(ClockRecord{}),
+          encode_record(RegionSetRecord{})};
 }
 
 }  // namespace

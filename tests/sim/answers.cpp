@@ -50,9 +50,9 @@ Result<> check_table(Store& store, const std::vector<TablePart>& parts, const Jo
 Result<> check_labels(const StoredLabels& stored, const Job& job, const CellSource& map) {
   TRY_ASSIGN(const LabelIndex index, stored.index());
   LabelCells cells(index.layout);
-  for (const PieceName& name : index.pieces) {
-    TRY_ASSIGN(const LabelPiece piece, stored.piece(name, index.layout));
-    cells.add(piece);
+  for (const FragmentName& name : index.fragments) {
+    TRY_ASSIGN(const LabelFragment fragment, stored.fragment(name, index.layout));
+    cells.add(fragment);
   }
   const LabelLayout layout = label_layout(job, map.info(), index.layout.block_side);
   if (cells == plain_labels(map, job, layout)) return {};

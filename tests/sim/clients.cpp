@@ -105,7 +105,7 @@ void Clients::submit(Request& request) {
       on_submitted(request, status, *tries == 1);
       call.close(status || !is_passing(status.error()));
     };
-    request.geojson ? call.control.region_desk.submit(
+    request.geojson ? call.control.region_admission.submit(
                           submission, std::make_shared<std::string>(*request.geojson), hear_back)
                     : call.control.admission.submit(submission, hear_back);
   };

@@ -44,11 +44,11 @@ Node::Node(Fleet& fleet, const std::string& name, int threads, std::string share
       store(std::make_shared<ClusterStore>(link, fleet.scenario.store_kind, "the store", cluster_id,
                                            [this] { return process.now(); })),
       workloads(store, {}),
-      station{process, engine, workloads, process.name()} {}
+      runtime{process, engine, workloads, process.name()} {}
 
 WorkerNode::WorkerNode(Fleet& fleet, uint32_t number)
     : Node(fleet, fmt::format("worker-{}", number), Worker::offload_threads, ""),
-      worker(station, {.name = fmt::format("worker-{}", number),
+      worker(runtime, {.name = fmt::format("worker-{}", number),
                        .number = number,
                        .store_silence = [this] { return store->silence(); },
                        .is_crashing = [this] { return process.is_crashing(); },
@@ -65,7 +65,7 @@ ControlNode::ControlNode(Fleet& fleet, uint32_t number)
     : Node(fleet, fmt::format("control-{}", number), Control::offload_threads + driver_threads,
            std::string(control_address)),
       ledger(fleet.world, fleet.ledger, process),
-      driver(station, {.own_lane = number,
+      driver(runtime, {.own_lane = number,
                        .plan = fleet.scenario.plan,
                        .lane_of_node = {{"control-0", 0}, {"control-1", 1}, {"control-2", 2}}}),
       control(process, ledger, *store, driver, settings_of(fleet.scenario, number),

@@ -25,7 +25,7 @@ struct Node {
   std::shared_ptr<StoreLink> link;
   std::shared_ptr<ClusterStore> store;
   Workloads workloads;
-  Station station;
+  Runtime runtime;
   bool gone_for_good = false;
   bool stays_dead = false;  // It was so when it died.
 };

@@ -55,7 +55,7 @@ void Judge::on_commit(const Transaction& transaction) {
     if (put.key.starts_with(keys::maps)) on_named(put);
   }
   for (const Put& put : transaction.puts) {
-    if (!put.key.starts_with(keys::beats)) live_.put({put.key, put.value});
+    if (!put.key.starts_with(keys::heartbeats)) live_.put({put.key, put.value});
   }
   for (const std::string& key : transaction.removals) {
     live_.erase(key);

@@ -189,7 +189,7 @@ class Faults {
 
 struct Kind {
   std::string_view name;
-  void (Faults::*strike)();
+  void (Faults::*inject)();
 };
 
 #define KIND(name)                 \
@@ -224,14 +224,14 @@ constexpr std::array kinds{KIND(kill_workers),
                            KIND(damage_a_control_nodes_ledger)};
 
 // A fault that meets no job shows little, so it waits for one while the storm lasts.
-void strike(Fleet& fleet, Judge& judge, const Kind& kind) {
+void inject(Fleet& fleet, Judge& judge, const Kind& kind) {
   World& world = fleet.world;
   if (world.now() >= world.weather.until) return;
   if (!judge.has_pending_jobs()) {
-    return world.after(world.dice.up_to(100ms), [&] { strike(fleet, judge, kind); });
+    return world.after(world.dice.up_to(100ms), [&] { inject(fleet, judge, kind); });
   }
   world.note(kind.name);
-  (Faults(fleet, judge).*kind.strike)();
+  (Faults(fleet, judge).*kind.inject)();
 }
 
 }  // namespace
@@ -251,7 +251,7 @@ void begin_storm(Fleet& fleet, Judge& judge) {
   const Kind& favourite = kinds[world.dice.below(kinds.size())];
   for (uint32_t left = scenario.faults; left > 0; --left) {
     const Kind& kind = world.dice.chance(0.5) ? favourite : kinds[world.dice.below(kinds.size())];
-    world.after(world.dice.up_to(scenario.storm), [&] { strike(fleet, judge, kind); });
+    world.after(world.dice.up_to(scenario.storm), [&] { inject(fleet, judge, kind); });
   }
 }
 

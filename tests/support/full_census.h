@@ -29,7 +29,7 @@ inline std::ostream& operator<<(std::ostream& out, const FullCensus& census) {
                             census.totals.digest);
 }
 
-inline FullCensus collect(const std::function<Result<Totals>(const SurveyHooks&)>& run) {
+inline FullCensus collect(const std::function<Result<Totals>(const CensusHooks&)>& run) {
   FullCensus census;
   std::mutex mutex;
   census.totals = run({.patches = [&](std::span<const Patch> patches) -> Result<> {

@@ -1,4 +1,4 @@
-// The cells of a labelled map, unpacked from its pieces.
+// The cells of a labelled map, unpacked from its fragments.
 #pragma once
 
 #include <zstd.h>
@@ -13,11 +13,11 @@ class LabelCells {
   explicit LabelCells(const LabelLayout& layout)
       : labels(layout.bounds.cell_count()), layout_(layout) {}
 
-  void add(const LabelPiece& piece) {
-    blocks += piece.blocks;
-    for (const LabelPiece::Tile& tile : piece.tiles) {
+  void add(const LabelFragment& fragment) {
+    blocks += fragment.blocks;
+    for (const LabelFragment::Tile& tile : fragment.tiles) {
       if (tile.number >= layout_.blocks_in(layout_.bounds)) continue;  // Of an overview.
-      const char* bytes = &piece.data[tile.offset_bytes];
+      const char* bytes = &fragment.data[tile.offset_bytes];
       layout_.is_float ? unpack<double>(tile, bytes) : unpack<uint32_t>(tile, bytes);
     }
   }
@@ -31,7 +31,7 @@ class LabelCells {
 
  private:
   template <class Value>
-  void unpack(const LabelPiece::Tile& tile, const char* bytes) {
+  void unpack(const LabelFragment::Tile& tile, const char* bytes) {
     const int64_t side = layout_.block_side;
     std::vector<Value> values(side * side);
     const size_t size = values.size() * sizeof(Value);
@@ -52,8 +52,8 @@ class LabelCells {
 
 inline LabelCells plain_labels(const CellSource& map, const Job& job, const LabelLayout& layout) {
   LabelCells cells(layout);
-  const auto keep = [&](const LabelPiece& piece) {
-    cells.add(piece);
+  const auto keep = [&](const LabelFragment& fragment) {
+    cells.add(fragment);
     return Result<>();
   };
   CHECK(paint_plainly(map, job, layout, {keep}), "the map cannot be painted");

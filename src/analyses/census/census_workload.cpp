@@ -34,13 +34,13 @@ class CensusReducer final : public Reducer<CensusAnswer> {
  public:
   CensusReducer(const Inputs& inputs, const std::optional<MedianSearch>& search, LeafWatch& watch)
       : output_(inputs, watch),
-        surveyor_(*inputs.map, inputs.job, hooks(), search ? &*search : nullptr) {}
+        summarizer_(*inputs.map, inputs.job, hooks(), search ? &*search : nullptr) {}
 
-  Result<Summary> leaf(const Rect& rect) override { return surveyor_.survey(rect); }
+  Result<Summary> leaf(const Rect& rect) override { return summarizer_.summarize(rect); }
   Result<Summary> join(Summary first, Summary second) override {
-    return surveyor_.join(first, second);
+    return summarizer_.join(first, second);
   }
-  Result<Summary> finish(const Summary& whole) { return surveyor_.finish(whole); }
+  Result<Summary> finish(const Summary& whole) { return summarizer_.finish(whole); }
 
   Result<> add(CensusAnswer other) override {
     add_totals(std::move(other.totals));
@@ -49,14 +49,14 @@ class CensusReducer final : public Reducer<CensusAnswer> {
   }
 
   Result<CensusAnswer> take(Summary summary) override {
-    add_totals(surveyor_.take_totals());
+    add_totals(summarizer_.take_totals());
     CensusAnswer answer{std::move(summary), std::move(totals_)};
     if (answer.totals.classes.size() > max_classes) return too_many_classes();
     TRY_ASSIGN(answer.table, output_.finish());
     return answer;
   }
 
-  [[nodiscard]] uint64_t tiles_labeled() const override { return surveyor_.tiles_labeled(); }
+  [[nodiscard]] uint64_t tiles_labeled() const override { return summarizer_.tiles_labeled(); }
 
  private:
   // Totals that hold every outline take long to copy, so the first ones are moved.
@@ -65,15 +65,15 @@ class CensusReducer final : public Reducer<CensusAnswer> {
     totals_ += more;
   }
 
-  [[nodiscard]] SurveyHooks hooks() const {
+  [[nodiscard]] CensusHooks hooks() const {
     static const std::string no_region;
-    SurveyHooks hooks = output_.hooks().of_region(no_region);
+    CensusHooks hooks = output_.hooks().of_region(no_region);
     hooks.progress = output_.hooks().progress;
     return hooks;
   }
 
   TaskOutput output_;
-  Surveyor surveyor_;
+  Summarizer summarizer_;
   Totals totals_;
 };
 
@@ -105,10 +105,10 @@ double CensusPass::progress_at_end() const {
   return search_->is_first_pass() ? 0.5 : 0.95;
 }
 
-Territory CensusPass::territory(const PlanSettings& plan) const {
-  Territory territory = census_territory(inputs_.map, frame_.bounds, plan);
-  if (!inputs_.job.uses_index()) territory.weight = cells_over_graph;
-  return territory;
+WorkArea CensusPass::work_area(const PlanSettings& plan) const {
+  WorkArea work_area = census_work_area(inputs_.map, frame_.bounds, plan);
+  if (!inputs_.job.uses_index()) work_area.weight = cells_over_graph;
+  return work_area;
 }
 
 // A thread takes a whole pack, so that two do not fetch the same. An index is fastest uncut.
@@ -168,8 +168,8 @@ Result<Outcome> CensusPass::finish(CensusAnswer whole) const {
   return Outcome{report(all.totals, job, inputs_.map->info(), absent), std::move(all.table)};
 }
 
-Territory census_territory(const std::shared_ptr<const CellSource>& source, const Rect& bounds,
-                           const PlanSettings& plan) {
+WorkArea census_work_area(const std::shared_ptr<const CellSource>& source, const Rect& bounds,
+                          const PlanSettings& plan) {
   const auto map = std::dynamic_pointer_cast<const PackedMap>(source);
   CHECK(map != nullptr, "only an imported map has shards");
   const int64_t side = plan.grain_side > 0 ? plan.grain_side : pack_side;
@@ -188,7 +188,7 @@ Territory census_territory(const std::shared_ptr<const CellSource>& source, cons
 }
 
 Result<Totals> run_census(const CellSource& source, const Job& job, int threads,
-                          const SurveyHooks& hooks) {
+                          const CensusHooks& hooks) {
   TRY(check_job(job, source.info()));
   Inputs inputs{.job = job, .map = borrowed(source)};
   inputs.job.patches = false;

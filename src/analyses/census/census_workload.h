@@ -19,7 +19,7 @@ class CensusPass : public Pass<CensusAnswer> {
  public:
   CensusPass(Inputs inputs, std::optional<MedianSearch> search);
 
-  [[nodiscard]] Territory territory(const PlanSettings& plan) const override;
+  [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override;
   [[nodiscard]] LocalCuts local_cuts(int threads) const override;
   [[nodiscard]] double progress_at_end() const override;
 
@@ -45,11 +45,11 @@ class CensusPass : public Pass<CensusAnswer> {
 
 // The costs depend on the map alone, so every job finds the same shards.
 // Requires: `map` is a PackedMap.
-[[nodiscard]] Territory census_territory(const std::shared_ptr<const CellSource>& map,
-                                         const Rect& bounds, const PlanSettings& plan);
+[[nodiscard]] WorkArea census_work_area(const std::shared_ptr<const CellSource>& map,
+                                        const Rect& bounds, const PlanSettings& plan);
 
 // The totals of one pass on this machine, for those who want no result document.
 [[nodiscard]] Result<Totals> run_census(const CellSource& source, const Job& job, int threads,
-                                        const SurveyHooks& hooks = {});
+                                        const CensusHooks& hooks = {});
 
 }  // namespace patchcensus

@@ -53,7 +53,7 @@ class Import final : public Workload {
         store_(std::move(store)),
         shared_cache_(std::move(shared_cache)) {}
 
-  [[nodiscard]] Territory territory(const PlanSettings& /*plan*/) const override {
+  [[nodiscard]] WorkArea work_area(const PlanSettings& /*plan*/) const override {
     const Rect map = source_->info().rect();
     // Only an upload says at no cost where it is uniform. Other sources know only their gaps.
     const auto upload = std::dynamic_pointer_cast<const PackedMap>(source_);

@@ -14,7 +14,7 @@ class TileSurvey final : public Workload {
   TileSurvey(std::string folder, UrlSource source, std::shared_ptr<Store> store)
       : folder_(std::move(folder)), source_(std::move(source)), store_(std::move(store)) {}
 
-  [[nodiscard]] Territory territory(const PlanSettings& /*plan*/) const override {
+  [[nodiscard]] WorkArea work_area(const PlanSettings& /*plan*/) const override {
     return {all_shares, all_shares, {1, 1}, [](const Rect&) { return 1.0; }};
   }
 

@@ -14,7 +14,7 @@ constexpr std::string_view time_to_paint = "paint";
 constexpr double painting_over_census = 100;
 // It makes leaves of a few packs, which take about a second to paint.
 constexpr double cost_of_painting_a_pack = 6;
-constexpr size_t enough_piece_bytes = 8 << 20;
+constexpr size_t enough_fragment_bytes = 8 << 20;
 
 // One machine keeps the summary of every leaf. Their rims then come to 16 times the map's own.
 constexpr uint64_t local_leaves = 256;
@@ -28,10 +28,10 @@ LabelLayout layout_of(const Inputs& inputs) {
 
 // Both passes cut from the window's corner, so that no cut goes through a block. Only for the whole
 // map are those the cuts of its shards.
-Territory label_territory(const Inputs& inputs, const PlanSettings& plan) {
+WorkArea label_work_area(const Inputs& inputs, const PlanSettings& plan) {
   const Rect bounds = inputs.frame().bounds;
   if (bounds == inputs.map->info().rect() && plan.grain_side == 0) {
-    Territory shards = census_territory(inputs.map, bounds, plan);
+    WorkArea shards = census_work_area(inputs.map, bounds, plan);
     shards.weight = painting_over_census;
     return shards;
   }
@@ -61,8 +61,8 @@ class RisingPass final : public CensusPass {
  public:
   using CensusPass::CensusPass;
 
-  [[nodiscard]] Territory territory(const PlanSettings& plan) const override {
-    return label_territory(inputs_, plan);
+  [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
+    return label_work_area(inputs_, plan);
   }
   [[nodiscard]] LocalCuts local_cuts(int /*threads*/) const override { return label_cuts(inputs_); }
   [[nodiscard]] double progress_at_end() const override { return 0; }  // Painting takes far longer.
@@ -84,7 +84,7 @@ class RisingPass final : public CensusPass {
 
 struct PaintAnswer {
   std::monostate summary;  // Neighbours need nothing more of each other.
-  std::vector<PieceName> pieces;
+  std::vector<FragmentName> fragments;
 };
 
 Result<RimLabels> rim_of(const Rect& region, const Rect& bounds, const StoredLabels& stored) {
@@ -97,42 +97,42 @@ class PaintReducer final : public Reducer<PaintAnswer> {
       : inputs_(inputs), stored_(stored), watch_(watch) {}
 
   Result<Summary> leaf(const Rect& rect) override {
-    const PieceSink gather = [&](const LabelPiece& piece) {
-      waiting_.append(piece);
-      return waiting_.data.size() < enough_piece_bytes ? Result<>() : store_waiting();
+    const FragmentSink gather = [&](const LabelFragment& fragment) {
+      waiting_.append(fragment);
+      return waiting_.data.size() < enough_fragment_bytes ? Result<>() : store_waiting();
     };
     const LabelLayout layout = layout_of(inputs_);
     TRY_ASSIGN(RimLabels rim, rim_of(rect, layout.bounds, stored_));
-    TRY(paint_region(*inputs_.map, inputs_.job, layout, rect, std::move(rim),
-                     {inputs_.sinks.pieces ? inputs_.sinks.pieces : gather,
-                      [&](uint64_t cells) { watch_.add_progress(cells); },
-                      [&] { return watch_.abandoned.load(); }}));
+    TRY(paint_rect(*inputs_.map, inputs_.job, layout, rect, std::move(rim),
+                   {inputs_.sinks.fragments ? inputs_.sinks.fragments : gather,
+                    [&](uint64_t cells) { watch_.add_progress(cells); },
+                    [&] { return watch_.abandoned.load(); }}));
     return {};
   }
 
   Result<Summary> join(Summary /*first*/, Summary /*second*/) override { return {}; }
 
   Result<> add(PaintAnswer other) override {
-    pieces_.insert(pieces_.end(), other.pieces.begin(), other.pieces.end());
+    fragments_.insert(fragments_.end(), other.fragments.begin(), other.fragments.end());
     return {};
   }
 
   Result<PaintAnswer> take(Summary /*summary*/) override {
     if (waiting_.blocks > 0) TRY(store_waiting());
-    return PaintAnswer{.pieces = std::move(pieces_)};
+    return PaintAnswer{.fragments = std::move(fragments_)};
   }
 
  private:
   Result<> store_waiting() {
-    TRY_ASSIGN(pieces_.emplace_back(), stored_.put_piece(std::exchange(waiting_, {})));
+    TRY_ASSIGN(fragments_.emplace_back(), stored_.put_fragment(std::exchange(waiting_, {})));
     return {};
   }
 
   const Inputs& inputs_;
   const StoredLabels& stored_;
   LeafWatch& watch_;
-  LabelPiece waiting_;
-  std::vector<PieceName> pieces_;
+  LabelFragment waiting_;
+  std::vector<FragmentName> fragments_;
 };
 
 class FallingPass final : public Pass<PaintAnswer> {
@@ -140,8 +140,8 @@ class FallingPass final : public Pass<PaintAnswer> {
   explicit FallingPass(Inputs inputs)
       : inputs_(std::move(inputs)), stored_(*inputs_.store, inputs_.folder) {}
 
-  [[nodiscard]] Territory territory(const PlanSettings& plan) const override {
-    return label_territory(inputs_, plan);
+  [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
+    return label_work_area(inputs_, plan);
   }
   [[nodiscard]] LocalCuts local_cuts(int /*threads*/) const override { return label_cuts(inputs_); }
   [[nodiscard]] const char* activity() const override { return "Painting"; }
@@ -175,20 +175,20 @@ class FallingPass final : public Pass<PaintAnswer> {
 
   [[nodiscard]] std::string encode(const PaintAnswer& answer) const override {
     Writer out;
-    write(out, answer.pieces);
+    write(out, answer.fragments);
     return out.take();
   }
 
   Result<PaintAnswer> decode(const Rect& /*rect*/, std::string_view bytes) const override {
     Reader in(bytes);
-    PaintAnswer answer{.pieces = read_piece_names(in)};
+    PaintAnswer answer{.fragments = read_fragment_names(in)};
     if (in.finished()) return answer;
     return fail(Problem::failed, "A worker sent a malformed list of pieces; please report this.");
   }
 
   Result<Outcome> finish(PaintAnswer whole) const override {
-    if (inputs_.sinks.pieces) return Outcome{};
-    LabelIndex index{.layout = layout_of(inputs_), .pieces = std::move(whole.pieces)};
+    if (inputs_.sinks.fragments) return Outcome{};
+    LabelIndex index{.layout = layout_of(inputs_), .fragments = std::move(whole.fragments)};
     TRY_ASSIGN(index.geo_tags, geo_tags_of(inputs_.map->info(), bounds()));
     if (!index.is_complete()) {
       return fail(Problem::failed, "The labelled map lost or repeated blocks; please report this.");

@@ -2,7 +2,8 @@
 //
 // The first is the census itself, in which each lead also stores its parts' summaries. In the
 // second, each lead reads those and the labels on its own rim, and stores the labels on each part's
-// rim before it publishes the parts. The leaves paint, and answer with the names of their pieces.
+// rim before it publishes the parts. The leaves paint, and answer with the names of their
+// fragments.
 #pragma once
 
 #include "analyses/inputs.h"

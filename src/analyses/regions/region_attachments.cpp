@@ -59,7 +59,8 @@ Result<std::vector<std::string>> attach_regions(const RegionSet& set, const Fram
   for (const Part& part : parts) {
     const Rect rect = intersect(part.branch.rect, set.bounds());
     const Rect near = frame.neighbourhood_of(rect);
-    const std::string subset = encode_subset(set, set.parcels_for(rect, near, set.parcels()), near);
+    const std::string subset =
+        encode_subset(set, set.placed_polygons_for(rect, near, set.placed_polygons()), near);
     if (subset.size() <= std::min(budget_bytes, max_attached_bytes)) {
       budget_bytes -= subset.size();
       attachments.push_back(is_inline + subset);

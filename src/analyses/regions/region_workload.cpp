@@ -21,8 +21,8 @@ constexpr size_t max_inline_answer_bytes = 128 << 10;
 // The same for the whole job, whose inline entries go into the result's head.
 constexpr size_t max_inline_head_bytes = 1 << 20;
 
-// A thread's next leaves lie near its last, so it keeps a list of the parcels within this many
-// cells.
+// A thread's next leaves lie near its last, so it keeps a list of the placed polygons within this
+// many cells.
 constexpr int64_t nearby_cells = 16 * pack_side;
 
 class RegionReducer final : public Reducer<RegionAnswer> {
@@ -31,23 +31,23 @@ class RegionReducer final : public Reducer<RegionAnswer> {
       : set_(*inputs.regions),
         output_(inputs, watch),
         entries_(*inputs.store, inputs.folder),
-        surveyor_(*inputs.map, inputs.job, set_,
-                  inputs.sinks.entries ? inputs.sinks.entries
-                                       : EntrySink([this](auto region, auto entry) {
-                                           return entries_.add(region, std::move(entry));
-                                         }),
-                  output_.hooks()) {}
+        summarizer_(*inputs.map, inputs.job, set_,
+                    inputs.sinks.entries ? inputs.sinks.entries
+                                         : EntrySink([this](auto region, auto entry) {
+                                             return entries_.add(region, std::move(entry));
+                                           }),
+                    output_.hooks()) {}
 
   Result<RegionSummary> leaf(const Rect& rect) override {
     if (!block_.contains(rect)) {
       block_ = grown(rect, nearby_cells);
-      in_block_ = surveyor_.parcels_near(block_, set_.parcels());
+      in_block_ = summarizer_.placed_polygons_near(block_, set_.placed_polygons());
     }
-    return surveyor_.survey(rect, surveyor_.parcels_near(rect, in_block_));
+    return summarizer_.summarize(rect, summarizer_.placed_polygons_near(rect, in_block_));
   }
 
   Result<RegionSummary> join(RegionSummary first, RegionSummary second) override {
-    return surveyor_.join(std::move(first), std::move(second));
+    return summarizer_.join(std::move(first), std::move(second));
   }
 
   Result<> add(RegionAnswer other) override {
@@ -64,26 +64,26 @@ class RegionReducer final : public Reducer<RegionAnswer> {
     return answer;
   }
 
-  [[nodiscard]] uint64_t tiles_labeled() const override { return surveyor_.tiles_labeled(); }
-  Result<> report_empty_regions() { return surveyor_.report_empty_regions(); }
+  [[nodiscard]] uint64_t tiles_labeled() const override { return summarizer_.tiles_labeled(); }
+  Result<> report_empty_regions() { return summarizer_.report_empty_regions(); }
 
  private:
   const RegionSet& set_;
   TaskOutput output_;
   EntryWriter entries_;
-  RegionSurveyor surveyor_;
+  RegionSummarizer summarizer_;
   Rect block_;
-  std::vector<Parcel> in_block_;
+  std::vector<PlacedPolygon> in_block_;
 };
 
 class RegionCensus final : public Pass<RegionAnswer> {
  public:
   explicit RegionCensus(Inputs inputs) : inputs_(std::move(inputs)), set_(*inputs_.regions) {}
 
-  [[nodiscard]] Territory territory(const PlanSettings& plan) const override {
-    Territory territory = census_territory(inputs_.map, bounds(), plan);
-    territory.weight = inputs_.job.uses_index() ? 4 : 12;
-    return territory;
+  [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
+    WorkArea work_area = census_work_area(inputs_.map, bounds(), plan);
+    work_area.weight = inputs_.job.uses_index() ? 4 : 12;
+    return work_area;
   }
 
   Result<std::vector<std::string>> attachments(const std::vector<Part>& parts) const override {

@@ -9,10 +9,10 @@ from faults.clients.client import Client, OutOfTime
 
 
 class Analyst(Client):
-    def __init__(self, target, user, token, random, desk):
+    def __init__(self, target, user, token, random, client_number):
         super().__init__(target, user, token, random)
         # Keys recur between users on purpose: they must not meet.
-        self._desk = desk
+        self._client_number = client_number
         self._submitted = []
 
     def submit(self, request, path="/v1/jobs"):
@@ -28,7 +28,7 @@ class Analyst(Client):
         self.call("POST", "/v1/jobs", request, self._new_key("/v1/jobs", request))
 
     def _new_key(self, path, request):
-        key = f"{self._desk}-{len(self._submitted)}"
+        key = f"{self._client_number}-{len(self._submitted)}"
         self._submitted.append((path, request, key))
         return key
 

@@ -29,7 +29,7 @@ class Load:
         self._run = secrets.token_hex(3)
         self._admin = Client(target, "admin", target.admin_token, Random(seed))
         self._tokens = {user: self._new_token(user)["token"] for user in USERS}
-        self._desks = {user: itertools.count() for user in USERS}
+        self._client_numbers = {user: itertools.count() for user in USERS}
         self._changing = [self._stocked(f"changing-{self._run}-{n}", CHANGING_SIZE, 4)
                           for n in range(2)]
         self.aimed_strip = AimedStrip(f"aimed-{self._run}", Random(seed))
@@ -40,7 +40,7 @@ class Load:
 
     def analyst(self, user):
         return Analyst(self.target, f"{user}-{self._run}", self._tokens[user],
-                       Random(self._random.random()), next(self._desks[user]))
+                       Random(self._random.random()), next(self._client_numbers[user]))
 
     def import_map(self, source):
         name = f"{source['synth']['preset']}-{self._run}-{len(self.maps)}"

@@ -37,7 +37,7 @@ def leave_no_room_for_caches(episode):
 
 def _register_loss_of_warm_workers(verb, harm):
     @fault(f"{verb}-warm-workers", needs="caches", survivable=True, drawn=False)
-    def strike_those_who_take_the_leaves(episode):
+    def inject_where_the_leaves_run(episode):
         """Half lose their caches, and some of the others are struck meanwhile."""
         cold = episode.share_of_workers(0.5)
         for file in (file for node in cold for file in node.dir.glob("cache/*")):
@@ -286,7 +286,7 @@ def lose_disks_while_garbage_piles_up(episode):
     proxy.trouble = "slow-deletes"
     time.sleep(15)  # Until the nodes have begun on the whole pile.
     episode.leader, episode.term = episode.cluster.ledger_leader()
-    FAULTS["two-empty-disks"].strike(episode)
+    FAULTS["two-empty-disks"].inject(episode)
     deadline = now() + PATIENCE_SECONDS
     while (ailment := episode.cluster.ailment()) and now() < deadline:
         time.sleep(0.1)

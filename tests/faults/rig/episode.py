@@ -45,7 +45,7 @@ class Episode:
 
 @dataclass
 class Fault:
-    strike: Callable
+    inject: Callable
     needs: str = None  # A part of the rig.
     survivable: bool = False  # The documents promise that jobs end while it lasts.
     group: str = None  # Two faults of one group are never combined.
@@ -62,7 +62,7 @@ ALONE = "never combined with any other fault"
 
 
 def fault(name, **traits):
-    def register(strike):
-        FAULTS[name] = Fault(strike, **traits)
-        return strike
+    def register(inject):
+        FAULTS[name] = Fault(inject, **traits)
+        return inject
     return register

@@ -36,15 +36,15 @@ def _aim_at_the_first_census(episode):
 
 
 def _register(blow, step):
-    def strike(episode):
+    def inject(episode):
         gate = _stop_at(episode, STEPS[step])
         if step == "fetches":
             _aim_at_the_first_census(episode)
-        FAULTS[blow].strike(episode)
+        FAULTS[blow].inject(episode)
         episode.struck = episode.struck or now()
         gate.opened.set()
 
-    FAULTS[f"{blow}-as-import-{step}"] = dataclasses.replace(FAULTS[blow], strike=strike,
+    FAULTS[f"{blow}-as-import-{step}"] = dataclasses.replace(FAULTS[blow], inject=inject,
                                                              drawn=False, on_import=True)
 
 

@@ -1,4 +1,4 @@
-"""Runs episodes: submit a long job, strike as it runs, hold, repair, and see the cluster heal."""
+"""Runs episodes: submit a long job, inject a fault as it runs, hold, repair, and see the cluster heal."""
 
 import time
 from datetime import datetime
@@ -85,7 +85,7 @@ class Injector:
         start = now()
         with episode.repairs:
             for fault in faults.values():
-                fault.strike(episode)
+                fault.inject(episode)
                 episode.struck = episode.struck or now()
             self._hold(episode, kind, len(faults) == 1 and fault.survivable)
         restart_the_dead(self._rig.cluster, self._recorder, "disk_full" in episode.notes)

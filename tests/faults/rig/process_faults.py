@@ -63,7 +63,7 @@ def _signal_process(pid, number):
 
 def _register_process(name, choose, program):
     """One process of a control node, while the others run on."""
-    def strike(episode, number):
+    def inject(episode, number):
         node = choose(episode)
         pid = node.process and (node.server(program) if program else node.process.pid)
         if pid:
@@ -71,9 +71,9 @@ def _register_process(name, choose, program):
             _signal_process(pid, number)
             episode.repairs.callback(node.signal, signal.SIGCONT)
 
-    fault(f"freeze-{name}", survivable=True)(lambda episode: strike(episode, signal.SIGSTOP))
+    fault(f"freeze-{name}", survivable=True)(lambda episode: inject(episode, signal.SIGSTOP))
     if program:
-        fault(f"kill-{name}", survivable=True)(lambda episode: strike(episode, signal.SIGKILL))
+        fault(f"kill-{name}", survivable=True)(lambda episode: inject(episode, signal.SIGKILL))
 
 
 _register_process("etcd-leader", lambda episode: episode.leader, "etcd")
@@ -108,7 +108,7 @@ def _next_driver(episode, last):
 
 def _register_pursuit(verb, harm):
     @fault(f"{verb}-each-driver", drawn=False)
-    def strike_whoever_takes_the_job(episode):
+    def inject_where_the_job_runs(episode):
         """Two crashes fail a job. These are no crashes, so any number of them must not."""
         driver = episode.driver
         for _ in range(4):

@@ -25,9 +25,9 @@ TEST(RunLocally, BothPassesOfALabelledMapMatchThePlainLabelers) {
     const LabelLayout layout = label_layout(inputs.job, map.about, least_block_side);
     LabelCells cells(layout);
     std::mutex mutex;
-    inputs.sinks.pieces = [&](const LabelPiece& piece) {
+    inputs.sinks.fragments = [&](const LabelFragment& fragment) {
       const std::lock_guard lock(mutex);
-      cells.add(piece);
+      cells.add(fragment);
       return Result<>();
     };
     ASSERT_EQ(run_locally(inputs, static_cast<int>(up_to(4))).value().json,

@@ -54,7 +54,7 @@ std::vector<Patch> patches_by_tiles(const Cells& cells, int64_t tile, Connectivi
                                     std::mt19937_64& dice) {
   static Labeler labeler;
   Findings findings;
-  const std::function<Summary(const Rect&)> survey = [&](const Rect& rect) {
+  const std::function<Summary(const Rect&)> summarize = [&](const Rect& rect) {
     if (std::max(rect.cols, rect.rows) <= tile) {
       return labeler.label_tile(cells, rect, {cells.rect(), rule}, findings,
                                 [&](const auto& batch) {
@@ -71,9 +71,9 @@ std::vector<Patch> patches_by_tiles(const Cells& cells, int64_t tile, Connectivi
     (upright ? first.cols : first.rows) = cut;
     (upright ? second.col : second.row) += cut;
     (upright ? second.cols : second.rows) -= cut;
-    return merge(survey(first), survey(second), {cells.rect(), rule}, findings);
+    return merge(summarize(first), summarize(second), {cells.rect(), rule}, findings);
   };
-  EXPECT_THAT(survey(cells.rect()).open, SizeIs(0));
+  EXPECT_THAT(summarize(cells.rect()).open, SizeIs(0));
   std::ranges::sort(findings.closed);
   return findings.closed;
 }

@@ -212,9 +212,9 @@ RC_GTEST_PROP(FurtherSums, SurviveTheWire, (uint64_t seed)) {
   std::mt19937_64 dice(seed);
   const DrawnMap map = blocky_map({60, 60}, dice);
   const Job job{.metrics = {"all"}, .edge_depth = static_cast<int64_t>(dice() % 3)};
-  Surveyor surveyor(map, job, {});
-  const Summary summary = surveyor.survey({0, 10, 45, 40}).value();
-  const Totals totals = surveyor.take_totals();
+  Summarizer summarizer(map, job, {});
+  const Summary summary = summarizer.summarize({0, 10, 45, 40}).value();
+  const Totals totals = summarizer.take_totals();
   RC_ASSERT(is_conserved(summary, totals));
   Writer out;
   write(out, summary);

@@ -90,7 +90,7 @@ class DriverStage final : public Stage {
   std::map<Lane, uint64_t> turns_;  // How often each count has been set.
   std::map<std::string, Presence> workers_;
   std::map<std::string, Attempt> attempts_;
-  Driver driver_{station, {.plan = {.pools = 2}}};
+  Driver driver_{runtime, {.plan = {.pools = 2}}};
 };
 
 const bool has_scripts =

@@ -53,10 +53,10 @@ class LeadStage final : public Stage {
     return tasks_.at(in.number(0)).ticket;
   }
 
-  [[nodiscard]] Beat heartbeat_of(const std::string& worker, const Arguments& in) const {
+  [[nodiscard]] Heartbeat heartbeat_of(const std::string& worker, const Arguments& in) const {
     return {.worker = worker,
             .ticket = ticket_of(in),
-            .is_bystander = in.has("other-job"),
+            .other_job_is_computing = in.has("other-job"),
             .next_in_ms = static_cast<uint16_t>(in.option("every", 25)),
             .is_stalled = in.has("stalled"),
             .uses_much_memory = in.has("much-memory"),
@@ -67,7 +67,7 @@ class LeadStage final : public Stage {
     const uint64_t turn = holders_[in[1]] = ++turns_;
     repeat(1ms * in.option("every", 25), [=, this] {
       if (!holders_.contains(in[1]) || holders_[in[1]] != turn) return false;
-      Beat heartbeat = heartbeat_of(in[1], in);
+      Heartbeat heartbeat = heartbeat_of(in[1], in);
       if (in.has("advancing")) heartbeat.cells_done = now().time_since_epoch() / 1s;
       if (!is_frozen()) deliver(heartbeat);
       return true;
@@ -89,7 +89,7 @@ class LeadStage final : public Stage {
   void deliver(Message message) { leads_.deliver(0, message); }
 
   void on_sent(std::string_view address, const Message& message) override {
-    if (std::get<Ruling>(message).is_wanted) return;
+    if (std::get<Decision>(message).is_wanted) return;
     record(fmt::format("refuse {}", address));
     holders_.erase(std::string(address));
   }
@@ -100,7 +100,7 @@ class LeadStage final : public Stage {
                        task.is_copy ? ", as a copy" : ""));
   }
 
-  Leads leads_{station};
+  Leads leads_{runtime};
   std::shared_ptr<Lead> lead_;
   std::map<uint32_t, Task> tasks_;
   std::map<std::string, uint64_t> holders_;  // The number of each worker's latest "take".

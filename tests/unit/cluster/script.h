@@ -95,7 +95,7 @@ class Stage : public Loop, public Engine {
   Instant frozen_until_;
 
  protected:
-  Station station{*this, *this, workloads_, "self"};
+  Runtime runtime{*this, *this, workloads_, "self"};
 };
 
 // Makes a test of each script in scripts/`file`.

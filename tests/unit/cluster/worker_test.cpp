@@ -61,7 +61,7 @@ class WorkerStage final : public Stage {
   }
 
   void decide(uint32_t id, bool is_wanted) {
-    worker_.on_message(0, encode(Ruling{leads_.at(id), {.part = id}, is_wanted}));
+    worker_.on_message(0, encode(Decision{leads_.at(id), {.part = id}, is_wanted}));
   }
 
   [[nodiscard]] std::set<std::filesystem::path> cached_files() const {
@@ -79,10 +79,10 @@ class WorkerStage final : public Stage {
   }
 
   // Every heartbeat is a "heartbeat" event. One whose flags have changed is a "status" event too.
-  void on_heartbeat(const Beat& heartbeat) {
+  void on_heartbeat(const Heartbeat& heartbeat) {
     const uint32_t id = heartbeat.ticket.part;
     std::string flags = heartbeat.asks ? "asks" : "runs";
-    if (heartbeat.is_bystander) flags += " other-job";
+    if (heartbeat.other_job_is_computing) flags += " other-job";
     if (heartbeat.is_stalled) flags += " stalled";
     if (heartbeat.uses_much_memory) flags += " much-memory";
     if (heartbeat.lacks_store) flags += " no-store";
@@ -94,7 +94,7 @@ class WorkerStage final : public Stage {
   }
 
   void on_sent(std::string_view /*address*/, const Message& message) override {
-    if (const auto* heartbeat = std::get_if<Beat>(&message)) {
+    if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
       on_heartbeat(*heartbeat);
     } else if (const auto* answer = std::get_if<PartAnswer>(&message)) {
       record(fmt::format("answer task {}", answer->ticket.part));
@@ -108,7 +108,7 @@ class WorkerStage final : public Stage {
   }
 
   void on_queued(Lane /*lane*/, Queue queue, const Task& task) override {
-    record(task.reply_to == station.address
+    record(task.reply_to == runtime.address
                ? fmt::format("queue its own part {}", task.ticket.part)
                : fmt::format("return task {} to {}", task.ticket.part, name_of(queue)));
   }
@@ -120,7 +120,7 @@ class WorkerStage final : public Stage {
   bool is_crashing_ = false;
   uint64_t memory_bytes_ = 0;
   Duration store_silence_{};
-  Worker worker_{station,
+  Worker worker_{runtime,
                  {.name = "worker",
                   .store_silence = [this] { return store_silence_; },
                   .is_crashing = [this] { return is_crashing_; },

@@ -20,10 +20,10 @@ class SilenceTest : public testing::Test {
   Silence silence{100ms};
 };
 
-TEST_F(SilenceTest, GrowsWhileADriverWritesNothingAndEndsWithABeat) {
+TEST_F(SilenceTest, GrowsWhileADriverWritesNothingAndEndsWithAHeartbeat) {
   for (int i = 0; i < 6; ++i) poll_after(100ms);
   EXPECT_EQ(silence.of("other"), 600ms);
-  live.beats["other"].revision = 11;
+  live.heartbeats["other"].revision = 11;
   poll_after(100ms);
   EXPECT_EQ(silence.of("other"), 0ms);
 }

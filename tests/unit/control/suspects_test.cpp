@@ -12,12 +12,12 @@ TEST(Suspects, DeathsThatMayBeChanceFailAJobOnlyAtTheEighthAndEachDelaysItMore) 
   live.pending["job"] = {};
   for (int death = 1; death <= 8; ++death) {
     const std::string node = "control-" + std::to_string(death % 3);
-    BeatRecord& beat = live.beats[node].record;
-    beat.running = {{"job", {}}};
-    beat.isolating = death > 2 ? "job" : "";
+    HeartbeatRecord& heartbeat = live.heartbeats[node].record;
+    heartbeat.running = {{"job", {}}};
+    heartbeat.isolating = death > 2 ? "job" : "";
     Suspects restarted(node);
     restarted.observe(live, Instant());
-    beat = {.deaths = restarted.own_deaths()};
+    heartbeat = {.deaths = restarted.own_deaths()};
     restarted.observe(live, Instant());
 
     EXPECT_EQ(restarted.contains("job"), death >= 2);

@@ -22,15 +22,15 @@ class TakeoverTest : public ControlTest {
     return add_node();
   }
 
-  // Once its beat tells of that many jobs, `first` dies and starts again.
+  // Once its heartbeat tells of that many jobs, `first` dies and starts again.
   void kill_and_restart(size_t running, uint64_t memory_bytes = 0) {
     run_until([&] { return first->runner.orders.size() == running; });
-    for (int beats = 0; beats < 6; ++beats) {
-      if (beats == 3) first->memory_bytes = memory_bytes;
+    for (int heartbeats = 0; heartbeats < 6; ++heartbeats) {
+      if (heartbeats == 3) first->memory_bytes = memory_bytes;
       const auto revision = [&] {
-        return first->control.context.live().beats.at("control-0").revision;
+        return first->control.context.live().heartbeats.at("control-0").revision;
       };
-      run_until([&] { return first->control.context.live().beats.contains("control-0"); });
+      run_until([&] { return first->control.context.live().heartbeats.contains("control-0"); });
       run_until([&, before = revision()] { return revision() != before; });
     }
     first->line.cut = true;
@@ -65,12 +65,12 @@ TEST_F(TakeoverTest, ANodeThatSeesNoWorkersGivesItsJobsToOneThatDoes) {
 
 TEST_F(TakeoverTest, JobsLeaveANodeThatHasLostTheStoreOnlyForOneThatHasIt) {
   Node& heir = add_node();
-  const auto silence_in_beat = [&] {
-    const auto* beat = find_in(heir.control.context.live().beats, "control-0");
-    return beat ? beat->record.store_silence_ms : 0;
+  const auto silence_in_heartbeat = [&] {
+    const auto* heartbeat = find_in(heir.control.context.live().heartbeats, "control-0");
+    return heartbeat ? heartbeat->record.store_silence_ms : 0;
   };
   first->store_silence = heir.store_silence = 1min;
-  run_until([&] { return silence_in_beat() > 0; });
+  run_until([&] { return silence_in_heartbeat() > 0; });
   const std::string later = submit_census(*first).value().job.id;
   EXPECT_EQ(look_up(heir, id, 100ms).driver, "control-0");
 
@@ -79,7 +79,7 @@ TEST_F(TakeoverTest, JobsLeaveANodeThatHasLostTheStoreOnlyForOneThatHasIt) {
   EXPECT_EQ(finish(heir, later).takeovers, 1);
 
   first->store_silence = {};
-  run_until([&] { return silence_in_beat() == 0; });
+  run_until([&] { return silence_in_heartbeat() == 0; });
   EXPECT_EQ(finish(*first, submit_census(*first).value().job.id).takeovers, 0);
 }
 

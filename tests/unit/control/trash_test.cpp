@@ -120,7 +120,7 @@ TEST_F(TrashTest, TombstonesAreForgottenOnlyAfterTheirFolders) {
         {.puts = {tombstone_of_upload({}, id), {keys::trash + id, encode_record(item)}}}));
   }
   ASSERT_TRUE(store->put(map_folder("there", "any") + "object", ""));
-  Survey found = survey(etcd, *store, settings).value();
+  Inventory found = take_inventory(etcd, *store, settings).value();
   for (const auto& [clock, left] : {std::pair(1min, 2U), std::pair(60min, 1U)}) {
     found.clock_ms = clock / 1ms;
     ASSERT_TRUE(forget_old_tombstones(etcd, found));

@@ -68,7 +68,7 @@ TEST_P(Faults, AFrozenServerGoesDownWhileTheOtherLaneWorksOn) {
   EXPECT_TRUE(eventually([&] { return control.up.size() == 2 && worker.up.size() == 2; }));
 }
 
-TEST_P(Faults, AServerFrozenMidMessageDeliversNoPartOfIt) {
+TEST_P(Faults, AServerFrozenMidMessageDeliversNoChunkOfIt) {
   Peer& control = join("control-0");
   Peer& worker = join("worker");
   const std::string large = noise(64 << 20);

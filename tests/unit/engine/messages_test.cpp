@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "engine/parts.h"
+#include "engine/chunks.h"
 #include "unit/engine/lanes_fixture.h"
 
 namespace patchcensus {
@@ -30,8 +30,8 @@ TEST_F(Messages, ToControlReachEveryControlNode) {
 
 TEST_F(Messages, OfAwkwardSizesArriveWhole) {
   Peer& control = join("control-0");
-  for (const size_t size : {part_bytes, part_bytes + 1, 2 * part_bytes, window_bytes,
-                            window_bytes + 1, window_bytes + part_bytes, 5 * window_bytes - 1}) {
+  for (const size_t size : {chunk_bytes, chunk_bytes + 1, 2 * chunk_bytes, window_bytes,
+                            window_bytes + 1, window_bytes + chunk_bytes, 5 * window_bytes - 1}) {
     control.messages.clear();
     control.engine->send(0, "control-0", noise(size));
     ASSERT_TRUE(eventually([&] { return !control.messages.empty(); })) << size;

@@ -8,13 +8,13 @@ namespace patchcensus {
 namespace {
 
 // Walks the tree as leads would, checking that each one's parts merge into its region.
-void find_leaves(const Branch& branch, const Territory& territory, const PlanSettings& settings,
+void find_leaves(const Branch& branch, const WorkArea& work_area, const PlanSettings& settings,
                  std::vector<Part>& leaves) {
-  const auto parts = Plan(territory, settings).parts_of(branch);
+  const auto parts = Plan(work_area, settings).parts_of(branch);
   RC_ASSERT(parts.size() <= settings.fan_in);
   std::vector<Rect> stack;
   for (const Part& part : parts) {
-    stack.push_back(intersect(part.branch.rect, territory.bounds));
+    stack.push_back(intersect(part.branch.rect, work_area.bounds));
     RC_ASSERT(!stack.back().empty());
     for (uint32_t left = part.merges_after; left > 0; --left) {
       const Rect b = stack.back();
@@ -28,19 +28,19 @@ void find_leaves(const Branch& branch, const Territory& territory, const PlanSet
       leaves.push_back(part);
     } else {
       RC_ASSERT(part.branch.leaves < branch.leaves);
-      find_leaves(part.branch, territory, settings, leaves);
+      find_leaves(part.branch, work_area, settings, leaves);
     }
   }
-  RC_ASSERT(stack == std::vector{intersect(branch.rect, territory.bounds)});
+  RC_ASSERT(stack == std::vector{intersect(branch.rect, work_area.bounds)});
 }
 
 double city_in_a_desert(const Rect& rect) {
   return rect.col < 200 && rect.row < 200 ? 5 : 0.1;
 }
 
-std::vector<Part> leaves_of(const Territory& territory, const PlanSettings& settings) {
+std::vector<Part> leaves_of(const WorkArea& work_area, const PlanSettings& settings) {
   std::vector<Part> leaves;
-  find_leaves(Plan(territory, settings).root(), territory, settings, leaves);
+  find_leaves(Plan(work_area, settings).root(), work_area, settings, leaves);
   return leaves;
 }
 
@@ -49,11 +49,11 @@ RC_GTEST_PROP(Plan, LeavesOfAnyJobCoverItsWindowOnceAndGoToTheOwnersOfTheirShard
   const Rect map{0, 0, up_to(900), up_to(900)};
   const Rect window =
       intersect({up_to(map.cols) - 1, up_to(map.rows) - 1, up_to(900), up_to(900)}, map);
-  const Territory whole{map, map, {20, 20}, city_in_a_desert, 1, static_cast<uint32_t>(up_to(99))};
+  const WorkArea whole{map, map, {20, 20}, city_in_a_desert, 1, static_cast<uint32_t>(up_to(99))};
   const PlanSettings idle{.pools = static_cast<uint32_t>(up_to(60))};
   const Plan owners(whole, idle);
 
-  Territory job = whole;
+  WorkArea job = whole;
   job.bounds = *rc::gen::element(map, window);
   job.weight = static_cast<double>(up_to(100));
   const PlanSettings settings{.pools = idle.pools,
@@ -72,7 +72,7 @@ RC_GTEST_PROP(Plan, LeavesOfAnyJobCoverItsWindowOnceAndGoToTheOwnersOfTheirShard
   RC_ASSERT(cells == map.cell_count());
 }
 
-const Territory country{{0, 0, 1000, 1000}, {0, 0, 1000, 1000}, {5, 5}, city_in_a_desert};
+const WorkArea country{{0, 0, 1000, 1000}, {0, 0, 1000, 1000}, {5, 5}, city_in_a_desert};
 
 RC_GTEST_PROP(Plan, OnlyTheLeavesOfEmptyPoolsMoveAndTheySpreadOut, ()) {
   const auto usual = leaves_of(country, {.pools = 4});

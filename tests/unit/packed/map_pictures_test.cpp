@@ -84,7 +84,7 @@ class Pictures : public testing::Test {
 TEST_F(Pictures, EveryLevelIsTheWholeMapShrunk) {
   const DrawnMap source = long_strip(1);
   const auto map = import(source, "a/");
-  ASSERT_GT(map->top_level(), stamp_level(source.info().shape));
+  ASSERT_GT(map->top_level(), thumbnail_level(source.info().shape));
   for (int level = 0; level <= map->top_level(); ++level) {
     const Cells whole = shrink(all_cells(source), level);
     for (int64_t across = 0; across * picture_side < whole.rect().cols; ++across) {

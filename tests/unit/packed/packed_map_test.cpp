@@ -44,7 +44,7 @@ TEST_F(Packed, ThePlanExpectsACityToCostSeveralTimesAsMuchAsFarmland) {
   const auto cost_of = [&](const std::string& preset) {
     const Rect pack{0, 0, pack_side, pack_side};
     const auto source = open_synthetic({preset, {pack.cols, pack.rows}}).value();
-    return census_territory(import(*source), pack, {}).cost_of(pack);
+    return census_work_area(import(*source), pack, {}).cost_of(pack);
   };
   const double farmland = cost_of("typical");
   EXPECT_NEAR(farmland, 1, 0.4);
@@ -124,8 +124,8 @@ TEST_F(Packed, AMarginFetchesOnlyTheBorderOfANeighbouringPack) {
   ASSERT_TRUE(map->cache_cells({pack_side, 0, 100, pack_side}));
   EXPECT_LT(packs[1].border_bytes, packs[1].size_bytes / 3);
   const Job job{.edge_depth = 100};
-  EXPECT_EQ(Surveyor(*map, job, {}).survey({0, 0, pack_side, pack_side}).value(),
-            Surveyor(*source, job, {}).survey({0, 0, pack_side, pack_side}).value());
+  EXPECT_EQ(Summarizer(*map, job, {}).summarize({0, 0, pack_side, pack_side}).value(),
+            Summarizer(*source, job, {}).summarize({0, 0, pack_side, pack_side}).value());
   EXPECT_EQ(bytes_read_by_thread().from_store - before,
             packs[0].size_bytes + packs[1].border_bytes);
 }

@@ -15,11 +15,11 @@ using ::testing::ElementsAre;
 LabelCells painted(const CellSource& map, const Job& job, int64_t block_side) {
   const LabelLayout layout = label_layout(job, map.info(), block_side);
   LabelCells cells(layout);
-  const auto keep = [&](const LabelPiece& piece) {
-    cells.add(piece);
+  const auto keep = [&](const LabelFragment& fragment) {
+    cells.add(fragment);
     return Result<>();
   };
-  EXPECT_TRUE(paint_region(map, job, layout, layout.bounds, {}, {keep}));
+  EXPECT_TRUE(paint_rect(map, job, layout, layout.bounds, {}, {keep}));
   return cells;
 }
 
@@ -36,7 +36,7 @@ Job random_job(Shape map, std::mt19937_64& dice) {
   return job;
 }
 
-TEST(Paint, ArmsThatMeetOnlyInAnotherSheetTakeTheIdOfTheFirstCell) {
+TEST(Paint, ArmsThatMeetOnlyInAnotherCanvasRectTakeTheIdOfTheFirstCell) {
   DrawnMap map = DrawnMap::draw({"...F",  //
                                  "Fg.F",  //
                                  "F..F",  //
@@ -83,7 +83,7 @@ TEST(Paint, CountingIdsGivesTheTableOnEveryKindOfLand) {
 
 TEST(Paint, AUniformSeaIsStoredOnceAndAVoidNotAtAll) {
   const LabelLayout layout{.bounds = {0, 0, 100'000, 100'000}};
-  const LabelPiece sea = compress_uniform(layout.bounds, 7, layout);
+  const LabelFragment sea = compress_uniform(layout.bounds, 7, layout);
   EXPECT_EQ(sea.tiles.size(), layout.tile_count());
   EXPECT_LT(sea.data.size(), 1000);
   EXPECT_TRUE(compress_uniform(layout.bounds, no_label, layout).tiles.empty());

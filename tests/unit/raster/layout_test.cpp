@@ -17,7 +17,7 @@ Grid part_of(const Grid& grid, const Rect& rect) {
   return part;
 }
 
-std::string piece(const std::string& name, const Rect& at) {
+std::string member(const std::string& name, const Rect& at) {
   return fmt::format(R"(<SimpleSource><SourceFilename relativeToVRT="1">{0}</SourceFilename>
       <SourceProperties RasterXSize="{3}" RasterYSize="{4}" DataType="Byte"/>
       <SrcRect xOff="0" yOff="0" xSize="{3}" ySize="{4}"/>
@@ -25,10 +25,10 @@ std::string piece(const std::string& name, const Rect& at) {
                      name, at.col, at.row, at.cols, at.rows);
 }
 
-std::string vrt(const Shape& shape, const std::string& pieces) {
+std::string vrt(const Shape& shape, const std::string& members) {
   return fmt::format(R"(<VRTDataset rasterXSize="{}" rasterYSize="{}">
       <VRTRasterBand dataType="Byte" band="1">{}</VRTRasterBand></VRTDataset>)",
-                     shape.cols, shape.rows, pieces);
+                     shape.cols, shape.rows, members);
 }
 
 TEST_F(Layouts, AnyRectangleReadsTheSameFromAnyLayoutInAnyOrder) {
@@ -67,7 +67,7 @@ TEST_F(Layouts, ChunksAreWholeBlocksAndStripsMakeBands) {
   };
   EXPECT_EQ(chunk_of({"TILED=YES", "BLOCKXSIZE=400", "BLOCKYSIZE=16"}), (Shape{800, 1024}));
   EXPECT_EQ(chunk_of({"BLOCKYSIZE=10"}), (Shape{20'000, 410}));
-  const auto over_strips = save_text(vrt({20'000, 32}, piece("map.tif", {0, 0, 20'000, 32})), "v");
+  const auto over_strips = save_text(vrt({20'000, 32}, member("map.tif", {0, 0, 20'000, 32})), "v");
   EXPECT_EQ(opened(over_strips)->chunk_shape(), (Shape{20'000, 410}));
 }
 
@@ -84,8 +84,8 @@ TEST_F(Layouts, BlocksLeftOutOfASparseFileAreKnownWithoutReading) {
 
 TEST_F(Mosaics, GapsAreNoDataEvenWhereZeroIsAClass) {
   save({.values = {{0, 1}}}, "a.tif");
-  const auto source = opened(
-      save_text(vrt({4, 3}, piece("a.tif", {0, 0, 2, 1}) + piece("a.tif", {1, 2, 2, 1})), "m.vrt"));
+  const auto source = opened(save_text(
+      vrt({4, 3}, member("a.tif", {0, 0, 2, 1}) + member("a.tif", {1, 2, 2, 1})), "m.vrt"));
   EXPECT_EQ(codes_of(*source, {0, 0, 4, 3}), (Grid{{0, 1, x, x},  //
                                                    {x, x, x, x},
                                                    {x, 0, 1, x}}));
@@ -95,16 +95,17 @@ TEST_F(Mosaics, GapsAreNoDataEvenWhereZeroIsAClass) {
 
 TEST_F(Mosaics, GapsOfAMosaicWithinAMosaicAreNoDataToo) {
   save({.values = {{0, 1}}}, "a.tif");
-  save_text(vrt({3, 2}, piece("a.tif", {0, 0, 2, 1}) + piece("a.tif", {1, 1, 2, 1})), "inner.vrt");
+  save_text(vrt({3, 2}, member("a.tif", {0, 0, 2, 1}) + member("a.tif", {1, 1, 2, 1})),
+            "inner.vrt");
   const auto source = opened(save_text(
-      vrt({4, 3}, piece("inner.vrt", {1, 1, 3, 2}) + piece("a.tif", {0, 2, 2, 1})), "m.vrt"));
+      vrt({4, 3}, member("inner.vrt", {1, 1, 3, 2}) + member("a.tif", {0, 2, 2, 1})), "m.vrt"));
   EXPECT_EQ(codes_of(*source, {0, 0, 4, 3}), (Grid{{x, x, x, x},  //
                                                    {x, 0, 1, x},
                                                    {0, 1, 0, 1}}));
   EXPECT_EQ(codes_of(*source, {2, 1, 2, 1}), (Grid{{1, x}}));
 }
 
-TEST_F(Mosaics, PiecesAreShiftedLayeredAndChangedAsTheVrtSays) {
+TEST_F(Mosaics, MembersAreShiftedLayeredAndChangedAsTheVrtSays) {
   save({.values = {{1, 9, 3, 4}}}, "a.tif");
   const auto source = [](int from, int to, int cols, const char* more) {
     return fmt::format(R"(<ComplexSource><SourceFilename relativeToVRT="1">a.tif</SourceFilename>
@@ -112,8 +113,8 @@ TEST_F(Mosaics, PiecesAreShiftedLayeredAndChangedAsTheVrtSays) {
         <DstRect xOff="{}" yOff="0" xSize="{}" ySize="1"/>{}</ComplexSource>)",
                        from, to, cols, more);
   };
-  const auto row_of = [&](const std::string& pieces) {
-    return codes_of(save_text(vrt({4, 1}, "<NoDataValue>9</NoDataValue>" + pieces), "m.vrt"))[0];
+  const auto row_of = [&](const std::string& members) {
+    return codes_of(save_text(vrt({4, 1}, "<NoDataValue>9</NoDataValue>" + members), "m.vrt"))[0];
   };
   using Row = std::vector<Code>;
   const char* hide_9 = "<NODATA>9</NODATA>";
@@ -126,11 +127,11 @@ TEST_F(Mosaics, PiecesAreShiftedLayeredAndChangedAsTheVrtSays) {
 }
 
 // As when a tile has been replaced since the mosaic was built.
-TEST_F(Mosaics, PieceSmallerThanItsPlaceIsAnErrorWhereGdalWouldMakeUpZeros) {
+TEST_F(Mosaics, MemberSmallerThanItsPlaceIsAnErrorWhereGdalWouldMakeUpZeros) {
   save({.values = {{1, 2}}}, "a.tif");
-  const std::string too_wide = piece("a.tif", {0, 0, 3, 1});
+  const std::string too_wide = member("a.tif", {0, 0, 3, 1});
   const auto inner = save_text(vrt({3, 1}, too_wide), "inner.vrt");
-  const auto outer = save_text(vrt({4, 1}, piece("inner.vrt", {1, 0, 3, 1})), "outer.vrt");
+  const auto outer = save_text(vrt({4, 1}, member("inner.vrt", {1, 0, 3, 1})), "outer.vrt");
   for (const std::string& path : {inner, outer}) {
     EXPECT_THAT(trouble_with(path), IsError(Problem::bad_input, "a.tif is smaller"));
   }
@@ -139,14 +140,14 @@ TEST_F(Mosaics, PieceSmallerThanItsPlaceIsAnErrorWhereGdalWouldMakeUpZeros) {
 }
 
 TEST_F(Mosaics, MosaicThatNamesItselfIsAnError) {
-  EXPECT_THAT(trouble_with(save_text(vrt({2, 1}, piece("m.vrt", {0, 0, 2, 1})), "m.vrt")),
+  EXPECT_THAT(trouble_with(save_text(vrt({2, 1}, member("m.vrt", {0, 0, 2, 1})), "m.vrt")),
               IsError(Problem::bad_input, "m.vrt"));
 }
 
-TEST_F(Mosaics, MissingPieceIsAnErrorEveryTime) {
+TEST_F(Mosaics, MissingMemberIsAnErrorEveryTime) {
   save({.values = {{1, 1}}}, "a.tif");
-  const auto source = opened(
-      save_text(vrt({4, 1}, piece("a.tif", {0, 0, 2, 1}) + piece("b.tif", {2, 0, 2, 1})), "m.vrt"));
+  const auto source = opened(save_text(
+      vrt({4, 1}, member("a.tif", {0, 0, 2, 1}) + member("b.tif", {2, 0, 2, 1})), "m.vrt"));
   for (int attempt = 0; attempt < 3; ++attempt) {
     Cells cells;
     const auto outcome = source->read({0, 0, 4, 1}, cells);

@@ -23,7 +23,7 @@ RegionSet placed(std::vector<Polygon> polygons, const Rect& window) {
 }
 
 std::vector<std::string> picture(const RegionSet& set, const Rect& rect) {
-  const Mask mask(set, set.parcels(), rect);
+  const Mask mask(set, set.placed_polygons(), rect);
   std::vector<std::string> rows(rect.rows, std::string(rect.cols, '.'));
   for (const RowSpan& span : mask.spans_of_rows(rect.row, rect.end_row())) {
     const size_t count = span.end_col - span.col;
@@ -68,8 +68,8 @@ TEST(Mask, ASubsetOfASubsetShowsWhatTheWholeSetDoes) {
     for (int level = 0; level < 2; ++level) {
       rect = intersect(rect, {rect.col + below(rect.cols), rect.row + below(rect.rows),
                               1 + below(16), 1 + below(16)});
-      const auto parcels = subset.parcels_for(rect, rect, subset.parcels());
-      subset = decode_subset(encode_subset(subset, parcels, rect), all).value();
+      const auto placed_polygons = subset.placed_polygons_for(rect, rect, subset.placed_polygons());
+      subset = decode_subset(encode_subset(subset, placed_polygons, rect), all).value();
       ASSERT_EQ(picture(subset, rect), picture(whole, rect)) << "round " << round;
     }
   }
@@ -95,7 +95,7 @@ TEST(Mask, AnyRectangleShowsItsPartOfTheWhole) {
       inside += std::ranges::count(expected.emplace_back(whole[y].substr(col, part.cols)), '#');
     }
     ASSERT_EQ(picture(set, part), expected) << "round " << round;
-    const Coverage coverage = Mask(set, set.parcels(), all).coverage_of(part);
+    const Coverage coverage = Mask(set, set.placed_polygons(), all).coverage_of(part);
     ASSERT_EQ(coverage == Coverage::none, inside == 0) << "round " << round;
     ASSERT_EQ(coverage == Coverage::all, inside == part.cell_count()) << "round " << round;
   }

@@ -1,14 +1,14 @@
 import type { Rect } from "../api/types";
-import type { Sheet } from "../map/sheet";
+import type { Plane } from "../map/plane";
 import { Section, Segments } from "../ui/controls";
 import { number } from "../ui/format";
 
 const FIELDS = ["Column", "Row", "Columns", "Rows"];
 
-function sizeText(sheet: Sheet, [, , cols, rows]: Rect): string {
+function sizeText(plane: Plane, [, , cols, rows]: Rect): string {
   const cells = `${number(cols)} × ${number(rows)} cells`;
-  return sheet.cellHectares
-    ? `${cells}, ${number((cols * rows * sheet.cellHectares) / 100)} km²`
+  return plane.cellHectares
+    ? `${cells}, ${number((cols * rows * plane.cellHectares) / 100)} km²`
     : cells;
 }
 
@@ -33,16 +33,16 @@ function WindowFields({ rect, onChange }: { rect: Rect; onChange: (rect: Rect) =
 }
 
 interface AreaEditorProps {
-  sheet: Sheet;
+  plane: Plane;
   rect?: Rect;
   drawing: boolean;
   onDraw: () => void;
   onChange: (rect?: Rect) => void;
 }
 
-export function AreaEditor({ sheet, rect, drawing, onDraw, onChange }: AreaEditorProps) {
+export function AreaEditor({ plane, rect, drawing, onDraw, onChange }: AreaEditorProps) {
   return (
-    <Section title="Area" tools={<span class="muted">{sizeText(sheet, rect ?? sheet.whole)}</span>}>
+    <Section title="Area" tools={<span class="muted">{sizeText(plane, rect ?? plane.whole)}</span>}>
       <Segments
         label="Area"
         value={drawing || !!rect}

@@ -9,11 +9,11 @@ import type { Rect } from "../api/types";
 import { Problem } from "../ui/notice";
 import type { Groups } from "./classes";
 import { paletteOf, PictureSource } from "./pictures";
-import type { Sheet } from "./sheet";
+import type { Plane } from "./plane";
 
 export const MARGIN = [64, 28, 64, 28];
 
-const Surface = createContext<{ map: OlMap; sheet: Sheet }>(undefined!);
+const Surface = createContext<{ map: OlMap; plane: Plane }>(undefined!);
 
 /** For the children of a MapView. */
 export function useSurface() {
@@ -21,28 +21,28 @@ export function useSurface() {
 }
 
 /** Two maps that are given one view move together. */
-export function viewOf(sheet: Sheet): View {
+export function viewOf(plane: Plane): View {
   return new View({
-    projection: sheet.projection,
-    extent: sheet.extentOf(sheet.whole),
+    projection: plane.projection,
+    extent: plane.extentOf(plane.whole),
     constrainOnlyCenter: true,
     enableRotation: false,
     minResolution: 1 / 48,
-    maxResolution: Math.max(1, ...sheet.map.size) / 128,
+    maxResolution: Math.max(1, ...plane.map.size) / 128,
   });
 }
 
-function mapOf(sheet: Sheet, source: PictureSource, view: View): OlMap {
+function mapOf(plane: Plane, source: PictureSource, view: View): OlMap {
   const controls = [
     new Zoom(),
     new ZoomToExtent({
-      extent: sheet.extentOf(sheet.whole),
+      extent: plane.extentOf(plane.whole),
       label: "□",
       tipLabel: "Show the whole map",
     }),
-    ...(sheet.map.cell_size_m ? [new ScaleLine()] : []),
+    ...(plane.map.cell_size_m ? [new ScaleLine()] : []),
   ];
-  const layer = new TileLayer({ source, preload: 1, extent: sheet.extentOf(sheet.whole) });
+  const layer = new TileLayer({ source, preload: 1, extent: plane.extentOf(plane.whole) });
   return new OlMap({
     view,
     controls,
@@ -52,24 +52,24 @@ function mapOf(sheet: Sheet, source: PictureSource, view: View): OlMap {
 }
 
 function PlaceUnderPointer() {
-  const { map, sheet } = useSurface();
+  const { map, plane } = useSurface();
   const [text, setText] = useState("");
   useEffect(() => {
     map.on("pointermove", ({ coordinate }) => {
-      const [col, row] = sheet.cellAt(coordinate).map(Math.floor);
-      const [lon, lat] = sheet.lonLatAt(coordinate) ?? [];
+      const [col, row] = plane.cellAt(coordinate).map(Math.floor);
+      const [lon, lat] = plane.lonLatAt(coordinate) ?? [];
       const degrees = (value: number, sides: string) =>
         `${Math.abs(value).toFixed(4)}° ${sides[value < 0 ? 1 : 0]}`;
       const place = lon === undefined ? "" : ` · ${degrees(lat, "NS")}, ${degrees(lon, "EW")}`;
-      const inside = col >= 0 && row >= 0 && col < sheet.map.size[0] && row < sheet.map.size[1];
+      const inside = col >= 0 && row >= 0 && col < plane.map.size[0] && row < plane.map.size[1];
       setText(inside ? `column ${col}, row ${row}${place}` : "");
     });
   }, [map]);
-  return <div class="place">{text || sheet.crsName}</div>;
+  return <div class="place">{text || plane.crsName}</div>;
 }
 
 interface MapViewProps {
-  sheet: Sheet;
+  plane: Plane;
   groups: Groups;
   focus?: number;
   /** What is in sight at first. */
@@ -78,19 +78,19 @@ interface MapViewProps {
   children?: ComponentChildren;
 }
 
-/** Requires: a new `key` with each new sheet. */
-export function MapView({ sheet, groups, focus, start, view, children }: MapViewProps) {
+/** Requires: a new `key` with each new plane. */
+export function MapView({ plane, groups, focus, start, view, children }: MapViewProps) {
   const place = useRef<HTMLDivElement>(null);
   const [problem, setProblem] = useState<Error>();
-  const source = useMemo(() => new PictureSource(sheet, setProblem), []);
-  const surface = useMemo(() => ({ sheet, map: mapOf(sheet, source, view ?? viewOf(sheet)) }), []);
+  const source = useMemo(() => new PictureSource(plane, setProblem), []);
+  const surface = useMemo(() => ({ plane, map: mapOf(plane, source, view ?? viewOf(plane)) }), []);
   const palette = paletteOf(groups, focus);
   useLayoutEffect(() => source.setPalette(palette), [palette.join()]);
   useLayoutEffect(() => {
     surface.map.setTarget(place.current!);
     surface.map
       .getView()
-      .fit(sheet.extentOf(start ?? sheet.whole), { padding: MARGIN, size: surface.map.getSize() });
+      .fit(plane.extentOf(start ?? plane.whole), { padding: MARGIN, size: surface.map.getSize() });
     return () => surface.map.setTarget(undefined);
   }, []);
   return (
@@ -100,7 +100,7 @@ export function MapView({ sheet, groups, focus, start, view, children }: MapView
         ref={place}
         tabIndex={0}
         role="application"
-        aria-label={`Map of ${sheet.map.name}`}
+        aria-label={`Map of ${plane.map.name}`}
       />
       <Surface.Provider value={surface}>
         <PlaceUnderPointer />

@@ -43,8 +43,8 @@ export function useShapes(style: FlatStyleLike, features: Feature[]): VectorLaye
 
 /** Outlines a window and veils the rest of the map. */
 export function WindowFrame({ rect }: { rect: Rect }) {
-  const { sheet } = useSurface();
-  const [whole, inside] = [sheet.whole, rect].map((each) => fromExtent(sheet.extentOf(each)));
+  const { plane } = useSurface();
+  const [whole, inside] = [plane.whole, rect].map((each) => fromExtent(plane.extentOf(each)));
   const outside = new Polygon([whole, inside].map((each) => each.getCoordinates()[0]));
   useShapes({ "fill-color": "rgba(240, 240, 234, 0.62)" }, [new Feature(outside)]);
   useShapes(OUTLINE, [new Feature(inside)]);
@@ -52,7 +52,7 @@ export function WindowFrame({ rect }: { rect: Rect }) {
 }
 
 export function WindowPen({ onDrawn }: { onDrawn: (rect?: Rect) => void }) {
-  const { map, sheet } = useSurface();
+  const { map, plane } = useSurface();
   useEffect(() => {
     const pen = new Draw({
       type: "Circle",
@@ -60,7 +60,7 @@ export function WindowPen({ onDrawn }: { onDrawn: (rect?: Rect) => void }) {
       freehand: true,
       style: OUTLINE,
     });
-    pen.on("drawend", ({ feature }) => onDrawn(sheet.rectOf(feature.getGeometry()!.getExtent())));
+    pen.on("drawend", ({ feature }) => onDrawn(plane.rectOf(feature.getGeometry()!.getExtent())));
     const place = map.getViewport()!;
     map.addInteraction(pen);
     place.classList.add("drawing");
@@ -74,11 +74,11 @@ export function WindowPen({ onDrawn }: { onDrawn: (rect?: Rect) => void }) {
 
 /** Each part of a running job is a veil, which lifts as the part gets done. */
 export function PartVeils({ parts }: { parts: Pick<Part, "rect" | "done">[] }) {
-  const { sheet } = useSurface();
+  const { plane } = useSurface();
   const veils = parts.map(({ rect, done }) => {
     const opacity = done >= 1 ? 0 : 0.85 - 0.5 * done;
     return new Feature({
-      geometry: fromExtent(sheet.extentOf(rect)),
+      geometry: fromExtent(plane.extentOf(rect)),
       veil: `rgba(20, 35, 28, ${opacity})`,
     });
   });
@@ -88,18 +88,18 @@ export function PartVeils({ parts }: { parts: Pick<Part, "rect" | "done">[] }) {
 
 /** Flies to a patch. Its first cell is on its top row, and its area suggests how far it reaches. */
 export function PatchPin({ patch }: { patch: Patch }) {
-  const { map, sheet } = useSurface();
+  const { map, plane } = useSurface();
   const pin = {
     "circle-radius": 7,
     "circle-fill-color": "white",
     "circle-stroke-color": INK,
     "circle-stroke-width": 3,
   };
-  useShapes(pin, [new Feature(new Point(sheet.pointAt(patch.col + 0.5, patch.row + 0.5)))]);
+  useShapes(pin, [new Feature(new Point(plane.pointAt(patch.col + 0.5, patch.row + 0.5)))]);
   useEffect(() => {
     const reach = Math.max(10, 1.5 * Math.sqrt(patch.cells));
-    const around = sheet.extentOf([patch.col - reach, patch.row - reach / 4, 2 * reach, 2 * reach]);
-    map.getView().fit(sheet.extentOf(sheet.rectOf(around)!), { duration: 700, padding: MARGIN });
+    const around = plane.extentOf([patch.col - reach, patch.row - reach / 4, 2 * reach, 2 * reach]);
+    map.getView().fit(plane.extentOf(plane.rectOf(around)!), { duration: 700, padding: MARGIN });
   }, [patch]);
   return null;
 }

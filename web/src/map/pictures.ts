@@ -4,7 +4,7 @@ import ImageTileSource from "ol/source/ImageTile";
 import TileGrid from "ol/tilegrid/TileGrid";
 import { send } from "../api/client";
 import type { Groups } from "./classes";
-import type { Sheet } from "./sheet";
+import type { Plane } from "./plane";
 
 const FADED_ALPHA = 0x24;
 
@@ -22,13 +22,13 @@ export function paletteOf(groups: Groups, focus?: number): Uint32Array {
 
 /** The browser's cache keeps these. */
 export async function fetchPicture(
-  sheet: Sheet,
+  plane: Plane,
   level: number,
   across: number,
   down: number,
   signal?: AbortSignal,
 ) {
-  const path = `/v1/maps/${sheet.map.name}/${sheet.map.version}/pictures/${level}/${across}/${down}`;
+  const path = `/v1/maps/${plane.map.name}/${plane.map.version}/pictures/${level}/${across}/${down}`;
   return new Uint8Array(await (await send(path, { signal })).arrayBuffer());
 }
 
@@ -42,18 +42,18 @@ export function paint(picture: Uint8Array, palette: Uint32Array): ImageData {
 
 export class PictureSource extends ImageTileSource {
   constructor(
-    private readonly sheet: Sheet,
+    private readonly plane: Plane,
     private readonly onProblem: (error?: Error) => void,
   ) {
-    const { top_level: top, picture_side: side } = sheet.layout;
+    const { top_level: top, picture_side: side } = plane.layout;
     const tileGrid = new TileGrid({
-      extent: sheet.extentOf(sheet.whole),
+      extent: plane.extentOf(plane.whole),
       resolutions: Array.from({ length: top + 1 }, (_, z) => 2 ** (top - z)),
-      tileSize: [side, side * sheet.aspect],
+      tileSize: [side, side * plane.aspect],
     });
     super({
       tileGrid,
-      projection: sheet.projection,
+      projection: plane.projection,
       interpolate: false,
       transition: 0,
       zDirection: -1,
@@ -65,8 +65,8 @@ export class PictureSource extends ImageTileSource {
     this.setLoader(async (z, across, down, { signal }) => {
       try {
         const picture = await fetchPicture(
-          this.sheet,
-          this.sheet.layout.top_level - z,
+          this.plane,
+          this.plane.layout.top_level - z,
           across,
           down,
           signal,

@@ -1,9 +1,9 @@
-// GeoJSON regions, and the squares of a grid, as shapes on a sheet.
+// GeoJSON regions, and the squares of a grid, as shapes on a plane.
 import Feature from "ol/Feature";
 import GeoJSON from "ol/format/GeoJSON";
 import { fromExtent } from "ol/geom/Polygon";
 import type { RegionFile, Run } from "../api/types";
-import type { Sheet } from "./sheet";
+import type { Plane } from "./plane";
 
 export async function readRegionFile(file: File): Promise<RegionFile> {
   const json = await file
@@ -29,8 +29,8 @@ export function namingFields({ features }: RegionFile): string[] {
 }
 
 /** Undefined if the browser cannot tell where they lie. The cluster may still know. */
-export function shapesOf(file: RegionFile, sheet: Sheet): Feature[] | undefined {
-  const place = sheet.placerFrom(file.crs?.properties?.name);
+export function shapesOf(file: RegionFile, plane: Plane): Feature[] | undefined {
+  const place = plane.placerFrom(file.crs?.properties?.name);
   if (!place) return undefined;
   try {
     const shapes = new GeoJSON().readFeatures({ ...file, crs: undefined });
@@ -49,13 +49,13 @@ export function shapesOf(file: RegionFile, sheet: Sheet): Feature[] | undefined 
 
 export function squaresOf(
   { side_cells: side, window }: NonNullable<Run["grid"]>,
-  sheet: Sheet,
+  plane: Plane,
 ): Feature[] {
   const [col, row, cols, rows] = window;
   const squares = [];
   for (let down = 0; down < rows; down += side) {
     for (let across = 0; across < cols; across += side) {
-      const extent = sheet.extentOf([
+      const extent = plane.extentOf([
         col + across,
         row + down,
         Math.min(side, cols - across),

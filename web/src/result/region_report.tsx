@@ -5,19 +5,19 @@ import { get, jobPath, type Catalogue } from "../api/client";
 import type { Job, RegionFile, RegionResult, Result } from "../api/types";
 import type { Groups } from "../map/classes";
 import { shapesOf, squaresOf } from "../map/regions";
-import type { Sheet } from "../map/sheet";
+import type { Plane } from "../map/plane";
 import { Menu, Section } from "../ui/controls";
 import { useLoad } from "../ui/use_load";
 import { axisLabel } from "./charts";
 import { firstColumns, Meaning, metricOptions, metricsIn, MetricTable } from "./metric_table";
 
-export function useRegionShapes(job?: Job, result?: Result, sheet?: Sheet) {
+export function useRegionShapes(job?: Job, result?: Result, plane?: Plane) {
   const load = async (): Promise<Feature[] | undefined> => {
-    if (!job || !result?.regions || !sheet) return undefined;
-    if (result.run.grid) return squaresOf(result.run.grid, sheet);
-    return shapesOf(await get<RegionFile>(`${jobPath(job.id)}/regions`), sheet);
+    if (!job || !result?.regions || !plane) return undefined;
+    if (result.run.grid) return squaresOf(result.run.grid, plane);
+    return shapesOf(await get<RegionFile>(`${jobPath(job.id)}/regions`), plane);
   };
-  return useLoad(`${job?.id} ${!!result} ${!!sheet}`, load);
+  return useLoad(`${job?.id} ${!!result} ${!!plane}`, load);
 }
 
 /** Which number stands for each region: a metric, of one class or of all together. */

@@ -1,7 +1,7 @@
 import { get, jobPath } from "../api/client";
 import type { Job, Result } from "../api/types";
 import { Groups } from "../map/classes";
-import { Sheet } from "../map/sheet";
+import { Plane } from "../map/plane";
 import { useLoad } from "../ui/use_load";
 
 /** Follows a job to its end. Each long poll returns the moment that it ends. */
@@ -21,11 +21,11 @@ export function useJob(id: string) {
   return { job, result: result.value, error: status.error ?? result.error };
 }
 
-/** A job outlives its map, so a result is shown with or without the sheet. */
-export function useSheetOf(job?: Job) {
+/** A job outlives its map, so a result is shown with or without the plane. */
+export function usePlaneOf(job?: Job) {
   const exists = job && (job.kind === "census" || job.state === "done");
-  const { value: sheet, error } = useLoad(exists ? job.version : "", async () =>
-    exists ? Sheet.open(job.raster, job.version) : undefined,
+  const { value: plane, error } = useLoad(exists ? job.version : "", async () =>
+    exists ? Plane.open(job.raster, job.version) : undefined,
   );
-  return { sheet, error, groups: new Groups(sheet?.layout, job?.request.reclass) };
+  return { plane, error, groups: new Groups(plane?.layout, job?.request.reclass) };
 }

@@ -13,7 +13,7 @@ export function Chart({ label, options }: { label: string; options: Plot.PlotOpt
   useLayoutEffect(() => {
     if (width === 0) return;
     const plot = Plot.plot({ ...options, width, ariaLabel: label });
-    // The content security policy forbids Plot's inline sheet, so ours has its rules.
+    // The content security policy forbids Plot's inline stylesheet, so ours has its rules.
     plot.querySelector("style")?.remove();
     place.current!.replaceChildren(plot);
   });

@@ -6,12 +6,12 @@ import type { Job, Result } from "../api/types";
 import type { Groups } from "../map/classes";
 import { MapView, viewOf } from "../map/map_view";
 import { WindowFrame } from "../map/overlays";
-import type { Sheet } from "../map/sheet";
+import type { Plane } from "../map/plane";
 import { RequestChips } from "../result/job_text";
 import { Meaning, metricOptions, metricsIn } from "../result/metric_table";
 import { LETTERS, PairBars, pairsOf, PairTable } from "../result/pairs";
 import { ClassLabel } from "../result/report";
-import { useJob, useSheetOf } from "../result/use_job";
+import { useJob, usePlaneOf } from "../result/use_job";
 import { href } from "../route";
 import { Menu, Section } from "../ui/controls";
 import { capital } from "../ui/format";
@@ -22,12 +22,12 @@ const MAX_REGIONS_IN_MENU = 5000;
 interface Side {
   job: Job;
   result: Result;
-  sheet?: Sheet;
+  plane?: Plane;
   groups: Groups;
 }
 
 function SideMap({
-  side: { job, sheet, groups },
+  side: { job, plane, groups },
   letter,
   view,
   children,
@@ -44,8 +44,8 @@ function SideMap({
         <a href={href("jobs", job.id)}>{job.raster}</a> <RequestChips job={job} />
         {children}
       </h2>
-      {sheet && (
-        <MapView sheet={sheet} groups={groups} start={job.request.window} view={view}>
+      {plane && (
+        <MapView plane={plane} groups={groups} start={job.request.window} view={view}>
           {job.request.window && <WindowFrame rect={job.request.window} />}
         </MapView>
       )}
@@ -67,7 +67,7 @@ function Comparison({ sides, catalogue }: { sides: Side[]; catalogue: Catalogue 
       ),
     );
   const shared = useMemo(
-    () => (a.sheet && a.job.version === b.job.version ? viewOf(a.sheet) : undefined),
+    () => (a.plane && a.job.version === b.job.version ? viewOf(a.plane) : undefined),
     [],
   );
   const metrics = metricsIn(
@@ -144,12 +144,12 @@ function Comparison({ sides, catalogue }: { sides: Side[]; catalogue: Catalogue 
 
 function useSide(id: string): { side?: Side; error?: Error } {
   const { job, result, error } = useJob(id);
-  const { sheet, groups, error: mapError } = useSheetOf(job);
+  const { plane, groups, error: mapError } = usePlaneOf(job);
   if (job?.state === "failed" || job?.kind === "import") {
     return { error: new Error(`The job ${id} has no census to compare; choose another.`) };
   }
-  return job && result && (sheet || mapError)
-    ? { side: { job, result, sheet, groups } }
+  return job && result && (plane || mapError)
+    ? { side: { job, result, plane, groups } }
     : { error };
 }
 

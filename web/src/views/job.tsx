@@ -8,7 +8,7 @@ import { Downloads } from "../result/downloads";
 import { RequestChips, StateBadge } from "../result/job_text";
 import { RegionTable, useRegionMeasure, useRegionShapes } from "../result/region_report";
 import { Report, type Focus } from "../result/report";
-import { useJob, useSheetOf } from "../result/use_job";
+import { useJob, usePlaneOf } from "../result/use_job";
 import { href } from "../route";
 import { count, duration, moment } from "../ui/format";
 import { Awaiting, Notice, Problem } from "../ui/notice";
@@ -79,8 +79,8 @@ function Pending({ job }: { job: Job }) {
 /** What the reader has picked, which the panel and the map both show. */
 function useReading(id: string, catalogue: Catalogue) {
   const { job, result, error } = useJob(id);
-  const { sheet, groups, error: mapError } = useSheetOf(job);
-  const shapes = useRegionShapes(job, result, sheet);
+  const { plane, groups, error: mapError } = usePlaneOf(job);
+  const shapes = useRegionShapes(job, result, plane);
   const measure = useRegionMeasure(result?.regions, catalogue);
   const [focus, setFocus] = useState<Focus>({});
   const [region, setRegion] = useState<string>();
@@ -92,7 +92,7 @@ function useReading(id: string, catalogue: Catalogue) {
     job,
     result,
     error: error ?? shapes.error,
-    sheet,
+    plane,
     groups,
     mapError,
     shapes: shapes.value,
@@ -115,7 +115,7 @@ function Findings({
   result: Result;
   catalogue: Catalogue;
 }) {
-  const { groups, sheet, region, pickRegion, focus, setFocus } = reading;
+  const { groups, plane, region, pickRegion, focus, setFocus } = reading;
   const census = result.regions ? result.regions.find((each) => each.region === region) : result;
   return (
     <>
@@ -136,7 +136,7 @@ function Findings({
           census={census}
           catalogue={catalogue}
           groups={groups}
-          cellHectares={sheet?.cellHectares}
+          cellHectares={plane?.cellHectares}
           focus={focus}
           onFocus={setFocus}
         />
@@ -146,12 +146,12 @@ function Findings({
 }
 
 function JobMap({ job, reading }: { job: Job; reading: Reading }) {
-  const { sheet, groups, shapes, measure, focus, region } = reading;
+  const { plane, groups, shapes, measure, focus, region } = reading;
   const outlines = useMemo(
     () => shapes?.filter((shape) => region === undefined || shape.get("name") === region),
     [shapes, region],
   );
-  if (!sheet) {
+  if (!plane) {
     return (
       <div class="map">
         <Problem error={reading.mapError} title="This job's map cannot be shown" />
@@ -161,10 +161,10 @@ function JobMap({ job, reading }: { job: Job; reading: Reading }) {
   const { window } = job.request;
   const coloured = region === undefined && shapes;
   return (
-    <MapView sheet={sheet} groups={groups} focus={focus.code} start={window}>
+    <MapView plane={plane} groups={groups} focus={focus.code} start={window}>
       {job.state === "pending" && (
         <PartVeils
-          parts={job.parts ?? [{ rect: window ?? sheet.whole, done: job.progress ?? 0 }]}
+          parts={job.parts ?? [{ rect: window ?? plane.whole, done: job.progress ?? 0 }]}
         />
       )}
       {window && <WindowFrame rect={window} />}

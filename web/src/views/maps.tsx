@@ -2,22 +2,22 @@ import { get } from "../api/client";
 import type { MapEntry } from "../api/types";
 import { Groups } from "../map/classes";
 import { fetchPicture, paint, paletteOf } from "../map/pictures";
-import { Sheet } from "../map/sheet";
+import { Plane } from "../map/plane";
 import { href } from "../route";
 import { brief, count, moment, number } from "../ui/format";
 import { Awaiting, Notice, Problem } from "../ui/notice";
 import { useLoad } from "../ui/use_load";
 
 async function portraitOf(map: MapEntry) {
-  const sheet = await Sheet.open(map.name);
-  const picture = await fetchPicture(sheet, sheet.layout.top_level, 0, 0);
-  return { sheet, image: paint(picture, paletteOf(new Groups(sheet.layout))) };
+  const plane = await Plane.open(map.name);
+  const picture = await fetchPicture(plane, plane.layout.top_level, 0, 0);
+  return { plane, image: paint(picture, paletteOf(new Groups(plane.layout))) };
 }
 
 function MapCard({ map }: { map: MapEntry }) {
   const { value } = useLoad(map.version, () => portraitOf(map));
   const [width, height] = map.size.map((side) =>
-    Math.ceil(side / 2 ** (value?.sheet.layout.top_level ?? 0)),
+    Math.ceil(side / 2 ** (value?.plane.layout.top_level ?? 0)),
   );
   const draw = (canvas: HTMLCanvasElement | null) =>
     canvas?.getContext("2d")!.putImageData(value!.image, 0, 0);
@@ -28,7 +28,7 @@ function MapCard({ map }: { map: MapEntry }) {
       <p>
         {number(map.size[0])} × {number(map.size[1])} cells
         {map.cell_size_m ? ` of ${brief(map.cell_size_m[0])} m` : ""}
-        {value && `, ${count(value.sheet.layout.classes.length, "class", "classes")}`}
+        {value && `, ${count(value.plane.layout.classes.length, "class", "classes")}`}
       </p>
       <p class="muted">
         {map.owner}, {moment(map.imported)}

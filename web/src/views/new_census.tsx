@@ -11,7 +11,7 @@ import { MapView } from "../map/map_view";
 import { WindowFrame, WindowPen } from "../map/overlays";
 import { InSight, RegionOutlines } from "../map/region_layers";
 import { shapesOf } from "../map/regions";
-import { Sheet } from "../map/sheet";
+import { Plane } from "../map/plane";
 import { href } from "../route";
 import { Awaiting, Notice, Problem } from "../ui/notice";
 import { useAction } from "../ui/use_action";
@@ -47,11 +47,11 @@ function gridSideFor([, , cols, rows]: Rect): number {
 }
 
 function Form({
-  sheet,
+  plane,
   first,
   catalogue,
 }: {
-  sheet: Sheet;
+  plane: Plane;
   first: CensusRequest;
   catalogue: Catalogue;
 }) {
@@ -63,17 +63,17 @@ function Form({
     change({ window });
   };
   const file = useRegionFile(request);
-  const shapes = useMemo(() => file && shapesOf(file, sheet), [file]);
+  const shapes = useMemo(() => file && shapesOf(file, plane), [file]);
   return (
     <div class="split narrow">
       <div class="panel">
         <div class="scrolling">
-          <h1>{sheet.map.name}</h1>
-          {sheet.layout.warnings.map((warning) => (
+          <h1>{plane.map.name}</h1>
+          {plane.layout.warnings.map((warning) => (
             <Notice kind="warning">{warning}</Notice>
           ))}
           <AreaEditor
-            sheet={sheet}
+            plane={plane}
             rect={request.window}
             drawing={drawing}
             onDraw={() => setDrawing(true)}
@@ -83,10 +83,10 @@ function Form({
             request={request}
             change={change}
             file={file}
-            firstGridSide={gridSideFor(request.window ?? sheet.whole)}
+            firstGridSide={gridSideFor(request.window ?? plane.whole)}
           />
           <ClassEditor
-            layout={sheet.layout}
+            layout={plane.layout}
             reclass={request.reclass ?? {}}
             onChange={(reclass) => change({ reclass })}
           />
@@ -99,11 +99,11 @@ function Form({
           />
           <Outputs request={request} change={change} />
         </div>
-        <SubmitButton name={sheet.map.name} request={request} />
+        <SubmitButton name={plane.map.name} request={request} />
       </div>
       <MapView
-        sheet={sheet}
-        groups={new Groups(sheet.layout, request.reclass)}
+        plane={plane}
+        groups={new Groups(plane.layout, request.reclass)}
         start={first.window}
       >
         {request.window && !drawing && <WindowFrame rect={request.window} />}
@@ -135,8 +135,8 @@ interface NewCensusProps {
 
 export function NewCensusView({ name, likeJob, catalogue }: NewCensusProps) {
   const { value, error } = useLoad(name, () =>
-    Promise.all([Sheet.open(name), likeJob ? requestOf(likeJob) : {}]),
+    Promise.all([Plane.open(name), likeJob ? requestOf(likeJob) : {}]),
   );
   if (!value) return <Awaiting error={error} />;
-  return <Form sheet={value[0]} first={value[1]} catalogue={catalogue} />;
+  return <Form plane={value[0]} first={value[1]} catalogue={catalogue} />;
 }

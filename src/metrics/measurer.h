@@ -10,15 +10,15 @@
 
 namespace patchcensus {
 
-// All that the metrics know of a patch. Most patches are small, so few outlines occur often.
-struct Outline {
+// All that the metrics know of a patch. Most patches are small, so few patch sizes occur often.
+struct PatchSize {
   uint64_t area_cells = 0;
   uint64_t perimeter_faces = 0;
   uint64_t upright_faces = 0;  // Zero where cells are square, as it then makes no difference.
   Uint128 ground_area = 0;
   Uint128 ground_length = 0;
 
-  auto operator<=>(const Outline&) const = default;
+  auto operator<=>(const PatchSize&) const = default;
 };
 
 // The patch metrics. Each has its mean, range and so on for a class or a landscape.
@@ -29,7 +29,8 @@ inline constexpr size_t patch_metric_count = 5;
 inline constexpr int fraction_bits = 40;
 
 struct Measures {
-  std::array<Int128, patch_metric_count> values{};  // Times Ruler::unit_of, in FRAGSTATS's units.
+  std::array<Int128, patch_metric_count>
+      values{};  // Times Measurer::unit_of, in FRAGSTATS's units.
   uint64_t ln_area = 0;
   uint64_t ln_perimeter = 0;
   uint64_t root_area = 0;
@@ -37,20 +38,20 @@ struct Measures {
 
 enum class CellShape { square, oblong, by_row };
 
-class Ruler {
+class Measurer {
  public:
   // `landscape_cells` bounds a patch, and so decides how finely a perimeter can be kept.
-  Ruler(CellSize cell, uint64_t landscape_cells);
+  Measurer(CellSize cell, uint64_t landscape_cells);
 
-  [[nodiscard]] Outline outline_of(const Patch& patch) const {
+  [[nodiscard]] PatchSize patch_size_of(const Patch& patch) const {
     return {patch.area_cells, patch.perimeter_faces, square_ ? 0 : patch.upright_faces,
             patch.ground_area, patch.ground_length};
   }
   [[nodiscard]] bool is_square() const { return square_; }
-  [[nodiscard]] Measures measure(const Outline& outline) const;
+  [[nodiscard]] Measures measure(const PatchSize& patch_size) const;
   // In metrics/measure.h. What a caller knows of the cell spares its loop a branch.
   template <CellShape Cells>
-  [[nodiscard]] Measures measure_as(const Outline& outline) const;
+  [[nodiscard]] Measures measure_as(const PatchSize& patch_size) const;
   [[nodiscard]] double unit_of(PatchMetric metric) const;
 
   // Where the map cannot be measured, this is a square of one metre that is marked as not known.

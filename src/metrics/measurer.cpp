@@ -1,4 +1,4 @@
-#include "metrics/ruler.h"
+#include "metrics/measurer.h"
 
 #include <bit>
 #include <cmath>
@@ -7,7 +7,7 @@
 
 namespace patchcensus {
 
-Ruler::Ruler(CellSize cell, uint64_t landscape_cells)
+Measurer::Measurer(CellSize cell, uint64_t landscape_cells)
     : cell_(cell.gives_metres() ? cell : CellSize{.known = false}),
       square_(cell_.width_m == cell_.height_m && !cell_.varies_by_row()),
       length_unit_m_(std::max(cell_.width_m, cell_.height_m)),
@@ -25,12 +25,13 @@ Ruler::Ruler(CellSize cell, uint64_t landscape_cells)
   ln_area_unit_ = portable_log(area_unit_m2_);
 }
 
-Measures Ruler::measure(const Outline& outline) const {
-  if (cell_.varies_by_row()) return measure_as<CellShape::by_row>(outline);
-  return square_ ? measure_as<CellShape::square>(outline) : measure_as<CellShape::oblong>(outline);
+Measures Measurer::measure(const PatchSize& patch_size) const {
+  if (cell_.varies_by_row()) return measure_as<CellShape::by_row>(patch_size);
+  return square_ ? measure_as<CellShape::square>(patch_size)
+                 : measure_as<CellShape::oblong>(patch_size);
 }
 
-double Ruler::unit_of(PatchMetric metric) const {
+double Measurer::unit_of(PatchMetric metric) const {
   switch (metric) {
     case area:
       return area_unit_m2_ / 10'000;

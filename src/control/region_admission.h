@@ -11,15 +11,16 @@
 
 namespace patchcensus {
 
-// A JSON object that has been checked. The desk empties the text once it is read, since copies of
-// the pointer outlive that step.
+// A JSON object that has been checked. RegionAdmission empties the text once it is read, since
+// copies of the pointer outlive that step.
 using SharedGeoJson = std::shared_ptr<std::string>;
 
-class RegionDesk {
+class RegionAdmission {
  public:
   static constexpr size_t offload_threads = 3;
 
-  RegionDesk(Context& context, Admission& admission) : context_(context), admission_(admission) {}
+  RegionAdmission(Context& context, Admission& admission)
+      : context_(context), admission_(admission) {}
 
   // As Admission::submit. Without `geojson`, the request's "regions" names a set.
   void submit(Submission submission, const SharedGeoJson& geojson, const Reply<JobStatus>& reply);

@@ -1,4 +1,4 @@
-#include "engine/parts.h"
+#include "engine/chunks.h"
 
 #include <algorithm>
 
@@ -21,13 +21,13 @@ void erase_stalled(Transfers& transfers, Instant now) {
 
 }  // namespace
 
-void PartSender::send(std::string subject, std::string message, Instant now) {
+void ChunkSender::send(std::string subject, std::string message, Instant now) {
   const std::string name = inbox_ + std::to_string(++transfers_begun_);
   Transfer transfer{.subject = std::move(subject), .message = std::move(message), .moved_at = now};
   send_up_to(transfers_.emplace(name, std::move(transfer)).first, window_bytes);
 }
 
-void PartSender::take_answer(const Incoming& answer, Instant now) {
+void ChunkSender::take_answer(const Incoming& answer, Instant now) {
   const auto place = transfers_.find(answer.subject);
   if (place == transfers_.end()) return;
   Reader reader(answer.bytes);
@@ -40,37 +40,37 @@ void PartSender::take_answer(const Incoming& answer, Instant now) {
   send_up_to(place, received_bytes + window_bytes);
 }
 
-void PartSender::forget_stalled(Instant now) {
+void ChunkSender::forget_stalled(Instant now) {
   erase_stalled(transfers_, now);
 }
 
-void PartSender::send_up_to(Transfers::iterator place, size_t end_bytes) {
+void ChunkSender::send_up_to(Transfers::iterator place, size_t end_bytes) {
   auto& [name, transfer] = *place;
   const std::string_view message = transfer.message;
   while (transfer.sent_bytes < std::min(end_bytes, message.size())) {
-    const std::string_view bytes = message.substr(transfer.sent_bytes, part_bytes);
-    Writer part;
-    part.number(message.size());
-    part.number(transfer.sent_bytes);
-    part.text(bytes);
-    connection_.publish({transfer.subject, name, part.take()});
+    const std::string_view bytes = message.substr(transfer.sent_bytes, chunk_bytes);
+    Writer chunk;
+    chunk.number(message.size());
+    chunk.number(transfer.sent_bytes);
+    chunk.text(bytes);
+    connection_.publish({transfer.subject, name, chunk.take()});
     transfer.sent_bytes += bytes.size();
   }
   if (transfer.sent_bytes == message.size()) transfers_.erase(place);
 }
 
-std::optional<std::string> PartReceiver::take_part(const Incoming& part, Instant now) {
-  Reader reader(part.bytes);
+std::optional<std::string> ChunkReceiver::take_chunk(const Incoming& chunk, Instant now) {
+  Reader reader(chunk.bytes);
   const uint64_t size_bytes = reader.number();
   const uint64_t offset = reader.number_up_to(size_bytes);
   const std::string_view bytes = reader.text();
   if (!reader.finished() || bytes.size() > size_bytes - offset) return std::nullopt;
   if (offset == 0) {
     make_room();
-    Transfer& begun = transfers_[std::string(part.reply)] = {.size_bytes = size_bytes};
+    Transfer& begun = transfers_[std::string(chunk.reply)] = {.size_bytes = size_bytes};
     begun.message.reserve(std::min(size_bytes, largest_reservation_bytes));
   }
-  const auto place = transfers_.find(part.reply);
+  const auto place = transfers_.find(chunk.reply);
   if (place == transfers_.end()) return std::nullopt;  // Its beginning came before we connected.
   Transfer& transfer = place->second;
   if (transfer.size_bytes != size_bytes || transfer.message.size() != offset) return std::nullopt;
@@ -87,12 +87,12 @@ std::optional<std::string> PartReceiver::take_part(const Incoming& part, Instant
   return std::nullopt;
 }
 
-void PartReceiver::forget_stalled(Instant now) {
+void ChunkReceiver::forget_stalled(Instant now) {
   erase_stalled(transfers_, now);
 }
 
 // Past the ceiling, the transfer that has stood still longest is the likeliest to be dead.
-void PartReceiver::make_room() {
+void ChunkReceiver::make_room() {
   uint64_t held_bytes = 0;
   for (const auto& [name, transfer] : transfers_) held_bytes += transfer.message.size();
   while (held_bytes > unfinished_ceiling_bytes) {

@@ -1,4 +1,4 @@
-#include "control/region_desk.h"
+#include "control/region_admission.h"
 
 #include <malloc.h>
 
@@ -83,8 +83,8 @@ Result<Placed> place_and_store(Store& store, const Placing& placing, const std::
 
 }  // namespace
 
-void RegionDesk::submit(Submission submission, const SharedGeoJson& geojson,
-                        const Reply<JobStatus>& reply) {
+void RegionAdmission::submit(Submission submission, const SharedGeoJson& geojson,
+                             const Reply<JobStatus>& reply) {
   if (submission.request["region_field"].is_null()) {
     submission.request["region_field"] = default_region_field;
   }
@@ -97,8 +97,8 @@ void RegionDesk::submit(Submission submission, const SharedGeoJson& geojson,
   });
 }
 
-void RegionDesk::place(const Submission& submission, const SharedGeoJson& geojson,
-                       const Reply<JobStatus>& reply) {
+void RegionAdmission::place(const Submission& submission, const SharedGeoJson& geojson,
+                            const Reply<JobStatus>& reply) {
   const auto placing = placing_for(context_.live(), submission.request, geojson);
   if (!placing) return admit(submission, fail(placing.error()), reply);
   ++placing_;
@@ -120,8 +120,8 @@ void RegionDesk::place(const Submission& submission, const SharedGeoJson& geojso
 }
 
 // A refusal goes through admission too, as the job may have been entered by an earlier try.
-void RegionDesk::admit(Submission submission, Result<StoredRegions> regions,
-                       const Reply<JobStatus>& reply) {
+void RegionAdmission::admit(Submission submission, Result<StoredRegions> regions,
+                            const Reply<JobStatus>& reply) {
   submission.regions = std::move(regions);
   admission_.submit(std::move(submission), reply);
 }

@@ -1,8 +1,9 @@
-#include "chips/weigh_chip.h"
+#include "chips/chip_true_sizes.h"
 
 namespace patchcensus {
 
-void weigh_chip(const ChipScan& scan, size_t labels, const StripGround& ground, Pieces& pieces) {
+void add_chip_true_sizes(const ChipScan& scan, size_t labels, const StripGround& ground,
+                         Pieces& pieces) {
   const uint8_t* const cells = scan.cells();
   GroundPiece* const sums = &pieces.ground[pieces.count];
   Pieces::Faces* const table = pieces.faces.data();

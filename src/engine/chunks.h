@@ -1,9 +1,9 @@
-// Carries messages that are too large for NATS, in parts.
+// Carries messages that are too large for NATS, in chunks.
 //
-//     part:  the message's size | the part's offset | bytes        answer:  bytes received so far
+//     chunk:  the message's size | the chunk's offset | bytes        answer:  bytes received so far
 //
 // The sender stays at most one window ahead of the answers. So the server holds little for a slow
-// or frozen receiver, and small messages never queue behind a large one. A transfer's parts share
+// or frozen receiver, and small messages never queue behind a large one. A transfer's chunks share
 // a reply subject, which names the transfer. One that stands still for a minute is forgotten: by
 // then the server has dropped whichever side was frozen.
 #pragma once
@@ -17,13 +17,13 @@
 
 namespace patchcensus {
 
-inline constexpr size_t part_bytes = 128 << 10;
+inline constexpr size_t chunk_bytes = 128 << 10;
 inline constexpr size_t window_bytes = 2 << 20;
 
-class PartSender {
+class ChunkSender {
  public:
   // Answers come to subjects that begin with `inbox`.
-  PartSender(NatsConnection& connection, std::string inbox)
+  ChunkSender(NatsConnection& connection, std::string inbox)
       : connection_(connection), inbox_(std::move(inbox)) {}
 
   void send(std::string subject, std::string message, Instant now);
@@ -48,12 +48,12 @@ class PartSender {
   Transfers transfers_;
 };
 
-class PartReceiver {
+class ChunkReceiver {
  public:
-  explicit PartReceiver(NatsConnection& connection) : connection_(connection) {}
+  explicit ChunkReceiver(NatsConnection& connection) : connection_(connection) {}
 
-  // The whole message, if this was its last part.
-  [[nodiscard]] std::optional<std::string> take_part(const Incoming& part, Instant now);
+  // The whole message, if this was its last chunk.
+  [[nodiscard]] std::optional<std::string> take_chunk(const Incoming& chunk, Instant now);
   void forget_stalled(Instant now);
 
  private:

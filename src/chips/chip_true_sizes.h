@@ -7,6 +7,7 @@ namespace patchcensus {
 
 // For the `labels` pieces that `scan` has just put after the last of `pieces`, and their upright
 // edges.
-void weigh_chip(const ChipScan& scan, size_t labels, const StripGround& ground, Pieces& pieces);
+void add_chip_true_sizes(const ChipScan& scan, size_t labels, const StripGround& ground,
+                         Pieces& pieces);
 
 }  // namespace patchcensus

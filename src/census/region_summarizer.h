@@ -7,7 +7,7 @@
 #pragma once
 
 #include "census/report.h"
-#include "census/surveyor.h"
+#include "census/summarizer.h"
 #include "grid/chunk_cache.h"
 #include "regions/region_set.h"
 
@@ -36,7 +36,7 @@ struct RegionHooks {
   std::function<bool()> abandoned;  // If set.
 
   // For the census of one region. Requires: this and `region` outlive them.
-  [[nodiscard]] SurveyHooks of_region(const std::string& region) const;
+  [[nodiscard]] CensusHooks of_region(const std::string& region) const;
 };
 
 // The grid of the rectangles that are surveyed whole, region by region. Each is about a pack: its
@@ -44,34 +44,35 @@ struct RegionHooks {
 [[nodiscard]] Shape region_step(Shape chunk);
 
 // For one thread.
-class RegionSurveyor {
+class RegionSummarizer {
  public:
-  // Requires: check_job has passed, and `source` and `set` outlive the surveyor.
-  RegionSurveyor(const CellSource& source, const Job& job, const RegionSet& set, EntrySink entries,
-                 RegionHooks hooks = {});
+  // Requires: check_job has passed, and `source` and `set` outlive the summarizer.
+  RegionSummarizer(const CellSource& source, const Job& job, const RegionSet& set,
+                   EntrySink entries, RegionHooks hooks = {});
 
   // Those on which the census of `rect` depends: a core depends on the cells around it too.
-  [[nodiscard]] std::vector<Parcel> parcels_near(const Rect& rect,
-                                                 std::span<const Parcel> parcels) const;
+  [[nodiscard]] std::vector<PlacedPolygon> placed_polygons_near(
+      const Rect& rect, std::span<const PlacedPolygon> placed_polygons) const;
 
-  // `parcels` are those near `rect`.
-  [[nodiscard]] Result<RegionSummary> survey(const Rect& rect, std::span<const Parcel> parcels);
+  // `placed_polygons` are those near `rect`.
+  [[nodiscard]] Result<RegionSummary> summarize(const Rect& rect,
+                                                std::span<const PlacedPolygon> placed_polygons);
 
   // Requires: `first` lies directly west or north of `second`.
   [[nodiscard]] Result<RegionSummary> join(RegionSummary first, RegionSummary second);
 
-  // Reports the regions that have no cell in the window, which no survey comes across.
+  // Reports the regions that have no cell in the window, which no leaf comes across.
   [[nodiscard]] Result<> report_empty_regions() const;
 
   [[nodiscard]] uint64_t tiles_labeled() const { return tiles_labeled_; }
 
  private:
-  Result<OpenRegion> survey_region(uint32_t region, const Rect& rect,
-                                   std::span<const Parcel> own_parcels);
+  Result<OpenRegion> summarize_region(uint32_t region, const Rect& rect,
+                                      std::span<const PlacedPolygon> own_placed_polygons);
   Result<OpenRegion> join_region(OpenRegion first, OpenRegion second);
   Result<OpenRegion> take_side(RegionSummary& side, uint32_t region);
   Result<> file(OpenRegion part, RegionSummary& into);
-  Surveyor surveyor_for(uint32_t region, const CellSource& source);
+  Summarizer summarizer_for(uint32_t region, const CellSource& source);
 
   const RegionSet& set_;
   Job job_;  // Its extent is that of the region in hand.

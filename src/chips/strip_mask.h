@@ -7,7 +7,7 @@
 
 namespace patchcensus {
 
-class Stencil {
+class StripMask {
  public:
   // Time follows the spans and the chips, not the cells.
   // Requires: `strip` is one chip high and at most a pack wide, and `spans` lie within it.

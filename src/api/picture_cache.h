@@ -6,9 +6,9 @@
 
 namespace patchcensus {
 
-class Gallery {
+class PictureCache {
  public:
-  explicit Gallery(Store& store) : store_(borrowed(store)) {}
+  explicit PictureCache(Store& store) : store_(borrowed(store)) {}
 
   // It blocks.
   [[nodiscard]] Result<std::shared_ptr<const MapPictures>> open(const std::string& folder) {

@@ -1,11 +1,11 @@
-#include "metrics/weigh_batch.h"
+#include "metrics/measure_batch.h"
 
 #include "metrics/measure.h"
 #include "metrics/measured.h"
 
 // Compiled once for each instruction set, so that its plain loops use the widest vectors there are.
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "metrics/weigh_batch.cpp"
+#define HWY_TARGET_INCLUDE "metrics/measure_batch.cpp"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
@@ -46,29 +46,30 @@ HWY_INLINE void note(const Measures& measures, size_t i, Measured& list) {
   list.root_area[i] = static_cast<int64_t>(measures.root_area);
 }
 
-HWY_INLINE Outline outline_at(const Measured& list, size_t i) {
+HWY_INLINE PatchSize patch_size_at(const Measured& list, size_t i) {
   return {static_cast<uint64_t>(list.cells[i]), static_cast<uint64_t>(list.faces[i])};
 }
 
 template <bool ByRow>
-void measure_all(const Ruler& shared_ruler, Measured& list) {
+void measure_all(const Measurer& shared_measurer, Measured& list) {
   constexpr CellShape cell_shape = ByRow ? CellShape::by_row : CellShape::oblong;
-  const Ruler ruler = shared_ruler;  // A copy, which the compiler knows that no store can change.
+  const Measurer measurer =
+      shared_measurer;  // A copy, which the compiler knows that no store can change.
   for (size_t i = 0, count = list.count; i < count; ++i) {
-    Outline outline = outline_at(list, i);
+    PatchSize patch_size = patch_size_at(list, i);
     if constexpr (ByRow) {
-      outline.ground_area = static_cast<uint64_t>(list.values[area][i]);
-      outline.ground_length = static_cast<uint64_t>(list.values[perim][i]);
+      patch_size.ground_area = static_cast<uint64_t>(list.values[area][i]);
+      patch_size.ground_length = static_cast<uint64_t>(list.values[perim][i]);
     } else {
-      outline.upright_faces = static_cast<uint64_t>(list.values[perim][i]);
+      patch_size.upright_faces = static_cast<uint64_t>(list.values[perim][i]);
     }
-    note(ruler.measure_as<cell_shape>(outline), i, list);
+    note(measurer.measure_as<cell_shape>(patch_size), i, list);
     list.times[i] = 1;
   }
 }
 
 template <bool ByRow>
-uint64_t weigh_each(const PatchBatch& batch, const Ruler& ruler, ClassTotals& totals) {
+uint64_t measure_each(const PatchBatch& batch, const Measurer& measurer, ClassTotals& totals) {
   uint64_t digest = 0;
   Measured list;
   Place first[Measured::capacity];
@@ -77,7 +78,7 @@ uint64_t weigh_each(const PatchBatch& batch, const Ruler& ruler, ClassTotals& to
     for (size_t i = 0, count = list.count; i < count; ++i) {
       digest += digest_of(first[i], list.cells[i], list.faces[i], batch.code);
     }
-    measure_all<ByRow>(ruler, list);
+    measure_all<ByRow>(measurer, list);
     add_measured(list, false, totals);
   }
   return digest;
@@ -85,16 +86,16 @@ uint64_t weigh_each(const PatchBatch& batch, const Ruler& ruler, ClassTotals& to
 
 }  // namespace
 
-void outlines_on_target(std::span<const RepeatedOutline> outlines, const Ruler& shared_ruler,
-                        ClassTotals& totals) {
-  const Ruler ruler = shared_ruler;
+void patch_sizes_on_target(std::span<const RepeatedPatchSize> patch_sizes,
+                           const Measurer& shared_measurer, ClassTotals& totals) {
+  const Measurer measurer = shared_measurer;
   Measured list;
-  for (size_t at = 0; at < outlines.size();) {
+  for (size_t at = 0; at < patch_sizes.size();) {
     size_t count = 0;
-    for (; at < outlines.size() && count < Measured::capacity; ++at) {
-      const auto [cells, faces, times] = outlines[at];
+    for (; at < patch_sizes.size() && count < Measured::capacity; ++at) {
+      const auto [cells, faces, times] = patch_sizes[at];
       if (HWY_UNLIKELY((cells | faces) >= limb_limit || times >= times_limit)) {
-        totals.add({cells, faces}, times, shared_ruler);
+        totals.add({cells, faces}, times, shared_measurer);
         continue;
       }
       list.cells[count] = static_cast<int64_t>(cells);
@@ -103,15 +104,15 @@ void outlines_on_target(std::span<const RepeatedOutline> outlines, const Ruler& 
     }
     list.count = count;
     for (size_t i = 0; i < count; ++i) {
-      note(ruler.measure_as<CellShape::square>(outline_at(list, i)), i, list);
+      note(measurer.measure_as<CellShape::square>(patch_size_at(list, i)), i, list);
     }
     add_measured(list, true, totals);
   }
 }
 
-uint64_t weigh_on_target(const PatchBatch& batch, const Ruler& ruler, ClassTotals& totals) {
-  return batch.ground_area != nullptr ? weigh_each<true>(batch, ruler, totals)
-                                      : weigh_each<false>(batch, ruler, totals);
+uint64_t measure_on_target(const PatchBatch& batch, const Measurer& measurer, ClassTotals& totals) {
+  return batch.ground_area != nullptr ? measure_each<true>(batch, measurer, totals)
+                                      : measure_each<false>(batch, measurer, totals);
 }
 
 }  // namespace patchcensus::HWY_NAMESPACE
@@ -120,20 +121,20 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace patchcensus {
 
-HWY_EXPORT(weigh_on_target);     // NOLINT(readability-identifier-naming)
-HWY_EXPORT(outlines_on_target);  // NOLINT(readability-identifier-naming)
+HWY_EXPORT(measure_on_target);      // NOLINT(readability-identifier-naming)
+HWY_EXPORT(patch_sizes_on_target);  // NOLINT(readability-identifier-naming)
 
-void weigh_outlines(std::span<const RepeatedOutline> outlines, const Ruler& ruler,
-                    ClassTotals& totals) {
-  constexpr size_t outlines_worth_vectors = 5;
-  if (outlines.size() >= outlines_worth_vectors) {
-    return HWY_DYNAMIC_DISPATCH(outlines_on_target)(outlines, ruler, totals);
+void measure_patch_sizes(std::span<const RepeatedPatchSize> patch_sizes, const Measurer& measurer,
+                         ClassTotals& totals) {
+  constexpr size_t patch_sizes_worth_vectors = 5;
+  if (patch_sizes.size() >= patch_sizes_worth_vectors) {
+    return HWY_DYNAMIC_DISPATCH(patch_sizes_on_target)(patch_sizes, measurer, totals);
   }
-  for (const auto [cells, faces, times] : outlines) totals.add({cells, faces}, times, ruler);
+  for (const auto [cells, faces, times] : patch_sizes) totals.add({cells, faces}, times, measurer);
 }
 
-uint64_t weigh_batch(const PatchBatch& batch, const Ruler& ruler, ClassTotals& totals) {
-  return HWY_DYNAMIC_DISPATCH(weigh_on_target)(batch, ruler, totals);
+uint64_t measure_batch(const PatchBatch& batch, const Measurer& measurer, ClassTotals& totals) {
+  return HWY_DYNAMIC_DISPATCH(measure_on_target)(batch, measurer, totals);
 }
 
 }  // namespace patchcensus

@@ -1,5 +1,5 @@
 // A map as the page draws it: on its own grid, never reprojected, so each cell stays a rectangle.
-// A point on the sheet is [col, -row * aspect], where aspect is a cell's height over its width.
+// A point on the plane is [col, -row * aspect], where aspect is a cell's height over its width.
 import type { Coordinate } from "ol/coordinate";
 import type { Extent } from "ol/extent";
 import Projection from "ol/proj/Projection";
@@ -15,7 +15,7 @@ function converterOf(from: string, to: string) {
   }
 }
 
-export class Sheet {
+export class Plane {
   readonly aspect: number;
   readonly whole: Rect;
   readonly projection: Projection;
@@ -37,9 +37,9 @@ export class Sheet {
     });
   }
 
-  static async open(name: string, version?: string): Promise<Sheet> {
+  static async open(name: string, version?: string): Promise<Plane> {
     const map = await get<MapEntry>(`/v1/maps/${encodeURIComponent(name)}`);
-    return new Sheet(map, await get(`/v1/maps/${map.name}/${version ?? map.version}/layout`));
+    return new Plane(map, await get(`/v1/maps/${map.name}/${version ?? map.version}/layout`));
   }
 
   get crsName(): string {
@@ -72,7 +72,7 @@ export class Sheet {
     return endCol > col && endRow > row ? [col, row, endCol - col, endRow - row] : undefined;
   }
 
-  /** What puts coordinates in the system that GeoJSON names `crs` on the sheet, if that is known. */
+  /** What puts coordinates in the system that GeoJSON names `crs` on the plane, if that is known. */
   placerFrom(crs = "CRS84"): ((position: Coordinate) => Coordinate) | undefined {
     const [x, a, b, y, c, d] = this.layout.transform;
     const size = a * d - b * c;

@@ -1,4 +1,4 @@
-#include "census/surveyor.h"
+#include "census/summarizer.h"
 
 #include "base/memory_meter.h"
 #include "census/halve.h"
@@ -35,75 +35,75 @@ Shape reading_shape(const CellSource& source, const Job& job) {
 
 }  // namespace
 
-Surveyor::Surveyor(const CellSource& source, const Job& job, SurveyHooks hooks,
-                   const MedianSearch* search)
+Summarizer::Summarizer(const CellSource& source, const Job& job, CensusHooks hooks,
+                       const MedianSearch* search)
     : source_(source),
       index_(job.uses_index() ? source.index() : nullptr),
       job_(job),
       hooks_(std::move(hooks)),
       frame_(job.frame(source.info())),
       tile_(tile_shape(job)),
-      tally_(job.ruler(source.info()), !job.median_measures().empty(), search) {}
+      tally_(job.measurer(source.info()), !job.median_measures().empty(), search) {}
 
-Result<Summary> Surveyor::survey(const Rect& region) {
+Result<Summary> Summarizer::summarize(const Rect& rect) {
   if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");
-  if (const auto code = uniform_code(region)) {
-    if (hooks_.progress) hooks_.progress(region.cell_count());
-    return settled(label_uniform(reclassed(job_.reclass, *code), region, frame_, findings_));
+  if (const auto code = uniform_code(rect)) {
+    if (hooks_.progress) hooks_.progress(rect.cell_count());
+    return settled(label_uniform(reclassed(job_.reclass, *code), rect, frame_, findings_));
   }
-  if (has_index(region)) {
+  if (has_index(rect)) {
     thread_local LoadedGraph graph;
-    if (index_->load_graph_of(region, job_.reclass, frame_.rule, graph)) {
-      return from_index(region,
-                        label_graph(graph, region, frame_, job_.reclass, findings_, batch_sink()));
+    if (index_->load_graph_of(rect, job_.reclass, frame_.rule, graph)) {
+      return from_index(rect,
+                        label_graph(graph, rect, frame_, job_.reclass, findings_, batch_sink()));
     }
-    if (const PackChips* chips = suits_chips(region, frame_) ? index_->chips_of(region) : nullptr) {
-      return from_index(region, label_chips(*chips, index_->spans_of(region), region, frame_,
-                                            job_.reclass, findings_, batch_sink()));
+    if (const PackChips* chips = suits_chips(rect, frame_) ? index_->chips_of(rect) : nullptr) {
+      return from_index(rect, label_chips(*chips, index_->spans_of(rect), rect, frame_,
+                                          job_.reclass, findings_, batch_sink()));
     }
   }
-  if (const auto halves = halve(region, reading_shape(source_, job_))) {
-    TRY_ASSIGN(const Summary first, survey(halves->first));
-    TRY_ASSIGN(const Summary second, survey(halves->second));
+  if (const auto halves = halve(rect, reading_shape(source_, job_))) {
+    TRY_ASSIGN(const Summary first, summarize(halves->first));
+    TRY_ASSIGN(const Summary second, summarize(halves->second));
     return join(first, second);
   }
-  return label_cells(region);
+  return label_cells(rect);
 }
 
-std::optional<Code> Surveyor::uniform_code(const Rect& region) const {
-  const auto code = source_.uniform_code(region);
+std::optional<Code> Summarizer::uniform_code(const Rect& rect) const {
+  const auto code = source_.uniform_code(rect);
   if (!code || frame_.edge_depth == 0 || reclassed(job_.reclass, *code) == no_data) return code;
-  const Rect around = grown(region, frame_.edge_depth);
+  const Rect around = grown(rect, frame_.edge_depth);
   return frame_.bounds.contains(around) ? source_.uniform_code(around) : std::nullopt;
 }
 
-Result<Summary> Surveyor::label_cells(const Rect& region) {
+Result<Summary> Summarizer::label_cells(const Rect& rect) {
   thread_local Cells cells;
-  TRY(read_with_margin(source_, region, frame_, cells));
+  TRY(read_with_margin(source_, rect, frame_, cells));
   regroup(cells, job_.reclass);
-  auto summary = label_tiles(cells, region);
-  if (hooks_.progress) hooks_.progress(region.cell_count());
+  auto summary = label_tiles(cells, rect);
+  if (hooks_.progress) hooks_.progress(rect.cell_count());
   return summary;
 }
 
-Result<Summary> Surveyor::from_index(const Rect& region, std::optional<Summary> summary) {
+Result<Summary> Summarizer::from_index(const Rect& rect, std::optional<Summary> summary) {
   if (!summary) {
     return fail(Problem::failed, "The index of {} is malformed; please report this as a bug.",
-                to_string(region));
+                to_string(rect));
   }
   ++tiles_labeled_;
-  if (hooks_.progress) hooks_.progress(region.cell_count());
+  if (hooks_.progress) hooks_.progress(rect.cell_count());
   return settled(std::move(*summary));
 }
 
-BatchSink Surveyor::batch_sink() {
+BatchSink Summarizer::batch_sink() {
   return [this](const PatchBatch& batch) {
     tally_.absorb(batch);
     if (hooks_.patches && batches_kept_) batches_kept_ = keep(batch);
   };
 }
 
-Result<> Surveyor::keep(PatchBatch batch) {
+Result<> Summarizer::keep(PatchBatch batch) {
   if (!job_.filter.keeps_all()) {
     thread_local std::vector<uint32_t> cells;
     job_.filter.make_gaps(batch, source_.info().cell, cells);
@@ -117,31 +117,31 @@ Result<> Surveyor::keep(PatchBatch batch) {
   return kept;
 }
 
-Result<Summary> Surveyor::label_tiles(const Cells& cells, const Rect& region) {
-  if (const auto halves = halve(region, tile_)) {
+Result<Summary> Summarizer::label_tiles(const Cells& cells, const Rect& rect) {
+  if (const auto halves = halve(rect, tile_)) {
     TRY_ASSIGN(const Summary first, label_tiles(cells, halves->first));
     TRY_ASSIGN(const Summary second, label_tiles(cells, halves->second));
     return join(first, second);
   }
   ++tiles_labeled_;
   thread_local Labeler labeler;
-  return settled(labeler.label_tile(cells, region, frame_, findings_, batch_sink()));
+  return settled(labeler.label_tile(cells, rect, frame_, findings_, batch_sink()));
 }
 
-Result<Summary> Surveyor::join(const Summary& first, const Summary& second) {
+Result<Summary> Summarizer::join(const Summary& first, const Summary& second) {
   return settled(merge(first, second, frame_, findings_));
 }
 
-Result<Summary> Surveyor::finish(const Summary& whole) {
+Result<Summary> Summarizer::finish(const Summary& whole) {
   return settled(join_antimeridian(whole, frame_, findings_).summary);
 }
 
-Result<Summary> Surveyor::settled(Summary summary) {
+Result<Summary> Summarizer::settled(Summary summary) {
   TRY(settle(findings_));
   return summary;
 }
 
-Result<> Surveyor::settle(Findings& findings) {
+Result<> Summarizer::settle(Findings& findings) {
   TRY(batches_kept_);
   if (hooks_.patches) {
     const CellSize& cell = source_.info().cell;

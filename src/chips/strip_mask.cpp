@@ -1,4 +1,4 @@
-#include "chips/stencil.h"
+#include "chips/strip_mask.h"
 
 namespace patchcensus {
 namespace {
@@ -7,7 +7,7 @@ constexpr uint64_t all_bits = ~uint64_t{0};
 
 }  // namespace
 
-void Stencil::lay(std::span<const RowSpan> spans, const Rect& strip) {
+void StripMask::lay(std::span<const RowSpan> spans, const Rect& strip) {
   const size_t chips = strip.cols / chip_side;
   std::fill_n(full_rows_.begin(), chips + 1, 0);
   cut_chips_ = 0;
@@ -31,18 +31,18 @@ void Stencil::lay(std::span<const RowSpan> spans, const Rect& strip) {
   for (size_t chip = 1; chip < chips; ++chip) full_rows_[chip] ^= full_rows_[chip - 1];
 }
 
-void Stencil::cover_partly(size_t chip, size_t row, uint64_t cells) {
+void StripMask::cover_partly(size_t chip, size_t row, uint64_t cells) {
   if ((cut_chips_ >> chip & 1) == 0) part_rows_[chip] = {};
   cut_chips_ |= uint64_t{1} << chip;
   part_rows_[chip][row] |= cells;
 }
 
-Coverage Stencil::coverage_of(size_t chip) const {
+Coverage StripMask::coverage_of(size_t chip) const {
   if (full_rows_[chip] == all_bits) return Coverage::all;
   return full_rows_[chip] == 0 && (cut_chips_ >> chip & 1) == 0 ? Coverage::none : Coverage::some;
 }
 
-ChipMask Stencil::mask_of(size_t chip) const {
+ChipMask StripMask::mask_of(size_t chip) const {
   ChipMask mask = (cut_chips_ >> chip & 1) != 0 ? part_rows_[chip] : ChipMask{};
   for (size_t row = 0; row < chip_side; ++row) mask[row] |= 0 - (full_rows_[chip] >> row & 1);
   return mask;

@@ -1,8 +1,8 @@
 // The one idea, on one thread:
 //
-//     summary(region) = region is one tile ? label(tile) : merge(summary of each half)
+//     summary(rectangle) = rectangle is one tile ? label(tile) : merge(summary of each half)
 //
-// `patchcensus run` gives a surveyor to each thread, and the cluster gives one to each task.
+// `patchcensus run` gives a summarizer to each thread, and the cluster gives one to each task.
 #pragma once
 
 #include <span>
@@ -18,7 +18,7 @@ namespace patchcensus {
 // Takes closed patches, a batch at a time.
 using PatchSink = std::function<Result<>(std::span<const Patch>)>;
 
-struct SurveyHooks {
+struct CensusHooks {
   PatchSink patches;                // If set, gets the patches that pass the job's filter.
   ProgressSink progress;            // If set.
   std::function<bool()> abandoned;  // If set, asked between chunks whether to give up.
@@ -27,13 +27,13 @@ struct SurveyHooks {
   std::function<Result<>(const PatchBatch&)> batches;
 };
 
-class Surveyor {
+class Summarizer {
  public:
-  // Requires: check_job has passed, and `source`, `job` and `search` outlive the surveyor.
-  Surveyor(const CellSource& source, const Job& job, SurveyHooks hooks,
-           const MedianSearch* search = nullptr);
+  // Requires: check_job has passed, and `source`, `job` and `search` outlive the summarizer.
+  Summarizer(const CellSource& source, const Job& job, CensusHooks hooks,
+             const MedianSearch* search = nullptr);
 
-  [[nodiscard]] Result<Summary> survey(const Rect& region);
+  [[nodiscard]] Result<Summary> summarize(const Rect& rect);
   [[nodiscard]] Result<Summary> join(const Summary& first, const Summary& second);
 
   // Closes the patches that are still open in the summary of the whole landscape. Only one that
@@ -48,25 +48,26 @@ class Surveyor {
   [[nodiscard]] uint64_t tiles_labeled() const { return tiles_labeled_; }
 
  private:
-  // The one code that fills the region and whatever its cores depend on, if that is known unread.
-  [[nodiscard]] std::optional<Code> uniform_code(const Rect& region) const;
+  // The one code that fills the rectangle and whatever its cores depend on, if that is known
+  // unread.
+  [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const;
 
-  // Whether the region lies within one pack, whose index this job can use.
-  [[nodiscard]] bool has_index(const Rect& region) const {
-    return index_ != nullptr && index_->covers(region);
+  // Whether the rectangle lies within one pack, whose index this job can use.
+  [[nodiscard]] bool has_index(const Rect& rect) const {
+    return index_ != nullptr && index_->covers(rect);
   }
 
-  Result<Summary> from_index(const Rect& region, std::optional<Summary> summary);
+  Result<Summary> from_index(const Rect& rect, std::optional<Summary> summary);
   BatchSink batch_sink();
   Result<> keep(PatchBatch batch);
-  Result<Summary> label_cells(const Rect& region);
-  Result<Summary> label_tiles(const Cells& cells, const Rect& region);
+  Result<Summary> label_cells(const Rect& rect);
+  Result<Summary> label_tiles(const Cells& cells, const Rect& rect);
   Result<Summary> settled(Summary summary);
 
   const CellSource& source_;
   const MapIndex* index_;  // Null unless the source has one and the job can use it.
   const Job& job_;
-  SurveyHooks hooks_;
+  CensusHooks hooks_;
   Frame frame_;
   Shape tile_;
   Tally tally_;

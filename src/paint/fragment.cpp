@@ -1,4 +1,4 @@
-#include "paint/piece.h"
+#include "paint/fragment.h"
 
 #include <algorithm>
 #include <span>
@@ -8,12 +8,12 @@
 namespace patchcensus {
 namespace {
 
-void add_tile(LabelPiece& piece, uint32_t number, std::span<const std::byte> cells) {
+void add_tile(LabelFragment& fragment, uint32_t number, std::span<const std::byte> cells) {
   thread_local Compressor compressor(/*level=*/1, {{ZSTD_c_checksumFlag, 1}});
   const std::string_view packed = compressor.compress(cells.data(), cells.size());
-  piece.tiles.push_back(
-      {number, static_cast<uint32_t>(piece.data.size()), static_cast<uint32_t>(packed.size())});
-  piece.data += packed;
+  fragment.tiles.push_back(
+      {number, static_cast<uint32_t>(fragment.data.size()), static_cast<uint32_t>(packed.size())});
+  fragment.data += packed;
 }
 
 // Every `step`th cell of a block, padded to a whole tile. Empty if all of them are no-data.
@@ -46,7 +46,7 @@ void for_each_block(const Rect& rect, int64_t side, const std::function<void(con
 
 }  // namespace
 
-void LabelPiece::append(const LabelPiece& other) {
+void LabelFragment::append(const LabelFragment& other) {
   blocks += other.blocks;
   for (Tile tile : other.tiles) {
     tile.offset_bytes += data.size();
@@ -55,34 +55,34 @@ void LabelPiece::append(const LabelPiece& other) {
   data += other.data;
 }
 
-LabelPiece compress_canvas(const Canvas& canvas, const LabelLayout& layout) {
-  LabelPiece piece{.blocks = layout.blocks_in(canvas.rect)};
+LabelFragment compress_canvas(const Canvas& canvas, const LabelLayout& layout) {
+  LabelFragment fragment{.blocks = layout.blocks_in(canvas.rect)};
   const auto steps = layout.reductions();
   const auto cells_of = layout.is_float ? sample<double> : sample<uint32_t>;
   for_each_block(canvas.rect, layout.block_side, [&](const Rect& block) {
     for (size_t level = 0; level < steps.size(); ++level) {
       const auto cells = cells_of(canvas, block, steps[level], layout.block_side / steps[level]);
-      if (!cells.empty()) add_tile(piece, layout.tile_at(level, block.col, block.row), cells);
+      if (!cells.empty()) add_tile(fragment, layout.tile_at(level, block.col, block.row), cells);
     }
   });
-  return piece;
+  return fragment;
 }
 
 // One block is compressed, and all of them point at its bytes.
-LabelPiece compress_uniform(const Rect& rect, double label, const LabelLayout& layout) {
+LabelFragment compress_uniform(const Rect& rect, double label, const LabelLayout& layout) {
   if (label == no_label) return {.blocks = layout.blocks_in(rect)};
   const int64_t side = layout.block_side;
-  LabelPiece piece = compress_canvas(
+  LabelFragment fragment = compress_canvas(
       {{rect.col, rect.row, side, side}, std::vector<double>(side * side, label)}, layout);
-  const auto models = std::exchange(piece.tiles, {});
+  const auto models = std::exchange(fragment.tiles, {});
   for_each_block(rect, side, [&](const Rect& block) {
     for (size_t level = 0; level < models.size(); ++level) {
-      piece.tiles.push_back(models[level]);
-      piece.tiles.back().number = layout.tile_at(level, block.col, block.row);
+      fragment.tiles.push_back(models[level]);
+      fragment.tiles.back().number = layout.tile_at(level, block.col, block.row);
     }
   });
-  piece.blocks = layout.blocks_in(rect);
-  return piece;
+  fragment.blocks = layout.blocks_in(rect);
+  return fragment;
 }
 
 }  // namespace patchcensus

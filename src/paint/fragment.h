@@ -15,7 +15,7 @@ struct Canvas {
   std::vector<double> labels;
 };
 
-struct LabelPiece {
+struct LabelFragment {
   struct Tile {
     uint32_t number = 0;
     uint32_t offset_bytes = 0;  // Into `data`. Tiles that are alike may share their bytes.
@@ -26,14 +26,14 @@ struct LabelPiece {
   std::vector<Tile> tiles;
   std::string data;
 
-  void append(const LabelPiece& other);
+  void append(const LabelFragment& other);
 };
 
-using PieceSink = std::function<Result<>(const LabelPiece&)>;
+using FragmentSink = std::function<Result<>(const LabelFragment&)>;
 
 // Both require that the rectangle is made of whole blocks, as far as the bounds allow.
-[[nodiscard]] LabelPiece compress_canvas(const Canvas& canvas, const LabelLayout& layout);
-[[nodiscard]] LabelPiece compress_uniform(const Rect& rect, double label,
-                                          const LabelLayout& layout);
+[[nodiscard]] LabelFragment compress_canvas(const Canvas& canvas, const LabelLayout& layout);
+[[nodiscard]] LabelFragment compress_uniform(const Rect& rect, double label,
+                                             const LabelLayout& layout);
 
 }  // namespace patchcensus

@@ -1,4 +1,4 @@
-#include "census/region_surveyor.h"
+#include "census/region_summarizer.h"
 
 #include "base/memory_meter.h"
 #include "census/halve.h"
@@ -11,15 +11,15 @@ Shape region_step(Shape chunk) {
   return {cols, chunk.rows * std::max<int64_t>(1, pack_side * pack_side / cols / chunk.rows)};
 }
 
-SurveyHooks RegionHooks::of_region(const std::string& region) const {
-  SurveyHooks hooks{.abandoned = abandoned};
+CensusHooks RegionHooks::of_region(const std::string& region) const {
+  CensusHooks hooks{.abandoned = abandoned};
   if (patches) hooks.patches = [this, &region](auto closed) { return patches(region, closed); };
   if (batches) hooks.batches = [this, &region](auto& batch) { return batches(region, batch); };
   return hooks;
 }
 
-RegionSurveyor::RegionSurveyor(const CellSource& source, const Job& job, const RegionSet& set,
-                               EntrySink entries, RegionHooks hooks)
+RegionSummarizer::RegionSummarizer(const CellSource& source, const Job& job, const RegionSet& set,
+                                   EntrySink entries, RegionHooks hooks)
     : set_(set),
       job_(job),
       reporter_(job, source.info(), set.size()),
@@ -29,23 +29,28 @@ RegionSurveyor::RegionSurveyor(const CellSource& source, const Job& job, const R
       source_(source.index() != nullptr ? source : chunks_),
       step_(region_step(source.chunk_shape())) {}
 
-std::vector<Parcel> RegionSurveyor::parcels_near(const Rect& rect,
-                                                 std::span<const Parcel> parcels) const {
+std::vector<PlacedPolygon> RegionSummarizer::placed_polygons_near(
+    const Rect& rect, std::span<const PlacedPolygon> placed_polygons) const {
   const MapInfo& map = source_.info();
-  return set_.parcels_for(rect, job_.frame(map, map.rect()).neighbourhood_of(rect), parcels);
+  return set_.placed_polygons_for(rect, job_.frame(map, map.rect()).neighbourhood_of(rect),
+                                  placed_polygons);
 }
 
-Result<RegionSummary> RegionSurveyor::survey(const Rect& rect, std::span<const Parcel> parcels) {
-  if (const auto halves = halve(rect, step_); halves && !parcels.empty()) {
-    TRY_ASSIGN(auto first, survey(halves->first, parcels_near(halves->first, parcels)));
-    TRY_ASSIGN(auto second, survey(halves->second, parcels_near(halves->second, parcels)));
+Result<RegionSummary> RegionSummarizer::summarize(const Rect& rect,
+                                                  std::span<const PlacedPolygon> placed_polygons) {
+  if (const auto halves = halve(rect, step_); halves && !placed_polygons.empty()) {
+    TRY_ASSIGN(auto first,
+               summarize(halves->first, placed_polygons_near(halves->first, placed_polygons)));
+    TRY_ASSIGN(auto second,
+               summarize(halves->second, placed_polygons_near(halves->second, placed_polygons)));
     return join(std::move(first), std::move(second));
   }
   RegionSummary all{rect};
-  for (auto begin = parcels.begin(); begin != parcels.end();) {
+  for (auto begin = placed_polygons.begin(); begin != placed_polygons.end();) {
     const uint32_t region = begin->region;
-    const auto end = std::ranges::upper_bound(begin, parcels.end(), region, {}, &Parcel::region);
-    TRY_ASSIGN(OpenRegion part, survey_region(region, rect, {begin, end}));
+    const auto end =
+        std::ranges::upper_bound(begin, placed_polygons.end(), region, {}, &PlacedPolygon::region);
+    TRY_ASSIGN(OpenRegion part, summarize_region(region, rect, {begin, end}));
     TRY(file(std::move(part), all));
     begin = end;
   }
@@ -53,24 +58,24 @@ Result<RegionSummary> RegionSurveyor::survey(const Rect& rect, std::span<const P
   return all;
 }
 
-Surveyor RegionSurveyor::surveyor_for(uint32_t region, const CellSource& source) {
+Summarizer RegionSummarizer::summarizer_for(uint32_t region, const CellSource& source) {
   job_.extent = set_.box_of(region);
   return {source, job_, hooks_.of_region(set_.name_of(region))};
 }
 
-Result<OpenRegion> RegionSurveyor::survey_region(uint32_t region, const Rect& rect,
-                                                 std::span<const Parcel> own_parcels) {
+Result<OpenRegion> RegionSummarizer::summarize_region(
+    uint32_t region, const Rect& rect, std::span<const PlacedPolygon> own_placed_polygons) {
   const Rect part = intersect(rect, set_.box_of(region));
-  const Mask mask(set_, own_parcels,
+  const Mask mask(set_, own_placed_polygons,
                   job_.frame(source_.info(), set_.box_of(region)).neighbourhood_of(part));
   const MaskedSource masked(source_, mask);
-  Surveyor surveyor = surveyor_for(region, masked);
-  TRY_ASSIGN(Summary summary, surveyor.survey(part));
-  tiles_labeled_ += surveyor.tiles_labeled();
-  return OpenRegion{region, std::move(summary), surveyor.take_totals()};
+  Summarizer summarizer = summarizer_for(region, masked);
+  TRY_ASSIGN(Summary summary, summarizer.summarize(part));
+  tiles_labeled_ += summarizer.tiles_labeled();
+  return OpenRegion{region, std::move(summary), summarizer.take_totals()};
 }
 
-Result<RegionSummary> RegionSurveyor::join(RegionSummary first, RegionSummary second) {
+Result<RegionSummary> RegionSummarizer::join(RegionSummary first, RegionSummary second) {
   RegionSummary both{{first.rect.col, first.rect.row, second.rect.end_col() - first.rect.col,
                       second.rect.end_row() - first.rect.row}};
   std::set<uint32_t> regions;
@@ -86,33 +91,33 @@ Result<RegionSummary> RegionSurveyor::join(RegionSummary first, RegionSummary se
   return both;
 }
 
-// A side that lies between a region's parcels has never heard of it, and is no-data to it.
-Result<OpenRegion> RegionSurveyor::take_side(RegionSummary& side, uint32_t region) {
+// A side that lies between a region's placed polygons has never heard of it, and is no-data to it.
+Result<OpenRegion> RegionSummarizer::take_side(RegionSummary& side, uint32_t region) {
   const auto known = std::ranges::lower_bound(side.open, region, {}, &OpenRegion::region);
   if (known != side.open.end() && known->region == region) return std::move(*known);
   if (intersect(side.rect, set_.box_of(region)).empty()) return OpenRegion{region};
-  return survey_region(region, side.rect, {});
+  return summarize_region(region, side.rect, {});
 }
 
-Result<OpenRegion> RegionSurveyor::join_region(OpenRegion first, OpenRegion second) {
+Result<OpenRegion> RegionSummarizer::join_region(OpenRegion first, OpenRegion second) {
   if (first.summary.rect.empty()) return second;
   if (second.summary.rect.empty()) return first;
-  Surveyor surveyor = surveyor_for(first.region, source_);
-  TRY_ASSIGN(first.summary, surveyor.join(first.summary, second.summary));
+  Summarizer summarizer = summarizer_for(first.region, source_);
+  TRY_ASSIGN(first.summary, summarizer.join(first.summary, second.summary));
   first.totals += second.totals;
-  first.totals += surveyor.take_totals();
+  first.totals += summarizer.take_totals();
   return first;
 }
 
-Result<> RegionSurveyor::file(OpenRegion part, RegionSummary& into) {
+Result<> RegionSummarizer::file(OpenRegion part, RegionSummary& into) {
   if (part.totals.classes.size() > max_classes) return too_many_classes();
   if (!into.rect.contains(set_.box_of(part.region))) {
     into.open.push_back(std::move(part));
     return check_memory_limit();
   }
-  Surveyor surveyor = surveyor_for(part.region, source_);
-  TRY_ASSIGN(part.summary, surveyor.finish(part.summary));
-  part.totals += surveyor.take_totals();
+  Summarizer summarizer = summarizer_for(part.region, source_);
+  TRY_ASSIGN(part.summary, summarizer.finish(part.summary));
+  part.totals += summarizer.take_totals();
   const std::string& name = set_.name_of(part.region);
   if (!part.summary.open.empty() || !is_conserved(part.summary, part.totals)) {
     return fail(Problem::failed,
@@ -122,7 +127,7 @@ Result<> RegionSurveyor::file(OpenRegion part, RegionSummary& into) {
   return entries_(part.region, reporter_.entry(name, part.totals));
 }
 
-Result<> RegionSurveyor::report_empty_regions() const {
+Result<> RegionSummarizer::report_empty_regions() const {
   for (uint32_t region = 0; region < set_.size(); ++region) {
     if (!set_.box_of(region).empty()) continue;
     TRY(entries_(region, reporter_.entry(set_.name_of(region), {})));
