@@ -39,7 +39,8 @@ def fresh_job(dice, classes=CLASSES):
 def options_of(job):
     options = ["--connectivity", job["connectivity"]]
     if job.get("reclass"):
-        options += ["--reclass", ",".join(f"{a}={b}" for a, b in job["reclass"].items())]
+        rules = (f"{a}={'nodata' if b is None else b}" for a, b in job["reclass"].items())
+        options += ["--reclass", ",".join(rules)]
     if "window" in job:
         options += ["--window", ",".join(map(str, job["window"]))]
     for name in {"tile", "grid"} & job.keys():
