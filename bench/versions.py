@@ -143,7 +143,8 @@ def compare(args, folder):
         if len(found) > 1:
             digests = len({digest for digest, _ in found})
             print(f"DIFFERENT for {kind}: {len(found)} results, {digests} sets of digests")
-    return all(len(found) == 1 for found in answers.values())
+    failed = any(FAILED in by_version["new"] for by_version in figures.values())
+    return not failed and all(len(found) == 1 for found in answers.values())
 
 
 def main():
