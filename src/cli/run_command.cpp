@@ -90,6 +90,7 @@ Result<ResultDocument> take_census(const RunOptions& options, const ClassWatcher
   };
   TRY_ASSIGN(auto result, options.reference ? verify_locally(inputs, placed.regions, show)
                                             : run_locally(inputs, options.threads, show));
+  TRY(watcher.source().check_unchanged());  // Before any output file appears.
   if (patches) TRY(patches->finish());
   if (labels) TRY(labels->finish());
   if (placed.set) TRY(options.regions.save(std::move(placed.layer), map, result));
@@ -106,7 +107,6 @@ Result<> run(const RunOptions& options) {
   TRY(check_job(job, source->info()));
   const ClassWatcher watcher(*source, job);
   TRY_ASSIGN(ResultDocument result, take_census(options, watcher, job));
-  TRY(source->check_unchanged());
 
   Json& run = result.json["run"];
   run["seconds"] =
