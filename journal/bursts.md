@@ -2,7 +2,7 @@
 
 250 habitat jobs at once took 18 s on 800 workers, with three quarters of the cores idle.
 We had blamed the bytes that pass through NATS, but every job was waiting for the one pool that owned the largest cities.
-An import now estimates each pack's patches, and shards are cut by that.
+An import now estimates each pack's patches, and shards are cut by that. The burst takes 14 s, which still misses its target.
 
 ## The problem
 
@@ -44,3 +44,23 @@ empty land (`sparse`, and São Tomé), where a term for the bytes makes up for i
 
 All kinds of job share the shards, so no one cost suits them all. We favour the graph, which leaves the farmland's shards somewhat
 heavier for core areas.
+
+## What it gained
+
+A second set of 100 machines, with the same 250 jobs in every row but the second run of the first. Every answer was checked.
+
+| | The last job's wait, s | Cores on useful work |
+|---|--:|--:|
+| Before, on the first set of machines | 17.9 | 25% |
+| **Shards cut by estimated patches** ("packed: estimate each pack's patches at import, so that cities get smaller shards") | 14.0, 13.4 | 33, 34% |
+| The same, with 12 jobs at a time on each control node in place of 4 (`census_slots`) | 13.9, 13.5 | 33% |
+| The same, with 128 pools of six workers in place of 256 of three (`pools`) | 11.2, 11.9 | 42, 39% |
+
+The target was 4 s. With 256 pools, a few branches still end long after the rest, so admitting more jobs only lengthens those pools' queues. It also
+doubled the worst wait of small windows. Larger pools even out both the shards and the machines. But each worker then caches and indexes twice as
+much, which lengthens the first jobs on a map, so we left the default alone. Those two runs also had some cache misses, as the pools had just changed.
+
+## What to try next
+
+- Let a second pool hold each of the costliest shards, chosen by the times that leaves really took.
+- Spend less on a job. At 14.5 core-seconds each, 250 jobs take 4.5 s on 800 cores that never rest, so no scheduling can meet the target alone.

@@ -2,7 +2,7 @@
 
 Release 0.1 stored indexes six times the size of the cells, and only some of them had a way into the workers' caches.
 Now the store holds only the cells, each pool of workers owns fixed shards of a map, and each worker builds its own indexes.
-One loop replaced four caching mechanisms, and a warm job of any kind reads no cells from the store.
+One loop replaced four caching mechanisms, and on 800 workers a warm job of any kind reads no cells from the store.
 
 Built in "packed, cluster: the store holds only cells, and pools own shards and build their indexes".
 
@@ -63,6 +63,15 @@ loaders put seconds of queue in front of each job that needs the store, and this
   fault test found that.
 - **We blamed uneven pools on dealing shards out in order,** and shuffled the bits of their numbers, which barely helped. The cause
   was that one row of packs is a large share of a small branch. Trying both directions of the last cuts brought pools within 5%.
+
+## On real machines
+
+[An analyst's day](../docs/performance.md#an-analysts-day) has the tables. On 800 workers, this change alone took core areas from over 40 s to
+0.8 s. It left districts at 20 s and medians at 5 to 9 s, which we had not expected: every worker still fetched all the polygons
+([the fix](many-polygons.md)), and medians still sent every size up the tree.
+
+On 64 workers with less memory than cache, plain jobs became slower than in 0.1. A pack's graph and chips share one file, and jobs by region read
+the chips, which probably pushes the graphs out of memory. Keeping them apart is the first thing to try.
 
 ## What it costs
 
