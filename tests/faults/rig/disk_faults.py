@@ -99,6 +99,23 @@ def _damage(episode, files, spoil):
     return count
 
 
+def _damage_caches(episode, spoil, version=""):
+    """In a process of its own. In ours, each system call then waits behind the clients' threads
+    for Python's lock, and the target would end before the last file was damaged."""
+    seed = episode.random.random()
+    reader, writer = os.pipe()
+    if (child := os.fork()) == 0:
+        try:
+            episode.random.seed(seed)
+            os.write(writer, b"%d" % _damage(episode, _cached_files(episode, version), spoil))
+        finally:
+            os._exit(0)
+    os.close(writer)
+    with open(reader, "rb") as count:
+        episode.note("cached_files", int(count.read()))
+    os.waitpid(child, 0)
+
+
 def _damage_store(episode, files, spoil):
     for file in list(files):
         with contextlib.suppress(OSError):
@@ -111,7 +128,7 @@ def _damage_store(episode, files, spoil):
 def _register_damage(name, spoil):
     @fault(f"cache-{name}", survivable=True)
     def damage_caches(episode):
-        episode.note("cached_files", _damage(episode, _cached_files(episode), spoil))
+        _damage_caches(episode, spoil)
         for name in episode.maps:
             episode.analyst.submit_and_forget({"raster": name})
 
@@ -126,8 +143,7 @@ def _register_damage(name, spoil):
 
     @fault(f"cache-of-regions-{name}", needs="chips", survivable=True, drawn=False)
     def damage_what_regions_read(episode):
-        version = episode.job["version"]
-        episode.note("cached_files", _damage(episode, _cached_files(episode, version), spoil))
+        _damage_caches(episode, spoil, episode.job["version"])
         episode.analyst.submit_and_forget({"raster": episode.job["raster"], "grid": 3000})
 
     @fault(f"stored-cells-of-regions-{name}", needs="chips", survivable=True, drawn=False)
