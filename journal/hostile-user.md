@@ -1,7 +1,7 @@
 # A hostile user, and the faults after the redesign
 
 One user who attacks the API, the ledger or the polygons' checks does the others little harm, and no job of theirs fails.
-One who submits long jobs made them wait until he stopped, and ran workers out of memory. Now he only slows them, by more than the target allows.
+One who submits long jobs makes them wait until he stops, and can run a worker out of memory.
 All 120 kinds of fault broke no promise, but nineteen had stopped hitting their job and were mended.
 
 Someone who had not written the system did this work. The numbers are from a shared 32-core VM with a load average near 100.
@@ -38,52 +38,15 @@ lifted, a worker had at most 797 MiB resident, so a limit on resident memory wou
 All attacks at once are not the worst case of each. His requests wait behind each other, since a user has eight in progress, so
 fewer of his heavy jobs get in. He also never reached his share of the ledger, which `cluster/test_full_ledger.py` covers.
 
-## Sharing a worker
+## A first attempt at a fix, taken out again
 
-A task now names its user. Once a leaf has run for 100 ms, its worker pulls again. Another user's leaf starts beside it, and one of the same user
-moves to a deferred queue of its pool, which idle workers pull (`src/cluster/running_leaves.h`). Leaves shorter than that run as before.
-The old tests missed the defect because they put only a small job beside a long one.
+The commit "cluster: other users' leaves run beside a long one, and a worker has one memory budget" has it, with its own version of this page, and
+the next commit removes it. Once a leaf had run for 100 ms, other users' leaves started beside it, and the same user's went to queues of low priority.
+One budget for the whole worker stopped the largest task first.
 
-The same trial, with the same seed, was run once on this change, at a load average near 90:
-
-| | Jobs | Median wait (s) | p99 (s) |
-|---|--:|--:|--:|
-| Quiet | 375 | 0.15 | 0.55 |
-| All attacks at once | 183 | 0.90 | 116.4 |
-| The same, without two jobs | 181 | 0.89 | 2.79 |
-
-Those two jobs each ran in under 20 ms. Each request was first refused with a 404, as its map did not exist just then. The analyst repeated it
-13 and 84 s later without waiting for the result, which only the final audit read. The judge counts all of that as a wait.
-
-A second run, in which a leaf stopped for memory was still handed back at once, at a load average near 100, was cut off before its final audit. The median was 0.56 s against 0.22 s,
-and the p99 10.2 s against 0.79 s. One job waited 12 s, and another 10 s in a control node's queue; neither cause was found.
-
-So most jobs no longer wait for him to stop, but **the target of twice the usual p99 is missed**. The median is higher than before, when the four
-analysts spent most of each period on one blocked job. The rest of the wait is not all in the workers: among the slowest jobs, the acknowledgement alone took up to 0.9 s.
-
-These options were weighed, and none was measured:
-
-| Option | Why not |
-|---|---|
-| Only idle workers pull the deferred queue | An honest user's second long leaf would wait there behind all of his. So a worker also searches that queue for what it deferred. |
-| Defer into the spare queue | One user's long jobs would lose their pools' caches. |
-| Hand the task back to its lead, to be queued later | Workers would stand idle meanwhile, even with one user. |
-| Pause the long leaves | It is not built, and is the next thing to try. On one core, a leaf beside his two gets a third of the processor. |
-
-The price is twice as many queues on each lane. Three users with long leaves still fill a worker, and leaves just under 100 ms still run in the order of their queue.
-
-## One memory budget for a worker
-
-Each time that a task of over 32 MiB grows by 8 MiB, `operator new` asks malloc what the whole process holds. If that, plus half of the task's own
-memory, is over 7/4 of `task_memory_bytes`, the task is stopped; so the largest is stopped first. If other leaves are running, it starts again
-when a long one has ended; otherwise it fails. Three such leaves of three users on one worker still delay each other: the first ended after 47 s.
-A thread that was stopped, or whose task held over 96 MiB, is replaced, which frees its scratch buffers. Workers also use one malloc arena.
-
-Building an index is under the same budget, and a pack whose index does not fit gets an empty one, which stays in the cache. That was found when an import failed:
-indexing 3000 x 3000 cells of percolation takes 550 MB. The first run came before this.
-
-In neither run did a worker abort, and none had more than 537 MiB resident. A malloc that really fails, under a limit below the
-recommended memory, still crashes the worker, which reports the task as it dies.
+No worker aborted in two runs. But the others' p99 was 10.2 s against 0.79 s in one run, for a cause that we did not find. In the other it was 116 s
+against 0.55 s, or 2.8 s without two jobs whose waits the judge may have timed wrongly. Its own test of three large tasks on one worker never passed,
+and it doubles the number of queues, whose cost we did not measure.
 
 ## Tests that had become weaker
 

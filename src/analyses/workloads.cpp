@@ -63,12 +63,11 @@ Result<std::shared_ptr<const PackedMap>> Workloads::open_map(const std::string& 
 Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan,
                                     const TaskScope& leaf, LeafWatch& watch) {
   MemoryMeter meter{task_memory_bytes_};
-  return within_process_budget(meter, [&]() -> Result<Product> {
-    TRY_ASSIGN(const auto workload, open(order, plan, &leaf));
-    const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);
-    if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
-    return workload->run_leaf(rect, watch);
-  });
+  const MeteredMemory metered_memory(meter);
+  TRY_ASSIGN(const auto workload, open(order, plan, &leaf));
+  const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);
+  if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
+  return workload->run_leaf(rect, watch);
 }
 
 }  // namespace patchcensus

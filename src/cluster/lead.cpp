@@ -33,7 +33,10 @@ template <class Work, class Then>
 void Lead::compute(Work work, Then then) {
   computing_since_ = runtime_.loop.now();
   const auto step = runtime_.steps_begun.insert(*computing_since_);
-  const auto metered_work = [meter = meter_, work] { return within_process_budget(*meter, work); };
+  const auto metered_work = [meter = meter_, work] {
+    const MeteredMemory metered_memory(*meter);
+    return work();
+  };
   offload_for(runtime_.loop, for_job(order_.job_id, metered_work),
               [this, &runtime = runtime_, step, self = weak_from_this(), then](auto got) {
                 runtime.steps_begun.erase(step);

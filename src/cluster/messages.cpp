@@ -21,7 +21,7 @@ auto fields_of(T& v) {
     return std::tie(v.pools, v.fan_in, v.grain_side, v.empty_pools, v.wanted_leaves);
   if constexpr (is_same_v<Plain, Order>) {
     return std::tie(v.job_id, v.urgent, v.kind, v.request, v.map_folder, v.output_folder,
-                    v.regions_key, v.carried, v.user);
+                    v.regions_key, v.carried);
   }
   if constexpr (is_same_v<Plain, Error>) return std::tie(v.problem, v.message);
   if constexpr (is_same_v<Plain, Effort>) {

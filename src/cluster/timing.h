@@ -123,13 +123,6 @@ inline constexpr Duration presence_every = 2s;
 // After a leaf, the spare queue is pulled only once the worker's own pool has had time to answer.
 inline constexpr Duration pull_spare_queue_after = 10ms;
 
-// A leaf that has run for this long no longer keeps other users' leaves waiting. A warm census's
-// leaves take about 20 ms, so they still run one at a time [hostile-user].
-inline constexpr Duration long_leaf_age = 100ms;
-
-// How many ordinary leaves may run at once, and how many urgent ones. Each is another user's.
-inline constexpr int most_users_per_worker = 3;
-
 // Nobody else would call off the tasks of a dead lead [simulation]. So a worker asks this often
 // whether a task is still wanted, and drops it if the lead does not say so in time.
 inline constexpr Duration ask_lead_every = 3s;

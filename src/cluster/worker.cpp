@@ -89,9 +89,8 @@ void Worker::on_assignment(const Assignment& assignment) {
   const PoolShare old = std::exchange(share_, assignment.share);
   if (old == share_) return;
   for (auto& [lane, pulls] : pulls_) {
-    for (const Queue queue : {queue_of_pool(old.pool), deferred_queue(queue_of_pool(old.pool))}) {
-      if (old.pool != share_.pool && pulls.erase(queue) > 0)
-        runtime_.engine.stop_pulling(lane, queue);
+    if (old.pool != share_.pool && pulls.erase(queue_of_pool(old.pool)) > 0) {
+      runtime_.engine.stop_pulling(lane, queue_of_pool(old.pool));
     }
     send_presence(lane);
   }
@@ -120,30 +119,12 @@ void Worker::on_task(Lane lane, Delivery delivery) {
   if (leaving_) return;
   auto message = decode_message(delivery.task);
   if (auto* task = message ? std::get_if<Task>(&*message) : nullptr; task && !find(*task)) {
-    // Either goes out before the accept, so a queue or the lead always has the task.
     const bool may_start = may_start_at_once(*task, delivery);
-    if (must_defer(*task, delivery.queue)) {
-      task->is_copy = !may_start;
-      defer(lane, delivery.queue, *task);
-    } else {
-      hold(lane, delivery.queue, std::move(*task), may_start);
-    }
+    // The heartbeat goes out before the accept, so the queue or the lead always has the task.
+    hold(lane, delivery.queue, std::move(*task), may_start);
   }
   runtime_.engine.accept(lane, delivery.receipt);
   carry_on();
-}
-
-// A spare copy may be of another pool, so it is not put into our pool's deferred queue.
-bool Worker::must_defer(const Task& task, Queue queue) const {
-  return task.branch.is_leaf() && queue != spare_queue &&
-         running_leaves_.waits_for_a_long_leaf(task.order, runtime_.loop.now());
-}
-
-void Worker::defer(Lane lane, Queue from, const Task& task) {
-  const Queue to = deferred_queue(from);
-  running_leaves_.note_deferred(task, lane, to);
-  if (to == from) running_leaves_.note_put_back(task, lane, to);
-  runtime_.engine.enqueue(lane, to, encode(task));
 }
 
 Worker::Held* Worker::find(const Task& task) {
@@ -166,7 +147,8 @@ bool Worker::other_job_is_computing(const Held& held) const {
 
 // This is done once for each event, not for each task: the last worker alive may hold thousands.
 void Worker::note_jobs_computing() {
-  jobs_computing_ = running_leaves_.jobs();
+  jobs_computing_.clear();
+  for (const auto& [is_urgent, job_id] : running_leaves_) jobs_computing_.insert(job_id);
   for (const Held& held : held_) {
     if (held.lead && held.lead->is_computing()) jobs_computing_.insert(held.task.order.job_id);
   }
@@ -228,12 +210,10 @@ void Worker::drop_tasks_of_dead_leads() {
   });
 }
 
-// We wake only when a heartbeat is due, when a leaf becomes long, or to see whether one has
-// crashed.
+// We wake only when a heartbeat is due, or to see whether what we compute has crashed.
 void Worker::plan_tick() {
   const Instant now = runtime_.loop.now();
   Instant due = jobs_computing_.empty() ? Instant::max() : now + timing::look_for_a_crash_every;
-  due = std::min(due, running_leaves_.next_change(now));
   for (const Held& held : held_) due = std::min(due, held.heartbeat_due);
   if (due >= tick_due_) return;
   tick_due_ = due;
@@ -258,9 +238,9 @@ void Worker::tick() {
 // Starts whatever can start, and asks for more.
 void Worker::carry_on() {
   for (Held& held : held_) {
-    if (held.watch || held.lead || !held.may_start || held.waits_for_memory) continue;
+    if (held.watch || held.lead || !held.may_start) continue;
     if (held.task.branch.is_leaf()) {
-      if (running_leaves_.can_start(held.task.order, runtime_.loop.now())) run_leaf(held);
+      if (!running_leaves_.contains(held.task.order.urgent)) run_leaf(held);
       continue;
     }
     held.lead = leads_.start(
@@ -285,45 +265,38 @@ bool Worker::seems_to_hang() const {
   return !steps.empty() && runtime_.loop.now() - *steps.begin() > timing::stuck_limit;
 }
 
-// A worker pulls when another user's leaf could start. It takes spare copies only when it is idle,
-// and its own pool has had time to send it more.
-std::vector<Queue> Worker::queues_to_pull(Lane lane) const {
+// A worker runs one ordinary leaf and one urgent leaf at a time. It takes spare copies only when it
+// is idle, and its own pool has had time to send it more.
+std::vector<Queue> Worker::queues_to_pull() const {
   const Instant now = runtime_.loop.now();
   if (leaving_ || now < paused_until_ || seems_to_hang()) return {};
-  bool is_idle = running_leaves_.empty();
-  bool wants_urgent = running_leaves_.has_room(/*urgent=*/true, now);
-  bool wants_ordinary = running_leaves_.has_room(/*urgent=*/false, now) &&
-                        !running_leaves_.has_short_leaf(/*urgent=*/true, now);
+  bool busy = !running_leaves_.empty();
+  bool busy_with_urgent = running_leaves_.contains(true);
   for (const Held& held : held_) {
     // A task that its lead is slow to confirm may never start, so it does not make us busy.
     if (!held.may_start && now - held.came >= timing::young_heartbeat_every) continue;
-    if (!held.task.branch.is_leaf() || held.waits_for_memory) continue;
-    if (running_leaves_.waits_for_a_long_leaf(held.task.order, now)) continue;
-    is_idle = wants_ordinary = false;
-    wants_urgent &= !held.task.order.urgent || held.queue == spare_queue;
+    busy |= held.task.branch.is_leaf();
+    busy_with_urgent |= held.task.branch.is_leaf() && held.queue == open_queue;
   }
   std::vector<Queue> queues;
-  const auto add = [&](Queue queue) {
-    queues.push_back(queue);
-    const Queue deferred = deferred_queue(queue);
-    if (is_idle || running_leaves_.is_searching(lane, deferred)) queues.push_back(deferred);
-  };
-  if (wants_urgent) add(open_queue);
-  if (wants_ordinary && share_.pools > 0) add(queue_of_pool(share_.pool));
-  if (is_idle && now - idle_since_ >= timing::pull_spare_queue_after) queues.push_back(spare_queue);
+  if (!busy_with_urgent) queues.push_back(open_queue);
+  if (!busy && share_.pools > 0) queues.push_back(queue_of_pool(share_.pool));
+  if (!busy && now - idle_since_ >= timing::pull_spare_queue_after) queues.push_back(spare_queue);
   return queues;
 }
 
 void Worker::pull_what_we_can() {
+  const std::vector<Queue> queues = queues_to_pull();
   for (auto& [lane, pulls] : pulls_) {
-    for (const Queue queue : queues_to_pull(lane)) {
+    for (const Queue queue : queues) {
       if (pulls.insert(queue).second) runtime_.engine.pull(lane, queue);
     }
   }
 }
 
 void Worker::run_leaf(Held& held) {
-  running_leaves_.start(held.task.order, runtime_.loop.now());
+  const bool is_urgent = held.task.order.urgent;
+  running_leaves_[is_urgent] = held.task.order.job_id;
   loader_.on_leaf_start();
   held.watch = std::make_shared<LeafWatch>();
   const auto work = [&workloads = runtime_.workloads, task = held.task, watch = held.watch] {
@@ -332,35 +305,15 @@ void Worker::run_leaf(Held& held) {
     });
   };
   offload_for(runtime_.loop, work,
-              [this, task = held.task, watch = held.watch](Result<Product> outcome) {
-                end_leaf(task, watch, std::move(outcome));
+              [this, is_urgent, task = held.task, watch = held.watch](Result<Product> outcome) {
+                running_leaves_.erase(is_urgent);
+                loader_.on_leaf_end(task, outcome ? outcome->effort : Effort());
+                idle_since_ = runtime_.loop.now();
+                carry_on_after(timing::pull_spare_queue_after);
+                const auto still_held = std::ranges::find(held_, watch, &Held::watch);
+                if (still_held != held_.end()) report(*still_held, std::move(outcome));
+                release_if([&](const Held& other) { return other.watch == watch; });
               });
-}
-
-// A leaf that was stopped for the memory that others hold starts again when a long one has ended.
-// If it started again at once, large leaves would stop each other for ever.
-void Worker::end_leaf(const Task& task, const std::shared_ptr<LeafWatch>& watch,
-                      Result<Product> outcome) {
-  const bool was_long = running_leaves_.waits_for_a_long_leaf(task.order, runtime_.loop.now());
-  running_leaves_.end(task.order);
-  loader_.on_leaf_end(task, outcome ? outcome->effort : Effort());
-  idle_since_ = runtime_.loop.now();
-  carry_on_after(timing::pull_spare_queue_after);
-  const auto still_held = std::ranges::find(held_, watch, &Held::watch);
-  if (still_held != held_.end() && !outcome && lacked_others_memory(outcome.error())) {
-    still_held->watch = nullptr;
-    still_held->waits_for_memory = true;
-    return carry_on();
-  }
-  if (was_long || running_leaves_.empty()) {
-    for (Held& held : held_) held.waits_for_memory = false;
-  }
-  if (still_held != held_.end()) report(*still_held, std::move(outcome));
-  release_if([&](const Held& other) { return other.watch == watch; });
-}
-
-bool Worker::lacked_others_memory(const Error& error) const {
-  return is_over_process_budget(error) && !running_leaves_.empty();
 }
 
 void Worker::report(const Held& held, Result<Product> outcome) {
@@ -373,10 +326,6 @@ void Worker::report(const Held& held, Result<Product> outcome) {
                                 encode(PartAnswer{runtime_.address, task.ticket, outcome->effort,
                                                   std::move(outcome->bytes)}));
   }
-  if (lacked_others_memory(outcome.error())) {  // That is no failure of this job.
-    return runtime_.engine.send(held.lane, task.reply_to,
-                                encode(HandBack{runtime_.address, task.ticket}));
-  }
   spdlog::warn("Job {}, region {}: {}", task.order.job_id, to_string(task.branch.rect),
                outcome.error().message);
   // A job on an imported map that is too large stays so. Any other source may have been misread.
@@ -385,7 +334,6 @@ void Worker::report(const Held& held, Result<Product> outcome) {
   const bool is_final = is_too_large || (held.lead && held.lead->has_given_up());
   runtime_.engine.send(held.lane, task.reply_to,
                        encode(Failure{runtime_.address, task.ticket, outcome.error(), is_final}));
-  if (is_too_large) return;  // That says nothing about this worker.
   paused_until_ = runtime_.loop.now() + timing::pause_after_failure;
   carry_on_after(timing::pause_after_failure);
 }

@@ -1,12 +1,11 @@
-// A worker's logic. It pulls tasks from every lane, runs leaves as running_leaves.h allows, and
-// leads any number of branches meanwhile.
+// A worker's logic. It pulls tasks from every lane, runs one leaf at a time, and leads any number
+// of branches meanwhile. An urgent leaf runs beside an ordinary one, which may take minutes.
 // It keeps nothing that anyone would miss.
 #pragma once
 
 #include <list>
 
 #include "cluster/lead.h"
-#include "cluster/running_leaves.h"
 #include "cluster/shard_loader.h"
 
 namespace patchcensus {
@@ -27,8 +26,8 @@ struct WorkerSettings {
 
 class Worker final : public EngineListener {
  public:
-  // For its leaves, its leads' merges, and the shard loader.
-  static constexpr int offload_threads = 2 * timing::most_users_per_worker + 2;
+  // For two leaves, its leads' merges, and the shard loader.
+  static constexpr int offload_threads = 4;
 
   Worker(Runtime& runtime, WorkerSettings settings);
 
@@ -53,7 +52,6 @@ class Worker final : public EngineListener {
     std::shared_ptr<LeafWatch> watch;     // For a leaf that has begun.
     std::shared_ptr<Lead> lead;           // For a branch.
     bool other_job_is_computing = false;  // As its last heartbeat said.
-    bool waits_for_memory = false;
 
     [[nodiscard]] bool is_for(const std::string& lead_address, const Ticket& ticket) const {
       return task.reply_to == lead_address && task.ticket == ticket;
@@ -65,8 +63,6 @@ class Worker final : public EngineListener {
   void send_presence(Lane lane);
   [[nodiscard]] Held* find(const Task& task);
   void hold(Lane lane, Queue queue, Task task, bool may_start);
-  [[nodiscard]] bool must_defer(const Task& task, Queue queue) const;
-  void defer(Lane lane, Queue from, const Task& task);
   void on_assignment(const Assignment& assignment);
   void on_decision(const Decision& decision);
   void send_heartbeat(Held& held);
@@ -80,11 +76,9 @@ class Worker final : public EngineListener {
   void carry_on();
   void carry_on_after(Duration delay);
   [[nodiscard]] bool seems_to_hang() const;
-  [[nodiscard]] std::vector<Queue> queues_to_pull(Lane lane) const;
+  [[nodiscard]] std::vector<Queue> queues_to_pull() const;
   void pull_what_we_can();
   void run_leaf(Held& held);
-  void end_leaf(const Task& task, const std::shared_ptr<LeafWatch>& watch, Result<Product> outcome);
-  [[nodiscard]] bool lacked_others_memory(const Error& error) const;
   void report(const Held& held, Result<Product> outcome);
   void release_if(const std::function<bool(const Held&)>& condition);
 
@@ -96,7 +90,7 @@ class Worker final : public EngineListener {
   uint64_t maps_checksum_ = checksum_of({});
   std::map<Lane, std::set<Queue>> pulls_;  // For each lane that is up, the pulls that stand.
   Holdings held_;
-  RunningLeaves running_leaves_;
+  std::map<bool, std::string> running_leaves_;  // Their jobs, by whether they are urgent.
   std::set<std::string> jobs_computing_;
   Instant tick_due_ = Instant::max();
   bool leaving_ = false;

@@ -104,8 +104,7 @@ Order Attempt::order() const {
     return {.job_id = job.id,
             .kind = import_kind,
             .request = request_,
-            .output_folder = map_folder(job.id, name_),
-            .user = job.user};
+            .output_folder = map_folder(job.id, name_)};
   }
   return {.job_id = job.id,
           .urgent = job.kind == JobKind::small_census,
@@ -113,8 +112,7 @@ Order Attempt::order() const {
           .request = request_,
           .map_folder = job.input_folder,
           .output_folder = result_folder(job.id, name_),
-          .regions_key = job.regions_key,
-          .user = job.user};
+          .regions_key = job.regions_key};
 }
 
 Activity Attempt::activity() const {

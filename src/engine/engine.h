@@ -21,13 +21,7 @@ using Queue = uint32_t;
 inline constexpr Queue open_queue = 0;   // Every worker pulls it, and serves it first.
 inline constexpr Queue spare_queue = 1;  // Workers pull it when they have nothing else to do.
 [[nodiscard]] constexpr Queue queue_of_pool(uint32_t pool) {
-  return 3 + 2 * pool;
-}
-
-// The open queue and each pool's have a deferred queue, for leaves that wait for a long leaf of
-// their own user. A deferred queue is its own.
-[[nodiscard]] constexpr Queue deferred_queue(Queue queue) {
-  return queue == open_queue ? 2 : queue + queue % 2;
+  return 2 + pool;
 }
 [[nodiscard]] constexpr uint32_t queue_count(uint32_t pools) {
   return queue_of_pool(pools);

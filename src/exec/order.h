@@ -21,7 +21,6 @@ struct Order {
   std::string output_folder;  // For all that it stores.
   std::string regions_key;    // The object that holds the job's polygons, if it has any.
   std::string carried;        // The Outcome::next_pass of the pass before. Empty in the first.
-  std::string user;           // Workers let users take turns.
 };
 
 struct Outcome {

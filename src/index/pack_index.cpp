@@ -1,6 +1,5 @@
 #include "index/pack_index.h"
 
-#include "base/memory_meter.h"
 #include "chips/build_chips.h"
 #include "graph/build.h"
 
@@ -22,26 +21,18 @@ bool is_plausible(const GraphEntry& entry) {
          entry.size_bytes <= 1 << 30;
 }
 
-std::string empty_index(uint64_t identity) {
-  Writer out;
-  out.fixed(Header{identity});
-  return seal(index_tag, out.take());
-}
-
 }  // namespace
 
-// An index only saves time, so a worker that lacks the memory to build one does without.
 std::string build_index(const Cells& cells, const Ground* ground, uint64_t identity) {
-  MemoryMeter meter;
-  auto index = within_process_budget(meter, [&]() -> Result<std::string> {
-    const auto graph = build_graph(cells, ground);
-    if (!graph) return empty_index(identity);
-    const EncodedGraph chips = build_chips(cells, ground);
-    Writer out;
-    out.fixed(Header{identity, graph->entry(), chips.entry()});
-    return seal(index_tag, out.take()) + graph->bytes + chips.bytes;
-  });
-  return index ? std::move(*index) : empty_index(identity);
+  Writer out;
+  const auto graph = build_graph(cells, ground);
+  if (!graph) {
+    out.fixed(Header{identity});
+    return seal(index_tag, out.take());
+  }
+  const EncodedGraph chips = build_chips(cells, ground);
+  out.fixed(Header{identity, graph->entry(), chips.entry()});
+  return seal(index_tag, out.take()) + graph->bytes + chips.bytes;
 }
 
 PackIndex::PackIndex(const std::filesystem::path& path, uint64_t identity) : file_(path) {

@@ -3,7 +3,6 @@
 #include <malloc.h>
 #include <utility>
 
-#include "base/memory_meter.h"
 #include "net/signal_stack.h"
 
 namespace patchcensus {
@@ -51,7 +50,6 @@ void OffloadPool::serve(Hand& hand) {
       lock.unlock();
       std::exchange(work, nullptr)();
       lock.lock();
-      if (thread_should_end()) return replace(hand);
       continue;
     }
     hand.is_idle = true;
@@ -65,16 +63,6 @@ void OffloadPool::serve(Hand& hand) {
     }
   }
   hand.has_ended = true;
-}
-
-// Requires: the lock is held. The new thread waits for the old one, whose buffers are freed as it
-// ends, so that the pool never has more threads than it may.
-void OffloadPool::replace(Hand& hand) {
-  if (joining_) return;
-  hand.thread = std::thread([this, &hand, old = std::move(hand.thread)]() mutable {
-    old.join();
-    serve(hand);
-  });
 }
 
 void OffloadPool::abandon() {

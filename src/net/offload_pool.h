@@ -40,7 +40,6 @@ class OffloadPool {
   };
 
   void serve(Hand& hand);
-  void replace(Hand& hand);
 
   size_t most_threads_;
   std::optional<Duration> idle_limit_;

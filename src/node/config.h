@@ -33,7 +33,7 @@ struct Settings {
   uint64_t cache_bytes = uint64_t{8} << 30;
   // If all workers run on one machine, a folder that they share in place of caches of their own.
   std::string shared_cache;
-  uint64_t task_memory_bytes = 384 << 20;  // For a worker of 1 GB. Its heap may be 7/4 of this.
+  uint64_t task_memory_bytes = 384 << 20;  // A worker of 1 GB may run two tasks at once.
   std::vector<std::string> import_url_prefixes;
 
   uint32_t max_pending_jobs = ControlSettings().max_pending_jobs;

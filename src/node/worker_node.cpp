@@ -42,12 +42,6 @@ Result<> run_worker_node(const Config& config) {
   // Indexing one pack takes about 50 MB, and faulting that in afresh cost a tenth of an import.
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
-  // With one arena, what one thread frees is of use to the others.
-  mallopt(M_ARENA_MAX, 1);
-  // The rest of the recommended memory is for stacks, libraries and the gaps in the heap.
-  // Lowering the limit of one task does not lower it, since indexes need memory too.
-  set_process_budget(std::max(config.settings.task_memory_bytes, Settings().task_memory_bytes) / 4 *
-                     7);
   AsioLoop loop(Worker::offload_threads, 3s);
   const NatsSettings settings = engine_settings(config);
   TRY_ASSIGN(auto engine, open_nats_engine(loop, settings));

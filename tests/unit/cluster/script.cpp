@@ -172,8 +172,7 @@ Order Stage::order_for(const std::string& job_id, const Arguments& arguments) {
           .urgent = arguments.has("urgent"),
           .kind = census_kind,
           .request = "{}",
-          .map_folder = arguments.has("map=new") ? "new/" : "old/",
-          .user = fmt::format("user-{}", arguments.option("user", 0))};
+          .map_folder = arguments.has("map=new") ? "new/" : "old/"};
 }
 
 std::string Stage::answer_to(const Task& task) {
@@ -183,10 +182,7 @@ std::string Stage::answer_to(const Task& task) {
 
 std::string Stage::name_of(Queue queue) {
   if (queue == open_queue) return "open";
-  if (queue == spare_queue) return "spare";
-  if (queue == deferred_queue(open_queue)) return "deferred open";
-  return fmt::format("{}pool {}", queue == deferred_queue(queue) ? "deferred " : "",
-                     (queue - queue_of_pool(0)) / 2);
+  return queue == spare_queue ? "spare" : fmt::format("pool {}", queue - queue_of_pool(0));
 }
 
 bool register_scripts(const std::string& suite, const std::string& file,

@@ -3,7 +3,6 @@
 //     join [pool=N pools=N] [MAP...]
 //                               Its lane comes up, and it is given a pool and these maps.
 //     task ID [job=N] [lead=N] [map=new] [urgent] [copy] [repeat] [branch] [outside]
-//             [user=N] [deferred]
 //     confirm ID, refuse ID     The task's lead says whether it is wanted.
 //     leads-answer              From now on, every lead confirms whenever it is asked.
 //     crash, fill-memory, leave, lane-down
@@ -56,8 +55,7 @@ class WorkerStage final : public Stage {
                     .is_copy = in.has("copy")};
     leads_[in.number(0)] = task.reply_to;
     const bool is_open = in.has("urgent") || in.has("branch");
-    const Queue queue = is_open ? open_queue : queue_of_pool(share_.pool);
-    worker_.on_task(0, {.queue = in.has("deferred") ? deferred_queue(queue) : queue,
+    worker_.on_task(0, {.queue = is_open ? open_queue : queue_of_pool(share_.pool),
                         .task = encode(task),
                         .is_repeat = in.has("repeat")});
   }

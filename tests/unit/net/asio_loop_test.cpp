@@ -4,8 +4,6 @@
 #include <csignal>
 #include <thread>
 
-#include "base/memory_meter.h"
-
 namespace patchcensus {
 
 using namespace std::chrono_literals;
@@ -30,18 +28,6 @@ TEST(AsioLoop, WorkRunsElsewhereAndItsSequelHere) {
     EXPECT_EQ(std::this_thread::get_id(), here);
     loop.stop();
   });
-  loop.run();
-}
-
-TEST(AsioLoop, WorkAfterAThreadThatShouldEndGetsAFreshOne) {
-  AsioLoop loop(1);
-  loop.offload([] { thread_should_end() = true; }, [] {});
-  offload_for(
-      loop, [] { return thread_should_end(); },
-      [&](bool is_the_same_thread) {
-        EXPECT_FALSE(is_the_same_thread);
-        loop.stop();
-      });
   loop.run();
 }
 
