@@ -332,3 +332,12 @@ gives that step up after 15 s. Frozen workers can cost as much.
 | store-down | 1.71 | 3.43 | 6.43 | 12.90 |
 | store-silent | 8.70 | 9.91 | 1.99 | 5.31 |
 | terminate-workers | 3.67 | 6.65 | 2.81 | 6.68 |
+
+## A control node that stopped itself
+
+In the last campaign before release 0.2 (`tests/faults sweep --seed 3`), a control node ended in good order though nobody had signalled it. No job was lost.
+It had started etcd, which never served or logged a line, and the node shut down just as it sent that child SIGTERM.
+
+We did not reproduce it. Our reading is that the child hung between `fork` and `exec`, in a library's fork handler. It still had the node's signal
+handler, which writes to a pipe that the node reads. Children now start with `_Fork`, which runs no such handlers, and with default signal handlers.
+A unit test with a fork handler that hangs failed before the change, and passes now.

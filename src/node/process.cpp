@@ -28,6 +28,10 @@ std::vector<char*> pointers_to(std::vector<std::string>& texts) {
 
 // Runs between fork and exec, where a program with threads may make system calls and no more.
 void prepare_child(const char* log_file, std::optional<pid_t> die_with) {
+  // Our handlers write to a pipe that the parent reads, so a signal here would stop the parent.
+  for (int number = 1; number < NSIG; ++number) {
+    if (std::signal(number, SIG_DFL) == SIG_IGN) std::signal(number, SIG_IGN);
+  }
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
@@ -56,12 +60,18 @@ Result<pid_t> spawn(Command command, std::optional<pid_t> die_with) {
   }
   const std::vector<char*> words = pointers_to(command.words);
   const std::vector<char*> environment = pointers_to(command.environment);
-  const pid_t pid = fork();
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  // Unlike fork, this runs no library's handlers, which may wait for a lock that nobody will free.
+  const pid_t pid = _Fork();
   if (pid == 0) {
     prepare_child(command.log_file.c_str(), die_with);
     execve(words.front(), words.data(), environment.data());
     _exit(127);
   }
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
   if (pid > 0) return pid;
   return fail(Problem::unavailable, "Cannot start {} ({}); free some memory or processes.",
               words.front(), std::strerror(errno));
