@@ -99,7 +99,7 @@ def _damage(episode, files, spoil):
     return count
 
 
-def _damage_caches(episode, spoil, version=""):
+def _damage_caches(episode, spoil, of_target=True):
     """In a process of its own. In ours, each system call then waits behind the clients' threads
     for Python's lock, and the target would end before the last file was damaged."""
     seed = episode.random.random()
@@ -107,7 +107,9 @@ def _damage_caches(episode, spoil, version=""):
     if (child := os.fork()) == 0:
         try:
             episode.random.seed(seed)
-            os.write(writer, b"%d" % _damage(episode, _cached_files(episode, version), spoil))
+            files = [file for file in _cached_files(episode)
+                     if (episode.job["version"] in file.name) == of_target]
+            os.write(writer, b"%d" % _damage(episode, files, spoil))
         finally:
             os._exit(0)
     os.close(writer)
@@ -128,7 +130,10 @@ def _damage_store(episode, files, spoil):
 def _register_damage(name, spoil):
     @fault(f"cache-{name}", survivable=True)
     def damage_caches(episode):
+        """First all that the target could read, since the rest may outlast it on a busy machine."""
         _damage_caches(episode, spoil)
+        episode.struck = episode.struck or now()
+        _damage_caches(episode, spoil, of_target=False)
         for name in episode.maps:
             episode.analyst.submit_and_forget({"raster": name})
 
@@ -143,7 +148,7 @@ def _register_damage(name, spoil):
 
     @fault(f"cache-of-regions-{name}", needs="chips", survivable=True, drawn=False)
     def damage_what_regions_read(episode):
-        _damage_caches(episode, spoil, episode.job["version"])
+        _damage_caches(episode, spoil)
         episode.analyst.submit_and_forget({"raster": episode.job["raster"], "grid": 3000})
 
     @fault(f"stored-cells-of-regions-{name}", needs="chips", survivable=True, drawn=False)
