@@ -114,7 +114,9 @@ def _damage_caches(episode, spoil, of_target=True):
             os._exit(0)
     os.close(writer)
     with open(reader, "rb") as count:
-        episode.note("cached_files", int(count.read()))
+        damaged = int(count.read())
+    if of_target:
+        episode.note("cached_files", damaged)
     os.waitpid(child, 0)
 
 
