@@ -90,7 +90,8 @@ void LedgerUpkeep::compact_if_due(const MemberStatus& status, const LedgerSpace&
   const bool has_grown = space.used_bytes - least_used_bytes_ > space.quota_bytes / 32;
   const bool needs_room =
       (space.alarm || space.is_full()) && now - last_compaction_ > 3 * time_for(space.used_bytes);
-  if (!status.leads || revision == absent || !(has_grown || needs_room)) return;
+  // Each member counts its own free pages, so one that needs room cannot leave this to the leader.
+  if (revision == absent || !((status.leads && has_grown) || needs_room)) return;
   // It fails if the revision is compacted already, and otherwise the next round tries again.
   std::ignore = members_[node_].compact(revision);
   // etcd counts the freed pages only after a later write, and a full ledger gets few.
