@@ -42,23 +42,11 @@ Job census_of(const JobRecord& job) {
   return job_from_json(Json::parse(job.request, nullptr, false)).value_or(Job{});
 }
 
-// A head of release 0.1 can be as large as a whole result, and is copied twice on its way out.
-Result<> reserve_for_old_head(const Call& call, const JobRecord& job) {
-  if (job.has_small_head || !census_of(job).has_regions()) return {};
-  TRY_ASSIGN(const auto objects, call.context().store.list(result_folder(job.id, job.attempt)));
-  uint64_t largest_bytes = 0;
-  for (const ObjectInfo& object : objects)
-    largest_bytes = std::max(largest_bytes, object.size_bytes);
-  return call.reserve(3 * largest_bytes);
-}
-
 // `use` runs on a thread that may block.
 void with_result(const Call& call, const std::function<void(const JobRecord&, ResultFile)>& use) {
   call.control().jobs.status(call.parts.front(), [call, use](const Result<JobStatus>& status) {
     if (auto lack = lack_of_result(status)) return call.exchange->respond(std::move(*lack));
     call.run_quick([call, use, job = status->job] {
-      if (const auto room = reserve_for_old_head(call, job); !room)
-        return call.refuse(room.error());
       auto result = read_result(call.context().store, result_folder(job.id, job.attempt));
       result ? use(job, std::move(*result)) : explain_unreadable(call, result.error());
     });
@@ -70,12 +58,6 @@ void send_table(const Call& call, decltype(stream_csv_table)* stream) {
     if (!census_of(job).patches) {
       return call.exchange->respond(problem_response(
           404, "That job kept no patch table; submit it with --keep-patches (\"patches\": true)."));
-    }
-    if (result.table.empty()) {
-      return call.exchange->respond(problem_response(
-          410, fmt::format("Release 0.1 wrote the patch table of job {} in a format that this "
-                           "release does not read; submit the job again.",
-                           job.id)));
     }
     stream(call, std::move(result.table),
            [call](const Error& error) { explain_unreadable(call, error); });

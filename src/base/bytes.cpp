@@ -32,6 +32,9 @@ Result<std::string_view> unseal(FormatTag tag, std::string_view sealed) {
 
 Result<std::string_view> body_of(FormatTag tag, std::string_view sealed) {
   if (sealed.size() < tag.size() + sizeof(uint64_t) || !sealed.starts_with(tag)) {
+    constexpr size_t version_digits = 3;
+    if (!sealed.starts_with(tag) && sealed.starts_with(tag.substr(0, tag.size() - version_digits)))
+      return fail(Problem::damaged, "was written by another release of patchcensus");
     return fail(Problem::damaged, "is not in the format {}", tag);
   }
   return sealed.substr(tag.size(), sealed.size() - tag.size() - sizeof(uint64_t));

@@ -54,7 +54,6 @@ void add_import_command(CLI::App& app) {
   command.add_flag("--overwrite", options->target.overwrite,
                    "Replace the cluster's map of that name");
   command.add_flag("--upload", options->upload, "Read a URL on this machine, not on the workers");
-  command.add_flag("--no-chips")->group("");  // Scripts for release 0.1 may still pass it.
   add_threads_option(command, options->threads);
   on_run(command, [options] { return import_map(*options); });
 }

@@ -88,7 +88,6 @@ void add_synth_command(CLI::App& app) {
       ->type_name("N");
   command.add_flag("--overwrite", options->overwrite,
                    "Replace the GeoTIFF or the named map if it exists");
-  command.add_flag("--no-chips")->group("");  // Scripts for release 0.1 may still pass it.
   add_threads_option(command, options->threads);
   on_run(command, [options] { return synthesize(*options); });
 }

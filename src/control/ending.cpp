@@ -31,7 +31,6 @@ Transaction ending_as_done(const Context& context, const Stored<JobRecord>& job,
   JobRecord ended = job.record;
   ended.state = JobState::done;
   ended.attempt = attempt;
-  ended.has_small_head = true;
   return ending(context, std::move(ended), job.revision);
 }
 

@@ -67,16 +67,6 @@ Result<Json> url_source(const Json& fields, const std::vector<std::string>& pref
   return source;
 }
 
-Result<Json> any_source(const Json& fields, const std::vector<std::string>& url_prefixes) {
-  if (fields.contains("synth")) return synth_source(fields);
-  if (fields.contains("url")) return url_source(fields, url_prefixes);
-  if (fields.contains("upload") && fields["upload"].is_string()) {
-    TRY(check_fields(fields, {"upload"}));
-    return fields;
-  }
-  return fail(Problem::bad_input, "An import needs one of \"synth\", \"url\" and \"upload\".");
-}
-
 bool could_lead_elsewhere(const std::string& url) {
   if (std::ranges::any_of(url, [](unsigned char byte) { return byte <= ' ' || byte == '\\'; })) {
     return true;
@@ -109,9 +99,14 @@ uint64_t bytes_to_reserve(const Json& source) {
   return most_imported_bytes({synth["preset"], {synth["size"][0], synth["size"][1]}});
 }
 
-Result<Json> import_source_from(Json fields, const std::vector<std::string>& url_prefixes) {
-  fields.erase("chips");  // Clients of release 0.1 may still send it.
-  return any_source(fields, url_prefixes);
+Result<Json> import_source_from(const Json& fields, const std::vector<std::string>& url_prefixes) {
+  if (fields.contains("synth")) return synth_source(fields);
+  if (fields.contains("url")) return url_source(fields, url_prefixes);
+  if (fields.contains("upload") && fields["upload"].is_string()) {
+    TRY(check_fields(fields, {"upload"}));
+    return fields;
+  }
+  return fail(Problem::bad_input, "An import needs one of \"synth\", \"url\" and \"upload\".");
 }
 
 }  // namespace patchcensus

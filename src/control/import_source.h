@@ -11,7 +11,7 @@ namespace patchcensus {
 
 // Checks the fields and fills in the defaults. The answer is what open_import_source reads,
 // except that "upload" is still the upload's id.
-[[nodiscard]] Result<Json> import_source_from(Json fields,
+[[nodiscard]] Result<Json> import_source_from(const Json& fields,
                                               const std::vector<std::string>& url_prefixes);
 
 // A prefix allows what lies below it, and nothing that a server might resolve to another place.

@@ -7,19 +7,9 @@ namespace patchcensus {
 namespace {
 
 constexpr FormatTag result_tag = "PCres003";
-constexpr FormatTag tag_without_entries = "PCres001";  // Of release 0.1.
 
 std::string result_key(const std::string& folder) {
   return folder + "result";
-}
-
-// Its parts are in a format that is no longer read.
-void skip_old_table(Reader& in) {
-  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-    in.text();
-    in.fixed<uint64_t>();
-    in.number();
-  }
 }
 
 }  // namespace
@@ -35,18 +25,10 @@ Result<> write_result(Store& store, const std::string& folder, const ResultFile&
 
 Result<ResultFile> read_result(Store& store, const std::string& folder) {
   const auto decode = [&](std::string_view bytes) -> Result<ResultFile> {
-    const bool is_old = bytes.starts_with(tag_without_entries);
-    TRY_ASSIGN(const std::string_view body,
-               unseal(is_old ? tag_without_entries : result_tag, bytes));
+    TRY_ASSIGN(const std::string_view body, unseal(result_tag, bytes));
     Reader in(body);
     in.require(in.text() == folder);
-    ResultFile result{std::string(in.text())};
-    if (is_old) {
-      skip_old_table(in);
-    } else {
-      result.table = read_table(in);
-      result.entries = read_region_entries(in);
-    }
+    ResultFile result{std::string(in.text()), read_table(in), read_region_entries(in)};
     in.require(result.document.starts_with('{') &&
                result.entries.has_each_once(result.entries.count()));
     if (in.finished()) return result;

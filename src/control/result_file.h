@@ -13,10 +13,10 @@ namespace patchcensus {
 struct ResultFile {
   std::string document;  // JSON, served as it is, so every node gives the same bytes.
 
-  // Ends with the footer. Empty if the job kept no table, or if release 0.1 wrote it.
+  // Ends with the footer. Empty if the job kept no table.
   std::vector<TablePart> table;
 
-  // The regions, which the document lacks. Release 0.1 kept them in the document instead.
+  // The regions, which the document lacks.
   RegionEntries entries;
 };
 

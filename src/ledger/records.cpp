@@ -20,8 +20,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, id, user, kind, map_n
                                                 input_folder, replaces, driver, takeovers, state,
                                                 ended_ms, ended_clock_ms, attempt, expired,
                                                 due_clock_ms, error, cancelled, retry_key,
-                                                upload_bytes, regions_key, crashes, reserved_bytes,
-                                                has_small_head)
+                                                upload_bytes, regions_key, crashes, reserved_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MapRecord, name, owner, version, folder, shape,
                                                 cell, size_bytes, imported_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RegionSetRecord, name, owner, upload_id, features,

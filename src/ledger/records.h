@@ -54,7 +54,6 @@ struct JobRecord {
   std::string attempt;
   bool expired = false;
   uint64_t due_clock_ms = 0;    // If expired: until then the result can be restored.
-  bool has_small_head = false;  // Release 0.1 kept all the regions in a result's head.
 
   // If failed.
   Error error;

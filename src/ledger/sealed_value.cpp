@@ -25,9 +25,8 @@ std::optional<std::string_view> unseal_value(std::string_view key, std::string_v
   Reader reader(stored);
   const bool has_tag = reader.raw(value_tag.size()) == value_tag;
   const auto expected = reader.fixed<uint64_t>();
-  const bool has_checksum = reader.ok() && expected == checksum_of(key, reader.rest());
-  if (has_tag != has_checksum) return std::nullopt;
-  return has_tag ? reader.rest() : stored;
+  if (!has_tag || !reader.ok() || expected != checksum_of(key, reader.rest())) return std::nullopt;
+  return reader.rest();
 }
 
 }  // namespace patchcensus

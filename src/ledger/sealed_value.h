@@ -13,8 +13,7 @@ namespace patchcensus {
 
 [[nodiscard]] std::string seal_value(std::string_view key, std::string_view value);
 
-// The value inside `stored`, or nothing if it or its key is damaged. A value that version 0.1
-// wrote has no seal, and is returned as it is.
+// The value inside `stored`, or nothing if it or its key is damaged.
 [[nodiscard]] std::optional<std::string_view> unseal_value(std::string_view key,
                                                            std::string_view stored);
 

@@ -55,13 +55,10 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
   const bool resuming = fs::exists(first, ignored);
   TRY_ASSIGN(Config common, resuming ? load_config(first) : first_config(dir, choices));
   // With the store on this very disk, a cache for each worker would only repeat the others.
-  // Release 0.1 gave each of them a small one.
-  if (!is_s3(common.store) && (!resuming || common.settings.cache_bytes == 128 << 20)) {
+  if (!is_s3(common.store) && !resuming) {
     common.settings.shared_cache = own_cache;
     common.settings.cache_bytes = fs::space(dir, ignored).available / 2;
   }
-  if (resuming && common.settings.shared_cache == dir / "cache")
-    common.settings.shared_cache = own_cache;
   for (const auto& setting : choices.cluster.settings)
     TRY(change_setting(common.settings, setting));
   bool peers_moved = false;

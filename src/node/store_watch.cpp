@@ -49,10 +49,9 @@ std::jthread watch_store(ClusterStore& store, const Config& config,
   const bool is_control_node = config.credentials.are_a_control_nodes();
   return std::jthread([=, &store, &config](const std::stop_token& stop) {
     std::optional<std::string> told;
-    bool has_identity = !is_control_node;
     for (uint64_t look = 0; !stop.stop_requested();
          ++look, rest(stop, look_period(is_control_node))) {
-      const bool is_ours = is_check_due(store, is_control_node, look) && store.check();
+      if (is_check_due(store, is_control_node, look)) std::ignore = store.check();
       const std::string refusal = store.refusal();
       if (refusal != told) {
         if (!refusal.empty()) spdlog::error("This node takes no work. {}", refusal);
@@ -61,7 +60,6 @@ std::jthread watch_store(ClusterStore& store, const Config& config,
         note_refusal(config.dir, refusal);
         if (on_change) on_change(refusal.empty());
       }
-      if (is_ours && !has_identity) has_identity = store.add_identity_if_missing().has_value();
     }
   });
 }

@@ -10,7 +10,6 @@ namespace patchcensus {
 namespace {
 
 constexpr FormatTag manifest_tag = "PCmap006";
-constexpr FormatTag old_manifest_tag = "PCmap005";
 
 constexpr uint64_t max_pack_bytes = 3 * pack_side * pack_side;  // Noise takes under two a cell.
 
@@ -25,24 +24,13 @@ void write_entry(Writer& out, const PackEntry& entry) {
   out.number(entry.estimated_patches);
 }
 
-// Release 0.1 listed two indexes in the store for each pack, which nothing reads any more.
-void skip_old_indexes(Reader& in) {
-  for (int i = 0; i < 2; ++i) {
-    if (in.number() == 0) continue;
-    in.number();
-    in.fixed<uint64_t>();
-  }
-}
-
-PackEntry read_entry(Reader& in, bool is_old = false) {
+PackEntry read_entry(Reader& in) {
   const uint64_t size_bytes = in.number_up_to(max_pack_bytes);
   if (size_bytes == 0) return {.uniform = read_code(in)};
-  const PackEntry entry{.checksum = in.fixed<uint64_t>(),
-                        .size_bytes = size_bytes,
-                        .border_bytes = is_old ? 0 : in.number_up_to(size_bytes),
-                        .estimated_patches = is_old ? 0 : in.number_up_to(pack_side * pack_side)};
-  if (is_old) skip_old_indexes(in);
-  return entry;
+  return {.checksum = in.fixed<uint64_t>(),
+          .size_bytes = size_bytes,
+          .border_bytes = in.number_up_to(size_bytes),
+          .estimated_patches = in.number_up_to(pack_side * pack_side)};
 }
 
 void write_classes(Writer& out, const std::vector<Code>& classes) {
@@ -173,12 +161,11 @@ std::string encode(const Manifest& manifest) {
 }
 
 Result<Manifest> decode_manifest(std::string_view bytes) {
-  const bool is_old = bytes.starts_with(old_manifest_tag);
-  TRY_ASSIGN(const std::string_view body, unseal(is_old ? old_manifest_tag : manifest_tag, bytes));
+  TRY_ASSIGN(const std::string_view body, unseal(manifest_tag, bytes));
   Reader in(body);
   Manifest manifest{.info = read_info(in), .classes = read_classes(in), .checksum = seal_of(bytes)};
   manifest.packs.resize(std::min(in.count(), max_packs));
-  for (PackEntry& entry : manifest.packs) entry = read_entry(in, is_old);
+  for (PackEntry& entry : manifest.packs) entry = read_entry(in);
   if (!in.finished() || manifest.packs.size() != manifest.grid().count()) {
     return fail(Problem::damaged, "is not a well-formed manifest");
   }

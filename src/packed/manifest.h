@@ -24,9 +24,6 @@ struct PackEntry {
   uint64_t size_bytes = 0;
   uint64_t border_bytes = 0;
   uint64_t estimated_patches = 0;  // Only for planning.
-
-  // A pack that release 0.1 wrote has no border part, and its checksum is that of the whole.
-  [[nodiscard]] bool is_old() const { return border_bytes == 0; }
 };
 
 // Packs are numbered in row-major order.

@@ -2,15 +2,10 @@
 
 #include <atomic>
 
-#include "packed/plain_block.h"
-
 namespace patchcensus {
 namespace {
 
 constexpr FormatTag pack_tag = "PCcel002";
-
-constexpr FormatTag old_pack_tag = "PCcel001";
-constexpr int64_t old_block_side = 1024;
 
 // A block is read again for the margins of the tiles around it. So a thread keeps the last block
 // that it has decompressed in each place of a pack.
@@ -62,7 +57,6 @@ EncodedPack encode_pack(const Rect& pack, const std::vector<EncodedBlock>& block
 Result<> Pack::open(const Rect& rect, const PackEntry& entry) {
   rect_ = rect;
   serial_ = ++packs_opened;
-  if (entry.is_old()) return convert_old_pack(entry);
   has_interior_ = bytes.size() == entry.size_bytes;
   if (!has_interior_ && bytes.size() != entry.border_bytes) return altered();
   const std::string_view sealed = std::string_view(bytes).substr(0, entry.border_bytes);
@@ -90,26 +84,6 @@ bool Pack::read(const Rect& part, BlockDecoder& into) const {
     if (serial != serial_) serial = decompress_block(blocks_[number], block, runs) ? serial_ : 0;
     return serial == serial_ && into.add(runs, block);
   });
-}
-
-// Release 0.1 stored a list of larger blocks, each as plain bytes under zstd.
-Result<> Pack::convert_old_pack(const PackEntry& entry) {
-  if (seal_of(bytes) != entry.checksum) return altered();
-  TRY_ASSIGN(const std::string_view body, unseal(old_pack_tag, bytes));
-  Reader in(body);
-  const std::vector<Rect> old_blocks = tiles_of(rect_, {old_block_side, old_block_side});
-  in.require(in.number() == old_blocks.size());
-  std::vector<EncodedBlock> blocks(blocks_of(rect_).size());
-  Cells cells;
-  for (const Rect& old_block : old_blocks) {
-    if (!decode_plain_block(in.text(), old_block, cells)) return malformed();
-    for (const Rect& block : blocks_of(old_block)) {
-      blocks[number_of_block(rect_, block)] = encode_block(cells, block);
-    }
-  }
-  EncodedPack converted = encode_pack(rect_, blocks);
-  bytes = std::move(converted.bytes);
-  return open(rect_, converted.entry);
 }
 
 }  // namespace patchcensus

@@ -36,8 +36,6 @@ class Pack {
   [[nodiscard]] bool read(const Rect& part, BlockDecoder& into) const;
 
  private:
-  [[nodiscard]] Result<> convert_old_pack(const PackEntry& entry);
-
   uint64_t serial_ = 0;  // New each time that a pack is opened.
   Rect rect_;
   bool has_interior_ = false;

@@ -109,8 +109,7 @@ Result<const Pack*> PackedMap::held_pack(size_t pack, bool with_interior) const 
 Result<> PackedMap::read_pack(size_t pack, bool with_interior, Pack& into) const {
   const PackEntry& entry = manifest_.packs[pack];
   const Rect rect = manifest_.grid().rect_of(pack);
-  const bool whole = with_interior || entry.is_old();
-  const uint64_t size_bytes = whole ? entry.size_bytes : entry.border_bytes;
+  const uint64_t size_bytes = with_interior ? entry.size_bytes : entry.border_bytes;
   const auto read_file = [&](const std::filesystem::path& path, uint64_t& count) {
     into.bytes.resize(size_bytes);
     if (!FileReader(path).read_at(0, into.bytes) || !into.open(rect, entry)) return false;
@@ -126,19 +125,19 @@ Result<> PackedMap::read_pack(size_t pack, bool with_interior, Pack& into) const
   const std::string key = key_of(pack);
   const auto stored = store_->file_of(key);
   if (stored ? read_file(*stored, bytes_read.from_store)
-             : read_copy(key) || (!whole && read_copy(key + border_suffix))) {
+             : read_copy(key) || (!with_interior && read_copy(key + border_suffix))) {
     return {};
   }
   TRY_ASSIGN(
       const std::string bytes,
-      promised(whole ? store_->get(key) : store_->get_prefix(key, size_bytes), key, import_again));
+      promised(with_interior ? store_->get(key) : store_->get_prefix(key, size_bytes), key, import_again));
   bytes_read.from_store += bytes.size();
   ++bytes_read.cache_misses;
   into.bytes = bytes;
   const Result<> opened = bytes.size() == size_bytes ? into.open(rect, entry)
                                                      : fail(Problem::damaged, "has the wrong size");
   if (!opened) return damaged_object(key, opened.error().message, import_again);
-  if (cache_ && !stored) cache_->put(whole ? key : key + border_suffix, bytes);
+  if (cache_ && !stored) cache_->put(with_interior ? key : key + border_suffix, bytes);
   return {};
 }
 

@@ -1,5 +1,5 @@
 // A rectangle of cells as a palette and zstd-compressed bytes. The pictures of a map are stored
-// like this, and so were the cells of release 0.1.
+// like this.
 #pragma once
 
 #include <string>

@@ -27,9 +27,7 @@ Result<> check_owner(Store& store, const std::string& location, const std::strin
   const auto identity = store.get(identity_folder + cluster_id);
   if (identity) return {};
   if (identity.error().problem != Problem::not_found) return fail(identity.error());
-  TRY_ASSIGN(auto owners, identities_in(store));
-  TRY_ASSIGN(const auto with_ledgers, store.list_folders("ledger/"));
-  owners.insert(owners.end(), with_ledgers.begin(), with_ledgers.end());
+  TRY_ASSIGN(const auto owners, identities_in(store));
   if (std::ranges::count(owners, cluster_id) > 0) return {};
   if (owners.empty()) {
     return fail(Problem::not_found,
@@ -100,13 +98,6 @@ std::string ClusterStore::refusal() const {
 bool ClusterStore::is_wrong() const {
   const std::lock_guard lock(mutex_);
   return is_wrong_;
-}
-
-Result<> ClusterStore::add_identity_if_missing() {
-  const auto identity = get(identity_folder + cluster_id_);
-  if (identity) return {};
-  if (identity.error().problem != Problem::not_found) return fail(identity.error());
-  return put(identity_folder + cluster_id_, identity_text);
 }
 
 // The second check catches a folder that was covered during the call.

@@ -4,9 +4,6 @@
 // working stores. So a cluster's store holds the object "identity/<cluster id>", written once when
 // the cluster is made, and a node neither writes to a store without it nor believes what such a
 // store says is absent. The id is in the name, so the object's bytes cannot spoil it.
-//
-// Version 0.1 wrote no identity, but its control nodes kept "ledger/<cluster id>/", which counts
-// too.
 #pragma once
 
 #include <mutex>
@@ -43,9 +40,6 @@ class ClusterStore final : public Store {
 
   // For how long the store has answered no call of this node's. check() is the way to probe it.
   [[nodiscard]] Duration silence() const { return breaker_.silence(); }
-
-  // For a store of version 0.1.
-  [[nodiscard]] Result<> add_identity_if_missing();
 
   Result<> put(const std::string& key, std::string_view bytes) override;
   Result<std::string> get(const std::string& key) override;

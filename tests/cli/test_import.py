@@ -74,12 +74,10 @@ def test_a_lost_index_is_built_again(cli):
     assert {file: file.read_bytes() for file in files_in("imported")} == before
 
 
-def test_a_map_that_release_0_1_imported_gives_the_same_and_can_be_converted(cli):
-    shutil.copytree(Path(__file__).parent.parent / "data" / "imported-by-0.1", "old")
-    cli("synth", "map.tif", "--size", "4200x24", "--preset", "typical", "--seed", 3)
-    cli("import", "old", "--to", "new")
-    for job in (), ("--grid", 20), ("--edge-depth", 2):
-        assert cli.census("old", *job) == cli.census("new", *job) == cli.census("map.tif", *job)
+def test_a_map_that_release_0_1_imported_is_refused(cli):
+    old = Path(__file__).parent.parent / "data" / "imported-by-0.1"
+    message = cli.refusal("run", old, status=1)
+    assert "another release" in message and "import" in message
 
 
 def test_empty_and_uniform_land_takes_no_room(cli):

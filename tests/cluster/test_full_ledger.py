@@ -1,6 +1,7 @@
 """A ledger with a small quota, on real etcd."""
 
 import base64
+import ctypes
 import json
 import uuid
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -46,6 +47,15 @@ def call_etcd(cluster, method, **fields):
     body = {name: base64.b64encode(value).decode() for name, value in fields.items()}
     return requests.post(f"https://127.0.0.1:{port}/v3/kv/{method}", json=body, timeout=30,
                          verify=tls / "ca.pem", cert=(tls / "certificate.pem", tls / "key.pem"))  # fmt: skip
+
+
+def put_junk(cluster, key):
+    """65,000 bytes, sealed as in src/ledger/sealed_value.h so that they do not count as damage."""
+    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    xxh3.argtypes, xxh3.restype = (ctypes.c_char_p, ctypes.c_size_t), ctypes.c_uint64
+    value = b"x" * (65_000 - 12)
+    seal = (xxh3(key, len(key)) * 3 + xxh3(value, len(value))) % 2**64
+    return call_etcd(cluster, "put", key=key, value=b"PCkv" + seal.to_bytes(8, "little") + value)
 
 
 def test_a_long_request_is_kept_in_the_store_and_obeyed(cluster):
@@ -95,7 +105,7 @@ def test_a_full_ledger_refuses_new_jobs_but_lets_old_ones_end(cluster):
     cluster.freeze(*cluster.names("worker"))
     kept, cancelled = (cluster.submit({"raster": "land"}) for _ in range(2))
     for number in range(QUOTA_BYTES * 3 // 4 // 65_536):
-        eventually(lambda: call_etcd(cluster, "put", key=b"junk/%d" % number, value=b"x" * 65_000))
+        eventually(lambda: put_junk(cluster, b"junk/%d" % number))
 
     eventually(lambda: cluster.request("GET", "/readyz").json().get("ledger_full"))
     refusal = cluster.request("POST", "/v1/jobs", json={"raster": "land"})
@@ -119,7 +129,7 @@ def test_the_cluster_recovers_from_etcds_alarm_and_says_so_meanwhile(cluster):
 
     def is_locked():
         for _ in range(10):
-            call_etcd(cluster, "put", key=b"junk/" + uuid.uuid4().bytes, value=b"x" * 65_000)
+            put_junk(cluster, b"junk/" + uuid.uuid4().bytes)
         return "reached etcd's quota" in cluster.request("GET", "/readyz").text
 
     eventually(is_locked)

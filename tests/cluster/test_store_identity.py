@@ -117,7 +117,7 @@ def test_a_store_that_init_could_not_reach_is_claimed_later(cluster, tmp_path):
     assert len(list((tmp_path / "later" / "identity").iterdir())) == 1
 
 
-def test_a_store_of_the_first_release_gets_its_identity_and_an_empty_one_does_not(cluster):
+def test_an_empty_store_is_not_taken_for_the_clusters(cluster):
     store, away = cluster.dir / "store", cluster.dir / "away"
     cluster.down()
     store.rename(away)
@@ -126,10 +126,7 @@ def test_a_store_of_the_first_release_gets_its_identity_and_an_empty_one_does_no
     store.rmdir()
     away.rename(store)
 
-    (identity,) = (store / "identity").iterdir()
-    shutil.rmtree(store / "identity")
     cluster.up()
-    eventually(identity.exists)
     census(cluster, "submit", "land", "--wait")
 
 

@@ -16,7 +16,6 @@ constexpr double cells_over_graph = 10;
 double cost_of_pack(const PackEntry& pack) {
   if (pack.uniform) return 1e-3;
   const double megabytes = static_cast<double>(pack.size_bytes) / 1e6;
-  if (pack.is_old()) return 0.05 + megabytes;
   return 0.05 + 0.2 * megabytes + static_cast<double>(pack.estimated_patches) / 42'000;
 }
 

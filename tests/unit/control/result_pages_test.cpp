@@ -116,20 +116,5 @@ TEST(ResultPages, AHeadThatLacksOrRepeatsARegionIsDamaged) {
   }
 }
 
-TEST(ResultPages, AResultOfTheFirstReleaseIsStillRead) {
-  const std::string text = to_text(document, {"{}", "{}"});
-  Writer out;
-  out.text(folder);
-  out.text(text);
-  out.number(1);  // One part of a patch table: its key, its checksum and its rows.
-  out.text(folder + "1.patches");
-  out.fixed(uint64_t{1});
-  out.number(300);
-  MemoryStore store;
-  store.contents[folder + "result"] = seal("PCres001", out.take());
-  EXPECT_TRUE(read_result(store, folder).value().table.empty());
-  EXPECT_EQ(pages_in(store, 1).value(), std::vector{text + '\n'});
-}
-
 }  // namespace
 }  // namespace patchcensus

@@ -110,11 +110,11 @@ TEST_F(DamageCheck, TellsAFlipInTheLogFromAnUnfinishedWrite) {
   EXPECT_TRUE(check_member_files(server.data_dir()));
 }
 
-TEST(SealedValue, BelongsToItsKeyAndLetsOldValuesThrough) {
+TEST(SealedValue, BelongsToItsKeyAndIsRequired) {
   const std::string sealed = seal_value("live/maps/zebra", "stripes");
   EXPECT_EQ(unseal_value("live/maps/zebra", sealed), "stripes");
   EXPECT_EQ(unseal_value("live/mapr/zebra", sealed), std::nullopt);
-  EXPECT_EQ(unseal_value("history/ann/1", "0123456789abcdef"), "0123456789abcdef");
+  EXPECT_EQ(unseal_value("history/ann/1", "0123456789abcdef"), std::nullopt);
 }
 
 }  // namespace
