@@ -4,7 +4,7 @@ One file for each decision that shaped the system: the problem and how we knew o
 their numbers, the choice, and what we got wrong on the way.
 
 Figures here are of the code of their day. Where a page names no commit, `git blame` finds the one that wrote
-the figure down. [Performance](../docs/performance.md) has the latest.
+the figure down. [Performance](../docs/explanation/performance.md) has the latest.
 
 | The census | |
 |---|---|

@@ -2,7 +2,7 @@
 
 **The problem.** The unit tests and the simulator are written by people who know the code, and they
 run few real processes. We wanted a check that knows only what a user knows: the documents, the command
-line and the HTTP API. [docs/promises.md](../docs/promises.md) has the promises and the method.
+line and the HTTP API. [docs/explanation/promises.md](../docs/explanation/promises.md) has the promises and the method.
 
 All times are from a 32-core Xeon VM that was shared with builds, fuzzers and simulations, at load
 averages of up to 400, ours included. The clusters were held to 12 of its cores, unless we say otherwise.

@@ -1,7 +1,7 @@
 # The ledger, and taking jobs over
 
 Labeling a whole map takes a tenth of a second on a large cluster. So what a control node adds to a
-job, with and without faults, is a large part of the wait. [docs/api.md](../docs/api.md) has the
+job, with and without faults, is a large part of the wait. [docs/reference/api.md](../docs/reference/api.md) has the
 promises; this is how they are kept.
 
 `bench/control_plane.py` repeats the timings, except the patch table's. They come from three control

@@ -2,7 +2,7 @@
 
 Real processes take real time over each fault, and a failure there seldom comes twice.
 The bugs that remain need several things to go wrong in one order. So the shipped logic also runs in
-a simulated world; [docs/testing.md](../docs/testing.md) describes it. All timings are from a shared
+a simulated world; [docs/internals/testing.md](../docs/internals/testing.md) describes it. All timings are from a shared
 32-core Xeon VM, at loads from 10 to 280.
 
 ## Making a seed cheap

@@ -1,7 +1,7 @@
 # Synthetic landscapes
 
 Every speed figure of ours is measured on synthetic maps, so a map that is easier than real land
-would make them all false. [docs/synth.md](../docs/synth.md) has the final comparison. Timings here
+would make them all false. [docs/guide/synth.md](../docs/guide/synth.md) has the final comparison. Timings here
 are from one core of a 32-core Xeon VM that was shared with other work.
 
 ## The problem

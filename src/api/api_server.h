@@ -1,4 +1,4 @@
-// The HTTP API of a control node. docs/api.md describes it.
+// The HTTP API of a control node. docs/reference/api.md describes it.
 #pragma once
 
 #include <memory>

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/json.h"
-#include "control/scheduler.h"
+#include "control/scheduling/scheduler.h"
 
 namespace patchcensus {
 

@@ -1,7 +1,7 @@
 // What was deleted and can still be restored.
 #include "api/routes.h"
 #include "base/timestamp.h"
-#include "control/trash.h"
+#include "control/garbage/trash.h"
 
 namespace patchcensus {
 

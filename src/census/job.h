@@ -80,7 +80,7 @@ struct Job {
     return {bounds, connectivity, map.ground.get(), edge_depth,
             map.wraps && bounds.cols == map.shape.cols};
   }
-  [[nodiscard]] Measurer measurer(const MapInfo& map) const {
+  [[nodiscard]] SizeMetrics size_metrics(const MapInfo& map) const {
     return {map.cell, window.value_or(map.rect()).cell_count()};
   }
   [[nodiscard]] TableForm table_form(const MapInfo& map) const {

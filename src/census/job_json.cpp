@@ -1,4 +1,4 @@
-// A job as JSON. docs/interface.md lists the fields.
+// A job as JSON. docs/reference/interface.md lists the fields.
 #include <algorithm>
 
 #include "base/json_number.h"

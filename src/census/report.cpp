@@ -150,7 +150,7 @@ std::vector<std::string> warnings_about_clumpy(const Landscape& land, const Layo
 // A JSON object that begins with `opening`. It is written as text, since for thousands of regions
 // a tree of values would cost more than their census.
 std::string landscape_text(std::string_view opening, const Totals& totals, const Layout& layout) {
-  const Landscape land(totals, layout.job.measurer(layout.map), layout.job.metric_options);
+  const Landscape land(totals, layout.job.size_metrics(layout.map), layout.job.metric_options);
   Text text;
   fmt::format_to(fmt::appender(text), R"({}"digest":"{:016x}","landscape":)", opening,
                  totals.digest);

@@ -1,4 +1,4 @@
-// The result document. docs/interface.md describes it.
+// The result document. docs/reference/interface.md describes it.
 #pragma once
 
 #include "census/job.h"

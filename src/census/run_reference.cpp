@@ -1,7 +1,7 @@
 #include "census/run_reference.h"
 
 #include "base/check.h"
-#include "raster/burned_source.h"
+#include "raster/vector/burned_source.h"
 #include "reference/plain_cores.h"
 
 namespace patchcensus {

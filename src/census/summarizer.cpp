@@ -43,7 +43,7 @@ Summarizer::Summarizer(const CellSource& source, const Job& job, CensusHooks hoo
       hooks_(std::move(hooks)),
       frame_(job.frame(source.info())),
       tile_(tile_shape(job)),
-      tally_(job.measurer(source.info()), !job.median_measures().empty(), search) {}
+      tally_(job.size_metrics(source.info()), !job.median_measures().empty(), search) {}
 
 Result<Summary> Summarizer::summarize(const Rect& rect) {
   if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");

@@ -6,7 +6,8 @@
 //     |  /##|##|##|      are labeled from their cells. So cells cost by the length of the border,
 //     +--+--+--+--+      not by the area within it.
 //
-// docs/formats.md gives the layout. Classes are numbers into the pack's list, where 0 is no-data.
+// docs/internals/formats.md gives the layout. Classes are numbers into the pack's list, where 0 is
+// no-data.
 #pragma once
 
 #include <array>

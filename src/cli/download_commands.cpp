@@ -4,8 +4,8 @@
 #include "cli/label_file.h"
 #include "cli/patch_file.h"
 #include "cli/remote.h"
-#include "raster/patch_point_writer.h"
 #include "raster/table_metadata.h"
+#include "raster/vector/patch_point_writer.h"
 #include "table/csv_rows.h"
 #include "table/row_group.h"
 

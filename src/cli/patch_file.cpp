@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "cli/output_file.h"
-#include "raster/patch_point_writer.h"
 #include "raster/table_metadata.h"
+#include "raster/vector/patch_point_writer.h"
 #include "table/csv_rows.h"
 #include "table/row_group.h"
 

@@ -5,7 +5,7 @@
 
 #include "grid/reclass.h"
 #include "packed/packed_map.h"
-#include "raster/tile_set.h"
+#include "raster/tiles/tile_set.h"
 
 namespace patchcensus {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "census/region_job.h"
 #include "cli/output_file.h"
-#include "raster/read_regions.h"
-#include "raster/write_regions.h"
+#include "raster/vector/read_regions.h"
+#include "raster/vector/write_regions.h"
 
 namespace patchcensus {
 

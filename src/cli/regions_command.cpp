@@ -1,9 +1,9 @@
 // patchcensus regions, regions add and regions delete.
 #include "cli/remote.h"
 #include "net/url.h"
-#include "raster/check_polygons.h"
-#include "raster/read_regions.h"
-#include "raster/region_geometry.h"
+#include "raster/vector/check_polygons.h"
+#include "raster/vector/read_regions.h"
+#include "raster/vector/region_geometry.h"
 #include "regions/geojson.h"
 
 namespace patchcensus {

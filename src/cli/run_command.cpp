@@ -12,8 +12,8 @@
 #include "cli/progress_bar.h"
 #include "cli/raster_options.h"
 #include "cli/region_options.h"
-#include "raster/check_polygons.h"
-#include "raster/region_geometry.h"
+#include "raster/vector/check_polygons.h"
+#include "raster/vector/region_geometry.h"
 
 namespace patchcensus {
 namespace {

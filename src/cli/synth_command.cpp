@@ -5,8 +5,8 @@
 #include "cli/output_file.h"
 #include "cli/progress_bar.h"
 #include "cli/raster_options.h"
+#include "raster/tiles/write_tiles.h"
 #include "raster/write_geotiff.h"
-#include "raster/write_tiles.h"
 #include "synth/synth.h"
 
 namespace patchcensus {

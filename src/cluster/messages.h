@@ -1,4 +1,5 @@
-// All that workers, leads and drivers say to each other. docs/formats.md gives the layout.
+// All that workers, leads and drivers say to each other. docs/internals/formats.md gives the
+// layout.
 #pragma once
 
 #include <optional>

@@ -1,11 +1,11 @@
 #pragma once
 
 #include "cluster/runner.h"
+#include "control/admission/ledger_quota.h"
+#include "control/admission/result_usage.h"
 #include "control/gate.h"
-#include "control/ledger_quota.h"
 #include "control/ledger_session.h"
 #include "control/meters.h"
-#include "control/result_usage.h"
 #include "control/settings.h"
 #include "control/surroundings.h"
 #include "store/store.h"

@@ -4,14 +4,14 @@
 // thread. Stop the loop and wait for its offloads before destroying this.
 #pragma once
 
-#include "control/admission.h"
-#include "control/collector.h"
+#include "control/admission/admission.h"
+#include "control/admission/region_admission.h"
+#include "control/admission/upload_quota.h"
+#include "control/garbage/collector.h"
 #include "control/jobs.h"
 #include "control/ledger_while_fit.h"
-#include "control/region_admission.h"
-#include "control/scheduler.h"
+#include "control/scheduling/scheduler.h"
 #include "control/tokens.h"
-#include "control/upload_quota.h"
 
 namespace patchcensus {
 

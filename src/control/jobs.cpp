@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "control/ending.h"
+#include "control/scheduling/ending.h"
 #include "ledger/keys.h"
 
 namespace patchcensus {

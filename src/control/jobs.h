@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "control/scheduler.h"
+#include "control/scheduling/scheduler.h"
 #include "control/tokens.h"
 
 namespace patchcensus {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "control/tombstones.h"
+#include "control/garbage/tombstones.h"
 #include "ledger/keys.h"
 
 namespace patchcensus {

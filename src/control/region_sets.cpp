@@ -1,10 +1,10 @@
 #include "control/region_sets.h"
 
 #include "base/bytes.h"
+#include "control/garbage/tombstones.h"
+#include "control/garbage/trash.h"
 #include "control/maps.h"
 #include "control/store_layout.h"
-#include "control/tombstones.h"
-#include "control/trash.h"
 #include "ledger/keys.h"
 #include "store/promised.h"
 

@@ -1,5 +1,5 @@
 // A pack's patches and which of them touch: an index that answers any reclass, under either
-// connectivity, without the cells. docs/formats.md gives the layout.
+// connectivity, without the cells. docs/internals/formats.md gives the layout.
 //
 //     F F W W       The nodes are the 4-way patches of the map's own classes. A link joins two
 //     F g g W       nodes that touch, and counts the faces between them: none, if they meet only

@@ -5,7 +5,7 @@
 //      /------\      then on only integers are added. So no tiling can show.
 //
 // They are computed with the four basic operations and square roots alone, which every processor
-// rounds alike. docs/lon-lat.md has the formulas.
+// rounds alike. docs/guide/lon-lat.md has the formulas.
 #pragma once
 
 #include <array>

@@ -1,5 +1,5 @@
 // The index of one pack, as a file in a cache: its graph, and then its chips. It is built from the
-// cells and can be lost. docs/formats.md gives the layout.
+// cells and can be lost. docs/internals/formats.md gives the layout.
 #pragma once
 
 #include "grid/ground.h"

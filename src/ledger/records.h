@@ -31,7 +31,8 @@ struct JobRecord {
   std::string map_name;
   std::string map_version;  // The one that a census was submitted on.
   std::string request;      // JSON: a census's Job, or an import's source.
-  std::string request_key;  // If that is long: where all of it is. See control/long_requests.h.
+  std::string
+      request_key;  // If that is long: where all of it is. See control/admission/long_requests.h.
   std::vector<std::string> request_omits;  // The members that are only there.
   int64_t submitted_ms = 0;
   std::string retry_key;  // Of its RetryRecord, if it has one.
@@ -53,7 +54,7 @@ struct JobRecord {
   // If done. What other attempts wrote is garbage.
   std::string attempt;
   bool expired = false;
-  uint64_t due_clock_ms = 0;    // If expired: until then the result can be restored.
+  uint64_t due_clock_ms = 0;  // If expired: until then the result can be restored.
 
   // If failed.
   Error error;
@@ -137,7 +138,8 @@ struct Activity {
   uint64_t age_ms = 0;  // Of this attempt.
 };
 
-// Of control nodes that were running one job. control/suspects.h says what follows from them.
+// Of control nodes that were running one job. control/scheduling/suspects.h says what follows from
+// them.
 struct Deaths {
   uint32_t all = 0;
   uint32_t alone = 0;          // While the job was run alone as a suspect.
@@ -146,12 +148,13 @@ struct Deaths {
 
 // Written again and again by a control node that has jobs and is fit to run them.
 struct HeartbeatRecord {
-  std::map<std::string, Activity> running;   // By job id.
-  std::map<std::string, std::string> parts;  // Of a few long jobs, as control/live_parts.h has it.
-  std::map<std::string, Deaths> deaths;      // This node's own, by the id of a pending job.
-  std::string isolating;                     // The job that it runs alone, or is about to.
-  bool uses_much_memory = false;             // And it did not when that job began to run alone.
-  uint64_t store_silence_ms = 0;             // Zero unless the node seems to have lost the store.
+  std::map<std::string, Activity> running;  // By job id.
+  std::map<std::string, std::string>
+      parts;  // Of a few long jobs, as control/scheduling/live_parts.h has it.
+  std::map<std::string, Deaths> deaths;  // This node's own, by the id of a pending job.
+  std::string isolating;                 // The job that it runs alone, or is about to.
+  bool uses_much_memory = false;         // And it did not when that job began to run alone.
+  uint64_t store_silence_ms = 0;         // Zero unless the node seems to have lost the store.
 };
 
 // How long the cluster has been up, at least. A node adds to it only what it has seen pass on its

@@ -1,4 +1,4 @@
-// A summary as it travels between workers. docs/formats.md gives the layout.
+// A summary as it travels between workers. docs/internals/formats.md gives the layout.
 #pragma once
 
 #include "grid/grid_bytes.h"

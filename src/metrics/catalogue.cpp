@@ -17,7 +17,7 @@ bool stands_for(const std::string& name, const Metric& metric, bool with_cores) 
 }  // namespace
 
 std::optional<double> Metric::value(const Subject& subject, const Landscape& land) const {
-  if (needs_metres && !land.measurer.cell().gives_metres()) return std::nullopt;
+  if (needs_metres && !land.size_metrics.cell().gives_metres()) return std::nullopt;
   const double result = formula(subject, land) + 0.0;  // Adding zero turns -0 into 0.
   return std::isfinite(result) ? std::optional(result) : std::nullopt;
 }

@@ -1,5 +1,5 @@
 // Every metric, each defined once: its name, unit, meaning and formula. Results, the help,
-// `patchcensus metrics` and docs/metrics.md all come from here.
+// `patchcensus metrics` and docs/reference/metrics.md all come from here.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// Metrics of core area. docs/core-areas.md draws what a core is.
+// Metrics of core area. docs/guide/core-areas.md draws what a core is.
 #include "metrics/statistics.h"
 
 namespace patchcensus {
@@ -9,7 +9,7 @@ Uint128 core_size_of(const Subject& subject) {
 }
 
 double total_core(const Subject& subject, const Landscape& land) {
-  return area_ha(land.measurer.cell(), core_size_of(subject));
+  return area_ha(land.size_metrics.cell(), core_size_of(subject));
 }
 
 double core_percentage(const Subject& subject, const Landscape& land) {
@@ -24,13 +24,13 @@ double core_density(const Subject& subject, const Landscape& land) {
   return 100 * core_count(subject, land) / land.hectares();
 }
 
-Sample sample_of(CoreMetric metric, const Subject& subject, const Measurer& measurer) {
+Sample sample_of(CoreMetric metric, const Subject& subject, const SizeMetrics& size_metrics) {
   const CoreTotals& totals = subject.cores;
   const bool of_patches = metric != disjunct_size;
   Sample sample{.spread = totals.spreads[metric],
                 .count = of_patches ? subject.totals.patches : totals.cores,
                 .size = of_patches ? subject.totals.size() : core_size_of(subject),
-                .unit = measurer.unit_of(area)};
+                .unit = size_metrics.unit_of(area)};
   if (metric == patch_core_share) sample.unit = 100 / core_share_scale;
   if (metric == patch_core_count) sample.unit = 1;
 
@@ -64,7 +64,7 @@ std::vector<Metric> core_area_metrics() {
     add_statistics(
         {name, both, unit, title, definition, {}, unit == "ha"}, measure_of(metric),
         [metric](const Subject& subject, const Landscape& land) {
-          return sample_of(metric, subject, land.measurer);
+          return sample_of(metric, subject, land.size_metrics);
         },
         metrics);
   };

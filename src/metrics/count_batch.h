@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "metrics/measure_batch.h"
+#include "metrics/size_batch.h"
 
 namespace patchcensus {
 

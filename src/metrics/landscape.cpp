@@ -2,8 +2,8 @@
 
 namespace patchcensus {
 
-Landscape::Landscape(const Totals& totals, const Measurer& measured_with, MetricOptions asked)
-    : measurer(measured_with), options(std::move(asked)) {
+Landscape::Landscape(const Totals& totals, const SizeMetrics& measured_with, MetricOptions asked)
+    : size_metrics(measured_with), options(std::move(asked)) {
   std::map<Code, size_t> index_of;
   for (const auto& [code, of_class] : totals.classes) {
     index_of[code] = classes.size();

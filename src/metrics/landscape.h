@@ -29,16 +29,18 @@ struct Subject {
 
 struct Landscape {
   // Requires: `totals` are those of a whole landscape, and conserved.
-  Landscape(const Totals& totals, const Measurer& measured_with, MetricOptions asked);
+  Landscape(const Totals& totals, const SizeMetrics& measured_with, MetricOptions asked);
 
-  Measurer measurer;
+  SizeMetrics size_metrics;
   MetricOptions options;
   std::vector<Subject> classes;  // By ascending code.
   Subject whole;
 
   [[nodiscard]] double cells() const { return static_cast<double>(whole.totals.cells); }
   [[nodiscard]] double size() const { return static_cast<double>(whole.totals.size()); }
-  [[nodiscard]] double hectares() const { return area_ha(measurer.cell(), whole.totals.size()); }
+  [[nodiscard]] double hectares() const {
+    return area_ha(size_metrics.cell(), whole.totals.size());
+  }
   [[nodiscard]] double richness() const { return static_cast<double>(classes.size()); }
   [[nodiscard]] double share_of(const Subject& subject) const {
     return static_cast<double>(subject.totals.size()) / size();
@@ -48,7 +50,7 @@ struct Landscape {
     return static_cast<double>(subject.totals.cells) / cells();
   }
   [[nodiscard]] double metres(const EdgeFaces& edge) const {
-    return length_m(measurer.cell(), edge.faces, edge.upright_faces, edge.ground_length);
+    return length_m(size_metrics.cell(), edge.faces, edge.upright_faces, edge.ground_length);
   }
 };
 

@@ -4,7 +4,8 @@
 //     pass 2      45 below   | 2 [9] 19 |  25 above     bucket, so the next pass looks only there.
 //
 // A median is found when its bucket can hold only one value. On a projected map that mostly takes
-// two passes, since patches repeat few patch sizes. docs/architecture.md says when it is used.
+// two passes, since patches repeat few patch sizes. docs/internals/architecture.md says when it is
+// used.
 #pragma once
 
 #include <span>

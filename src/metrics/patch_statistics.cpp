@@ -4,15 +4,15 @@
 namespace patchcensus {
 namespace {
 
-Sample sample_of(PatchMetric metric, const ClassTotals& totals, const Measurer& measurer) {
-  const auto list_values = [metric, &totals, &measurer] {
+Sample sample_of(PatchMetric metric, const ClassTotals& totals, const SizeMetrics& size_metrics) {
+  const auto list_values = [metric, &totals, &size_metrics] {
     ValueCounts counts;
     for (const auto& [patch_size, count] : totals.patch_sizes) {
-      counts.emplace_back(measurer.measure(patch_size).values[metric], count);
+      counts.emplace_back(size_metrics.measure(patch_size).values[metric], count);
     }
     return counts;
   };
-  return {totals.spreads[metric], totals.patches, totals.size(), measurer.unit_of(metric),
+  return {totals.spreads[metric], totals.patches, totals.size(), size_metrics.unit_of(metric),
           list_values};
 }
 
@@ -25,7 +25,7 @@ std::vector<Metric> patch_statistic_metrics() {
     add_statistics(
         {name, Level::both, unit, title, definition, {}, metric != shape}, metric,
         [metric](const Subject& subject, const Landscape& land) {
-          return sample_of(metric, subject.totals, land.measurer);
+          return sample_of(metric, subject.totals, land.size_metrics);
         },
         metrics);
   };

@@ -7,7 +7,7 @@ namespace patchcensus {
 namespace {
 
 double hectares(const Subject& subject, const Landscape& land) {
-  return area_ha(land.measurer.cell(), subject.totals.size());
+  return area_ha(land.size_metrics.cell(), subject.totals.size());
 }
 
 double percentage(const Subject& subject, const Landscape& land) {

@@ -48,11 +48,11 @@ void Tally::absorb(Findings& findings) {
 }
 
 void Tally::absorb(const PatchBatch& batch) {
-  if (measurer_.is_square()) return count_patch_sizes(batch);
+  if (size_metrics_.is_square()) return count_patch_sizes(batch);
   OfClass& tally = class_of(batch.code);
-  rest_.digest += measure_batch(batch, measurer_, tally.totals);
+  rest_.digest += measure_batch(batch, size_metrics_, tally.totals);
   for (size_t i = 0; for_medians_ && i < batch.size; ++i) {
-    if (batch.cells[i] != 0) note_for_medians(tally, measurer_.patch_size_of(batch.at(i)), 1);
+    if (batch.cells[i] != 0) note_for_medians(tally, size_metrics_.patch_size_of(batch.at(i)), 1);
   }
 }
 
@@ -120,10 +120,10 @@ void Tally::add_patch(const Patch& patch) {
   if (patch.size() >= tally.totals.size_to_rank()) tally.totals.consider_for_largest(patch);
 
   // The table knows nothing of upright faces, so it serves square cells alone.
-  if (!measurer_.is_square()) {
-    const PatchSize patch_size = measurer_.patch_size_of(patch);
+  if (!size_metrics_.is_square()) {
+    const PatchSize patch_size = size_metrics_.patch_size_of(patch);
     if (for_medians_) note_for_medians(tally, patch_size, 1);
-    return tally.totals.add(patch_size, 1, measurer_);
+    return tally.totals.add(patch_size, 1, size_metrics_);
   }
   expect_patches(tally, 1);
   const uint64_t half_faces = patch.perimeter_faces / 2;
@@ -136,7 +136,7 @@ void Tally::add_patch(const Patch& patch) {
 
 void Tally::note_for_medians(OfClass& tally, const PatchSize& patch_size, uint64_t times) {
   if (tally.values) {
-    tally.values->add(0, measurer_.measure(patch_size).values, times);
+    tally.values->add(0, size_metrics_.measure(patch_size).values, times);
   } else {
     tally.totals.patch_sizes[patch_size] += times;
   }
@@ -161,13 +161,13 @@ void Tally::add_patch_sizes(OfClass& tally, std::span<const RepeatedPatchSize> p
                      patch_sizes[i].times);
   }
   if (patch_sizes.size() >= patch_sizes_at_a_time)
-    return measure_patch_sizes(patch_sizes, measurer_, tally.totals);
+    return measure_patch_sizes(patch_sizes, size_metrics_, tally.totals);
   tally.waiting.insert(tally.waiting.end(), patch_sizes.begin(), patch_sizes.end());
   if (tally.waiting.size() >= patch_sizes_at_a_time) measure_waiting(tally);
 }
 
 void Tally::measure_waiting(OfClass& tally) {
-  measure_patch_sizes(tally.waiting, measurer_, tally.totals);
+  measure_patch_sizes(tally.waiting, size_metrics_, tally.totals);
   tally.waiting.clear();
 }
 

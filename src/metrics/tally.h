@@ -8,8 +8,8 @@
 #include <memory>
 
 #include "grid/patch_batch.h"
-#include "metrics/measure_batch.h"
 #include "metrics/median_search.h"
+#include "metrics/size_batch.h"
 #include "metrics/totals.h"
 
 namespace patchcensus {
@@ -18,8 +18,8 @@ class Tally {
  public:
   // For medians, it fills the histograms of `search` if that is set, or else keeps every patch
   // size.
-  Tally(const Measurer& measurer, bool for_medians, const MedianSearch* search = nullptr)
-      : measurer_(measurer), for_medians_(for_medians), search_(search) {}
+  Tally(const SizeMetrics& size_metrics, bool for_medians, const MedianSearch* search = nullptr)
+      : size_metrics_(size_metrics), for_medians_(for_medians), search_(search) {}
 
   // The short cuts point into this tally's own maps, so a copy would add to the original.
   Tally(const Tally&) = delete;
@@ -62,7 +62,7 @@ class Tally {
   void measure_waiting(OfClass& tally);
   void flush(OfClass& tally);
 
-  Measurer measurer_;
+  SizeMetrics size_metrics_;
   bool for_medians_;
   const MedianSearch* search_;
   std::map<Code, OfClass> classes_;

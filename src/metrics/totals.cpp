@@ -38,12 +38,13 @@ bool lengths_balance(const Totals& totals) {
 
 }  // namespace
 
-void ClassTotals::add(const PatchSize& patch_size, uint64_t times, const Measurer& measurer) {
+void ClassTotals::add(const PatchSize& patch_size, uint64_t times,
+                      const SizeMetrics& size_metrics) {
   patches += times;
   cells += patch_size.area_cells * times;
   faces += patch_size.perimeter_faces * times;
 
-  const Measures measures = measurer.measure(patch_size);
+  const SizeValues measures = size_metrics.measure(patch_size);
   for (size_t metric = 0; metric < patch_metric_count; ++metric) {
     spreads[metric].add(measures.values[metric], times, measures.values[area] * times);
   }

@@ -8,7 +8,7 @@
 #include "base/result.h"
 #include "grid/summary.h"
 #include "metrics/core_totals.h"
-#include "metrics/measurer.h"
+#include "metrics/size_metrics.h"
 #include "metrics/value_histogram.h"
 
 namespace patchcensus {
@@ -52,7 +52,7 @@ struct ClassTotals {
     histogram[bin].patches += times;
     histogram[bin].cells += area_cells * times;
   }
-  void add(const PatchSize& patch_size, uint64_t times, const Measurer& measurer);
+  void add(const PatchSize& patch_size, uint64_t times, const SizeMetrics& size_metrics);
   void consider_for_largest(const Patch& patch);
   void operator+=(const ClassTotals& other);
   bool operator==(const ClassTotals&) const = default;
@@ -99,7 +99,7 @@ struct Totals {
   return z ^ z >> 31;
 }
 
-// A patch's term of the digest. See docs/interface.md.
+// A patch's term of the digest. See docs/reference/interface.md.
 [[nodiscard]] constexpr uint64_t digest_of(Place first, uint64_t cells, uint64_t faces, Code code) {
   return digest_round(digest_round(digest_round(first) + cells) + (faces << 16) +
                       static_cast<uint64_t>(code));

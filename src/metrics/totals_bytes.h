@@ -1,4 +1,4 @@
-// Totals as they travel between workers. docs/formats.md gives the layout.
+// Totals as they travel between workers. docs/internals/formats.md gives the layout.
 #pragma once
 
 #include "base/bytes.h"

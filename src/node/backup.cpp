@@ -1,6 +1,6 @@
 #include "node/backup.h"
 
-#include "control/kept_folders.h"
+#include "control/garbage/kept_folders.h"
 #include "ledger/comparison.h"
 #include "ledger/damage_check.h"
 #include "node/credentials.h"

@@ -1,4 +1,5 @@
-// The stored form of cells: a block of up to 256 x 256 as runs. docs/formats.md gives the layout.
+// The stored form of cells: a block of up to 256 x 256 as runs. docs/internals/formats.md gives the
+// layout.
 //
 //     F F F W      Rows follow one another, so a run may go on into the next row. The runs' classes
 //     W W F F      (F, W, F) and their lengths (3, 3, 2) are two lists, each compressed alone.

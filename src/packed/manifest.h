@@ -1,4 +1,4 @@
-// The table of contents of an imported map. docs/formats.md gives the layout.
+// The table of contents of an imported map. docs/internals/formats.md gives the layout.
 //
 // A map is cut into packs, each one object in the store, and a pack into blocks that are compressed
 // alone. A pack that one code fills has no object. The manifest is written last and holds each

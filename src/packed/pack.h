@@ -1,4 +1,4 @@
-// One pack's blocks as a stored object. docs/formats.md gives the layout.
+// One pack's blocks as a stored object. docs/internals/formats.md gives the layout.
 //
 //     B B B B      The blocks on the pack's border come first, and are sealed by themselves. Core
 //     B . . B      areas need a margin from the neighbouring packs. A worker that does not own a

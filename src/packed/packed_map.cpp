@@ -128,9 +128,9 @@ Result<> PackedMap::read_pack(size_t pack, bool with_interior, Pack& into) const
              : read_copy(key) || (!with_interior && read_copy(key + border_suffix))) {
     return {};
   }
-  TRY_ASSIGN(
-      const std::string bytes,
-      promised(with_interior ? store_->get(key) : store_->get_prefix(key, size_bytes), key, import_again));
+  TRY_ASSIGN(const std::string bytes,
+             promised(with_interior ? store_->get(key) : store_->get_prefix(key, size_bytes), key,
+                      import_again));
   bytes_read.from_store += bytes.size();
   ++bytes_read.cache_misses;
   into.bytes = bytes;

@@ -1,6 +1,6 @@
 #include "paint/layout.h"
 
-#include "metrics/measurer.h"
+#include "metrics/size_metrics.h"
 
 namespace patchcensus {
 namespace {

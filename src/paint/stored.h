@@ -1,4 +1,4 @@
-// A labelled map in the store. docs/formats.md gives the layouts.
+// A labelled map in the store. docs/internals/formats.md gives the layouts.
 //
 //     <folder>labels               the index: the layout, the CRS, and the list of fragments
 //     <folder><checksum>.labels    a fragment

@@ -7,7 +7,7 @@
 #pragma once
 
 #include "paint/fragment.h"
-#include "raster/geo_tags.h"
+#include "raster/crs/geo_tags.h"
 
 namespace patchcensus {
 

@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "grid/cells.h"
-#include "raster/member_reader.h"
 #include "raster/open_raster.h"
 #include "raster/raster_file.h"
+#include "raster/vrt/member_reader.h"
 
 namespace patchcensus {
 

@@ -8,7 +8,7 @@
 #pragma once
 
 #include "grid/rect.h"
-#include "raster/mosaic.h"
+#include "raster/vrt/mosaic.h"
 
 namespace patchcensus {
 

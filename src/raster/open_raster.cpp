@@ -5,13 +5,13 @@
 #include "raster/band_choice.h"
 #include "raster/band_reader.h"
 #include "raster/blocks.h"
-#include "raster/georeference.h"
+#include "raster/crs/georeference.h"
 #include "raster/layout.h"
 #include "raster/legend.h"
-#include "raster/mosaic.h"
 #include "raster/parallel_reading.h"
 #include "raster/spool.h"
-#include "raster/stray_zeros.h"
+#include "raster/vrt/mosaic.h"
+#include "raster/vrt/stray_zeros.h"
 
 namespace patchcensus {
 namespace {

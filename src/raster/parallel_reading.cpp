@@ -5,9 +5,9 @@
 #include <fstream>
 #include <set>
 
-#include "raster/mosaic.h"
 #include "raster/raster_file.h"
-#include "raster/vrt_xml.h"
+#include "raster/vrt/mosaic.h"
+#include "raster/vrt/vrt_xml.h"
 
 namespace patchcensus {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/json.h"
 #include "base/valid_text.h"
-#include "raster/georeference.h"
+#include "raster/crs/georeference.h"
 
 namespace patchcensus {
 namespace {

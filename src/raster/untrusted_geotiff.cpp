@@ -2,7 +2,7 @@
 
 #include <tiffio.h>
 
-#include "raster/crs_text.h"
+#include "raster/crs/crs_text.h"
 
 namespace patchcensus {
 namespace {

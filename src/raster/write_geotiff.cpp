@@ -4,8 +4,8 @@
 #include <tbb/task_arena.h>
 #include <atomic>
 
+#include "raster/crs/georeference.h"
 #include "raster/gdal.h"
-#include "raster/georeference.h"
 #include "raster/legend.h"
 #include "raster/staged_output.h"
 

@@ -93,7 +93,7 @@ class RegionSet {
 void write_polygon(Writer& out, const Polygon& polygon);
 [[nodiscard]] Polygon read_polygon(Reader& in, size_t least_vertices);
 
-// A whole set as a sealed object. docs/formats.md gives the layout.
+// A whole set as a sealed object. docs/internals/formats.md gives the layout.
 [[nodiscard]] std::string encode(const RegionSet& set);
 
 // An error's message is a phrase that can follow the object's name.

@@ -1,4 +1,4 @@
-// Synthetic maps of any size, computed on demand. docs/synth.md shows them beside real ones.
+// Synthetic maps of any size, computed on demand. docs/guide/synth.md shows them beside real ones.
 //
 // A cell depends only on the spec and on its own place, through integer arithmetic. So any
 // rectangle can be computed alone, on any machine, and the pieces fit however the map is cut.

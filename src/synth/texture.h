@@ -1,4 +1,4 @@
-// The numbers that make each terrain look as it does, fitted to real maps (docs/synth.md).
+// The numbers that make each terrain look as it does, fitted to real maps (docs/guide/synth.md).
 #pragma once
 
 #include <array>

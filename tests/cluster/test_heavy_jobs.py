@@ -7,7 +7,7 @@ from api_checks import accepted, new_user, problem
 from local_cluster import eventually, is_alive
 from sample_regions import save_noise
 
-WORKER_BYTES, CONTROL_BYTES = 1 << 30, 8 << 30  # As docs/operations.md recommends.
+WORKER_BYTES, CONTROL_BYTES = 1 << 30, 8 << 30  # As docs/operations/operations.md recommends.
 SIDE = 4200  # Over a pack, so that regions cross a seam.
 
 

@@ -12,7 +12,7 @@ import patchcensus
 import pytest
 from shapely.geometry import box
 
-R_GUIDE = Path(__file__).parents[2] / "docs" / "r.md"
+R_GUIDE = Path(__file__).parents[2] / "docs" / "guide" / "r.md"
 
 
 @pytest.fixture(scope="module")

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from api_checks import census
 
-OPERATIONS = Path(__file__).parents[2] / "docs" / "operations.md"
+OPERATIONS = Path(__file__).parents[2] / "docs" / "operations" / "operations.md"
 
 
 def answer_to(config, command):

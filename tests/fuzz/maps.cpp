@@ -4,7 +4,7 @@
 #include "fuzz/target.h"
 #include "index/pack_index.h"
 #include "packed/write_map.h"
-#include "raster/tile_grid.h"
+#include "raster/tiles/tile_grid.h"
 #include "store/memory_store.h"
 #include "support/drawn_map.h"
 #include "support/scratch_folder.h"

@@ -1,7 +1,7 @@
 // What a job leaves in the store, and the pictures that an import leaves there.
 #include "base/check.h"
-#include "control/live_parts.h"
 #include "control/result_pages.h"
+#include "control/scheduling/live_parts.h"
 #include "fuzz/target.h"
 #include "packed/overview.h"
 #include "paint/stored.h"

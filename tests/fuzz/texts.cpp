@@ -4,7 +4,7 @@
 #include "base/check.h"
 #include "census/report.h"
 #include "census/run_reference.h"
-#include "control/import_source.h"
+#include "control/admission/import_source.h"
 #include "fuzz/target.h"
 #include "store/s3_xml.h"
 #include "synth/synth.h"

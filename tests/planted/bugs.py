@@ -37,7 +37,7 @@ BUGS = [
     ),
     Bug(
         "an acknowledgement before the commit",
-        "src/control/admission.cpp",
+        "src/control/admission/admission.cpp",
         {
             "committing_[job.id] = job;": "committing_[job.id] = job; submission->reply(JobStatus{job});",
             "on_answer(submission, answer);": "(void)answer;",
@@ -45,7 +45,7 @@ BUGS = [
     ),
     Bug(
         "an unfenced finish",
-        "src/control/ending.cpp",
+        "src/control/scheduling/ending.cpp",
         {"  remove_live(": "  if (ended.state == JobState::done) transaction.conditions.clear();\n  remove_live("},
     ),
     Bug(
@@ -55,7 +55,7 @@ BUGS = [
     ),
     Bug(
         "a map collected because its record is absent",
-        "src/control/garbage.cpp",
+        "src/control/garbage/garbage.cpp",
         {"attempt != job.attempt || winner_is_dead": "attempt != job.attempt || winner_is_dead || !is_result"},
     ),
     Bug(

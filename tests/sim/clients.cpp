@@ -1,8 +1,8 @@
 #include "sim/clients.h"
 
+#include "control/garbage/trash.h"
 #include "control/maps.h"
 #include "control/store_layout.h"
-#include "control/trash.h"
 #include "packed/write_map.h"
 
 namespace patchcensus::sim {

@@ -1,4 +1,5 @@
-// Runs a range of seeds, or replays one and tells its story. docs/testing.md explains the rest.
+// Runs a range of seeds, or replays one and tells its story. docs/internals/testing.md explains the
+// rest.
 #include <unistd.h>
 #include <CLI/CLI.hpp>
 #include <atomic>

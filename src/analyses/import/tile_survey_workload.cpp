@@ -1,7 +1,7 @@
 #include "analyses/import/tile_survey_workload.h"
 
 #include "analyses/import/url_source.h"
-#include "raster/tile_grid.h"
+#include "raster/tiles/tile_grid.h"
 
 namespace patchcensus {
 namespace {

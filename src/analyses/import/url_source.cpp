@@ -1,6 +1,6 @@
 #include "analyses/import/url_source.h"
 
-#include "raster/tile_set.h"
+#include "raster/tiles/tile_set.h"
 #include "store/promised.h"
 
 namespace patchcensus {

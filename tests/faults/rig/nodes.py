@@ -43,7 +43,7 @@ class Node:
 
     @property
     def recommended_memory_bytes(self):
-        """As docs/operations.md gives it."""
+        """As docs/operations/operations.md gives it."""
         return (8 if self.ports else 1) << 30
 
     def peak_memory_bytes(self):

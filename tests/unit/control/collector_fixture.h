@@ -1,7 +1,7 @@
 #pragma once
 
+#include "control/garbage/tombstones.h"
 #include "control/store_layout.h"
-#include "control/tombstones.h"
 #include "unit/control/control_fixture.h"
 
 namespace patchcensus {

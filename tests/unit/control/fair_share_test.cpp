@@ -1,4 +1,4 @@
-#include "control/fair_share.h"
+#include "control/scheduling/fair_share.h"
 
 #include <gtest/gtest.h>
 

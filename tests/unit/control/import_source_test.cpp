@@ -1,4 +1,4 @@
-#include "control/import_source.h"
+#include "control/admission/import_source.h"
 
 #include <gtest/gtest.h>
 

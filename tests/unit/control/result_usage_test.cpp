@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "control/garbage/trash.h"
 #include "control/store_layout.h"
-#include "control/trash.h"
 #include "unit/control/collector_fixture.h"
 
 namespace patchcensus {

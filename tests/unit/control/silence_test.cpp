@@ -1,4 +1,4 @@
-#include "control/silence.h"
+#include "control/scheduling/silence.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "control/suspects.h"
+#include "control/scheduling/suspects.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // Nothing is removed without proof that it is dead, and what was deleted can be brought back.
-#include "control/trash.h"
+#include "control/garbage/trash.h"
 
-#include "control/kept_folders.h"
+#include "control/garbage/kept_folders.h"
 #include "control/maps.h"
 #include "ledger/keys.h"
 #include "unit/control/collector_fixture.h"

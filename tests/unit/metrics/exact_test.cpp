@@ -5,7 +5,7 @@
 #include <cmath>
 #include <random>
 
-#include "metrics/measure_batch.h"
+#include "metrics/size_batch.h"
 
 namespace patchcensus {
 
@@ -61,19 +61,20 @@ TEST(WideSum, HoldsProductsOfEitherSignBeyond128Bits) {
 TEST(MeasurePatchSizes, GivesTheBitsOfOneAtATimeOnEveryTarget) {
   std::mt19937_64 dice;
   for (const uint64_t most_times : {1, 1023, 1500, 1'000'000}) {
-    const Measurer measurer({0.3, 0.3}, uint64_t{1} << 60);
+    const SizeMetrics size_metrics({0.3, 0.3}, uint64_t{1} << 60);
     std::vector<RepeatedPatchSize> patch_sizes;
     ClassTotals expected;
     for (int i = 0; i < 700; ++i) {
       const uint64_t cells = 1 + (dice() >> (30 + dice() % 34));
       patch_sizes.push_back(
           {cells, least_perimeter(cells) + dice() % cells / 2 * 2, 1 + dice() % most_times});
-      expected.add({cells, patch_sizes.back().perimeter_faces}, patch_sizes.back().times, measurer);
+      expected.add({cells, patch_sizes.back().perimeter_faces}, patch_sizes.back().times,
+                   size_metrics);
     }
     for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
       hwy::SetSupportedTargetsForTest(target);
       ClassTotals found;
-      measure_patch_sizes(patch_sizes, measurer, found);
+      measure_patch_sizes(patch_sizes, size_metrics, found);
       hwy::SetSupportedTargetsForTest(0);
       EXPECT_EQ(found, expected) << hwy::TargetName(target);
     }
@@ -84,7 +85,7 @@ TEST(Conservation, NoticesAPartCountedTwiceAndASeamSubtractedTwice) {
   const Summary region{.rect = {0, 0, 2, 1}};
   const auto totals_with = [](uint64_t faces) {
     Totals totals{.edges = {{{7, no_data}, {6, 2}}}};
-    totals.classes[7].add({2, faces}, 1, Measurer({}, 2));
+    totals.classes[7].add({2, faces}, 1, SizeMetrics({}, 2));
     return totals;
   };
   Totals totals = totals_with(6);

@@ -1,4 +1,4 @@
-#include "raster/check_polygons.h"
+#include "raster/vector/check_polygons.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
@@ -7,7 +7,7 @@
 #include <numbers>
 #include <random>
 
-#include "raster/region_geometry.h"
+#include "raster/vector/region_geometry.h"
 #include "regions/simple_ring.h"
 
 namespace patchcensus {

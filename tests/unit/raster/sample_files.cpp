@@ -4,7 +4,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "raster/georeference.h"
+#include "raster/crs/georeference.h"
 
 namespace patchcensus {
 namespace {

@@ -1,10 +1,10 @@
-#include "raster/tile_set.h"
+#include "raster/tiles/tile_set.h"
 
 #include <gmock/gmock.h>
 #include <filesystem>
 
 #include "packed/write_map.h"
-#include "raster/write_tiles.h"
+#include "raster/tiles/write_tiles.h"
 #include "store/memory_store.h"
 #include "support/scratch_folder.h"
 #include "synth/synth.h"

@@ -9,8 +9,8 @@
 #include <mutex>
 #include <thread>
 
-#include "raster/geo_tags.h"
-#include "raster/region_geometry.h"
+#include "raster/crs/geo_tags.h"
+#include "raster/vector/region_geometry.h"
 #include "unit/raster/sample_files.h"
 
 namespace patchcensus {

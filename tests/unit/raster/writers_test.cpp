@@ -2,7 +2,7 @@
 #include <sys/resource.h>
 #include <csignal>
 
-#include "raster/patch_point_writer.h"
+#include "raster/vector/patch_point_writer.h"
 #include "raster/write_geotiff.h"
 #include "table/patch_columns.h"
 #include "unit/raster/sample_files.h"

@@ -16,7 +16,7 @@ struct Fragmentation {
   double exponent = 0;
 };
 
-// The real maps of docs/synth.md.
+// The real maps of docs/guide/synth.md.
 constexpr Fragmentation ecuador{12.0, 7'673, 0.32, 1.90};
 constexpr Fragmentation rhode_island{5.1, 35'063, 0.19, 2.04};
 constexpr Fragmentation sao_tome{114, 748, 0.31, 1.96};

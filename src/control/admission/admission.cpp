@@ -1,0 +1,194 @@
+#include "control/admission/admission.h"
+
+#include "control/admission/long_requests.h"
+#include "control/maps.h"
+#include "ledger/keys.h"
+#include "net/sha256.h"
+
+namespace patchcensus {
+namespace {
+
+// This close to a ceiling, a mirror that is one poll old is not good enough.
+constexpr uint32_t stale_margin_jobs = 100;
+
+// The last tenth of the queue is kept for users with few jobs, so a few floods lock nobody out.
+constexpr uint32_t reserved_share = 10;
+constexpr uint64_t few_jobs = 10;
+
+// Neither the order of keys nor white space makes a request another one.
+std::string hash_of_request(const Submission& submission) {
+  return sha256_of((submission.is_import ? "import" : "census") +
+                   nlohmann::json(submission.request).dump() + submission.geojson_hash);
+}
+
+}  // namespace
+
+struct Admission::Case : Submission {
+  std::string job_id;
+  std::string retry_key;  // Empty without an idempotency key.
+  std::string request_hash;
+  std::string request_upload;  // Once a long request has been stored.
+  Reply<JobStatus> reply;
+};
+
+void Admission::submit(Submission submission, Reply<JobStatus> reply) {
+  Case opened{std::move(submission), context_.surroundings.random_id()};
+  if (!opened.idempotency_key.empty()) {
+    opened.retry_key = keys::retries + opened.caller.user + "/" + sha256_of(opened.idempotency_key);
+    opened.request_hash = hash_of_request(opened);
+  }
+  opened.reply = std::move(reply);
+  const auto shared = std::make_shared<const Case>(std::move(opened));
+  context_.ledger_quota.prepare(shared->caller.user, [this, shared](const Result<>& prepared) {
+    prepared ? judge(shared, false) : shared->reply(fail(prepared.error()));
+  });
+}
+
+void Admission::judge(const Shared& submission, bool caught_up) {
+  const Result<Proposal> proposal = propose(*submission, caught_up);
+  if (proposal && has_long_request(proposal->job))
+    return store_request(submission, proposal->job.request);
+  if (proposal) return commit(submission, *proposal);
+  caught_up ? refuse_unless_repeated(submission, proposal.error()) : judge_again(submission);
+}
+
+void Admission::judge_again(const Shared& submission) {
+  context_.ledger.catch_up([this, submission](const Result<>& caught_up) {
+    caught_up ? judge(submission, true) : submission->reply(fail(caught_up.error()));
+  });
+}
+
+Result<Proposal> Admission::propose(const Case& submission, bool caught_up) const {
+  TRY_ASSIGN(const Caller caller, caller_with(context_.live(), submission.caller.token_hash));
+  TRY_ASSIGN(Proposal proposal,
+             submission.is_import
+                 ? propose_import(context_, caller, submission.request)
+                 : propose_census(context_, submission.request, submission.regions));
+  if (!submission.is_import) TRY(context_.result_usage.check_room(caller.user, context_.settings));
+  TRY(check_ceilings(caller.user, caught_up ? 0 : stale_margin_jobs));
+  TRY(context_.ledger_quota.check(caller.user));
+  if (!submission.request_upload.empty()) {
+    TRY(hand_over_long_request(context_.live(), submission.request_upload, proposal));
+  }
+  proposal.transaction.conditions.push_back(
+      {keys::tokens + caller.token_hash, context_.live().tokens.at(caller.token_hash).revision});
+  proposal.job.id = submission.job_id;
+  proposal.job.user = caller.user;
+  proposal.job.submitted_ms = context_.surroundings.wall_clock_ms();
+  proposal.job.retry_key = submission.retry_key;
+  proposal.job.driver = context_.settings.node_name;
+  return proposal;
+}
+
+Result<> Admission::check_ceilings(const std::string& user, uint32_t margin) const {
+  const Table<JobRecord>& pending = context_.live().pending;
+  uint64_t all = 0;
+  uint64_t own = 0;
+  const auto count = [&](const JobRecord& job) {
+    ++all;
+    own += job.user == user ? 1 : 0;
+  };
+  for (const auto& [id, job] : pending) count(job.record);
+  for (const auto& [id, job] : committing_) {
+    if (!pending.contains(id)) count(job);
+  }
+  if (own + margin >= context_.settings.max_pending_jobs_per_user) {
+    return fail(Problem::overloaded,
+                "You have {} pending jobs, the most for one user; let some end, or cancel them.",
+                own);
+  }
+  const uint32_t most = context_.settings.max_pending_jobs;
+  if (all + margin >= (own < few_jobs ? most : most - most / reserved_share)) {
+    return fail(Problem::overloaded, "The queue is full, with {} pending jobs; try again later.",
+                all);
+  }
+  return {};
+}
+
+void Admission::store_request(const Shared& submission, const std::string& request) {
+  begin_brief_upload(context_, submission->caller, [=, this](const Result<std::string>& upload) {
+    if (!upload) return refuse_unless_repeated(submission, upload.error());
+    const auto stored = std::make_shared<Case>(*submission);
+    stored->request_upload = *upload;
+    stored->reply = [=, this](Result<JobStatus> status) {
+      abandon_if_open(context_, submission->caller, *upload);
+      submission->reply(std::move(status));
+    };
+    store_gate_.offload(
+        [=, &store = context_.store] { return write_long_request(store, *upload, request); },
+        [this, stored](const Result<>& written) {
+          written ? judge(stored, false) : refuse_unless_repeated(stored, written.error());
+        });
+  });
+}
+
+// The job's entry in the history stays for months, so the condition that it is absent lets this
+// be sent again after an unknown outcome, even if the job has ended meanwhile.
+void Admission::commit(const Shared& submission, const Proposal& proposal) {
+  const JobRecord& job = proposal.job;
+  const std::string history = keys::history_entry(job.user, job.submitted_ms, job.id);
+  Transaction entering = proposal.transaction;
+  entering.conditions.push_back({history, absent});
+  entering.puts.push_back({keys::pending + job.id, encode_record(job)});
+  entering.puts.push_back({history, job.id});
+  entering.puts.push_back({keys::history_entry(keys::everybody, job.submitted_ms, job.id), job.id});
+  entering.reads_otherwise.push_back({.key = history});
+  if (const std::string& key = submission->retry_key; !key.empty()) {
+    entering.conditions.push_back({key, absent});
+    entering.puts.push_back({key, encode_record(RetryRecord{job.id, submission->request_hash})});
+    entering.reads_otherwise.push_back({.key = key});
+  }
+  committing_[job.id] = job;
+  context_.ledger_quota.begin_job(job.user);
+  context_.ledger.transact_patiently(entering, [this, submission](const Result<Answer>& answer) {
+    committing_.erase(submission->job_id);
+    context_.ledger_quota.end_job(submission->caller.user);
+    on_answer(submission, answer);
+  });
+}
+
+void Admission::on_answer(const Shared& submission, const Result<Answer>& answer) {
+  if (!answer) {
+    return submission->reply(fail(Problem::unavailable,
+                                  "The ledger did not confirm job {}, which may or may not run; "
+                                  "send it again with the same Idempotency-Key ({})",
+                                  submission->job_id, answer.error().message));
+  }
+  if (answer->held) return jobs_.status(submission->job_id, submission->reply);
+  if (!answer->found.front().empty()) return answer_with(submission, submission->job_id);
+  if (!answer->found.back().empty()) return repeat_answer(submission, answer->found.back().front());
+  // The token, the map or the upload has changed, so no earlier try can commit either.
+  judge_again(submission);
+}
+
+void Admission::refuse_unless_repeated(const Shared& submission, const Error& refusal) {
+  if (submission->retry_key.empty()) return submission->reply(fail(refusal));
+  context_.ledger.transact_patiently({.reads = {{.key = submission->retry_key}}},
+                                     [=, this](const Result<Answer>& answer) {
+                                       if (!answer) return submission->reply(fail(answer.error()));
+                                       if (answer->found.front().empty())
+                                         return submission->reply(fail(refusal));
+                                       repeat_answer(submission, answer->found.front().front());
+                                     });
+}
+
+void Admission::repeat_answer(const Shared& submission, const Entry& retry) {
+  const auto first = decode_record<RetryRecord>(retry);
+  if (!first) return submission->reply(fail(first.error()));
+  if (first->record.request_hash != submission->request_hash) {
+    return submission->reply(fail(Problem::conflict,
+                                  "That Idempotency-Key made job {} from a different request; use "
+                                  "a new key for a new job.",
+                                  first->record.job_id));
+  }
+  answer_with(submission, first->record.job_id);
+}
+
+void Admission::answer_with(const Shared& submission, const std::string& job_id) {
+  context_.ledger.catch_up([this, submission, job_id](const Result<>& caught_up) {
+    if (!caught_up) return submission->reply(fail(caught_up.error()));
+    jobs_.status(job_id, submission->reply);
+  });
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,112 @@
+#include "control/admission/import_source.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cctype>
+
+#include "analyses/import/import_workload.h"
+#include "base/json_number.h"
+#include "synth/synth.h"
+
+namespace patchcensus {
+namespace {
+
+Result<> check_fields(const Json& object, std::initializer_list<std::string_view> known) {
+  for (const auto& [key, value] : object.items()) {
+    if (std::ranges::find(known, key) == known.end()) {
+      return fail(Problem::bad_input, "'{}' has no place beside {}; leave it out.", key,
+                  fmt::join(known, ", "));
+    }
+  }
+  return {};
+}
+
+Result<Json> synth_source(const Json& fields) {
+  TRY(check_fields(fields, {"synth"}));
+  const Json& synth = fields["synth"];
+  if (!synth.is_object()) return fail(Problem::bad_input, "\"synth\" must be an object.");
+  TRY(check_fields(synth, {"preset", "size", "seed"}));
+  const SynthSpec usual;
+  const Json preset = synth.value("preset", Json(usual.preset));
+  const Json size = synth.value("size", Json());
+  const Json seed = synth.value("seed", Json(usual.seed));
+  if (!preset.is_string() || !seed.is_number_unsigned() || !size.is_array() || size.size() != 2 ||
+      !is_whole(size[0], 1, max_side_cells) || !is_whole(size[1], 1, max_side_cells)) {
+    return fail(Problem::bad_input,
+                "\"synth\" takes a \"size\" of [COLS, ROWS], and may name a \"preset\" and a "
+                "\"seed\" of 0 or more.");
+  }
+  const SynthSpec spec{preset, {size[0], size[1]}, seed};
+  TRY(check_fits_a_cluster(spec.shape));
+  TRY(open_synthetic(spec));
+  return Json{{"synth", {{"preset", preset}, {"size", size}, {"seed", seed}}}};
+}
+
+bool is_below(const std::string& url, const std::string& prefix) {
+  if (prefix.empty() || !url.starts_with(prefix)) return false;
+  return prefix.ends_with('/') || url.size() == prefix.size() || url[prefix.size()] == '/';
+}
+
+Result<Json> url_source(const Json& fields, const std::vector<std::string>& prefixes) {
+  TRY(check_fields(fields, {"url", "band", "nodata"}));
+  Json source = fields;
+  if (source.value("nodata", Json()) == "none") source["nodata"] = no_data;
+  if (!source["url"].is_string() || !is_whole(source.value("band", Json(1)), 1, UINT16_MAX) ||
+      !is_whole(source.value("nodata", Json(0)), min_code, no_data)) {
+    return fail(Problem::bad_input,
+                "\"url\" must be text, \"band\" a number from 1, and \"nodata\" a class or "
+                "\"none\".");
+  }
+  const std::string url = source["url"];
+  TRY(check_url(url, prefixes));
+  if (url.starts_with("file://")) {
+    source["within"] =
+        *std::ranges::find_if(prefixes, [&](auto& prefix) { return is_below(url, prefix); });
+  }
+  return source;
+}
+
+bool could_lead_elsewhere(const std::string& url) {
+  if (std::ranges::any_of(url, [](unsigned char byte) { return byte <= ' ' || byte == '\\'; })) {
+    return true;
+  }
+  // Only to a web server does a question mark end the path.
+  std::string path = url.substr(0, url.starts_with("http") ? url.find('?') : std::string::npos);
+  for (char& letter : path) letter = std::tolower(static_cast<unsigned char>(letter));
+  const std::array tricks{"/..", "%2e", "%2f", "%5c", "%25", "%00", "#"};
+  return std::ranges::any_of(
+      tricks, [&](const char* trick) { return path.find(trick) != std::string::npos; });
+}
+
+}  // namespace
+
+Result<> check_url(const std::string& url, const std::vector<std::string>& prefixes) {
+  if (prefixes.empty()) {
+    return fail(Problem::denied,
+                "This cluster imports from no URL; upload the file, or ask an admin to set "
+                "import_url_prefixes.");
+  }
+  const auto allows = [&](const std::string& prefix) { return is_below(url, prefix); };
+  if (std::ranges::any_of(prefixes, allows) && !could_lead_elsewhere(url)) return {};
+  return fail(Problem::denied, "That URL is not a plain one below {}; upload the file instead.",
+              fmt::join(prefixes, " or "));
+}
+
+uint64_t bytes_to_reserve(const Json& source) {
+  if (!source.contains("synth")) return 0;
+  const Json& synth = source["synth"];
+  return most_imported_bytes({synth["preset"], {synth["size"][0], synth["size"][1]}});
+}
+
+Result<Json> import_source_from(const Json& fields, const std::vector<std::string>& url_prefixes) {
+  if (fields.contains("synth")) return synth_source(fields);
+  if (fields.contains("url")) return url_source(fields, url_prefixes);
+  if (fields.contains("upload") && fields["upload"].is_string()) {
+    TRY(check_fields(fields, {"upload"}));
+    return fields;
+  }
+  return fail(Problem::bad_input, "An import needs one of \"synth\", \"url\" and \"upload\".");
+}
+
+}  // namespace patchcensus

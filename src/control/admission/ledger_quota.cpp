@@ -1,0 +1,120 @@
+#include "control/admission/ledger_quota.h"
+
+#include <algorithm>
+
+#include "control/context.h"
+#include "ledger/keys.h"
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t counts_to_fill_the_room = 16;
+
+// etcd visits every key that it counts, so a user at the limit must not make it do so all the time.
+constexpr Duration least_time_between_refusing_counts = 1s;
+constexpr Duration more_time_for_each_job = 20us;
+
+constexpr uint64_t closed_upload_bytes = 1 << 10;
+constexpr Duration closed_upload_time = 20min;
+
+template <class Record, class Owner>
+uint64_t count_owned(const Table<Record>& table, const std::string& user, Owner owner) {
+  return std::ranges::count_if(
+      table, [&](const auto& entry) { return std::invoke(owner, entry.second.record) == user; });
+}
+
+}  // namespace
+
+void LedgerQuota::prepare(const std::string& user, Reply<> reply) {
+  if (!needs_count(user)) return reply({});
+  std::vector<Reply<>>& waiting = accounts_[user].waiting;
+  waiting.push_back(std::move(reply));
+  if (waiting.size() == 1) count(user);
+}
+
+bool LedgerQuota::needs_count(const std::string& user) {
+  const Account& account = accounts_[user];
+  if (!account.counted_at) return true;
+  const uint64_t room_bytes = share_bytes() - std::min(share_bytes(), used_bytes(user));
+  if (room_bytes >= record_bytes) {
+    return account.later_jobs * record_bytes * counts_to_fill_the_room > room_bytes;
+  }
+  const auto jobs = static_cast<int64_t>(account.counted_jobs);
+  return context_.loop.now() - *account.counted_at >
+         least_time_between_refusing_counts + jobs * more_time_for_each_job;
+}
+
+void LedgerQuota::count(const std::string& user) {
+  Account& account = accounts_[user];
+  const uint64_t settled_jobs = account.later_jobs - account.jobs_in_flight;
+  const Read history{.key = keys::history_of(user), .prefix = true, .limit = 1};
+  context_.ledger.transact_patiently(
+      {.reads = {history}}, [this, &account, settled_jobs](const Result<Answer>& answer) {
+        if (answer) {
+          account.counted_jobs = answer->counts.front();
+          account.later_jobs -= settled_jobs;
+          account.counted_at = context_.loop.now();
+        }
+        for (const Reply<>& reply : std::exchange(account.waiting, {})) {
+          answer ? reply({}) : reply(fail(answer.error()));
+        }
+      });
+}
+
+Result<> LedgerQuota::check(const std::string& user) {
+  if (used_bytes(user) + record_bytes <= share_bytes()) return check_ledger();
+  const Account& account = accounts_[user];
+  return fail(Problem::overloaded,
+              "Your {} jobs and your other records fill your share of the ledger, which is {} KiB; "
+              "wait until old ones expire, or ask an admin to raise max_ledger_percent_per_user or "
+              "shorten job_expiry_seconds.",
+              account.counted_jobs + account.later_jobs, share_bytes() >> 10);
+}
+
+Result<> LedgerQuota::check_ledger() const {
+  const LedgerSpace space = context_.surroundings.ledger_space();
+  if (!space.is_full()) return {};
+  return fail(
+      Problem::overloaded,
+      "The ledger is full, with {} of {} KiB in use, and takes nothing new; try again later, "
+      "or ask an admin to raise max_ledger_bytes or shorten job_expiry_seconds.",
+      space.used_bytes >> 10, space.quota_bytes >> 10);
+}
+
+void LedgerQuota::begin_job(const std::string& user) {
+  ++accounts_[user].later_jobs;
+  ++accounts_[user].jobs_in_flight;
+}
+
+void LedgerQuota::end_job(const std::string& user) {
+  --accounts_[user].jobs_in_flight;
+}
+
+void LedgerQuota::add_upload(const std::string& user) {
+  accounts_[user].recent_uploads.push_back(context_.loop.now());
+}
+
+uint64_t LedgerQuota::share_bytes() const {
+  return context_.surroundings.ledger_space().quota_bytes / 100 *
+         context_.settings.max_ledger_percent_per_user;
+}
+
+uint64_t LedgerQuota::used_bytes(const std::string& user) {
+  Account& account = accounts_[user];
+  std::deque<Instant>& uploads = account.recent_uploads;
+  while (!uploads.empty() && context_.loop.now() - uploads.front() > closed_upload_time) {
+    uploads.pop_front();
+  }
+  const LiveRecords& live = context_.live();
+  const uint64_t records = account.counted_jobs + account.later_jobs +
+                           count_owned(live.maps, user, &MapRecord::owner) +
+                           count_owned(live.region_sets, user, &RegionSetRecord::owner) +
+                           count_owned(live.trash, user, &TrashRecord::owner) +
+                           count_owned(live.tokens, user, &TokenRecord::user) +
+                           count_owned(live.uploads, user, &UploadRecord::user);
+  return records * record_bytes + uploads.size() * closed_upload_bytes;
+}
+
+}  // namespace patchcensus

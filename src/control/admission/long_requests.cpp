@@ -1,0 +1,56 @@
+#include "control/admission/long_requests.h"
+
+#include "base/bytes.h"
+#include "control/store_layout.h"
+#include "ledger/keys.h"
+#include "store/promised.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr FormatTag request_tag = "PCreq001";
+
+std::string request_key(const std::string& upload_id) {
+  return upload_folder(upload_id) + "request";
+}
+
+std::string longest_member(const Json& object) {
+  std::pair<size_t, std::string> longest;
+  for (const auto& [name, value] : object.items()) {
+    longest = std::max(longest, {value.dump().size(), name});
+  }
+  return longest.second;
+}
+
+}  // namespace
+
+Result<> write_long_request(Store& store, const std::string& upload_id,
+                            const std::string& request) {
+  return store.put(request_key(upload_id), seal(request_tag, request));
+}
+
+Result<std::string> read_long_request(Store& store, const JobRecord& job) {
+  return read_promised(store, job.request_key, submit_again, [](std::string_view bytes) {
+    return unseal(request_tag, bytes).map([](std::string_view body) { return std::string(body); });
+  });
+}
+
+Result<> hand_over_long_request(const LiveRecords& live, const std::string& upload_id,
+                                Proposal& proposal) {
+  const auto* upload = find_in(live.uploads, upload_id);
+  if (!upload)
+    return fail(Problem::unavailable, "The request took too long to store; send it again.");
+  proposal.transaction.conditions.push_back({keys::uploads + upload_id, upload->revision});
+  remove_live(proposal.transaction, keys::uploads + upload_id);
+
+  JobRecord& job = proposal.job;
+  job.request_key = request_key(upload_id);
+  for (Json request = Json::parse(job.request); has_long_request(job);
+       job.request = request.dump()) {
+    job.request_omits.push_back(longest_member(request));
+    request.erase(job.request_omits.back());
+  }
+  return {};
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,129 @@
+#include "control/admission/region_admission.h"
+
+#include <malloc.h>
+
+#include "analyses/regions/region_attachments.h"
+#include "census/region_job.h"
+#include "control/maps.h"
+#include "control/region_sets.h"
+#include "control/store_layout.h"
+#include "packed/packed_map.h"
+#include "raster/vector/check_polygons.h"
+#include "raster/vector/region_geometry.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr size_t max_placing = 200;
+
+// The processor time for one job's polygons. Checking takes about 0.2 s for a million vertices.
+// Placing the world's countries on a 250 m map in Goode's interrupted projection took 7 s.
+constexpr double checking_seconds = 3;
+constexpr double placing_seconds = 12;
+constexpr double seconds_per_vertex = 5e-6;
+
+// Polygons are up to millions of small blocks, which each thread's heap would keep for itself.
+constexpr size_t bytes_worth_a_trim = 1 << 20;
+
+struct Placing {
+  Job job;
+  MapRecord map;
+  SharedGeoJson geojson;
+  RegionSetRecord set;  // If there is no GeoJSON.
+};
+
+struct Placed {
+  StoredRegions stored;
+  std::shared_ptr<const RegionSet> set;
+};
+
+Result<Placing> placing_for(const LiveRecords& live, Json request, const SharedGeoJson& geojson) {
+  TRY_ASSIGN(const std::string name, take_map_name(request, "raster"));
+  TRY_ASSIGN(Job job, job_from_json(request));
+  TRY_ASSIGN(const auto map, find_map(live, name));
+  if (geojson) return Placing{std::move(job), map.record, geojson};
+  TRY_ASSIGN(const auto set, find_region_set(live, job.region_set));
+  return Placing{std::move(job), map.record, nullptr, set.record};
+}
+
+// Then whatever went wrong in reading the map or the set may be no damage, but their removal.
+bool is_outdated(const Placing& placing, const LiveRecords& live) {
+  const auto* map = find_in(live.maps, placing.map.name);
+  const auto* set = find_in(live.region_sets, placing.set.name);
+  return !map || map->record.version != placing.map.version ||
+         (!placing.geojson && (!set || set->record.upload_id != placing.set.upload_id));
+}
+
+Result<RegionLayer> layer_for(Store& store, const Placing& placing) {
+  TRY_ASSIGN(const std::string text, placing.geojson ? std::exchange(*placing.geojson, {})
+                                                     : read_region_set(store, placing.set));
+  return regions_from_geojson(JsonView::of_checked_object(text), placing.job.region_field);
+}
+
+Result<Placed> place_and_store(Store& store, const Placing& placing, const std::string& upload_id) {
+  TRY_ASSIGN(const auto packed, PackedMap::open(borrowed(store), placing.map.folder));
+  const MapInfo& map = packed->info();
+  TRY(check_job(placing.job, map));
+  TRY_ASSIGN(RegionLayer layer, layer_for(store, placing));
+  const double for_size = seconds_per_vertex * static_cast<double>(count_vertices(layer.regions));
+  TRY(check_polygons(layer.regions, TimeLimit(checking_seconds + for_size)));
+  TRY_ASSIGN(auto regions, reproject(std::move(layer), map, TimeLimit(placing_seconds + for_size)));
+  TRY_ASSIGN(RegionSet set,
+             RegionSet::place(std::move(regions), map, placing.job.frame(map).bounds));
+  TRY(check_regions(set, placing.job, map));
+  TRY(check_largest_result(set, placing.job, packed->manifest().classes));
+  const std::string bytes = encode(set);
+  const std::string key = region_set_key(upload_folder(upload_id), seal_of(bytes));
+  TRY(store.put(key, bytes));
+  if (bytes.size() > bytes_worth_a_trim) malloc_trim(0);
+  StoredRegions stored{upload_id, key, placing.map.version,
+                       static_cast<uint64_t>(set.covered_cells()), set.size()};
+  return Placed{std::move(stored), std::make_shared<const RegionSet>(std::move(set))};
+}
+
+}  // namespace
+
+void RegionAdmission::submit(Submission submission, const SharedGeoJson& geojson,
+                             const Reply<JobStatus>& reply) {
+  if (submission.request["region_field"].is_null()) {
+    submission.request["region_field"] = default_region_field;
+  }
+  context_.ledger.catch_up([=, this](const Result<>& caught_up) {
+    if (!caught_up) return reply(fail(caught_up.error()));
+    if (placing_ < max_placing) return place(submission, geojson, reply);
+    admit(submission,
+          fail(Problem::overloaded, "This node is reading as many regions as it can; try again."),
+          reply);
+  });
+}
+
+void RegionAdmission::place(const Submission& submission, const SharedGeoJson& geojson,
+                            const Reply<JobStatus>& reply) {
+  const auto placing = placing_for(context_.live(), submission.request, geojson);
+  if (!placing) return admit(submission, fail(placing.error()), reply);
+  ++placing_;
+  begin_brief_upload(context_, submission.caller, [=, this](const Result<std::string>& upload) {
+    const auto go_on = [=, this](const Result<Placed>& placed) {
+      --placing_;
+      if (placed) context_.runner.expect_regions(placed->stored.key, placed->set);
+      auto regions = placed.map([](const Placed& each) { return each.stored; });
+      if (is_outdated(*placing, context_.live())) regions = outdated_regions();
+      admit(submission, std::move(regions), [=, this](Result<JobStatus> status) {
+        if (upload) abandon_if_open(context_, submission.caller, *upload);
+        reply(std::move(status));
+      });
+    };
+    if (!upload) return go_on(fail(upload.error()));
+    gate_.offload(
+        [=, &store = context_.store] { return place_and_store(store, *placing, *upload); }, go_on);
+  });
+}
+
+// A refusal goes through admission too, as the job may have been entered by an earlier try.
+void RegionAdmission::admit(Submission submission, Result<StoredRegions> regions,
+                            const Reply<JobStatus>& reply) {
+  submission.regions = std::move(regions);
+  admission_.submit(std::move(submission), reply);
+}
+
+}  // namespace patchcensus

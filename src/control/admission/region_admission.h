@@ -1,0 +1,39 @@
+// Takes in jobs that come with polygons.
+//
+// Polygons fit neither a ledger record nor a task. So before such a job is entered, they are
+// checked, moved into its map's cell coordinates, and stored as an upload that the job then takes
+// over. That is the only step that needs GDAL. Whoever drives the job later reads the same bytes,
+// whatever its own PROJ would have made of them.
+#pragma once
+
+#include "control/admission/admission.h"
+#include "regions/geojson.h"
+
+namespace patchcensus {
+
+// A JSON object that has been checked. RegionAdmission empties the text once it is read, since
+// copies of the pointer outlive that step.
+using SharedGeoJson = std::shared_ptr<std::string>;
+
+class RegionAdmission {
+ public:
+  static constexpr size_t offload_threads = 3;
+
+  RegionAdmission(Context& context, Admission& admission)
+      : context_(context), admission_(admission) {}
+
+  // As Admission::submit. Without `geojson`, the request's "regions" names a set.
+  void submit(Submission submission, const SharedGeoJson& geojson, const Reply<JobStatus>& reply);
+
+ private:
+  void place(const Submission& submission, const SharedGeoJson& geojson,
+             const Reply<JobStatus>& reply);
+  void admit(Submission submission, Result<StoredRegions> regions, const Reply<JobStatus>& reply);
+
+  Context& context_;
+  Admission& admission_;
+  Gate gate_{context_.loop, offload_threads};
+  size_t placing_ = 0;
+};
+
+}  // namespace patchcensus

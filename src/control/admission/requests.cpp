@@ -1,0 +1,146 @@
+#include "control/admission/requests.h"
+
+#include "census/region_job.h"
+#include "control/admission/import_source.h"
+#include "control/garbage/trash.h"
+#include "control/maps.h"
+#include "control/names.h"
+#include "control/scheduling/ending.h"
+#include "control/store_layout.h"
+#include "ledger/keys.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr uint64_t max_tiles = 250'000'000;
+
+// A small census is a tiny one, or a modest window that is a small part of its map.
+constexpr uint64_t tiny_cells = uint64_t{1} << 20;
+constexpr uint64_t modest_cells = uint64_t{1} << 27;
+constexpr uint64_t small_part = 8;
+constexpr uint64_t few_tiles = 4'096;
+
+// A region costs a report, which with many classes takes as long as labeling this many tiles.
+constexpr uint64_t tiles_per_region = 32;
+
+// How many times longer cells take if their cores are wanted, apart from the depth.
+constexpr uint64_t cost_of_cores = 8;
+
+// Regions take up `cells`, which may be fewer or more than the bounds hold.
+uint64_t tiles_asked_for(const Job& job, const Rect& bounds, uint64_t cells) {
+  if (!job.tile) return 1;
+  const int64_t side = std::min(*job.tile, max_side_cells);
+  const uint64_t in_bounds = divide_up(bounds.cols, side) * divide_up(bounds.rows, side);
+  return static_cast<uint64_t>(Uint128{in_bounds} * cells / bounds.cell_count());
+}
+
+uint64_t squares_of(const Job& job, const MapInfo& map) {
+  const Rect bounds = job.frame(map).bounds;
+  const int64_t side = grid_side_cells(job, map).value();
+  return divide_up(bounds.cols, side) * divide_up(bounds.rows, side);
+}
+
+bool is_small(const Job& job, uint64_t cells, uint64_t tiles, const MapInfo& map) {
+  const uint64_t cost = job.edge_depth > 0 ? cost_of_cores + job.edge_depth : 1;
+  const bool is_modest =
+      cells <= modest_cells / cost && cells * small_part <= map.rect().cell_count();
+  return tiles <= few_tiles && (cells <= tiny_cells || is_modest);
+}
+
+Result<Replaces> take_overwrite(Json& request, const Caller& caller) {
+  const Json overwrite = request.value("overwrite", Json(false));
+  if (!overwrite.is_boolean())
+    return fail(Problem::bad_input, "\"overwrite\" must be true or false.");
+  request.erase("overwrite");
+  if (!overwrite.get<bool>()) return Replaces::nothing;
+  return caller.is_admin() ? Replaces::any_map : Replaces::own_map;
+}
+
+// The upload closes as its import is entered, and from then on the job keeps its folder alive.
+Result<> hand_over_upload(const LiveRecords& live, const Caller& caller, Json& source,
+                          Proposal& proposal) {
+  const std::string id = source["upload"];
+  TRY_ASSIGN(const auto upload, find_upload(live, caller, id));
+  proposal.job.input_folder = upload_folder(id);
+  proposal.job.upload_bytes = upload.record.upload_bytes;
+  source["upload"] = proposal.job.input_folder;
+  proposal.transaction.conditions.push_back({keys::uploads + id, upload.revision});
+  remove_live(proposal.transaction, keys::uploads + id);
+  return {};
+}
+
+Result<> hand_over_regions(const LiveRecords& live, const StoredRegions& regions,
+                           Proposal& proposal) {
+  if (regions.key.empty()) {
+    return fail(Problem::bad_input, "A job with a \"region_field\" needs \"regions\"; add them.");
+  }
+  const auto* upload = find_in(live.uploads, regions.upload_id);
+  if (!upload || regions.map_version != proposal.job.map_version) return outdated_regions();
+  proposal.job.regions_key = regions.key;
+  proposal.transaction.conditions.push_back({keys::uploads + regions.upload_id, upload->revision});
+  remove_live(proposal.transaction, keys::uploads + regions.upload_id);
+  return {};
+}
+
+}  // namespace
+
+tl::unexpected<Error> outdated_regions() {
+  return fail(Problem::unavailable,
+              "The map or the regions changed while they were read; send the job again.");
+}
+
+Result<std::string> take_map_name(Json& request, const std::string& field) {
+  if (!request.is_object() || !request.contains(field) || !request[field].is_string()) {
+    return fail(Problem::bad_input, "The request must be a JSON object whose \"{}\" names a map.",
+                field);
+  }
+  std::string name = request[field];
+  request.erase(field);
+  TRY(check_name("map", name));
+  return name;
+}
+
+Result<Proposal> propose_census(const Context& context, Json request,
+                                const Result<StoredRegions>& regions) {
+  TRY(regions);
+  TRY_ASSIGN(const std::string name, take_map_name(request, "raster"));
+  TRY_ASSIGN(const Job job, job_from_json(request));
+  TRY_ASSIGN(const auto stored, find_map(context.live(), name));
+  const MapInfo map{.shape = stored.record.shape, .cell = stored.record.cell};
+  TRY(check_job(job, map));
+  const Rect bounds = job.frame(map).bounds;
+  const uint64_t cells = regions->key.empty() ? bounds.cell_count() : regions->covered_cells;
+  const uint64_t region_count = job.grid ? squares_of(job, map) : regions->count;
+  const uint64_t tiles = tiles_asked_for(job, bounds, cells) + region_count * tiles_per_region;
+  if (tiles > max_tiles) {
+    return fail(Problem::bad_input, "That makes {} tiles, and a job may have {}; use larger ones.",
+                tiles, max_tiles);
+  }
+  Proposal proposal;
+  proposal.job.kind = is_small(job, cells, tiles, map) ? JobKind::small_census : JobKind::census;
+  proposal.job.map_name = name;
+  proposal.job.map_version = stored.record.version;
+  proposal.job.request = to_json(job).dump();
+  proposal.job.input_folder = stored.record.folder;
+  proposal.transaction.conditions.push_back({keys::maps + name, stored.revision});
+  if (!job.region_field.empty() || !job.region_set.empty()) {
+    TRY(hand_over_regions(context.live(), *regions, proposal));
+  }
+  return proposal;
+}
+
+Result<Proposal> propose_import(const Context& context, const Caller& caller, Json request) {
+  Proposal proposal{.job = {.user = caller.user, .kind = JobKind::import}};
+  TRY_ASSIGN(proposal.job.map_name, take_map_name(request, "name"));
+  TRY_ASSIGN(proposal.job.replaces, take_overwrite(request, caller));
+  TRY_ASSIGN(Json source, import_source_from(request, context.settings.import_url_prefixes));
+  TRY(check_name_is_free(context.live(), proposal.job));
+  TRY(check_room_in_trash(context, caller.user));
+  proposal.job.reserved_bytes = bytes_to_reserve(source);
+  TRY(check_room_for_map(context, caller.user, proposal.job.map_name, proposal.job.reserved_bytes));
+  if (source.contains("upload")) TRY(hand_over_upload(context.live(), caller, source, proposal));
+  proposal.job.request = source.dump();
+  return proposal;
+}
+
+}  // namespace patchcensus

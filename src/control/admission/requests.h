@@ -1,0 +1,35 @@
+// Turns what a user sent into a job, or says what is wrong with it. docs/reference/api.md has the
+// fields.
+#pragma once
+
+#include "base/json.h"
+#include "control/context.h"
+#include "control/tokens.h"
+
+namespace patchcensus {
+
+struct Proposal {
+  JobRecord job;            // Only what follows from the request.
+  Transaction transaction;  // What must hold, and what else must happen, as the job is entered.
+};
+
+// A job's polygons, as the RegionAdmission has stored them. All is empty if it has none.
+struct StoredRegions {
+  std::string upload_id;
+  std::string key;
+  std::string map_version;  // In whose cell coordinates they are.
+  uint64_t covered_cells = 0;
+  uint64_t count = 0;
+};
+
+[[nodiscard]] tl::unexpected<Error> outdated_regions();
+
+// Removes the field, leaving what another reader is to judge.
+[[nodiscard]] Result<std::string> take_map_name(Json& request, const std::string& field);
+
+[[nodiscard]] Result<Proposal> propose_census(const Context& context, Json request,
+                                              const Result<StoredRegions>& regions);
+[[nodiscard]] Result<Proposal> propose_import(const Context& context, const Caller& caller,
+                                              Json request);
+
+}  // namespace patchcensus

@@ -1,0 +1,160 @@
+#include "control/garbage/collector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "control/store_layout.h"
+#include "ledger/keys.h"
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+// For each control node, so that together they ask the store no more often than one would.
+constexpr Duration pause_between_suspects = 5ms;
+constexpr size_t removals_per_step = 32;
+constexpr size_t most_folders_in_a_report = 10'000;  // Under half of what a transaction may hold.
+
+void warn(const Error& error) {
+  spdlog::warn("Collecting garbage must wait for the next round: {}", error.message);
+}
+
+Result<std::vector<std::string>> keys_below(Store& store, const std::vector<std::string>& folders) {
+  std::vector<std::string> keys;
+  for (const std::string& folder : folders) {
+    TRY_ASSIGN(auto objects, store.list(folder));
+    for (ObjectInfo& object : objects) keys.push_back(std::move(object.key));
+  }
+  return keys;
+}
+
+std::vector<std::string> jobs_with_results(const Inventory& inventory) {
+  std::vector<std::string> ids;
+  for (const Suspect& suspect : inventory.suspects) {
+    if (suspect.area == results_area) ids.push_back(suspect.id);
+  }
+  return ids;
+}
+
+Result<> remove_all(Store& store, const std::vector<std::string>& keys) {
+  for (const std::string& key : keys) TRY(store.remove(key));
+  return {};
+}
+
+Result<> publish(KeyValue& ledger, const Inventory& inventory, const GarbageRecord& report) {
+  if (report.folders == inventory.reported_here) return {};
+  TRY(ledger.transact({.puts = {{keys::garbage + report.node, encode_record(report)}}}));
+  return {};
+}
+
+}  // namespace
+
+void Collector::on_poll() {
+  const Revision revision = context_.live().clock.revision;
+  const Instant now = context_.loop.now();
+  const bool has_moved = std::exchange(clock_revision_, revision) != revision;
+  if (revision == absent || has_moved) clock_seen_ = now;
+  if (has_moved && !collecting_) begin_round();
+  if (now - clock_seen_ < context_.settings.clock_step()) return;
+  clock_seen_ = now;
+  advance_clock();
+}
+
+void Collector::advance_clock() {
+  ClockRecord clock = context_.live().clock.record;
+  clock.clock_ms += context_.settings.clock_step() / 1ms;
+  context_.ledger.transact({.conditions = {{keys::clock, clock_revision_}},
+                            .puts = {{keys::clock, encode_record(clock)}}},
+                           [](const Result<Answer>& /*the_next_poll_tells*/) {});
+}
+
+void Collector::begin_round() {
+  collecting_ = true;
+  offload_for(
+      context_.loop,
+      [this] { return take_inventory(context_.key_value, context_.store, context_.settings); },
+      [this](Result<Inventory> found) {
+        collecting_ = found.has_value();
+        if (!found) return warn(found.error());
+        context_.result_usage.on_inventory(jobs_with_results(*found));
+        inventory_ = std::make_shared<const Inventory>(std::move(*found));
+        suspects_left_ = inventory_->suspects.size();
+        next_suspect();
+      });
+}
+
+void Collector::next_suspect() {
+  if (suspects_left_ == 0) return report_and_forget();
+  offload_for(
+      context_.loop,
+      [this, inventory = inventory_, index = --suspects_left_] {
+        return dead_folders_of(inventory->suspects[index], *inventory, context_.key_value,
+                               context_.store, context_.settings);
+      },
+      [this](Result<std::vector<std::string>> folders) {
+        folders ? remove_if_confirmed(std::move(*folders)) : skip_suspect(folders.error());
+      });
+}
+
+void Collector::remove_if_confirmed(std::vector<std::string> dead_folders) {
+  std::vector<std::string> confirmed;
+  for (std::string& folder : dead_folders) {
+    if (context_.settings.control_nodes == 1 || inventory_->reported_by_others.contains(folder)) {
+      confirmed.push_back(std::move(folder));
+    } else if (unconfirmed_.size() < most_folders_in_a_report) {
+      unconfirmed_.insert(std::move(folder));
+    }
+  }
+  if (confirmed.empty()) return remove({});
+  offload_for(
+      context_.loop, [this, confirmed] { return keys_below(context_.store, confirmed); },
+      [this](Result<std::vector<std::string>> keys) {
+        keys ? remove(std::move(*keys)) : skip_suspect(keys.error());
+      });
+}
+
+void Collector::remove(std::vector<std::string> keys) {
+  if (keys.empty()) {
+    return context_.loop.after(pause_between_suspects * context_.settings.control_nodes,
+                               [this] { next_suspect(); });
+  }
+  const auto first = keys.end() - static_cast<ptrdiff_t>(std::min(keys.size(), removals_per_step));
+  std::vector<std::string> step(first, keys.end());
+  keys.erase(first, keys.end());
+  offload_for(
+      context_.loop, [this, step = std::move(step)] { return remove_all(context_.store, step); },
+      [this, keys = std::move(keys)](const Result<>& removed) mutable {
+        removed ? remove(std::move(keys)) : skip_suspect(removed.error());
+      });
+}
+
+// If the store or the ledger does not answer, the other suspects would fare no better.
+void Collector::skip_suspect(const Error& error) {
+  warn(error);
+  if (error.problem == Problem::unavailable) suspects_left_ = 0;
+  next_suspect();
+}
+
+void Collector::report_and_forget() {
+  const ControlSettings& settings = context_.settings;
+  slice_.round = inventory_->clock_ms / (settings.clock_step() / 1ms);
+  const Duration expiry = std::max(settings.job_expiry, settings.result_expiry);
+  offload_for(
+      context_.loop,
+      [&ledger = context_.key_value, inventory = std::move(inventory_), slice = slice_,
+       report = GarbageRecord{settings.node_name, std::exchange(unconfirmed_, {})},
+       expiry = expiry + settings.clock_step()]() -> Result<int> {
+        TRY(publish(ledger, *inventory, report));
+        TRY(forget_old_tombstones(ledger, *inventory));
+        return forget_old_jobs(ledger, *inventory, slice, expiry);
+      },
+      [this](const Result<int>& digits) {
+        if (!digits) warn(digits.error());
+        slice_.digits = digits.value_or(slice_.digits);
+        collecting_ = false;
+      });
+}
+
+}  // namespace patchcensus

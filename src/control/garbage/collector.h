@@ -1,0 +1,42 @@
+// Advances the ledger's clock, and removes garbage from the store and the ledger at a gentle pace.
+//
+// Every node that has seen the clock stand for a step tries to add that step to it, and every node
+// makes a round when the clock moves. A node reads the ledger through one member, whose disk may be
+// damaged. So it removes a folder only if a second node has also found it dead (garbage.h). The
+// other dead folders it reports in the ledger, for a second node to confirm.
+#pragma once
+
+#include <memory>
+
+#include "control/context.h"
+#include "control/garbage/forgetting.h"
+
+namespace patchcensus {
+
+class Collector {
+ public:
+  explicit Collector(Context& context) : context_(context) {}
+
+  void on_poll();
+
+ private:
+  void advance_clock();
+  void begin_round();
+  void next_suspect();
+  void remove_if_confirmed(std::vector<std::string> dead_folders);
+  void remove(std::vector<std::string> keys);
+  void skip_suspect(const Error& error);
+  void report_and_forget();
+
+  Context& context_;
+  Revision clock_revision_ = absent;
+  Instant clock_seen_;
+
+  bool collecting_ = false;
+  std::shared_ptr<const Inventory> inventory_;
+  size_t suspects_left_ = 0;
+  std::set<std::string> unconfirmed_;
+  LedgerSlice slice_;
+};
+
+}  // namespace patchcensus

@@ -1,0 +1,157 @@
+#include "control/garbage/garbage.h"
+
+#include "control/garbage/kept_folders.h"
+#include "control/garbage/tombstones.h"
+#include "control/store_layout.h"
+#include "ledger/keys.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr Duration brief_upload_expiry = std::chrono::minutes(15);
+
+// Not the mirror, which mixes a poll with later writes and so is no one moment's truth.
+Result<LiveRecords> read_live_records(KeyValue& ledger) {
+  TRY_ASSIGN(const auto entries, ledger.list(keys::live));
+  LiveRecords live;
+  for (const Entry& entry : entries) live.put(entry);
+  if (!live.undecodable.empty()) return fail(live.undecodable.begin()->second);
+  return live;
+}
+
+// A record's time is the clock's last step before the event. So here and below, each expiry is
+// lengthened by a step, and nothing goes early.
+Result<> close_old_uploads(KeyValue& ledger, const LiveRecords& live,
+                           const ControlSettings& settings) {
+  const Duration expiry = settings.upload_expiry + settings.clock_step();
+  for (const auto& [id, upload] : live.uploads) {
+    const Duration span = upload.record.is_brief ? std::min(expiry, brief_upload_expiry) : expiry;
+    if (!has_passed(span, upload.record.begun_clock_ms, live.clock.record.clock_ms)) continue;
+    TRY(ledger.transact(closing_of_upload(live, id, upload.revision)));
+  }
+  return {};
+}
+
+Result<> expire_if_old(Stored<JobRecord> job, uint64_t clock_ms, KeyValue& ledger,
+                       const ControlSettings& settings) {
+  JobRecord& record = job.record;
+  const Duration expiry = settings.result_expiry + settings.clock_step();
+  if (record.state != JobState::done || record.expired ||
+      !has_passed(expiry, record.ended_clock_ms, clock_ms)) {
+    return {};
+  }
+  // A long round's inventory may be hours old, and the time in the trash counts from now.
+  TRY_ASSIGN(const auto entry, ledger.get(keys::clock));
+  TRY_ASSIGN(const auto clock, decode_record<ClockRecord>(entry.value_or(Entry{keys::clock})));
+  record.expired = true;
+  record.due_clock_ms = end_of_trash_time(settings, clock.record.clock_ms);
+  const std::string key = keys::ended + record.id;
+  TRY(ledger.transact(
+      {.conditions = {{key, job.revision}}, .puts = {{key, encode_record(record)}}}));
+  return {};
+}
+
+void note_uses(const LiveRecords& live, Inventory& inventory) {
+  std::set<std::string>& in_use = inventory.folders_in_use;
+  for (const auto& [name, map] : live.maps) in_use.insert(map.record.folder);
+  for (const auto& [name, set] : live.region_sets)
+    in_use.insert(upload_folder(set.record.upload_id));
+  for (const auto& [id, upload] : live.uploads) in_use.insert(upload_folder(id));
+  for (const auto& [id, job] : live.pending) {
+    in_use.insert(job.record.input_folder);
+    for (const std::string& upload : uploads_of(job.record)) in_use.insert(upload_folder(upload));
+  }
+  for (const auto& [id, item] : live.trash) {
+    if (inventory.clock_ms < item.record.due_clock_ms) {
+      in_use.insert(item.record.folder);
+    } else {
+      inventory.due_trash[id] = item;
+    }
+  }
+}
+
+// A report that cannot be read confirms nothing. If it is this node's, the round replaces it.
+Result<> read_reports(KeyValue& ledger, const std::string& own_name, Inventory& inventory) {
+  TRY_ASSIGN(const auto entries, ledger.list(keys::garbage));
+  for (const Entry& entry : entries) {
+    auto report = decode_record<GarbageRecord>(entry);
+    if (!report) continue;
+    (report->record.node == own_name ? inventory.reported_here : inventory.reported_by_others)
+        .merge(report->record.folders);
+  }
+  return {};
+}
+
+// A list of none or one.
+Result<std::vector<std::string>> closed_upload(const std::string& id, KeyValue& ledger) {
+  TRY_ASSIGN(const auto entry, ledger.get(keys::closed + id));
+  if (!entry) return {};
+  TRY_ASSIGN(const auto closed, decode_record<ClosedUploadRecord>(*entry));
+  if (closed.record.upload_id != id) return {};
+  return std::vector{upload_folder(id)};
+}
+
+Result<std::vector<std::string>> dead_attempts(const Suspect& suspect, const Inventory& inventory,
+                                               KeyValue& ledger, Store& store,
+                                               const ControlSettings& settings) {
+  TRY_ASSIGN(const auto entry, ledger.get(keys::ended + suspect.id));
+  if (!entry) return {};
+  TRY_ASSIGN(const auto stored, decode_record<JobRecord>(*entry));
+  const JobRecord& job = stored.record;
+  if (job.id != suspect.id || job.state == JobState::pending) return {};
+  const bool is_result = suspect.area == results_area;
+  if (is_result) TRY(expire_if_old(stored, inventory.clock_ms, ledger, settings));
+  const bool winner_is_dead = is_result && job.expired && inventory.clock_ms >= job.due_clock_ms;
+
+  const std::string folder = suspect.area + suspect.id + "/";
+  TRY_ASSIGN(const auto attempts, store.list_folders(folder));
+  std::vector<std::string> dead;
+  for (const std::string& attempt : attempts) {
+    if (attempt != job.attempt || winner_is_dead) dead.push_back(folder + attempt + "/");
+  }
+  return dead;
+}
+
+}  // namespace
+
+bool has_passed(Duration span, uint64_t since_clock_ms, uint64_t clock_ms) {
+  const auto span_ms = std::chrono::duration_cast<std::chrono::milliseconds>(span).count();
+  return clock_ms >= since_clock_ms + static_cast<uint64_t>(span_ms);
+}
+
+Result<Inventory> take_inventory(KeyValue& ledger, Store& store, const ControlSettings& settings) {
+  Inventory found;
+  for (const std::string& area : {results_area, uploads_area, maps_area}) {
+    TRY_ASSIGN(const auto ids, store.list_folders(area));
+    for (const std::string& id : ids) found.suspects.push_back({area, id});
+  }
+  TRY_ASSIGN(found.kept_folders, read_kept_folders(store));
+  TRY(read_reports(ledger, settings.node_name, found));
+  TRY_ASSIGN(const LiveRecords live, read_live_records(ledger));
+  found.clock_ms = live.clock.record.clock_ms;
+  note_uses(live, found);
+  std::erase_if(found.suspects, [&](const Suspect& suspect) {
+    return suspect.area == uploads_area ? found.folders_in_use.contains(upload_folder(suspect.id))
+                                        : live.pending.contains(suspect.id);
+  });
+  TRY(close_old_uploads(ledger, live, settings));
+  return found;
+}
+
+Result<std::vector<std::string>> dead_folders_of(const Suspect& suspect, const Inventory& inventory,
+                                                 KeyValue& ledger, Store& store,
+                                                 const ControlSettings& settings) {
+  TRY_ASSIGN(auto dead, suspect.area == uploads_area
+                            ? closed_upload(suspect.id, ledger)
+                            : dead_attempts(suspect, inventory, ledger, store, settings));
+  std::erase_if(dead, [&](const auto& folder) { return inventory.kept_folders.contains(folder); });
+  const auto* item = find_in(inventory.due_trash, suspect.id);
+  if (item && item->record.folder.starts_with(suspect.area + suspect.id + "/")) {
+    dead.push_back(item->record.folder);
+  }
+  std::erase_if(dead,
+                [&](const auto& folder) { return inventory.folders_in_use.contains(folder); });
+  return dead;
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,176 @@
+#include "control/garbage/trash.h"
+
+#include <algorithm>
+
+#include "control/maps.h"
+#include "control/names.h"
+#include "control/region_sets.h"
+#include "ledger/keys.h"
+
+namespace patchcensus {
+namespace {
+
+// Every control node holds them all in memory.
+constexpr size_t max_items_per_user = 5'000;
+
+uint64_t time_left_ms(const LiveRecords& live, uint64_t due_clock_ms) {
+  return due_clock_ms - std::min(due_clock_ms, live.clock.record.clock_ms);
+}
+
+Result<> check_restorable(const LiveRecords& live, const Caller& caller, const std::string& id,
+                          const std::string& owner, uint64_t due_clock_ms) {
+  if (time_left_ms(live, due_clock_ms) == 0) {
+    return fail(Problem::not_found, "{} is no longer in the trash, and cannot be restored.", id);
+  }
+  if (caller.may_act_for(owner)) return {};
+  return fail(Problem::denied, "{} belongs to {}; ask them or an admin.", id, owner);
+}
+
+tl::unexpected<Error> not_in_trash(const std::string& id) {
+  return fail(Problem::not_found, "The trash has no {}; `patchcensus trash` lists what it has.",
+              id);
+}
+
+Result<Stored<TrashRecord>> find_item(const LiveRecords& live, const Caller& caller,
+                                      const std::string& id) {
+  const auto* item = find_in(live.trash, id);
+  if (!item) return not_in_trash(id);
+  TRY(check_restorable(live, caller, id, item->record.owner(), item->record.due_clock_ms));
+  return *item;
+}
+
+Result<Put> named_again(const Context& context, const Caller& caller, TrashRecord item,
+                        const std::string& name) {
+  const LiveRecords& live = context.live();
+  TRY(check_name(item.is_map() ? "map" : "set of regions", name));
+  if (item.is_map() ? live.maps.contains(name) : live.region_sets.contains(name)) {
+    return fail(Problem::conflict,
+                "The name {} is in use; delete what has it, or restore under another with --name.",
+                name);
+  }
+  if (item.is_map()) {
+    item.map.name = name;
+    TRY(check_room_for_map(context, item.map.owner, name, 0));
+    return Put{keys::maps + name, encode_record(item.map)};
+  }
+  item.region_set.name = name;
+  TRY(check_room_for_region_set(live, caller, item.region_set, false));
+  return Put{keys::region_sets + name, encode_record(item.region_set)};
+}
+
+Result<Transaction> restoring_item(const Context& context, const Caller& caller,
+                                   const std::string& id, const std::string& name) {
+  TRY_ASSIGN(const auto item, find_item(context.live(), caller, id));
+  TRY_ASSIGN(const Put put,
+             named_again(context, caller, item.record, name.empty() ? item.record.name() : name));
+  Transaction restoring = removal_of(keys::trash + id, item.revision);
+  restoring.conditions.push_back({keys::clock, context.live().clock.revision});
+  restoring.conditions.push_back({put.key, absent});
+  restoring.puts.push_back(put);
+  return restoring;
+}
+
+// The result's time begins again.
+Result<Transaction> restoring_result(const LiveRecords& live, const Caller& caller,
+                                     const std::string& id, const std::vector<Entry>& found) {
+  if (found.empty()) return not_in_trash(id);
+  TRY_ASSIGN(auto stored, decode_record<JobRecord>(found.front()));
+  JobRecord& job = stored.record;
+  if (!job.expired) return not_in_trash(id);
+  TRY(check_restorable(live, caller, id, job.user, job.due_clock_ms));
+  job.expired = false;
+  job.ended_clock_ms = live.clock.record.clock_ms;
+  return Transaction{
+      .conditions = {{keys::ended + id, stored.revision}, {keys::clock, live.clock.revision}},
+      .puts = {{keys::ended + id, encode_record(job)}}};
+}
+
+// Due from the moment that it ended, which also tells it from a result that merely expired.
+Result<Transaction> purging_result(const LiveRecords& /*live*/, const Caller& caller,
+                                   const std::string& id, const std::vector<Entry>& found) {
+  if (found.empty()) return not_in_trash(id);
+  TRY_ASSIGN(auto stored, decode_record<JobRecord>(found.front()));
+  JobRecord& job = stored.record;
+  if (job.state != JobState::done || job.kind == JobKind::import) return not_in_trash(id);
+  if (!caller.may_act_for(job.user)) {
+    return fail(Problem::denied, "{} belongs to {}; ask them or an admin.", id, job.user);
+  }
+  job.expired = true;
+  job.due_clock_ms = job.ended_clock_ms;
+  return Transaction{.conditions = {{keys::ended + id, stored.revision}},
+                     .puts = {{keys::ended + id, encode_record(job)}}};
+}
+
+using ResultChange = decltype(&restoring_result);
+
+// Ended jobs are not in the mirror, so each try reads the job anew.
+void change_result(Context& context, const Caller& caller, const std::string& id, ResultChange plan,
+                   const Reply<>& reply) {
+  const auto on_written = [=, &context](const Result<Answer>& answer) {
+    if (!answer) return reply(fail(answer.error()));
+    if (answer->held) return reply({});
+    context.ledger.catch_up([=, &context](const Result<>& caught_up) {
+      caught_up ? change_result(context, caller, id, plan, reply) : reply(caught_up);
+    });
+  };
+  const auto on_read = [=, &context](const Result<Answer>& answer) {
+    if (!answer) return reply(fail(answer.error()));
+    const auto change = plan(context.live(), caller, id, answer->found.front());
+    change ? context.ledger.transact(*change, on_written) : reply(fail(change.error()));
+  };
+  context.ledger.transact_patiently({.reads = {{.key = keys::ended + id}}}, on_read);
+}
+
+}  // namespace
+
+std::vector<TrashItem> list_trash(const LiveRecords& live, const Caller& caller) {
+  std::vector<TrashItem> items;
+  for (const auto& [id, item] : live.trash) {
+    const uint64_t left_ms = time_left_ms(live, item.record.due_clock_ms);
+    if (left_ms > 0 && caller.may_act_for(item.record.owner())) {
+      items.push_back({id, item.record, left_ms});
+    }
+  }
+  std::ranges::stable_sort(items, std::greater(),
+                           [](const TrashItem& item) { return item.record.deleted_ms; });
+  return items;
+}
+
+void restore_from_trash(Context& context, const Caller& caller, const std::string& id,
+                        const std::string& name, const Reply<>& reply) {
+  if (!context.live().trash.contains(id))
+    return change_result(context, caller, id, restoring_result, reply);
+  context.ledger.update([=, &context] { return restoring_item(context, caller, id, name); }, reply);
+}
+
+void purge_from_trash(Context& context, const Caller& caller, const std::string& id,
+                      const Reply<>& reply) {
+  if (!context.live().trash.contains(id))
+    return change_result(context, caller, id, purging_result, reply);
+  const auto plan = [&context, caller, id]() -> Result<Transaction> {
+    TRY_ASSIGN(auto item, find_item(context.live(), caller, id));
+    item.record.due_clock_ms = context.live().clock.record.clock_ms;
+    return Transaction{.conditions = {{keys::trash + id, item.revision}},
+                       .puts = {{keys::trash + id, encode_record(item.record)}}};
+  };
+  context.ledger.update(plan, reply);
+}
+
+Result<> check_room_in_trash(const Context& context, const std::string& user) {
+  size_t items = 0;
+  uint64_t bytes = 0;
+  for (const auto& [id, item] : context.live().trash) {
+    if (item.record.owner() != user) continue;
+    ++items;
+    if (time_left_ms(context.live(), item.record.due_clock_ms) > 0)
+      bytes += item.record.size_bytes();
+  }
+  const uint64_t most_bytes = context.settings.max_trash_bytes_per_user;
+  if (items < max_items_per_user && bytes <= most_bytes) return {};
+  return fail(Problem::conflict,
+              "Your trash holds {} items of {} bytes, and may hold {} of {}; make room with "
+              "`patchcensus trash purge ID`.",
+              items, bytes, max_items_per_user, most_bytes);
+}
+
+}  // namespace patchcensus

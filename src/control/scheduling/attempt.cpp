@@ -1,0 +1,205 @@
+#include "control/scheduling/attempt.h"
+
+#include <spdlog/spdlog.h>
+#include "analyses/workloads.h"
+
+#include "census/report.h"
+#include "cluster/timing.h"
+#include "cluster/working_for.h"
+#include "control/admission/long_requests.h"
+#include "control/scheduling/ending.h"
+#include "control/store_layout.h"
+#include "paint/stored.h"
+#include "store/promised.h"
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration store_retry_pause = 100ms;
+constexpr Duration ledger_retry_pause = 20ms;
+
+// A worker may have written to a copy of the store. Other workers may get the tasks next time.
+constexpr int most_computations = 3;
+
+Result<> check_result_is_whole(Store& store, const std::string& folder, const Outcome& outcome) {
+  std::vector<std::string> keys;
+  keys.reserve(outcome.table.size() + outcome.entries.parts.size());
+  for (const EntryPart& part : outcome.entries.parts)
+    keys.push_back(entry_part_key(folder, part.checksum));
+  for (const TablePart& part : outcome.table) keys.push_back(part.key);
+  if (outcome.document.at("run").contains("label_bytes")) {
+    const StoredLabels labels(store, folder);
+    TRY_ASSIGN(const LabelIndex index, labels.index());
+    for (const FragmentName& fragment : index.fragments) keys.push_back(labels.key_of(fragment));
+  }
+  return check_present(store, folder, keys);
+}
+
+Result<Manifest> read_whole_map(Store& store, const std::string& folder) {
+  TRY_ASSIGN(Manifest manifest,
+             read_promised(store, folder + manifest_name, import_again, decode_manifest));
+  std::vector<std::string> keys = objects_of(manifest);
+  for (std::string& key : keys) key.insert(0, folder);
+  TRY(check_present(store, folder, keys));
+  return manifest;
+}
+
+// After an import, also learns from the new map what the ledger is to say about it.
+Result<Manifest> make_durable(Store& store, const JobRecord& job, const std::string& attempt,
+                              const Outcome& outcome) {
+  const WorkingFor working(job.id);
+  const ResultFile result{on_one_line(outcome.document), outcome.table, outcome.entries};
+  TRY(check_result_is_whole(store, result_folder(job.id, attempt), outcome));
+  TRY(write_result(store, result_folder(job.id, attempt), result));
+  if (job.kind != JobKind::import) return Manifest{};
+  return read_whole_map(store, map_folder(job.id, attempt));
+}
+
+}  // namespace
+
+Attempt::Attempt(Context& context, Gate& store_gate, Stored<JobRecord> job)
+    : context_(context),
+      store_gate_(store_gate),
+      job_(std::move(job)),
+      request_(job_.record.request),
+      name_(context.surroundings.random_id()),
+      started_(context.loop.now()) {}
+
+void Attempt::start() {
+  // A queue of jobs that were all accepted in time could otherwise pass the quota many times over.
+  const auto room = context_.result_usage.check_room(job_.record.user, context_.settings);
+  if (!room && job_.record.kind != JobKind::import) return end_as_failed(room.error());
+  job_.record.request_key.empty() ? compute() : load_request();
+  context_.meters.on_start(job_.record, context_.surroundings.wall_clock_ms());
+}
+
+void Attempt::load_request() {
+  store_call_since_ = context_.loop.now();
+  store_gate_.offload(
+      [&store = context_.store, job = job_.record] { return read_long_request(store, job); },
+      while_alive([this](const Result<std::string>& request) {
+        if (retries(request, &Attempt::load_request)) return;
+        if (!request) return end_as_failed(request.error());
+        request_ = *request;
+        compute();
+      }));
+}
+
+void Attempt::compute() {
+  computing_ = true;
+  ++computations_;
+  context_.runner.start(
+      order(), while_alive([this](Result<Outcome> outcome) { on_outcome(std::move(outcome)); }));
+}
+
+void Attempt::stop() {
+  if (std::exchange(computing_, false)) context_.runner.stop(job_.record.id);
+}
+
+Order Attempt::order() const {
+  const JobRecord& job = job_.record;
+  if (job.kind == JobKind::import) {
+    return {.job_id = job.id,
+            .kind = import_kind,
+            .request = request_,
+            .output_folder = map_folder(job.id, name_)};
+  }
+  return {.job_id = job.id,
+          .urgent = job.kind == JobKind::small_census,
+          .kind = census_kind,
+          .request = request_,
+          .map_folder = job.input_folder,
+          .output_folder = result_folder(job.id, name_),
+          .regions_key = job.regions_key};
+}
+
+Activity Attempt::activity() const {
+  if (!computing_) return {result_ ? 1.0 : 0.0, stuck_on_};
+  return {context_.runner.progress(job_.record.id), context_.runner.waiting_for(job_.record.id)};
+}
+
+// Each takeover allows a step more time, so that one which is merely long ends on some node.
+Duration Attempt::stuck_for() const {
+  const JobRecord& job = job_.record;
+  const Instant now = context_.loop.now();
+  const Duration refused_for =
+      computing_ ? context_.runner.stuck_for(job.id) : now - stuck_since_.value_or(now);
+  const Duration step_for =
+      computing_ ? context_.runner.computing_for(job.id) : now - store_call_since_.value_or(now);
+  return std::max(refused_for, step_for - timing::stuck_limit * (1 + job.takeovers));
+}
+
+void Attempt::on_outcome(Result<Outcome> outcome) {
+  computing_ = false;
+  if (!outcome) return end_as_failed(outcome.error());
+  Json& document = outcome->document;
+  document["run"]["seconds"] =
+      std::chrono::duration<double>(context_.loop.now() - started_).count();
+  context_.meters.on_computed(document["run"]);
+  result_ = std::make_shared<const Outcome>(std::move(*outcome));
+  save();
+}
+
+void Attempt::save() {
+  store_call_since_ = context_.loop.now();
+  store_gate_.offload([&store = context_.store, job = job_.record, name = name_,
+                       result = result_] { return make_durable(store, job, name, *result); },
+                      while_alive([this](const Result<Manifest>& saved) { on_saved(saved); }));
+}
+
+template <class T>
+bool Attempt::retries(const Result<T>& outcome, void (Attempt::*step)()) {
+  store_call_since_.reset();
+  if (outcome || outcome.error().problem != Problem::unavailable) {
+    stuck_since_.reset();
+    stuck_on_.clear();
+    return false;
+  }
+  if (!stuck_since_) stuck_since_ = context_.loop.now();
+  stuck_on_ = outcome.error().message;
+  context_.loop.after(store_retry_pause, while_alive([this, step] { (this->*step)(); }));
+  return true;
+}
+
+void Attempt::on_saved(const Result<Manifest>& saved) {
+  if (retries(saved, &Attempt::save)) return;
+  if (!saved && saved.error().problem == Problem::damaged && computations_ < most_computations) {
+    spdlog::warn("Job {} is computed again: {}", job_.record.id, saved.error().message);
+    return compute();
+  }
+  if (!saved) return end_as_failed(saved.error());
+  if (job_.record.kind != JobKind::import) {
+    return end([this] { return ending_as_done(context_, job_, name_); });
+  }
+  end([this, map = imported_map(*saved)] { return ending_of_import(context_, job_, name_, map); });
+}
+
+MapRecord Attempt::imported_map(const Manifest& manifest) const {
+  return {.name = job_.record.map_name,
+          .owner = job_.record.user,
+          .version = job_.record.id,
+          .folder = map_folder(job_.record.id, name_),
+          .shape = manifest.info.shape,
+          .cell = manifest.info.cell,
+          .size_bytes = manifest.size_bytes(),
+          .imported_ms = context_.surroundings.wall_clock_ms()};
+}
+
+void Attempt::end_as_failed(const Error& error) {
+  end([this, error] { return ending_as_failed(context_, job_, error); });
+}
+
+// The scheduler drops this attempt as soon as the job's record is gone or changed, whoever did it.
+// So whatever the answer, an attempt that is still alive after catching up must try again.
+void Attempt::end(const std::function<Transaction()>& plan) {
+  const auto again = while_alive([this, plan](const Result<>& /*caught_up*/) {
+    context_.loop.after(ledger_retry_pause, while_alive([this, plan] { end(plan); }));
+  });
+  context_.ledger.transact(plan(), while_alive([this, again](const Result<Answer>& /*answer*/) {
+                             context_.ledger.catch_up(again);
+                           }));
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,94 @@
+#include "control/scheduling/ending.h"
+
+#include "control/garbage/tombstones.h"
+#include "ledger/keys.h"
+
+namespace patchcensus {
+namespace {
+
+// One crash may be the machine's fault. A third would leave none of three control nodes untouched.
+constexpr uint32_t crashes_to_fail = 2;
+
+// A reason may quote what a user sent, and the record must stay small.
+constexpr size_t max_reason_bytes = 1 << 10;
+
+Transaction ending(const Context& context, JobRecord ended, Revision fence) {
+  ended.ended_ms = context.surroundings.wall_clock_ms();
+  ended.ended_clock_ms = context.live().clock.record.clock_ms;
+  Transaction transaction{.conditions = {{keys::pending + ended.id, fence}},
+                          .puts = {{keys::ended + ended.id, encode_record(ended)}}};
+  remove_live(transaction, keys::pending + ended.id);
+  for (const std::string& upload_id : uploads_of(ended)) {
+    transaction.puts.push_back(tombstone_of_upload(context.live(), upload_id));
+  }
+  return transaction;
+}
+
+}  // namespace
+
+Transaction ending_as_done(const Context& context, const Stored<JobRecord>& job,
+                           const std::string& attempt) {
+  JobRecord ended = job.record;
+  ended.state = JobState::done;
+  ended.attempt = attempt;
+  return ending(context, std::move(ended), job.revision);
+}
+
+Transaction ending_as_failed(const Context& context, const Stored<JobRecord>& job,
+                             const Error& error) {
+  JobRecord ended = job.record;
+  ended.state = JobState::failed;
+  ended.error = error;
+  if (std::string& reason = ended.error.message; reason.size() > max_reason_bytes) {
+    reason.replace(max_reason_bytes / 2, reason.size() - max_reason_bytes, "...");
+  }
+  return ending(context, std::move(ended), job.revision);
+}
+
+Transaction ending_as_cancelled(const Context& context, const Stored<JobRecord>& job,
+                                const std::string& by_user) {
+  Stored<JobRecord> cancelled = job;
+  cancelled.record.cancelled = true;
+  return ending_as_failed(context, cancelled,
+                          {Problem::failed, fmt::format("The job was cancelled by {}.", by_user)});
+}
+
+Transaction counting_a_crash(const Context& context, Stored<JobRecord> job) {
+  if (++job.record.crashes < crashes_to_fail) {
+    const std::string key = keys::pending + job.record.id;
+    return {.conditions = {{key, job.revision}}, .puts = {{key, encode_record(job.record)}}};
+  }
+  return ending_as_failed(
+      context, job,
+      {Problem::failed,
+       fmt::format(
+           "The job crashed the control node that drove it {} times, last {}; see that node's log.",
+           job.record.crashes, context.settings.node_name)});
+}
+
+Transaction ending_of_import(const Context& context, const Stored<JobRecord>& job,
+                             const std::string& attempt, const MapRecord& map) {
+  const Result<> free = check_name_is_free(context.live(), job.record);
+  Transaction transaction =
+      free ? ending_as_done(context, job, attempt) : ending_as_failed(context, job, free.error());
+  if (free) transaction.puts.push_back({keys::maps + map.name, encode_record(map)});
+  const auto* holder = find_in(context.live().maps, map.name);
+  if (free && holder) transaction.puts.push_back(tombstone_of(context, holder->record));
+  transaction.conditions.push_back({keys::maps + map.name, holder ? holder->revision : absent});
+  return transaction;
+}
+
+Result<> check_name_is_free(const LiveRecords& live, const JobRecord& import) {
+  const auto* holder = find_in(live.maps, import.map_name);
+  if (!holder || import.replaces == Replaces::any_map) return {};
+  if (import.replaces == Replaces::nothing) {
+    return fail(Problem::conflict,
+                "There is already a map named {}; choose another name, or pass --overwrite.",
+                import.map_name);
+  }
+  if (holder->record.owner == import.user) return {};
+  return fail(Problem::denied, "The map {} belongs to {}; choose another name, or ask an admin.",
+              import.map_name, holder->record.owner);
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,326 @@
+#include "control/scheduling/scheduler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "control/scheduling/ending.h"
+#include "control/scheduling/live_parts.h"
+#include "ledger/keys.h"
+#include "store/circuit_breaker.h"
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t store_calls_at_once = 8;
+constexpr Duration store_patience = std::chrono::seconds(2);
+constexpr Duration defer_after_being_stuck = std::chrono::minutes(1);
+constexpr uint32_t most_patience = 50;
+
+// Parts take some 2 KB a job in each heartbeat, so a job that is over before anyone looks sends
+// none.
+constexpr Duration parts_in_heartbeats_after = std::chrono::seconds(1);
+constexpr size_t most_jobs_with_parts = 2;
+
+// An older map is loaded into the caches once a job uses it.
+constexpr size_t most_maps_expected = 12;
+
+std::vector<std::string> newest_maps(const LiveRecords& live) {
+  std::vector<const Stored<MapRecord>*> maps;
+  for (const auto& [name, map] : live.maps) maps.push_back(&map);
+  const size_t count = std::min(maps.size(), most_maps_expected);
+  std::ranges::partial_sort(maps, maps.begin() + static_cast<std::ptrdiff_t>(count), std::greater(),
+                            &Stored<MapRecord>::revision);
+  std::vector<std::string> folders;
+  for (size_t i = 0; i < count; ++i) folders.push_back(maps[i]->record.folder);
+  return folders;
+}
+
+}  // namespace
+
+Scheduler::Scheduler(Context& context)
+    : context_(context),
+      store_gate_(context.loop, store_calls_at_once),
+      silence_(context.settings.poll_every),
+      suspects_(context.settings.node_name) {}
+
+// A node that is cut off from the workers or the store stops its heartbeats, and so gives its jobs
+// to one that is not. It takes none either, so jobs do not circle while the fault is everybody's.
+bool Scheduler::is_fit() const {
+  return has_workers() && std::ranges::none_of(attempts_, [](const auto& attempt) {
+           return attempt.second->stuck_for() > store_patience;
+         });
+}
+
+bool Scheduler::is_mine(const JobRecord& job) const {
+  return job.driver == context_.settings.node_name;
+}
+
+// A takeover starts the job afresh. So patience grows with each, or nodes that keep misjudging one
+// another would pass a job around for ever.
+bool Scheduler::is_orphan(const JobRecord& job) const {
+  const uint32_t patience = std::clamp(job.takeovers, 1U, most_patience);
+  // A node that dies takes its lane along. One missed heartbeat is then evidence enough.
+  if (job.takeovers == 0 && context_.runner.has_lost_lane_of(job.driver) &&
+      silence_.of(job.driver) >= context_.settings.poll_every * 3 / 2) {
+    return true;
+  }
+  // Two nodes without a store must not keep the job from a third that has one.
+  const uint32_t deference = context_.loop.now() < defer_until_ ? 2 : 1;
+  return silence_.of(job.driver) >= deference * patience * context_.settings.take_over_after;
+}
+
+// A node that isolates a suspect starts nothing else, so its queue is for the others to take.
+bool Scheduler::is_set_aside(const JobRecord& job) const {
+  const auto* heartbeat = find_in(context_.live().heartbeats, job.driver);
+  return heartbeat && heartbeat->record.isolating != job.id &&
+         !heartbeat->record.running.contains(job.id) &&
+         context_.live().pending.contains(heartbeat->record.isolating) && is_fit();
+}
+
+bool Scheduler::lacks_store() const {
+  return context_.surroundings.store_silence() >= store_silence_limit;
+}
+
+// A node that has lost the store still accepts jobs, as the store may be away for everybody, and
+// says so in its heartbeat. A takeover throws away the work done so far, so it is worth it only
+// once the outage has lasted as long as that work took.
+bool Scheduler::is_kept_from_store(const JobRecord& job) const {
+  const auto* heartbeat = find_in(context_.live().heartbeats, job.driver);
+  if (!heartbeat || heartbeat->record.store_silence_ms == 0 || lacks_store() || !is_fit())
+    return false;
+  const std::chrono::milliseconds silence(heartbeat->record.store_silence_ms);
+  const Activity* activity = reported_activity(job);
+  const std::chrono::milliseconds age(activity ? activity->age_ms : 0);
+  return silence >= store_silence_limit * (1 + job.takeovers) && silence >= age - silence;
+}
+
+// An old heartbeat could make this node's next life count our death against a job that we no longer
+// run, or make others take our jobs although the store is back.
+bool Scheduler::has_outdated_heartbeat() const {
+  const auto* heartbeat = find_in(context_.live().heartbeats, context_.settings.node_name);
+  const auto is_pending = [&](const auto& job) {
+    return context_.live().pending.contains(job.first);
+  };
+  return heartbeat && (!heartbeat->record.isolating.empty() ||
+                       (heartbeat->record.store_silence_ms > 0 && !lacks_store()) ||
+                       std::ranges::any_of(heartbeat->record.running, is_pending));
+}
+
+// Memory that was already in use is not the suspect's: a stopped job's last step may still hold it.
+bool Scheduler::suspect_has_taken_much_memory() {
+  if (isolating_.empty() || attempts_.size() > 1) return false;
+  const bool is_much = context_.surroundings.memory_bytes() > much_control_memory_bytes;
+  if (!is_much) alone_with_little_memory_ = isolating_;
+  return is_much && alone_with_little_memory_ == isolating_;
+}
+
+std::optional<Put> Scheduler::heartbeat() {
+  const Instant now = context_.loop.now();
+  const bool has_news = !attempts_.empty() || !isolating_.empty() || has_outdated_heartbeat();
+  if (now < next_heartbeat_ || !has_news || !is_fit()) return std::nullopt;
+  next_heartbeat_ = now + context_.settings.poll_every;
+  HeartbeatRecord heartbeat{.deaths = suspects_.own_deaths(), .isolating = isolating_};
+  heartbeat.uses_much_memory = suspect_has_taken_much_memory();
+  if (lacks_store()) heartbeat.store_silence_ms = context_.surroundings.store_silence() / 1ms;
+  for (const auto& [id, attempt] : attempts_) {
+    heartbeat.running[id] = attempt->activity();
+    heartbeat.running[id].age_ms = attempt->age() / 1ms;
+    if (attempt->age() >= parts_in_heartbeats_after &&
+        heartbeat.parts.size() < most_jobs_with_parts) {
+      heartbeat.parts[id] = encode_parts(parts_here(id));
+    }
+  }
+  return Put{keys::heartbeats + context_.settings.node_name, encode_record(heartbeat)};
+}
+
+void Scheduler::on_poll() {
+  if (const auto job_id = context_.surroundings.job_that_crashed()) return report_crash(*job_id);
+  suspects_.observe(context_.live(), context_.loop.now());
+  fail_convicted_jobs();
+  workers_ = context_.runner.live_workers().size();
+  context_.runner.expect_jobs_on(newest_maps(context_.live()));
+  if (is_fit()) {
+    silence_.observe(context_.live(), context_.loop.now());
+  } else {
+    silence_.forget();
+    if (has_workers()) defer_until_ = context_.loop.now() + defer_after_being_stuck;
+  }
+  reconcile();
+}
+
+// Nothing that this process computes from now on is to be trusted.
+void Scheduler::report_crash(const std::string& job_id) {
+  if (std::exchange(crashing_, true)) return;
+  spdlog::error("Job {} has crashed this node.", job_id);
+  reconcile();
+  const auto plan = [this, job_id]() -> Result<Transaction> {
+    const auto* job = find_in(context_.live().pending, job_id);
+    if (!job) return fail(Problem::not_found, "The job is not pending.");
+    return counting_a_crash(context_, *job);
+  };
+  context_.ledger.update(plan, [](const Result<>& /*or_the_next_crash_counts*/) {});
+}
+
+void Scheduler::fail_convicted_jobs() {
+  for (const auto& [id, error] : suspects_.convicted()) {
+    if (!failing_.insert(id).second) continue;
+    spdlog::error("Job {}: {}", id, error.message);
+    context_.ledger.transact(
+        ending_as_failed(context_, context_.live().pending.at(id), error),
+        [this, id = id](const Result<Answer>& /*or_we_try_again*/) { failing_.erase(id); });
+  }
+}
+
+// A heartbeat may be that of a dead node, whose jobs are then orphans or gone.
+bool Scheduler::is_another_node_isolating() const {
+  const LiveRecords& live = context_.live();
+  return std::ranges::any_of(live.heartbeats, [&](const auto& heartbeat) {
+    const auto is_driven_by_it = [&](const auto& entry) {
+      const JobRecord& job = entry.second.record;
+      return job.driver == heartbeat.first && !is_mine(job) && !is_orphan(job);
+    };
+    return live.pending.contains(heartbeat.second.record.isolating) &&
+           std::ranges::any_of(live.pending, is_driven_by_it);
+  });
+}
+
+// One node at a time does this, so that the others go on with the other jobs.
+void Scheduler::isolate_a_suspect() {
+  const LiveRecords& live = context_.live();
+  const auto may_take = [&](const std::string& id) {
+    const auto* job = find_in(live.pending, id);
+    return job && (is_mine(job->record) || is_orphan(job->record) || claiming_.contains(id));
+  };
+  if (!may_take(isolating_)) isolating_.clear();
+  if (isolating_.empty() && !is_another_node_isolating()) {
+    const auto suspects = suspects_.all();
+    const auto next = std::ranges::find_if(suspects, may_take);
+    if (next != suspects.end()) isolating_ = *next;
+  }
+  if (isolating_.empty() || !attempts_.empty() || !claiming_.empty()) return;
+  const Stored<JobRecord>& job = live.pending.at(isolating_);
+  if (suspects_.may_retry(isolating_, context_.loop.now())) take(job);
+}
+
+void Scheduler::take(const Stored<JobRecord>& job) {
+  is_mine(job.record) ? start(job) : claim(job);
+}
+
+void Scheduler::reconcile() {
+  std::erase_if(attempts_, [this](const auto& entry) {
+    const auto* job = find_in(context_.live().pending, entry.first);
+    if (!crashing_ && job && job->revision == entry.second->fence()) return false;
+    entry.second->stop();
+    return true;
+  });
+  if (crashing_ || !has_workers()) return;
+  isolate_a_suspect();
+  if (!isolating_.empty()) return;
+  fill_slots(JobKind::small_census, context_.settings.small_census_slots);
+  fill_slots(JobKind::census, context_.settings.census_slots);
+  fill_slots(JobKind::import, context_.settings.import_slots);
+}
+
+void Scheduler::fill_slots(JobKind kind, uint32_t slots) {
+  while (const auto id = shares_[kind].take_next(candidates(kind), slots)) {
+    take(context_.live().pending.at(*id));
+  }
+}
+
+std::vector<Contender> Scheduler::candidates(JobKind kind) const {
+  std::vector<Contender> found;
+  for (const auto& [id, job] : context_.live().pending) {
+    if (job.record.kind != kind || suspects_.contains(id)) continue;
+    if (is_mine(job.record) || is_orphan(job.record) || is_set_aside(job.record) ||
+        is_kept_from_store(job.record)) {
+      found.push_back(
+          {id, job.record.user, job.created, attempts_.contains(id) || claiming_.contains(id)});
+    }
+  }
+  return found;
+}
+
+void Scheduler::start(const Stored<JobRecord>& job) {
+  const auto attempt = std::make_shared<Attempt>(context_, store_gate_, job);
+  attempts_[job.record.id] = attempt;
+  attempt->start();
+}
+
+void Scheduler::claim(const Stored<JobRecord>& job) {
+  const std::string id = job.record.id;
+  JobRecord claimed = job.record;
+  claimed.driver = context_.settings.node_name;
+  ++claimed.takeovers;
+  claiming_.insert(id);
+  context_.ledger.transact({.conditions = {{keys::pending + id, job.revision}},
+                            .puts = {{keys::pending + id, encode_record(claimed)}}},
+                           [this, id, from = job.record.driver](const Result<Answer>& /*answer*/) {
+                             claiming_.erase(id);
+                             const auto* now = find_in(context_.live().pending, id);
+                             if (crashing_ || !now || !is_mine(now->record)) return;
+                             spdlog::info("Job {} is taken over from {}.", id, from);
+                             ++context_.meters.takeovers;
+                             start(*now);
+                           });
+}
+
+const Activity* Scheduler::reported_activity(const JobRecord& job) const {
+  const auto* heartbeat = find_in(context_.live().heartbeats, job.driver);
+  if (is_mine(job) || !heartbeat) return nullptr;
+  const auto found = heartbeat->record.running.find(job.id);
+  return found == heartbeat->record.running.end() ? nullptr : &found->second;
+}
+
+// A part that is under way ends, for the time being, now.
+std::vector<PartRecord> Scheduler::parts_here(const std::string& job_id) const {
+  const double now = std::chrono::duration<double>(attempts_.at(job_id)->age()).count();
+  std::vector<PartRecord> parts = context_.runner.parts(job_id);
+  for (PartRecord& part : parts) {
+    if (!part.worker.empty() && part.end_seconds == 0) part.end_seconds = now;
+  }
+  return parts;
+}
+
+std::vector<PartRecord> Scheduler::parts_of(const JobRecord& job) const {
+  if (attempts_.contains(job.id)) return parts_here(job.id);
+  const auto* heartbeat = find_in(context_.live().heartbeats, job.driver);
+  if (!reported_activity(job) || !heartbeat->record.parts.contains(job.id)) return {};
+  return decode_parts(heartbeat->record.parts.at(job.id));
+}
+
+bool Scheduler::is_running(const JobRecord& job) const {
+  return attempts_.contains(job.id) || reported_activity(job) != nullptr;
+}
+
+uint64_t Scheduler::queue_position(const Stored<JobRecord>& job) const {
+  std::vector<Contender> queue;
+  for (const auto& [id, other] : context_.live().pending) {
+    if (other.record.kind == job.record.kind && other.record.driver == job.record.driver) {
+      queue.push_back({id, other.record.user, other.created, is_running(other.record)});
+    }
+  }
+  return place_in_queue(queue, {job.record.id, job.record.user, job.created});
+}
+
+JobStatus Scheduler::status_of(const Stored<JobRecord>& job) const {
+  JobStatus status{job.record};
+  if (job.record.state != JobState::pending) return status;
+  if (const auto attempt = attempts_.find(job.record.id); attempt != attempts_.end()) {
+    status.activity = attempt->second->activity();
+  } else if (const Activity* reported = reported_activity(job.record)) {
+    status.activity = *reported;
+  } else {
+    status.queue_position = queue_position(job);
+  }
+  if (!has_workers()) {
+    status.activity.waiting_for =
+        fmt::format("Too few workers are alive ({}, of {} needed); the job goes on when more join.",
+                    workers_, context_.settings.min_workers);
+  }
+  return status;
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,87 @@
+// Runs this node's share of the pending jobs.
+//
+// It acts on what the ledger says now, never on how that came about: a job whose record names this
+// node, or a node that has fallen silent, is a candidate for a free slot. So a restart, a commit
+// whose answer was lost and a takeover need no paths of their own. An orphan is claimed only when
+// it can start, which spreads a dead node's queue over the living.
+//
+// A job may be taken over any number of times, as a silent node is no evidence against it. Only a
+// node that crashes in the job's own work holds that against it, with its last write. suspects.h is
+// about nodes that are killed.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "control/scheduling/attempt.h"
+#include "control/scheduling/fair_share.h"
+#include "control/scheduling/silence.h"
+#include "control/scheduling/suspects.h"
+
+namespace patchcensus {
+
+struct JobStatus {
+  JobRecord job;
+  uint64_t queue_position = 0;  // From 1, if it is pending and has not started.
+  Activity activity;            // If it is pending.
+};
+
+class Scheduler {
+ public:
+  explicit Scheduler(Context& context);
+
+  [[nodiscard]] std::optional<Put> heartbeat();
+  void on_poll();
+  void on_commit() { reconcile(); }
+
+  [[nodiscard]] JobStatus status_of(const Stored<JobRecord>& job) const;
+
+  // Empty unless it is running, and on another node also unless that node's heartbeat has them.
+  [[nodiscard]] std::vector<PartRecord> parts_of(const JobRecord& job) const;
+
+  // On whichever node.
+  [[nodiscard]] bool is_running(const JobRecord& job) const;
+
+ private:
+  void report_crash(const std::string& job_id);
+  void reconcile();
+  void fail_convicted_jobs();
+  void isolate_a_suspect();
+  void take(const Stored<JobRecord>& job);
+  void fill_slots(JobKind kind, uint32_t slots);
+  [[nodiscard]] std::vector<Contender> candidates(JobKind kind) const;
+  void start(const Stored<JobRecord>& job);
+  void claim(const Stored<JobRecord>& job);
+  [[nodiscard]] bool is_mine(const JobRecord& job) const;
+  [[nodiscard]] bool is_orphan(const JobRecord& job) const;
+  [[nodiscard]] bool is_set_aside(const JobRecord& job) const;
+  [[nodiscard]] bool is_kept_from_store(const JobRecord& job) const;
+  [[nodiscard]] bool lacks_store() const;
+  [[nodiscard]] bool is_another_node_isolating() const;
+  [[nodiscard]] bool suspect_has_taken_much_memory();
+  [[nodiscard]] bool has_outdated_heartbeat() const;
+  [[nodiscard]] bool has_workers() const { return workers_ >= context_.settings.min_workers; }
+  [[nodiscard]] bool is_fit() const;
+  [[nodiscard]] const Activity* reported_activity(const JobRecord& job) const;
+  [[nodiscard]] std::vector<PartRecord> parts_here(const std::string& job_id) const;
+  [[nodiscard]] uint64_t queue_position(const Stored<JobRecord>& job) const;
+
+  Context& context_;
+  Gate store_gate_;
+  Silence silence_;
+  std::map<JobKind, FairShare> shares_;
+  std::map<std::string, std::shared_ptr<Attempt>> attempts_;
+  std::set<std::string> claiming_;
+  Suspects suspects_;
+  std::string isolating_;  // The suspect that runs alone here, or will once the others have ended.
+  std::string alone_with_little_memory_;  // The last suspect that was.
+  std::set<std::string> failing_;
+  size_t workers_ = 0;
+  bool crashing_ = false;
+  Instant next_heartbeat_;
+  Instant defer_until_;  // To other nodes, when a job is orphaned.
+};
+
+}  // namespace patchcensus

@@ -1,0 +1,94 @@
+#include "raster/crs/crs_pair.h"
+
+#include <numbers>
+
+namespace patchcensus {
+namespace {
+
+constexpr double earth_radius_m = 6.371e6;
+
+// Takes `handle` over. Null if that is.
+Transform transform_with(OGRCoordinateTransformationH handle) {
+  if (handle == nullptr) return nullptr;
+  const std::shared_ptr<void> owned(handle, GDAL(OCTDestroyCoordinateTransformation));
+  return [owned](std::span<Vertex> points) {
+    std::vector<double> x(points.size());
+    std::vector<double> y(points.size());
+    std::vector<int> moved(points.size());
+    // GDAL passes over a point at infinity, but not one at NaN.
+    for (size_t i = 0; i < points.size(); ++i) {
+      x[i] = has_place(points[i]) ? points[i].x : HUGE_VAL;
+      y[i] = has_place(points[i]) ? points[i].y : HUGE_VAL;
+    }
+    GDAL(OCTTransformEx)
+    (owned.get(), static_cast<int>(points.size()), x.data(), y.data(), nullptr, moved.data());
+    for (size_t i = 0; i < points.size(); ++i) {
+      const bool is_moved = moved[i] != 0 && has_place(points[i]) && has_place({x[i], y[i]});
+      points[i] = is_moved ? Vertex{x[i], y[i]} : Vertex{NAN, NAN};
+    }
+  };
+}
+
+Transform transform_between(OGRSpatialReferenceH from, OGRSpatialReferenceH to) {
+  if (from == nullptr || to == nullptr) return nullptr;
+  return transform_with(GDAL(OCTNewCoordinateTransformation)(from, to));
+}
+
+Crs lon_lat_of(OGRSpatialReferenceH crs) {
+  Crs lon_lat(GDAL(OSRCloneGeogCS)(crs));
+  if (lon_lat) GDAL(OSRSetAxisMappingStrategy)(lon_lat.get(), OAMS_TRADITIONAL_GIS_ORDER);
+  return lon_lat;
+}
+
+// In the CRS's own unit. Files spell out the size of that unit to differing numbers of digits.
+double full_turn(OGRSpatialReferenceH lon_lat) {
+  const double turn = 2 * std::numbers::pi / GDAL(OSRGetAngularUnits)(lon_lat, nullptr);
+  return std::abs(turn - std::round(turn)) < 1e-6 ? std::round(turn) : turn;
+}
+
+// A projection is cylindrical if x depends on longitude alone and y on latitude alone. Then three
+// meridians that divide the Earth equally are evenly spaced, wherever the projection is cut.
+double period_of_projection(OGRSpatialReferenceH crs) {
+  const Crs lon_lat = lon_lat_of(crs);
+  const Transform project = transform_between(lon_lat.get(), crs);
+  if (!project) return 0;
+  const double third = full_turn(lon_lat.get()) / 3;
+  std::vector<Vertex> points;
+  for (const double lat : {0.0, third / 3}) {
+    for (const double lon : {-third, 0.0, third}) points.push_back({lon, lat});
+  }
+  project(points);
+  const double period = 1.5 * box_around(points).width();
+  const auto is_close = [&](double a, double b) { return std::abs(a - b) < 1e-9 * period; };
+  for (size_t i = 0; i < 3; ++i) {
+    if (!is_close(points[i].x, points[i + 3].x) || !is_close(points[i + 3].y, points[3].y))
+      return 0;
+  }
+  return period;
+}
+
+}  // namespace
+
+Plane plane_of(OGRSpatialReferenceH crs) {
+  if (GDAL(OSRIsGeographic)(crs) == 0) {
+    return {.period = period_of_projection(crs),
+            .metres_per_unit = GDAL(OSRGetLinearUnits)(crs, nullptr)};
+  }
+  const double turn = full_turn(crs);
+  return {turn, turn / 4, 2 * std::numbers::pi * earth_radius_m / turn};
+}
+
+std::optional<CrsPair> crs_pair(OGRSpatialReferenceH drawn, OGRSpatialReferenceH map) {
+  OGRCoordinateTransformationH forward = GDAL(OCTNewCoordinateTransformation)(drawn, map);
+  if (forward == nullptr) return std::nullopt;
+  CrsPair pair{plane_of(drawn), plane_of(map), transform_with(forward),
+               transform_with(GDAL(OCTGetInverse)(forward))};
+  if (!pair.to_drawn) return std::nullopt;
+  return pair;
+}
+
+Transform to_lon_lat(OGRSpatialReferenceH crs) {
+  return transform_between(crs, lon_lat_of(crs).get());
+}
+
+}  // namespace patchcensus

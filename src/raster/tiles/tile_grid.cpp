@@ -1,0 +1,220 @@
+#include "raster/tiles/tile_grid.h"
+
+#include <boost/geometry/algorithms/intersects.hpp>
+#include <boost/geometry/geometries/box.hpp>
+#include <boost/geometry/geometries/point.hpp>
+#include <boost/geometry/index/rtree.hpp>
+#include <boost/geometry/strategies/strategies.hpp>
+
+#include "base/some_of.h"
+#include "raster/crs/georeference.h"
+#include "raster/layout.h"
+
+namespace patchcensus {
+namespace {
+
+namespace geometry = boost::geometry;
+using Box = geometry::model::box<geometry::model::point<int64_t, 2, geometry::cs::cartesian>>;
+
+// Files round their corners and cell sizes. With ten digits, the error across a global map of 10 m
+// cells comes to 0.002 cells.
+constexpr double tolerance_cells = 0.01;
+
+struct Tile {
+  const TileFormat* format;
+  const TileHeader* header;
+};
+
+// Its corners are the first cell and the last, so the boxes of neighbours do not intersect.
+Box box_of(const Rect& rect) {
+  return {{rect.col, rect.row}, {rect.end_col() - 1, rect.end_row() - 1}};
+}
+
+// The grid and the format of one tile, to which the others are compared.
+class Standard {
+ public:
+  explicit Standard(Tile tile) : tile_(tile), inverse_(inverse_of(tile.header->transform)) {}
+
+  [[nodiscard]] const Tile& tile() const { return tile_; }
+
+  // Where a tile lies, counted from this one's first cell. The error is a phrase about the tile.
+  [[nodiscard]] Result<Rect> place(const Tile& tile) {
+    TRY(check_format(*tile.format));
+    const auto [cols, rows] = tile.header->shape;
+    const auto [col, row] = position_of(tile, 0, 0);
+    if (!is_near(position_of(tile, cols, 0), col + static_cast<double>(cols), row) ||
+        !is_near(position_of(tile, 0, rows), col, row + static_cast<double>(rows))) {
+      return fail(Problem::bad_input, "has a cell size of {} instead of {}", cell_size_of(tile),
+                  cell_size_of(tile_));
+    }
+    if (std::max(std::abs(col), std::abs(row)) > max_side_cells) {
+      return fail(Problem::bad_input, "lies more than {} cells away", max_side_cells);
+    }
+    if (!is_near({col, row}, std::round(col), std::round(row))) {
+      return fail(Problem::bad_input, "is offset by a fraction of a cell ({:.3f}, {:.3f})",
+                  col - std::round(col), row - std::round(row));
+    }
+    return Rect{std::llround(col), std::llround(row), cols, rows};
+  }
+
+ private:
+  using Position = std::array<double, 2>;
+
+  // False for NaN.
+  static bool is_near(Position position, double col, double row) {
+    return std::hypot(position[0] - col, position[1] - row) <= tolerance_cells;
+  }
+
+  static std::string cell_size_of(const Tile& tile) {
+    const Geotransform& t = tile.header->transform;
+    const std::string size = fmt::format("{} x {}", t[1], -t[5]);
+    return t[2] == 0 && t[4] == 0 ? size : fmt::format("{} rotated by {}, {}", size, t[2], t[4]);
+  }
+
+  [[nodiscard]] Position position_of(const Tile& tile, int64_t col, int64_t row) const {
+    const auto [x, y] =
+        transformed(tile.header->transform, static_cast<double>(col), static_cast<double>(row));
+    return transformed(inverse_, x, y);
+  }
+
+  [[nodiscard]] Result<> check_format(const TileFormat& format) {
+    const TileFormat& ours = *tile_.format;
+    if (format.type != ours.type) {
+      return fail(Problem::bad_input, "has the type {} instead of {}", format.type, ours.type);
+    }
+    if (format.nodata != ours.nodata) {
+      return fail(Problem::bad_input, "has the no-data value {} instead of {}", format.nodata,
+                  ours.nodata);
+    }
+    const auto [same, is_new] = has_same_crs_.try_emplace(&format, format.crs_wkt == ours.crs_wkt);
+    if (is_new && !same->second) {
+      // Different programs write one CRS in different words.
+      const Crs theirs = crs_from(format.crs_wkt);
+      const Crs own = crs_from(ours.crs_wkt);
+      same->second = theirs && own && GDAL(OSRIsSame)(theirs.get(), own.get()) != 0;
+    }
+    if (same->second) return {};
+    return fail(Problem::bad_input, "has another CRS");
+  }
+
+  Tile tile_;
+  Geotransform inverse_;
+  std::map<const TileFormat*, bool> has_same_crs_;
+};
+
+struct Placement {
+  Tile standard;
+  std::vector<PlacedTile> tiles;
+  std::vector<std::string> misfits;
+};
+
+Placement place_by(Standard standard, const std::vector<Tile>& tiles) {
+  Placement placement{standard.tile()};
+  for (const Tile& tile : tiles) {
+    if (const auto rect = standard.place(tile)) {
+      placement.tiles.push_back({tile.header->file, *rect});
+    } else {
+      placement.misfits.push_back(tile.header->file.name + " " + rect.error().message);
+    }
+  }
+  return placement;
+}
+
+// The first tile may be the odd one, so a few others get to set the standard before any is blamed.
+Result<Placement> place_all(const std::string& folder, const std::vector<Tile>& tiles) {
+  Placement best = place_by(Standard(tiles.front()), tiles);
+  if (best.misfits.empty()) return best;
+  for (const Tile& standard : {tiles[tiles.size() / 2], tiles.back()}) {
+    Placement other = place_by(Standard(standard), tiles);
+    if (other.misfits.size() < best.misfits.size()) best = std::move(other);
+  }
+  return fail(Problem::bad_input,
+              "The tiles in {} are not all like {} and on its grid: {}; convert or remove those.",
+              folder, best.standard.header->file.name, some_of(best.misfits));
+}
+
+}  // namespace
+
+struct TileGrid::Index {
+  geometry::index::rtree<std::pair<Box, size_t>, geometry::index::quadratic<8>> tree;
+};
+
+Result<TileGrid> TileGrid::place(const std::string& folder, const TileHeaders& headers) {
+  TRY(load_gdal());
+  std::vector<Tile> tiles;
+  for (const auto& [format, alike] : headers.by_format) {
+    for (const TileHeader& header : alike) tiles.push_back({&format, &header});
+  }
+  if (tiles.empty()) {
+    return fail(Problem::bad_input, "{} holds no .tif files; check the path.", folder);
+  }
+  std::ranges::sort(
+      tiles, {}, [](const Tile& tile) -> const auto& { return tile.header->file; });
+  TRY_ASSIGN(Placement placement, place_all(folder, tiles));
+
+  TileGrid grid;
+  grid.tiles_ = std::move(placement.tiles);
+  const auto first_by = [&](auto key) {
+    const auto of_tile = [&](const PlacedTile& tile) { return key(tile.rect); };
+    return std::ranges::min_element(grid.tiles_, {}, of_tile) - grid.tiles_.begin();
+  };
+  const auto west = first_by([](const Rect& rect) { return rect.col; });
+  const auto north = first_by([](const Rect& rect) { return rect.row; });
+  const auto largest = first_by([](const Rect& rect) { return -rect.cols * rect.rows; });
+  const int64_t first_col = grid.tiles_[west].rect.col;
+  const int64_t first_row = grid.tiles_[north].rect.row;
+  Shape shape;
+  std::vector<Rect> rects;
+  std::vector<std::pair<Box, size_t>> boxes;
+  for (auto& [file, rect] : grid.tiles_) {
+    rect.col -= first_col;
+    rect.row -= first_row;
+    shape = {std::max(shape.cols, rect.end_col()), std::max(shape.rows, rect.end_row())};
+    boxes.emplace_back(box_of(rect), rects.size());
+    rects.push_back(rect);
+  }
+  if (std::max(shape.cols, shape.rows) > max_side_cells) {
+    return fail(Problem::bad_input, "The tiles in {} span more than {} cells; split the folder.",
+                folder, max_side_cells);
+  }
+  grid.index_ = std::make_shared<Index>(Index{{boxes.begin(), boxes.end()}});
+  TRY(grid.check_overlaps(folder));
+  grid.chunk_ = chunk_for_tiles(tiles[largest].header->chunk, rects[largest].cols, rects);
+
+  // The corner is taken from the outermost tiles, so that no rounding error adds up.
+  Geotransform transform = placement.standard.header->transform;
+  transform[0] =
+      transformed(tiles[west].header->transform, 0, -static_cast<double>(rects[west].row))[0];
+  transform[3] =
+      transformed(tiles[north].header->transform, -static_cast<double>(rects[north].col), 0)[1];
+  grid.info_ = describe_grid(shape, transform, placement.standard.format->crs_wkt);
+  grid.info_.legend = headers.legend;
+  std::ranges::copy(headers.warnings, std::back_inserter(grid.info_.warnings));
+  return grid;
+}
+
+std::vector<size_t> TileGrid::touching(const Rect& rect) const {
+  std::vector<size_t> found;
+  if (rect.empty()) return found;
+  std::vector<std::pair<Box, size_t>> boxes;
+  index_->tree.query(geometry::index::intersects(box_of(rect)), std::back_inserter(boxes));
+  for (const auto& [box, index] : boxes) found.push_back(index);
+  std::ranges::sort(found);
+  return found;
+}
+
+Result<> TileGrid::check_overlaps(const std::string& folder) const {
+  for (size_t tile = 0; tile < tiles_.size(); ++tile) {
+    std::vector<std::string> others;
+    for (const size_t other : touching(tiles_[tile].rect)) {
+      if (other != tile) others.push_back(tiles_[other].file.name);
+    }
+    if (others.empty()) continue;
+    return fail(Problem::bad_input,
+                "In {}, the tile {} overlaps {}; remove one, or say which lies on top in a VRT.",
+                folder, tiles_[tile].file.name, some_of(others));
+  }
+  return {};
+}
+
+}  // namespace patchcensus

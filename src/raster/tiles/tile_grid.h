@@ -1,0 +1,45 @@
+// Lays a folder's tiles on one grid, or names those that do not fit.
+//
+//     +---+---+ . . +---+     The map is the smallest rectangle round all the tiles.
+//     | a | b |     | c |     They may differ in size, but must not overlap.
+//     +---+-+-+-+ . +---+     The gaps between them are no-data.
+//     . . . | d | . . . .
+//     . . . +---+ . . . .
+#pragma once
+
+#include <memory>
+
+#include "raster/tiles/tile_headers.h"
+
+namespace patchcensus {
+
+struct PlacedTile {
+  TileFile file;
+  Rect rect;
+};
+
+class TileGrid {
+ public:
+  // `folder` is only for messages.
+  [[nodiscard]] static Result<TileGrid> place(const std::string& folder,
+                                              const TileHeaders& headers);
+
+  [[nodiscard]] const MapInfo& info() const { return info_; }
+  [[nodiscard]] Shape chunk_shape() const { return chunk_; }
+  [[nodiscard]] const std::vector<PlacedTile>& tiles() const { return tiles_; }
+
+  // Indexes into tiles(), ascending. The time grows with the logarithm of their number.
+  [[nodiscard]] std::vector<size_t> touching(const Rect& rect) const;
+
+ private:
+  struct Index;
+
+  [[nodiscard]] Result<> check_overlaps(const std::string& folder) const;
+
+  MapInfo info_;
+  Shape chunk_;
+  std::vector<PlacedTile> tiles_;
+  std::shared_ptr<const Index> index_;
+};
+
+}  // namespace patchcensus

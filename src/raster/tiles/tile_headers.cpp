@@ -1,0 +1,166 @@
+#include "raster/tiles/tile_headers.h"
+
+#include <future>
+
+#include "base/first_error.h"
+#include "grid/grid_bytes.h"
+#include "raster/band_choice.h"
+#include "raster/band_reader.h"
+#include "raster/blocks.h"
+#include "raster/crs/georeference.h"
+#include "raster/layout.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr FormatTag headers_tag = "PCtil001";
+
+// Reading a header is mostly waiting for a server, so this does not follow the number of cores.
+// Each thread opens PROJ's database for itself, which only pays if it has several tiles.
+constexpr size_t most_threads = 16;
+constexpr size_t least_tiles_per_thread = 16;
+
+constexpr size_t max_warnings = 10;
+
+TileFormat format_of(const BandReader& reader, const RasterOptions& options) {
+  GDALRasterBandH band = reader.band();
+  OGRSpatialReferenceH crs = GDAL(GDALGetSpatialRef)(reader.dataset());
+  const GDALDataType type = GDAL(GDALGetRasterDataType)(band);
+  const auto nodata = options.nodata ? std::nullopt : nodata_of(band);  // --nodata overrules it.
+  return {.crs_wkt = crs == nullptr ? "" : wkt_of(crs),
+          .type = type == GDT_Byte && is_signed(band) ? "Int8" : GDAL(GDALGetDataTypeName)(type),
+          .nodata = !nodata               ? "none"
+                    : std::isnan(*nodata) ? "nan"
+                                          : fmt::format("{}", *nodata)};
+}
+
+Result<TileHeaders> read_header(const std::string& folder, const TileFile& tile,
+                                const RasterOptions& options) {
+  TRY_ASSIGN(const RasterFile file, RasterFile::locate(folder + tile.name, options));
+  TRY_ASSIGN(const BandReader reader, BandReader::open(file, options));
+  if (driver_of(reader.dataset()) != "GTiff") {
+    return fail(Problem::bad_input, "The tile {} is not a GeoTIFF; convert or remove it.",
+                file.name());
+  }
+  const Rect rect = rect_of(reader.band());
+  TileHeader header{.file = tile,
+                    .shape = {rect.cols, rect.rows},
+                    .chunk = choose_layout(reader.band(), std::nullopt).chunk};
+  if (GDAL(GDALGetGeoTransform)(reader.dataset(), header.transform.data()) != CE_None) {
+    return fail(
+        Problem::bad_input,
+        "The tile {} has no geotransform, so its place is unknown; assign one or remove it.",
+        file.name());
+  }
+  std::vector<std::string> warnings;
+  warn_of_ignored_properties(reader.band(), options, warnings);
+  return TileHeaders{.by_format = {{format_of(reader, options), {header}}},
+                     .legend = read_legend(reader.band()),
+                     .warnings = {warnings.begin(), warnings.end()}};
+}
+
+void write_shape(Writer& out, Shape shape) {
+  out.number(shape.cols);
+  out.number(shape.rows);
+}
+
+Shape read_shape(Reader& in) {
+  const Shape shape{static_cast<int64_t>(in.number_up_to(max_side_cells)),
+                    static_cast<int64_t>(in.number_up_to(max_side_cells))};
+  in.require(shape.cols > 0 && shape.rows > 0);
+  return shape;
+}
+
+std::string read_text(Reader& in) {
+  return std::string(in.text());
+}
+
+}  // namespace
+
+void TileHeaders::add(const TileHeaders& other) {
+  for (const auto& [format, tiles] : other.by_format) {
+    std::ranges::copy(tiles, std::back_inserter(by_format[format]));
+  }
+  // Any name or colour wins over none.
+  for (const auto& [code, style] : other.legend) {
+    ClassStyle& ours = legend[code];
+    ours = {std::max(ours.name, style.name), std::max(ours.colour, style.colour)};
+  }
+  warnings.insert(other.warnings.begin(), other.warnings.end());
+  while (warnings.size() > max_warnings) warnings.erase(warnings.begin());
+}
+
+std::vector<TileFile> TileHeaders::files() const {
+  std::vector<TileFile> all;
+  for (const auto& [format, tiles] : by_format) {
+    for (const TileHeader& tile : tiles) all.push_back(tile.file);
+  }
+  return all;
+}
+
+Result<TileHeaders> read_tile_headers(const std::string& folder, const std::vector<TileFile>& files,
+                                      const RasterOptions& options) {
+  TileHeaders all;
+  std::mutex mutex;
+  FirstError error;
+  std::atomic<size_t> next = 0;
+  const auto work = [&] {
+    for (size_t i = next++; i < files.size() && !error.failed(); i = next++) {
+      const auto one = read_header(folder, files[i], options);
+      const std::lock_guard lock(mutex);
+      if (error.note(one)) all.add(*one);
+    }
+  };
+  std::vector<std::future<void>> others;
+  while (others.size() + 1 < std::min(most_threads, files.size() / least_tiles_per_thread)) {
+    others.push_back(std::async(std::launch::async, work));
+  }
+  work();
+  for (auto& other : others) other.get();
+  TRY(error.result());
+  return all;
+}
+
+std::string encode(const TileHeaders& headers) {
+  Writer out;
+  out.number(headers.by_format.size());
+  for (auto [format, tiles] : headers.by_format) {
+    for (const std::string& text : {format.crs_wkt, format.type, format.nodata}) out.text(text);
+    out.number(tiles.size());
+    std::ranges::sort(tiles, {}, &TileHeader::file);
+    for (const TileHeader& tile : tiles) {
+      out.text(tile.file.name);
+      out.text(tile.file.version);
+      write_shape(out, tile.shape);
+      out.fixed(tile.transform);
+      write_shape(out, tile.chunk);
+    }
+  }
+  write_legend(out, headers.legend);
+  out.number(headers.warnings.size());
+  for (const std::string& warning : headers.warnings) out.text(warning);
+  return seal(headers_tag, out.take());
+}
+
+Result<TileHeaders> decode_tile_headers(std::string_view bytes) {
+  TRY_ASSIGN(const std::string_view body, unseal(headers_tag, bytes));
+  Reader in(body);
+  TileHeaders headers;
+  for (size_t formats = in.count(); formats > 0 && in.ok(); --formats) {
+    auto& tiles = headers.by_format[{read_text(in), read_text(in), read_text(in)}];
+    for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+      tiles.push_back({{read_text(in), read_text(in)},
+                       read_shape(in),
+                       in.fixed<Geotransform>(),
+                       read_shape(in)});
+    }
+  }
+  headers.legend = read_legend(in);
+  for (size_t left = in.number_up_to(max_warnings); left > 0; --left) {
+    headers.warnings.insert(read_text(in));
+  }
+  if (!in.finished()) return fail(Problem::damaged, "is not a well-formed list of tiles");
+  return headers;
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,49 @@
+// What the headers of a folder's tiles say. They are read once, by many threads or workers, and
+// from then on a reader opens only the tiles whose cells it needs.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "raster/legend.h"
+#include "raster/tiles/tile_listing.h"
+
+namespace patchcensus {
+
+// What all the tiles of one map must have in common.
+struct TileFormat {
+  std::string crs_wkt;
+  std::string type;    // Such as "Byte".
+  std::string nodata;  // A number, "nan" or "none".
+
+  auto operator<=>(const TileFormat&) const = default;
+};
+
+struct TileHeader {
+  TileFile file;
+  Shape shape;
+  Geotransform transform{};
+  Shape chunk;  // As choose_layout gives it for this tile alone.
+};
+
+struct TileHeaders {
+  std::map<TileFormat, std::vector<TileHeader>> by_format;
+  Legend legend;
+  std::set<std::string> warnings;
+
+  // The result does not depend on the order of adding, except for the order of the tiles.
+  void add(const TileHeaders& other);
+
+  [[nodiscard]] std::vector<TileFile> files() const;
+};
+
+// Names the tiles that cannot be opened or do not say where they lie.
+[[nodiscard]] Result<TileHeaders> read_tile_headers(const std::string& folder,
+                                                    const std::vector<TileFile>& files,
+                                                    const RasterOptions& options);
+
+// docs/internals/formats.md gives the layout.
+[[nodiscard]] std::string encode(const TileHeaders& headers);
+[[nodiscard]] Result<TileHeaders> decode_tile_headers(std::string_view bytes);
+
+}  // namespace patchcensus

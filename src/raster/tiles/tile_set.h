@@ -1,0 +1,16 @@
+// A folder of GeoTIFF tiles, or an S3 prefix, as one map.
+//
+// Each tile is read as it would be alone, with its no-data value and its mask, and is opened only
+// when its cells are needed. CellSource::check_unchanged lists the folder again.
+#pragma once
+
+#include "raster/tiles/tile_headers.h"
+
+namespace patchcensus {
+
+// Opens no tile. Requires: `folder` ends in a slash, and `headers` were read with these options.
+[[nodiscard]] Result<std::unique_ptr<CellSource>> open_tile_set(const std::string& folder,
+                                                                const TileHeaders& headers,
+                                                                const RasterOptions& options);
+
+}  // namespace patchcensus

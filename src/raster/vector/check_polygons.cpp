@@ -1,0 +1,86 @@
+#include "raster/vector/check_polygons.h"
+
+#include <mutex>
+#include <stdexcept>
+
+#include "raster/vector/region_geometry.h"
+#include "regions/in_parallel.h"
+#include "regions/simple_ring.h"
+
+namespace patchcensus {
+namespace {
+
+thread_local const TimeLimit* limit_of_this_thread = nullptr;
+
+// GEOS calls this now and then while it looks for crossing edges. Its own way to interrupt is a
+// flag that all threads share, but it is also safe against an exception, which its C interface
+// turns into an error.
+void interrupt_if_late() {
+  if (limit_of_this_thread != nullptr && limit_of_this_thread->has_passed()) {
+    throw std::runtime_error("out of time");
+  }
+}
+
+bool is_valid(const Polygon& polygon, const TimeLimit& limit) {
+  if (polygon.size() == 1 && is_surely_simple(polygon.front())) return true;
+  static std::once_flag once;
+  std::call_once(once, [] {
+    using Register = void* (*)(void (*)());
+    reinterpret_cast<Register>(gdal_symbol("GEOS_interruptRegisterCallback"))(interrupt_if_late);
+  });
+  const Geometry geometry = geometry_of({&polygon, 1});
+  limit_of_this_thread = &limit;
+  const bool valid = GDAL(OGR_G_IsValid)(geometry.get()) == 1;  // An error gives 2.
+  limit_of_this_thread = nullptr;
+  return valid;
+}
+
+// GEOS cannot be interrupted while it tests each hole against the rings around it.
+double seconds_for_holes(const Polygon& polygon) {
+  constexpr double seconds_per_hole_and_vertex = 2e-9;
+  const size_t vertices = count_vertices(polygon);
+  return seconds_per_hole_and_vertex * static_cast<double>((polygon.size() - 1) * vertices);
+}
+
+Result<> check_region(const Region& region, const TimeLimit& limit) {
+  for (const Polygon& polygon : region.polygons) {
+    GDAL(CPLErrorReset)();
+    const bool has_time = limit.has_left(seconds_for_holes(polygon));
+    if (has_time && is_valid(polygon, limit)) continue;
+    if (has_time && !limit.has_passed()) {
+      return invalid_polygon(region.name, text_of(GDAL(CPLGetLastErrorMsg)()));
+    }
+    return fail(Problem::bad_input,
+                "Checking the polygons takes too long at the region '{}'; simplify it, or cut it "
+                "into several polygons.",
+                region.name);
+  }
+  return {};
+}
+
+// Several threads share the time, and each stops at the first region that it cannot pass.
+std::vector<uint8_t> pass_in_parallel(const std::vector<Region>& regions, double seconds) {
+  std::vector<uint8_t> has_passed(regions.size());
+  const size_t threads = std::min(regions.size(), threads_for_vertices(count_vertices(regions)));
+  if (threads < 2) return has_passed;
+  in_parallel(threads, regions.size(), [&](auto next) {
+    const TimeLimit share(seconds / static_cast<double>(threads));
+    for (auto i = next(); i && check_region(regions[*i], share); i = next()) has_passed[*i] = 1;
+  });
+  return has_passed;
+}
+
+}  // namespace
+
+// Only the second pass refuses, so the verdict is about the first bad region whatever the threads
+// did.
+Result<> check_polygons(const std::vector<Region>& regions, const TimeLimit& limit) {
+  TRY(load_gdal());
+  const auto has_passed = pass_in_parallel(regions, limit.seconds_left() / 2);
+  for (size_t i = 0; i < regions.size(); ++i) {
+    if (has_passed[i] == 0) TRY(check_region(regions[i], limit));
+  }
+  return {};
+}
+
+}  // namespace patchcensus

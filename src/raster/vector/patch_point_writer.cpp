@@ -1,0 +1,190 @@
+#include "raster/vector/patch_point_writer.h"
+
+#include <ogr_api.h>
+#include <algorithm>
+#include <cctype>
+#include <cmath>
+
+#include "base/csv.h"
+#include "base/printable.h"
+#include "raster/crs/georeference.h"
+#include "raster/staged_output.h"
+
+namespace patchcensus {
+namespace {
+
+OGRFieldType field_type_of(ColumnType type) {
+  if (type == ColumnType::text) return OFTString;
+  if (type == ColumnType::real) return OFTReal;
+  return type == ColumnType::int32 ? OFTInteger : OFTInteger64;
+}
+
+// Every table begins with class, row and col.
+constexpr size_t row_column = 1;
+constexpr size_t col_column = 2;
+
+bool has_places(const TableSchema& schema) {
+  return schema.size() > col_column && schema[row_column].type == ColumnType::int32 &&
+         schema[col_column].type == ColumnType::int32;
+}
+
+std::string property_of(GDALDriverH driver, const char* name) {
+  return text_of(GDAL(GDALGetMetadataItem)(driver, name, nullptr));
+}
+
+Result<GDALDriverH> driver_for(const std::filesystem::path& path) {
+  register_all_drivers();
+  std::string extension = path.extension();
+  std::ranges::transform(extension, extension.begin(),
+                         [](unsigned char c) { return c == '.' ? ' ' : std::tolower(c); });
+  for (int i = 0; !extension.empty() && i < GDAL(GDALGetDriverCount)(); ++i) {
+    GDALDriverH driver = GDAL(GDALGetDriver)(i);
+    const std::string known = " " + property_of(driver, GDAL_DMD_EXTENSIONS) + " ";
+    if (property_of(driver, GDAL_DCAP_VECTOR) == "YES" &&
+        property_of(driver, GDAL_DCAP_CREATE) == "YES" &&
+        known.find(extension + " ") != std::string::npos) {
+      return driver;
+    }
+  }
+  return fail(
+      Problem::bad_input,
+      "No format for points goes by the extension of {}; end the name with .parquet, .csv, .gpkg, "
+      ".fgb, .geojson or .shp.",
+      path.string());
+}
+
+OGRLayerH create_layer(GDALDatasetH dataset, const std::string& name, const MapInfo& map,
+                       const TableSchema& schema) {
+  // FlatGeobuf builds its index from every point at once, in memory.
+  const char* options[] = {driver_of(dataset) == "FlatGeobuf" ? "SPATIAL_INDEX=NO" : nullptr,
+                           nullptr};
+  OGRLayerH layer = GDAL(GDALDatasetCreateLayer)(dataset, name.c_str(), crs_from(map.crs_wkt).get(),
+                                                 wkbPoint, const_cast<char**>(options));
+  for (const TableColumn& column : schema) {
+    if (layer == nullptr || column.type == ColumnType::point) continue;
+    OGRFieldDefnH field = GDAL(OGR_Fld_Create)(column.name.c_str(), field_type_of(column.type));
+    if (GDAL(OGR_L_CreateField)(layer, field, /*approximately=*/TRUE) != OGRERR_NONE) {
+      layer = nullptr;
+    }
+    GDAL(OGR_Fld_Destroy)(field);
+  }
+  return layer;
+}
+
+// A text as that driver is to store it. Most formats never run a text, and get the user's own.
+// GDAL writes a text that begins with "of:=" into an ODS file as a formula.
+std::string text_for(const std::string& driver, const std::string& text) {
+  if (driver == "CSV") return escape_formulas(printable(text));
+  return (driver == "ODS" && text.starts_with("of:") ? "'" : "") + printable(text);
+}
+
+using FieldSetter = std::function<void(OGRFeatureH, int field, size_t row)>;
+
+// One for each column that is a field. Each must be called for the rows in order.
+std::vector<FieldSetter> setters_of(const TableBatch& batch, const std::string& driver) {
+  std::vector<FieldSetter> setters;
+  for (const ColumnValues& column : batch.columns) {
+    if (const auto* integers = std::get_if<IntegerValues>(&column)) {
+      setters.emplace_back([integers](OGRFeatureH feature, int field, size_t row) {
+        GDAL(OGR_F_SetFieldInteger64)(feature, field, (*integers)[row]);
+      });
+    } else if (const auto* reals = std::get_if<RealValues>(&column)) {
+      setters.emplace_back([reals](OGRFeatureH feature, int field, size_t row) {
+        if (std::isnan((*reals)[row])) return GDAL(OGR_F_SetFieldNull)(feature, field);
+        GDAL(OGR_F_SetFieldDouble)(feature, field, (*reals)[row]);
+      });
+    } else if (const auto* runs = std::get_if<TextValues>(&column)) {
+      setters.emplace_back([&driver, next = runs->begin(), end = size_t{0}, text = std::string()](
+                               OGRFeatureH feature, int field, size_t row) mutable {
+        for (; row >= end; end += next++->rows) text = text_for(driver, next->text);
+        GDAL(OGR_F_SetFieldString)(feature, field, text.c_str());
+      });
+    }
+  }
+  return setters;
+}
+
+void set_point(std::array<double, 2> place, OGRFeatureH feature) {
+  OGRGeometryH point = GDAL(OGR_G_CreateGeometry)(wkbPoint);
+  GDAL(OGR_G_SetPoint_2D)(point, 0, place[0], place[1]);
+  GDAL(OGR_F_SetGeometryDirectly)(feature, point);
+}
+
+// The text formats' drivers do not notice a full disk, so the only proof is to read the file back.
+bool holds_points(const std::string& path, int64_t count) {
+  const Dataset dataset(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_VECTOR, nullptr, nullptr, nullptr));
+  OGRLayerH layer = dataset ? GDAL(GDALDatasetGetLayer)(dataset.get(), 0) : nullptr;
+  return layer != nullptr && GDAL(OGR_L_GetFeatureCount)(layer, /*force=*/TRUE) == count;
+}
+
+}  // namespace
+
+struct PatchPointWriter::State {
+  MapInfo map;
+  StagedOutput output;
+  Dataset dataset;
+  std::string driver;
+  OGRLayerH layer = nullptr;
+  bool in_transaction = false;
+  int64_t written = 0;
+};
+
+PatchPointWriter::PatchPointWriter(std::unique_ptr<State> state) : state_(std::move(state)) {}
+PatchPointWriter::~PatchPointWriter() = default;
+
+Result<std::unique_ptr<PatchPointWriter>> PatchPointWriter::create(const std::string& path,
+                                                                   const MapInfo& map,
+                                                                   const TableSchema& schema) {
+  if (!has_places(schema)) {
+    return fail(Problem::damaged, "The patch table lacks its rows and columns; fetch it again.");
+  }
+  TRY(load_gdal());
+  TRY_ASSIGN(GDALDriverH driver, driver_for(path));
+  TRY_ASSIGN(StagedOutput output, StagedOutput::create(path));
+  auto state = std::make_unique<State>(State{map, std::move(output)});
+  const ErrorTrap trap;
+  state->dataset.reset(
+      GDAL(GDALCreate)(driver, state->output.path().c_str(), 0, 0, 0, GDT_Unknown, nullptr));
+  if (!state->dataset) return state->output.cannot_write(trap.reason());
+  GDALDatasetH dataset = state->dataset.get();
+  state->driver = driver_of(dataset);
+  state->layer = create_layer(dataset, std::filesystem::path(path).stem(), map, schema);
+  if (state->layer == nullptr) return state->output.cannot_write(trap.reason());
+  // Outside a transaction, a GeoPackage commits each point by itself.
+  state->in_transaction =
+      GDAL(GDALDatasetStartTransaction)(dataset, /*force=*/FALSE) == OGRERR_NONE;
+  return std::unique_ptr<PatchPointWriter>(new PatchPointWriter(std::move(state)));
+}
+
+Result<> PatchPointWriter::write(const TableBatch& batch) {
+  const ErrorTrap trap;
+  const auto& rows = std::get<IntegerValues>(batch.columns[row_column]);
+  const auto& cols = std::get<IntegerValues>(batch.columns[col_column]);
+  const auto setters = setters_of(batch, state_->driver);
+  for (size_t i = 0; i < batch.rows; ++i, ++state_->written) {
+    OGRFeatureH feature = GDAL(OGR_F_Create)(GDAL(OGR_L_GetLayerDefn)(state_->layer));
+    set_point(state_->map.centre_of(cols[i], rows[i]), feature);
+    // Some formats have fields of their own, so ours are the last ones.
+    int field = GDAL(OGR_F_GetFieldCount)(feature) - static_cast<int>(setters.size());
+    for (const FieldSetter& set : setters) set(feature, field++, i);
+    const OGRErr status = GDAL(OGR_L_CreateFeature)(state_->layer, feature);
+    GDAL(OGR_F_Destroy)(feature);
+    if (status != OGRERR_NONE || trap.sprung()) return state_->output.cannot_write(trap.reason());
+  }
+  return {};
+}
+
+Result<> PatchPointWriter::finish() {
+  GDALDriverH driver = GDAL(GDALGetDatasetDriver)(state_->dataset.get());
+  const ErrorTrap trap;
+  if (state_->in_transaction) GDAL(GDALDatasetCommitTransaction)(state_->dataset.get());
+  state_->dataset.reset();
+  if (trap.sprung()) return state_->output.cannot_write(trap.reason());
+  if (state_->written > 0 && property_of(driver, GDAL_DCAP_OPEN) == "YES" &&
+      !holds_points(state_->output.path(), state_->written)) {
+    return state_->output.cannot_write("it did not read back whole");
+  }
+  return state_->output.publish();
+}
+
+}  // namespace patchcensus

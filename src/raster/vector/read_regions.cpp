@@ -1,0 +1,117 @@
+#include "raster/vector/read_regions.h"
+
+#include <fmt/format.h>
+
+#include "raster/vector/region_geometry.h"
+
+namespace patchcensus {
+namespace {
+
+struct DestroyFeature {
+  void operator()(OGRFeatureH feature) const { GDAL(OGR_F_Destroy)(feature); }
+};
+using Feature = std::unique_ptr<void, DestroyFeature>;
+
+Result<OGRLayerH> choose_layer(GDALDatasetH dataset, const std::string& path,
+                               const std::string& wanted) {
+  std::vector<std::string> names;
+  std::vector<OGRLayerH> fitting;
+  for (int i = 0; i < GDAL(GDALDatasetGetLayerCount)(dataset); ++i) {
+    OGRLayerH layer = GDAL(GDALDatasetGetLayer)(dataset, i);
+    if (GDAL(OGR_L_GetGeomType)(layer) == wkbNone) continue;
+    names.push_back(text_of(GDAL(OGR_L_GetName)(layer)));
+    if (wanted.empty() || wanted == names.back()) fitting.push_back(layer);
+  }
+  if (fitting.size() == 1) return fitting.front();
+  if (names.empty()) return fail(Problem::bad_input, "{} holds no polygons; check the file.", path);
+  return fail(Problem::bad_input, "Choose a layer of {} with --region-layer, among: {}.", path,
+              fmt::join(names, ", "));
+}
+
+// GeoPackage's stand-ins for "no CRS" count as none.
+std::string crs_of_layer(OGRLayerH layer) {
+  OGRSpatialReferenceH crs = GDAL(OGR_L_GetSpatialRef)(layer);
+  if (crs == nullptr || text_of(GDAL(OSRGetName)(crs)).starts_with("Undefined ")) return "";
+  return wkt_of(crs);
+}
+
+// A GeoPackage's key is no field to OGR, though every other program shows it as one.
+Result<std::string> name_of(OGRFeatureH feature, OGRLayerH layer, size_t number,
+                            const std::string& field) {
+  const int index = GDAL(OGR_F_GetFieldIndex)(feature, field.c_str());
+  if (index < 0 && field == text_of(GDAL(OGR_L_GetFIDColumn)(layer))) {
+    return std::to_string(GDAL(OGR_F_GetFID)(feature));
+  }
+  const auto definition = [&](int i) { return GDAL(OGR_F_GetFieldDefnRef)(feature, i); };
+  if (index >= 0 && GDAL(OGR_F_IsFieldSetAndNotNull)(feature, index) != 0) {
+    return GDAL(OGR_Fld_GetType)(definition(index)) == OFTReal
+               ? fmt::format("{}", GDAL(OGR_F_GetFieldAsDouble)(feature, index))
+               : text_of(GDAL(OGR_F_GetFieldAsString)(feature, index));
+  }
+  std::vector<std::string> fields(GDAL(OGR_F_GetFieldCount)(feature));
+  for (int i = 0; std::cmp_less(i, fields.size()); ++i) {
+    fields[i] = text_of(GDAL(OGR_Fld_GetNameRef)(definition(i)));
+  }
+  return unnamed_feature(number, field, fields);
+}
+
+Polygon polygon_from(OGRGeometryH geometry) {
+  Polygon polygon;
+  for (int i = 0; i < GDAL(OGR_G_GetGeometryCount)(geometry); ++i) {
+    OGRGeometryH line = GDAL(OGR_G_GetGeometryRef)(geometry, i);
+    Ring& ring = polygon.emplace_back(GDAL(OGR_G_GetPointCount)(line));
+    if (ring.empty()) continue;
+    GDAL(OGR_G_GetPoints)(line, &ring[0].x, sizeof(Vertex), &ring[0].y, sizeof(Vertex), nullptr, 0);
+  }
+  return polygon;
+}
+
+Result<> add_polygons(OGRGeometryH geometry, const std::string& name,
+                      std::vector<Polygon>& polygons) {
+  if (geometry == nullptr || GDAL(OGR_G_IsEmpty)(geometry) != 0) return {};
+  const auto type = GDAL(OGR_GT_Flatten)(GDAL(OGR_G_GetGeometryType)(geometry));
+  if (type == wkbPolygon) {
+    polygons.push_back(polygon_from(geometry));
+  } else if (type == wkbCurvePolygon) {
+    const Geometry straight(GDAL(OGR_G_GetLinearGeometry)(geometry, 0, nullptr));
+    if (!straight) return invalid_polygon(name, "its arcs cannot be followed");
+    polygons.push_back(polygon_from(straight.get()));
+  } else if (type == wkbMultiPolygon || type == wkbMultiSurface || type == wkbGeometryCollection) {
+    for (int i = 0; i < GDAL(OGR_G_GetGeometryCount)(geometry); ++i) {
+      TRY(add_polygons(GDAL(OGR_G_GetGeometryRef)(geometry, i), name, polygons));
+    }
+  } else {
+    return not_a_polygon(name, text_of(GDAL(OGRGeometryTypeToName)(type)));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<RegionLayer> read_regions(const std::string& path, const std::string& field,
+                                 const std::string& layer_name) {
+  TRY(load_gdal());
+  register_all_drivers();
+  const ErrorTrap trap;
+  const auto unreadable = [&] {
+    return fail(Problem::bad_input, "{} cannot be read as regions ({}); check it with ogrinfo.",
+                path, trap.reason());
+  };
+  const Dataset dataset(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_VECTOR | GDAL_OF_VERBOSE_ERROR,
+                                         nullptr, nullptr, nullptr));
+  if (!dataset) return unreadable();
+  TRY_ASSIGN(OGRLayerH layer, choose_layer(dataset.get(), path, layer_name));
+  RegionGatherer gatherer;
+  size_t number = 0;
+  while (const Feature feature{GDAL(OGR_L_GetNextFeature)(layer)}) {
+    TRY_ASSIGN(const std::string name, name_of(feature.get(), layer, ++number, field));
+    std::vector<Polygon> polygons;
+    TRY(add_polygons(GDAL(OGR_F_GetGeometryRef)(feature.get()), name, polygons));
+    TRY(gatherer.add(name, std::move(polygons)));
+  }
+  if (trap.sprung()) return unreadable();
+  TRY_ASSIGN(auto regions, gatherer.finish());
+  return RegionLayer{crs_of_layer(layer), std::move(regions)};
+}
+
+}  // namespace patchcensus

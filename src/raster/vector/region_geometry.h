@@ -1,0 +1,30 @@
+// What regions need of GDAL before a census: to be moved into the map's CRS.
+#pragma once
+
+#include <ogr_api.h>
+#include <optional>
+#include <span>
+
+#include "raster/crs/georeference.h"
+#include "regions/layer.h"
+#include "regions/time_limit.h"
+
+namespace patchcensus {
+
+struct DestroyGeometry {
+  void operator()(OGRGeometryH geometry) const { GDAL(OGR_G_DestroyGeometry)(geometry); }
+};
+using Geometry = std::unique_ptr<void, DestroyGeometry>;
+
+// Requires: GDAL is loaded.
+[[nodiscard]] Geometry geometry_of(std::span<const Polygon> polygons);
+
+// Such as "EPSG:5070", if the CRS is exactly that one. Requires: GDAL is loaded.
+[[nodiscard]] std::optional<std::string> code_of_crs(const std::string& wkt);
+
+// The regions in the map's own coordinates, where they cover the same ground (regions/project.h).
+// Regions without a CRS are taken to be in the map's. If the map has none, nothing moves.
+[[nodiscard]] Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map,
+                                                    const TimeLimit& limit = {});
+
+}  // namespace patchcensus

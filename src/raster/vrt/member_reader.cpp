@@ -1,0 +1,67 @@
+#include "raster/vrt/member_reader.h"
+
+#include "raster/blocks.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr size_t most_open = 4;  // Four members meet at a corner.
+
+bool overlaps(const MosaicView& view) {
+  uint64_t cells = 0;
+  for (const MosaicMember* member : view.members) {
+    cells += intersect(view.rect, member->rect).cell_count();
+  }
+  for (const Rect& gap : view.gaps) cells += gap.cell_count();
+  return cells != view.rect.cell_count();
+}
+
+}  // namespace
+
+Result<bool> MemberReader::read(const MosaicView& view, GDALDataType type, uint8_t* values) {
+  if (view.members.empty() || overlaps(view) ||
+      !std::ranges::all_of(view.members, &MosaicMember::verbatim)) {
+    return false;
+  }
+  for (const MosaicMember* member : view.members) {
+    TRY_ASSIGN(const OpenMember* source, open(member->path));
+    const ErrorTrap trap;
+    GDALRasterBandH band = GDAL(GDALGetRasterBand)(source->dataset.get(), member->band);
+    const Rect to = intersect(view.rect, member->rect);
+    const Rect from{to.col + member->col_shift, to.row + member->row_shift, to.cols, to.rows};
+    if (band == nullptr || GDAL(GDALGetRasterDataType)(band) != type ||
+        !rect_of(band).contains(from)) {
+      return false;
+    }
+    const int64_t first = (to.row - view.rect.row) * view.rect.cols + (to.col - view.rect.col);
+    if (!read_values(band, from, values + first * value_bytes_of(band), view.rect.cols) ||
+        trap.sprung()) {
+      return fail(source->file.unreadable(trap));
+    }
+  }
+  return true;
+}
+
+Result<> MemberReader::check_sizes(const MosaicView& view) {
+  for (const MosaicMember* member : view.members) {
+    if (!member->inner.empty()) TRY(check_sizes(view_within(view.rect, *member)));
+    if (member->needed.empty() || !checked_.insert(member).second) continue;
+    const auto source = open(member->path);
+    if (!source) continue;  // Reading it will say why.
+    TRY(check_size(*member, (*source)->dataset.get()));
+  }
+  return {};
+}
+
+Result<const MemberReader::OpenMember*> MemberReader::open(const std::string& path) {
+  for (const OpenMember& member : open_) {
+    if (member.file.name() == path) return &member;
+  }
+  TRY_ASSIGN(RasterFile file, RasterFile::locate(path, {}));
+  TRY_ASSIGN(Dataset dataset, file.open());
+  if (open_.size() == most_open) open_.erase(open_.begin());
+  open_.push_back({std::move(file), std::move(dataset)});
+  return &open_.back();
+}
+
+}  // namespace patchcensus
