@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "ledger/etcd.h"
+#include "ledger/sealed_value.h"
 #include "store/files.h"
 #include "support/etcd_server.h"
 
@@ -14,7 +15,7 @@ class RaftLog : public testing::Test {
   // Returns where etcd says that its log then ends. Etcd's first deadline is meant for small
   // records and a dying leader, and a busy machine cannot write a mebibyte within it.
   LogPosition put(const std::string& value) {
-    call("kv/put", {{"key", to_base64("key")}, {"value", to_base64(value)}});
+    call("kv/put", {{"key", to_base64("key")}, {"value", to_base64(seal_value("key", value))}});
     const Json status = call("maintenance/status", Json::object());
     return {number_at(status, "raftTerm"), number_at(status, "raftIndex")};
   }
