@@ -76,7 +76,7 @@ def test_a_lost_index_is_built_again(cli):
 
 def test_a_map_that_release_0_1_imported_is_refused(cli):
     old = Path(__file__).parent.parent / "data" / "imported-by-0.1"
-    message = cli.refusal("run", old, status=1)
+    message = cli.refusal("run", old)
     assert "another release" in message and "import" in message
 
 
