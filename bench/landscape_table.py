@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Prints the tables of docs/guide/synth.md: the output of `patchcensus synth` beside real maps.
+"""Prints the tables of journal/synthetic-landscapes.md: the output of `patchcensus synth` beside real maps.
 
     bench/landscape_table.py [--size 8000x6000] [--seed 1] [REAL.tif ...]
 

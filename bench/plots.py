@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Draws the plots of docs/explanation/performance.md, from the figures below and a log of bench/day.py."""
+"""Draws the plots of journal/two-versions.md, from the figures below and a log of bench/day.py."""
 
 import argparse
 import json

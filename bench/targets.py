@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The targets of docs/explanation/performance.md that one machine can check, a few lines for each.
+"""The targets of journal/two-versions.md that one machine can check, a few lines for each.
 
 Maps and a cluster are made in FOLDER on first use, and kept: 45 GB at the full size.
 If making one is interrupted, remove FOLDER.

@@ -52,6 +52,8 @@ the figure down. [Performance](../docs/explanation/performance.md) has the lates
 | [A hostile user](hostile-user.md) | What one user can still do to the others, and fault tests that had stopped hitting. |
 | [Simulation](simulation.md) | Seeds, fuzzers and planted bugs. |
 | [The whole suite in one run](one-run.md) | Six minutes, and what failed only on a busy machine. |
+| [Versions 0.1 and 0.2](two-versions.md) | Every benchmark and target, met or missed. |
+| [Measuring the peers](peers.md) | scikit-image, GRASS and Dask, run by run. |
 | [Reading it again](reading-it-again.md) | What a read of the whole tree found, with every test green. |
 
 | Further questions | |

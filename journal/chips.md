@@ -115,3 +115,24 @@ No part is large. Even the grid that cuts no chip costs six plain censuses.
 
 Left untried: storing 8-way patches as the nodes, which would spare a third of the pieces; scanning a
 cut chip once for both its sides; and chips for the rim of a window.
+
+## Each kind of region, measured
+
+On the synthetic continent of 3 billion cells (`bench/regions.py` on e351848, 8 threads of a
+32-core EPYC VM, medians of 5):
+
+| job | core seconds | worst | wait, s | peak MB | result MB |
+|---|--:|--:|--:|--:|--:|
+| plain, from graphs | 0.30 | 0.31 | 0.07 | ≤ 132 | 0.1 |
+| plain, regrouped | 0.50 | 0.54 | 0.09 | ≤ 132 | 0.1 |
+| plain, from cells | 5.99 | 6.14 | 0.79 | ≤ 132 | 0.1 |
+| 6 provinces | 0.98 | 1.08 | 0.24 | 229 | 0.3 |
+| 3,000 districts | 3.39 | 3.84 | 0.68 | 234 | 31.4 |
+| 3,000 districts, 4 metrics | 3.10 | 3.31 | 0.63 | 187 | 5.1 |
+| 3,000 districts, regrouped | 2.98 | 3.13 | 0.59 | 215 | 22.8 |
+| 3,000 districts, from cells | 8.62 | 9.31 | 1.43 | 492 | 31.4 |
+| grid of 1,000 cells | 2.76 | 3.00 | 0.48 | 174 | 29.8 |
+| grid of 1,024 cells | 1.80 | 1.93 | 0.32 | 163 | 29.7 |
+| grid of 4,096 cells | 0.36 | 0.42 | 0.09 | ≤ 132 | 2.4 |
+| 100 plots | 0.12 | 0.15 | 0.09 | ≤ 132 | 1.0 |
+| 100,000 plots | 5.12 | 6.17 | 1.65 | 446 | 103.5 |

@@ -17,7 +17,7 @@ A cell is one step deep if it equals its four neighbours. It is N steps deep if 
 and that no longer involves the classes. So only the first step reads cells, and each further one is a few operations on words of bits.
 
 Core-seconds at a depth of 10 with a habitat reclass, by `run` on 32 cores that ran nothing else. These are medians of five turns
-([all the figures](../docs/explanation/performance.md#01-against-02-on-one-machine)):
+([all the figures](two-versions.md#01-against-02-on-one-machine)):
 
 | Map | Imported: 0.1 | Now | GeoTIFF: 0.1 | Now |
 |---|--:|--:|--:|--:|

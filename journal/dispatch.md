@@ -131,7 +131,7 @@ That gave only 43 and 53 jobs a second, on 800 workers. Then we counted bytes, a
 19 MB, and each control node was taking in and sending out some 300 MB a second, through a tunnel that runs on
 a single thread. A summary now travels as columns under zstd, with each patch's place told from its first run,
 in 48% of the bytes and no more processor time (62ddafb, "merge: summaries travel as compressed columns, in half
-the bytes"). [Performance](../docs/explanation/performance.md) has the outcome.
+the bytes"). [Two versions](two-versions.md) has the outcome.
 
 **Merging as answers arrive.** The root began its 20 to 25 ms of decoding and merging only after its last part had
 answered, though the parts end over 30 ms. Each lead now joins two neighbours as soon as it has both. From the

@@ -8,7 +8,7 @@ Someone who had not written the system did this work. The numbers are from a sha
 
 ## The comparison
 
-It was fixed before the first run, and [promises.md](../docs/explanation/promises.md#the-hostile-user) describes it. One quiet run followed by
+It was fixed before the first run, and [the tests' README](../tests/faults/README.md#the-hostile-user) describes it. One quiet run followed by
 one hostile run would have measured the machine's other work, so short periods alternate on one cluster.
 
 On "cluster: preload the cells of every map before any index, and skip what is cached without yielding", with four periods of each:

@@ -2,7 +2,7 @@
 
 A job with 3,000 districts spent over two seconds in being submitted, and then every worker read all of its polygons.
 Now a control node reads them in a fraction of that time, and each task carries only the vertices that matter to it.
-No answer changed. On 800 workers the whole wait fell from 20 s to about 2 s, against a target of 1.2 s ([the figures](../docs/explanation/performance.md#an-analysts-day)).
+No answer changed. On 800 workers the whole wait fell from 20 s to about 2 s, against a target of 1.2 s ([the figures](two-versions.md#an-analysts-day)).
 
 ## The problem
 

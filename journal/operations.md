@@ -61,3 +61,30 @@ charged twice, which errs on the safe side.
 - The completion script worked in bash and failed in zsh, which reads `${words:1:COMP_CWORD-1}` as a modifier.
 - Points were written from patches, which a cluster's client does not have. Writing them from the CSV instead
   left one definition of the columns, and a test now holds both files equal.
+
+## What was tried
+
+Four minimal Debian 12 systems booted systemd in containers, each with its own files, name and address, on a
+shared 32-core Xeon VM. Three were control nodes, and one had eight workers. They ran from the package and its units,
+with TLS, and with Ceph's S3 as the store. The commit was dcfe1ce, and from the upgrade on e73edab. Under load
+means one client that submitted a census of 96 M cells again and again, each in 50 to 70 ms. Each step was done once.
+
+| Procedure | Outcome |
+|---|---|
+| Installing, starting, tokens, removing the package | As the manual says. A killed worker was restarted. |
+| An upgrade within one format, under load | 211 of 211 jobs gave the digest of `run`, the slowest in 0.41 s. |
+| Replacing a control node with a new system, under load | 392 of 392, the slowest in 0.09 s. It voted 0.4 s after its start. |
+| Killing all four systems, and booting them | Every node came back by itself, with the jobs and tokens. |
+| The backup unit, and its timer on a shorter schedule; a restore from a file, and `--from-disk` | Earlier jobs had their results. From the file, a later one was unknown. |
+| A restore onto three new control nodes | Results, maps and tokens were back. |
+| Renewing the certificates | They stayed. |
+| Holding jobs back with `min_workers`, and cancelling one | The other went on afterwards. |
+| Prometheus | It scraped all three over TLS. The alerts fire in `promtool`'s tests, but were not provoked on a cluster. |
+
+Two trials are of older code, with all nodes in one container and a folder as the store. After `pools` was changed to 200,
+800 workers were heard within 8 s, and each control node took about 220 MB. And through an upgrade to another
+*format*, 217 of 217 jobs gave the same digest, the slowest in 0.28 s.
+
+**Not tried:** these steps on separate hardware; moving a host name to another address; a network folder as the
+store; restoring the store itself; and trusting `ca.pem` in a browser. The sizes that the manual recommends are those measurements
+with room to spare. A ledger has been filled only with its quota lowered to 64 MiB or less.

@@ -66,7 +66,7 @@ loaders put seconds of queue in front of each job that needs the store, and this
 
 ## On real machines
 
-[An analyst's day](../docs/explanation/performance.md#an-analysts-day) has the tables. On 800 workers, this change alone took core areas from over 40 s to
+[An analyst's day](two-versions.md#an-analysts-day) has the tables. On 800 workers, this change alone took core areas from over 40 s to
 0.8 s. It left districts at 20 s and medians at 5 to 9 s, which we had not expected: every worker still fetched all the polygons
 ([the fix](many-polygons.md)), and medians still sent every size up the tree.
 

@@ -1,7 +1,7 @@
 # Synthetic landscapes
 
 Every speed figure of ours is measured on synthetic maps, so a map that is easier than real land
-would make them all false. [docs/guide/synth.md](../docs/guide/synth.md) has the final comparison. Timings here
+would make them all false. The final comparison is [at the end](#beside-real-maps). Timings here
 are from one core of a 32-core Xeon VM that was shared with other work.
 
 ## The problem
@@ -65,3 +65,93 @@ The kernel is plain integer C++ that Highway compiles once for each target, so t
 version to keep identical. A test pins each preset's hash on every target. `continent` runs at 1,620 M
 cells a second with AVX-512, 1,500 with AVX2 and 1,090 with x86-64's baseline. Small reads pay for
 their margins and for setting up each level: 1,150 in squares of 256 cells, and 300 in squares of 64.
+
+## Beside real maps
+
+Each real map, in bold, is followed by the presets that imitate it. Ecuador (near Cayambe) and São
+Tomé are ESA WorldCover at 10 m; Rhode Island is NLCD at 30 m. The synthetic maps are 8000 x 6000 with
+seed 1, and `continent` is measured without its ocean. Its cities and deserts are made of the land of
+`dense` and `sparse`. Patches are 4-way. To repeat the measurements, with any real maps that you have:
+
+```
+bench/landscape_table.py --size 8000x6000 --seed 1 [REAL.tif ...]
+```
+
+| Land | Mean run, cells | Patches per million cells | One-cell patches | α | Edge faces per cell | zstd-3, bits per cell |
+|---|--:|--:|--:|--:|--:|--:|
+| **Ecuador** | 12.0 | 7,673 | 32% | 1.90 | 0.163 | 0.78 |
+| `continent` | 12.2 | 8,215 | 28% | 1.87 | 0.163 | 0.82 |
+| `typical` | 12.0 | 7,665 | 29% | 1.93 | 0.166 | 0.84 |
+| **Rhode Island** | 5.1 | 35,063 | 19% | 2.04 | 0.383 | 1.51 |
+| `dense` | 5.4 | 36,922 | 21% | 2.05 | 0.371 | 1.57 |
+| **São Tomé** | 114.0 | 748 | 31% | 1.96 | 0.016 | 0.10 |
+| `sparse` | 123.7 | 737 | 29% | 2.00 | 0.016 | 0.10 |
+
+α is the exponent of the power law of patch sizes, from 100 cells up. Compression is in tiles of
+256 x 256.
+
+A labeller's speed depends on more than those. *Labels* counts the runs that touch none of their class
+in the row above, each of which starts a union-find entry. *Mixed blocks* are the squares of 16 x 16
+cells that hold more than one class.
+
+| Land | 8-way / 4-way patches | Neighbours per patch | Labels per patch | Mixed blocks | Classes | Classes over 1% |
+|---|--:|--:|--:|--:|--:|--:|
+| **Ecuador** | 0.83 | 3.10 | 1.43 | 82% | 9 | 6 |
+| `continent` | 0.80 | 3.54 | 1.54 | 79% | 10 | 7 |
+| `typical` | 0.80 | 3.19 | 1.61 | 84% | 10 | 5 |
+| **Rhode Island** | 0.74 | 4.71 | 1.27 | 79% | 15 | 11 |
+| `dense` | 0.79 | 4.74 | 1.22 | 86% | 9 | 9 |
+| **São Tomé** | 0.89 | 2.45 | 1.34 | 15% | 9 | 3 |
+| `sparse` | 0.86 | 2.92 | 1.50 | 17% | 6 | 3 |
+
+The share of patches of each size, in cells:
+
+| Land | 1 cell | 2-3 | 4-15 | 16-63 | 64-255 | 256-1,023 | 1,024-4,095 | More |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| **Ecuador** | 31.84% | 17.94% | 25.88% | 15.16% | 6.41% | 1.99% | 0.58% | 0.19% |
+| `continent` | 27.60% | 21.77% | 25.45% | 15.46% | 6.76% | 2.06% | 0.55% | 0.35% |
+| `typical` | 29.24% | 21.99% | 21.90% | 16.19% | 7.61% | 2.28% | 0.50% | 0.28% |
+| **Rhode Island** | 19.09% | 31.05% | 32.23% | 13.11% | 3.43% | 0.83% | 0.21% | 0.04% |
+| `dense` | 21.16% | 20.90% | 41.18% | 13.01% | 2.82% | 0.73% | 0.16% | 0.04% |
+| **São Tomé** | 31.43% | 18.72% | 27.49% | 15.42% | 5.14% | 1.35% | 0.32% | 0.14% |
+| `sparse` | 29.01% | 25.40% | 18.37% | 16.67% | 7.88% | 1.84% | 0.67% | 0.14% |
+
+## Other seeds and sizes
+
+The least and the most over seeds 1 to 100 at 4000 x 3000. Larger maps vary less.
+
+| Preset | Mean run, cells | Patches per million cells | One-cell patches | α |
+|---|--:|--:|--:|--:|
+| `continent` | 11.3-12.3 | 7,941-8,958 | 27-28% | 1.81-1.85 |
+| `typical` | 11.6-12.7 | 7,028-8,127 | 29-30% | 1.90-1.94 |
+| `dense` | 5.2-5.6 | 35,179-38,351 | 21% | 2.03-2.08 |
+| `sparse` | 112-132 | 676-780 | 27-30% | 1.91-2.10 |
+
+In all 100 continents the ocean was one patch, of 29.7 to 29.9% of the map. At 64,000 x 48,000 the
+land has 7,914 patches per million cells, α is 1.94, and the mean run in 2,000 random rows is 12.8
+cells. At 400,000 x 300,000 that run is 12.9.
+
+## Where it differs from real land
+
+- Patches are ragged blobs. There are no hedges, ravines, streets or square fields, and no direction
+  is preferred.
+- Each kind of land is the same everywhere beyond a few hundred cells. São Tomé is half empty sea,
+  while `sparse` spreads its patches evenly. Tiles differ in cost mostly from zone to zone.
+- `dense` has 9 classes to Rhode Island's 15, and fewer patches that join at corners.
+- Land grows on a lattice, so rows and columns differ by up to 20% in their number of runs, in a
+  pattern of powers of two. Sample rows at random, not at an even step. The two rows beside a seam of
+  128-cell tiles together have 4% fewer runs than average, and 15% more edge between them.
+- Rivers run from west to east and have no tributaries. They cut the roads, as do bays.
+
+## Speed
+
+Millions of cells a second on one core, into memory, in squares of 1024 x 1024 spread over a map of
+400,000 x 300,000. The machine was a 32-core Xeon VM with AVX-512, shared with other work. The figures are of
+29fadf4, and `bench/` has no script for them.
+
+| `continent` | `typical` | `dense` | `sparse` | `ocean` | `checkerboard` | `spiral` | `percolation` |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1,600 | 1,150 | 650 | 2,800 | 31,000 | 1,450 | 1,100 | 640 |
+
+Writing a GeoTIFF costs more than that: a `continent` of 3 billion cells took 27 core-seconds and
+227 MB.

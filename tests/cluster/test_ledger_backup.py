@@ -1,4 +1,4 @@
-"""The procedures of docs/operations/operations.md for a ledger that is lost."""
+"""The procedures of docs/operations/recovery.md for a ledger that is lost."""
 
 CONTROL = ("control-0", "control-1", "control-2")
 

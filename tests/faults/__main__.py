@@ -1,4 +1,4 @@
-"""Faults under load, and the check of what clients saw. See docs/explanation/promises.md."""
+"""Faults under load, and the check of what clients saw. See README.md."""
 
 import argparse
 import os
