@@ -1,40 +1,47 @@
 # Journal
 
-One file for each decision that shaped the system: the problem and how we knew of it, the options with
-their numbers, the choice, and what we got wrong on the way.
+Each entry tells of one decision that shaped the system: the problem, the options with their numbers, the choice, and what we
+got wrong on the way. It opens with a summary of three lines.
 
-Figures here are of the code of their day. Where a page names no commit, `git blame` finds the one that wrote
-the figure down. [Performance](../docs/explanation/performance.md) has the latest.
+## Read these first
+
+1. [The stored form](stored-form.md). Why an imported map is a graph of patches, and twenty times as fast.
+2. [The merge](merge-topology.md). How patches are joined across tiles: a tree beat two rivals.
+3. [The cell kernel](kernel.md). How one core labels hundreds of millions of cells a second.
+4. [Exact sums](exact-sums.md). Why the last bit of a metric depends on no order and no processor.
+5. [Shards](shards.md). How workers keep their own part of a map, and its index.
+6. [The ledger](ledger-and-takeover.md). How a job is acknowledged, and taken over when its node dies.
+7. [The fault campaign](fault-campaign.md). What thousands of faults under load did, and did not, break.
+8. [Unsafe readers, floats and degrees](unsafe-readers.md). Three ways in which we gave a wrong number with every test passing.
+
+## The other entries
+
+Figures are of the code of their day, and "0.1" is an earlier version that was never published. The manual has
+[the present speed](../docs/explanation/performance.md), and [a glossary](../docs/reference/glossary.md). Older entries use some
+[older names](older-names.md).
 
 | The census | |
 |---|---|
-| [The cell kernel](kernel.md) | Runs, vector compares, and no branch on the cells. |
-| [The stored form](stored-form.md) | Cells, runs, or a graph of touching patches. |
 | [The census from graphs](graph-census.md) | Exact sums in vectors, and links that do not wait for each other. |
 | [One index](one-index.md) | Chips against graphs of small blocks, and against no index. |
 | [Core areas, a bit for each cell](cores-by-bits.md) | Erosion on words of bits. |
 | [The patch table](patch-table.md) | Columns of packed bits, straight from the graphs. |
 | [The patch table as Parquet](parquet.md) | Row groups from the workers, served as one file by ranges. |
-| [The merge](merge-topology.md) | A tree, a distributed union-find, or one gatherer. |
 | [One machine's threads](threads.md) | What 32 cores can give, and where `run` lost the rest. |
 | [One description](one-description.md) | `run` and the cluster execute the same passes. |
 | [One union-find, two seam walks](one-union-find.md) | Which copies paid for themselves. |
 | [Medians](medians.md) | Exact, from small histograms in several passes. |
-| [Exact sums](exact-sums.md) | Metrics whose last bit depends on no order and no processor. |
 | [Reading rasters](reading-rasters.md) | Where GDAL is trusted, and where it is not. |
-| [Unsafe readers, floats and degrees](unsafe-readers.md) | Three ways in which reading a map gave a wrong number with no error. |
 | [Synthetic landscapes](synthetic-landscapes.md) | Maps of any size that are as ragged as real ones. |
 
 | The cluster | |
 |---|---|
 | [Dispatch](dispatch.md) | Pools, the number of leaves, and when to ask twice. The baseline's figures. |
 | [Caches](caches.md) | The first jobs on a map in release 0.1, and finding the worker that had a leaf. |
-| [Shards](shards.md) | The store holds only cells, and workers own shards and build their indexes. |
 | [Bursts](bursts.md) | A burst waited for one pool that owned a city, and not for the brokers. |
 | [The engine](engine-lanes.md) | Independent NATS servers. |
 | [Overload](overload.md) | Timers that ate a slow cluster, and rates that yield. |
 | [The scheduling rules](scheduling-rules.md) | Each rule, its script, and what happens without it. |
-| [The ledger](ledger-and-takeover.md) | Acknowledging jobs, and taking them over. |
 | [Recovery](recovery.md) | The extra wait under each fault, and a node that loses only the store. |
 | [Old and empty disks](old-disks.md) | Closing the case in which etcd loses a write. |
 | [A full ledger](full-ledger.md) | A share for each user, long requests in the store, and upkeep of etcd. |
@@ -48,7 +55,6 @@ the figure down. [Performance](../docs/explanation/performance.md) has the lates
 
 | The proof | |
 |---|---|
-| [The fault campaign](fault-campaign.md) | Recorded histories, and what they found. |
 | [A hostile user](hostile-user.md) | What one user can still do to the others, and fault tests that had stopped hitting. |
 | [Simulation](simulation.md) | Seeds, fuzzers and planted bugs. |
 | [The whole suite in one run](one-run.md) | Six minutes, and what failed only on a busy machine. |

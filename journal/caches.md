@@ -1,5 +1,9 @@
 # Caches: the first jobs on a map
 
+The first jobs on a new map took up to a hundred times as long as later ones, because the workers' caches were empty.
+We sent each task to the worker that had its data, and made the import fill the caches. The first job then took 0.4 s.
+That needed several mechanisms, which [shards](shards.md) have since replaced.
+
 **The problem.** A warm census of the continent takes 0.15 s, and a cold one over 10 s. At 60 jobs a day,
 the slowest 1% are therefore the first jobs on a new map, or after a worker has come back with an empty
 disk, and the warm figure says little about them. And it was not only the first job. A queue gives a leaf to

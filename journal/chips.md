@@ -1,11 +1,12 @@
 # Chips: graphs for the inside of a region
 
+A census by region had to label every cell, because the index of a whole pack does not say where its patches lie.
+An import now also indexes squares of 64 x 64 cells, so only the squares on a region's border need their cells.
+3,000 districts became three times as cheap, but still cost 6 to 11 plain censuses, where we aimed at 3.
+
 The map is the synthetic continent of 3 G cells, and the jobs are those of `bench/regions.py`, in
 processor seconds on 8 threads. *EPYC* is a 32-core VM without AVX-512 that ran nothing else. *Xeon* is a
 shared 32-core VM at a load of 15 to 45, where one job's time varies by a quarter.
-
-**Districts became three times as cheap, and still miss their target**: 11 times a plain census, or 6 times
-when both merge classes, where we aimed at 3.
 
 ## The problem
 

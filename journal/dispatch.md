@@ -1,5 +1,9 @@
 # Dispatch: how leaves reach workers, and when to ask twice
 
+A census of the continent is only 9 ms of work for each of 800 cores, so nearly all of the wait is coordination.
+Tasks go to pools of four workers, which recover from a dead machine six to nine times as fast as single workers do.
+Fewer, larger tasks cut the median wait from 0.49 to 0.14 s. Several of our own ideas for helping made things worse.
+
 Once a census ran from graphs, 120 G cells took about 7 core-seconds: 9 ms on 800 cores. All the rest
 of the wait is coordination, moving summaries, and noticing faults. This is what we found there, in
 the order in which we found it.

@@ -1,5 +1,9 @@
 # Drawing 120 billion cells in a browser
 
+The web page must draw a map of 120 billion cells, which no single request can read.
+An import stores small views of the map, in which each pixel is the commonest class. That costs the import about 4%.
+The server sends classes and the browser colours them, so regrouping classes needs no new request.
+
 All figures are from a 32-core Xeon VM that was shared and heavily overloaded (load average 100 to 220),
 so thread CPU times are sound and wall times are pessimistic.
 

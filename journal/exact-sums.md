@@ -1,5 +1,9 @@
 # Sums whose order cannot show
 
+Floating-point sums depend on their order, so a result could have changed with the tiling or after a retry.
+We round each patch's values once, to fixed point, and add integers. We also compute logarithms with our own code.
+Every result is then the same to the last bit, on any processor and any number of workers.
+
 ## The problem
 
 A result must be identical to the last bit however the job was tiled, scheduled or retried. Counts are

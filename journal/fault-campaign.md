@@ -1,8 +1,12 @@
 # The fault campaign
 
+We record everything that clients see while a real cluster's nodes, network, clocks and disks fail, and judge the record afterwards.
+The runs listed here struck thousands of faults, and found no wrong answer and no lost job.
+They did find stalls. This entry tells how each was traced and mended.
+
 **The problem.** The unit tests and the simulator are written by people who know the code, and they
 run few real processes. We wanted a check that knows only what a user knows: the documents, the command
-line and the HTTP API. [docs/explanation/promises.md](../docs/explanation/promises.md) has the promises and the method.
+line and the HTTP API. The manual has [the promises](../docs/explanation/promises.md), and the tests have [the method](../tests/faults/README.md).
 
 All times are from a 32-core Xeon VM that was shared with builds, fuzzers and simulations, at load
 averages of up to 400, ours included. The clusters were held to 12 of its cores, unless we say otherwise.

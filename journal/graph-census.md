@@ -1,5 +1,9 @@
 # The census from graphs, tuned
 
+In a census of an imported map, half of the time went into adding up metrics, and for some reclasses into joining patches.
+We moved the sums into vector code, and let the union-find follow four lists of links at once.
+A typical job takes about 30% less processor time, and the slowest kind about 40% less.
+
 The core-seconds of a whole-map job with a fresh reclass decide how many jobs a cluster can take. In a
 profile of `run` on one thread, **half of them went into the tally**, and a tenth into uniting nodes. For
 a reclass that merges the large classes it was the other way round, and those jobs are the slowest.

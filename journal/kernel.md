@@ -1,5 +1,9 @@
 # The cell kernel
 
+The innermost loop labels the cells of one tile, and sets the speed of every census from a GeoTIFF.
+It finds runs of equal cells with vector compares, and then works on runs, with no branch that depends on the cells.
+That is over ten times as fast as a plain labeller on typical land. We also once tuned it on the wrong processor.
+
 `src/label/scan.cpp` labels every file that `run` reads directly, every pack that a window cuts
 through, and every pack once at import. Until the section on the second scan, all figures are from one
 core of a 32-core Xeon VM (with AVX-512) that was shared and heavily loaded, so contestants took turns

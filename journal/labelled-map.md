@@ -1,5 +1,9 @@
 # The labelled map
 
+A patch's name and area are known only where it closes, which is long after its first tiles were labelled.
+A second pass goes down the merge tree, and tells each tile the labels of the patches on its rim.
+Workers compress the blocks of one GeoTIFF, and a download only joins them. It costs about 10 ns a cell.
+
 All timings are from a shared 32-core Xeon VM at a load of 100 to 200, so they are processor seconds
 unless said otherwise. The maps are synthetic.
 

@@ -1,5 +1,9 @@
 # The ledger, and taking jobs over
 
+An acknowledged job must survive any crash, yet recording it must add little to a wait of a tenth of a second.
+There is no elected scheduler: the node that accepts a job runs it, and one etcd transaction begins it and one ends it.
+A job is acknowledged in about 6 ms, and is done about a second after its control node freezes.
+
 Labeling a whole map takes a tenth of a second on a large cluster. So what a control node adds to a
 job, with and without faults, is a large part of the wait. [docs/reference/api.md](../docs/reference/api.md) has the
 promises; this is how they are kept.

@@ -1,5 +1,9 @@
 # The merge: a tree, a distributed union-find, or one gatherer
 
+Millions of pieces of patches must be joined across the tiles' seams, which could take longer than labelling them.
+We raced a merge tree, a distributed union-find and a single gathering node on 120 billion cells.
+We chose the tree: the gatherer was six times as slow, and the union-find sent 770 times as many messages.
+
 Once the leaves are labeled, millions of open pieces must be joined across seams. Labeling the whole
 continent takes a fraction of a second on 800 workers, so the merge can easily be most of the wait.
 

@@ -1,5 +1,9 @@
 # The whole suite in one run
 
+`./dev test` must pass at its first try, within 15 minutes, on a fresh Debian.
+It compiles with sanitizers while the tests wait, which brought it to six minutes when this was written.
+The first whole runs found a crash, a leaked thread, and tests that failed only on a busy machine.
+
 `./dev test` has to pass at its first try, within 15 minutes. All figures are from a shared 32-core Xeon VM.
 
 ## The order of the stages

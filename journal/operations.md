@@ -1,5 +1,9 @@
 # Watching a cluster, and keeping it from filling up
 
+An operator needs metrics and logs, and a cluster whose ledger and store do not fill up.
+Control nodes report for the workers, at no measurable cost to a job. Old jobs are forgotten, and uploads have a ceiling.
+We then followed our own manual on fresh systems, and mended the steps that failed.
+
 Timings are from a shared 32-core Xeon VM, at a load average near 300.
 
 ## Metrics and logs that cost a job nothing

@@ -1,5 +1,9 @@
 # Overload that fed itself
 
+With 1,000 workers on 8 cores, jobs of a few seconds stayed pending for minutes.
+The workers' own timers and heartbeats were using the processors that the cluster needed to catch up.
+Heartbeats and timeouts now stretch when the cluster is slow. The worst wait fell from 172 s to between 12 and 22 s.
+
 **The problem.** [The fault campaign](fault-campaign.md) left one test failing. With 1,000 workers on 8
 cores, jobs of a few core-seconds stayed pending for minutes, and the API answered 503. No answer was
 wrong. We had blamed Linux's sharing of the processors, tried niceness and sessions, and cured nothing.

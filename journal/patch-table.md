@@ -1,6 +1,8 @@
 # The patch table
 
-The block format described here has since been replaced by [Parquet](parquet.md).
+Keeping the table of every patch cost 11 to 13 times as much as the census, mostly in page faults.
+Writing it as columns, straight from the index, brought that under two times.
+The format described here has since been replaced by [Parquet](parquet.md), which other programs can read.
 
 Keeping the table of every patch cost 11 to 13 times the core-seconds of a census from graphs, against
 a target of 3. Nobody had profiled it.

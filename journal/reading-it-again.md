@@ -1,5 +1,9 @@
 # Reading it again
 
+With every test passing, we read the whole source again and asked of each input who may write it.
+We found wrong numbers from nested VRT files, and requests that could exhaust a node or make it open a URL.
+This entry lists each finding with its fix.
+
 The suite was green, and the fault campaign had held. Then we read all of `src/` once, as someone who
 had just arrived, asking of each input who may write it. The faults of machines had been well tested.
 What we found lay in what a user can send, and in odd files.

@@ -1,5 +1,9 @@
 # Reading rasters: where GDAL is trusted, and where it is not
 
+One flipped bit in a GeoTIFF gave a wrong census, with no error, in 180 of 300 trials through GDAL.
+We now inflate such blocks ourselves and check their checksums, which refused all 300 at no cost in time.
+We also read a mosaic's files directly, which is ten times as fast as through its VRT.
+
 All timings are from a shared 32-core Xeon VM, with Debian 12's GDAL 3.6.2. Unless marked, each is
 one run that reads every chunk of a synthetic map of 60,000 x 50,000 cells and labels nothing. That
 map compressed to 65 MB, so it decodes faster than real land (Ecuador: 20 M cells in 17 ms).

@@ -1,5 +1,9 @@
 # Regions
 
+Analysts want thousands of polygons, which may overlap, each counted as a landscape of its own.
+Each region sees the map through a mask, so labelling and merging did not change. The cells are those that GDAL would choose.
+That cost 1.6 times a census from cells; [chips](chips.md) later made it cheaper.
+
 Timings are processor seconds for the 60,000 x 50,000 synthetic continent, on a shared 32-core Xeon VM
 whose load stood between 80 and 270. `bench/regions.py` repeats those of one machine.
 

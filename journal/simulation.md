@@ -1,5 +1,9 @@
 # Simulation, fuzzing and planted bugs
 
+The hardest bugs need several faults in one order, which real processes seldom repeat.
+So the cluster's own code also runs in a simulated world, where a seed replays every event.
+It found jobs that never ended or that failed for another's fault, but no wrong answer. Planted bugs test the checks themselves.
+
 Real processes take real time over each fault, and a failure there seldom comes twice.
 The bugs that remain need several things to go wrong in one order. So the shipped logic also runs in
 a simulated world; [docs/internals/testing.md](../docs/internals/testing.md) describes it. All timings are from a shared

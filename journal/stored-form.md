@@ -1,5 +1,9 @@
 # The stored form: cells, runs, or a graph of patches
 
+Analysts ask about one map many times, with other groupings of its classes, and each job labelled every cell again.
+We raced three stored forms: cells, runs, and a graph of the patches that touch each other.
+The graph won. It is about 24 times as fast as cells on typical land, and 9 times in cities.
+
 Analysts ask about the same map again and again, with other groupings of its classes. From compressed
 cells, each job decodes and labels all of them anew. Typical land has 12 times fewer runs than cells
 and 130 times fewer patches, so we built both alternatives.

@@ -1,5 +1,9 @@
 # Synthetic landscapes
 
+Our largest benchmarks need maps of any size that are as hard to label as real ones.
+`synth` refines a coarse grid again and again, so any rectangle can be computed alone and the ocean stays one patch.
+We fitted it to three real maps, on sixteen measures of fragmentation.
+
 Every speed figure of ours is measured on synthetic maps, so a map that is easier than real land
 would make them all false. The final comparison is [at the end](#beside-real-maps). Timings here
 are from one core of a 32-core Xeon VM that was shared with other work.
@@ -57,7 +61,7 @@ fitted again, and made the last few per cent of adjustment by hand.
 - **That any rows are a fair sample.** Every 48th row gave a mean run of 16.3 where the edge count
   implied about 13.5. Rows that lie on the coarse lattice have up to 19% fewer runs, and tile seams
   lie on that lattice too. But the row before a seam is busier than average, so the pair is only 4%
-  short, with 15% more edge between them. I left it, and the manual says so.
+  short, with 15% more edge between them. I left it.
 
 ## SIMD
 

@@ -1,5 +1,9 @@
 # One machine's threads
 
+`run` on 32 threads reached only 41% of a linear speed-up, and its cores idled for a quarter of each job.
+The causes were a slow start, a tail of work on one core, and page faults. Mending them cut the wait by a third.
+It now reaches over 80% of what 32 separate processes get from the same machine.
+
 `run` on 32 threads reached 41% of a linear speed-up at 120 G cells and 8% at 3 G, against an aim of 85%,
 and its cores idled for a quarter of a job. Nobody had profiled it. We suspected fresh memory, copying
 files out of the page cache, checksums, and the last merges.

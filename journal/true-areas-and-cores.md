@@ -1,5 +1,9 @@
 # True areas and core areas
 
+True areas on maps in degrees, and core areas, both add sums to every patch, and neither may slow a plain census.
+The patch record grew, and the extra work went into passes that a plain job skips. That job changed by under 1%.
+Areas are true to a millionth on a global 10 m map, which took sums of 128 bits.
+
 Both add sums to each patch, and neither may slow the plain census of a projected map by more than 3%.
 Times are from one core of a 32-core Xeon VM with a load above 100, on a `typical` map of 268 million
 cells, so the comparisons that matter are counts of instructions from callgrind, less start-up.
