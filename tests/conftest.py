@@ -45,7 +45,16 @@ def parquet_readers(venv_bin, patchcensus_path, tmp_path):
 
 
 @pytest.fixture(scope="session")
+def samples():
+    """Real maps that every clone can fetch. tools/fetch_samples.sh describes them."""
+    folder = ROOT / "build-samples"
+    assert folder.is_dir(), f"{folder} does not exist; run tools/fetch_samples.sh."
+    return folder
+
+
+@pytest.fixture(scope="session")
 def real_data():
+    """Further maps, with the tables that FRAGSTATS and others made of them. No package ships these."""
     folder = ROOT.parent / "shared" / "data"
     if not folder.is_dir():
         pytest.skip("the real maps and reference tables are not in ../shared/data")
