@@ -9,8 +9,8 @@ from mkdocs.structure.files import File
 
 ROOT = Path(__file__).resolve().parent.parent
 DOCS = ROOT / "docs"
-PATTERNS = "journal/*.md tests/README.md tests/faults/README.md web/README.md CHANGELOG.md CONTRIBUTING.md SECURITY.md"
-PAGES_OUTSIDE_DOCS = [page for pattern in PATTERNS.split() for page in sorted(ROOT.glob(pattern))]
+PATTERNS = "journal/*.md", "tests/**/README.md", "web/README.md", "CHANGELOG.md", "CONTRIBUTING.md", "SECURITY.md"
+PAGES_OUTSIDE_DOCS = [page for pattern in PATTERNS for page in sorted(ROOT.glob(pattern))]
 
 
 def place_on_site(path):
@@ -54,4 +54,4 @@ def on_page_markdown(markdown, page, config, files):
             return text
         return f"[{text}]({os.path.relpath(target, place_on_site(source).parent)}{anchor})"
 
-    return re.sub(r"\[([^\[\]]*)\]\((\.\./[^)#]*|docs/[^)#]*)([^)]*)\)", relink, markdown)
+    return re.sub(r"\[([^\[\]]*)\]\((?!\w+:)([^)#\s]+)([^)]*)\)", relink, markdown)

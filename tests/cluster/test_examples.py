@@ -1,7 +1,8 @@
 """The examples of the README, the tutorial and the guides run, and print what they show.
 
 A page's blocks run in order, in a folder that holds the sample maps, beside a cluster. In a `console`
-block, `...` stands for any lines. `<!-- not run: WHY -->` on the line before a block leaves it out.
+block, `...` stands for any lines. Blocks that build or install something are left out, and so is a
+block that follows the line `<!-- not run: WHY -->`.
 """
 
 import doctest
@@ -13,11 +14,11 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
-# These two need maps of their own, and test_recipes.py runs them.
-RUN_ELSEWHERE = {"python.md", "r.md"}
-GUIDES = [page for page in sorted(ROOT.glob("docs/guide/*.md")) if page.name not in RUN_ELSEWHERE]
+# test_recipes.py runs the guide for R, and checks its tables too.
+GUIDES = [page for page in sorted(ROOT.glob("docs/guide/*.md")) if page.name != "r.md"]
 PAGES = [ROOT / "README.md", ROOT / "docs/tutorial.md", *GUIDES]
 BLOCK = re.compile(r"^(<!-- not run: [^\n]+ -->\n)?```(\w*)\n(.*?)^```", re.DOTALL | re.MULTILINE)
+INSTALLS = re.compile(r"\./dev |\bsudo |\binstall\b", re.IGNORECASE)
 
 
 def output_of(*command):
@@ -68,5 +69,5 @@ def test_a_pages_examples_run(page, shared_cluster, samples, tmp_path, monkeypat
     monkeypatch.setenv("LC_ALL", "C.UTF-8")
     names = {}
     for left_out, language, code in BLOCK.findall(page.read_text()):
-        if language in RUNNERS and not left_out:
+        if language in RUNNERS and not left_out and not INSTALLS.search(code):
             RUNNERS[language](code, names)
