@@ -94,10 +94,9 @@ bool read_mask(GDALRasterBandH mask, const Rect& rect, uint8_t* bytes) {
 
 bool is_left_out(GDALRasterBandH band, const Rect& rect) {
   if (!is_geotiff(band)) return false;
-  const ErrorTrap trap;  // A block whose offset cannot be read also counts as empty.
   const int status = GDAL(GDALGetDataCoverageStatus)(band, rect.col, rect.row, rect.cols, rect.rows,
                                                      GDAL_DATA_COVERAGE_STATUS_DATA, nullptr);
-  return status == GDAL_DATA_COVERAGE_STATUS_EMPTY && !trap.sprung();
+  return status == GDAL_DATA_COVERAGE_STATUS_EMPTY;
 }
 
 }  // namespace patchcensus

@@ -24,7 +24,8 @@ namespace patchcensus {
 // The same for a mask or alpha band, as a byte for each cell.
 [[nodiscard]] bool read_mask(GDALRasterBandH mask, const Rect& rect, uint8_t* bytes);
 
-// Whether `rect` lies wholly in blocks that a sparse GeoTIFF leaves out.
+// Whether `rect` lies wholly in blocks that a sparse GeoTIFF leaves out. So it seems too if a
+// block's offset cannot be read, and then GDAL raises an error.
 [[nodiscard]] bool is_left_out(GDALRasterBandH band, const Rect& rect);
 
 }  // namespace patchcensus

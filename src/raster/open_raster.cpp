@@ -24,6 +24,8 @@ class Raster final : public CellSource {
       : file_(std::move(file)), options_(std::move(options)) {}
 
   [[nodiscard]] Result<> describe() {
+    // This reader is not kept. GDAL's errors are no reason to refuse a CRS or a legend here, but a
+    // dataset that has raised one is unfit to read cells.
     TRY_ASSIGN(BandReader reader, take_reader());
     info_ = read_georeference(reader.dataset());
     info_.legend = read_legend(reader.band());
@@ -34,7 +36,6 @@ class Raster final : public CellSource {
       TRY(check_for_stray_zeros(reader.band(), mosaic_, file_.name()));
     }
     layout_ = choose_layout(reader.band(), mosaic_);
-    give_back(std::move(reader));
     return {};
   }
 
@@ -42,32 +43,39 @@ class Raster final : public CellSource {
   [[nodiscard]] const MapInfo& info() const override { return info_; }
   [[nodiscard]] Shape chunk_shape() const override { return layout_.chunk; }
 
-  // A reader that has failed is dropped: it may have cached zeros for what it could not read.
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
-    const auto turn = wait_for_turn();
-    TRY_ASSIGN(BandReader reader, take_reader());
-    TRY(reader.read(mosaic_ ? view_of(rect, *mosaic_) : MosaicView{rect}, cells));
-    give_back(std::move(reader));
-    return {};
+    return with_reader([&](BandReader& reader) {
+      return reader.read(mosaic_ ? view_of(rect, *mosaic_) : MosaicView{rect}, cells);
+    });
   }
 
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override {
     if (mosaic_ && view_of(rect, *mosaic_).members.empty()) return no_data;
     if (mosaic_ || rect.empty() || layout_.top_down_only) return std::nullopt;
-    const auto turn = wait_for_turn();
-    auto reader = take_reader();
-    if (!reader) return std::nullopt;
     std::optional<Code> code;
-    if (!reader->masked() && is_left_out(reader->band(), rect)) {
+    const auto outcome = with_reader([&](BandReader& reader) -> Result<> {
+      if (reader.masked() || !is_left_out(reader.band(), rect)) return {};
       Cells corner;  // GDAL makes up such a block without touching the file.
-      if (!reader->read({{rect.col, rect.row, 1, 1}}, corner)) return std::nullopt;
+      TRY(reader.read({{rect.col, rect.row, 1, 1}}, corner));
       code = corner.code_at(rect.col, rect.row);
-    }
-    give_back(std::move(*reader));
-    return code;
+      return {};
+    });
+    return outcome ? code : std::nullopt;
   }
 
  private:
+  // A reader under which GDAL raised any error is closed, whatever the calls returned. It may have
+  // cached zeros for cells that it could not read, or noted such a block as left out of the file.
+  [[nodiscard]] Result<> with_reader(const std::function<Result<>(BandReader&)>& use) const {
+    const auto turn = wait_for_turn();
+    TRY_ASSIGN(BandReader reader, take_reader());
+    const ErrorTrap trap;
+    TRY(use(reader));
+    if (trap.sprung()) return fail(file_.unreadable(trap));
+    give_back(std::move(reader));
+    return {};
+  }
+
   [[nodiscard]] std::unique_lock<std::mutex> wait_for_turn() const {
     return parallel_ ? std::unique_lock<std::mutex>() : std::unique_lock(reading_mutex_);
   }

@@ -274,5 +274,20 @@ TEST_F(Untrusted, TroubleThatMayPassIsToldApartAndNotRemembered) {
   EXPECT_THAT(trouble_with("http://127.0.0.1:1/", untrusted), IsError(Problem::unavailable, ""));
 }
 
+// libtiff reads the table of blocks piece by piece, and remembers an offset that it could not read
+// as 0, which means that the block was left out of a sparse file.
+TEST_F(Untrusted, AnOutageWhileTheTableOfBlocksIsReadLeavesNoHole) {
+  const Grid tall = pattern(256, 16384);
+  WebServer server(save(
+      {.values = tall, .options = {"TILED=YES", "BLOCKXSIZE=16", "BLOCKYSIZE=16", "BIGTIFF=YES"}}));
+  const auto source = opened(server.url(), untrusted);
+  const Rect last_row{0, 16383, 256, 1};
+  server.status = 503;
+  EXPECT_EQ(source->uniform_code(last_row), std::nullopt);
+  server.status = 206;
+  EXPECT_EQ(source->uniform_code(last_row), std::nullopt);
+  EXPECT_TRUE(codes_of(*source, last_row) == Grid{tall.back()});
+}
+
 }  // namespace
 }  // namespace patchcensus
