@@ -126,6 +126,10 @@ void admit(Services& services, const Request& request, const Result<Caller>& cal
 }
 
 void follow(Services& services, const Request& request) {
+  if (const auto& refusal = services.control.context.surroundings.refusal_of_changes;
+      refusal && request.route.method != "GET") {
+    return turn_away(services, request.exchange, problem_response(*refusal));
+  }
   if (request.route.access == Access::open) {
     return answer_anonymously(services, request.exchange, request.route.path, [&services, request] {
       request.route.handle(request.call_by({}, services));

@@ -36,6 +36,9 @@ void get_health(const Call& call) {
 }
 
 void get_readiness(const Call& call) {
+  if (const auto& refusal = call.context().surroundings.refusal_of_changes) {
+    return call.refuse({Problem::unavailable, refusal->message});
+  }
   if (const std::string reason = call.context().surroundings.store_refusal(); !reason.empty()) {
     return call.refuse({Problem::unavailable, reason});
   }

@@ -1,4 +1,4 @@
-// patchcensus control, patchcensus ledger backup|restore, and patchcensus store claim
+// patchcensus control, patchcensus ledger backup|restore|take-over, and patchcensus store claim
 #include "cli/command.h"
 #include "node/backup.h"
 #include "node/control_node.h"
@@ -41,7 +41,7 @@ void add_backup(CLI::App& ledger) {
 
 void add_restore(CLI::App& ledger) {
   auto& command = *ledger.add_subcommand(
-      "restore", "Put the ledger back on one control node, while all are stopped");
+      "restore", "Put a backup on a stopped control node, where it only reads until `take-over`");
   const auto options = add_config_options(command);
   auto* file = command.add_option("FILE", options->backup_file, "What `ledger backup` saved");
   auto* from_disk = command.add_flag("--from-disk")
@@ -51,8 +51,21 @@ void add_restore(CLI::App& ledger) {
       return fail(Problem::bad_input, "Give either a backup's FILE or --from-disk.");
     }
     TRY_ASSIGN(const Config config, load_config(options->config_file, options->overrides));
-    TRY(*file ? restore_ledger(config, options->backup_file) : restore_ledger_from_disk(config));
-    fmt::print(stderr, "The ledger is restored on {}. Start every control node.\n", config.name);
+    TRY(restore_ledger(config, *file ? std::optional(options->backup_file) : std::nullopt));
+    fmt::print(stderr,
+               "The ledger is restored on {}, where it only reads. Start that node to look at it. "
+               "To let it replace the cluster's, run `patchcensus ledger take-over`.\n", config.name);
+    return {};
+  });
+}
+
+void add_take_over(CLI::App& ledger) {
+  auto& command = *ledger.add_subcommand(
+      "take-over", "Give the store to the restored ledger, while all control nodes are stopped");
+  on_run(command, [options = add_config_options(command)]() -> Result<> {
+    TRY_ASSIGN(const Config config, load_config(options->config_file, options->overrides));
+    TRY(take_over_store(config));
+    fmt::print(stderr, "The ledger on {} now owns the store. Start every control node.\n", config.name);
     return {};
   });
 }
@@ -82,6 +95,7 @@ void add_control_commands(CLI::App& app) {
   ledger.require_subcommand(1);
   add_backup(ledger);
   add_restore(ledger);
+  add_take_over(ledger);
 
   add_claim(*app.add_subcommand("store", "Set up a cluster's store")->require_subcommand(1));
 }

@@ -16,6 +16,7 @@ Control::Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
   hooks.heartbeat = [this] { return scheduler.heartbeat(); };
   hooks.is_awaited = [this] { return jobs.awaits_other_nodes(); };
   hooks.on_poll = [this] {
+    if (context.surroundings.refusal_of_changes) return jobs.on_poll();
     tokens.on_poll();
     if (!check_founded(context.live())) return;  // Without the clock, nothing can be dated.
     scheduler.on_poll();

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/loop.h"
+#include "base/result.h"
 #include "ledger/space.h"
 
 namespace patchcensus {
@@ -24,6 +25,9 @@ struct Surroundings {
   // Why the node must take no work, while its store is not the cluster's. It does not block, and is
   // asked from many threads.
   std::function<std::string()> store_refusal = [] { return ""; };
+
+  // Set on a node that only reads, because its ledger does not own the store.
+  std::optional<Error> refusal_of_changes;
 
   std::function<LedgerSpace()> ledger_space = [] { return LedgerSpace(); };  // It does not block.
 

@@ -47,6 +47,11 @@ Result<Json> EtcdGateway::call(std::string_view method, const Json& request,
               "The ledger's member at {} answered {} ({}).", url_, response.status, reason);
 }
 
+bool EtcdGateway::is_running() const {
+  return http_call({.url = peer_url_ + "/version", .tls = tls_, .timeout = usual_timeout})
+      .has_value();
+}
+
 Result<MemberStatus> EtcdGateway::status(std::chrono::milliseconds timeout) const {
   TRY_ASSIGN(const Json answer, call("maintenance/status", Json::object(), timeout));
   const Json& header = part_at(answer, "header");

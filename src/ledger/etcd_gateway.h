@@ -65,6 +65,10 @@ class EtcdGateway {
   [[nodiscard]] Result<Json> call(std::string_view method, const Json& request,
                                   std::chrono::milliseconds timeout) const;
 
+  // Asked on the port for peers, where a member answers even before it has had a quorum.
+  // Requires: the peer URL was given.
+  [[nodiscard]] bool is_running() const;
+
   // These two tell what this member believes, which may be stale.
   [[nodiscard]] Result<MemberStatus> status(
       std::chrono::milliseconds timeout = usual_timeout) const;

@@ -114,10 +114,11 @@ struct TrashRecord {
   [[nodiscard]] uint64_t size_bytes() const { return map.size_bytes + region_set.size_bytes; }
 };
 
-// Nobody will read this upload again: it was abandoned, it expired, or its job has ended.
+// This upload was abandoned, it expired, or its job has ended. In the last case a backup may show
+// the job as pending, so the upload is not due before it has had its time in the trash.
 struct ClosedUploadRecord {
   std::string upload_id;
-  uint64_t closed_clock_ms = 0;
+  uint64_t due_clock_ms = 0;
 };
 
 // The folders that one control node has found dead, for a second node to confirm and remove.

@@ -73,6 +73,10 @@ Marks Witness::marks() const {
   return refreshed_ ? marks_ : Marks();
 }
 
+uint64_t Witness::generation() const {
+  return generation_of(highest(marks()));
+}
+
 Result<> Witness::record(const Marks& marks) {
   std::unique_lock lock(mutex_);
   const Marks raised = higher(marks_, marks);

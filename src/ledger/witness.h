@@ -9,6 +9,9 @@
 //
 //     ledger/<cluster>/held_4.210_4.210_3.198    term.index for each node, or x for none yet
 //     ledger/<cluster>/aside_2_3.198             node 2 found its log short of that mark
+//
+// The marks also say which ledger owns the store. A ledger that is founded anew from one disk or a
+// backup skips to the next *generation* of terms, and only members of the newest may run.
 #pragma once
 
 #include <memory>
@@ -25,6 +28,13 @@ namespace patchcensus {
 
 using Marks = std::vector<std::optional<LogPosition>>;  // One for each control node.
 
+// More elections than a ledger can see, since a member without a quorum does not raise its term.
+inline constexpr uint64_t terms_per_generation = 1'000'000;
+
+[[nodiscard]] inline uint64_t generation_of(LogPosition position) {
+  return position.term / terms_per_generation;
+}
+
 // May be used from many threads. The methods that return a Result wait for the store.
 class Witness {
  public:
@@ -34,6 +44,9 @@ class Witness {
 
   // The highest that we have read or recorded. Empty until a refresh has succeeded.
   [[nodiscard]] Marks marks() const;
+
+  // Of the ledger that owns the store, as far as marks() shows.
+  [[nodiscard]] uint64_t generation() const;
 
   [[nodiscard]] Result<> record(const Marks& marks);
 

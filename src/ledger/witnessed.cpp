@@ -140,10 +140,12 @@ void Witnessed::keep_marking() {
 void Witnessed::keep_tidy() {
   std::unique_lock lock(mutex_);
   while (!changed_.wait_for(lock, idle_period, [&] { return stopping_; })) {
+    // A node that has reached no member may have a copy of another cluster's configuration.
+    const bool may_write = reached_by(1, &Progress::seen) != absent;
     lock.unlock();
     // A failure leaves a few more objects for the next round. Rounds must stay short, since they
     // are also how this node learns that the others stand aside.
-    std::ignore = witness_.tidy(/*budget=*/idle_period);
+    std::ignore = may_write ? witness_.tidy(/*budget=*/idle_period) : witness_.refresh();
     lock.lock();
   }
 }

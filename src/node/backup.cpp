@@ -3,6 +3,7 @@
 #include "control/garbage/kept_folders.h"
 #include "ledger/comparison.h"
 #include "ledger/damage_check.h"
+#include "ledger/raft_log.h"
 #include "node/credentials.h"
 #include "node/etcd_command.h"
 #include "node/ledger_copy.h"
@@ -47,43 +48,26 @@ Result<> save_snapshot(const Config& config, const fs::path& file) {
 }
 
 Result<> unpack_snapshot(const Config& config, size_t node, const fs::path& file) {
-  const fs::path data = ledger_dir(config);
-  const fs::path unpacked = data.string() + ".restored";
-  const fs::path replaced = data.string() + ".replaced";
   const std::string url = peer_url(config.control[node]);
-  TRY(remove_folder(unpacked));
-  TRY(run_etcdctl(
+  return run_etcdctl(
       config,
-      {"snapshot", "restore", file, "--data-dir=" + unpacked.string(), "--name=" + config.name,
-       "--initial-advertise-peer-urls=" + url, "--initial-cluster=" + config.name + "=" + url,
-       "--initial-cluster-token=" + random_hex(8)},
-      1h));
-  TRY(explain_damage(file, check_member_files(unpacked)));
-  std::error_code cause;
-  if (fs::exists(data, cause)) {
-    TRY(remove_folder(replaced));
-    fs::rename(data, replaced, cause);
-  }
-  if (!cause) fs::rename(unpacked, data, cause);
-  if (cause) return file_error("replace", data, cause);
-  return sync_folder(config.dir);
+      {"snapshot", "restore", file, "--data-dir=" + ledger_dir(config).string(),
+       "--name=" + config.name, "--initial-advertise-peer-urls=" + url,
+       "--initial-cluster=" + config.name + "=" + url, "--initial-cluster-token=" + random_hex(8)},
+      1h);
 }
 
-Result<> restore(const Config& config, const std::optional<fs::path>& file) {
-  TRY_ASSIGN(const size_t node, control_node_number(config));
-  TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
-  for (const ControlAddress& address : config.control) {
-    const std::string url = api_url(address, config.tls) + "/healthz";
-    if (!http_call({.url = url, .tls = tls_files(config), .timeout = 2s})) continue;
-    return fail(Problem::conflict, "{} still runs; stop every control node first.", address.name);
-  }
-  TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
-  Witness witness(store, config.cluster_id, config.control.size());
-  TRY(witness.refresh());
-  TRY(keep_present_folders(*store));
-  TRY(file ? unpack_snapshot(config, node, *file)
-           : explain_damage(ledger_dir(config), check_member_files(ledger_dir(config))));
-  return refound_ledger(config, node, witness);
+Result<> copy_folder(const fs::path& from, const fs::path& to) {
+  std::error_code cause;
+  fs::copy(from, to, fs::copy_options::recursive, cause);
+  return cause ? file_error("copy", from, cause) : Result<>();
+}
+
+Result<> move_to(const fs::path& from, const fs::path& to) {
+  TRY(remove_folder(to));
+  std::error_code cause;
+  fs::rename(from, to, cause);
+  return cause ? file_error("replace", to, cause) : sync_folder(to.parent_path());
 }
 
 }  // namespace
@@ -103,12 +87,53 @@ Result<> back_up_ledger(const Config& config, const fs::path& file) {
   return {};
 }
 
-Result<> restore_ledger(const Config& config, const fs::path& file) {
-  return restore(config, file);
+Result<> restore_ledger(const Config& config, const std::optional<fs::path>& file) {
+  TRY_ASSIGN(const size_t node, control_node_number(config));
+  TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
+  Config unchecked = with_restored_ledger(config);
+  unchecked.dir += ".unchecked";
+  TRY(remove_folder(unchecked.dir));
+  TRY(write_tls_files(unchecked));
+  const fs::path data = ledger_dir(unchecked);
+  TRY(file ? unpack_snapshot(unchecked, node, *file) : copy_folder(ledger_dir(config), data));
+  TRY(explain_damage(file.value_or(ledger_dir(config)), check_member_files(data)));
+  TRY(drop_other_members(unchecked, node, end_of_raft_log(data).term + 1));
+  return move_to(unchecked.dir, with_restored_ledger(config).dir);
 }
 
-Result<> restore_ledger_from_disk(const Config& config) {
-  return restore(config, std::nullopt);
+bool has_restored_ledger(const Config& config) {
+  std::error_code ignored;
+  return fs::exists(ledger_dir(with_restored_ledger(config)), ignored);
+}
+
+Config with_restored_ledger(Config config) {
+  config.dir = fs::path(config.dir) / "restored";
+  return config;
+}
+
+Result<> take_over_store(const Config& config) {
+  TRY_ASSIGN(const size_t node, control_node_number(config));
+  TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
+  if (const auto running = other_running_member(config, node)) {
+    return fail(Problem::conflict, "{} still runs; stop every control node first.", *running);
+  }
+  if (!has_restored_ledger(config)) {
+    return fail(Problem::not_found,
+                "{} holds no restored ledger; run `patchcensus ledger restore` first.", config.dir);
+  }
+  const Config restored = with_restored_ledger(config);
+  TRY(write_tls_files(restored));
+  TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
+  Witness witness(store, config.cluster_id, config.control.size());
+  TRY(witness.refresh());
+  TRY(keep_present_folders(*store));
+  TRY(refound_ledger(restored, node, witness));
+  const fs::path data = ledger_dir(config);
+  if (std::error_code ignored; fs::exists(data, ignored)) {
+    TRY(move_to(data, data.string() + ".replaced"));
+  }
+  TRY(move_to(ledger_dir(restored), data));
+  return remove_folder(restored.dir);
 }
 
 }  // namespace patchcensus

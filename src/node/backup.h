@@ -1,7 +1,12 @@
 // Copies of the ledger, as etcd's own snapshots. The store is not part of them.
+//
+// One ledger owns a store, since each deletes what it does not need. So a restore has two steps.
+// The first touches nothing outside a folder of its own, and the node then only reads
+// (restored_node.h). The second takes the store away from whichever ledger had it.
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "node/config.h"
 
@@ -11,11 +16,18 @@ namespace patchcensus {
 // everything that was acknowledged before the call.
 [[nodiscard]] Result<> back_up_ledger(const Config& config, const std::filesystem::path& file);
 
-// On one control node, while all are stopped. The others follow it when they start.
-// The data that it replaces stays in the node's folder as ledger.replaced.
-[[nodiscard]] Result<> restore_ledger(const Config& config, const std::filesystem::path& file);
+// On one control node, while it is stopped. Without a file, it copies the node's own disk, whatever
+// that may lack.
+[[nodiscard]] Result<> restore_ledger(const Config& config,
+                                      const std::optional<std::filesystem::path>& file);
 
-// The same from the node's own disk, whatever that may lack.
-[[nodiscard]] Result<> restore_ledger_from_disk(const Config& config);
+[[nodiscard]] bool has_restored_ledger(const Config& config);
+
+// The same node, with the restored ledger's folder as its own.
+[[nodiscard]] Config with_restored_ledger(Config config);
+
+// On that node, while all are stopped. The others follow it when they start. The data that it
+// replaces stays in the node's folder as ledger.replaced. It may be broken off and begun again.
+[[nodiscard]] Result<> take_over_store(const Config& config);
 
 }  // namespace patchcensus

@@ -7,12 +7,14 @@
 #include "cluster/driver.h"
 #include "control/control.h"
 #include "net/asio_loop.h"
+#include "node/backup.h"
 #include "node/control_servers.h"
 #include "node/control_settings.h"
 #include "node/etcd_command.h"
 #include "node/last_words.h"
 #include "node/logging.h"
 #include "node/node_dir.h"
+#include "node/restored_node.h"
 #include "node/store_watch.h"
 
 namespace patchcensus {
@@ -57,6 +59,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   start_logging(config.name, LogWriter::own_thread);
   NodeState state(config.name, local_dir);
   state.set_waiting_for(still_starting);
+  if (has_restored_ledger(config)) return run_restored_node(config, node, state);
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   const std::jthread store_watch = watch_store(*store, config);
 

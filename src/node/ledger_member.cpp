@@ -57,7 +57,9 @@ Result<> LedgerMember::run_etcd(const std::stop_token& stop) {
   voting_ = false;
   while (!etcd.ends_within(voting_ ? 200ms : 25ms)) {
     if (stop.stop_requested()) return {};
-    if (audit_.damage_of(member_id_)) {
+    const bool has_lost_store = witness_.generation() > generation_;
+    if (has_lost_store) spdlog::warn("A newer ledger has taken over the store; stopping this one.");
+    if (has_lost_store || audit_.damage_of(member_id_)) {
       etcd.stop();
       state_.set_ledger_pid(0);
       return {};
@@ -96,7 +98,7 @@ Result<Command> LedgerMember::choose_command() {
   vouched_ = vouched.has_value();
   learning_ = false;
   if (vouched && failures_ < failures_before_rejoining) return etcd_command(config_, node_);
-  if (const auto members = rejoin_as_learner(config_, node_)) {
+  if (const auto members = rejoin_as_learner(config_, node_, generation_)) {
     spdlog::warn("{} It rejoins the ledger as a learner.",
                  vouched ? "etcd keeps failing on this node." : vouched.error().message);
     state_.set_waiting_for(still_starting);
@@ -106,7 +108,8 @@ Result<Command> LedgerMember::choose_command() {
   }
   if (vouched) return etcd_command(config_, node_);
   if (vouched.error().problem != Problem::damaged) return fail(vouched.error());
-  TRY(witness_.stand_aside(node_));
+  // Only a running member can act on this. Without one, these may not be the store's nodes at all.
+  if (other_running_member(config_, node_)) TRY(witness_.stand_aside(node_));
   return fail(Problem::unavailable,
               "{} It will not vote before it has caught up, and waits for the other control nodes; "
               "start them, or if their disks are lost too, restore a backup.",
@@ -114,15 +117,15 @@ Result<Command> LedgerMember::choose_command() {
 }
 
 Result<> LedgerMember::vouch_for_disk() {
-  if (!vouched_) {
-    if (const auto refreshed = witness_.refresh(); !refreshed) {
-      return fail(Problem::unavailable, "{} needs the store to know that its disk is current. {}",
-                  config_.name, refreshed.error().message);
-    }
+  const Result<> refreshed = vouched_ ? Result<>() : witness_.refresh();
+  Marks marks = witness_.marks();
+  generation_ = generation_of(highest(marks));
+  if (!refreshed) {
+    return fail(Problem::unavailable, "{} needs the store to know that its disk is current. {}",
+                config_.name, refreshed.error().message);
   }
   TRY(check_for_damage());
   const LogPosition end = end_of_raft_log(ledger_dir(config_));
-  Marks marks = witness_.marks();
   auto& mark = marks[node_];
   if (!mark && end == LogPosition{}) {
     // A node's first mark comes before its first start, so data without one means a wrong store.

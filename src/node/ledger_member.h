@@ -5,6 +5,7 @@
 //     otherwise, or the store cannot say, or etcd fails    rejoin through a quorum of the others
 //     ... and the others have no quorum                    stand aside, wait, and say what for
 //     all others stand aside, and we hold every mark       become the ledger; they rejoin
+//     a newer ledger has taken over the store              stop, as the disk is now old
 //
 // ledger/witness.h explains the marks. ledger/damage_check.h checks the files before each start,
 // and ledger_audit.h while etcd runs.
@@ -54,6 +55,7 @@ class LedgerMember {
   NodeState& state_;
   const std::vector<EtcdGateway> members_;
 
+  uint64_t generation_ = 0;  // The store's, when etcd was last started.
   uint64_t member_id_ = 0;  // Of the data on the disk, once etcd has told it.
   bool vouched_ = false;    // For the disk, since this process began.
   bool learning_ = false;   // From a rejoin until the vote.

@@ -61,6 +61,13 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
   }
   for (const auto& setting : choices.cluster.settings)
     TRY(change_setting(common.settings, setting));
+  // DIR may be a copy of a running cluster's folder. It must not take that cluster's store.
+  if (resuming && common.store.location != dir / "store") {
+    TRY(write_tls_files(common));
+    if (other_running_member(common, 0)) {
+      return fail(Problem::conflict, "This cluster is running from another folder, on the store {}; stop it there first.", common.store.location);
+    }
+  }
   bool peers_moved = false;
   for (ControlAddress& address : common.control) {
     const uint16_t peer_port = address.ledger_peer_port;

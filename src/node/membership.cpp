@@ -13,9 +13,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// More elections than any disk can have seen beyond the marks.
-constexpr uint64_t fresh_terms = 1'000'000;
-
 // A new member may be mute for 5.5 s, if its announcement of itself got lost in a snapshot.
 constexpr auto time_to_start = 8s;
 
@@ -52,23 +49,31 @@ Result<std::vector<Member>> rejoin_through(const EtcdGateway& quorum, const Conf
 
 }  // namespace
 
-Result<std::vector<Member>> rejoin_as_learner(const Config& config, size_t node) {
+Result<std::vector<Member>> rejoin_as_learner(const Config& config, size_t node, uint64_t generation) {
   const std::vector<EtcdGateway> members = ledger_members(config);
   // A copy of a damaged member would join it in outvoting the sound one.
   if (!compare_members(members).all_agree())
     return fail(Problem::damaged, "The other control nodes disagree.");
   for (size_t other = 0; other < members.size(); ++other) {
-    if (other != node && members[other].reach_quorum()) {
+    if (other == node || !members[other].reach_quorum()) continue;
+    if (const auto status = members[other].status();
+        status && generation_of(status->applied) >= generation) {
       return rejoin_through(members[other], config, node);
     }
   }
   return fail(Problem::not_found, "The other control nodes have no quorum.");
 }
 
-Result<> refound_ledger(const Config& config, size_t node, Witness& witness) {
+std::optional<std::string> other_running_member(const Config& config, size_t node) {
+  const std::vector<EtcdGateway> members = ledger_members(config);
+  for (size_t other = 0; other < members.size(); ++other) {
+    if (other != node && members[other].is_running()) return config.control[other].name;
+  }
+  return std::nullopt;
+}
+
+Result<> drop_other_members(const Config& config, size_t node, uint64_t term) {
   const auto data = ledger_dir(config);
-  const uint64_t term =
-      std::max(end_of_raft_log(data), highest(witness.marks())).term + fresh_terms;
   TRY(commit_raft_log(data, term));
   TRY_ASSIGN(Child etcd, Child::start(etcd_alone_command(config, node)));
   // It has dropped the others by the time that it has elected itself and logged that.
@@ -78,7 +83,13 @@ Result<> refound_ledger(const Config& config, size_t node, Witness& witness) {
                   data.string());
     }
   }
-  etcd.stop();
+  return {};
+}
+
+Result<> refound_ledger(const Config& config, size_t node, Witness& witness) {
+  const auto data = ledger_dir(config);
+  const uint64_t newest = std::max(generation_of(end_of_raft_log(data)), witness.generation());
+  TRY(drop_other_members(config, node, (newest + 1) * terms_per_generation));
   return witness.record(Marks(config.control.size(), end_of_raft_log(data)));
 }
 

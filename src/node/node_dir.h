@@ -3,6 +3,7 @@
 //     lock       held by the one process that uses the folder
 //     tls/       the configuration's certificates, as the files that libraries want
 //     ledger/    etcd's data, on a control node
+//     restored/  a restored ledger, until it takes over the store (backup.h)
 //     audit.db   briefly, a copy of a ledger that is being checked for damage
 //     engine/    the NATS server's, of which nothing needs keeping
 //     cache/     a worker's copies of stored objects

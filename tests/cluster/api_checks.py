@@ -55,3 +55,10 @@ def stored_files(cluster, folder):
     """Unlike rglob, os.walk passes over a folder that is collected meanwhile."""
     folders = os.walk(cluster.dir / "store" / folder)
     return sorted(Path(parent, name) for parent, _, names in folders for name in names)
+
+
+def let_the_collector_pass(cluster):
+    upload = cluster.request("POST", "/v1/uploads").json()["id"]
+    assert cluster.request("PUT", f"/v1/uploads/{upload}/bait", data=b"x").status_code == 204
+    assert cluster.request("DELETE", f"/v1/uploads/{upload}").status_code == 204
+    eventually(lambda: not stored_files(cluster, f"uploads/{upload}"))

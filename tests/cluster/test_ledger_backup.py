@@ -19,10 +19,13 @@ def test_a_backup_brings_back_the_ledger_as_it_was(cluster, tmp_path):
     after = cluster.submit({"raster": "coast"})
 
     cluster.kill("control-1")
-    assert "stop every control node" in ledger(cluster, "restore", backup, check=False).stderr
+    ledger(cluster, "restore", backup)
+    assert "stop every control node" in ledger(cluster, "take-over", check=False).stderr
     cluster.down()
     cluster.replace_disk("control-1")
+    assert "no restored ledger" in ledger(cluster, "take-over", check=False).stderr
     ledger(cluster, "restore", backup)
+    ledger(cluster, "take-over")
     cluster.up()  # The other two have their disks, and must not outvote the restored one.
 
     for node in CONTROL:
@@ -54,5 +57,6 @@ def test_an_operator_can_settle_for_an_old_disk(cluster):
     for node in CONTROL:
         cluster.replace_disk(node, copy if node == "control-1" else None)
     ledger(cluster, "restore", "--from-disk")
+    ledger(cluster, "take-over")
     cluster.up()
     assert cluster.wait(kept)["state"] == "done"

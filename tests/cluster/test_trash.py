@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from api_checks import census, new_user, problem, stored_files
+from api_checks import census, let_the_collector_pass, new_user, problem, stored_files
 from local_cluster import eventually
 
 SQUARE = {"type": "Polygon", "coordinates": [[[0, 0], [9, 0], [9, 9], [0, 9], [0, 0]]]}
@@ -19,13 +19,6 @@ def cluster(new_module_cluster):
 def trash(cluster):
     items = json.loads(cluster.run("trash", "--format", "json").stdout)["trash"]
     return {item["name"]: item for item in items}
-
-
-def let_the_collector_pass(cluster):
-    upload = cluster.request("POST", "/v1/uploads").json()["id"]
-    assert cluster.request("PUT", f"/v1/uploads/{upload}/bait", data=b"x").status_code == 204
-    assert cluster.request("DELETE", f"/v1/uploads/{upload}").status_code == 204
-    eventually(lambda: not stored_files(cluster, f"uploads/{upload}"))
 
 
 def test_a_deleted_map_comes_back_until_it_is_purged(cluster):
@@ -102,6 +95,7 @@ def test_restoring_an_old_backup_deletes_nothing_newer(new_cluster, tmp_path):
 
     cluster.down()
     cluster.run("ledger", "restore", "--config", config, backup)
+    cluster.run("ledger", "take-over", "--config", config)
     cluster.up("--workers", 0)
     cluster.run("cancel", pending)
     let_the_collector_pass(cluster)

@@ -43,7 +43,7 @@ Result<> forget_closed_uploads(KeyValue& ledger, const Inventory& inventory) {
     for (const Entry& entry : entries) {
       const auto closed = decode_record<ClosedUploadRecord>(entry);
       if (closed && !with_folders.contains(closed->record.upload_id) &&
-          has_passed(late_writes_end_after, closed->record.closed_clock_ms, inventory.clock_ms)) {
+          has_passed(late_writes_end_after, closed->record.due_clock_ms, inventory.clock_ms)) {
         forgetting.removals.push_back(entry.key);
       }
     }

@@ -83,11 +83,11 @@ Result<> read_reports(KeyValue& ledger, const std::string& own_name, Inventory& 
 }
 
 // A list of none or one.
-Result<std::vector<std::string>> closed_upload(const std::string& id, KeyValue& ledger) {
+Result<std::vector<std::string>> closed_upload(const std::string& id, uint64_t clock_ms, KeyValue& ledger) {
   TRY_ASSIGN(const auto entry, ledger.get(keys::closed + id));
   if (!entry) return {};
   TRY_ASSIGN(const auto closed, decode_record<ClosedUploadRecord>(*entry));
-  if (closed.record.upload_id != id) return {};
+  if (closed.record.upload_id != id || clock_ms < closed.record.due_clock_ms) return {};
   return std::vector{upload_folder(id)};
 }
 
@@ -142,7 +142,7 @@ Result<std::vector<std::string>> dead_folders_of(const Suspect& suspect, const I
                                                  KeyValue& ledger, Store& store,
                                                  const ControlSettings& settings) {
   TRY_ASSIGN(auto dead, suspect.area == uploads_area
-                            ? closed_upload(suspect.id, ledger)
+                            ? closed_upload(suspect.id, inventory.clock_ms, ledger)
                             : dead_attempts(suspect, inventory, ledger, store, settings));
   std::erase_if(dead, [&](const auto& folder) { return inventory.kept_folders.contains(folder); });
   const auto* item = find_in(inventory.due_trash, suspect.id);

@@ -6,11 +6,11 @@
 //     a map or a set of regions    its TrashRecord is due
 //     a result                     its job's record says that it expired, and is due
 //     what an attempt wrote        its job's record names another attempt, or a failure
-//     an upload                    it has a ClosedUploadRecord
+//     an upload                    its ClosedUploadRecord is due
 //
 // A folder with no record stays. The record may be damaged, or newer than a restored backup.
 //
-// A dead map may still be read by jobs that were submitted before its deletion. They are all in a
+// A dead map may still be read by jobs that were submitted before its deletion. They are all in an
 // inventory that shows the deletion, because a submission commits only while its map has its name.
 // So a folder that is dead and not in use stays so, however late the removal comes.
 #pragma once

@@ -3,7 +3,7 @@
 // set of regions. If the import now fails or the upload expires, the ledger calls those folders
 // dead.
 //
-// So a restore first notes in the store which maps and sets are there. The collector removes one of
+// So before it takes over, it notes in the store which maps and sets are there. The collector removes one of
 // them only after a user has deleted it. These functions block.
 #pragma once
 

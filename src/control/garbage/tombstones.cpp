@@ -38,15 +38,14 @@ std::vector<std::string> uploads_of(const JobRecord& job) {
   return ids;
 }
 
-Put tombstone_of_upload(const LiveRecords& live, const std::string& upload_id) {
-  return {keys::closed + upload_id,
-          encode_record(ClosedUploadRecord{upload_id, live.clock.record.clock_ms})};
+Put tombstone_of_upload(const std::string& upload_id, uint64_t due_clock_ms) {
+  return {keys::closed + upload_id, encode_record(ClosedUploadRecord{upload_id, due_clock_ms})};
 }
 
 Transaction closing_of_upload(const LiveRecords& live, const std::string& upload_id,
                               Revision revision) {
   Transaction closing = removal_of(keys::uploads + upload_id, revision);
-  closing.puts.push_back(tombstone_of_upload(live, upload_id));
+  closing.puts.push_back(tombstone_of_upload(upload_id, live.clock.record.clock_ms));
   return closing;
 }
 

@@ -1,5 +1,8 @@
 // The records that say that something in the store is dead. Each is written in the same transaction
 // that takes away the last reference, and the collector removes nothing without one.
+//
+// Whatever a backup of the ledger can need gets its time in the trash. So a backup that is younger
+// than `trash_expiry` finds all its maps, regions and results, and the inputs of its pending jobs.
 #pragma once
 
 #include <string>
@@ -19,9 +22,10 @@ namespace patchcensus {
 // The ids of the uploads that a job has taken over. They are in use until it ends.
 [[nodiscard]] std::vector<std::string> uploads_of(const JobRecord& job);
 
-[[nodiscard]] Put tombstone_of_upload(const LiveRecords& live, const std::string& upload_id);
+[[nodiscard]] Put tombstone_of_upload(const std::string& upload_id, uint64_t due_clock_ms);
 
-// Closes an open upload for good, if its record is still at that revision.
+// Closes an open upload for good, if its record is still at that revision. No job was ever
+// acknowledged on it, so it is due at once.
 [[nodiscard]] Transaction closing_of_upload(const LiveRecords& live, const std::string& upload_id,
                                             Revision revision);
 

@@ -15,7 +15,7 @@ class CollectorTest : public ControlTest {
 
   // Rounds follow one another, so after two have each removed a bait, one has run from end to end.
   void let_a_round_pass() {
-    ASSERT_TRUE(etcd.transact({.puts = {tombstone_of_upload({}, "bait")}}));
+    ASSERT_TRUE(etcd.transact({.puts = {tombstone_of_upload("bait", 0)}}));
     for (int round = 0; round < 2; ++round) {
       ASSERT_TRUE(store->put("uploads/bait/object", ""));
       run_until([&] { return !stored("uploads/bait/"); });

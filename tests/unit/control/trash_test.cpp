@@ -39,7 +39,7 @@ TEST_F(TrashTest, ARecordUnderAnotherKeyProvesNothing) {
   add_node();
   const JobRecord failed{.id = "a", .state = JobState::failed};
   ASSERT_TRUE(etcd.transact({.puts = {{keys::ended + "b", encode_record(failed)},
-                                      {keys::closed + "b", tombstone_of_upload({}, "a").value}}}));
+                                      {keys::closed + "b", tombstone_of_upload("a", 0).value}}}));
   for (const auto& folder : {map_folder("b", "any"), upload_folder("b")}) {
     ASSERT_TRUE(store->put(folder + "object", ""));
   }
@@ -117,7 +117,7 @@ TEST_F(TrashTest, TombstonesAreForgottenOnlyAfterTheirFolders) {
   for (const std::string id : {"gone", "there"}) {
     const TrashRecord item{.folder = map_folder(id, "any")};
     ASSERT_TRUE(etcd.transact(
-        {.puts = {tombstone_of_upload({}, id), {keys::trash + id, encode_record(item)}}}));
+        {.puts = {tombstone_of_upload(id, 0), {keys::trash + id, encode_record(item)}}}));
   }
   ASSERT_TRUE(store->put(map_folder("there", "any") + "object", ""));
   Inventory found = take_inventory(etcd, *store, settings).value();
