@@ -54,7 +54,8 @@ void add_restore(CLI::App& ledger) {
     TRY(restore_ledger(config, *file ? std::optional(options->backup_file) : std::nullopt));
     fmt::print(stderr,
                "The ledger is restored on {}, where it only reads. Start that node to look at it. "
-               "To let it replace the cluster's, run `patchcensus ledger take-over`.\n", config.name);
+               "To let it replace the cluster's, run `patchcensus ledger take-over`.\n",
+               config.name);
     return {};
   });
 }
@@ -65,7 +66,8 @@ void add_take_over(CLI::App& ledger) {
   on_run(command, [options = add_config_options(command)]() -> Result<> {
     TRY_ASSIGN(const Config config, load_config(options->config_file, options->overrides));
     TRY(take_over_store(config));
-    fmt::print(stderr, "The ledger on {} now owns the store. Start every control node.\n", config.name);
+    fmt::print(stderr, "The ledger on {} now owns the store. Start every control node.\n",
+               config.name);
     return {};
   });
 }

@@ -56,10 +56,10 @@ class LedgerMember {
   const std::vector<EtcdGateway> members_;
 
   uint64_t generation_ = 0;  // The store's, when etcd was last started.
-  uint64_t member_id_ = 0;  // Of the data on the disk, once etcd has told it.
-  bool vouched_ = false;    // For the disk, since this process began.
-  bool learning_ = false;   // From a rejoin until the vote.
-  bool voting_ = false;     // At some time since etcd last started.
+  uint64_t member_id_ = 0;   // Of the data on the disk, once etcd has told it.
+  bool vouched_ = false;     // For the disk, since this process began.
+  bool learning_ = false;    // From a rejoin until the vote.
+  bool voting_ = false;      // At some time since etcd last started.
   int learners_given_up_ = 0;
   int failures_ = 0;  // Times in a row that etcd has ended by itself.
 };

@@ -65,7 +65,10 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
   if (resuming && common.store.location != dir / "store") {
     TRY(write_tls_files(common));
     if (other_running_member(common, 0)) {
-      return fail(Problem::conflict, "This cluster is running from another folder, on the store {}; stop it there first.", common.store.location);
+      return fail(
+          Problem::conflict,
+          "This cluster is running from another folder, on the store {}; stop it there first.",
+          common.store.location);
     }
   }
   bool peers_moved = false;

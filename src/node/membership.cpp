@@ -49,7 +49,8 @@ Result<std::vector<Member>> rejoin_through(const EtcdGateway& quorum, const Conf
 
 }  // namespace
 
-Result<std::vector<Member>> rejoin_as_learner(const Config& config, size_t node, uint64_t generation) {
+Result<std::vector<Member>> rejoin_as_learner(const Config& config, size_t node,
+                                              uint64_t generation) {
   const std::vector<EtcdGateway> members = ledger_members(config);
   // A copy of a damaged member would join it in outvoting the sound one.
   if (!compare_members(members).all_agree())

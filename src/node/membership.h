@@ -16,7 +16,8 @@ namespace patchcensus {
 // learner counts for nothing, so a second fault midway costs no more than it would have anyway.
 // It may be broken off at any step, and begun again.
 // Requires: this node's etcd does not run.
-[[nodiscard]] Result<std::vector<Member>> rejoin_as_learner(const Config& config, size_t node, uint64_t generation);
+[[nodiscard]] Result<std::vector<Member>> rejoin_as_learner(const Config& config, size_t node,
+                                                            uint64_t generation);
 
 // The name of another control node whose member runs, if there is one.
 [[nodiscard]] std::optional<std::string> other_running_member(const Config& config, size_t node);

@@ -83,7 +83,8 @@ Result<> read_reports(KeyValue& ledger, const std::string& own_name, Inventory& 
 }
 
 // A list of none or one.
-Result<std::vector<std::string>> closed_upload(const std::string& id, uint64_t clock_ms, KeyValue& ledger) {
+Result<std::vector<std::string>> closed_upload(const std::string& id, uint64_t clock_ms,
+                                               KeyValue& ledger) {
   TRY_ASSIGN(const auto entry, ledger.get(keys::closed + id));
   if (!entry) return {};
   TRY_ASSIGN(const auto closed, decode_record<ClosedUploadRecord>(*entry));

@@ -3,8 +3,8 @@
 // set of regions. If the import now fails or the upload expires, the ledger calls those folders
 // dead.
 //
-// So before it takes over, it notes in the store which maps and sets are there. The collector removes one of
-// them only after a user has deleted it. These functions block.
+// So before it takes over, it notes in the store which maps and sets are there. The collector
+// removes one of them only after a user has deleted it. These functions block.
 #pragma once
 
 #include <set>
