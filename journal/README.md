@@ -42,6 +42,7 @@ the figure down. [Performance](../docs/explanation/performance.md) has the lates
 | [Sharing a control node](sharing-a-node.md) | Memory, threads and sockets, counted for each user. |
 | [Untrusted text](untrusted-text.md) | Names in spreadsheets and on terminals, and what schemathesis found. |
 | [Deleting needs proof](deleting-needs-proof.md) | Tombstones, the trash, and a store that names its cluster. |
+| [Conditional names](conditional-names.md) | Why a late request needs both a receipt and a revision. |
 | [Results in parts](results-in-parts.md) | Regions finish by place, and are read in order, a page at a time. |
 | [Jobs that are too heavy](heavy-jobs.md) | A meter on each task's memory, and telling a poisonous job from bad luck. |
 | [Operations](operations.md) | Watching a cluster, and keeping it from filling up. |

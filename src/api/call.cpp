@@ -1,6 +1,24 @@
 #include "api/call.h"
 
+#include "base/text.h"
+
 namespace patchcensus {
+
+Result<std::string> Call::idempotency_key() const {
+  constexpr size_t max_key_bytes = 255;
+  const auto& key = exchange->head().idempotency_key;
+  if (!key || (!key->empty() && key->size() <= max_key_bytes)) return key.value_or("");
+  return fail(Problem::bad_input, "An Idempotency-Key must have from 1 to {} bytes.",
+              max_key_bytes);
+}
+
+Result<NameChange> Call::name_change() const {
+  TRY_ASSIGN(const std::string key, idempotency_key());
+  if (!target.query.contains("if_revision")) return NameChange{caller, key};
+  const auto revision = parse_number<Revision>(target.text("if_revision"));
+  if (revision && *revision >= absent) return NameChange{caller, key, *revision};
+  return fail(Problem::bad_input, "if_revision must be the name's revision, or 0 for a free name.");
+}
 
 void Call::read_body(uint64_t most_bytes, uint64_t memory_per_byte,
                      std::function<void(std::string)> then) const {

@@ -10,6 +10,7 @@
 #include "api/responses.h"
 #include "api/user_pool.h"
 #include "control/control.h"
+#include "control/name_change.h"
 
 namespace patchcensus {
 
@@ -47,6 +48,12 @@ struct Call {
   [[nodiscard]] Context& context() const { return services.control.context; }
 
   void refuse(const Error& error) const { exchange->respond(problem_response(error)); }
+
+  // Empty if the request has none.
+  [[nodiscard]] Result<std::string> idempotency_key() const;
+
+  // The caller, and the conditions in the request's headers and query.
+  [[nodiscard]] Result<NameChange> name_change() const;
 
   // Call this before spending more memory than a short answer needs.
   [[nodiscard]] Result<> reserve(uint64_t bytes) const { return exchange->reserve(bytes); }

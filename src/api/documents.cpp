@@ -63,9 +63,11 @@ Json document_of(const JobStatus& status) {
   return document;
 }
 
-Json document_of(const MapRecord& map) {
+Json document_of(const Stored<MapRecord>& stored) {
+  const MapRecord& map = stored.record;
   return {{"name", map.name},
           {"version", map.version},
+          {"revision", stored.revision},
           {"owner", map.owner},
           {"size", {map.shape.cols, map.shape.rows}},
           {"cell_size_m", map.cell.known ? Json{map.cell.width_m, map.cell.height_m} : Json()},
@@ -73,12 +75,11 @@ Json document_of(const MapRecord& map) {
           {"imported", rfc3339(map.imported_ms)}};
 }
 
-Json document_of(const RegionSetRecord& set) {
-  return {{"name", set.name},
-          {"owner", set.owner},
-          {"features", set.features},
-          {"bytes", set.size_bytes},
-          {"stored", rfc3339(set.stored_ms)}};
+Json document_of(const Stored<RegionSetRecord>& stored) {
+  const RegionSetRecord& set = stored.record;
+  return {{"name", set.name},        {"revision", stored.revision},
+          {"owner", set.owner},      {"features", set.features},
+          {"bytes", set.size_bytes}, {"stored", rfc3339(set.stored_ms)}};
 }
 
 Json document_of(const TokenRecord& token) {

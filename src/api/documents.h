@@ -9,8 +9,8 @@ namespace patchcensus {
 [[nodiscard]] std::string_view name_of(Role role);
 
 [[nodiscard]] Json document_of(const JobStatus& status);
-[[nodiscard]] Json document_of(const MapRecord& map);
-[[nodiscard]] Json document_of(const RegionSetRecord& set);
+[[nodiscard]] Json document_of(const Stored<MapRecord>& stored);
+[[nodiscard]] Json document_of(const Stored<RegionSetRecord>& stored);
 [[nodiscard]] Json document_of(const TokenRecord& token);
 
 }  // namespace patchcensus

@@ -29,18 +29,20 @@ void charge_and_store(const Call& call, const std::shared_ptr<const std::string>
 
 void list_maps(const Call& call) {
   Json maps = Json::array();
-  for (const auto& [name, map] : call.context().live().maps)
-    maps.push_back(document_of(map.record));
+  for (const auto& [name, map] : call.context().live().maps) maps.push_back(document_of(map));
   call.exchange->respond(json_response({{"maps", maps}}));
 }
 
 void get_map(const Call& call) {
   const auto map = find_map(call.context().live(), call.parts.front());
-  map ? call.exchange->respond(json_response(document_of(map->record))) : call.refuse(map.error());
+  map ? call.exchange->respond(json_response(document_of(*map))) : call.refuse(map.error());
 }
 
 void remove_map(const Call& call) {
-  delete_map(call.context(), call.caller, call.parts.front(), call.replying(no_content));
+  const auto change = call.name_change();
+  if (!change) return call.refuse(change.error());
+  delete_map(call.context(), *change, call.parts.front(),
+             call.replying([](Revision) { return no_content(); }));
 }
 
 void open_upload(const Call& call) {

@@ -27,37 +27,51 @@ Result<RegionSetRecord> record_for(const Call& call, const std::string& text) {
                          .checksum = checksum(text)};
 }
 
+struct Terms {
+  NameChange change;
+  bool overwrite = false;
+};
+
+Result<Terms> terms_of(const Call& call) {
+  TRY(check_name("set of regions", call.parts.front()));
+  TRY_ASSIGN(const NameChange change, call.name_change());
+  TRY_ASSIGN(const bool overwrite, call.target.flag("overwrite"));
+  return Terms{change, overwrite};
+}
+
 // From any thread.
-void enter_set(const Call& call, const std::string& upload_id, Result<RegionSetRecord> set) {
-  call.context().loop.after({}, [call, upload_id, set]() mutable {
-    const auto reply = [call, upload_id](const Result<RegionSetRecord>& entered) {
+void enter_set(const Call& call, const Terms& terms, const std::string& upload_id,
+               Result<RegionSetRecord> set) {
+  call.context().loop.after({}, [call, terms, upload_id, set]() mutable {
+    if (set) {
+      set->upload_id = upload_id;
+      set->stored_ms = call.context().surroundings.wall_clock_ms();
+    }
+    const auto reply = [call, upload_id, set](const Result<Revision>& entered) {
       abandon_if_open(call.context(), call.caller, upload_id);
-      call.replying([](const auto& record) { return json_response(document_of(record)); })(entered);
+      call.replying([&](Revision revision) {
+        return json_response(document_of(Stored<RegionSetRecord>{*set, revision}));
+      })(entered);
     };
-    if (!set) return reply(set);
-    set->upload_id = upload_id;
-    set->stored_ms = call.context().surroundings.wall_clock_ms();
-    enter_region_set(
-        call.context(), call.caller, *set, call.target.query.contains("overwrite"),
-        [reply, set](const Result<>& done) { reply(done ? set : fail(done.error())); });
+    if (!set) return reply(fail(set.error()));
+    enter_region_set(call.context(), terms.change, *set, terms.overwrite, reply);
   });
 }
 
 }  // namespace
 
 void put_region_set(const Call& call) {
-  if (const auto named = check_name("set of regions", call.parts.front()); !named) {
-    return call.refuse(named.error());
-  }
-  with_geojson_body(call, max_set_bytes, [](const Call& held, std::string body) {
+  const auto terms = terms_of(call);
+  if (!terms) return call.refuse(terms.error());
+  with_geojson_body(call, max_set_bytes, [terms](const Call& held, std::string body) {
     const auto set = record_for(held, body);
     if (!set) return held.refuse(set.error());
     const auto text = std::make_shared<const std::string>(std::move(body));
-    const auto store_in = [held, set, text](const Result<std::string>& upload) {
+    const auto store_in = [held, terms, set, text](const Result<std::string>& upload) {
       if (!upload) return held.refuse(upload.error());
       held.run_bulk([=] {
         const auto written = write_region_set(held.context().store, *upload, *text);
-        enter_set(held, *upload, written ? set : fail(written.error()));
+        enter_set(held, *terms, *upload, written ? set : fail(written.error()));
       });
     };
     held.run_in_turn([=] { begin_brief_upload(held.context(), held.caller, store_in); });
@@ -67,7 +81,7 @@ void put_region_set(const Call& call) {
 void list_region_sets(const Call& call) {
   Json sets = Json::array();
   for (const auto& [name, set] : call.context().live().region_sets) {
-    sets.push_back(document_of(set.record));
+    sets.push_back(document_of(set));
   }
   call.exchange->respond(json_response({{"regions", sets}}));
 }
@@ -86,8 +100,10 @@ void get_region_set(const Call& call) {
 }
 
 void remove_region_set(const Call& call) {
-  delete_region_set(call.context(), call.caller, call.parts.front(),
-                    call.replying([] { return Response{204}; }));
+  const auto change = call.name_change();
+  if (!change) return call.refuse(change.error());
+  delete_region_set(call.context(), *change, call.parts.front(),
+                    call.replying([](Revision) { return Response{204}; }));
 }
 
 }  // namespace patchcensus

@@ -52,6 +52,13 @@ std::string Target::text(const std::string& name) const {
   return found == query.end() ? "" : found->second;
 }
 
+Result<bool> Target::flag(const std::string& name) const {
+  const std::string value = text(name);
+  if (value.empty() || value == "true" || value == "false")
+    return query.contains(name) && value != "false";
+  return fail(Problem::bad_input, "The parameter {} must be true or false.", name);
+}
+
 Result<double> Target::number(const std::string& name, double if_absent) const {
   if (!query.contains(name)) return if_absent;
   const auto value = parse_number<double>(query.at(name));

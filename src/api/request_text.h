@@ -18,6 +18,9 @@ struct Target {
   // Empty if it is not there.
   [[nodiscard]] std::string text(const std::string& name) const;
   [[nodiscard]] Result<double> number(const std::string& name, double if_absent) const;
+
+  // True for `?name` and `?name=true`. False for `?name=false`, or if it is not there.
+  [[nodiscard]] Result<bool> flag(const std::string& name) const;
 };
 
 [[nodiscard]] Result<Target> parse_target(std::string_view target);

@@ -7,8 +7,6 @@
 namespace patchcensus {
 namespace {
 
-constexpr size_t max_key_bytes = 255;
-
 // Room for 100,000 circles of 64 vertices.
 constexpr uint64_t max_job_bytes = uint64_t{320} << 20;
 
@@ -20,12 +18,9 @@ Response acknowledgement(const JobStatus& status) {
 
 void submit(const Call& call, bool is_import, const SharedGeoJson& geojson = nullptr,
             const std::string& geojson_hash = "") {
-  const auto& key = call.exchange->head().idempotency_key;
-  if (key && (key->empty() || key->size() > max_key_bytes)) {
-    return call.exchange->respond(problem_response(
-        400, fmt::format("An Idempotency-Key must have from 1 to {} bytes.", max_key_bytes)));
-  }
-  const Submission submission{call.caller, key.value_or(""), is_import, call.body, geojson_hash};
+  const auto key = call.idempotency_key();
+  if (!key) return call.refuse(key.error());
+  const Submission submission{call.caller, *key, is_import, call.body, geojson_hash};
   const auto reply = [call](const Result<JobStatus>& status) {
     const int code = status ? 202 : status_of(status.error().problem);
     call.context().meters.accepted += code == 202 ? 1 : 0;

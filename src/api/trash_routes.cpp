@@ -20,9 +20,9 @@ void get_trash(const Call& call) {
 }
 
 void restore_trash_item(const Call& call) {
-  const auto name = call.target.query.find("name");
-  restore_from_trash(call.context(), call.caller, call.parts.front(),
-                     name == call.target.query.end() ? "" : name->second,
+  const auto change = call.name_change();
+  if (!change) return call.refuse(change.error());
+  restore_from_trash(call.context(), *change, call.parts.front(), call.target.text("name"),
                      call.replying([] { return Response{204}; }));
 }
 

@@ -10,9 +10,11 @@
 namespace patchcensus {
 namespace {
 
-Result<Json> submit_import(ApiClient& client, Json source, const MapTarget& target) {
+Result<Json> submit_import(ApiClient& client, Json source, const MapTarget& target,
+                           int64_t revision) {
   source["name"] = target.name;
   source["overwrite"] = target.overwrite;
+  source["if_revision"] = revision;
   return submit_job(client, "/v1/maps", source);
 }
 
@@ -23,12 +25,11 @@ Result<> see_through(ApiClient& client, const Json& submitted, const MapTarget& 
   return {};
 }
 
-// The cluster decides in the end. This only spares a long upload that is bound to be refused.
-Result<> check_target(ApiClient& client, const MapTarget& target) {
+// The cluster checks the name again. Refusing here spares a long upload that is bound to fail.
+Result<int64_t> revision_to_replace(ApiClient& client, const MapTarget& target) {
   TRY(check_name("map", target.name));
-  const auto map = client.ask({.path = "/v1/maps/" + target.name});
-  if (!map && map.error().problem != Problem::not_found) return fail(map.error());
-  if (!map || target.overwrite) return {};
+  TRY_ASSIGN(const int64_t revision, revision_of(client, "maps", target.name));
+  if (revision == 0 || target.overwrite) return revision;
   return fail(Problem::conflict,
               "There is already a map named {}; choose another name, or pass --overwrite.",
               target.name);
@@ -45,17 +46,18 @@ Result<> upload(ApiClient& client, const CellSource& source, const std::string& 
 
 Result<> import_by_workers(const Json& source, const MapTarget& target) {
   TRY_ASSIGN(const auto client, connect_to_cluster());
-  TRY_ASSIGN(const Json submitted, submit_import(*client, source, target));
+  TRY_ASSIGN(const int64_t revision, revision_to_replace(*client, target));
+  TRY_ASSIGN(const Json submitted, submit_import(*client, source, target, revision));
   return see_through(*client, submitted, target);
 }
 
 Result<> import_by_upload(const CellSource& source, const MapTarget& target, int threads) {
   TRY_ASSIGN(const auto client, connect_to_cluster());
-  TRY(check_target(*client, target));
+  TRY_ASSIGN(const int64_t revision, revision_to_replace(*client, target));
   TRY_ASSIGN(const Json opened, client->ask({.method = "POST", .path = "/v1/uploads"}));
   const std::string id = opened.value("id", "");
   const auto submitted = upload(*client, source, id, threads).and_then([&] {
-    return submit_import(*client, {{"upload", id}}, target);
+    return submit_import(*client, {{"upload", id}}, target, revision);
   });
   if (!submitted) {
     // If this fails too, the upload expires by itself.

@@ -1,6 +1,5 @@
 // patchcensus maps, and patchcensus maps delete.
 #include "cli/remote.h"
-#include "net/url.h"
 
 namespace patchcensus {
 namespace {
@@ -30,9 +29,7 @@ void add_maps_command(CLI::App& app) {
       *maps.add_subcommand("delete", "Move a map to the trash; pending jobs keep it");
   const auto name = std::make_shared<std::string>();
   remove.add_option("name", *name, "One of yours, or as an admin any")->required();
-  on_run_remote(remove, [name](ApiClient& client) {
-    return client.remove("/v1/maps/" + percent_encode(*name));
-  });
+  on_run_remote(remove, [name](ApiClient& client) { return delete_name(client, "maps", *name); });
 }
 
 }  // namespace patchcensus

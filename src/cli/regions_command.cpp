@@ -18,10 +18,6 @@ struct Options {
   std::string format;
 };
 
-std::string path_of(const Options& options) {
-  return "/v1/regions/" + percent_encode(options.name);
-}
-
 Result<> print_sets(const Json& document, const Json& sets, const std::string& format) {
   std::vector<TableRow> rows{{"name", "features", "bytes", "owner", "stored"}};
   for (const Json& set : sets) {
@@ -37,15 +33,18 @@ Result<> list_sets(ApiClient& client, const Options& options) {
 }
 
 Result<> add_set(ApiClient& client, const Options& options) {
+  TRY_ASSIGN(const int64_t revision, revision_of(client, "regions", options.name));
   TRY_ASSIGN(RegionLayer layer, read_regions(options.path, options.field, options.layer));
   TRY(check_polygons(layer.regions));
   layer.crs = code_of_crs(layer.crs).value_or(layer.crs);  // The page knows CRSs by their codes.
   const std::string body = to_geojson(layer, options.field);
   TRY_ASSIGN(const Json set,
-             client.ask({.method = "PUT",
-                         .path = path_of(options) + (options.overwrite ? "?overwrite" : ""),
-                         .body = body,
-                         .takes = time_to_take_in(body.size())}));
+             ask_once(client, {.method = "PUT",
+                               .path = fmt::format("/v1/regions/{}?overwrite={}&if_revision={}",
+                                                   percent_encode(options.name), options.overwrite,
+                                                   revision),
+                               .body = body,
+                               .takes = time_to_take_in(body.size())}));
   return print_sets(set, Json::array({set}), options.format);
 }
 
@@ -70,7 +69,9 @@ void add_regions_command(CLI::App& app) {
 
   CLI::App& remove = *sets.add_subcommand("delete", "Free a name; jobs keep their regions");
   remove.add_option("name", options->name, "One of yours, or as an admin any")->required();
-  on_run_remote(remove, [options](ApiClient& client) { return client.remove(path_of(*options)); });
+  on_run_remote(remove, [options](ApiClient& client) {
+    return delete_name(client, "regions", options->name);
+  });
 }
 
 }  // namespace patchcensus

@@ -86,16 +86,36 @@ void on_run_remote(CLI::App& command, std::function<Result<>(ApiClient&)> action
   });
 }
 
+Result<int64_t> revision_of(ApiClient& client, const std::string& kind, const std::string& name) {
+  TRY_ASSIGN(const Json listed, client.ask({.path = "/v1/" + kind}));
+  for (const Json& named : listed.value(kind, Json::array())) {
+    if (named.value("name", "") == name) return named.value("revision", int64_t{0});
+  }
+  return 0;
+}
+
+Result<Json> ask_once(ApiClient& client, Question question) {
+  if (question.idempotency_key.empty()) question.idempotency_key = real_surroundings().random_id();
+  return client.ask(question);
+}
+
+Result<> delete_name(ApiClient& client, const std::string& kind, const std::string& name) {
+  TRY_ASSIGN(const int64_t revision, revision_of(client, kind, name));
+  TRY(ask_once(client, {.method = "DELETE",
+                        .path = fmt::format("/v1/{}/{}?if_revision={}", kind, percent_encode(name),
+                                            revision)}));
+  return {};
+}
+
 Result<Json> submit_job(ApiClient& client, const std::string& path, const Json& request,
                         std::string idempotency_key, std::string_view geojson) {
-  if (idempotency_key.empty()) idempotency_key = real_surroundings().random_id();
   std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
   if (!geojson.empty()) body = fmt::format(R"({{"regions":{},{})", geojson, body.substr(1));
   Question question{
-      .method = "POST", .path = path, .body = body, .idempotency_key = idempotency_key};
+      .method = "POST", .path = path, .body = body, .idempotency_key = std::move(idempotency_key)};
   if (!geojson.empty()) question.takes = time_to_take_in(geojson.size());
   if (request.contains("regions")) question.takes = time_to_take_in(usual_set_bytes);
-  return client.ask(question);
+  return ask_once(client, question);
 }
 
 std::chrono::milliseconds time_to_take_in(size_t bytes) {

@@ -16,6 +16,18 @@ namespace patchcensus {
 // Like on_run, with a client.
 void on_run_remote(CLI::App& command, std::function<Result<>(ApiClient&)> action);
 
+// The revision of a name among the cluster's "maps" or "regions", or 0 if the name is free. A
+// change sends it as `if_revision`, so that it cannot replace what a later request puts there.
+[[nodiscard]] Result<int64_t> revision_of(ApiClient& client, const std::string& kind,
+                                          const std::string& name);
+
+// Asks for a change, which is made at most once however often it has to be sent.
+[[nodiscard]] Result<Json> ask_once(ApiClient& client, Question question);
+
+// Moves what has that name now, among the "maps" or "regions", to the trash.
+[[nodiscard]] Result<> delete_name(ApiClient& client, const std::string& kind,
+                                   const std::string& name);
+
 // Posts a census or an import, at most once however often it is sent, and gives its status.
 // `geojson`, if there is any, goes as the request's "regions".
 [[nodiscard]] Result<Json> submit_job(ApiClient& client, const std::string& path,

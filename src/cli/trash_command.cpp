@@ -36,8 +36,8 @@ void add_trash_command(CLI::App& app) {
   restore.add_option("--name", *name, "For a map or regions, if not the old name");
   on_run_remote(restore, [id, name](ApiClient& client) -> Result<> {
     const std::string query = name->empty() ? "" : "?name=" + percent_encode(*name);
-    TRY(client.ask(
-        {.method = "POST", .path = "/v1/trash/" + percent_encode(*id) + "/restore" + query}));
+    TRY(ask_once(client, {.method = "POST",
+                          .path = "/v1/trash/" + percent_encode(*id) + "/restore" + query}));
     return {};
   });
 

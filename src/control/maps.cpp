@@ -82,19 +82,20 @@ Result<> check_room_for_map(const Context& context, const std::string& user,
               own_bytes, reserved_bytes, most_bytes);
 }
 
-void delete_map(Context& context, const Caller& caller, const std::string& name,
-                const Reply<>& reply) {
-  const auto plan = [&context, caller, name]() -> Result<Transaction> {
+void delete_map(Context& context, const NameChange& change, const std::string& name,
+                const Reply<Revision>& reply) {
+  const auto plan = [&context, change, name]() -> Result<Transaction> {
     TRY_ASSIGN(const auto map, find_map(context.live(), name));
-    if (!caller.may_act_for(map.record.owner)) {
+    if (!change.caller.may_act_for(map.record.owner)) {
       return fail(Problem::denied, "The map {} belongs to {}; ask them or an admin to delete it.",
                   name, map.record.owner);
     }
+    TRY(check_revision(name, map.revision, change.if_revision));
     Transaction deleting = removal_of(keys::maps + name, map.revision);
     deleting.puts.push_back(tombstone_of(context, map.record));
     return deleting;
   };
-  context.ledger.update(plan, reply);
+  commit_name_change(context, change, "delete map " + name, plan, reply);
 }
 
 void begin_upload(Context& context, const Caller& caller, const Reply<std::string>& reply) {

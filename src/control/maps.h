@@ -6,8 +6,7 @@
 
 #include <string>
 
-#include "control/context.h"
-#include "control/tokens.h"
+#include "control/name_change.h"
 
 namespace patchcensus {
 
@@ -19,8 +18,8 @@ namespace patchcensus {
                                           const std::string& name, uint64_t reserved_bytes);
 
 // For its owner or an admin.
-void delete_map(Context& context, const Caller& caller, const std::string& name,
-                const Reply<>& reply);
+void delete_map(Context& context, const NameChange& change, const std::string& name,
+                const Reply<Revision>& reply);
 
 // Replies with the upload's id.
 void begin_upload(Context& context, const Caller& caller, const Reply<std::string>& reply);

@@ -80,38 +80,40 @@ Result<std::string> read_region_set(Store& store, const RegionSetRecord& set) {
                        fmt::format("upload the regions {} again", set.name), decode);
 }
 
-// Sending the same again succeeds, so a client may retry.
-void enter_region_set(Context& context, const Caller& caller, const RegionSetRecord& set,
-                      bool overwrite, const Reply<>& reply) {
-  const auto plan = [&context, caller, set, overwrite]() -> Result<Transaction> {
+// The same polygons need no `overwrite`, so a client without an idempotency key may retry too.
+void enter_region_set(Context& context, const NameChange& change, const RegionSetRecord& set,
+                      bool overwrite, const Reply<Revision>& reply) {
+  const auto plan = [&context, change, set, overwrite]() -> Result<Transaction> {
     const auto* old = find_in(context.live().region_sets, set.name);
     const std::string key = keys::region_sets + set.name;
-    Transaction entering{.conditions = {{key, old ? old->revision : absent}}};
-    if (old && old->record.upload_id == set.upload_id) return entering;
+    const Revision revision = old ? old->revision : absent;
     const bool is_same =
         old && old->record.checksum == set.checksum && old->record.owner == set.owner;
-    TRY(check_room_for_region_set(context.live(), caller, set, overwrite || is_same));
+    TRY(check_room_for_region_set(context.live(), change.caller, set, overwrite || is_same));
+    TRY(check_revision(set.name, revision, change.if_revision));
     TRY(check_room_in_trash(context, set.owner));
-    TRY_ASSIGN(const auto upload, find_upload(context.live(), caller, set.upload_id));
-    entering.conditions.push_back({keys::uploads + set.upload_id, upload.revision});
+    TRY_ASSIGN(const auto upload, find_upload(context.live(), change.caller, set.upload_id));
+    Transaction entering = removal_of(keys::uploads + set.upload_id, upload.revision);
+    entering.conditions.push_back({key, revision});
     entering.puts.push_back({key, encode_record(set)});
     if (old) entering.puts.push_back(tombstone_of(context, old->record));
-    remove_live(entering, keys::uploads + set.upload_id);
     return entering;
   };
-  context.ledger.update(plan, reply);
+  commit_name_change(context, change, fmt::format("put regions {} {}", set.name, set.checksum),
+                     plan, reply);
 }
 
-void delete_region_set(Context& context, const Caller& caller, const std::string& name,
-                       const Reply<>& reply) {
-  const auto plan = [&context, caller, name]() -> Result<Transaction> {
+void delete_region_set(Context& context, const NameChange& change, const std::string& name,
+                       const Reply<Revision>& reply) {
+  const auto plan = [&context, change, name]() -> Result<Transaction> {
     TRY_ASSIGN(const auto set, find_region_set(context.live(), name));
-    TRY(check_owner(caller, set.record));
+    TRY(check_owner(change.caller, set.record));
+    TRY(check_revision(name, set.revision, change.if_revision));
     Transaction deleting = removal_of(keys::region_sets + name, set.revision);
     deleting.puts.push_back(tombstone_of(context, set.record));
     return deleting;
   };
-  context.ledger.update(plan, reply);
+  commit_name_change(context, change, "delete regions " + name, plan, reply);
 }
 
 }  // namespace patchcensus

@@ -2,8 +2,7 @@
 // its GeoJSON as it was sent, in the folder of an upload that its record has taken over.
 #pragma once
 
-#include "control/context.h"
-#include "control/tokens.h"
+#include "control/name_change.h"
 
 namespace patchcensus {
 
@@ -20,11 +19,11 @@ namespace patchcensus {
 [[nodiscard]] Result<std::string> read_region_set(Store& store, const RegionSetRecord& set);
 
 // Requires: the set has been written to its upload, which is the caller's.
-void enter_region_set(Context& context, const Caller& caller, const RegionSetRecord& set,
-                      bool overwrite, const Reply<>& reply);
+void enter_region_set(Context& context, const NameChange& change, const RegionSetRecord& set,
+                      bool overwrite, const Reply<Revision>& reply);
 
 // Jobs keep the polygons that they were given.
-void delete_region_set(Context& context, const Caller& caller, const std::string& name,
-                       const Reply<>& reply);
+void delete_region_set(Context& context, const NameChange& change, const std::string& name,
+                       const Reply<Revision>& reply);
 
 }  // namespace patchcensus

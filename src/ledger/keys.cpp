@@ -4,6 +4,10 @@
 
 namespace patchcensus::keys {
 
+std::string receipts_of(std::string_view user) {
+  return fmt::format("{}{}/", receipts, user);
+}
+
 std::string history_of(std::string_view user) {
   return fmt::format("history/{}/", user);
 }

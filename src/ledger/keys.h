@@ -30,6 +30,10 @@ inline const std::string compacted = "compacted";  // Written only to make etcd 
 // + user + "/" + hash of an Idempotency-Key: a RetryRecord.
 inline const std::string retries = "retries/";
 
+// + user + "/" + hash of an Idempotency-Key: a ReceiptRecord.
+inline const std::string receipts = "receipts/";
+[[nodiscard]] std::string receipts_of(std::string_view user);
+
 // An index of one user's jobs, or of everybody's, with the newest first. Each value is a job's id.
 inline constexpr std::string_view everybody = "*";
 [[nodiscard]] std::string history_of(std::string_view user);

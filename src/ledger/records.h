@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <map>
 #include <set>
 #include <string>
@@ -70,6 +71,9 @@ struct MapRecord {
   CellSize cell;
   uint64_t size_bytes = 0;
   int64_t imported_ms = 0;
+
+  // The revision at which the ledger accepted the import that gave it this name, if one did.
+  Revision accepted = std::numeric_limits<Revision>::max();
 };
 
 struct RegionSetRecord {
@@ -130,6 +134,12 @@ struct GarbageRecord {
 struct RetryRecord {
   std::string job_id;
   std::string request_hash;
+};
+
+// Says that the change to a name which carried an Idempotency-Key has been made.
+struct ReceiptRecord {
+  std::string request_hash;
+  uint64_t made_clock_ms = 0;
 };
 
 struct Activity {

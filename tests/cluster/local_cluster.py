@@ -39,12 +39,12 @@ class Cluster:
         self.program = program
         self.dir = Path(folder)
 
-    def run(self, *words, check=True):
+    def run(self, *words, check=True, servers=None):
         """Runs patchcensus as this cluster's admin."""
         environment = dict(os.environ)
         if (self.dir / "cluster.json").exists():
             roster = self.roster
-            environment["PATCHCENSUS_SERVER"] = ",".join(roster["servers"])
+            environment["PATCHCENSUS_SERVER"] = ",".join(servers or roster["servers"])
             environment["PATCHCENSUS_TOKEN"] = roster["token"]
             environment["PATCHCENSUS_CA_FILE"] = roster["ca_file"]
         command = [str(word) for word in (self.program, *words)]

@@ -75,6 +75,7 @@ void run_record(std::string_view input) {
   (void)decode_record<GarbageRecord>({keys::garbage, std::string(input)});
   (void)decode_record<ClosedUploadRecord>({keys::closed, std::string(input)});
   (void)decode_record<RetryRecord>({keys::retries, std::string(input)});
+  (void)decode_record<ReceiptRecord>({keys::receipts, std::string(input)});
   for (const auto& [id, job] : live.pending) (void)encode_record(job.record);
 }
 

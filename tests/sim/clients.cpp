@@ -165,9 +165,10 @@ void Clients::list_jobs() {
 }
 
 void Clients::delete_the_map() {
-  pursue([](const Try& call) {
-    delete_map(call.control.context, call.caller, map_name,
-               [=](const Result<>& /*gone*/) { call.close(true); });
+  const std::string key = fmt::format("delete {}", ++requests_);
+  pursue([key](const Try& call) {
+    delete_map(call.control.context, {call.caller, key}, map_name,
+               [=](const Result<Revision>& /*gone*/) { call.close(true); });
   });
 }
 
@@ -180,7 +181,7 @@ void Clients::delete_and_restore_the_map() {
     pursue([](const Try& call) {
       const Table<TrashRecord>& trash = call.control.context.live().trash;
       if (trash.empty()) return call.close(true);
-      restore_from_trash(call.control.context, call.caller, trash.begin()->first, "",
+      restore_from_trash(call.control.context, {call.caller}, trash.begin()->first, "",
                          [=](const Result<>& /*restored*/) { call.close(true); });
     });
   });

@@ -49,10 +49,15 @@ void Judge::before_driver_puts(Process& driver, const std::string& key) {
 }
 
 void Judge::on_commit(const Transaction& transaction) {
+  ++commits_;
   for (const Put& put : transaction.puts) {
     if (put.key.starts_with(keys::pending)) on_pending(job_in(put));
     if (put.key.starts_with(keys::ended)) on_ended(job_in(put));
     if (put.key.starts_with(keys::maps)) on_named(put);
+    if (put.key.starts_with(keys::receipts)) {
+      world_.require(receipts_.insert(put.key).second, "one key is one change", "{} was used twice",
+                     put.key);
+    }
   }
   for (const Put& put : transaction.puts) {
     if (!put.key.starts_with(keys::heartbeats)) live_.put({put.key, put.value});
@@ -68,6 +73,11 @@ void Judge::on_commit(const Transaction& transaction) {
 void Judge::on_named(const Put& put) {
   const MapRecord map = decode_record<MapRecord>({put.key, put.value}).value().record;
   if (live_.trash.contains(map.version)) world_.note("maps restored", map.folder);
+  const uint64_t asked =
+      live_.trash.contains(map.version) ? commits_ : jobs_.at(map.version).accepted;
+  world_.require(!live_.maps.contains(map_name) || asked > named_by_,
+                 "no old request undoes a newer one", "{} replaced a later map", map.version);
+  named_by_ = asked;
   const auto removed = removed_keys_.lower_bound(map.folder);
   world_.require(removed == removed_keys_.end() || !removed->starts_with(map.folder),
                  "nothing live is collected", "{} got a name after its collection began",
@@ -99,7 +109,7 @@ void Judge::on_pending(const JobRecord& job) {
   world_.require(request.source || (map && map->record.version == job.map_version),
                  "a job is bound to its map", "job {} is not on the current version", job.id);
   request.job_id = job.id;
-  jobs_[job.id] = {.record = job, .request = &request, .began = world_.now()};
+  jobs_[job.id] = {.record = job, .request = &request, .accepted = commits_, .began = world_.now()};
 }
 
 void Judge::on_ended(const JobRecord& job) {
@@ -159,8 +169,8 @@ bool Judge::is_true_reason(const Known& job) const {
     return std::ranges::any_of(damaged_keys_, mentions) ||
            names_a_difference_from_a_copy(error.message);
   if (error.problem == Problem::conflict) {
-    return job.request->source && job.request->body["overwrite"] == false &&
-           live_.maps.contains(map_name);
+    return job.request->source && live_.maps.contains(map_name) &&
+           (job.request->body["overwrite"] == false || named_by_ > job.accepted);
   }
   if (mentions("control nodes died")) return job.drivers_killed > 0;
   return job.workers_killed > 0 && mentions("workers");

@@ -46,7 +46,8 @@ class Judge {
   struct Known {
     JobRecord record;
     const Request* request = nullptr;
-    uint64_t end = 0;  // Its number among the ends, from 1.
+    uint64_t accepted = 0;  // The number of the commit that entered it.
+    uint64_t end = 0;       // Its number among the ends, from 1.
     bool cancel_sent = false;
     uint32_t workers_killed = 0;
     uint32_t drivers_killed = 0;
@@ -72,6 +73,9 @@ class Judge {
   std::set<std::string> removed_keys_;
   std::vector<Mount> store_copies_;
   uint64_t ends_ = 0;
+  uint64_t commits_ = 0;
+  uint64_t named_by_ = 0;  // The commit that accepted the request which last gave the map its name.
+  std::set<std::string> receipts_;
 };
 
 }  // namespace patchcensus::sim

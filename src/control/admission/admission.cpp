@@ -139,10 +139,10 @@ void Admission::commit(const Shared& submission, const Proposal& proposal) {
     entering.reads_otherwise.push_back({.key = key});
   }
   committing_[job.id] = job;
-  context_.ledger_quota.begin_job(job.user);
+  context_.ledger_quota.begin_record(job.user);
   context_.ledger.transact_patiently(entering, [this, submission](const Result<Answer>& answer) {
     committing_.erase(submission->job_id);
-    context_.ledger_quota.end_job(submission->caller.user);
+    context_.ledger_quota.end_record(submission->caller.user);
     on_answer(submission, answer);
   });
 }

@@ -14,7 +14,7 @@ constexpr uint64_t counts_to_fill_the_room = 16;
 
 // etcd visits every key that it counts, so a user at the limit must not make it do so all the time.
 constexpr Duration least_time_between_refusing_counts = 1s;
-constexpr Duration more_time_for_each_job = 20us;
+constexpr Duration more_time_for_each_record = 20us;
 
 constexpr uint64_t closed_upload_bytes = 1 << 10;
 constexpr Duration closed_upload_time = 20min;
@@ -39,22 +39,23 @@ bool LedgerQuota::needs_count(const std::string& user) {
   if (!account.counted_at) return true;
   const uint64_t room_bytes = share_bytes() - std::min(share_bytes(), used_bytes(user));
   if (room_bytes >= record_bytes) {
-    return account.later_jobs * record_bytes * counts_to_fill_the_room > room_bytes;
+    return account.later_records * record_bytes * counts_to_fill_the_room > room_bytes;
   }
-  const auto jobs = static_cast<int64_t>(account.counted_jobs);
+  const auto records = static_cast<int64_t>(account.counted_records);
   return context_.loop.now() - *account.counted_at >
-         least_time_between_refusing_counts + jobs * more_time_for_each_job;
+         least_time_between_refusing_counts + records * more_time_for_each_record;
 }
 
 void LedgerQuota::count(const std::string& user) {
   Account& account = accounts_[user];
-  const uint64_t settled_jobs = account.later_jobs - account.jobs_in_flight;
+  const uint64_t settled = account.later_records - account.records_in_flight;
   const Read history{.key = keys::history_of(user), .prefix = true, .limit = 1};
+  const Read receipts{.key = keys::receipts_of(user), .prefix = true, .limit = 1};
   context_.ledger.transact_patiently(
-      {.reads = {history}}, [this, &account, settled_jobs](const Result<Answer>& answer) {
+      {.reads = {history, receipts}}, [this, &account, settled](const Result<Answer>& answer) {
         if (answer) {
-          account.counted_jobs = answer->counts.front();
-          account.later_jobs -= settled_jobs;
+          account.counted_records = answer->counts.front() + answer->counts.back();
+          account.later_records -= settled;
           account.counted_at = context_.loop.now();
         }
         for (const Reply<>& reply : std::exchange(account.waiting, {})) {
@@ -67,10 +68,11 @@ Result<> LedgerQuota::check(const std::string& user) {
   if (used_bytes(user) + record_bytes <= share_bytes()) return check_ledger();
   const Account& account = accounts_[user];
   return fail(Problem::overloaded,
-              "Your {} jobs and your other records fill your share of the ledger, which is {} KiB; "
+              "Your {} jobs and changes to names, with your other records, fill your share of the "
+              "ledger, which is {} KiB; "
               "wait until old ones expire, or ask an admin to raise max_ledger_percent_per_user or "
               "shorten job_expiry_seconds.",
-              account.counted_jobs + account.later_jobs, share_bytes() >> 10);
+              account.counted_records + account.later_records, share_bytes() >> 10);
 }
 
 Result<> LedgerQuota::check_ledger() const {
@@ -83,13 +85,13 @@ Result<> LedgerQuota::check_ledger() const {
       space.used_bytes >> 10, space.quota_bytes >> 10);
 }
 
-void LedgerQuota::begin_job(const std::string& user) {
-  ++accounts_[user].later_jobs;
-  ++accounts_[user].jobs_in_flight;
+void LedgerQuota::begin_record(const std::string& user) {
+  ++accounts_[user].later_records;
+  ++accounts_[user].records_in_flight;
 }
 
-void LedgerQuota::end_job(const std::string& user) {
-  --accounts_[user].jobs_in_flight;
+void LedgerQuota::end_record(const std::string& user) {
+  --accounts_[user].records_in_flight;
 }
 
 void LedgerQuota::add_upload(const std::string& user) {
@@ -108,7 +110,7 @@ uint64_t LedgerQuota::used_bytes(const std::string& user) {
     uploads.pop_front();
   }
   const LiveRecords& live = context_.live();
-  const uint64_t records = account.counted_jobs + account.later_jobs +
+  const uint64_t records = account.counted_records + account.later_records +
                            count_owned(live.maps, user, &MapRecord::owner) +
                            count_owned(live.region_sets, user, &RegionSetRecord::owner) +
                            count_owned(live.trash, user, &TrashRecord::owner) +

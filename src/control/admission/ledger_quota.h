@@ -3,9 +3,9 @@
 // Every record is small, because long requests are kept in the store (long_requests.h). So a job is
 // charged one fixed size, from its submission until the ledger forgets it, and that covers its
 // idempotency key and its places in the lists. So is each map, set of regions, token and upload,
-// and each item in the trash.
+// each item in the trash, and each receipt for a change to a name.
 //
-// There is no counter to keep right. A user's jobs are the keys of their history, which etcd
+// There is no counter to keep right. A user's jobs and receipts are ranges of keys, which etcd
 // counts. A node counts them once, and then adds what it admits itself. It counts again when it has
 // handed out a sixteenth of the room that was left, which bounds what it can miss of the other
 // nodes' jobs.
@@ -38,18 +38,18 @@ class LedgerQuota {
   // Whether anybody may.
   [[nodiscard]] Result<> check_ledger() const;
 
-  // Before a job is sent to the ledger, and after the answer, whatever that is.
-  void begin_job(const std::string& user);
-  void end_job(const std::string& user);
+  // Before a job or a receipt is sent to the ledger, and after the answer, whatever that is.
+  void begin_record(const std::string& user);
+  void end_record(const std::string& user);
 
   // An upload leaves a record behind for a while after it is closed.
   void add_upload(const std::string& user);
 
  private:
   struct Account {
-    uint64_t counted_jobs = 0;
-    uint64_t later_jobs = 0;  // Admitted here, and perhaps not in that count.
-    uint64_t jobs_in_flight = 0;
+    uint64_t counted_records = 0;
+    uint64_t later_records = 0;  // Admitted here, and perhaps not in that count.
+    uint64_t records_in_flight = 0;
     std::optional<Instant> counted_at;
     std::deque<Instant> recent_uploads;
     std::vector<Reply<>> waiting;  // For the count that is under way.

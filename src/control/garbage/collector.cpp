@@ -148,6 +148,7 @@ void Collector::report_and_forget() {
        expiry = expiry + settings.clock_step()]() -> Result<int> {
         TRY(publish(ledger, *inventory, report));
         TRY(forget_old_tombstones(ledger, *inventory));
+        TRY(forget_old_receipts(ledger, *inventory, expiry));
         return forget_old_jobs(ledger, *inventory, slice, expiry);
       },
       [this](const Result<int>& digits) {

@@ -33,24 +33,29 @@ std::set<std::string_view> ids_with_folders(const Inventory& inventory) {
   return ids;
 }
 
-Result<> forget_closed_uploads(KeyValue& ledger, const Inventory& inventory) {
-  const auto with_folders = ids_with_folders(inventory);
-  Read page{.key = keys::closed, .prefix = true, .limit = max_transaction_steps / 2};
+template <class Record, class IsOld>
+Result<> forget_where(KeyValue& ledger, const std::string& prefix, IsOld is_old) {
+  Read page{.key = prefix, .prefix = true, .limit = max_transaction_steps / 2};
   while (true) {
     TRY_ASSIGN(const Answer answer, ledger.transact({.reads = {page}}));
     const std::vector<Entry>& entries = answer.found.front();
     Transaction forgetting;
     for (const Entry& entry : entries) {
-      const auto closed = decode_record<ClosedUploadRecord>(entry);
-      if (closed && !with_folders.contains(closed->record.upload_id) &&
-          has_passed(late_writes_end_after, closed->record.closed_clock_ms, inventory.clock_ms)) {
-        forgetting.removals.push_back(entry.key);
-      }
+      const auto stored = decode_record<Record>(entry);
+      if (stored && is_old(stored->record)) forgetting.removals.push_back(entry.key);
     }
     if (!forgetting.removals.empty()) TRY(ledger.transact(forgetting));
     if (entries.size() < page.limit) return {};
     page.after = entries.back().key;
   }
+}
+
+Result<> forget_closed_uploads(KeyValue& ledger, const Inventory& inventory) {
+  const auto with_folders = ids_with_folders(inventory);
+  return forget_where<ClosedUploadRecord>(ledger, keys::closed, [&](const auto& closed) {
+    return !with_folders.contains(closed.upload_id) &&
+           has_passed(late_writes_end_after, closed.closed_clock_ms, inventory.clock_ms);
+  });
 }
 
 }  // namespace
@@ -76,6 +81,12 @@ Result<int> forget_old_jobs(KeyValue& ledger, const Inventory& inventory, Ledger
   const uint64_t count = answer.counts.front();
   if (count > most_in_a_slice) return slice.digits + 1;
   return count < most_in_a_slice / 20 ? std::max(0, slice.digits - 1) : slice.digits;
+}
+
+Result<> forget_old_receipts(KeyValue& ledger, const Inventory& inventory, Duration expiry) {
+  return forget_where<ReceiptRecord>(ledger, keys::receipts, [&](const auto& receipt) {
+    return has_passed(expiry, receipt.made_clock_ms, inventory.clock_ms);
+  });
 }
 
 Result<> forget_old_tombstones(KeyValue& ledger, const Inventory& inventory) {

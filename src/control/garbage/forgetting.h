@@ -22,6 +22,10 @@ struct LedgerSlice {
 [[nodiscard]] Result<int> forget_old_jobs(KeyValue& ledger, const Inventory& inventory,
                                           LedgerSlice slice, Duration job_expiry);
 
+// Blocks. Removes the receipts for changes to names (name_change.h) that are older than `expiry`.
+[[nodiscard]] Result<> forget_old_receipts(KeyValue& ledger, const Inventory& inventory,
+                                           Duration expiry);
+
 // Blocks. Removes the tombstones whose folders are gone, once no late write can bring those back.
 [[nodiscard]] Result<> forget_old_tombstones(KeyValue& ledger, const Inventory& inventory);
 

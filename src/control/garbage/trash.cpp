@@ -50,6 +50,7 @@ Result<Put> named_again(const Context& context, const Caller& caller, TrashRecor
   }
   if (item.is_map()) {
     item.map.name = name;
+    item.map.accepted = MapRecord().accepted;
     TRY(check_room_for_map(context, item.map.owner, name, 0));
     return Put{keys::maps + name, encode_record(item.map)};
   }
@@ -136,11 +137,27 @@ std::vector<TrashItem> list_trash(const LiveRecords& live, const Caller& caller)
   return items;
 }
 
-void restore_from_trash(Context& context, const Caller& caller, const std::string& id,
+void restore_from_trash(Context& context, const NameChange& change, const std::string& id,
                         const std::string& name, const Reply<>& reply) {
-  if (!context.live().trash.contains(id))
-    return change_result(context, caller, id, restoring_result, reply);
-  context.ledger.update([=, &context] { return restoring_item(context, caller, id, name); }, reply);
+  const Caller caller = change.caller;
+  const auto plan = [=, &context]() -> Result<Transaction> {
+    TRY_ASSIGN(Transaction restoring, restoring_item(context, caller, id, name));
+    // Deleting is never refused, so this is what bounds the receipts of one who does both in turn.
+    TRY(context.ledger_quota.check(caller.user));
+    return restoring;
+  };
+  const auto or_else_a_result = [=, &context](const Result<Revision>& restored) {
+    if (restored) return reply({});
+    if (restored.error().problem != Problem::not_found || context.live().trash.contains(id)) {
+      return reply(fail(restored.error()));
+    }
+    change_result(context, caller, id, restoring_result, reply);
+  };
+  context.ledger_quota.prepare(caller.user, [=, &context](const Result<>& prepared) {
+    if (!prepared) return reply(prepared);
+    commit_name_change(context, change, fmt::format("restore {} {}", id, name), plan,
+                       or_else_a_result);
+  });
 }
 
 void purge_from_trash(Context& context, const Caller& caller, const std::string& id,

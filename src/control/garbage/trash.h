@@ -5,8 +5,7 @@
 // ledger's clock, so it cannot commit after a collector has seen that the tombstone is due.
 #pragma once
 
-#include "control/context.h"
-#include "control/tokens.h"
+#include "control/name_change.h"
 
 namespace patchcensus {
 
@@ -20,7 +19,8 @@ struct TrashItem {
 [[nodiscard]] std::vector<TrashItem> list_trash(const LiveRecords& live, const Caller& caller);
 
 // `id` is an item's, or that of a job whose result has expired. An empty `name` means the old one.
-void restore_from_trash(Context& context, const Caller& caller, const std::string& id,
+// The name must be free, so `if_revision` is not looked at.
+void restore_from_trash(Context& context, const NameChange& change, const std::string& id,
                         const std::string& name, const Reply<>& reply);
 
 // Gives up an item before its time, to make room.

@@ -24,6 +24,14 @@ Transaction ending(const Context& context, JobRecord ended, Revision fence) {
   return transaction;
 }
 
+Result<> check_not_overtaken(const Stored<MapRecord>* holder, const Stored<JobRecord>& import) {
+  if (!holder || std::min(holder->record.accepted, holder->revision) < import.created) return {};
+  return fail(Problem::conflict,
+              "A later request gave the name {} to the version {}, which stays; import again to "
+              "replace it.",
+              holder->record.name, holder->record.version);
+}
+
 }  // namespace
 
 Transaction ending_as_done(const Context& context, const Stored<JobRecord>& job,
@@ -67,12 +75,15 @@ Transaction counting_a_crash(const Context& context, Stored<JobRecord> job) {
 }
 
 Transaction ending_of_import(const Context& context, const Stored<JobRecord>& job,
-                             const std::string& attempt, const MapRecord& map) {
-  const Result<> free = check_name_is_free(context.live(), job.record);
+                             const std::string& attempt, MapRecord map) {
+  const auto* holder = find_in(context.live().maps, map.name);
+  const Result<> free = check_name_is_free(context.live(), job.record).and_then([&] {
+    return check_not_overtaken(holder, job);
+  });
+  map.accepted = job.created;
   Transaction transaction =
       free ? ending_as_done(context, job, attempt) : ending_as_failed(context, job, free.error());
   if (free) transaction.puts.push_back({keys::maps + map.name, encode_record(map)});
-  const auto* holder = find_in(context.live().maps, map.name);
   if (free && holder) transaction.puts.push_back(tombstone_of(context, holder->record));
   transaction.conditions.push_back({keys::maps + map.name, holder ? holder->revision : absent});
   return transaction;

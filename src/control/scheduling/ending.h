@@ -17,9 +17,10 @@ namespace patchcensus {
 [[nodiscard]] Transaction counting_a_crash(const Context& context, Stored<JobRecord> job);
 
 // Done, and the name now means `map`. Or failed, if the name has meanwhile gone to a map that this
-// import may not replace.
+// import may not replace. Imports of one name take effect in the order in which they were accepted,
+// so that includes a map whose own import, or whose restoring, came after this one.
 [[nodiscard]] Transaction ending_of_import(const Context& context, const Stored<JobRecord>& job,
-                                           const std::string& attempt, const MapRecord& map);
+                                           const std::string& attempt, MapRecord map);
 
 // Whether an import may take its name, as things stand.
 [[nodiscard]] Result<> check_name_is_free(const LiveRecords& live, const JobRecord& import);

@@ -26,8 +26,8 @@ TEST_F(AdmissionTest, AKeyFindsItsJobOnAnyNodeThoughTheQueueIsFullAndTheMapIsGon
 
   EXPECT_EQ(submit_census(second, "other").error().problem, Problem::overloaded);
   EXPECT_EQ(submit_census(second, "key").value().job.id, id);
-  ASSERT_TRUE(
-      await<void>([&](auto reply) { delete_map(first.control.context, admin, "land", reply); }));
+  ASSERT_TRUE(await<Revision>(
+      [&](auto reply) { delete_map(first.control.context, {admin}, "land", reply); }));
   finish(first, id);
   EXPECT_EQ(submit_census(second, "key").value().job.state, JobState::done);
   EXPECT_EQ(submit(second, {admin, "key", false, {{"raster", "sea"}}}).error().problem,
@@ -40,8 +40,8 @@ TEST_F(AdmissionTest, AnOldViewAdmitsNoJobOnADeletedMap) {
   finish(stale, submit_import(stale));
   ASSERT_TRUE(identify(other, "secret"));
   stale.line.polls_cut = true;
-  ASSERT_TRUE(
-      await<void>([&](auto reply) { delete_map(other.control.context, admin, "land", reply); }));
+  ASSERT_TRUE(await<Revision>(
+      [&](auto reply) { delete_map(other.control.context, {admin}, "land", reply); }));
   EXPECT_FALSE(submit_census(stale));
   EXPECT_EQ(jobs_in_ledger(), 1);
 }
@@ -123,8 +123,8 @@ TEST_F(AdmissionTest, AUserWhoseMapsFillTheirRoomCanOnlyReplaceOrDeleteThem) {
   EXPECT_EQ(submit(node, {admin, "", true, another}).error().problem, Problem::conflict);
   EXPECT_TRUE(check_room_for_map(node.control.context, "ann", "sea", 0));
   EXPECT_EQ(finish(node, submit_import(node, true)).state, JobState::done);
-  ASSERT_TRUE(
-      await<void>([&](auto reply) { delete_map(node.control.context, admin, "land", reply); }));
+  ASSERT_TRUE(await<Revision>(
+      [&](auto reply) { delete_map(node.control.context, {admin}, "land", reply); }));
   EXPECT_TRUE(submit(node, {admin, "", true, another}));
 }
 

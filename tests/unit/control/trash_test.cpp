@@ -14,14 +14,46 @@ using namespace std::chrono_literals;
 class TrashTest : public CollectorTest {
  protected:
   void delete_land(Node& node) {
-    ASSERT_TRUE(
-        await<void>([&](auto reply) { delete_map(node.control.context, admin, "land", reply); }));
+    ASSERT_TRUE(await<Revision>(
+        [&](auto reply) { delete_map(node.control.context, {admin}, "land", reply); }));
   }
   Result<> restore(Node& node, const std::string& id, const std::string& name = "") {
     return await<void>(
-        [&](auto reply) { restore_from_trash(node.control.context, admin, id, name, reply); });
+        [&](auto reply) { restore_from_trash(node.control.context, {admin}, id, name, reply); });
   }
 };
+
+TEST_F(TrashTest, ImportsOfOneNameTakeEffectInTheOrderOfTheirSubmission) {
+  settings.import_slots = 3;
+  Node& node = add_node();
+  const std::string first = submit_import(node, true);
+  const std::string slow = submit_import(node, true);
+  const std::string last = submit_import(node, true);
+  EXPECT_EQ(finish(node, first).state, JobState::done);
+  EXPECT_EQ(finish(node, last).state, JobState::done);
+  EXPECT_EQ(finish(node, slow).error.problem, Problem::conflict);
+  EXPECT_EQ(find_map(node.control.context.live(), "land")->record.version, last);
+}
+
+TEST_F(TrashTest, ASlowImportSparesAMapThatWasRestoredMeanwhile) {
+  Node& node = add_node();
+  const std::string old = finish(node, submit_import(node)).id;
+  const std::string slow = submit_import(node, true);
+  delete_land(node);
+  ASSERT_TRUE(restore(node, old));
+  EXPECT_EQ(finish(node, slow).error.problem, Problem::conflict);
+}
+
+TEST_F(TrashTest, AReceiptIsForgottenAsAJobIs) {
+  settings.result_expiry = settings.job_expiry = 2s;
+  Node& node = add_node();
+  finish(node, submit_import(node));
+  ASSERT_TRUE(await<Revision>([&](auto reply) {
+    delete_map(node.control.context, {admin, "key"}, "land", reply);
+  }));
+  EXPECT_EQ(etcd.list(keys::receipts).value().size(), 1);
+  run_until([&] { return etcd.list(keys::receipts).value().empty(); });
+}
 
 TEST_F(TrashTest, AMapWhoseRecordHasVanishedStays) {
   Node& node = add_node();

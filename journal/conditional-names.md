@@ -1,0 +1,40 @@
+# Conditional names
+
+A request that a paused node read on waking could delete or replace a newer map.
+Now a change to a name commits with a receipt for its idempotency key, and only at the revision that its client saw.
+Imports of one name take effect in the order in which they were accepted.
+
+## The problem
+
+Pause a control node, send it `DELETE /v1/maps/a`, time out, repeat on another node, and import `a` anew. The first node
+woke and deleted the new map. Sets of regions and restores replayed in the same way. With no fault at all, a slow import with
+`--overwrite` replaced a later one that had finished. Each transaction was conditional on what the *node* had just read, which
+protects against other nodes, and says nothing of what the *client* meant.
+
+## Options
+
+We judged each on paper against four histories, which are now `tests/cluster/test_late_requests.py`.
+
+| The late request is | A key alone | The map's version alone | The name's revision alone | Key and revision |
+|---|---|---|---|---|
+| a delete that was repeated, and the same map was then restored | safe | **deletes** | safe, but the repeat can get a 404 | safe |
+| a delete that its client gave up, and the name was then given anew | **deletes** | safe, unless it is the same map | safe | safe |
+| an add that was repeated, and the set was then deleted | safe | **adds** | **adds** | safe |
+| a restore that was repeated, and the map was then deleted | safe | **restores** | **restores** | safe |
+
+Our first design compared the map's version. A restore brings a version back, so we use the revision of the name's record, which
+never returns. A free name has no record, so no revision tells "still free" from "free again". That is why the receipts are
+needed too. They count towards the user's share of the ledger, and are forgotten when a job's key would be.
+
+`If-Match` is the usual spelling. We chose a parameter, because an import names its map in its body and not in its URL.
+
+## Two imports of one name
+
+A strict compare-and-swap at the import's end is simplest, and fails the wrong job. A user starts to import the wrong file, sees it,
+and imports the right one. The wrong one ends first and changes the revision, so the right one would fail. Instead the revision is
+checked when the job is accepted, and a map remembers when its import was accepted. The later import wins, whichever ends first.
+
+## What remains
+
+A request that its client gave up, and that nobody repeated, can still take a name that is free. That replaces nothing.
+A client that sends neither condition is not protected. Requiring them would break every plain `curl`.

@@ -1,0 +1,58 @@
+#include "control/name_change.h"
+
+#include "ledger/keys.h"
+#include "net/sha256.h"
+
+namespace patchcensus {
+namespace {
+
+Result<Revision> repeated_answer(const Entry& entry, const std::string& request_hash) {
+  TRY_ASSIGN(const auto receipt, decode_record<ReceiptRecord>(entry));
+  if (receipt.record.request_hash == request_hash) return receipt.revision;
+  return fail(Problem::conflict,
+              "That Idempotency-Key was used for a different change; use a new key.");
+}
+
+}  // namespace
+
+Result<> check_revision(const std::string& name, Revision current,
+                        std::optional<Revision> if_revision) {
+  if (if_revision.value_or(current) == current) return {};
+  return fail(Problem::conflict,
+              "The name {} was changed by another request meanwhile; look at what it means now, "
+              "and try again if you still want to.",
+              name);
+}
+
+void commit_name_change(Context& context, const NameChange& change, const std::string& request,
+                        const std::function<Result<Transaction>()>& plan,
+                        const Reply<Revision>& reply) {
+  const Result<Transaction> planned = plan();
+  const bool has_key = !change.idempotency_key.empty();
+  const bool adds_receipt = planned && has_key;
+  const std::string user = change.caller.user;
+  const std::string key = keys::receipts_of(user) + sha256_of(change.idempotency_key);
+  const ReceiptRecord receipt{sha256_of(request), context.live().clock.record.clock_ms};
+
+  // A refusal looks for the receipt too, because the first copy's success may be its cause.
+  Transaction transaction = planned.value_or(Transaction());
+  transaction.conditions.push_back({key, absent});
+  transaction.reads_otherwise = {{.key = key}};
+  if (adds_receipt) {
+    transaction.puts.push_back({key, encode_record(receipt)});
+    context.ledger_quota.begin_record(user);
+  }
+  context.ledger.transact(std::move(transaction), [=, &context](const Result<Answer>& answer) {
+    if (adds_receipt) context.ledger_quota.end_record(user);
+    if (!answer) return reply(fail(answer.error()));
+    if (answer->held) return planned ? reply(answer->revision) : reply(fail(planned.error()));
+    const std::vector<Entry>& found = answer->found.front();
+    if (!found.empty()) return reply(repeated_answer(found.front(), receipt.request_hash));
+    context.ledger.catch_up([=, &context](const Result<>& caught_up) {
+      caught_up ? commit_name_change(context, change, request, plan, reply)
+                : reply(fail(caught_up.error()));
+    });
+  });
+}
+
+}  // namespace patchcensus

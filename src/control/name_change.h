@@ -1,0 +1,39 @@
+// Changes what a name means, in such a way that an old request cannot undo a newer one.
+//
+// A request can arrive long after its client gave up: a paused node reads it when it wakes. Two
+// conditions make such a request harmless.
+//
+// - Its idempotency key. The change commits together with a *receipt*, so a second copy of the
+//   request finds the receipt, changes nothing, and is answered as the first was.
+// - The revision that it replaces. A revision never comes back, so a request that was never
+//   repeated cannot touch anything that its client had not seen.
+//
+// An import is a job, so admission checks both as it accepts the job. The name changes only at the
+// job's end; see `ending_of_import`.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "control/context.h"
+#include "control/tokens.h"
+
+namespace patchcensus {
+
+struct NameChange {
+  Caller caller;
+  std::string idempotency_key;          // May be empty.
+  std::optional<Revision> if_revision;  // `absent` if the name must be free.
+};
+
+// Requires: `current` is the revision of the name's record, or `absent`.
+[[nodiscard]] Result<> check_revision(const std::string& name, Revision current,
+                                      std::optional<Revision> if_revision);
+
+// Commits what `plan` makes of the live records, at most once for each idempotency key, and replies
+// with the revision at which that happened. `request` tells this change from any other.
+void commit_name_change(Context& context, const NameChange& change, const std::string& request,
+                        const std::function<Result<Transaction>()>& plan,
+                        const Reply<Revision>& reply);
+
+}  // namespace patchcensus
