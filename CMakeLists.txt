@@ -15,5 +15,5 @@ elseif(BUILD_TESTING)
 endif()
 
 install(TARGETS patchcensus)
-install(FILES CHANGELOG.md LICENSE README.md TYPE DOC)
+install(FILES CHANGELOG.md CITATION.cff LICENSE README.md TYPE DOC)
 add_subdirectory(deploy)
