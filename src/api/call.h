@@ -21,7 +21,7 @@ inline constexpr uint64_t max_json_bytes = 64 * 1024;
 struct Services {
   Control& control;
   PictureCache picture_cache{control.context.store};
-  Quota memory{uint64_t{4} << 30};
+  Quota memory{control.context.settings.request_memory_bytes};
 
   // One user gets half of the calls that a node sends to the ledger at once, and all but one of the
   // threads that place polygons on a map.

@@ -170,8 +170,7 @@ void Driver::send_assignment(Lane lane, const std::string& address, PoolShare fr
 void Driver::on_root_failure(Drive& drive, const Error& error) {
   const bool is_of_merge =
       error.problem == Problem::failed && drive.root->workload() && !drive.root->has_given_up();
-  if (!is_of_merge || ++drive.failed_merges >= timing::failures_to_give_up)
-    return finish(drive, fail(error));
+  if (!is_of_merge || drive.failed_merges.add(error)) return finish(drive, fail(error));
   spdlog::warn("Job {}: {}", drive.order.job_id, error.message);
   drive.root.reset();
   place_jobs();
@@ -189,7 +188,7 @@ void Driver::conclude(const std::shared_ptr<Drive>& drive,
     if (!same) return;
     const auto stuck_since = std::exchange(same->stuck_since, {});
     if (outcome) return end_pass(*same, std::move(*outcome), product->effort);
-    if (outcome.error().problem != Problem::unavailable) return finish(*same, std::move(outcome));
+    if (!is_outage(outcome.error())) return finish(*same, std::move(outcome));
     same->stuck_since = stuck_since.value_or(runtime_.loop.now());
     same->waiting_for = outcome.error().message;
     runtime_.loop.after(timing::own_retry_after, [this, weak, product] {
@@ -207,6 +206,7 @@ void Driver::end_pass(Drive& drive, Outcome outcome, const Effort& effort) {
     drive.order.carried = *drive.outcome.next_pass;
     drive.progress = drive.root->workload()->progress_at_end();
     drive.is_later_pass = true;
+    drive.cells_of_earlier_passes += drive.root->cells_in_all();
     drive.concluding = false;
     drive.waiting_for.clear();
     drive.root.reset();
@@ -231,6 +231,13 @@ double Driver::progress(const std::string& job_id) const {
   return std::lerp(
       drive.progress, root->workload()->progress_at_end(),
       static_cast<double>(root->cells_done()) / static_cast<double>(root->cells_in_all()));
+}
+
+uint64_t Driver::work_done(const std::string& job_id) const {
+  const auto job = jobs_.find(job_id);
+  if (job == jobs_.end()) return 0;
+  const Drive& drive = *job->second;
+  return drive.cells_of_earlier_passes + (drive.root ? drive.root->cells_done() : 0);
 }
 
 std::vector<PartRecord> Driver::parts(const std::string& job_id) const {

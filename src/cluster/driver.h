@@ -21,6 +21,7 @@ class Driver final : public Runner, public EngineListener {
   void start(const Order& order, std::function<void(Result<Outcome>)> done) override;
   void stop(const std::string& job_id) override { jobs_.erase(job_id); }
   [[nodiscard]] double progress(const std::string& job_id) const override;
+  [[nodiscard]] uint64_t work_done(const std::string& job_id) const override;
   [[nodiscard]] std::vector<PartRecord> parts(const std::string& job_id) const override;
   [[nodiscard]] std::string waiting_for(const std::string& job_id) const override;
   [[nodiscard]] bool has_lost_lane_of(const std::string& node) const override;
@@ -47,7 +48,7 @@ class Driver final : public Runner, public EngineListener {
     Lane lane = 0;
     std::shared_ptr<Lead> root;
     uint64_t attempts = 0;
-    uint32_t failed_merges = 0;
+    FailureCount failed_merges;
     bool concluding = false;
     Instant concluding_since;
     std::string waiting_for;
@@ -55,6 +56,7 @@ class Driver final : public Runner, public EngineListener {
     Outcome outcome;                     // Of the passes so far.
     Effort effort;
     double progress = 0;
+    uint64_t cells_of_earlier_passes = 0;
     std::vector<PartRecord> timeline;  // Of the last pass that computed something.
     bool is_later_pass = false;
   };

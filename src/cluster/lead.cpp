@@ -47,19 +47,19 @@ void Lead::compute(Work work, Then then) {
               });
 }
 
-// Runs a blocking step of the lead's own until it succeeds. The root waits for the store as long
-// as it takes. Any other lead soon gives its branch back, as another worker may fare better.
+// Runs a blocking step of the lead's own until it succeeds. The root waits out an
+// outage. Any other lead soon gives its branch back, as another worker may fare better.
 template <class Work, class Then>
-void Lead::persist(Work work, Then then, uint32_t failures) {
-  compute(work, [this, work, then, failures](auto got) {
+void Lead::persist(Work work, Then then, uint32_t tries, FailureCount failures) {
+  compute(work, [this, work, then, tries, failures](auto got) {
     own_wait_ = got ? "" : got.error().message;
     stuck_since_ = got ? std::nullopt : std::optional(stuck_since_.value_or(runtime_.loop.now()));
     if (got) return then(std::move(*got));
-    const bool waits = !branch_ && got.error().problem == Problem::unavailable;
-    const uint32_t more = failures + (waits ? 0 : 1);
-    if (more >= timing::failures_to_give_up) return finish(fail(got.error()));
+    FailureCount more = failures;
+    if (branch_ ? tries >= failures_to_give_up : more.add(got.error()))
+      return finish(fail(got.error()));
     runtime_.loop.after(timing::own_retry_after, [=, this, self = weak_from_this()] {
-      if (!self.expired()) persist(work, then, more);
+      if (!self.expired()) persist(work, then, tries + 1, more);
     });
   });
 }
@@ -284,7 +284,7 @@ std::vector<PartRecord> Lead::timeline() const {
 
 std::string Lead::waiting_for() const {
   for (const Slot& slot : slots_) {
-    if (!slot.waiting_for().empty()) return slot.waiting_for();
+    if (std::string reason = slot.waiting_for(); !reason.empty()) return reason;
   }
   return own_wait_;
 }
@@ -306,7 +306,7 @@ void Leads::count_damage(Message& message) {
   if (std::holds_alternative<PartAnswer>(message)) damage_.clear();
   auto* failure = std::get_if<Failure>(&message);
   if (failure && failure->error.problem == Problem::damaged) {
-    failure->is_final |= damage_[failure->error.message].add(failure->worker);
+    failure->is_final |= damage_[failure->error.message].add(failure->error, failure->worker);
   }
 }
 

@@ -31,8 +31,8 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, Task>)
     return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.attachment);
   if constexpr (is_same_v<Plain, Heartbeat>)
-    return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.other_job_is_computing,
-                    v.asks, v.next_in_ms, v.is_stalled, v.uses_much_memory, v.lacks_store);
+    return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.asks, v.next_in_ms,
+                    v.is_stalled, v.lacks_store);
   if constexpr (is_same_v<Plain, PartAnswer>)
     return std::tie(v.worker, v.ticket, v.effort, v.bytes);
   if constexpr (is_same_v<Plain, Failure>) return std::tie(v.worker, v.ticket, v.error, v.is_final);

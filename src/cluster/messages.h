@@ -14,7 +14,7 @@ namespace patchcensus {
 
 // Changes with any format that workers read or write, and with anything that changes an answer or
 // a plan. The engine keeps each version's queues apart.
-inline constexpr uint32_t format_version = 25;
+inline constexpr uint32_t format_version = 26;
 
 // Names one part of one lead, within the process that the lead runs in.
 struct Ticket {
@@ -40,12 +40,10 @@ struct Heartbeat {
   Ticket ticket;
   uint64_t cells_done = 0;
   std::string waiting_for;
-  bool other_job_is_computing = false;  // "If I die now, it may be another job's doing."
-  bool asks = false;                    // "Is it still wanted?"
+  bool asks = false;  // "Is it still wanted?"
   uint16_t next_in_ms = 0;
-  bool is_stalled = false;        // "This task seems to hang; ask another worker too."
-  bool uses_much_memory = false;  // "If I die now, it is most likely for this job's memory."
-  bool lacks_store = false;       // "The store does not answer me, and this task may need it."
+  bool is_stalled = false;   // "This task seems to hang; ask another worker too."
+  bool lacks_store = false;  // "The store does not answer me, and this task may need it."
 };
 
 struct PartAnswer {

@@ -50,10 +50,13 @@ class Runner {
   // From 0 to 1.
   [[nodiscard]] virtual double progress(const std::string& job_id) const = 0;
 
+  // The cells done in all passes so far. Unlike `progress`, it grows with any work at all.
+  [[nodiscard]] virtual uint64_t work_done(const std::string& /*job_id*/) const { return 0; }
+
   // Empty until the job has been cut into parts.
   [[nodiscard]] virtual std::vector<PartRecord> parts(const std::string& job_id) const = 0;
 
-  // Why the job stands still, such as a store that does not answer; empty if it does not.
+  // What is wrong, such as a store that does not answer. Empty if the job runs or is in a queue.
   [[nodiscard]] virtual std::string waiting_for(const std::string& job_id) const = 0;
 
   // For how long the store has been refusing this node itself what the job needs next.

@@ -2,15 +2,11 @@
 
 namespace patchcensus {
 
-bool FailureCount::add(const std::string& worker) {
-  workers_.insert(worker);
-  return ++count_ >= timing::failures_to_give_up * (workers_.size() > 1 ? 1 : 2);
-}
-
 Slot::Publish Slot::review(Instant now, const std::optional<SiblingTimes>& siblings, Duration lag) {
   if (filled_) return Publish::no;
   const Review at{now, siblings, timing::slack_for(lag)};
   replace_dead_holders(at);
+  seems_to_hang_ = time_without_progress(now) > timing::stuck_limit;
   if (holders_.size() >= holders_wanted_) {
     if (!needs_backup(at)) return Publish::no;
     ++holders_wanted_;
@@ -59,17 +55,17 @@ bool Slot::is_spare_copy_due(const Review& at) const {
 
 // A dead worker is replaced, unless another worker has the task too.
 void Slot::replace_dead_holders(const Review& at) {
-  const size_t lost = std::erase_if(holders_, [&](const auto& entry) {
-    const auto& [worker, holder] = entry;
-    if (!is_dead(holder, at)) return false;
-    if (!holder.latest.other_job_is_computing)
-      dead_workers_[worker] = holder.latest.uses_much_memory;
-    return true;
-  });
+  const size_t lost =
+      std::erase_if(holders_, [&](const auto& entry) { return is_dead(entry.second, at); });
   if (lost == 0) return;
   holders_wanted_ -= std::min(lost, holders_wanted_ - 1);
-  if (holders_.empty()) retry_at(at.now + timing::jitter_after_death(job_hash_, retries_));
-  give_up_after_many_deaths();
+  if (!holders_.empty()) return;
+  retry_at(at.now + timing::delay_after_death(job_hash_, retries_));
+  if (retries_ > 1) {
+    waiting_for_ =
+        "The workers that take one task of this job die or fall silent; check whether they run "
+        "out of memory.";
+  }
 }
 
 bool Slot::is_dead(const Holder& holder, const Review& at) const {
@@ -77,30 +73,34 @@ bool Slot::is_dead(const Holder& holder, const Review& at) const {
          timing::silence_timeout(retries_, holder.announced_period()) + at.slack;
 }
 
-void Slot::give_up_after_many_deaths() {
-  const size_t for_memory =
-      std::ranges::count_if(dead_workers_, [](const auto& worker) { return worker.second; });
-  if (for_memory >= timing::deaths_for_memory_to_give_up) {
-    hopeless_ = Error{
-        Problem::failed,
-        fmt::format("{} workers died with their memory nearly used up by one task of this job; "
-                    "ask for fewer regions or metrics, or choose a smaller --window.",
-                    for_memory)};
-  } else if (dead_workers_.size() >= timing::deaths_to_give_up) {
-    hopeless_ = Error{Problem::failed,
-                      fmt::format("{} workers in a row died while they held one task of this job; "
-                                  "check whether they ran out of memory.",
-                                  dead_workers_.size())};
+// Zero unless a worker has the task. A lead's progress depends on queues, so it must say that it
+// hangs.
+Duration Slot::time_without_progress(Instant now) const {
+  Instant latest = holders_.empty() ? now : advanced_;
+  for (const auto& [worker, holder] : holders_) {
+    latest = std::max(latest, is_leaf_ || holder.latest.is_stalled ? holder.since : now);
   }
+  return now - latest;
+}
+
+std::string Slot::waiting_for() const {
+  if (!seems_to_hang_) return waiting_for_;
+  return "The workers that have one task of this job seem to hang; check the store and their "
+         "disks.";
+}
+
+// Backups may use up the limit before their pool is known to lack the store, so another pool gets
+// one too. Past the limit, only a task that hangs on all its workers gets more, and ever more
+// seldom.
+bool Slot::allows_another_worker(const Review& at) const {
+  const size_t limit = timing::most_workers_per_task + (needs_cache_ && pool_lacks_store_ ? 1 : 0);
+  return holders_wanted_ < limit ||
+         time_without_progress(at.now) > timing::further_backup_after(holders_wanted_ - limit);
 }
 
 // One more worker is asked when none of those that have the task looks likely to finish soon.
-// Backups may use up the limit before their pool is known to lack the store, so another pool gets
-// one too.
 bool Slot::needs_backup(const Review& at) const {
-  const size_t for_another_pool = needs_cache_ && pool_lacks_store_ ? 1 : 0;
-  return holders_wanted_ < timing::most_workers_per_task + for_another_pool &&
-         std::ranges::all_of(holders_, [&](const auto& entry) {
+  return allows_another_worker(at) && std::ranges::all_of(holders_, [&](const auto& entry) {
            const Holder& holder = entry.second;
            return asks_for_backup(holder, at) || missed_heartbeats(holder, at) ||
                   is_straggler(holder, at);
@@ -144,16 +144,16 @@ bool Slot::has_room_for(const std::string& worker) const {
 }
 
 bool Slot::on_heartbeat(const Heartbeat& heartbeat, Instant now) {
-  dead_workers_.erase(heartbeat.worker);
   if (filled_ || !has_room_for(heartbeat.worker)) return false;
   Holder& holder =
       holders_.try_emplace(heartbeat.worker, Holder{.since = now, .heard = now}).first->second;
   longest_gap_ = std::max(longest_gap_, now - holder.heard);
   holder.heard = now;
+  const bool has_advanced = heartbeat.cells_done > holder.latest.cells_done;
   holder.latest = heartbeat;
   pool_lacks_store_ |= heartbeat.lacks_store;
-  if (heartbeat.cells_done > cells_done_) advanced_ = now;
-  if (heartbeat.cells_done > cells_done_ || !is_leaf_) waiting_for_ = heartbeat.waiting_for;
+  if (has_advanced) advanced_ = now;
+  if (has_advanced || !is_leaf_) waiting_for_ = heartbeat.waiting_for;
   cells_done_ = std::max(cells_done_, heartbeat.cells_done);
   return true;
 }
@@ -162,22 +162,21 @@ void Slot::on_hand_back(const std::string& worker, Instant now) {
   if (holders_.erase(worker) > 0) retry_at(now);
 }
 
-// A store that is out of reach is waited for, however long that takes. Other failures are counted.
 void Slot::on_failure(const Failure& failure, Instant now) {
   if (filled_) return;
   holders_.erase(failure.worker);
-  dead_workers_.erase(failure.worker);
   retry_at(now + timing::retry_delay(retries_));
-  if (failure.error.problem == Problem::unavailable) {
+  if (is_outage(failure.error)) {
     waiting_for_ = failure.error.message;
     pool_lacks_store_ = true;
     return;
   }
-  if (failure.is_final || failures_.add(failure.worker)) hopeless_ = failure.error;
+  if (failure.is_final || failures_.add(failure.error, failure.worker)) hopeless_ = failure.error;
 }
 
 Duration Slot::fill(const std::string& worker, Instant now) {
   filled_ = true;
+  seems_to_hang_ = false;
   waiting_for_.clear();
   const auto holder = holders_.find(worker);
   if (holder == holders_.end()) return {};

@@ -6,8 +6,8 @@
 #pragma once
 
 #include <map>
-#include <set>
 
+#include "cluster/failure_policy.h"
 #include "cluster/messages.h"
 #include "cluster/timing.h"
 
@@ -18,18 +18,6 @@ struct SiblingTimes {
   Duration usual_wait{};   // From publishing to the answer.
   Duration usual_run{};    // From a worker taking it to the answer.
   Duration longest_gap{};  // Between two heartbeats of a worker that turned out to be alive.
-};
-
-// Counts failures that trying again did not mend. If they all come from one worker, it takes twice
-// as many to give up, because that worker's own disk or memory may be at fault.
-class FailureCount {
- public:
-  // Whether there are now enough to give up.
-  [[nodiscard]] bool add(const std::string& worker);
-
- private:
-  uint32_t count_ = 0;
-  std::set<std::string> workers_;
 };
 
 class Slot {
@@ -60,7 +48,9 @@ class Slot {
   [[nodiscard]] uint64_t cells_done() const { return cells_done_; }
   [[nodiscard]] Duration longest_gap() const { return longest_gap_; }
   [[nodiscard]] uint64_t retries() const { return retries_; }
-  [[nodiscard]] const std::string& waiting_for() const { return waiting_for_; }
+
+  // What is wrong with the task, if anything. A wait in a queue is not.
+  [[nodiscard]] std::string waiting_for() const;
 
  private:
   // A worker that has the task.
@@ -88,9 +78,10 @@ class Slot {
 
   void replace_dead_holders(const Review& at);
   [[nodiscard]] bool is_dead(const Holder& holder, const Review& at) const;
-  void give_up_after_many_deaths();
 
+  [[nodiscard]] Duration time_without_progress(Instant now) const;
   [[nodiscard]] bool needs_backup(const Review& at) const;
+  [[nodiscard]] bool allows_another_worker(const Review& at) const;
   [[nodiscard]] bool asks_for_backup(const Holder& holder, const Review& at) const;
   [[nodiscard]] static bool missed_heartbeats(const Holder& holder, const Review& at);
   [[nodiscard]] bool is_straggler(const Holder& holder, const Review& at) const;
@@ -114,11 +105,11 @@ class Slot {
   uint32_t retries_ = 0;
 
   uint64_t cells_done_ = 0;
-  Instant advanced_;
+  Instant advanced_;  // When any holder last did.
+  bool seems_to_hang_ = false;
   std::string waiting_for_;
 
   FailureCount failures_;
-  std::map<std::string, bool> dead_workers_;  // And whether each was using much memory.
   std::optional<Error> hopeless_;
 };
 

@@ -90,28 +90,28 @@ inline constexpr Duration stuck_limit = 15s;
 // The original and its backups.
 inline constexpr size_t most_workers_per_task = 3;
 
-// Failures (Slot, Lead and Driver)
+// A task that hangs on all of those gets one more after 15 s, then after a minute, and so on. Each
+// may lose a thread for good, so a lasting hang must not take every worker [failure-policy].
+[[nodiscard]] constexpr Duration further_backup_after(size_t further_backups) {
+  return stuck_limit * (int64_t{1} << std::min<size_t>(2 * further_backups, 20));
+}
 
+// Retries (Slot, Lead and Driver). failure_policy.h says when they end.
+
+// The delay stays at a second for short outages. It then grows, so that the tasks of a job whose
+// source is away for minutes do not keep the workers from other jobs.
 [[nodiscard]] constexpr Duration retry_delay(uint32_t retries) {
-  return std::min<Duration>(20ms * (int64_t{1} << std::min(retries, 20U)), 1s);
+  return std::min<Duration>(20ms * (int64_t{1} << std::min(retries, 20U)),
+                            1s * std::clamp(retries / 10, 1U, 15U));
 }
 
 // Two jobs that killed the last worker together came back together, for ever, and neither could be
-// blamed. So after many deaths, each job adds a delay of its own [simulation].
-[[nodiscard]] constexpr Duration jitter_after_death(uint64_t job_hash, uint32_t retries) {
-  return retries < 8 ? 0ms : std::chrono::milliseconds((job_hash * (2 * retries + 1) >> 32) % 1000);
+// blamed. So after many deaths, each job adds a delay of its own [simulation]. After more than
+// chance explains the delay is long, so that other jobs find living workers meanwhile.
+[[nodiscard]] constexpr Duration delay_after_death(uint64_t job_hash, uint32_t retries) {
+  const Duration jitter = 1ms * ((job_hash * (2 * retries + 1) >> 32) % 1000);
+  return retries < 8 ? 0ms : jitter * (retries < 25 ? 1 : 30);
 }
-
-// How often a task, a lead's own step or a root's merge may fail before the job does.
-inline constexpr uint32_t failures_to_give_up = 3;
-
-// A crashing worker reports a failure. One that only vanishes was probably killed for another
-// reason, so it takes more deaths than chance could explain, unless memory was short [heavy-jobs].
-inline constexpr size_t deaths_to_give_up = 25;
-inline constexpr size_t deaths_for_memory_to_give_up = 3;
-
-// Half of a worker's recommended memory. An ordinary task takes a fraction of this.
-inline constexpr uint64_t much_memory_bytes = uint64_t{512} << 20;
 
 // Between two attempts at a step of a lead's or a driver's own, such as opening the map.
 inline constexpr Duration own_retry_after = 250ms;

@@ -21,7 +21,8 @@ Worker::Worker(Runtime& runtime, WorkerSettings settings)
     : runtime_(runtime),
       settings_(std::move(settings)),
       leads_(runtime),
-      loader_(runtime, checksum(runtime.address)) {
+      loader_(runtime, checksum(runtime.address)),
+      unsent_(decode_death_note(settings_.last_lifes_note)) {
   announce();
 }
 
@@ -61,6 +62,10 @@ void Worker::on_lane_up(Lane lane) {
   pulls_[lane] = {};
   pull_what_we_can();
   send_presence(lane);
+  std::erase_if(unsent_, [&](const UnsentMessage& message) {
+    if (message.lane == lane) runtime_.engine.send(lane, message.address, message.bytes);
+    return message.lane == lane;
+  });
 }
 
 // Messages may have been lost, so the tasks from that lane are dropped. Their leads will notice the
@@ -77,7 +82,8 @@ void Worker::on_message(Lane lane, std::string bytes) {
   if (const auto* assignment = std::get_if<Assignment>(&*message))
     return on_assignment(*assignment);
   leads_.deliver(lane, *message);
-  send_changed_heartbeats();
+  update_death_note();
+  plan_tick();
 }
 
 void Worker::on_assignment(const Assignment& assignment) {
@@ -135,14 +141,15 @@ Worker::Held* Worker::find(const Task& task) {
 
 void Worker::hold(Lane lane, Queue queue, Task task, bool may_start) {
   held_.push_back({lane, queue, std::move(task), runtime_.loop.now(), may_start});
-  note_jobs_computing();
   send_heartbeat(held_.back());
 }
 
-// If this worker dies, a task's lead blames the task only if no other job was computing here.
-// Otherwise a job that kills workers would also fail every job whose tasks they held.
-bool Worker::other_job_is_computing(const Held& held) const {
-  return jobs_computing_.size() > (jobs_computing_.contains(held.task.order.job_id) ? 1 : 0);
+// If this worker dies, a task is blamed only if its job was the only one computing here. Otherwise
+// a job that kills workers would also fail every job whose tasks they held. The branches that it
+// leads for that job are blamed too, because their counts of failures die with the process.
+bool Worker::would_be_blamed(const Held& held) const {
+  return (held.watch || held.lead) && jobs_computing_.size() == 1 &&
+         jobs_computing_.contains(held.task.order.job_id);
 }
 
 // This is done once for each event, not for each task: the last worker alive may hold thousands.
@@ -154,20 +161,28 @@ void Worker::note_jobs_computing() {
   }
 }
 
-// A lead must know which jobs are computing here before one of them kills the worker.
-void Worker::send_changed_heartbeats() {
+// The note must be on the disk before a job that begins to compute can kill the worker.
+void Worker::update_death_note() {
   note_jobs_computing();
-  for (Held& held : held_) {
-    if (held.other_job_is_computing != other_job_is_computing(held)) send_heartbeat(held);
+  if (!is_over_budget_ && death_note_.empty()) return;
+  const Error error{Problem::failed,
+                    fmt::format("The workers that took one task of this job were killed while over "
+                                "their memory budget, the last of them {}; ask for fewer regions "
+                                "or metrics, or choose a smaller --window.",
+                                settings_.name)};
+  std::vector<UnsentMessage> failures;
+  for (const Held& held : held_) {
+    if (!is_over_budget_ || !would_be_blamed(held)) continue;
+    failures.push_back({held.lane, held.task.reply_to,
+                        encode(Failure{runtime_.address, held.task.ticket, error})});
   }
-  plan_tick();
+  const std::string note = encode_death_note(failures);
+  if (std::exchange(death_note_, note) != note) settings_.keep_note(note);
 }
 
-// The crash is also reported for the branches that this worker leads for that job. Their counts of
-// failures die with the process, so otherwise a job that crashes workers might never end.
 void Worker::report_crash() {
   for (const Held& held : held_) {
-    if (other_job_is_computing(held) || (!held.watch && !held.lead)) continue;
+    if (!would_be_blamed(held)) continue;
     report(held, fail(Problem::failed,
                       "The task for the region {} crashed the workers that took it, the last of "
                       "them {}; see that worker's log.",
@@ -177,16 +192,12 @@ void Worker::report_crash() {
 }
 
 void Worker::send_heartbeat(Held& held) {
-  held.other_job_is_computing = other_job_is_computing(held);
   const Instant now = runtime_.loop.now();
   const Duration period = timing::heartbeat_period(now - held.came, runtime_.engine.lag(held.lane));
   held.heartbeat_due = now + period;
   Heartbeat heartbeat{runtime_.address, held.task.ticket};
-  heartbeat.other_job_is_computing = held.other_job_is_computing;
   heartbeat.asks = !held.may_start || now - held.confirmed > timing::ask_lead_every;
   heartbeat.next_in_ms = static_cast<uint16_t>(period / 1ms);
-  heartbeat.uses_much_memory =
-      uses_much_memory_ && jobs_computing_.contains(held.task.order.job_id);
   if (held.watch) heartbeat.cells_done = held.watch->cells_done;
   if (held.lead) {
     heartbeat.cells_done = held.lead->cells_done();
@@ -227,8 +238,8 @@ void Worker::tick() {
   note_jobs_computing();
   if (settings_.is_crashing && settings_.is_crashing()) report_crash();
   const Instant now = runtime_.loop.now();
-  uses_much_memory_ =
-      !jobs_computing_.empty() && settings_.memory_bytes() > timing::much_memory_bytes;
+  is_over_budget_ =
+      !jobs_computing_.empty() && settings_.memory_bytes() > settings_.memory.worker_bytes();
   for (Held& held : held_) {
     if (held.heartbeat_due <= now) send_heartbeat(held);
   }
@@ -251,7 +262,8 @@ void Worker::carry_on() {
         },
         std::exchange(held.task.attachment, {}));
   }
-  send_changed_heartbeats();
+  update_death_note();
+  plan_tick();
   pull_what_we_can();
 }
 

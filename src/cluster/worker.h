@@ -5,6 +5,7 @@
 
 #include <list>
 
+#include "cluster/death_note.h"
 #include "cluster/lead.h"
 #include "cluster/shard_loader.h"
 
@@ -22,6 +23,11 @@ struct WorkerSettings {
   std::function<bool()> is_crashing;
 
   std::function<uint64_t()> memory_bytes = [] { return 0; };  // What this process has in use.
+  MemoryBudget memory;
+
+  // See death_note.h. Keeping a note replaces the one before.
+  std::string last_lifes_note;
+  std::function<void(const std::string&)> keep_note = [](const std::string& /*note*/) {};
 };
 
 class Worker final : public EngineListener {
@@ -49,9 +55,8 @@ class Worker final : public EngineListener {
     bool may_start = false;
     Instant confirmed = came;  // When its lead last said that it wants it.
     Instant heartbeat_due;
-    std::shared_ptr<LeafWatch> watch;     // For a leaf that has begun.
-    std::shared_ptr<Lead> lead;           // For a branch.
-    bool other_job_is_computing = false;  // As its last heartbeat said.
+    std::shared_ptr<LeafWatch> watch;  // For a leaf that has begun.
+    std::shared_ptr<Lead> lead;        // For a branch.
 
     [[nodiscard]] bool is_for(const std::string& lead_address, const Ticket& ticket) const {
       return task.reply_to == lead_address && task.ticket == ticket;
@@ -66,10 +71,10 @@ class Worker final : public EngineListener {
   void on_assignment(const Assignment& assignment);
   void on_decision(const Decision& decision);
   void send_heartbeat(Held& held);
-  [[nodiscard]] bool other_job_is_computing(const Held& held) const;
+  [[nodiscard]] bool would_be_blamed(const Held& held) const;
   void note_jobs_computing();
   void drop_tasks_of_dead_leads();
-  void send_changed_heartbeats();
+  void update_death_note();
   void report_crash();
   void plan_tick();
   void tick();
@@ -94,7 +99,9 @@ class Worker final : public EngineListener {
   std::set<std::string> jobs_computing_;
   Instant tick_due_ = Instant::max();
   bool leaving_ = false;
-  bool uses_much_memory_ = false;  // As of the last tick.
+  bool is_over_budget_ = false;  // Its memory, as of the last tick.
+  std::string death_note_;
+  std::vector<UnsentMessage> unsent_;  // From its last life, until their lanes are up.
   Instant idle_since_;
   Instant paused_until_;
 };

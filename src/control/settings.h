@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/loop.h"
+#include "cluster/failure_policy.h"
 
 namespace patchcensus {
 
@@ -36,6 +37,12 @@ struct ControlSettings {
   Duration trash_expiry = std::chrono::days(7);  // What was deleted can be restored this long.
   Duration upload_expiry = std::chrono::days(1);
   Duration collect_every = std::chrono::minutes(1);
+
+  // See cluster/failure_policy.h.
+  Duration stall_limit = std::chrono::minutes(10);
+  MemoryBudget memory;
+
+  uint64_t request_memory_bytes = uint64_t{4} << 30;  // For all the API's requests and answers.
 
   Duration poll_every = std::chrono::milliseconds(100);
   Duration take_over_after = std::chrono::milliseconds(600);  // Of a node's silence.

@@ -34,6 +34,8 @@ struct Surroundings {
   // For how long the store has answered no call of this node's. It does not block.
   std::function<Duration()> store_silence = [] { return Duration{}; };
 
+  bool was_stopped_cleanly = false;  // This node, the last time that it ran.
+
   // Sixteen hexadecimal digits.
   [[nodiscard]] std::string random_id() const;
 };

@@ -149,12 +149,12 @@ struct Activity {
   uint64_t age_ms = 0;  // Of this attempt.
 };
 
-// Of control nodes that were running one job. control/scheduling/suspects.h says what follows from
-// them.
-struct Deaths {
-  uint32_t all = 0;
-  uint32_t alone = 0;          // While the job was run alone as a suspect.
-  bool out_of_memory = false;  // At one of those.
+// What has gone wrong for a pending job. See control/scheduling/setbacks.h.
+struct Setback {
+  uint32_t deaths = 0;         // Of control nodes that were running it.
+  bool out_of_memory = false;  // At one of those, while it ran alone.
+  uint64_t most_work_done = 0;
+  uint64_t stall_ms = 0;
 };
 
 // Written again and again by a control node that has jobs and is fit to run them.
@@ -162,10 +162,10 @@ struct HeartbeatRecord {
   std::map<std::string, Activity> running;  // By job id.
   std::map<std::string, std::string>
       parts;  // Of a few long jobs, as control/scheduling/live_parts.h has it.
-  std::map<std::string, Deaths> deaths;  // This node's own, by the id of a pending job.
-  std::string isolating;                 // The job that it runs alone, or is about to.
-  bool uses_much_memory = false;         // And it did not when that job began to run alone.
-  uint64_t store_silence_ms = 0;         // Zero unless the node seems to have lost the store.
+  std::map<std::string, Setback> setbacks;  // By job id.
+  std::string isolating;                    // The job that it runs alone, or is about to.
+  bool uses_much_memory = false;            // And it did not when that job began to run alone.
+  uint64_t store_silence_ms = 0;            // Zero unless the node seems to have lost the store.
 };
 
 // How long the cluster has been up, at least. A node adds to it only what it has seen pass on its

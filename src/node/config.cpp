@@ -17,7 +17,8 @@ JSON_MEMBERS(Settings, pools, fan_in, grain_side, cache_bytes, shared_cache, tas
              max_ledger_bytes, max_ledger_percent_per_user, min_workers, census_slots,
              small_census_slots, take_over_after_ms, result_expiry_seconds, job_expiry_seconds,
              collect_every_seconds, ledger_heartbeat_ms, ledger_election_ms, etcd_program,
-             etcdctl_program, nats_program, max_trash_bytes_per_user, trash_expiry_seconds)
+             etcdctl_program, nats_program, max_trash_bytes_per_user, trash_expiry_seconds,
+             job_stall_seconds, request_memory_bytes)
 JSON_MEMBERS(Credentials, engine_password, ca, certificate, key, first_admin_token,
              worker_access_key, worker_secret_key)
 JSON_MEMBERS(Config, cluster_id, name, dir, control, listen, tls, allow_plain_text, pool, store,

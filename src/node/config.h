@@ -33,7 +33,8 @@ struct Settings {
   uint64_t cache_bytes = uint64_t{8} << 30;
   // If all workers run on one machine, a folder that they share in place of caches of their own.
   std::string shared_cache;
-  uint64_t task_memory_bytes = 384 << 20;  // A worker of 1 GB may run two tasks at once.
+  uint64_t task_memory_bytes = MemoryBudget().task_bytes;  // A worker of 1 GB may run two at once.
+  uint64_t request_memory_bytes = ControlSettings().request_memory_bytes;
   std::vector<std::string> import_url_prefixes;
 
   uint32_t max_pending_jobs = ControlSettings().max_pending_jobs;
@@ -49,6 +50,7 @@ struct Settings {
   uint32_t census_slots = ControlSettings().census_slots;
   uint32_t small_census_slots = ControlSettings().small_census_slots;
   uint32_t take_over_after_ms = ControlSettings().take_over_after / std::chrono::milliseconds(1);
+  uint64_t job_stall_seconds = ControlSettings().stall_limit / std::chrono::seconds(1);
   uint64_t result_expiry_seconds = ControlSettings().result_expiry / std::chrono::seconds(1);
   uint64_t job_expiry_seconds = ControlSettings().job_expiry / std::chrono::seconds(1);
   uint64_t trash_expiry_seconds = ControlSettings().trash_expiry / std::chrono::seconds(1);

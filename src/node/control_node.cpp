@@ -31,9 +31,6 @@ constexpr auto time_to_report_a_crash = 1s;
 // For planning jobs and merging their roots.
 constexpr int driver_threads = 16;
 
-// A root merges the longest seams, and has a larger machine than a worker.
-constexpr uint64_t roots_share_of_memory = 2;
-
 DriverSettings driver_settings(const Config& config, size_t node) {
   const Settings& tuned = config.settings;
   DriverSettings settings{static_cast<Lane>(node), {tuned.pools, tuned.fan_in, tuned.grain_side}};
@@ -64,7 +61,11 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   const std::jthread store_watch = watch_store(*store, config);
 
   AsioLoop loop(Control::offload_threads + driver_threads);
-  loop.on_stop_signal([&loop] { loop.stop(); });
+  const bool was_stopped_cleanly = !take_note(config).empty();
+  loop.on_stop_signal([&] {
+    keep_note(config, "stopped\n");
+    loop.stop();
+  });
   ControlServers servers(config, node, store, state);
 
   NatsSettings lanes = engine_settings(config);
@@ -72,7 +73,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   lanes.own_lanes = {static_cast<Lane>(node)};
   TRY_ASSIGN(const auto engine, open_nats_engine(loop, lanes));
   Workloads workloads(store, {}, config.store,
-                      roots_share_of_memory * config.settings.task_memory_bytes);
+                      MemoryBudget{config.settings.task_memory_bytes}.root_bytes());
   Runtime runtime{loop, *engine, workloads, lanes.address};
   Driver driver(runtime, driver_settings(config, node));
   engine->start(driver);
@@ -80,6 +81,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   allow_last_words_on_jobs(time_to_report_a_crash);
   Surroundings surroundings = real_surroundings();
   surroundings.job_that_crashed = job_that_crashed;
+  surroundings.was_stopped_cleanly = was_stopped_cleanly;
   surroundings.memory_bytes = private_memory_bytes;
   surroundings.store_refusal = [store] { return store->refusal(); };
   surroundings.ledger_space = [&servers] { return servers.ledger_space(); };

@@ -33,6 +33,9 @@ ControlSettings control_settings(const Config& config) {
           .job_expiry = from_seconds(settings.job_expiry_seconds),
           .trash_expiry = from_seconds(settings.trash_expiry_seconds),
           .collect_every = from_seconds(settings.collect_every_seconds),
+          .stall_limit = from_seconds(settings.job_stall_seconds),
+          .memory = {settings.task_memory_bytes},
+          .request_memory_bytes = settings.request_memory_bytes,
           .take_over_after = std::chrono::milliseconds(settings.take_over_after_ms)};
 }
 

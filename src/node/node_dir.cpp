@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <unistd.h>
+#include <fstream>
 #include <random>
 #include <thread>
 
@@ -54,6 +55,16 @@ Result<FileLock> claim_node_dir(const Config& config) {
   TRY_ASSIGN(FileLock lock, FileLock::take(fs::path(config.dir) / "lock", 3s));
   TRY(write_tls_files(config));
   return lock;
+}
+
+void keep_note(const Config& config, const std::string& note) {
+  std::ofstream(config.dir + "/note", std::ios::binary) << note;
+}
+
+std::string take_note(const Config& config) {
+  std::string note = read_file(config.dir + "/note").value_or("");
+  keep_note(config, "");
+  return note;
 }
 
 Result<> write_tls_files(const Config& config) {

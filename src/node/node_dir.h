@@ -1,6 +1,7 @@
 // A node's folder, which is all of its disk.
 //
 //     lock       held by the one process that uses the folder
+//     note       how the last process ended, or how this one is about to
 //     tls/       the configuration's certificates, as the files that libraries want
 //     ledger/    etcd's data, on a control node
 //     restored/  a restored ledger, until it takes over the store (backup.h)
@@ -39,6 +40,13 @@ class FileLock {
 
 // Makes the folder ready, whatever it held, and keeps other processes out of it.
 [[nodiscard]] Result<FileLock> claim_node_dir(const Config& config);
+
+// Leaves a note for the node's next process, in place of any other. It is not synced and errors are
+// ignored, because a note that is lost only makes a job's failure take longer to be seen.
+void keep_note(const Config& config, const std::string& note);
+
+// What the last process left, which is then removed. Empty if it left nothing.
+[[nodiscard]] std::string take_note(const Config& config);
 
 // Writes what tls_files names. Claiming the folder does this too.
 [[nodiscard]] Result<> write_tls_files(const Config& config);

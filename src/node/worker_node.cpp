@@ -46,11 +46,15 @@ Result<> run_worker_node(const Config& config) {
   const NatsSettings settings = engine_settings(config);
   TRY_ASSIGN(auto engine, open_nats_engine(loop, settings));
   Runtime runtime{loop, *engine, workloads, settings.address};
-  Worker worker(runtime, {.name = config.name,
-                          .number = number_of(config),
-                          .store_silence = [store] { return store->silence(); },
-                          .is_crashing = is_crashing,
-                          .memory_bytes = private_memory_bytes});
+  Worker worker(runtime,
+                {.name = config.name,
+                 .number = number_of(config),
+                 .store_silence = [store] { return store->silence(); },
+                 .is_crashing = is_crashing,
+                 .memory_bytes = private_memory_bytes,
+                 .memory = {config.settings.task_memory_bytes},
+                 .last_lifes_note = take_note(config),
+                 .keep_note = [&config](const std::string& note) { keep_note(config, note); }});
   worker.leave();  // Until it has seen the store's identity.
   engine->start(worker);
   const std::jthread store_watch = watch_store(*store, config, [&](bool is_ours) {

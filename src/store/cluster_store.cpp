@@ -9,6 +9,7 @@ namespace patchcensus {
 namespace {
 
 constexpr auto bucket_is_trusted_for = std::chrono::seconds(10);
+constexpr auto unreadable_is_damaged_after = std::chrono::seconds(20);
 constexpr std::string_view identity_text =
     "The name of this object says which patchcensus cluster owns this store. Keep it.\n";
 const std::string identity_folder = "identity/";
@@ -115,9 +116,30 @@ Result<> ClusterStore::put(const std::string& key, std::string_view bytes) {
   return between_checks([&] { return store_->put(key, bytes); });
 }
 
+// A file that stays unreadable, in a folder whose identity can be read, lies on a bad part of the
+// disk. That is damage, and waiting for it as for an outage would only hold up other jobs.
+Result<std::string> ClusterStore::unless_unreadable(const std::string& key,
+                                                    Result<std::string> bytes) {
+  const bool fails_alone =
+      kind_ == Kind::folder && !bytes && bytes.error().problem == Problem::unavailable && check();
+  const std::lock_guard lock(mutex_);
+  const Instant now = now_();
+  std::erase_if(unreadable_, [&](const auto& file) {
+    return now - file.second.last > unreadable_is_damaged_after;
+  });
+  if (!fails_alone) {
+    unreadable_.erase(key);
+    return bytes;
+  }
+  FailedReads& reads = unreadable_.try_emplace(key, FailedReads{now, now}).first->second;
+  reads.last = now;
+  if (now - reads.first >= unreadable_is_damaged_after) bytes.error().problem = Problem::damaged;
+  return bytes;
+}
+
 // What is found needs no check: keys hold random ids, and readers verify checksums.
 Result<std::string> ClusterStore::get(const std::string& key) {
-  auto bytes = breaker_.guard([&] { return store_->get(key); });
+  auto bytes = unless_unreadable(key, breaker_.guard([&] { return store_->get(key); }));
   if (bytes || bytes.error().problem != Problem::not_found) return bytes;
   TRY(check());
   return between_checks([&] { return store_->get(key); });
@@ -125,7 +147,8 @@ Result<std::string> ClusterStore::get(const std::string& key) {
 
 // Whether the object is really absent is for get() to decide.
 Result<std::string> ClusterStore::get_prefix(const std::string& key, uint64_t size_bytes) {
-  auto bytes = breaker_.guard([&] { return store_->get_prefix(key, size_bytes); });
+  auto bytes =
+      unless_unreadable(key, breaker_.guard([&] { return store_->get_prefix(key, size_bytes); }));
   if (bytes || bytes.error().problem != Problem::not_found) return bytes;
   return Store::get_prefix(key, size_bytes);
 }

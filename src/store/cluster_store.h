@@ -6,6 +6,7 @@
 // store says is absent. The id is in the name, so the object's bytes cannot spoil it.
 #pragma once
 
+#include <map>
 #include <mutex>
 
 #include "base/loop.h"
@@ -53,6 +54,13 @@ class ClusterStore final : public Store {
   }
 
  private:
+  struct FailedReads {
+    Instant first;
+    Instant last;
+  };
+
+  [[nodiscard]] Result<std::string> unless_unreadable(const std::string& key,
+                                                      Result<std::string> bytes);
   [[nodiscard]] Result<> check_unless_trusted();
 
   template <class Call>
@@ -66,6 +74,7 @@ class ClusterStore final : public Store {
   CircuitBreaker breaker_{now_};
 
   mutable std::mutex mutex_;
+  std::map<std::string, FailedReads> unreadable_;  // By key.
   std::string refusal_ = "The node has not yet read its store's identity.";
   bool is_wrong_ = false;
   Instant trusted_until_;

@@ -73,6 +73,12 @@ void Clients::run_errand() {
   if (fleet_.scenario.has_poison && dice_.chance(0.4)) {
     request.poison = dice_.one_of({Poison::crashes, Poison::kills_silently,
                                    Poison::exhausts_workers, Poison::exhausts_drivers});
+    if (dice_.chance(0.5)) {
+      request.poison =
+          dice_.one_of({Poison::kills_drivers_silently, Poison::is_never_stored,
+                        Poison::meets_dying_workers, Poison::meets_dying_drivers,
+                        Poison::meets_stopping_drivers, Poison::meets_pausing_workers});
+    }
     request.body["patches"] = true;
   }
   submit(request);

@@ -15,13 +15,15 @@ ControlSettings settings_of(const Scenario& scenario, uint32_t number) {
   return settings;
 }
 
-Surroundings surroundings_of(World& world, const Process& process, const ClusterStore& store) {
+Surroundings surroundings_of(World& world, const Process& process, const ClusterStore& store,
+                             bool was_stopped_cleanly) {
   return {.wall_clock_ms =
               [&] { return process.wall_clock_offset_ms + world.now().time_since_epoch() / 1ms; },
           .random = [&] { return world.dice.next(); },
           .memory_bytes = [&] { return process.memory_bytes(); },
           .store_refusal = [&] { return store.refusal(); },
-          .store_silence = [&] { return store.silence(); }};
+          .store_silence = [&] { return store.silence(); },
+          .was_stopped_cleanly = was_stopped_cleanly};
 }
 
 // As src/node does on a thread of its own.
@@ -40,6 +42,7 @@ Node::Node(Fleet& fleet, const std::string& name, int threads, std::string share
               fleet.scenario.work_time),
       engine(fleet.world, fleet.lanes, process, std::move(shared_address)),
       mount(fleet.mounts[name]),
+      note(fleet.notes[name]),
       link(std::make_shared<StoreLink>(fleet.world, fleet.objects, mount, process)),
       store(std::make_shared<ClusterStore>(link, fleet.scenario.store_kind, "the store", cluster_id,
                                            [this] { return process.now(); })),
@@ -52,8 +55,15 @@ WorkerNode::WorkerNode(Fleet& fleet, uint32_t number)
                        .number = number,
                        .store_silence = [this] { return store->silence(); },
                        .is_crashing = [this] { return process.is_crashing(); },
-                       .memory_bytes = [this] { return process.memory_bytes(); }}) {
-  link->before_put = [this, &fleet](const auto& key) { fleet.before_worker_puts(process, key); };
+                       .memory_bytes = [this] { return process.memory_bytes(); },
+                       .last_lifes_note = std::exchange(note, ""),
+                       .keep_note =
+                           [this](const std::string& text) {
+                             if (process.is_alive()) note = text;
+                           }}) {
+  link->before_put = [this, &fleet](const auto& key) {
+    return fleet.before_worker_puts(process, key);
+  };
   worker.leave();
   engine.start(worker);
   watch_store(*this, [this, was_ours = false](bool is_ours) mutable {
@@ -69,8 +79,11 @@ ControlNode::ControlNode(Fleet& fleet, uint32_t number)
                        .plan = fleet.scenario.plan,
                        .lane_of_node = {{"control-0", 0}, {"control-1", 1}, {"control-2", 2}}}),
       control(process, ledger, *store, driver, settings_of(fleet.scenario, number),
-              surroundings_of(fleet.world, process, *store)) {
-  link->before_put = [this, &fleet](const auto& key) { fleet.before_driver_puts(process, key); };
+              surroundings_of(fleet.world, process, *store, !std::exchange(note, "").empty())) {
+  process.on_stop = [this] { note = "stopped"; };
+  link->before_put = [this, &fleet](const auto& key) {
+    return fleet.before_driver_puts(process, key);
+  };
   watch_store(*this, [](bool /*is_ours*/) {});
   engine.start(driver);
 }

@@ -22,6 +22,7 @@ struct Node {
   Process process;
   Endpoint engine;
   Mount& mount;
+  std::string& note;
   std::shared_ptr<StoreLink> link;
   std::shared_ptr<ClusterStore> store;
   Workloads workloads;
@@ -59,7 +60,8 @@ class Fleet {
   const Scenario& scenario;
   Ledger ledger;
   MemoryStore objects;
-  std::map<std::string, Mount> mounts;  // By the node's name, since they outlast its restarts.
+  std::map<std::string, Mount> mounts;       // By the node's name, since they outlast its restarts.
+  std::map<std::string, std::string> notes;  // Likewise: what each left for its next life.
   std::map<uint32_t, LedgerDamage> damage_at_next_start;  // By the control node's number.
   Lanes lanes;
   uint64_t births = 0;
@@ -68,8 +70,8 @@ class Fleet {
   std::vector<ControlNode*> controls;
   std::vector<WorkerNode*> workers;
 
-  std::function<void(Process& worker, const std::string& key)> before_worker_puts;
-  std::function<void(Process& driver, const std::string& key)> before_driver_puts;
+  std::function<bool(Process& worker, const std::string& key)> before_worker_puts;
+  std::function<bool(Process& driver, const std::string& key)> before_driver_puts;
 
  private:
   void start_lane(Lane lane);

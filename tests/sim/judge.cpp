@@ -23,29 +23,43 @@ Request& Judge::enter(Request request) {
   return requests_.emplace_back(std::move(request));
 }
 
-void Judge::before_worker_puts(Process& worker, const std::string& key) {
-  if (!scenario_.has_poison) return;
+Judge::Known* Judge::job_that_writes(const std::string& key) {
+  if (!scenario_.has_poison) return nullptr;
   for (auto& [id, job] : jobs_) {
-    const Poison poison = job.request->poison;
-    if (poison == Poison::none || poison == Poison::exhausts_drivers ||
-        !key.starts_with(results_area + id))
-      continue;
-    world_.note("workers poisoned", worker.name());
-    ++job.workers_killed;
-    if (poison == Poison::crashes) worker.crash_this_thread();
-    if (poison == Poison::kills_silently) worker.kill();
-    if (poison == Poison::exhausts_workers) worker.exhaust_memory();
+    if (key.starts_with(results_area + id)) return &job;
   }
+  return nullptr;
 }
 
-void Judge::before_driver_puts(Process& driver, const std::string& key) {
-  for (auto& [id, job] : jobs_) {
-    if (job.request->poison != Poison::exhausts_drivers || !key.starts_with(results_area + id))
-      continue;
-    world_.note("control nodes poisoned", driver.name());
-    ++job.drivers_killed;
-    driver.exhaust_memory();
+bool Judge::before_worker_puts(Process& worker, const std::string& key) {
+  using enum Poison;
+  Known* job = job_that_writes(key);
+  const Poison poison = job ? job->request->poison : none;
+  if (poison == crashes || poison == kills_silently || poison == exhausts_workers) {
+    world_.note("workers poisoned", worker.name());
+    ++job->workers_killed;
   }
+  if (poison == crashes) worker.crash_this_thread();
+  if (poison == kills_silently) worker.kill();
+  if (poison == exhausts_workers) worker.exhaust_memory();
+  if (poison == meets_dying_workers && ++job->strokes_of_bad_luck <= 27) worker.kill();
+  if (poison == meets_pausing_workers && ++job->strokes_of_bad_luck <= 6) worker.swell_and_pause();
+  return poison != is_never_stored;
+}
+
+bool Judge::before_driver_puts(Process& driver, const std::string& key) {
+  using enum Poison;
+  Known* job = job_that_writes(key);
+  const Poison poison = job ? job->request->poison : none;
+  if (poison == exhausts_drivers || poison == kills_drivers_silently) {
+    world_.note("control nodes poisoned", driver.name());
+    ++job->drivers_killed;
+  }
+  if (poison == exhausts_drivers) driver.exhaust_memory();
+  if (poison == kills_drivers_silently) driver.kill();
+  if (poison == meets_dying_drivers && ++job->strokes_of_bad_luck <= 12) driver.kill();
+  if (poison == meets_stopping_drivers && ++job->strokes_of_bad_luck <= 30) driver.stop();
+  return poison != is_never_stored;
 }
 
 void Judge::on_commit(const Transaction& transaction) {
@@ -172,6 +186,14 @@ bool Judge::is_true_reason(const Known& job) const {
     return job.request->source && live_.maps.contains(map_name) &&
            (job.request->body["overwrite"] == false || named_by_ > job.accepted);
   }
+  if (mentions("made no progress")) {
+    return world_.now() - job.began >= scenario_.control.stall_limit &&
+           (job.workers_killed + job.drivers_killed > 0 ||
+            job.request->poison == Poison::is_never_stored);
+  }
+  if (job.request->poison == Poison::kills_silently ||
+      job.request->poison == Poison::kills_drivers_silently)
+    return false;  // Nothing proves it guilty.
   if (mentions("control nodes died")) return job.drivers_killed > 0;
   return job.workers_killed > 0 && mentions("workers");
 }

@@ -23,8 +23,10 @@ class Judge {
   void on_cancel_sent(const std::string& job_id) { jobs_.at(job_id).cancel_sent = true; }
   void on_damage(const std::string& key) { damaged_keys_.insert(key); }
   void on_store_copied(Mount copy) { store_copies_.push_back(std::move(copy)); }
-  void before_worker_puts(Process& worker, const std::string& key);
-  void before_driver_puts(Process& driver, const std::string& key);
+
+  // These strike at poisonous and unlucky jobs, and return whether the store takes the write.
+  bool before_worker_puts(Process& worker, const std::string& key);
+  bool before_driver_puts(Process& driver, const std::string& key);
 
   // What the system does.
   void on_commit(const Transaction& transaction);
@@ -51,9 +53,11 @@ class Judge {
     bool cancel_sent = false;
     uint32_t workers_killed = 0;
     uint32_t drivers_killed = 0;
+    uint32_t strokes_of_bad_luck = 0;
     Instant began;
   };
 
+  [[nodiscard]] Known* job_that_writes(const std::string& key);
   void on_pending(const JobRecord& job);
   void on_ended(const JobRecord& job);
   void on_named(const Put& put);

@@ -39,6 +39,7 @@ void Process::run_offload(Offload& offload) {
   Dice& dice = world_.dice;
   Duration taken = dice.up_to(only_waiting_ ? 2ms : work_time_);
   if (dice.chance(world_.weather.lag)) taken += dice.any_scale(5s);
+  if (std::exchange(is_slow_step_, false)) taken += 1s;
   after(taken, [this, then = std::move(offload.then)] {
     ++free_threads_;
     begin_offloads();
@@ -48,6 +49,11 @@ void Process::run_offload(Offload& offload) {
 
 void Process::kill() {
   if (std::exchange(alive_, false) && on_death) on_death();
+}
+
+void Process::stop() {
+  if (alive_ && on_stop) on_stop();
+  kill();
 }
 
 void Process::resume() {
@@ -66,6 +72,16 @@ void Process::exhaust_memory() {
   in_crashed_thread_ = true;
   memory_bytes_ = uint64_t{8} << 30;
   after(400ms, [this] { kill(); });
+}
+
+void Process::swell_and_pause() {
+  memory_bytes_ = uint64_t{8} << 30;
+  is_slow_step_ = true;
+  world_.after(300ms, [this] { pause(); });
+  world_.after(15s, [this] {
+    memory_bytes_ = 0;
+    resume();
+  });
 }
 
 void Process::risk_death() {

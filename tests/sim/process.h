@@ -20,6 +20,7 @@ class Process final : public Loop {
   void offload(std::function<void()> work, std::function<void()> then) override;
 
   void kill();
+  void stop();  // As by SIGTERM.
   void pause() { ++pauses_; }
   void resume();
 
@@ -31,6 +32,9 @@ class Process final : public Loop {
 
   // The offload that is running takes memory until the process is killed for it.
   void exhaust_memory();
+
+  // It is over its memory budget, and is paused until that has passed.
+  void swell_and_pause();
   [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
 
   // Called after each step that others can see.
@@ -46,6 +50,7 @@ class Process final : public Loop {
   [[nodiscard]] bool can_act() const { return alive_ && !in_crashed_thread_; }
 
   std::function<void()> on_death;
+  std::function<void()> on_stop;
   Instant cut_from_ledger_until;
   Instant cut_from_store_until;
   int64_t wall_clock_offset_ms = 1'800'000'000'000;
@@ -72,6 +77,7 @@ class Process final : public Loop {
   bool crashing_ = false;
   bool in_crashed_thread_ = false;
   bool only_waiting_ = false;
+  bool is_slow_step_ = false;
 };
 
 }  // namespace patchcensus::sim

@@ -12,7 +12,21 @@ inline constexpr const char* map_name = "land";
 
 // What a poisonous job's tasks do to a worker as they write a part of the patch table, or
 // what its result does to the control node that stores it.
-enum class Poison { none, crashes, kills_silently, exhausts_workers, exhausts_drivers };
+enum class Poison {
+  none,
+  crashes,
+  kills_silently,
+  exhausts_workers,
+  exhausts_drivers,
+  kills_drivers_silently,
+  is_never_stored,  // The store is unavailable for that job's writes, for good.
+
+  // These are only bad luck. They strike some number of times, and the job must then succeed.
+  meets_dying_workers,
+  meets_dying_drivers,
+  meets_stopping_drivers,
+  meets_pausing_workers,  // Which are over their memory budget.
+};
 
 // The body carries the request's number where it alters nothing that matters: as "max_classes", or
 // as a synthetic map's seed. So each job in the ledger can be traced to the request that made it.

@@ -27,6 +27,7 @@ ControlSettings draw_control(Dice& dice) {
   if (dice.chance(0.2)) control.take_over_after = 100ms;  // Often wrongly, which must do no harm.
   control.collect_every = dice.one_of({250ms, 500ms});
   control.trash_expiry = dice.one_of({0ms, 0ms, 2000ms});
+  control.stall_limit = 3min;
   return control;
 }
 

@@ -2,8 +2,15 @@
 
 namespace patchcensus::sim {
 
+namespace {
+
+tl::unexpected<Error> no_answer() {
+  return fail(Problem::unavailable, "The store did not answer.");
+}
+
+}  // namespace
+
 Result<> StoreLink::reach(const std::function<void()>& write) {
-  const auto no_answer = [] { return fail(Problem::unavailable, "The store did not answer."); };
   if (!process_.can_act() || world_.weather.store_is_down) return no_answer();
   if (world_.now() < process_.cut_from_store_until) return no_answer();
   if (world_.dice.chance(world_.weather.store_error)) {
@@ -18,7 +25,7 @@ Result<> StoreLink::reach(const std::function<void()>& write) {
 }
 
 Result<> StoreLink::put(const std::string& key, std::string_view bytes) {
-  if (before_put && process_.can_act()) before_put(key);
+  if (before_put && process_.can_act() && !before_put(key)) return no_answer();
   return reach([to = target(), key, bytes = std::string(bytes)] { (void)to->put(key, bytes); });
 }
 

@@ -21,8 +21,8 @@ class StoreLink final : public Store {
   Result<std::vector<ObjectInfo>> list(const std::string& folder) override;
   Result<std::vector<std::string>> list_folders(const std::string& folder) override;
 
-  // If set, may kill or crash the process.
-  std::function<void(const std::string& key)> before_put;
+  // If set, may kill or crash the process. If it returns false, the store does not answer.
+  std::function<bool(const std::string& key)> before_put;
 
  private:
   [[nodiscard]] std::shared_ptr<Store> target() const {

@@ -10,6 +10,7 @@
 #include "control/scheduling/ending.h"
 #include "control/store_layout.h"
 #include "paint/stored.h"
+#include "store/circuit_breaker.h"
 #include "store/promised.h"
 
 namespace patchcensus {
@@ -19,9 +20,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration store_retry_pause = 100ms;
 constexpr Duration ledger_retry_pause = 20ms;
-
-// A worker may have written to a copy of the store. Other workers may get the tasks next time.
-constexpr int most_computations = 3;
 
 Result<> check_result_is_whole(Store& store, const std::string& folder, const Outcome& outcome) {
   std::vector<std::string> keys;
@@ -89,7 +87,6 @@ void Attempt::load_request() {
 
 void Attempt::compute() {
   computing_ = true;
-  ++computations_;
   context_.runner.start(
       order(), while_alive([this](Result<Outcome> outcome) { on_outcome(std::move(outcome)); }));
 }
@@ -116,19 +113,38 @@ Order Attempt::order() const {
 }
 
 Activity Attempt::activity() const {
-  if (!computing_) return {result_ ? 1.0 : 0.0, stuck_on_};
-  return {context_.runner.progress(job_.record.id), context_.runner.waiting_for(job_.record.id)};
+  const std::string& id = job_.record.id;
+  Activity activity = computing_
+                          ? Activity{context_.runner.progress(id), context_.runner.waiting_for(id)}
+                          : Activity{result_ ? 1.0 : 0.0, stuck_on_};
+  if (activity.waiting_for.empty() && overdue_for() > 0s) {
+    activity.waiting_for = fmt::format("A step of this job on {} seems to hang; check the store.",
+                                       context_.settings.node_name);
+  }
+  return activity;
+}
+
+uint64_t Attempt::work_done() const {
+  return computing_ ? context_.runner.work_done(job_.record.id) : 0;
 }
 
 // Each takeover allows a step more time, so that one which is merely long ends on some node.
-Duration Attempt::stuck_for() const {
-  const JobRecord& job = job_.record;
+Duration Attempt::overdue_for() const {
   const Instant now = context_.loop.now();
-  const Duration refused_for =
-      computing_ ? context_.runner.stuck_for(job.id) : now - stuck_since_.value_or(now);
-  const Duration step_for =
-      computing_ ? context_.runner.computing_for(job.id) : now - store_call_since_.value_or(now);
-  return std::max(refused_for, step_for - timing::stuck_limit * (1 + job.takeovers));
+  const Duration step_for = computing_ ? context_.runner.computing_for(job_.record.id)
+                                       : now - store_call_since_.value_or(now);
+  return step_for - timing::stuck_limit * (1 + job_.record.takeovers);
+}
+
+// While the store answers, an import can only be waiting for its source. That is no reason for this
+// node to give up its other jobs.
+Duration Attempt::stuck_for() const {
+  const Instant now = context_.loop.now();
+  if (!computing_) return std::max(now - stuck_since_.value_or(now), overdue_for());
+  if (job_.record.kind == JobKind::import &&
+      context_.surroundings.store_silence() < store_silence_limit)
+    return overdue_for();
+  return std::max(context_.runner.stuck_for(job_.record.id), overdue_for());
 }
 
 void Attempt::on_outcome(Result<Outcome> outcome) {
@@ -152,7 +168,7 @@ void Attempt::save() {
 template <class T>
 bool Attempt::retries(const Result<T>& outcome, void (Attempt::*step)()) {
   store_call_since_.reset();
-  if (outcome || outcome.error().problem != Problem::unavailable) {
+  if (outcome || !is_outage(outcome.error())) {
     stuck_since_.reset();
     stuck_on_.clear();
     return false;
@@ -165,7 +181,9 @@ bool Attempt::retries(const Result<T>& outcome, void (Attempt::*step)()) {
 
 void Attempt::on_saved(const Result<Manifest>& saved) {
   if (retries(saved, &Attempt::save)) return;
-  if (!saved && saved.error().problem == Problem::damaged && computations_ < most_computations) {
+  // A worker may have written to a copy of the store. Other workers may get the tasks next time.
+  if (!saved && saved.error().problem == Problem::damaged &&
+      !incomplete_results_.add(saved.error())) {
     spdlog::warn("Job {} is computed again: {}", job_.record.id, saved.error().message);
     return compute();
   }

@@ -22,6 +22,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   // It is moot once the job's record is no longer at this revision.
   [[nodiscard]] Revision fence() const { return job_.revision; }
   [[nodiscard]] Activity activity() const;
+  [[nodiscard]] uint64_t work_done() const;
   [[nodiscard]] Duration age() const { return context_.loop.now() - started_; }
 
   // For how long the store has been refusing this node what the job needs, or a step has been
@@ -29,6 +30,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   [[nodiscard]] Duration stuck_for() const;
 
  private:
+  [[nodiscard]] Duration overdue_for() const;
   void load_request();
   [[nodiscard]] Order order() const;
 
@@ -59,7 +61,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   std::string name_;
   Instant started_;
   bool computing_ = false;
-  int computations_ = 0;
+  FailureCount incomplete_results_;
   std::shared_ptr<const Outcome> result_;
   std::optional<Instant> store_call_since_;
   std::optional<Instant> stuck_since_;

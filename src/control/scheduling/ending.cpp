@@ -6,9 +6,6 @@
 namespace patchcensus {
 namespace {
 
-// One crash may be the machine's fault. A third would leave none of three control nodes untouched.
-constexpr uint32_t crashes_to_fail = 2;
-
 // A reason may quote what a user sent, and the record must stay small.
 constexpr size_t max_reason_bytes = 1 << 10;
 
@@ -63,7 +60,7 @@ Transaction ending_as_cancelled(const Context& context, const Stored<JobRecord>&
 }
 
 Transaction counting_a_crash(const Context& context, Stored<JobRecord> job) {
-  if (++job.record.crashes < crashes_to_fail) {
+  if (++job.record.crashes < driver_crashes_to_give_up) {
     const std::string key = keys::pending + job.record.id;
     return {.conditions = {{key, job.revision}}, .puts = {{key, encode_record(job.record)}}};
   }

@@ -44,7 +44,7 @@ Scheduler::Scheduler(Context& context)
     : context_(context),
       store_gate_(context.loop, store_calls_at_once),
       silence_(context.settings.poll_every),
-      suspects_(context.settings.node_name) {}
+      setbacks_(context.settings, context.surroundings.was_stopped_cleanly) {}
 
 // A node that is cut off from the workers or the store stops its heartbeats, and so gives its jobs
 // to one that is not. It takes none either, so jobs do not circle while the fault is everybody's.
@@ -112,7 +112,8 @@ bool Scheduler::has_outdated_heartbeat() const {
 // Memory that was already in use is not the suspect's: a stopped job's last step may still hold it.
 bool Scheduler::suspect_has_taken_much_memory() {
   if (isolating_.empty() || attempts_.size() > 1) return false;
-  const bool is_much = context_.surroundings.memory_bytes() > much_control_memory_bytes;
+  const bool is_much =
+      context_.surroundings.memory_bytes() > context_.settings.memory.control_bytes();
   if (!is_much) alone_with_little_memory_ = isolating_;
   return is_much && alone_with_little_memory_ == isolating_;
 }
@@ -122,7 +123,7 @@ std::optional<Put> Scheduler::heartbeat() {
   const bool has_news = !attempts_.empty() || !isolating_.empty() || has_outdated_heartbeat();
   if (now < next_heartbeat_ || !has_news || !is_fit()) return std::nullopt;
   next_heartbeat_ = now + context_.settings.poll_every;
-  HeartbeatRecord heartbeat{.deaths = suspects_.own_deaths(), .isolating = isolating_};
+  HeartbeatRecord heartbeat{.setbacks = setbacks_.records(), .isolating = isolating_};
   heartbeat.uses_much_memory = suspect_has_taken_much_memory();
   if (lacks_store()) heartbeat.store_silence_ms = context_.surroundings.store_silence() / 1ms;
   for (const auto& [id, attempt] : attempts_) {
@@ -138,9 +139,9 @@ std::optional<Put> Scheduler::heartbeat() {
 
 void Scheduler::on_poll() {
   if (const auto job_id = context_.surroundings.job_that_crashed()) return report_crash(*job_id);
-  suspects_.observe(context_.live(), context_.loop.now());
-  fail_convicted_jobs();
   workers_ = context_.runner.live_workers().size();
+  note_setbacks();
+  fail_convicted_jobs();
   context_.runner.expect_jobs_on(newest_maps(context_.live()));
   if (is_fit()) {
     silence_.observe(context_.live(), context_.loop.now());
@@ -164,8 +165,20 @@ void Scheduler::report_crash(const std::string& job_id) {
   context_.ledger.update(plan, [](const Result<>& /*or_the_next_crash_counts*/) {});
 }
 
+void Scheduler::note_setbacks() {
+  const Instant now = context_.loop.now();
+  const LiveRecords& live = context_.live();
+  setbacks_.observe(live, now);
+  if (!has_workers()) return;
+  for (const auto& [id, attempt] : attempts_) {
+    if (live.pending.contains(id))
+      setbacks_.note(id, attempt->work_done(), attempt->activity().waiting_for);
+  }
+  if (attempts_.empty()) setbacks_.note(isolating_, 0, setbacks_.reason_to_pause(isolating_, now));
+}
+
 void Scheduler::fail_convicted_jobs() {
-  for (const auto& [id, error] : suspects_.convicted()) {
+  for (const auto& [id, error] : setbacks_.verdicts()) {
     if (!failing_.insert(id).second) continue;
     spdlog::error("Job {}: {}", id, error.message);
     context_.ledger.transact(
@@ -196,13 +209,13 @@ void Scheduler::isolate_a_suspect() {
   };
   if (!may_take(isolating_)) isolating_.clear();
   if (isolating_.empty() && !is_another_node_isolating()) {
-    const auto suspects = suspects_.all();
+    const auto suspects = setbacks_.suspects();
     const auto next = std::ranges::find_if(suspects, may_take);
     if (next != suspects.end()) isolating_ = *next;
   }
   if (isolating_.empty() || !attempts_.empty() || !claiming_.empty()) return;
   const Stored<JobRecord>& job = live.pending.at(isolating_);
-  if (suspects_.may_retry(isolating_, context_.loop.now())) take(job);
+  if (setbacks_.reason_to_pause(isolating_, context_.loop.now()).empty()) take(job);
 }
 
 void Scheduler::take(const Stored<JobRecord>& job) {
@@ -233,7 +246,7 @@ void Scheduler::fill_slots(JobKind kind, uint32_t slots) {
 std::vector<Contender> Scheduler::candidates(JobKind kind) const {
   std::vector<Contender> found;
   for (const auto& [id, job] : context_.live().pending) {
-    if (job.record.kind != kind || suspects_.contains(id)) continue;
+    if (job.record.kind != kind || setbacks_.is_suspect(id)) continue;
     if (is_mine(job.record) || is_orphan(job.record) || is_set_aside(job.record) ||
         is_kept_from_store(job.record)) {
       found.push_back(
@@ -314,6 +327,7 @@ JobStatus Scheduler::status_of(const Stored<JobRecord>& job) const {
     status.activity = *reported;
   } else {
     status.queue_position = queue_position(job);
+    status.activity.waiting_for = setbacks_.reason_to_pause(job.record.id, context_.loop.now());
   }
   if (!has_workers()) {
     status.activity.waiting_for =

@@ -6,8 +6,8 @@
 // it can start, which spreads a dead node's queue over the living.
 //
 // A job may be taken over any number of times, as a silent node is no evidence against it. Only a
-// node that crashes in the job's own work holds that against it, with its last write. suspects.h is
-// about nodes that are killed.
+// node that crashes in the job's own work holds that against it, with its last write. setbacks.h is
+// about nodes that are killed, and jobs that get no further.
 #pragma once
 
 #include <map>
@@ -17,8 +17,8 @@
 
 #include "control/scheduling/attempt.h"
 #include "control/scheduling/fair_share.h"
+#include "control/scheduling/setbacks.h"
 #include "control/scheduling/silence.h"
-#include "control/scheduling/suspects.h"
 
 namespace patchcensus {
 
@@ -47,6 +47,7 @@ class Scheduler {
  private:
   void report_crash(const std::string& job_id);
   void reconcile();
+  void note_setbacks();
   void fail_convicted_jobs();
   void isolate_a_suspect();
   void take(const Stored<JobRecord>& job);
@@ -74,7 +75,7 @@ class Scheduler {
   std::map<JobKind, FairShare> shares_;
   std::map<std::string, std::shared_ptr<Attempt>> attempts_;
   std::set<std::string> claiming_;
-  Suspects suspects_;
+  Setbacks setbacks_;
   std::string isolating_;  // The suspect that runs alone here, or will once the others have ended.
   std::string alone_with_little_memory_;  // The last suspect that was.
   std::set<std::string> failing_;

@@ -3,10 +3,11 @@
 //     start [leaves=N] [fan_in=N] [urgent] [branch]   With "branch", the lead is not a job's root.
 //     take PART WORKER [every=MS] [FLAG...]   The worker sends heartbeats until it is turned away.
 //     silence WORKER                          It stops sending them.
-//     die PART COUNT [FLAG...]                So many workers in turn take the part and vanish.
+//     die PART COUNT                          So many workers in turn take the part and vanish.
 //     answer PART WORKER
 //     fail PART WORKER [unavailable|damaged] [final]
 //     hand-back PART WORKER
+//     status                                  What the lead is waiting for.
 #include "script.h"
 
 namespace patchcensus {
@@ -30,6 +31,9 @@ class LeadStage final : public Stage {
                               : in.has("damaged")   ? Problem::damaged
                                                     : Problem::failed;
       report(in, Failure{in[1], ticket_of(in), {problem, "It went wrong."}, in.has("final")});
+    };
+    commands["status"] = [this](const Arguments&) {
+      record(fmt::format("status \"{:.70}\"", lead_->waiting_for()));
     };
     commands["hand-back"] = [this](const Arguments& in) {
       report(in, HandBack{in[1], ticket_of(in)});
@@ -56,10 +60,8 @@ class LeadStage final : public Stage {
   [[nodiscard]] Heartbeat heartbeat_of(const std::string& worker, const Arguments& in) const {
     return {.worker = worker,
             .ticket = ticket_of(in),
-            .other_job_is_computing = in.has("other-job"),
             .next_in_ms = static_cast<uint16_t>(in.option("every", 25)),
             .is_stalled = in.has("stalled"),
-            .uses_much_memory = in.has("much-memory"),
             .lacks_store = in.has("no-store")};
   }
 

@@ -82,9 +82,7 @@ class WorkerStage final : public Stage {
   void on_heartbeat(const Heartbeat& heartbeat) {
     const uint32_t id = heartbeat.ticket.part;
     std::string flags = heartbeat.asks ? "asks" : "runs";
-    if (heartbeat.other_job_is_computing) flags += " other-job";
     if (heartbeat.is_stalled) flags += " stalled";
-    if (heartbeat.uses_much_memory) flags += " much-memory";
     if (heartbeat.lacks_store) flags += " no-store";
     record(fmt::format("heartbeat for task {}, the next in {} ms", id, heartbeat.next_in_ms));
     if (std::exchange(flags_[id], flags) != flags) {
@@ -124,7 +122,11 @@ class WorkerStage final : public Stage {
                  {.name = "worker",
                   .store_silence = [this] { return store_silence_; },
                   .is_crashing = [this] { return is_crashing_; },
-                  .memory_bytes = [this] { return memory_bytes_; }}};
+                  .memory_bytes = [this] { return memory_bytes_; },
+                  .keep_note =
+                      [this](const std::string& note) {
+                        record(fmt::format("note {} failures", decode_death_note(note).size()));
+                      }}};
 };
 
 const bool has_worker_scripts = register_scripts(

@@ -116,11 +116,11 @@ TEST_F(TakeoverTest, DriversThatOnlyFallSilentAreNotHeldAgainstAJob) {
 
 TEST_F(TakeoverTest, AfterTwoDeathsJobsRunAloneAndOnlyOneThatExhaustsMemoryFails) {
   const std::string other = submit_census(*first).value().job.id;
-  kill_and_restart(2, 2 * much_control_memory_bytes);
-  kill_and_restart(2, 2 * much_control_memory_bytes);
+  kill_and_restart(2, 2 * settings.memory.control_bytes());
+  kill_and_restart(2, 2 * settings.memory.control_bytes());
   run_until([&] { return !first->runner.orders.empty(); });
   const std::string culprit = first->runner.orders.begin()->first;
-  kill_and_restart(1, 2 * much_control_memory_bytes);
+  kill_and_restart(1, 2 * settings.memory.control_bytes());
   EXPECT_THAT(end_of(*first, culprit).error.message, testing::HasSubstr("3 control nodes died"));
   EXPECT_EQ(finish(*first, culprit == id ? other : id).state, JobState::done);
 }

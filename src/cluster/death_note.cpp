@@ -1,0 +1,32 @@
+#include "cluster/death_note.h"
+
+#include "base/bytes.h"
+
+namespace patchcensus {
+
+constexpr FormatTag note_tag = "PCdie001";
+
+std::string encode_death_note(const std::vector<UnsentMessage>& messages) {
+  if (messages.empty()) return "";
+  Writer out;
+  out.number(messages.size());
+  for (const auto& [lane, address, bytes] : messages) {
+    out.number(lane);
+    out.text(address);
+    out.text(bytes);
+  }
+  return seal(note_tag, out.take());
+}
+
+std::vector<UnsentMessage> decode_death_note(std::string_view note) {
+  const auto body = unseal(note_tag, note);
+  if (!body) return {};
+  Reader in(*body);
+  std::vector<UnsentMessage> messages(in.count());
+  for (UnsentMessage& message : messages) {
+    message = {static_cast<Lane>(in.number()), std::string(in.text()), std::string(in.text())};
+  }
+  return messages;
+}
+
+}  // namespace patchcensus

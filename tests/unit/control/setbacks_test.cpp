@@ -1,0 +1,76 @@
+#include "control/scheduling/setbacks.h"
+
+#include <gmock/gmock.h>
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SetbacksTest : public testing::Test {
+ protected:
+  SetbacksTest() { live.pending["job"] = {}; }
+
+  // The node that ran the job ends, and the next starts and reads the heartbeats.
+  void restart(bool cleanly = false) {
+    live.heartbeats[name].record = {.running = {{"job", {}}}, .setbacks = node.records()};
+    node = Setbacks({.node_name = name, .stall_limit = 100s}, cleanly);
+    node.observe(live, now);
+  }
+
+  void pass(int seconds, uint64_t work_done, const std::string& waiting_for) {
+    for (; seconds > 0; --seconds) {
+      node.observe(live, now += 1s);
+      node.note("job", work_done, waiting_for);
+    }
+  }
+
+  void sit_out_the_pause() {
+    while (!node.reason_to_pause("job", now).empty()) pass(1, 0, node.reason_to_pause("job", now));
+  }
+
+  [[nodiscard]] bool has_failed() const { return node.verdicts().contains("job"); }
+
+  std::string name = "control-0";
+  LiveRecords live;
+  Instant now;
+  Setbacks node{{.node_name = name, .stall_limit = 100s}, true};
+};
+
+TEST_F(SetbacksTest, NoNumberOfDeathsFailsAJobThatGetsFurther) {
+  for (uint64_t death = 1; death <= 500; ++death) {
+    restart();
+    EXPECT_EQ(node.is_suspect("job"), death >= 2);
+    sit_out_the_pause();
+    ASSERT_FALSE(has_failed());
+    pass(1, death / 5, "");
+  }
+}
+
+TEST_F(SetbacksTest, CleanRestartsAreNotEvenNoted) {
+  for (int stop = 0; stop < 20; ++stop) restart(/*cleanly=*/true);
+  EXPECT_TRUE(node.records().empty());
+}
+
+TEST_F(SetbacksTest, ThePausesOfAJobThatAlwaysDiesAtOnePlaceAddUpToTheLimit) {
+  int deaths = 0;
+  for (; !has_failed(); ++deaths) {
+    pass(1'000, 7, "");
+    restart();
+    sit_out_the_pause();
+  }
+  EXPECT_EQ(deaths, 17);
+}
+
+TEST_F(SetbacksTest, AStallOutlastsARestartAndEndsOnlyWithNewWork) {
+  pass(99, 5, "The store is down.");
+  pass(99, 6, "The store is down.");
+  restart(/*cleanly=*/true);
+  pass(1'000, 6, "");
+  EXPECT_FALSE(has_failed());
+  pass(1, 6, "The source is down.");
+  EXPECT_THAT(node.verdicts().at("job").message, testing::EndsWith("The source is down."));
+}
+
+}  // namespace
+}  // namespace patchcensus
