@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from .arrays import ArrayMap, CellSize
+from .declared import OUTPUTS
 from .errors import BadInput
 from .from_rasterio import file_behind, is_rasterio_dataset, read_dataset
 from .from_xarray import is_data_array, read_data_array
@@ -64,28 +65,27 @@ def run(
     """
     if is_rasterio_dataset(raster):
         raster = file_behind(raster) or raster
-    request = request_of(options) | {"threads": threads}
+    request = request_of(options)
+    flags: dict[str, Any] = {"job": json.dumps(request, default=str), "threads": threads}
     kept = Scratch()
-    if request.get("patches"):
-        request["patches"] = kept.folder / ("patches.parquet" if has_pyarrow() else "patches.csv")
-    if labels := request.get("labels"):
-        request["labels"] = kept.folder / "labels.tif"
-        request["label_with"] = "id" if labels is True else labels
+    for name in OUTPUTS.keys() & request.keys():
+        extension = "tif" if OUTPUTS[name] == "raster" else "parquet" if has_pyarrow() else "csv"
+        flags[name] = kept.folder / f"{name}.{extension}"
     with tempfile.TemporaryDirectory(prefix="patchcensus-") as inputs:
         if isinstance(raster, (str, os.PathLike)):
             if any(value is not None for value in (cell_size, origin, crs)):
                 raise BadInput("A file says where it lies; leave out cell_size, origin and crs.")
             path = os.fspath(raster)
-            request |= {"band": band, "nodata": _whole_if_possible(nodata)}
+            flags |= {"band": band, "nodata": _whole_if_possible(nodata)}
         else:
             in_memory = _array_map(raster, band, nodata)
             in_memory.place(cell_size, origin)
             in_memory.crs = in_memory.crs if crs is None else crs
             path = str(in_memory.write(Path(inputs)))
         if (regions := options.get("regions")) is not None:
-            request["regions"] = _regions_file(regions, options.get("region_field"), Path(inputs))
+            flags["regions"] = _regions_file(regions, options.get("region_field"), Path(inputs))
         try:
-            output = call_program(["run", "--format=json", *flags_of(request), "--", path], progress)
+            output = call_program(["run", "--format=json", *flags_of(flags), "--", path], progress)
         except BadInput as error:
             raise _about_the_array(error, path) if path.startswith(inputs) else error from None
     return Result(json.loads(output), kept, name_type(regions, options.get("region_field")))

@@ -19,12 +19,17 @@ struct Sinks {
 };
 
 struct Inputs {
-  Job job;                                   // check_job has passed.
+  Job job;                                   // check_job_on has passed.
   std::shared_ptr<const CellSource> map;     // On a cluster, a PackedMap.
   std::shared_ptr<const RegionSet> regions;  // Null unless the job has some.
 
   // What absent_from_map() gives. It is asked once the map has been read.
   std::function<Result<std::set<Code>>()> absent_classes;
+
+  // Of an analysis that reads several maps, those after the first. All lie on the same grid.
+  std::vector<std::shared_ptr<const CellSource>> further_maps;
+
+  std::vector<Region> polygons;  // For `verify` alone: the regions, in the map's coordinates.
 
   std::shared_ptr<Store> store;
   std::string folder;  // In the store.

@@ -1,20 +1,11 @@
 #include "analyses/workloads.h"
 
-#include "analyses/census/census_workload.h"
 #include "analyses/import/import_workload.h"
 #include "analyses/import/tile_survey_workload.h"
-#include "analyses/labels/labels_workload.h"
 #include "analyses/regions/region_workload.h"
 #include "census/absent_classes.h"
 
 namespace patchcensus {
-
-Result<std::shared_ptr<const LocalWorkload>> open_pass(Inputs inputs, std::string_view carried) {
-  if (inputs.regions) return regions_pass(std::move(inputs));
-  if (inputs.job.labels) return labels_pass(std::move(inputs), carried);
-  TRY_ASSIGN(auto search, median_search_for(inputs, carried));
-  return std::make_shared<CensusPass>(std::move(inputs), std::move(search));
-}
 
 Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
                                                         const PlanSettings& plan,
@@ -28,14 +19,23 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
   }
   TRY_ASSIGN(Inputs inputs, inputs_of(order, scope));
   inputs.grain_side = plan.grain_side;
-  return open_pass(std::move(inputs), order.carried);
+  const Analysis& analysis = analysis_of(inputs.job);
+  return analysis.open_pass(std::move(inputs), order.carried);
 }
 
 Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) {
-  TRY_ASSIGN(const auto map, open_map(order.map_folder));
-  Inputs inputs{.map = map, .store = store_, .folder = order.output_folder};
-  TRY_ASSIGN(inputs.job, job_from_json(Json::parse(order.request, nullptr, false)));
-  TRY(check_job(inputs.job, map->info()));
+  Inputs inputs{.store = store_, .folder = order.output_folder};
+  TRY_ASSIGN(inputs.job, read_job(Json::parse(order.request, nullptr, false)));
+  std::vector<std::shared_ptr<const PackedMap>> maps;
+  std::vector<MapInfo> infos;
+  for (const std::string& folder : order.map_folders) {
+    TRY_ASSIGN(maps.emplace_back(), open_map(folder));
+    infos.push_back(maps.back()->info());
+  }
+  TRY(check_job_on(inputs.job, infos));
+  const auto& map = maps.front();
+  inputs.map = map;
+  inputs.further_maps.assign(maps.begin() + 1, maps.end());
   inputs.absent_classes = [map, job = inputs.job] {
     return absent_from_map(job, map->info(), map->manifest().classes);
   };

@@ -1,20 +1,14 @@
-// The list of the kinds of analysis. It turns an order into the pass that carries it out.
+// Turns an order into the pass that carries it out.
 #pragma once
 
-#include "analyses/inputs.h"
+#include "analyses/analysis.h"
 #include "base/recent.h"
-#include "exec/pass.h"
 #include "packed/packed_map.h"
 
 namespace patchcensus {
 
-// An order's request is what job_from_json reads, or what open_import_source does.
-inline constexpr const char* census_kind = "census";
+// Such an order's request is what open_import_source reads. That of any other is for read_job.
 inline constexpr const char* import_kind = "import";
-
-// The pass of a job on a map that comes after the one which left `carried`, or else its first.
-[[nodiscard]] Result<std::shared_ptr<const LocalWorkload>> open_pass(Inputs inputs,
-                                                                     std::string_view carried);
 
 struct WorkerCache {
   std::shared_ptr<DiskCache> files;  // Null on a control node.

@@ -50,14 +50,18 @@ Json document_of(const JobStatus& status) {
   const bool is_import = job.kind == JobKind::import;
   Json document = {{"id", job.id},
                    {"state", name_of_state(job.state)},
-                   {"kind", is_import ? "import" : "census"},
+                   {"kind", is_import ? "import" : job.analysis},
                    {"user", job.user},
                    {"raster", job.map_name},
-                   {"version", is_import ? job.id : job.map_version},
+                   {"version", job.maps.empty() ? job.id : job.maps.front().version},
                    {"request", request_of(job)},
                    {"driver", job.driver},
                    {"takeovers", job.takeovers},
                    {"submitted", rfc3339(job.submitted_ms)}};
+  for (size_t i = 1; i < job.maps.size(); ++i) {
+    document["further_rasters"].push_back(
+        {{"raster", job.maps[i].name}, {"version", job.maps[i].version}});
+  }
   if (!job.request_omits.empty()) document["request_omits"] = job.request_omits;
   add_state(status, document);
   return document;

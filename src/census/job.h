@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/json.h"
+#include "census/option_types.h"
 #include "grid/patch_batch.h"
 #include "grid/reclass.h"
 #include "label/label_tile.h"
@@ -46,12 +46,7 @@ enum class LabelWith { id, area, cells };
 inline constexpr int64_t labelled_block_side = 512;
 inline constexpr uint64_t max_labelled_blocks = 1 << 21;
 
-// The side of a grid's squares. One of the two is zero.
-struct GridSize {
-  int64_t cells = 0;
-  double metres = 0;
-};
-
+// The members before `request` are the options of a census, which any analysis may borrow.
 struct Job {
   Connectivity connectivity = Connectivity::eight;
   Reclass reclass;
@@ -68,8 +63,18 @@ struct Job {
   // Each region is a landscape of its own. Polygons are too large to travel with the job.
   std::string region_field;  // Empty without polygons.
   std::string region_set;    // The name under which a cluster keeps them, if it does.
-  std::optional<GridSize> grid;
+  std::optional<Distance> grid;
   std::optional<Rect> extent;  // Set only while one region is surveyed: the box around it.
+
+  Json request = Json::object();  // What all this was read from, as check_request gives it.
+
+  // For an option that has no member here.
+  [[nodiscard]] bool has(const Option& option) const { return request.contains(option.name); }
+  // Requires: the job has it, as it always does if the option has a default or is required.
+  template <class T = Json>
+  [[nodiscard]] T get(const Option& option) const {
+    return request.at(option.name).get<T>();
+  }
 
   [[nodiscard]] bool has_regions() const { return grid || !region_field.empty(); }
   [[nodiscard]] bool uses_index() const { return !tile && edge_depth == 0; }
@@ -90,14 +95,17 @@ struct Job {
   [[nodiscard]] std::vector<size_t> median_measures() const;
 };
 
-// The body of POST /v1/jobs, less "raster". A key that it does not know is bad input.
-[[nodiscard]] Result<Job> job_from_json(const Json& json);
-[[nodiscard]] Json to_json(const Job& job);
+[[nodiscard]] const std::vector<Option>& census_options();
+[[nodiscard]] const Option& census_option(std::string_view name);
+
+// From an object that may have these options.
+[[nodiscard]] Result<Job> job_from_json(const Json& json,
+                                        std::span<const Option> options = census_options());
+
+// The request with what it implies, as a result's `run.job` shows it.
+[[nodiscard]] Json as_run(const Job& job);
 
 // Whether the job makes sense on this map.
 [[nodiscard]] Result<> check_job(const Job& job, const MapInfo& map);
-
-// Reads a pair of classes such as "10:20", and puts the lower first.
-[[nodiscard]] std::optional<std::pair<Code, Code>> parse_class_pair(std::string_view text);
 
 }  // namespace patchcensus

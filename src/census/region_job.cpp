@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "base/text.h"
 #include "census/region_entries.h"
 #include "metrics/catalogue.h"
 #include "regions/box.h"
@@ -49,22 +48,6 @@ Result<int64_t> cells_along(double metres, const CellSize& cell) {
 }
 
 }  // namespace
-
-std::optional<GridSize> grid_size_from(const Json& value) {
-  const std::string text = value.is_string() ? value.get<std::string>() : value.dump();
-  if (const auto cells = parse_number<int32_t>(text); cells > 0) return GridSize{.cells = *cells};
-  if (!text.ends_with('m')) return std::nullopt;
-  const bool in_km = text.ends_with("km");
-  const double metres =
-      parse_number<double>(text.substr(0, text.size() - (in_km ? 2 : 1))).value_or(0) *
-      (in_km ? 1000 : 1);
-  if (metres > 0 && std::isfinite(metres)) return GridSize{.metres = metres};
-  return std::nullopt;
-}
-
-Json to_json(const GridSize& size) {
-  return size.cells > 0 ? Json(size.cells) : Json(fmt::format("{}m", size.metres));
-}
 
 Result<int64_t> grid_side_cells(const Job& job, const MapInfo& map) {
   TRY_ASSIGN(const int64_t side, job.grid->cells > 0 ? Result<int64_t>(job.grid->cells)

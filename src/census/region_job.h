@@ -6,10 +6,6 @@
 
 namespace patchcensus {
 
-// Reads 500 (cells), "300m" or "5km".
-[[nodiscard]] std::optional<GridSize> grid_size_from(const Json& value);
-[[nodiscard]] Json to_json(const GridSize& size);
-
 // Fails unless that is a whole number of cells and makes few enough squares.
 // Requires: the job has a grid.
 [[nodiscard]] Result<int64_t> grid_side_cells(const Job& job, const MapInfo& map);

@@ -170,7 +170,7 @@ std::string landscape_text(std::string_view opening, const Totals& totals, const
 void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
   if (!json.contains("warnings")) json["warnings"] = Json::array();
   add_warnings(map.warnings, json);
-  json["run"] = {{"job", to_json(job)}};
+  json["run"] = {{"job", as_run(job)}};
   if (job.patches) {
     json["run"]["map"] = {{"transform", map.transform}, {"crs", valid_text(map.crs_wkt)}};
   }

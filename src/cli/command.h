@@ -27,6 +27,7 @@ void add_run_commands(CLI::App& app);  // run and verify
 void add_import_command(CLI::App& app);
 void add_synth_command(CLI::App& app);
 void add_metrics_command(CLI::App& app);
+void add_describe_command(CLI::App& app);
 void add_worker_command(CLI::App& app);
 void add_job_commands(CLI::App& app);       // submit, status, result, cancel and jobs
 void add_download_commands(CLI::App& app);  // patches and labels

@@ -1,7 +1,6 @@
 // patchcensus submit, status, result, cancel and jobs.
 #include "cli/job_options.h"
 #include "cli/print_result.h"
-#include "cli/region_options.h"
 #include "cli/remote.h"
 #include "net/url.h"
 #include "regions/geojson.h"
@@ -14,12 +13,9 @@ struct Options {
   std::string format;
   bool wait = false;
 
-  std::string map_name;
+  std::vector<std::string> map_names;
   JobOptions job;
-  RegionOptions regions;
   bool overwrite = false;
-  bool keep_patches = false;
-  bool keep_labels = false;
   std::string idempotency_key;
 
   std::string user;
@@ -58,24 +54,24 @@ Result<ResultDocument> result_of(ApiClient& client, const Json& status) {
 
 Result<Json> send(ApiClient& client, const Options& options, const Job& job,
                   const RegionLayer& layer) {
-  Json request = {{"raster", options.map_name}};
-  request.update(to_json(job));
+  const auto& names = options.map_names;
+  Json request = {{"raster", names.size() == 1 ? Json(names.front()) : Json(names)}};
+  request.update(job.request);
   const std::string geojson =
-      options.regions.has_file() ? to_geojson(layer, job.region_field, Geometries::wkb) : "";
+      options.job.regions.has_file() ? to_geojson(layer, job.region_field, Geometries::wkb) : "";
   return submit_job(client, "/v1/jobs", request, options.idempotency_key, geojson);
 }
 
 Result<> submit(ApiClient& client, const Options& options) {
-  TRY_ASSIGN(Job job, options.job.job(options.keep_labels));
-  job.patches = options.keep_patches;
-  TRY(options.regions.amend(job, options.overwrite));
+  TRY_ASSIGN(const Job job, options.job.job());
+  TRY(options.job.regions.check_output(job, options.overwrite));
   MapInfo map;
   RegionLayer layer;
-  if (options.regions.has_output()) {
-    TRY_ASSIGN(map, describe_map(client, options.map_name));
+  if (options.job.regions.has_output()) {
+    TRY_ASSIGN(map, describe_map(client, options.map_names.front()));
   }
-  if (options.regions.has_file() || options.regions.has_output()) {
-    TRY_ASSIGN(layer, as_bad_input(options.regions.load(job, map)));
+  if (options.job.regions.has_file() || options.job.regions.has_output()) {
+    TRY_ASSIGN(layer, as_bad_input(options.job.regions.load(job, map)));
   }
   TRY_ASSIGN(Json status, send(client, options, job, layer));
   const std::string id = status.at("id");
@@ -84,7 +80,7 @@ Result<> submit(ApiClient& client, const Options& options) {
   }
   TRY_ASSIGN(status, wait_for_job(client, status));
   TRY_ASSIGN(const ResultDocument result, result_of(client, status));
-  TRY(options.regions.save(std::move(layer), map, result));
+  TRY(options.job.regions.save(std::move(layer), map, result));
   TRY(print_result(result, options.format));
   if (job.patches) fmt::print(stderr, "For every patch: patchcensus patches {} FILE.parquet\n", id);
   if (job.labels) fmt::print(stderr, "For the labelled map: patchcensus labels {} FILE.tif\n", id);
@@ -128,11 +124,8 @@ Result<> list_jobs(ApiClient& client, const Options& options) {
 void add_submit(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("submit", "Take a census on a cluster");
   const auto options = std::make_shared<Options>();
-  command.add_option("name", options->map_name, "A map that `maps` lists")->required();
-  options->job.add_to(command);
-  options->regions.add_to(command, /*on_a_cluster=*/true);
-  command.add_flag("--keep-patches", options->keep_patches, "Keep the table of every patch");
-  command.add_flag("--keep-labels", options->keep_labels, "Keep a labelled map, for `labels`");
+  command.add_option("name", options->map_names, "A map that `maps` lists")->required();
+  options->job.add_to(command, /*on_a_cluster=*/true);
   command.get_option("--regions-out")
       ->needs(
           command.add_flag("--wait", options->wait, "Print the result instead of the job's id"));

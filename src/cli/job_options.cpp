@@ -1,97 +1,116 @@
 #include "cli/job_options.h"
 
-#include "base/text.h"
-#include "metrics/catalogue.h"
-
 namespace patchcensus {
 namespace {
 
-// What is not a number stays text, and job_from_json then says what it expected.
-template <class Number>
-Json number_or_text(std::string_view text) {
-  const auto number = parse_number<Number>(text);
-  return number ? Json(*number) : Json(text);
-}
+constexpr const char* hidden = "";
 
-Json whole_numbers(std::string_view text) {
-  Json list = Json::array();
-  for (const auto piece : split(text, ',')) list.push_back(number_or_text<int64_t>(piece));
-  return list;
-}
-
-Json weights(std::string_view text) {
-  Json object = Json::object();
-  for (const auto rule : split(text, ',')) {
-    const auto sides = split(rule, '=');
-    const Json weight = sides.size() == 2 ? number_or_text<double>(sides.back()) : Json();
-    // A pair with two weights gets none, which job_from_json refuses.
-    const auto entry = object.emplace(std::string(sides.front()), Json(weight)).first;
-    if (*entry != weight) *entry = nullptr;
+// CLI11 does not wrap its lines.
+std::string wrapped(std::string text) {
+  constexpr size_t width = 70;
+  for (size_t start = 0; text.size() - start > width; ++start) {
+    const size_t space = text.rfind(' ', start + width);
+    if (space == std::string::npos || space < start) break;
+    text[start = space] = '\n';
   }
-  return object;
+  return text;
 }
 
-std::string metrics_help() {
-  std::string help =
-      "Names, or default, cores, medians or all. `patchcensus metrics` explains them:";
-  size_t listed = 0;
-  for (const Metric& metric : all_metrics()) help += (listed++ % 8 == 0 ? "\n" : " ") + metric.name;
-  return help;
+std::string help_of(const Option& option) {
+  const bool shows_default = !option.fallback.is_null() && !option.fallback.is_boolean();
+  return wrapped(option.help + (shows_default ? " Default: " + option.fallback.dump() : ""));
+}
+
+bool has_flag(const CLI::App& command, const std::string& flag) {
+  return command.get_option_no_throw(flag) != nullptr;
 }
 
 }  // namespace
 
-void JobOptions::add_to(CLI::App& command) {
-  const auto add = [&](const char* name, auto& target, const char* type, const std::string& help) {
-    command.add_option(name, target, help)->type_name(type)->group("The job");
-  };
-  const auto flag = [&](const char* name, bool& target, const char* help) {
-    command.add_flag(name, target, help)->group("The job");
-  };
-  add("--connectivity", connectivity_, "4|8", "Whether corners join cells (8, the default) or not");
-  add("--reclass", reclass_, "RULES", "Regroup classes, once: 10=1,20=1,80=nodata");
-  add("--window", window_, "COL,ROW,COLS,ROWS", "Treat this rectangle as the whole landscape");
-  add("--metrics", metrics_, "LIST", metrics_help());
-  flag("--medians", medians_, "Also report exact medians");
-  flag("--count-boundary", count_boundary_, "Count no-data and the map's edge in te and ed");
-  add("--contrast", contrast_, "WEIGHTS", "For cwed and teci: 10:20=0.3,...; other pairs weigh 1");
-  add("--max-classes", max_classes_, "N", "The number of possible classes, for rpr");
-  add("--edge-depth", edge_depth_, "CELLS",
-      "Also report core areas, which lie this far inside patches");
-  add("--tile", tile_, "N", "The side of a tile in cells; never changes the answer");
-  add("--min-area", min_area_ha_, "HECTARES", "Leave smaller patches out of the patch table");
-  add("--min-cells", min_cells_, "N", "The same, in cells");
-  add("--patch-classes", patch_classes_, "LIST", "Keep only these classes in the patch table");
-  flag("--geoparquet", geoparquet_, "Give each patch a point in the table's .parquet file");
-  add("--label-with", label_with_, "id|area|cells", "What the labelled map's cells hold (id)");
+void JobOptions::add_to(CLI::App& command, bool on_a_cluster, const Analysis* analysis) {
+  on_a_cluster_ = on_a_cluster;
+  analysis_ = analysis;
+  const Analysis& shown = analysis ? *analysis : all_analyses().front();
+  for (const Option& option : shown.options) add_option(command, option, "The job");
+  command.add_option("--job", json_, "Options as JSON, as the API takes them. Flags override them.")
+      ->type_name("JSON")
+      ->group("The job");
+  if (analysis) return;
+  command
+      .add_option("--kind", kind_,
+                  "Another analysis than a census. `patchcensus KIND --help` has its options.")
+      ->type_name("KIND")
+      ->group(all_analyses().size() > 1 ? "The job" : hidden);
+  for (const Analysis& other : all_analyses()) {
+    for (const Option& option : other.options) add_option(command, option, hidden);
+  }
 }
 
-Result<Job> JobOptions::job(bool with_labels) const {
-  if (label_with_ && !with_labels) {
-    return fail(Problem::bad_input,
-                "--label-with is about a labelled map; ask for one with --labels FILE, or on a "
-                "cluster with --keep-labels.");
+void JobOptions::add_option(CLI::App& command, const Option& option, const std::string& group) {
+  const bool is_output = option.output != OutputKind::none;
+  const bool is_flag = option.type.placeholder.empty();
+  if (is_output) add_output(command, option, group);
+  const std::string flag = option.flag();
+  if (has_flag(command, flag) || (is_output && is_flag)) return;
+  if (option.type.name == "regions") return regions.add_to(command, on_a_cluster_);
+  const auto note = [this, flag](const std::string& text) { texts_[flag] = text; };
+  const std::string help = is_output ? "What that holds." : help_of(option);
+  CLI::Option* added = is_flag ? command.add_flag_callback(flag, std::bind_front(note, ""), help)
+                               : command.add_option_function<std::string>(flag, note, help);
+  added->type_name(option.type.placeholder)->group(group);
+}
+
+void JobOptions::add_output(CLI::App& command, const Option& option, const std::string& group) {
+  const std::string flag = flag_named(on_a_cluster_ ? "keep_" + option.name : option.name);
+  if (has_flag(command, flag)) return;
+  const auto note = [this, name = option.name](const std::string& path) { files_[name] = path; };
+  if (on_a_cluster_) {
+    command.add_flag_callback(flag, std::bind_front(note, ""), help_of(option))->group(group);
+    return;
   }
-  Json json = {{"connectivity", connectivity_},
-               {"count_boundary", count_boundary_},
-               {"geoparquet", geoparquet_},
-               {"min_area", min_area_ha_},
-               {"min_cells", min_cells_}};
-  if (window_) json["window"] = whole_numbers(*window_);
-  if (metrics_ || medians_)
-    json["metrics"] = split(CLI::detail::to_lower(metrics_.value_or("default")), ',');
-  if (medians_) json["metrics"].push_back("medians");
-  if (contrast_) json["contrast"] = weights(*contrast_);
-  if (max_classes_) json["max_classes"] = *max_classes_;
-  if (with_labels) json["labels"] = label_with_.value_or("id");
-  if (edge_depth_) json["edge_depth"] = *edge_depth_;
-  if (tile_) json["tile"] = *tile_;
-  if (patch_classes_) json["patch_classes"] = whole_numbers(*patch_classes_);
-  TRY_ASSIGN(Job job, job_from_json(json));
-  if (reclass_) {
-    TRY_ASSIGN(job.reclass, parse_reclass(*reclass_));
+  const bool is_table = option.output == OutputKind::table;
+  // As in `patchcensus density RASTER OUT.tif`.
+  const bool may_omit_flag = analysis_ && !is_table && !has_flag(command, "out");
+  const char* formats = is_table ? "\nAs .parquet, .csv, or .gpkg, .fgb, .shp and so on." : "";
+  command
+      .add_option_function<std::string>(may_omit_flag ? flag + ",out" : flag, note,
+                                        help_of(option) + formats)
+      ->type_name(is_table ? "FILE" : "FILE.tif")
+      ->group(group);
+}
+
+Result<> JobOptions::put_flags_into(Json& request, const Analysis& analysis) const {
+  auto unused = texts_;
+  for (const auto& [name, path] : files_) {
+    if (request[name].is_null() || request[name] == false) request[name] = true;
   }
-  return job;
+  for (const Option& option : analysis.options) {
+    const auto given = unused.extract(option.flag());
+    const bool is_asked_for = given || request.value(option.name, Json()) == true ||
+                              request.value(option.name, Json()).is_string();
+    const bool is_lacking = option.output != OutputKind::none && !files_.contains(option.name);
+    if (is_lacking && (on_a_cluster_ ? !given.empty() : is_asked_for || option.is_required)) {
+      return fail(Problem::bad_input,
+                  "Ask for the output '{}' with {} FILE, or on a cluster with {}.", option.name,
+                  flag_named(option.name), flag_named("keep_" + option.name));
+    }
+    if (!given) continue;
+    TRY_ASSIGN(request[option.name],
+               option.type.from_text ? option.type.from_text(given.mapped()) : Json(true));
+  }
+  if (unused.empty()) return {};
+  return fail(Problem::bad_input, "A {} job has no option {}; leave it out.", analysis.name,
+              unused.begin()->first);
+}
+
+Result<Job> JobOptions::job() const {
+  Json request = Json::parse(json_, nullptr, false);
+  if (!request.is_object()) return fail(Problem::bad_input, "--job must be a JSON object.");
+  if (analysis_ || kind_) request["kind"] = analysis_ ? analysis_->name : *kind_;
+  TRY_ASSIGN(const Analysis* analysis, analysis_named_in(request));
+  TRY(put_flags_into(request, *analysis));
+  TRY(regions.put_into(request));
+  return read_job(request);
 }
 
 }  // namespace patchcensus

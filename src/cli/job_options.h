@@ -1,33 +1,38 @@
-// The options that describe a job, for run, verify and submit alike.
+// The flags that describe a job, made from the options that the analyses declare.
 #pragma once
 
-#include "census/job.h"
+#include <map>
+
+#include "analyses/analysis.h"
 #include "cli/command.h"
+#include "cli/region_options.h"
 
 namespace patchcensus {
 
 // Must stay where it is, and alive, until the command has run.
 class JobOptions {
  public:
-  void add_to(CLI::App& command);
-  [[nodiscard]] Result<Job> job(bool with_labels) const;
+  // Without an analysis, the command takes --kind and shows the options of a census.
+  void add_to(CLI::App& command, bool on_a_cluster, const Analysis* analysis = nullptr);
+
+  [[nodiscard]] Result<Job> job() const;
+
+  // On one machine, the file for each output that is wanted, by the output's name.
+  [[nodiscard]] const std::map<std::string, std::string>& files() const { return files_; }
+
+  RegionOptions regions;
 
  private:
-  int connectivity_ = 8;
-  std::optional<std::string> reclass_;
-  std::optional<std::string> window_;
-  std::optional<std::string> metrics_;
-  std::optional<std::string> contrast_;
-  std::optional<std::string> patch_classes_;
-  std::optional<std::string> label_with_;
-  bool medians_ = false;
-  bool count_boundary_ = false;
-  bool geoparquet_ = false;
-  std::optional<int64_t> max_classes_;
-  std::optional<int64_t> edge_depth_;
-  std::optional<int64_t> tile_;
-  double min_area_ha_ = 0;
-  int64_t min_cells_ = 0;
+  void add_option(CLI::App& command, const Option& option, const std::string& group);
+  void add_output(CLI::App& command, const Option& option, const std::string& group);
+  [[nodiscard]] Result<> put_flags_into(Json& request, const Analysis& analysis) const;
+
+  bool on_a_cluster_ = false;
+  const Analysis* analysis_ = nullptr;
+  std::optional<std::string> kind_;
+  std::string json_ = "{}";
+  std::map<std::string, std::string> texts_;  // By flag, of those that were given.
+  std::map<std::string, std::string> files_;  // Empty texts on a cluster.
 };
 
 }  // namespace patchcensus

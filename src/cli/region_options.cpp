@@ -9,32 +9,31 @@ namespace patchcensus {
 
 void RegionOptions::add_to(CLI::App& command, bool on_a_cluster) {
   const auto add = [&](const char* name, auto& target, const char* type, const char* help) {
-    return command.add_option(name, target, help)->type_name(type)->group("Regions");
+    return command.add_option(name, target, help)->type_name(type)->group("The job");
   };
   auto* file = add("--regions", path_, "FILE",
                    "Polygons in any OGR format and CRS; each region is a landscape of its own");
   if (on_a_cluster) {
     add("--region-set", set_name_, "NAME", "Or a set that `regions` lists")->excludes(file);
   }
-  add("--region-field", field_, "NAME", "The field that names a region; by default 'name'");
   add("--region-layer", layer_, "NAME", "If the file has several")->needs(file);
-  add("--grid", grid_, "SIZE", "Square regions, in cells or with a unit: 500, 300m, 5km");
   add("--regions-out", output_path_, "FILE.gpkg", "Also write the polygons with their metrics");
 }
 
-Result<> RegionOptions::amend(Job& job, bool overwrite) const {
-  if (grid_) {
-    TRY_ASSIGN(const Job with_grid, job_from_json({{"grid", *grid_}}));
-    job.grid = with_grid.grid;
-  }
-  job.region_set = set_name_;
-  if (has_file() || !set_name_.empty()) {
-    job.region_field = field_.empty() ? default_region_field : field_;
-  } else if (!field_.empty()) {
+Result<> RegionOptions::put_into(Json& request) const {
+  const auto has = [&](const char* key) { return !request.value(key, Json()).is_null(); };
+  if (!set_name_.empty()) request["regions"] = set_name_;
+  if (has_file() || has("regions")) {
+    if (!has("region_field")) request["region_field"] = default_region_field;
+  } else if (has("region_field")) {
     return fail(Problem::bad_input, "--region-field needs polygons; name them with --regions.");
   }
+  return {};
+}
+
+Result<> RegionOptions::check_output(const Job& job, bool overwrite) const {
   if (!has_output()) return {};
-  if (!has_file() && !grid_) {
+  if (!has_file() && !job.grid) {
     return fail(Problem::bad_input, "--regions-out needs --regions or --grid; add one of them.");
   }
   if (!output_path_.ends_with(".gpkg")) {
@@ -45,6 +44,7 @@ Result<> RegionOptions::amend(Job& job, bool overwrite) const {
 
 Result<RegionLayer> RegionOptions::load(const Job& job, const MapInfo& map) const {
   if (has_file()) return read_regions(path_, job.region_field, layer_);
+  if (!job.grid) return fail(Problem::bad_input, "Name a file of polygons with --regions.");
   TRY_ASSIGN(auto squares, grid_on_the_map(job, map));
   return RegionLayer{.regions = std::move(squares)};
 }

@@ -12,8 +12,11 @@ class RegionOptions {
  public:
   void add_to(CLI::App& command, bool on_a_cluster);
 
-  // Adds what these options say to the job.
-  [[nodiscard]] Result<> amend(Job& job, bool overwrite) const;
+  // Adds what these options say to a job's request.
+  [[nodiscard]] Result<> put_into(Json& request) const;
+
+  // Whether the GeoPackage, if one is wanted, can be written for this job.
+  [[nodiscard]] Result<> check_output(const Job& job, bool overwrite) const;
 
   [[nodiscard]] bool has_file() const { return !path_.empty(); }
   [[nodiscard]] bool has_output() const { return !output_path_.empty(); }
@@ -29,9 +32,7 @@ class RegionOptions {
  private:
   std::string path_;
   std::string set_name_;
-  std::string field_;
   std::string layer_;
-  std::optional<std::string> grid_;
   std::string output_path_;
 };
 

@@ -1,4 +1,4 @@
-// patchcensus run, and patchcensus verify.
+// patchcensus run and verify, and the command of each analysis but the census.
 #include <ctime>
 
 #include "analyses/run_locally.h"
@@ -11,7 +11,6 @@
 #include "cli/print_result.h"
 #include "cli/progress_bar.h"
 #include "cli/raster_options.h"
-#include "cli/region_options.h"
 #include "raster/vector/check_polygons.h"
 #include "raster/vector/region_geometry.h"
 
@@ -21,11 +20,9 @@ namespace {
 struct RunOptions {
   bool reference = false;
   RasterArgument raster;
+  std::vector<std::string> further_paths;  // They are read with the same --band and --nodata.
   JobOptions job;
-  RegionOptions regions;
   std::string format;
-  std::optional<std::string> patches_path;
-  std::optional<std::string> labels_path;
   bool overwrite = false;
   int threads = 1;
 };
@@ -33,22 +30,24 @@ struct RunOptions {
 // Null if none was asked for.
 Result<std::unique_ptr<PatchFile>> patch_file(const RunOptions& options, const MapInfo& map,
                                               const Job& job) {
-  if (!options.patches_path) return nullptr;
-  if (options.regions.has_output() &&
-      are_one_file(*options.patches_path, options.regions.output_path())) {
+  if (!job.patches) return nullptr;
+  const std::string& path = options.job.files().at("patches");
+  if (options.job.regions.has_output() &&
+      are_one_file(path, options.job.regions.output_path())) {
     return fail(Problem::bad_input,
                 "--patches and --regions-out each write a whole file; give them different names.");
   }
-  TRY(check_not_overwriting(*options.patches_path, options.overwrite));
-  return PatchFile::create(*options.patches_path, map, job.table_form(map));
+  TRY(check_not_overwriting(path, options.overwrite));
+  return PatchFile::create(path, map, job.table_form(map));
 }
 
 // Null if none was asked for.
 Result<std::unique_ptr<LabelFile>> label_file(const RunOptions& options, const MapInfo& map,
                                               const Job& job) {
-  if (!options.labels_path) return nullptr;
-  TRY(check_label_path(*options.labels_path, options.overwrite));
-  return LabelFile::create(*options.labels_path, label_layout(job, map), map);
+  if (!job.labels) return nullptr;
+  const std::string& path = options.job.files().at("labels");
+  TRY(check_label_path(path, options.overwrite));
+  return LabelFile::create(path, label_layout(job, map), map);
 }
 
 struct PlacedRegions {
@@ -60,7 +59,7 @@ struct PlacedRegions {
 Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& map, const Job& job) {
   PlacedRegions placed;
   if (!job.has_regions()) return placed;
-  TRY_ASSIGN(placed.layer, options.regions.load(job, map));
+  TRY_ASSIGN(placed.layer, options.job.regions.load(job, map));
   if (!job.grid) TRY(check_polygons(placed.layer.regions));
   TRY_ASSIGN(placed.regions, job.grid ? placed.layer.regions : reproject(placed.layer, map));
   TRY_ASSIGN(RegionSet set, job.grid
@@ -71,13 +70,17 @@ Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& ma
   return placed;
 }
 
+using Maps = std::vector<std::shared_ptr<const CellSource>>;
+
 Result<ResultDocument> take_census(const RunOptions& options, const ClassWatcher& watcher,
-                                   const Job& job) {
+const Job& job, const Maps& maps) {
   const MapInfo& map = watcher.source().info();
   TRY_ASSIGN(PlacedRegions placed, place_regions(options, map, job));
   TRY_ASSIGN(const auto labels, label_file(options, map, job));
   TRY_ASSIGN(const auto patches, patch_file(options, map, job));
   Inputs inputs{job, borrowed(watcher.source()), placed.set, [&] { return watcher.absent(); }};
+  inputs.further_maps.assign(maps.begin() + 1, maps.end());
+  if (options.reference) inputs.polygons = std::move(placed.regions);
   if (labels)
     inputs.sinks.fragments = [&](const LabelFragment& fragment) { return labels->write(fragment); };
   if (patches) {
@@ -88,12 +91,12 @@ Result<ResultDocument> take_census(const RunOptions& options, const ClassWatcher
   const PassListener show = [&](const char* activity, uint64_t cells) {
     return bar.emplace(activity, cells).sink();
   };
-  TRY_ASSIGN(auto result, options.reference ? verify_locally(inputs, placed.regions, show)
+  TRY_ASSIGN(auto result, options.reference ? analysis_of(job).verify(inputs, show)
                                             : run_locally(inputs, options.threads, show));
-  TRY(watcher.source().check_unchanged());  // Before any output file appears.
+  for (const auto& each : maps) TRY(each->check_unchanged());  // Before any output file appears.
   if (patches) TRY(patches->finish());
   if (labels) TRY(labels->finish());
-  if (placed.set) TRY(options.regions.save(std::move(placed.layer), map, result));
+  if (placed.set) TRY(options.job.regions.save(std::move(placed.layer), map, result));
   return result;
 }
 
@@ -101,12 +104,19 @@ Result<> run(const RunOptions& options) {
   keep_freed_memory();
   const auto started = std::chrono::steady_clock::now();
   const std::clock_t cpu_started = std::clock();
-  TRY_ASSIGN(Job job, options.job.job(options.labels_path.has_value()));
-  TRY(options.regions.amend(job, options.overwrite));
-  TRY_ASSIGN(const auto source, options.raster.open());
-  TRY(check_job(job, source->info()));
-  const ClassWatcher watcher(*source, job);
-  TRY_ASSIGN(ResultDocument result, take_census(options, watcher, job));
+  TRY_ASSIGN(const Job job, options.job.job());
+  TRY(options.job.regions.check_output(job, options.overwrite));
+  Maps maps;
+  std::vector<MapInfo> infos;
+  for (size_t i = 0; i <= options.further_paths.size(); ++i) {
+    RasterArgument raster = options.raster;
+    if (i > 0) raster.path = options.further_paths[i - 1];
+    TRY_ASSIGN(maps.emplace_back(), raster.open());
+    infos.push_back(maps.back()->info());
+  }
+  TRY(check_job_on(job, infos));
+  const ClassWatcher watcher(*maps.front(), job);
+  TRY_ASSIGN(ResultDocument result, take_census(options, watcher, job, maps));
 
   Json& run = result.json["run"];
   run["seconds"] =
@@ -116,22 +126,20 @@ Result<> run(const RunOptions& options) {
   return print_result(result, options.format);
 }
 
-void add_command(CLI::App& command, bool reference) {
+void add_command(CLI::App& command, bool reference, const Analysis* analysis = nullptr) {
   const auto options = std::make_shared<RunOptions>();
   options->reference = reference;
   options->raster.add_to(command);
-  options->job.add_to(command);
-  options->regions.add_to(command, /*on_a_cluster=*/false);
+  if (analysis == nullptr) command.add_option("further", options->further_paths)->group("");
+  for (size_t i = 1; analysis && i < analysis->maps.size(); ++i) {
+    const auto note = [options](const std::string& path) { options->further_paths.push_back(path); };
+    command.add_option_function<std::string>(analysis->maps[i], note, "A map on the same grid")
+        ->type_name("RASTER")
+        ->required();
+  }
+  options->job.add_to(command, /*on_a_cluster=*/false, analysis);
   add_format_option(command, options->format);
-  command
-      .add_option("--patches", options->patches_path,
-                  "Write every patch: .parquet, .csv, or points as .gpkg, .fgb, .shp and so on")
-      ->type_name("FILE");
-  command
-      .add_option("--labels", options->labels_path,
-                  "Write a GeoTIFF in which each cell holds its patch's id")
-      ->type_name("FILE");
-  command.add_flag("--overwrite", options->overwrite, "Replace those files if they exist");
+  command.add_flag("--overwrite", options->overwrite, "Replace output files if they exist");
   add_threads_option(command, options->threads);
   on_run(command, [options] { return as_bad_input(run(*options)); });
 }
@@ -141,6 +149,9 @@ void add_command(CLI::App& command, bool reference) {
 void add_run_commands(CLI::App& app) {
   add_command(*app.add_subcommand("run", "Take a census on this machine"), false);
   add_command(*app.add_subcommand("verify", "The same census from a slow, plain labeler"), true);
+  for (const Analysis& analysis : std::span(all_analyses()).subspan(1)) {
+    add_command(*app.add_subcommand(analysis.name, analysis.summary), false, &analysis);
+  }
 }
 
 }  // namespace patchcensus

@@ -20,7 +20,7 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, PlanSettings>)
     return std::tie(v.pools, v.fan_in, v.grain_side, v.empty_pools, v.wanted_leaves);
   if constexpr (is_same_v<Plain, Order>) {
-    return std::tie(v.job_id, v.urgent, v.kind, v.request, v.map_folder, v.output_folder,
+    return std::tie(v.job_id, v.urgent, v.kind, v.request, v.map_folders, v.output_folder,
                     v.regions_key, v.carried);
   }
   if constexpr (is_same_v<Plain, Error>) return std::tie(v.problem, v.message);

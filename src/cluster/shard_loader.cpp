@@ -23,8 +23,8 @@ void ShardLoader::on_assignment(const Assignment& assignment) {
 // A large job puts its map first. If its leaf missed the cache, the shards are checked again.
 void ShardLoader::on_leaf_end(const Task& task, const Effort& effort) {
   --leaves_running_;
-  if (!task.order.map_folder.empty() && !task.order.urgent) {
-    const bool is_other_map = put_first(task.order.map_folder);
+  if (!task.order.map_folders.empty() && !task.order.urgent) {
+    const bool is_other_map = put_first(task.order.map_folders.front());
     if (effort.cache_misses > 0) {
       if (is_other_map || !pass_) return start_pass();
       needs_another_pass_ = true;

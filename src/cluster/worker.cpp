@@ -330,7 +330,7 @@ void Worker::report(const Held& held, Result<Product> outcome) {
                outcome.error().message);
   // A job on an imported map that is too large stays so. Any other source may have been misread.
   const bool is_too_large =
-      outcome.error().problem == Problem::bad_input && !task.order.map_folder.empty();
+      outcome.error().problem == Problem::bad_input && !task.order.map_folders.empty();
   const bool is_final = is_too_large || (held.lead && held.lead->has_given_up());
   runtime_.engine.send(held.lane, task.reply_to,
                        encode(Failure{runtime_.address, task.ticket, outcome.error(), is_final}));

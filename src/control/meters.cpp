@@ -42,8 +42,8 @@ void WaitHistogram::add(double seconds) {
 void Meters::on_start(const JobRecord& job, int64_t wall_clock_ms) {
   const double seconds = seconds_since_submission(job, wall_clock_ms);
   kinds[job.kind].until_start.add(seconds);
-  spdlog::info("Job {} starts after {:.3f} s: {} {} for {}.", job.id, seconds,
-               job.kind == JobKind::import ? "an import of" : "a census of", job.map_name,
+  spdlog::info("Job {} starts after {:.3f} s: {} of {} for {}.", job.id, seconds,
+               job.kind == JobKind::import ? "an import" : "a " + job.analysis, job.map_name,
                job.user);
 }
 

@@ -17,8 +17,8 @@ struct Order {
   bool urgent = false;  // Its tasks pass those of the other jobs. For small windows.
   std::string kind;
   std::string request;        // JSON.
-  std::string map_folder;     // The imported map that it reads, if any. Folders end in a slash.
-  std::string output_folder;  // For all that it stores.
+  std::vector<std::string> map_folders;  // The imported maps that it reads.
+  std::string output_folder;  // For all that it stores. Folders end in a slash.
   std::string regions_key;    // The object that holds the job's polygons, if it has any.
   std::string carried;        // The Outcome::next_pass of the pass before. Empty in the first.
 };

@@ -7,7 +7,7 @@
 namespace patchcensus {
 
 // A missing field takes its default and an unknown one is ignored, so adding one needs no new tag.
-constexpr FormatTag record_tag = "PCrec001";
+constexpr FormatTag record_tag = "PCrec002";
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Error, problem, message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Shape, cols, rows)
@@ -15,14 +15,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroundUnits, area_m2, length_m,
                                                 most_length_per_area)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CellSize, width_m, height_m, known, ground)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Activity, progress, waiting_for, age_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, id, user, kind, map_name, map_version,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BoundMap, name, version, folder)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, id, user, kind, analysis, maps, map_name,
                                                 request, request_key, request_omits, submitted_ms,
                                                 input_folder, replaces, driver, takeovers, state,
                                                 ended_ms, ended_clock_ms, attempt, expired,
                                                 due_clock_ms, error, cancelled, retry_key,
                                                 upload_bytes, regions_key, crashes, reserved_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MapRecord, name, owner, version, folder, shape,
-                                                cell, size_bytes, imported_ms)
+                                                cell, transform, size_bytes, imported_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RegionSetRecord, name, owner, upload_id, features,
                                                 size_bytes, checksum, stored_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TokenRecord, id, user, role, created_ms)

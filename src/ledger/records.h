@@ -16,7 +16,8 @@
 
 namespace patchcensus {
 
-// Each kind has its own slots on a control node, so none waits behind another.
+// Each kind has its own slots on a control node, so none waits behind another. Every analysis
+// counts as a census here.
 enum class JobKind { census, small_census, import };
 
 enum class JobState { pending, done, failed };
@@ -24,20 +25,28 @@ enum class JobState { pending, done, failed };
 // What an import may do if its name is in use.
 enum class Replaces { nothing, own_map, any_map };
 
+// The version of a map that had this name when a job was submitted. It is kept while that is pending.
+struct BoundMap {
+  std::string name;
+  std::string version;
+  std::string folder;
+};
+
 struct JobRecord {
   std::string id;
   std::string user;
   JobKind kind = JobKind::census;
-  std::string map_name;
-  std::string map_version;  // The one that a census was submitted on.
-  std::string request;      // JSON: a census's Job, or an import's source.
+  std::string analysis;        // Its name. Empty for an import.
+  std::vector<BoundMap> maps;  // Those that an analysis reads.
+  std::string map_name;        // The first of those, or the one that an import makes.
+  std::string request;         // JSON: an analysis's options, or an import's source.
   std::string
       request_key;  // If that is long: where all of it is. See control/admission/long_requests.h.
   std::vector<std::string> request_omits;  // The members that are only there.
   int64_t submitted_ms = 0;
   std::string retry_key;  // Of its RetryRecord, if it has one.
 
-  std::string input_folder;  // That version's, or an import's upload. Kept while it is pending.
+  std::string input_folder;  // An import's upload. It is kept while it is pending.
   uint64_t upload_bytes = 0;
   uint64_t reserved_bytes = 0;  // Of its user's room for maps, while an import is pending.
   std::string regions_key;      // A census's polygons, in an upload that is kept likewise.
@@ -68,6 +77,7 @@ struct MapRecord {
   std::string folder;
   Shape shape;
   CellSize cell;
+  Geotransform transform{0, 1, 0, 0, 0, 1};
   uint64_t size_bytes = 0;
   int64_t imported_ms = 0;
 };

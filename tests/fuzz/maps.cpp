@@ -60,7 +60,7 @@ struct Copy {
   }
   [[nodiscard]] std::shared_ptr<const Workload> census_of(const char* job) const {
     const Order order{
-        .kind = census_kind, .request = job, .map_folder = folder, .output_folder = "out/"};
+        .kind = census_kind, .request = job, .map_folders = {folder}, .output_folder = "out/"};
     return Workloads(store, {cache}).open(order).value_or(nullptr);
   }
 

@@ -1,5 +1,6 @@
 // What strangers and other people's servers write.
 #include "analyses/census/census_workload.h"
+#include "analyses/analysis.h"
 #include "api/request_text.h"
 #include "base/check.h"
 #include "census/report.h"
@@ -15,10 +16,10 @@ namespace {
 // A job that is accepted must mean the same to a worker, and must run.
 void run_job_request(std::string_view input) {
   static const auto map = open_synthetic({"percolation", {12, 9}}).value();
-  const auto job = parse_body(input).and_then(job_from_json);
+  const auto job = parse_body(input).and_then(read_job);
   if (!job || !check_job(*job, map->info())) return;
-  const std::string text = to_json(*job).dump();
-  CHECK(to_json(job_from_json(Json::parse(text)).value()).dump() == text, "{} changes", text);
+  const std::string text = job->request.dump();
+  CHECK(read_job(Json::parse(text)).value().request.dump() == text, "{} changes", text);
   (void)report(run_census(*map, *job, 1).value(), *job, map->info()).dump();
 }
 

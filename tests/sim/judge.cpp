@@ -96,7 +96,7 @@ void Judge::on_pending(const JobRecord& job) {
                  request.job_id, job.id);
   world_.require(!request.is_refused_for_good, "a refusal is final", "job {} was refused", job.id);
   const auto* map = find_in(live_.maps, map_name);
-  world_.require(request.source || (map && map->record.version == job.map_version),
+  world_.require(request.source || (map && map->record.version == job.maps.at(0).version),
                  "a job is bound to its map", "job {} is not on the current version", job.id);
   request.job_id = job.id;
   jobs_[job.id] = {.record = job, .request = &request, .began = world_.now()};
@@ -129,7 +129,7 @@ void Judge::check_answer(const Known& job) {
       request.source
           ? check_import(objects_, map_folder(record.id, record.attempt), *request.source)
           : check_census(objects_, result_folder(record.id, record.attempt), request,
-                         *jobs_.at(record.map_version).request->source);
+                         *jobs_.at(record.maps.at(0).version).request->source);
   if (right) return;
   world_.require(false,
                  right.error().problem == Problem::failed ? "exact answers" : "nothing partial",
@@ -200,7 +200,7 @@ bool Judge::is_in_use(const std::string& key) const {
   const auto needs = [&](const auto& entry) {
     const JobRecord& job = entry.second.record;
     if (job.state == JobState::pending) {
-      return holds(job.input_folder) || key == job.regions_key || holds(results_area + job.id) ||
+      return std::ranges::any_of(job.maps, holds, &BoundMap::folder) || holds(job.input_folder) || key == job.regions_key || holds(results_area + job.id) ||
              holds(maps_area + job.id);
     }
     return job.state == JobState::done && (!job.expired || is_restorable(job.due_clock_ms)) &&

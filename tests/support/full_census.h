@@ -51,6 +51,12 @@ inline FullCensus plain_census(const CellSource& map, const Job& job) {
 
 inline const std::vector<Code> awkward_codes{0, 1, 2, 255, 256, min_code, max_code, no_data};
 
+// What random_job chose, for the message of a test that fails.
+inline std::string text_of(const Job& job) {
+  return fmt::format("{}-way, reclass {}, window {}", static_cast<int>(job.connectivity),
+                     Json(job.reclass).dump(), to_string(job.window.value_or(Rect{})));
+}
+
 inline Job random_job(const Shape& map, std::mt19937_64& dice) {
   const auto below = [&](int64_t limit) { return static_cast<int64_t>(dice() % limit); };
   Job job{.connectivity = below(2) == 0 ? Connectivity::four : Connectivity::eight};

@@ -38,9 +38,9 @@ struct Placed {
 };
 
 Result<Placing> placing_for(const LiveRecords& live, Json request, const SharedGeoJson& geojson) {
-  TRY_ASSIGN(const std::string name, take_map_name(request, "raster"));
-  TRY_ASSIGN(Job job, job_from_json(request));
-  TRY_ASSIGN(const auto map, find_map(live, name));
+  TRY_ASSIGN(JobOnMaps asked, job_on_maps(live, std::move(request)));
+  Job& job = asked.job;
+  const Stored<MapRecord>& map = asked.maps.front();
   if (geojson) return Placing{std::move(job), map.record, geojson};
   TRY_ASSIGN(const auto set, find_region_set(live, job.region_set));
   return Placing{std::move(job), map.record, nullptr, set.record};

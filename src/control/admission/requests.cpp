@@ -1,5 +1,6 @@
 #include "control/admission/requests.h"
 
+#include "analyses/analysis.h"
 #include "census/region_job.h"
 #include "control/admission/import_source.h"
 #include "control/garbage/trash.h"
@@ -14,7 +15,7 @@ namespace {
 
 constexpr uint64_t max_tiles = 250'000'000;
 
-// A small census is a tiny one, or a modest window that is a small part of its map.
+// A small job costs no more than a modest census, and is tiny or covers a small part of its map.
 constexpr uint64_t tiny_cells = uint64_t{1} << 20;
 constexpr uint64_t modest_cells = uint64_t{1} << 27;
 constexpr uint64_t small_part = 8;
@@ -22,9 +23,6 @@ constexpr uint64_t few_tiles = 4'096;
 
 // A region costs a report, which with many classes takes as long as labeling this many tiles.
 constexpr uint64_t tiles_per_region = 32;
-
-// How many times longer cells take if their cores are wanted, apart from the depth.
-constexpr uint64_t cost_of_cores = 8;
 
 // Regions take up `cells`, which may be fewer or more than the bounds hold.
 uint64_t tiles_asked_for(const Job& job, const Rect& bounds, uint64_t cells) {
@@ -40,11 +38,19 @@ uint64_t squares_of(const Job& job, const MapInfo& map) {
   return divide_up(bounds.cols, side) * divide_up(bounds.rows, side);
 }
 
-bool is_small(const Job& job, uint64_t cells, uint64_t tiles, const MapInfo& map) {
-  const uint64_t cost = job.edge_depth > 0 ? cost_of_cores + job.edge_depth : 1;
-  const bool is_modest =
-      cells <= modest_cells / cost && cells * small_part <= map.rect().cell_count();
-  return tiles <= few_tiles && (cells <= tiny_cells || is_modest);
+bool is_small(Cost cost, uint64_t cells, uint64_t tiles, const MapInfo& map) {
+  const bool is_cheap = Uint128{cells} * cost.per_cell <= modest_cells;
+  return is_cheap && tiles <= few_tiles &&
+         (cells <= tiny_cells || cells * small_part <= map.rect().cell_count());
+}
+
+Result<std::string> map_name_in(const Json& value, const std::string& field) {
+  if (!value.is_string()) {
+    return fail(Problem::bad_input, "The request must be a JSON object whose \"{}\" names a map.",
+                field);
+  }
+  TRY(check_name("map", value.get<std::string>()));
+  return value.get<std::string>();
 }
 
 Result<Replaces> take_overwrite(Json& request, const Caller& caller) {
@@ -75,7 +81,7 @@ Result<> hand_over_regions(const LiveRecords& live, const StoredRegions& regions
     return fail(Problem::bad_input, "A job with a \"region_field\" needs \"regions\"; add them.");
   }
   const auto* upload = find_in(live.uploads, regions.upload_id);
-  if (!upload || regions.map_version != proposal.job.map_version) return outdated_regions();
+  if (!upload || regions.map_version != proposal.job.maps.front().version) return outdated_regions();
   proposal.job.regions_key = regions.key;
   proposal.transaction.conditions.push_back({keys::uploads + regions.upload_id, upload->revision});
   remove_live(proposal.transaction, keys::uploads + regions.upload_id);
@@ -90,24 +96,42 @@ tl::unexpected<Error> outdated_regions() {
 }
 
 Result<std::string> take_map_name(Json& request, const std::string& field) {
-  if (!request.is_object() || !request.contains(field) || !request[field].is_string()) {
-    return fail(Problem::bad_input, "The request must be a JSON object whose \"{}\" names a map.",
-                field);
-  }
-  std::string name = request[field];
+  TRY_ASSIGN(std::string name,
+             map_name_in(request.is_object() ? request.value(field, Json()) : Json(), field));
   request.erase(field);
-  TRY(check_name("map", name));
   return name;
+}
+
+Result<JobOnMaps> job_on_maps(const LiveRecords& live, Json request) {
+  Json listed = request.is_object() ? request.value("raster", Json()) : Json();
+  if (!listed.is_array() || listed.empty()) listed = Json::array({listed});
+  std::vector<std::string> names;
+  for (const Json& each : listed) {
+    TRY_ASSIGN(names.emplace_back(), map_name_in(each, "raster"));
+  }
+  request.erase("raster");
+  JobOnMaps found;
+  TRY_ASSIGN(found.job, read_job(std::move(request)));
+  for (const std::string& name : names) {
+    TRY_ASSIGN(found.maps.emplace_back(), find_map(live, name));
+  }
+  return found;
 }
 
 Result<Proposal> propose_census(const Context& context, Json request,
                                 const Result<StoredRegions>& regions) {
   TRY(regions);
-  TRY_ASSIGN(const std::string name, take_map_name(request, "raster"));
-  TRY_ASSIGN(const Job job, job_from_json(request));
-  TRY_ASSIGN(const auto stored, find_map(context.live(), name));
-  const MapInfo map{.shape = stored.record.shape, .cell = stored.record.cell};
-  TRY(check_job(job, map));
+  TRY_ASSIGN(const JobOnMaps asked, job_on_maps(context.live(), std::move(request)));
+  const Job& job = asked.job;
+  Proposal proposal;
+  std::vector<MapInfo> maps;
+  for (const auto& [record, revision, created] : asked.maps) {
+    maps.push_back({record.shape, record.cell, record.transform});
+    proposal.job.maps.push_back({record.name, record.version, record.folder});
+    proposal.transaction.conditions.push_back({keys::maps + record.name, revision});
+  }
+  TRY_ASSIGN(const Cost cost, check_job_on(job, maps));
+  const MapInfo& map = maps.front();
   const Rect bounds = job.frame(map).bounds;
   const uint64_t cells = regions->key.empty() ? bounds.cell_count() : regions->covered_cells;
   const uint64_t region_count = job.grid ? squares_of(job, map) : regions->count;
@@ -116,13 +140,10 @@ Result<Proposal> propose_census(const Context& context, Json request,
     return fail(Problem::bad_input, "That makes {} tiles, and a job may have {}; use larger ones.",
                 tiles, max_tiles);
   }
-  Proposal proposal;
-  proposal.job.kind = is_small(job, cells, tiles, map) ? JobKind::small_census : JobKind::census;
-  proposal.job.map_name = name;
-  proposal.job.map_version = stored.record.version;
-  proposal.job.request = to_json(job).dump();
-  proposal.job.input_folder = stored.record.folder;
-  proposal.transaction.conditions.push_back({keys::maps + name, stored.revision});
+  proposal.job.kind = is_small(cost, cells, tiles, map) ? JobKind::small_census : JobKind::census;
+  proposal.job.analysis = analysis_of(job).name;
+  proposal.job.map_name = proposal.job.maps.front().name;
+  proposal.job.request = job.request.dump();
   if (!job.region_field.empty() || !job.region_set.empty()) {
     TRY(hand_over_regions(context.live(), *regions, proposal));
   }

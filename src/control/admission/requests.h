@@ -2,7 +2,7 @@
 // fields.
 #pragma once
 
-#include "base/json.h"
+#include "census/job.h"
 #include "control/context.h"
 #include "control/tokens.h"
 
@@ -26,6 +26,14 @@ struct StoredRegions {
 
 // Removes the field, leaving what another reader is to judge.
 [[nodiscard]] Result<std::string> take_map_name(Json& request, const std::string& field);
+
+struct JobOnMaps {
+  Job job;
+  std::vector<Stored<MapRecord>> maps;  // At least one.
+};
+
+// The request's "raster" is the name of a map, or a list of them.
+[[nodiscard]] Result<JobOnMaps> job_on_maps(const LiveRecords& live, Json request);
 
 [[nodiscard]] Result<Proposal> propose_census(const Context& context, Json request,
                                               const Result<StoredRegions>& regions);

@@ -58,7 +58,7 @@ void note_uses(const LiveRecords& live, Inventory& inventory) {
     in_use.insert(upload_folder(set.record.upload_id));
   for (const auto& [id, upload] : live.uploads) in_use.insert(upload_folder(id));
   for (const auto& [id, job] : live.pending) {
-    in_use.insert(job.record.input_folder);
+    for (const BoundMap& map : job.record.maps) in_use.insert(map.folder);
     for (const std::string& upload : uploads_of(job.record)) in_use.insert(upload_folder(upload));
   }
   for (const auto& [id, item] : live.trash) {

@@ -106,13 +106,14 @@ Order Attempt::order() const {
             .request = request_,
             .output_folder = map_folder(job.id, name_)};
   }
-  return {.job_id = job.id,
-          .urgent = job.kind == JobKind::small_census,
-          .kind = census_kind,
-          .request = request_,
-          .map_folder = job.input_folder,
-          .output_folder = result_folder(job.id, name_),
-          .regions_key = job.regions_key};
+  Order order{.job_id = job.id,
+              .urgent = job.kind == JobKind::small_census,
+              .kind = job.analysis,
+              .request = request_,
+              .output_folder = result_folder(job.id, name_),
+              .regions_key = job.regions_key};
+  for (const BoundMap& map : job.maps) order.map_folders.push_back(map.folder);
+  return order;
 }
 
 Activity Attempt::activity() const {
@@ -183,6 +184,7 @@ MapRecord Attempt::imported_map(const Manifest& manifest) const {
           .folder = map_folder(job_.record.id, name_),
           .shape = manifest.info.shape,
           .cell = manifest.info.cell,
+.transform = manifest.info.transform,
           .size_bytes = manifest.size_bytes(),
           .imported_ms = context_.surroundings.wall_clock_ms()};
 }

@@ -24,7 +24,7 @@ Passes run_as_tasks(Inputs inputs) {
   const Rect east{west.end_col(), all.row, all.cols - west.cols, all.rows};
   Passes passes;
   for (; passes.outcome.next_pass; ++passes.count) {
-    const auto pass = open_pass(inputs, *passes.outcome.next_pass).value();
+    const auto pass = analysis_of(inputs.job).open_pass(inputs, *passes.outcome.next_pass).value();
     LeafWatch watch;
     const std::string whole = pass->combine({{{west}}, {.branch = {east}, .merges_after = 1}},
                                             {pass->run_leaf(west, watch).value().bytes,

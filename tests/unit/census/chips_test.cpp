@@ -106,8 +106,8 @@ class Chips : public testing::Test {
           collect_regions([&](auto& hooks) { return run_regions(*map, job, set, threads, hooks); });
       const RegionCensus plain = collect_regions(
           [&](auto& hooks) { return run_regions_by_reference(source, job, regions, hooks); });
-      ASSERT_EQ(fast.reports, plain.reports) << to_json(job);
-      ASSERT_TRUE(fast.patches == plain.patches) << to_json(job);
+      ASSERT_EQ(fast.reports, plain.reports) << text_of(job);
+      ASSERT_TRUE(fast.patches == plain.patches) << text_of(job);
     }
   }
 

@@ -245,7 +245,7 @@ TEST(FurtherSums, AnImportedMapGivesWhatItsSourceGivesOnEverySimdTarget) {
         hwy::SetSupportedTargetsForTest(target);
         const FullCensus found = fast_census(*map, job, 2);
         hwy::SetSupportedTargetsForTest(0);
-        ASSERT_EQ(found, expected) << seed << to_json(job) << hwy::TargetName(target);
+        ASSERT_EQ(found, expected) << seed << text_of(job) << hwy::TargetName(target);
       }
     }
   }

@@ -7,12 +7,18 @@
 
 namespace patchcensus {
 
-TEST(Job, SurvivesJson) {
+TEST(Job, IsReadFromJson) {
   const Json json = Json::parse(R"({"connectivity": 4, "reclass": {"-5": 1, "80": null},
       "window": [1, 2, 3, 4], "metrics": ["np"], "count_boundary": true, "contrast": {"1:2": 0.5},
       "max_classes": 9, "tile": 7, "patches": true, "min_area": 0.25, "min_cells": 2,
       "patch_classes": [1, 3]})");
-  EXPECT_EQ(to_json(job_from_json(json).value()), json);
+  const Job job = job_from_json(json).value();
+  EXPECT_EQ(job.request, json);
+  EXPECT_EQ(job.connectivity, Connectivity::four);
+  EXPECT_EQ(reclassed(job.reclass, 80), no_data);
+  EXPECT_EQ(job.window, (Rect{1, 2, 3, 4}));
+  EXPECT_EQ(job.metric_options.contrast.at({1, 2}), 0.5);
+  EXPECT_EQ(job.filter.classes, (std::set<Code>{1, 3}));
 }
 
 TEST(Job, RefusesWhatItDoesNotUnderstand) {

@@ -172,7 +172,7 @@ Order Stage::order_for(const std::string& job_id, const Arguments& arguments) {
           .urgent = arguments.has("urgent"),
           .kind = census_kind,
           .request = "{}",
-          .map_folder = arguments.has("map=new") ? "new/" : "old/"};
+          .map_folders = {arguments.has("map=new") ? "new/" : "old/"}};
 }
 
 std::string Stage::answer_to(const Task& task) {

@@ -15,7 +15,7 @@ TEST_F(CollectorTest, AReplacedMapGoesOnlyAfterTheLastJobOnIt) {
   let_a_round_pass();
   EXPECT_TRUE(stored(map_folder(old.id, old.attempt)));
 
-  EXPECT_EQ(finish(node, census).map_version, old.id);
+  EXPECT_EQ(finish(node, census).maps.at(0).version, old.id);
   run_until([&] { return !stored(map_folder(old.id, old.attempt)); });
   EXPECT_TRUE(stored(map_folder(fresh.id, fresh.attempt)));
 }

@@ -64,10 +64,10 @@ TEST_F(Packed, AnyJobGivesWhatTheSourceGives) {
     for (int round = 0; round < 6; ++round) {
       const Job job = random_job(shape, dice);
       const FullCensus expected = plain_census(source, job);
-      ASSERT_EQ(fast_census(*map, job, 2), expected) << seed << ' ' << to_json(job);
-      ASSERT_EQ(run_census(*map, job, 1).value(), expected.totals) << seed << ' ' << to_json(job);
+      ASSERT_EQ(fast_census(*map, job, 2), expected) << seed << ' ' << text_of(job);
+      ASSERT_EQ(run_census(*map, job, 1).value(), expected.totals) << seed << ' ' << text_of(job);
       const auto unindexed = PackedMap::open(store, map->folder()).value();
-      ASSERT_EQ(fast_census(*unindexed, job, 2), expected) << seed << ' ' << to_json(job);
+      ASSERT_EQ(fast_census(*unindexed, job, 2), expected) << seed << ' ' << text_of(job);
     }
   }
 }

@@ -1,4 +1,7 @@
 // The documents of the HTTP API, as far as the page reads them. docs/openapi.json has the rest.
+import type { CensusRequest } from "./requests";
+
+export type { CensusRequest };
 
 /** COL, ROW, COLS, ROWS. */
 export type Rect = [number, number, number, number];
@@ -52,21 +55,6 @@ export interface RegionFile {
   features: { properties?: object }[];
 }
 
-export interface CensusRequest {
-  connectivity?: 4 | 8;
-  reclass?: Reclass;
-  window?: Rect;
-  metrics?: string[];
-  count_boundary?: boolean;
-  edge_depth?: number;
-  patches?: boolean;
-  labels?: string;
-  /** Polygons, or the name of a saved set. */
-  regions?: RegionFile | string;
-  region_field?: string;
-  grid?: number | string;
-}
-
 /** Times are seconds from the job's start. */
 export interface Part {
   rect: Rect;
@@ -80,7 +68,8 @@ export interface Part {
 export interface Job {
   id: string;
   state: "pending" | "done" | "failed";
-  kind: "census" | "import";
+  /** "import", or an analysis such as "census". */
+  kind: string;
   user: string;
   raster: string;
   version: string;

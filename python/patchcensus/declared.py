@@ -1,0 +1,86 @@
+"""Written by `./dev generate`. To change an option, edit its declaration in src/."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterable, Mapping
+from typing import TYPE_CHECKING, Literal, TypedDict, Union
+
+if TYPE_CHECKING:
+    from geopandas import GeoDataFrame
+
+FilePath = Union[str, "os.PathLike[str]"]
+
+
+class JobOptions(TypedDict, total=False):
+    """The keywords of a job. None means the default."""
+
+    kind: Literal["census"] | None
+    """The analysis; by default a census."""
+    connectivity: Literal[4, 8] | None
+    """With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8."""
+    reclass: Mapping[int, int | None] | None
+    """Regroups the classes, once: 10=1,20=1,80=nodata. Other classes stay as they are."""
+    window: Iterable[int] | None
+    """Treats this rectangle of cells as the whole landscape: column, row, columns, rows."""
+    regions: GeoDataFrame | FilePath | None
+    """Polygons. Those with the same name are one region, which is a landscape of its own."""
+    region_field: str | None
+    """The field that names a region; by default "name"."""
+    grid: int | str | None
+    """Square regions with this side, in cells or with a unit: 500, 300m, 5km."""
+    metrics: str | Iterable[str] | None
+    """Names, or default, cores, medians or all. `patchcensus metrics` lists them."""
+    medians: bool | None
+    """Also reports exact medians."""
+    count_boundary: bool | None
+    """Counts no-data and the map's edge in te and ed."""
+    contrast: Mapping[tuple[int, int], float] | None
+    """Weights of pairs of classes, for cwed and teci: 10:20=0.3. Other pairs weigh 1."""
+    max_classes: int | None
+    """The number of possible classes, for rpr."""
+    edge_depth: int | None
+    """Also reports core areas, which lie this many cells inside patches. Naming a core metric
+    implies 1."""
+    tile: int | None
+    """Labels the cells in tiles of at most this side. It never changes the answer."""
+    patches: bool | None
+    """A table of every patch."""
+    min_area: float | None
+    """Leaves patches of fewer hectares out of the patch table. Metrics still count them."""
+    min_cells: int | None
+    """Leaves patches of fewer cells out of the patch table."""
+    patch_classes: Iterable[int] | None
+    """Keeps only these classes in the patch table."""
+    geoparquet: bool | None
+    """Gives each patch a point in the table's Parquet file: the centre of its first cell."""
+    labels: Literal["id", "area", "cells", True, False] | None
+    """A map in which each cell holds its patch's id, or else its area or its cells."""
+
+
+OPTION_TYPES = {
+    "connectivity": "choice",
+    "reclass": "reclass",
+    "window": "window",
+    "regions": "regions",
+    "region_field": "text",
+    "grid": "distance",
+    "metrics": "names",
+    "medians": "flag",
+    "count_boundary": "flag",
+    "contrast": "weights",
+    "max_classes": "integer",
+    "edge_depth": "integer",
+    "tile": "integer",
+    "patches": "flag",
+    "min_area": "number",
+    "min_cells": "integer",
+    "patch_classes": "classes",
+    "geoparquet": "flag",
+    "labels": "choice",
+}
+
+OUTPUTS = {
+    "patches": "table",
+    "labels": "raster",
+}

@@ -1,0 +1,57 @@
+// A kind of job, as its own folder declares it.
+//
+// The file analyses/NAME/analysis.cpp defines `Analysis NAME_analysis()`, and CMake finds it. The
+// commands, the API and the clients then all have it. docs/internals/architecture.md has an example.
+#pragma once
+
+#include "analyses/inputs.h"
+#include "exec/pass.h"
+
+namespace patchcensus {
+
+inline constexpr const char* census_kind = "census";
+
+// The cluster lets only cheap jobs pass the queue.
+struct Cost {
+  uint64_t per_cell = 1;  // How many times as long as a plain census it takes.
+};
+
+// Told of each pass as it starts. It returns what takes that pass's progress, if anything.
+using PassListener = std::function<ProgressSink(const char* activity, uint64_t cells)>;
+
+using PassPointer = std::shared_ptr<const LocalWorkload>;
+
+struct Analysis {
+  std::string name;     // The folder's name, the command, and "kind" in JSON.
+  std::string summary;  // One line, for --help.
+  std::vector<std::string> maps{"raster"};  // What it calls each map that it reads.
+  std::vector<Option> options;
+
+  // Refuses a job that makes no sense on these maps. The window and the maps' common grid are
+  // checked before. When a cluster admits a job, it knows only a map's shape, cell and transform.
+  std::function<Result<Cost>(const Job& job, std::span<const MapInfo> maps)> check;
+
+  // The pass that follows the one which left `carried`. That is empty for the first pass.
+  std::function<Result<PassPointer>(Inputs inputs, std::string_view carried)> open_pass;
+
+  // The same result by a slow and obvious method, which shares no pass with the other.
+  std::function<Result<ResultDocument>(const Inputs& inputs, const PassListener& on_pass)> verify;
+};
+
+// The census comes first.
+[[nodiscard]] const std::vector<Analysis>& all_analyses();
+
+// A request without a "kind" is for a census.
+[[nodiscard]] Result<const Analysis*> analysis_named_in(const Json& request);
+[[nodiscard]] const Analysis& analysis_of(const Job& job);
+
+// From the body of POST /v1/jobs, less "raster".
+[[nodiscard]] Result<Job> read_job(Json request);
+
+// Whether the job makes sense on these maps, and what it costs.
+[[nodiscard]] Result<Cost> check_job_on(const Job& job, std::span<const MapInfo> maps);
+
+// What `patchcensus describe` prints.
+[[nodiscard]] Json describe_analyses();
+
+}  // namespace patchcensus

@@ -1,0 +1,59 @@
+// The census. Its passes for regions and for a labelled map have folders of their own.
+#include "analyses/analysis.h"
+
+#include "analyses/census/census_workload.h"
+#include "analyses/labels/labels_workload.h"
+#include "analyses/regions/region_workload.h"
+#include "census/run_reference.h"
+#include "paint/plain_painter.h"
+
+namespace patchcensus {
+namespace {
+
+// How many times longer cells take if their cores are wanted, apart from the depth.
+constexpr uint64_t cost_of_cores = 8;
+
+Result<Cost> check(const Job& job, std::span<const MapInfo> /*maps*/) {
+  return Cost{job.edge_depth > 0 ? cost_of_cores + job.edge_depth : 1};
+}
+
+Result<PassPointer> open_pass(Inputs inputs, std::string_view carried) {
+  if (inputs.regions) return regions_pass(std::move(inputs));
+  if (inputs.job.labels) return labels_pass(std::move(inputs), carried);
+  TRY_ASSIGN(auto search, median_search_for(inputs, carried));
+  return std::make_shared<CensusPass>(std::move(inputs), std::move(search));
+}
+
+Result<ResultDocument> verify(const Inputs& inputs, const PassListener& on_pass) {
+  const CellSource& map = *inputs.map;
+  const RegionHooks hooks{.patches = inputs.sinks.patches};
+  if (inputs.regions) {
+    TRY_ASSIGN(auto result, run_regions_by_reference(map, inputs.job, inputs.polygons, hooks));
+    TRY_ASSIGN(result.json, document_without_regions(inputs));
+    return result;
+  }
+  const uint64_t cells = inputs.frame().bounds.cell_count();
+  const std::string no_region;
+  CensusHooks of_map = hooks.of_region(no_region);
+  of_map.progress = on_pass("Labeling", cells);
+  TRY_ASSIGN(const Totals totals, run_reference(map, inputs.job, of_map));
+  if (inputs.job.labels) {
+    TRY(paint_plainly(map, inputs.job, label_layout(inputs.job, map.info()),
+                      {inputs.sinks.fragments, on_pass("Painting", cells)}));
+  }
+  TRY_ASSIGN(const auto absent, inputs.absent_classes());
+  return ResultDocument{report(totals, inputs.job, map.info(), absent)};
+}
+
+}  // namespace
+
+Analysis census_analysis() {
+  return {.name = census_kind,
+          .summary = "Labels every patch, and reports the metrics of each class and the landscape",
+          .options = census_options(),
+          .check = check,
+          .open_pass = open_pass,
+          .verify = verify};
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,158 @@
+// The options of a census. After a change here, run `./dev generate`.
+#include <algorithm>
+
+#include "base/check.h"
+#include "census/job.h"
+#include "label/cores.h"
+#include "metrics/catalogue.h"
+
+namespace patchcensus {
+namespace {
+
+// What the landscape is, and how it falls into classes and patches.
+std::vector<Option> landscape_options() {
+  OptionType polygons = any_text("FILE");  // GeoJSON is taken out of a request before its check.
+  polygons.name = "regions";
+  polygons.schema = {{"type", {"object", "string"}}};
+  return {
+      {.name = "connectivity",
+       .type = one_of({4, 8}),
+       .help = "With 8, cells that meet at a corner belong to one patch. With 4 they do not.",
+       .fallback = 8,
+       .store = [](const Json& v, Job& job) { job.connectivity = v; }},
+      {.name = "reclass",
+       .type = reclass_rules(),
+       .help = "Regroups the classes, once: 10=1,20=1,80=nodata. Other classes stay as they are.",
+       .store = [](const Json& v, Job& job) { job.reclass = reclass_from(v); }},
+      {.name = "window",
+       .type = rectangle(),
+       .help = "Treats this rectangle of cells as the whole landscape: column, row, columns, rows.",
+       .store = [](const Json& v, Job& job) { job.window = Rect{v[0], v[1], v[2], v[3]}; }},
+      {.name = "regions",
+       .type = polygons,
+       .help = "Polygons. Those with the same name are one region, which is a landscape of its own.",
+       .store = [](const Json& v, Job& job) { job.region_set = v; }},
+      {.name = "region_field",
+       .type = any_text("NAME"),
+       .help = R"(The field that names a region; by default "name".)",
+       .store = [](const Json& v, Job& job) { job.region_field = v; }},
+      {.name = "grid",
+       .type = distance(),
+       .help = "Square regions with this side, in cells or with a unit: 500, 300m, 5km.",
+       .store = [](const Json& v, Job& job) { job.grid = distance_from(v); }},
+  };
+}
+
+std::vector<Option> metric_options() {
+  return {
+      {.name = "metrics",
+       .type = names(),
+       .help = "Names, or default, cores, medians or all. `patchcensus metrics` lists them.",
+       .store = [](const Json& v, Job& job) { job.metrics = v; }},
+      {.name = "medians",
+       .type = flag(),
+       .help = "Also reports exact medians.",
+       .store =
+           [](const Json& /*v*/, Job& job) {
+             if (job.metrics.empty()) job.metrics = {"default"};
+             job.metrics.emplace_back("medians");
+           }},
+      {.name = "count_boundary",
+       .type = flag(),
+       .help = "Counts no-data and the map's edge in te and ed.",
+       .store = [](const Json& v, Job& job) { job.metric_options.count_boundary = v; }},
+      {.name = "contrast",
+       .type = pair_weights(),
+       .help = "Weights of pairs of classes, for cwed and teci: 10:20=0.3. Other pairs weigh 1.",
+       .store = [](const Json& v, Job& job) { job.metric_options.contrast = pair_weights_from(v); }},
+      {.name = "max_classes",
+       .type = whole_number(1, INT32_MAX),
+       .help = "The number of possible classes, for rpr.",
+       .store = [](const Json& v, Job& job) { job.metric_options.max_classes = v.get<int64_t>(); }},
+      {.name = "edge_depth",
+       .type = whole_number(1, max_edge_depth),
+       .help = "Also reports core areas, which lie this many cells inside patches. Naming a core "
+               "metric implies 1.",
+       .store = [](const Json& v, Job& job) { job.edge_depth = v; }},
+      {.name = "tile",
+       .type = whole_number(1),
+       .help = "Labels the cells in tiles of at most this side. It never changes the answer.",
+       .store = [](const Json& v, Job& job) { job.tile = v.get<int64_t>(); }},
+  };
+}
+
+std::vector<Option> output_options() {
+  return {
+      {.name = "patches",
+       .type = flag(),
+       .help = "A table of every patch.",
+       .output = OutputKind::table,
+       .store = [](const Json& v, Job& job) { job.patches = v; }},
+      {.name = "min_area",
+       .type = real_number(0, "HECTARES"),
+       .help = "Leaves patches of fewer hectares out of the patch table. Metrics still count them.",
+       .store = [](const Json& v, Job& job) { job.filter.min_area_ha = v; }},
+      {.name = "min_cells",
+       .type = whole_number(0),
+       .help = "Leaves patches of fewer cells out of the patch table.",
+       .store = [](const Json& v, Job& job) { job.filter.min_cells = v; }},
+      {.name = "patch_classes",
+       .type = classes(),
+       .help = "Keeps only these classes in the patch table.",
+       .store = [](const Json& v, Job& job) { v.get_to(job.filter.classes); }},
+      {.name = "geoparquet",
+       .type = flag(),
+       .help = "Gives each patch a point in the table's Parquet file: the centre of its first cell.",
+       .store = [](const Json& v, Job& job) { job.geoparquet = v; }},
+      {.name = "labels",
+       .type = one_of({"id", "area", "cells", true, false}),
+       .help = "A map in which each cell holds its patch's id, or else its area or its cells.",
+       .output = OutputKind::raster,
+       .other_flag = "--label-with",
+       .store =
+           [](const Json& v, Job& job) {
+             job.labels = v == "area"    ? LabelWith::area
+                          : v == "cells" ? LabelWith::cells
+                                         : LabelWith::id;
+           }},
+  };
+}
+
+}  // namespace
+
+const std::vector<Option>& census_options() {
+  static const std::vector<Option> all = [] {
+    std::vector<Option> options = landscape_options();
+    std::ranges::move(metric_options(), std::back_inserter(options));
+    std::ranges::move(output_options(), std::back_inserter(options));
+    return options;
+  }();
+  return all;
+}
+
+const Option& census_option(std::string_view name) {
+  const auto found = std::ranges::find(census_options(), name, &Option::name);
+  CHECK(found != census_options().end(), "a census has no option {}", name);
+  return *found;
+}
+
+Result<Job> job_from_json(const Json& json, std::span<const Option> options) {
+  Job job;
+  TRY_ASSIGN(job.request, check_request(options, json));
+  for (const Option& option : options) {
+    if (option.store && job.has(option)) option.store(job.request[option.name], job);
+  }
+  TRY_ASSIGN(const auto named, select_metrics(job.metrics));
+  if (job.edge_depth == 0 && std::ranges::any_of(named, &Metric::needs_cores)) job.edge_depth = 1;
+  return job;
+}
+
+Json as_run(const Job& job) {
+  Json json = job.request;
+  if (!job.metrics.empty()) json["metrics"] = job.metrics;
+  json.erase("medians");
+  if (job.edge_depth > 0) json["edge_depth"] = job.edge_depth;
+  return json;
+}
+
+}  // namespace patchcensus

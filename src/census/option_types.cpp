@@ -1,0 +1,239 @@
+#include "census/option_types.h"
+
+#include <fmt/ranges.h>
+#include <algorithm>
+#include <cmath>
+
+#include "base/json_number.h"
+#include "base/text.h"
+
+namespace patchcensus {
+namespace {
+
+// A control node looks each name up on the one thread that also keeps its jobs alive.
+constexpr size_t max_names = 256;
+
+bool is_list_of(const Json& value, const auto& fits) {
+  return value.is_array() && std::all_of(value.begin(), value.end(), fits);
+}
+
+bool is_code(const Json& value) {
+  return is_whole(value, min_code, max_code);
+}
+
+template <class Number>
+Json number_or_text(std::string_view text) {
+  const auto number = parse_number<Number>(text);
+  return number ? Json(*number) : Json(text);
+}
+
+Json whole_numbers(std::string_view text) {
+  Json list = Json::array();
+  for (const auto piece : split(text, ',')) list.push_back(number_or_text<int64_t>(piece));
+  return list;
+}
+
+Json list_of(const char* type) {
+  return {{"type", "array"}, {"items", {{"type", type}}}};
+}
+
+std::optional<Distance> read_distance(const Json& value) {
+  const std::string text = value.is_string() ? value.get<std::string>() : value.dump();
+  if (const auto cells = parse_number<int32_t>(text); cells > 0) return Distance{.cells = *cells};
+  if (!text.ends_with('m')) return std::nullopt;
+  const bool in_km = text.ends_with("km");
+  const double metres =
+      parse_number<double>(text.substr(0, text.size() - (in_km ? 2 : 1))).value_or(0) *
+      (in_km ? 1000 : 1);
+  if (metres > 0 && std::isfinite(metres)) return Distance{.metres = metres};
+  return std::nullopt;
+}
+
+std::optional<PairWeights> read_pair_weights(const Json& value) {
+  if (!value.is_object()) return std::nullopt;
+  PairWeights weights;
+  for (const auto& [key, weight] : value.items()) {
+    const auto sides = split(key, ':');
+    const auto a = parse_code(sides.front());
+    const auto b = parse_code(sides.back());
+    if (sides.size() != 2 || !a || !b || a == b) return std::nullopt;
+    if (!weight.is_number() || !(weight >= 0 && weight <= 1)) return std::nullopt;
+    if (weights.emplace(std::minmax(*a, *b), weight).first->second != weight) return std::nullopt;
+  }
+  return weights;
+}
+
+Json pair_weights_in(std::string_view text) {
+  Json object = Json::object();
+  for (const auto rule : split(text, ',')) {
+    const auto sides = split(rule, '=');
+    const Json weight = sides.size() == 2 ? number_or_text<double>(sides.back()) : Json();
+    // A pair with two weights gets none, which the check refuses.
+    const auto entry = object.emplace(std::string(sides.front()), Json(weight)).first;
+    if (*entry != weight) *entry = nullptr;
+  }
+  return object;
+}
+
+std::optional<Reclass> read_reclass(const Json& value) {
+  if (!value.is_object()) return std::nullopt;
+  Reclass reclass;
+  for (const auto& [key, to] : value.items()) {
+    const auto from = parse_code(key);
+    if (!from || !(to.is_null() || is_code(to))) return std::nullopt;
+    if (!reclass.emplace(*from, to.is_null() ? no_data : to.get<Code>()).second) return std::nullopt;
+  }
+  return reclass;
+}
+
+Result<Json> reclass_in(std::string_view text) {
+  TRY_ASSIGN(const Reclass reclass, parse_reclass(text));
+  Json object = Json::object();
+  for (const auto& [from, to] : reclass) {
+    object[std::to_string(from)] = to == no_data ? Json() : Json(to);
+  }
+  return object;
+}
+
+}  // namespace
+
+Result<> must_be(bool is_so, std::string_view expected) {
+  return is_so ? Result<>() : fail(Problem::bad_input, "must be {}", expected);
+}
+
+OptionType flag() {
+  return {"flag", "", {{"type", "boolean"}}, [](const Json& value) {
+            return must_be(value.is_boolean(), "true or false");
+          }};
+}
+
+OptionType whole_number(int64_t least, int64_t most) {
+  const bool has_most = most < INT32_MAX;
+  Json schema = {{"type", "integer"}, {"minimum", least}};
+  if (has_most) schema["maximum"] = most;
+  const std::string expected = has_most ? fmt::format("a whole number from {} to {}", least, most)
+                                        : fmt::format("a whole number of at least {}", least);
+  return {"integer", "N", schema,
+          [=](const Json& value) { return must_be(is_whole(value, least, most), expected); },
+          number_or_text<int64_t>};
+}
+
+OptionType real_number(double least, std::string placeholder) {
+  return {"number",
+          std::move(placeholder),
+          {{"type", "number"}, {"minimum", least}},
+          [least](const Json& value) {
+            return must_be(value.is_number() && value >= least && std::isfinite(value.get<double>()),
+                           fmt::format("a number of at least {}", least));
+          },
+          number_or_text<double>};
+}
+
+OptionType one_of(const std::vector<Json>& choices) {
+  std::vector<std::string> words;
+  for (const Json& each : choices) {
+    if (!each.is_boolean()) words.push_back(each.is_string() ? each.get<std::string>() : each.dump());
+  }
+  const std::string expected =
+      fmt::format("{} or {}", fmt::join(words.begin(), words.end() - 1, ", "), words.back());
+  return {"choice",
+          fmt::format("{}", fmt::join(words, "|")),
+          {{"enum", choices}},
+          [=](const Json& value) {
+            return must_be(!value.is_number_float() && std::ranges::count(choices, value) > 0,
+                           expected);
+          },
+          number_or_text<int64_t>};
+}
+
+OptionType any_text(std::string placeholder) {
+  return {"text",
+          std::move(placeholder),
+          {{"type", "string"}},
+          [](const Json& value) { return must_be(value.is_string() && value != "", "a name"); },
+          [](std::string_view text) { return Json(text); }};
+}
+
+OptionType names() {
+  return {"names", "LIST", list_of("string"),
+          [](const Json& value) {
+            return must_be(
+                value.size() <= max_names && is_list_of(value, std::mem_fn(&Json::is_string)),
+                fmt::format("a list of up to {} names", max_names));
+          },
+          [](std::string_view text) {
+            std::string lower(text);
+            for (char& letter : lower) letter = std::tolower(static_cast<unsigned char>(letter));
+            return Json(split(lower, ','));
+          }};
+}
+
+OptionType classes() {
+  return {"classes", "CLASSES", list_of("integer"),
+          [](const Json& value) {
+            return must_be(is_list_of(value, is_code), "a list of class codes");
+          },
+          whole_numbers};
+}
+
+OptionType rectangle() {
+  Json schema = list_of("integer");
+  schema.update({{"minItems", 4}, {"maxItems", 4}});
+  const auto check = [](const Json& value) {
+    const auto fits = [](const Json& number) { return is_whole(number, 0, max_side_cells); };
+    return must_be(
+        is_list_of(value, fits) && value.size() == 4 && value[2] > 0 && value[3] > 0,
+        "COL,ROW,COLS,ROWS: four whole numbers, none negative and the last two at least 1");
+  };
+  return {"window", "COL,ROW,COLS,ROWS", schema, check, whole_numbers};
+}
+
+OptionType distance() {
+  return {"distance",
+          "LENGTH",
+          {{"type", {"integer", "string"}}},
+          [](const Json& value) {
+            return must_be(read_distance(value).has_value(),
+                           "a length in cells or with a unit, such as 500, 300m or 5km");
+          },
+          number_or_text<int64_t>};
+}
+
+Distance distance_from(const Json& value) {
+  return read_distance(value).value();
+}
+
+OptionType pair_weights() {
+  return {"weights",
+          "WEIGHTS",
+          {{"type", "object"},
+           {"additionalProperties", {{"type", "number"}, {"minimum", 0}, {"maximum", 1}}}},
+          [](const Json& value) {
+            return must_be(read_pair_weights(value).has_value(),
+                           "weights from 0 to 1 for pairs of different classes, such as 10:20, and "
+                           "only one for each pair in either order");
+          },
+          pair_weights_in};
+}
+
+PairWeights pair_weights_from(const Json& value) {
+  return read_pair_weights(value).value();
+}
+
+OptionType reclass_rules() {
+  return {"reclass",
+          "RULES",
+          {{"type", "object"}, {"additionalProperties", {{"type", {"integer", "null"}}}}},
+          [](const Json& value) {
+            return must_be(
+                read_reclass(value).has_value(),
+                R"(an object from codes to codes or null, such as {"10": 1, "80": null})");
+          },
+          reclass_in};
+}
+
+Reclass reclass_from(const Json& value) {
+  return read_reclass(value).value();
+}
+
+}  // namespace patchcensus

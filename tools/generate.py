@@ -1,0 +1,186 @@
+"""Writes every file that follows from the declared options, as `patchcensus describe` prints them.
+
+`./dev generate` runs this. With --check it changes nothing, and fails if a file is out of date.
+"""
+
+import json
+import os
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+NOTICE = "Written by `./dev generate`. To change an option, edit its declaration in src/."
+
+# The annotation of each type of option in Python, and in TypeScript. A choice lists its values.
+TYPES = {
+    "flag": ("bool", "boolean"),
+    "integer": ("int", "number"),
+    "number": ("float", "number"),
+    "text": ("str", "string"),
+    "names": ("str | Iterable[str]", "string[]"),
+    "classes": ("Iterable[int]", "number[]"),
+    "window": ("Iterable[int]", "Rect"),
+    "distance": ("int | str", "number | string"),
+    "weights": ("Mapping[tuple[int, int], float]", "Record<string, number>"),
+    "reclass": ("Mapping[int, int | None]", "Reclass"),
+    "regions": ("GeoDataFrame | FilePath", "RegionFile | string"),
+}
+UNKNOWN_TYPE = ("Any", "unknown")
+
+
+def request_name(analysis):
+    return analysis["name"].title().replace("_", "") + "Request"
+
+
+def distinct_options(analyses):
+    """An option that several analyses have is described as the first of them does."""
+    options = {}
+    for analysis in analyses:
+        for option in analysis["options"]:
+            options.setdefault(option["name"], option)
+    return options.values()
+
+
+def help_of(option):
+    if option.get("required"):
+        return f"{option['help']} Required."
+    has_default = "default" in option and not isinstance(option["default"], bool)
+    return option["help"] + (f" Default: {option['default']}." if has_default else "")
+
+
+def openapi(analyses, text):
+    """Replaces the schemas of a job's request. The rest of that file is written by hand."""
+    choices = [{"$ref": f"#/components/schemas/{request_name(each)}"} for each in analyses]
+    lines = [f'"JobRequest": {json.dumps({"description": NOTICE, "oneOf": choices})},']
+    for analysis in analyses:
+        count = len(analysis["maps"])
+        name = {"type": "string", "description": "A map's name."}
+        listed = {"type": "array", "items": name, "minItems": count, "maxItems": count}
+        members = {"raster": {"oneOf": [name, listed]} if count == 1 else listed}
+        members["kind"] = {"const": analysis["name"]}
+        required = ["raster"] if analysis is analyses[0] else ["raster", "kind"]
+        for option in analysis["options"]:
+            members[option["name"]] = option["schema"] | {"description": help_of(option)}
+            required += [option["name"]] if option.get("required") else []
+        rows = ",\n".join(f'    "{key}": {json.dumps(value)}' for key, value in members.items())
+        lines += [
+            f'"{request_name(analysis)}": {{',
+            f'  "type": "object",\n  "required": {json.dumps(required)},',
+            f'  "additionalProperties": false,\n  "properties": {{\n{rows}\n  }}\n}},',
+        ]
+    start, end = text.index('      "JobRequest"'), text.index('      "ImportRequest": {')
+    return text[:start] + textwrap.indent("\n".join(lines), " " * 6) + "\n" + text[end:]
+
+
+def python(analyses, _):
+    kinds = ", ".join(json.dumps(each["name"]) for each in analyses)
+    members = f'    kind: Literal[{kinds}] | None\n    """The analysis; by default a census."""\n'
+    for option in distinct_options(analyses):
+        annotation = TYPES.get(option["type"], UNKNOWN_TYPE)[0]
+        if option["type"] == "choice":
+            annotation = f"Literal{option['schema']['enum']}".replace("'", '"')
+        comment = textwrap.fill(
+            f'"""{help_of(option)}"""', 100, initial_indent="    ", subsequent_indent="    "
+        )
+        members += f"    {option['name']}: {annotation} | None\n{comment}\n"
+    options = distinct_options(analyses)
+    types = "".join(f'    "{each["name"]}": "{each["type"]}",\n' for each in options)
+    outputs = "".join(f'    "{each["name"]}": "{each["output"]}",\n' for each in options if "output" in each)
+    return f'''"""{NOTICE}"""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterable, Mapping
+from typing import TYPE_CHECKING, {"Any, " if "Any" in members else ""}Literal, TypedDict, Union
+
+if TYPE_CHECKING:
+    from geopandas import GeoDataFrame
+
+FilePath = Union[str, "os.PathLike[str]"]
+
+
+class JobOptions(TypedDict, total=False):
+    """The keywords of a job. None means the default."""
+
+{members}
+
+OPTION_TYPES = {{
+{types}}}
+
+OUTPUTS = {{
+{outputs}}}
+'''
+
+
+def typescript(analyses, _):
+    text = f'// {NOTICE}\nimport type {{ Reclass, Rect, RegionFile }} from "./types";\n'
+    for analysis in analyses:
+        text += f"\nexport interface {request_name(analysis)} {{\n"
+        text += f'  kind{"?" if analysis is analyses[0] else ""}: "{analysis["name"]}";\n'
+        for option in analysis["options"]:
+            annotation = TYPES.get(option["type"], UNKNOWN_TYPE)[1]
+            if option["type"] == "choice":
+                annotation = " | ".join(map(json.dumps, option["schema"]["enum"]))
+            mark = "" if option.get("required") else "?"
+            text += f"  /** {help_of(option)} */\n  {option['name']}{mark}: {annotation};\n"
+        text += "}\n"
+    return text
+
+
+def flags_of(option):
+    flags = [f"{option['flag']} {option['placeholder']}".strip()]
+    if "output" in option:
+        name = option["name"].replace("_", "-")
+        flags = [f"--{name} FILE", f"--keep-{name}"] + (flags if option["placeholder"] else [])
+    return ", ".join("`" + flag.replace("|", r"\|") + "`" for flag in flags)
+
+
+def manual(analyses, _):
+    text = f"""# Options
+
+<!-- {NOTICE} -->
+
+An option has the same name in JSON, Python and R. On the command line, `--job JSON` takes options in that form too.
+An output has two flags: the one with a `FILE` is for one machine, and the one with `--keep` is for `submit`.
+`patchcensus describe` prints these tables as JSON.
+"""
+    for analysis in analyses:
+        text += f"\n## {analysis['name']}\n\n{analysis['summary']}.\n\n"
+        text += "| Name | Flag | Meaning |\n|---|---|---|\n"
+        for option in analysis["options"]:
+            meaning = help_of(option).replace("*", r"\*")
+            text += f"| `{option['name']}` | {flags_of(option)} | {meaning} |\n"
+    return text
+
+
+# Each function gets the analyses and the file's present text, and returns its new text.
+FILES = {
+    "docs/openapi.json": openapi,
+    "docs/reference/options.md": manual,
+    "python/patchcensus/declared.py": python,
+    "web/src/api/requests.ts": typescript,
+}
+
+
+def main():
+    program = os.environ.get("PATCHCENSUS", ROOT / "build" / "patchcensus")
+    analyses = json.loads(subprocess.check_output([program, "describe"]))["analyses"]
+    only_checking = sys.argv[1:] == ["--check"]
+    stale = []
+    for name, write in FILES.items():
+        path = ROOT / name
+        old = path.read_text() if path.exists() else ""
+        if (new := write(analyses, old)) == old:
+            continue
+        stale.append(name)
+        if not only_checking:
+            path.write_text(new)
+    if stale and only_checking:
+        sys.exit(f"Out of date: {', '.join(stale)}. Run ./dev generate.")
+
+
+if __name__ == "__main__":
+    main()

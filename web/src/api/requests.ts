@@ -1,0 +1,44 @@
+// Written by `./dev generate`. To change an option, edit its declaration in src/.
+import type { Reclass, Rect, RegionFile } from "./types";
+
+export interface CensusRequest {
+  kind?: "census";
+  /** With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8. */
+  connectivity?: 4 | 8;
+  /** Regroups the classes, once: 10=1,20=1,80=nodata. Other classes stay as they are. */
+  reclass?: Reclass;
+  /** Treats this rectangle of cells as the whole landscape: column, row, columns, rows. */
+  window?: Rect;
+  /** Polygons. Those with the same name are one region, which is a landscape of its own. */
+  regions?: RegionFile | string;
+  /** The field that names a region; by default "name". */
+  region_field?: string;
+  /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
+  grid?: number | string;
+  /** Names, or default, cores, medians or all. `patchcensus metrics` lists them. */
+  metrics?: string[];
+  /** Also reports exact medians. */
+  medians?: boolean;
+  /** Counts no-data and the map's edge in te and ed. */
+  count_boundary?: boolean;
+  /** Weights of pairs of classes, for cwed and teci: 10:20=0.3. Other pairs weigh 1. */
+  contrast?: Record<string, number>;
+  /** The number of possible classes, for rpr. */
+  max_classes?: number;
+  /** Also reports core areas, which lie this many cells inside patches. Naming a core metric implies 1. */
+  edge_depth?: number;
+  /** Labels the cells in tiles of at most this side. It never changes the answer. */
+  tile?: number;
+  /** A table of every patch. */
+  patches?: boolean;
+  /** Leaves patches of fewer hectares out of the patch table. Metrics still count them. */
+  min_area?: number;
+  /** Leaves patches of fewer cells out of the patch table. */
+  min_cells?: number;
+  /** Keeps only these classes in the patch table. */
+  patch_classes?: number[];
+  /** Gives each patch a point in the table's Parquet file: the centre of its first cell. */
+  geoparquet?: boolean;
+  /** A map in which each cell holds its patch's id, or else its area or its cells. */
+  labels?: "id" | "area" | "cells" | true | false;
+}
