@@ -102,8 +102,8 @@ if TYPE_CHECKING:
 FilePath = Union[str, "os.PathLike[str]"]
 
 
-class JobOptions(TypedDict, total=False):
-    """The keywords of a job. None means the default."""
+class DeclaredOptions(TypedDict, total=False):
+    """None means the default."""
 
 {members}
 

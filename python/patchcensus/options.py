@@ -5,9 +5,13 @@ from typing import Any
 
 import numpy as np
 
-from .declared import OPTION_TYPES, FilePath, JobOptions
+from .declared import OPTION_TYPES, DeclaredOptions, FilePath
 
 __all__ = ["FilePath", "JobOptions", "flags_of", "request_of"]
+
+
+class JobOptions(DeclaredOptions, total=False):
+    """The keywords of a job. docs/reference/options.md lists them."""
 
 
 def request_of(options: JobOptions) -> dict[str, Any]:

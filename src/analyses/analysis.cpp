@@ -47,7 +47,8 @@ Result<Cost> check_job_on(const Job& job, std::span<const MapInfo> maps) {
   const Analysis& analysis = analysis_of(job);
   if (maps.size() != analysis.maps.size()) {
     return fail(Problem::bad_input, "This job names {} maps, but a {} job takes {}: {}.",
-                maps.size(), analysis.name, analysis.maps.size(), fmt::join(analysis.maps, " and "));
+                maps.size(), analysis.name, analysis.maps.size(),
+                fmt::join(analysis.maps, " and "));
   }
   for (const MapInfo& other : maps.subspan(1)) {
     if (share_a_grid(maps.front(), other)) continue;

@@ -1,7 +1,8 @@
 // A kind of job, as its own folder declares it.
 //
 // The file analyses/NAME/analysis.cpp defines `Analysis NAME_analysis()`, and CMake finds it. The
-// commands, the API and the clients then all have it. docs/internals/architecture.md has an example.
+// commands, the API and the clients then all have it. docs/internals/architecture.md has an
+// example.
 #pragma once
 
 #include "analyses/inputs.h"
@@ -22,8 +23,8 @@ using PassListener = std::function<ProgressSink(const char* activity, uint64_t c
 using PassPointer = std::shared_ptr<const LocalWorkload>;
 
 struct Analysis {
-  std::string name;     // The folder's name, the command, and "kind" in JSON.
-  std::string summary;  // One line, for --help.
+  std::string name;                         // The folder's name, the command, and "kind" in JSON.
+  std::string summary;                      // One line, for --help.
   std::vector<std::string> maps{"raster"};  // What it calls each map that it reads.
   std::vector<Option> options;
 

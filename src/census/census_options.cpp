@@ -27,10 +27,14 @@ std::vector<Option> landscape_options() {
       {.name = "window",
        .type = rectangle(),
        .help = "Treats this rectangle of cells as the whole landscape: column, row, columns, rows.",
-       .store = [](const Json& v, Job& job) { job.window = Rect{v[0], v[1], v[2], v[3]}; }},
+       .store =
+           [](const Json& v, Job& job) {
+             job.window = Rect{v[0], v[1], v[2], v[3]};
+           }},
       {.name = "regions",
        .type = polygons,
-       .help = "Polygons. Those with the same name are one region, which is a landscape of its own.",
+       .help =
+           "Polygons. Those with the same name are one region, which is a landscape of its own.",
        .store = [](const Json& v, Job& job) { job.region_set = v; }},
       {.name = "region_field",
        .type = any_text("NAME"),
@@ -44,10 +48,13 @@ std::vector<Option> landscape_options() {
 }
 
 std::vector<Option> metric_options() {
+  std::vector<std::string> metric_names;
+  for (const Metric& metric : all_metrics()) metric_names.push_back(metric.name);
   return {
       {.name = "metrics",
        .type = names(),
-       .help = "Names, or default, cores, medians or all. `patchcensus metrics` lists them.",
+       .help = "Names, or default, cores, medians or all. `patchcensus metrics` explains them.",
+       .examples = metric_names,
        .store = [](const Json& v, Job& job) { job.metrics = v; }},
       {.name = "medians",
        .type = flag(),
@@ -64,7 +71,8 @@ std::vector<Option> metric_options() {
       {.name = "contrast",
        .type = pair_weights(),
        .help = "Weights of pairs of classes, for cwed and teci: 10:20=0.3. Other pairs weigh 1.",
-       .store = [](const Json& v, Job& job) { job.metric_options.contrast = pair_weights_from(v); }},
+       .store = [](const Json& v,
+                   Job& job) { job.metric_options.contrast = pair_weights_from(v); }},
       {.name = "max_classes",
        .type = whole_number(1, INT32_MAX),
        .help = "The number of possible classes, for rpr.",
@@ -102,7 +110,8 @@ std::vector<Option> output_options() {
        .store = [](const Json& v, Job& job) { v.get_to(job.filter.classes); }},
       {.name = "geoparquet",
        .type = flag(),
-       .help = "Gives each patch a point in the table's Parquet file: the centre of its first cell.",
+       .help =
+           "Gives each patch a point in the table's Parquet file: the centre of its first cell.",
        .store = [](const Json& v, Job& job) { job.geoparquet = v; }},
       {.name = "labels",
        .type = one_of({"id", "area", "cells", true, false}),

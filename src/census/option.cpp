@@ -39,9 +39,9 @@ Result<Json> check_request(std::span<const Option> options, const Json& request)
 }
 
 Json describe(const Option& option) {
-  Json json = {{"name", option.name},       {"flag", option.flag()},
-               {"type", option.type.name},  {"placeholder", option.type.placeholder},
-               {"help", option.help},       {"schema", option.type.schema}};
+  Json json = {{"name", option.name},      {"flag", option.flag()},
+               {"type", option.type.name}, {"placeholder", option.type.placeholder},
+               {"help", option.help},      {"schema", option.type.schema}};
   if (!option.fallback.is_null()) json["default"] = option.fallback;
   if (option.is_required) json["required"] = true;
   if (option.output != OutputKind::none) {

@@ -1,6 +1,7 @@
 // An option of a job, declared once.
 //
-//     const Option side{.name = "side", .type = whole_number(3, 511), .help = "The window's side."};
+//     const Option side{.name = "side", .type = whole_number(3, 511), .help = "The window's
+//     side."};
 //
 // An analysis lists its options (analyses/analysis.h). From that list come the check of a request,
 // the flags of the command line and `patchcensus describe`, from which `./dev generate` writes
@@ -10,6 +11,7 @@
 #include <functional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/json.h"
 #include "base/result.h"
@@ -41,9 +43,10 @@ struct Option {
   bool is_required = false;
 
   // If set, the option asks for an output of its name. On the command line, that is `--NAME FILE`
-  // on one machine and `--keep-NAME` on a cluster.
+  // on one machine and `--keep-NAME` on a cluster. With `fallback = true`, every job makes it.
   OutputKind output = OutputKind::none;
 
+  std::vector<std::string> examples;  // For --help to list.
   std::string other_flag;  // In place of the name with hyphens.
 
   // If set, it copies the checked value to a member of Job. Otherwise, read it with Job::get.

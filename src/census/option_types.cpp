@@ -81,7 +81,8 @@ std::optional<Reclass> read_reclass(const Json& value) {
   for (const auto& [key, to] : value.items()) {
     const auto from = parse_code(key);
     if (!from || !(to.is_null() || is_code(to))) return std::nullopt;
-    if (!reclass.emplace(*from, to.is_null() ? no_data : to.get<Code>()).second) return std::nullopt;
+    if (!reclass.emplace(*from, to.is_null() ? no_data : to.get<Code>()).second)
+      return std::nullopt;
   }
   return reclass;
 }
@@ -123,8 +124,9 @@ OptionType real_number(double least, std::string placeholder) {
           std::move(placeholder),
           {{"type", "number"}, {"minimum", least}},
           [least](const Json& value) {
-            return must_be(value.is_number() && value >= least && std::isfinite(value.get<double>()),
-                           fmt::format("a number of at least {}", least));
+            return must_be(
+                value.is_number() && value >= least && std::isfinite(value.get<double>()),
+                fmt::format("a number of at least {}", least));
           },
           number_or_text<double>};
 }
@@ -132,7 +134,8 @@ OptionType real_number(double least, std::string placeholder) {
 OptionType one_of(const std::vector<Json>& choices) {
   std::vector<std::string> words;
   for (const Json& each : choices) {
-    if (!each.is_boolean()) words.push_back(each.is_string() ? each.get<std::string>() : each.dump());
+    if (!each.is_boolean())
+      words.push_back(each.is_string() ? each.get<std::string>() : each.dump());
   }
   const std::string expected =
       fmt::format("{} or {}", fmt::join(words.begin(), words.end() - 1, ", "), words.back());

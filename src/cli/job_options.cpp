@@ -17,8 +17,16 @@ std::string wrapped(std::string text) {
 }
 
 std::string help_of(const Option& option) {
-  const bool shows_default = !option.fallback.is_null() && !option.fallback.is_boolean();
-  return wrapped(option.help + (shows_default ? " Default: " + option.fallback.dump() : ""));
+  std::string help = option.help;
+  if (!option.fallback.is_null() && !option.fallback.is_boolean()) {
+    help += " Default: " + option.fallback.dump();
+  }
+  for (const std::string& example : option.examples) help += " " + example;
+  return wrapped(help);
+}
+
+bool is_set(const Json& request, const std::string& name) {
+  return request.contains(name) && !request[name].is_null() && request[name] != false;
 }
 
 bool has_flag(const CLI::App& command, const std::string& flag) {
@@ -32,7 +40,8 @@ void JobOptions::add_to(CLI::App& command, bool on_a_cluster, const Analysis* an
   analysis_ = analysis;
   const Analysis& shown = analysis ? *analysis : all_analyses().front();
   for (const Option& option : shown.options) add_option(command, option, "The job");
-  command.add_option("--job", json_, "Options as JSON, as the API takes them. Flags override them.")
+  command
+      .add_option("--job", json_, "Options as JSON, as the API takes them. Flags override them.")
       ->type_name("JSON")
       ->group("The job");
   if (analysis) return;
@@ -82,14 +91,14 @@ void JobOptions::add_output(CLI::App& command, const Option& option, const std::
 Result<> JobOptions::put_flags_into(Json& request, const Analysis& analysis) const {
   auto unused = texts_;
   for (const auto& [name, path] : files_) {
-    if (request[name].is_null() || request[name] == false) request[name] = true;
+    if (!is_set(request, name)) request[name] = true;
   }
   for (const Option& option : analysis.options) {
     const auto given = unused.extract(option.flag());
-    const bool is_asked_for = given || request.value(option.name, Json()) == true ||
-                              request.value(option.name, Json()).is_string();
+    // --label-with asks for nothing by itself. On one machine, only a file does.
+    const bool is_asked_for = option.fallback == true || is_set(request, option.name);
     const bool is_lacking = option.output != OutputKind::none && !files_.contains(option.name);
-    if (is_lacking && (on_a_cluster_ ? !given.empty() : is_asked_for || option.is_required)) {
+    if (is_lacking && (given || (is_asked_for && !on_a_cluster_))) {
       return fail(Problem::bad_input,
                   "Ask for the output '{}' with {} FILE, or on a cluster with {}.", option.name,
                   flag_named(option.name), flag_named("keep_" + option.name));
@@ -97,6 +106,9 @@ Result<> JobOptions::put_flags_into(Json& request, const Analysis& analysis) con
     if (!given) continue;
     TRY_ASSIGN(request[option.name],
                option.type.from_text ? option.type.from_text(given.mapped()) : Json(true));
+    if (const Result<> sound = option.type.check(request[option.name]); !sound) {
+      return fail(Problem::bad_input, "{} {}.", option.flag(), sound.error().message);
+    }
   }
   if (unused.empty()) return {};
   return fail(Problem::bad_input, "A {} job has no option {}; leave it out.", analysis.name,

@@ -32,8 +32,7 @@ Result<std::unique_ptr<PatchFile>> patch_file(const RunOptions& options, const M
                                               const Job& job) {
   if (!job.patches) return nullptr;
   const std::string& path = options.job.files().at("patches");
-  if (options.job.regions.has_output() &&
-      are_one_file(path, options.job.regions.output_path())) {
+  if (options.job.regions.has_output() && are_one_file(path, options.job.regions.output_path())) {
     return fail(Problem::bad_input,
                 "--patches and --regions-out each write a whole file; give them different names.");
   }
@@ -73,7 +72,7 @@ Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& ma
 using Maps = std::vector<std::shared_ptr<const CellSource>>;
 
 Result<ResultDocument> take_census(const RunOptions& options, const ClassWatcher& watcher,
-const Job& job, const Maps& maps) {
+                                   const Job& job, const Maps& maps) {
   const MapInfo& map = watcher.source().info();
   TRY_ASSIGN(PlacedRegions placed, place_regions(options, map, job));
   TRY_ASSIGN(const auto labels, label_file(options, map, job));
@@ -132,7 +131,9 @@ void add_command(CLI::App& command, bool reference, const Analysis* analysis = n
   options->raster.add_to(command);
   if (analysis == nullptr) command.add_option("further", options->further_paths)->group("");
   for (size_t i = 1; analysis && i < analysis->maps.size(); ++i) {
-    const auto note = [options](const std::string& path) { options->further_paths.push_back(path); };
+    const auto note = [options](const std::string& path) {
+      options->further_paths.push_back(path);
+    };
     command.add_option_function<std::string>(analysis->maps[i], note, "A map on the same grid")
         ->type_name("RASTER")
         ->required();

@@ -1,6 +1,6 @@
 // What strangers and other people's servers write.
-#include "analyses/census/census_workload.h"
 #include "analyses/analysis.h"
+#include "analyses/census/census_workload.h"
 #include "api/request_text.h"
 #include "base/check.h"
 #include "census/report.h"

@@ -81,7 +81,8 @@ Result<> hand_over_regions(const LiveRecords& live, const StoredRegions& regions
     return fail(Problem::bad_input, "A job with a \"region_field\" needs \"regions\"; add them.");
   }
   const auto* upload = find_in(live.uploads, regions.upload_id);
-  if (!upload || regions.map_version != proposal.job.maps.front().version) return outdated_regions();
+  if (!upload || regions.map_version != proposal.job.maps.front().version)
+    return outdated_regions();
   proposal.job.regions_key = regions.key;
   proposal.transaction.conditions.push_back({keys::uploads + regions.upload_id, upload->revision});
   remove_live(proposal.transaction, keys::uploads + regions.upload_id);

@@ -184,7 +184,7 @@ MapRecord Attempt::imported_map(const Manifest& manifest) const {
           .folder = map_folder(job_.record.id, name_),
           .shape = manifest.info.shape,
           .cell = manifest.info.cell,
-.transform = manifest.info.transform,
+          .transform = manifest.info.transform,
           .size_bytes = manifest.size_bytes(),
           .imported_ms = context_.surroundings.wall_clock_ms()};
 }
