@@ -12,8 +12,8 @@ if TYPE_CHECKING:
 FilePath = Union[str, "os.PathLike[str]"]
 
 
-class JobOptions(TypedDict, total=False):
-    """The keywords of a job. None means the default."""
+class DeclaredOptions(TypedDict, total=False):
+    """None means the default."""
 
     kind: Literal["census"] | None
     """The analysis; by default a census."""
@@ -30,7 +30,7 @@ class JobOptions(TypedDict, total=False):
     grid: int | str | None
     """Square regions with this side, in cells or with a unit: 500, 300m, 5km."""
     metrics: str | Iterable[str] | None
-    """Names, or default, cores, medians or all. `patchcensus metrics` lists them."""
+    """Names, or default, cores, medians or all. `patchcensus metrics` explains them."""
     medians: bool | None
     """Also reports exact medians."""
     count_boundary: bool | None

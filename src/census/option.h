@@ -47,7 +47,7 @@ struct Option {
   OutputKind output = OutputKind::none;
 
   std::vector<std::string> examples;  // For --help to list.
-  std::string other_flag;  // In place of the name with hyphens.
+  std::string other_flag;             // In place of the name with hyphens.
 
   // If set, it copies the checked value to a member of Job. Otherwise, read it with Job::get.
   std::function<void(const Json& value, Job& job)> store;

@@ -15,7 +15,7 @@ export interface CensusRequest {
   region_field?: string;
   /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
   grid?: number | string;
-  /** Names, or default, cores, medians or all. `patchcensus metrics` lists them. */
+  /** Names, or default, cores, medians or all. `patchcensus metrics` explains them. */
   metrics?: string[];
   /** Also reports exact medians. */
   medians?: boolean;
