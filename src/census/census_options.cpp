@@ -11,9 +11,9 @@ namespace {
 
 // What the landscape is, and how it falls into classes and patches.
 std::vector<Option> landscape_options() {
-  OptionType polygons = any_text("FILE");  // GeoJSON is taken out of a request before its check.
-  polygons.name = "regions";
-  polygons.schema = {{"type", {"object", "string"}}};
+  // GeoJSON is taken out of a request before the check, which therefore sees only the name of a set.
+  const OptionType polygons{"regions", "FILE", {{"type", {"object", "string"}}}, [](const Json& v) {
+    return must_be(v.is_string() && v != "", "GeoJSON, or the name of a set of regions"); }};
   return {
       {.name = "connectivity",
        .type = one_of({4, 8}),
