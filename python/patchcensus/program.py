@@ -1,11 +1,14 @@
 """Runs the patchcensus program, and turns what it says into a progress bar and exceptions."""
 
+import functools
 import os
 import re
 import shutil
 import subprocess
 import tempfile
 from collections.abc import Mapping, Sequence
+from importlib import metadata
+from pathlib import Path
 from typing import Any
 
 from .errors import BadInput, Error, Unavailable
@@ -19,7 +22,7 @@ def call_program(
     words: Sequence[str], progress: bool | None, environment: Mapping[str, str] | None = None
 ) -> bytes:
     """Returns its output."""
-    program = shutil.which(os.environ.get("PATCHCENSUS", "patchcensus"))
+    program = shutil.which(os.environ.get("PATCHCENSUS") or _own_program() or "patchcensus")
     if not program:
         raise Error("The program patchcensus is not on the PATH; install it, or set PATCHCENSUS.")
     # The program reports its progress only to a terminal.
@@ -44,6 +47,17 @@ def call_program(
             raise _error_of(process.returncode, said)
         output.seek(0)
         return output.read()
+
+
+@functools.cache
+def _own_program() -> str | None:
+    """The wheel's program, which is not on the PATH unless its environment has been activated."""
+    beside_us = [str(Path(__file__).parents[1])]
+    for package in metadata.distributions(name="patchcensus", path=beside_us):
+        for file in package.files or []:
+            if file.match("bin/patchcensus"):
+                return str(file.locate())
+    return None
 
 
 def _follow(terminal: Any, title: str, progress: bool | None) -> str:

@@ -14,6 +14,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "net/system_ca_file.h"
 #include "net/sha256.h"
 
 namespace patchcensus {
@@ -148,6 +149,8 @@ void set_credentials(CURL* handle, const HttpRequest& request) {
   if (!tls.ca_file.empty()) {
     curl_easy_setopt(handle, CURLOPT_CAINFO, tls.ca_file.c_str());
     curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);  // Trust that authority and no other.
+  } else if (const char* file = system_ca_file()) {
+    curl_easy_setopt(handle, CURLOPT_CAINFO, file);
   }
   if (!tls.cert_file.empty()) curl_easy_setopt(handle, CURLOPT_SSLCERT, tls.cert_file.c_str());
   if (!tls.key_file.empty()) curl_easy_setopt(handle, CURLOPT_SSLKEY, tls.key_file.c_str());

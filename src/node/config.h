@@ -56,7 +56,8 @@ struct Settings {
 
   uint32_t ledger_heartbeat_ms = 25;
   uint32_t ledger_election_ms = 250;
-  std::string etcd_program = "etcd";  // A path, or a name to look for on PATH and in /usr/sbin.
+  // Each is a path, or a name to look for in the wheel's files, on PATH and in /usr/sbin.
+  std::string etcd_program = "etcd";
   std::string etcdctl_program = "etcdctl";
   std::string nats_program = "nats-server";
 };

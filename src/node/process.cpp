@@ -13,6 +13,8 @@
 #include <sstream>
 #include <utility>
 
+#include "base/bundle.h"
+
 namespace patchcensus {
 namespace {
 
@@ -80,6 +82,7 @@ Result<pid_t> spawn(Command command, std::optional<pid_t> die_with) {
 }  // namespace
 
 Result<std::string> find_program(const std::string& name) {
+  if (auto file = bundled(name); file && access(file->c_str(), X_OK) == 0) return *file;
   const char* path = std::getenv("PATH");
   std::istringstream folders(
       fmt::format("{}:/usr/bin:/usr/local/sbin:/usr/sbin", path == nullptr ? "" : path));

@@ -3,17 +3,20 @@
 #include <cpl_string.h>
 #include <dlfcn.h>
 #include <gdal_frmts.h>
+#include <ogr_srs_api.h>
 #include <algorithm>
 #include <mutex>
 
+#include "base/bundle.h"
 #include "base/check.h"
+#include "net/system_ca_file.h"
 #include "store/s3_xml.h"
 
 namespace patchcensus {
 namespace {
 
 struct Library {
-  void* handle = dlopen(GDAL_SONAME, RTLD_LAZY | RTLD_LOCAL);
+  void* handle = dlopen(bundled("libgdal.so").value_or(GDAL_SONAME).c_str(), RTLD_LAZY | RTLD_LOCAL);
   std::string trouble = handle == nullptr ? dlerror() : "";
 };
 
@@ -38,11 +41,39 @@ constexpr std::pair<const char*, const char*> settings[] = {
     {"GDAL_MAX_DATASET_POOL_SIZE", "400"},
 };
 
+// The environment does not override these. Conda and QGIS set it for their own versions of GDAL
+// and PROJ, whose data and plug-ins do not fit ours.
+void use_bundled_data() {
+  if (const auto folder = bundled("gdal_data")) {
+    GDAL(CPLSetConfigOption)("GDAL_DATA", folder->c_str());
+    GDAL(CPLSetConfigOption)("GDAL_DRIVER_PATH", "disable");
+  }
+  if (const auto folder = bundled("proj_data")) {
+    const char* const folders[] = {folder->c_str(), nullptr};
+    GDAL(OSRSetPROJSearchPaths)(folders);
+  }
+}
+
+void raise_tiff_error(const char* /*module*/, const char* format, va_list arguments) {
+  GDAL(CPLErrorV)(CE_Failure, CPLE_FileIO, format, arguments);
+}
+
+// GDAL 3.10 lets libtiff print some errors, such as that of a full disk, in place of raising them.
+void catch_tiff_errors() {
+  using Handler = decltype(&raise_tiff_error);
+  if (void* set_handler = dlsym(library().handle, "TIFFSetErrorHandler")) {
+    reinterpret_cast<Handler (*)(Handler)>(set_handler)(raise_tiff_error);
+  }
+}
+
 void configure() {
   GDAL(CPLSetErrorHandler)(GDAL(CPLQuietErrorHandler));
   for (const auto& [name, value] : settings) {
     if (GDAL(CPLGetConfigOption)(name, nullptr) == nullptr) GDAL(CPLSetConfigOption)(name, value);
   }
+  GDAL(CPLSetConfigOption)("SSL_CERT_FILE", system_ca_file());
+  use_bundled_data();
+  catch_tiff_errors();
   GDAL(GDALRegister_GTiff)();
   GDAL(GDALRegister_HFA)();  // Reads the .aux files that may lie beside a GeoTIFF.
 }

@@ -1,18 +1,11 @@
 """The package, the units, the alert rules and the completion, each judged by its own tool."""
 
 import os
-import subprocess
-from pathlib import Path
 
 import pytest
+from support.commands import ROOT, output_of
 
-DEPLOY = Path(__file__).parents[2] / "deploy"
-
-
-def output_of(*command, **more):
-    done = subprocess.run(command, capture_output=True, text=True, **more)
-    assert done.returncode == 0, done.stdout + done.stderr
-    return done.stdout + done.stderr
+DEPLOY = ROOT / "deploy"
 
 
 def test_the_alerts_fire_when_they_should_and_only_then():
@@ -36,7 +29,8 @@ def test_the_package_holds_a_working_program_and_sound_units(patchcensus_path, t
     for unit in units:
         unit.write_text(unit.read_text().replace("ExecStart=patchcensus", f"ExecStart={program}"))
     assert len(units) == 4
-    assert "patchcensus" not in output_of("systemd-analyze", "verify", "--man=no", *units)
+    complaints = output_of("systemd-analyze", "verify", "--man=no", *units, with_errors=True)
+    assert "patchcensus" not in complaints
 
 
 @pytest.mark.parametrize(

@@ -49,7 +49,7 @@ Result<GDALDriverH> driver_for(const std::filesystem::path& path) {
   return fail(
       Problem::bad_input,
       "No format for points goes by the extension of {}; end the name with .parquet, .csv, .gpkg, "
-      ".fgb, .geojson or .shp.",
+      ".geojson or .shp.",
       path.string());
 }
 

@@ -1,0 +1,14 @@
+// The files that came with the program. The wheel installs PREFIX/bin/patchcensus, and puts GDAL,
+// PROJ's data, etcd and NATS in PREFIX/lib/patchcensus. Other installations use the system's.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace patchcensus {
+
+// The full path of the file or folder, if this installation has its own copy.
+[[nodiscard]] std::optional<std::string> bundled(std::string_view name);
+
+}  // namespace patchcensus
