@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <map>
 #include <set>
 #include <string>
@@ -70,6 +71,9 @@ struct MapRecord {
   CellSize cell;
   uint64_t size_bytes = 0;
   int64_t imported_ms = 0;
+
+  // The revision at which the ledger accepted the import that gave it this name, if one did.
+  Revision accepted = std::numeric_limits<Revision>::max();
 };
 
 struct RegionSetRecord {
@@ -114,10 +118,11 @@ struct TrashRecord {
   [[nodiscard]] uint64_t size_bytes() const { return map.size_bytes + region_set.size_bytes; }
 };
 
-// Nobody will read this upload again: it was abandoned, it expired, or its job has ended.
+// This upload was abandoned, it expired, or its job has ended. In the last case a backup may show
+// the job as pending, so the upload is not due before it has had its time in the trash.
 struct ClosedUploadRecord {
   std::string upload_id;
-  uint64_t closed_clock_ms = 0;
+  uint64_t due_clock_ms = 0;
 };
 
 // The folders that one control node has found dead, for a second node to confirm and remove.
@@ -130,6 +135,12 @@ struct GarbageRecord {
 struct RetryRecord {
   std::string job_id;
   std::string request_hash;
+};
+
+// Says that the change to a name which carried an Idempotency-Key has been made.
+struct ReceiptRecord {
+  std::string request_hash;
+  uint64_t made_clock_ms = 0;
 };
 
 struct Activity {
