@@ -14,8 +14,8 @@
 #include <set>
 
 #include "base/check.h"
-#include "net/system_ca_file.h"
 #include "net/sha256.h"
+#include "net/system_ca_file.h"
 
 namespace patchcensus {
 namespace {

@@ -16,7 +16,8 @@ namespace patchcensus {
 namespace {
 
 struct Library {
-  void* handle = dlopen(bundled("libgdal.so").value_or(GDAL_SONAME).c_str(), RTLD_LAZY | RTLD_LOCAL);
+  void* handle =
+      dlopen(bundled("libgdal.so").value_or(GDAL_SONAME).c_str(), RTLD_LAZY | RTLD_LOCAL);
   std::string trouble = handle == nullptr ? dlerror() : "";
 };
 
