@@ -15,7 +15,8 @@ It is made from the ordinary build in about 15 seconds, so the tests make and in
 | Debian's, with `auditwheel repair` | It is what the tests use. | Over a hundred libraries. Poppler and x265 are under the GPL, so the wheel could not be under the MIT licence. |
 | Compile Debian's source with few drivers | The same version, and our choice of drivers. | A long compilation in every first `./dev test`, and a second build to maintain. Not tried. |
 | Depend on rasterio, and load its copy | A smaller wheel. | The user's pip would choose the version of GDAL, and conda's rasterio has no such copy. |
-| **Copy rasterio's libraries** | 28 libraries, none under the GPL. Version 1.4.4 has GDAL 3.10.3, as Debian 13 does. | No FlatGeobuf, KML, GML, file geodatabases or HDF4. |
+| Copy pyogrio's library | Every vector format. | No netCDF or HDF5, in which some land-cover products come. |
+| **Copy rasterio's libraries** | 28 libraries, none under the GPL. Version 1.4.4 has GDAL 3.10.3, as Debian 13 does. | No CSV, FlatGeobuf, KML, GML, file geodatabases or HDF4. |
 
 The program loads GDAL by `dlopen` and calls only its C interface, so it needs no recompiling for another version. A census of a
 small GeoTIFF takes 65 ms from the wheel and 115 ms with Debian's GDAL, which has more libraries to load (40 runs each, on a busy machine).
