@@ -37,7 +37,7 @@ def test_the_package_holds_a_working_program_and_sound_units(patchcensus_path, t
     "typed, offered",
     [
         ("ver", "verify"),
-        ("ledger ''", "backup restore"),
+        ("ledger ''", "backup restore take-over"),
         ("cluster up --dir up --work", "--workers"),
         ("run map.tif --connectivity ''", "4 8"),
         ("result ID --format j", "json"),
