@@ -52,6 +52,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Conditional names](conditional-names.md) | Why a late request needs both a receipt and a revision. |
 | [Results in parts](results-in-parts.md) | Regions finish by place, and are read in order, a page at a time. |
 | [Jobs that are too heavy](heavy-jobs.md) | A meter on each task's memory, and telling a poisonous job from bad luck. |
+| [When a job has failed](failure-policy.md) | Reports in place of guesses, and one deadline. |
 | [Operations](operations.md) | Watching a cluster, and keeping it from filling up. |
 
 | The proof | |

@@ -37,6 +37,8 @@ first check. A wide tile now has fewer rows. The limit became 384 MiB, to leave 
 
 ## Deaths
 
+These counts were later [replaced by one policy](failure-policy.md).
+
 A count alone cannot tell a poisonous job from bad luck: a fault test kills four drivers of one job in turn, and the job must
 still succeed. So heartbeats say whether the node has much memory in use, and only such a death fails a job quickly.
 Without that evidence it takes eight deaths of control nodes, or 25 of workers on one task. A restarted node counts its own

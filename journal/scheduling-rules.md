@@ -7,6 +7,8 @@ Six were deleted. The simulator is blind to many more, which stay for reasons th
 Built in "cluster: the scheduling rules are small functions, with their timings in one header and a script each" and
 "cluster: remove six scheduling rules whose absence the simulator does not notice".
 
+The three rules below that count deaths were later [replaced by one policy](failure-policy.md), with their scripts.
+
 ## Method
 
 A scratch build read the name of one rule from its environment and skipped that rule. Each ran 1,999 seeds of at most 12
