@@ -8,6 +8,7 @@ package=landschaft==1.52.0
 samples=build-samples
 [[ $(cat $samples/source 2>/dev/null) == "$package" ]] && exit 0
 
+tools/install_packages.sh samples
 echo "Fetching the sample maps of $package into $samples" >&2
 unpacked=$(mktemp -d)
 trap 'rm -rf "$unpacked"' EXIT
