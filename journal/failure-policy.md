@@ -63,3 +63,9 @@ because S3 answers 503 for single keys when it is merely busy.
 The simulator's judge accepts "no progress" only from a job that really is poisonous or can never be stored, and only after the deadline.
 It also makes sound jobs unlucky, and requires them to succeed: 27 workers killed in turn, 12 drivers killed, 30 stopped, or six workers
 paused while over their budget.
+
+Our first version broke a promise in 9 of 26,000 seeds, where a poisonous job never ended. There were two causes.
+
+- A job that killed its driver within a tenth of a second was in no heartbeat, so no death was ever counted. That hole was old.
+  A restarted node now names its old jobs in a heartbeat before it starts them.
+- Backups replaced silent workers before they were presumed dead. The task was never without a worker, so it never said that anything was wrong.

@@ -10,7 +10,7 @@ Slot::Publish Slot::review(Instant now, const std::optional<SiblingTimes>& sibli
   if (holders_.size() >= holders_wanted_) {
     if (!needs_backup(at)) return Publish::no;
     ++holders_wanted_;
-    retry_at(now);
+    retry_at(now + timing::delay_after_deaths(job_hash_, deaths_));
   }
   if (!publish_at_) return publish_copy_if_due(at);
   return now < *publish_at_ ? Publish::no : publish_attempt(now);
@@ -59,9 +59,8 @@ void Slot::replace_dead_holders(const Review& at) {
       std::erase_if(holders_, [&](const auto& entry) { return is_dead(entry.second, at); });
   if (lost == 0) return;
   holders_wanted_ -= std::min(lost, holders_wanted_ - 1);
-  if (!holders_.empty()) return;
-  retry_at(at.now + timing::delay_after_death(job_hash_, retries_));
-  if (retries_ > 1) {
+  if (holders_.empty()) retry_at(at.now + timing::delay_after_deaths(job_hash_, deaths_));
+  if (++deaths_ > 1) {
     waiting_for_ =
         "The workers that take one task of this job die or fall silent; check whether they run "
         "out of memory.";

@@ -103,6 +103,7 @@ class Slot {
   bool pool_lacks_store_ = false;  // One of its workers has said so.
   uint32_t spare_copies_ = 0;
   uint32_t retries_ = 0;
+  uint32_t deaths_ = 0;  // Presumed. They slow the retries, and never end them.
 
   uint64_t cells_done_ = 0;
   Instant advanced_;  // When any holder last did.

@@ -108,9 +108,9 @@ inline constexpr size_t most_workers_per_task = 3;
 // Two jobs that killed the last worker together came back together, for ever, and neither could be
 // blamed. So after many deaths, each job adds a delay of its own [simulation]. After more than
 // chance explains the delay is long, so that other jobs find living workers meanwhile.
-[[nodiscard]] constexpr Duration delay_after_death(uint64_t job_hash, uint32_t retries) {
-  const Duration jitter = 1ms * ((job_hash * (2 * retries + 1) >> 32) % 1000);
-  return retries < 8 ? 0ms : jitter * (retries < 25 ? 1 : 30);
+[[nodiscard]] constexpr Duration delay_after_deaths(uint64_t job_hash, uint32_t deaths) {
+  const Duration jitter = 1ms * ((job_hash * (2 * deaths + 1) >> 32) % 1000);
+  return deaths < 8 ? 0ms : jitter * (deaths < 25 ? 1 : 30);
 }
 
 // Between two attempts at a step of a lead's or a driver's own, such as opening the map.

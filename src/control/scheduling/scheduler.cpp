@@ -134,12 +134,14 @@ std::optional<Put> Scheduler::heartbeat() {
       heartbeat.parts[id] = encode_parts(parts_here(id));
     }
   }
+  announced_ = unannounced_.size();
   return Put{keys::heartbeats + context_.settings.node_name, encode_record(heartbeat)};
 }
 
 void Scheduler::on_poll() {
   if (const auto job_id = context_.surroundings.job_that_crashed()) return report_crash(*job_id);
   workers_ = context_.runner.live_workers().size();
+  start_announced_jobs();
   note_setbacks();
   fail_convicted_jobs();
   context_.runner.expect_jobs_on(newest_maps(context_.live()));
@@ -163,6 +165,18 @@ void Scheduler::report_crash(const std::string& job_id) {
     return counting_a_crash(context_, *job);
   };
   context_.ledger.update(plan, [](const Result<>& /*or_the_next_crash_counts*/) {});
+}
+
+void Scheduler::start_announced_jobs() {
+  if (!std::exchange(has_polled_, true)) {
+    for (const auto& [id, job] : context_.live().pending) {
+      if (is_mine(job.record)) inherited_.insert(id);
+    }
+  }
+  for (; announced_ > 0; --announced_) {
+    if (const auto attempt = unannounced_.front().lock()) attempt->start();
+    unannounced_.pop_front();
+  }
 }
 
 void Scheduler::note_setbacks() {
@@ -259,7 +273,9 @@ std::vector<Contender> Scheduler::candidates(JobKind kind) const {
 void Scheduler::start(const Stored<JobRecord>& job) {
   const auto attempt = std::make_shared<Attempt>(context_, store_gate_, job);
   attempts_[job.record.id] = attempt;
-  attempt->start();
+  // A job that this node's last life left may have killed it sooner than a heartbeat could name
+  // the job. So this time the heartbeat goes first, and such a death is counted.
+  inherited_.erase(job.record.id) > 0 ? unannounced_.push_back(attempt) : attempt->start();
 }
 
 void Scheduler::claim(const Stored<JobRecord>& job) {

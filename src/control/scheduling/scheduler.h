@@ -10,6 +10,7 @@
 // about nodes that are killed, and jobs that get no further.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -47,6 +48,7 @@ class Scheduler {
  private:
   void report_crash(const std::string& job_id);
   void reconcile();
+  void start_announced_jobs();
   void note_setbacks();
   void fail_convicted_jobs();
   void isolate_a_suspect();
@@ -75,6 +77,10 @@ class Scheduler {
   std::map<JobKind, FairShare> shares_;
   std::map<std::string, std::shared_ptr<Attempt>> attempts_;
   std::set<std::string> claiming_;
+  bool has_polled_ = false;
+  std::set<std::string> inherited_;  // From this node's last life, and not yet begun again.
+  std::deque<std::weak_ptr<Attempt>> unannounced_;  // They start after a heartbeat has named them.
+  size_t announced_ = 0;                            // How many of those the poll under way names.
   Setbacks setbacks_;
   std::string isolating_;  // The suspect that runs alone here, or will once the others have ended.
   std::string alone_with_little_memory_;  // The last suspect that was.
