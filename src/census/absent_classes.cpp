@@ -15,6 +15,10 @@ bool reads_whole_map(const Job& job, const MapInfo& map) {
   return !job.has_regions() && job.window.value_or(map.rect()) == map.rect();
 }
 
+bool is_large(const MapInfo& map) {
+  return map.rect().cell_count() > small_map_cells;
+}
+
 std::set<Code> classes_in_contrast(const Job& job) {
   std::set<Code> codes;
   for (const auto& [pair, weight] : job.metric_options.contrast) {
@@ -26,14 +30,14 @@ std::set<Code> classes_in_contrast(const Job& job) {
 }  // namespace
 
 std::set<Code> absent_from_map(const Job& job, const MapInfo& map, std::span<const Code> classes) {
-  if (!reads_whole_map(job, map) && map.rect().cell_count() > small_map_cells) return {};
+  if (is_large(map) && !reads_whole_map(job, map) && !job.has_regions()) return {};
   std::set<Code> absent = classes_in_contrast(job);
   for (const auto& [from, to] : job.reclass) absent.insert(from);
   for (const Code code : classes) absent.erase(code);
   return absent;
 }
 
-std::vector<std::string> warnings_about_classes(const Job& job, const std::set<Code>& absent,
+std::vector<std::string> warnings_about_classes(const Job& job, const MapInfo& map, const std::set<Code>& absent,
                                                 const Totals* totals) {
   const auto is_not_in_result = [&](Code code) {
     return totals != nullptr && code != no_data && !totals->classes.contains(code);
@@ -55,7 +59,7 @@ std::vector<std::string> warnings_about_classes(const Job& job, const std::set<C
     }
   }
   std::vector<std::string> warnings;
-  const char* const place = job.window ? "window" : "map";
+  const char* const place = job.has_regions() && is_large(map) ? "regions" : job.window ? "window" : "map";
   if (!of_reclass.empty()) {
     warnings.push_back(
         fmt::format("The reclass names classes that are absent from the {}: {}; check their codes.",
@@ -84,8 +88,11 @@ const CellSource& ClassWatcher::source() const {
 Result<std::set<Code>> ClassWatcher::absent() const {
   if (!is_watching_ || reads_whole_map(job_, info())) return unseen();
   Cells cells;
+  // Of a large map, chunks are taken at even intervals until they add up to a small one.
+  const uint64_t interval = (info().rect().cell_count() - 1) / small_map_cells + 1;
+  uint64_t count = 0;
   for (const Rect& chunk : tiles_of(info().rect(), chunk_shape())) {
-    if (!unseen().empty() && !uniform_code(chunk)) TRY(read(chunk, cells));
+    if (count++ % interval == 0 && !unseen().empty() && !uniform_code(chunk)) TRY(read(chunk, cells));
   }
   return unseen();
 }

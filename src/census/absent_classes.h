@@ -4,6 +4,10 @@
 // the whole map, and a file tells them only to whoever reads all of it. So they are used when the
 // job reads the whole map anyway, or the map is small. Beyond that, a result's own classes show
 // what its window lacks.
+//
+// Regions have no one result to show that. An import then still uses its classes. A large file uses
+// the cells read for the regions and a sample of the rest, so it may also name a rare class that
+// lies elsewhere in the map. The warning says "absent from the regions", which is true of both.
 #pragma once
 
 #include <mutex>
@@ -20,8 +24,7 @@ namespace patchcensus {
                                              std::span<const Code> classes);
 
 // `totals` are those of the job's one landscape, or null if it has regions.
-[[nodiscard]] std::vector<std::string> warnings_about_classes(const Job& job,
-                                                              const std::set<Code>& absent,
+[[nodiscard]] std::vector<std::string> warnings_about_classes(const Job& job, const MapInfo& map, const std::set<Code>& absent,
                                                               const Totals* totals);
 
 // Gives absent_from_map() for any source. It looks at a file's cells as the census reads them.

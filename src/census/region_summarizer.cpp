@@ -72,7 +72,7 @@ Result<OpenRegion> RegionSummarizer::summarize_region(
   Summarizer summarizer = summarizer_for(region, masked);
   TRY_ASSIGN(Summary summary, summarizer.summarize(part));
   tiles_labeled_ += summarizer.tiles_labeled();
-  return OpenRegion{region, std::move(summary), summarizer.take_totals()};
+  return OpenRegion{region, std::move(summary), summarizer.take_totals(), mask.cells_in(part)};
 }
 
 Result<RegionSummary> RegionSummarizer::join(RegionSummary first, RegionSummary second) {
@@ -105,6 +105,7 @@ Result<OpenRegion> RegionSummarizer::join_region(OpenRegion first, OpenRegion se
   Summarizer summarizer = summarizer_for(first.region, source_);
   TRY_ASSIGN(first.summary, summarizer.join(first.summary, second.summary));
   first.totals += second.totals;
+  first.cells_inside += second.cells_inside;
   first.totals += summarizer.take_totals();
   return first;
 }
@@ -124,13 +125,13 @@ Result<> RegionSummarizer::file(OpenRegion part, RegionSummary& into) {
                 "The cells or faces of the region '{}' do not add up; please report this as a bug.",
                 name);
   }
-  return entries_(part.region, reporter_.entry(name, part.totals));
+  return entries_(part.region, reporter_.entry(name, part.totals, part.cells_inside));
 }
 
 Result<> RegionSummarizer::report_empty_regions() const {
   for (uint32_t region = 0; region < set_.size(); ++region) {
     if (!set_.box_of(region).empty()) continue;
-    TRY(entries_(region, reporter_.entry(set_.name_of(region), {})));
+    TRY(entries_(region, reporter_.entry(set_.name_of(region), {}, 0)));
   }
   return {};
 }

@@ -18,6 +18,7 @@ struct OpenRegion {
   uint32_t region = 0;
   Summary summary;  // Of what the rectangle and the region's box share.
   Totals totals;
+  uint64_t cells_inside = 0;  // Of the region's polygons, whether no-data or not.
 };
 
 struct RegionSummary {

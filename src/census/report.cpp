@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "census/absent_classes.h"
+#include "census/measured.h"
 #include "census/region_job.h"
 
 namespace patchcensus {
@@ -149,11 +150,16 @@ std::vector<std::string> warnings_about_clumpy(const Landscape& land, const Layo
 
 // A JSON object that begins with `opening`. It is written as text, since for thousands of regions
 // a tree of values would cost more than their census.
-std::string landscape_text(std::string_view opening, const Totals& totals, const Layout& layout) {
+std::string landscape_text(std::string_view opening, const Totals& totals, uint64_t cells, const Layout& layout) {
   const Landscape land(totals, layout.job.size_metrics(layout.map), layout.job.metric_options);
   Text text;
-  fmt::format_to(fmt::appender(text), R"({}"digest":"{:016x}","landscape":)", opening,
-                 totals.digest);
+  fmt::format_to(fmt::appender(text), R"({}"digest":"{:016x}","left_out":)", opening, totals.digest);
+  if (cells == 0) {
+    append("null", text);
+  } else {
+    append_real(share_left_out(totals, cells), text);
+  }
+  append(R"(,"landscape":)", text);
   describe(land.whole, land, layout, text);
   if (const auto warnings = warnings_about_clumpy(land, layout); !warnings.empty()) {
     append_member("warnings", on_one_line(warnings), text);
@@ -170,10 +176,8 @@ std::string landscape_text(std::string_view opening, const Totals& totals, const
 void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
   if (!json.contains("warnings")) json["warnings"] = Json::array();
   add_warnings(map.warnings, json);
-  json["run"] = {{"job", to_json(job)}};
-  if (job.patches) {
-    json["run"]["map"] = {{"transform", map.transform}, {"crs", valid_text(map.crs_wkt)}};
-  }
+  json["run"] = {{"job", to_json(job)}, {"map", how_cells_were_read(map)}};
+  json["run"]["map"].update({{"transform", map.transform}, {"crs", valid_text(map.crs_wkt)}});
 }
 
 }  // namespace
@@ -185,9 +189,10 @@ void add_warnings(const std::vector<std::string>& sentences, Json& document) {
 Json report(const Totals& totals, const Job& job, const MapInfo& map,
             const std::set<Code>& absent) {
   Json document = Json::parse(landscape_text(
-      "{", totals, {job, map, select_metrics(job.metrics, job.edge_depth > 0).value()}));
+      "{", totals, job.window.value_or(map.rect()).cell_count(), {job, map, select_metrics(job.metrics, job.edge_depth > 0).value()}));
   add_warnings_and_run(document, job, map);
-  add_warnings(warnings_about_classes(job, absent, &totals), document);
+  add_warnings(warnings_about_classes(job, map, absent, &totals), document);
+  add_warnings(warnings_about_zeros(totals, job, map), document);
   return document;
 }
 
@@ -198,8 +203,8 @@ RegionReporter::RegionReporter(Job job, const MapInfo& map, size_t regions)
   has_fewer_metrics_ = names != job_.metrics;
 }
 
-std::string RegionReporter::entry(const std::string& name, const Totals& totals) const {
-  return landscape_text(fmt::format(R"({{"region":{},)", in_quotes(name)), totals,
+std::string RegionReporter::entry(const std::string& name, const Totals& totals, uint64_t cells) const {
+  return landscape_text(fmt::format(R"({{"region":{},)", in_quotes(name)), totals, cells,
                         {job_, map_, metrics_, in_detail_});
 }
 

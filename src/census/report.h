@@ -23,8 +23,8 @@ class RegionReporter {
   // Requires: `map` outlives it.
   RegionReporter(Job job, const MapInfo& map, size_t regions);
 
-  // One line of JSON. Requires: as for report().
-  [[nodiscard]] std::string entry(const std::string& name, const Totals& totals) const;
+  // One line of JSON. `cells` counts no-data too. Requires: as for report().
+  [[nodiscard]] std::string entry(const std::string& name, const Totals& totals, uint64_t cells) const;
 
   // The document, less its "regions".
   [[nodiscard]] Json rest() const;

@@ -76,7 +76,7 @@ Result<ResultDocument> run_regions_by_reference(const CellSource& source, const 
     if (!of_one.extent->empty()) {
       TRY_ASSIGN(totals, run_reference(burned, of_one, hooks.of_region(region.name)));
     }
-    result.regions.push_back(reporter.entry(region.name, totals));
+    result.regions.push_back(reporter.entry(region.name, totals, burned.cells_inside()));
   }
   return result;
 }

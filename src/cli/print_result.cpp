@@ -1,6 +1,7 @@
 #include "cli/print_result.h"
 
 #include <cmath>
+#include <set>
 
 #include "base/csv.h"
 #include "cli/table.h"
@@ -91,13 +92,30 @@ std::string rule_and_time(const Json& run) {
                      run.value("seconds", 0.0));
 }
 
+std::string percentage(const Json& share) {
+  if (share.is_null()) return "n/a";
+  const double percent = 100 * share.get<double>();
+  return percent > 0 && percent < 0.05 ? "<0.1%" : fmt::format("{:.1f}%", percent);
+}
+
+// Such as "Cells of 30 x 30 metres; no-data value 255; no mask".
+std::string how_cells_were_read(const Json& run) {
+  const Json& map = run.at("map");
+  const auto side = [&](size_t i) { return fmt::format("{:g}", map.at("cell_size").at(i).is_null() ? NAN : map.at("cell_size").at(i).get<double>()); };
+  const std::vector<double> values = map.at("nodata");
+  return fmt::format("Cells of {} x {} {}; no-data value {}; {}", side(0), side(1),
+                     map.at("unit").is_null() ? "in an unknown unit" : map.at("unit").get<std::string>() + "s",
+                     values.empty() ? "none" : fmt::format("{}", fmt::join(values, " and ")),
+                     map.at("mask") ? "with a mask" : "no mask");
+}
+
 std::string as_table(const Json& result) {
   MetricTable table(result, "class", "");
   for (const Json& each : result.at("classes")) {
     table.add(each.at("class").dump(), each.value("name", ""), each);
   }
   table.add("all", "", result.at("landscape"));
-  return fmt::format("{}{} cells, {}; digest {}\n", table.text("rl"),
+  return fmt::format("{}{}; {} of cells left out\n{} cells, {}; digest {}\n", table.text("rl"), how_cells_were_read(result.at("run")), percentage(result.at("left_out")),
                      with_commas(result.at("landscape").at("cells"), 0),
                      rule_and_time(result.at("run")), result.at("digest").get<std::string>());
 }
@@ -107,17 +125,21 @@ std::string as_table_of_regions(const ResultDocument& result) {
   constexpr size_t few_regions = 5;
   const bool by_class = result.regions.size() <= few_regions;
   MetricTable table(result.json, "region", by_class ? "class" : "cells");
+  std::set<Json> shares;
   for (const std::string& entry : result.regions) {
     const Json region = by_class ? Json::parse(entry) : parse_without_classes(entry);
     for (size_t i = 0; by_class && i < region.at("classes").size(); ++i) {
       const Json& each = region.at("classes")[i];
       table.add(region.at("region"), each.at("class").dump(), each);
     }
+    if (!region.at("left_out").is_null()) shares.insert(region.at("left_out"));
     const Json& whole = region.at("landscape");
     table.add(region.at("region"), by_class ? "all" : with_commas(whole.at("cells"), 0), whole);
   }
+  std::string left_out = percentage(shares.empty() ? Json() : *shares.begin());
+  if (shares.size() > 1) left_out += " to " + percentage(*shares.rbegin());
   return fmt::format(
-      "{}{} {}, {}\n", table.text("lr"), with_commas(static_cast<double>(result.regions.size()), 0),
+      "{}{}; {} of a region's cells left out\n{} {}, {}\n", table.text("lr"), how_cells_were_read(result.json.at("run")), left_out, with_commas(static_cast<double>(result.regions.size()), 0),
       result.regions.size() == 1 ? "region" : "regions", rule_and_time(result.json.at("run")));
 }
 

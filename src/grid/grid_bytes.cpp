@@ -33,4 +33,19 @@ Legend read_legend(Reader& in) {
   return legend;
 }
 
+void write(Writer& out, const NoDataRule& rule) {
+  out.number(rule.values.size());
+  for (const double value : rule.values) out.fixed(value);
+  out.number(rule.has_mask ? 1 : 0);
+  out.number(rule.is_stated ? 1 : 0);
+}
+
+NoDataRule read_no_data_rule(Reader& in) {
+  NoDataRule rule{std::vector<double>(in.count())};
+  for (double& value : rule.values) value = in.fixed<double>();
+  rule.has_mask = in.number_up_to(1) == 1;
+  rule.is_stated = in.number_up_to(1) == 1;
+  return rule;
+}
+
 }  // namespace patchcensus

@@ -21,4 +21,7 @@ void write(Writer& out, const Rect& rect);
 void write_legend(Writer& out, const Legend& legend);
 [[nodiscard]] Legend read_legend(Reader& in);
 
+void write(Writer& out, const NoDataRule& rule);
+[[nodiscard]] NoDataRule read_no_data_rule(Reader& in);
+
 }  // namespace patchcensus

@@ -20,6 +20,15 @@ struct ClassStyle {
 
 using Legend = std::map<Code, ClassStyle>;
 
+// Which cells of the source were taken as no-data, besides those that hold NaN or lie in a gap.
+struct NoDataRule {
+  std::vector<double> values;
+  bool has_mask = false;
+  bool is_stated = false;  // By the user, in place of the file's own.
+
+  bool operator==(const NoDataRule&) const = default;
+};
+
 struct MapInfo {
   Shape shape;
   CellSize cell;
@@ -29,6 +38,7 @@ struct MapInfo {
   std::vector<std::string> warnings;     // Sentences that every result from this map repeats.
   std::shared_ptr<const Ground> ground;  // Of a longitude/latitude map.
   bool wraps = false;  // Whether it spans 360 degrees, so that its last column touches its first.
+  NoDataRule nodata;
 
   // Takes the sizes of the cells from `grid`, if it can be measured.
   bool lay_on(const LonLatGrid& grid) {

@@ -9,7 +9,7 @@
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag manifest_tag = "PCmap006";
+constexpr FormatTag manifest_tag = "PCmap007";
 
 constexpr uint64_t max_pack_bytes = 3 * pack_side * pack_side;  // Noise takes under two a cell.
 
@@ -53,6 +53,7 @@ void write_info(Writer& out, const MapInfo& info) {
   out.fixed(info.transform);
   out.text(info.crs_wkt);
   write_legend(out, info.legend);
+  write(out, info.nodata);
   out.number(info.warnings.size());
   for (const std::string& warning : info.warnings) out.text(warning);
   out.number((info.ground ? has_ground : 0) | (info.wraps ? has_wrapping : 0));
@@ -68,6 +69,7 @@ MapInfo read_info(Reader& in) {
   in.require(!rect.empty() && is_measurable(info.cell.width_m) &&
              is_measurable(info.cell.height_m));
   info.legend = read_legend(in);
+  info.nodata = read_no_data_rule(in);
   info.warnings.resize(in.number_up_to(100));
   for (std::string& warning : info.warnings) warning = in.text();
   const uint64_t flags = in.number_up_to(has_ground | has_wrapping);

@@ -27,28 +27,25 @@ std::string declare_nodata_command(std::string_view path, std::string_view value
   return translate(fmt::format("-a_nodata {}", value), shell_word(path));
 }
 
-std::string declare_crs_command(std::string_view crs) {
-  return translate(fmt::format("-a_srs {}", crs));
+Remedies remedies_for_files() {
+  return {.declare_crs = translate("-a_srs EPSG:CODE"),
+          .declare_degrees = translate("-a_srs EPSG:4326"),
+          .declare_metres = translate("-mo 'x#units=m'"),
+          .declare_cell_size = translate("-a_ullr WEST NORTH EAST SOUTH"),
+          // Without the alpha band, the cells around the reprojected map would be class 0.
+          .reproject = [](std::string_view crs) {
+            return fmt::format("gdalwarp -r near -dstalpha -t_srs '{}' INPUT equal-area.vrt", crs);
+          }};
 }
 
-std::string declare_degrees_command() {
-  return declare_crs_command("EPSG:4326");
-}
-
-std::string declare_metres_command() {
-  return translate("-mo 'x#units=m'");
-}
-
-std::string declare_corners_command() {
-  return translate("-a_ullr WEST NORTH EAST SOUTH");
-}
-
-// Without the alpha band, the cells around the reprojected map would be class 0.
-std::string reproject_command(double lon_deg, double lat_deg) {
-  return fmt::format(
-      "gdalwarp -r near -dstalpha -t_srs '+proj=laea +lon_0={:.1f} +lat_0={:.1f} +datum=WGS84' "
-      "INPUT equal-area.vrt",
-      lon_deg, lat_deg);
+Remedies remedies_for_arrays() {
+  return {.declare_crs = R"(crs="EPSG:CODE")",
+          .declare_degrees = R"(crs="EPSG:4326")",
+          .declare_metres = R"(array.x.attrs["units"] = "m")",
+          .declare_cell_size = "cell_size=METRES",
+          .reproject = [](std::string_view crs) {
+            return fmt::format(R"(array.rio.reproject("{}"))", crs);
+          }};
 }
 
 }  // namespace patchcensus

@@ -14,12 +14,17 @@ namespace patchcensus {
 [[nodiscard]] std::string shell_word(std::string_view text);
 
 [[nodiscard]] std::string declare_nodata_command(std::string_view path, std::string_view value);
-[[nodiscard]] std::string declare_crs_command(std::string_view crs);
-[[nodiscard]] std::string declare_degrees_command();
-[[nodiscard]] std::string declare_metres_command();
-[[nodiscard]] std::string declare_corners_command();
 
-// To an equal-area projection that is centred on the given place.
-[[nodiscard]] std::string reproject_command(double lon_deg, double lat_deg);
+// How the user can supply each fact about a map's place that is missing.
+struct Remedies {
+  std::string declare_crs;
+  std::string declare_degrees;
+  std::string declare_metres;
+  std::string declare_cell_size;
+  std::string (*reproject)(std::string_view proj_string) = nullptr;
+};
+
+[[nodiscard]] Remedies remedies_for_files();
+[[nodiscard]] Remedies remedies_for_arrays();  // These are Python, not commands.
 
 }  // namespace patchcensus

@@ -8,6 +8,7 @@
 #include "raster/advice.h"
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
+#include "raster/crs/coordinate_arrays.h"
 
 namespace patchcensus {
 namespace {
@@ -39,9 +40,12 @@ Result<BandReader> BandReader::open(const RasterFile& file, const RasterOptions&
   BandReader reader;
   reader.file_ = &file;
   TRY_ASSIGN(reader.dataset_, file.open());
+  reader.dataset_ = with_known_row_order(std::move(reader.dataset_));
   const ErrorTrap trap;
+  if (!reader.dataset_) return fail(file.unreadable(trap));
   TRY_ASSIGN(reader.band_, choose_band(reader.dataset(), options.band, file.name()));
   reader.signed_ = is_signed(reader.band_);
+  reader.is_nodata_stated_ = options.nodata.has_value();
   reader.checks_members_ = !options.says_what_zero_is() && nodata_of(reader.band_) != 0;
   if (options.nodata != no_data) {
     reader.mask_ = mask_of(reader.band_);
@@ -50,6 +54,12 @@ Result<BandReader> BandReader::open(const RasterFile& file, const RasterOptions&
   }
   if (trap.sprung()) return fail(file.unreadable(trap));
   return reader;
+}
+
+NoDataRule BandReader::no_data_rule() const {
+  NoDataRule rule{.has_mask = masked(), .is_stated = is_nodata_stated_};
+  if (nodata_ && std::isfinite(*nodata_)) rule.values = {*nodata_};
+  return rule;
 }
 
 Result<> BandReader::read(const MosaicView& view, Cells& cells) {

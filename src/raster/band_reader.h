@@ -21,6 +21,7 @@ class BandReader {
   [[nodiscard]] GDALDatasetH dataset() const { return dataset_.get(); }
   [[nodiscard]] GDALRasterBandH band() const { return band_; }
   [[nodiscard]] bool masked() const { return mask_ != nullptr; }
+  [[nodiscard]] NoDataRule no_data_rule() const;
 
   // The view's gaps become no-data. A raster that is no mosaic has neither gaps nor members.
   [[nodiscard]] Result<> read(const MosaicView& view, Cells& cells);
@@ -40,6 +41,7 @@ class BandReader {
   GDALRasterBandH band_ = nullptr;
   GDALRasterBandH mask_ = nullptr;
   bool signed_ = false;
+  bool is_nodata_stated_ = false;
   bool checks_members_ = false;
   std::optional<double> nodata_;
   MemberReader members_;

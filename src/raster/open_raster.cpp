@@ -10,6 +10,7 @@
 #include "raster/legend.h"
 #include "raster/parallel_reading.h"
 #include "raster/spool.h"
+#include "raster/transposed.h"
 #include "raster/vrt/mosaic.h"
 #include "raster/vrt/stray_zeros.h"
 
@@ -25,7 +26,11 @@ class Raster final : public CellSource {
 
   [[nodiscard]] Result<> describe() {
     TRY_ASSIGN(BandReader reader, take_reader());
-    info_ = read_georeference(reader.dataset());
+    TRY_ASSIGN(Georeference found, read_georeference(reader.dataset()));
+    info_ = std::move(found.map);
+    is_transposed_ = found.is_transposed;
+    if (is_transposed_) std::swap(info_.shape.cols, info_.shape.rows);
+    info_.nodata = reader.no_data_rule();
     info_.legend = read_legend(reader.band());
     warn_of_ignored_properties(reader.band(), options_, info_.warnings);
     parallel_ = allows_parallel_reading(reader.dataset());
@@ -39,6 +44,7 @@ class Raster final : public CellSource {
   }
 
   [[nodiscard]] bool top_down_only() const { return layout_.top_down_only; }
+  [[nodiscard]] bool is_transposed() const { return is_transposed_; }
   [[nodiscard]] const MapInfo& info() const override { return info_; }
   [[nodiscard]] Shape chunk_shape() const override { return layout_.chunk; }
 
@@ -94,6 +100,7 @@ class Raster final : public CellSource {
   Layout layout_;
   MaybeMosaic mosaic_;
   bool parallel_ = false;
+  bool is_transposed_ = false;
   mutable std::mutex reading_mutex_;  // Held during each read, unless `parallel_`.
   mutable std::mutex idle_mutex_;
   mutable std::vector<BandReader> idle_;
@@ -106,8 +113,9 @@ Result<std::unique_ptr<CellSource>> open_raster(const std::string& path,
   TRY_ASSIGN(RasterFile file, RasterFile::locate(path, options));
   auto raster = std::make_unique<Raster>(std::move(file), options);
   TRY(raster->describe());
-  if (raster->top_down_only()) return spool(std::move(raster));
-  return raster;
+  const auto upright = raster->is_transposed() ? transposed : [](std::unique_ptr<CellSource> same) { return same; };
+  if (raster->top_down_only()) return spool(std::move(raster)).map(upright);
+  return upright(std::move(raster));
 }
 
 }  // namespace patchcensus

@@ -30,6 +30,7 @@ struct Region {
   std::vector<Polygon> polygons;
   bool is_merged = false;          // From several features that share the name.
   bool goes_the_long_way = false;  // It was drawn with an edge of over 180 degrees of longitude.
+  bool is_partly_off_the_map = false;
 
   bool operator==(const Region&) const = default;
 };

@@ -140,6 +140,14 @@ std::span<const RowSpan> Mask::spans_of_rows(int64_t row, int64_t end_row) const
           std::ranges::lower_bound(spans_, end_row, {}, &RowSpan::row)};
 }
 
+uint64_t Mask::cells_in(const Rect& part) const {
+  uint64_t cells = 0;
+  for (const RowSpan& span : spans_of_rows(part.row, part.end_row())) {
+    cells += intersect(part, {span.col, span.row, span.end_col - span.col, 1}).cell_count();
+  }
+  return cells;
+}
+
 Coverage Mask::coverage_of(const Rect& part) const {
   int64_t full_rows = 0;
   for (const RowSpan& span : spans_of_rows(part.row, part.end_row())) {

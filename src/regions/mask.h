@@ -24,8 +24,9 @@ class Mask {
   // Of these rows of the mask, in row-major order. No two of them touch.
   [[nodiscard]] std::span<const RowSpan> spans_of_rows(int64_t row, int64_t end_row) const;
 
-  // Requires: `part` lies within the mask's rectangle.
+  // These require that `part` lies within the mask's rectangle.
   [[nodiscard]] Coverage coverage_of(const Rect& part) const;
+  [[nodiscard]] uint64_t cells_in(const Rect& part) const;
 
  private:
   Rect rect_;

@@ -8,7 +8,7 @@
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag set_tag = "PCreg002";
+constexpr FormatTag set_tag = "PCreg003";
 
 // Further out, a double no longer places a crossing to a small part of a cell.
 constexpr double farthest_cells = 1e12;
@@ -173,6 +173,7 @@ std::string encode(const RegionSet& set) {
     out.text(region.name);
     out.number(region.is_merged ? 1 : 0);
     out.number(region.goes_the_long_way ? 1 : 0);
+    out.number(region.is_partly_off_the_map ? 1 : 0);
     out.number(region.polygons.size());
     for (const Polygon& polygon : region.polygons) write_polygon(out, polygon);
   }
@@ -187,6 +188,7 @@ Result<RegionSet> decode_region_set(std::string_view sealed, const Rect& window)
     Region& region = regions.emplace_back(Region{std::string(in.text())});
     region.is_merged = in.number_up_to(1) == 1;
     region.goes_the_long_way = in.number_up_to(1) == 1;
+    region.is_partly_off_the_map = in.number_up_to(1) == 1;
     for (size_t polygons = in.count(); polygons > 0 && in.ok(); --polygons) {
       region.polygons.push_back(read_polygon(in, /*least_vertices=*/4));
       in.require(!region.polygons.back().empty());

@@ -3,6 +3,7 @@
 #include "base/some_of.h"
 #include "regions/box.h"
 #include "regions/mask.h"
+#include "regions/off_the_map.h"
 
 namespace patchcensus {
 namespace {
@@ -57,11 +58,13 @@ std::vector<bool> which_have_cells(const RegionSet& set) {
 std::vector<std::string> warnings_about(const RegionSet& set) {
   const std::vector<bool> has_cells = which_have_cells(set);
   std::vector<std::string> empty;
+  std::vector<std::string> partly_off;
   std::vector<std::string> merged;
   std::vector<std::string> long_way;
   for (size_t i = 0; i < set.size(); ++i) {
     const Region& region = set.regions()[i];
     if (!has_cells[i]) empty.push_back(fmt::format("'{}'", region.name));
+    if (has_cells[i] && region.is_partly_off_the_map) partly_off.push_back(fmt::format("'{}'", region.name));
     if (region.is_merged) merged.push_back(fmt::format("'{}'", region.name));
     if (region.goes_the_long_way) long_way.push_back(fmt::format("'{}'", region.name));
   }
@@ -75,6 +78,11 @@ std::vector<std::string> warnings_about(const RegionSet& set) {
         "Of the {} regions, these lie outside the map or its window, or hold no cell's centre, so "
         "their results are empty: {}.",
         set.size(), some_of(empty)));
+  }
+  if (!partly_off.empty()) {
+    warnings.push_back(fmt::format(
+        "Over {:.0f}% of each of these regions lies off the map, and only the rest is measured: {}.",
+        100 * tolerated_share_off_the_map, some_of(partly_off)));
   }
   if (!merged.empty()) {
     warnings.push_back(fmt::format(

@@ -163,6 +163,7 @@ void read_open_regions(Reader& in, const RegionSet& set, const MapInfo& map,
     const Rect& box = set.box_of(part.region);
     part.summary = read_summary(in, Job().frame(map, box));
     part.totals = read_totals(in, part.summary.rect);
+    part.cells_inside = in.number_up_to(part.summary.rect.cell_count());
     in.require(in.ok() && (summary.open.empty() || summary.open.back().region < part.region) &&
                part.summary.rect == intersect(summary.rect, box) && !summary.rect.contains(box) &&
                is_conserved(part.summary, part.totals));
@@ -180,6 +181,7 @@ std::string encode(const RegionAnswer& answer) {
     out.number(part.region);
     write(out, part.summary);
     write(out, part.totals, part.summary.rect);
+    out.number(part.cells_inside);
   }
   write(out, answer.entries);
   write(out, answer.table);
@@ -221,7 +223,7 @@ Result<Json> document_without_regions(const Inputs& inputs) {
   Json document = RegionReporter(inputs.job, inputs.map->info(), inputs.regions->size()).rest();
   if (!inputs.job.grid) add_warnings(warnings_about(*inputs.regions), document);
   TRY_ASSIGN(const auto absent, inputs.absent_classes());
-  add_warnings(warnings_about_classes(inputs.job, absent, nullptr), document);
+  add_warnings(warnings_about_classes(inputs.job, inputs.map->info(), absent, nullptr), document);
   return document;
 }
 

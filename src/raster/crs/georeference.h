@@ -1,4 +1,7 @@
-// Where a raster lies, how large its cells are on the ground, and how far to trust that size.
+// Where a raster lies. This is the one place that interprets that, for files and Python's arrays.
+//
+// Coordinates outrank a stored geotransform. Facts that contradict each other are refused. Where a
+// fact is missing, the map gets a warning that asks for it.
 #pragma once
 
 #include <ogr_srs_api.h>
@@ -16,8 +19,13 @@ using Crs = std::unique_ptr<void, ReleaseCrs>;
 
 [[nodiscard]] std::string wkt_of(OGRSpatialReferenceH crs);
 
-// Everything but the legend.
-[[nodiscard]] MapInfo read_georeference(GDALDatasetH dataset);
+struct Georeference {
+  MapInfo map;                 // Its shape and place, without anything about its classes.
+  bool is_transposed = false;  // If so, the dataset's rows are the columns of `map`.
+};
+
+// Requires: `dataset` has passed through with_known_row_order().
+[[nodiscard]] Result<Georeference> read_georeference(GDALDatasetH dataset);
 
 // The same for a grid that no one file describes. `crs_wkt` may be empty.
 [[nodiscard]] MapInfo describe_grid(Shape shape, const Geotransform& transform,

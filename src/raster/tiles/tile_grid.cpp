@@ -189,6 +189,7 @@ Result<TileGrid> TileGrid::place(const std::string& folder, const TileHeaders& h
       transformed(tiles[north].header->transform, -static_cast<double>(rects[north].col), 0)[1];
   grid.info_ = describe_grid(shape, transform, placement.standard.format->crs_wkt);
   grid.info_.legend = headers.legend;
+  grid.info_.nodata = headers.nodata;
   std::ranges::copy(headers.warnings, std::back_inserter(grid.info_.warnings));
   return grid;
 }

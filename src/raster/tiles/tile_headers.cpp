@@ -13,7 +13,7 @@
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag headers_tag = "PCtil001";
+constexpr FormatTag headers_tag = "PCtil002";
 
 // Reading a header is mostly waiting for a server, so this does not follow the number of cores.
 // Each thread opens PROJ's database for itself, which only pays if it has several tiles.
@@ -56,6 +56,7 @@ Result<TileHeaders> read_header(const std::string& folder, const TileFile& tile,
   warn_of_ignored_properties(reader.band(), options, warnings);
   return TileHeaders{.by_format = {{format_of(reader, options), {header}}},
                      .legend = read_legend(reader.band()),
+ .nodata = reader.no_data_rule(),
                      .warnings = {warnings.begin(), warnings.end()}};
 }
 
@@ -86,6 +87,7 @@ void TileHeaders::add(const TileHeaders& other) {
     ClassStyle& ours = legend[code];
     ours = {std::max(ours.name, style.name), std::max(ours.colour, style.colour)};
   }
+  nodata = {std::max(nodata.values, other.nodata.values), nodata.has_mask || other.nodata.has_mask, nodata.is_stated || other.nodata.is_stated};
   warnings.insert(other.warnings.begin(), other.warnings.end());
   while (warnings.size() > max_warnings) warnings.erase(warnings.begin());
 }
@@ -137,6 +139,7 @@ std::string encode(const TileHeaders& headers) {
     }
   }
   write_legend(out, headers.legend);
+  write(out, headers.nodata);
   out.number(headers.warnings.size());
   for (const std::string& warning : headers.warnings) out.text(warning);
   return seal(headers_tag, out.take());
@@ -156,6 +159,7 @@ Result<TileHeaders> decode_tile_headers(std::string_view bytes) {
     }
   }
   headers.legend = read_legend(in);
+  headers.nodata = read_no_data_rule(in);
   for (size_t left = in.number_up_to(max_warnings); left > 0; --left) {
     headers.warnings.insert(read_text(in));
   }

@@ -29,6 +29,7 @@ struct TileHeader {
 struct TileHeaders {
   std::map<TileFormat, std::vector<TileHeader>> by_format;
   Legend legend;
+  NoDataRule nodata;  // It has a mask if any tile has one.
   std::set<std::string> warnings;
 
   // The result does not depend on the order of adding, except for the order of the tiles.

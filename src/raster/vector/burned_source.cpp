@@ -85,6 +85,7 @@ Result<> BurnedSource::read(const Rect& rect, Cells& cells) const {
   std::map<Code, size_t> byte_of;
   for (int64_t row = rect.row; row < rect.end_row(); ++row) {
     for (int64_t col = rect.col; col < rect.end_col(); ++col) {
+      cells_inside_ += *inside_.at(col, row);
       const Code code = *inside_.at(col, row) != 0 ? unmasked.code_at(col, row) : no_data;
       const size_t byte = byte_of.try_emplace(code, byte_of.size()).first->second;
       if (byte >= cells.palette.size()) return too_many_classes();

@@ -15,6 +15,9 @@ class BurnedSource final : public CellSource {
   // Around the region, with a cell to spare, and within the map.
   [[nodiscard]] const Rect& box() const { return box_; }
 
+  // Of the cells read so far, those that lie in the region.
+  [[nodiscard]] uint64_t cells_inside() const { return cells_inside_; }
+
   [[nodiscard]] const MapInfo& info() const override { return source_.info(); }
   [[nodiscard]] Shape chunk_shape() const override { return source_.chunk_shape(); }
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override;
@@ -26,6 +29,7 @@ class BurnedSource final : public CellSource {
   Geometry geometry_;
   Geotransform to_cells_{};
   Rect box_;
+  mutable uint64_t cells_inside_ = 0;
   mutable Cells inside_;  // 1 or 0, for some rows from the map's western edge on.
 };
 

@@ -2,6 +2,7 @@
 
 #include "raster/crs/crs_pair.h"
 #include "raster/crs/crs_text.h"
+#include "regions/off_the_map.h"
 #include "regions/project.h"
 
 namespace patchcensus {
@@ -57,6 +58,14 @@ Result<> check_on_the_earth(const std::vector<Region>& regions, OGRSpatialRefere
   return {};
 }
 
+// For regions that are in the map's CRS already.
+std::vector<Region> place_as_drawn(std::vector<Region> regions, const Plane& plane, const MapInfo& map) {
+  const Transform unmoved = [](std::span<Vertex> /*points*/) {};
+  mark_regions_partly_off(regions, {plane, plane, unmoved, unmoved}, map);
+  if (plane.period > 0) wrap_regions(regions, plane, map);
+  return regions;
+}
+
 Result<Crs> read_crs(const std::string& text, std::string_view owner) {
   if (Crs crs = crs_from(text)) return crs;
   return fail(Problem::bad_input,
@@ -97,21 +106,19 @@ std::optional<std::string> code_of_crs(const std::string& wkt) {
 
 Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map,
                                       const TimeLimit& limit) {
-  if (map.crs_wkt.empty()) return std::move(layer.regions);
+  if (map.crs_wkt.empty()) return place_as_drawn(std::move(layer.regions), {}, map);
   TRY(load_gdal());
   const ErrorTrap trap;
   if (layer.crs.empty()) {
-    if (const Crs crs = crs_from(map.crs_wkt))
-      wrap_regions(layer.regions, plane_of(crs.get()), map);
-    return std::move(layer.regions);
+    const Crs crs = crs_from(map.crs_wkt);
+    return place_as_drawn(std::move(layer.regions), crs ? plane_of(crs.get()) : Plane(), map);
   }
   TRY_ASSIGN(const Crs from, read_crs(layer.crs, "regions"));
   TRY_ASSIGN(const Crs to, read_crs(map.crs_wkt, "map"));
   if (GDAL(OSRIsSame)(from.get(), to.get()) != 0) {
     const Plane plane = plane_of(to.get());
     TRY(check_degrees(layer.regions, plane));
-    wrap_regions(layer.regions, plane, map);
-    return std::move(layer.regions);
+    return place_as_drawn(std::move(layer.regions), plane, map);
   }
   const auto pair = crs_pair(from.get(), to.get());
   if (!pair) {
@@ -121,6 +128,7 @@ Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map,
   }
   TRY(check_degrees(layer.regions, pair->drawn));
   TRY(check_on_the_earth(layer.regions, from.get()));
+  mark_regions_partly_off(layer.regions, *pair, map);
   return project_regions(std::move(layer.regions), *pair, map, limit);
 }
 

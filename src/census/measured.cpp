@@ -1,0 +1,55 @@
+#include "census/measured.h"
+
+namespace patchcensus {
+namespace {
+
+Json cell_size_of(const MapInfo& map) {
+  const auto size = [](double width, double height, const Json& unit) {
+    return Json{{"cell_size", {width, height}}, {"unit", unit}};
+  };
+  if (map.cell.known) return size(map.cell.width_m, map.cell.height_m, "metre");
+  if (map.ground) {
+    const LonLatGrid& grid = map.ground->grid();
+    return size(grid.col_step_deg, std::abs(grid.row_step_deg), "degree");
+  }
+  const Geotransform& t = map.transform;
+  return size(std::hypot(t[1], t[4]), std::hypot(t[2], t[5]), nullptr);
+}
+
+}  // namespace
+
+Json how_cells_were_read(const MapInfo& map) {
+  Json facts = cell_size_of(map);
+  facts["nodata"] = map.nodata.values;
+  facts["mask"] = map.nodata.has_mask;
+  return facts;
+}
+
+double share_left_out(const Totals& totals, uint64_t cells) {
+  uint64_t left_out = cells;
+  for (const auto& [code, of_class] : totals.classes) left_out -= of_class.cells;
+  return static_cast<double>(left_out) / static_cast<double>(cells);
+}
+
+// A true class has many small patches. The fill around a shape is a few large ones, and begins in
+// the first row. Where 0 is one of two classes, it is more likely the background of the other.
+std::vector<std::string> warnings_about_zeros(const Totals& totals, const Job& job,
+                                              const MapInfo& map) {
+  constexpr uint64_t least_cells = 1000;
+  const auto zeros = totals.classes.find(0);
+  if (map.nodata != NoDataRule{} || zeros == totals.classes.end() || totals.classes.size() < 3 ||
+      job.window || !job.reclass.empty() || zeros->second.cells < least_cells) {
+    return {};
+  }
+  uint64_t in_largest = 0;
+  bool reaches_the_top = false;
+  for (const Patch& patch : zeros->second.largest) {
+    in_largest += patch.area_cells;
+    reaches_the_top |= row_of(patch.first) == 0;
+  }
+  if (!reaches_the_top || in_largest < zeros->second.cells / 100 * 99) return {};
+  return {"The map declares no no-data value, and class 0 looks like the fill around a clipped map; "
+          "if so, give --nodata 0, and if it is a class, give --nodata none."};
+}
+
+}  // namespace patchcensus

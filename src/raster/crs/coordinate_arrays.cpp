@@ -1,0 +1,197 @@
+#include "raster/crs/coordinate_arrays.h"
+
+#include <cpl_string.h>
+#include <algorithm>
+
+namespace patchcensus {
+namespace {
+
+template <class Object>
+using Owned = std::unique_ptr<Object, void (*)(Object*)>;
+
+template <class Object>
+Owned<Object> owned(Object* object, void (*release)(Object*)) {
+  return {object, release};
+}
+
+using Array = Owned<GDALMDArrayHS>;
+using Dimension = Owned<GDALDimensionHS>;
+
+// Takes over a list of handles that GDAL has allocated.
+template <class Object>
+std::vector<Owned<Object>> all_owned(Object** (*list)(GDALMDArrayH, size_t*), const Array& array,
+                                     void (*release)(Object*)) {
+  size_t count = 0;
+  Object** const handles = list(array.get(), &count);
+  std::vector<Owned<Object>> all;
+  for (size_t i = 0; i < count; ++i) all.push_back(owned(handles[i], release));
+  GDAL(VSIFree)(handles);
+  return all;
+}
+
+std::vector<Dimension> dimensions_of(const Array& array) {
+  return all_owned(GDAL(GDALMDArrayGetDimensions), array, GDAL(GDALDimensionRelease));
+}
+
+std::string name_of(const Dimension& dimension) {
+  return text_of(GDAL(GDALDimensionGetName)(dimension.get()));
+}
+
+std::string attribute_of(const Array& array, const char* name) {
+  const auto attribute =
+      owned(GDAL(GDALMDArrayGetAttribute)(array.get(), name), GDAL(GDALAttributeRelease));
+  return attribute ? text_of(GDAL(GDALAttributeReadAsString)(attribute.get())) : "";
+}
+
+// The dimensions along a row and down a column.
+struct Plane {
+  Dimension across;
+  Dimension down;
+};
+
+// It has no values unless `array` holds numbers and varies only within the plane.
+Coordinate coordinate_from(const Array& array, const Plane& plane) {
+  const auto release_type = GDAL(GDALExtendedDataTypeRelease);
+  const auto type = owned(GDAL(GDALMDArrayGetDataType)(array.get()), release_type);
+  const GDALDataType numbers = GDAL(GDALExtendedDataTypeGetNumericDataType)(type.get());
+  Coordinate coordinate{.name = text_of(GDAL(GDALMDArrayGetName)(array.get())),
+                        .standard_name = attribute_of(array, "standard_name"),
+                        .axis = attribute_of(array, "axis"),
+                        .units = text_of(GDAL(GDALMDArrayGetUnit)(array.get())),
+                        .is_float32 = numbers == GDT_Float32};
+  std::vector<size_t> first_row;  // These are sizes and indices, for each dimension of the array.
+  std::vector<size_t> first_column;
+  std::vector<GUInt64> last_cell;
+  for (const Dimension& dimension : dimensions_of(array)) {
+    const bool is_across = name_of(dimension) == name_of(plane.across);
+    if (!is_across && name_of(dimension) != name_of(plane.down)) return coordinate;
+    const size_t size = GDAL(GDALDimensionGetSize)(dimension.get());
+    first_row.push_back(is_across ? size : 1);
+    first_column.push_back(is_across ? 1 : size);
+    last_cell.push_back(size - 1);
+  }
+  if (last_cell.empty() || numbers == GDT_Unknown) return coordinate;
+
+  const auto unscaled = owned(GDAL(GDALMDArrayGetUnscaled)(array.get()), GDAL(GDALMDArrayRelease));
+  const auto doubles = owned(GDAL(GDALExtendedDataTypeCreate)(GDT_Float64), release_type);
+  const auto read = [&](const std::vector<GUInt64>& start, const std::vector<size_t>& sizes) {
+    // What cannot be read stays NaN, which fits no grid.
+    std::vector<double> values(std::ranges::max(sizes), NAN);
+    std::ignore = GDAL(GDALMDArrayRead)(unscaled.get(), start.data(), sizes.data(), nullptr, nullptr,
+                                        doubles.get(), values.data(), nullptr, 0);
+    return values;
+  };
+  const std::vector<GUInt64> first_cell(last_cell.size(), 0);
+  coordinate.across = read(first_cell, first_row);
+  coordinate.down = read(first_cell, first_column);
+  coordinate.last = read(last_cell, std::vector<size_t>(last_cell.size(), 1))[0];
+  return coordinate;
+}
+
+Coordinates coordinates_of(const Array& variable) {
+  std::vector<Dimension> dimensions = dimensions_of(variable);
+  if (dimensions.size() < 2) return {};
+  const Plane plane{std::move(dimensions.end()[-1]), std::move(dimensions.end()[-2])};
+  const auto release = GDAL(GDALMDArrayRelease);
+  Coordinates all;
+  for (const Dimension* dimension : {&plane.across, &plane.down}) {
+    const Array own = owned(GDAL(GDALDimensionGetIndexingVariable)(dimension->get()), release);
+    all.push_back(own ? coordinate_from(own, plane) : Coordinate{.name = name_of(*dimension)});
+  }
+  if (all[0].has_values() && all[1].has_values()) return all;
+  for (const Array& other : all_owned(GDAL(GDALMDArrayGetCoordinateVariables), variable, release)) {
+    all.push_back(coordinate_from(other, plane));
+  }
+  return all;
+}
+
+// The file and the variable that a dataset shows. Either may be written as in ZARR:"file":/name:0.
+struct VariablePath {
+  std::string file;
+  std::string name;  // Empty if the file has only one variable that is a raster.
+};
+
+VariablePath path_of(GDALDatasetH dataset) {
+  const char* const description = GDAL(GDALGetDescription)(dataset);
+  const auto parts = owned(GDAL(CSLTokenizeString2)(description, ":", CSLT_HONOURSTRINGS),
+                           GDAL(CSLDestroy));
+  const int count = GDAL(CSLCount)(parts.get());
+  if (driver_of(dataset) == "Zarr") {
+    if (count < 3 || text_of(parts.get()[0]) != "ZARR") return {description};
+    return {parts.get()[1], parts.get()[2]};
+  }
+  const auto files = owned(GDAL(GDALGetFileList)(dataset), GDAL(CSLDestroy));
+  const char* const name =
+      GDAL(GDALGetMetadataItem)(GDAL(GDALGetRasterBand)(dataset, 1), "NETCDF_VARNAME", nullptr);
+  // Only the description says which group holds the variable.
+  const std::string in_group = count >= 3 ? parts.get()[count - 1] : "";
+  return {files && *files != nullptr ? *files : description,
+          in_group.starts_with('/') && in_group.ends_with(text_of(name)) ? in_group : text_of(name)};
+}
+
+// In the order in which the file stores the rows. Nothing if the variable cannot be found.
+std::optional<Coordinates> stored_coordinates(GDALDatasetH dataset) {
+  const std::string driver = driver_of(dataset);
+  if ((driver != "netCDF" && driver != "Zarr") || GDAL(GDALGetRasterCount)(dataset) == 0) {
+    return Coordinates{};
+  }
+  const VariablePath path = path_of(dataset);
+  const char* const drivers[] = {driver.c_str(), nullptr};
+  const Dataset file(
+      GDAL(GDALOpenEx)(path.file.c_str(), GDAL_OF_MULTIDIM_RASTER, drivers, nullptr, nullptr));
+  if (!file) return std::nullopt;
+  const auto root = owned(GDAL(GDALDatasetGetRootGroup)(file.get()), GDAL(GDALGroupRelease));
+  const auto coordinates_for = [&](const char* name) {
+    const Array variable = owned(GDAL(GDALGroupResolveMDArray)(root.get(), name, "/", nullptr),
+                                 GDAL(GDALMDArrayRelease));
+    return variable ? std::optional(coordinates_of(variable)) : std::nullopt;
+  };
+  if (!path.name.empty()) return coordinates_for(path.name.c_str());
+  const auto names = owned(GDAL(GDALGroupGetMDArrayNames)(root.get(), nullptr), GDAL(CSLDestroy));
+  for (char** name = names.get(); name != nullptr && *name != nullptr; ++name) {
+    if (auto found = coordinates_for(*name); found && !found->empty()) return found;
+  }
+  return std::nullopt;
+}
+
+bool reverses_rows(GDALDatasetH dataset, const Coordinates& stored) {
+  return driver_of(dataset) == "netCDF" && stored.size() == 2 && !is_transposed(stored) &&
+         stored[0].has_values() && stored[1].has_values() && stored[1].down[0] < stored[1].last;
+}
+
+}  // namespace
+
+Result<Coordinates> read_coordinate_arrays(GDALDatasetH dataset) {
+  auto coordinates = stored_coordinates(dataset);
+  if (!coordinates) {
+    return fail(Problem::bad_input,
+                "The map's arrays of coordinates cannot be read; convert it to a GeoTIFF, and check "
+                "where that lies.");
+  }
+  if (reverses_rows(dataset, *coordinates)) {
+    Coordinate& y = (*coordinates)[1];
+    std::ranges::reverse(y.down);
+    y.across = {y.down.front()};
+    y.last = y.down.back();
+  }
+  return std::move(*coordinates);
+}
+
+Dataset with_known_row_order(Dataset dataset) {
+  if (driver_of(dataset.get()) != "netCDF") return dataset;
+  const Coordinates stored = stored_coordinates(dataset.get()).value_or(Coordinates{});
+  if (std::ranges::none_of(stored, &Coordinate::has_values)) return dataset;
+  const char* const setting = "GDAL_NETCDF_BOTTOMUP";
+  GDAL(CPLSetThreadLocalConfigOption)(setting, reverses_rows(dataset.get(), stored) ? "YES" : "NO");
+  Dataset again(GDAL(GDALOpenEx)(GDAL(GDALGetDescription)(dataset.get()), GDAL_OF_RASTER, nullptr,
+                                 nullptr, nullptr));
+  GDAL(CPLSetThreadLocalConfigOption)(setting, nullptr);
+  return again;
+}
+
+bool gdal_knows_row_order(GDALDatasetH dataset) {
+  const Coordinates stored = stored_coordinates(dataset).value_or(Coordinates{});
+  return !reverses_rows(dataset, stored) || !stored[1].units.empty();
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,22 @@
+// Reads the coordinates of a netCDF or Zarr variable, through GDAL's multidimensional interface.
+//
+// GDAL's ordinary interface gives only its own conclusion from them. That may be a stale attribute,
+// and it takes the last dimension for x whatever that is called.
+#pragma once
+
+#include "raster/crs/coordinates.h"
+#include "raster/gdal.h"
+
+namespace patchcensus {
+
+// Empty for other formats. Requires: `dataset` has passed through with_known_row_order().
+[[nodiscard]] Result<Coordinates> read_coordinate_arrays(GDALDatasetH dataset);
+
+// GDAL reverses the rows of some netCDF files to put north at the top, and does not say which. This
+// opens such a file again, and tells GDAL to reverse them exactly if y ascends. Null if that fails.
+[[nodiscard]] Dataset with_known_row_order(Dataset dataset);
+
+// Whether GDAL would put the rows in that order by itself. It looks at y only if that has a unit.
+[[nodiscard]] bool gdal_knows_row_order(GDALDatasetH dataset);
+
+}  // namespace patchcensus

@@ -1,0 +1,164 @@
+#include "raster/crs/measure_cells.h"
+
+#include <cmath>
+#include <numbers>
+
+#include "raster/crs/distortion.h"
+#include "raster/gdal.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr double tolerated_distortion = 0.01;
+constexpr std::string_view check_georeference = "check its CRS and geotransform.";
+
+std::string advice_to_reproject(const MapInfo& map, const Reference& reference) {
+  const auto centre = reference.crs == nullptr ? std::nullopt : centre_on_globe(map, reference.crs);
+  if (!centre) return std::string(check_georeference);
+  return "for true areas, reproject it with: " + reference.remedies.reproject(fmt::format("+proj=laea +lon_0={:.1f} +lat_0={:.1f} +datum=WGS84", (*centre)[0], (*centre)[1]));
+}
+
+// A step along a row and a step down a column are vectors, since the grid may be rotated.
+void measure_on_plane(MapInfo& map, const Reference& reference, double metres_per_unit) {
+  const auto& t = map.transform;
+  const double width = std::hypot(t[1], t[4]);
+  const double height = std::hypot(t[2], t[5]);
+  const double cosine = (t[1] * t[2] + t[4] * t[5]) / (width * height);
+  if (!is_measurable(width * metres_per_unit) || !is_measurable(height * metres_per_unit)) {
+    give_up_on_sizes(map, "The map's cells are impossibly small or large", check_georeference);
+  } else if (std::abs(cosine) < 1e-4) {
+    map.cell = {.width_m = width * metres_per_unit, .height_m = height * metres_per_unit};
+  } else {
+    give_up_on_sizes(map, "The map's cells are not rectangles", advice_to_reproject(map, reference));
+  }
+}
+
+// Software that computes a geotransform leaves rotation terms such as 1e-15 where it means 0.
+void drop_negligible_rotation(MapInfo& map) {
+  constexpr double negligible_cells = 1e-3;  // From one side of the map to the other.
+  auto& t = map.transform;
+  if (std::abs(t[2] / t[1]) * static_cast<double>(map.shape.rows) < negligible_cells &&
+      std::abs(t[4] / t[5]) * static_cast<double>(map.shape.cols) < negligible_cells) {
+    t[2] = t[4] = 0;
+  }
+}
+
+// A derived CRS has, as a rule, a pole of its own.
+bool rows_follow_parallels(const MapInfo& map, OGRSpatialReferenceH crs) {
+  return map.transform[2] == 0 && map.transform[4] == 0 && GDAL(OSRIsDerivedGeographic)(crs) == 0;
+}
+
+LonLatGrid lon_lat_grid(const MapInfo& map, OGRSpatialReferenceH crs) {
+  // Files spell out the size of a degree to differing numbers of digits.
+  const double unit = GDAL(OSRGetAngularUnits)(crs, nullptr) * 180 / std::numbers::pi;
+  const double degrees = std::abs(unit - 1) < 1e-9 ? 1 : unit;
+  const double inverse_flattening = GDAL(OSRGetInvFlattening)(crs, nullptr);
+  return {.radius_m = GDAL(OSRGetSemiMajor)(crs, nullptr),
+          .flattening = inverse_flattening == 0 ? 0 : 1 / inverse_flattening,
+          .top_deg = map.transform[3] * degrees,
+          .row_step_deg = map.transform[5] * degrees,
+          .col_step_deg = std::abs(map.transform[1]) * degrees};
+}
+
+// A global grid whose cells are centred on both -180 and 180 holds that meridian twice.
+void warn_of_repeated_columns(MapInfo& map) {
+  const int64_t turn = std::llround(360 / map.ground->grid().col_step_deg);
+  if (map.shape.cols <= turn) return;
+  map.warnings.push_back(fmt::format(
+      "The map spans more than 360 degrees, so some ground is counted twice and patches are cut at "
+      "its edges; to avoid both, keep only its first {} columns.",
+      turn));
+}
+
+void warn_of_distortion(MapInfo& map, const Reference& reference) {
+  const double distortion = worst_area_distortion(map, reference.crs);
+  if (distortion <= tolerated_distortion) return;
+  map.warnings.push_back(
+      fmt::format("The map's projection ({}) distorts areas by up to {:.1f}%; {}",
+                  text_of(GDAL(OSRGetName)(reference.crs)), 100 * distortion, advice_to_reproject(map, reference)));
+}
+
+void measure_in_degrees(MapInfo& map, const Reference& reference) {
+  drop_negligible_rotation(map);
+  if (rows_follow_parallels(map, reference.crs) && map.lay_on(lon_lat_grid(map, reference.crs))) {
+    return warn_of_repeated_columns(map);
+  }
+  give_up_on_sizes(map, "The map is in degrees, but not in rows of latitude between the poles",
+                   advice_to_reproject(map, reference));
+}
+
+// Whether the map's extent and cell size would make sense as longitudes and latitudes.
+bool looks_like_degrees(const MapInfo& map) {
+  const auto [cols, rows] = map.shape;
+  for (const int64_t col : {int64_t{0}, cols - 1}) {
+    for (const int64_t row : {int64_t{0}, rows - 1}) {
+      // A global grid may have cell centres on the poles, give or take the rounding.
+      const auto [x, y] = map.centre_of(col, row);
+      if (!(std::abs(x) < 360.01 && std::abs(y) < 90.01)) return false;
+    }
+  }
+  const auto& t = map.transform;
+  const double side = std::hypot(t[1], t[4]);
+  if (side * static_cast<double>(cols) == 360) return true;
+  // Small maps in metres fit the globe too. They have cells of 10 m or more, or else their
+  // coordinates only count the cells from 0, 0, as those of simulated landscapes do.
+  const double last_y = t[3] + t[5] * static_cast<double>(rows);
+  const bool counts_cells = side == 1 && t[0] == 0 && (t[3] == 0 || last_y == 0);
+  return is_measurable(side) && side < 10 && !counts_cells;
+}
+
+void doubt_units(MapInfo& map, std::string_view because, const Remedies& remedies) {
+  give_up_on_sizes(map, fmt::format("{}, and its coordinates look like degrees", because),
+                   fmt::format("if they are metres, declare that with: {} ; if they are longitudes "
+                               "and latitudes, with: {}",
+                               remedies.declare_metres, remedies.declare_degrees));
+}
+
+void measure_projected(MapInfo& map, const Reference& reference) {
+  // Cells of under a metre, all within 360 m of the projection's origin, suggest a wrong CRS.
+  if (!reference.unit.metres && std::abs(map.transform[1]) < 1 && looks_like_degrees(map)) {
+    return doubt_units(map, "The map has a projected CRS", reference.remedies);
+  }
+  measure_on_plane(map, reference, GDAL(OSRGetLinearUnits)(reference.crs, nullptr));
+  if (map.cell.known) warn_of_distortion(map, reference);
+  map.wraps = edges_meet(map, reference.crs);
+}
+
+// The map has no CRS, or a local one, which many formats write when they were given none.
+void measure_unlocated(MapInfo& map, const Reference& reference) {
+  const auto& [local_crs, unit, remedies] = reference;
+  if (!unit.metres && (unit.is_angle || looks_like_degrees(map))) {
+    return doubt_units(map, "The map has no CRS", remedies);
+  }
+  const double metres =
+      unit.metres.value_or(local_crs == nullptr ? 1 : GDAL(OSRGetLinearUnits)(local_crs, nullptr));
+  measure_on_plane(map, {.remedies = remedies}, metres);
+  if (local_crs != nullptr || metres != 1) return;
+  map.warnings.push_back(
+      "The map has no CRS, so its units are taken as metres; if they are not, assign one with: " +
+      remedies.declare_crs);
+}
+
+}  // namespace
+
+void measure_cells(MapInfo& map, const Reference& reference) {
+  if (is_geographic(reference.crs)) return measure_in_degrees(map, reference);
+  if (is_projected(reference.crs)) return measure_projected(map, reference);
+  measure_unlocated(map, reference);
+}
+
+void give_up_on_sizes(MapInfo& map, std::string_view because, std::string_view advice) {
+  map.cell.known = false;
+  map.warnings.push_back(
+      fmt::format("{}, so metrics that need areas or lengths are left empty; {}", because, advice));
+}
+
+bool is_geographic(OGRSpatialReferenceH crs) {
+  return crs != nullptr && GDAL(OSRIsGeographic)(crs) != 0;
+}
+
+bool is_projected(OGRSpatialReferenceH crs) {
+  return crs != nullptr && GDAL(OSRIsProjected)(crs) != 0;
+}
+
+}  // namespace patchcensus

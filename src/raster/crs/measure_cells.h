@@ -1,0 +1,29 @@
+// How large the cells of a placed map are on the ground, and how far to trust that size.
+#pragma once
+
+#include <ogr_srs_api.h>
+
+#include "grid/map_info.h"
+#include "raster/advice.h"
+#include "raster/crs/coordinates.h"
+
+namespace patchcensus {
+
+// What the numbers of a geotransform refer to.
+struct Reference {
+  OGRSpatialReferenceH crs = nullptr;  // With x before y. Null if the map has none.
+  AxisUnit unit;                       // As the source states it apart from the CRS, if it does.
+  Remedies remedies = remedies_for_files();
+};
+
+// Sets the cells' size from the map's shape and transform, and adds any warnings about it.
+void measure_cells(MapInfo& map, const Reference& reference);
+
+// The map then gets no areas or lengths, and a warning that says why.
+void give_up_on_sizes(MapInfo& map, std::string_view because, std::string_view advice);
+
+// False for null.
+[[nodiscard]] bool is_geographic(OGRSpatialReferenceH crs);
+[[nodiscard]] bool is_projected(OGRSpatialReferenceH crs);
+
+}  // namespace patchcensus

@@ -1,0 +1,48 @@
+#include "raster/transposed.h"
+
+namespace patchcensus {
+namespace {
+
+Rect swapped(const Rect& rect) {
+  return {rect.row, rect.col, rect.rows, rect.cols};
+}
+
+class Transposed final : public CellSource {
+ public:
+  explicit Transposed(std::unique_ptr<CellSource> stored)
+      : stored_(std::move(stored)), info_(stored_->info()) {
+    std::swap(info_.shape.cols, info_.shape.rows);
+  }
+
+  [[nodiscard]] const MapInfo& info() const override { return info_; }
+
+  [[nodiscard]] Shape chunk_shape() const override {
+    const Shape chunk = stored_->chunk_shape();
+    return {chunk.rows, chunk.cols};
+  }
+
+  [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
+    thread_local Cells as_stored;
+    TRY(stored_->read(swapped(rect), as_stored));
+    cells.reset(rect);
+    cells.palette = as_stored.palette;
+    for (int64_t y = rect.row; y < rect.end_row(); ++y) {
+      for (int64_t x = rect.col; x < rect.end_col(); ++x) *cells.at(x, y) = *as_stored.at(y, x);
+    }
+    return {};
+  }
+
+  [[nodiscard]] Result<> check_unchanged() const override { return stored_->check_unchanged(); }
+
+ private:
+  std::unique_ptr<CellSource> stored_;
+  MapInfo info_;
+};
+
+}  // namespace
+
+std::unique_ptr<CellSource> transposed(std::unique_ptr<CellSource> stored) {
+  return std::make_unique<Transposed>(std::move(stored));
+}
+
+}  // namespace patchcensus
