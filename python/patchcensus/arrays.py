@@ -1,10 +1,11 @@
 """A map in memory as a raster that GDAL reads: a TIFF of its cells, and a VRT that describes them.
 
 Several threads may read a TIFF at once, which is not so for a VRT's raw band. The program checks
-that the values are classes, as it does for any file.
+that the values are classes, and interprets where they lie, as it does for any file.
 """
 
-from dataclasses import dataclass
+import json
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 from xml.sax.saxutils import escape
@@ -35,27 +36,50 @@ class ArrayMap:
     cells: Any
     transform: tuple[float, ...] | None = None  # In GDAL's order.
     crs: Any = None
-    units: tuple[str, str] = ("", "")  # Of x and y, as the CF conventions spell them.
-    nodata: float | None = None
+    coordinates: list[dict[str, Any]] = field(default_factory=list)
+    read_by_gdal_from: str = ""  # A netCDF file, whose coordinates GDAL may have misread.
+    unit: str = ""
+    nodata: list[float] = field(default_factory=list)
     scale: float = 1
     offset: float = 0
+    warnings: list[str] = field(default_factory=list)
 
-    def place(self, cell_size: CellSize | None, origin: tuple[float, float] | None) -> None:
-        if self.transform is not None:
-            if cell_size is not None or origin is not None:
-                raise BadInput("This map says where it lies; leave out cell_size and origin.")
+    def place(self, cell_size: CellSize | None, origin: tuple[float, float] | None, crs: Any) -> None:
+        """By the caller's keywords, which may each be None."""
+        self.crs = self.crs if crs is None else crs
+        has_coordinates = any("across" in each for each in self.coordinates)
+        says_where = has_coordinates or self.transform is not None
+        if cell_size is None and origin is None and (says_where or not self.crs):
             return
-        width, height = np.broadcast_to(1 if cell_size is None else cell_size, 2)
+        if has_coordinates or (says_where and not self.coordinates):
+            raise BadInput("This map says where it lies; leave out cell_size and origin.")
+        if cell_size is None or (origin is None and self.crs):
+            raise BadInput(
+                "To place an array, give both cell_size and origin, its upper left corner. For "
+                "cells in metres and no place on the Earth, give cell_size alone, and no crs."
+            )
+        width, height = np.broadcast_to(cell_size, 2)
+        if not (width > 0 and abs(height) > 0):
+            raise BadInput(f"cell_size must be a positive width and height, not {cell_size}.")
         x, y = (0, 0) if origin is None else origin
-        self.transform = (x, width, 0, y, 0, -height)
+        # rioxarray's resolution() gives a negative height for a map whose first row is its top.
+        self.transform = (x, width, 0, y, 0, -abs(height))
+        self.coordinates = []
         if origin is None:
-            self.units = ("m", "m")  # Or small cells near 0, 0 would look like degrees.
+            self.unit = "m"  # Or small cells near 0, 0 would look like degrees.
 
     def replace_nodata(self, nodata: float | str) -> None:
         try:
-            self.nodata = None if nodata == "none" else float(nodata)
+            values = [] if nodata == "none" else [float(nodata)]
         except ValueError as error:
             raise BadInput(f'nodata must be a number or "none", not {nodata!r}.') from error
+        for own in self.nodata if values else []:
+            if own not in values and np.any(self.cells == own):
+                self.warnings.append(
+                    f"nodata={values[0]:g} takes the place of the map's own no-data value, so "
+                    f"{own:g} counts as a class; to leave out both, use reclass."
+                )
+        self.nodata = values
 
     def write(self, folder: Path) -> Path:
         try:
@@ -68,8 +92,10 @@ class ArrayMap:
                 f"not {cells.dtype} in the shape {cells.shape}."
             )
         properties = f"<Scale>{self.scale}</Scale><Offset>{self.offset}</Offset>"
-        if self.nodata is not None:
-            properties += f"<NoDataValue>{float(self.nodata)}</NoDataValue>"
+        if self.nodata:
+            properties += f"<NoDataValue>{float(self.nodata[0])}</NoDataValue>"
+        if self.nodata[1:]:  # A band has only one such value.
+            cells = np.ma.masked_where(np.isin(cells.data, self.nodata[1:]), cells)
         bands = _write_band(folder / "cells.tif", _storable(cells.data), properties)
         if np.any(cells.mask):
             shown = np.where(cells.mask, np.uint8(0), np.uint8(255))
@@ -86,13 +112,14 @@ class ArrayMap:
         crs = self.crs.to_wkt() if hasattr(self.crs, "to_wkt") else str(self.crs or "")
         if crs.isdigit():
             crs = f"EPSG:{crs}"
-        units = "".join(
-            f'<MDI key="{axis}#units">{escape(unit)}</MDI>' for axis, unit in zip("xy", self.units)
-        )
+        facts = {"coordinates": self.coordinates, "read_by_gdal_from": self.read_by_gdal_from}
+        terms = ", ".join(str(float(term)) for term in self.transform or ())
         return (
             (f"<SRS>{escape(crs)}</SRS>" if crs else "")
-            + f"<GeoTransform>{', '.join(str(float(t)) for t in self.transform or ())}</GeoTransform>"
-            + f"<Metadata>{units}</Metadata>"
+            + (f"<GeoTransform>{terms}</GeoTransform>" if terms else "")
+            + f'<Metadata><MDI key="x#units">{self.unit}</MDI></Metadata>'
+            + '<Metadata domain="patchcensus">'
+            + f'<MDI key="array">{escape(json.dumps(facts))}</MDI></Metadata>'
         )
 
 

@@ -93,7 +93,7 @@ class Client:
         if (regions := options.get("regions")) is not None:
             if region_set:
                 raise BadInput("Give either regions or a region_set.")
-            request["regions"] = geojson_of(regions, options.get("region_field"))
+            request["regions"] = geojson_of(options)
         elif region_set:
             request["regions"] = region_set
         answer = self._connection.ask(
@@ -103,8 +103,7 @@ class Client:
             json=request,
             headers={"Idempotency-Key": key or uuid.uuid4().hex},
         )
-        names = name_type(regions, options.get("region_field"))
-        return Job(self._connection, answer.json()["id"], names)
+        return Job(self._connection, answer.json()["id"], name_type(options))
 
     def job(self, job_id: str) -> Job:
         """One that was submitted earlier, by anyone and from anywhere."""

@@ -8,6 +8,8 @@ import numpy as np
 from .arrays import ArrayMap
 from .errors import BadInput
 
+NO_MASK_OF_ITS_OWN = {"all_valid", "nodata", "alpha"}
+
 
 def is_rasterio_dataset(raster: Any) -> bool:
     return hasattr(raster, "read_masks") and hasattr(raster, "transform")
@@ -22,7 +24,11 @@ def file_behind(dataset: Any) -> str | None:
     import rasterio
 
     name = str(dataset.name)
-    if type(dataset) is not rasterio.DatasetReader or dataset.driver not in ("GTiff", "VRT"):
+    if type(dataset) is not rasterio.DatasetReader:
+        return None
+    if dataset.driver in ("netCDF", "Zarr"):  # Their coordinates outrank the dataset's transform.
+        return name
+    if dataset.driver not in ("GTiff", "VRT"):
         return None
     if not (os.path.isfile(name) or name.startswith(("http://", "https://", "s3://"))):
         return None
@@ -34,7 +40,8 @@ def file_behind(dataset: Any) -> str | None:
 def read_dataset(dataset: Any, band: int | None, nodata: float | str | None) -> ArrayMap:
     if dataset.closed:
         raise BadInput(f"The dataset {dataset.name} is closed; take the census while it is open.")
-    has_alpha = dataset.count > 1 and dataset.colorinterp[-1].name == "alpha"
+    # GDAL marks the last of any four byte bands as alpha, even if they are four years.
+    has_alpha = dataset.count not in (1, 4) and dataset.colorinterp[-1].name == "alpha"
     if band is None and dataset.count - has_alpha == 1:
         band = 1
     if band not in dataset.indexes:
@@ -43,17 +50,19 @@ def read_dataset(dataset: Any, band: int | None, nodata: float | str | None) -> 
     cells = np.ma.asarray(dataset.read(band))
     if has_alpha:
         cells.mask = dataset.read(dataset.count) == 0
-    elif not {flag.name for flag in dataset.mask_flag_enums[index]} & {"all_valid", "nodata"}:
+    elif not {flag.name for flag in dataset.mask_flag_enums[index]} & NO_MASK_OF_ITS_OWN:
         cells.mask = dataset.read_masks(band) == 0
     elif hasattr(dataset, "src_dataset") and dataset.nodata is None and nodata not in (0, "none"):
         raise BadInput(
             "The gaps of this WarpedVRT would count as class 0; make it with add_alpha=True."
         )
+    source = getattr(dataset, "src_dataset", dataset)
     return ArrayMap(
         cells,
         transform=None if dataset.transform.is_identity else dataset.transform.to_gdal(),
         crs=dataset.crs or None,
-        nodata=dataset.nodatavals[index],
+        read_by_gdal_from=source.name if source.driver == "netCDF" else "",
+        nodata=[value for value in [dataset.nodatavals[index]] if value is not None],
         scale=dataset.scales[index],
         offset=dataset.offsets[index],
     )

@@ -12,6 +12,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+import numpy as np
+
 from .arrays import ArrayMap, CellSize
 from .errors import BadInput
 from .from_rasterio import file_behind, is_rasterio_dataset, read_dataset
@@ -59,13 +61,15 @@ def run(
     dataset, an xarray DataArray or a plain array.
 
     `nodata` replaces the map's own value, or is "none". An array's masked cells and NaNs are
-    no-data too. A plain array's cells are `cell_size` wide and high (1, or a pair), in metres or
-    else in the units of `crs`, and `origin` is its upper left corner. For the rest, see `JobOptions`.
+    no-data too. A plain array's cells are `cell_size` wide and high (a number or a pair), in
+    metres or else in the units of `crs`, which needs `origin`, the upper left corner. For the rest,
+    see `JobOptions`.
     """
     if is_rasterio_dataset(raster):
         raster = file_behind(raster) or raster
     request = request_of(options) | {"threads": threads}
     kept = Scratch()
+    warnings: list[str] = []
     if request.get("patches"):
         request["patches"] = kept.folder / ("patches.parquet" if has_pyarrow() else "patches.csv")
     if labels := request.get("labels"):
@@ -79,16 +83,20 @@ def run(
             request |= {"band": band, "nodata": _whole_if_possible(nodata)}
         else:
             in_memory = _array_map(raster, band, nodata)
-            in_memory.place(cell_size, origin)
-            in_memory.crs = in_memory.crs if crs is None else crs
-            path = str(in_memory.write(Path(inputs)))
-        if (regions := options.get("regions")) is not None:
-            request["regions"] = _regions_file(regions, options.get("region_field"), Path(inputs))
+            in_memory.place(cell_size, origin, crs)
+            path, warnings = str(in_memory.write(Path(inputs))), in_memory.warnings
+            if nodata == "none" and not np.ma.is_masked(in_memory.cells):
+                request["nodata"] = nodata  # So that the program does not ask what its zeros mean.
+        if options.get("regions") is not None:
+            request["regions"] = _regions_file(options, Path(inputs))
+            request["region_layer"] = options.get("region_layer")
         try:
             output = call_program(["run", "--format=json", *flags_of(request), "--", path], progress)
         except BadInput as error:
             raise _about_the_array(error, path) if path.startswith(inputs) else error from None
-    return Result(json.loads(output), kept, name_type(regions, options.get("region_field")))
+    document = json.loads(output)
+    document["warnings"] += warnings
+    return Result(document, kept, name_type(options))
 
 
 def _whole_if_possible(nodata: float | str | None) -> float | str | None:
@@ -100,7 +108,7 @@ def _array_map(raster: Any, band: int | None, nodata: float | str | None) -> Arr
     if is_rasterio_dataset(raster):
         found = read_dataset(raster, band, nodata)
     elif is_data_array(raster):
-        found = read_data_array(raster, band)
+        found = read_data_array(raster, band, nodata)
     elif band in (None, 1):
         found = ArrayMap(raster)
     else:
@@ -116,11 +124,11 @@ def _about_the_array(error: BadInput, path: str) -> BadInput:
     return BadInput(sentence.replace(path, "The array"))
 
 
-def _regions_file(regions: Any, field: str | None, folder: Path) -> FilePath:
-    if isinstance(regions, (str, os.PathLike)):
+def _regions_file(options: JobOptions, folder: Path) -> FilePath:
+    if isinstance(regions := options["regions"], (str, os.PathLike)):
         return regions
     path = folder / "regions.gpkg"
-    if (polygons := named_polygons(regions, field)).empty:
+    if (polygons := named_polygons(options)).empty:
         raise BadInput("The regions have no rows; give at least one polygon.")
     polygons.to_file(path, driver="GPKG")
     return path

@@ -27,6 +27,8 @@ class JobOptions(TypedDict, total=False):
     """Polygons. Those with the same name are one landscape."""
     region_field: str | None
     """The column that names them; "name" by default."""
+    region_layer: str | None
+    """Which layer of that file, if it has several."""
     grid: int | str | None
     """In place of regions, squares of this side: cells, or a length such as "5km"."""
     edge_depth: int | None
@@ -59,7 +61,7 @@ def request_of(options: JobOptions) -> dict[str, Any]:
     request = {
         name: _plain(value)
         for name, value in options.items()
-        if value is not None and value is not False and name != "regions"
+        if value is not None and value is not False and name not in ("regions", "region_layer")
     }
     if isinstance(request.get("metrics"), str):
         request["metrics"] = [name.strip() for name in request["metrics"].split(",")]

@@ -6,12 +6,15 @@ import os
 from typing import Any
 
 from .errors import BadInput
+from .options import JobOptions
 
 
-def named_polygons(regions: Any, field: str | None) -> Any:
+def named_polygons(options: JobOptions, rows: int | None = None) -> Any:
     """Of a GeoDataFrame, a GeoSeries or a file: just the names and the shapes."""
-    table = _read(regions) if isinstance(regions, (str, os.PathLike)) else regions
-    field = field or "name"
+    table: Any = options["regions"]
+    if isinstance(table, (str, os.PathLike)):
+        table = _read(table, options.get("region_layer"), rows)
+    field = options.get("region_field") or "name"
     if not hasattr(table, "geometry"):
         raise BadInput(
             f"regions must be a GeoDataFrame, a GeoSeries or a path, not a {type(table).__name__}."
@@ -28,20 +31,19 @@ def named_polygons(regions: Any, field: str | None) -> Any:
     return table[[field, table.geometry.name]].reset_index(drop=True)
 
 
-def name_type(regions: Any, field: str | None) -> type:
+def name_type(options: JobOptions) -> type:
     """int, float or str. The program makes names text, and pandas joins only columns of one type."""
-    if regions is None:
+    if options.get("regions") is None:
         return str
     try:
-        sample = _read(regions, rows=1) if isinstance(regions, (str, os.PathLike)) else regions
-        kind = named_polygons(sample, field).dtypes.iloc[0].kind
+        kind = named_polygons(options, rows=1).dtypes.iloc[0].kind
     except BadInput:  # The program reads some files without geopandas's help.
         return str
     return {"i": int, "u": int, "f": float}.get(kind, str)
 
 
-def geojson_of(regions: Any, field: str | None) -> dict[str, Any]:
-    table = named_polygons(regions, field)
+def geojson_of(options: JobOptions) -> dict[str, Any]:
+    table = named_polygons(options)
     crs = "map" if table.crs is None else table.crs.to_wkt()
     # Polygons travel as WKB, since writing their coordinates as text takes seconds.
     shapes = table.geometry
@@ -55,12 +57,27 @@ def geojson_of(regions: Any, field: str | None) -> dict[str, Any]:
     return collection
 
 
-def _read(path: Any, rows: int | None = None) -> Any:
+def _read(path: Any, layer: str | None, rows: int | None) -> Any:
     try:
         import geopandas
     except ImportError as error:
         raise BadInput(f"Reading {path} needs geopandas; install it.") from error
     try:
-        return geopandas.read_file(path, rows=rows)
+        layers = [layer] if layer else _layers_with_shapes(geopandas, path)
+        if len(layers) == 1:
+            return geopandas.read_file(path, layer=layers[0], rows=rows)
     except Exception as error:  # Each of geopandas's engines has exceptions of its own.
         raise BadInput(f"{path} cannot be read as polygons ({error}).") from error
+    raise BadInput(f"Choose a layer of {path} with region_layer, among: {', '.join(layers)}.")
+
+
+def _layers_with_shapes(geopandas: Any, path: Any) -> list[str]:
+    if hasattr(geopandas, "list_layers"):
+        return list(geopandas.list_layers(path).dropna()["name"])
+    import fiona  # The engine of geopandas before version 1.
+
+    def has_shapes(name: str) -> bool:
+        with fiona.open(path, layer=name) as layer:
+            return str(layer.schema["geometry"]) != "None"
+
+    return list(filter(has_shapes, fiona.listlayers(path)))

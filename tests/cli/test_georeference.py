@@ -1,5 +1,6 @@
 """Degrees are never measured as metres, and what a census ignores in a file is reported."""
 
+import subprocess
 from pathlib import Path
 
 import netCDF4
@@ -17,7 +18,7 @@ def area(result):
     return result["landscape"]["metrics"]["ta"]
 
 
-def netcdf(axes, cells=CELLS, grid_mapping=False, name="map.nc"):
+def netcdf(axes, cells=CELLS, name="map.nc"):
     """`axes` has the values and the attributes of each dimension, in order."""
     with netCDF4.Dataset(name, "w") as file:
         for axis, (values, attributes) in axes.items():
@@ -25,9 +26,6 @@ def netcdf(axes, cells=CELLS, grid_mapping=False, name="map.nc"):
             file.createVariable(axis, "f8", [axis])[:] = values
             file[axis].setncatts(attributes)
         file.createVariable("cover", "i2", list(axes))[:] = cells
-        if grid_mapping:
-            file.createVariable("crs", "i4").grid_mapping_name = "latitude_longitude"
-            file["cover"].grid_mapping = "crs"
     return name
 
 
@@ -39,11 +37,13 @@ NORTH, EAST = (LAT, {"units": "degrees_north"}), (LON, {"units": "degrees_east"}
     [
         {"lat": NORTH, "lon": EAST},
         {"row": NORTH, "col": EAST},
+        {"lat": (LAT, {}), "lon": (LON, {})},
+        {"lon": EAST, "lat": NORTH},
         {"time": ([0], {}), "latitude": (LAT[::-1], {"units": "degree_N"}), "longitude": EAST},
     ],
 )
 def test_cf_longitudes_and_latitudes_are_measured_on_the_ellipsoid(cli, axes):
-    result = cli.census(netcdf(axes))
+    result = cli.census(netcdf(axes, CELLS.T if next(iter(axes)) == "lon" else CELLS))
     assert area(result) == area(cli.census(save("right.tif", CELLS, epsg=4326, **IN_DEGREES)))
     assert "WGS 84" in result["warnings"][0]
 
@@ -74,14 +74,12 @@ UNMEASURABLE = {
     "GeoPackage": lambda: without_crs("map.gpkg", "-ot Int16"),
     "whole degrees": lambda: save("map.tif", CELLS, epsg=None, cell=(1, 1), at=(-20, 35)),
     "from 0, 0": lambda: save("map.tif", CELLS, epsg=None, cell=(0.25, 0.25), at=(0, 10)),
+    "two degrees from 0, 0": lambda: save("map.tif", CELLS, epsg=None, cell=(2, 2), at=(0, 80)),
     "the globe": lambda: save("map.tif", CELLS[:18, :36], epsg=None, cell=(10, 10), at=(0, 90)),
     "a wrong CRS": lambda: save("map.tif", CELLS, epsg=32632, **IN_DEGREES),
     "control points": lambda: without_crs("map.tif", "-gcp 0 0 6 50 -gcp 9 0 7 50 -gcp 0 9 6 49"),
-    "no units": lambda: netcdf({"lat": (LAT, {}), "lon": (LON, {})}),
-    "uneven": lambda: netcdf({"lat": (LAT**3 / 2500, NORTH[1]), "lon": EAST}),
+    "no units": lambda: netcdf({"y": (LAT, {}), "x": (LON, {})}),
     "rotated pole": lambda: netcdf({"rlat": (LAT, {"units": "degrees"}), "rlon": (LON, {})}),
-    "transposed": lambda: netcdf({"lon": EAST, "lat": NORTH}, CELLS.T),
-    "transposed, with a CRS": lambda: netcdf({"lon": EAST, "lat": NORTH}, CELLS.T, True),
     "netCDF as HDF5": lambda: f'HDF5:"{netcdf({"lat": NORTH, "lon": EAST})}"://cover',
     "netCDF in a VRT": lambda: mosaic_of(netcdf({"lat": NORTH, "lon": EAST})),
 }
@@ -99,6 +97,43 @@ def test_a_small_map_without_a_crs_is_in_metres(cli, cell, at):
     cells = CELLS[:3, :3] if cell == 30 else CELLS
     result = cli.census(save("map.tif", cells, epsg=None, cell=(cell, cell), at=at))
     assert area(result) == pytest.approx(cells.size * cell**2 / 1e4)
+
+
+@pytest.mark.parametrize("driver", ["Zarr", "netCDF"])
+@pytest.mark.parametrize(
+    "epsg, place",
+    [(3857, {"at": (1e6, 8e6)}), (32632, {"at": (5e5, 5e6)}), (3035, {}), (2263, {"at": (1e6, 2e5)}), (4326, IN_DEGREES)],
+)  # fmt: skip
+def test_a_converted_map_is_measured_as_its_geotiff_is(cli, driver, epsg, place):
+    expected = cli.census(save("map.tif", CELLS.astype("int16"), epsg=epsg, **place))
+    gdal.Translate("copy", "map.tif", format=driver)
+    found = cli.census("copy")
+    assert (found["digest"], found["warnings"]) == (expected["digest"], expected["warnings"])
+    assert area(found) == pytest.approx(area(expected))
+
+
+def test_a_unit_from_before_a_reprojection_is_ignored(cli):
+    gdal.Translate("stale.tif", save("map.tif", CELLS), options="-mo x#units=km")
+    assert cli.census("stale.tif") == cli.census("map.tif")
+
+
+def test_files_that_terra_writes(cli):
+    script = """library(terra)
+        r <- rast(matrix(c(1, 1, 2, NA, 3, 3), 2, byrow=TRUE), crs="EPSG:3035",
+                  extent=ext(4e6, 4e6 + 300, 3e6 - 200, 3e6))
+        for (name in c("r.tif", "r.grd", "r.img", "r.nc")) writeRaster(r, name, datatype="INT2S")
+        writeRaster(r, "float.tif")
+        levels(r) <- data.frame(ID=1:3, cover=c("forest", "crop", "water"), kind=letters[1:3])
+        writeRaster(r, "named.tif")
+        writeVector(cbind(as.polygons(ext(4e6, 4e6 + 300, 3e6 - 100, 3e6), crs(r)),
+                          data.frame(name="north")), "north.gpkg")"""
+    subprocess.run(["Rscript", "-e", script], check=True, capture_output=True)
+    for name in "r.tif", "r.grd", "r.img", "r.nc", "float.tif", "named.tif":
+        result = cli.census(name)
+        assert (area(result), result["left_out"], result["warnings"]) == (5, 1 / 6, []), name
+        (north,) = cli.census(name, "--regions", "north.gpkg")["regions"]
+        assert [(each["class"], each["cells"]) for each in north["classes"]] == [(1, 2), (2, 1)]
+    assert [each["name"] for each in result["classes"]] == ["forest", "crop", "water"]
 
 
 def test_grads_are_not_degrees(cli):
