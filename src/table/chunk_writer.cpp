@@ -12,6 +12,10 @@ namespace {
 // rest of the chunk is then written plainly.
 constexpr size_t max_dictionary_size = (1 << 16) - max_batch_rows;
 
+// fastparquet silently misreads deltas of more than 28 bits. Values within this range need no more,
+// and a page with a wider range is written plainly.
+constexpr uint64_t max_range_for_deltas = (1 << 27) - 1;
+
 std::vector<uint32_t>& scratch_indexes() {
   thread_local std::vector<uint32_t> indexes;
   return indexes;
@@ -39,6 +43,8 @@ void ChunkWriter::add_page(const ColumnValues& values, size_t rows) {
 PageEncoding ChunkWriter::encode(const IntegerValues& values, Writer& body) {
   if (encoding_ != ColumnEncoding::delta) return encode_numbers<int64_t>(values, body);
   const auto [least, most] = range_of<int64_t>(values);
+  if (static_cast<uint64_t>(most) - static_cast<uint64_t>(least) > max_range_for_deltas)
+    return encode_numbers<int64_t>(values, body);
   extend_range(least, most);
   write_deltas(body, values);
   return PageEncoding::delta_binary_packed;

@@ -51,7 +51,8 @@ void write_column_meta_data(ThriftWriter& out, const TableColumn& column, const 
                             uint64_t rows, uint64_t offset) {
   std::vector encodings{PageEncoding::plain, PageEncoding::rle};
   if (chunk.dictionary_bytes > 0) encodings.push_back(PageEncoding::rle_dictionary);
-  if (column.encoding == ColumnEncoding::delta) encodings[0] = PageEncoding::delta_binary_packed;
+  if (column.encoding == ColumnEncoding::delta)
+    encodings.push_back(PageEncoding::delta_binary_packed);
   out.i32(1, physical_type_of(column.type));
   Writer& items = out.list(2, ThriftType::i32, encodings.size());
   for (const PageEncoding encoding : encodings) items.signed_number(static_cast<int>(encoding));

@@ -1,4 +1,4 @@
-"""pyarrow, pandas and DuckDB find in `run`'s Parquet file the rows of its CSV file."""
+"""pyarrow, fastparquet and DuckDB find in `run`'s Parquet file the rows of its CSV file."""
 
 import os
 
@@ -51,6 +51,16 @@ def test_a_map_without_metres_has_nulls_and_an_unknown_crs(written):
     table = written("map.tif", "--geoparquet", "--labels", "ids.tif", "--overwrite")
     assert table["types"]["id"] == "int64"
     assert table["metadata"]["geo"]["columns"]["geometry"]["crs"] is None
+
+
+def test_sizes_that_differ_by_hundreds_of_millions_are_read_alike(cli, written):
+    cli("synth", "--to", "map", "--size", "40000x30000", "--preset", "sparse")
+    written("map", "--min-cells", 200)
+
+
+@pytest.mark.parametrize("patches", [1, 2, 33, 129, 257])
+def test_a_page_that_ends_with_a_block_of_deltas_is_read_alike(written, patches):
+    assert written(save("map.tif", np.uint8(np.arange(patches)[None] % 3)))["rows"] == patches
 
 
 def test_a_table_without_rows_keeps_its_columns(written):

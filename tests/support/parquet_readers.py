@@ -12,6 +12,7 @@ import sys
 
 import duckdb
 import duckdb_extensions
+import fastparquet
 import pandas as pd
 import pyarrow.compute
 import pyarrow.parquet
@@ -43,6 +44,7 @@ def check_file(path, csv):
     table = pd.read_parquet(path)
     assert_same_rows(table, csv)
     assert_same_rows(duckdb.sql(f"select columns(c -> c != 'geometry') from '{path}'").df(), csv)
+    assert_same_rows(fastparquet.ParquetFile(path).to_pandas(), csv)
     assert_true_statistics(file)
     return {
         "types": {field.name: str(field.type) for field in file.schema_arrow},
