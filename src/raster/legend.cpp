@@ -63,10 +63,28 @@ int find_name_column(GDALRasterAttributeTableH table) {
   return found;
 }
 
+// Whether the table says that row N describes class N, as those of Erdas Imagine do.
+bool has_rows_in_order(GDALRasterAttributeTableH table) {
+  double first = 0;
+  double step = 0;
+  return GDAL(GDALRATGetLinearBinning)(table, &first, &step) != 0 && first == 0 && step == 1;
+}
+
+// The column that holds each row's class, or -1. terra and R's raster mark none, and put it first.
+int find_value_column(GDALRasterAttributeTableH table) {
+  const int found = find_column(table, GFU_MinMax, "value");
+  if (found >= 0 || has_rows_in_order(table) || GDAL(GDALRATGetColumnCount)(table) == 0)
+    return found;
+  const bool is_plain_number = GDAL(GDALRATGetUsageOfCol)(table, 0) == GFU_Generic &&
+                               GDAL(GDALRATGetTypeOfCol)(table, 0) != GFT_String;
+  return is_plain_number ? 0 : -1;
+}
+
 void read_attribute_table(GDALRasterBandH band, Legend& legend) {
   GDALRasterAttributeTableH table = GDAL(GDALGetDefaultRAT)(band);
   if (table == nullptr) return;
-  const int value = find_column(table, GFU_MinMax, "value");
+  const int value = find_value_column(table);
+  if (value < 0 && !has_rows_in_order(table)) return;  // No names are better than wrong ones.
   const int name = find_name_column(table);
   const int red = find_column(table, GFU_Red, "red");
   const int green = find_column(table, GFU_Green, "green");

@@ -93,5 +93,25 @@ TEST_F(MapInfos, AttributeTableMakesTheLegend) {
   EXPECT_EQ(legend[41].colour, "#010203");
 }
 
+TEST_F(MapInfos, ARowOfAnAttributeTableIsMatchedToItsClassOrLeftOut) {
+  const auto legend_from = [&](const std::string& table) {
+    const auto path = save({});
+    save_text(R"(<PAMDataset><PAMRasterBand band="1"><GDALRasterAttributeTable )" + table +
+                  "</GDALRasterAttributeTable></PAMRasterBand></PAMDataset>",
+              "map.tif.aux.xml");
+    return opened(path)->info().legend;
+  };
+  const std::string names = R"(>
+      <FieldDefn index="0"><Name>cover</Name><Type>2</Type><Usage>0</Usage></FieldDefn>
+      <Row index="0"><F>forest</F></Row><Row index="1"><F>crop</F></Row>)";
+  const std::string by_terra = R"(>
+      <FieldDefn index="0"><Name>ID</Name><Type>0</Type><Usage>0</Usage></FieldDefn>
+      <FieldDefn index="1"><Name>cover</Name><Type>2</Type><Usage>0</Usage></FieldDefn>
+      <Row index="0"><F>1</F><F>forest</F></Row><Row index="1"><F>2</F><F>crop</F></Row>)";
+  EXPECT_EQ(legend_from(by_terra)[1].name, "forest");
+  EXPECT_EQ(legend_from(R"(Row0Min="0" BinSize="1")" + names)[1].name, "crop");
+  EXPECT_EQ(legend_from(names)[1].name, "");
+}
+
 }  // namespace
 }  // namespace patchcensus
