@@ -53,6 +53,11 @@ Result<> add_polygon(JsonView rings, const std::string& name, std::vector<Polygo
   return {};
 }
 
+bool is_point_or_line(std::string_view type) {
+  if (type.starts_with("Multi")) type.remove_prefix(5);
+  return type == "Point" || type == "LineString";
+}
+
 Result<> add_polygons(JsonView geometry, const std::string& name, std::vector<Polygon>& polygons) {
   const std::string type = geometry["type"].string();
   if (type == "Polygon") return add_polygon(geometry["coordinates"], name, polygons);
@@ -62,7 +67,17 @@ Result<> add_polygons(JsonView geometry, const std::string& name, std::vector<Po
     if (!parts.is_array()) return invalid_polygon(name, "it is not a list of polygons");
     for (const JsonView rings : parts) TRY(add_polygon(rings, name, polygons));
   } else if (type == "GeometryCollection") {
-    for (const JsonView part : geometry["geometries"]) TRY(add_polygons(part, name, polygons));
+    // Points and lines beside a polygon, such as a label or a repaired spike, hold no cells.
+    const size_t before = polygons.size();
+    std::string skipped;
+    for (const JsonView part : geometry["geometries"]) {
+      if (const std::string kind = part["type"].string(); is_point_or_line(kind)) {
+        skipped = kind;
+      } else {
+        TRY(add_polygons(part, name, polygons));
+      }
+    }
+    if (!skipped.empty() && polygons.size() == before) return not_a_polygon(name, skipped);
   } else if (!geometry.is_null()) {
     return not_a_polygon(name, type.empty() ? "value" : type.substr(0, longest_quotation));
   }

@@ -3,7 +3,9 @@
 import csv
 import itertools
 import json
+from pathlib import Path
 
+import numpy as np
 import pytest
 from osgeo import gdal, ogr
 from program import read_csv
@@ -266,3 +268,31 @@ def test_mistaken_options_are_refused(cli):
         (("--grid", 50, "--patches", "out.gpkg", "--regions-out", "./out.gpkg"), "different names"),
     ]:
         assert words in cli.refusal("run", "map.tif", *options)
+
+
+def test_a_circle_has_the_cells_whose_centres_lie_within_it(cli):
+    save("map.tif", np.ones((700, 700), np.uint8))
+    x, y, radius = 4e6 + 10_501, 3e6 - 10_507, 10_000
+    circle = f"CURVEPOLYGON(CIRCULARSTRING({x - radius} {y},{x + radius} {y},{x - radius} {y}))"
+    regions = save_regions("circle.gpkg", [("circle", ogr.CreateGeometryFromWkt(circle))])
+    rows, cols = np.indices((700, 700)) + 0.5
+    inside = np.hypot(4e6 + 30 * cols - x, 3e6 - 30 * rows - y) < radius
+    (region,) = cli.census("map.tif", "--regions", regions)["regions"]
+    assert abs(region["classes"][0]["cells"] - inside.sum()) <= 1
+
+
+@pytest.mark.parametrize("name", ["r.gpkg", "r.geojson"])
+def test_lines_and_points_are_ignored_beside_a_polygon_and_refused_without_one(cli, name):
+    save("map.tif", land(20, 20))
+    square = "POLYGON((4000000 3000000,4000300 3000000,4000300 2999700,4000000 2999700,4000000 3000000))"
+    extras = "POINT(4000000 3000000),LINESTRING(4000000 3000000,4000500 2999500)"
+
+    def regions(wkt):
+        gpkg = save_regions("made.gpkg", [("a", ogr.CreateGeometryFromWkt(wkt))])
+        Path(name).unlink(missing_ok=True)
+        gdal.VectorTranslate(name, gpkg)
+        Path(gpkg).unlink()
+        return "map.tif", "--regions", name
+
+    assert cli.census(*regions(f"GEOMETRYCOLLECTION({extras},{square})")) == cli.census(*regions(square))
+    assert "where a polygon is needed" in cli.refusal("run", *regions(f"GEOMETRYCOLLECTION({extras})"))

@@ -7,6 +7,9 @@
 namespace patchcensus {
 namespace {
 
+// Chords this short lose under a millionth of a circle's area. GDAL's default loses a thousandth.
+constexpr double arc_step_degrees = 0.1;
+
 struct DestroyFeature {
   void operator()(OGRFeatureH feature) const { GDAL(OGR_F_Destroy)(feature); }
 };
@@ -66,6 +69,10 @@ Polygon polygon_from(OGRGeometryH geometry) {
   return polygon;
 }
 
+bool has_area(OGRGeometryH geometry) {
+  return GDAL(OGR_G_GetDimension)(geometry) == 2;
+}
+
 Result<> add_polygons(OGRGeometryH geometry, const std::string& name,
                       std::vector<Polygon>& polygons) {
   if (geometry == nullptr || GDAL(OGR_G_IsEmpty)(geometry) != 0) return {};
@@ -73,12 +80,15 @@ Result<> add_polygons(OGRGeometryH geometry, const std::string& name,
   if (type == wkbPolygon) {
     polygons.push_back(polygon_from(geometry));
   } else if (type == wkbCurvePolygon) {
-    const Geometry straight(GDAL(OGR_G_GetLinearGeometry)(geometry, 0, nullptr));
+    const Geometry straight(GDAL(OGR_G_GetLinearGeometry)(geometry, arc_step_degrees, nullptr));
     if (!straight) return invalid_polygon(name, "its arcs cannot be followed");
     polygons.push_back(polygon_from(straight.get()));
   } else if (type == wkbMultiPolygon || type == wkbMultiSurface || type == wkbGeometryCollection) {
+    const bool has_polygons = has_area(geometry);
     for (int i = 0; i < GDAL(OGR_G_GetGeometryCount)(geometry); ++i) {
-      TRY(add_polygons(GDAL(OGR_G_GetGeometryRef)(geometry, i), name, polygons));
+      // Points and lines beside a polygon, such as a label or a repaired spike, hold no cells.
+      OGRGeometryH part = GDAL(OGR_G_GetGeometryRef)(geometry, i);
+      if (has_area(part) || !has_polygons) TRY(add_polygons(part, name, polygons));
     }
   } else {
     return not_a_polygon(name, text_of(GDAL(OGRGeometryTypeToName)(type)));
