@@ -1,5 +1,6 @@
 #include "cli/print_result.h"
 
+#include <fmt/ranges.h>
 #include <cmath>
 #include <set>
 
