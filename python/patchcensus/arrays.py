@@ -38,7 +38,7 @@ class ArrayMap:
     crs: Any = None
     coordinates: list[dict[str, Any]] = field(default_factory=list)
     read_by_gdal_from: str = ""  # A netCDF file, whose coordinates GDAL may have misread.
-    unit: str = ""
+    lacks_origin: bool = False
     nodata: list[float] = field(default_factory=list)
     scale: float = 1
     offset: float = 0
@@ -48,16 +48,12 @@ class ArrayMap:
         """By the caller's keywords, which may each be None."""
         self.crs = self.crs if crs is None else crs
         has_coordinates = any("across" in each for each in self.coordinates)
-        says_where = has_coordinates or self.transform is not None
-        if cell_size is None and origin is None and (says_where or not self.crs):
+        if cell_size is None and origin is None:
             return
-        if has_coordinates or (says_where and not self.coordinates):
+        if has_coordinates or (self.transform is not None and not self.coordinates):
             raise BadInput("This map says where it lies; leave out cell_size and origin.")
-        if cell_size is None or (origin is None and self.crs):
-            raise BadInput(
-                "To place an array, give both cell_size and origin, its upper left corner. For "
-                "cells in metres and no place on the Earth, give cell_size alone, and no crs."
-            )
+        if cell_size is None:
+            raise BadInput("An origin does not place an array by itself; give cell_size too.")
         width, height = np.broadcast_to(cell_size, 2)
         if not (width > 0 and abs(height) > 0):
             raise BadInput(f"cell_size must be a positive width and height, not {cell_size}.")
@@ -65,8 +61,7 @@ class ArrayMap:
         # rioxarray's resolution() gives a negative height for a map whose first row is its top.
         self.transform = (x, width, 0, y, 0, -abs(height))
         self.coordinates = []
-        if origin is None:
-            self.unit = "m"  # Or small cells near 0, 0 would look like degrees.
+        self.lacks_origin = origin is None
 
     def replace_nodata(self, nodata: float | str) -> None:
         try:
@@ -112,12 +107,15 @@ class ArrayMap:
         crs = self.crs.to_wkt() if hasattr(self.crs, "to_wkt") else str(self.crs or "")
         if crs.isdigit():
             crs = f"EPSG:{crs}"
-        facts = {"coordinates": self.coordinates, "read_by_gdal_from": self.read_by_gdal_from}
+        facts = {
+            "coordinates": self.coordinates,
+            "read_by_gdal_from": self.read_by_gdal_from,
+            "lacks_origin": self.lacks_origin,
+        }
         terms = ", ".join(str(float(term)) for term in self.transform or ())
         return (
             (f"<SRS>{escape(crs)}</SRS>" if crs else "")
             + (f"<GeoTransform>{terms}</GeoTransform>" if terms else "")
-            + f'<Metadata><MDI key="x#units">{self.unit}</MDI></Metadata>'
             + '<Metadata domain="patchcensus">'
             + f'<MDI key="array">{escape(json.dumps(facts))}</MDI></Metadata>'
         )

@@ -62,7 +62,7 @@ def run(
 
     `nodata` replaces the map's own value, or is "none". An array's masked cells and NaNs are
     no-data too. A plain array's cells are `cell_size` wide and high (a number or a pair), in
-    metres or else in the units of `crs`, which needs `origin`, the upper left corner. For the rest,
+    metres or else in the units of `crs`, and `origin` is its upper left corner. For the rest,
     see `JobOptions`.
     """
     if is_rasterio_dataset(raster):

@@ -99,15 +99,15 @@ def test_a_small_map_without_a_crs_is_in_metres(cli, cell, at):
     assert area(result) == pytest.approx(cells.size * cell**2 / 1e4)
 
 
-@pytest.mark.parametrize("driver", ["Zarr", "netCDF"])
+@pytest.mark.parametrize("copy", ["map.zarr", "map.nc"])
 @pytest.mark.parametrize(
     "epsg, place",
     [(3857, {"at": (1e6, 8e6)}), (32632, {"at": (5e5, 5e6)}), (3035, {}), (2263, {"at": (1e6, 2e5)}), (4326, IN_DEGREES)],
 )  # fmt: skip
-def test_a_converted_map_is_measured_as_its_geotiff_is(cli, driver, epsg, place):
+def test_a_converted_map_is_measured_as_its_geotiff_is(cli, copy, epsg, place):
     expected = cli.census(save("map.tif", CELLS.astype("int16"), epsg=epsg, **place))
-    gdal.Translate("copy", "map.tif", format=driver)
-    found = cli.census("copy")
+    gdal.Translate(copy, "map.tif", format="Zarr" if copy.endswith("zarr") else "netCDF")
+    found = cli.census(copy)
     assert (found["digest"], found["warnings"]) == (expected["digest"], expected["warnings"])
     assert area(found) == pytest.approx(area(expected))
 

@@ -105,9 +105,10 @@ def test_longitude_may_come_before_latitude():
 
 @pytest.mark.parametrize("change", [lambda a: a.T, lambda a: a[::2], lambda a: a.sortby("y")])
 def test_an_array_that_rasterio_has_misplaced_is_refused(land, change):
-    change(land).to_netcdf("map.nc")
+    change(land).rename("cover").to_netcdf("map.nc")
+    opened = rioxarray.open_rasterio("map.nc")  # Older versions give a Dataset.
     with pytest.raises(patchcensus.BadInput, match="xarray.open_dataarray"):
-        patchcensus.run(rioxarray.open_rasterio("map.nc"))
+        patchcensus.run(getattr(opened, "cover", opened))
 
 
 def test_a_geotransform_that_nothing_confirms_gets_a_warning(land):
@@ -123,9 +124,10 @@ def test_a_plain_array_is_placed_in_full_or_not_at_all():
     array = xarray.DataArray(CELLS, {"y": LAT, "x": LON}).rio.write_crs(4326)
     size = array.rio.resolution()
     assert area(CELLS, cell_size=size, origin=(10, 60), crs=4326) == pytest.approx(area(array))
-    for place in {"cell_size": size}, {"origin": (10, 60)}, {}:
-        with pytest.raises(patchcensus.BadInput, match="both cell_size and origin"):
+    for place, missing in ({"cell_size": size}, "origin="), ({"origin": (10, 60)}, "cell_size"):
+        with pytest.raises(patchcensus.BadInput, match=missing):
             patchcensus.run(CELLS, crs=4326, **place)
+    assert "origin=" in warnings_about(CELLS, cell_size=30, crs=3035)
     assert "cell_size=" in warnings_about(CELLS)
 
 

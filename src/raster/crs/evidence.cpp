@@ -33,6 +33,8 @@ Result<> add_facts_of_array(const char* text, Evidence& evidence) try {
                                     .is_float32 = each.value("is_float32", false)});
   }
   evidence.read_by_gdal_from = facts.at("read_by_gdal_from");
+  evidence.lacks_origin = facts.at("lacks_origin");
+  if (evidence.lacks_origin) evidence.inherited_unit = AxisUnit::named("m");
   evidence.remedies = remedies_for_arrays();
   return {};
 } catch (const Json::exception&) {

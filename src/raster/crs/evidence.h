@@ -29,6 +29,9 @@ struct Evidence {
   // The file from which rasterio read an array. The array's coordinates are then only GDAL's.
   std::string read_by_gdal_from;
 
+  // The user gave an array only its cell size, which is in metres unless there is a CRS.
+  bool lacks_origin = false;
+
   Remedies remedies = remedies_for_files();
 };
 

@@ -72,6 +72,16 @@ Result<Georeference> interpret(const Evidence& evidence) {
     measure_unplaced(map, evidence);
     return found;
   }
+  if (crs && evidence.lacks_origin) {
+    if (is_geographic(crs.get())) {
+      return fail(Problem::bad_input,
+                  "The size of a degree depends on the latitude; give the array's upper left corner "
+                  "with origin=(WEST, NORTH).");
+    }
+    map.warnings.emplace_back(
+        "The array's upper left corner is taken to be at 0, 0 of its CRS; to place regions and check "
+        "the projection, give it with origin=(WEST, NORTH).");
+  }
   if (!grid && !evidence.coordinates.empty()) {
     map.warnings.emplace_back(
         "The array has no coordinates, so nothing confirms its stored geotransform, which is out of "
