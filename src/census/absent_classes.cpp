@@ -37,7 +37,8 @@ std::set<Code> absent_from_map(const Job& job, const MapInfo& map, std::span<con
   return absent;
 }
 
-std::vector<std::string> warnings_about_classes(const Job& job, const MapInfo& map, const std::set<Code>& absent,
+std::vector<std::string> warnings_about_classes(const Job& job, const MapInfo& map,
+                                                const std::set<Code>& absent,
                                                 const Totals* totals) {
   const auto is_not_in_result = [&](Code code) {
     return totals != nullptr && code != no_data && !totals->classes.contains(code);
@@ -59,7 +60,9 @@ std::vector<std::string> warnings_about_classes(const Job& job, const MapInfo& m
     }
   }
   std::vector<std::string> warnings;
-  const char* const place = job.has_regions() && is_large(map) ? "regions" : job.window ? "window" : "map";
+  const char* const place = job.has_regions() && is_large(map) ? "regions"
+                            : job.window                       ? "window"
+                                                               : "map";
   if (!of_reclass.empty()) {
     warnings.push_back(
         fmt::format("The reclass names classes that are absent from the {}: {}; check their codes.",
@@ -92,7 +95,8 @@ Result<std::set<Code>> ClassWatcher::absent() const {
   const uint64_t interval = (info().rect().cell_count() - 1) / small_map_cells + 1;
   uint64_t count = 0;
   for (const Rect& chunk : tiles_of(info().rect(), chunk_shape())) {
-    if (count++ % interval == 0 && !unseen().empty() && !uniform_code(chunk)) TRY(read(chunk, cells));
+    if (count++ % interval == 0 && !unseen().empty() && !uniform_code(chunk))
+      TRY(read(chunk, cells));
   }
   return unseen();
 }

@@ -24,7 +24,8 @@ namespace patchcensus {
                                              std::span<const Code> classes);
 
 // `totals` are those of the job's one landscape, or null if it has regions.
-[[nodiscard]] std::vector<std::string> warnings_about_classes(const Job& job, const MapInfo& map, const std::set<Code>& absent,
+[[nodiscard]] std::vector<std::string> warnings_about_classes(const Job& job, const MapInfo& map,
+                                                              const std::set<Code>& absent,
                                                               const Totals* totals);
 
 // Gives absent_from_map() for any source. It looks at a file's cells as the census reads them.

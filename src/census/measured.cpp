@@ -48,8 +48,9 @@ std::vector<std::string> warnings_about_zeros(const Totals& totals, const Job& j
     reaches_the_top |= row_of(patch.first) == 0;
   }
   if (!reaches_the_top || in_largest < zeros->second.cells / 100 * 99) return {};
-  return {"The map declares no no-data value, and class 0 looks like the fill around a clipped map; "
-          "if so, give --nodata 0, and if it is a class, give --nodata none."};
+  return {
+      "The map declares no no-data value, and class 0 looks like the fill around a clipped map; "
+      "if so, give --nodata 0, and if it is a class, give --nodata none."};
 }
 
 }  // namespace patchcensus

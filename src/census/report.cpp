@@ -150,10 +150,12 @@ std::vector<std::string> warnings_about_clumpy(const Landscape& land, const Layo
 
 // A JSON object that begins with `opening`. It is written as text, since for thousands of regions
 // a tree of values would cost more than their census.
-std::string landscape_text(std::string_view opening, const Totals& totals, uint64_t cells, const Layout& layout) {
+std::string landscape_text(std::string_view opening, const Totals& totals, uint64_t cells,
+                           const Layout& layout) {
   const Landscape land(totals, layout.job.size_metrics(layout.map), layout.job.metric_options);
   Text text;
-  fmt::format_to(fmt::appender(text), R"({}"digest":"{:016x}","left_out":)", opening, totals.digest);
+  fmt::format_to(fmt::appender(text), R"({}"digest":"{:016x}","left_out":)", opening,
+                 totals.digest);
   if (cells == 0) {
     append("null", text);
   } else {
@@ -188,8 +190,9 @@ void add_warnings(const std::vector<std::string>& sentences, Json& document) {
 
 Json report(const Totals& totals, const Job& job, const MapInfo& map,
             const std::set<Code>& absent) {
-  Json document = Json::parse(landscape_text(
-      "{", totals, job.window.value_or(map.rect()).cell_count(), {job, map, select_metrics(job.metrics, job.edge_depth > 0).value()}));
+  Json document = Json::parse(
+      landscape_text("{", totals, job.window.value_or(map.rect()).cell_count(),
+                     {job, map, select_metrics(job.metrics, job.edge_depth > 0).value()}));
   add_warnings_and_run(document, job, map);
   add_warnings(warnings_about_classes(job, map, absent, &totals), document);
   add_warnings(warnings_about_zeros(totals, job, map), document);
@@ -203,7 +206,8 @@ RegionReporter::RegionReporter(Job job, const MapInfo& map, size_t regions)
   has_fewer_metrics_ = names != job_.metrics;
 }
 
-std::string RegionReporter::entry(const std::string& name, const Totals& totals, uint64_t cells) const {
+std::string RegionReporter::entry(const std::string& name, const Totals& totals,
+                                  uint64_t cells) const {
   return landscape_text(fmt::format(R"({{"region":{},)", in_quotes(name)), totals, cells,
                         {job_, map_, metrics_, in_detail_});
 }

@@ -24,7 +24,8 @@ class RegionReporter {
   RegionReporter(Job job, const MapInfo& map, size_t regions);
 
   // One line of JSON. `cells` counts no-data too. Requires: as for report().
-  [[nodiscard]] std::string entry(const std::string& name, const Totals& totals, uint64_t cells) const;
+  [[nodiscard]] std::string entry(const std::string& name, const Totals& totals,
+                                  uint64_t cells) const;
 
   // The document, less its "regions".
   [[nodiscard]] Json rest() const;

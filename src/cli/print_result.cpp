@@ -102,12 +102,17 @@ std::string percentage(const Json& share) {
 // Such as "Cells of 30 x 30 metres; no-data value 255; no mask".
 std::string how_cells_were_read(const Json& run) {
   const Json& map = run.at("map");
-  const auto side = [&](size_t i) { return fmt::format("{:g}", map.at("cell_size").at(i).is_null() ? NAN : map.at("cell_size").at(i).get<double>()); };
+  const auto side = [&](size_t i) {
+    return fmt::format("{:g}", map.at("cell_size").at(i).is_null()
+                                   ? NAN
+                                   : map.at("cell_size").at(i).get<double>());
+  };
   const std::vector<double> values = map.at("nodata");
-  return fmt::format("Cells of {} x {} {}; no-data value {}; {}", side(0), side(1),
-                     map.at("unit").is_null() ? "in an unknown unit" : map.at("unit").get<std::string>() + "s",
-                     values.empty() ? "none" : fmt::format("{}", fmt::join(values, " and ")),
-                     map.at("mask") ? "with a mask" : "no mask");
+  return fmt::format(
+      "Cells of {} x {} {}; no-data value {}; {}", side(0), side(1),
+      map.at("unit").is_null() ? "in an unknown unit" : map.at("unit").get<std::string>() + "s",
+      values.empty() ? "none" : fmt::format("{}", fmt::join(values, " and ")),
+      map.at("mask") ? "with a mask" : "no mask");
 }
 
 std::string as_table(const Json& result) {
@@ -116,7 +121,8 @@ std::string as_table(const Json& result) {
     table.add(each.at("class").dump(), each.value("name", ""), each);
   }
   table.add("all", "", result.at("landscape"));
-  return fmt::format("{}{}; {} of cells left out\n{} cells, {}; digest {}\n", table.text("rl"), how_cells_were_read(result.at("run")), percentage(result.at("left_out")),
+  return fmt::format("{}{}; {} of cells left out\n{} cells, {}; digest {}\n", table.text("rl"),
+                     how_cells_were_read(result.at("run")), percentage(result.at("left_out")),
                      with_commas(result.at("landscape").at("cells"), 0),
                      rule_and_time(result.at("run")), result.at("digest").get<std::string>());
 }
@@ -139,9 +145,11 @@ std::string as_table_of_regions(const ResultDocument& result) {
   }
   std::string left_out = percentage(shares.empty() ? Json() : *shares.begin());
   if (shares.size() > 1) left_out += " to " + percentage(*shares.rbegin());
-  return fmt::format(
-      "{}{}; {} of a region's cells left out\n{} {}, {}\n", table.text("lr"), how_cells_were_read(result.json.at("run")), left_out, with_commas(static_cast<double>(result.regions.size()), 0),
-      result.regions.size() == 1 ? "region" : "regions", rule_and_time(result.json.at("run")));
+  return fmt::format("{}{}; {} of a region's cells left out\n{} {}, {}\n", table.text("lr"),
+                     how_cells_were_read(result.json.at("run")), left_out,
+                     with_commas(static_cast<double>(result.regions.size()), 0),
+                     result.regions.size() == 1 ? "region" : "regions",
+                     rule_and_time(result.json.at("run")));
 }
 
 Result<> print_regions(const ResultDocument& result, const std::string& format) {

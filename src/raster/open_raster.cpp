@@ -121,7 +121,8 @@ Result<std::unique_ptr<CellSource>> open_raster(const std::string& path,
   TRY_ASSIGN(RasterFile file, RasterFile::locate(path, options));
   auto raster = std::make_unique<Raster>(std::move(file), options);
   TRY(raster->describe());
-  const auto upright = raster->is_transposed() ? transposed : [](std::unique_ptr<CellSource> same) { return same; };
+  const auto upright =
+      raster->is_transposed() ? transposed : [](std::unique_ptr<CellSource> same) { return same; };
   if (raster->top_down_only()) return spool(std::move(raster)).map(upright);
   return upright(std::move(raster));
 }

@@ -26,9 +26,11 @@ std::vector<Box> boxes_along_the_edge(const CrsPair& crs, const MapInfo& map) {
   std::vector<Box> boxes;
   for (size_t i = 1; i < edge.size(); ++i) {
     if (!has_place(edge[i - 1]) || !has_place(edge[i])) continue;
-    const Box box = box_around({edge[i - 1], {crs.drawn.unwrap(edge[i].x, edge[i - 1].x), edge[i].y}});
+    const Box box =
+        box_around({edge[i - 1], {crs.drawn.unwrap(edge[i].x, edge[i - 1].x), edge[i].y}});
     const double bulge = std::hypot(box.width(), box.height()) / 20;  // The piece may be curved.
-    boxes.push_back({{box.min.x - bulge, box.min.y - bulge}, {box.max.x + bulge, box.max.y + bulge}});
+    boxes.push_back(
+        {{box.min.x - bulge, box.min.y - bulge}, {box.max.x + bulge, box.max.y + bulge}});
   }
   return boxes;
 }

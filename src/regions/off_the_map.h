@@ -1,4 +1,5 @@
-// Finds the regions of which the map shows only a part, since their metrics describe only that part.
+// Finds the regions of which the map shows only a part, since their metrics describe only that
+// part.
 #pragma once
 
 #include "grid/map_info.h"

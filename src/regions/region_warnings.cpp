@@ -64,7 +64,8 @@ std::vector<std::string> warnings_about(const RegionSet& set) {
   for (size_t i = 0; i < set.size(); ++i) {
     const Region& region = set.regions()[i];
     if (!has_cells[i]) empty.push_back(fmt::format("'{}'", region.name));
-    if (has_cells[i] && region.is_partly_off_the_map) partly_off.push_back(fmt::format("'{}'", region.name));
+    if (has_cells[i] && region.is_partly_off_the_map)
+      partly_off.push_back(fmt::format("'{}'", region.name));
     if (region.is_merged) merged.push_back(fmt::format("'{}'", region.name));
     if (region.goes_the_long_way) long_way.push_back(fmt::format("'{}'", region.name));
   }
@@ -80,9 +81,10 @@ std::vector<std::string> warnings_about(const RegionSet& set) {
         set.size(), some_of(empty)));
   }
   if (!partly_off.empty()) {
-    warnings.push_back(fmt::format(
-        "Over {:.0f}% of each of these regions lies off the map, and only the rest is measured: {}.",
-        100 * tolerated_share_off_the_map, some_of(partly_off)));
+    warnings.push_back(
+        fmt::format("Over {:.0f}% of each of these regions lies off the map, and only the rest is "
+                    "measured: {}.",
+                    100 * tolerated_share_off_the_map, some_of(partly_off)));
   }
   if (!merged.empty()) {
     warnings.push_back(fmt::format(

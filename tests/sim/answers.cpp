@@ -91,7 +91,7 @@ Result<> check_regions(Store& store, const std::string& folder, const ResultFile
   TRY_ASSIGN(const auto set, RegionSet::place(regions, map.info(), job.frame(map.info()).bounds));
   TRY_ASSIGN(const auto absent, watcher.absent());
   if (!job.grid) add_warnings(warnings_about(set), expected.json);
-  add_warnings(warnings_about_classes(job, absent, nullptr), expected.json);
+  add_warnings(warnings_about_classes(job, map.info(), absent, nullptr), expected.json);
   TRY_ASSIGN(const std::string text, text_of(store, folder, result));
   TRY(check_document(text, Json::parse(to_text(expected.json, expected.regions))));
   return check_table(store, result.table, job, map.info(), expected_rows);

@@ -77,8 +77,8 @@ Coordinate coordinate_from(const Array& array, const Plane& plane) {
   const auto read = [&](const std::vector<GUInt64>& start, const std::vector<size_t>& sizes) {
     // What cannot be read stays NaN, which fits no grid.
     std::vector<double> values(std::ranges::max(sizes), NAN);
-    std::ignore = GDAL(GDALMDArrayRead)(unscaled.get(), start.data(), sizes.data(), nullptr, nullptr,
-                                        doubles.get(), values.data(), nullptr, 0);
+    std::ignore = GDAL(GDALMDArrayRead)(unscaled.get(), start.data(), sizes.data(), nullptr,
+                                        nullptr, doubles.get(), values.data(), nullptr, 0);
     return values;
   };
   const std::vector<GUInt64> first_cell(last_cell.size(), 0);
@@ -113,8 +113,8 @@ struct VariablePath {
 
 VariablePath path_of(GDALDatasetH dataset) {
   const char* const description = GDAL(GDALGetDescription)(dataset);
-  const auto parts = owned(GDAL(CSLTokenizeString2)(description, ":", CSLT_HONOURSTRINGS),
-                           GDAL(CSLDestroy));
+  const auto parts =
+      owned(GDAL(CSLTokenizeString2)(description, ":", CSLT_HONOURSTRINGS), GDAL(CSLDestroy));
   const int count = GDAL(CSLCount)(parts.get());
   if (driver_of(dataset) == "Zarr") {
     if (count < 3 || text_of(parts.get()[0]) != "ZARR") return {description};
@@ -125,8 +125,9 @@ VariablePath path_of(GDALDatasetH dataset) {
       GDAL(GDALGetMetadataItem)(GDAL(GDALGetRasterBand)(dataset, 1), "NETCDF_VARNAME", nullptr);
   // Only the description says which group holds the variable.
   const std::string in_group = count >= 3 ? parts.get()[count - 1] : "";
-  return {files && *files != nullptr ? *files : description,
-          in_group.starts_with('/') && in_group.ends_with(text_of(name)) ? in_group : text_of(name)};
+  return {
+      files && *files != nullptr ? *files : description,
+      in_group.starts_with('/') && in_group.ends_with(text_of(name)) ? in_group : text_of(name)};
 }
 
 // In the order in which the file stores the rows. Nothing if the variable cannot be found.
@@ -164,9 +165,10 @@ bool reverses_rows(GDALDatasetH dataset, const Coordinates& stored) {
 Result<Coordinates> read_coordinate_arrays(GDALDatasetH dataset) {
   auto coordinates = stored_coordinates(dataset);
   if (!coordinates) {
-    return fail(Problem::bad_input,
-                "The map's arrays of coordinates cannot be read; convert it to a GeoTIFF, and check "
-                "where that lies.");
+    return fail(
+        Problem::bad_input,
+        "The map's arrays of coordinates cannot be read; convert it to a GeoTIFF, and check "
+        "where that lies.");
   }
   if (reverses_rows(dataset, *coordinates)) {
     Coordinate& y = (*coordinates)[1];

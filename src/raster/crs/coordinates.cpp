@@ -75,12 +75,14 @@ const Coordinate* with_values(const Coordinate& own, const Coordinates& all,
 Result<std::array<double, 3>> fit(const Coordinate& coordinate, std::span<const double> stored) {
   const auto& [across, down] = std::tie(coordinate.across, coordinate.down);
   const double first = across[0];
-  const double largest = std::max({std::abs(first), std::abs(across.back()), std::abs(down.back())});
+  const double largest =
+      std::max({std::abs(first), std::abs(across.back()), std::abs(down.back())});
   const double rounding = largest * (coordinate.is_float32 ? FLT_EPSILON : 4 * DBL_EPSILON);
   const auto steps_of = [](const auto& line) { return static_cast<double>(line.size() - 1); };
   const auto step_along = [&](const std::vector<double>& line, double stored_step) {
     const double span = line.back() - first;
-    const bool agrees = line.size() == 1 || std::abs(stored_step * steps_of(line) - span) <= rounding;
+    const bool agrees =
+        line.size() == 1 || std::abs(stored_step * steps_of(line) - span) <= rounding;
     return agrees ? stored_step : span / steps_of(line);
   };
   const double right = step_along(across, stored[1]);
@@ -88,7 +90,8 @@ Result<std::array<double, 3>> fit(const Coordinate& coordinate, std::span<const 
 
   const double tolerance = rounding + tolerance_cells * std::hypot(right, lower);
   const auto is_at = [&](double value, size_t col, size_t row) {
-    const double regular = first + right * static_cast<double>(col) + lower * static_cast<double>(row);
+    const double regular =
+        first + right * static_cast<double>(col) + lower * static_cast<double>(row);
     return std::abs(value - regular) <= tolerance;
   };
   bool is_even = is_at(coordinate.last, across.size() - 1, down.size() - 1);

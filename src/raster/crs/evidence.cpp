@@ -44,12 +44,11 @@ Result<> add_facts_of_array(const char* text, Evidence& evidence) try {
 }  // namespace
 
 Result<Evidence> gather_evidence(GDALDatasetH dataset) {
-  Evidence evidence{
-      .shape = {GDAL(GDALGetRasterXSize)(dataset), GDAL(GDALGetRasterYSize)(dataset)},
-      .crs = GDAL(GDALGetSpatialRef)(dataset),
-      .inherited_unit =
-          AxisUnit::named(text_of(GDAL(GDALGetMetadataItem)(dataset, "x#units", nullptr))),
-      .has_other_coordinates = has_other_coordinates(dataset)};
+  Evidence evidence{.shape = {GDAL(GDALGetRasterXSize)(dataset), GDAL(GDALGetRasterYSize)(dataset)},
+                    .crs = GDAL(GDALGetSpatialRef)(dataset),
+                    .inherited_unit = AxisUnit::named(
+                        text_of(GDAL(GDALGetMetadataItem)(dataset, "x#units", nullptr))),
+                    .has_other_coordinates = has_other_coordinates(dataset)};
   if (Geotransform found{}; GDAL(GDALGetGeoTransform)(dataset, found.data()) == CE_None) {
     evidence.transform = found;
   }

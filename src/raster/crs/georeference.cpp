@@ -74,17 +74,20 @@ Result<Georeference> interpret(const Evidence& evidence) {
   }
   if (crs && evidence.lacks_origin) {
     if (is_geographic(crs.get())) {
-      return fail(Problem::bad_input,
-                  "The size of a degree depends on the latitude; give the array's upper left corner "
-                  "with origin=(WEST, NORTH).");
+      return fail(
+          Problem::bad_input,
+          "The size of a degree depends on the latitude; give the array's upper left corner "
+          "with origin=(WEST, NORTH).");
     }
     map.warnings.emplace_back(
-        "The array's upper left corner is taken to be at 0, 0 of its CRS; to place regions and check "
+        "The array's upper left corner is taken to be at 0, 0 of its CRS; to place regions and "
+        "check "
         "the projection, give it with origin=(WEST, NORTH).");
   }
   if (!grid && !evidence.coordinates.empty()) {
     map.warnings.emplace_back(
-        "The array has no coordinates, so nothing confirms its stored geotransform, which is out of "
+        "The array has no coordinates, so nothing confirms its stored geotransform, which is out "
+        "of "
         "date if the array was sliced; if so, open it with its coordinates.");
   }
 
@@ -92,10 +95,11 @@ Result<Georeference> interpret(const Evidence& evidence) {
   Reference reference{crs.get(), grid ? grid->unit : evidence.inherited_unit, evidence.remedies};
   if (!convert_to_unit_of(crs.get(), reference.unit, map)) {
     if (grid) {
-      return fail(Problem::bad_input,
-                  "The map's coordinates are said to be in '{}', which does not fit their values and "
-                  "its CRS ({}); correct their attribute 'units', or the CRS.",
-                  reference.unit.name, text_of(GDAL(OSRGetName)(crs.get())));
+      return fail(
+          Problem::bad_input,
+          "The map's coordinates are said to be in '{}', which does not fit their values and "
+          "its CRS ({}); correct their attribute 'units', or the CRS.",
+          reference.unit.name, text_of(GDAL(OSRGetName)(crs.get())));
     }
     reference.unit = {};  // It is left over from before the map was reprojected.
   }
@@ -103,7 +107,8 @@ Result<Georeference> interpret(const Evidence& evidence) {
   return found;
 }
 
-// An array that rasterio read from a netCDF file repeats GDAL's mistakes, and shows no sign of them.
+// An array that rasterio read from a netCDF file repeats GDAL's mistakes, and shows no sign of
+// them.
 Result<> check_gdal_places(const std::string& path) {
   register_all_drivers();
   const char* const drivers[] = {"netCDF", nullptr};
@@ -115,9 +120,11 @@ Result<> check_gdal_places(const std::string& path) {
   if (!grid) return {};
   const Geotransform to_cells = inverse_of(grid->transform);
   const auto agrees_at = [&](int64_t col, int64_t row) {
-    const auto [x, y] = transformed(*evidence.transform, static_cast<double>(col), static_cast<double>(row));
+    const auto [x, y] =
+        transformed(*evidence.transform, static_cast<double>(col), static_cast<double>(row));
     const auto [true_col, true_row] = transformed(to_cells, x, y);
-    return std::hypot(true_col - static_cast<double>(col), true_row - static_cast<double>(row)) < 0.1;
+    return std::hypot(true_col - static_cast<double>(col), true_row - static_cast<double>(row)) <
+           0.1;
   };
   if (evidence.transform && !is_transposed(evidence.coordinates) && agrees_at(0, 0) &&
       agrees_at(evidence.shape.cols, evidence.shape.rows) && gdal_knows_row_order(file.get())) {
@@ -152,7 +159,8 @@ MapInfo describe_grid(Shape shape, const Geotransform& transform, const std::str
   if (crs || crs_wkt.empty()) {
     measure_cells(map, {crs.get()});
   } else {
-    give_up_on_sizes(map, "The map's CRS names a file or cannot be understood", "check its CRS and geotransform.");
+    give_up_on_sizes(map, "The map's CRS names a file or cannot be understood",
+                     "check its CRS and geotransform.");
   }
   return map;
 }

@@ -15,7 +15,9 @@ constexpr std::string_view check_georeference = "check its CRS and geotransform.
 std::string advice_to_reproject(const MapInfo& map, const Reference& reference) {
   const auto centre = reference.crs == nullptr ? std::nullopt : centre_on_globe(map, reference.crs);
   if (!centre) return std::string(check_georeference);
-  return "for true areas, reproject it with: " + reference.remedies.reproject(fmt::format("+proj=laea +lon_0={:.1f} +lat_0={:.1f} +datum=WGS84", (*centre)[0], (*centre)[1]));
+  return "for true areas, reproject it with: " +
+         reference.remedies.reproject(fmt::format(
+             "+proj=laea +lon_0={:.1f} +lat_0={:.1f} +datum=WGS84", (*centre)[0], (*centre)[1]));
 }
 
 // A step along a row and a step down a column are vectors, since the grid may be rotated.
@@ -29,7 +31,8 @@ void measure_on_plane(MapInfo& map, const Reference& reference, double metres_pe
   } else if (std::abs(cosine) < 1e-4) {
     map.cell = {.width_m = width * metres_per_unit, .height_m = height * metres_per_unit};
   } else {
-    give_up_on_sizes(map, "The map's cells are not rectangles", advice_to_reproject(map, reference));
+    give_up_on_sizes(map, "The map's cells are not rectangles",
+                     advice_to_reproject(map, reference));
   }
 }
 
@@ -75,7 +78,8 @@ void warn_of_distortion(MapInfo& map, const Reference& reference) {
   if (distortion <= tolerated_distortion) return;
   map.warnings.push_back(
       fmt::format("The map's projection ({}) distorts areas by up to {:.1f}%; {}",
-                  text_of(GDAL(OSRGetName)(reference.crs)), 100 * distortion, advice_to_reproject(map, reference)));
+                  text_of(GDAL(OSRGetName)(reference.crs)), 100 * distortion,
+                  advice_to_reproject(map, reference)));
 }
 
 void measure_in_degrees(MapInfo& map, const Reference& reference) {

@@ -56,7 +56,7 @@ Result<TileHeaders> read_header(const std::string& folder, const TileFile& tile,
   warn_of_ignored_properties(reader.band(), options, warnings);
   return TileHeaders{.by_format = {{format_of(reader, options), {header}}},
                      .legend = read_legend(reader.band()),
- .nodata = reader.no_data_rule(),
+                     .nodata = reader.no_data_rule(),
                      .warnings = {warnings.begin(), warnings.end()}};
 }
 
@@ -87,7 +87,8 @@ void TileHeaders::add(const TileHeaders& other) {
     ClassStyle& ours = legend[code];
     ours = {std::max(ours.name, style.name), std::max(ours.colour, style.colour)};
   }
-  nodata = {std::max(nodata.values, other.nodata.values), nodata.has_mask || other.nodata.has_mask, nodata.is_stated || other.nodata.is_stated};
+  nodata = {std::max(nodata.values, other.nodata.values), nodata.has_mask || other.nodata.has_mask,
+            nodata.is_stated || other.nodata.is_stated};
   warnings.insert(other.warnings.begin(), other.warnings.end());
   while (warnings.size() > max_warnings) warnings.erase(warnings.begin());
 }
