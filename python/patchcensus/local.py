@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from .arrays import ArrayMap, CellSize
+from .declared import OUTPUTS
 from .errors import BadInput
 from .from_rasterio import file_behind, is_rasterio_dataset, read_dataset
 from .from_xarray import is_data_array, read_data_array
@@ -67,31 +68,30 @@ def run(
     """
     if is_rasterio_dataset(raster):
         raster = file_behind(raster) or raster
-    request = request_of(options) | {"threads": threads}
+    request = request_of(options)
+    flags: dict[str, Any] = {"job": json.dumps(request, default=str), "threads": threads}
     kept = Scratch()
     warnings: list[str] = []
-    if request.get("patches"):
-        request["patches"] = kept.folder / ("patches.parquet" if has_pyarrow() else "patches.csv")
-    if labels := request.get("labels"):
-        request["labels"] = kept.folder / "labels.tif"
-        request["label_with"] = "id" if labels is True else labels
+    for name in OUTPUTS.keys() & request.keys():
+        extension = "tif" if OUTPUTS[name] == "raster" else "parquet" if has_pyarrow() else "csv"
+        flags[name] = kept.folder / f"{name}.{extension}"
     with tempfile.TemporaryDirectory(prefix="patchcensus-") as inputs:
         if isinstance(raster, (str, os.PathLike)):
             if any(value is not None for value in (cell_size, origin, crs)):
                 raise BadInput("A file says where it lies; leave out cell_size, origin and crs.")
             path = os.fspath(raster)
-            request |= {"band": band, "nodata": _whole_if_possible(nodata)}
+            flags |= {"band": band, "nodata": _whole_if_possible(nodata)}
         else:
             in_memory = _array_map(raster, band, nodata)
             in_memory.place(cell_size, origin, crs)
             path, warnings = str(in_memory.write(Path(inputs))), in_memory.warnings
             if nodata == "none" and not np.ma.is_masked(in_memory.cells):
-                request["nodata"] = nodata  # So that the program does not ask what its zeros mean.
+                flags["nodata"] = nodata  # So that the program does not ask what its zeros mean.
         if options.get("regions") is not None:
-            request["regions"] = _regions_file(options, Path(inputs))
-            request["region_layer"] = options.get("region_layer")
+            flags["regions"] = _regions_file(options, Path(inputs))
+            flags["region_layer"] = options.get("region_layer")
         try:
-            output = call_program(["run", "--format=json", *flags_of(request), "--", path], progress)
+            output = call_program(["run", "--format=json", *flags_of(flags), "--", path], progress)
         except BadInput as error:
             raise _about_the_array(error, path) if path.startswith(inputs) else error from None
     document = json.loads(output)
