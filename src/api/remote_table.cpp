@@ -2,9 +2,9 @@
 
 #include <condition_variable>
 #include <span>
-#include <thread>
 
 #include "base/first_error.h"
+#include "base/in_parallel.h"
 #include "base/text.h"
 
 namespace patchcensus {
@@ -98,30 +98,28 @@ Result<> RemoteTable::download(const TableDownload& download) const {
   const auto ranges = ranges_of(footer_.groups, download.rows_per_request);
   const size_t connections =
       std::min({ranges.size(), connections_per_server * client_.server_count(), max_connections});
-  std::atomic<size_t> next_range = 0;
+  std::atomic<size_t> connections_made = 0;
   DeliveryOrder order;
   FirstError error;
-  const auto run_connection = [&](size_t connection) {
+  in_parallel(connections, ranges.size(), [&](const auto& next) {
     // Each connection stays with one node until that fails, so a dead node delays it only once.
-    ApiClient client = client_.starting_further(connection);
+    ApiClient client = client_.starting_further(connections_made++);
     std::vector<std::string> converted;
-    for (size_t index = 0; !error.failed() && (index = next_range++) < ranges.size();) {
-      const GroupRange& range = ranges[index];
+    // A range that has been taken must be delivered, or the later ones would wait for ever.
+    for (std::optional<size_t> index; !error.failed() && (index = next());) {
+      const GroupRange& range = ranges[*index];
       const auto response = client.fetch_range(path_, range.bytes);
       const auto pieces = response.and_then([&](const HttpResponse& answer) {
         return split_and_convert(range, download, answer.body, converted);
       });
       error.note(pieces);
-      order.deliver(index, [&] {
+      order.deliver(*index, [&] {
         for (size_t i = 0; i < range.groups.size() && !error.failed(); ++i) {
           error.note(download.take(range.groups[i], (*pieces)[i]));
         }
       });
     }
-  };
-  std::vector<std::jthread> threads;
-  for (size_t i = 0; i < connections; ++i) threads.emplace_back(run_connection, i);
-  threads.clear();  // Waits for them.
+  });
   return error.result();
 }
 

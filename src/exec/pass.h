@@ -9,9 +9,9 @@
 #pragma once
 
 #include <mutex>
-#include <thread>
 
 #include "base/first_error.h"
+#include "base/in_parallel.h"
 #include "exec/local_cuts.h"
 #include "exec/merge_parts.h"
 #include "exec/workload.h"
@@ -89,24 +89,18 @@ class Pass : public LocalWorkload {
     TRY(prepare(tree.parts));
     const auto all = make_reducer(watch);
     std::mutex mutex;
-    std::atomic<size_t> next = 0;
     FirstError error;
-    const auto work = [&]() -> Result<> {
+    const auto work = [&](const auto& next) -> Result<> {
       const auto reducer = make_reducer(watch);
-      for (size_t part = next++; part < tree.parts.size() && !error.failed(); part = next++) {
-        TRY_ASSIGN(Summary summary, reducer->leaf(tree.parts[part].branch.rect));
-        TRY(tree.add(part, std::move(summary), *reducer));
+      for (auto part = next(); part && !error.failed(); part = next()) {
+        TRY_ASSIGN(Summary summary, reducer->leaf(tree.parts[*part].branch.rect));
+        TRY(tree.add(*part, std::move(summary), *reducer));
       }
       TRY_ASSIGN(Answer own, reducer->take({}));
       const std::lock_guard lock(mutex);
       return all->add(std::move(own));
     };
-    std::vector<std::jthread> others;
-    while (others.size() + 1 < std::min<size_t>(threads, tree.parts.size())) {
-      others.emplace_back([&] { error.note(work()); });
-    }
-    error.note(work());
-    others.clear();
+    in_parallel(threads, tree.parts.size(), [&](const auto& next) { error.note(work(next)); });
     TRY(error.result());
     TRY_ASSIGN(Summary whole, tree.finish());
     return all->take(std::move(whole));

@@ -1,12 +1,13 @@
 #include "ledger/witness.h"
 
 #include <algorithm>
-#include <atomic>
 #include <cinttypes>
 #include <cstdio>
-#include <future>
 #include <random>
 #include <sstream>
+
+#include "base/first_error.h"
+#include "base/in_parallel.h"
 
 namespace patchcensus {
 namespace {
@@ -120,22 +121,16 @@ Result<> Witness::tidy(Duration budget) {
 Result<> Witness::remove_outdated(Duration budget) {
   const auto deadline = std::chrono::steady_clock::now() + budget;
   std::ranges::shuffle(to_remove_, std::mt19937(std::random_device()()));
-  std::atomic<size_t> next = 0;
-  const auto remove_some = [&]() -> Result<> {
-    for (size_t at = next++; at < to_remove_.size() && std::chrono::steady_clock::now() < deadline;
-         at = next++) {
-      TRY(store_->remove(folder_ + to_remove_[at]));
+  const size_t removers = std::min(to_remove_.size() / names_for_each_remover + 1, most_removers);
+  FirstError error;
+  in_parallel(removers, to_remove_.size(), [&](const auto& next) {
+    for (auto at = next(); at && std::chrono::steady_clock::now() < deadline; at = next()) {
+      if (!error.note(store_->remove(folder_ + to_remove_[*at]))) return;
       const std::lock_guard lock(mutex_);
-      std::erase(names_, to_remove_[at]);
+      std::erase(names_, to_remove_[*at]);
     }
-    return {};
-  };
-  std::vector<std::future<Result<>>> others(
-      std::min(to_remove_.size() / names_for_each_remover, most_removers - 1));
-  for (auto& other : others) other = std::async(std::launch::async, remove_some);
-  TRY(remove_some());
-  for (auto& other : others) TRY(other.get());
-  return {};
+  });
+  return error.result();
 }
 
 Result<> Witness::put(const std::string& name) {

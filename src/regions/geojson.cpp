@@ -3,10 +3,11 @@
 #include <fmt/format.h>
 #include <span>
 
+#include "base/in_parallel.h"
 #include "base/json.h"
 #include "base/text.h"
 #include "net/base64.h"
-#include "regions/in_parallel.h"
+#include "regions/threads_for_vertices.h"
 #include "regions/wkb.h"
 
 namespace patchcensus {

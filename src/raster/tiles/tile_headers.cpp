@@ -1,8 +1,7 @@
 #include "raster/tiles/tile_headers.h"
 
-#include <future>
-
 #include "base/first_error.h"
+#include "base/in_parallel.h"
 #include "grid/grid_bytes.h"
 #include "raster/band_choice.h"
 #include "raster/band_reader.h"
@@ -103,20 +102,14 @@ Result<TileHeaders> read_tile_headers(const std::string& folder, const std::vect
   TileHeaders all;
   std::mutex mutex;
   FirstError error;
-  std::atomic<size_t> next = 0;
-  const auto work = [&] {
-    for (size_t i = next++; i < files.size() && !error.failed(); i = next++) {
-      const auto one = read_header(folder, files[i], options);
+  const size_t threads = std::min(most_threads, files.size() / least_tiles_per_thread);
+  in_parallel(threads, files.size(), [&](const auto& next) {
+    for (auto i = next(); i && !error.failed(); i = next()) {
+      const auto one = read_header(folder, files[*i], options);
       const std::lock_guard lock(mutex);
       if (error.note(one)) all.add(*one);
     }
-  };
-  std::vector<std::future<void>> others;
-  while (others.size() + 1 < std::min(most_threads, files.size() / least_tiles_per_thread)) {
-    others.push_back(std::async(std::launch::async, work));
-  }
-  work();
-  for (auto& other : others) other.get();
+  });
   TRY(error.result());
   return all;
 }

@@ -3,9 +3,10 @@
 #include <mutex>
 #include <stdexcept>
 
+#include "base/in_parallel.h"
 #include "raster/vector/region_geometry.h"
-#include "regions/in_parallel.h"
 #include "regions/simple_ring.h"
+#include "regions/threads_for_vertices.h"
 
 namespace patchcensus {
 namespace {

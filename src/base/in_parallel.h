@@ -1,4 +1,4 @@
-// Spreads the work on one job's polygons over a few threads, since their owner is waiting for it.
+// Spreads numbered pieces of work over threads. FirstError (first_error.h) can stop them early.
 #pragma once
 
 #include <algorithm>
@@ -8,12 +8,6 @@
 #include <vector>
 
 namespace patchcensus {
-
-// A thread is worth starting for a few milliseconds of work, and more than eight gain little.
-[[nodiscard]] inline size_t threads_for_vertices(size_t vertices) {
-  const size_t cores = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
-  return std::clamp<size_t>(vertices / 10'000, 1, cores);
-}
 
 // Runs `work` on that many threads, of which the caller's is one. It is given a function that
 // returns each of the numbers below `count` once, to whichever thread asks first, and then nothing.
