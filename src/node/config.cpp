@@ -1,6 +1,7 @@
 #include "node/config.h"
 
 #include <unistd.h>
+#include <algorithm>
 #include <array>
 #include <climits>
 
@@ -11,13 +12,60 @@ namespace patchcensus {
 
 JSON_MEMBERS(ControlAddress, name, host, api_port, engine_port, ledger_port, ledger_peer_port)
 JSON_MEMBERS(StoreSettings, location, endpoint, region, access_key, secret_key, ca_file)
-JSON_MEMBERS(Settings, pools, fan_in, grain_side, cache_bytes, shared_cache, task_memory_bytes,
-             import_url_prefixes, max_pending_jobs, max_pending_jobs_per_user, max_upload_bytes,
-             max_upload_bytes_per_user, max_map_bytes_per_user, max_result_bytes_per_user,
-             max_ledger_bytes, max_ledger_percent_per_user, min_workers, census_slots,
-             small_census_slots, take_over_after_ms, result_expiry_seconds, job_expiry_seconds,
-             collect_every_seconds, ledger_heartbeat_ms, ledger_election_ms, etcd_program,
-             etcdctl_program, nats_program, max_trash_bytes_per_user, trash_expiry_seconds)
+
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// Calls `visit` with each setting's name and member. A time also has the unit that its name ends
+// in.
+void for_each_setting(auto& settings, const auto& visit) {
+#define SETTING(member) visit(#member, settings.member);
+  NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(
+      SETTING, pools, fan_in, grain_side, cache_bytes, shared_cache, task_memory_bytes,
+      import_url_prefixes, max_pending_jobs, max_pending_jobs_per_user, max_upload_bytes,
+      max_upload_bytes_per_user, max_map_bytes_per_user, max_trash_bytes_per_user,
+      max_result_bytes_per_user, max_ledger_bytes, max_ledger_percent_per_user, min_workers,
+      census_slots, small_census_slots, ledger_heartbeat_ms, ledger_election_ms, etcd_program,
+      etcdctl_program, nats_program))
+#undef SETTING
+  visit("take_over_after_ms", settings.take_over_after, milliseconds(1));
+  visit("result_expiry_seconds", settings.result_expiry, seconds(1));
+  visit("job_expiry_seconds", settings.job_expiry, seconds(1));
+  visit("trash_expiry_seconds", settings.trash_expiry, seconds(1));
+  visit("collect_every_seconds", settings.collect_every, seconds(1));
+}
+
+struct SettingWriter {
+  Json& json;
+  void operator()(const char* name, const auto& value) const { json[name] = value; }
+  void operator()(const char* name, Duration time, Duration unit) const {
+    json[name] = time / unit;
+  }
+};
+
+struct SettingReader {
+  const Json& json;
+  void operator()(const char* name, auto& value) const { value = json.value(name, value); }
+
+  // The bound keeps sums of times from overflowing. read_strictly refuses what exceeds it.
+  void operator()(const char* name, Duration& time, Duration unit) const {
+    constexpr Duration longest = std::chrono::years(1'000);
+    time = unit * std::clamp<int64_t>(json.value(name, time / unit), 0, longest / unit);
+  }
+};
+
+}  // namespace
+
+void to_json(Json& json, const Settings& settings) {
+  for_each_setting(settings, SettingWriter{json});
+}
+
+void from_json(const Json& json, Settings& settings) {
+  for_each_setting(settings, SettingReader{json});
+}
+
 JSON_MEMBERS(Credentials, engine_password, ca, certificate, key, first_admin_token,
              worker_access_key, worker_secret_key)
 JSON_MEMBERS(Config, cluster_id, name, dir, control, listen, tls, allow_plain_text, pool, store,

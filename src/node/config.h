@@ -25,8 +25,9 @@ struct ControlAddress {
   uint16_t ledger_peer_port = 0;
 };
 
-// What an operator may tune, the same on every node. To add one, name it in config.cpp too.
-struct Settings {
+// What an operator may tune, the same on every node. A member of this or of its base is a setting
+// if config.cpp names it.
+struct Settings : ControlSettings {
   uint32_t pools = 0;       // Zero lets their number follow the number of workers.
   uint32_t fan_in = 40;     // The most parts that one lead has.
   uint32_t grain_side = 0;  // Tasks are cut on multiples of this many cells; 0 for whole packs.
@@ -34,26 +35,8 @@ struct Settings {
   // If all workers run on one machine, a folder that they share in place of caches of their own.
   std::string shared_cache;
   uint64_t task_memory_bytes = 384 << 20;  // A worker of 1 GB may run two tasks at once.
-  std::vector<std::string> import_url_prefixes;
 
-  uint32_t max_pending_jobs = ControlSettings().max_pending_jobs;
-  uint32_t max_pending_jobs_per_user = ControlSettings().max_pending_jobs_per_user;
-  uint64_t max_upload_bytes = ControlSettings().max_upload_bytes;
-  uint64_t max_upload_bytes_per_user = ControlSettings().max_upload_bytes_per_user;
-  uint64_t max_map_bytes_per_user = ControlSettings().max_map_bytes_per_user;
-  uint64_t max_trash_bytes_per_user = ControlSettings().max_trash_bytes_per_user;
-  uint64_t max_result_bytes_per_user = ControlSettings().max_result_bytes_per_user;
   uint64_t max_ledger_bytes = default_ledger_bytes;
-  uint32_t max_ledger_percent_per_user = ControlSettings().max_ledger_percent_per_user;
-  uint32_t min_workers = ControlSettings().min_workers;
-  uint32_t census_slots = ControlSettings().census_slots;
-  uint32_t small_census_slots = ControlSettings().small_census_slots;
-  uint32_t take_over_after_ms = ControlSettings().take_over_after / std::chrono::milliseconds(1);
-  uint64_t result_expiry_seconds = ControlSettings().result_expiry / std::chrono::seconds(1);
-  uint64_t job_expiry_seconds = ControlSettings().job_expiry / std::chrono::seconds(1);
-  uint64_t trash_expiry_seconds = ControlSettings().trash_expiry / std::chrono::seconds(1);
-  uint64_t collect_every_seconds = ControlSettings().collect_every / std::chrono::seconds(1);
-
   uint32_t ledger_heartbeat_ms = 25;
   uint32_t ledger_election_ms = 250;
   std::string etcd_program = "etcd";  // A path, or a name to look for on PATH and in /usr/sbin.
