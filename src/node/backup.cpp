@@ -20,8 +20,10 @@ using namespace std::chrono_literals;
 
 Result<> explain_damage(const std::string& place, const Result<>& checked) {
   if (checked || checked.error().problem != Problem::damaged) return checked;
-  return fail(Problem::damaged, "The ledger at {} is damaged: {}; use another copy of it.", place,
-              checked.error().message);
+  return fail(Problem::damaged,
+              "The ledger at {} is damaged: {}; use another copy of it. If an earlier release "
+              "wrote it, start a new cluster and import the maps again.",
+              place, checked.error().message);
 }
 
 // A member that a majority agrees with has applied every earlier write. The file is replaced only

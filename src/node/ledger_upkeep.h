@@ -5,8 +5,9 @@
 // alarm and refuses all writes until somebody clears that. etcd compacts once a minute by itself,
 // and does none of the rest.
 //
-// Here the leader's node compacts sooner when the ledger grows fast, each node defragments its own
-// member, and any node whose member has room clears the alarm.
+// Here the leader's node compacts sooner when the ledger grows fast, and any node does when its
+// member is full. Each node defragments its own member, and any whose member has room clears the
+// alarm.
 #pragma once
 
 #include <chrono>

@@ -59,6 +59,8 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
     common.settings.shared_cache = own_cache;
     common.settings.cache_bytes = fs::space(dir, ignored).available / 2;
   }
+  // Loading has made the path absolute, which would tie DIR to where it is now.
+  if (common.settings.shared_cache == dir / "cache") common.settings.shared_cache = own_cache;
   for (const auto& setting : choices.cluster.settings)
     TRY(change_setting(common.settings, setting));
   // DIR may be a copy of a running cluster's folder. It must not take that cluster's store.

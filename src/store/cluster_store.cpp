@@ -30,6 +30,14 @@ Result<> check_owner(Store& store, const std::string& location, const std::strin
   TRY_ASSIGN(const auto owners, identities_in(store));
   if (std::ranges::count(owners, cluster_id) > 0) return {};
   if (owners.empty()) {
+    TRY_ASSIGN(const auto ledgers, store.list_folders("ledger/"));
+    if (!ledgers.empty()) {
+      return fail(Problem::conflict,
+                  "The store {} has been used, but has no identity. If an earlier release wrote "
+                  "it, start a new cluster on an empty store and import the maps again. If "
+                  "identity/{} was deleted, put an empty object there.",
+                  location, ledgers.front());
+    }
     return fail(Problem::not_found,
                 "The store {} has no cluster's identity; mount the real one, or correct its "
                 "location. Only for a new cluster, run `patchcensus store claim`.",

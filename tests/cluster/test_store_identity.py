@@ -130,6 +130,16 @@ def test_an_empty_store_is_not_taken_for_the_clusters(cluster):
     census(cluster, "submit", "land", "--wait")
 
 
+def test_a_used_store_without_an_identity_is_refused_with_advice(cluster, new_cluster):
+    (identity,) = (cluster.dir / "store" / "identity").iterdir()
+    cluster.down()
+    identity.unlink()
+    for refused in cluster.up(check=False), new_cluster(up=False).up("--store", cluster.dir / "store", check=False):
+        assert "import the maps again" in refused.stderr and f"identity/{identity.name}" in refused.stderr
+    identity.touch()
+    cluster.up()
+
+
 def test_a_wrong_prefix_or_bucket_is_refused(new_cluster, s3_server, tmp_path):
     store = s3_server.store_settings("identity")
     cluster = new_cluster("--store", store["location"], "--s3-endpoint", store["endpoint"], "--control-nodes", 1,
