@@ -119,6 +119,7 @@ struct TrashRecord {
 struct ClosedUploadRecord {
   std::string upload_id;
   uint64_t due_clock_ms = 0;
+  std::string user;  // Who is charged for it meanwhile. Empty if it was due at once.
 };
 
 // The folders that one control node has found dead, for a second node to confirm and remove.

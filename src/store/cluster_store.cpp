@@ -33,10 +33,8 @@ Result<> check_owner(Store& store, const std::string& location, const std::strin
     TRY_ASSIGN(const auto ledgers, store.list_folders("ledger/"));
     if (!ledgers.empty()) {
       return fail(Problem::conflict,
-                  "The store {} has been used, but has no identity. If an earlier release wrote "
-                  "it, start a new cluster on an empty store and import the maps again. If "
-                  "identity/{} was deleted, put an empty object there.",
-                  location, ledgers.front());
+                  "The store {} has no cluster's identity, but has been used. If an earlier release wrote it, start a new cluster on an empty store and import the maps again. Otherwise mount the real store, or if identity/{} was deleted, put an empty object there.",
+location, ledgers.front());
     }
     return fail(Problem::not_found,
                 "The store {} has no cluster's identity; mount the real one, or correct its "

@@ -41,11 +41,14 @@ class FolderStore final : public Store {
   Result<> put(const std::string& key, std::string_view bytes) override {
     TRY(check_key(key));
     // A remove may take a new folder away before our file is in it, and then we begin again.
+    // But if the root itself was replaced meanwhile, the new one may not be the store.
+    const auto root = identity_of(root_);
     Result<> outcome;
     for (int attempt = 0; attempt < 100; ++attempt) {
       TRY(check_root());
       outcome = try_put(key, bytes);
       if (!is_not_found(outcome)) return outcome;
+      if (identity_of(root_) != root) break;
     }
     return fail(Error{Problem::unavailable, outcome.error().message});
   }

@@ -1,5 +1,7 @@
 """The procedures of docs/operations/recovery.md for a ledger that is lost."""
 
+import shutil
+
 CONTROL = ("control-0", "control-1", "control-2")
 
 
@@ -46,6 +48,17 @@ def test_a_damaged_backup_is_refused_and_harms_nothing(cluster, tmp_path):
     assert ledger(cluster, "restore", backup, check=False).returncode == 1
     cluster.up()
     assert cluster.wait(job, "control-1")["state"] == "done"
+
+
+def test_a_node_with_a_restored_ledger_says_so_until_that_is_dropped(cluster):
+    cluster.kill("control-1")
+    ledger(cluster, "restore", "--from-disk")
+    cluster.start("control-1")
+    assert "ledger take-over" in cluster.status()
+    cluster.kill("control-1")
+    shutil.rmtree(cluster.dir / "nodes" / "control-1" / "restored")
+    cluster.start("control-1")
+    cluster.wait_until_all_vote()
 
 
 def test_an_operator_can_settle_for_an_old_disk(cluster):

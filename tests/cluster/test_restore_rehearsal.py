@@ -101,6 +101,7 @@ def test_a_rehearsal_reads_the_store_and_changes_nothing(cluster, copy, tmp_path
     assert copy.request("GET", path).json() == cluster.request("GET", path).json()
     assert copy.request("GET", f"/v1/jobs/{pending}").json()["state"] == "pending"
     assert "take-over" in problem(copy.request("GET", "/readyz"), 503)
+    assert "patchcensus_ledger_votes 0" in copy.request("GET", "/metrics").text
     assert "take-over" in problem(copy.request("POST", "/v1/jobs", json={"raster": "land"}), 409)
     assert "take-over" in problem(copy.request("DELETE", f"/v1/trash/{purged}"), 409)
     let_the_collector_pass(cluster)

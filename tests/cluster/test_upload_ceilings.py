@@ -3,7 +3,8 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from api_checks import accepted, new_user, problem, stop_workers, stored_files
+from api_checks import accepted, let_the_collector_pass, new_user, problem, stop_workers, stored_files
+from local_cluster import eventually
 
 FILE = bytes(10_000)
 
@@ -57,3 +58,25 @@ def test_an_upload_counts_until_its_import_ends(cluster):
     assert put(cluster, eve, hers, 2, 11 * FILE).status_code == 204
     abandon(cluster, bob, second)
     abandon(cluster, eve, hers)
+
+
+def test_the_upload_of_an_ended_import_counts_until_it_is_purged(new_cluster):
+    cluster = new_cluster("--set", "max_result_bytes_per_user=100000", "--set", "collect_every_seconds=0", workers=1)
+    ann = new_user(cluster, "ann")
+
+    def import_junk(node):
+        upload = begin(cluster, ann)
+        assert put(cluster, ann, upload, 0, 10 * FILE).status_code == 204
+        return upload, cluster.request("POST", "/v1/maps", node, ann, json={"name": "m", "upload": upload})
+
+    upload, answer = import_junk("control-0")
+    job = accepted(answer)
+    assert cluster.wait(job)["state"] == "failed"
+    for _ in range(3):  # By then every node has counted it.
+        let_the_collector_pass(cluster)
+    for node in cluster.names("control"):
+        assert "trash purge" in problem(import_junk(node)[1], 409)
+
+    assert cluster.request("DELETE", f"/v1/trash/{job}", headers=ann).status_code == 204
+    accepted(import_junk("control-0")[1])
+    eventually(lambda: not stored_files(cluster, f"uploads/{upload}"))

@@ -1,6 +1,7 @@
 #include "control/admission/admission.h"
 
 #include "control/admission/long_requests.h"
+#include "control/garbage/tombstones.h"
 #include "control/maps.h"
 #include "ledger/keys.h"
 #include "net/sha256.h"
@@ -64,7 +65,9 @@ Result<Proposal> Admission::propose(const Case& submission, bool caught_up) cons
              submission.is_import
                  ? propose_import(context_, caller, submission.request)
                  : propose_census(context_, submission.request, submission.regions));
-  if (!submission.is_import) TRY(context_.result_usage.check_room(caller.user, context_.settings));
+  if (!submission.is_import || !uploads_of(proposal.job).empty()) {
+    TRY(context_.result_usage.check_room(caller.user, context_.settings));
+  }
   TRY(check_ceilings(caller.user, caught_up ? 0 : stale_margin_jobs));
   TRY(context_.ledger_quota.check(caller.user));
   if (!submission.request_upload.empty()) {

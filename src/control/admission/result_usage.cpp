@@ -22,30 +22,55 @@ bool is_given_up(const JobRecord& job) {
   return job.expired && job.due_clock_ms <= job.ended_clock_ms;
 }
 
+struct Charge {
+  std::string user;
+  std::string folder;  // Empty if nothing is charged.
+};
+
+Result<Charge> charge_for(const Entry& entry) {
+  if (entry.key.starts_with(keys::closed)) {
+    TRY_ASSIGN(const auto closed, decode_record<ClosedUploadRecord>(entry));
+    if (closed.record.user.empty()) return Charge{};
+    return Charge{closed.record.user, upload_folder(closed.record.upload_id)};
+  }
+  TRY_ASSIGN(const auto job, decode_record<JobRecord>(entry));
+  if (job.record.state != JobState::done || is_given_up(job.record)) return Charge{};
+  return Charge{job.record.user, result_folder(job.record.id, job.record.attempt)};
+}
+
 }  // namespace
 
-void ResultUsage::on_inventory(const std::vector<std::string>& job_ids) {
-  const std::set<std::string_view> present(job_ids.begin(), job_ids.end());
-  std::erase_if(by_job_, [&](const auto& job) {
-    if (present.contains(job.first)) return false;
-    bytes_by_user_[job.second.user] -= job.second.bytes;
+void ResultUsage::on_inventory(const Inventory& inventory) {
+  std::set<std::string_view> present;
+  inventoried_.clear();
+  for (const Suspect& suspect : inventory.suspects) {
+    if (suspect.area == maps_area) continue;
+    present.insert(suspect.id);
+    if (!by_id_.contains(suspect.id)) inventoried_.push_back(suspect);
+  }
+  std::erase_if(by_id_, [&](const auto& entry) {
+    if (present.contains(entry.first)) return false;
+    bytes_by_user_[entry.second.user] -= entry.second.bytes;
     return true;
   });
-  inventoried_.clear();
-  std::ranges::copy_if(job_ids, std::back_inserter(inventoried_),
-                       [&](const std::string& id) { return !by_job_.contains(id); });
   measure_next();
 }
 
 void ResultUsage::on_commit(const Transaction& transaction) {
   for (const Put& put : transaction.puts) {
+    if (put.key.starts_with(keys::closed)) {
+      const std::string id = put.key.substr(keys::closed.size());
+      const auto charge = charge_for({put.key, put.value});
+      charge && !charge->folder.empty() ? just_ended_.push_back({uploads_area, id})
+                                        : record(id, {});
+    }
     if (!put.key.starts_with(keys::ended)) continue;
     const auto job = decode_record<JobRecord>({put.key, put.value});
     if (!job) continue;
     if (is_given_up(job->record)) {
       record(job->record.id, {job->record.user, 0});
     } else if (job->record.state == JobState::done && may_be_large(job->record)) {
-      just_ended_.push_back(job->record.id);
+      just_ended_.push_back({results_area, job->record.id});
     }
   }
   measure_next();
@@ -55,7 +80,8 @@ Result<> ResultUsage::check_room(const std::string& user, const ControlSettings&
   const auto used = bytes_by_user_.find(user);
   if (used == bytes_by_user_.end() || used->second < settings.max_result_bytes_per_user) return {};
   return fail(Problem::conflict,
-              "Your results hold {} bytes, of {} allowed; give some up with `patchcensus trash "
+              "Your jobs' results and uploads hold {} bytes, of {} allowed; give some up with "
+              "`patchcensus trash "
               "purge JOB`, or ask an admin to raise max_result_bytes_per_user.",
               used->second, settings.max_result_bytes_per_user);
 }
@@ -64,12 +90,12 @@ Result<> ResultUsage::check_room(const std::string& user, const ControlSettings&
 void ResultUsage::measure_next() {
   if (is_measuring_ || (just_ended_.empty() && inventoried_.empty())) return;
   is_measuring_ = true;
-  const std::string id = just_ended_.empty() ? inventoried_.back() : just_ended_.front();
+  const Suspect suspect = just_ended_.empty() ? inventoried_.back() : just_ended_.front();
   just_ended_.empty() ? inventoried_.pop_back() : just_ended_.pop_front();
   offload_for(
-      loop_, [this, id] { return measure(id); },
-      [this, id](const Result<Usage>& usage) {
-        if (usage && !by_job_.contains(id)) record(id, *usage);
+      loop_, [this, suspect] { return measure(suspect); },
+      [this, id = suspect.id](const Result<Usage>& usage) {
+        if (usage && !by_id_.contains(id)) record(id, *usage);
         loop_.after(pause_between_folders, [this] {
           is_measuring_ = false;
           measure_next();
@@ -77,19 +103,19 @@ void ResultUsage::measure_next() {
       });
 }
 
-Result<ResultUsage::Usage> ResultUsage::measure(const std::string& job_id) const {
-  TRY_ASSIGN(const auto entry, ledger_.get(keys::ended + job_id));
-  if (!entry) return Usage{};
-  TRY_ASSIGN(const auto job, decode_record<JobRecord>(*entry));
-  Usage usage{job.record.user};
-  if (job.record.state != JobState::done || is_given_up(job.record)) return usage;
-  TRY_ASSIGN(const auto objects, store_.list(result_folder(job_id, job.record.attempt)));
+Result<ResultUsage::Usage> ResultUsage::measure(const Suspect& suspect) const {
+  const std::string& prefix = suspect.area == uploads_area ? keys::closed : keys::ended;
+  TRY_ASSIGN(const auto entry, ledger_.get(prefix + suspect.id));
+  TRY_ASSIGN(const Charge charge, entry ? charge_for(*entry) : Charge{});
+  Usage usage{charge.user};
+  if (charge.folder.empty()) return usage;
+  TRY_ASSIGN(const auto objects, store_.list(charge.folder));
   for (const ObjectInfo& object : objects) usage.bytes += object.size_bytes;
   return usage;
 }
 
-void ResultUsage::record(const std::string& job_id, const Usage& usage) {
-  const Usage before = std::exchange(by_job_[job_id], usage);
+void ResultUsage::record(const std::string& id, const Usage& usage) {
+  const Usage before = std::exchange(by_id_[id], usage);
   bytes_by_user_[before.user] -= before.bytes;
   bytes_by_user_[usage.user] += usage.bytes;
 }

@@ -1,6 +1,7 @@
-// How many bytes each user's results, patch tables and labelled maps take in the store.
+// How many bytes each user's ended jobs keep in the store: their results, patch tables and labelled
+// maps, and the uploads that they were given, while those are in the trash.
 //
-// Each node keeps its own count, from listing each result's folder once. A shared counter in the
+// Each node keeps its own count, from listing each such folder once. A shared counter in the
 // ledger would make every job's end contend with every other's. A node learns of its own large
 // results at once, and of all others from the collector's rounds. So a user can pass the quota by
 // what the other nodes store for them within a round.
@@ -9,6 +10,7 @@
 #include <deque>
 #include <map>
 
+#include "control/garbage/garbage.h"
 #include "control/settings.h"
 #include "ledger/records.h"
 #include "store/store.h"
@@ -20,8 +22,7 @@ class ResultUsage {
   ResultUsage(Loop& loop, KeyValue& ledger, Store& store)
       : loop_(loop), ledger_(ledger), store_(store) {}
 
-  // The ids of all ended jobs that have a folder of results.
-  void on_inventory(const std::vector<std::string>& job_ids);
+  void on_inventory(const Inventory& inventory);
   void on_commit(const Transaction& transaction);
 
   [[nodiscard]] Result<> check_room(const std::string& user, const ControlSettings& settings) const;
@@ -33,16 +34,16 @@ class ResultUsage {
   };
 
   void measure_next();
-  [[nodiscard]] Result<Usage> measure(const std::string& job_id) const;  // Blocks.
-  void record(const std::string& job_id, const Usage& usage);
+  [[nodiscard]] Result<Usage> measure(const Suspect& suspect) const;  // Blocks.
+  void record(const std::string& id, const Usage& usage);
 
   Loop& loop_;
   KeyValue& ledger_;
   Store& store_;
-  std::map<std::string, Usage> by_job_;
+  std::map<std::string, Usage> by_id_;  // Of a job or an upload.
   std::map<std::string, uint64_t> bytes_by_user_;
-  std::deque<std::string> just_ended_;  // These two wait to be measured, in this order.
-  std::vector<std::string> inventoried_;
+  std::deque<Suspect> just_ended_;  // These two wait to be measured, in this order.
+  std::vector<Suspect> inventoried_;
   bool is_measuring_ = false;
 };
 

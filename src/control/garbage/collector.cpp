@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "control/store_layout.h"
 #include "ledger/keys.h"
 
 namespace patchcensus {
@@ -28,14 +27,6 @@ Result<std::vector<std::string>> keys_below(Store& store, const std::vector<std:
     for (ObjectInfo& object : objects) keys.push_back(std::move(object.key));
   }
   return keys;
-}
-
-std::vector<std::string> jobs_with_results(const Inventory& inventory) {
-  std::vector<std::string> ids;
-  for (const Suspect& suspect : inventory.suspects) {
-    if (suspect.area == results_area) ids.push_back(suspect.id);
-  }
-  return ids;
 }
 
 Result<> remove_all(Store& store, const std::vector<std::string>& keys) {
@@ -78,7 +69,7 @@ void Collector::begin_round() {
       [this](Result<Inventory> found) {
         collecting_ = found.has_value();
         if (!found) return warn(found.error());
-        context_.result_usage.on_inventory(jobs_with_results(*found));
+        context_.result_usage.on_inventory(*found);
         inventory_ = std::make_shared<const Inventory>(std::move(*found));
         suspects_left_ = inventory_->suspects.size();
         next_suspect();

@@ -38,8 +38,10 @@ std::vector<std::string> uploads_of(const JobRecord& job) {
   return ids;
 }
 
-Put tombstone_of_upload(const std::string& upload_id, uint64_t due_clock_ms) {
-  return {keys::closed + upload_id, encode_record(ClosedUploadRecord{upload_id, due_clock_ms})};
+Put tombstone_of_upload(const std::string& upload_id, uint64_t due_clock_ms,
+                        const std::string& user) {
+  return {keys::closed + upload_id,
+          encode_record(ClosedUploadRecord{upload_id, due_clock_ms, user})};
 }
 
 Transaction closing_of_upload(const LiveRecords& live, const std::string& upload_id,

@@ -22,7 +22,8 @@ namespace patchcensus {
 // The ids of the uploads that a job has taken over. They are in use until it ends.
 [[nodiscard]] std::vector<std::string> uploads_of(const JobRecord& job);
 
-[[nodiscard]] Put tombstone_of_upload(const std::string& upload_id, uint64_t due_clock_ms);
+[[nodiscard]] Put tombstone_of_upload(const std::string& upload_id, uint64_t due_clock_ms,
+                                      const std::string& user = "");
 
 // Closes an open upload for good, if its record is still at that revision. No job was ever
 // acknowledged on it, so it is due at once.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/garbage/tombstones.h"
 #include "control/maps.h"
 #include "control/names.h"
 #include "control/region_sets.h"
@@ -85,20 +86,29 @@ Result<Transaction> restoring_result(const LiveRecords& live, const Caller& call
       .puts = {{keys::ended + id, encode_record(job)}}};
 }
 
-// Due from the moment that it ended, which also tells it from a result that merely expired.
-Result<Transaction> purging_result(const LiveRecords& /*live*/, const Caller& caller,
+// Gives up the job's uploads and its result. The result is due from the moment that it ended, which
+// also tells it from one that merely expired.
+Result<Transaction> purging_result(const LiveRecords& live, const Caller& caller,
                                    const std::string& id, const std::vector<Entry>& found) {
   if (found.empty()) return not_in_trash(id);
   TRY_ASSIGN(auto stored, decode_record<JobRecord>(found.front()));
   JobRecord& job = stored.record;
-  if (job.state != JobState::done || job.kind == JobKind::import) return not_in_trash(id);
+  const bool has_result = job.state == JobState::done && job.kind != JobKind::import;
+  const std::vector<std::string> uploads = uploads_of(job);
+  if (!has_result && uploads.empty()) return not_in_trash(id);
   if (!caller.may_act_for(job.user)) {
     return fail(Problem::denied, "{} belongs to {}; ask them or an admin.", id, job.user);
   }
-  job.expired = true;
-  job.due_clock_ms = job.ended_clock_ms;
-  return Transaction{.conditions = {{keys::ended + id, stored.revision}},
-                     .puts = {{keys::ended + id, encode_record(job)}}};
+  Transaction purging{.conditions = {{keys::ended + id, stored.revision}}};
+  for (const std::string& upload : uploads) {
+    purging.puts.push_back(tombstone_of_upload(upload, live.clock.record.clock_ms));
+  }
+  if (has_result) {
+    job.expired = true;
+    job.due_clock_ms = job.ended_clock_ms;
+    purging.puts.push_back({keys::ended + id, encode_record(job)});
+  }
+  return purging;
 }
 
 using ResultChange = decltype(&restoring_result);
@@ -145,8 +155,11 @@ void restore_from_trash(Context& context, const Caller& caller, const std::strin
 
 void purge_from_trash(Context& context, const Caller& caller, const std::string& id,
                       const Reply<>& reply) {
-  if (!context.live().trash.contains(id))
+  // A map has the id of its import, whose upload may still be there once the map is gone.
+  const auto* listed = find_in(context.live().trash, id);
+  if (!listed || time_left_ms(context.live(), listed->record.due_clock_ms) == 0) {
     return change_result(context, caller, id, purging_result, reply);
+  }
   const auto plan = [&context, caller, id]() -> Result<Transaction> {
     TRY_ASSIGN(auto item, find_item(context.live(), caller, id));
     item.record.due_clock_ms = context.live().clock.record.clock_ms;

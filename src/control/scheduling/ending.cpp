@@ -19,8 +19,8 @@ Transaction ending(const Context& context, JobRecord ended, Revision fence) {
                           .puts = {{keys::ended + ended.id, encode_record(ended)}}};
   remove_live(transaction, keys::pending + ended.id);
   for (const std::string& upload_id : uploads_of(ended)) {
-    transaction.puts.push_back(
-        tombstone_of_upload(upload_id, end_of_trash_time(context.settings, ended.ended_clock_ms)));
+    transaction.puts.push_back(tombstone_of_upload(
+        upload_id, end_of_trash_time(context.settings, ended.ended_clock_ms), ended.user));
   }
   return transaction;
 }

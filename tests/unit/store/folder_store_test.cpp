@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 #include <csignal>
+#include <thread>
 #include <fstream>
 
 #include "store/files.h"
@@ -36,6 +37,16 @@ TEST_F(FolderStore, AVanishedOrUnmountedRootIsUnavailableUntilItReturns) {
   expect_only(Problem::unavailable, *store);
   fs::copy(scratch.path() / "away", root, fs::copy_options::recursive);
   EXPECT_EQ(store->get("maps/1").value(), "kept");
+}
+
+TEST_F(FolderStore, APutDoesNotBeginAgainInAFolderThatHasCoveredTheRoot) {
+  ASSERT_TRUE(fs::create_directory(root / "maps"));
+  std::jthread writer([&] { std::ignore = store->put("maps/1", std::string(32 << 20, 'x')); });
+  while (fs::is_empty(root / "maps")) std::this_thread::yield();
+  fs::rename(root, scratch.path() / "away");
+  fs::create_directories(root / "lost+found");
+  writer.join();
+  EXPECT_FALSE(fs::exists(root / "maps"));
 }
 
 TEST_F(FolderStore, APutThatRunsOutOfRoomLeavesTheOldObjectAlone) {
