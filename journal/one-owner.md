@@ -55,6 +55,14 @@ make no room. They stay.
 We also hoped to drop the list of folders that a takeover keeps (`kept_folders.h`). It protects a map that was imported
 after the backup, by a job that the backup shows as pending. The trash would only put off that loss for a week.
 
+## Two failures on the way
+
+- `test_a_store_that_is_covered…` failed once, and the system was wrong. A put whose folder was covered during its `fsync` saw
+  its draft vanish, and began again in the covering folder. It now gives up if the root has changed.
+- `test_a_bit_that_flips_while_the_node_is_down` failed once on a busy machine, and the test was wrong. It killed etcd as soon as the record
+  showed in the file, which can be before the commit. The flipped page was then never read, and there was nothing to heal.
+  Killing at the first sight reproduced that four times in four. The test now waits for the commit.
+
 ## Limits
 
 - The former ledger may acknowledge jobs for about a second after a takeover, or for as long as it cannot reach the store.

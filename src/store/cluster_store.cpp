@@ -32,9 +32,12 @@ Result<> check_owner(Store& store, const std::string& location, const std::strin
   if (owners.empty()) {
     TRY_ASSIGN(const auto ledgers, store.list_folders("ledger/"));
     if (!ledgers.empty()) {
-      return fail(Problem::conflict,
-                  "The store {} has no cluster's identity, but has been used. If an earlier release wrote it, start a new cluster on an empty store and import the maps again. Otherwise mount the real store, or if identity/{} was deleted, put an empty object there.",
-location, ledgers.front());
+      return fail(
+          Problem::conflict,
+          "The store {} has no cluster's identity, but has been used. If an earlier release wrote "
+          "it, start a new cluster on an empty store and import the maps again. Otherwise mount "
+          "the real store, or if identity/{} was deleted, put an empty object there.",
+          location, ledgers.front());
     }
     return fail(Problem::not_found,
                 "The store {} has no cluster's identity; mount the real one, or correct its "

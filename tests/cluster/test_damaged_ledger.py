@@ -1,6 +1,7 @@
 """Flipped bits in a control node's files, while it is down and while it runs."""
 
 import re
+import struct
 from pathlib import Path
 
 import pytest
@@ -21,7 +22,17 @@ def job(cluster):
     job = cluster.submit_synth("zebra")
     assert cluster.wait(job)["state"] == "done"
     eventually(lambda: all(b"live/maps/zebra" in path_of(cluster, node).read_bytes() for node in CONTROL))
+    # Pages are written before their commit. If etcd dies in between, it never reads them, flipped or not.
+    commits = {node: last_commit(cluster, node) for node in CONTROL}
+    eventually(lambda: all(last_commit(cluster, node) > commits[node] for node in CONTROL))
     return job
+
+
+def last_commit(cluster, node):
+    """The number of the database's last transaction, which is in one of its first two pages."""
+    head = path_of(cluster, node).read_bytes()
+    (page_bytes,) = struct.unpack_from("<I", head, 24)
+    return max(struct.unpack_from("<Q", head, page + 64)[0] for page in (0, page_bytes))
 
 
 def path_of(cluster, node, name=DATABASE):

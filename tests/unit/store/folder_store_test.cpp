@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 #include <csignal>
-#include <thread>
 #include <fstream>
+#include <thread>
 
 #include "store/files.h"
 #include "support/scratch_folder.h"
