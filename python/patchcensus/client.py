@@ -93,7 +93,9 @@ class Client:
         if (regions := options.get("regions")) is not None:
             if region_set:
                 raise BadInput("Give either regions or a region_set.")
-            request["regions"] = geojson_of(options)
+            request["regions"] = geojson_of(
+                regions, options.get("region_field"), options.get("region_layer")
+            )
         elif region_set:
             request["regions"] = region_set
         answer = self._connection.ask(

@@ -42,8 +42,8 @@ def name_type(options: JobOptions) -> type:
     return {"i": int, "u": int, "f": float}.get(kind, str)
 
 
-def geojson_of(options: JobOptions) -> dict[str, Any]:
-    table = named_polygons(options)
+def geojson_of(regions: Any, field: str | None, layer: str | None = None) -> dict[str, Any]:
+    table = named_polygons({"regions": regions, "region_field": field, "region_layer": layer})
     crs = "map" if table.crs is None else table.crs.to_wkt()
     # Polygons travel as WKB, since writing their coordinates as text takes seconds.
     shapes = table.geometry

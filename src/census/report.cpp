@@ -178,7 +178,7 @@ std::string landscape_text(std::string_view opening, const Totals& totals, uint6
 void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
   if (!json.contains("warnings")) json["warnings"] = Json::array();
   add_warnings(map.warnings, json);
-  json["run"] = {{"job", job.request}, {"map", how_cells_were_read(map)}};
+  json["run"] = {{"job", as_run(job)}, {"map", how_cells_were_read(map)}};
   json["run"]["map"].update({{"transform", map.transform}, {"crs", valid_text(map.crs_wkt)}});
 }
 

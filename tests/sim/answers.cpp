@@ -10,6 +10,7 @@
 #include "control/result_pages.h"
 #include "packed/packed_map.h"
 #include "paint/stored.h"
+#include "raster/vector/region_geometry.h"
 #include "regions/region_warnings.h"
 #include "support/label_cells.h"
 #include "support/parquet_file.h"
@@ -64,7 +65,7 @@ Result<std::vector<Region>> regions_of(const Request& request, const Job& job, c
   if (job.grid) return grid_on_the_map(job, map);
   TRY_ASSIGN(const RegionLayer layer,
              regions_from_geojson(JsonView::of_object(*request.geojson).value(), job.region_field));
-  return layer.regions;
+  return reproject(layer, map);
 }
 
 // Pages of a few entries each.
