@@ -18,8 +18,7 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-// Calls `visit` with each setting's name and member. A time also has the unit that its name ends
-// in.
+// Calls `visit` with each setting's name and member. A time also comes with its unit.
 void for_each_setting(auto& settings, const auto& visit) {
 #define SETTING(member) visit(#member, settings.member);
   NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(

@@ -15,8 +15,7 @@ using namespace std::chrono_literals;
 constexpr auto period = 250ms;
 
 // A revision stays this long at least, so that a second member can still confirm an answer at it.
-// That holds however many nodes compact, as each keeps all that followed a revision it saw so long
-// ago.
+// That holds however many nodes compact, as each cuts only at a revision that is this old.
 constexpr auto least_history = 1s;
 
 // Free pages are used again, so only a lot of them is worth a pause of the member.

@@ -78,7 +78,8 @@ Result<Transaction> restoring_result(const LiveRecords& live, const Caller& call
   if (found.empty()) return not_in_trash(id);
   TRY_ASSIGN(auto stored, decode_record<JobRecord>(found.front()));
   JobRecord& job = stored.record;
-  if (!job.expired) return not_in_trash(id);
+  // An import's id stands for its map, which restoring the import's report would not bring back.
+  if (!job.expired || job.kind == JobKind::import) return not_in_trash(id);
   TRY(check_restorable(live, caller, id, job.user, job.due_clock_ms));
   job.expired = false;
   job.ended_clock_ms = live.clock.record.clock_ms;

@@ -120,6 +120,17 @@ TEST_F(TrashTest, ANodeWithAnOldViewCannotRestoreWhatIsGone) {
   EXPECT_FALSE(etcd.get("live/maps/land").value());
 }
 
+TEST_F(TrashTest, AMapThatIsNotInTheTrashIsNotTakenForItsImportsResult) {
+  settings.trash_expiry = 1h;
+  settings.result_expiry = 250ms;
+  Node& node = add_node();
+  const JobRecord import = finish(node, submit_import(node));
+  run_until([&] { return look_up(node, import.id).expired; });
+  const Result<> restored = restore(node, import.id);
+  ASSERT_FALSE(restored);
+  EXPECT_EQ(restored.error().problem, Problem::not_found);
+}
+
 TEST_F(TrashTest, AFullTrashStopsImportsUntilItIsPurged) {
   settings.trash_expiry = 1h;
   settings.max_trash_bytes_per_user = 1;
