@@ -23,7 +23,9 @@ std::optional<Response> lack_of_result(const Result<JobStatus>& status) {
   }
   if (!job.expired) return std::nullopt;
   if (job.kind == JobKind::import) {
-    return problem_response(410, fmt::format("The report of import {} has expired; `patchcensus maps` lists the maps.", job.id));
+    return problem_response(
+        410, fmt::format("The report of import {} has expired; `patchcensus maps` lists the maps.",
+                         job.id));
   }
   return problem_response(
       410, fmt::format("The result of job {0} has expired; submit the job again, or try "
