@@ -13,6 +13,9 @@ __all__ = ["FilePath", "JobOptions", "flags_of", "request_of"]
 class JobOptions(DeclaredOptions, total=False):
     """The keywords of a job. docs/reference/options.md lists them."""
 
+    region_layer: str | None
+    """Which layer of the file of regions, if it has several."""
+
 
 def request_of(options: JobOptions) -> dict[str, Any]:
     """The job's JSON, less the regions. Judging the values is left to the program."""
@@ -22,7 +25,7 @@ def request_of(options: JobOptions) -> dict[str, Any]:
     request = {
         name: _plain(value)
         for name, value in options.items()
-        if value is not None and value is not False and name != "regions"
+        if value is not None and value is not False and name not in ("regions", "region_layer")
     }
     for name, value in request.items():
         if OPTION_TYPES.get(name) == "names" and isinstance(value, str):

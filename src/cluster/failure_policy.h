@@ -49,7 +49,7 @@ class FailureCount {
 
 // How much memory a job may use, all of it derived from the setting `task_memory_bytes`.
 struct MemoryBudget {
-  uint64_t task_bytes = uint64_t{384} << 20;
+  uint64_t task_bytes = uint64_t{384} << 20;  // A worker of 1 GB may run two tasks at once.
 
   // A root merges the longest seams, and has a larger machine than a worker.
   [[nodiscard]] constexpr uint64_t root_bytes() const { return 2 * task_bytes; }

@@ -72,8 +72,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   lanes.control = true;
   lanes.own_lanes = {static_cast<Lane>(node)};
   TRY_ASSIGN(const auto engine, open_nats_engine(loop, lanes));
-  Workloads workloads(store, {}, config.store,
-                      MemoryBudget{config.settings.task_memory_bytes}.root_bytes());
+  Workloads workloads(store, {}, config.store, config.settings.memory.root_bytes());
   Runtime runtime{loop, *engine, workloads, lanes.address};
   Driver driver(runtime, driver_settings(config, node));
   engine->start(driver);
