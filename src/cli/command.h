@@ -24,6 +24,7 @@ template <class T>
 }
 
 void add_run_commands(CLI::App& app);  // run and verify
+void add_open_command(CLI::App& app);
 void add_import_command(CLI::App& app);
 void add_synth_command(CLI::App& app);
 void add_metrics_command(CLI::App& app);

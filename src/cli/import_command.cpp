@@ -3,6 +3,7 @@
 #include "cli/import_to_cluster.h"
 #include "cli/import_to_folder.h"
 #include "cli/raster_options.h"
+#include "cli/remote.h"
 
 namespace patchcensus {
 namespace {
@@ -37,8 +38,9 @@ Result<> import_map(const ImportOptions& options) {
     return import_url(options.raster, options.target);
   }
   TRY_ASSIGN(const auto source, as_bad_input(options.raster.open()));
-  if (to_cluster) return import_by_upload(*source, options.target, options.threads);
-  return import_to_folder(*source, options.folder, options.threads);
+  if (!to_cluster) return import_to_folder(*source, options.folder, options.threads);
+  TRY_ASSIGN(const auto client, connect_to_cluster());
+  return import_by_upload(*client, *source, options.target, options.threads);
 }
 
 }  // namespace

@@ -51,21 +51,20 @@ Result<> import_by_workers(const Json& source, const MapTarget& target) {
   return see_through(*client, submitted, target);
 }
 
-Result<> import_by_upload(const CellSource& source, const MapTarget& target, int threads) {
-  TRY_ASSIGN(const auto client, connect_to_cluster());
-  TRY_ASSIGN(const int64_t revision, revision_to_replace(*client, target));
-  TRY_ASSIGN(const Json opened, client->ask({.method = "POST", .path = "/v1/uploads"}));
+Result<> import_by_upload(ApiClient& client, const CellSource& source, const MapTarget& target, int threads) {
+  TRY_ASSIGN(const int64_t revision, revision_to_replace(client, target));
+  TRY_ASSIGN(const Json opened, client.ask({.method = "POST", .path = "/v1/uploads"}));
   const std::string id = opened.value("id", "");
-  const auto submitted = upload(*client, source, id, threads).and_then([&] {
-    return submit_import(*client, {{"upload", id}}, target, revision);
+  const auto submitted = upload(client, source, id, threads).and_then([&] {
+    return submit_import(client, {{"upload", id}}, target, revision);
   });
   if (!submitted) {
     // If this fails too, the upload expires by itself.
-    std::ignore = client->ask({.method = "DELETE", .path = "/v1/uploads/" + id, .persistence = {}});
+    std::ignore = client.ask({.method = "DELETE", .path = "/v1/uploads/" + id, .persistence = {}});
     return fail(submitted.error());
   }
   print_warnings(source.info().warnings);
-  return see_through(*client, *submitted, target);
+  return see_through(client, *submitted, target);
 }
 
 }  // namespace patchcensus

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "base/json.h"
+#include "api/client.h"
 #include "grid/source.h"
 
 namespace patchcensus {
@@ -17,7 +17,7 @@ struct MapTarget {
 [[nodiscard]] Result<> import_by_workers(const Json& source, const MapTarget& target);
 
 // This machine reads the map, and sends it packed.
-[[nodiscard]] Result<> import_by_upload(const CellSource& source, const MapTarget& target,
-                                        int threads);
+[[nodiscard]] Result<> import_by_upload(ApiClient& client, const CellSource& source,
+                                        const MapTarget& target, int threads);
 
 }  // namespace patchcensus

@@ -34,6 +34,7 @@ int run_program(int argc, char** argv) {
   app.require_subcommand(1);
   app.footer("Exit status: 0 done, 1 failed, 2 bad input, 3 refused for now.");
   add_run_commands(app);
+  add_open_command(app);
   add_import_command(app);
   add_synth_command(app);
   add_metrics_command(app);

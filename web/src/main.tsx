@@ -3,7 +3,7 @@ import { render } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { get, getCatalogue, session, type Catalogue } from "./api/client";
 import type { Caller } from "./api/types";
-import { href, useRoute } from "./route";
+import { href, param, setParams, useRoute } from "./route";
 import "./styles/base.css";
 import "./styles/controls.css";
 import "./styles/map.css";
@@ -24,16 +24,16 @@ function View({ route, catalogue }: { route: string[]; catalogue: Catalogue }) {
   if (place === "cluster") return <ClusterView jobId={first} />;
   if (place === "jobs" && second)
     return <CompareView ids={[first, second]} catalogue={catalogue} />;
-  if (place === "jobs" && first) return <JobView key={first} id={first} catalogue={catalogue} />;
+  if (place === "jobs" && first) return <JobView id={first} catalogue={catalogue} />;
   if (place === "jobs") return <JobsView />;
   if (place === "maps" && first) {
-    return <NewCensusView key={route.join()} name={first} likeJob={second} catalogue={catalogue} />;
+    return <NewCensusView name={first} likeJob={second} catalogue={catalogue} />;
   }
   return <MapsView />;
 }
 
 function SignedIn() {
-  const route = useRoute();
+  const { parts: route, visit } = useRoute();
   const { value, error } = useLoad("", () => Promise.all([get<Caller>("/v1/me"), getCatalogue()]));
   const link = (place: string, text: string) => (
     <a href={href(place)} aria-current={(route[0] || "maps") === place ? "page" : undefined}>
@@ -58,7 +58,7 @@ function SignedIn() {
         </button>
       </header>
       <main>
-        {value ? <View route={route} catalogue={value[1]} /> : <Awaiting error={error} />}
+        {value ? <View key={visit} route={route} catalogue={value[1]} /> : <Awaiting error={error} />}
       </main>
     </>
   );
@@ -73,6 +73,13 @@ function App() {
   }, []);
   if (state.signedIn) return <SignedIn />;
   return <SignIn reason={state.reason} onToken={() => setState({ signedIn: true, reason: "" })} />;
+}
+
+// `patchcensus open` signs in by a link. The token must not stay in an address that gets shared.
+const token = param("token");
+if (token) {
+  session.begin(token, true);
+  setParams({ token: undefined });
 }
 
 render(<App />, document.body);
