@@ -51,7 +51,8 @@ Result<> import_by_workers(const Json& source, const MapTarget& target) {
   return see_through(*client, submitted, target);
 }
 
-Result<> import_by_upload(ApiClient& client, const CellSource& source, const MapTarget& target, int threads) {
+Result<> import_by_upload(ApiClient& client, const CellSource& source, const MapTarget& target,
+                          int threads) {
   TRY_ASSIGN(const int64_t revision, revision_to_replace(client, target));
   TRY_ASSIGN(const Json opened, client.ask({.method = "POST", .path = "/v1/uploads"}));
   const std::string id = opened.value("id", "");

@@ -58,7 +58,11 @@ function SignedIn() {
         </button>
       </header>
       <main>
-        {value ? <View key={visit} route={route} catalogue={value[1]} /> : <Awaiting error={error} />}
+        {value ? (
+          <View key={visit} route={route} catalogue={value[1]} />
+        ) : (
+          <Awaiting error={error} />
+        )}
       </main>
     </>
   );
