@@ -35,6 +35,21 @@ On 64 million cells of noise in 250 classes, or a checkerboard, with 4 workers a
 We guessed that a check between tiles was enough. It was not: one tile of 4096 x 4096 cells with cores took 3.9 GB before the
 first check. A wide tile now has fewer rows. The limit became 384 MiB, to leave those last jobs a margin.
 
+## Buffers that a thread keeps
+
+About 35 buffers belong to their thread and outlast a task, and the meter charged them to whichever task grew them. With the limit at
+128 MiB, a census of a checkerboard failed on a fresh worker and then succeeded five times.
+
+| Option | Outcome |
+|---|---|
+| Charge them to nobody | The verdict is steady, but the limit no longer bounds the worker. |
+| A wrapper type that charges each buffer as it is used | Not built: it touches every one of them, and the next plain `thread_local` brings the fault back. |
+| Free them after each task | Not built: they are kept because faulting memory in afresh is slow. |
+| Charge all that the thread keeps, and ask a new thread before failing | Every task that really is too heavy ran twice, and the worker peaked at 870 MB. |
+| **Ask a new thread if the task passed by less than its thread keeps** | Chosen. Only a task near the limit runs twice. |
+
+Buffers that the shard loader or a lead's merge grew on the same thread are still free to a leaf.
+
 ## Deaths
 
 These counts were later [replaced by one policy](failure-policy.md).

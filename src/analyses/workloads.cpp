@@ -4,6 +4,7 @@
 #include "analyses/import/tile_survey_workload.h"
 #include "analyses/regions/region_workload.h"
 #include "census/absent_classes.h"
+#include "exec/within_memory.h"
 
 namespace patchcensus {
 
@@ -62,12 +63,13 @@ Result<std::shared_ptr<const PackedMap>> Workloads::open_map(const std::string& 
 
 Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan,
                                     const TaskScope& leaf, LeafWatch& watch) {
-  MemoryMeter meter{task_memory_bytes_};
-  const MeteredMemory metered_memory(meter);
-  TRY_ASSIGN(const auto workload, open(order, plan, &leaf));
-  const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);
-  if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
-  return workload->run_leaf(rect, watch);
+  return within_memory(task_memory_bytes_, [&]() -> Result<Product> {
+    watch.cells_done = 0;
+    TRY_ASSIGN(const auto workload, open(order, plan, &leaf));
+    const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);
+    if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
+    return workload->run_leaf(rect, watch);
+  });
 }
 
 }  // namespace patchcensus

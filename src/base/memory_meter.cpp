@@ -1,6 +1,7 @@
 #include "base/memory_meter.h"
 
 #include <malloc.h>
+#include <algorithm>
 #include <cstdlib>
 #include <new>
 #include <utility>
@@ -19,8 +20,10 @@ MeteredMemory::~MeteredMemory() {
 }
 
 Result<> check_memory_limit() {
-  const MemoryMeter* meter = current_meter;
-  if (meter == nullptr || std::cmp_less_equal(meter->held_bytes, meter->limit_bytes)) return {};
+  MemoryMeter* meter = current_meter;
+  if (meter == nullptr) return {};
+  meter->peak_bytes = std::max(meter->peak_bytes, meter->held_bytes);
+  if (std::cmp_less_equal(meter->held_bytes, meter->limit_bytes)) return {};
   return needs_too_much_memory(meter->limit_bytes);
 }
 

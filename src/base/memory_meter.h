@@ -16,6 +16,7 @@ namespace patchcensus {
 struct MemoryMeter {
   uint64_t limit_bytes = UINT64_MAX;
   int64_t held_bytes = 0;  // Negative if the work has freed what others allocated.
+  int64_t peak_bytes = 0;  // The most that check_memory_limit has seen.
 };
 
 // While it lives, its thread counts for `meter` and no other.

@@ -54,6 +54,15 @@ def test_a_task_that_outgrows_its_memory_fails_its_job_and_kills_nobody(cluster)
     assert cluster.peak_memory_bytes("worker-0") < WORKER_BYTES * 0.75
 
 
+def test_the_limit_does_not_depend_on_earlier_jobs(new_cluster):
+    cluster = new_cluster("--set", f"task_memory_bytes={128 << 20}", "--set", "cache_bytes=0", workers=1)
+    cluster.run("synth", "--name", "board", "--size", "4096x4096", "--preset", "checkerboard")
+    heavy = {"raster": "board", "connectivity": 4}
+    light = {"raster": "board", "window": [0, 0, 4096, 300], "tile": 64}
+    states = [cluster.wait(cluster.submit(job))["state"] for job in [heavy, light] * 3]
+    assert states == ["failed", "done"] * 3
+
+
 def test_the_largest_tiles_of_noise_fit_a_worker(cluster):
     job = {"raster": "many", "tile": 4096, "edge_depth": 1, "metrics": ["np"]}
     assert cluster.wait(cluster.submit(job))["state"] == "done"

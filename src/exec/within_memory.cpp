@@ -1,0 +1,34 @@
+#include "exec/within_memory.h"
+
+#include <malloc.h>
+#include <algorithm>
+#include <thread>
+
+#include "base/memory_meter.h"
+#include "net/signal_stack.h"
+
+namespace patchcensus {
+
+Result<Product> within_memory(uint64_t limit_bytes, const std::function<Result<Product>()>& task) {
+  thread_local int64_t left_by_earlier_tasks_bytes = 0;
+  MemoryMeter meter{limit_bytes};
+  Result<Product> product = [&] {
+    const MeteredMemory metered_memory(meter);
+    return task();
+  }();
+  const int64_t most_bytes = meter.peak_bytes + left_by_earlier_tasks_bytes;
+  const auto answer_bytes = static_cast<int64_t>(product ? product->bytes.capacity() : 0);
+  left_by_earlier_tasks_bytes =
+      std::max<int64_t>(0, left_by_earlier_tasks_bytes + meter.held_bytes - answer_bytes);
+  if (!product || std::cmp_less_equal(most_bytes, limit_bytes)) return product;
+
+  product = {};
+  malloc_trim(0);  // The new thread has a heap of its own, and cannot reuse what this one freed.
+  std::thread([&] {
+    const SignalStack signal_stack;
+    product = metered([&] { return within_memory(limit_bytes, task); });
+  }).join();
+  return product;
+}
+
+}  // namespace patchcensus

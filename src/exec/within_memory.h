@@ -1,0 +1,17 @@
+// Runs a task under a limit on its memory, with a verdict that does not depend on earlier tasks.
+//
+// A thread keeps its buffers from task to task. A task that finds them grown allocates less, and
+// may pass where it would have failed on a new thread. If it passed by less than all that the
+// thread keeps, it runs once more on a new thread, where it pays for exactly the buffers that it
+// uses.
+#pragma once
+
+#include "exec/workload.h"
+
+namespace patchcensus {
+
+// `task` must call check_memory_limit between its steps, and may be called twice.
+[[nodiscard]] Result<Product> within_memory(uint64_t limit_bytes,
+                                            const std::function<Result<Product>()>& task);
+
+}  // namespace patchcensus
