@@ -34,6 +34,16 @@ A strict compare-and-swap at the import's end is simplest, and fails the wrong j
 and imports the right one. The wrong one ends first and changes the revision, so the right one would fail. Instead the revision is
 checked when the job is accepted, and a map remembers when its import was accepted. The later import wins, whichever ends first.
 
+## Keys in the store
+
+A late write to the store is the same fault. A pass that started again with more workers cut a region differently, and the old plan's
+summaries, stored under the region's name, could land last and fail the job. The rule is now that a key decides its object's bytes.
+The key of summaries holds a checksum of the cuts. A checksum of the content would have had to travel up and down the tree, and adds
+nothing, since a summary follows from its rectangle.
+
+The simulator checks the rule at every write. It never reached that replanning, which has a unit test instead. But in 64 of 20,000 seeds
+it found a second case: a job that was computed again wrote another result under the same key. Each computation now has its own folder.
+
 ## What remains
 
 A request that its client gave up, and that nobody repeated, can still take a name that is free. That replaces nothing.

@@ -18,6 +18,14 @@ std::string name_of(const Rect& rect, std::string_view extension) {
   return fmt::format("{}-{}-{}-{}.{}", rect.col, rect.row, rect.cols, rect.rows, extension);
 }
 
+// A summary follows from its rectangle, so the list of parts decides the object's bytes. The region
+// alone does not, because a pass that starts again may cut it in another way.
+std::string name_of_summaries(const Rect& region, const std::vector<Rect>& parts) {
+  Writer out;
+  for (const Rect& part : parts) write(out, part);
+  return name_of(region, fmt::format("{:016x}.summaries", checksum(out.take())));
+}
+
 std::string name_of(const FragmentName& fragment) {
   return fmt::format("{:016x}.labels", fragment.checksum);
 }
@@ -142,14 +150,18 @@ Result<LabelFragment> StoredLabels::fragment(const FragmentName& name,
 Result<> StoredLabels::put_summaries(const Rect& rect, const std::vector<Summary>& parts) const {
   Writer out;
   out.text(folder_);
-  for (const Summary& part : parts) write(out, part);
-  return store_.put(folder_ + name_of(rect, "summaries"), seal(summaries_tag, out.take()));
+  std::vector<Rect> rects;
+  for (const Summary& part : parts) {
+    write(out, part);
+    rects.push_back(part.rect);
+  }
+  return store_.put(folder_ + name_of_summaries(rect, rects), seal(summaries_tag, out.take()));
 }
 
 Result<std::vector<Summary>> StoredLabels::summaries(const Rect& rect,
                                                      const std::vector<Rect>& parts,
                                                      const Frame& frame) const {
-  const std::string key = folder_ + name_of(rect, "summaries");
+  const std::string key = folder_ + name_of_summaries(rect, parts);
   return load(store_, key, summaries_tag, [&](Reader& in, uint64_t /*checksum*/) {
     in.require(in.text() == folder_);
     std::vector<Summary> found;

@@ -2,7 +2,7 @@
 //
 //     <folder>labels               the index: the layout, the CRS, and the list of fragments
 //     <folder><checksum>.labels    a fragment
-//     <folder><rect>.summaries     from the first pass: the summaries of a rectangle's parts
+//     <folder><rect>.<cuts>.summaries   from the first pass: the summaries of a rectangle's parts
 //     <folder><rect>.rim           from the second: the final labels on a rectangle's rim
 //
 // A key decides its object's bytes, so attempts cannot contradict each other. A fragment belongs to

@@ -1,5 +1,7 @@
 #include "sim/store_link.h"
 
+#include "base/bytes.h"
+
 namespace patchcensus::sim {
 
 namespace {
@@ -26,6 +28,11 @@ Result<> StoreLink::reach(const std::function<void()>& write) {
 
 Result<> StoreLink::put(const std::string& key, std::string_view bytes) {
   if (before_put && process_.can_act() && !before_put(key)) return no_answer();
+  // Any write may land late, so it must not matter which of two under one key lands last.
+  if (process_.can_act()) {
+    const uint64_t first = world_.checksum_of_key.try_emplace(key, checksum(bytes)).first->second;
+    world_.require(first == checksum(bytes), "a key decides its content", "{} was given two", key);
+  }
   return reach([to = target(), key, bytes = std::string(bytes)] { (void)to->put(key, bytes); });
 }
 

@@ -68,6 +68,7 @@ class World {
   Dice dice;
   Weather weather;
   Counts counts;
+  std::map<std::string, uint64_t> checksum_of_key;  // Of what was first sent to the store under it.
 
  private:
   struct Event {

@@ -157,10 +157,9 @@ void restore_from_trash(Context& context, const NameChange& change, const std::s
     TRY(context.ledger_quota.check(caller.user));
     return restoring;
   };
-  const bool is_item = context.live().trash.contains(id);
   const auto or_else_a_result = [=, &context](const Result<Revision>& restored) {
     if (restored) return reply({});
-    if (is_item || restored.error().problem != Problem::not_found) {
+    if (restored.error().problem != Problem::not_found) {
       return reply(fail(restored.error()));
     }
     change_result(context, caller, id, restoring_result, reply);

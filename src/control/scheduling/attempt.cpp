@@ -62,7 +62,6 @@ Attempt::Attempt(Context& context, Gate& store_gate, Stored<JobRecord> job)
       store_gate_(store_gate),
       job_(std::move(job)),
       request_(job_.record.request),
-      name_(context.surroundings.random_id()),
       started_(context.loop.now()) {}
 
 void Attempt::start() {
@@ -87,6 +86,8 @@ void Attempt::load_request() {
 
 void Attempt::compute() {
   computing_ = true;
+  // Each computation has a folder of its own, which no late write of an earlier one can reach.
+  name_ = context_.surroundings.random_id();
   context_.runner.start(
       order(), while_alive([this](Result<Outcome> outcome) { on_outcome(std::move(outcome)); }));
 }
