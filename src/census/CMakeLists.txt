@@ -1,1 +1,1 @@
-add_layer(census packed regions raster reference)
+add_layer(census packed regions raster reference measuring)

@@ -30,7 +30,7 @@ using EntrySink = std::function<Result<>(uint32_t region, std::string entry)>;
 
 struct RegionHooks {
   // If set, gets the patches that pass the job's filter.
-  std::function<Result<>(const std::string& region, std::span<const Patch>)> patches;
+  std::function<Result<>(const std::string& region, PatchList)> patches;
   std::function<Result<>(const std::string& region, const PatchBatch&)> batches;  // If set too.
   ProgressSink progress;            // If set. In cells of the set's bounds.
   std::function<bool()> abandoned;  // If set.

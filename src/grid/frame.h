@@ -14,10 +14,14 @@ struct Frame {
   // Whether the landscape goes all the way round the Earth. Its western and eastern edges are then
   // the two sides of one seam, the antimeridian.
   bool wraps = false;
+  int64_t measured_margin = 0;  // How far beyond a patch its measures look, in cells.
 
-  // A rectangle of the landscape that holds every cell within the edge depth of `rect`.
+  // The width of the cells round a rectangle on which its summary depends.
+  [[nodiscard]] int64_t margin() const { return std::max(edge_depth, measured_margin); }
+
+  // A rectangle of the landscape that holds `rect` and its margin.
   [[nodiscard]] Rect neighbourhood_of(const Rect& rect) const {
-    const Rect near = grown(rect, edge_depth);
+    const Rect near = grown(rect, margin());
     const bool goes_round = wraps && (near.col < bounds.col || near.end_col() > bounds.end_col());
     return intersect(goes_round ? Rect{bounds.col, near.row, bounds.cols, near.rows} : near,
                      bounds);

@@ -51,6 +51,18 @@ struct PatchBatch {
   }
 };
 
+// Whole patches, each with a row of values if the job has measures.
+struct PatchList : std::span<const Patch> {
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  PatchList(std::span<const Patch> patches, std::span<const double> rows = {})
+      : span(patches), values(rows.data()), width(empty() ? 0 : rows.size() / size()) {}
+
+  [[nodiscard]] std::span<const double> row(size_t i) const { return {values + i * width, width}; }
+
+  const double* values;  // NaN is null.
+  size_t width;
+};
+
 // Gives `take` the batch's patches as spans that are short enough to stay in the cache.
 void for_all_patches(const PatchBatch& batch, auto take) {
   constexpr size_t at_a_time = 4096;

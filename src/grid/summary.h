@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <vector>
 
 #include "grid/frame.h"
@@ -47,6 +48,8 @@ inline void extend(Rim& rim, RimRun run) {
   }
 }
 
+struct MeasuredPart;
+
 struct Summary {
   Rect rect;
   // Their perimeters count every face on a rim, until a merge corrects it.
@@ -56,6 +59,9 @@ struct Summary {
   // None, or one summary of the same rectangle whose patches are the disjunct cores
   // (label/cores.h).
   std::vector<Summary> cores;
+
+  // What the job's measures know of unfinished patches (measuring/measured_part.h). Often null.
+  std::shared_ptr<const MeasuredPart> measured;
 
   bool operator==(const Summary&) const = default;
 };

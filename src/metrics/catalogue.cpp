@@ -4,11 +4,21 @@
 #include <cmath>
 #include <set>
 
+#include "metrics/measure.h"
+
 namespace patchcensus {
 namespace {
 
-bool stands_for(const std::string& name, const Metric& metric, bool with_cores) {
-  if (name == metric.name) return true;
+bool stands_for(const std::string& name, const Metric& metric,
+                const std::vector<std::string>& names, bool with_cores) {
+  if (name == metric.name || name == "everything") return true;
+  if (metric.measure) {
+    const auto is_its_group = [&](const std::string& each) {
+      return each == "measures" || each == all_measures()[*metric.measure].name;
+    };
+    if (!metric.median_of) return is_its_group(name);
+    return (name == "all" || name == "medians") && std::ranges::any_of(names, is_its_group);
+  }
   if (name == "cores") return metric.needs_cores && !metric.median_of;
   if (metric.needs_cores && !with_cores) return false;
   return name == "all" || name == (metric.median_of ? "medians" : "default");
@@ -26,11 +36,11 @@ const std::vector<Metric>& all_metrics() {
   static const std::vector<Metric> metrics = [] {
     const std::set<std::string> in_cells{"cohesion", "lsi",    "nlsi",      "pladj", "ai",
                                          "clumpy",   "iji",    "contag",    "ent",   "joinent",
-                                         "condent",  "mutinf", "relmutinf", "shape"};
+                                         "condent",  "mutinf", "relmutinf", "shape", "contig"};
     const std::set<std::string> counts{"np", "pr", "ndca"};
     std::vector<Metric> all;
     for (const auto& chapter : {patch_sum_metrics(), edge_metrics(), diversity_metrics(),
-                                patch_statistic_metrics(), core_area_metrics()}) {
+                                patch_statistic_metrics(), core_area_metrics(), measure_metrics()}) {
       all.insert(all.end(), chapter.begin(), chapter.end());
     }
     for (Metric& metric : all) {
@@ -50,7 +60,7 @@ Result<std::vector<const Metric*>> select_metrics(const std::vector<std::string>
   for (const std::string& name : names) {
     bool known = false;
     for (const Metric& metric : all_metrics()) {
-      if (!stands_for(name, metric, with_cores)) continue;
+      if (!stands_for(name, metric, names, with_cores)) continue;
       known = true;
       if (std::ranges::find(selected, &metric) == selected.end()) selected.push_back(&metric);
     }
@@ -70,7 +80,7 @@ Json describe_metrics() {
                     {"unit", m.unit},
                     {"title", m.title},
                     {"definition", m.definition},
-                    {"default", !m.median_of && !m.needs_cores},
+                    {"default", !m.median_of && !m.needs_cores && !m.measure},
                     {"needs_metres", m.needs_metres},
                     {"needs_cores", m.needs_cores},
                     {"counts_cells", m.counts_cells}});

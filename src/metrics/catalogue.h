@@ -33,6 +33,9 @@ struct Metric {
   // The measure, if this is a median. Those cost more, so they are computed only on request.
   std::optional<size_t> median_of;
 
+  // The place in all_measures() of the one that it summarizes. These too come only on request.
+  std::optional<size_t> measure;
+
   [[nodiscard]] bool applies_to(const Subject& subject) const {
     return level == Level::both || (level == Level::of_class) == subject.code.has_value();
   }
@@ -44,6 +47,8 @@ struct Metric {
 // The metrics with these names, in that order and once each. "default" stands for all but the
 // medians, and so does an empty list; "medians" and "all" mean what they say. Those three
 // take in the core metrics only `with_cores`, and "cores" stands for all of them but the medians.
+// A measure's name stands for its statistics, and "measures" for those of every measure; their
+// medians come with "medians" or "all". "everything" leaves nothing out.
 [[nodiscard]] Result<std::vector<const Metric*>> select_metrics(
     const std::vector<std::string>& names, bool with_cores = false);
 
@@ -56,6 +61,7 @@ struct Metric {
 [[nodiscard]] std::vector<Metric> edge_metrics();
 [[nodiscard]] std::vector<Metric> diversity_metrics();
 [[nodiscard]] std::vector<Metric> core_area_metrics();
+[[nodiscard]] std::vector<Metric> measure_metrics();
 
 inline constexpr double undefined = std::numeric_limits<double>::quiet_NaN();
 

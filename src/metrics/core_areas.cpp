@@ -26,11 +26,13 @@ double core_density(const Subject& subject, const Landscape& land) {
 
 Sample sample_of(CoreMetric metric, const Subject& subject, const SizeMetrics& size_metrics) {
   const CoreTotals& totals = subject.cores;
+  metric = in_convention(metric, size_metrics.follows_fragstats());
   const bool of_patches = metric != disjunct_size;
   Sample sample{.spread = totals.spreads[metric],
                 .count = of_patches ? subject.totals.patches : totals.cores,
                 .size = of_patches ? subject.totals.size() : core_size_of(subject),
-                .unit = size_metrics.unit_of(area)};
+                .unit = size_metrics.unit_of(area),
+ .stands_for = measure_of(metric)};
   if (metric == patch_core_share) sample.unit = 100 / core_share_scale;
   if (metric == patch_core_count) sample.unit = 1;
 

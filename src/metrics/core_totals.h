@@ -13,6 +13,11 @@ namespace patchcensus {
 enum CoreMetric { patch_core_size, patch_core_share, patch_core_count, disjunct_size };
 inline constexpr size_t core_metric_count = 4;
 
+// By DCORE, landscapemetrics means the number of a patch's cores and not the area of each.
+[[nodiscard]] constexpr CoreMetric in_convention(CoreMetric metric, bool follows_fragstats) {
+  return metric == disjunct_size && !follows_fragstats ? patch_core_count : metric;
+}
+
 inline constexpr double core_share_scale = 0x1p52;
 
 struct CoreTotals {

@@ -58,7 +58,8 @@ double contagion(const Subject& /*whole*/, const Landscape& land) {
   std::vector<double> scale;
   for (const Subject& each : land.classes) {
     const double pairs = sum_of(each.neighbours);
-    scale.push_back(pairs > 0 ? land.share_of_cells(each) / pairs : 0);
+    const double by_area = pairs > 0 ? land.share_of_cells(each) / pairs : 0;
+    scale.push_back(land.size_metrics.follows_fragstats() ? by_area : 1);
   }
   const double mixing = entropy_of_pairs(
       land, [&](size_t i, size_t k) { return scale[i] * land.classes[i].neighbours[k]; });

@@ -49,8 +49,11 @@ double like_pairs(const Subject& subject) {
   return real(4 * subject.totals.cells - subject.totals.faces);
 }
 
-double like_adjacencies(const Subject& subject, const Landscape& /*land*/) {
-  return 100 * like_pairs(subject) / real(4 * subject.totals.cells);
+// For the landscape alone, landscapemetrics leaves out the faces against no-data and the outside.
+double like_adjacencies(const Subject& subject, const Landscape& land) {
+  const bool with_boundary = subject.code || land.size_metrics.follows_fragstats();
+  return 100 * like_pairs(subject) /
+         real(4 * subject.totals.cells - (with_boundary ? 0 : subject.boundary.faces));
 }
 
 // The like pairs of a class, as a share of the most that its cells could have.

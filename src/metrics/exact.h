@@ -52,6 +52,13 @@ struct WideSum {
                               std::bit_cast<uint64_t>(0x1.8p52));
 }
 
+// The nearest whole number to value * scale.
+[[nodiscard]] inline Int128 to_fixed_point(double value, double scale) {
+  const double scaled = value * scale;
+  if (std::abs(scaled) >= 0x1p52) return static_cast<Int128>(scaled);  // It is whole already.
+  return static_cast<int64_t>(scaled + std::copysign(0.5, scaled));
+}
+
 // The natural logarithm, to about one unit in the last place. The C library picks among versions
 // of its own by processor, and they round differently. Requires: x is positive and normal.
 //

@@ -15,6 +15,10 @@ Landscape::Landscape(const Totals& totals, const SizeMetrics& measured_with, Met
     classes.push_back(std::move(subject));
     whole.totals += of_class;
   }
+  for (const auto& [key, of_measure] : totals.measured) {
+    classes[index_of.at(key.first)].measured[key.second] = of_measure;
+    whole.measured[key.second] += of_measure;
+  }
   for (const auto& [codes, edge] : totals.edges) {
     if (edge.faces == 0) continue;
     const size_t low = index_of.at(codes.first);

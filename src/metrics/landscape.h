@@ -11,6 +11,7 @@ struct MetricOptions {
   bool count_boundary = false;  // Whether TE and ED count faces against no-data and the outside.
   std::map<std::pair<Code, Code>, double> contrast;  // By lower and higher code; 1 if not named.
   std::optional<int64_t> max_classes;                // For RPR.
+  Convention convention = Convention::fragstats;
   std::map<MedianKey, double> medians;               // What a MedianSearch found, in fixed point.
 };
 
@@ -18,6 +19,7 @@ struct MetricOptions {
 struct Subject {
   ClassTotals totals;
   CoreTotals cores;
+  std::map<size_t, MeasureTotals> measured;  // By the measure's place in all_measures().
   EdgeFaces inner_edge;  // Against other classes. For the landscape, each face counts once.
   EdgeFaces boundary;    // Against no-data and the outside.
   double contrast_m = 0;

@@ -19,6 +19,11 @@ Population population_of(const MedianKey& key, const Totals& totals, bool is_fir
   Population all;
   for (const auto& [code, of_class] : totals.classes) {
     if (subject != no_data && subject != code) continue;
+    if (measure >= first_declared_measure) {
+      const auto measured = totals.measured.find({code, measure - first_declared_measure});
+      all.count += measured == totals.measured.end() ? 0 : measured->second.patches;
+      continue;
+    }
     const CoreTotals cores = totals.cores.contains(code) ? totals.cores.at(code) : CoreTotals();
     const bool of_cores = measure == measure_of(disjunct_size);
     all.count += of_cores ? cores.cores : of_class.patches;

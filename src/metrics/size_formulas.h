@@ -36,6 +36,12 @@ template <CellShape Cells>
   const double dimension =
       std::abs(ln_area_m2) < 1e-5 ? 1 : 2 * (ln_length + ln_quarter_length_unit_) / ln_area_m2;
 
+  // FRAGSTATS compares the perimeter with the least that whole cells allow, and landscapemetrics
+  // with that of a true square.
+  const double root_area = std::sqrt(as_double(patch_size.area_cells));
+  const double least_faces = as_double(least_perimeter(patch_size.area_cells));
+  const double compact_faces = follows_fragstats_ ? least_faces : 4 * root_area;
+
   SizeValues measures;
   measures.values[area] =
       static_cast<Int128>(by_row ? patch_size.ground_area : patch_size.area_cells);
@@ -43,11 +49,11 @@ template <CellShape Cells>
       by_row ? static_cast<Int128>(patch_size.ground_length) : rounded(length * perimeter_scale_);
   measures.values[para] = rounded(length / size * ratio_scale_);
   measures.values[shape] =
-      rounded(faces / as_double(least_perimeter(patch_size.area_cells)) * fraction_scale);
+      rounded(faces / compact_faces * fraction_scale);
   measures.values[frac] = rounded(dimension * fraction_scale);
   measures.ln_area = rounded(ln_size * fraction_scale);
   measures.ln_perimeter = rounded(ln_length * fraction_scale);
-  measures.root_area = rounded(std::sqrt(as_double(patch_size.area_cells)) * fraction_scale);
+  measures.root_area = rounded(root_area * fraction_scale);
   return measures;
 }
 

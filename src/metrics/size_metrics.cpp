@@ -7,9 +7,10 @@
 
 namespace patchcensus {
 
-SizeMetrics::SizeMetrics(CellSize cell, uint64_t landscape_cells)
+SizeMetrics::SizeMetrics(CellSize cell, uint64_t landscape_cells, Convention convention)
     : cell_(cell.gives_metres() ? cell : CellSize{.known = false}),
       square_(cell_.width_m == cell_.height_m && !cell_.varies_by_row()),
+      follows_fragstats_(convention == Convention::fragstats),
       length_unit_m_(std::max(cell_.width_m, cell_.height_m)),
       area_unit_m2_(cell_.width_m * cell_.height_m),
       perimeter_scale_(
@@ -38,7 +39,7 @@ double SizeMetrics::unit_of(PatchMetric metric) const {
     case perim:
       return length_unit_m_ / perimeter_scale_;
     case para:
-      return length_unit_m_ / unit_of(area) / ratio_scale_;
+      return length_unit_m_ / (follows_fragstats_ ? unit_of(area) : area_unit_m2_) / ratio_scale_;
     case shape:
     case frac:
       break;

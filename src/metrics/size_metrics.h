@@ -38,16 +38,20 @@ struct SizeValues {
 
 enum class CellShape { square, oblong, by_row };
 
+// Whose definition holds, where FRAGSTATS and landscapemetrics differ.
+enum class Convention { fragstats, landscapemetrics };
+
 class SizeMetrics {
  public:
   // `landscape_cells` bounds a patch, and so decides how finely a perimeter can be kept.
-  SizeMetrics(CellSize cell, uint64_t landscape_cells);
+  SizeMetrics(CellSize cell, uint64_t landscape_cells, Convention convention = {});
 
   [[nodiscard]] PatchSize patch_size_of(const Patch& patch) const {
     return {patch.area_cells, patch.perimeter_faces, square_ ? 0 : patch.upright_faces,
             patch.ground_area, patch.ground_length};
   }
   [[nodiscard]] bool is_square() const { return square_; }
+  [[nodiscard]] bool follows_fragstats() const { return follows_fragstats_; }
   [[nodiscard]] SizeValues measure(const PatchSize& patch_size) const;
   // In metrics/size_formulas.h. What a caller knows of the cell spares its loop a branch.
   template <CellShape Cells>
@@ -60,6 +64,7 @@ class SizeMetrics {
  private:
   CellSize cell_;
   bool square_;
+  bool follows_fragstats_;
   double length_unit_m_;  // The ground's, or else a cell's longer side.
   double area_unit_m2_;   // The ground's, or else a cell.
   double perimeter_scale_;

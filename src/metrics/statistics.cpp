@@ -17,13 +17,14 @@ double weighted_mean(const Sample& sample) {
 
 double deviation(const Sample& sample) {
   const Spread& spread = sample.spread;
+  const auto count = static_cast<double>(sample.count);
   return std::sqrt(scaled_covariance(sample.count, spread.squares, spread.sum, spread.sum)) /
-         static_cast<double>(sample.count);
+         (sample.follows_fragstats ? count : std::sqrt(count * (count - 1)));
 }
 
 double variation(const Sample& sample) {
   const double average = mean(sample);
-  return average == 0 ? 0 : 100 * deviation(sample) / average;
+  return average == 0 && sample.follows_fragstats ? 0 : 100 * deviation(sample) / average;
 }
 
 double range(const Sample& sample) {
@@ -74,7 +75,8 @@ void add_statistics(const Metric& measure, size_t number,
     metric.definition = fmt::format("{} of {}.", statistic.definition, measure.definition);
     metric.formula = [=](const Subject& subject, const Landscape& land) {
       Sample sample = sample_of(subject, land);
-      const auto found = land.options.medians.find({subject.code.value_or(no_data), number});
+      sample.follows_fragstats = land.size_metrics.follows_fragstats();
+      const auto found = land.options.medians.find({subject.code.value_or(no_data), sample.stands_for.value_or(number)});
       if (found != land.options.medians.end()) sample.median = found->second;
       return sample.count == 0 ? undefined : statistic.of(sample) * (relative ? 1 : sample.unit);
     };

@@ -15,6 +15,8 @@ struct Sample {
   double unit = 1;
   std::function<ValueCounts()> list_values;  // In any order. Only a median asks,
   std::optional<double> median;              // and only if no search has found it already.
+  std::optional<size_t> stands_for;          // Another measure's number, if these are its values.
+  bool follows_fragstats = true;             // Which add_statistics sets.
 };
 
 // `measure` has a name, unit, title and needs, and a definition that can follow "The mean of".

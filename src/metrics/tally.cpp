@@ -5,6 +5,7 @@
 
 #include "base/room.h"
 #include "metrics/count_batch.h"
+#include "metrics/measure.h"
 
 namespace patchcensus {
 namespace {
@@ -56,6 +57,30 @@ void Tally::absorb(const PatchBatch& batch) {
   }
 }
 
+void Tally::absorb(const PatchList& patches, size_t column, size_t measure, bool for_median) {
+  const double scale = all_measures()[measure].scale;
+  for (size_t i = 0; i < patches.size(); ++i) {
+    OfClass& tally = class_of(patches[i].code);
+    if (tally.measured.size() <= measure) tally.measured.resize(measure + 1);
+    MeasureTotals& totals = tally.measured[measure];
+    const double real = patches.row(i)[column];
+    if (std::isnan(real)) {
+      ++totals.nulls;
+      continue;
+    }
+    const Int128 value = to_fixed_point(real, scale);
+    ++totals.patches;
+    totals.size += patches[i].size();
+    totals.spread.add(value, 1, patches[i].size());
+    if (!for_median) continue;
+    if (tally.values) {
+      tally.values->add(first_declared_measure + measure, {&value, 1}, 1);
+    } else {
+      ++totals.counts[value];
+    }
+  }
+}
+
 void Tally::count_patch_sizes(const PatchBatch& batch) {
   OfClass& tally = class_of(batch.code);
   expect_patches(tally, batch.size);
@@ -83,6 +108,10 @@ Totals Tally::take() {
   Totals totals = std::exchange(rest_, {});
   for (auto& [code, tally] : classes_) {
     known_classes_[code & 0xff] = {};
+    for (size_t measure = 0; measure < tally.measured.size(); ++measure) {
+      MeasureTotals& of = tally.measured[measure];
+      if (of.patches + of.nulls > 0) totals.measured[{code, measure}] = std::move(of);
+    }
     if (tally.totals.patches > 0) totals.classes.emplace(code, std::move(tally.totals));
   }
   classes_.clear();

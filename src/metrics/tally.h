@@ -29,6 +29,9 @@ class Tally {
   void absorb(Findings& findings);
   void absorb(const PatchBatch& batch);
 
+  // Counts one value of each patch for all_measures()[measure].
+  void absorb(const PatchList& patches, size_t column, size_t measure, bool for_median);
+
   [[nodiscard]] size_t class_count() const { return classes_.size(); }
 
   // The totals so far. The tally then starts afresh.
@@ -41,6 +44,7 @@ class Tally {
     std::vector<RepeatedPatchSize> waiting;  // To be measured together.
     uint64_t patches_seen = 0;               // Since the repeats were last emptied.
     std::optional<ValueCounter> values;      // In a search.
+    std::vector<MeasureTotals> measured;     // By measure.
   };
   struct KnownClass {
     Code code = no_data;

@@ -36,6 +36,14 @@ bool lengths_balance(const Totals& totals) {
   return surplus == 0;
 }
 
+bool measures_balance(const Totals& totals) {
+  return std::ranges::all_of(totals.measured, [&](const auto& entry) {
+    const auto closed = totals.classes.find(entry.first.first);
+    return closed != totals.classes.end() &&
+           closed->second.patches == entry.second.patches + entry.second.nulls;
+  });
+}
+
 }  // namespace
 
 void ClassTotals::add(const PatchSize& patch_size, uint64_t times,
@@ -88,12 +96,21 @@ void ClassTotals::operator+=(const ClassTotals& other) {
   for (const auto& [patch_size, count] : other.patch_sizes) patch_sizes[patch_size] += count;
 }
 
+void MeasureTotals::operator+=(const MeasureTotals& other) {
+  nulls += other.nulls;
+  patches += other.patches;
+  size += other.size;
+  spread += other.spread;
+  for (const auto& [value, count] : other.counts) counts[value] += count;
+}
+
 void Totals::operator+=(const Totals& other) {
   digest += other.digest;
   no_data_cells += other.no_data_cells;
   for (const auto& [code, totals] : other.classes) classes[code] += totals;
   for (const auto& [codes, faces] : other.edges) edges[codes] += faces;
   for (const auto& [code, totals] : other.cores) cores[code] += totals;
+  for (const auto& [key, totals] : other.measured) measured[key] += totals;
   for (const auto& [key, histogram] : other.values) values[key] += histogram;
 }
 
@@ -128,6 +145,7 @@ bool is_conserved(const Summary& summary, const Totals& totals) {
   }
   return cells == summary.rect.cell_count() && cores_balance(summary, totals) &&
          (!summary.open.empty() || lengths_balance(totals)) &&
+         (summary.measured || measures_balance(totals)) &&
          std::ranges::all_of(surplus_faces, [](const auto& entry) { return entry.second == 0; });
 }
 

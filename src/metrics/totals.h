@@ -71,8 +71,23 @@ struct EdgeFaces {
   bool operator==(const EdgeFaces&) const = default;
 };
 
-// A measure that has a median is a PatchMetric, or one of these.
-inline constexpr size_t measure_count = patch_metric_count + core_metric_count;
+// What is kept of one measure (metrics/measure.h) over the patches of one class.
+struct MeasureTotals {
+  uint64_t nulls = 0;
+  uint64_t patches = 0;  // That have a value. The rest describes only those.
+  Uint128 size = 0;
+  Spread spread;
+  std::map<Int128, uint64_t> counts;  // Only for medians in one pass.
+
+  void operator+=(const MeasureTotals& other);
+  bool operator==(const MeasureTotals&) const = default;
+};
+
+// All that has a median has a number: each PatchMetric, then each CoreMetric, and from this number
+// on each of all_measures().
+inline constexpr size_t first_declared_measure = patch_metric_count + core_metric_count;
+inline constexpr size_t max_declared_measures = 64;
+inline constexpr size_t measure_count = first_declared_measure + max_declared_measures;
 [[nodiscard]] constexpr size_t measure_of(CoreMetric metric) {
   return patch_metric_count + metric;
 }
@@ -86,6 +101,7 @@ struct Totals {
   std::map<Code, ClassTotals> classes;
   std::map<std::pair<Code, Code>, EdgeFaces> edges;  // By Edge's low and high.
   std::map<Code, CoreTotals> cores;
+  std::map<std::pair<Code, size_t>, MeasureTotals> measured;  // By class, and as in Subject.
   std::map<MedianKey, ValueHistogram> values;  // Only in a MedianSearch.
 
   void operator+=(const Totals& other);
@@ -108,7 +124,7 @@ struct Totals {
 // Whether a rectangle's books balance. Each cell is no-data or in one patch; and for each class,
 // the perimeters that the union-find added up equal the faces that were counted between classes and
 // on the rims. A part counted twice or a seam subtracted twice breaks one or the other. Likewise,
-// the patches own to exactly the cores that were found, and true lengths agree once all is closed.
+// the patches own to exactly the cores that were found, and once all is closed, true lengths agree and each measure has seen each patch.
 [[nodiscard]] bool is_conserved(const Summary& summary, const Totals& totals);
 
 }  // namespace patchcensus

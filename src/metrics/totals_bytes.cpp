@@ -1,5 +1,7 @@
 #include "metrics/totals_bytes.h"
 
+#include <span>
+
 #include "merge/summary_bytes.h"
 
 namespace patchcensus {
@@ -114,6 +116,31 @@ CoreTotals read_cores(Reader& in) {
   return totals;
 }
 
+void write_measured(Writer& out, const MeasureTotals& totals) {
+  out.number(totals.nulls);
+  out.number(totals.patches);
+  out.wide_number(totals.size);
+  const std::span spread(&totals.spread, 1);
+  for_each_in_spreads(spread, [&](auto value) { write_wide(out, value); });
+  out.number(totals.counts.size());
+  for (const auto& [value, count] : totals.counts) {
+    write_wide(out, value);
+    out.number(count);
+  }
+}
+
+MeasureTotals read_measured(Reader& in) {
+  MeasureTotals totals{in.number(), in.number(), in.wide_number()};
+  const std::span spread(&totals.spread, 1);
+  for_each_in_spreads(spread, [&](auto& value) { read_wide(in, value); });
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    Int128 value = 0;
+    read_wide(in, value);
+    totals.counts.emplace_hint(totals.counts.end(), value, in.number());
+  }
+  return totals;
+}
+
 // Whether there are ground sums to send. Every closed patch leaves an edge behind.
 bool has_ground(const Totals& totals) {
   return std::ranges::any_of(totals.edges,
@@ -145,6 +172,12 @@ void write(Writer& out, const Totals& totals, const Rect& within) {
     write_code(out, code);
     write_cores(out, cores);
   }
+  out.number(totals.measured.size());
+  for (const auto& [key, measured] : totals.measured) {
+    write_code(out, key.first);
+    out.number(key.second);
+    write_measured(out, measured);
+  }
   out.number(totals.values.size());
   for (const auto& [key, histogram] : totals.values) {
     write_code(out, key.first);
@@ -171,6 +204,10 @@ Totals read_totals(Reader& in, const Rect& within) {
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     const Code code = read_code(in);
     in.require(code != no_data && totals.cores.emplace(code, read_cores(in)).second);
+  }
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    const std::pair key{read_code(in), in.number_up_to(max_declared_measures - 1)};
+    in.require(totals.measured.emplace(key, read_measured(in)).second);
   }
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     const MedianKey key{read_code(in), in.number_up_to(measure_count - 1)};

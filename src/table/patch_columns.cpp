@@ -11,6 +11,11 @@ namespace {
 // Stands for the value of a column that holds the name of the patch's region.
 struct RegionName {};
 
+// Stands for one of the values that come with each patch of a PatchList.
+struct MeasuredValue {
+  size_t index = 0;
+};
+
 // Calls `column(name, type, encoding, value)` for each column that the form has, in order. `value`
 // is compiled into the loop over the rows, so only the fields of a patch that it reads are loaded.
 void for_each_column(const TableForm& form, auto column) {
@@ -36,6 +41,9 @@ void for_each_column(const TableForm& form, auto column) {
   if (form.cores) {
     column("core_ha", real, dictionary, [=](P p) { return measured(area_ha(cell, p.core_size)); });
     column("cores", int64, dictionary, [](P p) { return p.cores; });
+  }
+  for (size_t i = 0; i < form.measured.size(); ++i) {
+    column(form.measured[i].c_str(), real, dictionary, MeasuredValue{i});
   }
   if (form.map_cols > 0)
     column("id", int64, delta, [&](P p) { return id_of(p.first, form.map_cols); });
@@ -98,6 +106,11 @@ Result<> PatchRows::add_rows(const Patches& patches, const std::string& region) 
     for_each_column(form_, [&](const char* /*name*/, ColumnType, ColumnEncoding, auto value) {
       if constexpr (std::is_same_v<decltype(value), RegionName>) {
         append_text(valid_text(region), rows, *column++);  // Parquet requires valid UTF-8.
+      } else if constexpr (std::is_same_v<decltype(value), MeasuredValue>) {
+        auto& values = std::get<RealValues>(*column++);
+        if constexpr (std::is_same_v<Patches, PatchList>) {
+          for (size_t i = at; i < at + rows; ++i) values.push_back(patches.row(i)[value.index]);
+        }
       } else {
         append_values(patches.subspan(at, rows), value, *column++);
       }
@@ -109,7 +122,7 @@ Result<> PatchRows::add_rows(const Patches& patches, const std::string& region) 
   return {};
 }
 
-Result<> PatchRows::add(std::span<const Patch> patches, const std::string& region) {
+Result<> PatchRows::add(const PatchList& patches, const std::string& region) {
   return add_rows(patches, region);
 }
 

@@ -19,6 +19,7 @@ struct TableForm {
   bool points = false;   // Whether it has a geometry column, which makes it GeoParquet.
   Geotransform transform{0, 1, 0, 0, 0, 1};
   std::string crs_wkt;
+  std::vector<std::string> measured;  // Names for the first values of each row of a PatchList.
 };
 
 [[nodiscard]] TableSchema patch_schema(const TableForm& form);
@@ -30,7 +31,8 @@ class PatchRows {
   PatchRows(TableForm form, TableBatchSink sink);
 
   // The region is ignored unless the form has regions.
-  [[nodiscard]] Result<> add(std::span<const Patch> patches, const std::string& region = "");
+  [[nodiscard]] Result<> add(const PatchList& patches, const std::string& region = "");
+  // Requires: the form has no measured columns.
   [[nodiscard]] Result<> add(const PatchBatch& patches, const std::string& region = "");
 
   // Passes on the rows that are still waiting, if there are any.

@@ -1,0 +1,52 @@
+#include "measuring/measure_set.h"
+
+namespace patchcensus {
+
+MeasureChoice::Item& MeasureChoice::include(size_t measure) {
+  const auto found = std::ranges::find(items, measure, &Item::measure);
+  if (found != items.end()) return *found;
+  needs |= all_measures()[measure].needs;
+  return items.emplace_back(Item{measure});
+}
+
+std::vector<std::string> MeasureChoice::table_columns() const {
+  std::vector<std::string> names;
+  for (const Item& item : items) {
+    const std::vector<std::string>& own = all_measures()[item.measure].columns;
+    if (item.in_table) names.insert(names.end(), own.begin(), own.end());
+  }
+  return names;
+}
+
+MeasureSet::MeasureSet(const MeasureChoice& choice, const MeasureContext& context)
+    : choice_(choice), context_(context) {
+  for (const auto& item : choice.items) {
+    measures_.push_back(all_measures()[item.measure].make(context_));
+  }
+}
+
+StateColumns MeasureSet::blank_states(size_t count) const {
+  StateColumns states;
+  for (const auto& measure : measures_) states.push_back(measure->blank_states(count));
+  return states;
+}
+
+void MeasureSet::finish(const StateColumns& states, size_t index, const FinishedPatch& patch,
+                        MeasuredRows& rows) const {
+  rows.patches.push_back(patch.sums);
+  for_each([&](const Measure& measure, size_t i) {
+    const MeasureKind& kind = all_measures()[choice_.items[i].measure];
+    rows.values.insert(rows.values.end(), kind.columns.size(), undefined);
+    if (kind.needs_metres && !context_.map.cell.gives_metres()) return;
+    const auto values = std::span(rows.values).last(kind.columns.size());
+    measure.finish({*states[i], index}, patch, values);
+    for (double& value : values) value = std::isfinite(value) ? value + 0.0 : undefined;
+  });
+}
+
+void MeasureSet::finish_from_sums(std::span<const Patch> patches, MeasuredRows& rows) const {
+  const StateColumns states = blank_states(1);
+  for (const Patch& patch : patches) finish(states, 0, {patch, {}}, rows);
+}
+
+}  // namespace patchcensus

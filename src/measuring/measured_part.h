@@ -1,0 +1,33 @@
+// What a job's measures know of a rectangle's unfinished patches. It travels with the rectangle's
+// summary, and like that it follows the rim and not the area.
+#pragma once
+
+#include <optional>
+
+#include "grid/summary.h"
+#include "measuring/measure_set.h"
+
+namespace patchcensus {
+
+struct MeasuredPart {
+  struct Entry {
+    PatchFacts facts;             // Of as much of the patch as the rectangle holds.
+    std::optional<Patch> closed;  // Its sums, once those are final.
+  };
+
+  std::vector<Entry> entries;  // By ascending first cell.
+  StateColumns states;         // Each has a state for each entry.
+
+  // The number of the entry with this first cell, or no_patch.
+  [[nodiscard]] uint32_t find(Place first) const {
+    const auto at = std::ranges::lower_bound(entries, first, {},
+                                             [](const Entry& entry) { return entry.facts.first; });
+    return at != entries.end() && at->facts.first == first ? at - entries.begin() : no_patch;
+  }
+};
+
+// These follow the summary's own bytes. docs/internals/formats.md gives the layout.
+void write_measured_part(Writer& out, const Summary& summary, const MeasureSet& measures);
+void read_measured_part(Reader& in, Summary& summary, const MeasureSet& measures);
+
+}  // namespace patchcensus

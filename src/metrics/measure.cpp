@@ -1,0 +1,61 @@
+#include "metrics/measure.h"
+
+#include "base/check.h"
+#include "metrics/statistics.h"
+
+namespace patchcensus {
+
+#define MEASURE_FILE(name) std::vector<MeasureKind> name##_measures();
+#include "measure_files.inc"
+#undef MEASURE_FILE
+
+namespace {
+
+Sample sample_of(size_t measure, const Subject& subject) {
+  const auto found = subject.measured.find(measure);
+  if (found == subject.measured.end()) return {};
+  const MeasureTotals& totals = found->second;
+  return {totals.spread, totals.patches, totals.size, 1 / all_measures()[measure].scale,
+          [&counts = totals.counts] { return ValueCounts(counts.begin(), counts.end()); }};
+}
+
+}  // namespace
+
+const std::vector<MeasureKind>& all_measures() {
+  static const std::vector<MeasureKind> measures = [] {
+    std::vector<MeasureKind> all;
+#define MEASURE_FILE(name) std::ranges::move(name##_measures(), std::back_inserter(all));
+#include "measure_files.inc"
+#undef MEASURE_FILE
+    CHECK(all.size() <= max_declared_measures, "there are too many measures");
+    return all;
+  }();
+  return measures;
+}
+
+Result<size_t> find_measure(std::string_view name) {
+  const auto found = std::ranges::find(all_measures(), name, &MeasureKind::name);
+  if (found != all_measures().end()) return found - all_measures().begin();
+  return fail(Problem::bad_input,
+              "There is no patch metric called '{}'; `patchcensus metrics` lists the names.", name);
+}
+
+std::vector<Metric> measure_metrics() {
+  std::vector<Metric> metrics;
+  for (size_t i = 0; i < all_measures().size(); ++i) {
+    const MeasureKind& kind = all_measures()[i];
+    if (!kind.has_statistics) continue;
+    const Metric metric{.name = kind.name,
+                        .unit = kind.unit,
+                        .title = kind.title,
+                        .definition = kind.definition,
+                        .needs_metres = kind.needs_metres,
+                        .measure = i};
+    add_statistics(
+        metric, first_declared_measure + i,
+        [i](const Subject& subject, const Landscape&) { return sample_of(i, subject); }, metrics);
+  }
+  return metrics;
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,154 @@
+// A measure gives each patch one or more numbers. It is one file of metrics/measures/, from which
+// its columns in the patch table, its six statistics, its wire format and its manual follow.
+//
+//     tile A | tile B
+//      F F F | F .        state = combine(of(the piece in A), of(the piece in B))
+//      . F . | F F        value = finish(state), once the patch is whole
+//
+// metrics/measure_of.h says what such a file holds. The folder measuring/ drives the measures, and
+// a job that names none never gets there.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/bytes.h"
+#include "metrics/catalogue.h"
+
+namespace patchcensus {
+
+// Cells of one patch that lie side by side in a row, in the whole map's coordinates.
+struct CellRun {
+  int32_t row = 0;
+  int32_t col = 0;
+  int32_t end_col = 0;
+
+  [[nodiscard]] int64_t length() const { return end_col - col; }
+};
+
+// What is known of every patch, whichever measures a job has.
+struct PatchFacts {
+  Place first = 0;
+  Code code = 0;
+  Uint128 size = 0;  // As Patch::size counts it.
+  Rect box;          // If the patch crosses the antimeridian, this runs on past the eastern edge.
+};
+
+// As much of a patch as hangs together within one tile.
+struct Piece {
+  std::span<const CellRun> runs;  // In row-major order.
+  Rect box;
+  const Cells& cells;  // The tile's. They have a margin of one cell, if the measure needs that.
+  const PatchFacts& patch;
+
+  [[nodiscard]] uint8_t byte() const { return *cells.at(runs[0].col, runs[0].row); }
+
+  // The bytes of these cells, less any that lie outside the landscape.
+  [[nodiscard]] std::span<const uint8_t> bytes(int64_t row, int64_t col, int64_t end_col) const {
+    const Rect part = intersect({col, row, end_col - col, 1}, cells.rect());
+    return part.empty() ? std::span<const uint8_t>()
+                        : std::span(cells.at(part.col, row), static_cast<size_t>(part.cols));
+  }
+};
+
+struct FinishedPatch {
+  const Patch& sums;
+  const PatchFacts& facts;
+};
+
+// A whole patch as `verify` sees it, in a landscape that it holds in memory.
+struct PlainPatch {
+  struct Cell {
+    int64_t col = 0;  // Within the patch's box, so perhaps past the map's eastern edge.
+    int64_t row = 0;
+  };
+
+  std::span<const Cell> cells;
+  const PatchFacts& facts;
+  std::function<Code(int64_t col, int64_t row)> code_at;  // Outside the landscape, no_data.
+  std::function<bool(int64_t col, int64_t row)> holds;
+};
+
+// What a measure may ask about its job. It outlives the measure.
+struct MeasureContext {
+  const MapInfo& map;
+  Frame frame;
+  SizeMetrics sizes;
+  const MetricOptions& options;
+
+  // Of one cell, as Patch::size counts it.
+  [[nodiscard]] uint64_t size_of_cell(int64_t row) const {
+    return frame.ground != nullptr ? frame.ground->area(row) : 1;
+  }
+  // A patch that has cells at every longitude has no western end, and so no position or outline.
+  [[nodiscard]] bool circles_the_globe(const PatchFacts& patch) const {
+    return frame.wraps && patch.box.cols >= frame.bounds.cols;
+  }
+};
+
+// One measure's states of many patches. Only that measure knows their type.
+class MeasureStates {
+ public:
+  virtual ~MeasureStates() = default;
+};
+
+// A measure as the rest of the program sees it. For one thread at a time.
+class Measure {
+ public:
+  // One state among many.
+  struct At {
+    MeasureStates& states;
+    size_t index = 0;
+  };
+
+  virtual ~Measure() = default;
+
+  [[nodiscard]] virtual std::unique_ptr<MeasureStates> blank_states(size_t count) const = 0;
+
+  // These two first move what they add `shift_cols` to the east.
+  virtual void add(At to, const Piece& piece, int64_t shift_cols) const = 0;
+  virtual void combine(At to, At from, int64_t shift_cols) const = 0;
+
+  virtual void add_plainly(At to, const PlainPatch& patch) const = 0;
+
+  // `values` has an entry for each column, and they are null unless this sets them.
+  virtual void finish(At state, const FinishedPatch& patch, std::span<double> values) const = 0;
+
+  virtual void write(Writer& out, const MeasureStates& states) const = 0;
+  virtual void read(Reader& in, MeasureStates& states) const = 0;
+};
+
+// What a measure looks at, besides the sums of a patch. Each costs more than the one before.
+struct MeasureNeeds {
+  bool cores = false;
+  bool cells = false;   // So the job cannot use an index.
+  bool margin = false;  // The classes of the cells next to a patch.
+
+  void operator|=(const MeasureNeeds& other) {
+    cores |= other.cores;
+    cells |= other.cells;
+    margin |= other.margin;
+  }
+};
+
+struct MeasureKind {
+  std::string name;
+  std::vector<std::string> columns{name};
+  std::string unit;  // From here on, all is about the first column.
+  std::string title;
+  std::string definition;  // It can follow "The mean of".
+  std::string why_null;    // It can follow "because", if a patch can lack a value.
+  std::string option;      // One that it cannot do without, if any.
+  bool needs_metres = false;
+  bool has_statistics = true;
+  double scale = 0x1p40;  // Of its statistics' fixed point. Values times this stay below 2^75.
+  MeasureNeeds needs;
+  std::unique_ptr<Measure> (*make)(const MeasureContext&) = nullptr;
+};
+
+[[nodiscard]] const std::vector<MeasureKind>& all_measures();
+
+// Its place in all_measures().
+[[nodiscard]] Result<size_t> find_measure(std::string_view name);
+
+}  // namespace patchcensus
