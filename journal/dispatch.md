@@ -1,5 +1,9 @@
 # Dispatch: how leaves reach workers, and when to ask twice
 
+A census of the continent is only 9 ms of work for each of 800 cores, so nearly all of the wait is coordination.
+Tasks go to pools of four workers, which recover from a dead machine six to nine times as fast as single workers do.
+Fewer, larger tasks cut the median wait from 0.49 to 0.14 s. Several of our own ideas for helping made things worse.
+
 Once a census ran from graphs, 120 G cells took about 7 core-seconds: 9 ms on 800 cores. All the rest
 of the wait is coordination, moving summaries, and noticing faults. This is what we found there, in
 the order in which we found it.
@@ -131,7 +135,7 @@ That gave only 43 and 53 jobs a second, on 800 workers. Then we counted bytes, a
 19 MB, and each control node was taking in and sending out some 300 MB a second, through a tunnel that runs on
 a single thread. A summary now travels as columns under zstd, with each patch's place told from its first run,
 in 48% of the bytes and no more processor time (62ddafb, "merge: summaries travel as compressed columns, in half
-the bytes"). [Performance](../docs/explanation/performance.md) has the outcome.
+the bytes"). [Two versions](two-versions.md) has the outcome.
 
 **Merging as answers arrive.** The root began its 20 to 25 ms of decoding and merging only after its last part had
 answered, though the parts end over 30 ms. Each lead now joins two neighbours as soon as it has both. From the
