@@ -34,6 +34,7 @@ struct Inputs {
   bool has_listed_patches = false;  // In an earlier pass, so this one does not.
 
   [[nodiscard]] Frame frame() const { return job.frame(map->info()); }
+  [[nodiscard]] MeasureSet measure_set() const { return job.measure_set(map->info()); }
   [[nodiscard]] bool stores_table() const {
     return job.patches && !sinks.patches && !has_listed_patches;
   }

@@ -8,9 +8,9 @@
 namespace patchcensus {
 namespace {
 
-// About two million patches, of which hardly two have the same true area and perimeter. Only a
+// About two million patches, of which hardly two have the same value. Only a
 // census of regions keeps them all, since it finishes each region in one pass.
-constexpr uint64_t max_lon_lat_median_cells = 1 << 28;
+constexpr uint64_t max_median_cells = 1 << 28;
 
 Result<> check_labels(const Job& job, const MapInfo& map) {
   if (job.labels == LabelWith::area && !map.cell.gives_metres()) {
@@ -44,13 +44,19 @@ void PatchFilter::make_gaps(const PatchBatch& batch, const CellSize& cell,
 }
 
 std::vector<size_t> Job::median_measures() const {
-  std::vector<size_t> measures;
-  if (metrics.empty()) return measures;
+  std::vector<size_t> numbers;
+  if (metrics.empty()) return numbers;
   for (const Metric* metric :
        select_metrics(metrics, edge_depth > 0).value_or(std::vector<const Metric*>())) {
-    if (metric->median_of) measures.push_back(*metric->median_of);
+    if (!metric->median_of) continue;
+    const bool follows_fragstats = metric_options.convention == Convention::fragstats;
+    const size_t number = metric->median_of == measure_of(disjunct_size)
+                              ? measure_of(in_convention(disjunct_size, follows_fragstats))
+                              : *metric->median_of;
+    if (metric->measure && !measures.has(*metric->measure)) continue;
+    if (std::ranges::find(numbers, number) == numbers.end()) numbers.push_back(number);
   }
-  return measures;
+  return numbers;
 }
 
 Result<> check_job(const Job& job, const MapInfo& map) {
@@ -64,13 +70,13 @@ Result<> check_job(const Job& job, const MapInfo& map) {
                 "This map's cells cannot be measured, so its patches have no area in hectares; use "
                 "--min-cells instead of --min-area.");
   }
-  if (map.cell.varies_by_row() && job.has_regions() && !job.median_measures().empty() &&
-      job.frame(map).bounds.cell_count() > max_lon_lat_median_cells) {
-    return fail(
-        Problem::bad_input,
-        "On a longitude/latitude map, exact medians by region need memory for every patch; leave "
-        "them out, or choose a window of at most {} cells.",
-        max_lon_lat_median_cells);
+  if (job.has_regions() && !job.median_measures().empty() && job.has_many_distinct_values(map) &&
+      job.frame(map).bounds.cell_count() > max_median_cells) {
+    return fail(Problem::bad_input,
+                "{}, exact medians by region need memory for every patch; leave them out, or "
+                "choose a window of at most {} cells.",
+                map.cell.varies_by_row() ? "On a longitude/latitude map" : "For these metrics",
+                max_median_cells);
   }
   TRY(check_region_options(job, map));
   return job.labels ? check_labels(job, map) : Result<>();

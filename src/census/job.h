@@ -10,6 +10,7 @@
 #include "grid/patch_batch.h"
 #include "grid/reclass.h"
 #include "label/label_tile.h"
+#include "measuring/measure_set.h"
 #include "metrics/landscape.h"
 #include "table/patch_columns.h"
 
@@ -64,6 +65,7 @@ struct Job {
   PatchFilter filter;
   std::optional<LabelWith> labels;  // If set, the job also makes a labelled map.
   int64_t edge_depth = 0;           // In cells. Zero if core areas are not wanted.
+  MeasureChoice measures;  // For the table and for `metrics`. See choose_measures.
 
   // Each region is a landscape of its own. Polygons are too large to travel with the job.
   std::string region_field;  // Empty without polygons.
@@ -72,22 +74,32 @@ struct Job {
   std::optional<Rect> extent;  // Set only while one region is surveyed: the box around it.
 
   [[nodiscard]] bool has_regions() const { return grid || !region_field.empty(); }
-  [[nodiscard]] bool uses_index() const { return !tile && edge_depth == 0; }
+  [[nodiscard]] bool uses_index() const { return !tile && edge_depth == 0 && !measures.needs.cells; }
   [[nodiscard]] Frame frame(const MapInfo& map) const {
     return frame(map, extent.value_or(window.value_or(map.rect())));
   }
   [[nodiscard]] Frame frame(const MapInfo& map, const Rect& bounds) const {
     return {bounds, connectivity, map.ground.get(), edge_depth,
-            map.wraps && bounds.cols == map.shape.cols};
+            map.wraps && bounds.cols == map.shape.cols, measures.needs.margin ? 1 : 0};
   }
   [[nodiscard]] SizeMetrics size_metrics(const MapInfo& map) const {
-    return {map.cell, window.value_or(map.rect()).cell_count()};
+    return {map.cell, window.value_or(map.rect()).cell_count(), metric_options.convention};
+  }
+  // Requires: the job and the map outlive it.
+  [[nodiscard]] MeasureSet measure_set(const MapInfo& map) const {
+    return {measures, {map, frame(map), size_metrics(map), metric_options}};
   }
   [[nodiscard]] TableForm table_form(const MapInfo& map) const {
     return {map.cell,      edge_depth > 0, labels ? map.shape.cols : 0, has_regions(), geoparquet,
-            map.transform, map.crs_wkt};
+            map.transform, map.crs_wkt, measures.table_columns()};
   }
   [[nodiscard]] std::vector<size_t> median_measures() const;
+
+  // Whether few patches share the values of which it wants medians.
+  [[nodiscard]] bool has_many_distinct_values(const MapInfo& map) const {
+    return map.cell.varies_by_row() ||
+           std::ranges::any_of(measures.items, &MeasureChoice::Item::for_median);
+  }
 };
 
 // The body of POST /v1/jobs, less "raster". A key that it does not know is bad input.

@@ -147,6 +147,21 @@ std::vector<std::string> warnings_about_clumpy(const Landscape& land, const Layo
   return {};
 }
 
+// A map that cannot be measured has a warning of its own.
+std::vector<std::string> warnings_about_nulls(const Landscape& land) {
+  std::vector<std::string> sentences;
+  for (const auto& [measure, totals] : land.whole.measured) {
+    const MeasureKind& kind = all_measures()[measure];
+    if (totals.nulls == 0 || (kind.needs_metres && !land.size_metrics.cell().gives_metres())) {
+      continue;
+    }
+    sentences.push_back(
+        fmt::format("The statistics of {} leave out {} of the patches, which have none because {}.",
+                    kind.name, totals.nulls, kind.why_null));
+  }
+  return sentences;
+}
+
 // A JSON object that begins with `opening`. It is written as text, since for thousands of regions
 // a tree of values would cost more than their census.
 std::string landscape_text(std::string_view opening, const Totals& totals, const Layout& layout) {
@@ -155,9 +170,9 @@ std::string landscape_text(std::string_view opening, const Totals& totals, const
   fmt::format_to(fmt::appender(text), R"({}"digest":"{:016x}","landscape":)", opening,
                  totals.digest);
   describe(land.whole, land, layout, text);
-  if (const auto warnings = warnings_about_clumpy(land, layout); !warnings.empty()) {
-    append_member("warnings", on_one_line(warnings), text);
-  }
+  std::vector<std::string> warnings = warnings_about_clumpy(land, layout);
+  std::ranges::move(warnings_about_nulls(land), std::back_inserter(warnings));
+  if (!warnings.empty()) append_member("warnings", on_one_line(warnings), text);
   append(classes_opening, text);
   for (const Subject& each : land.classes) {
     if (&each != land.classes.data()) append(",", text);
@@ -170,6 +185,7 @@ std::string landscape_text(std::string_view opening, const Totals& totals, const
 void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
   if (!json.contains("warnings")) json["warnings"] = Json::array();
   add_warnings(map.warnings, json);
+  add_warnings(job.measures.warnings, json);
   json["run"] = {{"job", to_json(job)}};
   if (job.patches) {
     json["run"]["map"] = {{"transform", map.transform}, {"crs", valid_text(map.crs_wkt)}};

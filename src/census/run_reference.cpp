@@ -1,6 +1,7 @@
 #include "census/run_reference.h"
 
 #include "base/check.h"
+#include "measuring/plain_measurer.h"
 #include "raster/vector/burned_source.h"
 #include "reference/plain_cores.h"
 
@@ -49,14 +50,26 @@ Result<Totals> run_reference(const CellSource& source, const Job& job, const Cen
   PlainCoreLabeler labeler(job.frame(source.info()));
   Summarizer bookkeeper(source, job, hooks);
   Findings findings;
+  std::vector<Code> all_codes;  // These two only for measures that read cells.
+  std::vector<Patch> all_patches;
+  const bool keeps_all = job.measures.needs.cells;
+  const auto settle = [&] {
+    if (keeps_all) std::ranges::copy(findings.closed, std::back_inserter(all_patches));
+    return bookkeeper.settle(findings);
+  };
   TRY(for_each_row(source, job, [&](const std::vector<Code>& codes) {
     findings.no_data_cells = std::ranges::count(codes, no_data);
     labeler.add_row(codes, findings);
     if (hooks.progress) hooks.progress(codes.size());
-    return bookkeeper.settle(findings);
+    if (keeps_all) std::ranges::copy(codes, std::back_inserter(all_codes));
+    return settle();
   }));
   labeler.finish(findings);
-  TRY(bookkeeper.settle(findings));
+  TRY(settle());
+  if (keeps_all) {
+    MeasuredRows rows = measure_plainly(job.measure_set(source.info()), all_codes, std::move(all_patches));
+    TRY(bookkeeper.settle(rows));
+  }
   Totals totals = bookkeeper.take_totals();
   CHECK(is_conserved({.rect = bounds}, totals), "the census lost or repeated cells or faces");
   return totals;

@@ -24,9 +24,9 @@ Shape tile_shape(const Job& job) {
 
 // In a file, a margin costs the decoding of every chunk around, so it pays to read many at a time:
 // up to four by four, within the cells of a pack.
-Shape reading_shape(const CellSource& source, const Job& job) {
+Shape reading_shape(const CellSource& source, const Frame& frame) {
   const Shape chunk = source.chunk_shape();
-  if (job.edge_depth == 0 || source.index() != nullptr) return chunk;
+  if (frame.margin() == 0 || source.index() != nullptr) return chunk;
   const int64_t chunks =
       std::clamp<int64_t>(pack_side * pack_side / (chunk.cols * chunk.rows), 1, 16);
   const int64_t down = std::min<int64_t>(chunks, 4);
@@ -43,7 +43,8 @@ Summarizer::Summarizer(const CellSource& source, const Job& job, CensusHooks hoo
       hooks_(std::move(hooks)),
       frame_(job.frame(source.info())),
       tile_(tile_shape(job)),
-      tally_(job.size_metrics(source.info()), !job.median_measures().empty(), search) {}
+      tally_(job.size_metrics(source.info()), !job.median_measures().empty(), search),
+ measures_(job.measure_set(source.info())) {}
 
 Result<Summary> Summarizer::summarize(const Rect& rect) {
   if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");
@@ -62,7 +63,7 @@ Result<Summary> Summarizer::summarize(const Rect& rect) {
                                           job_.reclass, findings_, batch_sink()));
     }
   }
-  if (const auto halves = halve(rect, reading_shape(source_, job_))) {
+  if (const auto halves = halve(rect, reading_shape(source_, frame_))) {
     TRY_ASSIGN(const Summary first, summarize(halves->first));
     TRY_ASSIGN(const Summary second, summarize(halves->second));
     return join(first, second);
@@ -72,7 +73,9 @@ Result<Summary> Summarizer::summarize(const Rect& rect) {
 
 std::optional<Code> Summarizer::uniform_code(const Rect& rect) const {
   const auto code = source_.uniform_code(rect);
-  if (!code || frame_.edge_depth == 0 || reclassed(job_.reclass, *code) == no_data) return code;
+  if (!code || reclassed(job_.reclass, *code) == no_data) return code;
+  if (job_.measures.needs.cells) return std::nullopt;
+  if (frame_.edge_depth == 0) return code;
   const Rect around = grown(rect, frame_.edge_depth);
   return frame_.bounds.contains(around) ? source_.uniform_code(around) : std::nullopt;
 }
@@ -99,7 +102,13 @@ Result<Summary> Summarizer::from_index(const Rect& rect, std::optional<Summary> 
 BatchSink Summarizer::batch_sink() {
   return [this](const PatchBatch& batch) {
     tally_.absorb(batch);
-    if (hooks_.patches && batches_kept_) batches_kept_ = keep(batch);
+    if (!measures_.empty()) {
+      for_all_patches(batch, [&](std::span<const Patch> patches) {
+        enclosed_.insert(enclosed_.end(), patches.begin(), patches.end());
+      });
+    } else if (hooks_.patches && batches_kept_) {
+      batches_kept_ = keep(batch);
+    }
   };
 }
 
@@ -117,6 +126,17 @@ Result<> Summarizer::keep(PatchBatch batch) {
   return kept;
 }
 
+Result<> Summarizer::keep(const PatchList& patches) {
+  if (!hooks_.patches) return {};
+  kept_.clear();
+  for (size_t i = 0; i < patches.size(); ++i) {
+    if (!job_.filter.keeps(patches[i], source_.info().cell)) continue;
+    kept_.patches.push_back(patches[i]);
+    kept_.values.insert(kept_.values.end(), patches.row(i).begin(), patches.row(i).end());
+  }
+  return kept_.patches.empty() ? Result<>() : hooks_.patches({kept_.patches, kept_.values});
+}
+
 Result<Summary> Summarizer::label_tiles(const Cells& cells, const Rect& rect) {
   if (const auto halves = halve(rect, tile_)) {
     TRY_ASSIGN(const Summary first, label_tiles(cells, halves->first));
@@ -125,15 +145,27 @@ Result<Summary> Summarizer::label_tiles(const Cells& cells, const Rect& rect) {
   }
   ++tiles_labeled_;
   thread_local Labeler labeler;
-  return settled(labeler.label_tile(cells, rect, frame_, findings_, batch_sink()));
+  Summary summary = labeler.label_tile(cells, rect, frame_, findings_, batch_sink());
+  if (job_.measures.needs.cells) {
+    enclosed_.insert(enclosed_.end(), findings_.closed.begin(), findings_.closed.end());
+    Measurer(measures_, rows_).measure_tile({cells, labeler.scan(), enclosed_}, summary);
+    enclosed_.clear();
+  }
+  return settled(std::move(summary));
 }
 
 Result<Summary> Summarizer::join(const Summary& first, const Summary& second) {
-  return settled(merge(first, second, frame_, findings_));
+  return settled({{&first, &second}}, join_pieces(first, second, frame_, findings_));
 }
 
 Result<Summary> Summarizer::finish(const Summary& whole) {
-  return settled(join_antimeridian(whole, frame_, findings_).summary);
+  if (!frame_.wraps) return whole;
+  return settled({{&whole}}, join_antimeridian(whole, frame_, findings_));
+}
+
+Result<Summary> Summarizer::settled(std::span<const Summary* const> halves, Joined joined) {
+  if (job_.measures.needs.cells) Measurer(measures_, rows_).merge(halves, findings_.closed, joined);
+  return settled(std::move(joined.summary));
 }
 
 Result<Summary> Summarizer::settled(Summary summary) {
@@ -143,16 +175,27 @@ Result<Summary> Summarizer::settled(Summary summary) {
 
 Result<> Summarizer::settle(Findings& findings) {
   TRY(batches_kept_);
-  if (hooks_.patches) {
-    const CellSize& cell = source_.info().cell;
-    std::ranges::copy_if(findings.closed, std::back_inserter(kept_),
-                         [&](const Patch& patch) { return job_.filter.keeps(patch, cell); });
-    if (!kept_.empty()) TRY(hooks_.patches(kept_));
-    kept_.clear();
+  if (!measures_.empty() && !job_.measures.needs.cells) {
+    measures_.finish_from_sums(enclosed_, rows_);
+    measures_.finish_from_sums(findings.closed, rows_);
+    enclosed_.clear();
   }
+  TRY(measures_.empty() ? keep({findings.closed}) : settle(rows_));
   tally_.absorb(findings);
   if (tally_.class_count() > max_classes) return too_many_classes();
   return check_memory_limit();
+}
+
+Result<> Summarizer::settle(MeasuredRows& rows) {
+  const PatchList patches(rows.patches, rows.values);
+  size_t column = 0;
+  for (const MeasureChoice::Item& item : job_.measures.items) {
+    if (item.summarized) tally_.absorb(patches, column, item.measure, item.for_median);
+    column += all_measures()[item.measure].columns.size();
+  }
+  TRY(keep(patches));
+  rows.clear();
+  return {};
 }
 
 }  // namespace patchcensus

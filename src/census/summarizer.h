@@ -11,12 +11,13 @@
 #include "grid/row_span.h"
 #include "grid/source.h"
 #include "index/map_index.h"
+#include "measuring/measurer.h"
 #include "metrics/tally.h"
 
 namespace patchcensus {
 
 // Takes closed patches, a batch at a time.
-using PatchSink = std::function<Result<>(std::span<const Patch>)>;
+using PatchSink = std::function<Result<>(PatchList)>;
 
 struct CensusHooks {
   PatchSink patches;                // If set, gets the patches that pass the job's filter.
@@ -43,12 +44,15 @@ class Summarizer {
   // Counts findings that were made elsewhere, and empties them.
   [[nodiscard]] Result<> settle(Findings& findings);
 
+  // Counts and lists patches whose measures were taken elsewhere, and empties them.
+  [[nodiscard]] Result<> settle(MeasuredRows& rows);
+
   // Of all that was closed since the last call.
   [[nodiscard]] Totals take_totals() { return tally_.take(); }
   [[nodiscard]] uint64_t tiles_labeled() const { return tiles_labeled_; }
 
  private:
-  // The one code that fills the rectangle and whatever its cores depend on, if that is known
+  // The one code that fills the rectangle and its margin, if that is known
   // unread.
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const;
 
@@ -60,9 +64,11 @@ class Summarizer {
   Result<Summary> from_index(const Rect& rect, std::optional<Summary> summary);
   BatchSink batch_sink();
   Result<> keep(PatchBatch batch);
+  Result<> keep(const PatchList& patches);
   Result<Summary> label_cells(const Rect& rect);
   Result<Summary> label_tiles(const Cells& cells, const Rect& rect);
   Result<Summary> settled(Summary summary);
+  Result<Summary> settled(std::span<const Summary* const> halves, Joined joined);
 
   const CellSource& source_;
   const MapIndex* index_;  // Null unless the source has one and the job can use it.
@@ -72,7 +78,10 @@ class Summarizer {
   Shape tile_;
   Tally tally_;
   Findings findings_;
-  std::vector<Patch> kept_;
+  MeasureSet measures_;
+  std::vector<Patch> enclosed_;         // Patches from batches, which wait to be measured.
+  MeasuredRows rows_;
+  MeasuredRows kept_;
   Result<> batches_kept_;  // The first failure to keep one.
   uint64_t tiles_labeled_ = 0;
 };

@@ -16,9 +16,13 @@ struct MeasureChoice {
 
   std::vector<Item> items;  // Those in the table come first.
   MeasureNeeds needs;
+  std::vector<std::string> warnings;  // Of measures that had to be left out.
 
   // The item for this measure, which it adds if there is none.
   Item& include(size_t measure);
+  [[nodiscard]] bool has(size_t measure) const {
+    return std::ranges::find(items, measure, &Item::measure) != items.end();
+  }
   [[nodiscard]] std::vector<std::string> table_columns() const;
 };
 
@@ -43,6 +47,7 @@ class MeasureSet {
   MeasureSet(const MeasureSet&) = delete;
   MeasureSet& operator=(const MeasureSet&) = delete;
 
+  [[nodiscard]] bool empty() const { return measures_.empty(); }
   [[nodiscard]] const MeasureContext& context() const { return context_; }
   [[nodiscard]] const MeasureNeeds& needs() const { return choice_.needs; }
 

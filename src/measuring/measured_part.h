@@ -26,8 +26,8 @@ struct MeasuredPart {
   }
 };
 
-// These follow the summary's own bytes. docs/internals/formats.md gives the layout.
-void write_measured_part(Writer& out, const Summary& summary, const MeasureSet& measures);
-void read_measured_part(Reader& in, Summary& summary, const MeasureSet& measures);
+// A summary with its measured part, if the measures read cells. docs/internals/formats.md gives the layout.
+void write(Writer& out, const Summary& summary, const MeasureSet& measures);
+[[nodiscard]] Summary read_summary(Reader& in, const Frame& frame, const MeasureSet& measures);
 
 }  // namespace patchcensus

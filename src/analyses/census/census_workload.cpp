@@ -9,6 +9,7 @@ namespace {
 
 // How much longer labeling a pack's cells takes than reading its graph.
 constexpr double cells_over_graph = 10;
+constexpr double measures_over_cells = 8;
 
 // Typical land costs about 1. Labeling cells follows their bytes, and a graph follows the patches:
 // a city has twice the bytes of farmland, but its graph takes seven times as long. All jobs share
@@ -84,7 +85,7 @@ Result<std::optional<MedianSearch>> median_search_for(const Inputs& inputs,
                                                       std::string_view carried) {
   std::vector<size_t> measures = inputs.job.median_measures();
   const bool keeps_outlines =
-      inputs.is_local && !has_index(inputs) && !inputs.map->info().cell.varies_by_row();
+      inputs.is_local && !has_index(inputs) && !inputs.job.has_many_distinct_values(inputs.map->info());
   if (measures.empty() || keeps_outlines) return std::nullopt;
   TRY_ASSIGN(MedianSearch search, carried.empty() ? MedianSearch() : decode_median_search(carried));
   search.measures = std::move(measures);
@@ -107,6 +108,7 @@ double CensusPass::progress_at_end() const {
 WorkArea CensusPass::work_area(const PlanSettings& plan) const {
   WorkArea work_area = census_work_area(inputs_.map, frame_.bounds, plan);
   if (!inputs_.job.uses_index()) work_area.weight = cells_over_graph;
+  if (inputs_.job.measures.needs.cells) work_area.weight *= measures_over_cells;
   return work_area;
 }
 
@@ -123,7 +125,7 @@ std::unique_ptr<Reducer<CensusAnswer>> CensusPass::make_reducer(LeafWatch& watch
 
 std::string CensusPass::encode(const CensusAnswer& answer) const {
   Writer out;
-  write(out, answer.summary);
+  write(out, answer.summary, inputs_.measure_set());
   write(out, answer.totals, answer.summary.rect);
   write(out, answer.table);
   return out.take();
@@ -131,7 +133,7 @@ std::string CensusPass::encode(const CensusAnswer& answer) const {
 
 Result<CensusAnswer> CensusPass::decode(const Rect& rect, std::string_view bytes) const {
   Reader in(bytes);
-  CensusAnswer answer{.summary = read_summary(in, frame_)};
+  CensusAnswer answer{.summary = read_summary(in, frame_, inputs_.measure_set())};
   answer.totals = read_totals(in, answer.summary.rect);
   answer.table = read_table(in);
   if (!in.finished() || !is_conserved(answer.summary, answer.totals)) return not_conserved(rect);

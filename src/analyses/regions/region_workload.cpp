@@ -117,11 +117,11 @@ class RegionCensus final : public Pass<RegionAnswer> {
   }
 
   [[nodiscard]] std::string encode(const RegionAnswer& answer) const override {
-    return patchcensus::encode(answer);
+    return patchcensus::encode(answer, inputs_.measure_set());
   }
 
   Result<RegionAnswer> decode(const Rect& rect, std::string_view bytes) const override {
-    return decode_region_answer(bytes, rect, set_, inputs_.map->info());
+    return decode_region_answer(bytes, rect, set_, inputs_.measure_set());
   }
 
   Result<Outcome> finish(RegionAnswer whole) const override {
@@ -155,13 +155,13 @@ Result<RegionSet> regions_for(const TaskScope* scope, const Order& order, const 
 }
 
 // An open region reaches into `rect` and beyond it, and is listed once.
-void read_open_regions(Reader& in, const RegionSet& set, const MapInfo& map,
+void read_open_regions(Reader& in, const RegionSet& set, const MeasureSet& measures,
                        RegionSummary& summary) {
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     OpenRegion part{static_cast<uint32_t>(in.number_up_to(set.size() - 1))};
     if (!in.require(set.holds(part.region))) return;
     const Rect& box = set.box_of(part.region);
-    part.summary = read_summary(in, Job().frame(map, box));
+    part.summary = read_summary(in, Job().frame(measures.context().map, box), measures);
     part.totals = read_totals(in, part.summary.rect);
     in.require(in.ok() && (summary.open.empty() || summary.open.back().region < part.region) &&
                part.summary.rect == intersect(summary.rect, box) && !summary.rect.contains(box) &&
@@ -172,13 +172,13 @@ void read_open_regions(Reader& in, const RegionSet& set, const MapInfo& map,
 
 }  // namespace
 
-std::string encode(const RegionAnswer& answer) {
+std::string encode(const RegionAnswer& answer, const MeasureSet& measures) {
   Writer out;
   write(out, answer.summary.rect);
   out.number(answer.summary.open.size());
   for (const OpenRegion& part : answer.summary.open) {
     out.number(part.region);
-    write(out, part.summary);
+    write(out, part.summary, measures);
     write(out, part.totals, part.summary.rect);
   }
   write(out, answer.entries);
@@ -187,11 +187,11 @@ std::string encode(const RegionAnswer& answer) {
 }
 
 Result<RegionAnswer> decode_region_answer(std::string_view bytes, const Rect& rect,
-                                          const RegionSet& set, const MapInfo& map) {
+                                          const RegionSet& set, const MeasureSet& measures) {
   Reader in(bytes);
   RegionAnswer answer{{rect}};
   in.require(read_rect(in) == rect);
-  read_open_regions(in, set, map, answer.summary);
+  read_open_regions(in, set, measures, answer.summary);
   answer.entries = read_region_entries(in);
   answer.entries.for_each_entry([&](const EntryInfo& entry) {
     in.require(set.holds(entry.region) && !set.box_of(entry.region).empty() &&

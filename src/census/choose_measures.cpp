@@ -1,0 +1,71 @@
+#include "census/choose_measures.h"
+
+namespace patchcensus {
+namespace {
+
+bool has_its_option(const MeasureKind& kind, const Job& job) {
+  return kind.option.empty() || job.request.contains(kind.option);
+}
+
+class Chooser {
+ public:
+  explicit Chooser(const Job& job) : job_(job) {}
+
+  // Null if the measure is left out.
+  Result<MeasureChoice::Item*> include(size_t measure, bool is_named) {
+    const MeasureKind& kind = all_measures()[measure];
+    if (has_its_option(kind, job_)) return &choice.include(measure);
+    const std::string flag = flag_named(kind.option);
+    if (is_named) return fail(Problem::bad_input, "The metric {} needs {}.", kind.name, flag);
+    std::string warning = fmt::format("There is no {}, because it needs {}.", kind.name, flag);
+    if (std::ranges::find(choice.warnings, warning) == choice.warnings.end()) {
+      choice.warnings.push_back(std::move(warning));
+    }
+    return nullptr;
+  }
+
+  Result<> add_columns(const std::string& name) {
+    std::vector<size_t> measures;
+    for (size_t i = 0; name == "all" && i < all_measures().size(); ++i) measures.push_back(i);
+    if (measures.empty()) {
+      TRY_ASSIGN(measures.emplace_back(), find_measure(name));
+    }
+    for (const size_t measure : measures) {
+      TRY_ASSIGN(auto* const item, include(measure, name != "all"));
+      if (item != nullptr) item->in_table = true;
+    }
+    return {};
+  }
+
+  Result<> add_statistic(const Metric& metric) {
+    const auto names_it = [&](const std::string& name) {
+      return name == metric.name || name == all_measures()[*metric.measure].name;
+    };
+    TRY_ASSIGN(auto* const item,
+               include(*metric.measure, std::ranges::any_of(job_.metrics, names_it)));
+    if (item == nullptr) return {};
+    item->summarized = true;
+    item->for_median |= metric.median_of.has_value();
+    return {};
+  }
+
+  MeasureChoice choice;
+
+ private:
+  const Job& job_;
+};
+
+}  // namespace
+
+Result<MeasureChoice> choose_measures(const std::vector<std::string>& patch_metrics,
+                                      const Job& job) {
+  Chooser chooser(job);
+  for (const std::string& name : patch_metrics) TRY(chooser.add_columns(name));
+  TRY_ASSIGN(const auto metrics, select_metrics(job.metrics));
+  for (const Metric* metric : metrics) {
+    if (metric->measure) TRY(chooser.add_statistic(*metric));
+  }
+  return std::move(chooser.choice);
+}
+
+}  // namespace patchcensus
