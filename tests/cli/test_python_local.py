@@ -107,7 +107,7 @@ def test_errors_carry_the_programs_sentence(cli, monkeypatch):
     with pytest.raises(patchcensus.BadInput, match="patches=True"):
         patchcensus.run([[1]]).patches()
     with pytest.raises(patchcensus.BadInput, match="no metric called ''"):
-        patchcensus.run([[1]], metrics=[])
+        patchcensus.run([[1]], metrics=[""])
     with pytest.raises(TypeError, match="conectivity"):
         patchcensus.run([[1]], conectivity=4)
     monkeypatch.setenv("PATCHCENSUS", "absent")
