@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "census/job.h"
+#include "census/choose_measures.h"
 #include "label/cores.h"
 #include "metrics/catalogue.h"
 
@@ -53,7 +53,7 @@ std::vector<Option> metric_options() {
   return {
       {.name = "metrics",
        .type = names(),
-       .help = "Names, or default, cores, medians or all. `patchcensus metrics` explains them.",
+       .help = "Names, or default, cores, measures, medians, all or everything. `patchcensus metrics` explains them.",
        .examples = metric_names,
        .store = [](const Json& v, Job& job) { job.metrics = v; }},
       {.name = "medians",
@@ -70,7 +70,7 @@ std::vector<Option> metric_options() {
        .store = [](const Json& v, Job& job) { job.metric_options.count_boundary = v; }},
       {.name = "contrast",
        .type = pair_weights(),
-       .help = "Weights of pairs of classes, for cwed and teci: 10:20=0.3. Other pairs weigh 1.",
+       .help = "Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1.",
        .store = [](const Json& v,
                    Job& job) { job.metric_options.contrast = pair_weights_from(v); }},
       {.name = "max_classes",
@@ -82,6 +82,13 @@ std::vector<Option> metric_options() {
        .help = "Also reports core areas, which lie this many cells inside patches. Naming a core "
                "metric implies 1.",
        .store = [](const Json& v, Job& job) { job.edge_depth = v; }},
+      {.name = "convention",
+       .type = one_of({"fragstats", "landscapemetrics"}),
+       .help = "Whose definition holds where the two programs differ; by default FRAGSTATS's.",
+       .store =
+           [](const Json& v, Job& job) {
+             if (v == "landscapemetrics") job.metric_options.convention = Convention::landscapemetrics;
+           }},
       {.name = "tile",
        .type = whole_number(1),
        .help = "Labels the cells in tiles of at most this side. It never changes the answer.",
@@ -90,12 +97,18 @@ std::vector<Option> metric_options() {
 }
 
 std::vector<Option> output_options() {
+  std::vector<std::string> measure_names;
+  for (const MeasureKind& kind : all_measures()) measure_names.push_back(kind.name);
   return {
       {.name = "patches",
        .type = flag(),
        .help = "A table of every patch.",
        .output = OutputKind::table,
        .store = [](const Json& v, Job& job) { job.patches = v; }},
+      {.name = "patch_metrics",
+       .type = names(),
+       .help = "More columns for the patch table: names, or all.",
+       .examples = measure_names},
       {.name = "min_area",
        .type = real_number(0, "HECTARES"),
        .help = "Leaves patches of fewer hectares out of the patch table. Metrics still count them.",
@@ -152,7 +165,9 @@ Result<Job> job_from_json(const Json& json, std::span<const Option> options) {
     if (option.store && job.has(option)) option.store(job.request[option.name], job);
   }
   TRY_ASSIGN(const auto named, select_metrics(job.metrics));
-  if (job.edge_depth == 0 && std::ranges::any_of(named, &Metric::needs_cores)) job.edge_depth = 1;
+  TRY_ASSIGN(job.measures, choose_measures(job));
+  const bool needs_cores = job.measures.needs.cores || std::ranges::any_of(named, &Metric::needs_cores);
+  if (job.edge_depth == 0 && needs_cores) job.edge_depth = 1;
   return job;
 }
 

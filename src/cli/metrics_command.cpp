@@ -25,7 +25,11 @@ Names and conventions are those of FRAGSTATS. A metric that is undefined for a c
 - On a map that cannot be measured, such as a rotated grid in degrees, the metrics marked *metres*
   are `null`, and the rest count cells and faces.
 - Those marked *cores* are of [core areas](core-areas.md). Ask for them with `--edge-depth`, or by name.
-- Ask for the medians (`_md`) with `--medians`, or by name. All the rest are reported by default.
+- Ask for the medians (`_md`) with `--medians`, or by name. 
+- Those marked *measure* summarize a [patch metric](../guide/patch-metrics.md) that takes longer to find. Ask
+  for them by name, for all but the median by its name alone (`--metrics circle`), or with
+  `--metrics measures`. `--metrics everything` leaves nothing out.
+- All the rest are reported by default.
 
 | Name | Level | Unit | Marks | Title | Definition |
 |---|---|---|---|---|---|
@@ -36,7 +40,12 @@ std::string marks_of(const Metric& metric) {
   if (metric.needs_metres) marks.emplace_back("metres");
   if (metric.counts_cells) marks.emplace_back("in cells");
   if (metric.needs_cores) marks.emplace_back("cores");
+  if (metric.measure) marks.emplace_back("measure");
   return fmt::format("{}", fmt::join(marks, ", "));
+}
+
+std::string sentence_of(const MeasureKind& kind) {
+  return static_cast<char>(std::toupper(kind.definition[0])) + kind.definition.substr(1) + '.';
 }
 
 std::string as_markdown() {
@@ -44,6 +53,12 @@ std::string as_markdown() {
   for (const Metric& m : all_metrics()) {
     page += fmt::format("| `{}` | {} | {} | {} | {} | {} |\n", m.name, level_text(m.level), m.unit,
                         marks_of(m), m.title, m.definition);
+  }
+  page += "\n## For each patch\n\n`--patch-metrics` adds these columns to the patch table.\n\n"
+          "| Name | Columns | Unit | Needs | Definition |\n|---|---|---|---|---|\n";
+  for (const MeasureKind& m : all_measures()) {
+    page += fmt::format("| `{}` | `{}` | {} | {} | {} |\n", m.name, fmt::join(m.columns, "`, `"), m.unit,
+                        m.option.empty() ? "" : '`' + flag_named(m.option) + '`', sentence_of(m));
   }
   return page;
 }
@@ -53,6 +68,10 @@ std::string as_text() {
   for (const Metric& m : all_metrics()) {
     text += fmt::format("{:<10} {}{} [{}]\n{:<10} {}\n", m.name, m.title,
                         m.unit.empty() ? "" : ", " + m.unit, level_text(m.level), "", m.definition);
+  }
+  text += "\nFor each patch, with --patch-metrics:\n\n";
+  for (const MeasureKind& m : all_measures()) {
+    text += fmt::format("{:<10} {}{}\n{:<10} {}\n", m.name, m.title, m.unit.empty() ? "" : ", " + m.unit, "", sentence_of(m));
   }
   return text;
 }

@@ -53,9 +53,9 @@ struct PatchBatch {
 
 // Whole patches, each with a row of values if the job has measures.
 struct PatchList : std::span<const Patch> {
-  // NOLINTNEXTLINE(google-explicit-constructor)
-  PatchList(std::span<const Patch> patches, std::span<const double> rows = {})
-      : span(patches), values(rows.data()), width(empty() ? 0 : rows.size() / size()) {}
+  template <std::convertible_to<std::span<const Patch>> Patches>
+  PatchList(const Patches& patches, std::span<const double> rows = {})
+      : span(std::span<const Patch>(patches)), values(rows.data()), width(empty() ? 0 : rows.size() / size()) {}
 
   [[nodiscard]] std::span<const double> row(size_t i) const { return {values + i * width, width}; }
 

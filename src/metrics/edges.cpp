@@ -35,13 +35,18 @@ double shape_index(const Subject& subject, const Landscape& /*land*/) {
          real(least_perimeter(subject.totals.cells));
 }
 
-// Above half of the landscape, this follows FRAGSTATS's output and not its manual.
+// Just above half of the landscape, FRAGSTATS's output departs from its manual. landscapemetrics
+// follows the manual, in which the class is a checkerboard with a filled rim.
 double normalised_shape_index(const Subject& subject, const Landscape& land) {
   const uint64_t cells = subject.totals.cells;
   const uint64_t others = land.whole.totals.cells - cells;
   if (others == 0) return undefined;
   const double least = real(least_perimeter(cells));
-  const double most = real(cells <= others ? 4 * cells : land.whole.boundary.faces + 4 * others);
+  const uint64_t rim = land.whole.boundary.faces;
+  double most = real(cells <= others ? 4 * cells : rim + 4 * others);
+  if (!land.size_metrics.follows_fragstats() && cells > others && cells <= others + rim) {
+    most = real(cells + 3 * others + 3 * ((cells + others) % 2));
+  }
   return (real(subject.totals.faces) - least) / (most - least);
 }
 
@@ -49,11 +54,8 @@ double like_pairs(const Subject& subject) {
   return real(4 * subject.totals.cells - subject.totals.faces);
 }
 
-// For the landscape alone, landscapemetrics leaves out the faces against no-data and the outside.
-double like_adjacencies(const Subject& subject, const Landscape& land) {
-  const bool with_boundary = subject.code || land.size_metrics.follows_fragstats();
-  return 100 * like_pairs(subject) /
-         real(4 * subject.totals.cells - (with_boundary ? 0 : subject.boundary.faces));
+double like_adjacencies(const Subject& subject, const Landscape& /*land*/) {
+  return 100 * like_pairs(subject) / real(4 * subject.totals.cells);
 }
 
 // The like pairs of a class, as a share of the most that its cells could have.

@@ -16,8 +16,24 @@ KNOWN = {
     ("nlcd_rhodeisland_30m", 8): (274_607, "9f071d1d63b39e2d"),
 }
 
-# These need more of a patch than its area and perimeter. Core areas have tests of their own.
-NOT_OFFERED = set("cai circle contig core cpland dcad dcore enn gyrate ndca tca".split())
+NOT_OFFERED = {"contig", "enn", "gyrate"}
+PATCH_METRICS = ["para", "shape", "frac", "circle"]
+
+# FRAGSTATS misses some cores, and landscapemetrics draws some circles too small.
+FAULTY_IN_FRAGSTATS = set("cai core cpland dcad dcore ndca tca".split())
+FAULTY_IN_LANDSCAPEMETRICS = {"circle"}
+
+
+def published(path, left_out):
+    return {
+        (int(row["class"]) if row["level"] == "class" else None, row["metric"]): number(row["value"])
+        for row in read_csv(path)
+        if row["metric"].split("_")[0] not in left_out
+    }
+
+
+def number(text):
+    return None if text in ("", "NA") else float(text)
 
 
 @pytest.mark.parametrize("name, connectivity", KNOWN)
@@ -30,23 +46,41 @@ def test_both_labelers_give_the_known_digest(cli, real_data, name, connectivity)
 
 @pytest.mark.parametrize("name", ["augusta_nlcd", "landscape"])
 def test_metrics_match_fragstats_to_its_four_decimals(cli, real_data, name):
-    expected = {
-        (int(row["class"]) if row["level"] == "class" else None, row["metric"]): (
-            None if row["value"] in ("", "NA") else float(row["value"])
-        )
-        for row in read_csv(real_data / f"{name}.fragstats.8.csv")
-        if row["metric"].split("_")[0] not in NOT_OFFERED
-    }
-    found = metrics_of(cli.census(real_data / f"{name}.tif"))
+    expected = published(real_data / f"{name}.fragstats.8.csv", NOT_OFFERED | FAULTY_IN_FRAGSTATS)
+    found = metrics_of(cli.census(real_data / f"{name}.tif", "--metrics", "everything"))
     assert len(expected) > 100
     assert disagreements(found, expected, abs=0.500001e-4) == {}
 
 
 def test_patches_match_fragstats_one_by_one(cli, real_data):
-    cli("run", real_data / "augusta_nlcd.tif", "--patches", "patches.csv")
+    job = "--patches", "patches.csv", "--patch-metrics", ",".join(PATCH_METRICS), "--tile", 100
+    cli("run", real_data / "augusta_nlcd.tif", *job)
     ours = sorted(read_csv("patches.csv"), key=lambda row: (int(row["row"]), int(row["col"])))
     theirs = read_csv(real_data / "augusta_nlcd.fragstats.8.patch.csv")
     theirs.sort(key=lambda row: int(row["pid"]))
     assert [(p["class"], round(float(p["area_ha"]), 4), float(p["perimeter_m"])) for p in ours] == [
         (p["class"], float(p["area"]), float(p["perim"])) for p in theirs
     ]
+    for name in PATCH_METRICS:
+        found, expected = ({i: number(p[name]) for i, p in enumerate(t)} for t in (ours, theirs))
+        assert disagreements(found, expected, abs=0.500001e-4) == {}, name
+
+
+@pytest.mark.parametrize("connectivity", [4, 8])
+@pytest.mark.parametrize("name", ["augusta_nlcd", "landscape"])
+def test_the_other_convention_matches_landscapemetrics(cli, real_data, name, connectivity):
+    job = "--connectivity", connectivity, "--convention", "landscapemetrics"
+    table = "--patches", "patches.csv", "--patch-metrics", "all", "--tile", 100
+    result = cli.census(real_data / f"{name}.tif", *job, "--metrics", "everything", *table)
+    tables = real_data / f"{name}.lsm.{connectivity}"
+    expected = published(f"{tables}.csv", NOT_OFFERED | FAULTY_IN_LANDSCAPEMETRICS)
+    assert disagreements(metrics_of(result), expected, rel=1e-9, abs=1e-11) == {}
+
+    # Its patches are numbered in another order, so compare each class's sorted values.
+    ours, theirs = read_csv("patches.csv"), read_csv(f"{tables}.patch.csv")
+    for metric in {*PATCH_METRICS, "cai"} - FAULTY_IN_LANDSCAPEMETRICS:
+        found, expected = (
+            [v for _, v in sorted((int(p["class"]), number(p[metric]) or 0) for p in patches)]
+            for patches in (ours, theirs)
+        )
+        assert found == pytest.approx(expected, rel=1e-9), metric

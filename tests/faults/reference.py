@@ -51,6 +51,8 @@ def _options(question, folder):
         elif name == "reclass":
             rules = (f"{old}={'nodata' if new is None else new}" for old, new in value.items())
             yield from (flag, ",".join(rules))
+        elif isinstance(value, dict):
+            yield from (flag, ",".join(f"{pair}={weight}" for pair, weight in value.items()))
         else:
             yield from (flag, ",".join(map(str, value)) if isinstance(value, list) else str(value))
 

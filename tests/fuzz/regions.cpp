@@ -112,9 +112,14 @@ RegionSummary summarize_half(RegionSummarizer& summarizer, const Rect& half) {
       .value();
 }
 
+MeasureSet no_measures() {
+  static const Job job;
+  return job.measure_set(drawn().info());
+}
+
 // What is accepted is merged with a true neighbour's answer.
 void run_region_answer(std::string_view input) {
-  auto answer = decode_region_answer(input, west_half, drawn_set(), drawn().info());
+  auto answer = decode_region_answer(input, west_half, drawn_set(), no_measures());
   if (!answer) return;
   MemoryStore store;
   EntryWriter entries(store, "job/");
@@ -132,7 +137,7 @@ Seeds region_answer_seeds() {
     RegionSummarizer summarizer = summarizer_into(entries);
     seeds.push_back(encode(RegionAnswer{summarize_half(summarizer, west_half),
                                         {{"job/1.patches", 1, 2, {3, {{2, 4, 1, 0, "a", "z"}}}}},
-                                        entries.finish(max_inline_bytes).value()}));
+                                        entries.finish(max_inline_bytes).value()}, no_measures()));
   }
   return seeds;
 }

@@ -81,7 +81,7 @@ Result<std::string> text_of(Store& store, const std::string& folder, const Resul
 Result<> check_regions(Store& store, const std::string& folder, const ResultFile& result,
                        const Request& request, const Job& job, const CellSource& map) {
   std::string expected_rows;
-  const auto keep = [&](const std::string& region, std::span<const Patch> closed) -> Result<> {
+  const auto keep = [&](const std::string& region, PatchList closed) -> Result<> {
     if (job.patches) expected_rows += csv_of(closed, job.table_form(map.info()), region);
     return {};
   };
@@ -106,9 +106,9 @@ Result<> check_census(Store& store, const std::string& result_folder, const Requ
   fields.erase("raster");
   TRY_ASSIGN(const Job job, job_from_json(fields));
   if (job.has_regions()) return check_regions(store, result_folder, result, request, job, map);
-  std::vector<Patch> patches;
-  const auto keep = [&](std::span<const Patch> closed) -> Result<> {
-    if (job.patches) patches.insert(patches.end(), closed.begin(), closed.end());
+  std::string expected_rows;
+  const auto keep = [&](PatchList closed) -> Result<> {
+    if (job.patches) expected_rows += csv_of(closed, job.table_form(map.info()));
     return {};
   };
   const ClassWatcher watcher(map, job);
@@ -117,7 +117,7 @@ Result<> check_census(Store& store, const std::string& result_folder, const Requ
   TRY(check_document(result.document, report(totals, job, map.info(), absent)));
   if (job.labels) TRY(check_labels({store, result_folder}, job, map));
   return check_table(store, result.table, job, map.info(),
-                     csv_of(patches, job.table_form(map.info())));
+                     expected_rows);
 }
 
 Result<> check_import(Store& store, const std::string& map_folder, const CellSource& source) {

@@ -1,5 +1,6 @@
 #include "sim/requests.h"
 
+#include "metrics/measure.h"
 #include "support/drawn_map.h"
 #include "synth/synth.h"
 
@@ -42,6 +43,17 @@ Json draw_polygons(Shape map, Dice& dice) {
           {"features", features}};
 }
 
+// Any two of those that are declared, one for the table and one for the statistics.
+void draw_measures(Dice& dice, Json& body) {
+  const auto any = [&]() -> auto& { return all_measures()[dice.below(all_measures().size())]; };
+  body["patch_metrics"] = Json::array({any().name});
+  if (const MeasureKind& kind = any(); kind.has_statistics) {
+    body["metrics"] = Json::array({"np", kind.name, "medians"});
+  }
+  body["contrast"] = {{"10:20", 0.3}};
+  body["convention"] = dice.one_of({"fragstats", "landscapemetrics"});
+}
+
 }  // namespace
 
 Request draw_census(uint64_t number, Shape map, Dice& dice) {
@@ -55,6 +67,7 @@ Request draw_census(uint64_t number, Shape map, Dice& dice) {
     body["edge_depth"] = dice.between(1, 2);
     body["metrics"] = Json::array({"np", "ed", "tca", "ncore_sd", "dcore_md"});
   }
+  if (dice.chance(0.25)) draw_measures(dice, body);
   if (dice.chance(0.1)) body["min_cells"] = 2;
   if (dice.chance(0.2)) body["reclass"]["10"] = dice.one_of<Json>({Json(20), Json()});
   if (dice.chance(0.1)) {  // Too long for the ledger.

@@ -72,4 +72,23 @@ inline Job random_job(const Shape& map, std::mt19937_64& dice) {
   return job;
 }
 
+// Boxes and triangles, with vertices on centres and edges. Most regions have parts that lie apart.
+inline std::vector<Region> random_polygons(Shape map, std::mt19937_64& dice) {
+  const auto near = [&](int64_t side) {
+    return 0.5 * static_cast<double>(dice() % (2 * side + 8)) - 2;
+  };
+  std::vector<Region> regions(1 + dice() % 4);
+  for (Region& region : regions) {
+    region.name = std::to_string(&region - regions.data());
+    for (size_t parts = dice() % 4; parts > 0; --parts) {
+      const Vertex corner{near(map.cols), near(map.rows)};
+      const Vertex across{corner.x + near(map.cols) / 2 + 1.25, corner.y - near(map.rows) - 2.5};
+      Ring ring{corner, {across.x, corner.y}, across, {corner.x, across.y}, corner};
+      if (dice() % 2 == 0) ring.erase(ring.begin() + 1 + static_cast<int>(dice() % 3));
+      region.polygons.push_back({ring});
+    }
+  }
+  return regions;
+}
+
 }  // namespace patchcensus

@@ -36,7 +36,7 @@ inline Result<std::string> csv_of_parquet(std::string_view file) {
 }
 
 // Without a header, and without passing through Parquet.
-inline std::string csv_of(std::span<const Patch> patches, const TableForm& form,
+inline std::string csv_of(const PatchList& patches, const TableForm& form,
                           const std::string& region = "") {
   std::string csv;
   PatchRows rows(form, [&](const TableBatch& batch) -> Result<> {

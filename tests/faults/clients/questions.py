@@ -6,6 +6,12 @@ from dataclasses import dataclass, field
 CLASSES = range(10, 111, 10)
 LARGEST_TABLE_CELLS = 8_000_000
 LARGEST_LABELLED_CELLS = 4_000_000
+LARGEST_MEASURED_CELLS = 4_000_000
+
+MEASURES = (
+    {"metrics": ["np", "measures"], "patch_metrics": ["all"], "contrast": {"10:20": 0.3}},
+    {"metrics": ["np", "circle_md"], "patch_metrics": ["shape"], "convention": "landscapemetrics"},
+)
 
 # The first is the one that faults are aimed at.
 SMALL_MAPS = ("continent:2000x1500", "dense:900x700", "percolation:700x500", "ocean:2500x1300",
@@ -44,7 +50,15 @@ class Map:
             if random.random() < 0.25:
                 question.update(regions_question(random, *self.size))
             self.questions.append(question)
+        self._add_measures()
         return self
+
+    def _add_measures(self):
+        """Every fourth question is asked with patch metrics too, if `verify` can hold the map."""
+        if math.prod(self.size) > LARGEST_MEASURED_CELLS:
+            return
+        for number, question in enumerate(self.questions[::4]):
+            self.questions.append({**question, **MEASURES[number % len(MEASURES)]})
 
     def request(self, random, tiles=None, whole=False):
         """More `tiles` make the same question last longer."""

@@ -7,25 +7,6 @@
 namespace patchcensus {
 namespace {
 
-// Boxes and triangles, with vertices on centres and edges. Most regions have parts that lie apart.
-std::vector<Region> random_regions(Shape map, std::mt19937_64& dice) {
-  const auto near = [&](int64_t side) {
-    return 0.5 * static_cast<double>(dice() % (2 * side + 8)) - 2;
-  };
-  std::vector<Region> regions(1 + dice() % 4);
-  for (Region& region : regions) {
-    region.name = std::to_string(&region - regions.data());
-    for (size_t parts = dice() % 4; parts > 0; --parts) {
-      const Vertex corner{near(map.cols), near(map.rows)};
-      const Vertex across{corner.x + near(map.cols) / 2 + 1.25, corner.y - near(map.rows) - 2.5};
-      Ring ring{corner, {across.x, corner.y}, across, {corner.x, across.y}, corner};
-      if (dice() % 2 == 0) ring.erase(ring.begin() + 1 + static_cast<int>(dice() % 3));
-      region.polygons.push_back({ring});
-    }
-  }
-  return regions;
-}
-
 TEST(Regions, AnyTilingMatchesGdalsRasterizerAndThePlainLabeler) {
   for (uint64_t seed = 0; seed < 1'500; ++seed) {
     std::mt19937_64 dice(seed);
@@ -37,7 +18,7 @@ TEST(Regions, AnyTilingMatchesGdalsRasterizerAndThePlainLabeler) {
     job.tile = up_to(12);
     job.edge_depth = up_to(3) - 1;
     if (seed % 50 != 0) job.metrics = {"np", "te", "shape_sd", "tca", "ndca"};
-    const auto regions = random_regions(shape, dice);
+    const auto regions = random_polygons(shape, dice);
     const RegionSet set =
         RegionSet::place(regions, map.info(), job.frame(map.info()).bounds).value();
     ASSERT_EQ(run_regions(map, job, set, static_cast<int>(up_to(2))).value().regions,

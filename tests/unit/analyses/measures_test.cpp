@@ -1,0 +1,125 @@
+// Takes every declared measure through random maps and tilings, against its plain twin.
+#include <gmock/gmock.h>
+
+#include "support/full_census.h"
+#include "support/local_run.h"
+#include "support/parquet_file.h"
+
+namespace patchcensus {
+namespace {
+
+// The patch table's rows, from any thread and in any order.
+class Rows {
+ public:
+  Rows(const Job& job, const MapInfo& map) : form_(job.table_form(map)) {}
+
+  RegionHooks hooks() {
+    return {.patches = [this](const std::string& region, PatchList patches) -> Result<> {
+      const std::lock_guard lock(mutex_);
+      std::istringstream csv(csv_of(patches, form_, region));
+      for (std::string line; std::getline(csv, line);) lines.insert(line);
+      return {};
+    }};
+  }
+
+  std::multiset<std::string> lines;
+
+ private:
+  TableForm form_;
+  std::mutex mutex_;
+};
+
+// Square cells, oblong ones, a piece of the Earth, or a belt all the way round it.
+DrawnMap random_map(std::mt19937_64& dice) {
+  const auto up_to = [&](int64_t most) { return 1 + static_cast<int64_t>(dice() % most); };
+  const Shape shape{up_to(30), up_to(24)};
+  const std::vector<Code> codes{1, 2, 300, no_data};
+  DrawnMap map = dice() % 2 == 0 ? DrawnMap::random(shape, codes, dice)
+                                 : DrawnMap::blocky(shape, up_to(6), 30, codes, dice);
+  map.chunk = {up_to(12), up_to(12)};
+  const auto top_deg = static_cast<double>(up_to(120) - 30);
+  const auto rows = static_cast<double>(shape.rows);
+  const int64_t kind = up_to(5);
+  map.about.cell = {30, kind == 1 ? 20.0 : 30.0};
+  if (kind == 2) map.about.lay_on(on_earth(top_deg, -0.001, 0.002));
+  if (kind == 3 && shape.cols > 2) {
+    map.about.lay_on(on_earth(top_deg, -50 / rows, 360 / static_cast<double>(shape.cols)));
+  }
+  return map;
+}
+
+Job random_measuring_job(const MapInfo& map, std::mt19937_64& dice) {
+  const auto& kinds = all_measures();
+  Json request = {{"connectivity", dice() % 2 == 0 ? 4 : 8},
+                  {"convention", dice() % 2 == 0 ? "fragstats" : "landscapemetrics"},
+                  {"tile", 1 + dice() % 12},
+                  {"contrast", {{"1:2", 0.3}, {"2:300", 0}}},
+                  {"patch_metrics", {dice() % 2 == 0 ? "all" : kinds[dice() % kinds.size()].name}},
+                  {"metrics", {dice() % 4 == 0 ? "measures" : "np"}}};
+  if (dice() % 4 == 0) request["metrics"].push_back("medians");
+  if (dice() % 8 == 0) request["min_cells"] = 3;
+  Job job = job_from_json(request).value();
+  if (dice() % 2 == 0) job.window = random_job(map.shape, dice).window;
+  return job;
+}
+
+TEST(Measures, AnyTilingMatchesThePlainTwins) {
+  for (uint64_t seed = 0; seed < 1'500; ++seed) {
+    std::mt19937_64 dice(seed);
+    const DrawnMap map = random_map(dice);
+    const Job job = random_measuring_job(map.info(), dice);
+    Rows fast(job, map.info());
+    Inputs inputs = inputs_of(map, job);
+    inputs.sinks.patches = fast.hooks().patches;
+    const Json found = run_locally(inputs, 1 + static_cast<int>(seed % 3)).value().json;
+
+    Rows plain(job, map.info());
+    const Totals totals = run_reference(map, job, plain.hooks().of_region("")).value();
+    ASSERT_EQ(fast.lines, plain.lines) << "seed " << seed << ": " << job.request;
+    ASSERT_EQ(Json::diff(found, report(totals, job, map.info())), Json::array()) << "seed " << seed;
+  }
+}
+
+TEST(Measures, EachRegionMatchesThePlainTwins) {
+  for (uint64_t seed = 0; seed < 700; ++seed) {
+    std::mt19937_64 dice(seed);
+    const DrawnMap map = random_map(dice);
+    Job job = random_measuring_job(map.info(), dice);
+    job.region_field = "name";
+    const auto regions = random_polygons(map.info().shape, dice);
+    const RegionSet set(regions, job.frame(map.info()).bounds);
+    Rows fast(job, map.info());
+    Rows plain(job, map.info());
+    ASSERT_EQ(run_regions(map, job, set, 1 + static_cast<int>(seed % 3), fast.hooks()).value().regions,
+              run_regions_by_reference(map, job, regions, plain.hooks()).value().regions)
+        << "seed " << seed << ": " << job.request;
+    ASSERT_EQ(fast.lines, plain.lines) << "seed " << seed;
+  }
+}
+
+// The measured columns of the patch that has this many cells.
+std::vector<double> values_of(const DrawnMap& map, const Json& request, uint64_t cells) {
+  std::vector<double> values;
+  const auto keep = [&](PatchList patches) -> Result<> {
+    for (size_t i = 0; i < patches.size(); ++i) {
+      if (patches[i].area_cells == cells) values.assign(patches.row(i).begin(), patches.row(i).end());
+    }
+    return {};
+  };
+  Inputs inputs = inputs_of(map, job_from_json(request).value());
+  inputs.sinks.patches = [&](const std::string& /*region*/, PatchList some) { return keep(some); };
+  EXPECT_TRUE(run_locally(inputs, 1));
+  return values;
+}
+
+TEST(Measures, APatchAcrossTheAntimeridianHasItsCentroidAndBoxThere) {
+  DrawnMap map = DrawnMap::draw({"FFF....F",  //
+                                 "........"});
+  map.about.lay_on(on_earth(45, -45, 45));
+  map.about.transform = {-180, 45, 0, 45, 0, -45};
+  EXPECT_THAT(values_of(map, {{"patch_metrics", {"centroid", "bbox"}}, {"tile", 2}}, 4),
+              testing::ElementsAre(-135, 22.5, 135, 0, 315, 45));
+}
+
+}  // namespace
+}  // namespace patchcensus
