@@ -30,22 +30,27 @@ class DeclaredOptions(TypedDict, total=False):
     grid: int | str | None
     """Square regions with this side, in cells or with a unit: 500, 300m, 5km."""
     metrics: str | Iterable[str] | None
-    """Names, or default, cores, medians or all. `patchcensus metrics` explains them."""
+    """Names, or default, cores, measures, medians, all or everything. `patchcensus metrics`
+    explains them."""
     medians: bool | None
     """Also reports exact medians."""
     count_boundary: bool | None
     """Counts no-data and the map's edge in te and ed."""
     contrast: Mapping[tuple[int, int], float] | None
-    """Weights of pairs of classes, for cwed and teci: 10:20=0.3. Other pairs weigh 1."""
+    """Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1."""
     max_classes: int | None
     """The number of possible classes, for rpr."""
     edge_depth: int | None
     """Also reports core areas, which lie this many cells inside patches. Naming a core metric
     implies 1."""
+    convention: Literal["fragstats", "landscapemetrics"] | None
+    """Whose definition holds where the two programs differ; by default FRAGSTATS's."""
     tile: int | None
     """Labels the cells in tiles of at most this side. It never changes the answer."""
     patches: bool | None
     """A table of every patch."""
+    patch_metrics: str | Iterable[str] | None
+    """More columns for the patch table: names, or all."""
     min_area: float | None
     """Leaves patches of fewer hectares out of the patch table. Metrics still count them."""
     min_cells: int | None
@@ -71,8 +76,10 @@ OPTION_TYPES = {
     "contrast": "weights",
     "max_classes": "integer",
     "edge_depth": "integer",
+    "convention": "choice",
     "tile": "integer",
     "patches": "flag",
+    "patch_metrics": "names",
     "min_area": "number",
     "min_cells": "integer",
     "patch_classes": "classes",

@@ -14,7 +14,8 @@ namespace patchcensus {
 template <class T>
 void write_fields(Writer& out, const T& value) {
   if constexpr (std::same_as<T, Uint128> || std::same_as<T, Int128>) {
-    const auto low = static_cast<int64_t>(value);  // So that small numbers of either sign are short.
+    const auto low =
+        static_cast<int64_t>(value);  // So that small numbers of either sign are short.
     out.signed_number(low);
     out.signed_number(static_cast<int64_t>((static_cast<Uint128>(value) - low) >> 64));
   } else if constexpr (std::integral<T>) {

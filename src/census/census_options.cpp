@@ -56,7 +56,8 @@ std::vector<Option> metric_options() {
   return {
       {.name = "metrics",
        .type = names(),
-       .help = "Names, or default, cores, measures, medians, all or everything. `patchcensus metrics` explains them.",
+       .help = "Names, or default, cores, measures, medians, all or everything. `patchcensus "
+               "metrics` explains them.",
        .examples = metric_names,
        .store = [](const Json& v, Job& job) { job.metrics = v; }},
       {.name = "medians",
@@ -73,7 +74,8 @@ std::vector<Option> metric_options() {
        .store = [](const Json& v, Job& job) { job.metric_options.count_boundary = v; }},
       {.name = "contrast",
        .type = pair_weights(),
-       .help = "Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1.",
+       .help =
+           "Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1.",
        .store = [](const Json& v,
                    Job& job) { job.metric_options.contrast = pair_weights_from(v); }},
       {.name = "max_classes",
@@ -90,7 +92,8 @@ std::vector<Option> metric_options() {
        .help = "Whose definition holds where the two programs differ; by default FRAGSTATS's.",
        .store =
            [](const Json& v, Job& job) {
-             if (v == "landscapemetrics") job.metric_options.convention = Convention::landscapemetrics;
+             if (v == "landscapemetrics")
+               job.metric_options.convention = Convention::landscapemetrics;
            }},
       {.name = "tile",
        .type = whole_number(1),
@@ -169,7 +172,8 @@ Result<Job> job_from_json(const Json& json, std::span<const Option> options) {
   }
   TRY_ASSIGN(const auto named, select_metrics(job.metrics));
   TRY_ASSIGN(job.measures, choose_measures(job));
-  const bool needs_cores = job.measures.needs.cores || std::ranges::any_of(named, &Metric::needs_cores);
+  const bool needs_cores =
+      job.measures.needs.cores || std::ranges::any_of(named, &Metric::needs_cores);
   if (job.edge_depth == 0 && needs_cores) job.edge_depth = 1;
   return job;
 }

@@ -57,11 +57,11 @@ class Chooser {
 
 }  // namespace
 
-Result<MeasureChoice> choose_measures(                                      const Job& job) {
+Result<MeasureChoice> choose_measures(const Job& job) {
   Chooser chooser(job);
   for (const std::string& name : job.request.value("patch_metrics", std::vector<std::string>())) {
- TRY(chooser.add_columns(name));
-}
+    TRY(chooser.add_columns(name));
+  }
   TRY_ASSIGN(const auto metrics, select_metrics(job.metrics));
   for (const Metric* metric : metrics) {
     if (metric->measure) TRY(chooser.add_statistic(*metric));

@@ -60,7 +60,7 @@ struct Job {
   PatchFilter filter;
   std::optional<LabelWith> labels;  // If set, the job also makes a labelled map.
   int64_t edge_depth = 0;           // In cells. Zero if core areas are not wanted.
-  MeasureChoice measures;  // For the table and for `metrics`. See choose_measures.
+  MeasureChoice measures;           // For the table and for `metrics`. See choose_measures.
 
   // Each region is a landscape of its own. Polygons are too large to travel with the job.
   std::string region_field;  // Empty without polygons.
@@ -79,13 +79,19 @@ struct Job {
   }
 
   [[nodiscard]] bool has_regions() const { return grid || !region_field.empty(); }
-  [[nodiscard]] bool uses_index() const { return !tile && edge_depth == 0 && !measures.needs.cells; }
+  [[nodiscard]] bool uses_index() const {
+    return !tile && edge_depth == 0 && !measures.needs.cells;
+  }
   [[nodiscard]] Frame frame(const MapInfo& map) const {
     return frame(map, extent.value_or(window.value_or(map.rect())));
   }
   [[nodiscard]] Frame frame(const MapInfo& map, const Rect& bounds) const {
-    return {bounds, connectivity, map.ground.get(), edge_depth,
-            map.wraps && bounds.cols == map.shape.cols, measures.needs.margin ? 1 : 0};
+    return {bounds,
+            connectivity,
+            map.ground.get(),
+            edge_depth,
+            map.wraps && bounds.cols == map.shape.cols,
+            measures.needs.margin ? 1 : 0};
   }
   [[nodiscard]] SizeMetrics size_metrics(const MapInfo& map) const {
     return {map.cell, window.value_or(map.rect()).cell_count(), metric_options.convention};
@@ -96,7 +102,7 @@ struct Job {
   }
   [[nodiscard]] TableForm table_form(const MapInfo& map) const {
     return {map.cell,      edge_depth > 0, labels ? map.shape.cols : 0, has_regions(), geoparquet,
-            map.transform, map.crs_wkt, measures.table_columns()};
+            map.transform, map.crs_wkt,    measures.table_columns()};
   }
   [[nodiscard]] std::vector<size_t> median_measures() const;
 

@@ -67,7 +67,8 @@ Result<Totals> run_reference(const CellSource& source, const Job& job, const Cen
   labeler.finish(findings);
   TRY(settle());
   if (keeps_all) {
-    MeasuredRows rows = measure_plainly(job.measure_set(source.info()), all_codes, std::move(all_patches));
+    MeasuredRows rows =
+        measure_plainly(job.measure_set(source.info()), all_codes, std::move(all_patches));
     TRY(bookkeeper.settle(rows));
   }
   Totals totals = bookkeeper.take_totals();

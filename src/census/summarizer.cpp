@@ -44,7 +44,7 @@ Summarizer::Summarizer(const CellSource& source, const Job& job, CensusHooks hoo
       frame_(job.frame(source.info())),
       tile_(tile_shape(job)),
       tally_(job.size_metrics(source.info()), !job.median_measures().empty(), search),
- measures_(job.measure_set(source.info())) {}
+      measures_(job.measure_set(source.info())) {}
 
 Result<Summary> Summarizer::summarize(const Rect& rect) {
   if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");

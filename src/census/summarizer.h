@@ -79,7 +79,7 @@ class Summarizer {
   Tally tally_;
   Findings findings_;
   MeasureSet measures_;
-  std::vector<Patch> enclosed_;         // Patches from batches, which wait to be measured.
+  std::vector<Patch> enclosed_;  // Patches from batches, which wait to be measured.
   MeasuredRows rows_;
   MeasuredRows kept_;
   Result<> batches_kept_;  // The first failure to keep one.

@@ -54,11 +54,13 @@ std::string as_markdown() {
     page += fmt::format("| `{}` | {} | {} | {} | {} | {} |\n", m.name, level_text(m.level), m.unit,
                         marks_of(m), m.title, m.definition);
   }
-  page += "\n## For each patch\n\n`--patch-metrics` adds these columns to the patch table.\n\n"
-          "| Name | Columns | Unit | Needs | Definition |\n|---|---|---|---|---|\n";
+  page +=
+      "\n## For each patch\n\n`--patch-metrics` adds these columns to the patch table.\n\n"
+      "| Name | Columns | Unit | Needs | Definition |\n|---|---|---|---|---|\n";
   for (const MeasureKind& m : all_measures()) {
-    page += fmt::format("| `{}` | `{}` | {} | {} | {} |\n", m.name, fmt::join(m.columns, "`, `"), m.unit,
-                        m.option.empty() ? "" : '`' + flag_named(m.option) + '`', sentence_of(m));
+    page += fmt::format("| `{}` | `{}` | {} | {} | {} |\n", m.name, fmt::join(m.columns, "`, `"),
+                        m.unit, m.option.empty() ? "" : '`' + flag_named(m.option) + '`',
+                        sentence_of(m));
   }
   return page;
 }
@@ -71,7 +73,8 @@ std::string as_text() {
   }
   text += "\nFor each patch, with --patch-metrics:\n\n";
   for (const MeasureKind& m : all_measures()) {
-    text += fmt::format("{:<10} {}{}\n{:<10} {}\n", m.name, m.title, m.unit.empty() ? "" : ", " + m.unit, "", sentence_of(m));
+    text += fmt::format("{:<10} {}{}\n{:<10} {}\n", m.name, m.title,
+                        m.unit.empty() ? "" : ", " + m.unit, "", sentence_of(m));
   }
   return text;
 }

@@ -55,7 +55,9 @@ struct PatchBatch {
 struct PatchList : std::span<const Patch> {
   template <std::convertible_to<std::span<const Patch>> Patches>
   PatchList(const Patches& patches, std::span<const double> rows = {})
-      : span(std::span<const Patch>(patches)), values(rows.data()), width(empty() ? 0 : rows.size() / size()) {}
+      : span(std::span<const Patch>(patches)),
+        values(rows.data()),
+        width(empty() ? 0 : rows.size() / size()) {}
 
   [[nodiscard]] std::span<const double> row(size_t i) const { return {values + i * width, width}; }
 

@@ -26,7 +26,8 @@ struct MeasuredPart {
   }
 };
 
-// A summary with its measured part, if the measures read cells. docs/internals/formats.md gives the layout.
+// A summary with its measured part, if the measures read cells. docs/internals/formats.md gives the
+// layout.
 void write(Writer& out, const Summary& summary, const MeasureSet& measures);
 [[nodiscard]] Summary read_summary(Reader& in, const Frame& frame, const MeasureSet& measures);
 

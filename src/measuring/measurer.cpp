@@ -54,7 +54,7 @@ void Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const {
   for (const PatchFacts& facts : pieces.facts()) {
     const size_t entry = part.entries.size();
     part.entries.push_back({facts});
-    const Piece piece{pieces.runs_of(entry), facts.box, tile.cells, facts};
+    const PatchPiece piece{pieces.runs_of(entry), facts.box, tile.cells, facts};
     measures_.for_each([&](const Measure& measure, size_t i) {
       measure.add({*part.states[i], entry}, piece, 0);
     });

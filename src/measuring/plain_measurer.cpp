@@ -22,7 +22,9 @@ class PlainLandscape {
     const int64_t shift = within_one_turn(west_end.col) - west_end.col;
     for (Cell& cell : cells) cell.col += shift;
     PatchFacts facts{
-        patch.first, patch.code, patch.size(),
+        patch.first,
+        patch.code,
+        patch.size(),
         {west_end.col + shift, top.row, east_end.col + 1 - west_end.col, bottom.row + 1 - top.row}};
     if (context_.circles_the_globe(facts)) {
       facts.box = {bounds_.col, facts.box.row, bounds_.cols, facts.box.rows};

@@ -53,7 +53,9 @@ void TilePieces::sort_runs(const Cells& cells, const Rect& tile, const Scan& sca
       span = {span.row, std::min(span.col, run.col), std::max(span.end_col, run.end_col)};
       size += run.length() * cell_sizes[run.row - tile.row];
     }
-    facts_[piece] = {place_of(runs.front().col, span.row), facts_[piece].code, size,
+    facts_[piece] = {place_of(runs.front().col, span.row),
+                     facts_[piece].code,
+                     size,
                      {span.col, span.row, span.length(), runs.back().row + 1 - span.row}};
   }
 }

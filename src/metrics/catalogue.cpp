@@ -39,8 +39,9 @@ const std::vector<Metric>& all_metrics() {
                                          "condent",  "mutinf", "relmutinf", "shape", "contig"};
     const std::set<std::string> counts{"np", "pr", "ndca"};
     std::vector<Metric> all;
-    for (const auto& chapter : {patch_sum_metrics(), edge_metrics(), diversity_metrics(),
-                                patch_statistic_metrics(), core_area_metrics(), measure_metrics()}) {
+    for (const auto& chapter :
+         {patch_sum_metrics(), edge_metrics(), diversity_metrics(), patch_statistic_metrics(),
+          core_area_metrics(), measure_metrics()}) {
       all.insert(all.end(), chapter.begin(), chapter.end());
     }
     for (Metric& metric : all) {

@@ -32,7 +32,7 @@ Sample sample_of(CoreMetric metric, const Subject& subject, const SizeMetrics& s
                 .count = of_patches ? subject.totals.patches : totals.cores,
                 .size = of_patches ? subject.totals.size() : core_size_of(subject),
                 .unit = size_metrics.unit_of(area),
- .stands_for = measure_of(metric)};
+                .stands_for = measure_of(metric)};
   if (metric == patch_core_share) sample.unit = 100 / core_share_scale;
   if (metric == patch_core_count) sample.unit = 1;
 

@@ -12,7 +12,7 @@ struct MetricOptions {
   std::map<std::pair<Code, Code>, double> contrast;  // By lower and higher code; 1 if not named.
   std::optional<int64_t> max_classes;                // For RPR.
   Convention convention = Convention::fragstats;
-  std::map<MedianKey, double> medians;               // What a MedianSearch found, in fixed point.
+  std::map<MedianKey, double> medians;  // What a MedianSearch found, in fixed point.
 };
 
 // One class, or all of them together.

@@ -35,7 +35,7 @@ struct PatchFacts {
 };
 
 // As much of a patch as hangs together within one tile.
-struct Piece {
+struct PatchPiece {
   std::span<const CellRun> runs;  // In row-major order.
   Rect box;
   const Cells& cells;  // The tile's. They have a margin of one cell, if the measure needs that.
@@ -106,7 +106,7 @@ class Measure {
   [[nodiscard]] virtual std::unique_ptr<MeasureStates> blank_states(size_t count) const = 0;
 
   // These two first move what they add `shift_cols` to the east.
-  virtual void add(At to, const Piece& piece, int64_t shift_cols) const = 0;
+  virtual void add(At to, const PatchPiece& piece, int64_t shift_cols) const = 0;
   virtual void combine(At to, At from, int64_t shift_cols) const = 0;
 
   virtual void add_plainly(At to, const PlainPatch& patch) const = 0;

@@ -7,7 +7,7 @@
 //         Uint128 sum = 0;
 //         auto fields() { return std::tie(sum); }
 //       };
-//       State of(const Piece&) const;
+//       State of(const PatchPiece&) const;
 //       State plainly(const PlainPatch&) const;  // The slow, obvious twin, for `verify`.
 //       void combine(State&, const State&) const;
 //       void shift(State&, int64_t cols) const;  // Only if the state holds columns.
@@ -31,7 +31,7 @@ class MeasureWithState final : public Measure {
   [[nodiscard]] std::unique_ptr<MeasureStates> blank_states(size_t count) const override {
     return std::make_unique<States>(count);
   }
-  void add(At to, const Piece& piece, int64_t shift_cols) const override {
+  void add(At to, const PatchPiece& piece, int64_t shift_cols) const override {
     absorb(to, rules_.of(piece), shift_cols);
   }
   void combine(At to, At from, int64_t shift_cols) const override {
@@ -87,7 +87,7 @@ struct WithEmptyState {
   struct State {
     static auto fields() { return std::tie(); }
   };
-  static State of(const Piece& /*piece*/) { return {}; }
+  static State of(const PatchPiece& /*piece*/) { return {}; }
   static State plainly(const PlainPatch& /*patch*/) { return {}; }
   static void combine(State& /*state*/, const State& /*other*/) {}
   void finish(const State& /*state*/, const FinishedPatch& patch, std::span<double> values) const {

@@ -48,8 +48,7 @@ template <CellShape Cells>
   measures.values[perim] =
       by_row ? static_cast<Int128>(patch_size.ground_length) : rounded(length * perimeter_scale_);
   measures.values[para] = rounded(length / size * ratio_scale_);
-  measures.values[shape] =
-      rounded(faces / compact_faces * fraction_scale);
+  measures.values[shape] = rounded(faces / compact_faces * fraction_scale);
   measures.values[frac] = rounded(dimension * fraction_scale);
   measures.ln_area = rounded(ln_size * fraction_scale);
   measures.ln_perimeter = rounded(ln_length * fraction_scale);

@@ -76,7 +76,8 @@ void add_statistics(const Metric& measure, size_t number,
     metric.formula = [=](const Subject& subject, const Landscape& land) {
       Sample sample = sample_of(subject, land);
       sample.follows_fragstats = land.size_metrics.follows_fragstats();
-      const auto found = land.options.medians.find({subject.code.value_or(no_data), sample.stands_for.value_or(number)});
+      const auto found = land.options.medians.find(
+          {subject.code.value_or(no_data), sample.stands_for.value_or(number)});
       if (found != land.options.medians.end()) sample.median = found->second;
       return sample.count == 0 ? undefined : statistic.of(sample) * (relative ? 1 : sample.unit);
     };

@@ -102,7 +102,7 @@ struct Totals {
   std::map<std::pair<Code, Code>, EdgeFaces> edges;  // By Edge's low and high.
   std::map<Code, CoreTotals> cores;
   std::map<std::pair<Code, size_t>, MeasureTotals> measured;  // By class, and as in Subject.
-  std::map<MedianKey, ValueHistogram> values;  // Only in a MedianSearch.
+  std::map<MedianKey, ValueHistogram> values;                 // Only in a MedianSearch.
 
   void operator+=(const Totals& other);
   bool operator==(const Totals&) const = default;
@@ -124,7 +124,8 @@ struct Totals {
 // Whether a rectangle's books balance. Each cell is no-data or in one patch; and for each class,
 // the perimeters that the union-find added up equal the faces that were counted between classes and
 // on the rims. A part counted twice or a seam subtracted twice breaks one or the other. Likewise,
-// the patches own to exactly the cores that were found, and once all is closed, true lengths agree and each measure has seen each patch.
+// the patches own to exactly the cores that were found, and once all is closed, true lengths agree
+// and each measure has seen each patch.
 [[nodiscard]] bool is_conserved(const Summary& summary, const Totals& totals);
 
 }  // namespace patchcensus

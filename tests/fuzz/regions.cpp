@@ -137,7 +137,8 @@ Seeds region_answer_seeds() {
     RegionSummarizer summarizer = summarizer_into(entries);
     seeds.push_back(encode(RegionAnswer{summarize_half(summarizer, west_half),
                                         {{"job/1.patches", 1, 2, {3, {{2, 4, 1, 0, "a", "z"}}}}},
-                                        entries.finish(max_inline_bytes).value()}, no_measures()));
+                                        entries.finish(max_inline_bytes).value()},
+                           no_measures()));
   }
   return seeds;
 }

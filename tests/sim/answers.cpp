@@ -116,8 +116,7 @@ Result<> check_census(Store& store, const std::string& result_folder, const Requ
   TRY_ASSIGN(const auto absent, watcher.absent());
   TRY(check_document(result.document, report(totals, job, map.info(), absent)));
   if (job.labels) TRY(check_labels({store, result_folder}, job, map));
-  return check_table(store, result.table, job, map.info(),
-                     expected_rows);
+  return check_table(store, result.table, job, map.info(), expected_rows);
 }
 
 Result<> check_import(Store& store, const std::string& map_folder, const CellSource& source) {

@@ -16,7 +16,7 @@ constexpr uint64_t cost_of_measures = 64;
 
 Result<Cost> check(const Job& job, std::span<const MapInfo> /*maps*/) {
   return Cost{(job.edge_depth > 0 ? cost_of_cores + job.edge_depth : 1) +
- (job.measures.needs.cells ? cost_of_measures : 0)};
+              (job.measures.needs.cells ? cost_of_measures : 0)};
 }
 
 Result<PassPointer> open_pass(Inputs inputs, std::string_view carried) {

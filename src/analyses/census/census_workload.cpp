@@ -84,8 +84,8 @@ class CensusReducer final : public Reducer<CensusAnswer> {
 Result<std::optional<MedianSearch>> median_search_for(const Inputs& inputs,
                                                       std::string_view carried) {
   std::vector<size_t> measures = inputs.job.median_measures();
-  const bool keeps_outlines =
-      inputs.is_local && !has_index(inputs) && !inputs.job.has_many_distinct_values(inputs.map->info());
+  const bool keeps_outlines = inputs.is_local && !has_index(inputs) &&
+                              !inputs.job.has_many_distinct_values(inputs.map->info());
   if (measures.empty() || keeps_outlines) return std::nullopt;
   TRY_ASSIGN(MedianSearch search, carried.empty() ? MedianSearch() : decode_median_search(carried));
   search.measures = std::move(measures);

@@ -20,7 +20,8 @@ struct RegionAnswer {
 // Fails unless it is well formed, is for `rect`, and each open region's cells and faces are
 // conserved.
 [[nodiscard]] Result<RegionAnswer> decode_region_answer(std::string_view bytes, const Rect& rect,
-                                                        const RegionSet& set, const MeasureSet& measures);
+                                                        const RegionSet& set,
+                                                        const MeasureSet& measures);
 
 // Those of one task, or without a scope all of the job's. `kept` is those, if they are at hand.
 [[nodiscard]] Result<std::shared_ptr<const RegionSet>> load_regions(

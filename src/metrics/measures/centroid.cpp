@@ -16,12 +16,12 @@ struct Centroid {
     auto fields() { return std::tie(size, cols, rows); }
   };
 
-  [[nodiscard]] State of(const Piece& piece) const {
+  [[nodiscard]] State of(const PatchPiece& piece) const {
     State sums;
     for (const CellRun& run : piece.runs) {
       const Uint128 size = Uint128{job.size_of_cell(run.row)} * run.length();
-      combine(sums, {size, size * (int64_t{run.col} + run.end_col),
-                     size * (2 * int64_t{run.row} + 1)});
+      combine(sums,
+              {size, size * (int64_t{run.col} + run.end_col), size * (2 * int64_t{run.row} + 1)});
     }
     return sums;
   }

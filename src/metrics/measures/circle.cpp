@@ -113,7 +113,7 @@ struct Circle {
   };
 
   // Only the ends of each row can be on the hull.
-  static State of(const Piece& piece) {
+  static State of(const PatchPiece& piece) {
     thread_local std::vector<Corner> corners;
     corners.clear();
     for (const CellRun& run : piece.runs) {

@@ -35,7 +35,7 @@ struct EdgeContrast {
     return job.frame.ground != nullptr ? job.frame.length(line, 1, upright) : 1;
   }
 
-  [[nodiscard]] State of(const Piece& piece) const {
+  [[nodiscard]] State of(const PatchPiece& piece) const {
     const uint8_t own = piece.byte();
     const auto weight_along = [&](int64_t row, int64_t col, int64_t end_col) {
       uint64_t sum = 0;

@@ -90,8 +90,9 @@ TEST(Measures, EachRegionMatchesThePlainTwins) {
     const RegionSet set(regions, job.frame(map.info()).bounds);
     Rows fast(job, map.info());
     Rows plain(job, map.info());
-    ASSERT_EQ(run_regions(map, job, set, 1 + static_cast<int>(seed % 3), fast.hooks()).value().regions,
-              run_regions_by_reference(map, job, regions, plain.hooks()).value().regions)
+    ASSERT_EQ(
+        run_regions(map, job, set, 1 + static_cast<int>(seed % 3), fast.hooks()).value().regions,
+        run_regions_by_reference(map, job, regions, plain.hooks()).value().regions)
         << "seed " << seed << ": " << job.request;
     ASSERT_EQ(fast.lines, plain.lines) << "seed " << seed;
   }
@@ -102,7 +103,8 @@ std::vector<double> values_of(const DrawnMap& map, const Json& request, uint64_t
   std::vector<double> values;
   const auto keep = [&](PatchList patches) -> Result<> {
     for (size_t i = 0; i < patches.size(); ++i) {
-      if (patches[i].area_cells == cells) values.assign(patches.row(i).begin(), patches.row(i).end());
+      if (patches[i].area_cells == cells)
+        values.assign(patches.row(i).begin(), patches.row(i).end());
     }
     return {};
   };

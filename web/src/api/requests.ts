@@ -15,22 +15,26 @@ export interface CensusRequest {
   region_field?: string;
   /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
   grid?: number | string;
-  /** Names, or default, cores, medians or all. `patchcensus metrics` explains them. */
+  /** Names, or default, cores, measures, medians, all or everything. `patchcensus metrics` explains them. */
   metrics?: string[];
   /** Also reports exact medians. */
   medians?: boolean;
   /** Counts no-data and the map's edge in te and ed. */
   count_boundary?: boolean;
-  /** Weights of pairs of classes, for cwed and teci: 10:20=0.3. Other pairs weigh 1. */
+  /** Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1. */
   contrast?: Record<string, number>;
   /** The number of possible classes, for rpr. */
   max_classes?: number;
   /** Also reports core areas, which lie this many cells inside patches. Naming a core metric implies 1. */
   edge_depth?: number;
+  /** Whose definition holds where the two programs differ; by default FRAGSTATS's. */
+  convention?: "fragstats" | "landscapemetrics";
   /** Labels the cells in tiles of at most this side. It never changes the answer. */
   tile?: number;
   /** A table of every patch. */
   patches?: boolean;
+  /** More columns for the patch table: names, or all. */
+  patch_metrics?: string[];
   /** Leaves patches of fewer hectares out of the patch table. Metrics still count them. */
   min_area?: number;
   /** Leaves patches of fewer cells out of the patch table. */
