@@ -42,14 +42,18 @@ def test_csv_is_the_tidy_table_of_the_same_numbers(cli):
 
 def test_metrics_are_listed_and_can_be_chosen(cli):
     path = save("map.tif", land(50, 50))
-    everything = metrics_of(cli.census(path, "--metrics", "all", "--edge-depth", 1))
+    weights = "--contrast", "1:2=0.5"
+    everything = metrics_of(cli.census(path, "--metrics", "everything", *weights))
     names = {name for _, name in everything}
-    assert names == set(re.findall(r"^([a-z_]+) ", cli("metrics"), re.MULTILINE))
+    assert names == set(re.findall(r"^([a-z_]+) ", cli("metrics").split("For each patch")[0], re.M))
     assert names <= set(cli("run", "--help").split())
     default = {name for _, name in metrics_of(cli.census(path, "--edge-depth", 1))}
-    assert names - default == {name for name in names if name.endswith("_md")}
+    usual = {name for _, name in metrics_of(cli.census(path, "--metrics", "all", "--edge-depth", 1))}
+    assert usual - default == {name for name in usual if name.endswith("_md")}
+    measured = {name for _, name in metrics_of(cli.census(path, "--metrics", "measures,medians"))}
+    assert names == usual | measured
     for name in names:
-        alone = metrics_of(cli.census(path, "--metrics", name))
+        alone = metrics_of(cli.census(path, "--metrics", name, *weights))
         assert alone == {key: value for key, value in everything.items() if key[1] == name}
 
 
