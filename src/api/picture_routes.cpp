@@ -22,6 +22,7 @@ Result<Response> layout_of(const MapPictures& map) {
                         {"transform", info.transform},
                         {"crs", info.crs_wkt},
                         {"warnings", info.warnings},
+                        {"wraps", info.wraps},
                         {"picture_side", picture_side},
                         {"top_level", map.top_level()}});
 }

@@ -1,6 +1,6 @@
 import "ol/ol.css";
 import { render } from "preact";
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useErrorBoundary, useState } from "preact/hooks";
 import { get, getCatalogue, session, type Catalogue } from "./api/client";
 import type { Caller } from "./api/types";
 import { href, param, setParams, useRoute } from "./route";
@@ -11,24 +11,27 @@ import "./styles/views.css";
 import logo from "./ui/logo.svg";
 import { Awaiting } from "./ui/notice";
 import { useLoad } from "./ui/use_load";
+import { CensusView } from "./views/census";
 import { ClusterView } from "./views/cluster";
 import { CompareView } from "./views/compare";
 import { JobView } from "./views/job";
 import { JobsView } from "./views/jobs";
 import { MapsView } from "./views/maps";
-import { NewCensusView } from "./views/new_census";
 import { SignIn } from "./views/sign_in";
 
 function View({ route, catalogue }: { route: string[]; catalogue: Catalogue }) {
   const [place, first, second] = route;
+  const [crash] = useErrorBoundary((error) => reportError(error));
+  if (crash) {
+    const sentence = `This view cannot be shown (${crash}); if a link led here, ask for it again.`;
+    return <Awaiting error={new Error(sentence)} />;
+  }
   if (place === "cluster") return <ClusterView jobId={first} />;
   if (place === "jobs" && second)
     return <CompareView ids={[first, second]} catalogue={catalogue} />;
   if (place === "jobs" && first) return <JobView id={first} catalogue={catalogue} />;
   if (place === "jobs") return <JobsView />;
-  if (place === "maps" && first) {
-    return <NewCensusView name={first} likeJob={second} catalogue={catalogue} />;
-  }
+  if (place === "maps" && first) return <CensusView name={first} catalogue={catalogue} />;
   return <MapsView />;
 }
 

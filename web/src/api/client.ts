@@ -70,12 +70,33 @@ export function jobPath(id: string): string {
   return `/v1/jobs/${encodeURIComponent(id)}`;
 }
 
-export async function submit(raster: string, request: CensusRequest): Promise<Job> {
-  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  const body = JSON.stringify({ raster, ...request });
-  return (
-    await send("/v1/jobs", { method: "POST", headers: { "Idempotency-Key": key }, body })
-  ).json();
+/** With this header, a request takes effect once however often it is sent. */
+export function newKey() {
+  return { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
+}
+
+export async function post<T>(path: string, document: object): Promise<T> {
+  const body = JSON.stringify(document);
+  return (await send(path, { method: "POST", headers: newKey(), body })).json();
+}
+
+export function submit(raster: string, request: CensusRequest): Promise<Job> {
+  return post("/v1/jobs", { ...request, raster });
+}
+
+export function cancel(id: string): Promise<unknown> {
+  return send(`${jobPath(id)}/cancel`, { method: "POST" });
+}
+
+/** Waits until a job is done, and throws its reason if it fails. The signal cancels the job. */
+export async function finished(job: Job, signal: AbortSignal, onProgress?: (job: Job) => void) {
+  while (job.state === "pending") {
+    if (signal.aborted) await cancel(job.id).catch(() => {});
+    signal.throwIfAborted();
+    onProgress?.(job);
+    job = await get<Job>(`${jobPath(job.id)}?wait=0.3`);
+  }
+  if (job.reason) throw new Error(job.reason);
 }
 
 export type Catalogue = Map<string, Metric>;

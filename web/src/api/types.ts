@@ -35,6 +35,8 @@ export interface Layout {
   transform: number[];
   crs: string;
   warnings: string[];
+  /** Whether the map spans 360 degrees, so that its last column touches its first. */
+  wraps: boolean;
   picture_side: number;
   top_level: number;
 }

@@ -21,7 +21,7 @@ interface ClassEditorProps {
 
 export function ClassEditor({ layout, reclass, onChange }: ClassEditorProps) {
   const own = new Groups(layout);
-  const groups = new Groups(layout, reclass);
+  const groups = new Groups(layout, { reclass });
   const choices = (code: number): [number | null, string][] => [
     [code, "Keep"],
     [null, "Leave out"],

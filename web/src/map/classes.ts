@@ -1,5 +1,5 @@
 // The classes as a job sees them: the map's own, after regrouping.
-import type { Layout, Reclass } from "../api/types";
+import type { CensusRequest, Layout } from "../api/types";
 
 export interface Group {
   code: number;
@@ -12,7 +12,7 @@ export class Groups {
   readonly ofClass: (Group | undefined)[];
   private readonly byCode = new Map<number, Group>();
 
-  constructor(layout: Layout | undefined, reclass: Reclass = {}) {
+  constructor(layout: Layout | undefined, { reclass = {} }: CensusRequest = {}) {
     const classes = layout?.classes ?? [];
     const target = (code: number) => (code in reclass ? reclass[code] : code);
     for (const code of new Set(classes.map((each) => target(each.class)))) {

@@ -1,4 +1,5 @@
 import { ScaleLine, Zoom, ZoomToExtent } from "ol/control";
+import type { Extent } from "ol/extent";
 import { defaults } from "ol/interaction/defaults";
 import TileLayer from "ol/layer/Tile";
 import OlMap from "ol/Map";
@@ -6,14 +7,21 @@ import View from "ol/View";
 import { createContext, type ComponentChildren } from "preact";
 import { useContext, useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Rect } from "../api/types";
+import { numbersParam, setParams } from "../route";
 import { Problem } from "../ui/notice";
 import type { Groups } from "./classes";
 import { paletteOf, PictureSource } from "./pictures";
 import type { Plane } from "./plane";
 
-export const MARGIN = [64, 28, 64, 28];
+const MARGIN = [64, 28, 64, 28];
 
-const Surface = createContext<{ map: OlMap; plane: Plane }>(undefined!);
+interface Surface {
+  map: OlMap;
+  plane: Plane;
+  flyTo: (extent: Extent) => void;
+}
+
+const Surface = createContext<Surface>(undefined!);
 
 /** For the children of a MapView. */
 export function useSurface() {
@@ -68,6 +76,24 @@ function PlaceUnderPointer() {
   return <div class="place">{text || plane.crsName}</div>;
 }
 
+/** The cells that are in sight, be they on the map or beside it. */
+function rectInSight({ map, plane }: Surface): number[] {
+  const [west, south, east, north] = map.getView().calculateExtent(map.getSize());
+  const [[col, row], [endCol, endRow]] = [plane.cellAt([west, north]), plane.cellAt([east, south])];
+  return [col, row, endCol - col, endRow - row].map(Math.round);
+}
+
+/** A view that came with a link stays put, while the rest loads, until the reader does something. */
+function surfaceOf(plane: Plane, map: OlMap, pinned: boolean): Surface {
+  for (const act of ["pointerdown", "keydown", "drop", "change"]) {
+    addEventListener(act, () => (pinned = false), { capture: true, once: true });
+  }
+  const flyTo = (extent: Extent) => {
+    if (!pinned) map.getView().fit(extent, { duration: 500, padding: MARGIN, minResolution: 1 / 24 });
+  };
+  return { map, plane, flyTo };
+}
+
 interface MapViewProps {
   plane: Plane;
   groups: Groups;
@@ -75,23 +101,32 @@ interface MapViewProps {
   /** What is in sight at first. */
   start?: Rect;
   view?: View;
+  /** Whether the page's address says what is in sight. */
+  inLink?: boolean;
   children?: ComponentChildren;
 }
 
 /** Requires: a new `key` with each new plane. */
-export function MapView({ plane, groups, focus, start, view, children }: MapViewProps) {
+export function MapView({ plane, groups, focus, start, view, inLink, children }: MapViewProps) {
   const place = useRef<HTMLDivElement>(null);
   const [problem, setProblem] = useState<Error>();
   const source = useMemo(() => new PictureSource(plane, setProblem), []);
-  const surface = useMemo(() => ({ plane, map: mapOf(plane, source, view ?? viewOf(plane)) }), []);
+  const linked = useMemo(() => (inLink ? (numbersParam("view", 4) as Rect) : undefined), []);
+  const surface = useMemo(
+    () => surfaceOf(plane, mapOf(plane, source, view ?? viewOf(plane)), !!linked),
+    [],
+  );
   const palette = paletteOf(groups, focus);
   useLayoutEffect(() => source.setPalette(palette), [palette.join()]);
   useLayoutEffect(() => {
-    surface.map.setTarget(place.current!);
-    surface.map
-      .getView()
-      .fit(plane.extentOf(start ?? plane.whole), { padding: MARGIN, size: surface.map.getSize() });
-    return () => surface.map.setTarget(undefined);
+    const { map } = surface;
+    map.setTarget(place.current!);
+    map.getView().fit(plane.extentOf(linked ?? start ?? plane.whole), {
+      padding: linked ? undefined : MARGIN,
+      size: map.getSize(),
+    });
+    if (inLink) map.on("moveend", () => setParams({ view: rectInSight(surface).join() }));
+    return () => map.setTarget(undefined);
   }, []);
   return (
     <div class="map">

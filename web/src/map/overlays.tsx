@@ -7,10 +7,10 @@ import VectorLayer from "ol/layer/Vector";
 import VectorSource from "ol/source/Vector";
 import type { FlatStyleLike } from "ol/style/flat";
 import { useEffect, useMemo } from "preact/hooks";
-import type { Part, Patch, Rect } from "../api/types";
+import type { Part, Rect } from "../api/types";
 import { Swatch } from "../ui/controls";
 import type { Groups } from "./classes";
-import { MARGIN, useSurface } from "./map_view";
+import { useSurface } from "./map_view";
 
 const INK = "#14231c";
 export const OUTLINE = [
@@ -86,21 +86,16 @@ export function PartVeils({ parts }: { parts: Pick<Part, "rect" | "done">[] }) {
   return null;
 }
 
-/** Flies to a patch. Its first cell is on its top row, and its area suggests how far it reaches. */
-export function PatchPin({ patch }: { patch: Patch }) {
-  const { map, plane } = useSurface();
+export function Pin({ cell: [col, row] }: { cell: number[] }) {
+  const { plane } = useSurface();
   const pin = {
-    "circle-radius": 7,
+    "circle-radius": 4,
     "circle-fill-color": "white",
     "circle-stroke-color": INK,
-    "circle-stroke-width": 3,
+    "circle-stroke-width": 2,
   };
-  useShapes(pin, [new Feature(new Point(plane.pointAt(patch.col + 0.5, patch.row + 0.5)))]);
-  useEffect(() => {
-    const reach = Math.max(10, 1.5 * Math.sqrt(patch.cells));
-    const around = plane.extentOf([patch.col - reach, patch.row - reach / 4, 2 * reach, 2 * reach]);
-    map.getView().fit(plane.extentOf(plane.rectOf(around)!), { duration: 700, padding: MARGIN });
-  }, [patch]);
+  const point = new Point(plane.pointAt(col + 0.5, row + 0.5));
+  useShapes(pin, [new Feature(point)]).setZIndex(1);
   return null;
 }
 

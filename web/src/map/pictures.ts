@@ -11,10 +11,11 @@ const FADED_ALPHA = 0x24;
 /** For each byte of a picture, its pixel as a canvas holds it. All but `focus` are faded. */
 export function paletteOf(groups: Groups, focus?: number): Uint32Array {
   const channels = new Uint8Array(256 * 4);
+  const focused = groups.all.some(({ code }) => code === focus);
   groups.ofClass.forEach((group, byte) => {
     if (!group) return;
     const rgb = parseInt(group.colour.slice(1), 16);
-    const alpha = focus === undefined || focus === group.code ? 0xff : FADED_ALPHA;
+    const alpha = !focused || focus === group.code ? 0xff : FADED_ALPHA;
     channels.set([rgb >> 16, rgb >> 8, rgb, alpha], byte * 4);
   });
   return new Uint32Array(channels.buffer);

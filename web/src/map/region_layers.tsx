@@ -3,7 +3,7 @@ import type Feature from "ol/Feature";
 import type MapBrowserEvent from "ol/MapBrowserEvent";
 import { useEffect, useMemo } from "preact/hooks";
 import { number } from "../ui/format";
-import { MARGIN, useSurface } from "./map_view";
+import { useSurface } from "./map_view";
 import { OUTLINE, useShapes } from "./overlays";
 
 // From low to high, and in that order for the colour-blind too.
@@ -14,14 +14,14 @@ export function RegionOutlines({ shapes }: { shapes: Feature[] }) {
   return null;
 }
 
-/** Moves the map to the shapes, whenever they are others. */
+/** Moves the map to the shapes once. A new `key` moves it again. */
 export function InSight({ shapes }: { shapes: Feature[] }) {
-  const { map } = useSurface();
+  const { flyTo } = useSurface();
   useEffect(() => {
     const all = createEmpty();
     for (const shape of shapes) extend(all, shape.getGeometry()?.getExtent() ?? all);
-    if (!isEmpty(all)) map.getView().fit(all, { duration: 500, padding: MARGIN });
-  }, [shapes]);
+    if (!isEmpty(all)) flyTo(all);
+  }, []);
   return null;
 }
 

@@ -84,7 +84,7 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
       </p>
       {!job.request.patches && (
         <p class="meaning">
-          For a row for each patch, run it again with “Keep a table of every patch”.
+          For a row for each patch, run the census with “Keep a table of every patch”.
         </p>
       )}
       <Problem error={action.error} />

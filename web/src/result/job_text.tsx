@@ -1,5 +1,9 @@
-import type { Job } from "../api/types";
-import { count, number } from "../ui/format";
+import { cancel } from "../api/client";
+import type { Job, Result } from "../api/types";
+import { href } from "../route";
+import { count, duration, moment, number } from "../ui/format";
+import { Notice, Problem } from "../ui/notice";
+import { useAction } from "../ui/use_action";
 
 /** What was asked, in a few words each. */
 export function requestWords({ kind, request }: Job): string[] {
@@ -15,6 +19,7 @@ export function requestWords({ kind, request }: Job): string[] {
     targets.length > leftOut && `${count(targets.length - leftOut, "class", "classes")} regrouped`,
     leftOut > 0 && `${count(leftOut, "class", "classes")} left out`,
     request.edge_depth && `edge depth ${request.edge_depth}`,
+    request.min_cells && `patches of ${count(request.min_cells, "cell")} or more`,
     request.count_boundary && "boundary as edge",
   ].filter((words) => typeof words === "string");
 }
@@ -36,4 +41,49 @@ export function StateBadge({ job }: { job: Job }) {
   const text =
     job.state === "pending" ? pending : job.cause === "cancelled" ? "cancelled" : job.state;
   return <span class={`badge ${job.state}`}>{text}</span>;
+}
+
+export function JobSummary({ job, result }: { job: Job; result?: Result }) {
+  return (
+    <p class="muted">
+      <a href={href("jobs", job.id)} title="This job's own address">
+        {job.user}, {moment(job.submitted)}
+      </a>
+      {" · "}
+      <a href={href("cluster", job.id)} title="See its timeline">
+        {result ? `computed in ${duration(result.run.seconds)}` : "timeline"}
+      </a>
+      {result?.digest && (
+        <>
+          {" · digest "}
+          <code>{result.digest}</code>
+        </>
+      )}
+    </p>
+  );
+}
+
+export function Pending({ job }: { job: Job }) {
+  const action = useAction();
+  const finished = job.parts?.filter((part) => part.done === 1).length;
+  const running = job.parts?.length
+    ? `${finished} of ${count(job.parts.length, "part")} finished`
+    : "Running";
+  return (
+    <section class="pending-job">
+      <div class="heading">
+        <h2>{job.queue_position ? "Waiting for its turn" : running}</h2>
+        <button disabled={action.busy} onClick={() => action.run(() => cancel(job.id))}>
+          Cancel
+        </button>
+      </div>
+      <progress value={job.progress ?? 0} />
+      {job.waiting_for && <Notice kind="warning">{job.waiting_for}</Notice>}
+      <p class="meaning">
+        The job is safely recorded. You can close this page and come back to{" "}
+        <a href={href("jobs", job.id)}>its address</a>.
+      </p>
+      <Problem error={action.error} />
+    </section>
+  );
 }

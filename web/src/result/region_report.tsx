@@ -6,6 +6,7 @@ import type { Job, RegionFile, RegionResult, Result } from "../api/types";
 import type { Groups } from "../map/classes";
 import { shapesOf, squaresOf } from "../map/regions";
 import type { Plane } from "../map/plane";
+import { numbersParam, param, useParams } from "../route";
 import { Menu, Section } from "../ui/controls";
 import { useLoad } from "../ui/use_load";
 import { axisLabel } from "./charts";
@@ -22,8 +23,9 @@ export function useRegionShapes(job?: Job, result?: Result, plane?: Plane) {
 
 /** Which number stands for each region: a metric, of one class or of all together. */
 export function useRegionMeasure(regions: RegionResult[] | undefined, catalogue: Catalogue) {
-  const [code, setCode] = useState<number>();
-  const [wanted, setMetric] = useState("ed");
+  const [code, setCode] = useState(numbersParam("of", 1)?.[0]);
+  const [wanted, setMetric] = useState(param("metric"));
+  useParams({ metric: wanted, of: code?.toString() });
   const measure = useMemo(() => {
     const subjects = (regions ?? []).map((each) =>
       code === undefined ? each.landscape : each.classes.find((one) => one.class === code),
@@ -32,7 +34,7 @@ export function useRegionMeasure(regions: RegionResult[] | undefined, catalogue:
       subjects.filter((subject) => subject !== undefined),
       catalogue,
     );
-    const metric = metrics.get(wanted) ?? [...metrics.values()].at(0);
+    const metric = metrics.get(wanted ?? "ed") ?? [...metrics.values()].at(0);
     const rows = (regions ?? []).map(({ region }, i) => ({
       key: region,
       label: region,

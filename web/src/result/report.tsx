@@ -10,19 +10,16 @@ import { Notice } from "../ui/notice";
 import { ClassBars, SizeDistribution } from "./charts";
 import { firstColumns, Meaning, metricOptions, metricsIn, MetricTable } from "./metric_table";
 
-/** What the reader has picked out, in the report and on the map alike. */
-export interface Focus {
-  code?: number;
-  patch?: Patch;
-}
-
 interface ReportProps {
   census: Census;
   catalogue: Catalogue;
   groups: Groups;
   cellHectares?: number;
-  focus: Focus;
-  onFocus: (focus: Focus) => void;
+  /** The class and the cell that the reader has picked. */
+  focus?: number;
+  cell?: number[];
+  onFocus: (code?: number) => void;
+  onPatch: (patch: Patch) => void;
 }
 
 export function ClassLabel({ group }: { group: Group }) {
@@ -48,8 +45,11 @@ function Headline({ census, catalogue }: ReportProps) {
 
 function ByClass({ census, catalogue, groups, focus, onFocus }: ReportProps) {
   const metrics = metricsIn(census.classes, catalogue);
-  const [columns, setColumns] = useState(() => firstColumns(metrics));
-  const [charted, setCharted] = useState(metrics.has("np") ? "np" : columns[0]);
+  // The reader's choices outlast a result, and the next one may have other metrics.
+  const [chosen, setColumns] = useState<string[]>();
+  const columns = chosen?.filter((name) => metrics.has(name)) ?? firstColumns(metrics);
+  const [wanted, setCharted] = useState("np");
+  const charted = metrics.has(wanted) ? wanted : [...metrics.keys()][0];
   if (metrics.size === 0) return null;
   const columnMenu = (
     <details class="menu">
@@ -69,8 +69,8 @@ function ByClass({ census, catalogue, groups, focus, onFocus }: ReportProps) {
             values: each.metrics,
           }))}
           total={census.landscape}
-          selected={focus.code}
-          onSelect={(code) => onFocus({ code })}
+          selected={focus}
+          onSelect={onFocus}
           onSort={setCharted}
         />
       </Section>
@@ -89,7 +89,7 @@ function ByClass({ census, catalogue, groups, focus, onFocus }: ReportProps) {
         <ClassBars
           census={census}
           groups={groups}
-          focus={focus.code}
+          focus={focus}
           metric={metrics.get(charted)!}
         />
       </Section>
@@ -97,18 +97,16 @@ function ByClass({ census, catalogue, groups, focus, onFocus }: ReportProps) {
   );
 }
 
-function LargestPatches({ census, groups, focus, onFocus }: ReportProps) {
-  const ofClass = !focus.patch || !census.landscape.largest_patches?.includes(focus.patch);
-  const subject =
-    (ofClass && census.classes.find((each) => each.class === focus.code)) || census.landscape;
+function LargestPatches({ census, groups, focus, cell, onPatch }: ReportProps) {
+  const subject = census.classes.find((each) => each.class === focus) ?? census.landscape;
   return (
     <Section title="Largest patches" tools={<span class="muted">Click one to fly to it</span>}>
       <ol class="largest">
         {subject.largest_patches?.map((patch) => (
           <li>
             <button
-              aria-pressed={patch === focus.patch}
-              onClick={() => onFocus({ code: patch.class, patch })}
+              aria-pressed={patch.col === cell?.[0] && patch.row === cell[1]}
+              onClick={() => onPatch(patch)}
             >
               <ClassLabel group={groups.of(patch.class)} />
               <span class="link">
@@ -151,8 +149,7 @@ export function Report(props: ReportProps) {
   if (props.census.classes.length === 0) {
     return (
       <Notice kind="empty" title="There are no patches here">
-        Every cell is no-data or was left out. Choose another area, or keep more classes, and run it
-        again.
+        Every cell is no-data or was left out. Choose another area, or keep more classes.
       </Notice>
     );
   }
@@ -160,7 +157,7 @@ export function Report(props: ReportProps) {
     <>
       <Headline {...props} />
       <ByClass {...props} />
-      {props.census.landscape.histogram && <SizeDistribution {...props} focus={props.focus.code} />}
+      {props.census.landscape.histogram && <SizeDistribution {...props} />}
       {props.census.landscape.largest_patches && <LargestPatches {...props} />}
       <WholeLandscape {...props} />
     </>

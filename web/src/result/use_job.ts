@@ -5,14 +5,15 @@ import { Plane } from "../map/plane";
 import { useLoad } from "../ui/use_load";
 
 /** Follows a job to its end. Each long poll returns the moment that it ends. */
-export function useJob(id: string) {
+export function useJob(id = "") {
   let wait = 0;
   const poll = async () => {
+    if (!id) return undefined;
     const job = await get<Job>(`${jobPath(id)}?parts=1&wait=${wait}`);
     wait = job.queue_position || job.waiting_for ? 1 : 0.2;
     return job;
   };
-  const status = useLoad(id, poll, (job) => (job.state === "pending" ? 0 : undefined));
+  const status = useLoad(id, poll, (job) => (job?.state === "pending" ? 0 : undefined));
   const job = status.value;
   const done = job?.state === "done";
   const result = useLoad(`${id} ${done}`, async () =>
@@ -27,5 +28,5 @@ export function usePlaneOf(job?: Job) {
   const { value: plane, error } = useLoad(exists ? job.version : "", async () =>
     exists ? Plane.open(job.raster, job.version) : undefined,
   );
-  return { plane, error, groups: new Groups(plane?.layout, job?.request.reclass) };
+  return { plane, error, groups: new Groups(plane?.layout, job?.request) };
 }

@@ -1,4 +1,5 @@
 import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
 
 export function Swatch({ colour }: { colour: string }) {
   return <span class="swatch" style={{ background: colour }} />;
@@ -89,5 +90,24 @@ export function Figures({ items }: { items: [label: string, value: string, unit?
         </div>
       ))}
     </dl>
+  );
+}
+
+export function CopyLink() {
+  const [copied, setCopied] = useState(false);
+  // A page that is served without TLS may not use the clipboard.
+  const copy = async () => {
+    try {
+      await navigator.clipboard.writeText(location.href);
+      setCopied(true);
+      setTimeout(() => setCopied(false), 2000);
+    } catch {
+      prompt("Copy this link", location.href);
+    }
+  };
+  return (
+    <button title="It restores this view, and all that you have chosen" onClick={copy}>
+      {copied ? "Copied" : "Copy a link"}
+    </button>
   );
 }

@@ -1,0 +1,48 @@
+// A traced patch's metrics come from the cluster, so that the page defines none of its own.
+import { finished, jobPath, send, submit } from "../api/client";
+import type { CensusRequest, Rect } from "../api/types";
+import type { Plane } from "../map/plane";
+import type { Trace } from "./trace";
+
+/** A row of the patch table, by the names of its columns. */
+export type PatchRow = Record<string, number | null>;
+
+/** The patch's box and the cells that touch it, within the area. */
+function surroundings({ box }: Trace, area: Rect): Rect {
+  const start = [0, 1].map((i) => Math.max(area[i], box[i] - 1));
+  const end = [0, 1].map((i) => Math.min(area[i] + area[i + 2], box[i] + box[i + 2] + 1));
+  return [start[0], start[1], end[0] - start[0], end[1] - start[1]];
+}
+
+function rowsOf(csv: string): PatchRow[] {
+  const [names, ...lines] = csv.trim().split("\n").map((line) => line.split(","));
+  const value = (text: string) => (isNaN(parseFloat(text)) ? null : parseFloat(text));
+  return lines.map((line) => Object.fromEntries(names.map((name, i) => [name, value(line[i])])));
+}
+
+/**
+ * Takes a census of just enough of the map, and keeps only patches that are as large as the trace.
+ * If the trace is not whole and several are, it is unknown which one it belongs to.
+ */
+export async function measure(
+  trace: Trace,
+  plane: Plane,
+  request: CensusRequest,
+  signal: AbortSignal,
+): Promise<PatchRow | undefined> {
+  const area = request.window ?? plane.whole;
+  const job = await submit(plane.map.name, {
+    connectivity: request.connectivity,
+    reclass: request.reclass,
+    edge_depth: request.edge_depth,
+    window: trace.whole ? surroundings(trace, area) : area,
+    metrics: ["np"],
+    patches: true,
+    patch_classes: [trace.code],
+    min_cells: trace.cells,
+  });
+  await finished(job, signal);
+  const rows = rowsOf(await (await send(`${jobPath(job.id)}/patches`, { signal })).text());
+  if (!trace.whole) return rows.length === 1 ? rows[0] : undefined;
+  return rows.find(({ col, row }) => col === trace.first[0] && row === trace.first[1]);
+}

@@ -1,0 +1,120 @@
+// The patch that the reader has clicked: its outline on the map, and a card with its metrics.
+import type MapBrowserEvent from "ol/MapBrowserEvent";
+import { useEffect } from "preact/hooks";
+import type { CensusRequest } from "../api/types";
+import type { Groups } from "../map/classes";
+import { useSurface } from "../map/map_view";
+import { Pin } from "../map/overlays";
+import { ClassLabel } from "../result/report";
+import { count, number } from "../ui/format";
+import { Problem } from "../ui/notice";
+import { useLoad } from "../ui/use_load";
+import { measure, type PatchRow } from "./measure";
+import { PatchOutline } from "./outline";
+import { Trace, type Cell } from "./trace";
+
+/** A patch is picked by any of its cells, so the choice survives a change of the classes. */
+export interface Pick {
+  cell: Cell;
+  /** Whether the map should move to the patch. */
+  fly?: boolean;
+}
+
+const COLUMNS: [column: string, title: string, unit?: string][] = [
+  ["area_ha", "Area", "ha"],
+  ["perimeter_m", "Perimeter", "m"],
+  ["cells", "Cells"],
+  ["core_ha", "Core area", "ha"],
+  ["cores", "Separate cores"],
+];
+
+function Metrics({ row }: { row: PatchRow }) {
+  return (
+    <table>
+      {COLUMNS.filter(([column]) => typeof row[column] === "number").map(
+        ([column, title, unit]) => (
+          <tr>
+            <th scope="row">{title}</th>
+            <td class="number" title={`${column}: ${row[column]}`}>
+              {number(row[column])} <small>{unit}</small>
+            </td>
+          </tr>
+        ),
+      )}
+    </table>
+  );
+}
+
+interface PickedPatchProps {
+  pick: Pick;
+  request: CensusRequest;
+  groups: Groups;
+  onClose: () => void;
+}
+
+export function PickedPatch({ pick, request, groups, onClose }: PickedPatchProps) {
+  const { plane, flyTo } = useSurface();
+  const { window: area = plane.whole, connectivity = 8 } = request;
+  const key = JSON.stringify([pick, area, connectivity, groups.ofClass.map((each) => each?.code)]);
+  const traced = useLoad(key, async (signal) => ({
+    trace: await Trace.from(pick.cell, { plane, groups, area, connectivity }, signal),
+  }));
+  const trace = traced.value?.trace;
+  const measured = useLoad(`${key} ${!!trace} ${request.edge_depth}`, async (signal) =>
+    trace ? { row: await measure(trace, plane, request, signal) } : undefined,
+  );
+  const show = () => trace && flyTo(plane.extentOf(trace.box));
+  useEffect(() => {
+    if (traced.value && !trace) onClose();
+    if (pick.fly) show();
+  }, [traced.value]);
+  const row = measured.value?.row;
+  const error = traced.error ?? measured.error;
+  return (
+    <>
+      {trace && <PatchOutline trace={trace} />}
+      <Pin cell={pick.cell} />
+      <aside class="patch-card" aria-label="The patch">
+        <div class="heading">
+          <h3>{trace ? <ClassLabel group={groups.of(trace.code)} /> : "Following the patch…"}</h3>
+          <button class="plain" aria-label="Close" onClick={onClose}>
+            ✕
+          </button>
+        </div>
+        {row && <Metrics row={row} />}
+        {trace && !measured.value && !error && <p class="loading">Measuring…</p>}
+        {trace && !trace.whole && (
+          <p class="muted">
+            This patch is too large to outline in full. The outline holds{" "}
+            {count(trace.cells, "cell")} of it.
+          </p>
+        )}
+        {trace && (request.grid || request.region_field) && (
+          <p class="muted">This is the whole patch, before the regions cut it.</p>
+        )}
+        {trace && (
+          <p class="heading muted">
+            <span title="Its first cell, which names it in the table of patches">
+              {row && `Row ${row.row}, column ${row.col}`}
+            </span>
+            <button class="plain" onClick={show}>
+              Zoom to it
+            </button>
+          </p>
+        )}
+        <Problem error={error} />
+      </aside>
+    </>
+  );
+}
+
+export function PatchPicker({ onPick }: { onPick: (pick: Pick) => void }) {
+  const { map, plane } = useSurface();
+  useEffect(() => {
+    const pick = ({ coordinate }: MapBrowserEvent) =>
+      onPick({ cell: plane.cellAt(coordinate).map(Math.floor) as Cell });
+    map.on("singleclick", pick);
+    return () => map.un("singleclick", pick);
+  }, [onPick]);
+  return null;
+}

@@ -1,0 +1,106 @@
+// A result as the reader explores it. What is picked shows in the report and on the map alike, and
+// is part of the page's address.
+import { useMemo, useState } from "preact/hooks";
+import type { Catalogue } from "../api/client";
+import type { CensusRequest, Job, Result } from "../api/types";
+import { Groups } from "../map/classes";
+import { Legend } from "../map/overlays";
+import type { Plane } from "../map/plane";
+import { Choropleth, InSight, RegionOutlines } from "../map/region_layers";
+import { PatchPicker, PickedPatch, type Pick } from "../patch/picked_patch";
+import type { Cell } from "../patch/trace";
+import { numbersParam, param, useParams } from "../route";
+import { Notice, Problem } from "../ui/notice";
+import { RegionTable, useRegionMeasure, useRegionShapes } from "./region_report";
+import { Report } from "./report";
+
+function pickInLink(): Pick | undefined {
+  const cell = numbersParam("patch", 2);
+  return cell && { cell: cell.map(Math.floor) as Cell };
+}
+
+export function useReading(catalogue: Catalogue, plane?: Plane, job?: Job, result?: Result) {
+  const groups = new Groups(plane?.layout, job?.request);
+  const shapes = useRegionShapes(job, result, plane);
+  const measure = useRegionMeasure(result?.regions, catalogue);
+  const [code, setCode] = useState(numbersParam("class", 1)?.[0]);
+  const [pick, setPick] = useState(pickInLink);
+  const [name, setRegion] = useState(param("region"));
+  useParams({ class: code?.toString(), patch: pick?.cell.join(), region: name });
+  const region = result?.regions?.find((each) => each.region === name);
+  return {
+    ...{ catalogue, plane, result, groups, shapes, measure },
+    ...{ code, setCode, pick, setPick, region },
+    pickRegion(next?: string) {
+      setRegion(next);
+      setPick(undefined);
+    },
+  };
+}
+
+export type Reading = ReturnType<typeof useReading>;
+
+export function Findings({ reading }: { reading: Reading }) {
+  const { result, groups, region, pickRegion } = reading;
+  if (!result) return null;
+  const census = result.regions ? region : result;
+  return (
+    <>
+      {result.warnings.map((warning) => (
+        <Notice kind="warning">{warning}</Notice>
+      ))}
+      <Problem error={reading.shapes.error} />
+      {!census && <RegionTable measure={reading.measure} groups={groups} onPick={pickRegion} />}
+      {region && (
+        <div class="heading region-title">
+          <h2>Region {region.region}</h2>
+          <button onClick={() => pickRegion(undefined)}>Back to all regions</button>
+        </div>
+      )}
+      {census && (
+        <Report
+          census={census}
+          catalogue={reading.catalogue}
+          groups={groups}
+          cellHectares={reading.plane?.cellHectares}
+          focus={reading.code}
+          onFocus={reading.setCode}
+          cell={reading.pick?.cell}
+          onPatch={({ col, row }) => reading.setPick({ cell: [col, row], fly: true })}
+        />
+      )}
+    </>
+  );
+}
+
+interface ReadingLayersProps {
+  reading: Reading;
+  /** These two are as the map is drawn, which may be ahead of the result. */
+  request: CensusRequest;
+  groups: Groups;
+}
+
+/** While regions are coloured, a click picks one of them. Otherwise it picks a patch. */
+export function ReadingLayers({ reading, request, groups }: ReadingLayersProps) {
+  const { measure, pick, setPick } = reading;
+  const shapes = reading.result?.regions && reading.shapes.value;
+  const name = reading.region?.region;
+  const outlines = useMemo(
+    () => shapes?.filter((shape) => shape.get("name") === name),
+    [shapes, name],
+  );
+  if (shapes && name === undefined) {
+    return <Choropleth {...measure} shapes={shapes} onPick={reading.pickRegion} />;
+  }
+  return (
+    <>
+      {outlines && <RegionOutlines shapes={outlines} />}
+      {outlines && <InSight key={name} shapes={outlines} />}
+      <Legend groups={groups} focus={reading.code} onFocus={reading.setCode} />
+      <PatchPicker onPick={setPick} />
+      {pick && (
+        <PickedPatch {...{ pick, request, groups }} onClose={() => setPick(undefined)} />
+      )}
+    </>
+  );
+}
