@@ -75,4 +75,5 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The antimeridian](antimeridian.md) | One last merge, for a map that goes round the Earth. |
 | [The labelled map](labelled-map.md) | The pass back down the tree. |
 | [Drawing the map](drawing-the-map.md) | 120 billion cells in a browser. |
+| [The patch under a click](page-patch.md) | Traced in the browser, and measured by a census. |
 | [The wheel](the-wheel.md) | Which GDAL to ship, and how old a Linux it fits. |

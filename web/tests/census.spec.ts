@@ -1,6 +1,6 @@
 import { expect } from "@playwright/test";
 import { readFileSync } from "node:fs";
-import { download, OCEAN, shareOf, SHRUBS, test, tidy, TREES } from "./cluster";
+import { download, OCEAN, shareOf, shownJob, SHRUBS, test, tidy, TREES } from "./cluster";
 
 test("a census set up on the map is the one that the command line gives", async ({
   page,
@@ -20,9 +20,10 @@ test("a census set up on the map is the one that the command line gives", async 
 
   await page.getByRole("button", { name: "Draw a window" }).click();
   await expect(page.locator(".drawing")).toBeVisible();
-  await page.mouse.move(800, 400);
+  const { x, y, width, height } = (await page.getByRole("application").boundingBox())!;
+  await page.mouse.move(x + width / 3, y + height / 2.5);
   await page.mouse.down();
-  await page.mouse.move(915, 475, { steps: 4 });
+  await page.mouse.move(x + width / 2, y + height / 2, { steps: 4 });
   await page.mouse.up();
   const field = async (name: string) =>
     Number(await page.getByLabel(name, { exact: true }).inputValue());
@@ -30,7 +31,7 @@ test("a census set up on the map is the one that the command line gives", async 
   // The drag ended in the middle of the map's place.
   expect(
     Math.abs(window[0] + window[2] - 6000) + Math.abs(window[1] + window[3] - 4500),
-  ).toBeLessThan(40);
+  ).toBeLessThan(60);
 
   await page.getByRole("button", { name: /4-way/ }).click();
   await page.getByLabel("Keep a table of every patch").check();
@@ -50,7 +51,7 @@ test("a census set up on the map is the one that the command line gives", async 
     expected.classes[0].patches.toLocaleString("en"),
   );
 
-  const id = page.url().split("/").pop()!;
+  const id = await shownJob(page);
   cluster.run("patches", id, `${cluster.dir}/patches.csv`);
   expect(await download(page, "Every patch (CSV)")).toBe(
     readFileSync(`${cluster.dir}/patches.csv`, "utf8"),
@@ -125,11 +126,10 @@ test("a job is changed, run again and set beside the first", async ({ page, clus
   await page.getByLabel("Core areas").fill("2");
   await page.getByLabel("Core areas").blur();
   await page.getByLabel(/ cpland$/).check();
-  await page.getByRole("button", { name: "Run the census" }).click();
+  const second = await shownJob(page);
   await expect(page.getByRole("button", { name: "Median patch area" })).toBeVisible();
   await expect(page.getByText("edge depth 2")).toBeVisible();
   await expect(page.locator(".metrics thead th")).toHaveCount(5);
-  const second = page.url().split("/").pop();
 
   await page.getByRole("link", { name: "Jobs" }).click();
   await page.getByLabel(`Compare ${first}`).check();

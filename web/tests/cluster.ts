@@ -66,6 +66,7 @@ export const test = plainTest.extend<object, { cluster: Cluster }>({
       const cluster = new Cluster("--workers", "3");
       try {
         cluster.run("synth", "--name", "land", "--size", "12000x9000");
+        cluster.run("import", sample("clc.tif"), "--name", "hanover");
         await use(cluster);
       } finally {
         cluster.remove();
@@ -108,6 +109,17 @@ export function shareOf(colour: string, place: Page | Locator): Promise<number> 
       },
       parseInt(colour.slice(1), 16),
     );
+}
+
+/** The job that answers the form as it now stands, once the page shows its result. */
+export async function shownJob(page: Page): Promise<string> {
+  const link = page.locator(".findings:not(.outdated)").getByTitle("This job's own address");
+  return (await link.getAttribute("href"))!.split("/").pop()!;
+}
+
+/** A real map that tools/fetch_samples.sh has fetched. */
+export function sample(name: string): string {
+  return fileURLToPath(new URL(`../../build-samples/${name}`, import.meta.url));
 }
 
 export async function download(page: Page, button: string): Promise<string> {

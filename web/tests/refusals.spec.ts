@@ -51,8 +51,11 @@ test("a refused job, an empty landscape and an unknown job say what to do", asyn
 
   await page.getByRole("link", { name: "Change and run again" }).click();
   await page.getByLabel("Columns").fill("99999");
-  await page.getByRole("button", { name: "Run the census" }).click();
+  await page.getByLabel("Columns").blur();
   await expect(page.getByRole("alert")).toContainText("keep it within 12000 columns");
+
+  await page.goto(`${cluster.roster.servers[0]}/#/maps/land?census={"window":[0,`);
+  await expect(page.getByRole("alert")).toContainText("This link is cut short");
 
   await page.goto(`${cluster.roster.servers[0]}/#/jobs/0000000000000000`);
   await expect(page.getByRole("alert")).toContainText("There is no job");
@@ -76,13 +79,13 @@ test("a new cluster, a job without workers and a node that is gone are explained
     await bare.signIn(page);
     await expect(page.getByText("This cluster has no maps yet")).toBeVisible();
     bare.run("synth", "--name", "plot", "--size", "200x200", "--preset", "typical");
-    await page.getByRole("link", { name: /^plot/ }).click();
+    await expect(page.getByRole("link", { name: /^plot/ })).toBeVisible();
 
     bare.signalWorkers("SIGTERM");
     await page.getByRole("link", { name: "Cluster" }).click();
     await expect(page.getByText("No workers are alive")).toBeVisible();
     await page.goBack();
-    await page.getByRole("button", { name: "Run the census" }).click();
+    await page.getByRole("link", { name: /^plot/ }).click();
     await expect(page.getByText(/the job goes on when/)).toBeVisible();
 
     bare.run("cluster", "down", "--dir", `${bare.dir}/cluster`);

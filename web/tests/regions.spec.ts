@@ -1,6 +1,6 @@
 import { expect, type Page } from "@playwright/test";
 import { writeFileSync } from "node:fs";
-import { download, shareOf, test, tidy, TREES } from "./cluster";
+import { download, shareOf, shownJob, test, tidy, TREES } from "./cluster";
 
 function box(district: string, west: number, south: number, east: number, north: number) {
   const ring = [
@@ -55,10 +55,9 @@ test("dropped regions are counted as the command line counts them, and can be pi
   await drop(page, DISTRICTS);
   await expect(page.getByText("3 features")).toBeVisible();
   await expect(page.getByText("cannot be previewed")).toBeHidden();
-  await page.getByRole("button", { name: "Run the census" }).click();
 
   await expect(page.getByLabel("Scale of the regions' colours").locator("span")).toHaveCount(3);
-  const id = page.url().split("/").pop()!;
+  const id = await shownJob(page);
   expect(JSON.parse(await download(page, "Everything")).regions).toEqual(expected.regions);
   expect(tidy(await download(page, "Metrics (CSV)"))).toEqual(
     tidy(cluster.run("result", id, "--format", "csv")),
@@ -69,12 +68,15 @@ test("dropped regions are counted as the command line counts them, and can be pi
     expected.regions[1].landscape.patches.toLocaleString("en"),
   );
 
+  await page.reload();
+  await expect(page.getByRole("heading", { name: 'Region The "Middle", proper' })).toBeVisible();
+
+  await page.getByTitle("This job's own address").click();
   await page.getByRole("link", { name: "Change and run again" }).click();
-  await page.getByRole("button", { name: "Run the census" }).click();
   await expect(page.getByRole("row", { name: /^East/ })).toBeVisible();
   expect(JSON.parse(await download(page, "Everything")).regions).toEqual(expected.regions);
 
-  await page.goto(`${page.url()}/${id}`);
+  await page.goto(`${cluster.roster.servers[0]}/#/jobs/${await shownJob(page)}/${id}`);
   await page.getByLabel("Region of A").selectOption("East");
   await expect(page.getByRole("row", { name: /^Patches/ })).toContainText(
     `${expected.regions[2].landscape.patches.toLocaleString("en")}same`,
@@ -85,14 +87,13 @@ test("a grid is coloured by any metric of any class", async ({ page, cluster }) 
   await cluster.signIn(page, "maps/land");
   await page.getByRole("button", { name: "Grid" }).click();
   await page.getByLabel("A square's side").fill("10km");
-  await page.getByRole("button", { name: "Run the census" }).click();
   await expect(page.locator(".metrics tbody tr")).toHaveCount(12 * 9);
   await page.getByLabel("Class", { exact: true }).selectOption("of Tree cover");
   await page.getByLabel("Colour the regions by").selectOption("Share of landscape (pland)");
   await expect(page.getByLabel("Scale of the regions' colours")).toContainText(
     "Share of landscape, %",
   );
-  await page.getByRole("application").click({ position: { x: 40, y: 170 } });
+  await page.getByRole("application").click({ position: { x: 40, y: 235 } });
   await expect(page.getByRole("heading", { name: "Region r0c0" })).toBeVisible();
 });
 
@@ -108,7 +109,6 @@ test("a polygon that crosses itself is refused by name", async ({ page, cluster 
     buffer: Buffer.from(JSON.stringify(knot)),
   });
   await expect(page.getByText("1 feature")).toBeVisible();
-  await page.getByRole("button", { name: "Run the census" }).click();
   await expect(page.getByRole("alert")).toContainText("Knot");
 });
 
@@ -122,6 +122,5 @@ test("a saved set can be chosen", async ({ page, request, cluster }) => {
   await page.getByRole("button", { name: "Polygons" }).click();
   await page.getByLabel("Saved set").selectOption("districts");
   await expect(page.getByText("3 features")).toBeVisible();
-  await page.getByRole("button", { name: "Run the census" }).click();
   await expect(page.locator(".metrics tbody tr")).toHaveCount(3);
 });

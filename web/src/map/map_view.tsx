@@ -13,7 +13,7 @@ import type { Groups } from "./classes";
 import { paletteOf, PictureSource } from "./pictures";
 import type { Plane } from "./plane";
 
-const MARGIN = [64, 28, 64, 28];
+const MARGIN = [40, 20, 40, 20];
 
 interface Surface {
   map: OlMap;
@@ -89,7 +89,8 @@ function surfaceOf(plane: Plane, map: OlMap, pinned: boolean): Surface {
     addEventListener(act, () => (pinned = false), { capture: true, once: true });
   }
   const flyTo = (extent: Extent) => {
-    if (!pinned) map.getView().fit(extent, { duration: 500, padding: MARGIN, minResolution: 1 / 24 });
+    if (!pinned)
+      map.getView().fit(extent, { duration: 500, padding: MARGIN, minResolution: 1 / 24 });
   };
   return { map, plane, flyTo };
 }

@@ -51,6 +51,7 @@ export function WindowFrame({ rect }: { rect: Rect }) {
   return null;
 }
 
+/** It keeps its first `onDrawn`, so that a result which arrives does not interrupt the drag. */
 export function WindowPen({ onDrawn }: { onDrawn: (rect?: Rect) => void }) {
   const { map, plane } = useSurface();
   useEffect(() => {
@@ -68,7 +69,7 @@ export function WindowPen({ onDrawn }: { onDrawn: (rect?: Rect) => void }) {
       map.removeInteraction(pen);
       place.classList.remove("drawing");
     };
-  }, [onDrawn]);
+  }, []);
   return <div class="hint">Drag a rectangle on the map</div>;
 }
 

@@ -15,7 +15,10 @@ function surroundings({ box }: Trace, area: Rect): Rect {
 }
 
 function rowsOf(csv: string): PatchRow[] {
-  const [names, ...lines] = csv.trim().split("\n").map((line) => line.split(","));
+  const [names, ...lines] = csv
+    .trim()
+    .split("\n")
+    .map((line) => line.split(","));
   const value = (text: string) => (isNaN(parseFloat(text)) ? null : parseFloat(text));
   return lines.map((line) => Object.fromEntries(names.map((name, i) => [name, value(line[i])])));
 }
@@ -44,5 +47,7 @@ export async function measure(
   await finished(job, signal);
   const rows = rowsOf(await (await send(`${jobPath(job.id)}/patches`, { signal })).text());
   if (!trace.whole) return rows.length === 1 ? rows[0] : undefined;
-  return rows.find(({ col, row }) => col === trace.first[0] && row === trace.first[1]);
+  const found = rows.find(({ col, row }) => col === trace.first[0] && row === trace.first[1]);
+  if (found?.cells === trace.cells) return found;
+  throw new Error("The outline and the census disagree on this patch; please report this bug.");
 }

@@ -1,10 +1,10 @@
 // A result as the reader explores it. What is picked shows in the report and on the map alike, and
 // is part of the page's address.
+import type { ComponentChildren } from "preact";
 import { useMemo, useState } from "preact/hooks";
 import type { Catalogue } from "../api/client";
 import type { CensusRequest, Job, Result } from "../api/types";
 import { Groups } from "../map/classes";
-import { Legend } from "../map/overlays";
 import type { Plane } from "../map/plane";
 import { Choropleth, InSight, RegionOutlines } from "../map/region_layers";
 import { PatchPicker, PickedPatch, type Pick } from "../patch/picked_patch";
@@ -78,10 +78,12 @@ interface ReadingLayersProps {
   /** These two are as the map is drawn, which may be ahead of the result. */
   request: CensusRequest;
   groups: Groups;
+  /** Shown unless regions are coloured. */
+  children?: ComponentChildren;
 }
 
 /** While regions are coloured, a click picks one of them. Otherwise it picks a patch. */
-export function ReadingLayers({ reading, request, groups }: ReadingLayersProps) {
+export function ReadingLayers({ reading, request, groups, children }: ReadingLayersProps) {
   const { measure, pick, setPick } = reading;
   const shapes = reading.result?.regions && reading.shapes.value;
   const name = reading.region?.region;
@@ -96,11 +98,9 @@ export function ReadingLayers({ reading, request, groups }: ReadingLayersProps) 
     <>
       {outlines && <RegionOutlines shapes={outlines} />}
       {outlines && <InSight key={name} shapes={outlines} />}
-      <Legend groups={groups} focus={reading.code} onFocus={reading.setCode} />
+      {children}
       <PatchPicker onPick={setPick} />
-      {pick && (
-        <PickedPatch {...{ pick, request, groups }} onClose={() => setPick(undefined)} />
-      )}
+      {pick && <PickedPatch {...{ pick, request, groups }} onClose={() => setPick(undefined)} />}
     </>
   );
 }

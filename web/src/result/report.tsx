@@ -86,12 +86,7 @@ function ByClass({ census, catalogue, groups, focus, onFocus }: ReportProps) {
         }
       >
         <Meaning metric={metrics.get(charted)!} />
-        <ClassBars
-          census={census}
-          groups={groups}
-          focus={focus}
-          metric={metrics.get(charted)!}
-        />
+        <ClassBars census={census} groups={groups} focus={focus} metric={metrics.get(charted)!} />
       </Section>
     </>
   );

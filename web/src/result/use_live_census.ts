@@ -9,7 +9,7 @@ import { useJob } from "./use_job";
 const PAUSE_BEFORE_RUNNING_MS = 200;
 const QUICK_SECONDS = 3;
 // A laptop counts this many in that time. Each finished job corrects the guess.
-const QUICK_CELLS = 1e9;
+const QUICK_CELLS = 4e9;
 
 const serials = new WeakMap<object, number>();
 let nextSerial = 0;
@@ -18,7 +18,10 @@ let nextSerial = 0;
 function keyOf({ regions, ...rest }: CensusRequest): string {
   if (typeof regions === "object" && !serials.has(regions)) serials.set(regions, nextSerial++);
   const options = Object.entries(rest).filter(([, value]) => value !== undefined);
-  return JSON.stringify([typeof regions === "object" ? serials.get(regions) : regions, options.sort()]);
+  return JSON.stringify([
+    typeof regions === "object" ? serials.get(regions) : regions,
+    options.sort(),
+  ]);
 }
 
 /** `request` is undefined while the form is incomplete. */

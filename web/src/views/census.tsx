@@ -41,7 +41,8 @@ async function requestInLink(): Promise<CensusRequest> {
     throw new Error("This link is cut short or damaged; ask for it again.");
   });
   const job = param("polygons");
-  if (job) return { ...request, regions: await get(`${jobPath(job)}/regions`), region_field: "name" };
+  if (job)
+    return { ...request, regions: await get(`${jobPath(job)}/regions`), region_field: "name" };
   return request.regions ? request : { ...request, region_field: undefined };
 }
 
@@ -86,6 +87,9 @@ function Results({ live, reading, missing }: ResultsProps) {
           {missing ?? "Run the census"}
         </button>
       )}
+      {!shown && !running && !live.problem && (
+        <p class="muted">Once a census has proved quick, its result follows each change.</p>
+      )}
       {shown && (
         <div class={current ? "findings" : "findings outdated"} inert={!current}>
           <div class="job-title">
@@ -118,7 +122,9 @@ function Workbench({ plane, first, catalogue }: WorkbenchProps) {
   const live = useLiveCensus(plane, missing ? undefined : request);
   const reading = useReading(catalogue, plane, live.shown?.job, live.shown?.result);
   const samePolygons = live.current ? live.shown?.job.id : undefined;
-  useParams(paramsOf(request, request.regions === first.regions ? param("polygons") : samePolygons));
+  useParams(
+    paramsOf(request, request.regions === first.regions ? param("polygons") : samePolygons),
+  );
 
   const file = useRegionFile(request);
   const shapes = useMemo(() => file && shapesOf(file, plane), [file]);

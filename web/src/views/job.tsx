@@ -1,7 +1,7 @@
 import type { Catalogue } from "../api/client";
 import type { Job, Result } from "../api/types";
 import { MapView } from "../map/map_view";
-import { PartVeils, WindowFrame } from "../map/overlays";
+import { Legend, PartVeils, WindowFrame } from "../map/overlays";
 import { InSight } from "../map/region_layers";
 import { Downloads } from "../result/downloads";
 import { JobSummary, Pending, RequestChips, StateBadge } from "../result/job_text";
@@ -58,7 +58,9 @@ function JobMap({ job, reading, error }: { job: Job; reading: Reading; error?: E
       )}
       {window && <WindowFrame rect={window} />}
       {shapes.value && !reading.region && <InSight shapes={shapes.value} />}
-      <ReadingLayers reading={reading} request={job.request} groups={groups} />
+      <ReadingLayers reading={reading} request={job.request} groups={groups}>
+        <Legend groups={groups} focus={reading.code} onFocus={reading.setCode} />
+      </ReadingLayers>
     </MapView>
   );
 }
