@@ -22,13 +22,15 @@ using std::chrono::seconds;
 void for_each_setting(auto& settings, const auto& visit) {
 #define SETTING(member) visit(#member, settings.member);
   NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(
-      SETTING, pools, fan_in, grain_side, cache_bytes, shared_cache, task_memory_bytes,
+      SETTING, pools, fan_in, grain_side, cache_bytes, shared_cache, request_memory_bytes,
       import_url_prefixes, max_pending_jobs, max_pending_jobs_per_user, max_upload_bytes,
       max_upload_bytes_per_user, max_map_bytes_per_user, max_trash_bytes_per_user,
       max_result_bytes_per_user, max_ledger_bytes, max_ledger_percent_per_user, min_workers,
       census_slots, small_census_slots, ledger_heartbeat_ms, ledger_election_ms, etcd_program,
       etcdctl_program, nats_program))
 #undef SETTING
+  visit("task_memory_bytes", settings.memory.task_bytes);
+  visit("job_stall_seconds", settings.stall_limit, seconds(1));
   visit("take_over_after_ms", settings.take_over_after, milliseconds(1));
   visit("result_expiry_seconds", settings.result_expiry, seconds(1));
   visit("job_expiry_seconds", settings.job_expiry, seconds(1));
