@@ -84,9 +84,8 @@ function App() {
 
 // `patchcensus open` signs in by a link. The token must not stay in an address that gets shared.
 const token = param("token");
-if (token) {
-  session.begin(token, true);
-  setParams({ token: undefined });
-}
+if (token) setParams({ token: undefined });
+// Elsewhere, a stranger's link could put the stranger's token in place of the reader's.
+if (token && ["127.0.0.1", "localhost"].includes(location.hostname)) session.begin(token, true);
 
 render(<App />, document.body);
