@@ -53,6 +53,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Conditional names](conditional-names.md) | Why a late request needs both a receipt and a revision. |
 | [Results in parts](results-in-parts.md) | Regions finish by place, and are read in order, a page at a time. |
 | [Jobs that are too heavy](heavy-jobs.md) | A meter on each task's memory, and telling a poisonous job from bad luck. |
+| [When a job has failed](failure-policy.md) | Reports in place of guesses, and one deadline. |
 | [Operations](operations.md) | Watching a cluster, and keeping it from filling up. |
 
 | The proof | |
@@ -76,4 +77,5 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The antimeridian](antimeridian.md) | One last merge, for a map that goes round the Earth. |
 | [The labelled map](labelled-map.md) | The pass back down the tree. |
 | [Drawing the map](drawing-the-map.md) | 120 billion cells in a browser. |
+| [The patch under a click](page-patch.md) | Traced in the browser, and measured by a census. |
 | [The wheel](the-wheel.md) | Which GDAL to ship, and how old a Linux it fits. |

@@ -1,9 +1,9 @@
 import "ol/ol.css";
 import { render } from "preact";
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useErrorBoundary, useState } from "preact/hooks";
 import { get, getCatalogue, session, type Catalogue } from "./api/client";
 import type { Caller } from "./api/types";
-import { href, useRoute } from "./route";
+import { href, param, setParams, useRoute } from "./route";
 import "./styles/base.css";
 import "./styles/controls.css";
 import "./styles/map.css";
@@ -11,29 +11,32 @@ import "./styles/views.css";
 import logo from "./ui/logo.svg";
 import { Awaiting } from "./ui/notice";
 import { useLoad } from "./ui/use_load";
+import { CensusView } from "./views/census";
 import { ClusterView } from "./views/cluster";
 import { CompareView } from "./views/compare";
 import { JobView } from "./views/job";
 import { JobsView } from "./views/jobs";
 import { MapsView } from "./views/maps";
-import { NewCensusView } from "./views/new_census";
 import { SignIn } from "./views/sign_in";
 
 function View({ route, catalogue }: { route: string[]; catalogue: Catalogue }) {
   const [place, first, second] = route;
+  const [crash] = useErrorBoundary((error) => reportError(error));
+  if (crash) {
+    const sentence = `This view cannot be shown (${crash}); if a link led here, ask for it again.`;
+    return <Awaiting error={new Error(sentence)} />;
+  }
   if (place === "cluster") return <ClusterView jobId={first} />;
   if (place === "jobs" && second)
     return <CompareView ids={[first, second]} catalogue={catalogue} />;
-  if (place === "jobs" && first) return <JobView key={first} id={first} catalogue={catalogue} />;
+  if (place === "jobs" && first) return <JobView id={first} catalogue={catalogue} />;
   if (place === "jobs") return <JobsView />;
-  if (place === "maps" && first) {
-    return <NewCensusView key={route.join()} name={first} likeJob={second} catalogue={catalogue} />;
-  }
+  if (place === "maps" && first) return <CensusView name={first} catalogue={catalogue} />;
   return <MapsView />;
 }
 
 function SignedIn() {
-  const route = useRoute();
+  const { parts: route, visit } = useRoute();
   const { value, error } = useLoad("", () => Promise.all([get<Caller>("/v1/me"), getCatalogue()]));
   const link = (place: string, text: string) => (
     <a href={href(place)} aria-current={(route[0] || "maps") === place ? "page" : undefined}>
@@ -58,7 +61,11 @@ function SignedIn() {
         </button>
       </header>
       <main>
-        {value ? <View route={route} catalogue={value[1]} /> : <Awaiting error={error} />}
+        {value ? (
+          <View key={visit} route={route} catalogue={value[1]} />
+        ) : (
+          <Awaiting error={error} />
+        )}
       </main>
     </>
   );
@@ -74,5 +81,11 @@ function App() {
   if (state.signedIn) return <SignedIn />;
   return <SignIn reason={state.reason} onToken={() => setState({ signedIn: true, reason: "" })} />;
 }
+
+// `patchcensus open` signs in by a link. The token must not stay in an address that gets shared.
+const token = param("token");
+if (token) setParams({ token: undefined });
+// Elsewhere, a stranger's link could put the stranger's token in place of the reader's.
+if (token && ["127.0.0.1", "localhost"].includes(location.hostname)) session.begin(token, true);
 
 render(<App />, document.body);
