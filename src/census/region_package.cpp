@@ -1,7 +1,11 @@
-#include "raster/vector/write_regions.h"
+#include "census/region_package.h"
 
-#include "base/json.h"
+#include <strings.h>
+
+#include "census/class_rows.h"
+#include "raster/qgis_style.h"
 #include "raster/staged_output.h"
+#include "raster/vector/feature.h"
 #include "raster/vector/region_geometry.h"
 
 namespace patchcensus {
@@ -16,70 +20,172 @@ Json flattened(Json row, const Json& subject) {
   return row;
 }
 
+Json row_of_region(const Json& region) {
+  return flattened({{"digest", region.at("digest")}, {"left_out", region.at("left_out")}},
+                   region.at("landscape"));
+}
+
+Json row_of_class(const Json& subject) {
+  return flattened({{"class", 0}, {"name", ""}}, subject);
+}
+
 // Only the metrics that are no counts can be null.
-OGRFieldType type_of(const Json& value) {
-  if (value.is_string()) return OFTString;
-  return value.is_number_integer() ? OFTInteger64 : OFTReal;
+void add_fields(OGRLayerH layer, const Json& row) {
+  for (const auto& [name, value] : row.items()) {
+    add_field(layer, name, value.is_string() ? OFTString : value.is_number_integer() ? OFTInteger64 : OFTReal);
+  }
 }
 
-// The first row decides the columns. A failure springs the caller's trap.
-void add_row(OGRLayerH layer, const Json& row, Geometry geometry) {
-  if (GDAL(OGR_FD_GetFieldCount)(GDAL(OGR_L_GetLayerDefn)(layer)) == 0) {
-    for (const auto& [name, value] : row.items()) {
-      OGRFieldDefnH field = GDAL(OGR_Fld_Create)(name.c_str(), type_of(value));
-      GDAL(OGR_L_CreateField)(layer, field, /*approximately=*/FALSE);
-      GDAL(OGR_Fld_Destroy)(field);
-    }
-  }
-  OGRFeatureH feature = GDAL(OGR_F_Create)(GDAL(OGR_L_GetLayerDefn)(layer));
+// Each of `parts` holds the values of some more fields. A failure springs the caller's trap.
+void add_row(OGRLayerH layer, std::initializer_list<const Json*> parts, Geometry geometry) {
+  const Feature feature(GDAL(OGR_F_Create)(GDAL(OGR_L_GetLayerDefn)(layer)));
   int field = 0;
-  for (const Json& value : row) {
-    if (value.is_string()) {
-      GDAL(OGR_F_SetFieldString)(feature, field, value.get<std::string>().c_str());
-    } else if (value.is_number_integer()) {
-      GDAL(OGR_F_SetFieldInteger64)(feature, field, value.get<int64_t>());
-    } else if (value.is_number()) {
-      GDAL(OGR_F_SetFieldDouble)(feature, field, value.get<double>());
+  for (const Json* part : parts) {
+    for (const Json& value : *part) {
+      if (value.is_string()) {
+        GDAL(OGR_F_SetFieldString)(feature.get(), field, value.get<std::string>().c_str());
+      } else if (value.is_number_integer()) {
+        GDAL(OGR_F_SetFieldInteger64)(feature.get(), field, value.get<int64_t>());
+      } else if (value.is_number()) {
+        GDAL(OGR_F_SetFieldDouble)(feature.get(), field, value.get<double>());
+      }
+      ++field;
     }
-    ++field;
   }
-  if (geometry) GDAL(OGR_F_SetGeometryDirectly)(feature, geometry.release());
-  std::ignore = GDAL(OGR_L_CreateFeature)(layer, feature);
-  GDAL(OGR_F_Destroy)(feature);
+  if (geometry) GDAL(OGR_F_SetGeometryDirectly)(feature.get(), geometry.release());
+  std::ignore = GDAL(OGR_L_CreateFeature)(layer, feature.get());
 }
 
-bool fill(GDALDatasetH dataset, const RegionLayer& layer, const std::vector<std::string>& entries,
-          const ErrorTrap& trap) {
-  const auto create = GDAL(GDALDatasetCreateLayer);
-  OGRLayerH regions =
-      create(dataset, "regions", crs_from(layer.crs).get(), wkbMultiPolygon, nullptr);
-  OGRLayerH classes = create(dataset, "classes", nullptr, wkbNone, nullptr);
-  if (regions == nullptr || classes == nullptr) return false;
-  GDAL(GDALDatasetStartTransaction)(dataset, /*force=*/FALSE);
-  for (size_t i = 0; i < entries.size() && !trap.sprung(); ++i) {
-    const Json entry = Json::parse(entries[i]);
-    const Json& name = entry.at("region");
-    add_row(regions,
-            flattened({{"region", name}, {"digest", entry.at("digest")}}, entry.at("landscape")),
-            geometry_of(layer.regions.at(i).polygons));
-    for (const Json& each : entry.at("classes")) {
-      add_row(classes, flattened({{"region", name}, {"class", 0}, {"name", ""}}, each), nullptr);
+// For SQL: a name in double quotes, or a text in single ones.
+std::string between(char quote, std::string_view text) {
+  std::string word(1, quote);
+  for (const char c : text) word.append(c == quote ? 2 : 1, c);
+  return word + quote;
+}
+
+// The values of the one column by which a layer is coloured.
+class Shading {
+ public:
+  Shading(const Json& subject, const char* preferred) {
+    const Json& metrics = subject.at("metrics");
+    field_ = metrics.contains(preferred) ? preferred : metrics.empty() ? "cells" : metrics.begin().key();
+  }
+
+  void add(const Json& row) {
+    if (row.at(field_).is_number()) values_.push_back(row.at(field_));
+  }
+
+  [[nodiscard]] std::string style(const std::string& colour) const {
+    return style_of_regions(field_, values_, colour);
+  }
+
+ private:
+  std::string field_;
+  std::vector<double> values_;
+};
+
+class PackageWriter {
+ public:
+  PackageWriter(GDALDatasetH package, const RegionAttributes& attributes, const ResultDocument& result)
+      : package_(package), attributes_(attributes), result_(result), rows_(result) {}
+
+  bool write(const RegionLayer& layer, const ErrorTrap& trap) {
+    const auto create = GDAL(GDALDatasetCreateLayer);
+    regions_ = create(package_, "regions", crs_from(layer.crs).get(), wkbMultiPolygon, nullptr);
+    classes_ = create(package_, "classes", nullptr, wkbNone, nullptr);
+    if (regions_ == nullptr || classes_ == nullptr) return false;
+    const Json first = Json::parse(result_.regions.front());
+    add_columns(row_of_region(first), row_of_class(absent_class()));
+    Shading shading(first.at("landscape"), "ed");
+    GDAL(GDALDatasetStartTransaction)(package_, /*force=*/FALSE);
+    for (size_t i = 0; i < result_.regions.size() && !trap.sprung(); ++i) {
+      add_region(rows_.region_from(result_.regions[i]), layer.regions.at(i), shading);
+    }
+    embed_style(package_, "regions", shading.style(""));
+    execute("CREATE INDEX classes_by_class ON classes (class, region)");
+    execute("CREATE INDEX regions_by_name ON regions (region)");
+    for (const auto& [code, subject] : rows_.classes()) add_view(code, subject);
+    return GDAL(GDALDatasetCommitTransaction)(package_) == OGRERR_NONE;
+  }
+
+ private:
+  [[nodiscard]] const Json& absent_class() const { return result_.json.at("run").at("absent_class"); }
+
+  void add_columns(const Json& of_region, const Json& of_class) {
+    add_field(regions_, "region", OFTString);
+    add_field(classes_, "region", OFTString);
+    view_columns_ = "r.fid AS OGC_FID, r.geom, r.region";
+    std::vector<std::string> taken{"fid", "ogc_fid", "geom", "region"};
+    for (const auto& [name, value] : of_region.items()) taken.push_back(name);
+    for (const auto& [name, value] : absent_class().at("metrics").items()) taken.push_back(name);
+    for (const RegionAttributes::Field& field : attributes_.fields) {
+      std::string name = field.name;
+      const auto is_same = [&](const std::string& other) { return strcasecmp(name.c_str(), other.c_str()) == 0; };
+      while (std::ranges::any_of(taken, is_same)) name += '_';
+      add_field(regions_, name, field.type, field.subtype);
+      view_columns_ += ", r." + between('"', name);
+      taken.push_back(name);
+    }
+    add_fields(regions_, of_region);
+    add_fields(classes_, of_class);
+    for (const auto& [name, value] : of_class.items()) {
+      if (name != "class" && name != "name") view_columns_ += ", c." + between('"', name);
     }
   }
-  return GDAL(GDALDatasetCommitTransaction)(dataset) == OGRERR_NONE;
-}
+
+  void add_region(const Json& region, const Region& drawn, Shading& shading) {
+    const Json name = Json::array({region.at("region")});
+    const Json own = attributes_.of_region(drawn.name);
+    const Json row = row_of_region(region);
+    add_row(regions_, {&name, &own, &row}, geometry_of(drawn.polygons));
+    shading.add(row);
+    for (const Json& each : region.at("classes")) {
+      const Json of_class = row_of_class(each);
+      add_row(classes_, {&name, &of_class}, nullptr);
+      shading_of_class_.try_emplace(each.at("class"), each, "pland").first->second.add(of_class);
+    }
+  }
+
+  void add_view(Code code, const Json& subject) {
+    const std::string name = fmt::format("class_{}", code);
+    execute(fmt::format(R"(CREATE VIEW "{}" AS SELECT {} FROM regions r JOIN classes c )"
+                        "ON c.class = {} AND c.region = r.region",
+                        name, view_columns_, code));
+    execute(fmt::format("INSERT INTO gpkg_contents (table_name, data_type, identifier, description, srs_id) "
+                        "SELECT '{0}', 'features', '{0}', {1}, srs_id FROM gpkg_contents "
+                        "WHERE table_name = 'regions'",
+                        name, between('\'', subject.value("name", ""))));
+    execute(fmt::format("INSERT INTO gpkg_geometry_columns SELECT '{}', column_name, geometry_type_name, "
+                        "srs_id, z, m FROM gpkg_geometry_columns WHERE table_name = 'regions'",
+                        name));
+    embed_style(package_, name, shading_of_class_.at(code).style(subject.value("colour", "")));
+  }
+
+  void execute(const std::string& sql) {
+    GDAL(GDALDatasetReleaseResultSet)(package_, GDAL(GDALDatasetExecuteSQL)(package_, sql.c_str(), nullptr, nullptr));
+  }
+
+  GDALDatasetH package_;
+  const RegionAttributes& attributes_;
+  const ResultDocument& result_;
+  ClassRows rows_;
+  OGRLayerH regions_ = nullptr;
+  OGRLayerH classes_ = nullptr;
+  std::string view_columns_;
+  std::map<Code, Shading> shading_of_class_;
+};
 
 }  // namespace
 
-Result<> write_regions(const std::string& path, const RegionLayer& layer,
-                       const std::vector<std::string>& entries) {
+Result<> write_region_package(const std::string& path, const RegionLayer& layer,
+                              const RegionAttributes& attributes, const ResultDocument& result) {
   TRY(load_gdal());
   register_all_drivers();
   TRY_ASSIGN(const StagedOutput output, StagedOutput::create(path));
   const ErrorTrap trap;
   Dataset dataset(GDAL(GDALCreate)(GDAL(GDALGetDriverByName)("GPKG"), output.path().c_str(), 0, 0,
                                    0, GDT_Unknown, nullptr));
-  const bool is_filled = dataset && fill(dataset.get(), layer, entries, trap);
+  const bool is_filled = dataset && PackageWriter(dataset.get(), attributes, result).write(layer, trap);
   dataset.reset();
   if (!is_filled || trap.sprung()) return output.cannot_write(trap.reason());
   return output.publish();

@@ -1,14 +1,19 @@
-// A result as a GeoPackage. Its layer "regions" has each region's polygons and the metrics of its
-// landscape, and its table "classes" has a row for each class in each region.
+// A result by regions as a GeoPackage, styled for QGIS.
+//
+// Its layer "regions" has each region's polygons, the user's own attributes and the metrics of its
+// landscape. Its table "classes" has a row for each class in each region. For each class, a layer
+// such as "class_10" joins the two. Those are views, so the polygons are stored only once.
 #pragma once
 
-#include "regions/layer.h"
+#include "census/result_text.h"
+#include "raster/vector/read_regions.h"
 
 namespace patchcensus {
 
-// `entries` are the result's "regions" as JSON, in the layer's order. The file appears whole or
-// not at all, and replaces any of that name.
-[[nodiscard]] Result<> write_regions(const std::string& path, const RegionLayer& layer,
-                                     const std::vector<std::string>& entries);
+// The result's regions are in the layer's order. The file appears whole or not at all, and replaces
+// any of that name.
+[[nodiscard]] Result<> write_region_package(const std::string& path, const RegionLayer& layer,
+                                            const RegionAttributes& attributes,
+                                            const ResultDocument& result);
 
 }  // namespace patchcensus

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "census/absent_classes.h"
+#include "census/class_rows.h"
 #include "census/measured.h"
 #include "census/region_job.h"
 
@@ -215,6 +216,7 @@ std::string RegionReporter::entry(const std::string& name, const Totals& totals,
 Json RegionReporter::rest() const {
   Json document;
   add_warnings_and_run(document, job_, map_);
+  document["run"]["absent_class"] = absent_class(metrics_, map_);
   if (has_fewer_metrics_) {
     document["warnings"].push_back(
         "With so many regions only a few metrics are reported; name others with --metrics.");

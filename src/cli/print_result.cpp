@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/csv.h"
+#include "census/class_rows.h"
 #include "cli/table.h"
 #include "metrics/catalogue.h"
 
@@ -37,10 +38,12 @@ std::string cell_text(const Json& metrics, const std::string& name) {
   return with_commas(value, size < 10'000 ? 4 : 0);
 }
 
-std::vector<const Metric*> shown_metrics(const Json& result) {
+std::vector<const Metric*> shown_metrics(const Json& result, bool by_class) {
   const Json job = result.at("run").value("job", Json::object());
   const bool with_cores = job.contains("edge_depth");
   std::vector<std::string> usual{"np", "area_mn", "ed", "lpi"};
+  usual.insert(usual.begin(), by_class ? "pland" : "ta");
+  if (by_class) usual.insert(usual.begin(), "ca");
   if (with_cores) usual.insert(usual.end(), {"tca", "cpland", "ndca", "cai_am"});
   return select_metrics(job.value("metrics", usual), with_cores)
       .value_or(std::vector<const Metric*>());
@@ -49,8 +52,8 @@ std::vector<const Metric*> shown_metrics(const Json& result) {
 // Two columns of labels, and then one for each metric.
 class MetricTable {
  public:
-  MetricTable(const Json& result, const char* first_title, const char* second_title)
-      : metrics_(shown_metrics(result)), rows_{{first_title, second_title}, {"", ""}} {
+  MetricTable(const Json& result, const char* first_title, const char* second_title, bool by_class)
+      : metrics_(shown_metrics(result, by_class)), rows_{{first_title, second_title}, {"", ""}} {
     for (const Metric* metric : metrics_) {
       rows_[0].push_back(metric->title);
       rows_[1].push_back(metric->name + (metric->unit.empty() ? "" : " (" + metric->unit + ")"));
@@ -60,14 +63,16 @@ class MetricTable {
   void add(const std::string& first, const std::string& second, const Json& subject) {
     rows_.push_back({first, second});
     for (const Metric* metric : metrics_) {
-      rows_.back().push_back(cell_text(subject.at("metrics"), metric->name));
+      // The area of all classes together is that of the landscape.
+      const bool is_total = metric->name == "ca" && !subject.contains("class");
+      rows_.back().push_back(cell_text(subject.at("metrics"), is_total ? "ta" : metric->name));
     }
   }
 
   // Too many metrics for one line go into several tables, one below the other.
   [[nodiscard]] std::string text(std::string_view alignment) const {
     constexpr size_t label_columns = 2;
-    constexpr size_t metrics_abreast = 4;
+    constexpr size_t metrics_abreast = 6;
     std::string all;
     for (size_t first = label_columns; first < rows_[0].size(); first += metrics_abreast) {
       std::vector<TableRow> part;
@@ -116,7 +121,7 @@ std::string how_cells_were_read(const Json& run) {
 }
 
 std::string as_table(const Json& result) {
-  MetricTable table(result, "class", "");
+  MetricTable table(result, "class", "", /*by_class=*/true);
   for (const Json& each : result.at("classes")) {
     table.add(each.at("class").dump(), each.value("name", ""), each);
   }
@@ -131,10 +136,11 @@ std::string as_table(const Json& result) {
 std::string as_table_of_regions(const ResultDocument& result) {
   constexpr size_t few_regions = 5;
   const bool by_class = result.regions.size() <= few_regions;
-  MetricTable table(result.json, "region", by_class ? "class" : "cells");
+  MetricTable table(result.json, "region", by_class ? "class" : "cells", by_class);
+  const auto rows = by_class ? std::optional<ClassRows>(result) : std::nullopt;
   std::set<Json> shares;
   for (const std::string& entry : result.regions) {
-    const Json region = by_class ? Json::parse(entry) : parse_without_classes(entry);
+    const Json region = by_class ? rows->region_from(entry) : parse_without_classes(entry);
     for (size_t i = 0; by_class && i < region.at("classes").size(); ++i) {
       const Json& each = region.at("classes")[i];
       table.add(region.at("region"), each.at("class").dump(), each);
@@ -159,8 +165,9 @@ Result<> print_regions(const ResultDocument& result, const std::string& format) 
   }
   if (format == "table") return print_to_stdout(as_table_of_regions(result));
   TRY(print_to_stdout(fmt::format("{},region\n", tidy_header)));
+  const ClassRows rows(result);
   for (const std::string& entry : result.regions) {
-    const Json region = Json::parse(entry);
+    const Json region = rows.region_from(entry);
     TRY(print_to_stdout(
         tidy_rows(region, "," + csv_field(region.at("region").get<std::string>()))));
   }
@@ -171,7 +178,7 @@ Result<> print_regions(const ResultDocument& result, const std::string& format) 
 
 void add_format_option(CLI::App& command, std::string& format) {
   format = "table";
-  command.add_option("--format", format, "json and csv hold every metric; the table shows four")
+  command.add_option("--format", format, "json and csv hold every metric; the table shows six")
       ->type_name("table|json|csv")
       ->check(CLI::IsMember({"table", "json", "csv"}).description(""));
 }

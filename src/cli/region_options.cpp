@@ -1,9 +1,9 @@
 #include "cli/region_options.h"
 
 #include "census/region_job.h"
+#include "census/region_package.h"
 #include "cli/output_file.h"
 #include "raster/vector/read_regions.h"
-#include "raster/vector/write_regions.h"
 
 namespace patchcensus {
 
@@ -53,7 +53,9 @@ Result<> RegionOptions::save(RegionLayer layer, const MapInfo& map,
                              const ResultDocument& result) const {
   if (!has_output()) return {};
   if (layer.crs.empty()) layer.crs = map.crs_wkt;
-  return write_regions(output_path_, layer, result.regions);
+  const std::string field = result.json.at("run").at("job").value("region_field", "");
+  TRY_ASSIGN(const RegionAttributes attributes, has_file() ? read_region_attributes(path_, field, layer_) : RegionAttributes());
+  return write_region_package(output_path_, layer, attributes, result);
 }
 
 }  // namespace patchcensus

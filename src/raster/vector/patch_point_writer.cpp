@@ -8,7 +8,9 @@
 #include "base/csv.h"
 #include "base/printable.h"
 #include "raster/crs/georeference.h"
+#include "raster/qgis_style.h"
 #include "raster/staged_output.h"
+#include "raster/vector/feature.h"
 
 namespace patchcensus {
 namespace {
@@ -62,11 +64,7 @@ OGRLayerH create_layer(GDALDatasetH dataset, const std::string& name, const MapI
                                                  wkbPoint, const_cast<char**>(options));
   for (const TableColumn& column : schema) {
     if (layer == nullptr || column.type == ColumnType::point) continue;
-    OGRFieldDefnH field = GDAL(OGR_Fld_Create)(column.name.c_str(), field_type_of(column.type));
-    if (GDAL(OGR_L_CreateField)(layer, field, /*approximately=*/TRUE) != OGRERR_NONE) {
-      layer = nullptr;
-    }
-    GDAL(OGR_Fld_Destroy)(field);
+    if (!add_field(layer, column.name, field_type_of(column.type))) layer = nullptr;
   }
   return layer;
 }
@@ -177,6 +175,9 @@ Result<> PatchPointWriter::write(const TableBatch& batch) {
 Result<> PatchPointWriter::finish() {
   GDALDriverH driver = GDAL(GDALGetDatasetDriver)(state_->dataset.get());
   const ErrorTrap trap;
+  if (state_->driver == "GPKG") {
+    embed_style(state_->dataset.get(), GDAL(OGR_L_GetName)(state_->layer), style_of_patch_points());
+  }
   if (state_->in_transaction) GDAL(GDALDatasetCommitTransaction)(state_->dataset.get());
   state_->dataset.reset();
   if (trap.sprung()) return state_->output.cannot_write(trap.reason());

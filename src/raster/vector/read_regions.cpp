@@ -1,7 +1,10 @@
 #include "raster/vector/read_regions.h"
 
 #include <fmt/format.h>
+#include <functional>
+#include <set>
 
+#include "raster/vector/feature.h"
 #include "raster/vector/region_geometry.h"
 
 namespace patchcensus {
@@ -9,11 +12,6 @@ namespace {
 
 // Chords this short lose under a millionth of a circle's area. GDAL's default loses a thousandth.
 constexpr double arc_step_degrees = 0.1;
-
-struct DestroyFeature {
-  void operator()(OGRFeatureH feature) const { GDAL(OGR_F_Destroy)(feature); }
-};
-using Feature = std::unique_ptr<void, DestroyFeature>;
 
 Result<OGRLayerH> choose_layer(GDALDatasetH dataset, const std::string& path,
                                const std::string& wanted) {
@@ -96,10 +94,27 @@ Result<> add_polygons(OGRGeometryH geometry, const std::string& name,
   return {};
 }
 
-}  // namespace
+// Dates and lists come as text.
+Json value_of(OGRFeatureH feature, int index, OGRFieldType type) {
+  if (GDAL(OGR_F_IsFieldSetAndNotNull)(feature, index) == 0) return nullptr;
+  if (type == OFTReal) return GDAL(OGR_F_GetFieldAsDouble)(feature, index);
+  if (type == OFTInteger || type == OFTInteger64) return GDAL(OGR_F_GetFieldAsInteger64)(feature, index);
+  return text_of(GDAL(OGR_F_GetFieldAsString)(feature, index));
+}
 
-Result<RegionLayer> read_regions(const std::string& path, const std::string& field,
-                                 const std::string& layer_name) {
+RegionAttributes::Field field_of(OGRFeatureH feature, int index) {
+  OGRFieldDefnH field = GDAL(OGR_F_GetFieldDefnRef)(feature, index);
+  const std::string name = text_of(GDAL(OGR_Fld_GetNameRef)(field));
+  const OGRFieldType type = GDAL(OGR_Fld_GetType)(field);
+  if (!std::set{OFTInteger, OFTInteger64, OFTReal, OFTDate, OFTDateTime}.contains(type)) return {name};
+  return {name, type, GDAL(OGR_Fld_GetSubType)(field)};
+}
+
+using FeatureVisitor = std::function<Result<>(const std::string& name, OGRFeatureH)>;
+
+// Gives the layer's CRS.
+Result<std::string> for_each_feature(const std::string& path, const std::string& field,
+                                     const std::string& layer_name, const FeatureVisitor& visit) {
   TRY(load_gdal());
   register_all_drivers();
   const ErrorTrap trap;
@@ -111,17 +126,49 @@ Result<RegionLayer> read_regions(const std::string& path, const std::string& fie
                                          nullptr, nullptr, nullptr));
   if (!dataset) return unreadable();
   TRY_ASSIGN(OGRLayerH layer, choose_layer(dataset.get(), path, layer_name));
-  RegionGatherer gatherer;
   size_t number = 0;
   while (const Feature feature{GDAL(OGR_L_GetNextFeature)(layer)}) {
     TRY_ASSIGN(const std::string name, name_of(feature.get(), layer, ++number, field));
-    std::vector<Polygon> polygons;
-    TRY(add_polygons(GDAL(OGR_F_GetGeometryRef)(feature.get()), name, polygons));
-    TRY(gatherer.add(name, std::move(polygons)));
+    TRY(visit(name, feature.get()));
   }
   if (trap.sprung()) return unreadable();
+  return crs_of_layer(layer);
+}
+
+}  // namespace
+
+Result<RegionLayer> read_regions(const std::string& path, const std::string& field,
+                                 const std::string& layer_name) {
+  RegionGatherer gatherer;
+  const auto gather = [&](const std::string& name, OGRFeatureH feature) -> Result<> {
+    std::vector<Polygon> polygons;
+    TRY(add_polygons(GDAL(OGR_F_GetGeometryRef)(feature), name, polygons));
+    return gatherer.add(name, std::move(polygons));
+  };
+  TRY_ASSIGN(std::string crs, for_each_feature(path, field, layer_name, gather));
   TRY_ASSIGN(auto regions, gatherer.finish());
-  return RegionLayer{crs_of_layer(layer), std::move(regions)};
+  return RegionLayer{std::move(crs), std::move(regions)};
+}
+
+Json RegionAttributes::of_region(const std::string& name) const {
+  const auto found = values.find(name);
+  return found != values.end() ? found->second : Json(std::vector<Json>(fields.size()));
+}
+
+Result<RegionAttributes> read_region_attributes(const std::string& path, const std::string& field,
+                                                const std::string& layer_name) {
+  RegionAttributes all;
+  const auto gather = [&](const std::string& name, OGRFeatureH feature) -> Result<> {
+    const auto [entry, is_new] = all.values.try_emplace(name, Json::array());
+    for (int i = 0; i < GDAL(OGR_F_GetFieldCount)(feature); ++i) {
+      if (std::cmp_equal(i, all.fields.size())) all.fields.push_back(field_of(feature, i));
+      const Json value = value_of(feature, i, all.fields[i].type);
+      entry->second[i] = is_new || entry->second[i] == value ? value : Json();
+    }
+    return {};
+  };
+  TRY(for_each_feature(path, field, layer_name, gather));
+  return all;
 }
 
 }  // namespace patchcensus

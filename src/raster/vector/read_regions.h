@@ -1,6 +1,9 @@
 // Regions from a file in any format that OGR reads.
 #pragma once
 
+#include <ogr_core.h>
+
+#include "base/json.h"
 #include "regions/layer.h"
 
 namespace patchcensus {
@@ -8,5 +11,24 @@ namespace patchcensus {
 // `layer_name` may be empty if only one layer has geometries. Arcs become short straight edges.
 [[nodiscard]] Result<RegionLayer> read_regions(const std::string& path, const std::string& field,
                                                const std::string& layer_name);
+
+// The user's own columns in such a file.
+struct RegionAttributes {
+  struct Field {
+    std::string name;
+    OGRFieldType type = OFTString;
+    OGRFieldSubType subtype = OFSTNone;
+  };
+
+  std::vector<Field> fields;
+  std::unordered_map<std::string, Json> values;  // By the region's name.
+
+  // A value for each field. It is null where the features of a merged region disagree.
+  [[nodiscard]] Json of_region(const std::string& name) const;
+};
+
+[[nodiscard]] Result<RegionAttributes> read_region_attributes(const std::string& path,
+                                                              const std::string& field,
+                                                              const std::string& layer_name);
 
 }  // namespace patchcensus

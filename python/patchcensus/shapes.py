@@ -1,0 +1,55 @@
+"""Gives a result's regions and patches their geometry. Only this needs geopandas."""
+
+from typing import Any
+
+import numpy as np
+import pandas as pd
+
+from .errors import BadInput
+
+
+def import_geopandas() -> Any:
+    try:
+        import geopandas
+    except ImportError as error:
+        raise BadInput("Polygons and points need geopandas; install it.") from error
+    return geopandas
+
+
+def one_row_each(features: Any, names: "pd.Series[Any]") -> Any:
+    """Merges the features that share a name. Of their attributes, those stay on which they agree."""
+    table = features.set_index(pd.Index(names, name="region"))
+    if table.index.is_unique:
+        return table
+    shape = table.geometry.name
+    attributes = pd.DataFrame(table.drop(columns=shape)).groupby(level="region", sort=False)
+    agreed = attributes.first().where(attributes.nunique(dropna=False) == 1)
+    return table[[shape]].dissolve(level="region").join(agreed)[table.columns]
+
+
+def squares_of(run: dict[str, Any]) -> Any:
+    """Those of a job's grid, by their names."""
+    from shapely.geometry import Polygon
+
+    side, (left, top, cols, rows) = run["grid"]["side_cells"], run["grid"]["window"]
+    squares = {}
+    for down, north in enumerate(range(top, top + rows, side)):
+        for across, west in enumerate(range(left, left + cols, side)):
+            east, south = min(west + side, left + cols), min(north + side, top + rows)
+            corners = (west, north), (west, south), (east, south), (east, north)
+            squares[f"r{down}c{across}"] = Polygon([_place(run, *corner) for corner in corners])
+    shapes = import_geopandas().GeoSeries(squares, crs=run["map"]["crs"] or None)
+    return shapes.rename_axis("region").to_frame("geometry")
+
+
+def with_points(patches: pd.DataFrame, run: dict[str, Any]) -> Any:
+    """At the centre of each patch's first cell, which unlike its centroid always lies inside it."""
+    geopandas = import_geopandas()
+    centres = _place(run, np.asarray(patches["col"]) + 0.5, np.asarray(patches["row"]) + 0.5)
+    points = geopandas.points_from_xy(*centres, crs=run["map"]["crs"] or None)
+    return geopandas.GeoDataFrame(patches, geometry=points)
+
+
+def _place(run: dict[str, Any], col: Any, row: Any) -> tuple[Any, Any]:
+    x, x_by_col, x_by_row, y, y_by_col, y_by_row = run["map"]["transform"]
+    return x + col * x_by_col + row * x_by_row, y + col * y_by_col + row * y_by_row
