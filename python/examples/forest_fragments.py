@@ -9,6 +9,7 @@ import os
 import subprocess
 
 import matplotlib.pyplot as plt
+
 import patchcensus
 
 FOREST, SHRUBS, WATER = 10, 20, 80

@@ -44,7 +44,9 @@ class ArrayMap:
     offset: float = 0
     warnings: list[str] = field(default_factory=list)
 
-    def place(self, cell_size: CellSize | None, origin: tuple[float, float] | None, crs: Any) -> None:
+    def place(
+        self, cell_size: CellSize | None, origin: tuple[float, float] | None, crs: Any
+    ) -> None:
         """By the caller's keywords, which may each be None."""
         self.crs = self.crs if crs is None else crs
         has_coordinates = any("across" in each for each in self.coordinates)

@@ -18,7 +18,7 @@ from .options import FilePath, JobOptions, flags_of, request_of
 from .program import call_program
 from .progress import progress_bar
 from .ranges import download_by_ranges
-from .regions import geojson_of, name_type
+from .regions import Regions, geojson_of
 from .result import Result
 from .text import printable
 
@@ -105,7 +105,7 @@ class Client:
             json=request,
             headers={"Idempotency-Key": key or uuid.uuid4().hex},
         )
-        return Job(self._connection, answer.json()["id"], name_type(options))
+        return Job(self._connection, answer.json()["id"], Regions.of_job(options))
 
     def job(self, job_id: str) -> Job:
         """One that was submitted earlier, by anyone and from anywhere."""
@@ -140,9 +140,9 @@ class Client:
 
 
 class Job:
-    def __init__(self, connection: Connection, job_id: str, name_type: type = str) -> None:
+    def __init__(self, connection: Connection, job_id: str, regions: Regions | None = None) -> None:
         self.id = job_id
-        self._name_type = name_type
+        self._regions = regions
         self._connection = connection
         self._path = "/v1/jobs/" + quote(job_id, safe="")
 
@@ -162,7 +162,10 @@ class Job:
         may_be_large = {"region_field", "grid"} & status["request"].keys()
         takes_seconds = 0.4 if may_be_large else 0  # For each piece of it, not for the whole.
         answer = self._connection.ask("GET", self._path + "/result", takes_seconds)
-        return Result(answer.json(), self, self._name_type)
+        stored = Regions.fetched_by(
+            lambda: self._connection.ask("GET", self._path + "/regions", takes_seconds=20).json()
+        )
+        return Result(answer.json(), self, self._regions or stored)
 
     def cancel(self) -> None:
         self._connection.ask("POST", self._path + "/cancel")

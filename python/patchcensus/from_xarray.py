@@ -24,13 +24,14 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
     rows, cols = layer.dims
     others = [name for name in layer.coords if layer[name].ndim and name not in layer.dims]
     source = str(array.encoding.get("source", ""))
-    is_netcdf = ".nc" in source.lower() or source.lower().startswith("netcdf:")
+    # rioxarray names an array after its netCDF variable, and leaves that of a GeoTIFF unnamed.
+    may_be_misplaced = "rasterio_dtype" in array.encoding and array.name is not None
     found = ArrayMap(
         layer.values,
         transform=_stored_transform(array, mapping),
         crs=_crs_of(array, mapping),
         coordinates=[_coordinate(layer, name) for name in (cols, rows, *others)],
-        read_by_gdal_from=source if is_netcdf and "rasterio_dtype" in array.encoding else "",
+        read_by_gdal_from=source if may_be_misplaced else "",
         nodata=_nodata_values(array),
         scale=float(array.attrs.get("scale_factor", 1)),
         offset=float(array.attrs.get("add_offset", 0)),

@@ -22,7 +22,7 @@ from .from_xarray import is_data_array, read_data_array
 from .options import FilePath, JobOptions, flags_of, request_of
 from .patch_table import has_pyarrow
 from .program import call_program
-from .regions import name_type, named_polygons
+from .regions import Regions
 from .result import Result
 
 if TYPE_CHECKING:
@@ -87,8 +87,8 @@ def run(
             path, warnings = str(in_memory.write(Path(inputs))), in_memory.warnings
             if nodata == "none" and not np.ma.is_masked(in_memory.cells):
                 flags["nodata"] = nodata  # So that the program does not ask what its zeros mean.
-        if options.get("regions") is not None:
-            flags["regions"] = _regions_file(options, Path(inputs))
+        if regions := Regions.of_job(options):
+            flags["regions"] = regions.path or _regions_file(regions, Path(inputs))
             flags["region_layer"] = options.get("region_layer")
         try:
             output = call_program(["run", "--format=json", *flags_of(flags), "--", path], progress)
@@ -96,7 +96,7 @@ def run(
             raise _about_the_array(error, path) if path.startswith(inputs) else error from None
     document = json.loads(output)
     document["warnings"] += warnings
-    return Result(document, kept, name_type(options))
+    return Result(document, kept, regions)
 
 
 def _whole_if_possible(nodata: float | str | None) -> float | str | None:
@@ -124,11 +124,9 @@ def _about_the_array(error: BadInput, path: str) -> BadInput:
     return BadInput(sentence.replace(path, "The array"))
 
 
-def _regions_file(options: JobOptions, folder: Path) -> FilePath:
-    if isinstance(regions := options["regions"], (str, os.PathLike)):
-        return regions
+def _regions_file(regions: Regions, folder: Path) -> FilePath:
     path = folder / "regions.gpkg"
-    if (polygons := named_polygons(options)).empty:
+    if (polygons := regions.named_polygons()).empty:
         raise BadInput("The regions have no rows; give at least one polygon.")
     polygons.to_file(path, driver="GPKG")
     return path

@@ -45,7 +45,7 @@ def _chunks(file: IO[bytes], batches: Iterator[Any], name_type: type) -> Iterato
 
 def _frame(rows: Any, name_type: type) -> pd.DataFrame:
     """With the types that CSV gives. In 32 bits, `row * cols` would overflow without a warning."""
-    frame = rows.to_pandas()
+    frame: pd.DataFrame = rows.to_pandas()
     for name in frame.select_dtypes("int32"):
         frame[name] = frame[name].astype("int64")
     if "region" in frame and name_type is not str:

@@ -1,49 +1,78 @@
-"""Polygons, on their way to the program or to a cluster."""
+"""Polygons, on their way to the program or to a cluster, and back onto a result."""
 
 import base64
 import json
 import os
+from collections.abc import Callable
 from typing import Any
 
 from .errors import BadInput
 from .options import JobOptions
+from .shapes import import_geopandas, one_row_each
 
 
-def named_polygons(options: JobOptions, rows: int | None = None) -> Any:
-    """Of a GeoDataFrame, a GeoSeries or a file: just the names and the shapes."""
-    table: Any = options["regions"]
-    if isinstance(table, (str, os.PathLike)):
-        table = _read(table, options.get("region_layer"), rows)
-    field = options.get("region_field") or "name"
-    if not hasattr(table, "geometry"):
-        raise BadInput(
-            f"regions must be a GeoDataFrame, a GeoSeries or a path, not a {type(table).__name__}."
-        )
-    if not hasattr(table, "columns"):  # The polygons of a GeoSeries are named by its index.
-        table = table.reset_index(drop=True).to_frame("geometry").assign(**{field: table.index})
-    if field not in table.columns and field == table.index.name:
-        table = table.reset_index()
-    if field not in table.columns:
-        columns = ", ".join(str(name) for name in table.columns if name != table.geometry.name)
-        raise BadInput(
-            f"The regions have no column {field}; set region_field to one of: {columns}."
-        )
-    return table[[field, table.geometry.name]].reset_index(drop=True)
+class Regions:
+    """A GeoDataFrame, a GeoSeries or a file; or else a function that fetches a GeoDataFrame."""
 
+    def __init__(self, given: Any, field: str | None = None, layer: str | None = None) -> None:
+        self.path = os.fspath(given) if isinstance(given, (str, os.PathLike)) else None
+        if self.path and os.path.exists(self.path):
+            self.path = os.path.abspath(self.path)  # It may be read after a change of folder.
+        self._given = given.copy(deep=False) if hasattr(given, "geometry") else given
+        self._field = field or "name"
+        self._layer = layer
 
-def name_type(options: JobOptions) -> type:
-    """int, float or str. The program makes names text, and pandas joins only columns of one type."""
-    if options.get("regions") is None:
-        return str
-    try:
-        kind = named_polygons(options, rows=1).dtypes.iloc[0].kind
-    except BadInput:  # The program reads some files without geopandas's help.
-        return str
-    return {"i": int, "u": int, "f": float}.get(kind, str)
+    @staticmethod
+    def of_job(options: JobOptions) -> "Regions | None":
+        if (given := options.get("regions")) is None:
+            return None
+        return Regions(given, options.get("region_field"), options.get("region_layer"))
+
+    @staticmethod
+    def fetched_by(fetch_geojson: Callable[[], dict[str, Any]]) -> "Regions":
+        return Regions(lambda: import_geopandas().GeoDataFrame.from_features(fetch_geojson()))
+
+    def named_polygons(self, rows: int | None = None) -> Any:
+        """Just the names and the shapes."""
+        table = self._features(rows)
+        return table[[self._field, table.geometry.name]].reset_index(drop=True)
+
+    def name_type(self) -> type:
+        """int, float or str. The program makes names text, and pandas joins only like types."""
+        try:
+            kind = "O" if callable(self._given) else self.named_polygons(1).dtypes.iloc[0].kind
+        except BadInput:  # The program reads some files without geopandas's help.
+            return str
+        return {"i": int, "u": int, "f": float}.get(kind, str)
+
+    def table(self, crs_of_map: str) -> Any:
+        """A row for each region, with its shape and the user's own columns."""
+        features = self._features()
+        table = one_row_each(features, features[self._field].map(self.name_type()))
+        return table.set_crs(crs_of_map) if table.crs is None and crs_of_map else table
+
+    def _features(self, rows: int | None = None) -> Any:
+        table = _read(self.path, self._layer, rows) if self.path else self._given
+        table, field = table() if callable(table) else table, self._field
+        if not hasattr(table, "geometry"):
+            raise BadInput(
+                "regions must be a GeoDataFrame, a GeoSeries or a path, "
+                f"not a {type(table).__name__}."
+            )
+        if not hasattr(table, "columns"):  # The polygons of a GeoSeries are named by its index.
+            table = table.reset_index(drop=True).to_frame("geometry").assign(**{field: table.index})
+        if field not in table.columns and field == table.index.name:
+            table = table.reset_index()
+        if field not in table.columns:
+            columns = ", ".join(str(name) for name in table.columns if name != table.geometry.name)
+            raise BadInput(
+                f"The regions have no column {field}; set region_field to one of: {columns}."
+            )
+        return table
 
 
 def geojson_of(regions: Any, field: str | None, layer: str | None = None) -> dict[str, Any]:
-    table = named_polygons({"regions": regions, "region_field": field, "region_layer": layer})
+    table = Regions(regions, field, layer).named_polygons()
     crs = "map" if table.crs is None else table.crs.to_wkt()
     # Polygons travel as WKB, since writing their coordinates as text takes seconds.
     shapes = table.geometry
@@ -58,10 +87,7 @@ def geojson_of(regions: Any, field: str | None, layer: str | None = None) -> dic
 
 
 def _read(path: Any, layer: str | None, rows: int | None) -> Any:
-    try:
-        import geopandas
-    except ImportError as error:
-        raise BadInput(f"Reading {path} needs geopandas; install it.") from error
+    geopandas = import_geopandas()
     try:
         layers = [layer] if layer else _layers_with_shapes(geopandas, path)
         if len(layers) == 1:

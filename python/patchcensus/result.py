@@ -6,14 +6,20 @@ import warnings
 from collections.abc import Iterator
 from functools import cached_property
 from pathlib import Path
-from typing import Any, Protocol, overload
+from typing import TYPE_CHECKING, Any, Literal, Protocol, overload
 
 import pandas as pd
 
+from . import display
 from .errors import BadInput
 from .options import FilePath
 from .patch_table import has_pyarrow, read_csv, read_parquet
+from .regions import Regions
+from .shapes import squares_of, with_points
 from .text import printable
+
+if TYPE_CHECKING:
+    from geopandas import GeoDataFrame
 
 COUNTS = ["patches", "cells", "faces", "largest"]
 
@@ -30,14 +36,17 @@ class KeptFiles(Protocol):
 class Result:
     """With regions or a grid, each table also says which region. An undefined metric is NaN."""
 
-    def __init__(self, document: dict[str, Any], files: KeptFiles, name_type: type = str) -> None:
+    def __init__(
+        self, document: dict[str, Any], files: KeptFiles, regions: Regions | None = None
+    ) -> None:
         self.document = document
         """Everything, as JSON has it: also histograms, the largest patches and timings."""
         self._files = files
-        self._has_regions = "regions" in document
+        self.has_regions = "regions" in document
         self._landscapes: list[dict[str, Any]] = document.get("regions", [document])
-        self._name_type = name_type
-        if self._has_regions:
+        self._regions = regions
+        self._name_type = name_type = regions.name_type() if regions else str
+        if self.has_regions:
             self._landscapes = [
                 each | {"region": name_type(each["region"])} for each in self._landscapes
             ]
@@ -46,20 +55,47 @@ class Result:
             for each in document.get("regions", [])
             for sentence in each.get("warnings", [])
         ]
-        for sentence in document.get("warnings", []) + of_regions[:10]:
-            warnings.warn(printable(sentence), MapWarning, stacklevel=3)
+        self.warnings = [printable(each) for each in document.get("warnings", []) + of_regions[:10]]
+        for sentence in self.warnings:
+            warnings.warn(sentence, MapWarning, stacklevel=3)
+
+    @property
+    def measured(self) -> str:
+        """The cells' size, what counted as no-data, and the share of cells left out."""
+        facts = self.document["run"]["map"]
+        size = " x ".join("?" if side is None else f"{side:g}" for side in facts["cell_size"])
+        unit = f"{facts['unit']}s" if facts["unit"] else "in an unknown unit"
+        nodata = " and ".join(f"{value:.10g}" for value in facts["nodata"]) or "none"
+        shares = self.landscape["left_out"].dropna()
+        ends = dict.fromkeys(f"{share:.1%}" for share in (shares.min(), shares.max()))
+        cells = "a region's cells" if self.has_regions else "cells"
+        return (
+            f"Cells of {size} {unit}; no-data value {nodata}; "
+            f"{'with a' if facts['mask'] else 'no'} mask; "
+            f"{' to '.join(ends) if len(shares) else 'n/a'} of {cells} left out"
+        )
+
+    @property
+    def metrics(self) -> list[str]:
+        """The names of those that the job reports, for classes or for landscapes."""
+        first = self._landscapes[0]
+        subjects = *self._classes_in(first)[:1], first["landscape"]
+        return list(dict.fromkeys(name for each in subjects for name in each["metrics"]))
 
     @property
     def digest(self) -> "str | pd.Series[str]":
         """Runs with equal digests found the same patches. With regions, a Series by region."""
-        if not self._has_regions:
+        if not self.has_regions:
             return str(self.document["digest"])
         digests = {each["region"]: each["digest"] for each in self._landscapes}
         return pd.Series(digests, name="digest").rename_axis("region")
 
     @cached_property
     def classes(self) -> pd.DataFrame:
-        """A row for each class and a column for each metric, indexed by (region and) class."""
+        """A row for each class and a column for each metric, indexed by (region and) class.
+
+        A region that has cells has a row for every class that any region has.
+        """
         rows = [
             {
                 "region": each.get("region"),
@@ -68,10 +104,10 @@ class Result:
                 **_row(one),
             }
             for each in self._landscapes
-            for one in each["classes"]
+            for one in self._classes_in(each)
         ]
         table = pd.DataFrame(rows, columns=None if rows else ["region", "class", "name", *COUNTS])
-        if self._has_regions:
+        if self.has_regions:
             return table.set_index(["region", "class"])
         return table.drop(columns="region").set_index("class")
 
@@ -80,41 +116,75 @@ class Result:
         """One row, or one for each region."""
         names = [each.get("region") for each in self._landscapes]
         return pd.DataFrame(
-            [_row(each["landscape"]) for each in self._landscapes],
-            index=pd.Index(names, name="region") if self._has_regions else None,
-        )
+            [_row(each["landscape"]) | {"left_out": each["left_out"]} for each in self._landscapes],
+            index=pd.Index(names, name="region") if self.has_regions else None,
+        ).astype({"left_out": float})
+
+    @property
+    def regions(self) -> "GeoDataFrame":
+        """Each region's polygons and your own columns, with the metrics of its landscape."""
+        return self._shapes.join(self.landscape, lsuffix="_")
+
+    def for_class(self, code: int) -> "GeoDataFrame":
+        """The same with the metrics of one class. Where that is absent, its amounts are 0."""
+        shapes = self._shapes
+        codes = self.classes.index.get_level_values("class")
+        if code not in codes:
+            known = ", ".join(map(str, sorted(set(codes))))
+            raise BadInput(f"No region has the class {code}; choose one of: {known}.")
+        rows = self.classes[codes == code].droplevel("class").drop(columns="name")
+        return shapes.join(rows, lsuffix="_")
+
+    def plot(
+        self, metric: str | None = None, of_class: int | None = None, ax: Any = None, **style: Any
+    ) -> Any:
+        """A bar for each class; or with regions, a map of them. Returns matplotlib's axes."""
+        return display.plot_metric(self, metric, of_class, ax, **style)
+
+    def plot_sizes(self, ax: Any = None) -> Any:
+        """How much of each class lies in small patches, and how much in large ones."""
+        return display.plot_sizes(self, ax)
 
     def tidy(self) -> pd.DataFrame:
         """The long table of landscapemetrics: layer, level, class, id, metric and value."""
         rows = [
             (1, level, one.get("class"), None, metric, value, each.get("region"))
             for each in self._landscapes
-            for level, subjects in (("class", each["classes"]), ("landscape", [each["landscape"]]))
+            for level, subjects in (
+                ("class", self._classes_in(each)),
+                ("landscape", [each["landscape"]]),
+            )
             for one in subjects
             for metric, value in one["metrics"].items()
         ]
         columns = ["layer", "level", "class", "id", "metric", "value", "region"]
         table = pd.DataFrame(rows, columns=columns)
         table = table.astype({"class": "Int64", "id": "Int64", "value": float})
-        return table if self._has_regions else table.drop(columns="region")
+        return table if self.has_regions else table.drop(columns="region")
 
     @overload
-    def patches(self) -> pd.DataFrame:
-        ...
+    def patches(self, *, geometry: Literal[False] = False) -> pd.DataFrame: ...
 
     @overload
-    def patches(self, chunksize: int) -> Iterator[pd.DataFrame]:
-        ...
+    def patches(self, *, geometry: Literal[True]) -> "GeoDataFrame": ...
 
-    def patches(self, chunksize: int | None = None) -> Any:
+    @overload
+    def patches(self, chunksize: int, *, geometry: bool = False) -> Iterator[pd.DataFrame]: ...
+
+    def patches(self, chunksize: int | None = None, *, geometry: bool = False) -> Any:
         """A row for each patch, in no special order, if the census had `patches=True`.
 
-        With `chunksize`, tables of so many rows, of which only one is in memory at a time.
-        This is much faster if pyarrow is installed.
+        With `geometry`, a GeoDataFrame with a point inside each patch. With `chunksize`, tables of
+        so many rows, of which only one is in memory at a time. This is much faster with pyarrow.
         """
         if has_pyarrow():
-            return read_parquet(self._files.read("patches.parquet"), self._name_type, chunksize)
-        return read_csv(self._files.read("patches"), self._name_type, chunksize)
+            rows = read_parquet(self._files.read("patches.parquet"), self._name_type, chunksize)
+        else:
+            rows = read_csv(self._files.read("patches"), self._name_type, chunksize)
+        if not geometry:
+            return rows
+        run = self.document["run"]
+        return (with_points(each, run) for each in rows) if chunksize else with_points(rows, run)
 
     def save_patches(self, path: FilePath, overwrite: bool = False) -> None:
         """Writes the table of a census that had `patches=True`, as Parquet, whole or not at all."""
@@ -138,9 +208,32 @@ class Result:
         finally:
             staged.unlink(missing_ok=True)
 
+    @cached_property
+    def _shapes(self) -> Any:
+        run = self.document["run"]
+        if "grid" in run:
+            return squares_of(run)
+        if not (self.has_regions and self._regions):
+            raise BadInput("That census had no regions; run it with regions or a grid.")
+        return self._regions.table(run["map"]["crs"]).reindex(self.landscape.index)
+
+    @cached_property
+    def _absent_classes(self) -> dict[int, dict[str, Any]]:
+        """Each class that any region has, as it is in a region that lacks it."""
+        found = {one["class"]: one for each in self._landscapes for one in each["classes"]}
+        absent = self.document["run"].get("absent_class", {})
+        return {code: found[code] | absent for code in sorted(found)}
+
+    def _classes_in(self, landscape: dict[str, Any]) -> list[dict[str, Any]]:
+        own = {one["class"]: one for one in landscape["classes"]}
+        return list((self._absent_classes | own).values()) if own else []
+
+    def _repr_html_(self) -> str:
+        return display.html_of(self)
+
     def __repr__(self) -> str:
         patches = sum(each["landscape"]["patches"] for each in self._landscapes)
-        if self._has_regions:
+        if self.has_regions:
             return f"<Result: {patches:,} patches in {len(self._landscapes):,} regions>"
         return f"<Result: {patches:,} patches of {len(self.classes)} classes, {self.digest}>"
 

@@ -27,6 +27,31 @@ std::set<Code> classes_in_contrast(const Job& job) {
   return codes;
 }
 
+// Chunks at even intervals that add up to a small map, and then the others that regions touch.
+std::vector<Rect> chunks_to_search(const CellSource& source, const RegionSet* regions) {
+  const Rect whole = source.info().rect();
+  const Shape shape = source.chunk_shape();
+  std::set<std::pair<int64_t, int64_t>> touched;
+  for (size_t i = 0; regions != nullptr && i < regions->placed_polygons().size(); ++i) {
+    for (const Rect& part : tiles_of(regions->placed_polygons()[i].box, shape)) {
+      touched.emplace(part.col / shape.cols, part.row / shape.rows);
+    }
+  }
+  const uint64_t interval = (whole.cell_count() - 1) / small_map_cells + 1;
+  std::vector<Rect> sample;
+  std::vector<Rect> others;
+  uint64_t count = 0;
+  for (const Rect& chunk : tiles_of(whole, shape)) {
+    if (count++ % interval == 0) {
+      sample.push_back(chunk);
+    } else if (touched.contains({chunk.col / shape.cols, chunk.row / shape.rows})) {
+      others.push_back(chunk);
+    }
+  }
+  sample.insert(sample.end(), others.begin(), others.end());
+  return sample;
+}
+
 }  // namespace
 
 std::set<Code> absent_from_map(const Job& job, const MapInfo& map, std::span<const Code> classes) {
@@ -84,19 +109,16 @@ ClassWatcher::ClassWatcher(const CellSource& source, const Job& job) : source_(s
   is_watching_ = packed == nullptr && !unseen_.empty();
 }
 
+// Which cells a census of regions reads depends on its tiles, and the warning must not.
 const CellSource& ClassWatcher::source() const {
-  return is_watching_ ? *this : source_;
+  return is_watching_ && !job_.has_regions() ? *this : source_;
 }
 
-Result<std::set<Code>> ClassWatcher::absent() const {
+Result<std::set<Code>> ClassWatcher::absent(const RegionSet* regions) const {
   if (!is_watching_ || reads_whole_map(job_, info())) return unseen();
   Cells cells;
-  // Of a large map, chunks are taken at even intervals until they add up to a small one.
-  const uint64_t interval = (info().rect().cell_count() - 1) / small_map_cells + 1;
-  uint64_t count = 0;
-  for (const Rect& chunk : tiles_of(info().rect(), chunk_shape())) {
-    if (count++ % interval == 0 && !unseen().empty() && !uniform_code(chunk))
-      TRY(read(chunk, cells));
+  for (const Rect& chunk : chunks_to_search(*this, regions)) {
+    if (!unseen().empty() && !uniform_code(chunk)) TRY(read(chunk, cells));
   }
   return unseen();
 }

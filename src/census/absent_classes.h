@@ -5,9 +5,9 @@
 // job reads the whole map anyway, or the map is small. Beyond that, a result's own classes show
 // what its window lacks.
 //
-// Regions have no one result to show that. An import then still uses its classes. A large file uses
-// the cells read for the regions and a sample of the rest, so it may also name a rare class that
-// lies elsewhere in the map. The warning says "absent from the regions", which is true of both.
+// Regions have no one result to show that. An import then still uses its classes. A large file is
+// searched in a sample and under the regions, so it may also name a rare class that lies elsewhere.
+// The warning says "absent from the regions", which is true of both.
 #pragma once
 
 #include <mutex>
@@ -16,6 +16,7 @@
 #include "census/job.h"
 #include "grid/source.h"
 #include "metrics/totals.h"
+#include "regions/region_set.h"
 
 namespace patchcensus {
 
@@ -37,8 +38,8 @@ class ClassWatcher final : private CellSource {
   // What the census should read from.
   [[nodiscard]] const CellSource& source() const;
 
-  // After the census.
-  [[nodiscard]] Result<std::set<Code>> absent() const;
+  // After the census. `regions` are the job's, and may be left out for a small map.
+  [[nodiscard]] Result<std::set<Code>> absent(const RegionSet* regions = nullptr) const;
 
  private:
   [[nodiscard]] const MapInfo& info() const override { return source_.info(); }

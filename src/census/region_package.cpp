@@ -32,7 +32,10 @@ Json row_of_class(const Json& subject) {
 // Only the metrics that are no counts can be null.
 void add_fields(OGRLayerH layer, const Json& row) {
   for (const auto& [name, value] : row.items()) {
-    add_field(layer, name, value.is_string() ? OFTString : value.is_number_integer() ? OFTInteger64 : OFTReal);
+    add_field(layer, name,
+              value.is_string()           ? OFTString
+              : value.is_number_integer() ? OFTInteger64
+                                          : OFTReal);
   }
 }
 
@@ -68,7 +71,9 @@ class Shading {
  public:
   Shading(const Json& subject, const char* preferred) {
     const Json& metrics = subject.at("metrics");
-    field_ = metrics.contains(preferred) ? preferred : metrics.empty() ? "cells" : metrics.begin().key();
+    field_ = metrics.contains(preferred) ? preferred
+             : metrics.empty()           ? "cells"
+                                         : metrics.begin().key();
   }
 
   void add(const Json& row) {
@@ -86,7 +91,8 @@ class Shading {
 
 class PackageWriter {
  public:
-  PackageWriter(GDALDatasetH package, const RegionAttributes& attributes, const ResultDocument& result)
+  PackageWriter(GDALDatasetH package, const RegionAttributes& attributes,
+                const ResultDocument& result)
       : package_(package), attributes_(attributes), result_(result), rows_(result) {}
 
   bool write(const RegionLayer& layer, const ErrorTrap& trap) {
@@ -109,7 +115,9 @@ class PackageWriter {
   }
 
  private:
-  [[nodiscard]] const Json& absent_class() const { return result_.json.at("run").at("absent_class"); }
+  [[nodiscard]] const Json& absent_class() const {
+    return result_.json.at("run").at("absent_class");
+  }
 
   void add_columns(const Json& of_region, const Json& of_class) {
     add_field(regions_, "region", OFTString);
@@ -120,7 +128,9 @@ class PackageWriter {
     for (const auto& [name, value] : absent_class().at("metrics").items()) taken.push_back(name);
     for (const RegionAttributes::Field& field : attributes_.fields) {
       std::string name = field.name;
-      const auto is_same = [&](const std::string& other) { return strcasecmp(name.c_str(), other.c_str()) == 0; };
+      const auto is_same = [&](const std::string& other) {
+        return strcasecmp(name.c_str(), other.c_str()) == 0;
+      };
       while (std::ranges::any_of(taken, is_same)) name += '_';
       add_field(regions_, name, field.type, field.subtype);
       view_columns_ += ", r." + between('"', name);
@@ -151,18 +161,21 @@ class PackageWriter {
     execute(fmt::format(R"(CREATE VIEW "{}" AS SELECT {} FROM regions r JOIN classes c )"
                         "ON c.class = {} AND c.region = r.region",
                         name, view_columns_, code));
-    execute(fmt::format("INSERT INTO gpkg_contents (table_name, data_type, identifier, description, srs_id) "
-                        "SELECT '{0}', 'features', '{0}', {1}, srs_id FROM gpkg_contents "
-                        "WHERE table_name = 'regions'",
-                        name, between('\'', subject.value("name", ""))));
-    execute(fmt::format("INSERT INTO gpkg_geometry_columns SELECT '{}', column_name, geometry_type_name, "
-                        "srs_id, z, m FROM gpkg_geometry_columns WHERE table_name = 'regions'",
-                        name));
+    execute(fmt::format(
+        "INSERT INTO gpkg_contents (table_name, data_type, identifier, description, srs_id) "
+        "SELECT '{0}', 'features', '{0}', {1}, srs_id FROM gpkg_contents "
+        "WHERE table_name = 'regions'",
+        name, between('\'', subject.value("name", ""))));
+    execute(fmt::format(
+        "INSERT INTO gpkg_geometry_columns SELECT '{}', column_name, geometry_type_name, "
+        "srs_id, z, m FROM gpkg_geometry_columns WHERE table_name = 'regions'",
+        name));
     embed_style(package_, name, shading_of_class_.at(code).style(subject.value("colour", "")));
   }
 
   void execute(const std::string& sql) {
-    GDAL(GDALDatasetReleaseResultSet)(package_, GDAL(GDALDatasetExecuteSQL)(package_, sql.c_str(), nullptr, nullptr));
+    GDAL(GDALDatasetReleaseResultSet)
+    (package_, GDAL(GDALDatasetExecuteSQL)(package_, sql.c_str(), nullptr, nullptr));
   }
 
   GDALDatasetH package_;
@@ -185,7 +198,8 @@ Result<> write_region_package(const std::string& path, const RegionLayer& layer,
   const ErrorTrap trap;
   Dataset dataset(GDAL(GDALCreate)(GDAL(GDALGetDriverByName)("GPKG"), output.path().c_str(), 0, 0,
                                    0, GDT_Unknown, nullptr));
-  const bool is_filled = dataset && PackageWriter(dataset.get(), attributes, result).write(layer, trap);
+  const bool is_filled =
+      dataset && PackageWriter(dataset.get(), attributes, result).write(layer, trap);
   dataset.reset();
   if (!is_filled || trap.sprung()) return output.cannot_write(trap.reason());
   return output.publish();

@@ -54,7 +54,8 @@ Result<> RegionOptions::save(RegionLayer layer, const MapInfo& map,
   if (!has_output()) return {};
   if (layer.crs.empty()) layer.crs = map.crs_wkt;
   const std::string field = result.json.at("run").at("job").value("region_field", "");
-  TRY_ASSIGN(const RegionAttributes attributes, has_file() ? read_region_attributes(path_, field, layer_) : RegionAttributes());
+  TRY_ASSIGN(const RegionAttributes attributes,
+             has_file() ? read_region_attributes(path_, field, layer_) : RegionAttributes());
   return write_region_package(output_path_, layer, attributes, result);
 }
 

@@ -77,7 +77,8 @@ Result<ResultDocument> take_census(const RunOptions& options, const ClassWatcher
   TRY_ASSIGN(PlacedRegions placed, place_regions(options, map, job));
   TRY_ASSIGN(const auto labels, label_file(options, map, job));
   TRY_ASSIGN(const auto patches, patch_file(options, map, job));
-  Inputs inputs{job, borrowed(watcher.source()), placed.set, [&] { return watcher.absent(); }};
+  Inputs inputs{job, borrowed(watcher.source()), placed.set,
+                [&] { return watcher.absent(placed.set.get()); }};
   inputs.further_maps.assign(maps.begin() + 1, maps.end());
   if (options.reference) inputs.polygons = std::move(placed.regions);
   if (labels)

@@ -29,7 +29,8 @@ std::string text_from(const Colour& colour) {
                      std::lround(colour[2]));
 }
 
-// From nearly white at 0 to `colour` at 1. A pale colour is darkened, or its shades would look alike.
+// From nearly white at 0 to `colour` at 1. A pale colour is darkened, or its shades would look
+// alike.
 std::string shade_of(Colour colour, double strength) {
   const double lightness = 0.3 * colour[0] + 0.6 * colour[1] + 0.1 * colour[2];
   const double darkening = std::min(1.0, 110 / lightness);
@@ -56,15 +57,16 @@ std::string graduated(const std::string& field, const std::vector<Grade>& grades
     const Grade& grade = grades[i];
     ranges += fmt::format(R"(<range symbol="{}" lower="{}" upper="{}" label="{}"/>)", i,
                           grade.lower, grade.upper, grade.label);
-    symbols += fmt::format(
-        R"(<symbol name="{}" type="{}"><layer class="{}"><prop k="color" v="{}"/>)"
-        R"(<prop k="size" v="{}"/><prop k="outline_color" v="#666666"/>)"
-        R"(<prop k="outline_width" v="0.1"/></layer></symbol>)",
-        i, are_points ? "marker" : "fill", are_points ? "SimpleMarker" : "SimpleFill", grade.colour,
-        grade.size_mm);
+    symbols +=
+        fmt::format(R"(<symbol name="{}" type="{}"><layer class="{}"><prop k="color" v="{}"/>)"
+                    R"(<prop k="size" v="{}"/><prop k="outline_color" v="#666666"/>)"
+                    R"(<prop k="outline_width" v="0.1"/></layer></symbol>)",
+                    i, are_points ? "marker" : "fill", are_points ? "SimpleMarker" : "SimpleFill",
+                    grade.colour, grade.size_mm);
   }
   // Large patches are drawn last, so that small ones do not hide them.
-  const std::string order = fmt::format(R"(<orderby><orderByClause asc="1">"{}"</orderByClause></orderby>)", field);
+  const std::string order =
+      fmt::format(R"(<orderby><orderByClause asc="1">"{}"</orderByClause></orderby>)", field);
   return document(fmt::format(
       R"(<renderer-v2 type="graduatedSymbol" attr="{}" enableorderby="{}"><ranges>{}</ranges>)"
       "<symbols>{}</symbols>{}</renderer-v2>",
@@ -73,7 +75,8 @@ std::string graduated(const std::string& field, const std::vector<Grade>& grades
 
 // A raster's cell gets the colour of the first item whose value is not below its own.
 std::string item(double up_to, std::string_view colour, std::string_view label) {
-  return fmt::format(R"(<item value="{}" color="{}" alpha="255" label="{}"/>)", up_to, colour, label);
+  return fmt::format(R"(<item value="{}" color="{}" alpha="255" label="{}"/>)", up_to, colour,
+                     label);
 }
 
 std::string banded(std::string_view items) {
@@ -91,8 +94,9 @@ std::vector<Grade> grades_of_size(double least, std::string_view unit) {
   for (const char* colour : size_colours) {
     const bool is_last = grades.size() + 1 == std::size(size_colours);
     grades.push_back({lower, is_last ? 1e18 : 10 * lower,
-                      fmt::format("{} {:.10g} {}", is_last ? "over" : "up to", is_last ? lower : 10 * lower, unit), colour,
-                      0.6 + 0.5 * static_cast<double>(grades.size())});
+                      fmt::format("{} {:.10g} {}", is_last ? "over" : "up to",
+                                  is_last ? lower : 10 * lower, unit),
+                      colour, 0.6 + 0.5 * static_cast<double>(grades.size())});
     lower *= 10;
   }
   return grades;
@@ -149,13 +153,17 @@ std::string style_of_sizes(double least, std::string_view unit) {
 // The table is the one in which QGIS saves a style "in the database".
 void embed_style(GDALDatasetH package, const std::string& layer, const std::string& style) {
   const std::pair<const char*, std::string> texts[] = {
-      {"f_table_catalog", ""}, {"f_table_schema", ""}, {"f_table_name", layer},
-      {"f_geometry_column", "geom"}, {"styleName", layer}, {"styleQML", style},
-      {"styleSLD", ""}, {"description", ""}, {"owner", ""}, {"ui", ""}, {"update_time", ""}};
+      {"f_table_catalog", ""}, {"f_table_schema", ""},
+      {"f_table_name", layer}, {"f_geometry_column", "geom"},
+      {"styleName", layer},    {"styleQML", style},
+      {"styleSLD", ""},        {"description", ""},
+      {"owner", ""},           {"ui", ""},
+      {"update_time", ""}};
   OGRLayerH table = GDAL(GDALDatasetGetLayerByName)(package, "layer_styles");
   if (table == nullptr) {
     const char* options[] = {"FID=id", nullptr};
-    table = GDAL(GDALDatasetCreateLayer)(package, "layer_styles", nullptr, wkbNone, const_cast<char**>(options));
+    table = GDAL(GDALDatasetCreateLayer)(package, "layer_styles", nullptr, wkbNone,
+                                         const_cast<char**>(options));
     if (table == nullptr) return;
     add_field(table, "useAsDefault", OFTInteger);
     for (const auto& [name, text] : texts) add_field(table, name, OFTString);
@@ -163,7 +171,8 @@ void embed_style(GDALDatasetH package, const std::string& layer, const std::stri
   const Feature row(GDAL(OGR_F_Create)(GDAL(OGR_L_GetLayerDefn)(table)));
   int field = 0;
   GDAL(OGR_F_SetFieldInteger)(row.get(), field, 1);
-  for (const auto& [name, text] : texts) GDAL(OGR_F_SetFieldString)(row.get(), ++field, text.c_str());
+  for (const auto& [name, text] : texts)
+    GDAL(OGR_F_SetFieldString)(row.get(), ++field, text.c_str());
   std::ignore = GDAL(OGR_L_CreateFeature)(table, row.get());
 }
 

@@ -1,5 +1,4 @@
-// Finds the regions of which the map shows only a part, since their metrics describe only that
-// part.
+// Finds the regions that are partly off the map. Their metrics describe only the rest.
 #pragma once
 
 #include "grid/map_info.h"

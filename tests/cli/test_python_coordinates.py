@@ -1,5 +1,6 @@
 """An array, and the netCDF file that xarray writes for it, lie in the same true place."""
 
+import os
 import warnings
 
 import geopandas
@@ -108,7 +109,9 @@ def test_an_array_that_rasterio_has_misplaced_is_refused(land, change):
     change(land).rename("cover").to_netcdf("map.nc")
     opened = rioxarray.open_rasterio("map.nc")  # Older versions give a Dataset.
     with pytest.raises(patchcensus.BadInput, match="xarray.open_dataarray"):
-        patchcensus.run(getattr(opened, "cover", opened))
+        patchcensus.run(array := getattr(opened, "cover", opened).load())
+    os.remove("map.nc")
+    assert "cannot be opened" in warnings_about(array)
 
 
 def test_a_geotransform_that_nothing_confirms_gets_a_warning(land):

@@ -9,9 +9,15 @@ import pytest
 ROOT = Path(__file__).parents[2]
 
 
-@pytest.mark.parametrize("subject", ["objects", "coordinates"])
+@pytest.mark.parametrize("subject", ["objects", "coordinates", "results"])
 def test_the_same_tests_pass(venv_bin, patchcensus_path, tmp_path, subject):
     tests = Path(__file__).with_name(f"test_python_{subject}.py")
     options = "--quiet", "-p", "no:cacheprovider", f"--basetemp={tmp_path / 'inner'}"
     environment = os.environ | {"PATCHCENSUS": str(patchcensus_path)}
     subprocess.run([venv_bin / "pytest", *options, tests], env=environment, check=True)
+
+
+@pytest.mark.parametrize("words", ["ruff check --no-cache", "mypy --cache-dir=/dev/null patchcensus"])
+def test_the_package_passes(venv_bin, words):
+    program, *options = words.split()
+    subprocess.run([venv_bin / program, *options], cwd=ROOT / "python", check=True)

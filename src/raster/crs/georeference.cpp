@@ -81,25 +81,22 @@ Result<Georeference> interpret(const Evidence& evidence) {
     }
     map.warnings.emplace_back(
         "The array's upper left corner is taken to be at 0, 0 of its CRS; to place regions and "
-        "check "
-        "the projection, give it with origin=(WEST, NORTH).");
+        "check the projection, give it with origin=(WEST, NORTH).");
   }
   if (!grid && !evidence.coordinates.empty()) {
     map.warnings.emplace_back(
         "The array has no coordinates, so nothing confirms its stored geotransform, which is out "
-        "of "
-        "date if the array was sliced; if so, open it with its coordinates.");
+        "of date if the array was sliced; if so, open it with its coordinates.");
   }
 
   map.transform = grid ? grid->transform : *evidence.transform;
   Reference reference{crs.get(), grid ? grid->unit : evidence.inherited_unit, evidence.remedies};
   if (!convert_to_unit_of(crs.get(), reference.unit, map)) {
     if (grid) {
-      return fail(
-          Problem::bad_input,
-          "The map's coordinates are said to be in '{}', which does not fit their values and "
-          "its CRS ({}); correct their attribute 'units', or the CRS.",
-          reference.unit.name, text_of(GDAL(OSRGetName)(crs.get())));
+      return fail(Problem::bad_input,
+                  "The map's coordinates are said to be in '{}', which does not fit their values "
+                  "and its CRS ({}); correct their attribute 'units', or the CRS.",
+                  reference.unit.name, text_of(GDAL(OSRGetName)(crs.get())));
     }
     reference.unit = {};  // It is left over from before the map was reprojected.
   }
@@ -107,14 +104,17 @@ Result<Georeference> interpret(const Evidence& evidence) {
   return found;
 }
 
-// An array that rasterio read from a netCDF file repeats GDAL's mistakes, and shows no sign of
-// them.
-Result<> check_gdal_places(const std::string& path) {
+// An array that rasterio read from a netCDF file repeats GDAL's mistakes without any sign of them.
+Result<> check_gdal_places(const std::string& path, MapInfo& map) {
   register_all_drivers();
-  const char* const drivers[] = {"netCDF", nullptr};
-  Dataset file(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_RASTER, drivers, nullptr, nullptr));
+  Dataset file(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_RASTER, nullptr, nullptr, nullptr));
   if (file) file = with_known_row_order(std::move(file));
-  if (!file) return {};
+  if (!file) {
+    map.warnings.emplace_back(
+        "The array's file cannot be opened, so nothing confirms where rasterio has put it; if "
+        "that was a netCDF file, open it with xarray.open_dataarray.");
+    return {};
+  }
   TRY_ASSIGN(const Evidence evidence, gather_evidence(file.get()));
   TRY_ASSIGN(const auto grid, fit_grid(evidence.coordinates, evidence.transform));
   if (!grid) return {};
@@ -149,8 +149,10 @@ std::string wkt_of(OGRSpatialReferenceH crs) {
 
 Result<Georeference> read_georeference(GDALDatasetH dataset) {
   TRY_ASSIGN(const Evidence evidence, gather_evidence(dataset));
-  if (!evidence.read_by_gdal_from.empty()) TRY(check_gdal_places(evidence.read_by_gdal_from));
-  return interpret(evidence);
+  TRY_ASSIGN(Georeference found, interpret(evidence));
+  const std::string& path = evidence.read_by_gdal_from;
+  if (!path.empty()) TRY(check_gdal_places(path, found.map));
+  return found;
 }
 
 MapInfo describe_grid(Shape shape, const Geotransform& transform, const std::string& crs_wkt) {

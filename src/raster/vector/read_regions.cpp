@@ -98,7 +98,8 @@ Result<> add_polygons(OGRGeometryH geometry, const std::string& name,
 Json value_of(OGRFeatureH feature, int index, OGRFieldType type) {
   if (GDAL(OGR_F_IsFieldSetAndNotNull)(feature, index) == 0) return nullptr;
   if (type == OFTReal) return GDAL(OGR_F_GetFieldAsDouble)(feature, index);
-  if (type == OFTInteger || type == OFTInteger64) return GDAL(OGR_F_GetFieldAsInteger64)(feature, index);
+  if (type == OFTInteger || type == OFTInteger64)
+    return GDAL(OGR_F_GetFieldAsInteger64)(feature, index);
   return text_of(GDAL(OGR_F_GetFieldAsString)(feature, index));
 }
 
@@ -106,7 +107,8 @@ RegionAttributes::Field field_of(OGRFeatureH feature, int index) {
   OGRFieldDefnH field = GDAL(OGR_F_GetFieldDefnRef)(feature, index);
   const std::string name = text_of(GDAL(OGR_Fld_GetNameRef)(field));
   const OGRFieldType type = GDAL(OGR_Fld_GetType)(field);
-  if (!std::set{OFTInteger, OFTInteger64, OFTReal, OFTDate, OFTDateTime}.contains(type)) return {name};
+  if (!std::set{OFTInteger, OFTInteger64, OFTReal, OFTDate, OFTDateTime}.contains(type))
+    return {name};
   return {name, type, GDAL(OGR_Fld_GetSubType)(field)};
 }
 
