@@ -90,6 +90,8 @@ def _read(path: Any, layer: str | None, rows: int | None) -> Any:
     geopandas = import_geopandas()
     try:
         layers = [layer] if layer else _layers_with_shapes(geopandas, path)
+        if layers[:1] == ["regions"]:  # What --regions-out writes repeats them for each class.
+            layers = [name for name in layers if not name.startswith("class_")]
         if len(layers) == 1:
             return geopandas.read_file(path, layer=layers[0], rows=rows)
     except Exception as error:  # Each of geopandas's engines has exceptions of its own.

@@ -29,8 +29,7 @@ std::string text_from(const Colour& colour) {
                      std::lround(colour[2]));
 }
 
-// From nearly white at 0 to `colour` at 1. A pale colour is darkened, or its shades would look
-// alike.
+// From nearly white at 0 to `colour` at 1. A pale colour is darkened, so that its shades differ.
 std::string shade_of(Colour colour, double strength) {
   const double lightness = 0.3 * colour[0] + 0.6 * colour[1] + 0.1 * colour[2];
   const double darkening = std::min(1.0, 110 / lightness);

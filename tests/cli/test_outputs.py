@@ -14,7 +14,7 @@ from program import metrics_of, read_csv
 from sample_maps import land, save
 
 
-def test_the_table_shows_four_metrics_with_names_and_units(cli):
+def test_the_table_shows_the_usual_metrics_with_names_and_units(cli):
     dataset = gdal.Open(save("map.tif", np.array([[1, 1, 2, 1]], np.uint8)), gdal.GA_Update)
     colours = gdal.ColorTable()
     colours.SetColorEntry(2, (0, 100, 0))
@@ -25,7 +25,7 @@ def test_the_table_shows_four_metrics_with_names_and_units(cli):
     for source in "map.tif", "imported":
         table = cli("run", source)
         assert all(words in table for words in ("patches", "(ha)", "(m/ha)", "(%)"))
-        assert re.search(r"1 +Open water +2 +0\.1350 +166\.6667 +50\.0000\n", table)
+        assert re.search(r"1 +Open water +0\.2700 +75\.0000 +2 +0\.1350 +166\.6667 +50\.0000\n", table)
         forest = cli.census(source)["classes"][1]
         assert (forest["name"], forest["colour"]) == ("Forest", "#006400")
 

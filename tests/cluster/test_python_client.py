@@ -105,10 +105,10 @@ def test_rectangular_regions_equal_windows_here_and_there(shared, form, tmp_path
     for name, window in windows.items():
         alone = patchcensus.run(shared.map, window=window)
         assert there.digest[name] == alone.digest
-        pd.testing.assert_frame_equal(there.classes.loc[name], alone.classes)
+        pd.testing.assert_frame_equal(there.classes.loc[name].query("cells > 0"), alone.classes)
     assert there.patches()["region"].value_counts().to_dict() == there.landscape["np"].to_dict()
     forest = parks.join(there.classes.xs(10, level="class")["mesh"], on="park")
-    assert forest["mesh"].notna().all()
+    assert list(there.for_class(10)["mesh"]) == list(forest["mesh"]) and forest["mesh"].all()
 
 
 def test_grids_and_kept_sets_of_regions(shared, tmp_path):
@@ -123,6 +123,7 @@ def test_grids_and_kept_sets_of_regions(shared, tmp_path):
     kept = client.run("land", region_set="parks", region_field="park")
     assert kept.digest["corner"] == squares.digest["r0c0"]
     assert kept.landscape.loc["abroad", "cells"] == 0
+    assert kept.regions.area["corner"] == pytest.approx(squares.regions.area["r0c0"], rel=1e-4)
     with pytest.raises(patchcensus.BadInput, match="set region_field to one of: park"):
         client.run("land", regions=parks)
 

@@ -21,6 +21,8 @@ Result<OGRLayerH> choose_layer(GDALDatasetH dataset, const std::string& path,
     OGRLayerH layer = GDAL(GDALDatasetGetLayer)(dataset, i);
     if (GDAL(OGR_L_GetGeomType)(layer) == wkbNone) continue;
     names.push_back(text_of(GDAL(OGR_L_GetName)(layer)));
+    // In what --regions-out writes, the layer of each class only repeats the regions.
+    if (wanted.empty() && names[0] == "regions" && names.back().starts_with("class_")) continue;
     if (wanted.empty() || wanted == names.back()) fitting.push_back(layer);
   }
   if (fitting.size() == 1) return fitting.front();
