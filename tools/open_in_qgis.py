@@ -58,7 +58,7 @@ def check_join(labels, patches):
 
 
 def draw(layers, path):
-    """In the styles that QGIS chooses by itself, from the top layer down."""
+    """In the styles that come with the files, from the top layer down."""
     settings = core.QgsMapSettings()
     settings.setLayers(layers)
     settings.setDestinationCrs(layers[-1].crs())
@@ -76,10 +76,12 @@ def main(picture, labels_path, patches_path, regions_path=None):
     print(f"{labels_path}: {labels.crs().userFriendlyIdentifier()}; "
           f"{check_ids(labels, patches)} ids sampled; {patches.featureCount()} patches joined; "
           f"{check_join(labels, patches)} cells of no-data")
+    assert patches.renderer().type() == "graduatedSymbol", "the patches have no style"
     patches.setSubsetString("cells >= 1000")
     layers = [patches, labels]
     if regions_path:
         regions = opened(core.QgsVectorLayer(f"{regions_path}|layername=regions"), labels.crs())
+        assert regions.renderer().type() == "graduatedSymbol", "the regions have no style"
         regions.setOpacity(0.4)
         layers.insert(0, regions)
     draw(layers, picture)

@@ -16,12 +16,6 @@ namespace patchcensus {
 // Points whose size and colour follow their field "cells".
 [[nodiscard]] std::string style_of_patch_points();
 
-// A raster of ids from 1 to `largest`, in colours that differ between nearby ids.
-[[nodiscard]] std::string style_of_ids(double largest);
-
-// A raster of sizes, with a colour for each power of ten from `least` on.
-[[nodiscard]] std::string style_of_sizes(double least, std::string_view unit);
-
 // Makes `style` the default of a GeoPackage's layer. A failure springs the caller's trap.
 void embed_style(GDALDatasetH package, const std::string& layer, const std::string& style);
 
