@@ -2,7 +2,7 @@
 
 #include "analyses/census/census_workload.h"
 #include "analyses/import/import_workload.h"
-#include "analyses/import/tile_survey_workload.h"
+#include "analyses/import/survey_workload.h"
 #include "analyses/labels/labels_workload.h"
 #include "analyses/regions/region_workload.h"
 #include "census/absent_classes.h"
@@ -20,7 +20,7 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
                                                         const PlanSettings& plan,
                                                         const TaskScope* scope) {
   if (order.kind == import_kind) {
-    if (auto survey = tile_survey_workload(order, store_, s3_)) return survey;
+    if (auto survey = survey_workload(order, store_, s3_)) return survey;
     TRY_ASSIGN(auto source, sources_.get("source of " + order.output_folder + order.carried,
                                          [&] { return open_import_source(order, store_, s3_); }));
     return import_workload(order, std::move(source), store_,

@@ -39,6 +39,7 @@ class ClassWatcher final : private CellSource {
  private:
   [[nodiscard]] const MapInfo& info() const override { return source_.info(); }
   [[nodiscard]] Shape chunk_shape() const override { return source_.chunk_shape(); }
+  [[nodiscard]] Result<> check_unchanged() const override { return source_.check_unchanged(); }
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override;
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override;
   [[nodiscard]] std::set<Code> unseen() const;

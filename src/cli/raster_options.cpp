@@ -3,6 +3,7 @@
 #include <tbb/info.h>
 #include <filesystem>
 
+#include "base/text.h"
 #include "grid/reclass.h"
 #include "packed/packed_map.h"
 #include "raster/tiles/tile_set.h"
@@ -16,9 +17,9 @@ Result<std::unique_ptr<CellSource>> open_files(const std::string& path,
   const bool is_directory = std::filesystem::is_directory(path, ignored);
   if (!is_directory && !is_folder_url(path)) return open_raster(path, options);
 
-  const std::string folder = path.ends_with('/') ? path : path + "/";
-  TRY_ASSIGN(const auto files, list_tiles(folder, options));
-  if (files.empty() && is_directory) {
+  TRY_ASSIGN(const auto folder, Snapshot::of(path.ends_with('/') ? path : path + "/", options));
+  TRY_ASSIGN(const Listing listing, list_tiles(*folder));
+  if (listing.files.empty() && is_directory) {
     // Some of GDAL's formats are folders too.
     if (auto raster = open_raster(path, options)) return raster;
     return fail(Problem::bad_input,
@@ -26,8 +27,16 @@ Result<std::unique_ptr<CellSource>> open_files(const std::string& path,
                 "interrupted, run it again.",
                 path);
   }
-  TRY_ASSIGN(const TileHeaders headers, read_tile_headers(folder, files, options));
-  return open_tile_set(folder, headers, options);
+  TRY_ASSIGN(const TileHeaders headers, read_tile_headers(*folder, listing, listing.files));
+  return open_tile_set(folder, headers);
+}
+
+Result<std::chrono::seconds> patience_for_outages() {
+  const char* text = std::getenv("PATCHCENSUS_OUTAGE_SECONDS");
+  if (const auto seconds = parse_number<uint32_t>(text == nullptr ? "60" : text)) {
+    return std::chrono::seconds(*seconds);
+  }
+  return fail(Problem::bad_input, "PATCHCENSUS_OUTAGE_SECONDS must be a whole number, 0 or more.");
 }
 
 }  // namespace
@@ -55,7 +64,8 @@ Result<std::unique_ptr<CellSource>> RasterArgument::open() const {
   TRY_ASSIGN(const auto nodata_override, nodata_code());
   std::error_code ignored;
   if (!std::filesystem::exists(std::filesystem::path(path) / manifest_name, ignored)) {
-    return open_files(path, {.band = band, .nodata = nodata_override});
+    TRY_ASSIGN(const auto patience, patience_for_outages());
+    return open_files(path, {.band = band, .nodata = nodata_override, .patience = patience});
   }
   if (band || nodata) {
     return fail(Problem::bad_input,

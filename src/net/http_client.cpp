@@ -58,7 +58,9 @@ std::string_view trimmed(std::string_view text) {
 
 size_t take_header(char* bytes, size_t /*one*/, size_t size, Exchange* exchange) {
   const std::string_view line(bytes, size);
-  if (const size_t colon = line.find(':'); colon != std::string_view::npos) {
+  if (line.starts_with("HTTP/") && exchange->request.follows_redirects) {
+    exchange->response.headers.clear();  // They were those of a redirect.
+  } else if (const size_t colon = line.find(':'); colon != std::string_view::npos) {
     std::string name(line.substr(0, colon));
     for (char& letter : name) letter = std::tolower(static_cast<unsigned char>(letter));
     exchange->response.headers[name] = trimmed(line.substr(colon + 1));
@@ -130,6 +132,8 @@ void set_target(CURL* handle, const HttpRequest& request) {
                    (direct == "*" ? direct : "localhost,127.0.0.0/8,::1," + direct).c_str());
   curl_easy_setopt(handle, CURLOPT_URL, request.url.c_str());
   curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
+  curl_easy_setopt(handle, CURLOPT_FOLLOWLOCATION, long{request.follows_redirects});
+  curl_easy_setopt(handle, CURLOPT_MAXREDIRS, 10L);
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
   if (const auto& range = request.range) {
     curl_easy_setopt(handle, CURLOPT_RANGE,

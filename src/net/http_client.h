@@ -1,5 +1,5 @@
 // One blocking HTTP request with a deadline. Each thread keeps its connections open for the next.
-// Redirects are not followed, and proxies named in the environment are not used for loopback.
+// Proxies named in the environment are not used for loopback.
 #pragma once
 
 #include <chrono>
@@ -35,6 +35,8 @@ struct HttpRequest {
   // the second finds a broken network long before a timeout could.
   std::chrono::milliseconds answer_timeout{0};  // Until the answer begins; zero for none.
   bool gives_up_on_lost_packets = false;
+
+  bool follows_redirects = false;
 
   // If set, the body of a 2xx answer goes here piece by piece. Returning false breaks off.
   std::function<bool(std::string_view)> on_body;

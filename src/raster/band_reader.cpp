@@ -35,20 +35,20 @@ Number<Value> as_stored(std::optional<double> nodata) {
 
 }  // namespace
 
-Result<BandReader> BandReader::open(const RasterFile& file, const RasterOptions& options) {
+Result<BandReader> BandReader::open(const std::string& name, const RasterOptions& options) {
   BandReader reader;
-  reader.file_ = &file;
-  TRY_ASSIGN(reader.dataset_, file.open());
+  reader.name_ = name;
+  TRY_ASSIGN(reader.dataset_, open_dataset(name));
   const ErrorTrap trap;
-  TRY_ASSIGN(reader.band_, choose_band(reader.dataset(), options.band, file.name()));
+  TRY_ASSIGN(reader.band_, choose_band(reader.dataset(), options.band, name));
   reader.signed_ = is_signed(reader.band_);
-  reader.checks_members_ = !options.says_what_zero_is() && nodata_of(reader.band_) != 0;
+  reader.checks_sizes_ = !options.says_what_zero_is() && nodata_of(reader.band_) != 0;
   if (options.nodata != no_data) {
     reader.mask_ = mask_of(reader.band_);
     reader.nodata_ =
         options.nodata ? std::optional<double>(options.nodata) : nodata_of(reader.band_);
   }
-  if (trap.sprung()) return fail(file.unreadable(trap));
+  if (trap.sprung()) return unreadable(name, trap);
   return reader;
 }
 
@@ -56,7 +56,7 @@ Result<> BandReader::read(const MosaicView& view, Cells& cells) {
   const Rect& rect = view.rect;
   cells.reset(rect);
   if (rect.empty()) return {};
-  if (checks_members_) TRY(members_.check_sizes(view));
+  TRY(members_.check(view, checks_sizes_));
   const ErrorTrap trap;
   if (!read_validity(rect, view.gaps)) return fail(blame(view, trap));
 
@@ -74,10 +74,10 @@ Result<> BandReader::read(const MosaicView& view, Cells& cells) {
 // GDAL does not always say which member of a mosaic it could not open.
 Error BandReader::blame(const MosaicView& view, const ErrorTrap& trap) const {
   for (const MosaicMember* member : view.members) {
-    const auto dataset = RasterFile::locate(member->path, {}).and_then(&RasterFile::open);
+    const auto dataset = open_dataset(member->path);
     if (!dataset) return dataset.error();
   }
-  return file_->unreadable(trap);
+  return unreadable(name_, trap).value();
 }
 
 bool BandReader::read_validity(const Rect& rect, std::span<const Rect> gaps) {
@@ -121,7 +121,7 @@ template <class Value>
 Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const {
   const std::string finding = fmt::format(
       "{} holds the value {} at row {}, column {}, but classes are whole numbers from {} to {}",
-      file_->name(), value, rect.row + index / rect.cols, rect.col + index % rect.cols, min_code,
+      name_, value, rect.row + index / rect.cols, rect.col + index % rect.cols, min_code,
       max_code);
   const auto number = static_cast<double>(value);
   std::string advice = "renumber the classes.";
@@ -130,7 +130,7 @@ Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const
   } else if (const auto declared = nodata_of(band_); !declared || std::isnan(*declared)) {
     // A band has one no-data value. Declaring a second would turn the first into a class.
     advice = "if that value means no-data, declare it with: " +
-             declare_nodata_command(file_->name(), fmt::format("{}", value));
+             declare_nodata_command(name_, fmt::format("{}", value));
   }
   return {Problem::bad_input, fmt::format("{}; {}", finding, advice)};
 }
@@ -160,7 +160,7 @@ Result<> BandReader::encode_as(Cells& cells) const {
         return fail(Problem::bad_input,
                     "{} holds more than {} classes; check that it is a classified map, and group "
                     "its values into fewer classes first.",
-                    file_->name(), max_classes);
+                    name_, max_classes);
       }
       byte = ++classes;
       cells.palette[byte] = static_cast<Code>(value);

@@ -6,16 +6,16 @@
 
 #include "grid/cells.h"
 #include "raster/open_raster.h"
-#include "raster/raster_file.h"
+#include "raster/open_dataset.h"
 #include "raster/vrt/member_reader.h"
 
 namespace patchcensus {
 
-// It holds its own dataset, and serves one thread at a time.
+// It holds its own dataset, and serves one thread at a time, inside Snapshot::run.
 class BandReader {
  public:
-  // Refuses a file in which no single band is meant. `file` must outlive it.
-  [[nodiscard]] static Result<BandReader> open(const RasterFile& file,
+  // Refuses a file in which no single band is meant.
+  [[nodiscard]] static Result<BandReader> open(const std::string& name,
                                                const RasterOptions& options);
 
   [[nodiscard]] GDALDatasetH dataset() const { return dataset_.get(); }
@@ -35,12 +35,12 @@ class BandReader {
   [[nodiscard]] Error not_a_class(Value value, const Rect& rect, size_t index) const;
   void name_bytes(Palette& palette) const;
 
-  const RasterFile* file_ = nullptr;
+  std::string name_;
   Dataset dataset_;
   GDALRasterBandH band_ = nullptr;
   GDALRasterBandH mask_ = nullptr;
   bool signed_ = false;
-  bool checks_members_ = false;
+  bool checks_sizes_ = false;
   std::optional<double> nodata_;
   MemberReader members_;
 };

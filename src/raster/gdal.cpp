@@ -7,6 +7,8 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "raster/files/file_system.h"
+#include "raster/files/snapshot.h"
 #include "store/s3_xml.h"
 
 namespace patchcensus {
@@ -26,16 +28,16 @@ const Library& library() {
 constexpr std::pair<const char*, const char*> settings[] = {
     // In MB. A census reads each block once, and the default is a twentieth of the machine.
     {"GDAL_CACHEMAX", "128"},
-    // Ask for side files by name. Listing a bucket is slow, and the listing is cached for ever.
-    {"GDAL_DISABLE_READDIR_ON_OPEN", "TRUE"},
-    // Left alone, GDAL never retries a request and never gives up on one.
-    {"GDAL_HTTP_MAX_RETRY", "4"},
+    // Left alone, GDAL never retries a request and never gives up on one. The delay doubles.
+    {"GDAL_HTTP_MAX_RETRY", "9"},
     {"GDAL_HTTP_RETRY_DELAY", "0.1"},
     {"GDAL_HTTP_CONNECTTIMEOUT", "10"},
     {"GDAL_HTTP_LOW_SPEED_TIME", "20"},
     {"GDAL_HTTP_LOW_SPEED_LIMIT", "1"},
     // Each thread that reads a mosaic holds a file of this pool, and fails if there is none.
     {"GDAL_MAX_DATASET_POOL_SIZE", "400"},
+    // Threads of GDAL's own would open a VRT's members outside their Snapshot.
+    {"VRT_NUM_THREADS", "1"},
 };
 
 void configure() {
@@ -43,6 +45,9 @@ void configure() {
   for (const auto& [name, value] : settings) {
     if (GDAL(CPLGetConfigOption)(name, nullptr) == nullptr) GDAL(CPLSetConfigOption)(name, value);
   }
+  // Ask for side files by name. A listing is slow, and a failed one would make them seem absent.
+  GDAL(CPLSetConfigOption)("GDAL_DISABLE_READDIR_ON_OPEN", "TRUE");
+  install_file_system();
   GDAL(GDALRegister_GTiff)();
   GDAL(GDALRegister_HFA)();  // Reads the .aux files that may lie beside a GeoTIFF.
 }
@@ -63,7 +68,15 @@ Result<> load_gdal() {
 
 void register_all_drivers() {
   static std::once_flag once;
+  const Snapshot::Scope outside(nullptr);  // GDAL's own files are no part of a source.
   std::call_once(once, GDAL(GDALAllRegister));
+}
+
+std::string without_remote_prefix(std::string text) {
+  for (size_t at = 0; (at = text.find(remote_prefix, at)) != text.npos;) {
+    text.erase(at, std::string_view(remote_prefix).size());
+  }
+  return text;
 }
 
 void* gdal_symbol(const char* name) {
@@ -93,13 +106,12 @@ ErrorTrap::~ErrorTrap() {
   GDAL(CPLPopErrorHandler)();
 }
 
-void ErrorTrap::record(CPLErr level, CPLErrorNum number, const char* message) {
+void ErrorTrap::record(CPLErr level, CPLErrorNum /*number*/, const char* message) {
   auto& trap = *static_cast<ErrorTrap*>(GDAL(CPLGetErrorHandlerUserData)());
-  std::string text = text_of(message);
+  std::string text = without_remote_prefix(text_of(message));
   // libtiff only warns of a tag that is cut off, though that tag may be the no-data value.
   const bool lost_a_tag = level == CE_Warning && text.find("IO error") != std::string::npos;
   if (trap.sprung() || (level < CE_Failure && !lost_a_tag)) return;
-  trap.remote_ = number >= CPLE_HttpResponse && number <= CPLE_AWSSignatureDoesNotMatch;
   if (text.starts_with("<?xml")) text = "the server answered " + s3_error_code(text);
   std::ranges::replace(text, '\n', ' ');
   text.erase(text.find_last_not_of(". ") + 1);

@@ -21,6 +21,10 @@
 
 namespace patchcensus {
 
+// GDAL is given this before the name of a file on a server: see files/file_system.h.
+inline constexpr char remote_prefix[] = "/vsisource/";
+[[nodiscard]] std::string without_remote_prefix(std::string text);
+
 // Loads and configures the library once, with only the drivers that a GeoTIFF needs.
 [[nodiscard]] Result<> load_gdal();
 void register_all_drivers();
@@ -49,9 +53,6 @@ class ErrorTrap {
 
   [[nodiscard]] bool sprung() const { return !first_.empty(); }
 
-  // Whether the first error came from a server or the way to it, and not from the file's bytes.
-  [[nodiscard]] bool remote() const { return remote_; }
-
   // The first error, which is the nearest to the cause, fit to go inside a sentence.
   [[nodiscard]] std::string reason() const { return sprung() ? first_ : "GDAL gave no reason"; }
 
@@ -59,7 +60,6 @@ class ErrorTrap {
   static void record(CPLErr level, CPLErrorNum number, const char* message);
 
   std::string first_;
-  bool remote_ = false;
 };
 
 }  // namespace patchcensus

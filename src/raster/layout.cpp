@@ -1,7 +1,7 @@
 #include "raster/layout.h"
 
 #include "raster/blocks.h"
-#include "raster/raster_file.h"
+#include "raster/open_dataset.h"
 
 namespace patchcensus {
 namespace {
@@ -44,7 +44,7 @@ Storage storage_of(GDALRasterBandH band, const MaybeMosaic& members, int depth) 
   if (!members || members->empty() || depth == deepest_nesting) return storage_of_file(band);
   const MosaicMember& largest = *std::ranges::max_element(
       *members, {}, [](const MosaicMember& member) { return member.rect.cell_count(); });
-  const auto dataset = RasterFile::locate(largest.path, {}).and_then(&RasterFile::open);
+  const auto dataset = open_dataset(largest.path);
   if (!dataset || GDAL(GDALGetRasterCount)(dataset->get()) == 0) {
     return storage_of_file(band);  // Reading that member will say what is wrong with it.
   }

@@ -6,6 +6,7 @@
 #include "raster/band_reader.h"
 #include "raster/blocks.h"
 #include "raster/crs/georeference.h"
+#include "raster/files/snapshot.h"
 #include "raster/layout.h"
 #include "raster/legend.h"
 #include "raster/parallel_reading.h"
@@ -20,8 +21,8 @@ namespace {
 // is known to allow parallel reading.
 class Raster final : public CellSource {
  public:
-  Raster(RasterFile file, RasterOptions options)
-      : file_(std::move(file)), options_(std::move(options)) {}
+  explicit Raster(std::shared_ptr<Snapshot> files)
+      : files_(std::move(files)), options_(files_->options()) {}
 
   [[nodiscard]] Result<> describe() {
     // This reader is not kept. GDAL's errors are no reason to refuse a CRS or a legend here, but a
@@ -33,8 +34,9 @@ class Raster final : public CellSource {
     parallel_ = allows_parallel_reading(reader.dataset());
     mosaic_ = read_mosaic(reader.band());
     if (!options_.says_what_zero_is()) {
-      TRY(check_for_stray_zeros(reader.band(), mosaic_, file_.name()));
+      TRY(check_for_stray_zeros(reader.band(), mosaic_, files_->name()));
     }
+    if (const auto warp = read_warp(reader.band())) pin_member(warp->source.path);
     layout_ = choose_layout(reader.band(), mosaic_);
     return {};
   }
@@ -42,6 +44,7 @@ class Raster final : public CellSource {
   [[nodiscard]] bool top_down_only() const { return layout_.top_down_only; }
   [[nodiscard]] const MapInfo& info() const override { return info_; }
   [[nodiscard]] Shape chunk_shape() const override { return layout_.chunk; }
+  [[nodiscard]] Result<> check_unchanged() const override { return files_->check_unchanged(); }
 
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
     return with_reader([&](BandReader& reader) {
@@ -68,10 +71,13 @@ class Raster final : public CellSource {
   // cached zeros for cells that it could not read, or noted such a block as left out of the file.
   [[nodiscard]] Result<> with_reader(const std::function<Result<>(BandReader&)>& use) const {
     const auto turn = wait_for_turn();
-    TRY_ASSIGN(BandReader reader, take_reader());
-    const ErrorTrap trap;
-    TRY(use(reader));
-    if (trap.sprung()) return fail(file_.unreadable(trap));
+    TRY_ASSIGN(BandReader reader, files_->run([&]() -> Result<BandReader> {
+      TRY_ASSIGN(BandReader taken, take_reader());
+      const ErrorTrap trap;
+      TRY(use(taken));
+      if (trap.sprung()) return unreadable(files_->name(), trap);
+      return taken;
+    }));
     give_back(std::move(reader));
     return {};
   }
@@ -84,7 +90,7 @@ class Raster final : public CellSource {
     std::unique_lock lock(idle_mutex_);
     if (idle_.empty()) {
       lock.unlock();
-      return BandReader::open(file_, options_);
+      return BandReader::open(files_->name(), options_);
     }
     BandReader reader = std::move(idle_.back());
     idle_.pop_back();
@@ -96,8 +102,8 @@ class Raster final : public CellSource {
     idle_.push_back(std::move(reader));
   }
 
-  RasterFile file_;
-  RasterOptions options_;
+  std::shared_ptr<Snapshot> files_;
+  const RasterOptions& options_;
   MapInfo info_;
   Layout layout_;
   MaybeMosaic mosaic_;
@@ -111,9 +117,13 @@ class Raster final : public CellSource {
 
 Result<std::unique_ptr<CellSource>> open_raster(const std::string& path,
                                                 const RasterOptions& options) {
-  TRY_ASSIGN(RasterFile file, RasterFile::locate(path, options));
-  auto raster = std::make_unique<Raster>(std::move(file), options);
-  TRY(raster->describe());
+  TRY_ASSIGN(auto files, Snapshot::of(path, options));
+  return open_raster(std::move(files));
+}
+
+Result<std::unique_ptr<CellSource>> open_raster(std::shared_ptr<Snapshot> files) {
+  auto raster = std::make_unique<Raster>(files);
+  TRY(files->run([&] { return raster->describe(); }));
   if (raster->top_down_only()) return spool(std::move(raster));
   return raster;
 }

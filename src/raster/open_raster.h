@@ -5,6 +5,7 @@
 // is a VRT whose gaps cannot be found.
 #pragma once
 
+#include <chrono>
 #include <memory>
 #include <optional>
 #include <string>
@@ -14,6 +15,8 @@
 
 namespace patchcensus {
 
+class Snapshot;
+
 struct RasterOptions {
   // Counted from 1. Needed if the file has several, not counting an alpha band.
   std::optional<int> band;
@@ -22,9 +25,8 @@ struct RasterOptions {
   // for "none": every cell of the file that is not NaN then counts, whatever its mask says.
   std::optional<Code> nodata;
 
-  // The path is an http(s)://, s3:// or file:// URL that someone else chose. Only that object is
-  // read, and only as a GeoTIFF: no side files, no redirects, no symbolic links. Network trouble is
-  // then Problem::unavailable.
+  // The path is an http(s)://, s3:// or file:// URL that someone else chose. It is read only as a
+  // GeoTIFF, with those side files that are safe, and through no redirect or symbolic link.
   bool untrusted = false;
 
   // The endpoint and keys for an untrusted s3:// URL. Others use GDAL's AWS_* variables.
@@ -32,6 +34,9 @@ struct RasterOptions {
 
   // The file:// URL of the folder that an untrusted file:// URL must not lead out of.
   std::string allowed_folder;
+
+  // How long an outage of the server or the disk is waited out, before it is Problem::unavailable.
+  std::chrono::milliseconds patience{0};
 
   // If so, zeros that GDAL makes up for a VRT are no reason to refuse it.
   [[nodiscard]] bool says_what_zero_is() const { return nodata == 0 || nodata == no_data; }
@@ -41,5 +46,6 @@ struct RasterOptions {
 // Whatever is wrong with the file is Problem::bad_input, here or from a later read().
 [[nodiscard]] Result<std::unique_ptr<CellSource>> open_raster(const std::string& path,
                                                               const RasterOptions& options = {});
+[[nodiscard]] Result<std::unique_ptr<CellSource>> open_raster(std::shared_ptr<Snapshot> files);
 
 }  // namespace patchcensus

@@ -2,10 +2,9 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <fstream>
 #include <set>
 
-#include "raster/raster_file.h"
+#include "raster/open_dataset.h"
 #include "raster/vrt/mosaic.h"
 #include "raster/vrt/vrt_xml.h"
 
@@ -47,11 +46,9 @@ bool collect_sources(const CPLXMLNode* node, const std::filesystem::path& folder
 // A mosaic may have thousands of members, so we do not open them. A local file is recognised by its
 // first bytes, and a file on a server or in an archive by its name.
 bool is_geotiff(const std::string& path) {
-  if (std::error_code error; std::filesystem::is_regular_file(path, error)) {
-    std::string start(4, '\0');
-    std::ifstream(path, std::ios::binary).read(start.data(), std::ssize(start));
+  if (const auto start = start_of_local_file(path)) {
     using namespace std::string_view_literals;
-    return Names{"II*\0"sv, "MM\0*"sv, "II+\0"sv, "MM\0+"sv}.contains(start);
+    return Names{"II*\0"sv, "MM\0*"sv, "II+\0"sv, "MM\0+"sv}.contains(start->substr(0, 4));
   }
   const std::filesystem::path name = path.substr(0, path.find('?'));
   return Names{".tif", ".tiff", ".TIF", ".TIFF"}.contains(name.extension().native());
@@ -65,7 +62,7 @@ bool is_safe(GDALDatasetH dataset, int depth) {
     return false;
   return std::ranges::all_of(paths, [&](const std::string& path) {
     if (is_geotiff(path)) return true;
-    const auto source = RasterFile::locate(path, {}).and_then(&RasterFile::open);
+    const auto source = open_dataset(path);
     return source && is_safe(source->get(), depth + 1);
   });
 }

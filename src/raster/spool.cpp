@@ -30,6 +30,7 @@ class Spool final : public CellSource {
 
   [[nodiscard]] const MapInfo& info() const override { return source_->info(); }
   [[nodiscard]] Shape chunk_shape() const override { return source_->chunk_shape(); }
+  [[nodiscard]] Result<> check_unchanged() const override { return source_->check_unchanged(); }
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override {
     return source_->uniform_code(rect);
   }
@@ -76,7 +77,8 @@ class Spool final : public CellSource {
   [[nodiscard]] Result<> spool_next(Cells& scratch) const {
     if (failure_) return fail(*failure_);
     if (auto outcome = source_->read(rect_of(spooled_), scratch); !outcome) {
-      failure_ = outcome.error();  // Or each waiting thread would decode its way to it again.
+      // Or each waiting thread would decode its way to it again. An outage may be over by then.
+      if (outcome.error().problem != Problem::unavailable) failure_ = outcome.error();
       return outcome;
     }
     const std::string_view packed =

@@ -15,7 +15,7 @@ constexpr double cost_of_a_uniform_pack = 1e-3;
 constexpr size_t max_packs_on_a_cluster = 600'000;
 
 Result<std::shared_ptr<const CellSource>> open_source(const Json& source,
-                                                      const std::string& tiles_key,
+                                                      const std::string& survey_key,
                                                       const std::shared_ptr<Store>& store,
                                                       const StoreSettings& s3) {
   if (source.contains("upload")) return PackedMap::open(store, source.at("upload"));
@@ -26,9 +26,8 @@ Result<std::shared_ptr<const CellSource>> open_source(const Json& source,
     spec.seed = synth.value("seed", spec.seed);
     return open_synthetic(spec);
   }
-  TRY_ASSIGN(UrlSource url, url_source_of(source, s3));
-  url.tiles_key = tiles_key;
-  return open_url_source(url, *store);
+  TRY_ASSIGN(const UrlSource url, url_source_of(source, s3));
+  return open_url_source(url, survey_key, *store);
 }
 
 Result<PackList> decode_list(std::string_view bytes) {

@@ -6,33 +6,9 @@
 namespace patchcensus {
 namespace {
 
-class RemoteRaster final : public CellSource {
- public:
-  explicit RemoteRaster(std::unique_ptr<CellSource> raster) : raster_(std::move(raster)) {}
-
-  [[nodiscard]] const MapInfo& info() const override { return raster_->info(); }
-  [[nodiscard]] Shape chunk_shape() const override { return raster_->chunk_shape(); }
-  [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
-    return without_patience(raster_->read(rect, cells));
-  }
-  [[nodiscard]] bool is_gap(const Rect& rect) const override { return raster_->is_gap(rect); }
-  [[nodiscard]] Result<> check_unchanged() const override {
-    return without_patience(raster_->check_unchanged());
-  }
-  [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override {
-    return raster_->uniform_code(rect);
-  }
-
- private:
-  std::unique_ptr<CellSource> raster_;
-};
-
-Result<std::unique_ptr<CellSource>> open_files(const UrlSource& source, Store& store) {
-  if (source.tiles_key.empty()) return without_patience(open_raster(source.url, source.options));
-  TRY_ASSIGN(const TileHeaders headers,
-             read_promised(store, source.tiles_key, submit_again, decode_tile_headers));
-  return open_tile_set(source.url, headers, source.options);
-}
+// This spares a task the briefest outages. For longer ones it gives its worker back, and the job
+// waits.
+constexpr std::chrono::seconds patience{1};
 
 }  // namespace
 
@@ -40,7 +16,7 @@ Result<UrlSource> url_source_of(const Json& source, const StoreSettings& s3) try
   if (!source.contains("url")) return fail(Problem::bad_input, "The import names no source.");
   UrlSource found{
       .url = source.at("url"),
-      .options = {.untrusted = true, .s3 = s3, .allowed_folder = source.value("within", "")}};
+      .options = {.untrusted = true, .s3 = s3, .allowed_folder = source.value("within", ""), .patience = patience}};
   if (const Json band = source.value("band", Json()); !band.is_null()) found.options.band = band;
   if (const Json nodata = source.value("nodata", Json()); !nodata.is_null()) {
     found.options.nodata = nodata.get<Code>();
@@ -50,9 +26,15 @@ Result<UrlSource> url_source_of(const Json& source, const StoreSettings& s3) try
   return fail(Problem::bad_input, "The URL to import is malformed: {}.", error.what());
 }
 
-Result<std::shared_ptr<const CellSource>> open_url_source(const UrlSource& source, Store& store) {
-  TRY_ASSIGN(auto raster, open_files(source, store));
-  return std::make_shared<RemoteRaster>(std::move(raster));
+Result<std::shared_ptr<const CellSource>> open_url_source(const UrlSource& source,
+                                                          const std::string& survey_key,
+                                                          Store& store) {
+  TRY_ASSIGN(const TileHeaders survey,
+             read_promised(store, survey_key, submit_again, decode_tile_headers));
+  TRY_ASSIGN(auto files, Snapshot::of(source.url, source.options));
+  if (is_folder_url(source.url)) return open_tile_set(std::move(files), survey);
+  files->pin_all(survey.files());
+  return open_raster(std::move(files));
 }
 
 }  // namespace patchcensus

@@ -14,7 +14,7 @@
 namespace patchcensus {
 
 struct PlacedTile {
-  TileFile file;
+  FileVersion file;
   Rect rect;
 };
 

@@ -3,17 +3,19 @@
 #include <future>
 
 #include "base/first_error.h"
+#include "base/some_of.h"
 #include "grid/grid_bytes.h"
 #include "raster/band_choice.h"
 #include "raster/band_reader.h"
 #include "raster/blocks.h"
 #include "raster/crs/georeference.h"
+#include "raster/files/side_files.h"
 #include "raster/layout.h"
 
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag headers_tag = "PCtil001";
+constexpr FormatTag headers_tag = "PCtil002";
 
 // Reading a header is mostly waiting for a server, so this does not follow the number of cores.
 // Each thread opens PROJ's database for itself, which only pays if it has several tiles.
@@ -34,13 +36,14 @@ TileFormat format_of(const BandReader& reader, const RasterOptions& options) {
                                           : fmt::format("{}", *nodata)};
 }
 
-Result<TileHeaders> read_header(const std::string& folder, const TileFile& tile,
-                                const RasterOptions& options) {
-  TRY_ASSIGN(const RasterFile file, RasterFile::locate(folder + tile.name, options));
-  TRY_ASSIGN(const BandReader reader, BandReader::open(file, options));
+Result<TileHeaders> read_header(const Snapshot& folder, const FileVersion& tile) {
+  if (is_side_file(tile.name)) return TileHeaders{.other_files = {tile}};
+  const RasterOptions& options = folder.options();
+  const std::string name = folder.name() + tile.name;
+  TRY_ASSIGN(const BandReader reader, BandReader::open(name, options));
   if (driver_of(reader.dataset()) != "GTiff") {
     return fail(Problem::bad_input, "The tile {} is not a GeoTIFF; convert or remove it.",
-                file.name());
+                name);
   }
   const Rect rect = rect_of(reader.band());
   TileHeader header{.file = tile,
@@ -50,13 +53,18 @@ Result<TileHeaders> read_header(const std::string& folder, const TileFile& tile,
     return fail(
         Problem::bad_input,
         "The tile {} has no geotransform, so its place is unknown; assign one or remove it.",
-        file.name());
+        name);
   }
   std::vector<std::string> warnings;
   warn_of_ignored_properties(reader.band(), options, warnings);
   return TileHeaders{.by_format = {{format_of(reader, options), {header}}},
                      .legend = read_legend(reader.band()),
                      .warnings = {warnings.begin(), warnings.end()}};
+}
+
+void write_file(Writer& out, const FileVersion& file) {
+  out.text(file.name);
+  out.text(file.version);
 }
 
 void write_shape(Writer& out, Shape shape) {
@@ -81,6 +89,7 @@ void TileHeaders::add(const TileHeaders& other) {
   for (const auto& [format, tiles] : other.by_format) {
     std::ranges::copy(tiles, std::back_inserter(by_format[format]));
   }
+  std::ranges::copy(other.other_files, std::back_inserter(other_files));
   // Any name or colour wins over none.
   for (const auto& [code, style] : other.legend) {
     ClassStyle& ours = legend[code];
@@ -90,23 +99,24 @@ void TileHeaders::add(const TileHeaders& other) {
   while (warnings.size() > max_warnings) warnings.erase(warnings.begin());
 }
 
-std::vector<TileFile> TileHeaders::files() const {
-  std::vector<TileFile> all;
+std::vector<FileVersion> TileHeaders::files() const {
+  std::vector<FileVersion> all = other_files;
   for (const auto& [format, tiles] : by_format) {
     for (const TileHeader& tile : tiles) all.push_back(tile.file);
   }
   return all;
 }
 
-Result<TileHeaders> read_tile_headers(const std::string& folder, const std::vector<TileFile>& files,
-                                      const RasterOptions& options) {
+Result<TileHeaders> read_tile_headers(Snapshot& folder, const Listing& listing,
+                                      std::span<const FileVersion> files) {
+  folder.pin_all(listing.files);
   TileHeaders all;
   std::mutex mutex;
   FirstError error;
   std::atomic<size_t> next = 0;
   const auto work = [&] {
     for (size_t i = next++; i < files.size() && !error.failed(); i = next++) {
-      const auto one = read_header(folder, files[i], options);
+      const auto one = folder.run([&] { return read_header(folder, files[i]); });
       const std::lock_guard lock(mutex);
       if (error.note(one)) all.add(*one);
     }
@@ -118,6 +128,12 @@ Result<TileHeaders> read_tile_headers(const std::string& folder, const std::vect
   work();
   for (auto& other : others) other.get();
   TRY(error.result());
+  if (!listing.skipped.empty()) {
+    all.warnings.insert(fmt::format(
+        "These files in the folder are not named as GeoTIFFs, and were skipped: {}. If one holds a "
+        "tile, that part of the map is missing.",
+        some_of(listing.skipped)));
+  }
   return all;
 }
 
@@ -129,13 +145,16 @@ std::string encode(const TileHeaders& headers) {
     out.number(tiles.size());
     std::ranges::sort(tiles, {}, &TileHeader::file);
     for (const TileHeader& tile : tiles) {
-      out.text(tile.file.name);
-      out.text(tile.file.version);
+      write_file(out, tile.file);
       write_shape(out, tile.shape);
       out.fixed(tile.transform);
       write_shape(out, tile.chunk);
     }
   }
+  std::vector<FileVersion> others = headers.other_files;
+  std::ranges::sort(others);
+  out.number(others.size());
+  for (const FileVersion& file : others) write_file(out, file);
   write_legend(out, headers.legend);
   out.number(headers.warnings.size());
   for (const std::string& warning : headers.warnings) out.text(warning);
@@ -154,6 +173,9 @@ Result<TileHeaders> decode_tile_headers(std::string_view bytes) {
                        in.fixed<Geotransform>(),
                        read_shape(in)});
     }
+  }
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    headers.other_files.push_back({read_text(in), read_text(in)});
   }
   headers.legend = read_legend(in);
   for (size_t left = in.number_up_to(max_warnings); left > 0; --left) {

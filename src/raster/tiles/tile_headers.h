@@ -20,7 +20,7 @@ struct TileFormat {
 };
 
 struct TileHeader {
-  TileFile file;
+  FileVersion file;
   Shape shape;
   Geotransform transform{};
   Shape chunk;  // As choose_layout gives it for this tile alone.
@@ -28,19 +28,21 @@ struct TileHeader {
 
 struct TileHeaders {
   std::map<TileFormat, std::vector<TileHeader>> by_format;
+  std::vector<FileVersion> other_files;  // Side files. For a source that is one raster, that too.
   Legend legend;
   std::set<std::string> warnings;
 
   // The result does not depend on the order of adding, except for the order of the tiles.
   void add(const TileHeaders& other);
 
-  [[nodiscard]] std::vector<TileFile> files() const;
+  // The tiles and the other files.
+  [[nodiscard]] std::vector<FileVersion> files() const;
 };
 
-// Names the tiles that cannot be opened or do not say where they lie.
-[[nodiscard]] Result<TileHeaders> read_tile_headers(const std::string& folder,
-                                                    const std::vector<TileFile>& files,
-                                                    const RasterOptions& options);
+// Of the listed files, reads the share `files`. Names the tiles that cannot be opened or do not say
+// where they lie.
+[[nodiscard]] Result<TileHeaders> read_tile_headers(Snapshot& folder, const Listing& listing,
+                                                    std::span<const FileVersion> files);
 
 // docs/internals/formats.md gives the layout.
 [[nodiscard]] std::string encode(const TileHeaders& headers);

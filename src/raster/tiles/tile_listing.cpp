@@ -2,47 +2,32 @@
 
 #include <cpl_string.h>
 #include <cpl_vsi.h>
-#include <sys/stat.h>
 #include <algorithm>
 #include <filesystem>
+#include <set>
 
 #include "base/some_of.h"
-#include "raster/raster_file.h"
-#include "raster/shared_file.h"
+#include "raster/files/locations.h"
+#include "raster/files/shared_file.h"
+#include "raster/files/side_files.h"
+#include "raster/gdal.h"
 
 namespace patchcensus {
 namespace {
 
 namespace fs = std::filesystem;
 
-using Files = std::vector<TileFile>;
+using Files = std::vector<FileVersion>;
 
 // This also keeps out a key with ".." in it, which a server might resolve to another place.
 bool is_hidden(const std::string& name) {
   return name.starts_with('.') || name.find("/.") != std::string::npos;
 }
 
-bool is_tile(std::string name) {
-  for (char& letter : name) letter = std::tolower(static_cast<unsigned char>(letter));
-  return name.ends_with(".tif") || name.ends_with(".tiff");
-}
-
-bool is_mask(std::string_view name) {
-  return name.ends_with(".msk") && is_tile(std::string(name.substr(0, name.size() - 4)));
-}
-
-tl::unexpected<Error> cannot_list(const std::string& folder, const std::string& reason) {
-  return fail(Problem::bad_input, "{} cannot be listed ({}); check the path and its rights.",
-              folder, reason);
-}
-
-Result<std::string> version_of(const fs::path& path, const std::string& shown_name) {
-  struct stat facts {};
-  if (stat(path.c_str(), &facts) != 0 || !S_ISREG(facts.st_mode)) {
-    return fail(Problem::bad_input, "The tile {} is missing or is not a plain file; restore it.",
-                shown_name);
-  }
-  return fmt::format("{} {}.{}", facts.st_size, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec);
+bool is_tile(const std::string& name) {
+  const std::string ending = fs::path(name).extension();
+  return std::ranges::any_of(std::array{".tif", ".tiff", ".gtif", ".gtiff", ".geotiff"},
+                             [&](const char* own) { return strcasecmp(ending.c_str(), own) == 0; });
 }
 
 // `path` is where to look, and `folder` is what the user calls that place.
@@ -54,63 +39,105 @@ Result<Files> list_on_disk(const fs::path& path, const std::string& folder, bool
   for (fs::recursive_directory_iterator at(path, how, error), end; !error && at != end;
        at.increment(error)) {
     const std::string name = at->path().lexically_relative(path);
-    std::error_code gone;
+    struct stat facts {};
     if (is_hidden(name)) {
       at.disable_recursion_pending();
-    } else if (!follows_links && at->is_symlink(gone) &&
-               (is_tile(name) || at->is_directory(gone))) {
-      return link_refused(folder + name);
-    } else if ((is_tile(name) || is_mask(name)) && !at->is_directory(gone)) {
-      TRY_ASSIGN(std::string version, version_of(at->path(), folder + name));
-      files.push_back({name, std::move(version)});
+    } else if (stat(at->path().c_str(), &facts) != 0 && errno != ENOENT) {
+      return fail(explain(folder + name, local_error(errno).value()));
+    } else if (std::error_code gone; !follows_links && at->is_symlink(gone) &&
+                                     (is_tile(name) || S_ISDIR(facts.st_mode))) {
+      return fail(explain(folder + name, link_refused().value()));
+    } else if (is_tile(name) && !S_ISDIR(facts.st_mode) && !S_ISREG(facts.st_mode)) {
+      return fail(Problem::bad_input, "The tile {}{} is missing or is not a plain file; restore it.",
+                  folder, name);
+    } else if (!S_ISDIR(facts.st_mode)) {
+      files.push_back({name, local_version(facts)});
     }
   }
-  if (error) return cannot_list(folder, error.message());
+  if (error) return fail(explain(folder, local_error(error.value()).value()));
   return files;
 }
 
 Result<Files> list_in_store(const std::string& folder, StoreSettings s3) {
   s3.location = folder;
   TRY_ASSIGN(const auto store, open_store(s3));
-  const auto objects = store->list("");
-  if (!objects) {
-    const auto& [problem, message] = objects.error();
-    return fail(Error{problem == Problem::denied ? Problem::bad_input : problem, message});
-  }
+  TRY_ASSIGN(const auto objects, store->list(""));
   Files files;
-  for (const ObjectInfo& object : *objects) {
-    files.push_back({object.key, fmt::format("{} {}", object.size_bytes, object.version)});
+  for (const ObjectInfo& object : objects) {
+    const std::string etag = object.version.substr(0, object.version.find(' '));
+    files.push_back({object.key, web_version(object.size_bytes, etag)});
   }
   return files;
 }
 
-Result<Files> list_with_gdal(const std::string& folder) {
-  TRY(load_gdal());
+// Given a trailing slash, VSIOpenDir does not descend into the folders of an archive.
+Result<Files> list_with_gdal(const std::string& folder, std::string path) {
+  path.pop_back();
   const ErrorTrap trap;
-  VSIDIR* directory = GDAL(VSIOpenDir)(gdal_path_of(folder).c_str(), /*nRecurseDepth=*/-1, nullptr);
-  if (directory == nullptr) {
-    return fail(Problem::bad_input,
-                "{} cannot be listed; check the address, the credentials and the server.", folder);
-  }
+  VSIDIR* directory = GDAL(VSIOpenDir)(path.c_str(), /*nRecurseDepth=*/-1, nullptr);
   Files files;
-  while (const VSIDIREntry* entry = GDAL(VSIGetNextDirEntry)(directory)) {
-    if (VSI_ISDIR(entry->nMode)) continue;
-    const std::string etag = text_of(GDAL(CSLFetchNameValue)(entry->papszExtra, "ETag"));
-    files.push_back({entry->pszName, fmt::format("{} {} {}", entry->nSize, entry->nMTime, etag)});
+  if (directory != nullptr) {
+    while (const VSIDIREntry* entry = GDAL(VSIGetNextDirEntry)(directory)) {
+      if (VSI_ISDIR(entry->nMode)) continue;
+      const std::string etag = text_of(GDAL(CSLFetchNameValue)(entry->papszExtra, "ETag"));
+      files.push_back({entry->pszName, fmt::format("{} {} {}", entry->nSize, entry->nMTime, etag)});
+    }
+    GDAL(VSICloseDir)(directory);
+    if (!trap.sprung()) return files;
   }
-  GDAL(VSICloseDir)(directory);
-  if (trap.sprung()) return cannot_list(folder, trap.reason());
-  return files;
+  return fail(explain(folder, {Problem::bad_input, trap.reason()}));
+}
+
+// GDAL does not say why a bucket cannot be listed, and if a later page fails it just ends the list.
+// Two lists in pages of different lengths cannot both end early at the same place.
+Result<Files> list_in_cloud(const std::string& folder) {
+  const Snapshot::Scope outside(nullptr);
+  const auto list = [&](const char* page_size) {
+    GDAL(CPLSetThreadLocalConfigOption)("AWS_MAX_KEYS", page_size);
+    auto files = list_with_gdal(folder, cloud_path_of(folder));
+    GDAL(CPLSetThreadLocalConfigOption)("AWS_MAX_KEYS", nullptr);
+    return files;
+  };
+  if (auto files = list("1000"); files && files.value() == list("997")) return files;
+  return fail(Problem::unavailable,
+              "{} cannot be listed; check the address, the credentials and the server.", folder);
 }
 
 Result<Files> list_files(const std::string& folder, const RasterOptions& options) {
   if (!options.untrusted) {
-    const std::string path = gdal_path_of(folder);
-    return path.starts_with("/vsi") ? list_with_gdal(folder) : list_on_disk(path, folder, true);
+    if (is_in_cloud(folder)) return list_in_cloud(folder);
+    if (folder.starts_with("/vsi")) return list_with_gdal(folder, gdal_path_of(folder));
+    return list_on_disk(folder, folder, true);
   }
   if (!folder.starts_with(file_scheme)) return list_in_store(folder, options.s3);
-  TRY_ASSIGN(const auto opened, SharedFile::open(folder, options.allowed_folder));
-  return list_on_disk(opened->path(), folder, false);
+  const auto opened = SharedFile::open(folder, options.allowed_folder);
+  if (!opened) return fail(explain(folder, opened.error()));
+  return list_on_disk((*opened)->path(), folder, false);
+}
+
+Listing sort_out(Files files) {
+  std::erase_if(files, [](const FileVersion& file) {
+    return is_hidden(file.name) || file.name.empty() || file.name.ends_with('/');
+  });
+  std::ranges::sort(files);
+  std::set<std::string, std::less<>> owners;
+  for (const auto& [name, version] : files) {
+    if (is_tile(name)) owners.insert({name, name.substr(0, name.rfind('.'))});
+  }
+  Listing listing;
+  for (FileVersion& file : files) {
+    const bool has_owner = is_side_file(file.name) && owners.contains(owner_of(file.name));
+    if (is_tile(file.name) || (has_owner && side_file_matters(file.name))) {
+      listing.files.push_back(std::move(file));
+    } else if (!has_owner) {
+      listing.skipped.push_back(std::move(file.name));
+    }
+  }
+  std::ranges::stable_partition(listing.skipped, [&](const std::string& name) {
+    return strcasestr(name.c_str(), ".tif") != nullptr &&
+           !owners.contains(name.substr(0, name.rfind('.')));
+  });
+  return listing;
 }
 
 }  // namespace
@@ -120,42 +147,45 @@ bool is_folder_url(std::string_view url) {
          (url.starts_with("s3://") || url.starts_with(file_scheme) || url.starts_with("/vsi"));
 }
 
-Result<Files> list_tiles(const std::string& folder, const RasterOptions& options) {
-  TRY_ASSIGN(Files files, list_files(folder, options));
-  std::erase_if(files, [](const TileFile& file) { return is_hidden(file.name); });
-  const auto mask = std::ranges::find_if(files, is_mask, &TileFile::name);
-  if (mask != files.end() && options.untrusted && options.nodata != no_data) {
-    return fail(Problem::bad_input,
-                "{}{} masks cells of a tile, but workers read no side files; import with --upload.",
-                folder, mask->name);
+Result<Listing> list_tiles(Snapshot& folder) {
+  Files files;
+  const auto listed = folder.run([&] {
+    return folder.patiently([&]() -> Result<> {
+      TRY_ASSIGN(files, list_files(folder.name(), folder.options()));
+      return {};
+    });
+  });
+  if (!listed) {
+    const auto& [problem, message] = listed.error();
+    return fail(Error{problem == Problem::unavailable ? problem : Problem::bad_input, message});
   }
-  std::erase_if(files, [](const TileFile& file) { return !is_tile(file.name); });
-  if (files.size() > max_tiles) {
+  Listing listing = sort_out(std::move(files));
+  if (std::ranges::count_if(listing.files, is_tile, &FileVersion::name) > int64_t{max_tiles}) {
     return fail(Problem::bad_input, "{} holds more than {} tiles; join them into larger ones.",
-                folder, max_tiles);
+                folder.name(), max_tiles);
   }
-  std::ranges::sort(files);
-  return files;
+  return listing;
 }
 
-Result<> check_listing(const std::string& folder, const RasterOptions& options, Files before) {
-  TRY_ASSIGN(const Files now, list_tiles(folder, options));
+Result<> check_listing(Snapshot& folder, Files before) {
+  TRY_ASSIGN(const Listing listing, list_tiles(folder));
+  const Files& now = listing.files;
   std::ranges::sort(before);
-  const auto has = [](const Files& files, const TileFile& file) {
-    return std::ranges::binary_search(files, file.name, {}, &TileFile::name);
+  const auto has = [](const Files& files, const FileVersion& file) {
+    return std::ranges::binary_search(files, file.name, {}, &FileVersion::name);
   };
   std::vector<std::string> changes;
-  for (const TileFile& file : before) {
+  for (const FileVersion& file : before) {
     if (std::ranges::binary_search(now, file)) continue;
     changes.push_back(file.name + (has(now, file) ? " changed" : " was removed"));
   }
-  for (const TileFile& file : now) {
+  for (const FileVersion& file : now) {
     if (!has(before, file)) changes.push_back(file.name + " was added");
   }
   if (changes.empty()) return {};
   return fail(Problem::bad_input,
               "While the tiles in {} were being read, {}; try again when nothing writes there.",
-              folder, some_of(changes));
+              folder.name(), some_of(changes));
 }
 
 }  // namespace patchcensus

@@ -16,8 +16,7 @@ constexpr size_t most_idle_tiles = 32;
 
 struct OpenTile {
   size_t index = 0;
-  RasterFile file;
-  BandReader reader;  // Points to `file`.
+  BandReader reader;
 };
 
 // Sets `cells` to no-data. Keeping the palette of a tile lets Paste copy bytes as they are.
@@ -30,8 +29,8 @@ void make_gap(const Rect& rect, Cells& cells) {
 
 class TileSet final : public CellSource {
  public:
-  TileSet(std::string folder, RasterOptions options, TileGrid grid)
-      : folder_(std::move(folder)), options_(std::move(options)), grid_(std::move(grid)) {}
+  TileSet(std::shared_ptr<Snapshot> folder, std::vector<FileVersion> listed, TileGrid grid)
+      : folder_(std::move(folder)), listed_(std::move(listed)), grid_(std::move(grid)) {}
 
   [[nodiscard]] const MapInfo& info() const override { return grid_.info(); }
   [[nodiscard]] Shape chunk_shape() const override { return grid_.chunk_shape(); }
@@ -65,18 +64,19 @@ class TileSet final : public CellSource {
   }
 
   [[nodiscard]] Result<> check_unchanged() const override {
-    std::vector<TileFile> files;
-    for (const PlacedTile& tile : grid_.tiles()) files.push_back(tile.file);
-    return check_listing(folder_, options_, std::move(files));
+    return check_listing(*folder_, listed_);
   }
 
  private:
   // A reader that has failed is dropped: it may have cached zeros for what it could not read.
   [[nodiscard]] Result<> read_tile(size_t index, const Rect& rect, Cells& cells) const {
     const Rect& place = grid_.tiles()[index].rect;
-    TRY_ASSIGN(auto tile, take(index));
-    TRY(tile->reader.read({{rect.col - place.col, rect.row - place.row, rect.cols, rect.rows}},
-                          cells));
+    const Rect within{rect.col - place.col, rect.row - place.row, rect.cols, rect.rows};
+    TRY_ASSIGN(OpenTile tile, folder_->run([&]() -> Result<OpenTile> {
+      TRY_ASSIGN(OpenTile taken, take(index));
+      TRY(taken.reader.read({within}, cells));
+      return taken;
+    }));
     cells.move_to(rect.col, rect.row);
     const std::lock_guard lock(mutex_);
     idle_.push_front(std::move(tile));
@@ -84,44 +84,37 @@ class TileSet final : public CellSource {
     return {};
   }
 
-  [[nodiscard]] Result<std::unique_ptr<OpenTile>> take(size_t index) const {
+  [[nodiscard]] Result<OpenTile> take(size_t index) const {
     std::unique_lock lock(mutex_);
-    const auto idle = std::ranges::find(idle_, index, [](const auto& tile) { return tile->index; });
-    if (idle == idle_.end()) {
-      lock.unlock();
-      return open(index);
+    if (const auto idle = std::ranges::find(idle_, index, &OpenTile::index); idle != idle_.end()) {
+      OpenTile tile = std::move(*idle);
+      idle_.erase(idle);
+      return tile;
     }
-    auto tile = std::move(*idle);
-    idle_.erase(idle);
-    return tile;
-  }
-
-  [[nodiscard]] Result<std::unique_ptr<OpenTile>> open(size_t index) const {
+    lock.unlock();
     const auto& [file, place] = grid_.tiles()[index];
-    auto tile = std::make_unique<OpenTile>();
-    tile->index = index;
-    TRY_ASSIGN(tile->file, RasterFile::locate(folder_ + file.name, options_));
-    TRY_ASSIGN(tile->reader, BandReader::open(tile->file, options_));
-    if (rect_of(tile->reader.band()) == Rect{0, 0, place.cols, place.rows}) return tile;
-    return fail(Problem::bad_input,
-                "The tile {} changed while it was being read; try again when nothing writes there.",
-                tile->file.name());
+    const std::string name = folder_->name() + file.name;
+    TRY_ASSIGN(BandReader reader, BandReader::open(name, folder_->options()));
+    // A stranger's server can send other bytes under the same ETag.
+    if (rect_of(reader.band()) != Rect{0, 0, place.cols, place.rows}) return changed(name);
+    return OpenTile{index, std::move(reader)};
   }
 
-  std::string folder_;
-  RasterOptions options_;
+  std::shared_ptr<Snapshot> folder_;
+  std::vector<FileVersion> listed_;
   TileGrid grid_;
   mutable std::mutex mutex_;
-  mutable std::list<std::unique_ptr<OpenTile>> idle_;  // The latest first.
+  mutable std::list<OpenTile> idle_;  // The latest first.
 };
 
 }  // namespace
 
-Result<std::unique_ptr<CellSource>> open_tile_set(const std::string& folder,
-                                                  const TileHeaders& headers,
-                                                  const RasterOptions& options) {
-  TRY_ASSIGN(TileGrid grid, TileGrid::place(folder, headers));
-  return std::make_unique<TileSet>(folder, options, std::move(grid));
+Result<std::unique_ptr<CellSource>> open_tile_set(std::shared_ptr<Snapshot> folder,
+                                                  const TileHeaders& headers) {
+  TRY_ASSIGN(TileGrid grid, TileGrid::place(folder->name(), headers));
+  std::vector<FileVersion> listed = headers.files();
+  folder->pin_all(listed);
+  return std::make_unique<TileSet>(std::move(folder), std::move(listed), std::move(grid));
 }
 
 }  // namespace patchcensus

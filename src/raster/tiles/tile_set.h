@@ -8,9 +8,8 @@
 
 namespace patchcensus {
 
-// Opens no tile. Requires: `folder` ends in a slash, and `headers` were read with these options.
-[[nodiscard]] Result<std::unique_ptr<CellSource>> open_tile_set(const std::string& folder,
-                                                                const TileHeaders& headers,
-                                                                const RasterOptions& options);
+// Opens no tile. Requires: `headers` were read from this folder, with the same options.
+[[nodiscard]] Result<std::unique_ptr<CellSource>> open_tile_set(std::shared_ptr<Snapshot> folder,
+                                                                const TileHeaders& headers);
 
 }  // namespace patchcensus

@@ -36,16 +36,18 @@ Result<bool> MemberReader::read(const MosaicView& view, GDALDataType type, uint8
     const int64_t first = (to.row - view.rect.row) * view.rect.cols + (to.col - view.rect.col);
     if (!read_values(band, from, values + first * value_bytes_of(band), view.rect.cols) ||
         trap.sprung()) {
-      return fail(source->file.unreadable(trap));
+      return unreadable(member->path, trap);
     }
   }
   return true;
 }
 
-Result<> MemberReader::check_sizes(const MosaicView& view) {
+Result<> MemberReader::check(const MosaicView& view, bool sizes) {
   for (const MosaicMember* member : view.members) {
-    if (!member->inner.empty()) TRY(check_sizes(view_within(view.rect, *member)));
-    if (member->needed.empty() || !checked_.insert(member).second) continue;
+    if (!member->inner.empty()) TRY(check(view_within(view.rect, *member), sizes));
+    if (!checked_.insert(member).second) continue;
+    pin_member(member->path);
+    if (!sizes || member->needed.empty()) continue;
     const auto source = open(member->path);
     if (!source) continue;  // Reading it will say why.
     TRY(check_size(*member, (*source)->dataset.get()));
@@ -55,12 +57,11 @@ Result<> MemberReader::check_sizes(const MosaicView& view) {
 
 Result<const MemberReader::OpenMember*> MemberReader::open(const std::string& path) {
   for (const OpenMember& member : open_) {
-    if (member.file.name() == path) return &member;
+    if (member.path == path) return &member;
   }
-  TRY_ASSIGN(RasterFile file, RasterFile::locate(path, {}));
-  TRY_ASSIGN(Dataset dataset, file.open());
+  TRY_ASSIGN(Dataset dataset, open_dataset(path));
   if (open_.size() == most_open) open_.erase(open_.begin());
-  open_.push_back({std::move(file), std::move(dataset)});
+  open_.push_back({path, std::move(dataset)});
   return &open_.back();
 }
 

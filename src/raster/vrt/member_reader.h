@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "raster/raster_file.h"
+#include "raster/open_dataset.h"
 #include "raster/vrt/mosaic.h"
 
 namespace patchcensus {
@@ -20,12 +20,13 @@ class MemberReader {
   // there members overlap, or are resampled, converted or otherwise changed.
   [[nodiscard]] Result<bool> read(const MosaicView& view, GDALDataType type, uint8_t* values);
 
-  // Refuses a member that lacks cells that the mosaic needs. A VRT does not say how large they are.
-  [[nodiscard]] Result<> check_sizes(const MosaicView& view);
+  // Before a read. Pins each member's version. With `sizes`, it also refuses a member that lacks
+  // cells that the mosaic needs, since a VRT does not say how large they are.
+  [[nodiscard]] Result<> check(const MosaicView& view, bool sizes);
 
  private:
   struct OpenMember {
-    RasterFile file;
+    std::string path;
     Dataset dataset;
   };
 

@@ -3,12 +3,11 @@
 #include <cmath>
 #include <cstring>
 #include <filesystem>
-#include <fstream>
 #include <set>
 
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
-#include "raster/raster_file.h"
+#include "raster/open_dataset.h"
 #include "raster/vrt/vrt_xml.h"
 
 namespace patchcensus {
@@ -84,14 +83,8 @@ bool keeps_values(const CPLXMLNode* source, GDALRasterBandH mosaic) {
 // Opening each of thousands of members would take seconds, or minutes over a network. So we look at
 // the start of a local file, as GDAL does, and believe the name of a remote TIFF.
 bool may_be_vrt(const std::string& path) {
-  if (std::error_code error; !std::filesystem::is_regular_file(path, error)) {
-    return strcasestr(path.c_str(), ".tif") == nullptr ||
-           strcasestr(path.c_str(), "vrt") != nullptr;
-  }
-  std::ifstream file(path, std::ios::binary);
-  std::string start(1024, '\0');
-  file.read(start.data(), std::ssize(start));
-  return start.find("<VRTDataset") != std::string::npos;
+  if (const auto start = start_of_local_file(path)) return start->find("<VRTDataset") != start->npos;
+  return strcasestr(path.c_str(), ".tif") == nullptr || strcasestr(path.c_str(), "vrt") != nullptr;
 }
 
 std::vector<MosaicMember> members_within(const MosaicMember& member, int depth) {
@@ -202,7 +195,7 @@ std::optional<Warp> read_warp(GDALRasterBandH band) {
 
 Dataset open_if_vrt(const MosaicMember& member) {
   if (!may_be_vrt(member.path)) return nullptr;
-  auto dataset = RasterFile::locate(member.path, {}).and_then(&RasterFile::open);
+  auto dataset = open_dataset(member.path);
   if (!dataset || member.band < 1 || member.band > GDAL(GDALGetRasterCount)(dataset->get())) {
     return nullptr;
   }

@@ -5,7 +5,7 @@
 
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
-#include "raster/raster_file.h"
+#include "raster/open_dataset.h"
 
 namespace patchcensus {
 namespace {
@@ -51,7 +51,7 @@ Result<> check_member(const MosaicMember& member, Nesting nesting) {
   if (member.hides_zeros) return {};
   if (!nesting.gaps_are_placed && !member.needed.empty()) {
     // Only GDAL will read it, so there is no later chance to look.
-    const auto opened = RasterFile::locate(member.path, {}).and_then(&RasterFile::open);
+    const auto opened = open_dataset(member.path);
     if (opened) TRY(check_size(member, opened->get()));
   }
   const Dataset dataset = open_if_vrt(member);

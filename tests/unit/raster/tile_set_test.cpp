@@ -24,9 +24,10 @@ class TileSetTest : public testing::TestWithParam<bool> {
         write_tiles(**land, tiles_of({0, 0, 200, 200}, {100, 100}), folder_, 1, [](auto) {}));
     const std::string url = "file://" + folder_.string();
     const RasterOptions options{.untrusted = GetParam(), .allowed_folder = url};
-    const auto headers = read_tile_headers(url, list_tiles(url, options).value(), options);
-    tiles_ =
-        open_tile_set(url, decode_tile_headers(encode(headers.value())).value(), options).value();
+    const auto surveyed = Snapshot::of(url, options).value();
+    const Listing listing = list_tiles(*surveyed).value();
+    const std::string headers = encode(read_tile_headers(*surveyed, listing, listing.files).value());
+    tiles_ = open_tile_set(Snapshot::of(url, options).value(), decode_tile_headers(headers).value()).value();
   }
 
   [[nodiscard]] std::string import_error() const {
@@ -51,20 +52,33 @@ TEST_P(TileSetTest, OpensOnlyTheTilesThatAReadTouches) {
 TEST_P(TileSetTest, NamesATileThatVanishesAfterItWasRead) {
   ASSERT_EQ(import_error(), "");
   fs::remove(folder_ / "0-100.tif");
-  EXPECT_THAT(import_error(), HasSubstr("0-100.tif was removed"));
+  EXPECT_THAT(tiles_->check_unchanged().error().message, HasSubstr("0-100.tif was removed"));
+  EXPECT_THAT(import_error(), HasSubstr("0-100.tif"));
 }
 
 TEST_P(TileSetTest, NamesATileThatIsReplacedOrAdded) {
   fs::copy_file(folder_ / "0-0.tif", folder_ / "0-100.tif", fs::copy_options::overwrite_existing);
   fs::copy_file(folder_ / "0-0.tif", folder_ / "late.tif");
-  EXPECT_THAT(import_error(), HasSubstr("0-100.tif changed, late.tif was added"));
+  EXPECT_THAT(tiles_->check_unchanged().error().message, HasSubstr("0-100.tif changed, late.tif was added"));
+  EXPECT_THAT(import_error(), HasSubstr("0-100.tif changed"));
+}
+
+TEST_P(TileSetTest, ReadsNoTileThatIsSwappedInForAMoment) {
+  fs::rename(folder_, scratch_.path() / "away");
+  fs::create_directory(folder_);
+  fs::copy_file(scratch_.path() / "away/100-100.tif", folder_ / "0-0.tif");
+  Cells cells;
+  const auto outcome = tiles_->read({0, 0, 1, 1}, cells);
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error().message, HasSubstr("0-0.tif changed"));
 }
 
 TEST_P(TileSetTest, FollowsNoLinkThatAStrangerSwapsIn) {
   fs::rename(folder_ / "0-0.tif", scratch_.path() / "secret.tif");
   fs::create_symlink(scratch_.path() / "secret.tif", folder_ / "0-0.tif");
   Cells cells;
-  EXPECT_EQ(tiles_->read({0, 0, 1, 1}, cells).has_value(), !GetParam());
+  EXPECT_THAT(tiles_->read({0, 0, 1, 1}, cells).error().message,
+              HasSubstr(GetParam() ? "symbolic link" : "changed"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Untrusted, TileSetTest, testing::Bool());

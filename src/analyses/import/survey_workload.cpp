@@ -1,4 +1,4 @@
-#include "analyses/import/tile_survey_workload.h"
+#include "analyses/import/survey_workload.h"
 
 #include "analyses/import/url_source.h"
 #include "raster/tiles/tile_grid.h"
@@ -9,23 +9,28 @@ namespace {
 // The plan cuts rectangles, so the shares of the list stand in a row. It makes up to 32 leaves.
 constexpr Rect all_shares{0, 0, 64, 1};
 
-class TileSurvey final : public Workload {
+class Survey final : public Workload {
  public:
-  TileSurvey(std::string folder, UrlSource source, std::shared_ptr<Store> store)
+  Survey(std::string folder, UrlSource source, std::shared_ptr<Store> store)
       : folder_(std::move(folder)), source_(std::move(source)), store_(std::move(store)) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& /*plan*/) const override {
-    return {all_shares, all_shares, {1, 1}, [](const Rect&) { return 1.0; }};
+    const Rect shares = is_folder() ? all_shares : Rect{0, 0, 1, 1};
+    return {shares, shares, {1, 1}, [](const Rect&) { return 1.0; }};
   }
 
   Result<Product> run_leaf(const Rect& rect, LeafWatch& /*watch*/) const override {
-    TRY_ASSIGN(const auto files, without_patience(list_tiles(source_.url, source_.options)));
+    TRY_ASSIGN(const auto files, Snapshot::of(source_.url, source_.options));
+    if (!is_folder()) {
+      TRY(open_raster(files));
+      return Product{encode(TileHeaders{.other_files = files->files()})};
+    }
+    TRY_ASSIGN(const Listing listing, list_tiles(*files));
     const auto start_of = [&](int64_t share) {
-      return files.begin() + share * std::ssize(files) / all_shares.cols;
+      return listing.files.begin() + share * std::ssize(listing.files) / all_shares.cols;
     };
     TRY_ASSIGN(const TileHeaders headers,
-               without_patience(read_tile_headers(
-                   source_.url, {start_of(rect.col), start_of(rect.end_col())}, source_.options)));
+               read_tile_headers(*files, listing, {start_of(rect.col), start_of(rect.end_col())}));
     return Product{encode(headers)};
   }
 
@@ -41,9 +46,12 @@ class TileSurvey final : public Workload {
 
   Result<Outcome> conclude(const std::string& answer) const override {
     TRY_ASSIGN(const TileHeaders headers, decode_answer(answer));
-    // The leaves may not all have seen the same files, if one worker's mount is out of date.
-    TRY(without_patience(check_listing(source_.url, source_.options, headers.files())));
-    TRY(TileGrid::place(source_.url, headers));
+    if (is_folder()) {
+      // The leaves may not all have seen the same files, if one worker's mount is out of date.
+      TRY_ASSIGN(const auto files, Snapshot::of(source_.url, source_.options));
+      TRY(check_listing(*files, headers.files()));
+      TRY(TileGrid::place(source_.url, headers));
+    }
     const std::string key = fmt::format("{}{:016x}.tiles", folder_, seal_of(answer));
     TRY(store_->put(key, answer));
     return Outcome{.next_pass = key};
@@ -52,6 +60,8 @@ class TileSurvey final : public Workload {
   [[nodiscard]] double progress_at_end() const override { return 0.01; }
 
  private:
+  [[nodiscard]] bool is_folder() const { return is_folder_url(source_.url); }
+
   static Result<TileHeaders> decode_answer(std::string_view answer) {
     if (auto headers = decode_tile_headers(answer)) return headers;
     return fail(Problem::failed,
@@ -65,12 +75,12 @@ class TileSurvey final : public Workload {
 
 }  // namespace
 
-std::shared_ptr<const Workload> tile_survey_workload(const Order& order,
+std::shared_ptr<const Workload> survey_workload(const Order& order,
                                                      std::shared_ptr<Store> store,
                                                      const StoreSettings& s3) {
   auto source = url_source_of(Json::parse(order.request, nullptr, false), s3);
-  if (!source || !is_folder_url(source->url) || !order.carried.empty()) return nullptr;
-  return std::make_shared<TileSurvey>(order.output_folder, std::move(*source), std::move(store));
+  if (!source || !order.carried.empty()) return nullptr;
+  return std::make_shared<Survey>(order.output_folder, std::move(*source), std::move(store));
 }
 
 }  // namespace patchcensus

@@ -17,6 +17,7 @@ inline constexpr std::string_view file_scheme = "file://";
 class SharedFile {
  public:
   // Both are file:// URLs. `url` must name a folder if it ends in a slash, and else a plain file.
+  // An error is only a reason, as in source_file.h.
   [[nodiscard]] static Result<std::shared_ptr<const SharedFile>> open(const std::string& url,
                                                                       const std::string& allowed);
 
@@ -25,13 +26,13 @@ class SharedFile {
   SharedFile& operator=(const SharedFile&) = delete;
   ~SharedFile();
 
-  // Leads to this very file for as long as the object lives. No side files lie beside it.
+  // Leads to this very file for as long as the object lives.
   [[nodiscard]] std::string path() const { return fmt::format("/proc/self/fd/{}", descriptor_); }
 
  private:
   int descriptor_;
 };
 
-[[nodiscard]] tl::unexpected<Error> link_refused(const std::string& url);
+[[nodiscard]] tl::unexpected<Error> link_refused();
 
 }  // namespace patchcensus

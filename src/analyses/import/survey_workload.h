@@ -1,7 +1,8 @@
-// The first pass of an import from a folder of tiles: workers read the tiles' headers.
+// The first pass of an import from a URL. It fixes the version of each file, so that all workers
+// read the same map, and for a folder it also reads the tiles' headers.
 //
 // Each leaf lists the folder and takes its share of the files, so no task has to carry the list.
-// The driver checks that the tiles lie on one grid, stores their headers as one object, and goes on
+// The driver checks that the tiles lie on one grid, stores what was found as one object, and goes on
 // with an ordinary import that is told the object's key.
 #pragma once
 
@@ -10,8 +11,8 @@
 
 namespace patchcensus {
 
-// Null unless the order's source is a folder whose headers have not been read yet.
-[[nodiscard]] std::shared_ptr<const Workload> tile_survey_workload(const Order& order,
+// Null unless the order's source is a URL that has not been surveyed yet.
+[[nodiscard]] std::shared_ptr<const Workload> survey_workload(const Order& order,
                                                                    std::shared_ptr<Store> store,
                                                                    const StoreSettings& s3);
 

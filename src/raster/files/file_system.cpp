@@ -1,0 +1,204 @@
+#include "raster/files/file_system.h"
+
+#include <cpl_string.h>
+#include <cpl_vsi.h>
+#include <unistd.h>
+#include <cstdio>
+#include <cstring>
+#include <filesystem>
+
+#include "raster/files/locations.h"
+#include "raster/files/snapshot.h"
+#include "raster/gdal.h"
+
+namespace patchcensus {
+namespace {
+
+class Handle {
+ public:
+  virtual ~Handle() = default;
+
+  [[nodiscard]] virtual size_t read(char* bytes, size_t count) = 0;
+  [[nodiscard]] virtual uint64_t size_bytes() = 0;
+
+  // These are for writing.
+  [[nodiscard]] virtual size_t write(const char* /*bytes*/, size_t /*count*/) { return 0; }
+  [[nodiscard]] virtual int truncate(uint64_t /*size_bytes*/) { return -1; }
+  [[nodiscard]] virtual int flush() { return 0; }
+
+  uint64_t position = 0;
+  bool at_end = false;
+};
+
+class PinnedHandle final : public Handle {
+ public:
+  PinnedHandle(Snapshot& snapshot, std::string name, std::unique_ptr<SourceFile> file)
+      : snapshot_(snapshot.shared_from_this()),
+        name_(std::move(name)),
+        file_(std::move(file)),
+        buffer_(std::move(file_->facts.head)) {}
+
+  [[nodiscard]] size_t read(char* bytes, size_t count) override {
+    if (position >= size_bytes()) return 0;
+    count = std::min(count, size_bytes() - position);
+    if (position < start_ || position + count > start_ + buffer_.size()) {
+      if (count >= file_->read_ahead_bytes()) {
+        return snapshot_->read(name_, file_, position, {bytes, count}) ? count : 0;
+      }
+      start_ = position;
+      buffer_.resize(std::min(file_->read_ahead_bytes(), size_bytes() - position));
+      if (!snapshot_->read(name_, file_, position, buffer_)) {
+        buffer_.clear();
+        return 0;
+      }
+    }
+    std::memcpy(bytes, &buffer_[position - start_], count);
+    return count;
+  }
+
+  [[nodiscard]] uint64_t size_bytes() override { return file_->facts.size_bytes; }
+
+ private:
+  std::shared_ptr<Snapshot> snapshot_;
+  std::string name_;
+  std::unique_ptr<SourceFile> file_;
+  std::string buffer_;
+  uint64_t start_ = 0;  // Of the buffer, within the file.
+};
+
+class PlainHandle final : public Handle {
+ public:
+  explicit PlainHandle(FILE* file) : file_(file) { position = next_ = std::max(ftello(file), 0L); }
+  ~PlainHandle() override { std::fclose(file_); }
+
+  [[nodiscard]] size_t read(char* bytes, size_t count) override {
+    count = prepare(false) ? std::fread(bytes, 1, count, file_) : 0;
+    next_ += count;
+    return count;
+  }
+  [[nodiscard]] size_t write(const char* bytes, size_t count) override {
+    count = prepare(true) ? std::fwrite(bytes, 1, count, file_) : 0;
+    next_ += count;
+    return count;
+  }
+  [[nodiscard]] uint64_t size_bytes() override {
+    if (fseeko(file_, 0, SEEK_END) == 0) next_ = ftello(file_);
+    return next_;
+  }
+  [[nodiscard]] int truncate(uint64_t size_bytes) override {
+    return flush() == 0 ? ftruncate(fileno(file_), static_cast<off_t>(size_bytes)) : -1;
+  }
+  [[nodiscard]] int flush() override {
+    return std::fflush(file_) == 0 && std::ferror(file_) == 0 ? 0 : -1;
+  }
+
+ private:
+  // C also demands a seek between reading and writing.
+  [[nodiscard]] bool prepare(bool writes) {
+    if (writes == writes_ && position == next_) return true;
+    if (fseeko(file_, static_cast<off_t>(position), SEEK_SET) != 0) return false;
+    writes_ = writes;
+    next_ = position;
+    return true;
+  }
+
+  FILE* file_;
+  uint64_t next_ = 0;  // Where `file_` stands.
+  bool writes_ = false;
+};
+
+void* open_handle(void* /*user*/, const char* name, const char* access) {
+  Snapshot* snapshot = Snapshot::current();
+  Handle* handle = nullptr;
+  if (snapshot == nullptr) {
+    if (FILE* file = std::fopen(name, access)) handle = new PlainHandle(file);
+  } else if (std::strpbrk(access, "wa+") != nullptr) {
+    errno = EROFS;  // GDAL likes to leave notes beside a raster, which would change the source.
+  } else if (auto file = snapshot->open(name); file && !(*file)->facts.is_folder) {
+    handle = new PinnedHandle(*snapshot, name, std::move(*file));
+  } else {
+    errno = file ? EISDIR : ENOENT;
+  }
+  return handle;
+}
+
+int look_at(void* /*user*/, const char* name, VSIStatBufL* status, int /*flags*/) {
+  if (Snapshot::current() == nullptr) return stat64(name, status);
+  const auto file = Snapshot::current()->open(name);
+  if (!file) return -1;
+  const SourceFile::Facts& facts = (*file)->facts;
+  status->st_mode = facts.is_folder ? S_IFDIR : S_IFREG;
+  status->st_size = static_cast<off_t>(facts.size_bytes);
+  // GDAL uses this time only to see whether what it has cached of an archive is still true.
+  status->st_mtime = static_cast<int32_t>(std::hash<std::string>()(facts.version));
+  return 0;
+}
+
+char** list_names(void* /*user*/, const char* folder, int /*most*/) {
+  if (is_in_cloud(folder)) {
+    const Snapshot* snapshot = Snapshot::current();
+    if (snapshot == nullptr || snapshot->options().untrusted) return nullptr;
+    const Snapshot::Scope outside(nullptr);
+    return GDAL(VSIReadDir)(cloud_path_of(folder).c_str());
+  }
+  std::vector<char*> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator at(*folder == '\0' ? "." : folder, error), end;
+       !error && at != end; at.increment(error)) {
+    names.push_back(GDAL(CPLStrdup)(at->path().filename().c_str()));
+  }
+  if (error && names.empty()) return nullptr;
+  auto** list = static_cast<char**>(GDAL(CPLCalloc)(names.size() + 1, sizeof(char*)));
+  std::ranges::copy(names, list);
+  return list;
+}
+
+Handle& handle_of(void* handle) {
+  return *static_cast<Handle*>(handle);
+}
+
+void set_calls_on_handles(VSIFilesystemPluginCallbacksStruct& calls) {
+  calls.read = [](void* handle, void* out, size_t size, size_t count) {
+    Handle& file = handle_of(handle);
+    const size_t done = file.read(static_cast<char*>(out), size * count);
+    file.position += done;
+    file.at_end = done < size * count;
+    return size == 0 ? 0 : done / size;
+  };
+  calls.write = [](void* handle, const void* in, size_t size, size_t count) {
+    Handle& file = handle_of(handle);
+    const size_t done = file.write(static_cast<const char*>(in), size * count);
+    file.position += done;
+    return size == 0 ? 0 : done / size;
+  };
+  calls.seek = [](void* handle, vsi_l_offset offset, int whence) {
+    Handle& file = handle_of(handle);
+    if (whence != SEEK_SET) offset += whence == SEEK_END ? file.size_bytes() : file.position;
+    file.position = offset;
+    file.at_end = false;
+    return 0;
+  };
+  calls.tell = [](void* handle) -> vsi_l_offset { return handle_of(handle).position; };
+  calls.eof = [](void* handle) -> int { return handle_of(handle).at_end; };
+  calls.flush = [](void* handle) { return handle_of(handle).flush(); };
+  calls.truncate = [](void* handle, vsi_l_offset size) { return handle_of(handle).truncate(size); };
+  calls.close = [](void* handle) { return std::unique_ptr<Handle>(&handle_of(handle))->flush(); };
+}
+
+}  // namespace
+
+void install_file_system() {
+  VSIFilesystemPluginCallbacksStruct* calls = GDAL(VSIAllocFilesystemPluginCallbacksStruct)();
+  set_calls_on_handles(*calls);
+  calls->open = open_handle;
+  calls->stat = look_at;
+  calls->read_dir = list_names;
+  calls->unlink = [](void*, const char* name) { return unlink(name); };
+  calls->rename = [](void*, const char* from, const char* to) { return std::rename(from, to); };
+  calls->mkdir = [](void*, const char* name, long mode) { return mkdir(name, mode); };
+  calls->rmdir = [](void*, const char* name) { return rmdir(name); };
+  for (const char* prefix : {"", remote_prefix}) GDAL(VSIInstallPluginHandler)(prefix, calls);
+  GDAL(VSIFreeFilesystemPluginCallbacksStruct)(calls);
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,123 @@
+#include "raster/files/locations.h"
+
+#include "net/url.h"
+#include "raster/files/shared_file.h"
+#include "raster/files/side_files.h"
+#include "raster/gdal.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr std::string_view s3_scheme = "s3://";
+
+constexpr std::string_view cloud_prefixes[] = {"/vsis3/",   "/vsigs/",  "/vsiaz/",   "/vsiadls/",
+                                               "/vsicurl/", "/vsioss/", "/vsiswift/"};
+
+bool is_web_url(std::string_view name) {
+  return name.starts_with("http://") || name.starts_with("https://");
+}
+
+bool is_url(std::string_view name) {
+  return is_web_url(name) || name.starts_with(s3_scheme) || name.starts_with(file_scheme);
+}
+
+// With an ending added, a query would fetch the map itself, and a bare host would be another host.
+bool can_have_side_files(std::string_view name) {
+  const size_t host = name.find("://");
+  return host == name.npos || (name.find('?') == name.npos && name.find('/', host + 3) != name.npos);
+}
+
+bool is_shown_to_strangers(const std::string& name, const std::string& source,
+                           const RasterOptions& options) {
+  if (!is_side_file(name)) return source.ends_with('/') && name.starts_with(source);
+  if (!side_file_matters(name) || (options.nodata == no_data && name.ends_with(".msk"))) {
+    return false;
+  }
+  if (source.ends_with('/')) return name.starts_with(source);
+  const std::string_view owner = owner_of(name);
+  return can_have_side_files(source) &&
+         (owner == source || owner == source.substr(0, source.rfind('.')));
+}
+
+OpenedFile open_for_stranger(const std::string& url, const RasterOptions& options) {
+  if (url.starts_with(file_scheme)) {
+    TRY_ASSIGN(const auto file, SharedFile::open(url, options.allowed_folder));
+    return open_local_file(file->path());
+  }
+  HttpRequest request{.url = url, .stall_timeout = std::chrono::seconds(10)};
+  if (is_web_url(url)) return open_web_file(request);
+  if (!url.starts_with(s3_scheme)) return fail(Problem::bad_input, "it is not a URL");
+  const StoreSettings& s3 = options.s3;
+  if (s3.endpoint.empty()) return fail(Problem::bad_input, "no S3 endpoint is configured");
+  request.url = fmt::format("{}/{}", s3.endpoint.substr(0, s3.endpoint.find_last_not_of('/') + 1),
+                            percent_encode(url.substr(s3_scheme.size()), "-._~/"));
+  request.tls.ca_file = s3.ca_file;
+  request.aws_region = s3.region;
+  request.aws_access_key = s3.access_key;
+  request.aws_secret_key = s3.secret_key;
+  return open_web_file(request);
+}
+
+OpenedFile open_for_user(const std::string& name) {
+  if (is_in_cloud(name)) return open_cloud_file(cloud_path_of(name));
+  if (!is_web_url(name)) return open_local_file(name);
+  return open_web_file({.url = name,
+                        .connect_timeout = std::chrono::seconds(10),
+                        .timeout = {},
+                        .stall_timeout = std::chrono::seconds(20),
+                        .follows_redirects = true});
+}
+
+}  // namespace
+
+std::string file_name_of(const std::string& source, const RasterOptions& options) {
+  if (options.untrusted) return is_web_url(source) ? source.substr(0, source.find('?')) : source;
+  return source.starts_with(file_scheme) ? source.substr(file_scheme.size()) : source;
+}
+
+std::string gdal_path_of(std::string name) {
+  if (name.find(remote_prefix) != name.npos) return name;
+  size_t start = is_url(name) ? 0 : name.npos;
+  for (const std::string_view prefix : cloud_prefixes) start = std::min(start, name.find(prefix));
+  return start == name.npos ? name : name.insert(start, remote_prefix);
+}
+
+bool is_in_cloud(std::string_view name) {
+  return name.starts_with(s3_scheme) ||
+         std::ranges::any_of(cloud_prefixes, [&](auto prefix) { return name.starts_with(prefix); });
+}
+
+std::string cloud_path_of(const std::string& name) {
+  return name.starts_with(s3_scheme) ? "/vsis3/" + name.substr(s3_scheme.size()) : name;
+}
+
+OpenedFile open_source_file(const std::string& name, const std::string& source,
+                            const RasterOptions& options) {
+  if (name == file_name_of(source, options)) {
+    return options.untrusted ? open_for_stranger(source, options) : open_for_user(name);
+  }
+  const bool is_side = is_side_file(name);
+  if (options.untrusted ? !is_shown_to_strangers(name, source, options)
+                        : is_side && !can_have_side_files(name)) {
+    return fail(Problem::not_found, "it is not part of the source");
+  }
+  TRY_ASSIGN(auto file, options.untrusted ? open_for_stranger(name, options) : open_for_user(name));
+  if (is_side && !file->facts.is_folder) TRY(check_side_file(name, *file, options.untrusted));
+  return file;
+}
+
+Error explain(const std::string& name, const Error& reason) {
+  const char* advice = "check the file and the disk";
+  if (name.starts_with(file_scheme)) {
+    advice = "check the path, and that every node has it mounted";
+  } else if (is_web_url(name) || is_in_cloud(name)) {
+    advice = "check the address, the credentials and the server";
+  } else if (reason.problem == Problem::not_found) {
+    return {reason.problem, fmt::format("{} does not exist; check the path.", name)};
+  }
+  if (is_side_file(name) && reason.problem == Problem::bad_input) advice = "mend or remove it";
+  return {reason.problem,
+          fmt::format("{} could not be read ({}); {}.", name, reason.message, advice)};
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,117 @@
+#include "raster/files/side_files.h"
+
+#include <strings.h>
+#include <algorithm>
+
+#include "raster/crs/crs_text.h"
+#include "raster/vrt/vrt_xml.h"
+
+namespace patchcensus {
+namespace {
+
+enum class Kind {
+  notes,   // GDAL's own XML, which may hold anything that a header does.
+  mask,    // A TIFF.
+  world,   // Six numbers.
+  other,   // Erdas's notes, or MapInfo's georeferencing.
+  unused,  // Overviews and descriptions.
+};
+
+struct Ending {
+  std::string_view text;
+  Kind kind;
+};
+
+constexpr Ending endings[] = {
+    {".aux.xml", Kind::notes}, {".msk", Kind::mask},   {".tfw", Kind::world},
+    {".tifw", Kind::world},    {".tiffw", Kind::world}, {".wld", Kind::world},
+    {".aux", Kind::other},     {".tab", Kind::other},  {".ovr", Kind::unused},
+    {".rrd", Kind::unused},    {".xml", Kind::unused},
+};
+
+constexpr uint64_t largest_notes_bytes = 64 << 20;
+
+// Null if it is no side file.
+const Ending* ending_of(std::string_view name) {
+  const auto* found = std::ranges::find_if(endings, [&](const Ending& ending) {
+    const size_t size = ending.text.size();
+    return name.size() > size && strncasecmp(name.end() - size, ending.text.begin(), size) == 0;
+  });
+  return found == std::end(endings) ? nullptr : found;
+}
+
+Result<> load_head(SourceFile& file, uint64_t size_bytes) {
+  std::string& head = file.facts.head;
+  head.resize(std::min(size_bytes, file.facts.size_bytes));
+  TRY_ASSIGN(file.facts.version, file.read(0, head));
+  return {};
+}
+
+// GDAL would also take a URL, a file's name or JSON for a CRS.
+bool is_wkt(std::string_view text) {
+  const size_t end = text.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ_ \n");
+  return end == text.npos || text[end] == '[';
+}
+
+bool names_a_file(const CPLXMLNode* node) {
+  for (; node != nullptr; node = node->psNext) {
+    std::string text;
+    for (const CPLXMLNode* child = node->psChild; child != nullptr; child = child->psNext) {
+      if (child->eType == CXT_Text) text += child->pszValue;
+    }
+    const bool is_crs = strcasecmp(node->pszValue, "SRS") == 0 ||
+                        strcasecmp(node->pszValue, "Projection") == 0 ||
+                        strcasecmp(node->pszValue, "WKT") == 0;
+    if (crs_names_a_file(text) || (is_crs && !is_wkt(text)) || names_a_file(node->psChild)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+Result<> check_notes(SourceFile& file, bool untrusted) {
+  if (file.facts.size_bytes > largest_notes_bytes) {
+    return fail(Problem::bad_input, "it is larger than {} MiB", largest_notes_bytes >> 20);
+  }
+  if (file.facts.head.size() < file.facts.size_bytes) TRY(load_head(file, largest_notes_bytes));
+  const ErrorTrap trap;
+  const Xml xml(GDAL(CPLParseXMLString)(file.facts.head.c_str()));
+  if (!xml || GDAL(CPLGetXMLNode)(xml.get(), "=PAMDataset") == nullptr) {
+    return fail(Problem::bad_input, "it is damaged or cut short");
+  }
+  if (untrusted && names_a_file(xml.get())) return fail(Problem::bad_input, "it names a file");
+  return {};
+}
+
+Result<> check_mask(SourceFile& file) {
+  if (file.facts.head.empty()) TRY(load_head(file, 8));
+  const std::string& head = file.facts.head;
+  if (head.size() >= 8 && (head.starts_with("II") || head.starts_with("MM"))) return {};
+  return fail(Problem::bad_input, "it is damaged or cut short");
+}
+
+}  // namespace
+
+bool is_side_file(std::string_view name) {
+  return ending_of(name) != nullptr;
+}
+
+std::string_view owner_of(std::string_view name) {
+  return name.substr(0, name.size() - ending_of(name)->text.size());
+}
+
+bool side_file_matters(std::string_view name) {
+  return ending_of(name)->kind != Kind::unused;
+}
+
+Result<> check_side_file(std::string_view name, SourceFile& file, bool untrusted) {
+  const Kind kind = ending_of(name)->kind;
+  if (kind == Kind::notes) return check_notes(file, untrusted);
+  // GDAL opens these with any of its drivers.
+  if (untrusted && kind != Kind::world) {
+    return fail(Problem::bad_input, "workers read no side file of this kind, but --upload does");
+  }
+  return kind == Kind::mask ? check_mask(file) : Result<>();
+}
+
+}  // namespace patchcensus

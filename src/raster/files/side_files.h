@@ -1,0 +1,26 @@
+// The files beside a GeoTIFF from which GDAL takes its no-data value, mask, place or legend.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "raster/files/source_file.h"
+
+namespace patchcensus {
+
+// As "a.tif.aux.xml" or "a.tfw" is for "a.tif". Judged by the ending alone.
+[[nodiscard]] bool is_side_file(std::string_view name);
+
+// The name without that ending, such as "a.tif" or "a". Requires: it is a side file.
+[[nodiscard]] std::string_view owner_of(std::string_view name);
+
+// Whether it can change the cells, their place or their legend. Overviews cannot.
+[[nodiscard]] bool side_file_matters(std::string_view name);
+
+// GDAL passes over a side file that it cannot understand, so this refuses a damaged one. Of a
+// stranger's, it refuses what could lead GDAL to yet another file. Whatever was checked is left in
+// the file's head, so that GDAL is given those very bytes. The error is only a reason.
+[[nodiscard]] Result<> check_side_file(std::string_view name, SourceFile& file, bool untrusted);
+
+}  // namespace patchcensus

@@ -1,0 +1,159 @@
+#include "raster/files/snapshot.h"
+
+#include <tbb/parallel_for_each.h>
+#include <thread>
+
+#include "base/first_error.h"
+#include "raster/files/locations.h"
+#include "raster/gdal.h"
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Until the source has answered once, silence is more often a wrong address than an outage.
+constexpr std::chrono::milliseconds patience_at_first = 10s;
+
+thread_local Snapshot* current_snapshot = nullptr;
+
+}  // namespace
+
+tl::unexpected<Error> changed(const std::string& name) {
+  return fail(Problem::bad_input,
+              "{} changed while it was being read; try again when nothing writes there.", name);
+}
+
+Result<std::shared_ptr<Snapshot>> Snapshot::of(std::string source, RasterOptions options) {
+  TRY(load_gdal());
+  return std::shared_ptr<Snapshot>(new Snapshot(std::move(source), std::move(options)));
+}
+
+Snapshot::Snapshot(std::string source, RasterOptions options)
+    : source_(std::move(source)),
+      options_(std::move(options)),
+      name_(file_name_of(source_, options_)),
+      folder_(name_.substr(0, name_.rfind('/') + 1)),
+      patience_(std::min(options_.patience, patience_at_first)) {}
+
+void Snapshot::pin_all(const std::vector<FileVersion>& files) {
+  folder_is_listed_ = true;
+  // GDAL's listings word a version differently. An empty one is filled in at the first opening.
+  const bool is_comparable = options_.untrusted || !gdal_path_of(folder_).starts_with("/vsi");
+  for (const auto& [name, version] : files) {
+    pins_.try_emplace(folder_ + name, is_comparable ? version : "");
+  }
+}
+
+std::vector<FileVersion> Snapshot::files() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<FileVersion> found;
+  for (const auto& [name, pin] : pins_) {
+    if (pin && name.starts_with(folder_)) found.push_back({name.substr(folder_.size()), *pin});
+  }
+  return found;
+}
+
+Result<> Snapshot::check_unchanged() {
+  std::unique_lock lock(mutex_);
+  const auto pins = pins_;
+  lock.unlock();
+  FirstError error;
+  tbb::parallel_for_each(pins, [&](const auto& pin) {
+    if (pin.second && !error.failed()) error.note(open(pin.first));
+  });
+  return error.result();
+}
+
+Result<> Snapshot::patiently(const std::function<Result<>()>& attempt) {
+  const auto start = std::chrono::steady_clock::now();
+  for (auto pause = 20ms;; pause = std::min(2 * pause, 2000ms)) {
+    auto outcome = attempt();
+    if (outcome || outcome.error().problem != Problem::unavailable) {
+      patience_ = options_.patience;
+      return outcome;
+    }
+    if (std::chrono::steady_clock::now() + pause > start + patience_.load()) {
+      patience_ = 0ms;  // Or GDAL would wait as long again for each further file that it tries.
+      return outcome;
+    }
+    std::this_thread::sleep_for(pause);
+  }
+}
+
+OpenedFile Snapshot::open(const std::string& name) {
+  {
+    const std::lock_guard lock(mutex_);
+    const auto pin = pins_.find(name);
+    if (pin != pins_.end() && !pin->second) return fail(pin->second.error());
+    if (pin == pins_.end() && folder_is_listed_ && name.starts_with(folder_)) {
+      return fail(explain(name, {Problem::not_found, "it was not listed"}));
+    }
+  }
+  std::unique_ptr<SourceFile> file;
+  const auto outcome = patiently([&]() -> Result<> {
+    TRY_ASSIGN(file, open_once(name));
+    return {};
+  });
+  if (outcome) return file;
+  const Error& error = outcome.error();
+  return fail(error.problem == Problem::not_found ? error : note_failure(error));
+}
+
+OpenedFile Snapshot::open_once(const std::string& name) {
+  auto file = open_source_file(name, source_, options_).map_error([&](const Error& reason) {
+    return explain(name, reason);
+  });
+  if (!file && file.error().problem != Problem::not_found) return file;
+  const auto seen = file.map([](const auto& found) { return found->facts.version; });
+
+  const std::lock_guard lock(mutex_);
+  Result<std::string>& pin = pins_.try_emplace(name, seen).first->second;
+  if (!pin) return fail(pin.error());
+  if (!seen) return fail(Error{Problem::bad_input, seen.error().message});
+  if (pin->empty()) pin = seen;
+  if (*pin != *seen) return changed(name);
+  return file;
+}
+
+Result<> Snapshot::read(const std::string& name, std::unique_ptr<SourceFile>& file, uint64_t offset,
+                        std::span<char> bytes) {
+  bool has_failed = false;
+  const auto outcome = patiently([&]() -> Result<> {
+    // A descriptor may be stale for good, and the file may have been replaced meanwhile.
+    if (std::exchange(has_failed, true)) {
+      TRY_ASSIGN(file, open_once(name));
+    }
+    const auto version = file->read(offset, bytes);
+    if (!version) return fail(explain(name, version.error()));
+    if (*version != file->facts.version) return changed(name);
+    return {};
+  });
+  if (outcome) return {};
+  return fail(note_failure(outcome.error()));
+}
+
+Error Snapshot::note_failure(Error error) {
+  if (error.problem == Problem::not_found) error.problem = Problem::bad_input;
+  const std::lock_guard lock(mutex_);
+  last_failure_ = error;
+  ++failures_;
+  return error;
+}
+
+Error Snapshot::last_failure() const {
+  const std::lock_guard lock(mutex_);
+  return last_failure_;
+}
+
+Snapshot* Snapshot::current() {
+  return current_snapshot;
+}
+
+Snapshot::Scope::Scope(Snapshot* snapshot) : outer_(std::exchange(current_snapshot, snapshot)) {}
+
+Snapshot::Scope::~Scope() {
+  current_snapshot = outer_;
+}
+
+}  // namespace patchcensus

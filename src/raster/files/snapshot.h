@@ -1,0 +1,107 @@
+// One version of each of a source's files. A read gives the bytes of that version, or an error.
+//
+// GDAL opens files by name, again for each thread, and makes the best of what goes wrong: a side
+// file that it cannot read counts as absent, and a block as empty. So whatever we ask of GDAL runs
+// inside Snapshot::run, where every file that it touches comes from here (file_system.h).
+//
+// - The first look at a name pins its version, or its absence. Every later read is compared.
+// - Trouble that may pass is waited out, up to RasterOptions::patience. GDAL never sees it.
+// - Any other trouble is the outcome of run(), whatever GDAL made of it.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "raster/files/source_file.h"
+#include "raster/open_raster.h"
+
+namespace patchcensus {
+
+struct FileVersion {
+  std::string name;  // Relative to the source's folder.
+  std::string version;
+
+  auto operator<=>(const FileVersion&) const = default;
+};
+
+[[nodiscard]] tl::unexpected<Error> changed(const std::string& name);
+
+// All but pin_all() may be called from many threads at once.
+class Snapshot : public std::enable_shared_from_this<Snapshot> {
+ public:
+  // `source` is a raster as the user names it, or a folder that ends in a slash.
+  [[nodiscard]] static Result<std::shared_ptr<Snapshot>> of(std::string source,
+                                                            RasterOptions options);
+
+  // Without a query that may be secret, so it is fit for messages.
+  [[nodiscard]] const std::string& name() const { return name_; }
+  [[nodiscard]] const RasterOptions& options() const { return options_; }
+
+  // Declares that the source's folder holds these files and no others. So workers, which each have
+  // a snapshot of their own, all read the same versions.
+  void pin_all(const std::vector<FileVersion>& files);
+
+  // The files in the source's folder that have been found so far.
+  [[nodiscard]] std::vector<FileVersion> files() const;
+
+  // `step` returns a Result. It fails if any file did meanwhile, even on another thread. The caller
+  // must then close the datasets that it used, since they may hold what GDAL made up.
+  template <class Step>
+  [[nodiscard]] auto run(const Step& step) -> decltype(step()) {
+    const Scope scope(this);
+    const uint64_t failures_before = failures_;
+    auto outcome = step();
+    if (failures_ != failures_before) return fail(last_failure());
+    return outcome;
+  }
+
+  // Opens each file again. This shows that they all had their versions at one moment, and covers
+  // the formats whose libraries read files for themselves, such as netCDF.
+  [[nodiscard]] Result<> check_unchanged();
+
+  // Repeats `attempt` while it is Problem::unavailable and patience lasts.
+  [[nodiscard]] Result<> patiently(const std::function<Result<>()>& attempt);
+
+  // The rest is for the file system. Any error but the absence of a file also fails run().
+  [[nodiscard]] OpenedFile open(const std::string& name);
+  [[nodiscard]] Result<> read(const std::string& name, std::unique_ptr<SourceFile>& file,
+                              uint64_t offset, std::span<char> bytes);
+
+  // The snapshot whose run() this thread is in, or null.
+  [[nodiscard]] static Snapshot* current();
+
+  // Sets that, for as long as it lives.
+  class Scope {
+   public:
+    explicit Scope(Snapshot* snapshot);
+    ~Scope();
+    Scope(const Scope&) = delete;
+    Scope& operator=(const Scope&) = delete;
+
+   private:
+    Snapshot* outer_;
+  };
+
+ private:
+  Snapshot(std::string source, RasterOptions options);
+
+  [[nodiscard]] OpenedFile open_once(const std::string& name);
+  [[nodiscard]] Error note_failure(Error error);
+  [[nodiscard]] Error last_failure() const;
+
+  std::string source_;
+  RasterOptions options_;
+  std::string name_;
+  std::string folder_;
+  bool folder_is_listed_ = false;
+  std::atomic<std::chrono::milliseconds> patience_;
+  std::atomic<uint64_t> failures_ = 0;
+
+  mutable std::mutex mutex_;
+  std::map<std::string, Result<std::string>> pins_;  // By name: the version, or why it is absent.
+  Error last_failure_;
+};
+
+}  // namespace patchcensus

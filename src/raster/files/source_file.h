@@ -1,0 +1,56 @@
+// One open file of a source, which says with every read what version the bytes came from.
+//
+// An error's message here is only the reason, such as "the server answered 503". Problem::not_found
+// means that there is no such file, and Problem::unavailable that trying again may work.
+#pragma once
+
+#include <sys/stat.h>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "net/http_client.h"
+
+namespace patchcensus {
+
+class SourceFile {
+ public:
+  // What opening the file has shown.
+  struct Facts {
+    std::string version;  // Differs if the file has changed.
+    uint64_t size_bytes = 0;
+    bool is_folder = false;
+    std::string head;  // The first bytes, if they came with the rest.
+  };
+
+  virtual ~SourceFile() = default;
+
+  // Returns the file's version now. If that is still `facts.version`, it has filled all of `bytes`.
+  [[nodiscard]] virtual Result<std::string> read(uint64_t offset, std::span<char> bytes) = 0;
+
+  // The least that is worth asking for at once.
+  [[nodiscard]] virtual uint64_t read_ahead_bytes() const = 0;
+
+  Facts facts;
+};
+
+using OpenedFile = Result<std::unique_ptr<SourceFile>>;
+
+[[nodiscard]] OpenedFile open_local_file(const std::string& path);
+
+// Reads ranges of what `request` gets. GDAL's own /vsicurl/ would follow redirects to any host,
+// remember a 503 as "no such file", and not notice that the file has changed.
+[[nodiscard]] OpenedFile open_web_file(HttpRequest request);
+
+// Through one of GDAL's clients, such as /vsis3/, which knows the user's credentials. These do not
+// show the version of each answer, so a change is noticed only when the file is opened again.
+[[nodiscard]] OpenedFile open_cloud_file(const std::string& path);
+
+[[nodiscard]] std::string local_version(const struct stat& facts);
+[[nodiscard]] std::string web_version(uint64_t size_bytes, std::string_view etag);
+
+// For the `errno` of a failed call, and for a server's status other than a success.
+[[nodiscard]] tl::unexpected<Error> local_error(int number);
+[[nodiscard]] tl::unexpected<Error> web_error(int status);
+
+}  // namespace patchcensus

@@ -1,0 +1,97 @@
+#include <cinttypes>
+#include <cstdio>
+#include <cstring>
+
+#include "raster/files/source_file.h"
+
+namespace patchcensus {
+namespace {
+
+class WebFile final : public SourceFile {
+ public:
+  explicit WebFile(HttpRequest request) : request_(std::move(request)) {}
+
+  // A server may send less than was asked for, and then we ask for the rest.
+  [[nodiscard]] Result<std::string> read(uint64_t offset, std::span<char> bytes) override {
+    while (!bytes.empty()) {
+      TRY_ASSIGN(const Facts part, fetch(offset, bytes.size()));
+      if (part.version != facts.version) return part.version;
+      if (part.head.empty()) return fail(Problem::unavailable, "the server sent nothing");
+      std::memcpy(bytes.data(), part.head.data(), part.head.size());
+      offset += part.head.size();
+      bytes = bytes.subspan(part.head.size());
+    }
+    return facts.version;
+  }
+
+  [[nodiscard]] uint64_t read_ahead_bytes() const override { return 128 << 10; }
+
+  // What one answer says of the file, with up to `count` bytes from `offset` as its head.
+  [[nodiscard]] Result<Facts> fetch(uint64_t offset, uint64_t count) const {
+    Facts found;
+    HttpRequest request = request_;
+    request.headers.push_back(fmt::format("Range: bytes={}-{}", offset, offset + count - 1));
+    request.on_body = [&](std::string_view piece) {
+      return found.head.append(piece).size() <= count;
+    };
+    auto response = http_call(request);
+    if (found.head.size() > count) return no_ranges();
+    if (!response) return fail(Problem::unavailable, "the server gave no whole answer");
+    auto& headers = response->headers;
+    if (response->status == 416) return Facts{.version = "ends before that range"};
+    if (response->status != 200 && response->status != 206) return web_error(response->status);
+    // Some servers answer any name with a page that says "not found".
+    if (headers["content-type"].starts_with("text/html") && looks_like_a_page(found.head)) {
+      return fail(Problem::not_found, "the server answered with a web page");
+    }
+    uint64_t start = 0;
+    found.size_bytes = found.head.size();
+    if (response->status == 206 &&
+        std::sscanf(headers["content-range"].c_str(), "bytes %" SCNu64 "-%*u/%" SCNu64, &start,
+                    &found.size_bytes) != 2) {
+      return no_ranges();
+    }
+    if (start != offset || found.head.size() > found.size_bytes) return no_ranges();
+    found.version =
+        web_version(found.size_bytes, headers[headers.contains("etag") ? "etag" : "last-modified"]);
+    return found;
+  }
+
+ private:
+  static tl::unexpected<Error> no_ranges() {
+    return fail(Problem::bad_input, "the server does not serve ranges");
+  }
+
+  static bool looks_like_a_page(const std::string& body) {
+    return strcasestr(body.c_str(), "<html") != nullptr;
+  }
+
+  HttpRequest request_;
+};
+
+}  // namespace
+
+OpenedFile open_web_file(HttpRequest request) {
+  auto file = std::make_unique<WebFile>(std::move(request));
+  TRY_ASSIGN(file->facts, file->fetch(0, file->read_ahead_bytes()));
+  return file;
+}
+
+std::string web_version(uint64_t size_bytes, std::string_view etag) {
+  std::string version = fmt::format("{} {}", size_bytes, etag);
+  std::erase(version, '"');  // Some of S3's kin quote an ETag in a header, and not in a listing.
+  return version;
+}
+
+tl::unexpected<Error> web_error(int status) {
+  if (status / 100 == 3) return fail(Problem::bad_input, "redirects are not followed");
+  const bool may_pass = status >= 500 || status == 408 || status == 429;
+  // To those who may not list a bucket, S3 answers 403 for a key that is not there.
+  const bool is_absent = status == 403 || status == 404 || status == 410;
+  return fail(may_pass    ? Problem::unavailable
+              : is_absent ? Problem::not_found
+                          : Problem::bad_input,
+              "the server answered {}", status);
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,106 @@
+#include "raster/open_dataset.h"
+
+#include <cpl_vsi.h>
+#include <tiffio.h>
+
+#include "raster/crs/crs_text.h"
+#include "raster/files/locations.h"
+#include "raster/files/snapshot.h"
+
+namespace patchcensus {
+namespace {
+
+Dataset open_with(const std::string& name, const char* const* drivers) {
+  return Dataset(GDAL(GDALOpenEx)(gdal_path_of(name).c_str(),
+                                  GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR, drivers, nullptr,
+                                  nullptr));
+}
+
+// A GeoTIFF's citations may hold WKT, which GDAL hands to PROJ when it is first asked for the CRS.
+// We check the text as libtiff parsed it, because a file can store the same text in several ways.
+bool cites_a_file(GDALDatasetH dataset) {
+  constexpr uint32_t geo_ascii_params_tag = 34737;
+  auto* tiff = static_cast<TIFF*>(GDAL(GDALGetInternalHandle)(dataset, nullptr));
+  const char* citations = nullptr;
+  return GDAL(TIFFGetField)(tiff, geo_ascii_params_tag, &citations) != 0 && citations != nullptr &&
+         crs_names_a_file(citations);
+}
+
+// GDAL keeps the result. If it parsed the CRS later, it might first fetch the tags again, and the
+// server could then send other text than we checked.
+void parse_crs_now(GDALDatasetH dataset) {
+  const ErrorTrap ignored;  // A map whose CRS cannot be understood is read without one.
+  GDAL(GDALGetSpatialRef)(dataset);
+}
+
+// Null unless a stranger's GeoTIFF could make us read another file.
+const char* objection_to(GDALDatasetH dataset) {
+  if (cites_a_file(dataset)) return "its CRS names a file";
+  parse_crs_now(dataset);
+  // A GeoTIFF can name any file or URL as its overviews, and GDAL opens that to look for a mask.
+  if (GDAL(GDALGetMetadataItem)(dataset, "OVERVIEW_FILE", "OVERVIEWS") == nullptr) return nullptr;
+  return "it names another file as its overviews";
+}
+
+tl::unexpected<Error> unopenable(const std::string& name, const std::string& reason) {
+  Snapshot& snapshot = *Snapshot::current();
+  if (VSIStatBufL facts; GDAL(VSIStatL)(gdal_path_of(name).c_str(), &facts) != 0) {
+    if (const auto file = snapshot.open(without_remote_prefix(name)); !file) {
+      return fail(Error{Problem::bad_input, file.error().message});
+    }
+  }
+  if (snapshot.options().untrusted) {
+    return fail(Problem::bad_input,
+                "{} cannot be opened as a GeoTIFF ({}); check the URL, or download the map and "
+                "import the file.",
+                name, reason);
+  }
+  return fail(Problem::bad_input,
+              "{} cannot be opened as a raster ({}); check that it is a whole GeoTIFF or another "
+              "format that gdalinfo reads.",
+              without_remote_prefix(name), reason);
+}
+
+}  // namespace
+
+Result<Dataset> open_dataset(const std::string& name) {
+  const bool untrusted = Snapshot::current()->options().untrusted;
+  {
+    const ErrorTrap trap;
+    const char* const geotiff[] = {"GTiff", nullptr};
+    if (Dataset dataset = open_with(name, geotiff)) {
+      const char* objection = untrusted ? objection_to(dataset.get()) : nullptr;
+      if (objection != nullptr) return unopenable(name, objection);
+      if (trap.sprung()) return unreadable(name, trap);
+      return dataset;
+    }
+    if (untrusted) return unopenable(name, trap.reason());
+  }
+  register_all_drivers();
+  const ErrorTrap trap;
+  if (Dataset dataset = open_with(name, nullptr)) return dataset;
+  return unopenable(name, trap.reason());
+}
+
+tl::unexpected<Error> unreadable(const std::string& name, const ErrorTrap& trap) {
+  return fail(Problem::bad_input,
+              "Part of {} is missing, truncated or corrupt ({}); fetch or export it again.",
+              without_remote_prefix(name), trap.reason());
+}
+
+std::optional<std::string> start_of_local_file(const std::string& name) {
+  if (gdal_path_of(name).starts_with("/vsi")) return std::nullopt;
+  VSILFILE* file = GDAL(VSIFOpenL)(name.c_str(), "rb");
+  if (file == nullptr) return std::nullopt;
+  std::string start(1024, '\0');
+  start.resize(GDAL(VSIFReadL)(start.data(), 1, start.size(), file));
+  GDAL(VSIFCloseL)(file);
+  return start;
+}
+
+void pin_member(const std::string& name) {
+  const std::string path = gdal_path_of(name);
+  if (VSIStatBufL facts; path != name) std::ignore = GDAL(VSIStatL)(path.c_str(), &facts);
+}
+
+}  // namespace patchcensus
