@@ -4,7 +4,6 @@
 #include <filesystem>
 
 #include "base/text.h"
-#include "grid/reclass.h"
 #include "packed/packed_map.h"
 #include "raster/tiles/tile_set.h"
 
@@ -49,23 +48,18 @@ void RasterArgument::add_to(CLI::App& command) {
       ->required();
   command.add_option("--band", band, "Which band holds the classes, from 1")->type_name("N");
   command.add_option("--nodata", nodata, "In place of the file's no-data value")
-      ->type_name("CODE|none");
-}
-
-Result<std::optional<Code>> RasterArgument::nodata_code() const {
-  if (!nodata) return std::nullopt;
-  if (*nodata == "none") return no_data;
-  if (const auto code = parse_code(*nodata)) return code;
-  return fail(Problem::bad_input, "--nodata must be a whole number from {} to {}, or none.",
-              min_code, max_code);
+      ->type_name("VALUE|none");
 }
 
 Result<std::unique_ptr<CellSource>> RasterArgument::open() const {
-  TRY_ASSIGN(const auto nodata_override, nodata_code());
   std::error_code ignored;
   if (!std::filesystem::exists(std::filesystem::path(path) / manifest_name, ignored)) {
-    TRY_ASSIGN(const auto patience, patience_for_outages());
-    return open_files(path, {.band = band, .nodata = nodata_override, .patience = patience});
+    RasterOptions options{.band = band};
+    if (nodata) {
+      TRY_ASSIGN(options.nodata, parse_nodata(*nodata));
+    }
+    TRY_ASSIGN(options.patience, patience_for_outages());
+    return open_files(path, options);
   }
   if (band || nodata) {
     return fail(Problem::bad_input,

@@ -20,17 +20,17 @@ thread_local std::vector<uint8_t> validity;  // Zero for each hidden cell; empty
 template <class Value>
 using Number = std::conditional_t<std::is_integral_v<Value> && sizeof(Value) < 8, int64_t, double>;
 
-// The no-data value as a cell holds it, or else a number that equals no cell.
+// Writers round the huge values that floats use for no-data, as far as -3.4e38 for the lowest
+// float. No class lies out there, so anything close will do.
 template <class Value>
-Number<Value> as_stored(std::optional<double> nodata) {
-  const double value = nodata.value_or(std::numeric_limits<double>::quiet_NaN());
-  if constexpr (std::is_integral_v<Number<Value>>) {
-    const bool is_whole = value == std::floor(value) && std::abs(value) <= UINT32_MAX;
-    return is_whole ? static_cast<int64_t>(value) : INT64_MAX;
-  } else {
-    // A file often spells the value with more digits than a float has.
-    return std::is_same_v<Value, float> ? static_cast<float>(value) : value;
+bool stands_for(double nodata, double cell) {
+  if constexpr (std::is_floating_point_v<Value>) {
+    constexpr double largest = std::numeric_limits<Value>::max();
+    const double stored = static_cast<Value>(std::clamp(nodata, -largest, largest));
+    if (cell == stored || (std::abs(stored) > 1e9 && std::abs(cell / stored - 1) < 1e-3))
+      return true;
   }
+  return cell == nodata;
 }
 
 }  // namespace
@@ -43,11 +43,9 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   TRY_ASSIGN(reader.band_, choose_band(reader.dataset(), options.band, name));
   reader.signed_ = is_signed(reader.band_);
   reader.checks_sizes_ = !options.says_what_zero_is() && nodata_of(reader.band_) != 0;
-  if (options.nodata != no_data) {
-    reader.mask_ = mask_of(reader.band_);
-    reader.nodata_ =
-        options.nodata ? std::optional<double>(options.nodata) : nodata_of(reader.band_);
-  }
+  TRY(check_alpha(reader.band_, options, name));
+  if (options.nodata != no_data) reader.mask_ = mask_of(reader.band_);
+  reader.nodata_ = nodata_values(reader.band_, options);
   if (trap.sprung()) return unreadable(name, trap);
   return reader;
 }
@@ -97,7 +95,7 @@ bool BandReader::read_validity(const Rect& rect, std::span<const Rect> gaps) {
 void BandReader::name_bytes(Palette& palette) const {
   for (int byte = 0; byte < 256; ++byte) {
     const Code code = signed_ && byte > INT8_MAX ? byte - 256 : byte;
-    palette[byte] = code == nodata_ ? no_data : code;
+    palette[byte] = std::ranges::count(nodata_, code) > 0 ? no_data : code;
   }
 }
 
@@ -121,8 +119,7 @@ template <class Value>
 Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const {
   const std::string finding = fmt::format(
       "{} holds the value {} at row {}, column {}, but classes are whole numbers from {} to {}",
-      name_, value, rect.row + index / rect.cols, rect.col + index % rect.cols, min_code,
-      max_code);
+      name_, value, rect.row + index / rect.cols, rect.col + index % rect.cols, min_code, max_code);
   const auto number = static_cast<double>(value);
   std::string advice = "renumber the classes.";
   if (number >= min_code && number <= max_code) {
@@ -140,7 +137,13 @@ template <class Value>
 Result<> BandReader::encode_as(Cells& cells) const {
   const auto* values = reinterpret_cast<const Value*>(stored_values.data());
   const uint8_t* valid = validity.empty() ? nullptr : validity.data();
-  const auto nodata = as_stored<Value>(nodata_);
+  // Only a value that is new to the palette, or no class at all, is looked up among those that
+  // mean no-data. The latest that was found there is compared first.
+  const auto means_no_data = [&](double value) {
+    return std::ranges::any_of(nodata_, [&](double own) { return stands_for<Value>(own, value); });
+  };
+  auto nodata = std::is_integral_v<Number<Value>> ? std::numeric_limits<Number<Value>>::max()
+                                                  : std::numeric_limits<Number<Value>>::quiet_NaN();
   std::vector<uint8_t> byte_of_code(no_data - min_code);
   size_t classes = 0;
   cells.palette.fill(no_data);
@@ -151,18 +154,23 @@ Result<> BandReader::encode_as(Cells& cells) const {
       out[i] = 0;
       continue;
     }
-    if (value < min_code || value > max_code || static_cast<Code>(value) != value) {
-      return fail(not_a_class(+values[i], cells.rect(), i));
-    }
-    uint8_t& byte = byte_of_code[static_cast<Code>(value) - min_code];
+    const bool is_code =
+        value >= min_code && value <= max_code && static_cast<Code>(value) == value;
+    uint8_t byte = is_code ? byte_of_code[static_cast<Code>(value) - min_code] : 0;
     if (byte == 0) [[unlikely]] {
+      if (means_no_data(value)) {
+        nodata = value;
+        out[i] = 0;
+        continue;
+      }
+      if (!is_code) return fail(not_a_class(+values[i], cells.rect(), i));
       if (classes == max_classes) {
         return fail(Problem::bad_input,
                     "{} holds more than {} classes; check that it is a classified map, and group "
                     "its values into fewer classes first.",
                     name_, max_classes);
       }
-      byte = ++classes;
+      byte = byte_of_code[static_cast<Code>(value) - min_code] = ++classes;
       cells.palette[byte] = static_cast<Code>(value);
     }
     out[i] = byte;

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "grid/cells.h"
-#include "raster/open_raster.h"
 #include "raster/open_dataset.h"
+#include "raster/open_raster.h"
 #include "raster/vrt/member_reader.h"
 
 namespace patchcensus {
@@ -41,7 +41,7 @@ class BandReader {
   GDALRasterBandH mask_ = nullptr;
   bool signed_ = false;
   bool checks_sizes_ = false;
-  std::optional<double> nodata_;
+  std::vector<double> nodata_;
   MemberReader members_;
 };
 

@@ -1,7 +1,9 @@
 #include "raster/open_raster.h"
 
+#include <cmath>
 #include <mutex>
 
+#include "base/text.h"
 #include "raster/band_choice.h"
 #include "raster/band_reader.h"
 #include "raster/blocks.h"
@@ -114,6 +116,15 @@ class Raster final : public CellSource {
 };
 
 }  // namespace
+
+Result<double> parse_nodata(std::string_view text) {
+  if (text == "none") return no_data;
+  const auto value = parse_number<double>(text);
+  if (value && (std::isnan(*value) || *value == std::floor(*value)) && *value != no_data)
+    return *value;
+  return fail(Problem::bad_input, "--nodata must be none, nan, or a whole number other than {}.",
+              no_data);
+}
 
 Result<std::unique_ptr<CellSource>> open_raster(const std::string& path,
                                                 const RasterOptions& options) {

@@ -21,9 +21,9 @@ struct RasterOptions {
   // Counted from 1. Needed if the file has several, not counting an alpha band.
   std::optional<int> band;
 
-  // Takes the place of the file's no-data value. `no_data` itself, which no cell can hold, stands
-  // for "none": every cell of the file that is not NaN then counts, whatever its mask says.
-  std::optional<Code> nodata;
+  // Takes the place of the file's no-data values. `no_data` itself, which is no class, stands for
+  // "none": every cell of the file that is not NaN then counts, whatever its mask says.
+  std::optional<double> nodata;
 
   // The path is an http(s)://, s3:// or file:// URL that someone else chose. It is read only as a
   // GeoTIFF, with those side files that are safe, and through no redirect or symbolic link.
@@ -41,6 +41,9 @@ struct RasterOptions {
   // If so, zeros that GDAL makes up for a VRT are no reason to refuse it.
   [[nodiscard]] bool says_what_zero_is() const { return nodata == 0 || nodata == no_data; }
 };
+
+// For RasterOptions::nodata, from "none", "nan" or any whole number, such as -3.4e38.
+[[nodiscard]] Result<double> parse_nodata(std::string_view text);
 
 // `path` is a file, a URL or any name that GDAL knows, such as /vsis3/bucket/key.
 // Whatever is wrong with the file is Problem::bad_input, here or from a later read().

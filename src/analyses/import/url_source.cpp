@@ -14,12 +14,14 @@ constexpr std::chrono::seconds patience{1};
 
 Result<UrlSource> url_source_of(const Json& source, const StoreSettings& s3) try {
   if (!source.contains("url")) return fail(Problem::bad_input, "The import names no source.");
-  UrlSource found{
-      .url = source.at("url"),
-      .options = {.untrusted = true, .s3 = s3, .allowed_folder = source.value("within", ""), .patience = patience}};
+  UrlSource found{.url = source.at("url"),
+                  .options = {.untrusted = true,
+                              .s3 = s3,
+                              .allowed_folder = source.value("within", ""),
+                              .patience = patience}};
   if (const Json band = source.value("band", Json()); !band.is_null()) found.options.band = band;
   if (const Json nodata = source.value("nodata", Json()); !nodata.is_null()) {
-    found.options.nodata = nodata.get<Code>();
+    TRY_ASSIGN(found.options.nodata, parse_nodata(nodata.get<std::string>()));
   }
   return found;
 } catch (const Json::exception& error) {

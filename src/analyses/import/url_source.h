@@ -15,7 +15,7 @@ struct UrlSource {
 [[nodiscard]] Result<UrlSource> url_source_of(const Json& source, const StoreSettings& s3);
 
 // `survey_key` names the object that the import's first pass wrote.
-[[nodiscard]] Result<std::shared_ptr<const CellSource>> open_url_source(const UrlSource& source,
-    const std::string& survey_key, Store& store);
+[[nodiscard]] Result<std::shared_ptr<const CellSource>> open_url_source(
+    const UrlSource& source, const std::string& survey_key, Store& store);
 
 }  // namespace patchcensus

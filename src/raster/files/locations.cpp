@@ -24,13 +24,14 @@ bool is_url(std::string_view name) {
 // With an ending added, a query would fetch the map itself, and a bare host would be another host.
 bool can_have_side_files(std::string_view name) {
   const size_t host = name.find("://");
-  return host == name.npos || (name.find('?') == name.npos && name.find('/', host + 3) != name.npos);
+  return host == name.npos ||
+         (name.find('?') == name.npos && name.find('/', host + 3) != name.npos);
 }
 
 bool is_shown_to_strangers(const std::string& name, const std::string& source,
                            const RasterOptions& options) {
   if (!is_side_file(name)) return source.ends_with('/') && name.starts_with(source);
-  if (!side_file_matters(name) || (options.nodata == no_data && name.ends_with(".msk"))) {
+  if (!side_file_matters(name) || (options.nodata == no_data && is_mask(name))) {
     return false;
   }
   if (source.ends_with('/')) return name.starts_with(source);

@@ -23,9 +23,9 @@ struct Ending {
 };
 
 constexpr Ending endings[] = {
-    {".aux.xml", Kind::notes}, {".msk", Kind::mask},   {".tfw", Kind::world},
+    {".aux.xml", Kind::notes}, {".msk", Kind::mask},    {".tfw", Kind::world},
     {".tifw", Kind::world},    {".tiffw", Kind::world}, {".wld", Kind::world},
-    {".aux", Kind::other},     {".tab", Kind::other},  {".ovr", Kind::unused},
+    {".aux", Kind::other},     {".tab", Kind::other},   {".ovr", Kind::unused},
     {".rrd", Kind::unused},    {".xml", Kind::unused},
 };
 
@@ -76,7 +76,7 @@ Result<> check_notes(SourceFile& file, bool untrusted) {
   if (file.facts.head.size() < file.facts.size_bytes) TRY(load_head(file, largest_notes_bytes));
   const ErrorTrap trap;
   const Xml xml(GDAL(CPLParseXMLString)(file.facts.head.c_str()));
-  if (!xml || GDAL(CPLGetXMLNode)(xml.get(), "=PAMDataset") == nullptr) {
+  if (!xml || file.facts.head.find("<PAMDataset") == std::string::npos) {
     return fail(Problem::bad_input, "it is damaged or cut short");
   }
   if (untrusted && names_a_file(xml.get())) return fail(Problem::bad_input, "it names a file");
@@ -102,6 +102,10 @@ std::string_view owner_of(std::string_view name) {
 
 bool side_file_matters(std::string_view name) {
   return ending_of(name)->kind != Kind::unused;
+}
+
+bool is_mask(std::string_view name) {
+  return ending_of(name)->kind == Kind::mask;
 }
 
 Result<> check_side_file(std::string_view name, SourceFile& file, bool untrusted) {

@@ -18,6 +18,8 @@ namespace patchcensus {
 // Whether it can change the cells, their place or their legend. Overviews cannot.
 [[nodiscard]] bool side_file_matters(std::string_view name);
 
+[[nodiscard]] bool is_mask(std::string_view name);
+
 // GDAL passes over a side file that it cannot understand, so this refuses a damaged one. Of a
 // stranger's, it refuses what could lead GDAL to yet another file. Whatever was checked is left in
 // the file's head, so that GDAL is given those very bytes. The error is only a reason.

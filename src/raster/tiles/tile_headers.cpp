@@ -42,8 +42,7 @@ Result<TileHeaders> read_header(const Snapshot& folder, const FileVersion& tile)
   const std::string name = folder.name() + tile.name;
   TRY_ASSIGN(const BandReader reader, BandReader::open(name, options));
   if (driver_of(reader.dataset()) != "GTiff") {
-    return fail(Problem::bad_input, "The tile {} is not a GeoTIFF; convert or remove it.",
-                name);
+    return fail(Problem::bad_input, "The tile {} is not a GeoTIFF; convert or remove it.", name);
   }
   const Rect rect = rect_of(reader.band());
   TileHeader header{.file = tile,
@@ -52,8 +51,7 @@ Result<TileHeaders> read_header(const Snapshot& folder, const FileVersion& tile)
   if (GDAL(GDALGetGeoTransform)(reader.dataset(), header.transform.data()) != CE_None) {
     return fail(
         Problem::bad_input,
-        "The tile {} has no geotransform, so its place is unknown; assign one or remove it.",
-        name);
+        "The tile {} has no geotransform, so its place is unknown; assign one or remove it.", name);
   }
   std::vector<std::string> warnings;
   warn_of_ignored_properties(reader.band(), options, warnings);

@@ -48,8 +48,8 @@ Result<Files> list_on_disk(const fs::path& path, const std::string& folder, bool
                                      (is_tile(name) || S_ISDIR(facts.st_mode))) {
       return fail(explain(folder + name, link_refused().value()));
     } else if (is_tile(name) && !S_ISDIR(facts.st_mode) && !S_ISREG(facts.st_mode)) {
-      return fail(Problem::bad_input, "The tile {}{} is missing or is not a plain file; restore it.",
-                  folder, name);
+      return fail(Problem::bad_input,
+                  "The tile {}{} is missing or is not a plain file; restore it.", folder, name);
     } else if (!S_ISDIR(facts.st_mode)) {
       files.push_back({name, local_version(facts)});
     }

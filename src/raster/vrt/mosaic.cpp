@@ -83,7 +83,8 @@ bool keeps_values(const CPLXMLNode* source, GDALRasterBandH mosaic) {
 // Opening each of thousands of members would take seconds, or minutes over a network. So we look at
 // the start of a local file, as GDAL does, and believe the name of a remote TIFF.
 bool may_be_vrt(const std::string& path) {
-  if (const auto start = start_of_local_file(path)) return start->find("<VRTDataset") != start->npos;
+  if (const auto start = start_of_local_file(path))
+    return start->find("<VRTDataset") != start->npos;
   return strcasestr(path.c_str(), ".tif") == nullptr || strcasestr(path.c_str(), "vrt") != nullptr;
 }
 

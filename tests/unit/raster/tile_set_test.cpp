@@ -26,8 +26,10 @@ class TileSetTest : public testing::TestWithParam<bool> {
     const RasterOptions options{.untrusted = GetParam(), .allowed_folder = url};
     const auto surveyed = Snapshot::of(url, options).value();
     const Listing listing = list_tiles(*surveyed).value();
-    const std::string headers = encode(read_tile_headers(*surveyed, listing, listing.files).value());
-    tiles_ = open_tile_set(Snapshot::of(url, options).value(), decode_tile_headers(headers).value()).value();
+    const std::string headers =
+        encode(read_tile_headers(*surveyed, listing, listing.files).value());
+    tiles_ = open_tile_set(Snapshot::of(url, options).value(), decode_tile_headers(headers).value())
+                 .value();
   }
 
   [[nodiscard]] std::string import_error() const {
@@ -59,7 +61,8 @@ TEST_P(TileSetTest, NamesATileThatVanishesAfterItWasRead) {
 TEST_P(TileSetTest, NamesATileThatIsReplacedOrAdded) {
   fs::copy_file(folder_ / "0-0.tif", folder_ / "0-100.tif", fs::copy_options::overwrite_existing);
   fs::copy_file(folder_ / "0-0.tif", folder_ / "late.tif");
-  EXPECT_THAT(tiles_->check_unchanged().error().message, HasSubstr("0-100.tif changed, late.tif was added"));
+  EXPECT_THAT(tiles_->check_unchanged().error().message,
+              HasSubstr("0-100.tif changed, late.tif was added"));
   EXPECT_THAT(import_error(), HasSubstr("0-100.tif changed"));
 }
 

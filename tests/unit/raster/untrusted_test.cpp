@@ -9,7 +9,9 @@
 #include <mutex>
 #include <thread>
 
+#include "base/text.h"
 #include "raster/crs/geo_tags.h"
+#include "raster/files/side_files.h"
 #include "raster/vector/region_geometry.h"
 #include "unit/raster/sample_files.h"
 
@@ -22,7 +24,7 @@ using testing::Each;
 using testing::HasSubstr;
 using testing::StartsWith;
 
-// Serves ranges of one file under every name, or else fails in the way that it is told to.
+// Serves ranges of one file under every name but those of side files, or else fails in the way that it is told to.
 class WebServer {
  public:
   explicit WebServer(const std::string& path) : bytes_(bytes_of(path)) {
@@ -55,6 +57,7 @@ class WebServer {
   std::string answer(const std::string& request) {
     const std::lock_guard lock(mutex_);
     requests_.push_back(request);
+    if (is_side_file(split(request, ' ').at(1))) return "HTTP/1.1 404 -\r\nConnection: close\r\n\r\n";
     size_t first = 0;
     size_t last = 0;
     const size_t range = std::min(request.find("Range:"), request.size());
@@ -92,7 +95,7 @@ TEST_F(Untrusted, S3RequestsGoSignedToTheConfiguredEndpoint) {
   EXPECT_THAT(trouble_with("s3://b/a.tif", untrusted), IsError(Problem::bad_input, "endpoint"));
   const StoreSettings s3{.endpoint = server.url(), .access_key = "key", .secret_key = "secret"};
   EXPECT_EQ(codes_of("s3://b/a b.tif", {.untrusted = true, .s3 = s3}), Sample().values);
-  EXPECT_THAT(server.requests(), Each(AllOf(StartsWith("GET /b/a%20b.tif "), HasSubstr("=key/"))));
+  EXPECT_THAT(server.requests(), Each(AllOf(StartsWith("GET /b/a%20b."), HasSubstr("=key/"))));
 }
 
 TEST_F(Untrusted, NothingLeadsToAnotherFile) {
