@@ -2,6 +2,7 @@
 
 #include <tbb/info.h>
 #include <filesystem>
+#include <fstream>
 
 #include "base/text.h"
 #include "packed/packed_map.h"
@@ -30,6 +31,20 @@ Result<std::unique_ptr<CellSource>> open_files(const std::string& path,
   return open_tile_set(folder, headers);
 }
 
+// Tiles may come with a manifest of their own. Ours begins with the tag of its format, and even if
+// that is damaged, no tiles lie beside it.
+bool is_imported(const std::string& path) {
+  const auto manifest = std::filesystem::path(path) / manifest_name;
+  if (std::error_code ignored; !std::filesystem::is_regular_file(manifest, ignored)) return false;
+  constexpr std::string_view ours = "PCmap";
+  std::string tag(ours.size(), '\0');
+  std::ifstream(manifest, std::ios::binary).read(tag.data(), std::ssize(tag));
+  if (tag == ours) return true;
+  const auto listing =
+      Snapshot::of(path + "/", {}).and_then([](auto folder) { return list_tiles(*folder); });
+  return listing && listing->files.empty();
+}
+
 Result<std::chrono::seconds> patience_for_outages() {
   const char* text = std::getenv("PATCHCENSUS_OUTAGE_SECONDS");
   if (const auto seconds = parse_number<uint32_t>(text == nullptr ? "60" : text)) {
@@ -52,8 +67,7 @@ void RasterArgument::add_to(CLI::App& command) {
 }
 
 Result<std::unique_ptr<CellSource>> RasterArgument::open() const {
-  std::error_code ignored;
-  if (!std::filesystem::exists(std::filesystem::path(path) / manifest_name, ignored)) {
+  if (!is_imported(path)) {
     RasterOptions options{.band = band};
     if (nodata) {
       TRY_ASSIGN(options.nodata, parse_nodata(*nodata));

@@ -42,6 +42,20 @@ using Dataset = std::unique_ptr<void, CloseDataset>;
 // GDAL's text, which may be absent or in Latin-1, as UTF-8.
 [[nodiscard]] std::string text_of(const char* text);
 
+// Overrides one of GDAL's settings on this thread while it lives.
+class ThreadSetting {
+ public:
+  ThreadSetting(const char* name, const std::string& value) : name_(name) {
+    GDAL(CPLSetThreadLocalConfigOption)(name, value.c_str());
+  }
+  ~ThreadSetting() { GDAL(CPLSetThreadLocalConfigOption)(name_, nullptr); }
+  ThreadSetting(const ThreadSetting&) = delete;
+  ThreadSetting& operator=(const ThreadSetting&) = delete;
+
+ private:
+  const char* name_;
+};
+
 // Catches the errors that GDAL raises on this thread while it lives. Return codes do not suffice:
 // some calls raise an error, fill in zeros and return success.
 class ErrorTrap {

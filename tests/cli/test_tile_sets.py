@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -71,18 +72,35 @@ def test_wide_tiles_in_strips_are_imported_exactly(cli):
     cells = np.tile(CELLS[:60], (1, 13))
     for row, col in (0, 0), (0, 5200), (60, 5200), (4090, 20_000):
         tile(row, col, cells=cells, options=())
-    gdal.BuildVRT("tiles/all.vrt", list(map(str, Path("tiles").glob("*.tif")))).FlushCache()
+    gdal.BuildVRT("all.vrt", list(map(str, Path("tiles").glob("*.tif")))).FlushCache()
     cli("import", "tiles", "--to", "imported")
-    assert cli.census("imported") == cli.census("tiles") == cli.census("tiles/all.vrt")
+    assert cli.census("imported") == cli.census("tiles") == cli.census("all.vrt")
 
 
-def test_other_files_are_ignored(cli, tiles):
-    for name in "README.md", "r0c0.tif.md5", "._r0c0.tif", ".trash/r0c0.tif", "x.tif/notes.txt":
+def test_other_files_are_named_as_skipped(cli, tiles):
+    for name in "README.md", "manifest", "r0c0.tif.md5", "z.tif.gz", "._r0c0.tif", ".trash/r0c0.tif", "x/notes.txt":
         Path("tiles", name).parent.mkdir(exist_ok=True)
         Path("tiles", name).write_text("not a raster")
+    Path("tiles/r0c100.tif").rename("tiles/r0c100.gtiff")
     gdal.Open("tiles/r0c0.tif").BuildOverviews("NEAREST", [2])
     assert Path("tiles/r0c0.tif.ovr").exists()
-    assert cli.census("tiles") == cli.census(save("whole.tif", CELLS, 255))
+    result = cli.census("tiles")
+    assert "skipped: z.tif.gz, README.md, manifest, r0c0.tif.md5, x/notes.txt." in result["warnings"].pop()
+    assert result == cli.census(save("whole.tif", CELLS, 255))
+
+
+@pytest.mark.parametrize("kind", ["zip", "tar"])
+def test_the_tiles_in_an_archive_are_found_at_any_depth(cli, tiles, kind):
+    os.renames("tiles/r200c0.tif", "tiles/south/r200c0.tif")
+    subprocess.run([sys.executable, "-m", f"{kind}file", "-c", f"../t.{kind}", *os.listdir("tiles")], cwd="tiles", check=True)
+    assert cli.census(f"/vsi{kind}/t.{kind}/") == cli.census(save("whole.tif", CELLS, 255))
+
+
+def test_a_rounded_cell_size_fits_tiles_round_the_earth(cli):
+    os.mkdir("tiles")
+    for lon in -180, 0, 177:
+        save(f"tiles/{lon}.tif", CELLS[:10, :10], epsg=4326, cell=(0.000083333333,) * 2, at=(lon, 1))
+    assert sum(level["cells"] for level in cli.census("tiles")["classes"]) == 300
 
 
 def test_one_crs_may_be_written_in_different_words(cli, tiles):
@@ -115,7 +133,7 @@ def test_the_tile_that_does_not_fit_is_named(cli, tiles, row, col, flaw, words):
 
 def test_nodata_overrules_what_the_tiles_declare(cli, tiles):
     tile(0, 0, nodata=0)
-    assert cli.census("tiles", "--nodata", 7) == cli.census(save("whole.tif", CELLS, 7))
+    assert cli.census("tiles", "--nodata", 7)["digest"] == cli.census(save("whole.tif", CELLS, 7))["digest"]
 
 
 def test_tiles_that_overlap_by_one_cell_are_named(cli, tiles):

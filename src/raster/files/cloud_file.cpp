@@ -14,27 +14,28 @@ namespace {
 // request. Its errors go no further, since a later attempt may succeed.
 class OneAttempt {
  public:
-  OneAttempt() {
-    GDAL(VSIErrorReset)();
-    GDAL(CPLSetThreadLocalConfigOption)("GDAL_HTTP_MAX_RETRY", "0");
-  }
-  ~OneAttempt() { GDAL(CPLSetThreadLocalConfigOption)("GDAL_HTTP_MAX_RETRY", nullptr); }
+  OneAttempt() { GDAL(VSIErrorReset)(); }
 
   // Also makes GDAL forget the failure, which it would take for "no such file" from now on.
   [[nodiscard]] tl::unexpected<Error> error(const std::string& path) const {
     const VSIErrorNum kind = GDAL(VSIGetLastErrorNo)();
     std::string reason = kind == VSIE_None ? trap_.reason() : text_of(GDAL(VSIGetLastErrorMsg)());
+    constexpr int precondition_failed = 412;  // The next attempt will show how the file differs.
     int status = 0;
     std::sscanf(reason.c_str(), "HTTP response code: %d", &status);
     const std::string code = reason.starts_with("<?xml") ? s3_error_code(reason) : "";
     if (!code.empty()) reason = "the server answered " + code;
-    if (kind == VSIE_AWSObjectNotFound || kind == VSIE_AWSAccessDenied) {
+    // GDAL tells the kind of an error only if it comes with a message, which Ceph's do not.
+    if (kind == VSIE_AWSObjectNotFound || kind == VSIE_AWSAccessDenied || code == "NoSuchKey" ||
+        code == "AccessDenied") {
       return fail(Error{Problem::not_found, reason});
     }
-    if (kind > VSIE_AWSError || code == "InvalidAccessKeyId") {
+    if (kind > VSIE_AWSError || code == "NoSuchBucket" || code == "InvalidAccessKeyId" ||
+        code == "SignatureDoesNotMatch") {
       return fail(Error{Problem::bad_input, reason});
     }
-    if (status >= 400 && web_error(status).value().problem != Problem::unavailable) {
+    if (status >= 400 && status != precondition_failed &&
+        web_error(status).value().problem != Problem::unavailable) {
       return web_error(status);
     }
     GDAL(VSICurlPartialClearCache)(path.c_str());
@@ -43,18 +44,21 @@ class OneAttempt {
 
  private:
   Snapshot::Scope outside_{nullptr};
+  ThreadSetting no_retries_{"GDAL_HTTP_MAX_RETRY", "0"};
   ErrorTrap trap_;
 };
 
 class CloudFile final : public SourceFile {
  public:
-  CloudFile(std::string path, VSILFILE* handle) : path_(std::move(path)), handle_(handle) {}
+  CloudFile(std::string path, VSILFILE* handle, std::string headers = "")
+      : path_(std::move(path)), handle_(handle), headers_(std::move(headers)) {}
   ~CloudFile() override {
     if (handle_ != nullptr) GDAL(VSIFCloseL)(handle_);
   }
 
   [[nodiscard]] Result<std::string> read(uint64_t offset, std::span<char> bytes) override {
     const OneAttempt attempt;
+    const ThreadSetting condition("GDAL_HTTP_HEADERS", headers_);
     if (GDAL(VSIFSeekL)(handle_, offset, SEEK_SET) != 0 ||
         GDAL(VSIFReadL)(bytes.data(), 1, bytes.size(), handle_) != bytes.size()) {
       return attempt.error(path_);
@@ -67,6 +71,7 @@ class CloudFile final : public SourceFile {
  private:
   std::string path_;
   VSILFILE* handle_;  // Null for a folder.
+  std::string headers_;
 };
 
 // Unlike VSIStat, this asks the server each time.
@@ -78,6 +83,13 @@ Result<std::string> version_on_server(const std::string& path) {
   GDAL(CSLDestroy)(headers);
   if (GDAL(VSIGetLastErrorNo)() != VSIE_None) return attempt.error(path);
   return version;
+}
+
+// S3 refuses a request with this header once the object has changed. The user's own headers stay.
+std::string headers_for(const std::string& path, const std::string& version) {
+  std::string headers = text_of(GDAL(CPLGetConfigOption)("GDAL_HTTP_HEADERS", nullptr));
+  if (!headers.empty() || !path.starts_with("/vsis3/") || !version.starts_with('"')) return headers;
+  return fmt::format("If-Match: {}\r\n", version.substr(0, version.find(' ')));
 }
 
 // A bucket has no folders, but GDAL shows one where other keys begin with this name and a slash.
@@ -101,7 +113,7 @@ OpenedFile open_cloud_file(const std::string& path) {
   }
   const OneAttempt attempt;
   VSILFILE* handle = GDAL(VSIFOpenExL)(path.c_str(), "rb", /*bSetError=*/1);
-  auto file = std::make_unique<CloudFile>(path, handle);
+  auto file = std::make_unique<CloudFile>(path, handle, headers_for(path, *version));
   if (handle == nullptr || GDAL(VSIFSeekL)(handle, 0, SEEK_END) != 0) return attempt.error(path);
   file->facts = {*version, GDAL(VSIFTellL)(handle)};
   return file;

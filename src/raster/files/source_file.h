@@ -43,7 +43,8 @@ using OpenedFile = Result<std::unique_ptr<SourceFile>>;
 [[nodiscard]] OpenedFile open_web_file(HttpRequest request);
 
 // Through one of GDAL's clients, such as /vsis3/, which knows the user's credentials. These do not
-// show the version of each answer, so a change is noticed only when the file is opened again.
+// show the version of each answer. S3 is asked to compare it, and elsewhere a change is noticed
+// only when the file is opened again.
 [[nodiscard]] OpenedFile open_cloud_file(const std::string& path);
 
 [[nodiscard]] std::string local_version(const struct stat& facts);

@@ -16,9 +16,11 @@ namespace {
 namespace geometry = boost::geometry;
 using Box = geometry::model::box<geometry::model::point<int64_t, 2, geometry::cs::cartesian>>;
 
-// Files round their corners and cell sizes. With ten digits, the error across a global map of 10 m
-// cells comes to 0.002 cells.
-constexpr double tolerance_cells = 0.01;
+// Files round their corners and cell sizes. The error from a size with eight digits, such as
+// 0.000083333333, grows with the distance, to 0.02 cells across a global map.
+double tolerance_at(double distance_cells) {
+  return std::min(0.01 + 2e-8 * distance_cells, 0.25);
+}
 
 struct Tile {
   const TileFormat* format;
@@ -62,7 +64,7 @@ class Standard {
 
   // False for NaN.
   static bool is_near(Position position, double col, double row) {
-    return std::hypot(position[0] - col, position[1] - row) <= tolerance_cells;
+    return std::hypot(position[0] - col, position[1] - row) <= tolerance_at(std::hypot(col, row));
   }
 
   static std::string cell_size_of(const Tile& tile) {
@@ -123,11 +125,12 @@ Placement place_by(Standard standard, const std::vector<Tile>& tiles) {
 // The first tile may be the odd one, so a few others get to set the standard before any is blamed.
 Result<Placement> place_all(const std::string& folder, const std::vector<Tile>& tiles) {
   Placement best = place_by(Standard(tiles.front()), tiles);
-  if (best.misfits.empty()) return best;
   for (const Tile& standard : {tiles[tiles.size() / 2], tiles.back()}) {
+    if (best.misfits.empty()) break;
     Placement other = place_by(Standard(standard), tiles);
     if (other.misfits.size() < best.misfits.size()) best = std::move(other);
   }
+  if (best.misfits.empty()) return best;
   return fail(Problem::bad_input,
               "The tiles in {} are not all like {} and on its grid: {}; convert or remove those.",
               folder, best.standard.header->file.name, some_of(best.misfits));

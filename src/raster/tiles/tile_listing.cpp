@@ -93,10 +93,8 @@ Result<Files> list_with_gdal(const std::string& folder, std::string path) {
 Result<Files> list_in_cloud(const std::string& folder) {
   const Snapshot::Scope outside(nullptr);
   const auto list = [&](const char* page_size) {
-    GDAL(CPLSetThreadLocalConfigOption)("AWS_MAX_KEYS", page_size);
-    auto files = list_with_gdal(folder, cloud_path_of(folder));
-    GDAL(CPLSetThreadLocalConfigOption)("AWS_MAX_KEYS", nullptr);
-    return files;
+    const ThreadSetting pages("AWS_MAX_KEYS", page_size);
+    return list_with_gdal(folder, cloud_path_of(folder));
   };
   if (auto files = list("1000"); files && files.value() == list("997")) return files;
   return fail(Problem::unavailable,

@@ -24,7 +24,8 @@ using testing::Each;
 using testing::HasSubstr;
 using testing::StartsWith;
 
-// Serves ranges of one file under every name but those of side files, or else fails in the way that it is told to.
+// Serves ranges of one file under every name but those of side files, or else fails in the way that
+// it is told to.
 class WebServer {
  public:
   explicit WebServer(const std::string& path) : bytes_(bytes_of(path)) {
@@ -57,7 +58,8 @@ class WebServer {
   std::string answer(const std::string& request) {
     const std::lock_guard lock(mutex_);
     requests_.push_back(request);
-    if (is_side_file(split(request, ' ').at(1))) return "HTTP/1.1 404 -\r\nConnection: close\r\n\r\n";
+    if (is_side_file(split(request, ' ').at(1)))
+      return "HTTP/1.1 404 -\r\nConnection: close\r\n\r\n";
     size_t first = 0;
     size_t last = 0;
     const size_t range = std::min(request.find("Range:"), request.size());
@@ -236,6 +238,34 @@ TEST_F(Untrusted, AGeoTiffsCitationMayNotNameAFile) {
     EXPECT_THAT(trouble_with(server.url(), untrusted), IsError(Problem::bad_input, "names a file"));
     EXPECT_FALSE(watch.was_opened());
   }
+}
+
+TEST_F(Untrusted, SideFilesAreReadOrRefused) {
+  const std::string url = "file://" + save({});
+  RasterOptions options{.untrusted = true, .allowed_folder = "file://" + path_of("")};
+  const auto write_notes = [&](const std::string& notes) {
+    save_text("<PAMDataset>" + notes + "</PAMDataset>", "map.tif.aux.xml");
+  };
+  write_notes(R"(<PAMRasterBand band="1"><NoDataValue>4</NoDataValue></PAMRasterBand>)");
+  EXPECT_EQ(codes_of(url, options), (Grid{{1, 2}, {3, no_data}}));
+
+  const std::string secret = save_text("secret", "secret.txt");
+  const OpenWatch watch(secret);
+  for (const std::string& notes :
+       {"<SRS>" + secret + "</SRS>", "<SRS>" + with_extension("+init=" + secret + ":k") + "</SRS>",
+        R"(<Metadata domain="OVERVIEWS"><MDI key="OVERVIEW_FILE">)" + secret +
+            "</MDI></Metadata>"}) {
+    write_notes(notes);
+    EXPECT_THAT(trouble_with(url, options), IsError(Problem::bad_input, "names a"));
+  }
+  write_notes("");
+  save_text(R"(<VRTDataset rasterXSize="1" rasterYSize="1"><SRS>)" + secret + "</SRS></VRTDataset>",
+            "map.tif.ovr");
+  save_text("", "map.tif.msk");
+  EXPECT_THAT(trouble_with(url, options), IsError(Problem::bad_input, "map.tif.msk"));
+  options.nodata = no_data;
+  EXPECT_EQ(codes_of(url, options), Sample().values);
+  EXPECT_FALSE(watch.was_opened());
 }
 
 // A job's reason is shown to whoever has its id, and is logged.
