@@ -1,9 +1,9 @@
 #include "raster/files/snapshot.h"
 
-#include <tbb/parallel_for_each.h>
 #include <thread>
 
 #include "base/first_error.h"
+#include "base/in_parallel.h"
 #include "raster/files/locations.h"
 #include "raster/gdal.h"
 
@@ -55,12 +55,16 @@ std::vector<FileVersion> Snapshot::files() const {
 }
 
 Result<> Snapshot::check_unchanged() {
+  std::vector<std::string> names;
   std::unique_lock lock(mutex_);
-  const auto pins = pins_;
+  for (const auto& [name, pin] : pins_) {
+    if (pin) names.push_back(name);
+  }
   lock.unlock();
+  constexpr size_t most_threads = 16;  // They mostly wait for a server.
   FirstError error;
-  tbb::parallel_for_each(pins, [&](const auto& pin) {
-    if (pin.second && !error.failed()) error.note(open(pin.first));
+  in_parallel(std::min(most_threads, names.size() / 4), names.size(), [&](const auto& next) {
+    for (auto i = next(); i && !error.failed(); i = next()) error.note(open(names[*i]));
   });
   return error.result();
 }
