@@ -78,8 +78,10 @@ Result<Dataset> open_dataset(const std::string& name) {
   }
   register_all_drivers();
   const ErrorTrap trap;
-  if (Dataset dataset = open_with(name, nullptr)) return dataset;
-  return unopenable(name, trap.reason());
+  Dataset dataset = open_with(name, nullptr);
+  if (!dataset) return unopenable(name, trap.reason());
+  if (trap.sprung()) return unreadable(name, trap);
+  return dataset;
 }
 
 tl::unexpected<Error> unreadable(const std::string& name, const ErrorTrap& trap) {

@@ -68,7 +68,7 @@ def test_a_bad_tile_is_named_and_leaves_no_map(cluster, tiles):
     shutil.copy(victim, tiles / "again.tif")
     assert "again.tif overlaps whole_2_4.tif" in refusal(cluster, f"file://{tiles}/")
     (tiles / "again.tif").rename(tiles / "whole_2_4.tif.msk")
-    assert "whole_2_4.tif.msk masks" in refusal(cluster, f"file://{tiles}/")
+    assert "whole_2_4.tif.msk could not be read" in refusal(cluster, f"file://{tiles}/")
 
 
 def test_nothing_leads_out_of_the_allowed_folder(cluster, shared, originals, tiles):

@@ -22,7 +22,8 @@ from faults.sources.places import Places
 
 MOMENTS = int(os.environ.get("SOURCE_FAULT_MOMENTS", 2))
 SEED = os.environ.get("SOURCE_FAULT_SEED", "1")
-FAULTS = [faults.OneError, faults.Outage, faults.CutAnswers, faults.ShortReads, faults.SlowReads,
+DISK_ERRORS = [faults.OneError, faults.Outage, faults.CutAnswers]
+FAULTS = [*DISK_ERRORS, faults.ShortReads, faults.SlowReads,
           faults.Replaced, faults.Overwritten, faults.SwappedAndBack]
 _numbers = itertools.count()
 
@@ -59,7 +60,9 @@ def check_reader(read, program, places, place, form, kinds, scratch):
         if outcome.returncode == 0:
             assert measured(outcome) in truths[: 2 if isinstance(fault, faults.Replaced) else 1], story
         else:
-            assert not fault.survivable and (outcome.returncode, outcome.stdout) == (2, ""), story
+            # netCDF's library reads for itself, so an error from the disk is final there.
+            may_fail = not fault.survivable or (form is maps.netcdf and kind in DISK_ERRORS)
+            assert may_fail and (outcome.returncode, outcome.stdout) == (2, ""), story
         return fault
 
     accesses = attempt(faults.Fault, 0).accesses

@@ -89,7 +89,8 @@ Result<std::string> version_on_server(const std::string& path) {
 std::string headers_for(const std::string& path, const std::string& version) {
   std::string headers = text_of(GDAL(CPLGetConfigOption)("GDAL_HTTP_HEADERS", nullptr));
   if (!headers.empty() || !path.starts_with("/vsis3/") || !version.starts_with('"')) return headers;
-  return fmt::format("If-Match: {}\r\n", version.substr(0, version.find(' ')));
+  const std::string etag = version.substr(1, version.find('"', 1) - 1);
+  return fmt::format(R"("If-Match: \"{}\"")", etag);  // In the quotes that GDAL takes off.
 }
 
 // A bucket has no folders, but GDAL shows one where other keys begin with this name and a slash.
