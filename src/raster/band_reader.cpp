@@ -8,6 +8,7 @@
 #include "raster/advice.h"
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
+#include "raster/crs/coordinate_arrays.h"
 
 namespace patchcensus {
 namespace {
@@ -40,14 +41,24 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   reader.name_ = name;
   TRY_ASSIGN(reader.dataset_, open_dataset(name));
   const ErrorTrap trap;
+  reader.dataset_ = with_known_row_order(std::move(reader.dataset_));
+  if (!reader.dataset_) return unreadable(name, trap);
   TRY_ASSIGN(reader.band_, choose_band(reader.dataset(), options.band, name));
   reader.signed_ = is_signed(reader.band_);
+  reader.is_nodata_stated_ = options.nodata.has_value();
   reader.checks_sizes_ = !options.says_what_zero_is() && nodata_of(reader.band_) != 0;
   TRY(check_alpha(reader.band_, options, name));
   if (options.nodata != no_data) reader.mask_ = mask_of(reader.band_);
   reader.nodata_ = nodata_values(reader.band_, options);
   if (trap.sprung()) return unreadable(name, trap);
   return reader;
+}
+
+NoDataRule BandReader::no_data_rule() const {
+  NoDataRule rule{.has_mask = masked(), .is_stated = is_nodata_stated_};
+  std::ranges::copy_if(nodata_, std::back_inserter(rule.values),
+                       [](double value) { return std::isfinite(value); });
+  return rule;
 }
 
 Result<> BandReader::read(const MosaicView& view, Cells& cells) {

@@ -13,6 +13,7 @@
 #include "raster/legend.h"
 #include "raster/parallel_reading.h"
 #include "raster/spool.h"
+#include "raster/transposed.h"
 #include "raster/vrt/mosaic.h"
 #include "raster/vrt/stray_zeros.h"
 
@@ -30,7 +31,11 @@ class Raster final : public CellSource {
     // This reader is not kept. GDAL's errors are no reason to refuse a CRS or a legend here, but a
     // dataset that has raised one is unfit to read cells.
     TRY_ASSIGN(BandReader reader, take_reader());
-    info_ = read_georeference(reader.dataset());
+    TRY_ASSIGN(Georeference found, read_georeference(reader.dataset()));
+    info_ = std::move(found.map);
+    is_transposed_ = found.is_transposed;
+    if (is_transposed_) std::swap(info_.shape.cols, info_.shape.rows);
+    info_.nodata = reader.no_data_rule();
     info_.legend = read_legend(reader.band());
     warn_of_ignored_properties(reader.band(), options_, info_.warnings);
     parallel_ = allows_parallel_reading(reader.dataset());
@@ -44,6 +49,7 @@ class Raster final : public CellSource {
   }
 
   [[nodiscard]] bool top_down_only() const { return layout_.top_down_only; }
+  [[nodiscard]] bool is_transposed() const { return is_transposed_; }
   [[nodiscard]] const MapInfo& info() const override { return info_; }
   [[nodiscard]] Shape chunk_shape() const override { return layout_.chunk; }
   [[nodiscard]] Result<> check_unchanged() const override { return files_->check_unchanged(); }
@@ -110,6 +116,7 @@ class Raster final : public CellSource {
   Layout layout_;
   MaybeMosaic mosaic_;
   bool parallel_ = false;
+  bool is_transposed_ = false;
   mutable std::mutex reading_mutex_;  // Held during each read, unless `parallel_`.
   mutable std::mutex idle_mutex_;
   mutable std::vector<BandReader> idle_;
@@ -135,8 +142,10 @@ Result<std::unique_ptr<CellSource>> open_raster(const std::string& path,
 Result<std::unique_ptr<CellSource>> open_raster(std::shared_ptr<Snapshot> files) {
   auto raster = std::make_unique<Raster>(files);
   TRY(files->run([&] { return raster->describe(); }));
-  if (raster->top_down_only()) return spool(std::move(raster));
-  return raster;
+  const auto upright =
+      raster->is_transposed() ? transposed : [](std::unique_ptr<CellSource> same) { return same; };
+  if (raster->top_down_only()) return spool(std::move(raster)).map(upright);
+  return upright(std::move(raster));
 }
 
 }  // namespace patchcensus
