@@ -14,7 +14,7 @@ from program import metrics_of, read_csv
 from sample_maps import land, save
 
 
-def test_the_table_shows_four_metrics_with_names_and_units(cli):
+def test_the_table_shows_the_usual_metrics_with_names_and_units(cli):
     dataset = gdal.Open(save("map.tif", np.array([[1, 1, 2, 1]], np.uint8)), gdal.GA_Update)
     colours = gdal.ColorTable()
     colours.SetColorEntry(2, (0, 100, 0))
@@ -25,7 +25,7 @@ def test_the_table_shows_four_metrics_with_names_and_units(cli):
     for source in "map.tif", "imported":
         table = cli("run", source)
         assert all(words in table for words in ("patches", "(ha)", "(m/ha)", "(%)"))
-        assert re.search(r"1 +Open water +2 +0\.1350 +166\.6667 +50\.0000\n", table)
+        assert re.search(r"1 +Open water +0\.2700 +75\.0000 +2 +0\.1350 +166\.6667 +50\.0000\n", table)
         forest = cli.census(source)["classes"][1]
         assert (forest["name"], forest["colour"]) == ("Forest", "#006400")
 
@@ -42,14 +42,18 @@ def test_csv_is_the_tidy_table_of_the_same_numbers(cli):
 
 def test_metrics_are_listed_and_can_be_chosen(cli):
     path = save("map.tif", land(50, 50))
-    everything = metrics_of(cli.census(path, "--metrics", "all", "--edge-depth", 1))
+    weights = "--contrast", "1:2=0.5"
+    everything = metrics_of(cli.census(path, "--metrics", "everything", *weights))
     names = {name for _, name in everything}
-    assert names == set(re.findall(r"^([a-z_]+) ", cli("metrics"), re.MULTILINE))
+    assert names == set(re.findall(r"^([a-z_]+) ", cli("metrics").split("For each patch")[0], re.M))
     assert names <= set(cli("run", "--help").split())
     default = {name for _, name in metrics_of(cli.census(path, "--edge-depth", 1))}
-    assert names - default == {name for name in names if name.endswith("_md")}
+    usual = {name for _, name in metrics_of(cli.census(path, "--metrics", "all", "--edge-depth", 1))}
+    assert usual - default == {name for name in usual if name.endswith("_md")}
+    measured = {name for _, name in metrics_of(cli.census(path, "--metrics", "measures,medians"))}
+    assert names == usual | measured
     for name in names:
-        alone = metrics_of(cli.census(path, "--metrics", name))
+        alone = metrics_of(cli.census(path, "--metrics", name, *weights))
         assert alone == {key: value for key, value in everything.items() if key[1] == name}
 
 
