@@ -1,7 +1,10 @@
 #include "raster/band_choice.h"
 
 #include <cpl_string.h>
+#include <algorithm>
+#include <cmath>
 
+#include "base/text.h"
 #include "raster/advice.h"
 
 namespace patchcensus {
@@ -13,6 +16,13 @@ GDALRasterBandH alpha_of(GDALDatasetH dataset) {
   if (count < 2) return nullptr;
   GDALRasterBandH last = GDAL(GDALGetRasterBand)(dataset, count);
   return GDAL(GDALGetRasterColorInterpretation)(last) == GCI_AlphaBand ? last : nullptr;
+}
+
+// Unless told otherwise, GDAL writes any four bands of bytes as red, green, blue and alpha.
+bool alpha_is_doubtful(GDALDatasetH dataset) {
+  GDALRasterBandH alpha = alpha_of(dataset);
+  return alpha != nullptr && GDAL(GDALGetRasterCount)(dataset) == 4 &&
+         GDAL(GDALGetRasterDataType)(alpha) == GDT_Byte;
 }
 
 // A netCDF or HDF file with several variables has no bands, and lists the variables as subdatasets.
@@ -55,12 +65,29 @@ Result<GDALRasterBandH> choose_band(GDALDatasetH dataset, std::optional<int> ask
   return band;
 }
 
+Result<> check_alpha(GDALRasterBandH band, const RasterOptions& options,
+                     const std::string& file_name) {
+  if (options.nodata || (GDAL(GDALGetMaskFlags)(band) & GMF_ALPHA) == 0 ||
+      !alpha_is_doubtful(GDAL(GDALGetBandDataset)(band))) {
+    return {};
+  }
+  return fail(
+      Problem::bad_input,
+      "The last of the four bands of {} is marked as alpha, which many programs do unasked; "
+      "if it holds classes, pass --nodata VALUE or --nodata none, and if it is a mask, run: "
+      "gdal_translate -b {} -b 4 -colorinterp gray,alpha {} fixed.vrt",
+      file_name, GDAL(GDALGetBandNumber)(band), shell_word(file_name));
+}
+
 GDALRasterBandH mask_of(GDALRasterBandH band) {
   const int flags = GDAL(GDALGetMaskFlags)(band);
-  if (flags != GMF_ALL_VALID && flags != GMF_NODATA) return GDAL(GDALGetMaskBand)(band);
+  if (flags != GMF_ALL_VALID && flags != GMF_NODATA && (flags & GMF_ALPHA) == 0) {
+    return GDAL(GDALGetMaskBand)(band);
+  }
   // GDAL overlooks an alpha band where there is a no-data value too.
-  GDALRasterBandH alpha = alpha_of(GDAL(GDALGetBandDataset)(band));
-  return alpha == band ? nullptr : alpha;
+  GDALDatasetH dataset = GDAL(GDALGetBandDataset)(band);
+  GDALRasterBandH alpha = alpha_of(dataset);
+  return alpha == band || alpha_is_doubtful(dataset) ? nullptr : alpha;
 }
 
 std::optional<double> nodata_of(GDALRasterBandH band) {
@@ -75,6 +102,23 @@ std::optional<double> nodata_of(GDALRasterBandH band) {
     value = GDAL(GDALGetRasterNoDataValue)(band, &present);
   }
   return present == 0 ? std::nullopt : std::optional(value);
+}
+
+std::vector<double> nodata_values(GDALRasterBandH band, const RasterOptions& options) {
+  if (options.nodata == no_data) return {};
+  if (options.nodata) return {*options.nodata};
+  std::vector<double> values;
+  if (const auto declared = nodata_of(band)) values.push_back(*declared);
+  // GDAL drops netCDF's second marker if there is a _FillValue too. It shows a list as {1,2}.
+  std::string missing = text_of(GDAL(GDALGetMetadataItem)(band, "missing_value", nullptr));
+  std::erase_if(missing, [](char letter) { return letter == '{' || letter == '}'; });
+  for (const std::string_view text : split(missing, ',')) {
+    const auto value = parse_number<double>(text);
+    if (value && !std::isnan(*value) && std::ranges::count(values, *value) == 0) {
+      values.push_back(*value);
+    }
+  }
+  return values;
 }
 
 bool marks_gaps(GDALRasterBandH band) {
@@ -96,6 +140,15 @@ void warn_of_ignored_properties(GDALRasterBandH band, const RasterOptions& optio
         "The band has a scale of {} and an offset of {}, which are not applied: the classes are "
         "the values as they are stored.",
         scale, offset));
+  }
+  if (options.nodata && options.nodata != no_data) {
+    for (const double own : nodata_values(band, {})) {
+      if (own == options.nodata || !(own >= min_code && own <= max_code)) continue;
+      warnings.push_back(fmt::format(
+          "--nodata {0} takes the place of the map's own no-data value, so {1} counts as a class; "
+          "to leave out both, use --reclass {0}=nodata instead.",
+          *options.nodata, own));
+    }
   }
   if (options.nodata == no_data && mask_of(band) != nullptr) {
     warnings.emplace_back(
