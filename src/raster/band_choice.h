@@ -14,11 +14,18 @@ namespace patchcensus {
 [[nodiscard]] Result<GDALRasterBandH> choose_band(GDALDatasetH dataset, std::optional<int> asked,
                                                   const std::string& file_name);
 
+// Refuses a band whose cells GDAL would hide by what may just be another band of classes.
+[[nodiscard]] Result<> check_alpha(GDALRasterBandH band, const RasterOptions& options,
+                                   const std::string& file_name);
+
 // The mask or alpha band that hides cells of `band`, or null.
 [[nodiscard]] GDALRasterBandH mask_of(GDALRasterBandH band);
 
 // As the file declares it, which may be NaN or a value that no cell of the band can hold.
 [[nodiscard]] std::optional<double> nodata_of(GDALRasterBandH band);
+
+// All the values that mean no-data, given the options.
+[[nodiscard]] std::vector<double> nodata_values(GDALRasterBandH band, const RasterOptions& options);
 
 // Whether it has a mask, or a no-data value that a cell can hold.
 [[nodiscard]] bool marks_gaps(GDALRasterBandH band);

@@ -21,6 +21,10 @@
 
 namespace patchcensus {
 
+// GDAL is given this before the name of a file on a server: see files/file_system.h.
+inline constexpr char remote_prefix[] = "/vsisource/";
+[[nodiscard]] std::string without_remote_prefix(std::string text);
+
 // Loads and configures the library once, with only the drivers that a GeoTIFF needs.
 [[nodiscard]] Result<> load_gdal();
 void register_all_drivers();
@@ -38,6 +42,20 @@ using Dataset = std::unique_ptr<void, CloseDataset>;
 // GDAL's text, which may be absent or in Latin-1, as UTF-8.
 [[nodiscard]] std::string text_of(const char* text);
 
+// Overrides one of GDAL's settings on this thread while it lives.
+class ThreadSetting {
+ public:
+  ThreadSetting(const char* name, const std::string& value) : name_(name) {
+    GDAL(CPLSetThreadLocalConfigOption)(name, value.c_str());
+  }
+  ~ThreadSetting() { GDAL(CPLSetThreadLocalConfigOption)(name_, nullptr); }
+  ThreadSetting(const ThreadSetting&) = delete;
+  ThreadSetting& operator=(const ThreadSetting&) = delete;
+
+ private:
+  const char* name_;
+};
+
 // Catches the errors that GDAL raises on this thread while it lives. Return codes do not suffice:
 // some calls raise an error, fill in zeros and return success.
 class ErrorTrap {
@@ -49,9 +67,6 @@ class ErrorTrap {
 
   [[nodiscard]] bool sprung() const { return !first_.empty(); }
 
-  // Whether the first error came from a server or the way to it, and not from the file's bytes.
-  [[nodiscard]] bool remote() const { return remote_; }
-
   // The first error, which is the nearest to the cause, fit to go inside a sentence.
   [[nodiscard]] std::string reason() const { return sprung() ? first_ : "GDAL gave no reason"; }
 
@@ -59,7 +74,6 @@ class ErrorTrap {
   static void record(CPLErr level, CPLErrorNum number, const char* message);
 
   std::string first_;
-  bool remote_ = false;
 };
 
 }  // namespace patchcensus

@@ -7,6 +7,7 @@
 
 #include "analyses/import/import_workload.h"
 #include "base/json_number.h"
+#include "raster/open_raster.h"
 #include "synth/synth.h"
 
 namespace patchcensus {
@@ -51,12 +52,13 @@ bool is_below(const std::string& url, const std::string& prefix) {
 Result<Json> url_source(const Json& fields, const std::vector<std::string>& prefixes) {
   TRY(check_fields(fields, {"url", "band", "nodata"}));
   Json source = fields;
-  if (source.value("nodata", Json()) == "none") source["nodata"] = no_data;
+  if (source.value("nodata", Json()).is_number()) source["nodata"] = source["nodata"].dump();
+  const Json nodata = source.value("nodata", Json("none"));
   if (!source["url"].is_string() || !is_whole(source.value("band", Json(1)), 1, UINT16_MAX) ||
-      !is_whole(source.value("nodata", Json(0)), min_code, no_data)) {
+      !nodata.is_string() || !parse_nodata(nodata.get<std::string>())) {
     return fail(Problem::bad_input,
-                "\"url\" must be text, \"band\" a number from 1, and \"nodata\" a class or "
-                "\"none\".");
+                "\"url\" must be text, \"band\" a number from 1, and \"nodata\" a whole number, "
+                "\"nan\" or \"none\".");
   }
   const std::string url = source["url"];
   TRY(check_url(url, prefixes));
