@@ -1,17 +1,9 @@
 #include "census/class_rows.h"
 
 #include <charconv>
-#include <set>
 
 namespace patchcensus {
 namespace {
-
-bool is_an_amount(std::string_view metric) {
-  using Names = std::set<std::string_view>;
-  return Names{"ca", "pland", "np",  "pd",     "lpi",  "mesh", "te",
-               "ed", "cwed",  "tca", "cpland", "ndca", "dcad"}
-      .contains(metric);
-}
 
 // This saves parsing every entry twice. No name can hold the key, as its quotes would be escaped.
 bool has_other_classes(std::string_view entry, const std::map<Code, Json>& known) {
@@ -30,8 +22,7 @@ Json absent_class(const std::vector<const Metric*>& metrics, const MapInfo& map)
   Json values = Json::object();
   for (const Metric* metric : metrics) {
     if (metric->level == Level::of_landscape) continue;
-    const bool is_zero =
-        is_an_amount(metric->name) && (map.cell.gives_metres() || !metric->needs_metres);
+    const bool is_zero = metric->is_amount && (map.cell.gives_metres() || !metric->needs_metres);
     values[metric->name] = !is_zero ? Json() : metric->is_count ? Json(0) : Json(0.0);
   }
   return {{"patches", 0}, {"cells", 0}, {"faces", 0}, {"largest", 0}, {"metrics", values}};

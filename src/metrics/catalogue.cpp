@@ -28,6 +28,8 @@ const std::vector<Metric>& all_metrics() {
                                          "clumpy",   "iji",    "contag",    "ent",   "joinent",
                                          "condent",  "mutinf", "relmutinf", "shape"};
     const std::set<std::string> counts{"np", "pr", "ndca"};
+    const std::set<std::string> amounts{"ca", "pland", "np",  "pd",     "lpi",  "mesh", "te",
+                                        "ed", "cwed",  "tca", "cpland", "ndca", "dcad"};
     std::vector<Metric> all;
     for (const auto& chapter : {patch_sum_metrics(), edge_metrics(), diversity_metrics(),
                                 patch_statistic_metrics(), core_area_metrics()}) {
@@ -37,6 +39,7 @@ const std::vector<Metric>& all_metrics() {
       metric.counts_cells = in_cells.contains(metric.name.substr(0, metric.name.find('_'))) &&
                             !metric.name.ends_with("_am");
       metric.is_count = counts.contains(metric.name);
+      metric.is_amount = amounts.contains(metric.name);
     }
     return all;
   }();

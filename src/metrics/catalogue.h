@@ -29,6 +29,7 @@ struct Metric {
   bool needs_cores = false;   // So it is computed only on request.
   bool counts_cells = false;  // Even on a longitude/latitude map, where their sizes differ.
   bool is_count = false;      // So a result shows it as a whole number.
+  bool is_amount = false;     // So it is 0, and not undefined, for a class without cells.
 
   // The measure, if this is a median. Those cost more, so they are computed only on request.
   std::optional<size_t> median_of;

@@ -49,7 +49,7 @@ def test_cores_come_only_when_asked_for(cli):
     assert named == {"tca": cli.census(path, "--edge-depth", 1)["landscape"]["metrics"]["tca"]}
     assert "total core area" in cli("run", path, "--edge-depth", 2)
     for depth in (0, 101):
-        assert "edge_depth" in cli.refusal("run", path, "--edge-depth", depth)
+        assert "--edge-depth" in cli.refusal("run", path, "--edge-depth", depth)
 
 
 def test_tables_and_the_largest_patches_show_cores(cli):

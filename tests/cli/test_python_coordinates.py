@@ -82,6 +82,14 @@ def test_a_stale_range_is_ignored_and_missing_rows_are_refused(land):
             patchcensus.run(raster)
 
 
+def test_a_file_whose_layers_come_last_is_refused(land):
+    years = land.expand_dims(time=[2000, 2001], axis=2)
+    array, path = both_ways(years)
+    assert area(array, band=2) == area(land)
+    with pytest.raises(patchcensus.BadInput, match="not among its last two"):
+        patchcensus.run(path, band=2)
+
+
 def test_kilometres_are_converted_unless_they_leave_the_earth(land):
     in_km = with_units(land.assign_coords(x=land.x / 1000, y=land.y / 1000), "km")
     for raster in both_ways(in_km):

@@ -93,10 +93,13 @@ Coordinates coordinates_of(const Array& variable) {
   if (dimensions.size() < 2) return {};
   const Plane plane{std::move(dimensions.end()[-1]), std::move(dimensions.end()[-2])};
   const auto release = GDAL(GDALMDArrayRelease);
-  Coordinates all;
-  for (const Dimension* dimension : {&plane.across, &plane.down}) {
-    const Array own = owned(GDAL(GDALDimensionGetIndexingVariable)(dimension->get()), release);
-    all.push_back(own ? coordinate_from(own, plane) : Coordinate{.name = name_of(*dimension)});
+  const auto coordinate_of = [&](const Dimension& dimension) {
+    const Array own = owned(GDAL(GDALDimensionGetIndexingVariable)(dimension.get()), release);
+    return own ? coordinate_from(own, plane) : Coordinate{.name = name_of(dimension)};
+  };
+  Coordinates all{coordinate_of(plane.across), coordinate_of(plane.down)};
+  for (size_t i = 0; i + 2 < dimensions.size(); ++i) {
+    all.emplace_back(coordinate_of(dimensions[i])).is_of_bands = true;
   }
   if (all[0].has_values() && all[1].has_values()) return all;
   for (const Array& other : all_owned(GDAL(GDALMDArrayGetCoordinateVariables), variable, release)) {
@@ -156,7 +159,7 @@ std::optional<Coordinates> stored_coordinates(GDALDatasetH dataset) {
 }
 
 bool reverses_rows(GDALDatasetH dataset, const Coordinates& stored) {
-  return driver_of(dataset) == "netCDF" && stored.size() == 2 && !is_transposed(stored) &&
+  return driver_of(dataset) == "netCDF" && stored.size() >= 2 && !is_transposed(stored) &&
          stored[0].has_values() && stored[1].has_values() && stored[1].down[0] < stored[1].last;
 }
 

@@ -136,6 +136,13 @@ bool is_transposed(const Coordinates& coordinates) {
 Result<std::optional<CoordinateGrid>> fit_grid(Coordinates coordinates,
                                                const std::optional<Geotransform>& stored) {
   if (coordinates.size() < 2) return std::nullopt;
+  for (const Coordinate& each : coordinates) {
+    if (!each.is_of_bands || !(is_x(each) || is_y(each))) continue;
+    return fail(Problem::bad_input,
+                "The map's dimension {} is not among its last two, so each band is a slice "
+                "through the map; store it in an order such as (time, y, x).",
+                each.name);
+  }
   if (is_transposed(coordinates)) {
     std::swap(coordinates[0], coordinates[1]);
     for (Coordinate& each : coordinates) std::swap(each.across, each.down);
