@@ -90,7 +90,7 @@ def jobs_for(size, folder):
 
     many = regions(districts, 3000)
     return {
-        "plain, from graphs": (),
+        "plain, from folds": (),
         "plain, regrouped": REGROUPED,
         "plain, from cells": ("--tile", 1024),
         "6 provinces": regions(districts, 6),

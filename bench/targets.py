@@ -101,7 +101,7 @@ def scaling(args):
     """The share of a linear speed-up, beside the ceiling: that of a separate process on each core,
     which shares nothing with the others but the machine. Two cores may be halves of one."""
     (job,) = fresh_jobs(1)
-    variants = [("graphs", size, job) for size in args.sizes]
+    variants = [("folds", size, job) for size in args.sizes]
     for name, size, variant in [*variants, ("cells", args.size, {**job, "tile": 1024})]:
         folder = folder_of(args, size)
         alone = measured_run(folder, variant, 1)[0]
@@ -182,7 +182,7 @@ def balance(args):
     static = [measured_run(folder, {**job, "window": window}, 1)[0] for window in windows]
     slowest = max(result["run"]["core_seconds"] for result in static)
     line = f"balance: static {slowest / mean_of(static, 'core_seconds'):.2f}"
-    for name, variant in (("graphs", job), ("cells", {**job, "tile": 1024})):
+    for name, variant in (("folds", job), ("cells", {**job, "tile": 1024})):
         run = measured_run(folder, variant, CORES)[0]["run"]
         line += f", {name} {run['seconds'] * CORES / run['core_seconds']:.3f}"
     print(line)

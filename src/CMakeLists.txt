@@ -1,7 +1,7 @@
 # Each folder is one library and may use only the folders before it. tools/check_layers.py reads
 # this list and holds every #include to it.
 set(layers
-    base grid table label merge metrics measuring graph chips reference net store index packed regions raster synth census
+    base grid table label merge metrics measuring index reference net store packed regions raster synth census
     paint exec analyses ledger engine cluster control api node cli)
 
 function(add_layer name)

@@ -41,7 +41,7 @@ struct RegionHooks {
 };
 
 // The grid of the rectangles that are surveyed whole, region by region. Each is about a pack: its
-// chunks fit the cache, and a region that covers it can use its graph.
+// chunks fit the cache, and a region that covers it can use its fold.
 [[nodiscard]] Shape region_step(Shape chunk);
 
 // For one thread.

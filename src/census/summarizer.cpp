@@ -2,9 +2,8 @@
 
 #include "base/memory_meter.h"
 #include "census/halve.h"
-#include "chips/label_chips.h"
-#include "graph/label_graph.h"
 #include "grid/margin.h"
+#include "index/label_fold.h"
 #include "label/label_tile.h"
 #include "label/regroup.h"
 #include "merge/merge.h"
@@ -52,16 +51,9 @@ Result<Summary> Summarizer::summarize(const Rect& rect) {
     if (hooks_.progress) hooks_.progress(rect.cell_count());
     return settled(label_uniform(reclassed(job_.reclass, *code), rect, frame_, findings_));
   }
-  if (has_index(rect)) {
-    thread_local LoadedGraph graph;
-    if (index_->load_graph_of(rect, job_.reclass, frame_.rule, graph)) {
-      return from_index(rect,
-                        label_graph(graph, rect, frame_, job_.reclass, findings_, batch_sink()));
-    }
-    if (const PackChips* chips = suits_chips(rect, frame_) ? index_->chips_of(rect) : nullptr) {
-      return from_index(rect, label_chips(*chips, index_->spans_of(rect), rect, frame_,
-                                          job_.reclass, findings_, batch_sink()));
-    }
+  thread_local LoadedFold fold;
+  if (index_ != nullptr && index_->load_fold_of(rect, fold_query(), fold)) {
+    return from_fold(rect, fold);
   }
   if (const auto halves = halve(rect, reading_shape(source_, frame_))) {
     TRY_ASSIGN(const Summary first, summarize(halves->first));
@@ -89,7 +81,13 @@ Result<Summary> Summarizer::label_cells(const Rect& rect) {
   return summary;
 }
 
-Result<Summary> Summarizer::from_index(const Rect& rect, std::optional<Summary> summary) {
+FoldQuery Summarizer::fold_query() const {
+  return {job_.reclass, frame_.rule, !hooks_.patches && measures_.empty() && tally_.takes_sums()};
+}
+
+Result<Summary> Summarizer::from_fold(const Rect& rect, const LoadedFold& fold) {
+  auto summary = label_fold(fold, rect, frame_, findings_, batch_sink(),
+                            std::bind_front(&Tally::absorb_sums, &tally_));
   if (!summary) {
     return fail(Problem::failed, "The index of {} is malformed; please report this as a bug.",
                 to_string(rect));

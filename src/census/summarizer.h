@@ -8,7 +8,6 @@
 #include <span>
 
 #include "census/job.h"
-#include "grid/row_span.h"
 #include "grid/source.h"
 #include "index/map_index.h"
 #include "measuring/measurer.h"
@@ -56,12 +55,8 @@ class Summarizer {
   // unread.
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const;
 
-  // Whether the rectangle lies within one pack, whose index this job can use.
-  [[nodiscard]] bool has_index(const Rect& rect) const {
-    return index_ != nullptr && index_->covers(rect);
-  }
-
-  Result<Summary> from_index(const Rect& rect, std::optional<Summary> summary);
+  [[nodiscard]] FoldQuery fold_query() const;
+  Result<Summary> from_fold(const Rect& rect, const LoadedFold& fold);
   BatchSink batch_sink();
   Result<> keep(PatchBatch batch);
   Result<> keep(const PatchList& patches);

@@ -1,1 +1,1 @@
-add_layer(index chips store)
+add_layer(index label metrics)

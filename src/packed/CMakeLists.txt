@@ -1,1 +1,1 @@
-add_layer(packed index TBB::tbb)
+add_layer(packed store index TBB::tbb)

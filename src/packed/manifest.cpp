@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "grid/grid_bytes.h"
-#include "index/pack_index.h"
+#include "index/fold.h"
 
 namespace patchcensus {
 namespace {
@@ -129,6 +129,7 @@ uint64_t index_identity(const MapInfo& map, const Rect& pack, const PackEntry& e
   write(out, pack);
   write(out, map.rect());
   if (map.ground) out.fixed(map.ground->grid());
+  if (map.cell.known) out.fixed(std::array{map.cell.width_m, map.cell.height_m});
   return checksum(out.take());
 }
 

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <list>
 
-#include "index/pack_index.h"
+#include "index/fold.h"
+#include "index/load.h"
 #include "packed/pack.h"
+#include "store/file_reader.h"
 #include "store/promised.h"
 
 namespace patchcensus {
@@ -24,16 +26,9 @@ struct HeldPack {
   Pack pack;
 };
 
-struct HeldIndex {
-  PackId id;
-  std::optional<PackIndex> index;
-  PackChips chips;
-};
-
 std::atomic<uint64_t> maps_opened = 0;
 thread_local BytesRead bytes_read;
 thread_local std::list<HeldPack> held_packs;  // The latest first.
-thread_local HeldIndex last_index;
 
 }  // namespace
 
@@ -141,70 +136,26 @@ Result<> PackedMap::read_pack(size_t pack, bool with_interior, Pack& into) const
   return {};
 }
 
-PackIndex* PackedMap::held_index(size_t pack) const {
+// A damaged index is removed, so that it is built again like one that was lost.
+bool PackedMap::load_fold_of(const Rect& rect, const FoldQuery& query, LoadedFold& fold) const {
+  const size_t pack = manifest_.grid().index_at(rect.col, rect.row);
   const PackEntry& entry = manifest_.packs[pack];
-  if (!cache_ || entry.uniform) return nullptr;
-  if (last_index.id == PackId{serial_, pack} && last_index.index) return &*last_index.index;
-  last_index.id = {serial_, pack};
-  last_index.index.reset();
-  const Rect rect = manifest_.grid().rect_of(pack);
+  if (!cache_ || entry.uniform || rect != manifest_.grid().rect_of(pack)) return false;
 
   // If it cannot be built, the census reads the cells and reports whatever is wrong with them.
   if (missing_index_ == MissingIndex::build && cache_index(rect).value_or(1) == 0) {
     missing_index_ = MissingIndex::use_cells;  // The cache is full or read-only.
   }
-  const std::string key = index_key_of(pack);
-  if (cache_->size_of(key)) {
-    last_index.index.emplace(cache_->path_of(key), index_identity(info(), rect, entry));
-    if (last_index.index->is_open()) return &*last_index.index;
-    last_index.index.reset();
+  if (const std::string key = index_key_of(pack); cache_->size_of(key)) {
+    const FileReader file(cache_->path_of(key));
+    const auto read_at = [&](uint64_t offset, std::span<char> into) {
+      bytes_read.from_cache += into.size();
+      return file.read_at(offset, into);
+    };
+    const FoldState state = load_fold(read_at, index_identity(info(), rect, entry), query, fold);
+    if (state != FoldState::damaged) return state == FoldState::loaded;
     cache_->remove(key);
   }
-  ++bytes_read.cache_misses;
-  return nullptr;
-}
-
-bool PackedMap::covers(const Rect& rect) const {
-  const size_t pack = manifest_.grid().index_at(rect.col, rect.row);
-  if (!manifest_.grid().rect_of(pack).contains(rect)) return false;
-  if (manifest_.packs[pack].uniform) return true;
-  const PackIndex* const index = held_index(pack);
-  return index != nullptr && !index->is_empty();
-}
-
-bool PackedMap::load_graph_of(const Rect& rect, const Reclass& reclass, Connectivity rule,
-                              LoadedGraph& graph) const {
-  const size_t pack = manifest_.grid().index_at(rect.col, rect.row);
-  return rect == manifest_.grid().rect_of(pack) && !manifest_.packs[pack].uniform && covers(rect) &&
-         is_sound(last_index.index->load_graph(reclass, rule, graph));
-}
-
-const PackChips* PackedMap::chips_of(const Rect& rect) const {
-  if (!covers(rect)) return nullptr;
-  const size_t pack = manifest_.grid().index_at(rect.col, rect.row);
-  const Rect whole = manifest_.grid().rect_of(pack);
-  if (const auto code = manifest_.packs[pack].uniform) {
-    last_index.index.reset();
-    last_index.chips.fill(whole, *code);
-  } else if (!is_sound(last_index.index->load_chips(whole, rect, last_index.chips))) {
-    return nullptr;
-  }
-  return &last_index.chips;
-}
-
-std::vector<RowSpan> PackedMap::spans_of(const Rect& rect) const {
-  std::vector<RowSpan> spans;
-  for (auto row = static_cast<int32_t>(rect.row); row < rect.end_row(); ++row) {
-    spans.push_back({row, static_cast<int32_t>(rect.col), static_cast<int32_t>(rect.end_col())});
-  }
-  return spans;
-}
-
-bool PackedMap::is_sound(const Result<>& read) const {
-  bytes_read.from_cache += last_index.index->take_bytes_read();
-  if (read) return true;
-  cache_->remove(index_key_of(last_index.id.second));
-  last_index.index.reset();
   ++bytes_read.cache_misses;
   return false;
 }
@@ -233,7 +184,7 @@ Result<uint64_t> PackedMap::cache_index(const Rect& part) const {
   TRY(read(rect, cells));
   if (std::ranges::count(cells.palette, no_data) == 0) return too_many_classes();
   const std::string index =
-      build_index(cells, info().ground.get(), index_identity(info(), rect, entry));
+      build_fold(cells, info(), index_identity(info(), rect, entry));
   return cache_->put(index_key_of(pack), index) ? index.size() : 0;
 }
 

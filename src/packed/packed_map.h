@@ -16,7 +16,6 @@
 namespace patchcensus {
 
 class Pack;
-class PackIndex;
 
 // When a census finds that a pack has no index.
 enum class MissingIndex {
@@ -42,11 +41,8 @@ class PackedMap final : public CellSource, public MapIndex {
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override;
   [[nodiscard]] const MapIndex* index() const override { return this; }
 
-  [[nodiscard]] bool covers(const Rect& rect) const override;
-  [[nodiscard]] bool load_graph_of(const Rect& rect, const Reclass& reclass, Connectivity rule,
-                                   LoadedGraph& graph) const override;
-  [[nodiscard]] const PackChips* chips_of(const Rect& rect) const override;
-  [[nodiscard]] std::vector<RowSpan> spans_of(const Rect& rect) const override;
+  [[nodiscard]] bool load_fold_of(const Rect& rect, const FoldQuery& query,
+                                  LoadedFold& fold) const override;
 
   // These two fill the cache ahead of the jobs, unless it already has what they ask for. They
   // return the bytes that it takes there. `part` lies within one pack. Requires: there is a cache.
@@ -60,13 +56,8 @@ class PackedMap final : public CellSource, public MapIndex {
   [[nodiscard]] std::string key_of(size_t pack) const;
   [[nodiscard]] std::string index_key_of(size_t pack) const;
 
-  // These two last until this thread asks again. The second is null if there is no index.
+  // It lasts until this thread asks again.
   [[nodiscard]] Result<const Pack*> held_pack(size_t pack, bool with_interior) const;
-  [[nodiscard]] PackIndex* held_index(size_t pack) const;
-
-  // Counts what was read from the held index, and drops the index if that failed.
-  [[nodiscard]] bool is_sound(const Result<>& read) const;
-
   [[nodiscard]] Result<> read_pack(size_t pack, bool with_interior, Pack& into) const;
 
   std::shared_ptr<Store> store_;

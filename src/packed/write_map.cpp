@@ -8,7 +8,7 @@
 #include "base/check.h"
 #include "base/first_error.h"
 #include "grid/paste.h"
-#include "index/pack_index.h"
+#include "index/fold.h"
 #include "packed/overview.h"
 #include "packed/pack.h"
 #include "packed/shrink.h"
@@ -77,7 +77,7 @@ Result<PackList> store_pack(const MapInfo& map, size_t index, const PackBlocks& 
   const Cells& cells = blocks.decode();
   if (to.cache != nullptr) {
     to.cache->put(to.folder + index_name(index, entry),
-                  build_index(cells, map.ground.get(), index_identity(map, cells.rect(), entry)));
+                  build_fold(cells, map, index_identity(map, cells.rect(), entry)));
   }
   if (to.with_overviews) {
     const Cells view = shrink(cells, view_level);

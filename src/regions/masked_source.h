@@ -20,16 +20,10 @@ class MaskedSource final : public CellSource, public MapIndex {
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override;
   [[nodiscard]] const MapIndex* index() const override { return map_.index() ? this : nullptr; }
 
-  [[nodiscard]] bool covers(const Rect& rect) const override { return map_.index()->covers(rect); }
-  [[nodiscard]] bool load_graph_of(const Rect& rect, const Reclass& reclass, Connectivity rule,
-                                   LoadedGraph& graph) const override {
-    return coverage_of(rect) == Coverage::all &&
-           map_.index()->load_graph_of(rect, reclass, rule, graph);
+  [[nodiscard]] bool load_fold_of(const Rect& rect, const FoldQuery& query,
+                                  LoadedFold& fold) const override {
+    return coverage_of(rect) == Coverage::all && map_.index()->load_fold_of(rect, query, fold);
   }
-  [[nodiscard]] const PackChips* chips_of(const Rect& rect) const override {
-    return map_.index()->chips_of(rect);
-  }
-  [[nodiscard]] std::vector<RowSpan> spans_of(const Rect& rect) const override;
 
  private:
   [[nodiscard]] Coverage coverage_of(const Rect& rect) const;

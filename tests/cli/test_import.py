@@ -50,10 +50,9 @@ def test_an_interrupted_import_does_not_look_whole_and_can_be_repeated(cli, how)
 
 def test_damage_to_any_file_is_an_error_or_heals_and_is_never_a_number(cli):
     cli("import", save("map.tif", land(600, 1100)), "--to", "imported")
-    # A job reads only what it needs. Tiles need all the cells, a grid all the chips, and one class
-    # all the graph.
+    # A job reads only what it needs. Tiles need all the cells, and each reclass another part of the fold.
     all_in_one = ("--reclass", ",".join(f"{each['class']}=1" for each in cli.census("imported")["classes"]))
-    expected = {job: cli.census("imported", *job) for job in (all_in_one, ("--grid", 90))}
+    expected = {job: cli.census("imported", *job) for job in (all_in_one, (), ("--grid", 90))}
     for file in files_in("imported"):
         whole = file.read_bytes()
         flips = [

@@ -96,7 +96,7 @@ def test_the_patch_table_names_each_patchs_region(cli):
     )
 
 
-def test_regions_across_packs_are_the_same_from_cells_from_graphs_and_from_the_reference(cli):
+def test_regions_across_packs_are_the_same_from_cells_from_folds_and_from_the_reference(cli):
     cli("synth", "wide.tif", "--size", "9000x1300", "--preset", "typical")
     cli("import", "wide.tif", "--to", "imported")
     features = shuffled_regions("wide.tif", 12) + [

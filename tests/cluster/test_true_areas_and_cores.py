@@ -7,7 +7,7 @@ from api_checks import census
 from osgeo import gdal
 
 
-@pytest.fixture(scope="module", params=[100, 0], ids=["from cells", "from graphs"])
+@pytest.fixture(scope="module", params=[100, 0], ids=["from cells", "from folds"])
 def cluster(new_module_cluster, request):
     return new_module_cluster("--set", f"grain_side={request.param}", "--set", "fan_in=3", workers=3)
 

@@ -147,7 +147,7 @@ def _parser():
     command.add_argument("history", help="a new file")
     command.add_argument("--synth", action="append", metavar="PRESET:COLSxROWS[:SEED][:degrees]")
     command.add_argument("--sweeps", action="store_true",
-                         help="add volleys of jobs from graphs and chips, on the first map")
+                         help="add volleys of jobs from folds, on the first map")
     command.add_argument("--map", action="append", default=[], metavar="NAME=LOCAL_COPY")
     _add_command(commands, check).add_argument("history", nargs="+")
     _add_command(commands, inside).add_argument("folder", type=_absolute)

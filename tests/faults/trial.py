@@ -57,7 +57,7 @@ class Shape:
         absent = {"folder", "store disk"} if self.s3 else {"s3"}
         absent |= set() if self.clocks else {"clocks"}
         absent |= set() if self.elastic else {"elastic"}
-        absent |= {"chips"} if self.grain_side or self.s3 else set()
+        absent |= {"packs"} if self.grain_side or self.s3 else set()
         absent |= {"caches"} if self.grain_side or not self.s3 else set()
         return [kind for kind in KINDS if kind not in FAULTS
                 or not (FAULTS[kind].needs in absent or FAULTS[kind].on_import)]

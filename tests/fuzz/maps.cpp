@@ -1,12 +1,14 @@
 // What is read from a stored map, and the answers that are computed from it.
+#include <bitset>
+
 #include "analyses/workloads.h"
 #include "base/check.h"
 #include "fuzz/target.h"
-#include "index/pack_index.h"
 #include "packed/write_map.h"
 #include "raster/tiles/tile_grid.h"
 #include "store/memory_store.h"
 #include "support/drawn_map.h"
+#include "support/folded_cells.h"
 #include "support/scratch_folder.h"
 #include "synth/synth.h"
 
@@ -20,10 +22,8 @@ constexpr std::array map_seeds{1, 3, 20};  // Also the mean length of a run.
 constexpr std::array jobs{R"({"connectivity": 4, "patches": true})",
                           R"({"metrics": ["area_md", "frac_md"]})",
                           R"({"reclass": {"10": 50, "30": 50, "40": null}, "patches": true})",
-                          R"({"edge_depth": 1, "patches": true})"};
-constexpr std::array grid_jobs{
-    R"({"grid": 66, "connectivity": 4, "metrics": ["np"], "patches": true})",
-    R"({"grid": 66, "reclass": {"10": 50, "30": 50, "40": null}})"};
+                          R"({"edge_depth": 1, "patches": true})",
+R"({"reclass": {"10": 30}})"};
 
 struct StoredMap {
   explicit StoredMap(int seed, Shape size = shape) {
@@ -56,11 +56,8 @@ struct Copy {
   }
 
   [[nodiscard]] std::shared_ptr<const Workload> census(size_t job) const {
-    return census_of(jobs[job % jobs.size()]);
-  }
-  [[nodiscard]] std::shared_ptr<const Workload> census_of(const char* job) const {
     const Order order{
-        .kind = census_kind, .request = job, .map_folders = {folder}, .output_folder = "out/"};
+        .kind = census_kind, .request = jobs[job % jobs.size()], .map_folders = {folder}, .output_folder = "out/"};
     return Workloads(store, {cache}).open(order).value_or(nullptr);
   }
 
@@ -102,9 +99,9 @@ Seeds answer_seeds() {
   return seeds;
 }
 
-// Two chips across and two down, so that a square of the grid holds one whole and cuts the others.
+// Large enough for prepared sums.
 const StoredMap& indexed_map() {
-  static const StoredMap map(40, {80, 70});
+  static const StoredMap map(12, {200, 120});
   return map;
 }
 
@@ -117,7 +114,7 @@ void run_index(std::string_view input) {
   Copy copy(indexed_map());
   copy.cache = cache_of_folder(folder.path());
   copy.cache->put(copy.folder + index_name(0, manifest.packs[0]), in.rest());
-  const auto census = job < grid_jobs.size() ? copy.census_of(grid_jobs[job]) : copy.census(job);
+  const auto census = copy.census(job);
   (void)conclude(*census, run_leaf(*census, manifest.info.rect()));
 }
 
@@ -126,8 +123,43 @@ Seeds index_seeds() {
   Cells cells;
   CHECK(map->read(map->info().rect(), cells), "a sound map cannot be read");
   Seeds seeds;
-  for (size_t job = 0; job < grid_jobs.size() + jobs.size(); ++job) {
-    seeds.push_back(static_cast<char>(job) + build_index(cells, nullptr, 0));
+  for (size_t job = 0; job < jobs.size(); ++job) {
+    seeds.push_back(static_cast<char>(job) + build_fold(cells, map->info(), 0));
+  }
+  return seeds;
+}
+
+// A map and a job, and then the cells. Their fold must give what they give.
+void run_fold(std::string_view input) {
+  Reader in(input);
+  const auto flags = std::bitset<8>(in.fixed<uint8_t>());
+  const int64_t cols = 1 + in.fixed<uint8_t>() % 64;
+  PackJob job{.rule = flags[0] ? Connectivity::four : Connectivity::eight,
+              .convention = flags[1] ? Convention::landscapemetrics : Convention::fragstats,
+              .medians = flags[2],
+              .table = flags[3]};
+  for (Code code = 0; const uint8_t to : in.text()) job.reclass[++code] = to == 0 ? no_data : to;
+  const auto rows = static_cast<int64_t>(std::min<size_t>(in.rest().size() / cols, 64));
+  if (rows == 0) return;
+  MapInfo map{.shape = {cols + flags[4], rows + flags[5]}, .cell = {30, flags[6] ? 17.0 : 30.0}};
+  CHECK(!flags[7] || map.lay_on(on_earth(90, -0.5, 0.5)), "the map does not fit on the Earth");
+  Cells cells;
+  cells.reset({0, 0, cols, rows});
+  cells.palette[0] = no_data;
+  std::memcpy(cells.data(), in.rest().data(), cols * rows);
+  const FoldedCells pack(cells, map);
+  CHECK(pack.from_fold(job) == pack.from_cells(job), "a fold disagrees with its cells");
+}
+
+Seeds fold_seeds() {
+  Seeds seeds;
+  for (const unsigned classes : {3, 8, 256}) {
+    std::mt19937_64 dice(classes);
+    std::string cells(400, 1);
+    for (size_t i = 20; i < cells.size(); ++i) {
+      cells[i] = dice() % 4 == 0 ? static_cast<char>(dice() % classes) : cells[i - 1 - dice() % 2 * 19];
+    }
+    seeds.push_back(static_cast<char>(dice()) + std::string("\23\4\1\1\2\1") + cells);
   }
   return seeds;
 }
@@ -217,7 +249,7 @@ Seeds tile_seeds() {
 
 std::vector<Decoder> map_targets() {
   return {{"answers", run_answers, answer_seeds}, {"index", run_index, index_seeds},
-          {"upload", run_upload, upload_seeds},   {"manifest", run_manifest, manifest_seeds},
+          {"fold", run_fold, fold_seeds}, {"upload", run_upload, upload_seeds},   {"manifest", run_manifest, manifest_seeds},
           {"tiles", run_tiles, tile_seeds},       {"pack_list", run_pack_list, pack_list_seeds}};
 }
 

@@ -40,7 +40,7 @@ void draw_map(Scenario& scenario, Dice& dice) {
   }
   if (dice.chance(0.01)) {
     scenario.map = {pack_side + dice.between(1, 40), dice.between(1, 2)};
-    scenario.plan.grain_side = scenario.map.cols % 2 == 0 ? 512 : 0;  // Whole packs use graphs.
+    scenario.plan.grain_side = scenario.map.cols % 2 == 0 ? 512 : 0;  // Whole packs use folds.
   }
 }
 

@@ -7,13 +7,13 @@
 namespace patchcensus {
 namespace {
 
-// How much longer labeling a pack's cells takes than reading its graph.
-constexpr double cells_over_graph = 10;
+// How much longer labeling a pack's cells takes than reading its fold.
+constexpr double cells_over_fold = 10;
 constexpr double measures_over_cells = 8;
 
-// Typical land costs about 1. Labeling cells follows their bytes, and a graph follows the patches:
-// a city has twice the bytes of farmland, but its graph takes seven times as long. All jobs share
-// the shards, so this mixes the two, and favours the graph since most jobs use it.
+// Typical land costs about 1. Labeling cells follows their bytes, and a fold follows the patches:
+// a city has twice the bytes of farmland, but its fold takes seven times as long. All jobs share
+// the shards, so this mixes the two, and favours the fold since most jobs use it.
 double cost_of_pack(const PackEntry& pack) {
   if (pack.uniform) return 1e-3;
   const double megabytes = static_cast<double>(pack.size_bytes) / 1e6;
@@ -107,7 +107,7 @@ double CensusPass::progress_at_end() const {
 
 WorkArea CensusPass::work_area(const PlanSettings& plan) const {
   WorkArea work_area = census_work_area(inputs_.map, frame_.bounds, plan);
-  if (!inputs_.job.uses_index()) work_area.weight = cells_over_graph;
+  if (!inputs_.job.uses_index()) work_area.weight = cells_over_fold;
   if (inputs_.job.measures.needs.cells) work_area.weight *= measures_over_cells;
   return work_area;
 }

@@ -1,4 +1,4 @@
-"""Load for whole packs: jobs with no tile size, which read graphs and chips from workers' caches."""
+"""Load for whole packs: jobs with no tile size, which read folds and cells from workers' caches."""
 
 from faults.clients.questions import Map, regions_question
 
@@ -37,7 +37,7 @@ class AimedStrip:
                               "/v1/maps")
 
     def ask(self, analyst):
-        """From its graphs, its chips and its cells, so that all that was written is read."""
+        """From its folds and its cells, so that all that was written is read."""
         plain, with_regions = self._requests[0], self._requests[-1]
         for request in (plain, with_regions, {**plain, "tile": 500, "patches": True}):
             job = analyst.submit(request)

@@ -129,6 +129,12 @@ def _damage_store(episode, files, spoil):
                 episode.repairs.callback(_overwrite, file, content)
 
 
+def _ask_for_grids(episode):
+    """The smaller squares cut every pack and so read cells. The larger ones read folds too."""
+    for side in 3000, 5000:
+        episode.analyst.submit_and_forget({"raster": episode.job["raster"], "grid": side})
+
+
 def _register_damage(name, spoil):
     @fault(f"cache-{name}", survivable=True)
     def damage_caches(episode):
@@ -148,17 +154,17 @@ def _register_damage(name, spoil):
         # The target, which has a tile size, reads no index.
         episode.analyst.submit_and_forget({"raster": episode.job["raster"]})
 
-    @fault(f"cache-of-regions-{name}", needs="chips", survivable=True, drawn=False)
+    @fault(f"cache-of-regions-{name}", needs="packs", survivable=True, drawn=False)
     def damage_what_regions_read(episode):
         _damage_caches(episode, spoil)
-        episode.analyst.submit_and_forget({"raster": episode.job["raster"], "grid": 3000})
+        _ask_for_grids(episode)
 
-    @fault(f"stored-cells-of-regions-{name}", needs="chips", survivable=True, drawn=False)
+    @fault(f"stored-cells-of-regions-{name}", needs="packs", survivable=True, drawn=False)
     def damage_what_the_index_is_built_from(episode):
         version = episode.job["version"]
         _damage_store(episode, (episode.rig.store / "maps" / version).rglob("*.cells"), spoil)
         _empty_caches(episode, version)
-        episode.analyst.submit_and_forget({"raster": episode.job["raster"], "grid": 3000})
+        _ask_for_grids(episode)
 
     @fault(f"stored-results-{name}", needs="folder", group="store")
     def damage_earlier_results(episode):

@@ -12,7 +12,7 @@ from support.s3_server import S3Server
 WHY_MISSING = {"network": "root, namespaces and nftables", "delay": "root, iptables and NFQUEUE",
                "disks": "root and a mount namespace", "clocks": "root and libfaketime",
                "store disk": "root and a mount namespace", "s3": "Ceph's radosgw",
-               "chips": "whole packs in a folder", "caches": "whole packs and Ceph's radosgw",
+               "packs": "whole packs in a folder", "caches": "whole packs and Ceph's radosgw",
                "elastic": "pools that follow the number of workers"}
 
 
@@ -37,7 +37,7 @@ class Rig(contextlib.ExitStack):
                                options + self._prepare_store(), self._launcher)
         self.callback(self.cluster.kill, self.cluster.nodes)
         if self._shape.grain_side == 0:
-            self.has.add("chips" if "folder" in self.has else "caches")
+            self.has.add("packs" if "folder" in self.has else "caches")
         if self._shape.elastic:
             self.has.add("elastic")
         if self._isolated:

@@ -78,14 +78,18 @@ TEST_F(Packed, PacksThatOneClassFillsTakeNoRoom) {
   EXPECT_EQ(map->uniform_code(map->info().rect()), 9);
 }
 
-TEST_F(Packed, LandGivesTheSameFromGraphsAsFromCells) {
+TEST_F(Packed, LandGivesTheSameFromFoldsAsFromCells) {
   const auto source = open_synthetic({"continent", {pack_side + 700, pack_side + 300}}).value();
   const auto map = import(*source);
-  ASSERT_TRUE(map->covers({0, 0, pack_side, pack_side}));
+  for (const std::string& name : objects_of(map->manifest())) {
+    fs::remove(folder.path() / map->folder() / name);  // A job that fell back on cells would fail.
+  }
   for (const Connectivity rule : {Connectivity::four, Connectivity::eight}) {
     for (const char* reclass : {"1=2", "20=10,30=10,40=50,60=nodata,110=80", "10=30,30=10,50=-7"}) {
       const Job job{rule, parse_reclass(reclass).value()};
-      EXPECT_EQ(fast_census(*map, job, 4), fast_census(*source, job, 4)) << reclass;
+      const FullCensus expected = fast_census(*source, job, 4);
+      EXPECT_EQ(fast_census(*map, job, 4), expected) << reclass;
+      EXPECT_EQ(run_census(*map, job, 4).value(), expected.totals) << reclass;
     }
   }
 }

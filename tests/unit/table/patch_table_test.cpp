@@ -110,7 +110,7 @@ std::multiset<std::string_view> lines_of(const std::string& csv) {
   return {lines.begin(), lines.end()};
 }
 
-TEST(PatchTable, FromGraphsHoldsWhatThePlainLabelerFindsUnderAnyFilter) {
+TEST(PatchTable, FromFoldsHoldsWhatThePlainLabelerFindsUnderAnyFilter) {
   const ScratchFolder folder;
   const std::shared_ptr<Store> store = open_store({.location = folder.path()}).value();
   const std::vector<PatchFilter> filters{

@@ -1,1 +1,0 @@
-add_layer(graph label metrics)

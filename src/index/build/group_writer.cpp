@@ -1,0 +1,102 @@
+#include "index/build/group_writer.h"
+
+namespace patchcensus::fold {
+namespace {
+
+template <class Record>
+void in_groups(std::span<const Record> records, auto write) {
+  constexpr size_t most = std::numeric_limits<decltype(Group::count)>::max();
+  for (size_t at = 0; at < records.size(); at += most) {
+    write(records.subspan(at, std::min(most, records.size() - at)));
+  }
+}
+
+bool is_wide(const LooseRow& row, Kind kind) {
+  return row.out > UINT16_MAX || is_wide(static_cast<const Row&>(row), kind);
+}
+
+// Enough for each true area and length, as a signed number.
+template <class Record>
+uint8_t ground_bytes_for(std::span<const Record> rows) {
+  const auto magnitude = [](uint64_t n) { return n ^ (0 - (n >> 63)); };
+  uint64_t bits = 0;
+  for (const Row& row : rows) bits |= magnitude(row.area) | magnitude(row.length);
+  return std::bit_width(bits) / 8 + 1;
+}
+
+}  // namespace
+
+bool is_wide(const Row& row, Kind kind) {
+  const uint32_t bias = kind == Kind::terms ? 128 : 0;
+  return ((row.cells + bias) | (row.half_faces + bias) | (row.half_upright_faces + bias)) > 255;
+}
+
+// Each number is stored whole, and the next one is written over its high bytes.
+template <class Record>
+void GroupWriter::write_column(std::span<const Record> records, size_t bytes_each, auto value_of) {
+  const size_t begin = bytes_.size();
+  bytes_.resize(begin + records.size() * bytes_each + sizeof(uint64_t));
+  for (char* at = &bytes_[begin]; const Record& record : records) {
+    const uint64_t value = std::invoke(value_of, record);
+    std::memcpy(at, &value, sizeof value);
+    at += bytes_each;
+  }
+  bytes_.resize(bytes_.size() - sizeof(uint64_t));
+}
+
+template <class Record>
+void GroupWriter::write_group(Group group, std::span<const Record> rows) {
+  const size_t amount_bytes = group.is_wide ? 4 : 1;
+  if (group.is_wide) {
+    write_column(rows, 4, &Row::key);
+    write_column(rows, 4, &Row::cells);
+  } else {
+    write_column(rows, 4, [](const Row& row) { return row.key | row.cells << 24; });
+  }
+  write_column(rows, amount_bytes, &Row::half_faces);
+  write_column(rows, amount_bytes, &Row::half_upright_faces);
+  if constexpr (std::is_same_v<Record, LooseRow>) {
+    write_column(rows, group.is_wide ? 4 : 2, &LooseRow::out);
+  }
+  if (on_ground_) {
+    group.ground_bytes = ground_bytes_for(rows);
+    write_column(rows, group.ground_bytes, &Row::area);
+    write_column(rows, group.ground_bytes, &Row::length);
+  }
+  group.count = static_cast<uint16_t>(rows.size());
+  groups_.push_back(group);
+}
+
+template <class Record>
+void GroupWriter::write_by_width(Group group, std::span<Record> rows) {
+  const std::span<const Record> narrow =
+      std::ranges::partition(rows, [&](const Record& row) { return is_wide(row, group.kind); });
+  const auto write = [&](std::span<const Record> some) { write_group(group, some); };
+  group.is_wide = 1;
+  in_groups<Record>(rows.first(rows.size() - narrow.size()), write);
+  group.is_wide = 0;
+  in_groups(narrow, write);
+}
+
+void GroupWriter::write_pairs(Mask in, Kind kind, std::span<const Pair> pairs) {
+  in_groups(pairs, [&](std::span<const Pair> some) {
+    write_column(some, 4, [](Pair pair) { return pair.a | pair.b << 24; });
+    write_column(some, 2, [](Pair pair) { return pair.b >> 8; });
+    groups_.push_back({in, 0, static_cast<uint16_t>(some.size()), kind});
+  });
+}
+
+void GroupWriter::write_rows(Condition condition, Kind kind, std::span<Row> rows) {
+  write_by_width({condition.in, condition.out, 0, kind}, rows);
+}
+
+void GroupWriter::write_loose_rows(Mask in, std::span<LooseRow> rows) {
+  write_by_width({in, 0, 0, Kind::loose}, rows);
+}
+
+void GroupWriter::write_sums(Condition condition, const PreparedSums& sums) {
+  groups_.push_back({condition.in, condition.out, sizeof sums / wide_row_bytes, Kind::sums, 1});
+  bytes_.append(reinterpret_cast<const char*>(&sums), sizeof sums);
+}
+
+}  // namespace patchcensus::fold

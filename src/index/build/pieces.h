@@ -1,0 +1,107 @@
+// Lists all the ways in which a job can join the nodes of one pocket.
+//
+//                 Piece     in        out
+//     a b c       a         a         b         From each node, a piece grows as far as its
+//                 a b       a, b      c         condition says. At a neighbour whose class is still
+//                 a b c     a, b, c             undecided, it tries both `out` and `in`. A piece
+//                 b         b         a, c      that reaches an earlier node is dropped, since it
+//                 b c       b, c      a         was found from there.
+//                 c         c         b
+#pragma once
+
+#include "index/build/pockets.h"
+#include "index/format.h"
+
+namespace patchcensus::fold {
+
+// A set of a pocket's nodes, or of the hubs around it.
+using Bits = uint64_t;
+
+void for_each_bit(Bits bits, auto take) {
+  for (; bits != 0; bits &= bits - 1) take(static_cast<uint32_t>(std::countr_zero(bits)));
+}
+
+// A Mask with only the bits that matter to one pocket: corners first, and then its classes. Those
+// are few enough that a table can have an entry for each such mask.
+using LocalMask = uint8_t;
+inline constexpr LocalMask local_corners = 1;
+inline constexpr size_t local_masks = 2 << most_pocket_classes;
+
+struct Neighbours {
+  Bits nodes = 0;  // These two across a face.
+  Bits hubs = 0;
+  Bits corner_nodes = 0;
+  Bits corner_hubs = 0;
+};
+
+// Nodes of a pocket that are joined to each other, and to no other of its nodes, in just the jobs
+// where the condition holds.
+struct Piece {
+  Row sums;
+  LocalMask in = 0;
+  LocalMask out = 0;
+  Bits members = 0;
+  Neighbours near;
+};
+
+// One pocket after another, in numbers of its own.
+class PocketPieces {
+ public:
+  struct Member {
+    uint32_t node;
+    LocalMask class_bit;
+    Bits alike;  // The members of its class.
+    Neighbours near;
+  };
+  struct Hub {
+    uint32_t rank;
+    uint32_t first = 0;
+    LocalMask class_bit = 0;
+  };
+
+  // Requires: both outlive this.
+  PocketPieces(const Graph& graph, const std::vector<uint32_t>& pocket_of)
+      : graph_(graph), pocket_of_(pocket_of), place_(pocket_of.size()) {}
+
+  // False if the pocket has too many pieces to be worth folding. Requires: `nodes` ascend.
+  [[nodiscard]] bool list(std::span<const uint32_t> nodes);
+
+  // In the order of their first cells.
+  [[nodiscard]] std::span<const Piece> pieces() const { return pieces_; }
+
+  // By falling rank.
+  [[nodiscard]] std::span<const Hub> hubs() const { return hubs_; }
+
+  [[nodiscard]] Mask mask_of(LocalMask mask) const { return mask_of_[mask]; }
+
+  // Calls `take(member, place of the hub, link)` for each link that leaves the pocket.
+  void for_links_to_hubs(auto take) const {
+    for (const Member& member : members_) {
+      for (const Graph::Arc& arc : graph_.arcs_of(member.node)) {
+        if (is_hub(arc.to)) take(member, place_[arc.to], graph_.links[arc.link]);
+      }
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_hub(uint32_t node) const { return pocket_of_[node] == no_pocket; }
+  LocalMask class_bit_of(uint32_t node);
+  void list_hubs(std::span<const uint32_t> nodes);
+  void list_members(std::span<const uint32_t> nodes);
+  void add_member(Piece& piece, uint32_t place) const;
+  void grow(Piece piece, Bits in_nodes, Bits out_nodes, Bits earlier);
+
+  const Graph& graph_;
+  const std::vector<uint32_t>& pocket_of_;
+  std::vector<uint8_t> place_;  // Of a node among the members, or among the hubs.
+  std::vector<Member> members_;
+  std::vector<Hub> hubs_;
+  std::vector<Piece> pieces_;
+
+  size_t masks_ = 0;  // Those that the classes met so far can form.
+  std::array<Mask, local_masks> mask_of_{0, corners};
+  std::array<LocalMask, rare_bit> bit_of_class_{};
+  std::array<Bits, local_masks> members_of_bit_{};
+};
+
+}  // namespace patchcensus::fold

@@ -1,0 +1,50 @@
+// Reads as much of a stored fold as one job needs.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "grid/patch.h"
+#include "grid/reclass.h"
+#include "index/format.h"
+
+namespace patchcensus {
+
+struct FoldQuery {
+  const Reclass& reclass;
+  Connectivity rule = Connectivity::eight;
+  bool takes_sums = false;  // Whether prepared sums will do in place of their patches.
+};
+
+// Keeps its memory from pack to pack.
+struct LoadedFold {
+  struct TakenGroup {
+    fold::Group group;
+    uint32_t offset = 0;  // Of its records in `bytes`.
+  };
+
+  bool takes_sums = false;
+  bool on_ground = false;
+  std::array<uint32_t, 4> rim_runs{};  // By Side.
+
+  // These four hold after the job's reclass.
+  std::array<Code, 256> code_of_class{};
+  std::array<fold::Mask, fold::rare_bit + 1> merged_with{};  // By class, with `corners` if 8-way.
+  std::vector<Edge> edges;
+  uint64_t no_data_cells = 0;
+
+  std::vector<TakenGroup> groups;
+  std::vector<char> bytes;  // They can be read for `slack_bytes` before and after any group.
+  static constexpr size_t slack_bytes = 64;
+};
+
+// Fills `into` from the index file, and says whether it could.
+using ReadAt = std::function<bool(uint64_t offset, std::span<char> into)>;
+
+enum class FoldState { loaded, noise, damaged };
+
+// A file that was built with another `identity` counts as damaged.
+[[nodiscard]] FoldState load_fold(const ReadAt& read_at, uint64_t identity, const FoldQuery& query,
+                                  LoadedFold& fold);
+
+}  // namespace patchcensus
