@@ -2,7 +2,7 @@
 # this list and holds every #include to it.
 set(layers
     base grid table label merge metrics graph chips reference net store index packed regions raster synth census
-    paint exec analyses ledger engine cluster control api node cli)
+    outputs paint exec analyses ledger engine cluster control api node cli)
 
 function(add_layer name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)

@@ -167,10 +167,11 @@ class Job:
         self._connection.ask("POST", self._path + "/cancel")
 
     def read(self, name: str) -> Iterator[bytes]:
-        """The bytes of its "patches.parquet", its "patches" (CSV) or its "labels" (GeoTIFF)."""
-        if name.endswith(".parquet"):
-            return download_by_ranges(self._connection, f"{self._path}/{name}")
-        return self._connection.download(f"{self._path}/{name}")
+        """The bytes of an output, such as "patches.parquet", "patches.csv" or "labels.tif"."""
+        path = f"{self._path}/outputs/{quote(name, safe='')}"
+        if name.endswith(".csv"):
+            return self._connection.download(path)
+        return download_by_ranges(self._connection, path)
 
     def __repr__(self) -> str:
         return f"<Job {self.id}>"

@@ -37,9 +37,9 @@ class Scratch:
     def read(self, name: str) -> Iterator[bytes]:
         kind = Path(name).stem
         if not (path := next(self.folder.glob(f"{kind}.*"), None)):
-            raise BadInput(f"That census kept no {kind}; run it with {kind}=True.")
+            raise BadInput(f"That job kept no {kind}; run it with {kind}=True.")
         if name.endswith(".parquet") and path.name != name:
-            raise BadInput("That census kept its table as CSV; install pyarrow and run it again.")
+            raise BadInput("That job kept its table as CSV; install pyarrow and run it again.")
         with open(path, "rb") as file:
             yield from iter(lambda: file.read(1 << 20), b"")
 

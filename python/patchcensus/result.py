@@ -10,6 +10,7 @@ from typing import Any, Protocol, overload
 
 import pandas as pd
 
+from .declared import OUTPUTS
 from .errors import BadInput
 from .options import FilePath
 from .patch_table import has_pyarrow, read_csv, read_parquet
@@ -24,7 +25,7 @@ class MapWarning(UserWarning):
 
 class KeptFiles(Protocol):
     def read(self, name: str) -> Iterator[bytes]:
-        """All of "patches.parquet", "patches" or "labels", or else an exception."""
+        """All of an output, such as "patches.csv" or "labels.tif", or else an exception."""
 
 
 class Result:
@@ -68,7 +69,7 @@ class Result:
                 **_row(one),
             }
             for each in self._landscapes
-            for one in each["classes"]
+            for one in each.get("classes", [])
         ]
         table = pd.DataFrame(rows, columns=None if rows else ["region", "class", "name", *COUNTS])
         if self._has_regions:
@@ -89,7 +90,7 @@ class Result:
         rows = [
             (1, level, one.get("class"), None, metric, value, each.get("region"))
             for each in self._landscapes
-            for level, subjects in (("class", each["classes"]), ("landscape", [each["landscape"]]))
+            for level, subjects in (("class", each.get("classes", [])), ("landscape", [each["landscape"]]))
             for one in subjects
             for metric, value in one["metrics"].items()
         ]
@@ -112,33 +113,38 @@ class Result:
         With `chunksize`, tables of so many rows, of which only one is in memory at a time.
         This is much faster if pyarrow is installed.
         """
+        return self.table("patches", chunksize)
+
+    def table(self, name: str, chunksize: int | None = None) -> Any:
+        """Any table that the job kept, read as `patches` reads its own."""
         if has_pyarrow():
-            return read_parquet(self._files.read("patches.parquet"), self._name_type, chunksize)
-        return read_csv(self._files.read("patches"), self._name_type, chunksize)
+            return read_parquet(self._files.read(f"{name}.parquet"), self._name_type, chunksize)
+        return read_csv(self._files.read(f"{name}.csv"), self._name_type, chunksize)
 
-    def save_patches(self, path: FilePath, overwrite: bool = False) -> None:
-        """Writes the table of a census that had `patches=True`, as Parquet, whole or not at all."""
-        if Path(path).suffix.lower() != ".parquet":
-            raise BadInput("save_patches writes Parquet; end the name with .parquet.")
-        self._save("patches.parquet", path, overwrite)
+    def save(self, name: str, path: FilePath, overwrite: bool = False) -> None:
+        """Writes an output that the job kept, such as "patches" or "labels", whole or not at all.
 
-    def save_labels(self, path: FilePath, overwrite: bool = False) -> None:
-        """Writes the labelled map of a census that had `labels`, as a GeoTIFF, whole or not at all."""
-        self._save("labels", path, overwrite)
-
-    def _save(self, name: str, path: FilePath, overwrite: bool) -> None:
+        A table becomes a Parquet file, and a raster a GeoTIFF.
+        """
+        if name not in OUTPUTS:
+            raise BadInput(f"There is no output {name!r}; use one of {', '.join(OUTPUTS)}.")
+        suffixes = (".parquet",) if OUTPUTS[name] == "table" else (".tif", ".tiff")
+        if Path(path).suffix.lower() not in suffixes:
+            raise BadInput(f"That output is a {OUTPUTS[name]}; end the name with {suffixes[0]}.")
         target = Path(path)
         if target.exists() and not overwrite:
             raise BadInput(f"{target} exists; choose another name, or pass overwrite=True.")
         staged = target.with_name(f".{target.name}.{uuid.uuid4().hex}")
         try:
             with open(staged, "wb") as file:
-                file.writelines(self._files.read(name))
+                file.writelines(self._files.read(name + suffixes[0]))
             os.replace(staged, target)
         finally:
             staged.unlink(missing_ok=True)
 
     def __repr__(self) -> str:
+        if kind := self.document.get("run", {}).get("job", {}).get("kind"):
+            return f"<Result of {kind}>"
         patches = sum(each["landscape"]["patches"] for each in self._landscapes)
         if self._has_regions:
             return f"<Result: {patches:,} patches in {len(self._landscapes):,} regions>"

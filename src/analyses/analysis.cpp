@@ -2,6 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include "base/check.h"
+#include "raster/crs/same_crs.h"
+
 namespace patchcensus {
 namespace {
 
@@ -43,6 +46,15 @@ Result<Job> read_job(Json request) {
   return job;
 }
 
+Result<> check_same_grid(const MapInfo& map, const MapInfo& other) {
+    TRY_ASSIGN(const bool share_a_crs, is_same_crs(map.crs_wkt, other.crs_wkt));
+    if (share_a_crs && share_a_grid(map, other)) return {};
+    return fail(Problem::bad_input,
+                "The maps do not lie on the same grid of cells; warp one onto the other's with "
+                "gdalwarp -r near, giving the other's CRS as -t_srs, its extent as -te and its "
+                "size as -ts.");
+}
+
 Result<Cost> check_job_on(const Job& job, std::span<const MapInfo> maps) {
   const Analysis& analysis = analysis_of(job);
   if (maps.size() != analysis.maps.size()) {
@@ -50,14 +62,30 @@ Result<Cost> check_job_on(const Job& job, std::span<const MapInfo> maps) {
                 maps.size(), analysis.name, analysis.maps.size(),
                 fmt::join(analysis.maps, " and "));
   }
-  for (const MapInfo& other : maps.subspan(1)) {
-    if (share_a_grid(maps.front(), other)) continue;
-    return fail(Problem::bad_input,
-                "The maps do not lie on the same grid of cells; warp one onto the other's with "
-                "gdalwarp -r near, giving the other's extent as -te and its size as -ts.");
-  }
+  for (const MapInfo& other : maps.subspan(1)) TRY(check_same_grid(maps.front(), other));
   TRY(check_job(job, maps.front()));
+  for (const auto& [name, kind] : outputs_asked_for(job)) {
+    if (kind == OutputKind::raster) TRY(check_raster_size(job.frame(maps.front()).bounds));
+  }
   return analysis.check(job, maps);
+}
+
+std::map<std::string, OutputKind> outputs_asked_for(const Job& job) {
+  std::map<std::string, OutputKind> kinds;
+  for (const Option& option : analysis_of(job).options) {
+    if (option.output != OutputKind::none && job.has(option)) kinds[option.name] = option.output;
+  }
+  return kinds;
+}
+
+OutputForms output_forms(const Inputs& inputs) {
+  const Analysis& analysis = analysis_of(inputs.job);
+  const auto asked_for = outputs_asked_for(inputs.job);
+  if (asked_for.empty()) return {};
+  OutputForms forms = analysis.outputs(inputs);
+  std::erase_if(forms, [&](const auto& form) { return !asked_for.contains(form.first); });
+  CHECK(forms.size() == asked_for.size(), "an output of {} has no form", analysis.name);
+  return forms;
 }
 
 Json describe_analyses() {

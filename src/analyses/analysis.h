@@ -32,6 +32,9 @@ struct Analysis {
   // checked before. When a cluster admits a job, it knows only a map's shape, cell and transform.
   std::function<Result<Cost>(const Job& job, std::span<const MapInfo> maps)> check;
 
+  // The columns or the layout of each output. It may be null if there are none.
+  std::function<OutputForms(const Inputs& inputs)> outputs;
+
   // The pass that follows the one which left `carried`. That is empty for the first pass.
   std::function<Result<PassPointer>(Inputs inputs, std::string_view carried)> open_pass;
 
@@ -49,8 +52,16 @@ struct Analysis {
 // From the body of POST /v1/jobs, less "raster".
 [[nodiscard]] Result<Job> read_job(Json request);
 
+[[nodiscard]] Result<> check_same_grid(const MapInfo& map, const MapInfo& other);
+
 // Whether the job makes sense on these maps, and what it costs.
 [[nodiscard]] Result<Cost> check_job_on(const Job& job, std::span<const MapInfo> maps);
+
+// The names of the outputs that the job asks for, and their kinds.
+[[nodiscard]] std::map<std::string, OutputKind> outputs_asked_for(const Job& job);
+
+// Of those same outputs.
+[[nodiscard]] OutputForms output_forms(const Inputs& inputs);
 
 // What `patchcensus describe` prints.
 [[nodiscard]] Json describe_analyses();

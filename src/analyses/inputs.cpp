@@ -2,13 +2,22 @@
 
 namespace patchcensus {
 
-Result<> Inputs::complete_table(std::vector<TablePart>& parts) const {
-  if (!stores_table()) return {};
-  return store_footer(*store, folder, job.table_form(map->info()), parts);
+int64_t Inputs::block_side() const {
+  const int64_t fine = divide_up(grain_side, least_block_side) * least_block_side;
+  return fine == 0 ? raster_block_side : std::min(raster_block_side, fine);
+}
+
+Result<> Inputs::complete_output(const std::string& name, OutputParts& parts,
+                                 Outcome& outcome) const {
+  const auto wanted = outputs.find(name);
+  if (wanted == outputs.end() || !wanted->second.complete) return {};
+  TRY_ASSIGN(outcome.outputs.emplace_back(), wanted->second.complete(std::move(parts[name])));
+  return {};
 }
 
 TaskOutput::TaskOutput(const Inputs& inputs, LeafWatch& watch)
-    : hooks_{inputs.sinks.patches, inputs.sinks.batches,
+    : outputs_(inputs.outputs),
+      hooks_{inputs.sinks.patches, inputs.sinks.batches,
              [&watch](uint64_t cells) { watch.add_progress(cells); },
              [&watch] { return watch.abandoned.load(); }} {
   if (inputs.has_listed_patches) {
@@ -16,15 +25,16 @@ TaskOutput::TaskOutput(const Inputs& inputs, LeafWatch& watch)
     hooks_.batches = nullptr;
     return;
   }
-  if (!inputs.stores_table()) return;
-  table_.emplace(*inputs.store, inputs.folder, inputs.job.table_form(inputs.map->info()));
-  hooks_.patches = [this](auto& region, auto patches) { return table_->add(patches, region); };
-  hooks_.batches = [this](auto& region, auto& batch) { return table_->add(batch, region); };
+  if (!outputs_.wants(patches_output)) return;
+  rows_.emplace(inputs.job.table_form(inputs.map->info()),
+                [this](const TableBatch& batch) { return outputs_.write(patches_output, batch); });
+  hooks_.patches = [this](auto& region, auto patches) { return rows_->add(patches, region); };
+  hooks_.batches = [this](auto& region, auto& batch) { return rows_->add(batch, region); };
 }
 
-Result<std::vector<TablePart>> TaskOutput::finish() {
-  if (table_) TRY(table_->finish(parts_));
-  return std::move(parts_);
+Result<OutputParts> TaskOutput::finish() {
+  if (rows_) TRY(rows_->flush());
+  return outputs_.finish();
 }
 
 }  // namespace patchcensus

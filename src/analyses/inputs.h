@@ -3,20 +3,20 @@
 #pragma once
 
 #include "census/region_summarizer.h"
-#include "exec/table_writer.h"
 #include "exec/workload.h"
-#include "paint/fragment.h"
+#include "outputs/outputs.h"
 
 namespace patchcensus {
 
-// Results that the caller takes as they come, from many threads at once. Any other goes to the
-// store.
+// Results that the caller takes as they come, from many threads at once, in place of the store.
 struct Sinks {
   decltype(RegionHooks::patches) patches;
   decltype(RegionHooks::batches) batches;
   EntrySink entries;
-  FragmentSink fragments;
 };
+
+inline constexpr const char* patches_output = "patches";
+inline constexpr const char* labels_output = "labels";
 
 struct Inputs {
   Job job;                                   // check_job_on has passed.
@@ -32,22 +32,32 @@ struct Inputs {
   std::vector<Region> polygons;  // For `verify` alone: the regions, in the map's coordinates.
 
   std::shared_ptr<Store> store;
-  std::string folder;  // In the store.
+  std::string folder;    // In the store.
+  Destinations outputs;  // Of those that the job wants.
   Sinks sinks;
   uint32_t grain_side = 0;          // As in PlanSettings.
   bool is_local = false;            // If so, answers are never sent anywhere.
   bool has_listed_patches = false;  // In an earlier pass, so this one does not.
 
   [[nodiscard]] Frame frame() const { return job.frame(map->info()); }
-  [[nodiscard]] bool stores_table() const {
-    return job.patches && !sinks.patches && !has_listed_patches;
+
+  // Of a raster's blocks. Only a cluster that is set to cut small maps finely has small ones.
+  [[nodiscard]] int64_t block_side() const;
+  [[nodiscard]] RasterLayout raster_layout(ValueType type, double no_value) const {
+    return {frame().bounds, block_side(), type, no_value};
   }
 
-  // Makes the parts of the whole job one Parquet file, if this pass stores a table.
-  [[nodiscard]] Result<> complete_table(std::vector<TablePart>& parts) const;
+  // Adds that output to the outcome, if it goes to the store. `parts` are those of the whole job.
+  [[nodiscard]] Result<> complete_output(const std::string& name, OutputParts& parts,
+                                         Outcome& outcome) const;
+
+  // The same for the patch table, if this pass writes it.
+  [[nodiscard]] Result<> complete_table(OutputParts& parts, Outcome& outcome) const {
+    return has_listed_patches ? Result<>() : complete_output(patches_output, parts, outcome);
+  }
 };
 
-// Where one reducer reports its progress and puts its patches.
+// Where one reducer of a census reports its progress and puts its patches.
 class TaskOutput {
  public:
   // Requires: both outlive it.
@@ -57,18 +67,14 @@ class TaskOutput {
 
   [[nodiscard]] const RegionHooks& hooks() const { return hooks_; }
 
-  // Takes over parts of the patch table that others have stored.
-  void add(const std::vector<TablePart>& parts) {
-    parts_.insert(parts_.end(), parts.begin(), parts.end());
-  }
-
-  // Stores what is left, and lists all the parts.
-  [[nodiscard]] Result<std::vector<TablePart>> finish();
+  // As in Outputs.
+  void add(OutputParts parts) { outputs_.add(std::move(parts)); }
+  [[nodiscard]] Result<OutputParts> finish();
 
  private:
-  std::optional<TableWriter> table_;
+  Outputs outputs_;
+  std::optional<PatchRows> rows_;
   RegionHooks hooks_;
-  std::vector<TablePart> parts_;
 };
 
 }  // namespace patchcensus

@@ -19,6 +19,8 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
   }
   TRY_ASSIGN(Inputs inputs, inputs_of(order, scope));
   inputs.grain_side = plan.grain_side;
+  inputs.outputs =
+      destinations_in(*store_, inputs.folder, output_forms(inputs), inputs.map->info());
   const Analysis& analysis = analysis_of(inputs.job);
   return analysis.open_pass(std::move(inputs), order.carried);
 }

@@ -1,4 +1,4 @@
-add_layer(api control paint net OpenSSL::SSL ZLIB::ZLIB)
+add_layer(api control net OpenSSL::SSL ZLIB::ZLIB)
 target_compile_definitions(api PUBLIC PATCHCENSUS_VERSION="${PROJECT_VERSION}")
 
 # The server answers with the very description that the documents hold.

@@ -47,6 +47,10 @@ struct Resumable {
 
 }  // namespace
 
+std::string output_path(const std::string& job_id, const std::string& name) {
+  return job_path(job_id) + "/outputs/" + percent_encode(name);
+}
+
 std::string job_path(const std::string& job_id) {
   return "/v1/jobs/" + percent_encode(job_id, "-_");
 }
@@ -161,15 +165,16 @@ Result<std::string> ApiClient::fetch_result(const std::string& job_id) {
   return text;
 }
 
-Result<> ApiClient::fetch_labels(const std::string& job_id,
+Result<> ApiClient::fetch_output(const std::string& job_id, const std::string& name,
                                  const std::function<Result<>(std::string_view)>& take) {
   uint64_t size = 0;
-  TRY_ASSIGN(auto response, download(job_path(job_id) + "/labels", [&](std::string_view bytes) {
+  TRY_ASSIGN(auto response, download(output_path(job_id, name), [&](std::string_view bytes) {
                size += bytes.size();
                return take(bytes);
              }));
   if (parse_number<uint64_t>(response.headers["file-bytes"]) == size) return {};
-  return fail(Problem::damaged, "The labelled map of job {} is cut short; fetch it again.", job_id);
+  return fail(Problem::damaged, "The output '{}' of job {} is cut short; fetch it again.", name,
+              job_id);
 }
 
 Result<HttpResponse> ApiClient::fetch_range(const std::string& path, ByteRange range) {

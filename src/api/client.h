@@ -44,9 +44,9 @@ class ApiClient {
   // Fails if there is no such thing. What a later try cannot find, an earlier one has deleted.
   [[nodiscard]] Result<> remove(const std::string& path);
 
-  // Gives `take` every byte of a job's labelled map once, even if the stream has to be resumed from
+  // Gives `take` every byte of a job's output once, even if the stream has to be resumed from
   // another node. Success means that all of it came.
-  [[nodiscard]] Result<> fetch_labels(const std::string& job_id,
+  [[nodiscard]] Result<> fetch_output(const std::string& job_id, const std::string& name,
                                       const std::function<Result<>(std::string_view)>& take);
 
   // The text of a job's result, resumed in the same way.
@@ -75,5 +75,6 @@ class ApiClient {
 
 // Its id is put in a URL as one part of the path.
 [[nodiscard]] std::string job_path(const std::string& job_id);
+[[nodiscard]] std::string output_path(const std::string& job_id, const std::string& name);
 
 }  // namespace patchcensus

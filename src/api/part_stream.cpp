@@ -10,14 +10,14 @@ namespace {
 
 // These count the part that is being sent, too.
 constexpr size_t least_parts_in_memory = 2;
-constexpr size_t most_parts_in_memory = 7;
 constexpr uint64_t enough_bytes_in_memory = uint64_t{96} << 20;
 
 // The end of the parts that may be in memory while `first` is the oldest of them.
-size_t window_end(const std::vector<uint64_t>& memory_bytes, size_t first) {
+size_t window_end(const PartStream& stream, size_t first) {
+  const std::vector<uint64_t>& memory_bytes = stream.memory_bytes;
   size_t end = first;
   uint64_t bytes = 0;
-  while (end < std::min(memory_bytes.size(), first + most_parts_in_memory)) {
+  while (end < std::min(memory_bytes.size(), first + stream.most_parts_in_memory)) {
     bytes += memory_bytes[end];
     if (end >= first + least_parts_in_memory && bytes > enough_bytes_in_memory) break;
     ++end;
@@ -25,11 +25,11 @@ size_t window_end(const std::vector<uint64_t>& memory_bytes, size_t first) {
   return end;
 }
 
-uint64_t peak_bytes(const std::vector<uint64_t>& memory_bytes) {
+uint64_t peak_bytes(const PartStream& stream) {
   uint64_t peak = 0;
-  for (size_t first = 0; first < memory_bytes.size(); ++first) {
-    const uint64_t* parts = memory_bytes.data();
-    peak = std::max(peak, std::reduce(parts + first, parts + window_end(memory_bytes, first)));
+  for (size_t first = 0; first < stream.memory_bytes.size(); ++first) {
+    const uint64_t* parts = stream.memory_bytes.data();
+    peak = std::max(peak, std::reduce(parts + first, parts + window_end(stream, first)));
   }
   return peak;
 }
@@ -46,8 +46,9 @@ class Sender : public std::enable_shared_from_this<Sender> {
     const std::lock_guard lock(mutex_);
     while (!busy_ && ready_.contains(sent_)) send(std::move(ready_.extract(sent_).mapped()));
     if (!busy_ && sent_ == stream_.memory_bytes.size()) end();
-    while (!over_ && asked_ < window_end(stream_.memory_bytes, sent_)) {
-      call_.run_bulk([self = shared_from_this(), index = asked_++] { self->load(index); });
+    while (!over_ && asked_ < window_end(stream_, sent_)) {
+      call_.run_on(stream_.is_short ? call_.services.quick : call_.services.bulk,
+                   [self = shared_from_this(), index = asked_++] { self->load(index); });
     }
   }
 
@@ -113,7 +114,7 @@ class Sender : public std::enable_shared_from_this<Sender> {
 }  // namespace
 
 void stream_parts(const Call& call, PartStream stream) {
-  const auto reserved = call.reserve(peak_bytes(stream.memory_bytes));
+  const auto reserved = call.reserve(peak_bytes(stream));
   if (!reserved) return call.refuse(reserved.error());
   std::make_shared<Sender>(call, std::move(stream))->advance();
 }

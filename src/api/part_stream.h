@@ -20,6 +20,9 @@ struct PartStream {
 
   // Answers if a part fails before anything was sent. Call::refuse does if this is empty.
   std::function<void(const Error&)> refuse;
+
+  size_t most_parts_in_memory = 7;  // Counting the one that is being sent.
+  bool is_short = false;            // If so, it does not wait behind the user's long downloads.
 };
 
 // With `check` in the query, it loads every part, sends none, and answers 204 or the first error.

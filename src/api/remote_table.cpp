@@ -70,11 +70,13 @@ Result<std::vector<std::string_view>> split_and_convert(const GroupRange& range,
 
 }  // namespace
 
-Result<RemoteTable> RemoteTable::open(ApiClient& client, const std::string& job_id) {
+Result<RemoteTable> RemoteTable::open(ApiClient& client, const std::string& job_id,
+                                      const std::string& name) {
   const auto damaged = [&](std::string_view flaw) {
-    return fail(Problem::damaged, "The patch table of job {} {}; fetch it again.", job_id, flaw);
+    return fail(Problem::damaged, "The table '{}' of job {} {}; fetch it again.", name, job_id,
+                flaw);
   };
-  RemoteTable table(client, job_path(job_id) + "/patches.parquet");
+  RemoteTable table(client, output_path(job_id, name));
   TRY_ASSIGN(HttpResponse opening, client.fetch_range(table.path_, {0, parquet_magic.size()}));
   const uint64_t end = parse_number<uint64_t>(opening.headers["file-bytes"]).value_or(0);
   if (opening.body != parquet_magic || end < parquet_tail_bytes) return damaged("is not Parquet");

@@ -1,4 +1,4 @@
-// Downloads a job's patch table by ranges, from all control nodes at once.
+// Downloads a job's table by ranges, from all control nodes at once.
 #pragma once
 
 #include "api/client.h"
@@ -20,7 +20,8 @@ struct TableDownload {
 class RemoteTable {
  public:
   // Fetches the footer. Requires: `client` outlives the table.
-  [[nodiscard]] static Result<RemoteTable> open(ApiClient& client, const std::string& job_id);
+  [[nodiscard]] static Result<RemoteTable> open(ApiClient& client, const std::string& job_id,
+                                                const std::string& name);
 
   [[nodiscard]] const ParquetFooter& footer() const { return footer_; }
   [[nodiscard]] const std::string& encoded_footer() const { return encoded_footer_; }

@@ -1,9 +1,7 @@
 // What a job that is done has left in the store.
-#include "api/label_stream.h"
+#include "api/output_stream.h"
 #include "api/result_stream.h"
 #include "api/routes.h"
-#include "api/table_stream.h"
-#include "census/job.h"
 #include "control/store_layout.h"
 #include "regions/outlines.h"
 #include "store/promised.h"
@@ -42,11 +40,6 @@ void explain_unreadable(const Call& call, const Error& error) {
   });
 }
 
-// An import's request is no census's, and asks for nothing that one may keep.
-Job census_of(const JobRecord& job) {
-  return job_from_json(Json::parse(job.request, nullptr, false)).value_or(Job{});
-}
-
 // `use` runs on a thread that may block.
 void with_result(const Call& call, const std::function<void(const JobRecord&, ResultFile)>& use) {
   call.control().jobs.status(call.parts.front(), [call, use](const Result<JobStatus>& status) {
@@ -58,14 +51,24 @@ void with_result(const Call& call, const std::function<void(const JobRecord&, Re
   });
 }
 
-void send_table(const Call& call, decltype(stream_csv_table)* stream) {
-  with_result(call, [call, stream](const JobRecord& job, ResultFile result) {
-    if (!census_of(job).patches) {
-      return call.exchange->respond(problem_response(
-          404, "That job kept no patch table; submit it with --keep-patches (\"patches\": true)."));
+// `file` is the output's name. For a table it may end in .parquet or .csv, and for a raster in
+// .tif.
+void send_output(const Call& call, const std::string& file) {
+  with_result(call, [call, file](const JobRecord& /*job*/, ResultFile result) {
+    const auto refuse = [call](const Error& error) { explain_unreadable(call, error); };
+    for (StoredOutput& output : result.outputs) {
+      const bool is_table = output.kind == OutputKind::table;
+      if (file == output.name || file == output.name + (is_table ? ".parquet" : ".tif")) {
+        return stream_output(call, std::move(output), refuse);
+      }
+      if (is_table && file == output.name + ".csv" && call.exchange->head().method == "GET") {
+        return stream_as_csv(call, std::move(output), refuse);
+      }
     }
-    stream(call, std::move(result.table),
-           [call](const Error& error) { explain_unreadable(call, error); });
+    const std::string name = file.substr(0, file.find('.'));
+    call.exchange->respond(problem_response(
+        404, fmt::format("That job kept no output '{}'; submit it with {} (\"{}\": true).", file,
+                         flag_named("keep_" + name), name)));
   });
 }
 
@@ -87,12 +90,16 @@ void get_result(const Call& call) {
   });
 }
 
-void get_patches(const Call& call) {
-  send_table(call, stream_csv_table);
+void get_output(const Call& call) {
+  send_output(call, call.parts.at(1));
 }
 
-void get_parquet_patches(const Call& call) {
-  send_table(call, stream_parquet_table);
+void get_patches(const Call& call) {
+  send_output(call, "patches.csv");
+}
+
+void get_labels(const Call& call) {
+  send_output(call, "labels");
 }
 
 void get_job_regions(const Call& call) {
@@ -108,17 +115,6 @@ void get_job_regions(const Call& call) {
       call.exchange->respond(
           {200, {{"Content-Type", "application/geo+json"}}, std::move(*geojson)});
     });
-  });
-}
-
-void get_labels(const Call& call) {
-  with_result(call, [call](const JobRecord& job, const ResultFile& /*result*/) {
-    if (!census_of(job).labels) {
-      return call.exchange->respond(problem_response(
-          404, R"(That job kept no labelled map; submit it with --keep-labels ("labels": "id").)"));
-    }
-    stream_labels(call, result_folder(job.id, job.attempt),
-                  [call](const Error& error) { explain_unreadable(call, error); });
   });
 }
 

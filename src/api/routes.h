@@ -43,7 +43,7 @@ void cancel_job(const Call& call);
 // result_routes.cpp
 void get_result(const Call& call);
 void get_patches(const Call& call);
-void get_parquet_patches(const Call& call);
+void get_output(const Call& call);
 void get_job_regions(const Call& call);
 void get_labels(const Call& call);
 

@@ -22,14 +22,7 @@ Result<> check_labels(const Job& job, const MapInfo& map) {
     return fail(Problem::bad_input,
                 "This map has more cells than a raster can hold ids for; cut out a part of it.");
   }
-  const Rect bounds = job.frame(map).bounds;
-  const uint64_t blocks =
-      divide_up(bounds.cols, labelled_block_side) * divide_up(bounds.rows, labelled_block_side);
-  if (blocks <= max_labelled_blocks) return {};
-  return fail(Problem::bad_input,
-              "A labelled map may have {0} blocks of {1} x {1} cells, and this one would have {2}; "
-              "choose a smaller --window.",
-              max_labelled_blocks, labelled_block_side, blocks);
+  return {};
 }
 
 }  // namespace

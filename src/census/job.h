@@ -42,10 +42,6 @@ struct PatchFilter {
 // What each cell of a labelled map says of its patch.
 enum class LabelWith { id, area, cells };
 
-// Whoever writes a labelled map remembers where each of its blocks lies.
-inline constexpr int64_t labelled_block_side = 512;
-inline constexpr uint64_t max_labelled_blocks = 1 << 21;
-
 // The members before `request` are the options of a census, which any analysis may borrow.
 struct Job {
   Connectivity connectivity = Connectivity::eight;

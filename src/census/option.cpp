@@ -44,9 +44,7 @@ Json describe(const Option& option) {
                {"help", option.help},      {"schema", option.type.schema}};
   if (!option.fallback.is_null()) json["default"] = option.fallback;
   if (option.is_required) json["required"] = true;
-  if (option.output != OutputKind::none) {
-    json["output"] = option.output == OutputKind::table ? "table" : "raster";
-  }
+  if (option.output != OutputKind::none) json["output"] = name_of(option.output);
   return json;
 }
 

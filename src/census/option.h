@@ -1,7 +1,6 @@
 // An option of a job, declared once.
 //
-//     const Option side{.name = "side", .type = whole_number(3, 511), .help = "The window's
-//     side."};
+//     const Option side{"side", whole_number(3, 511), "The side of the window, in cells."};
 //
 // An analysis lists its options (analyses/analysis.h). From that list come the check of a request,
 // the flags of the command line and `patchcensus describe`, from which `./dev generate` writes
@@ -35,6 +34,10 @@ struct OptionType {
 
 enum class OutputKind { none, table, raster };
 
+[[nodiscard]] inline const char* name_of(OutputKind kind) {
+  return kind == OutputKind::table ? "table" : "raster";
+}
+
 struct Option {
   std::string name;  // In JSON, Python and R.
   OptionType type;
@@ -49,7 +52,7 @@ struct Option {
   std::vector<std::string> examples;  // For --help to list.
   std::string other_flag;             // In place of the name with hyphens.
 
-  // If set, it copies the checked value to a member of Job. Otherwise, read it with Job::get.
+  // For a member of Job, which the census reads often. A new option is read with Job::get instead.
   std::function<void(const Json& value, Job& job)> store;
 
   // Such as --edge-depth. For an output, the flag that chooses its content, if there is a choice.

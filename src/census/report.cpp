@@ -167,6 +167,12 @@ std::string landscape_text(std::string_view opening, const Totals& totals, const
   return fmt::to_string(text);
 }
 
+}  // namespace
+
+void add_warnings(const std::vector<std::string>& sentences, Json& document) {
+  for (const std::string& each : sentences) document["warnings"].push_back(valid_text(each));
+}
+
 void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
   if (!json.contains("warnings")) json["warnings"] = Json::array();
   add_warnings(map.warnings, json);
@@ -174,12 +180,6 @@ void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
   if (job.patches) {
     json["run"]["map"] = {{"transform", map.transform}, {"crs", valid_text(map.crs_wkt)}};
   }
-}
-
-}  // namespace
-
-void add_warnings(const std::vector<std::string>& sentences, Json& document) {
-  for (const std::string& each : sentences) document["warnings"].push_back(valid_text(each));
 }
 
 Json report(const Totals& totals, const Job& job, const MapInfo& map,

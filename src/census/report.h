@@ -16,6 +16,9 @@ namespace patchcensus {
 
 void add_warnings(const std::vector<std::string>& sentences, Json& document);
 
+// What every result ends with: the warnings of its map, and the job as it was run.
+void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map);
+
 // The same for a job with regions. Their entries are kept as text, which takes a fifth of the
 // memory and needs no further work on its way from a worker to the user.
 class RegionReporter {

@@ -1,8 +1,7 @@
-// patchcensus patches, and patchcensus labels.
+// patchcensus download, and its short forms patches and labels.
 #include "api/remote_table.h"
 #include "cli/keep_freed_memory.h"
-#include "cli/label_file.h"
-#include "cli/patch_file.h"
+#include "cli/output_files.h"
 #include "cli/remote.h"
 #include "raster/table_metadata.h"
 #include "raster/vector/patch_point_writer.h"
@@ -14,25 +13,24 @@ namespace {
 
 struct Options {
   std::string id;
+  std::string output;
   std::string path;
   bool overwrite = false;
   bool wait = false;
 };
 
-Result<> await_job(ApiClient& client, const Options& options) {
-  TRY_ASSIGN(Json status, client.ask({.path = job_path(options.id)}));
+Result<> await_job(ApiClient& client, const Options& options, Json status) {
   if (options.wait) {
     TRY_ASSIGN(status, wait_for_job(client, status));
   }
   return check_done(status);
 }
 
-Result<> save_labels(ApiClient& client, const Options& options) {
-  TRY(check_label_path(options.path, options.overwrite));
-  TRY(await_job(client, options));
+Result<> save_raster(ApiClient& client, const Options& options) {
   TRY_ASSIGN(auto file, OutputFile::staged(options.path));
-  TRY(client.fetch_labels(options.id, [&](std::string_view bytes) { return file.write(bytes); }));
-  return finish_labels(file);
+  TRY(client.fetch_output(options.id, options.output,
+                          [&](std::string_view bytes) { return file.write(bytes); }));
+  return finish_raster(file);
 }
 
 using ByteSink = std::function<Result<>(std::string_view)>;
@@ -66,14 +64,13 @@ Result<> save_points(const RemoteTable& table, const std::string& path) {
   return as_bad_input(writer->finish());
 }
 
-Result<> save_patches(ApiClient& client, const Options& options) {
+Result<> save_table(ApiClient& client, const Options& options) {
   keep_freed_memory();
-  TRY(await_job(client, options));
   const bool to_stdout = options.path == "-";
   if (!to_stdout && !is_stream(options.path)) {
     TRY(check_not_overwriting(options.path, options.overwrite));
   }
-  TRY_ASSIGN(const RemoteTable table, RemoteTable::open(client, options.id));
+  TRY_ASSIGN(const RemoteTable table, RemoteTable::open(client, options.id, options.output));
   if (to_stdout) return copy_as_csv(table, write_to_stdout);
   const TableFormat format = table_format_of(options.path);
   if (format == TableFormat::points) return save_points(table, options.path);
@@ -83,27 +80,38 @@ Result<> save_patches(ApiClient& client, const Options& options) {
   return file.finish();
 }
 
-void add_download(CLI::App& command, const char* job_help, const char* file_help,
-                  Result<> (*save)(ApiClient&, const Options&)) {
-  const auto options = std::make_shared<Options>();
-  command.add_option("id", options->id, job_help)->required();
-  command.add_option("file", options->path, file_help)->required();
+// If the job has no such output, the server says how to ask for it.
+Result<> download(ApiClient& client, const Options& options) {
+  TRY_ASSIGN(const Json status, client.ask({.path = job_path(options.id)}));
+  const bool is_raster =
+      status.value("outputs", Json::object()).value(options.output, "") == "raster";
+  if (is_raster) TRY(check_raster_path(options.path, options.overwrite));
+  TRY(await_job(client, options, status));
+  return is_raster ? save_raster(client, options) : save_table(client, options);
+}
+
+void add_download(CLI::App& command, const std::string& output = "") {
+  const auto options = std::make_shared<Options>(Options{.output = output});
+  command.add_option("id", options->id, "A job that kept the output")->required();
+  if (output.empty()) {
+    command.add_option("output", options->output, "Its name, as in --keep-NAME")->required();
+  }
+  command
+      .add_option("file", options->path,
+                  "It appears only when whole. For a raster, .tif. For a table, .parquet,\n"
+                  ".csv, points as .gpkg, .fgb, .shp and so on, or - for CSV on stdout")
+      ->required();
   command.add_flag("--overwrite", options->overwrite, "Replace that file if it exists");
   command.add_flag("--wait", options->wait, "First wait for the job to end");
-  on_run_remote(command, [options, save](ApiClient& client) { return save(client, *options); });
+  on_run_remote(command, [options](ApiClient& client) { return download(client, *options); });
 }
 
 }  // namespace
 
 void add_download_commands(CLI::App& app) {
-  add_download(
-      *app.add_subcommand("patches", "Download a job's table of every patch"),
-      "A job submitted with --keep-patches",
-      "A .parquet or .csv file, points as .gpkg, .fgb, .shp and so on, or - for CSV on stdout",
-      save_patches);
-  add_download(*app.add_subcommand("labels", "Download a job's labelled map"),
-               "A job submitted with --keep-labels", "A .tif file, which appears only when whole",
-               save_labels);
+  add_download(*app.add_subcommand("download", "Download a table or a raster that a job kept"));
+  add_download(*app.add_subcommand("patches", "The same for the table of every patch"), "patches");
+  add_download(*app.add_subcommand("labels", "The same for the labelled map"), "labels");
 }
 
 }  // namespace patchcensus

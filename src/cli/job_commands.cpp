@@ -82,8 +82,10 @@ Result<> submit(ApiClient& client, const Options& options) {
   TRY_ASSIGN(const ResultDocument result, result_of(client, status));
   TRY(options.job.regions.save(std::move(layer), map, result));
   TRY(print_result(result, options.format));
-  if (job.patches) fmt::print(stderr, "For every patch: patchcensus patches {} FILE.parquet\n", id);
-  if (job.labels) fmt::print(stderr, "For the labelled map: patchcensus labels {} FILE.tif\n", id);
+  for (const auto& [name, kind] : outputs_asked_for(job)) {
+    fmt::print(stderr, "For its {}: patchcensus download {} {} FILE.{}\n", name_of(kind), id, name,
+               kind == OutputKind::table ? "parquet" : "tif");
+  }
   return {};
 }
 

@@ -1,9 +1,10 @@
 #include "cli/print_result.h"
 
+#include <fmt/ranges.h>
 #include <cmath>
 
 #include "base/csv.h"
-#include "cli/table.h"
+#include "cli/result_tables.h"
 #include "metrics/catalogue.h"
 
 namespace patchcensus {
@@ -20,19 +21,24 @@ std::string tidy_rows(const Json& result, const std::string& more = "") {
                          value.is_null() ? "NA" : value.dump(), more);
     }
   };
-  for (const Json& each : result.at("classes")) add(each, "class", each.at("class").dump());
+  for (const Json& each : result.value("classes", Json::array()))
+    add(each, "class", each.at("class").dump());
   add(result.at("landscape"), "landscape", "NA");
   return csv;
 }
 
-std::string cell_text(const Json& metrics, const std::string& name) {
-  if (!metrics.contains(name)) return "";
-  const Json& value = metrics.at(name);
+std::string value_text(const Json& value) {
+  if (!value.is_number() && !value.is_null())
+    return value.is_string() ? value.get<std::string>() : value.dump();
   if (value.is_null()) return "n/a";
   if (value.is_number_integer()) return with_commas(value, 0);
   const double size = std::abs(value.get<double>());
   if (size > 0 && size < 0.00005) return fmt::format("{:.1e}", value.get<double>());
   return with_commas(value, size < 10'000 ? 4 : 0);
+}
+
+std::string cell_text(const Json& metrics, const std::string& name) {
+  return metrics.contains(name) ? value_text(metrics.at(name)) : "";
 }
 
 std::vector<const Metric*> shown_metrics(const Json& result) {
@@ -136,6 +142,25 @@ Result<> print_regions(const ResultDocument& result, const std::string& format) 
   return {};
 }
 
+// Of any analysis but the census. CSV is the tidy table if there are metrics, or else the first.
+std::string text_of_other_kind(const Json& result, const std::string& format) {
+  std::string text;
+  if (format == "table") {
+    for (const auto& rows : tables_in(result, value_text)) text += format_table(rows, "") + '\n';
+    return text + fmt::format("In {:.2f} s\n", result.at("run").value("seconds", 0.0));
+  }
+  if (result.contains("landscape")) return fmt::format("{}\n{}", tidy_header, tidy_rows(result));
+  const auto tables = tables_in(result, [](const Json& value) {
+    return value.is_null()     ? "NA"
+           : value.is_string() ? csv_field(value.get<std::string>())
+                               : value.dump();
+  });
+  for (size_t i = 0; !tables.empty() && i < tables[0].size(); ++i) {
+    text += fmt::format("{}\n", fmt::join(tables[0][i], ","));
+  }
+  return text;
+}
+
 }  // namespace
 
 void add_format_option(CLI::App& command, std::string& format) {
@@ -150,6 +175,8 @@ Result<> print_result(const ResultDocument& result, const std::string& format) {
   print_warnings(warnings_of(result));
   if (!result.regions.empty()) return print_regions(result, format);
   if (format == "json") return print_to_stdout(json.dump(1) + '\n');
+  if (json.contains(Json::json_pointer("/run/job/kind")))
+    return print_to_stdout(text_of_other_kind(json, format));
   if (format == "csv") return print_to_stdout(fmt::format("{}\n{}", tidy_header, tidy_rows(json)));
   return print_to_stdout(as_table(json));
 }

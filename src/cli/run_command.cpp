@@ -6,8 +6,7 @@
 #include "census/region_job.h"
 #include "cli/job_options.h"
 #include "cli/keep_freed_memory.h"
-#include "cli/label_file.h"
-#include "cli/patch_file.h"
+#include "cli/output_files.h"
 #include "cli/print_result.h"
 #include "cli/progress_bar.h"
 #include "cli/raster_options.h"
@@ -27,26 +26,18 @@ struct RunOptions {
   int threads = 1;
 };
 
-// Null if none was asked for.
-Result<std::unique_ptr<PatchFile>> patch_file(const RunOptions& options, const MapInfo& map,
-                                              const Job& job) {
-  if (!job.patches) return nullptr;
-  const std::string& path = options.job.files().at("patches");
-  if (options.job.regions.has_output() && are_one_file(path, options.job.regions.output_path())) {
-    return fail(Problem::bad_input,
-                "--patches and --regions-out each write a whole file; give them different names.");
+Result<> check_files_differ(const JobOptions& job) {
+  auto files = job.files();
+  if (job.regions.has_output()) files["regions_out"] = job.regions.output_path();
+  for (auto first = files.begin(); first != files.end(); ++first) {
+    for (auto second = std::next(first); second != files.end(); ++second) {
+      if (!are_one_file(first->second, second->second)) continue;
+      return fail(Problem::bad_input,
+                  "{} and {} each write a whole file; give them different names.",
+                  flag_named(first->first), flag_named(second->first));
+    }
   }
-  TRY(check_not_overwriting(path, options.overwrite));
-  return PatchFile::create(path, map, job.table_form(map));
-}
-
-// Null if none was asked for.
-Result<std::unique_ptr<LabelFile>> label_file(const RunOptions& options, const MapInfo& map,
-                                              const Job& job) {
-  if (!job.labels) return nullptr;
-  const std::string& path = options.job.files().at("labels");
-  TRY(check_label_path(path, options.overwrite));
-  return LabelFile::create(path, label_layout(job, map), map);
+  return {};
 }
 
 struct PlacedRegions {
@@ -75,16 +66,14 @@ Result<ResultDocument> take_census(const RunOptions& options, const ClassWatcher
                                    const Job& job, const Maps& maps) {
   const MapInfo& map = watcher.source().info();
   TRY_ASSIGN(PlacedRegions placed, place_regions(options, map, job));
-  TRY_ASSIGN(const auto labels, label_file(options, map, job));
-  TRY_ASSIGN(const auto patches, patch_file(options, map, job));
   Inputs inputs{job, borrowed(watcher.source()), placed.set, [&] { return watcher.absent(); }};
   inputs.further_maps.assign(maps.begin() + 1, maps.end());
   if (options.reference) inputs.polygons = std::move(placed.regions);
-  if (labels)
-    inputs.sinks.fragments = [&](const LabelFragment& fragment) { return labels->write(fragment); };
-  if (patches) {
-    inputs.sinks.patches = [&](auto& region, auto some) { return patches->write(some, region); };
-    inputs.sinks.batches = [&](auto& region, auto& some) { return patches->write(some, region); };
+  TRY(check_files_differ(options.job));
+  OutputFiles files;
+  for (const auto& [name, form] : output_forms(inputs)) {
+    TRY_ASSIGN(inputs.outputs[name],
+               files.add(options.job.files().at(name), form, map, options.overwrite));
   }
   std::optional<ProgressBar> bar;
   const PassListener show = [&](const char* activity, uint64_t cells) {
@@ -93,8 +82,7 @@ Result<ResultDocument> take_census(const RunOptions& options, const ClassWatcher
   TRY_ASSIGN(auto result, options.reference ? analysis_of(job).verify(inputs, show)
                                             : run_locally(inputs, options.threads, show));
   for (const auto& each : maps) TRY(each->check_unchanged());  // Before any output file appears.
-  if (patches) TRY(patches->finish());
-  if (labels) TRY(labels->finish());
+  TRY(files.finish());
   if (placed.set) TRY(options.job.regions.save(std::move(placed.layer), map, result));
   return result;
 }

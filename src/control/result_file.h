@@ -1,5 +1,4 @@
-// The head of a job's result: the one object that names all its parts, and those of its patch
-// table.
+// The head of a job's result: the one object that names all its parts, and those of its outputs.
 #pragma once
 
 #include <string>
@@ -13,8 +12,7 @@ namespace patchcensus {
 struct ResultFile {
   std::string document;  // JSON, served as it is, so every node gives the same bytes.
 
-  // Ends with the footer. Empty if the job kept no table.
-  std::vector<TablePart> table;
+  std::vector<StoredOutput> outputs;
 
   // The regions, which the document lacks.
   RegionEntries entries;
@@ -26,12 +24,5 @@ struct ResultFile {
 
 // An object that is missing or altered is Problem::damaged, and the sentence names it.
 [[nodiscard]] Result<ResultFile> read_result(Store& store, const std::string& folder);
-
-// The part's bytes within the Parquet file.
-[[nodiscard]] Result<std::string> read_table_part(Store& store, const TablePart& part);
-
-// It has a row group for each part but the last. Requires: `table` is not empty.
-[[nodiscard]] Result<ParquetFooter> read_table_footer(Store& store,
-                                                      const std::vector<TablePart>& table);
 
 }  // namespace patchcensus

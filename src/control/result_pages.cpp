@@ -1,5 +1,8 @@
 #include "control/result_pages.h"
 
+#include "base/first_error.h"
+#include "base/in_parallel.h"
+
 #include <numeric>
 
 #include "base/compression.h"
@@ -57,9 +60,16 @@ Result<> ResultPages::fill(Store& store, size_t page, size_t part, char* text) c
   return copy_entries(entries_.parts[part].blocks, compressed, page, text);
 }
 
-Result<std::string> ResultPages::read_page(Store& store, size_t page) const {
+Result<std::string> ResultPages::read_page(Store& store, size_t page, size_t at_once) const {
   TRY_ASSIGN(std::string text, begin_page(page));
-  for (const size_t part : parts_of(page)) TRY(fill(store, page, part, text.data()));
+  const std::vector<size_t> parts = parts_of(page);
+  FirstError error;
+  in_parallel(at_once, parts.size(), [&](const auto& next) {
+    for (auto i = next(); i && !error.failed(); i = next()) {
+      error.note(fill(store, page, parts[*i], text.data()));
+    }
+  });
+  TRY(error.result());
   return text;
 }
 

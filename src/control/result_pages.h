@@ -23,6 +23,10 @@ class ResultPages {
   [[nodiscard]] size_t size() const { return page_starts_.size() - 1; }
   [[nodiscard]] uint64_t total_bytes() const { return offsets_.back() + ending_.size(); }
 
+  // The whole of one page, from so many parts at a time.
+  [[nodiscard]] Result<std::string> read_page(Store& store, size_t page, size_t at_once = 1) const;
+
+ private:
   // All of the page but the entries that are in parts.
   [[nodiscard]] Result<std::string> begin_page(size_t page) const;
 
@@ -32,10 +36,6 @@ class ResultPages {
   // Blocks on the store. Different parts may fill the same `text` at the same time.
   [[nodiscard]] Result<> fill(Store& store, size_t page, size_t part, char* text) const;
 
-  // The whole of one page, from one part after another.
-  [[nodiscard]] Result<std::string> read_page(Store& store, size_t page) const;
-
- private:
   [[nodiscard]] bool is_on_page(const EntryInfo& entry, size_t page) const;
   [[nodiscard]] bool is_on_page(const EntryBlock& block, size_t page) const;
   Result<> copy_entries(const std::vector<EntryBlock>& blocks, std::string_view compressed,

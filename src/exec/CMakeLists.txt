@@ -1,1 +1,1 @@
-add_layer(exec census)
+add_layer(exec outputs)

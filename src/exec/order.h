@@ -7,7 +7,7 @@
 
 #include "base/json.h"
 #include "census/region_entries.h"
-#include "table/table_part.h"
+#include "outputs/stored_output.h"
 
 namespace patchcensus {
 
@@ -27,8 +27,8 @@ struct Outcome {
   // A census's whole result, with `run.core_seconds` and more in `run`. After an import, which has
   // made the map durable and whole in its folder: {"size": [cols, rows], "bytes", "run"}.
   Json document = Json::object();
-  std::vector<TablePart> table;
-  RegionEntries entries;  // With regions, the document lacks these.
+  std::vector<StoredOutput> outputs;  // Those that the pass has completed.
+  RegionEntries entries;              // With regions, the document lacks these.
 
   // If set, the job goes on with another pass, which is told this. Every task carries it.
   std::optional<std::string> next_pass;
@@ -36,7 +36,7 @@ struct Outcome {
   // A job's outcome is that of all its passes together.
   void add(Outcome later) {
     document.update(later.document, /*merge_objects=*/true);
-    table.insert(table.end(), later.table.begin(), later.table.end());
+    std::ranges::move(later.outputs, std::back_inserter(outputs));
     entries = std::move(later.entries);
     next_pass = std::move(later.next_pass);
   }

@@ -16,11 +16,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroundUnits, area_m2, length_m,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CellSize, width_m, height_m, known, ground)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Activity, progress, waiting_for, age_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BoundMap, name, version, folder)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, id, user, kind, analysis, maps, map_name,
-                                                request, request_key, request_omits, submitted_ms,
-                                                input_folder, replaces, driver, takeovers, state,
-                                                ended_ms, ended_clock_ms, attempt, expired,
-                                                due_clock_ms, error, cancelled, retry_key,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, id, user, kind, analysis, maps, outputs,
+                                                map_name, request, request_key, request_omits,
+                                                submitted_ms, input_folder, replaces, driver,
+                                                takeovers, state, ended_ms, ended_clock_ms, attempt,
+                                                expired, due_clock_ms, error, cancelled, retry_key,
                                                 upload_bytes, regions_key, crashes, reserved_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MapRecord, name, owner, version, folder, shape,
                                                 cell, transform, size_bytes, imported_ms, accepted)

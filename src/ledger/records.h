@@ -17,8 +17,8 @@
 
 namespace patchcensus {
 
-// Each kind has its own slots on a control node, so none waits behind another. Every analysis
-// counts as a census here.
+// Each kind has its own slots on a control node, so none waits behind another.
+// Every analysis counts as a census here.
 enum class JobKind { census, small_census, import };
 
 enum class JobState { pending, done, failed };
@@ -26,8 +26,7 @@ enum class JobState { pending, done, failed };
 // What an import may do if its name is in use.
 enum class Replaces { nothing, own_map, any_map };
 
-// The version of a map that had this name when a job was submitted. It is kept while that is
-// pending.
+// The version that had this name when a job was submitted. It is kept while the job is pending.
 struct BoundMap {
   std::string name;
   std::string version;
@@ -42,9 +41,9 @@ struct JobRecord {
   std::vector<BoundMap> maps;  // Those that an analysis reads.
   std::string map_name;        // The first of those, or the one that an import makes.
   std::string request;         // JSON: an analysis's options, or an import's source.
-  std::string
-      request_key;  // If that is long: where all of it is. See control/admission/long_requests.h.
-  std::vector<std::string> request_omits;  // The members that are only there.
+  std::string request_key;     // If that is long: where all of it is. See long_requests.h.
+  std::vector<std::string> request_omits;      // The members that are only there.
+  std::map<std::string, std::string> outputs;  // By name: "table" or "raster".
   int64_t submitted_ms = 0;
   std::string retry_key;  // Of its RetryRecord, if it has one.
 

@@ -1,1 +1,1 @@
-add_layer(paint census raster)
+add_layer(paint outputs)

@@ -12,7 +12,7 @@ namespace {
 constexpr int halvings = 8;
 
 // Of what is labeled at once.
-int64_t canvas_side(const LabelLayout& layout) {
+int64_t canvas_side(const RasterLayout& layout) {
   return 2 * layout.block_side;
 }
 
@@ -23,7 +23,7 @@ struct Cutting {
 
 class Painter {
  public:
-  Painter(const CellSource& source, const Job& job, const LabelLayout& layout,
+  Painter(const CellSource& source, const Job& job, const RasterLayout& layout,
           const PaintHooks& hooks)
       : source_(source),
         job_(bare(job)),
@@ -102,12 +102,12 @@ class Painter {
     Findings unused;
     const Summary patches = labeler.find_patches(cells, canvas_rect, frame_, unused);
     TRY_ASSIGN(const auto labels, labels_within(patches, rim, frame_, label_of_));
-    thread_local Canvas canvas;
+    thread_local Canvas<double> canvas;
     canvas.rect = canvas_rect;
-    canvas.labels.resize(canvas_rect.cell_count());
+    canvas.values.resize(canvas_rect.cell_count());
     const Scan& scan = labeler.scan();
     for (int64_t y = 0; y < canvas_rect.rows; ++y) {
-      double* const row = &canvas.labels[y * canvas_rect.cols];
+      double* const row = &canvas.values[y * canvas_rect.cols];
       for (uint32_t run = scan.first_run[y], end = scan.first_run[y + 1]; run < end; ++run) {
         const uint32_t patch = labeler.patch_of_run(run);
         std::fill(row + scan.run_col[run],
@@ -118,7 +118,7 @@ class Painter {
     return deliver(compress_canvas(canvas, layout_), canvas_rect);
   }
 
-  Result<> deliver(const LabelFragment& fragment, const Rect& rect) const {
+  Result<> deliver(const RasterFragment& fragment, const Rect& rect) const {
     if (hooks_.progress) hooks_.progress(rect.cell_count());
     return hooks_.fragments(fragment);
   }
@@ -126,7 +126,7 @@ class Painter {
   const CellSource& source_;
   Job job_;
   Frame frame_;
-  const LabelLayout& layout_;
+  const RasterLayout& layout_;
   LabelOfPatch label_of_;
   int64_t canvas_side_;
   const PaintHooks& hooks_;
@@ -134,13 +134,13 @@ class Painter {
 
 }  // namespace
 
-Shape painting_chunk(const CellSource& source, const LabelLayout& layout) {
+Shape painting_chunk(const CellSource& source, const RasterLayout& layout) {
   const Shape stored = source.chunk_shape();
   const int64_t side = canvas_side(layout);
   return {divide_up(stored.cols, side) * side, divide_up(stored.rows, side) * side};
 }
 
-Result<> paint_rect(const CellSource& source, const Job& job, const LabelLayout& layout,
+Result<> paint_rect(const CellSource& source, const Job& job, const RasterLayout& layout,
                     const Rect& rect, RimLabels rim, const PaintHooks& hooks) {
   return Painter(source, job, layout, hooks).paint(rect, std::move(rim));
 }

@@ -9,8 +9,9 @@
 #pragma once
 
 #include "grid/source.h"
-#include "paint/fragment.h"
+#include "outputs/fragment.h"
 #include "paint/hand_down.h"
+#include "paint/layout.h"
 
 namespace patchcensus {
 
@@ -21,12 +22,12 @@ struct PaintHooks {
 };
 
 // What is read at once: one canvas, or a row of them from a file in strips.
-[[nodiscard]] Shape painting_chunk(const CellSource& source, const LabelLayout& layout);
+[[nodiscard]] Shape painting_chunk(const CellSource& source, const RasterLayout& layout);
 
 // It gives the same fragments in the same order each time.
 // Requires: `rect` is made of whole blocks, as far as the bounds allow.
 [[nodiscard]] Result<> paint_rect(const CellSource& source, const Job& job,
-                                  const LabelLayout& layout, const Rect& rect, RimLabels rim,
+                                  const RasterLayout& layout, const Rect& rect, RimLabels rim,
                                   const PaintHooks& hooks);
 
 }  // namespace patchcensus

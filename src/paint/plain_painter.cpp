@@ -7,7 +7,7 @@
 
 namespace patchcensus {
 
-Result<> paint_plainly(const CellSource& source, const Job& job, const LabelLayout& layout,
+Result<> paint_plainly(const CellSource& source, const Job& job, const RasterLayout& layout,
                        const PaintHooks& hooks) {
   std::unordered_map<Place, double> labels;
   const auto note = [&](std::span<const Patch> patches) {
@@ -23,11 +23,11 @@ Result<> paint_plainly(const CellSource& source, const Job& job, const LabelLayo
     return Result<>();
   }));
 
-  Canvas band{{bounds.col, bounds.row, bounds.cols, 0}};
+  Canvas<double> band{{bounds.col, bounds.row, bounds.cols, 0}};
   return for_each_row(source, job, [&](const std::vector<Code>& codes) -> Result<> {
     const std::vector<Place> names = namer.add_row(codes);
     for (size_t x = 0; x < codes.size(); ++x) {
-      band.labels.push_back(codes[x] == no_data ? no_label : labels[names[x]]);
+      band.values.push_back(codes[x] == no_data ? no_label : labels[names[x]]);
     }
     if (hooks.progress) hooks.progress(codes.size());
     if (++band.rect.rows < layout.block_side && band.rect.end_row() < bounds.end_row()) return {};

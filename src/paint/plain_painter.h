@@ -7,6 +7,6 @@ namespace patchcensus {
 
 // The same cells as paint_rect gives for the whole of the bounds. It keeps every patch in memory.
 [[nodiscard]] Result<> paint_plainly(const CellSource& source, const Job& job,
-                                     const LabelLayout& layout, const PaintHooks& hooks);
+                                     const RasterLayout& layout, const PaintHooks& hooks);
 
 }  // namespace patchcensus

@@ -24,12 +24,12 @@ Result<Json> projjson_of(const std::string& wkt) {
 
 }  // namespace
 
-Result<TableMetadata> table_metadata(const TableForm& form) {
-  const Json map = {{"transform", form.transform}, {"crs", valid_text(form.crs_wkt)}};
-  TableMetadata metadata{{map_key, map.dump()}};
-  if (!form.points) return metadata;
+Result<TableMetadata> table_metadata(const TableSchema& schema, const MapInfo& map) {
+  const Json place = {{"transform", map.transform}, {"crs", valid_text(map.crs_wkt)}};
+  TableMetadata metadata{{map_key, place.dump()}};
+  if (std::ranges::count(schema, ColumnType::point, &TableColumn::type) == 0) return metadata;
   Json column = {{"encoding", "WKB"}, {"geometry_types", Json::array({"Point"})}};
-  TRY_ASSIGN(column["crs"], projjson_of(form.crs_wkt));
+  TRY_ASSIGN(column["crs"], projjson_of(map.crs_wkt));
   const Json geo = {
       {"version", "1.1.0"}, {"primary_column", "geometry"}, {"columns", {{"geometry", column}}}};
   metadata["geo"] = geo.dump();

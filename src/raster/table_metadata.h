@@ -1,4 +1,4 @@
-// The key-value metadata of a patch table's Parquet file, which say where its map lies.
+// The key-value metadata of a table's Parquet file, which say where its map lies.
 //
 // "patchcensus" is always there: {"transform": GDAL's six numbers, "crs": WKT or ""}. A table with
 // points also has "geo", as GeoParquet 1.1 defines it.
@@ -6,14 +6,15 @@
 
 #include <map>
 
-#include "table/patch_columns.h"
+#include "grid/map_info.h"
+#include "table/schema.h"
 
 namespace patchcensus {
 
 using TableMetadata = std::map<std::string, std::string>;
 
 // Loads GDAL only for a table with points on a map with a CRS.
-[[nodiscard]] Result<TableMetadata> table_metadata(const TableForm& form);
+[[nodiscard]] Result<TableMetadata> table_metadata(const TableSchema& schema, const MapInfo& map);
 
 // Has only the transform and the CRS.
 [[nodiscard]] Result<MapInfo> map_of_table(const TableMetadata& metadata);

@@ -88,11 +88,11 @@ def test_the_kept_files_come_whole_or_in_chunks_and_go_with_the_result(tmp_path,
     table = result.patches()
     assert len(table) == result.landscape["np"].item() > 100
     pd.testing.assert_frame_equal(pd.concat(result.patches(chunksize=100)), table)
-    result.save_labels("ids.tif")
+    result.save("labels", "ids.tif")
     ids, cells = np.unique(gdal.Open("ids.tif").ReadAsArray(), return_counts=True)
     assert dict(zip(ids, cells)) == dict(zip(table["row"] * 150 + table["col"] + 1, table["cells"]))
     with pytest.raises(patchcensus.BadInput, match="overwrite"):
-        result.save_labels("ids.tif")
+        result.save("labels", "ids.tif")
     del result
     gc.collect()
     assert os.listdir(tmp_path) == ["ids.tif"]

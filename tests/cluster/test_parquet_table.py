@@ -13,7 +13,7 @@ def with_table(cluster, folder):
     cluster.wait(cluster.submit_synth("land", (3000, 2000), "percolation"))
     cluster.job = cluster.submit({"raster": "land", "connectivity": 4, "patches": True})
     cluster.wait(cluster.job)
-    cluster.path = f"/v1/jobs/{cluster.job}/patches.parquet"
+    cluster.path = f"/v1/jobs/{cluster.job}/outputs/patches.parquet"
     cluster.table = cluster.request("GET", cluster.path).content
     cluster.csv = folder / "served.csv"
     cluster.csv.write_bytes(cluster.request("GET", f"/v1/jobs/{cluster.job}/patches").content)
@@ -101,7 +101,7 @@ def test_a_damaged_part_is_named_and_leaves_no_file(shared, tmp_path):
             outcome = shared.run("patches", shared.job, tmp_path / "p.parquet", check=False)
             assert outcome.returncode == 1 and file.name in outcome.stderr
             with pytest.raises(patchcensus.Error, match=file.name):
-                result.save_patches(tmp_path / "p.parquet")
+                result.save("patches", tmp_path / "p.parquet")
             assert list(tmp_path.iterdir()) == []
             assert file.name in problem(shared.request("GET", shared.path + "?check=1"), 500)
             try:
@@ -118,7 +118,7 @@ def test_downloads_go_round_a_node_that_is_frozen(cluster, tmp_path, monkeypatch
     monkeypatch.setattr("patchcensus.ranges.RANGE_BYTES", 200_000)
     cluster.freeze("control-1")
     cluster.run("patches", cluster.job, tmp_path / "p.csv")
-    result.save_patches(tmp_path / "p.parquet")
+    result.save("patches", tmp_path / "p.parquet")
     cluster.thaw("control-1")
     assert (tmp_path / "p.csv").read_bytes() == cluster.csv.read_bytes()
     assert (tmp_path / "p.parquet").read_bytes() == cluster.table

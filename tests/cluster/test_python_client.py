@@ -81,7 +81,7 @@ def test_the_same_arguments_give_the_same_tables_here_and_there(shared, tmp_path
     pd.testing.assert_frame_equal(pd.concat(there.patches(chunksize=999)), there.patches())
 
     for name, result in (("here.tif", here), ("there.tif", there)):
-        result.save_labels(tmp_path / name)
+        result.save("labels", tmp_path / name)
     first, second = (gdal.Open(str(path)).ReadAsArray() for path in tmp_path.iterdir())
     assert (first == second).all()
 

@@ -131,7 +131,7 @@ Seeds region_answer_seeds() {
     EntryWriter entries(store, "job/");
     RegionSummarizer summarizer = summarizer_into(entries);
     seeds.push_back(encode(RegionAnswer{summarize_half(summarizer, west_half),
-                                        {{"job/1.patches", 1, 2, {3, {{2, 4, 1, 0, "a", "z"}}}}},
+                                        {{"patches", {{1, 2, 3, "index"}}}},
                                         entries.finish(max_inline_bytes).value()}));
   }
   return seeds;

@@ -3,6 +3,7 @@
 #include "control/result_pages.h"
 #include "control/scheduling/live_parts.h"
 #include "fuzz/target.h"
+#include "outputs/file_frame.h"
 #include "packed/overview.h"
 #include "paint/stored.h"
 #include "store/memory_store.h"
@@ -32,7 +33,7 @@ MemoryStore stored_result() {
   CHECK(first.add(1, "{}") && rest.add(first.finish(0).value()) && rest.add(0, "{}") &&
             rest.add(2, "{}") &&
             write_result(store, "job/",
-                         {"{}", {{"job/1.patches", 1, 2, {3}}}, rest.finish(99).value()}),
+                         {"{}", {{"patches", OutputKind::table, "job/", "PAR1", {{1, 2, 3}}}}, rest.finish(99).value()}),
         "no result was written");
   return store;
 }
@@ -66,14 +67,12 @@ const Frame around_labelled{.bounds = {0, 0, 50, 20}};
 MemoryStore labelled_map() {
   MemoryStore store;
   const StoredLabels stored(store, "job/");
-  const LabelLayout layout{labelled, least_block_side};
-  const FragmentName fragment = stored.put_fragment(compress_uniform(labelled, 7, layout)).value();
   Findings findings;
   std::vector<Summary> summaries;
   for (const Rect& half : halves) {
     summaries.push_back(label_uniform(1, half, around_labelled, findings));
   }
-  CHECK(stored.put_index({.layout = layout, .fragments = {fragment}}) &&
+  CHECK(
             stored.put_rim(labelled, {7}) && stored.put_summaries(labelled, summaries),
         "no labelled map was written");
   return store;
@@ -88,17 +87,28 @@ void run_labels(std::string_view input) {
   if (rim && summaries) {
     (void)hand_down(*rim, *summaries, {0, 1}, around_labelled, [](const Patch&) { return 1; });
   }
-  const auto index = stored.index();
-  if (!index) return;
-  TiffAssembly assembly(index->layout, index->geo_tags);
-  for (const FragmentName& name : index->fragments) {
-    if (const auto fragment = stored.fragment(name, index->layout)) assembly.add(*fragment);
-  }
-  (void)assembly.closing();
 }
 
 Seeds label_seeds() {
   return contents_of(labelled_map());
+}
+
+const RasterLayout raster{labelled, least_block_side};
+
+// The parts that a worker lists in its answer.
+void run_output_parts(std::string_view input) {
+  Reader in(input);
+  for (const auto& [name, parts] : read_output_parts(in)) {
+    (void)closing_of(raster, {}, parts);
+    (void)closing_of(TableSchema{{"cells"}}, {}, parts);
+  }
+}
+
+Seeds output_part_seeds() {
+  Writer out;
+  write(out, OutputParts{{"labels", {part_of(compress_uniform(labelled, 7, raster))}},
+                         {"patches", {part_of(RowGroupInfo{3, {{2, 4, 1, 0, "a", "z"}}})}}});
+  return {out.take()};
 }
 
 constexpr Shape pictured{200, 130};
@@ -130,6 +140,7 @@ std::vector<Decoder> result_targets() {
   return {{"result", run_result, result_seeds},
           {"live_parts", run_live_parts, live_part_seeds},
           {"labels", run_labels, label_seeds},
+          {"output_parts", run_output_parts, output_part_seeds},
           {"pictures", run_picture, picture_seeds}};
 }
 

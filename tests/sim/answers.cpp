@@ -9,10 +9,10 @@
 
 #include "control/result_pages.h"
 #include "packed/packed_map.h"
-#include "paint/stored.h"
 #include "regions/region_warnings.h"
 #include "support/label_cells.h"
 #include "support/parquet_file.h"
+#include "support/tiff_tiles.h"
 
 namespace patchcensus::sim {
 namespace {
@@ -31,15 +31,22 @@ std::multiset<std::string_view> lines_of(const std::string& csv) {
   return {lines.begin(), lines.end()};
 }
 
-// Reads the parts as the one Parquet file that a client would get.
-Result<> check_table(Store& store, const std::vector<TablePart>& parts, const Job& job,
-                     const MapInfo& map, const std::string& expected_rows) {
-  if (!job.patches && parts.empty()) return {};
-  std::string file(parquet_magic);
-  for (const TablePart& part : parts) {
-    TRY_ASSIGN(const std::string bytes, read_table_part(store, part));
+// The file that a client would get. Empty if the job has no such output.
+Result<std::string> file_of(Store& store, const ResultFile& result, const std::string& name) {
+  const auto output = std::ranges::find(result.outputs, name, &StoredOutput::name);
+  if (output == result.outputs.end()) return "";
+  std::string file = output->head;
+  for (const OutputPart& part : output->parts) {
+    TRY_ASSIGN(const std::string bytes, output->read_part(store, part));
     file += bytes;
   }
+  return file;
+}
+
+Result<> check_table(Store& store, const ResultFile& result, const Job& job,
+                     const MapInfo& map, const std::string& expected_rows) {
+  TRY_ASSIGN(const std::string file, file_of(store, result, "patches"));
+  if (!job.patches && file.empty()) return {};
   TRY_ASSIGN(const std::string csv, csv_of_parquet(file));
   const std::string expected = csv_header(patch_schema(job.table_form(map))) + expected_rows;
   if (job.patches && lines_of(csv) == lines_of(expected)) return {};
@@ -47,14 +54,12 @@ Result<> check_table(Store& store, const std::vector<TablePart>& parts, const Jo
               lines_of(csv).size(), lines_of(expected).size());
 }
 
-Result<> check_labels(const StoredLabels& stored, const Job& job, const CellSource& map) {
-  TRY_ASSIGN(const LabelIndex index, stored.index());
-  LabelCells cells(index.layout);
-  for (const FragmentName& name : index.fragments) {
-    TRY_ASSIGN(const LabelFragment fragment, stored.fragment(name, index.layout));
-    cells.add(fragment);
-  }
-  const LabelLayout layout = label_layout(job, map.info(), index.layout.block_side);
+Result<> check_labels(Store& store, const ResultFile& result, const Job& job, const CellSource& map) {
+  TRY_ASSIGN(const std::string file, file_of(store, result, "labels"));
+  TRY_ASSIGN(const TiffTiles tiff, tiles_of_tiff(file));
+  const RasterLayout layout = label_layout(job, map.info(), tiff.block_side);
+  LabelCells cells(layout);
+  cells.add(tiff.fragment);
   if (cells == plain_labels(map, job, layout)) return {};
   return fail(Problem::failed, "the labelled map is not the plain labeler's");
 }
@@ -94,7 +99,7 @@ Result<> check_regions(Store& store, const std::string& folder, const ResultFile
   add_warnings(warnings_about_classes(job, absent, nullptr), expected.json);
   TRY_ASSIGN(const std::string text, text_of(store, folder, result));
   TRY(check_document(text, Json::parse(to_text(expected.json, expected.regions))));
-  return check_table(store, result.table, job, map.info(), expected_rows);
+  return check_table(store, result, job, map.info(), expected_rows);
 }
 
 }  // namespace
@@ -115,8 +120,8 @@ Result<> check_census(Store& store, const std::string& result_folder, const Requ
   TRY_ASSIGN(const Totals totals, run_reference(watcher.source(), job, {.patches = keep}));
   TRY_ASSIGN(const auto absent, watcher.absent());
   TRY(check_document(result.document, report(totals, job, map.info(), absent)));
-  if (job.labels) TRY(check_labels({store, result_folder}, job, map));
-  return check_table(store, result.table, job, map.info(),
+  if (job.labels) TRY(check_labels(store, result, job, map));
+  return check_table(store, result, job, map.info(),
                      csv_of(patches, job.table_form(map.info())));
 }
 

@@ -10,15 +10,15 @@ namespace patchcensus {
 
 class LabelCells {
  public:
-  explicit LabelCells(const LabelLayout& layout)
+  explicit LabelCells(const RasterLayout& layout)
       : labels(layout.bounds.cell_count()), layout_(layout) {}
 
-  void add(const LabelFragment& fragment) {
+  void add(const RasterFragment& fragment) {
     blocks += fragment.blocks;
-    for (const LabelFragment::Tile& tile : fragment.tiles) {
+    for (const RasterFragment::Tile& tile : fragment.tiles) {
       if (tile.number >= layout_.blocks_in(layout_.bounds)) continue;  // Of an overview.
       const char* bytes = &fragment.data[tile.offset_bytes];
-      layout_.is_float ? unpack<double>(tile, bytes) : unpack<uint32_t>(tile, bytes);
+      with_value_type(layout_.type, [&](auto zero) { unpack<decltype(zero)>(tile, bytes); });
     }
   }
 
@@ -31,7 +31,7 @@ class LabelCells {
 
  private:
   template <class Value>
-  void unpack(const LabelFragment::Tile& tile, const char* bytes) {
+  void unpack(const RasterFragment::Tile& tile, const char* bytes) {
     const int64_t side = layout_.block_side;
     std::vector<Value> values(side * side);
     const size_t size = values.size() * sizeof(Value);
@@ -47,12 +47,12 @@ class LabelCells {
     }
   }
 
-  LabelLayout layout_;
+  RasterLayout layout_;
 };
 
-inline LabelCells plain_labels(const CellSource& map, const Job& job, const LabelLayout& layout) {
+inline LabelCells plain_labels(const CellSource& map, const Job& job, const RasterLayout& layout) {
   LabelCells cells(layout);
-  const auto keep = [&](const LabelFragment& fragment) {
+  const auto keep = [&](const RasterFragment& fragment) {
     cells.add(fragment);
     return Result<>();
   };

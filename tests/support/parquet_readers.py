@@ -73,7 +73,7 @@ def check_result(result, csv):
     assert_same_rows(table, csv)
     assert table["row"].dtype == "int64"
     pd.testing.assert_frame_equal(pd.concat(result.patches(chunksize=10_000)), table)
-    result.save_patches("saved.parquet")
+    result.save("patches", "saved.parquet")
     assert_same_rows(pd.read_parquet("saved.parquet"), csv)
 
 

@@ -17,6 +17,13 @@ Result<Cost> check(const Job& job, std::span<const MapInfo> /*maps*/) {
   return Cost{job.edge_depth > 0 ? cost_of_cores + job.edge_depth : 1};
 }
 
+OutputForms outputs(const Inputs& inputs) {
+  const Job& job = inputs.job;
+  const MapInfo& map = inputs.map->info();
+  return {{patches_output, patch_schema(job.table_form(map))},
+          {labels_output, label_layout(job, map, inputs.block_side())}};
+}
+
 Result<PassPointer> open_pass(Inputs inputs, std::string_view carried) {
   if (inputs.regions) return regions_pass(std::move(inputs));
   if (inputs.job.labels) return labels_pass(std::move(inputs), carried);
@@ -24,9 +31,9 @@ Result<PassPointer> open_pass(Inputs inputs, std::string_view carried) {
   return std::make_shared<CensusPass>(std::move(inputs), std::move(search));
 }
 
-Result<ResultDocument> verify(const Inputs& inputs, const PassListener& on_pass) {
+Result<ResultDocument> label_plainly(const Inputs& inputs, const RegionHooks& hooks,
+                                     const PassListener& on_pass) {
   const CellSource& map = *inputs.map;
-  const RegionHooks hooks{.patches = inputs.sinks.patches};
   if (inputs.regions) {
     TRY_ASSIGN(auto result, run_regions_by_reference(map, inputs.job, inputs.polygons, hooks));
     TRY_ASSIGN(result.json, document_without_regions(inputs));
@@ -38,11 +45,24 @@ Result<ResultDocument> verify(const Inputs& inputs, const PassListener& on_pass)
   of_map.progress = on_pass("Labeling", cells);
   TRY_ASSIGN(const Totals totals, run_reference(map, inputs.job, of_map));
   if (inputs.job.labels) {
+    Outputs painted(inputs.outputs);
+    const auto write = [&](const RasterFragment& some) {
+      return painted.write(labels_output, some);
+    };
     TRY(paint_plainly(map, inputs.job, label_layout(inputs.job, map.info()),
-                      {inputs.sinks.fragments, on_pass("Painting", cells)}));
+                      {write, on_pass("Painting", cells)}));
+    TRY(painted.finish());
   }
   TRY_ASSIGN(const auto absent, inputs.absent_classes());
   return ResultDocument{report(totals, inputs.job, map.info(), absent)};
+}
+
+Result<ResultDocument> verify(const Inputs& inputs, const PassListener& on_pass) {
+  LeafWatch unwatched;
+  TaskOutput output(inputs, unwatched);
+  TRY_ASSIGN(auto result, label_plainly(inputs, {.patches = output.hooks().patches}, on_pass));
+  TRY(output.finish());
+  return result;
 }
 
 }  // namespace
@@ -52,6 +72,7 @@ Analysis census_analysis() {
           .summary = "Labels every patch, and reports the metrics of each class and the landscape",
           .options = census_options(),
           .check = check,
+          .outputs = outputs,
           .open_pass = open_pass,
           .verify = verify};
 }

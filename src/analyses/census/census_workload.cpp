@@ -43,7 +43,7 @@ class CensusReducer final : public Reducer<CensusAnswer> {
 
   Result<> add(CensusAnswer other) override {
     add_totals(std::move(other.totals));
-    output_.add(other.table);
+    output_.add(std::move(other.outputs));
     return {};
   }
 
@@ -51,7 +51,7 @@ class CensusReducer final : public Reducer<CensusAnswer> {
     add_totals(summarizer_.take_totals());
     CensusAnswer answer{std::move(summary), std::move(totals_)};
     if (answer.totals.classes.size() > max_classes) return too_many_classes();
-    TRY_ASSIGN(answer.table, output_.finish());
+    TRY_ASSIGN(answer.outputs, output_.finish());
     return answer;
   }
 
@@ -125,7 +125,7 @@ std::string CensusPass::encode(const CensusAnswer& answer) const {
   Writer out;
   write(out, answer.summary);
   write(out, answer.totals, answer.summary.rect);
-  write(out, answer.table);
+  write(out, answer.outputs);
   return out.take();
 }
 
@@ -133,7 +133,7 @@ Result<CensusAnswer> CensusPass::decode(const Rect& rect, std::string_view bytes
   Reader in(bytes);
   CensusAnswer answer{.summary = read_summary(in, frame_)};
   answer.totals = read_totals(in, answer.summary.rect);
-  answer.table = read_table(in);
+  answer.outputs = read_output_parts(in);
   if (!in.finished() || !is_conserved(answer.summary, answer.totals)) return not_conserved(rect);
   if (answer.summary.rect == rect) return answer;
   return fail(Problem::failed, "A worker asked for the region {} answered for another.",
@@ -154,17 +154,20 @@ Result<CensusAnswer> CensusPass::close_all(CensusAnswer whole) const {
 
 Result<Outcome> CensusPass::finish(CensusAnswer whole) const {
   TRY_ASSIGN(CensusAnswer all, close_all(std::move(whole)));
-  TRY(inputs_.complete_table(all.table));
+  Outcome outcome;
+  TRY(inputs_.complete_table(all.outputs, outcome));
   Job job = inputs_.job;
   if (search_) {
     TRY_ASSIGN(MedianSearch next, narrow(*search_, all.totals));
     if (!next.ranges.empty()) {
-      return Outcome{.table = std::move(all.table), .next_pass = patchcensus::encode(next)};
+      outcome.next_pass = patchcensus::encode(next);
+      return outcome;
     }
     job.metric_options.medians = std::move(next.found);
   }
   TRY_ASSIGN(const auto absent, inputs_.absent_classes());
-  return Outcome{report(all.totals, job, inputs_.map->info(), absent), std::move(all.table)};
+  outcome.document = report(all.totals, job, inputs_.map->info(), absent);
+  return outcome;
 }
 
 WorkArea census_work_area(const std::shared_ptr<const CellSource>& source, const Rect& bounds,
@@ -190,7 +193,6 @@ Result<Totals> run_census(const CellSource& source, const Job& job, int threads,
                           const CensusHooks& hooks) {
   TRY(check_job(job, source.info()));
   Inputs inputs{.job = job, .map = borrowed(source)};
-  inputs.job.patches = false;
   if (hooks.patches) inputs.sinks.patches = [&](auto&, auto some) { return hooks.patches(some); };
   if (hooks.batches) inputs.sinks.batches = [&](auto&, auto& some) { return hooks.batches(some); };
   const CensusPass pass(std::move(inputs), std::nullopt);

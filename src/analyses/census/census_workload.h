@@ -12,7 +12,7 @@ namespace patchcensus {
 struct CensusAnswer {
   Summary summary;
   Totals totals;
-  std::vector<TablePart> table;
+  OutputParts outputs;
 };
 
 class CensusPass : public Pass<CensusAnswer> {

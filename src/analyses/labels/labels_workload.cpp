@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "analyses/block_cuts.h"
 #include "analyses/census/census_workload.h"
 #include "paint/painter.h"
 #include "paint/stored.h"
@@ -12,35 +13,12 @@ namespace {
 constexpr std::string_view time_to_paint = "paint";
 
 constexpr double painting_over_census = 100;
-// It makes leaves of a few packs, which take about a second to paint.
-constexpr double cost_of_painting_a_pack = 6;
-constexpr size_t enough_fragment_bytes = 8 << 20;
 
 // One machine keeps the summary of every leaf. Their rims then come to 16 times the map's own.
 constexpr uint64_t local_leaves = 256;
 
-// Only a cluster that is set to cut small maps finely has smaller blocks.
-LabelLayout layout_of(const Inputs& inputs) {
-  const int64_t fine = divide_up(inputs.grain_side, least_block_side) * least_block_side;
-  return label_layout(inputs.job, inputs.map->info(),
-                      fine == 0 ? labelled_block_side : std::min(labelled_block_side, fine));
-}
-
-// Both passes cut from the window's corner, so that no cut goes through a block. Only for the whole
-// map are those the cuts of its shards.
-WorkArea label_work_area(const Inputs& inputs, const PlanSettings& plan) {
-  const Rect bounds = inputs.frame().bounds;
-  if (bounds == inputs.map->info().rect() && plan.grain_side == 0) {
-    WorkArea shards = census_work_area(inputs.map, bounds, plan);
-    shards.weight = painting_over_census;
-    return shards;
-  }
-  const int64_t block = layout_of(inputs).block_side;
-  const int64_t side = plan.grain_side > 0 ? divide_up(plan.grain_side, block) * block : pack_side;
-  return {bounds, bounds, {side, side}, [map = inputs.map](const Rect& rect) {
-            return (map->uniform_code(rect) ? 1e-3 : cost_of_painting_a_pack) *
-                   static_cast<double>(rect.cell_count()) / (pack_side * pack_side);
-          }};
+RasterLayout layout_of(const Inputs& inputs) {
+  return label_layout(inputs.job, inputs.map->info(), inputs.block_side());
 }
 
 LocalCuts label_cuts(const Inputs& inputs) {
@@ -62,7 +40,7 @@ class RisingPass final : public CensusPass {
   using CensusPass::CensusPass;
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
-    return label_work_area(inputs_, plan);
+    return block_work_area(inputs_, plan, painting_over_census);
   }
   [[nodiscard]] LocalCuts local_cuts(int /*threads*/) const override { return label_cuts(inputs_); }
   [[nodiscard]] double progress_at_end() const override { return 0; }  // Painting takes far longer.
@@ -84,7 +62,7 @@ class RisingPass final : public CensusPass {
 
 struct PaintAnswer {
   std::monostate summary;  // Neighbours need nothing more of each other.
-  std::vector<FragmentName> fragments;
+  OutputParts outputs;
 };
 
 Result<RimLabels> rim_of(const Rect& region, const Rect& bounds, const StoredLabels& stored) {
@@ -94,17 +72,13 @@ Result<RimLabels> rim_of(const Rect& region, const Rect& bounds, const StoredLab
 class PaintReducer final : public Reducer<PaintAnswer> {
  public:
   PaintReducer(const Inputs& inputs, const StoredLabels& stored, LeafWatch& watch)
-      : inputs_(inputs), stored_(stored), watch_(watch) {}
+      : inputs_(inputs), stored_(stored), watch_(watch), outputs_(inputs.outputs) {}
 
   Result<Summary> leaf(const Rect& rect) override {
-    const FragmentSink gather = [&](const LabelFragment& fragment) {
-      waiting_.append(fragment);
-      return waiting_.data.size() < enough_fragment_bytes ? Result<>() : store_waiting();
-    };
-    const LabelLayout layout = layout_of(inputs_);
+    const RasterLayout layout = layout_of(inputs_);
     TRY_ASSIGN(RimLabels rim, rim_of(rect, layout.bounds, stored_));
     TRY(paint_rect(*inputs_.map, inputs_.job, layout, rect, std::move(rim),
-                   {inputs_.sinks.fragments ? inputs_.sinks.fragments : gather,
+                   {[&](const RasterFragment& some) { return outputs_.write(labels_output, some); },
                     [&](uint64_t cells) { watch_.add_progress(cells); },
                     [&] { return watch_.abandoned.load(); }}));
     return {};
@@ -113,26 +87,20 @@ class PaintReducer final : public Reducer<PaintAnswer> {
   Result<Summary> join(Summary /*first*/, Summary /*second*/) override { return {}; }
 
   Result<> add(PaintAnswer other) override {
-    fragments_.insert(fragments_.end(), other.fragments.begin(), other.fragments.end());
+    outputs_.add(std::move(other.outputs));
     return {};
   }
 
   Result<PaintAnswer> take(Summary /*summary*/) override {
-    if (waiting_.blocks > 0) TRY(store_waiting());
-    return PaintAnswer{.fragments = std::move(fragments_)};
+    TRY_ASSIGN(OutputParts parts, outputs_.finish());
+    return PaintAnswer{.outputs = std::move(parts)};
   }
 
  private:
-  Result<> store_waiting() {
-    TRY_ASSIGN(fragments_.emplace_back(), stored_.put_fragment(std::exchange(waiting_, {})));
-    return {};
-  }
-
   const Inputs& inputs_;
   const StoredLabels& stored_;
   LeafWatch& watch_;
-  LabelFragment waiting_;
-  std::vector<FragmentName> fragments_;
+  Outputs outputs_;
 };
 
 class FallingPass final : public Pass<PaintAnswer> {
@@ -141,7 +109,7 @@ class FallingPass final : public Pass<PaintAnswer> {
       : inputs_(std::move(inputs)), stored_(*inputs_.store, inputs_.folder) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
-    return label_work_area(inputs_, plan);
+    return block_work_area(inputs_, plan, painting_over_census);
   }
   [[nodiscard]] LocalCuts local_cuts(int /*threads*/) const override { return label_cuts(inputs_); }
   [[nodiscard]] const char* activity() const override { return "Painting"; }
@@ -175,26 +143,21 @@ class FallingPass final : public Pass<PaintAnswer> {
 
   [[nodiscard]] std::string encode(const PaintAnswer& answer) const override {
     Writer out;
-    write(out, answer.fragments);
+    write(out, answer.outputs);
     return out.take();
   }
 
   Result<PaintAnswer> decode(const Rect& /*rect*/, std::string_view bytes) const override {
     Reader in(bytes);
-    PaintAnswer answer{.fragments = read_fragment_names(in)};
+    PaintAnswer answer{.outputs = read_output_parts(in)};
     if (in.finished()) return answer;
     return fail(Problem::failed, "A worker sent a malformed list of pieces; please report this.");
   }
 
   Result<Outcome> finish(PaintAnswer whole) const override {
-    if (inputs_.sinks.fragments) return Outcome{};
-    LabelIndex index{.layout = layout_of(inputs_), .fragments = std::move(whole.fragments)};
-    TRY_ASSIGN(index.geo_tags, geo_tags_of(inputs_.map->info(), bounds()));
-    if (!index.is_complete()) {
-      return fail(Problem::failed, "The labelled map lost or repeated blocks; please report this.");
-    }
-    TRY(stored_.put_index(index));
-    return Outcome{{{"run", {{"label_bytes", index.data_bytes()}}}}};
+    Outcome outcome;
+    TRY(inputs_.complete_output(labels_output, whole.outputs, outcome));
+    return outcome;
   }
 
   Inputs inputs_;

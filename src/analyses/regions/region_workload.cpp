@@ -51,7 +51,7 @@ class RegionReducer final : public Reducer<RegionAnswer> {
   }
 
   Result<> add(RegionAnswer other) override {
-    output_.add(other.table);
+    output_.add(std::move(other.outputs));
     return entries_.add(std::move(other.entries));
   }
 
@@ -60,7 +60,7 @@ class RegionReducer final : public Reducer<RegionAnswer> {
     RegionAnswer answer{std::move(summary)};
     TRY_ASSIGN(answer.entries,
                entries_.finish(is_whole ? max_inline_head_bytes : max_inline_answer_bytes));
-    TRY_ASSIGN(answer.table, output_.finish());
+    TRY_ASSIGN(answer.outputs, output_.finish());
     return answer;
   }
 
@@ -132,9 +132,10 @@ class RegionCensus final : public Pass<RegionAnswer> {
     TRY_ASSIGN(RegionAnswer all, reducer.take({bounds()}));
     if (!inputs_.sinks.entries && !all.entries.has_each_once(set_.size()))
       return regions_lost_or_repeated();
-    TRY(inputs_.complete_table(all.table));
-    TRY_ASSIGN(Json document, document_without_regions(inputs_));
-    return Outcome{std::move(document), std::move(all.table), std::move(all.entries)};
+    Outcome outcome{.entries = std::move(all.entries)};
+    TRY(inputs_.complete_table(all.outputs, outcome));
+    TRY_ASSIGN(outcome.document, document_without_regions(inputs_));
+    return outcome;
   }
 
   Inputs inputs_;
@@ -182,7 +183,7 @@ std::string encode(const RegionAnswer& answer) {
     write(out, part.totals, part.summary.rect);
   }
   write(out, answer.entries);
-  write(out, answer.table);
+  write(out, answer.outputs);
   return out.take();
 }
 
@@ -197,7 +198,7 @@ Result<RegionAnswer> decode_region_answer(std::string_view bytes, const Rect& re
     in.require(set.holds(entry.region) && !set.box_of(entry.region).empty() &&
                rect.contains(set.box_of(entry.region)));
   });
-  answer.table = read_table(in);
+  answer.outputs = read_output_parts(in);
   if (in.finished()) return answer;
   return fail(Problem::failed,
               "The regions in the rectangle {} do not add up; please report this as a bug.",

@@ -11,7 +11,7 @@ namespace patchcensus {
 
 struct RegionAnswer {
   RegionSummary summary;
-  std::vector<TablePart> table;
+  OutputParts outputs;
   RegionEntries entries;
 };
 

@@ -158,6 +158,8 @@ Result<Proposal> propose_census(const Context& context, Json request,
   proposal.job.analysis = analysis_of(job).name;
   proposal.job.map_name = proposal.job.maps.front().name;
   proposal.job.request = job.request.dump();
+  for (const auto& [name, kind] : outputs_asked_for(job))
+    proposal.job.outputs[name] = name_of(kind);
   if (!job.region_field.empty() || !job.region_set.empty()) {
     TRY(hand_over_regions(context.live(), *regions, proposal));
   }

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "census/job.h"
+#include "base/json.h"
 #include "control/store_layout.h"
 #include "ledger/keys.h"
 
@@ -13,8 +13,8 @@ constexpr Duration pause_between_folders = std::chrono::milliseconds(5);
 
 // Any other result is too small to be worth a request to the store at once.
 bool may_be_large(const JobRecord& record) {
-  const auto job = job_from_json(Json::parse(record.request, nullptr, false));
-  return job && (job->patches || job->labels || job->has_regions());
+  const Json request = Json::parse(record.request, nullptr, false);
+  return !record.outputs.empty() || request.contains("region_field") || request.contains("grid");
 }
 
 // Its user has purged it, so it counts for nothing though the collector has yet to remove it.

@@ -9,7 +9,6 @@
 #include "control/admission/long_requests.h"
 #include "control/scheduling/ending.h"
 #include "control/store_layout.h"
-#include "paint/stored.h"
 #include "store/promised.h"
 
 namespace patchcensus {
@@ -23,16 +22,20 @@ constexpr Duration ledger_retry_pause = 20ms;
 // A worker may have written to a copy of the store. Other workers may get the tasks next time.
 constexpr int most_computations = 3;
 
-Result<> check_result_is_whole(Store& store, const std::string& folder, const Outcome& outcome) {
+// The job has every output that it asked for, and the store has every part of those and its result.
+Result<> check_result_is_whole(Store& store, const JobRecord& job, const std::string& folder,
+                               const Outcome& outcome) {
   std::vector<std::string> keys;
-  keys.reserve(outcome.table.size() + outcome.entries.parts.size());
-  for (const EntryPart& part : outcome.entries.parts)
+  for (const EntryPart& part : outcome.entries.parts) {
     keys.push_back(entry_part_key(folder, part.checksum));
-  for (const TablePart& part : outcome.table) keys.push_back(part.key);
-  if (outcome.document.at("run").contains("label_bytes")) {
-    const StoredLabels labels(store, folder);
-    TRY_ASSIGN(const LabelIndex index, labels.index());
-    for (const FragmentName& fragment : index.fragments) keys.push_back(labels.key_of(fragment));
+  }
+  for (const auto& [name, kind] : job.outputs) {
+    const auto output = std::ranges::find(outcome.outputs, name, &StoredOutput::name);
+    if (output == outcome.outputs.end()) {
+      return fail(Problem::failed, "The job made no output '{}'; please report this as a bug.",
+                  name);
+    }
+    for (const OutputPart& part : output->parts) keys.push_back(output->key_of(part));
   }
   return check_present(store, folder, keys);
 }
@@ -50,8 +53,8 @@ Result<Manifest> read_whole_map(Store& store, const std::string& folder) {
 Result<Manifest> make_durable(Store& store, const JobRecord& job, const std::string& attempt,
                               const Outcome& outcome) {
   const WorkingFor working(job.id);
-  const ResultFile result{on_one_line(outcome.document), outcome.table, outcome.entries};
-  TRY(check_result_is_whole(store, result_folder(job.id, attempt), outcome));
+  const ResultFile result{on_one_line(outcome.document), outcome.outputs, outcome.entries};
+  TRY(check_result_is_whole(store, job, result_folder(job.id, attempt), outcome));
   TRY(write_result(store, result_folder(job.id, attempt), result));
   if (job.kind != JobKind::import) return Manifest{};
   return read_whole_map(store, map_folder(job.id, attempt));

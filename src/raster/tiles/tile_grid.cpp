@@ -8,6 +8,7 @@
 
 #include "base/some_of.h"
 #include "raster/crs/georeference.h"
+#include "raster/crs/same_crs.h"
 #include "raster/layout.h"
 
 namespace patchcensus {
@@ -86,13 +87,8 @@ class Standard {
       return fail(Problem::bad_input, "has the no-data value {} instead of {}", format.nodata,
                   ours.nodata);
     }
-    const auto [same, is_new] = has_same_crs_.try_emplace(&format, format.crs_wkt == ours.crs_wkt);
-    if (is_new && !same->second) {
-      // Different programs write one CRS in different words.
-      const Crs theirs = crs_from(format.crs_wkt);
-      const Crs own = crs_from(ours.crs_wkt);
-      same->second = theirs && own && GDAL(OSRIsSame)(theirs.get(), own.get()) != 0;
-    }
+    const auto [same, is_new] = has_same_crs_.try_emplace(&format, false);
+    if (is_new) same->second = is_same_crs(format.crs_wkt, ours.crs_wkt).value_or(false);
     if (same->second) return {};
     return fail(Problem::bad_input, "has another CRS");
   }

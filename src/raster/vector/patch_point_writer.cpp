@@ -19,12 +19,12 @@ OGRFieldType field_type_of(ColumnType type) {
   return type == ColumnType::int32 ? OFTInteger : OFTInteger64;
 }
 
-// Every table begins with class, row and col.
+// A table of patches begins with class, row and col.
 constexpr size_t row_column = 1;
 constexpr size_t col_column = 2;
 
 bool has_places(const TableSchema& schema) {
-  return schema.size() > col_column && schema[row_column].type == ColumnType::int32 &&
+  return schema.size() > col_column && schema[row_column].name == "row" && schema[col_column].name == "col" && schema[row_column].type == ColumnType::int32 &&
          schema[col_column].type == ColumnType::int32;
 }
 
@@ -136,7 +136,7 @@ Result<std::unique_ptr<PatchPointWriter>> PatchPointWriter::create(const std::st
                                                                    const MapInfo& map,
                                                                    const TableSchema& schema) {
   if (!has_places(schema)) {
-    return fail(Problem::damaged, "The patch table lacks its rows and columns; fetch it again.");
+    return fail(Problem::bad_input, "That table has no points; save it as .parquet or .csv.");
   }
   TRY(load_gdal());
   TRY_ASSIGN(GDALDriverH driver, driver_for(path));

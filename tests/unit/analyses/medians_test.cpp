@@ -19,6 +19,9 @@ struct Passes {
 // As a cluster would run them: two leaves and their lead, with the answers as bytes.
 Passes run_as_tasks(Inputs inputs) {
   inputs.store = std::make_shared<MemoryStore>();
+  const MapInfo& map = inputs.map->info();
+  const OutputForms table{{patches_output, patch_schema(inputs.job.table_form(map))}};
+  if (inputs.job.patches) inputs.outputs = destinations_in(*inputs.store, "", table, map);
   const Rect all = inputs.frame().bounds;
   const Rect west{all.col, all.row, all.cols / 2, all.rows};
   const Rect east{west.end_col(), all.row, all.cols - west.cols, all.rows};
@@ -56,9 +59,8 @@ TEST(Medians, ASearchFindsWhatSortingEveryPatchDoes) {
 
     const Passes passes = run_as_tasks(inputs_of(map, job));
     ASSERT_EQ(passes.outcome.document, document) << "seed " << seed;
-    uint64_t listed = 0;
-    for (const TablePart& part : passes.outcome.table) listed += part.group.rows;
-    ASSERT_EQ(listed, expected.patches.size()) << "seed " << seed;
+    ASSERT_EQ(passes.outcome.outputs.size(), 1);
+    ASSERT_EQ(passes.outcome.outputs[0].count(), expected.patches.size()) << "seed " << seed;
     with_several_passes += passes.count > 1 ? 1 : 0;
 
     Inputs local = inputs_of(map, job);

@@ -22,10 +22,10 @@ TEST(RunLocally, BothPassesOfALabelledMapMatchThePlainLabelers) {
     inputs.job.labels = LabelWith::id;
     inputs.grain_side = least_block_side;
 
-    const LabelLayout layout = label_layout(inputs.job, map.about, least_block_side);
+    const RasterLayout layout = label_layout(inputs.job, map.about, least_block_side);
     LabelCells cells(layout);
     std::mutex mutex;
-    inputs.sinks.fragments = [&](const LabelFragment& fragment) {
+    inputs.outputs[labels_output].fragments = [&](const RasterFragment& fragment) {
       const std::lock_guard lock(mutex);
       cells.add(fragment);
       return Result<>();

@@ -13,9 +13,9 @@ using ::testing::ElementsAre;
 
 // Blocks far smaller than a TIFF allows make a deep tree of a small map.
 LabelCells painted(const CellSource& map, const Job& job, int64_t block_side) {
-  const LabelLayout layout = label_layout(job, map.info(), block_side);
+  const RasterLayout layout = label_layout(job, map.info(), block_side);
   LabelCells cells(layout);
-  const auto keep = [&](const LabelFragment& fragment) {
+  const auto keep = [&](const RasterFragment& fragment) {
     cells.add(fragment);
     return Result<>();
   };
@@ -82,8 +82,8 @@ TEST(Paint, CountingIdsGivesTheTableOnEveryKindOfLand) {
 }
 
 TEST(Paint, AUniformSeaIsStoredOnceAndAVoidNotAtAll) {
-  const LabelLayout layout{.bounds = {0, 0, 100'000, 100'000}};
-  const LabelFragment sea = compress_uniform(layout.bounds, 7, layout);
+  const RasterLayout layout{.bounds = {0, 0, 100'000, 100'000}};
+  const RasterFragment sea = compress_uniform(layout.bounds, 7, layout);
   EXPECT_EQ(sea.tiles.size(), layout.tile_count());
   EXPECT_LT(sea.data.size(), 1000);
   EXPECT_TRUE(compress_uniform(layout.bounds, no_label, layout).tiles.empty());
@@ -91,11 +91,11 @@ TEST(Paint, AUniformSeaIsStoredOnceAndAVoidNotAtAll) {
 
 TEST(Paint, IdsAreWholeNumbersForAsLongAsTheyFit) {
   const Job job{.window = Rect{0, 0, 1, 1}, .labels = LabelWith::id};
-  EXPECT_FALSE(label_layout(job, {.shape = {65'535, 65'537}}).is_float);
-  EXPECT_TRUE(label_layout(job, {.shape = {65'536, 65'536}}).is_float);
+  EXPECT_EQ(label_layout(job, {.shape = {65'535, 65'537}}).type, ValueType::uint32);
+  EXPECT_EQ(label_layout(job, {.shape = {65'536, 65'536}}).type, ValueType::float64);
   EXPECT_TRUE(check_job(job, {.shape = {4'320'000, 1'728'000}}));
   EXPECT_FALSE(check_job(job, {.shape = {max_side_cells, max_side_cells}}));
-  EXPECT_FALSE(check_job({.labels = LabelWith::id}, {.shape = {4'320'000, 1'728'000}}));
+  EXPECT_FALSE(check_raster_size({0, 0, 4'320'000, 1'728'000}));
 }
 
 }  // namespace

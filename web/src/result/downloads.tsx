@@ -39,9 +39,10 @@ function tidyTable(result: Result): Blob {
   ]);
 }
 
-async function largeFile(id: string, route: string, fileName: string): Promise<Blob> {
-  const response = await send(`${jobPath(id)}/${route}`);
-  const instead = `use \`patchcensus ${route.replace(".parquet", "")} ${id} ${fileName}\``;
+async function largeFile(id: string, output: string, extension: string): Promise<Blob> {
+  const fileName = `${output}.${extension}`;
+  const response = await send(`${jobPath(id)}/outputs/${fileName}`);
+  const instead = `use \`patchcensus ${output} ${id} ${fileName}\``;
   const header = (name: string) => Number(response.headers.get(name));
   if ((header("File-Bytes") || BYTES_PER_ROW * header("Patch-Count")) > MAX_BYTES) {
     await response.body?.cancel();
@@ -73,14 +74,14 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
         )}
         {job.request.patches &&
           button("Every patch (CSV)", "-patches.csv", () =>
-            largeFile(job.id, "patches", "patches.csv"),
+            largeFile(job.id, "patches", "csv"),
           )}
         {job.request.patches &&
           button("Every patch (Parquet)", "-patches.parquet", () =>
-            largeFile(job.id, "patches.parquet", "patches.parquet"),
+            largeFile(job.id, "patches", "parquet"),
           )}
         {job.request.labels &&
-          button("Labelled map (GeoTIFF)", ".tif", () => largeFile(job.id, "labels", "labels.tif"))}
+          button("Labelled map (GeoTIFF)", ".tif", () => largeFile(job.id, "labels", "tif"))}
       </p>
       {!job.request.patches && (
         <p class="meaning">

@@ -1,4 +1,4 @@
-#include "paint/tiff.h"
+#include "outputs/tiff.h"
 
 #include <tiff.h>
 #include <algorithm>
@@ -53,7 +53,7 @@ std::string directory_at(uint64_t offset, std::vector<TiffField> fields, bool is
 
 }  // namespace
 
-TiffAssembly::TiffAssembly(const LabelLayout& layout, std::vector<TiffField> geo_tags)
+TiffAssembly::TiffAssembly(const RasterLayout& layout, std::vector<TiffField> geo_tags)
     : layout_(layout),
       geo_tags_(std::move(geo_tags)),
       offsets_(layout.tile_count()),
@@ -66,21 +66,18 @@ std::string TiffAssembly::opening(uint64_t data_bytes) {
   return out.take();
 }
 
-uint64_t TiffAssembly::file_bytes(uint64_t data_bytes) const {
-  return opening_bytes + data_bytes + closing_after(data_bytes).size();
-}
-
-void TiffAssembly::add(const LabelFragment& fragment) {
-  for (const LabelFragment::Tile& tile : fragment.tiles) {
+bool TiffAssembly::add(const std::vector<RasterFragment::Tile>& tiles, uint64_t size_bytes) {
+  for (const RasterFragment::Tile& tile : tiles) {
+    if (offsets_[tile.number] != 0) return false;
     offsets_[tile.number] = opening_bytes + data_bytes_ + tile.offset_bytes;
     sizes_[tile.number] = tile.size_bytes;
   }
-  data_bytes_ += fragment.data.size();
-  blocks_ += fragment.blocks;
+  data_bytes_ += size_bytes;
+  return true;
 }
 
-std::string TiffAssembly::closing_after(uint64_t data_bytes) const {
-  const uint64_t start = opening_bytes + data_bytes;
+std::string TiffAssembly::closing() const {
+  const uint64_t start = opening_bytes + data_bytes_;
   std::string bytes(aligned(start) - start, '\0');
   const size_t levels = layout_.reductions().size();
   for (size_t level = 0; level < levels; ++level) {
@@ -92,12 +89,16 @@ std::string TiffAssembly::closing_after(uint64_t data_bytes) const {
 std::vector<TiffField> TiffAssembly::fields_of(size_t level) const {
   const int64_t step = layout_.reductions()[level];
   const uint64_t tiles = layout_.blocks_in(layout_.bounds);
+  const auto [bits, is_float] = with_value_type(layout_.type, [](auto zero) {
+    return std::pair<int64_t, bool>(8 * sizeof zero, std::is_floating_point_v<decltype(zero)>);
+  });
+  const std::string no_value = fmt::format("{}", layout_.no_value);
   std::vector<TiffField> fields{
       long_field(TIFFTAG_SUBFILETYPE, level == 0 ? 0 : FILETYPE_REDUCEDIMAGE),
       long_field(TIFFTAG_IMAGEWIDTH, divide_up(layout_.bounds.cols, step)),
       long_field(TIFFTAG_IMAGELENGTH, divide_up(layout_.bounds.rows, step)),
-      short_field(TIFFTAG_BITSPERSAMPLE, layout_.is_float ? 64 : 32),
-      short_field(TIFFTAG_SAMPLEFORMAT, layout_.is_float ? SAMPLEFORMAT_IEEEFP : SAMPLEFORMAT_UINT),
+      short_field(TIFFTAG_BITSPERSAMPLE, bits),
+      short_field(TIFFTAG_SAMPLEFORMAT, is_float ? SAMPLEFORMAT_IEEEFP : SAMPLEFORMAT_UINT),
       short_field(TIFFTAG_SAMPLESPERPIXEL, 1),
       short_field(TIFFTAG_COMPRESSION, COMPRESSION_ZSTD),
       short_field(TIFFTAG_PHOTOMETRIC, PHOTOMETRIC_MINISBLACK),
@@ -106,7 +107,7 @@ std::vector<TiffField> TiffAssembly::fields_of(size_t level) const {
       long_field(TIFFTAG_TILELENGTH, layout_.block_side / step),
       tiff_field(TIFFTAG_TILEOFFSETS, TIFF_LONG8, &offsets_[level * tiles], tiles),
       tiff_field(TIFFTAG_TILEBYTECOUNTS, TIFF_LONG, &sizes_[level * tiles], tiles),
-      tiff_field(TIFFTAG_GDAL_NODATA, TIFF_ASCII, "0", 2)};
+      tiff_field(TIFFTAG_GDAL_NODATA, TIFF_ASCII, no_value.c_str(), no_value.size() + 1)};
   if (level == 0) fields.insert(fields.end(), geo_tags_.begin(), geo_tags_.end());
   return fields;
 }

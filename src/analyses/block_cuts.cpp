@@ -1,0 +1,34 @@
+#include "analyses/block_cuts.h"
+
+#include "analyses/census/census_workload.h"
+
+namespace patchcensus {
+namespace {
+
+// For painting a labelled map, it makes leaves of a few packs, which take about a second.
+constexpr double cost_of_a_pack_per_weight = 0.06;
+
+}  // namespace
+
+WorkArea block_work_area(const Inputs& inputs, const PlanSettings& plan, double weight) {
+  const Rect bounds = inputs.frame().bounds;
+  if (bounds == inputs.map->info().rect() && plan.grain_side == 0) {
+    WorkArea shards = census_work_area(inputs.map, bounds, plan);
+    shards.weight = weight;
+    return shards;
+  }
+  const int64_t block = inputs.block_side();
+  const int64_t side = plan.grain_side > 0 ? divide_up(plan.grain_side, block) * block : pack_side;
+  return {bounds, bounds, {side, side}, [map = inputs.map, weight](const Rect& rect) {
+            return (map->uniform_code(rect) ? 1e-3 : cost_of_a_pack_per_weight * weight) *
+                   static_cast<double>(rect.cell_count()) / (pack_side * pack_side);
+          }};
+}
+
+std::vector<Rect> tiles_from_corner(const Rect& rect, Shape tile) {
+  std::vector<Rect> tiles = tiles_of({0, 0, rect.cols, rect.rows}, tile);
+  for (Rect& each : tiles) each = {each.col + rect.col, each.row + rect.row, each.cols, each.rows};
+  return tiles;
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,133 @@
+// The simplest kind of pass: each tile is handled by itself, and what the tiles find is added up.
+// A tile may read any cells that it needs, such as a margin around itself.
+//
+// `Sums` is what they find. Let it hold integers, so that the order of adding cannot show. It needs
+//
+//     void add(const Sums& other);
+//     void write(Writer& out) const;
+//     static Sums read(Reader& in);
+#pragma once
+
+#include <variant>
+
+#include "analyses/analysis.h"
+#include "analyses/block_cuts.h"
+#include "analyses/census/census_workload.h"
+
+namespace patchcensus {
+
+template <class Sums>
+struct TileAnswer {
+  std::monostate summary;  // Neighbours need nothing of each other.
+  Sums sums;
+  OutputParts outputs;
+};
+
+template <class Sums>
+class TilePass : public Pass<TileAnswer<Sums>> {
+ public:
+  using Answer = TileAnswer<Sums>;
+
+  TilePass(Inputs inputs, Cost cost) : inputs_(std::move(inputs)), cost_(cost) {}
+
+  [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
+    const auto weight = static_cast<double>(cost_.per_cell);
+    if (!inputs_.outputs.empty()) return block_work_area(inputs_, plan, weight);
+    WorkArea shards = census_work_area(inputs_.map, bounds(), plan);
+    shards.weight = weight;
+    return shards;
+  }
+
+  [[nodiscard]] LocalCuts local_cuts(int /*threads*/) const override {
+    return {bounds(), tile_shape(), /*from_corner=*/true, pack_side * pack_side};
+  }
+
+  [[nodiscard]] const char* activity() const override { return "Computing"; }
+
+ protected:
+  // A tile has about a million cells. If the job has outputs, it is made of whole blocks of a
+  // raster. This is called from many threads at once, and perhaps again for the same tile.
+  [[nodiscard]] virtual Result<> visit(const Rect& tile, Sums& sums, Outputs& outputs) const = 0;
+
+  // The result, from the sums of all tiles. The warnings and `run` are added to it.
+  [[nodiscard]] virtual Result<Json> report(const Sums& sums) const = 0;
+
+  [[nodiscard]] Rect bounds() const final { return inputs_.frame().bounds; }
+
+  Inputs inputs_;
+
+ private:
+  class TileReducer final : public Reducer<Answer> {
+   public:
+    TileReducer(const TilePass& pass, LeafWatch& watch)
+        : pass_(pass), watch_(watch), outputs_(pass.inputs_.outputs) {}
+
+    Result<std::monostate> leaf(const Rect& rect) override {
+      for (const Rect& tile : tiles_from_corner(rect, pass_.tile_shape())) {
+        if (watch_.abandoned) return fail(Problem::failed, "It was called off.");
+        TRY(pass_.visit(tile, sums_, outputs_));
+        watch_.add_progress(tile.cell_count());
+      }
+      return {};
+    }
+
+    Result<std::monostate> join(std::monostate /*first*/, std::monostate /*second*/) override {
+      return {};
+    }
+
+    Result<> add(Answer other) override {
+      sums_.add(other.sums);
+      outputs_.add(std::move(other.outputs));
+      return {};
+    }
+
+    Result<Answer> take(std::monostate /*summary*/) override {
+      TRY_ASSIGN(OutputParts parts, outputs_.finish());
+      return Answer{{}, std::move(sums_), std::move(parts)};
+    }
+
+   private:
+    const TilePass& pass_;
+    LeafWatch& watch_;
+    Sums sums_{};
+    Outputs outputs_;
+  };
+
+  [[nodiscard]] Shape tile_shape() const {
+    return painting_chunk(*inputs_.map, {.block_side = inputs_.block_side()});
+  }
+
+  std::unique_ptr<Reducer<Answer>> make_reducer(LeafWatch& watch) const final {
+    return std::make_unique<TileReducer>(*this, watch);
+  }
+
+  [[nodiscard]] bool stores_while_merging() const final { return false; }
+
+  [[nodiscard]] std::string encode(const Answer& answer) const final {
+    Writer out;
+    answer.sums.write(out);
+    write(out, answer.outputs);
+    return out.take();
+  }
+
+  Result<Answer> decode(const Rect& /*rect*/, std::string_view bytes) const final {
+    Reader in(bytes);
+    Answer answer{{}, Sums::read(in), read_output_parts(in)};
+    if (in.finished()) return answer;
+    return fail(Problem::failed, "A worker sent a malformed answer; please report this as a bug.");
+  }
+
+  Result<Outcome> finish(Answer whole) const final {
+    Outcome outcome;
+    TRY_ASSIGN(outcome.document, report(whole.sums));
+    add_warnings_and_run(outcome.document, inputs_.job, inputs_.map->info());
+    for (const auto& [name, destination] : inputs_.outputs) {
+      TRY(inputs_.complete_output(name, whole.outputs, outcome));
+    }
+    return outcome;
+  }
+
+  Cost cost_;
+};
+
+}  // namespace patchcensus

@@ -1,0 +1,111 @@
+#include "cli/output_files.h"
+
+#include <CLI/StringTools.hpp>
+#include <mutex>
+
+#include "raster/vector/patch_point_writer.h"
+#include "table/csv_rows.h"
+
+namespace patchcensus {
+namespace {
+
+// Each thread holds this much of a raster before it writes.
+constexpr size_t raster_part_bytes = 256 << 10;
+
+struct LockedFile {
+  explicit LockedFile(OutputFile opened) : file(std::move(opened)) {}
+
+  std::mutex mutex;
+  OutputFile file;
+  std::vector<OutputPart> parts;  // In the file's order.
+  uint64_t parts_bytes = 0;
+};
+
+std::string extension_of(const std::string& path) {
+  return CLI::detail::to_lower(std::filesystem::path(path).extension());
+}
+
+}  // namespace
+
+TableFormat table_format_of(const std::string& path) {
+  const std::string extension = extension_of(path);
+  if (extension == ".parquet") return TableFormat::parquet;
+  const bool is_csv = is_stream(path) || extension.empty() || extension == ".csv";
+  return is_csv ? TableFormat::csv : TableFormat::points;
+}
+
+Result<> check_raster_path(const std::string& path, bool overwrite) {
+  const std::string extension = extension_of(path);
+  if (extension == ".tif" || extension == ".tiff") return check_not_overwriting(path, overwrite);
+  return fail(Problem::bad_input, "That map is a GeoTIFF; end the name {} with .tif.", path);
+}
+
+Result<> finish_raster(OutputFile& file) {
+  remove_sidecars(file.path());  // Even if the old map itself is gone.
+  return file.finish();
+}
+
+Result<Destination> OutputFiles::add(const std::string& path, const OutputForm& form,
+                                     const MapInfo& map, bool overwrite) {
+  const auto* schema = std::get_if<TableSchema>(&form);
+  TRY(schema ? check_not_overwriting(path, overwrite) : check_raster_path(path, overwrite));
+  const TableFormat format = table_format_of(path);
+  if (!schema || format == TableFormat::parquet) return add_in_parts(path, form, map);
+  return format == TableFormat::csv ? add_csv(path, *schema) : add_points(path, *schema, map);
+}
+
+Result<Destination> OutputFiles::add_in_parts(const std::string& path, const OutputForm& form,
+                                              const MapInfo& map) {
+  const bool is_raster = std::holds_alternative<RasterLayout>(form);
+  TRY_ASSIGN(auto file, is_raster ? OutputFile::staged(path) : OutputFile::staged_or_stream(path));
+  TRY(file.write(head_of(form, 0)));
+  const auto shared = std::make_shared<LockedFile>(std::move(file));
+  finishers_.emplace_back([shared, form, is_raster, &map]() -> Result<> {
+    TRY_ASSIGN(const std::string closing, closing_of(form, map, shared->parts));
+    TRY(shared->file.write(closing));
+    if (!is_raster) return shared->file.finish();
+    TRY(shared->file.write_over_start(head_of(form, shared->parts_bytes)));
+    return finish_raster(shared->file);
+  });
+  const auto put = [shared](OutputPart& part, std::string_view bytes) {
+    const std::lock_guard lock(shared->mutex);
+    shared->parts.push_back(part);
+    shared->parts_bytes += bytes.size();
+    return shared->file.write(bytes);
+  };
+  return Destination{.form = form, .put = put, .raster_part_bytes = raster_part_bytes};
+}
+
+Result<Destination> OutputFiles::add_csv(const std::string& path, const TableSchema& schema) {
+  TRY_ASSIGN(auto file, OutputFile::staged_or_stream(path));
+  TRY(file.write(csv_header(schema)));
+  const auto shared = std::make_shared<LockedFile>(std::move(file));
+  finishers_.emplace_back([shared] { return shared->file.finish(); });
+  const auto rows = [shared](const TableBatch& batch) {
+    thread_local std::string csv;
+    csv.clear();
+    append_csv(batch, csv);
+    const std::lock_guard lock(shared->mutex);
+    return shared->file.write(csv);
+  };
+  return Destination{.form = schema, .rows = rows};
+}
+
+Result<Destination> OutputFiles::add_points(const std::string& path, const TableSchema& schema,
+                                            const MapInfo& map) {
+  TRY_ASSIGN(const std::shared_ptr<PatchPointWriter> writer,
+             PatchPointWriter::create(path, map, schema));
+  finishers_.emplace_back([writer] { return writer->finish(); });
+  const auto rows = [writer, mutex = std::make_shared<std::mutex>()](const TableBatch& batch) {
+    const std::lock_guard lock(*mutex);
+    return writer->write(batch);
+  };
+  return Destination{.form = schema, .rows = rows};
+}
+
+Result<> OutputFiles::finish() {
+  for (const auto& finish_one : finishers_) TRY(finish_one());
+  return {};
+}
+
+}  // namespace patchcensus
