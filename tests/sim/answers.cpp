@@ -9,6 +9,7 @@
 
 #include "control/result_pages.h"
 #include "packed/packed_map.h"
+#include "raster/vector/region_geometry.h"
 #include "regions/region_warnings.h"
 #include "support/label_cells.h"
 #include "support/parquet_file.h"
@@ -69,7 +70,7 @@ Result<std::vector<Region>> regions_of(const Request& request, const Job& job, c
   if (job.grid) return grid_on_the_map(job, map);
   TRY_ASSIGN(const RegionLayer layer,
              regions_from_geojson(JsonView::of_object(*request.geojson).value(), job.region_field));
-  return layer.regions;
+  return reproject(layer, map);
 }
 
 // Pages of a few entries each.
@@ -96,7 +97,7 @@ Result<> check_regions(Store& store, const std::string& folder, const ResultFile
   TRY_ASSIGN(const auto set, RegionSet::place(regions, map.info(), job.frame(map.info()).bounds));
   TRY_ASSIGN(const auto absent, watcher.absent());
   if (!job.grid) add_warnings(warnings_about(set), expected.json);
-  add_warnings(warnings_about_classes(job, absent, nullptr), expected.json);
+  add_warnings(warnings_about_classes(job, map.info(), absent, nullptr), expected.json);
   TRY_ASSIGN(const std::string text, text_of(store, folder, result));
   TRY(check_document(text, Json::parse(to_text(expected.json, expected.regions))));
   return check_table(store, result, job, map.info(), expected_rows);
