@@ -47,12 +47,12 @@ Result<Job> read_job(Json request) {
 }
 
 Result<> check_same_grid(const MapInfo& map, const MapInfo& other) {
-    TRY_ASSIGN(const bool share_a_crs, is_same_crs(map.crs_wkt, other.crs_wkt));
-    if (share_a_crs && share_a_grid(map, other)) return {};
-    return fail(Problem::bad_input,
-                "The maps do not lie on the same grid of cells; warp one onto the other's with "
-                "gdalwarp -r near, giving the other's CRS as -t_srs, its extent as -te and its "
-                "size as -ts.");
+  TRY_ASSIGN(const bool share_a_crs, is_same_crs(map.crs_wkt, other.crs_wkt));
+  if (share_a_crs && share_a_grid(map, other)) return {};
+  return fail(Problem::bad_input,
+              "The maps do not lie on the same grid of cells; warp one onto the other's with "
+              "gdalwarp -r near, giving the other's CRS as -t_srs, its extent as -te and its "
+              "size as -ts.");
 }
 
 Result<Cost> check_job_on(const Job& job, std::span<const MapInfo> maps) {

@@ -33,7 +33,9 @@ MemoryStore stored_result() {
   CHECK(first.add(1, "{}") && rest.add(first.finish(0).value()) && rest.add(0, "{}") &&
             rest.add(2, "{}") &&
             write_result(store, "job/",
-                         {"{}", {{"patches", OutputKind::table, "job/", "PAR1", {{1, 2, 3}}}}, rest.finish(99).value()}),
+                         {"{}",
+                          {{"patches", OutputKind::table, "job/", "PAR1", {{1, 2, 3}}}},
+                          rest.finish(99).value()}),
         "no result was written");
   return store;
 }
@@ -72,8 +74,7 @@ MemoryStore labelled_map() {
   for (const Rect& half : halves) {
     summaries.push_back(label_uniform(1, half, around_labelled, findings));
   }
-  CHECK(
-            stored.put_rim(labelled, {7}) && stored.put_summaries(labelled, summaries),
+  CHECK(stored.put_rim(labelled, {7}) && stored.put_summaries(labelled, summaries),
         "no labelled map was written");
   return store;
 }

@@ -44,8 +44,8 @@ Result<std::string> file_of(Store& store, const ResultFile& result, const std::s
   return file;
 }
 
-Result<> check_table(Store& store, const ResultFile& result, const Job& job,
-                     const MapInfo& map, const std::string& expected_rows) {
+Result<> check_table(Store& store, const ResultFile& result, const Job& job, const MapInfo& map,
+                     const std::string& expected_rows) {
   TRY_ASSIGN(const std::string file, file_of(store, result, "patches"));
   if (!job.patches && file.empty()) return {};
   TRY_ASSIGN(const std::string csv, csv_of_parquet(file));
@@ -55,7 +55,8 @@ Result<> check_table(Store& store, const ResultFile& result, const Job& job,
               lines_of(csv).size(), lines_of(expected).size());
 }
 
-Result<> check_labels(Store& store, const ResultFile& result, const Job& job, const CellSource& map) {
+Result<> check_labels(Store& store, const ResultFile& result, const Job& job,
+                      const CellSource& map) {
   TRY_ASSIGN(const std::string file, file_of(store, result, "labels"));
   TRY_ASSIGN(const TiffTiles tiff, tiles_of_tiff(file));
   const RasterLayout layout = label_layout(job, map.info(), tiff.block_side);
@@ -122,8 +123,7 @@ Result<> check_census(Store& store, const std::string& result_folder, const Requ
   TRY_ASSIGN(const auto absent, watcher.absent());
   TRY(check_document(result.document, report(totals, job, map.info(), absent)));
   if (job.labels) TRY(check_labels(store, result, job, map));
-  return check_table(store, result, job, map.info(),
-                     csv_of(patches, job.table_form(map.info())));
+  return check_table(store, result, job, map.info(), csv_of(patches, job.table_form(map.info())));
 }
 
 Result<> check_import(Store& store, const std::string& map_folder, const CellSource& source) {

@@ -24,7 +24,8 @@ constexpr size_t row_column = 1;
 constexpr size_t col_column = 2;
 
 bool has_places(const TableSchema& schema) {
-  return schema.size() > col_column && schema[row_column].name == "row" && schema[col_column].name == "col" && schema[row_column].type == ColumnType::int32 &&
+  return schema.size() > col_column && schema[row_column].name == "row" &&
+         schema[col_column].name == "col" && schema[row_column].type == ColumnType::int32 &&
          schema[col_column].type == ColumnType::int32;
 }
 

@@ -73,9 +73,7 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
           (await send(`${jobPath(job.id)}/result`)).blob(),
         )}
         {job.request.patches &&
-          button("Every patch (CSV)", "-patches.csv", () =>
-            largeFile(job.id, "patches", "csv"),
-          )}
+          button("Every patch (CSV)", "-patches.csv", () => largeFile(job.id, "patches", "csv"))}
         {job.request.patches &&
           button("Every patch (Parquet)", "-patches.parquet", () =>
             largeFile(job.id, "patches", "parquet"),
