@@ -36,7 +36,7 @@ Result<> run_worker_node(const Config& config) {
   start_logging(config.name, LogWriter::caller);
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   allow_last_words(400ms);
-  Workloads workloads(store, cache_of(config), config.store, config.settings.task_memory_bytes);
+  Workloads workloads(store, cache_of(config), config.store, config.settings.memory.task_bytes);
 
   // Task after task reuses the same memory without a page fault, until the worker has been idle.
   // Indexing one pack takes about 50 MB, and faulting that in afresh cost a tenth of an import.
@@ -46,11 +46,15 @@ Result<> run_worker_node(const Config& config) {
   const NatsSettings settings = engine_settings(config);
   TRY_ASSIGN(auto engine, open_nats_engine(loop, settings));
   Runtime runtime{loop, *engine, workloads, settings.address};
-  Worker worker(runtime, {.name = config.name,
-                          .number = number_of(config),
-                          .store_silence = [store] { return store->silence(); },
-                          .is_crashing = is_crashing,
-                          .memory_bytes = private_memory_bytes});
+  Worker worker(runtime,
+                {.name = config.name,
+                 .number = number_of(config),
+                 .store_silence = [store] { return store->silence(); },
+                 .is_crashing = is_crashing,
+                 .memory_bytes = private_memory_bytes,
+                 .memory = config.settings.memory,
+                 .last_lifes_note = take_note(config),
+                 .keep_note = [&config](const std::string& note) { keep_note(config, note); }});
   worker.leave();  // Until it has seen the store's identity.
   engine->start(worker);
   const std::jthread store_watch = watch_store(*store, config, [&](bool is_ours) {

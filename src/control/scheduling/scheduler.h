@@ -6,10 +6,11 @@
 // it can start, which spreads a dead node's queue over the living.
 //
 // A job may be taken over any number of times, as a silent node is no evidence against it. Only a
-// node that crashes in the job's own work holds that against it, with its last write. suspects.h is
-// about nodes that are killed.
+// node that crashes in the job's own work holds that against it, with its last write. setbacks.h is
+// about nodes that are killed, and jobs that get no further.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -17,8 +18,8 @@
 
 #include "control/scheduling/attempt.h"
 #include "control/scheduling/fair_share.h"
+#include "control/scheduling/setbacks.h"
 #include "control/scheduling/silence.h"
-#include "control/scheduling/suspects.h"
 
 namespace patchcensus {
 
@@ -47,6 +48,8 @@ class Scheduler {
  private:
   void report_crash(const std::string& job_id);
   void reconcile();
+  void start_announced_jobs();
+  void note_setbacks();
   void fail_convicted_jobs();
   void isolate_a_suspect();
   void take(const Stored<JobRecord>& job);
@@ -74,7 +77,11 @@ class Scheduler {
   std::map<JobKind, FairShare> shares_;
   std::map<std::string, std::shared_ptr<Attempt>> attempts_;
   std::set<std::string> claiming_;
-  Suspects suspects_;
+  bool has_polled_ = false;
+  std::set<std::string> inherited_;  // From this node's last life, and not yet begun again.
+  std::deque<std::weak_ptr<Attempt>> unannounced_;  // They start after a heartbeat has named them.
+  size_t announced_ = 0;                            // How many of those the poll under way names.
+  Setbacks setbacks_;
   std::string isolating_;  // The suspect that runs alone here, or will once the others have ended.
   std::string alone_with_little_memory_;  // The last suspect that was.
   std::set<std::string> failing_;
