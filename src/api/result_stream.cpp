@@ -20,12 +20,11 @@ void stream_result(const Call& call, ResultFile result, const std::string& folde
   if (!reserved) return call.refuse(reserved.error());
   const auto pages = std::make_shared<const ResultPages>(std::move(result), folder, page_bytes);
   const std::string size = std::to_string(pages->total_bytes());
-  stream_parts(
-      call, {.opening = {200,
-                         {{"Content-Type", "application/json"},
-                          {"Content-Length", size},
-                          {"File-Bytes", size}}},
-             .memory_bytes = std::vector(pages->size(), std::min(pages->total_bytes(), page_bytes)),
+  Response opening{200, {{"Content-Type", "application/json"}, {"File-Bytes", size}}};
+  // A longer one goes in chunks, as some clients overlook a Content-Length that is not met.
+  if (pages->size() == 1) opening.headers["Content-Length"] = size;
+  stream_parts(call, {.opening = opening,
+       .memory_bytes = std::vector(pages->size(), std::min(pages->total_bytes(), page_bytes)),
              .load = [pages, &store = call.context().store](
                          size_t page) { return pages->read_page(store, page, parts_at_once); },
              .refuse = refuse,

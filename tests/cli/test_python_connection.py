@@ -36,4 +36,4 @@ def test_a_document_that_is_cut_short_is_asked_of_the_next_node():
 # A proxy may pass a stream on without its chunks, and then only these headers show a break.
 @pytest.mark.parametrize("header", ["Patch-Count: 2", f"File-Bytes: {len(TABLE)}"])
 def test_a_download_that_just_ends_early_goes_on_from_the_next_node(header):
-    assert b"".join(job_behind(header, TABLE).read("patches")) == TABLE
+    assert b"".join(job_behind(header, TABLE).read("patches.csv")) == TABLE

@@ -153,7 +153,7 @@ def test_exceptions_carry_the_servers_sentence(shared):
         client.run("sea")
     with pytest.raises(patchcensus.BadInput, match="window"):
         client.run("land", window=(0, 0, 9999, 1))
-    with pytest.raises(patchcensus.NotFound, match="kept no patch table"):
+    with pytest.raises(patchcensus.NotFound, match="--keep-patches"):
         client.run("land").patches(chunksize=10)
     with pytest.raises(patchcensus.Denied):
         patchcensus.Client(roster["servers"], "wrong", roster["ca_file"]).maps()

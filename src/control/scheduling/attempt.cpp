@@ -20,7 +20,9 @@ using namespace std::chrono_literals;
 constexpr Duration store_retry_pause = 100ms;
 constexpr Duration ledger_retry_pause = 20ms;
 
-Result<> check_result_is_whole(Store& store, const std::string& folder, const Outcome& outcome) {
+// The job has every output that it asked for, and the store has every part of those and its result.
+Result<> check_result_is_whole(Store& store, const JobRecord& job, const std::string& folder,
+                               const Outcome& outcome) {
   std::vector<std::string> keys;
   for (const EntryPart& part : outcome.entries.parts) {
     keys.push_back(entry_part_key(folder, part.checksum));

@@ -61,6 +61,14 @@ TEST_F(AdmissionTest, AnOldViewAdmitsNoJobFromARevokedToken) {
   EXPECT_EQ(jobs_in_ledger(), 1);
 }
 
+TEST_F(AdmissionTest, AJobThatLacksAnOutputItAskedForIsNotDone) {
+  Node& node = add_node();
+  finish(node, submit_import(node));
+  makes_outputs = false;
+  const auto status = submit(node, {admin, "", false, {{"raster", "land"}, {"patches", true}}});
+  EXPECT_EQ(finish(node, status.value().job.id).state, JobState::failed);
+}
+
 Json long_request() {
   Json request = {{"raster", "land"}, {"patches", true}};
   for (int code = 1'000; code < 7'000; ++code) request["patch_classes"].push_back(code);

@@ -131,7 +131,13 @@ class ControlTest : public testing::Test {
       const auto land = open_synthetic({.shape = {2000, 2000}}).value();
       ASSERT_TRUE(write_packed_map(*land, {*store, held.order.output_folder}, 1));
     }
-    held.done(Outcome{{{"by", node.control.context.settings.node_name}}});
+    Outcome outcome{{{"by", node.control.context.settings.node_name}}};
+    if (makes_outputs && Json::parse(held.order.request).contains("patches")) {
+      StoredOutput table{"patches", OutputKind::table, held.order.output_folder, "", {{}}};
+      ASSERT_TRUE(table.write_part(*store, table.parts[0], ""));
+      outcome.outputs = {table};
+    }
+    held.done(outcome);
   }
 
   JobRecord look_up(Node& node, const std::string& id, Duration wait = {}) {
@@ -161,6 +167,7 @@ class ControlTest : public testing::Test {
   AsioLoop loop{8};
   std::vector<std::unique_ptr<Node>> nodes;
   Caller admin;
+  bool makes_outputs = true;
 };
 
 }  // namespace patchcensus
