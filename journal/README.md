@@ -33,6 +33,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [One union-find, two seam walks](one-union-find.md) | Which copies paid for themselves. |
 | [Medians](medians.md) | Exact, from small histograms in several passes. |
 | [Reading rasters](reading-rasters.md) | Where GDAL is trusted, and where it is not. |
+| [Georeferencing](georeferencing.md) | One function places files and arrays alike, and a result says what it measured. |
 | [Synthetic landscapes](synthetic-landscapes.md) | Maps of any size that are as ragged as real ones. |
 
 | The cluster | |
@@ -74,7 +75,9 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [A million vertices](many-polygons.md) | Reading polygons quickly, and sending each task only its own. |
 | [Chips](chips.md) | Small graphs for the inside of a region, and why districts still miss their target. |
 | [True areas and core areas](true-areas-and-cores.md) | More sums for each patch. |
+| [A measure is one file](measures.md) | States beside the summary, at no cost to other jobs. |
 | [The antimeridian](antimeridian.md) | One last merge, for a map that goes round the Earth. |
 | [The labelled map](labelled-map.md) | The pass back down the tree. |
 | [Drawing the map](drawing-the-map.md) | 120 billion cells in a browser. |
+| [The patch under a click](page-patch.md) | Traced in the browser, and measured by a census. |
 | [The wheel](the-wheel.md) | Which GDAL to ship, and how old a Linux it fits. |

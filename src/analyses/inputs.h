@@ -40,6 +40,7 @@ struct Inputs {
   bool has_listed_patches = false;  // In an earlier pass, so this one does not.
 
   [[nodiscard]] Frame frame() const { return job.frame(map->info()); }
+  [[nodiscard]] MeasureSet measure_set() const { return job.measure_set(map->info()); }
 
   // Of a raster's blocks. Only a cluster that is set to cut small maps finely has small ones.
   [[nodiscard]] int64_t block_side() const;

@@ -35,13 +35,18 @@ double shape_index(const Subject& subject, const Landscape& /*land*/) {
          real(least_perimeter(subject.totals.cells));
 }
 
-// Above half of the landscape, this follows FRAGSTATS's output and not its manual.
+// Just above half of the landscape, FRAGSTATS's output departs from its manual. landscapemetrics
+// follows the manual, in which the class is a checkerboard with a filled rim.
 double normalised_shape_index(const Subject& subject, const Landscape& land) {
   const uint64_t cells = subject.totals.cells;
   const uint64_t others = land.whole.totals.cells - cells;
   if (others == 0) return undefined;
   const double least = real(least_perimeter(cells));
-  const double most = real(cells <= others ? 4 * cells : land.whole.boundary.faces + 4 * others);
+  const uint64_t rim = land.whole.boundary.faces;
+  double most = real(cells <= others ? 4 * cells : rim + 4 * others);
+  if (!land.size_metrics.follows_fragstats() && cells > others && cells <= others + rim) {
+    most = real(cells + 3 * others + 3 * ((cells + others) % 2));
+  }
   return (real(subject.totals.faces) - least) / (most - least);
 }
 
