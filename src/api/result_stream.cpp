@@ -23,8 +23,9 @@ void stream_result(const Call& call, ResultFile result, const std::string& folde
   Response opening{200, {{"Content-Type", "application/json"}, {"File-Bytes", size}}};
   // A longer one goes in chunks, as some clients overlook a Content-Length that is not met.
   if (pages->size() == 1) opening.headers["Content-Length"] = size;
-  stream_parts(call, {.opening = opening,
-       .memory_bytes = std::vector(pages->size(), std::min(pages->total_bytes(), page_bytes)),
+  stream_parts(
+      call, {.opening = opening,
+             .memory_bytes = std::vector(pages->size(), std::min(pages->total_bytes(), page_bytes)),
              .load = [pages, &store = call.context().store](
                          size_t page) { return pages->read_page(store, page, parts_at_once); },
              .refuse = refuse,

@@ -67,7 +67,7 @@ Result<ResultDocument> take_census(const RunOptions& options, const ClassWatcher
   const MapInfo& map = watcher.source().info();
   TRY_ASSIGN(PlacedRegions placed, place_regions(options, map, job));
   Inputs inputs{job, borrowed(watcher.source()), placed.set,
-[&] { return watcher.absent(placed.set.get()); }};
+                [&] { return watcher.absent(placed.set.get()); }};
   inputs.further_maps.assign(maps.begin() + 1, maps.end());
   if (options.reference) inputs.polygons = std::move(placed.regions);
   TRY(check_files_differ(options.job));

@@ -136,7 +136,9 @@ Seeds region_answer_seeds() {
     EntryWriter entries(store, "job/");
     RegionSummarizer summarizer = summarizer_into(entries);
     seeds.push_back(encode(RegionAnswer{summarize_half(summarizer, west_half),
-{{"patches", {{1, 2, 3, "index"}}}}, entries.finish(max_inline_bytes).value()}, no_measures()));
+                                        {{"patches", {{1, 2, 3, "index"}}}},
+                                        entries.finish(max_inline_bytes).value()},
+                           no_measures()));
   }
   return seeds;
 }
