@@ -1,9 +1,10 @@
 #include "analyses/workloads.h"
 
 #include "analyses/import/import_workload.h"
-#include "analyses/import/tile_survey_workload.h"
+#include "analyses/import/survey_workload.h"
 #include "analyses/regions/region_workload.h"
 #include "census/absent_classes.h"
+#include "exec/within_memory.h"
 
 namespace patchcensus {
 
@@ -11,7 +12,7 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
                                                         const PlanSettings& plan,
                                                         const TaskScope* scope) {
   if (order.kind == import_kind) {
-    if (auto survey = tile_survey_workload(order, store_, s3_)) return survey;
+    if (auto survey = survey_workload(order, store_, s3_)) return survey;
     TRY_ASSIGN(auto source, sources_.get("source of " + order.output_folder + order.carried,
                                          [&] { return open_import_source(order, store_, s3_); }));
     return import_workload(order, std::move(source), store_,
@@ -64,12 +65,13 @@ Result<std::shared_ptr<const PackedMap>> Workloads::open_map(const std::string& 
 
 Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan,
                                     const TaskScope& leaf, LeafWatch& watch) {
-  MemoryMeter meter{task_memory_bytes_};
-  const MeteredMemory metered_memory(meter);
-  TRY_ASSIGN(const auto workload, open(order, plan, &leaf));
-  const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);
-  if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
-  return workload->run_leaf(rect, watch);
+  return within_memory(task_memory_bytes_, [&]() -> Result<Product> {
+    watch.cells_done = 0;
+    TRY_ASSIGN(const auto workload, open(order, plan, &leaf));
+    const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);
+    if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
+    return workload->run_leaf(rect, watch);
+  });
 }
 
 }  // namespace patchcensus

@@ -1,7 +1,7 @@
 // What the first pass of a labelled map leaves in the store for the second.
 // docs/internals/formats.md gives the layouts.
 //
-//     <folder><rect>.summaries     from the first pass: the summaries of a rectangle's parts
+//     <folder><rect>.<cuts>.summaries   from the first pass: the summaries of a rectangle's parts
 //     <folder><rect>.rim           from the second: the final labels on a rectangle's rim
 //
 // A key decides its object's bytes, so attempts cannot contradict each other.

@@ -5,6 +5,7 @@
 // is a VRT whose gaps cannot be found.
 #pragma once
 
+#include <chrono>
 #include <memory>
 #include <optional>
 #include <string>
@@ -14,17 +15,18 @@
 
 namespace patchcensus {
 
+class Snapshot;
+
 struct RasterOptions {
   // Counted from 1. Needed if the file has several, not counting an alpha band.
   std::optional<int> band;
 
-  // Takes the place of the file's no-data value. `no_data` itself, which no cell can hold, stands
-  // for "none": every cell of the file that is not NaN then counts, whatever its mask says.
-  std::optional<Code> nodata;
+  // Takes the place of the file's no-data values. `no_data` itself, which is no class, stands for
+  // "none": every cell of the file that is not NaN then counts, whatever its mask says.
+  std::optional<double> nodata;
 
-  // The path is an http(s)://, s3:// or file:// URL that someone else chose. Only that object is
-  // read, and only as a GeoTIFF: no side files, no redirects, no symbolic links. Network trouble is
-  // then Problem::unavailable.
+  // The path is an http(s)://, s3:// or file:// URL that someone else chose. It is read only as a
+  // GeoTIFF, with those side files that are safe, and through no redirect or symbolic link.
   bool untrusted = false;
 
   // The endpoint and keys for an untrusted s3:// URL. Others use GDAL's AWS_* variables.
@@ -33,13 +35,20 @@ struct RasterOptions {
   // The file:// URL of the folder that an untrusted file:// URL must not lead out of.
   std::string allowed_folder;
 
+  // How long an outage of the server or the disk is waited out, before it is Problem::unavailable.
+  std::chrono::milliseconds patience{0};
+
   // If so, zeros that GDAL makes up for a VRT are no reason to refuse it.
   [[nodiscard]] bool says_what_zero_is() const { return nodata == 0 || nodata == no_data; }
 };
+
+// For RasterOptions::nodata, from "none", "nan" or any whole number, such as -3.4e38.
+[[nodiscard]] Result<double> parse_nodata(std::string_view text);
 
 // `path` is a file, a URL or any name that GDAL knows, such as /vsis3/bucket/key.
 // Whatever is wrong with the file is Problem::bad_input, here or from a later read().
 [[nodiscard]] Result<std::unique_ptr<CellSource>> open_raster(const std::string& path,
                                                               const RasterOptions& options = {});
+[[nodiscard]] Result<std::unique_ptr<CellSource>> open_raster(std::shared_ptr<Snapshot> files);
 
 }  // namespace patchcensus
