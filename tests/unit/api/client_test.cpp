@@ -23,7 +23,7 @@ TEST(ApiClient, GoesOnWithADownloadForAsLongAsEachTryGetsFurther) {
                     .download_persistence = {}});
 
   std::string taken;
-  EXPECT_TRUE(client.fetch_labels("job", [&](std::string_view bytes) {
+  EXPECT_TRUE(client.fetch_output("job", "labels", [&](std::string_view bytes) {
     taken += bytes;
     return Result<>();
   }));
