@@ -4,6 +4,7 @@
 #include "analyses/import/tile_survey_workload.h"
 #include "analyses/regions/region_workload.h"
 #include "census/absent_classes.h"
+#include "net/offload_pool.h"
 
 namespace patchcensus {
 
@@ -64,10 +65,14 @@ Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan
                                     const TaskScope& leaf, LeafWatch& watch) {
   MemoryMeter meter{task_memory_bytes_};
   const MeteredMemory metered_memory(meter);
-  TRY_ASSIGN(const auto workload, open(order, plan, &leaf));
-  const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);
-  if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
-  return workload->run_leaf(rect, watch);
+  auto product = open(order, plan, &leaf).and_then([&](const auto& workload) -> Result<Product> {
+    const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);
+    if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
+    return workload->run_leaf(rect, watch);
+  });
+  const auto answer_bytes = static_cast<int64_t>(product ? product->bytes.capacity() : 0);
+  note_memory_kept_by_thread(meter.held_bytes - answer_bytes);
+  return product;
 }
 
 }  // namespace patchcensus

@@ -43,10 +43,11 @@ class Workloads {
 
   [[nodiscard]] bool has_remote_store() const { return store_->is_remote(); }
 
-  // How much of the cache one pool's shards may fill. The rest is for what other tasks fetch.
-  [[nodiscard]] uint64_t shard_budget_bytes(uint32_t pools) const {
+  // How much of the cache the shards of a worker's own pools may fill. The rest is for what other
+  // tasks fetch.
+  [[nodiscard]] uint64_t shard_budget_bytes(size_t own_pools, size_t pools) const {
     if (!cache_.files) return 0;
-    return cache_.files->budget_bytes() / 4 * 3 / (cache_.is_shared ? pools : 1);
+    return cache_.files->budget_bytes() / 4 * 3 / (cache_.is_shared ? pools : own_pools) * own_pools;
   }
 
  private:

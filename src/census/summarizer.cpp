@@ -119,6 +119,7 @@ Result<> Summarizer::keep(PatchBatch batch) {
 
 Result<Summary> Summarizer::label_tiles(const Cells& cells, const Rect& rect) {
   if (const auto halves = halve(rect, tile_)) {
+    if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");
     TRY_ASSIGN(const Summary first, label_tiles(cells, halves->first));
     TRY_ASSIGN(const Summary second, label_tiles(cells, halves->second));
     return join(first, second);

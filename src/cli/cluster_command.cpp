@@ -126,7 +126,7 @@ void add_up(CLI::App& cluster) {
   auto& command = *cluster.add_subcommand("up", "Start or resume a cluster on this machine");
   const auto dir = add_dir(command);
   const auto choices = std::make_shared<LocalChoices>();
-  command.add_option("--workers", choices->workers, "How many (as before, or one for each core)")
+  command.add_option("--workers", choices->workers, "So many workers of one core each (as before, or one with all the cores)")
       ->check(CLI::Range(0, 10'000));
   command.add_option("--control-nodes", choices->control_nodes, "How many (3)")
       ->check(CLI::Range(1, 7));

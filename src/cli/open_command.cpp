@@ -34,9 +34,8 @@ std::string map_name_of(std::string path) {
 
 LocalChoices choices_for(const OpenOptions& options) {
   // The only user is the one who runs the workers, so they may fetch whatever that user could.
-  return {.workers = options.threads,
-          .control_nodes = 1,
-          .cluster = {.settings = {R"(import_url_prefixes=["https://", "http://"])"}}};
+  return {.control_nodes = 1,
+          .cluster = {.settings = {R"(import_url_prefixes=["https://", "http://"])", fmt::format("worker_cores={}", options.threads)}}};
 }
 
 // The link is printed too, so it does not matter if this fails.

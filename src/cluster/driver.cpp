@@ -32,8 +32,22 @@ Driver::Driver(Runtime& runtime, DriverSettings settings)
 
 void Driver::start(const Order& order, std::function<void(Result<Outcome>)> done) {
   const bool found_driver_busy = !order.urgent && is_busy();
-  jobs_[order.job_id] = std::make_shared<Drive>(Drive{order, std::move(done), found_driver_busy});
+  Drive drive{order, std::move(done), found_driver_busy, runtime_.loop.now()};
+  drive.order.flow = flow_for(order);
+  jobs_[order.job_id] = std::make_shared<Drive>(std::move(drive));
   place_jobs();
+}
+
+// A user keeps one flow. A newcomer gets a free one, or else shares the one with the youngest jobs,
+// which are the least likely to be long.
+uint32_t Driver::flow_for(const Order& order) const {
+  std::array<Duration, flows> ages{};
+  for (const auto& [id, drive] : jobs_) {
+    if (drive->order.urgent != order.urgent) continue;
+    if (drive->order.user == order.user) return drive->order.flow;
+    ages[drive->order.flow] += runtime_.loop.now() - drive->started + Duration(1);
+  }
+  return std::ranges::min_element(ages) - ages.begin();
 }
 
 // A busy cluster gains nothing from more leaves, and pays for each, so it gets half as many.
@@ -109,7 +123,8 @@ PlanSettings Driver::plan_for(Drive& drive) const {
   plan.pools = pools_.count();
   if (has_heard_everyone()) plan.empty_pools = pools_.empty_pools();
   if (!drive.is_later_pass) {
-    drive.wanted_leaves = leaves_per_pool * plan.pools / (drive.found_driver_busy ? 2 : 1);
+    const uint32_t leaves = leaves_per_pool * pools_.cores_per_seat() * plan.pools;
+    drive.wanted_leaves = drive.found_driver_busy ? leaves / 2 : leaves;
   }
   plan.wanted_leaves = drive.wanted_leaves;
   return plan;
@@ -160,7 +175,7 @@ void Driver::assign_pools() {
   }
 }
 
-void Driver::send_assignment(Lane lane, const std::string& address, PoolShare from, PoolShare to) {
+void Driver::send_assignment(Lane lane, const std::string& address, const PoolShare& from, const PoolShare& to) {
   runtime_.engine.send(lane, address,
                        encode(Assignment{from, to, settings_.plan.grain_side, maps_}));
 }

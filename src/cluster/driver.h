@@ -44,6 +44,7 @@ class Driver final : public Runner, public EngineListener {
     Order order;
     std::function<void(Result<Outcome>)> done;
     bool found_driver_busy = false;
+    Instant started;
     uint32_t wanted_leaves = 0;  // Of its first pass, since the later ones must walk the same tree.
     Lane lane = 0;
     std::shared_ptr<Lead> root;
@@ -62,6 +63,7 @@ class Driver final : public Runner, public EngineListener {
   };
 
   [[nodiscard]] PlanSettings plan_for(Drive& drive) const;
+  [[nodiscard]] uint32_t flow_for(const Order& order) const;
   void tick();
   void forget_silent_workers();
   void place_jobs();
@@ -70,7 +72,7 @@ class Driver final : public Runner, public EngineListener {
   [[nodiscard]] bool has_heard_everyone() const;
   void on_presence(Lane lane, const Presence& worker);
   void assign_pools();
-  void send_assignment(Lane lane, const std::string& address, PoolShare from, PoolShare to);
+  void send_assignment(Lane lane, const std::string& address, const PoolShare& from, const PoolShare& to);
   [[nodiscard]] std::optional<Lane> best_lane() const;
   [[nodiscard]] size_t workers_on(Lane lane) const;
   void on_root_failure(Drive& drive, const Error& error);

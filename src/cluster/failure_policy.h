@@ -49,14 +49,14 @@ class FailureCount {
 
 // How much memory a job may use, all of it derived from the setting `task_memory_bytes`.
 struct MemoryBudget {
-  uint64_t task_bytes = uint64_t{384} << 20;  // A worker of 1 GB may run two tasks at once.
+  uint64_t task_bytes = uint64_t{384} << 20;
 
   // A root merges the longest seams, and has a larger machine than a worker.
   [[nodiscard]] constexpr uint64_t root_bytes() const { return 2 * task_bytes; }
 
   // A process that computes for one job needs no more than this: what the job may hold, and room
-  // for the process's own buffers. By default these are 512 MiB and 2 GiB.
-  [[nodiscard]] constexpr uint64_t worker_bytes() const { return task_bytes + (128 << 20); }
+  // for the process's own buffers. By default these are 512 MiB a core, and 2 GiB.
+  [[nodiscard]] constexpr uint64_t worker_bytes(uint32_t cores) const { return cores * (task_bytes + (128 << 20)); }
   [[nodiscard]] constexpr uint64_t control_bytes() const { return root_bytes() + (1280 << 20); }
 };
 

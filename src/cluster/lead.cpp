@@ -151,7 +151,9 @@ void Lead::publish(uint32_t part, Slot::Publish where) {
   std::string task = encode(Task{
       runtime_.address, {id_, part}, order_, plan_, branch, is_copy, layout_.attachments[part]});
   const uint32_t pool = layout_.parts[part].pool;
-  const Queue own_queue = order_.urgent || !branch.is_leaf() ? open_queue : queue_of_pool(pool);
+  const Queue leaf_queue =
+      order_.urgent ? urgent_queue(order_.flow) : queue_of_pool(pool, order_.flow);
+  const Queue own_queue = branch.is_leaf() ? leaf_queue : open_queue;
   runtime_.engine.enqueue(lane_, where == spare ? spare_queue : own_queue, std::move(task));
 }
 

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "base/bytes.h"
+#include "engine/engine.h"
 #include "merge/summary_bytes.h"
 
 namespace patchcensus {
@@ -21,7 +22,7 @@ auto fields_of(T& v) {
     return std::tie(v.pools, v.fan_in, v.grain_side, v.empty_pools, v.wanted_leaves);
   if constexpr (is_same_v<Plain, Order>) {
     return std::tie(v.job_id, v.urgent, v.kind, v.request, v.map_folders, v.output_folder,
-                    v.regions_key, v.carried);
+                    v.regions_key, v.carried, v.user, v.flow);
   }
   if constexpr (is_same_v<Plain, Error>) return std::tie(v.problem, v.message);
   if constexpr (is_same_v<Plain, Effort>) {
@@ -32,15 +33,15 @@ auto fields_of(T& v) {
     return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.attachment);
   if constexpr (is_same_v<Plain, Heartbeat>)
     return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.asks, v.next_in_ms,
-                    v.is_stalled, v.lacks_store);
+                    v.is_stalled, v.lacks_store, v.is_waiting);
   if constexpr (is_same_v<Plain, PartAnswer>)
     return std::tie(v.worker, v.ticket, v.effort, v.bytes);
   if constexpr (is_same_v<Plain, Failure>) return std::tie(v.worker, v.ticket, v.error, v.is_final);
   if constexpr (is_same_v<Plain, HandBack>) return std::tie(v.worker, v.ticket);
   if constexpr (is_same_v<Plain, Decision>) return std::tie(v.lead_address, v.ticket, v.is_wanted);
-  if constexpr (is_same_v<Plain, PoolShare>) return std::tie(v.pool, v.pools);
+  if constexpr (is_same_v<Plain, PoolShare>) return std::tie(v.pools, v.seats);
   if constexpr (is_same_v<Plain, Presence>) {
-    return std::tie(v.name, v.leaving, v.address, v.number, v.share, v.maps_checksum);
+    return std::tie(v.name, v.leaving, v.address, v.number, v.share, v.maps_checksum, v.cores);
   }
   if constexpr (is_same_v<Plain, Assignment>) {
     return std::tie(v.replaces, v.share, v.grain_side, v.maps);
@@ -121,9 +122,10 @@ std::optional<Message> decode_message(std::string_view sealed) {
   get(in, message);
   if (const auto* task = std::get_if<Task>(&message)) {
     in.require(is_usable(task->plan) && task->branch.leaves > 0 && !task->branch.rect.empty());
+    in.require(task->order.flow < flows);
   }
-  if (const auto* assignment = std::get_if<Assignment>(&message)) {
-    in.require(assignment->share.pool < assignment->share.pools);
+  if (const auto* presence = std::get_if<Presence>(&message)) {
+    in.require(presence->cores > 0 && presence->cores <= max_worker_cores);
   }
   return in.finished() ? std::optional(std::move(message)) : std::nullopt;
 }

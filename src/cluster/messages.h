@@ -2,7 +2,9 @@
 // layout.
 #pragma once
 
+#include <algorithm>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 
@@ -14,7 +16,7 @@ namespace patchcensus {
 
 // Changes with any format that workers read or write, and with anything that changes an answer or
 // a plan. The engine keeps each version's queues apart.
-inline constexpr uint32_t format_version = 27;
+inline constexpr uint32_t format_version = 28;
 
 // Names one part of one lead, within the process that the lead runs in.
 struct Ticket {
@@ -44,6 +46,7 @@ struct Heartbeat {
   uint16_t next_in_ms = 0;
   bool is_stalled = false;   // "This task seems to hang; ask another worker too."
   bool lacks_store = false;  // "The store does not answer me, and this task may need it."
+  bool is_waiting = false;   // "It waits its turn here, behind leaves that make progress."
 };
 
 struct PartAnswer {
@@ -73,22 +76,29 @@ struct Decision {
   bool is_wanted = false;
 };
 
-// Which shards a worker owns: those of one pool out of so many. It starts with none.
+// Which shards a worker owns: those of some pools out of so many. It starts with none.
 struct PoolShare {
-  uint32_t pool = 0;
   uint32_t pools = 0;
+  std::vector<uint32_t> seats;  // The pool of each of its seats (pools.h).
 
+  [[nodiscard]] std::set<uint32_t> own_pools() const { return {seats.begin(), seats.end()}; }
+  [[nodiscard]] bool is_sound_for(size_t seat_count) const {
+    return seats.size() == seat_count && std::ranges::max(seats) < pools;
+  }
   bool operator==(const PoolShare&) const = default;
 };
+
+inline constexpr uint32_t max_worker_cores = 1024;
 
 // From a worker to the control nodes.
 struct Presence {
   std::string name;
   bool leaving = false;
   std::string address;
-  uint32_t number = 0;  // Other things being equal, its pool is this modulo the number of pools.
+  uint32_t number = 0;  // Other things being equal, this decides its pools.
   PoolShare share;
   uint64_t maps_checksum = 0;  // Of the maps that it was last told of.
+  uint32_t cores = 1;
 };
 
 // From a control node to a worker whose presence was out of date.

@@ -11,35 +11,150 @@ namespace {
 constexpr double size_to_split = 6;
 constexpr double size_to_merge = 2.5;
 
-// Workers are usually numbered machine by machine, so these pools span several machines.
-uint32_t own_pool(uint32_t number, uint32_t count) {
-  return number % count;
-}
-
-// When the pools double, a worker has the shards of either half of its old pool already. When they
-// halve, it keeps its own. So it may go to each pool that is a multiple of this step away.
-uint32_t step_between_choices(PoolShare old, uint32_t count) {
-  return old.pools > 0 ? std::min(old.pools, count) : 1;
-}
-
-uint32_t smallest_choice(PoolShare old, const std::vector<uint32_t>& sizes) {
-  const uint32_t step = step_between_choices(old, static_cast<uint32_t>(sizes.size()));
-  uint32_t best = old.pool % step;
-  for (uint32_t pool = best; pool < sizes.size(); pool += step) {
-    if (sizes[pool] < sizes[best]) best = pool;
-  }
-  return best;
+// The seats of consecutive workers fill the pools in rounds. Each round shifts a worker's later
+// seats by another distance, so that two workers seldom share more than one pool.
+uint32_t own_pool(uint64_t number, uint64_t seat, uint64_t seats, uint32_t count) {
+  const uint64_t place = number * seats + seat;
+  const uint64_t round = place / count;
+  return (place + seats * seat * round * (round + 4)) % count;
 }
 
 }  // namespace
 
+// One round of moves. A step that returns true has moved a seat.
+class Pools::Seating {
+ public:
+  explicit Seating(Pools& pools) : count_(pools.count_), size_of_(pools.sizes()) {
+    for (auto& [name, member] : pools.members_) {
+      const uint32_t seats = seats_for(member.cores);
+      const PoolShare& old = member.share;
+      for (uint32_t seat = 0; seat < seats; ++seat) {
+        // When the pools double, a worker has the shards of either half of its old pool already.
+        // When they halve, it keeps its own. So it may go to each pool that is a step away.
+        const uint32_t step = old.pools > 0 ? std::min(old.pools, count_) : 1;
+        seats_.push_back({.member = &member,
+                          .index = seat,
+                          .own = own_pool(member.number, seat, seats, count_),
+                          .first_choice = old.pools > 0 ? old.seats[seat] % step : 0,
+                          .step = step});
+      }
+    }
+  }
+
+  // For new workers, and for all when the number of pools has changed.
+  bool place_the_unseated() {
+    std::vector<Seat> unseated;
+    std::ranges::copy_if(seats_, std::back_inserter(unseated),
+                         [&](const Seat& seat) { return seat.member->share.pools != count_; });
+    for (const Seat& seat : unseated) {
+      Member& member = *seat.member;
+      if (seat.index > 0) continue;
+      moved_.emplace(member.address, std::pair(member.share, &member));
+      member.share = {count_, std::vector(seats_for(member.cores), no_pool)};
+    }
+    const auto full_size = static_cast<size_t>(divide_up(std::ssize(seats_), count_));
+    for (const Seat& seat : unseated) {
+      const bool is_a_choice = seat.own % seat.step == seat.first_choice;
+      if (is_a_choice && size_of_[seat.own] < full_size) move(seat, seat.own);
+    }
+    for (const Seat& seat : unseated) {
+      if (seat.pool() == no_pool) move(seat, best_choice(seat));
+    }
+    return !unseated.empty();
+  }
+
+  bool return_to_own_pools_if_smaller() {
+    for (const Seat& seat : seats_) {
+      if (size_of_[seat.own] < size_of_[seat.pool()] && keeps_apart(seat, seat.own))
+        move(seat, seat.own);
+    }
+    return !moved_.empty();
+  }
+
+  void close_gaps_of_two() {
+    uint32_t smallest = smallest_pool();
+    for (const Seat& seat : seats_) {
+      if (size_of_[seat.pool()] < size_of_[smallest] + 2 || !keeps_apart(seat, smallest)) continue;
+      move(seat, smallest);
+      smallest = smallest_pool();
+    }
+  }
+
+  [[nodiscard]] std::vector<Move> moves() const {
+    std::vector<Move> moves;
+    for (const auto& [address, change] : moved_)
+      moves.push_back({address, change.first, change.second->share});
+    return moves;
+  }
+
+ private:
+  static constexpr uint32_t no_pool = UINT32_MAX;
+
+  struct Seat {
+    Member* member = nullptr;
+    uint32_t index = 0;
+    uint32_t own = 0;
+    uint32_t first_choice = 0;
+    uint32_t step = 1;
+
+    [[nodiscard]] uint32_t& pool() const { return member->share.seats[index]; }
+    [[nodiscard]] int64_t workers_seats_in(uint32_t pool) const {
+      return std::ranges::count(member->share.seats, pool);
+    }
+  };
+
+  // Two seats of one worker in a pool are only one copy of its shards.
+  [[nodiscard]] static bool keeps_apart(const Seat& seat, uint32_t pool) {
+    return seat.workers_seats_in(pool) < seat.workers_seats_in(seat.pool());
+  }
+
+  [[nodiscard]] uint32_t best_choice(const Seat& seat) const {
+    const auto rank = [&](uint32_t pool) {
+      return std::pair(seat.workers_seats_in(pool), size_of_[pool]);
+    };
+    uint32_t best = seat.first_choice;
+    for (uint32_t pool = best; pool < count_; pool += seat.step) {
+      if (rank(pool) < rank(best)) best = pool;
+    }
+    return best;
+  }
+
+  [[nodiscard]] uint32_t smallest_pool() const {
+    return std::ranges::min_element(size_of_) - size_of_.begin();
+  }
+
+  void move(const Seat& seat, uint32_t pool) {
+    moved_.try_emplace(seat.member->address, seat.member->share, seat.member);
+    if (seat.pool() != no_pool) --size_of_[seat.pool()];
+    ++size_of_[seat.pool() = pool];
+  }
+
+  uint32_t count_;
+  std::vector<uint32_t> size_of_;
+  std::vector<Seat> seats_;
+  std::map<std::string, std::pair<PoolShare, const Member*>> moved_;  // With its share before.
+};
+
 void Pools::hear(const Presence& worker) {
-  const bool is_sound = worker.share.pool < worker.share.pools;
-  members_[worker.name] = {worker.address, worker.number, is_sound ? worker.share : PoolShare()};
+  const bool is_sound = worker.share.is_sound_for(seats_for(worker.cores));
+  members_[worker.name] = {worker.address, worker.number, worker.cores,
+                           is_sound ? worker.share : PoolShare()};
 }
 
 void Pools::keep_only(const std::function<bool(const std::string&)>& is_alive) {
   std::erase_if(members_, [&](const auto& member) { return !is_alive(member.first); });
+}
+
+size_t Pools::seat_count() const {
+  size_t seats = 0;
+  for (const auto& [name, member] : members_) seats += seats_for(member.cores);
+  return seats;
+}
+
+uint32_t Pools::cores_per_seat() const {
+  size_t cores = 0;
+  for (const auto& [name, member] : members_) cores += member.cores;
+  return members_.empty() ? 1 : (cores + seat_count() / 2) / seat_count();
 }
 
 // Starts from the number that most workers believe in, which a restarted control node has no other
@@ -53,58 +168,30 @@ uint32_t Pools::best_count(bool may_shrink) const {
   const auto by_votes = [](const auto& entry) { return entry.second; };
   uint32_t count = std::ranges::max_element(believers, {}, by_votes)->first;
   count = std::min(std::bit_floor(count), max_automatic_pools);
-  const auto workers = static_cast<double>(members_.size());
-  while (count < max_automatic_pools && workers >= size_to_split * count) count *= 2;
-  while (may_shrink && count > 1 && workers < size_to_merge * count) count /= 2;
+  const auto seats = static_cast<double>(seat_count());
+  while (count < max_automatic_pools && seats >= size_to_split * count) count *= 2;
+  while (may_shrink && count > 1 && seats < size_to_merge * count) count /= 2;
   return count;
 }
 
 std::vector<uint32_t> Pools::sizes() const {
   std::vector<uint32_t> sizes(count_);
   for (const auto& [name, member] : members_) {
-    if (member.share.pools == count_) ++sizes[member.share.pool];
+    if (member.share.pools != count_) continue;
+    for (const uint32_t pool : member.share.seats) ++sizes[pool];
   }
   return sizes;
 }
 
+// A worker that changes pools must load other shards, so it is moved only for a good reason.
 std::vector<Pools::Move> Pools::rebalance(bool has_heard_everyone) {
   count_ = best_count(has_heard_everyone);
-  std::vector<uint32_t> size_of = sizes();
-  std::vector<Move> moves;
-  const auto move = [&](Member& member, uint32_t pool) {
-    ++size_of[pool];
-    const PoolShare share{pool, count_};
-    moves.push_back({member.address, std::exchange(member.share, share), share});
-  };
-  const auto full_size = static_cast<size_t>(divide_up(std::ssize(members_), count_));
-  for (auto& [name, member] : members_) {
-    const uint32_t own = own_pool(member.number, count_);
-    const uint32_t step = step_between_choices(member.share, count_);
-    const bool is_a_choice = own % step == member.share.pool % step;
-    if (member.share.pools != count_ && is_a_choice && size_of[own] < full_size) move(member, own);
+  Seating seating(*this);
+  if (!seating.place_the_unseated() && has_heard_everyone &&
+      !seating.return_to_own_pools_if_smaller()) {
+    seating.close_gaps_of_two();
   }
-  for (auto& [name, member] : members_) {
-    if (member.share.pools != count_) move(member, smallest_choice(member.share, size_of));
-  }
-  if (!moves.empty() || !has_heard_everyone) return moves;
-
-  // A worker that changes pools must load other shards. So it does that only to go back to its own
-  // pool if that is smaller, or else to close a gap of two.
-  for (auto& [name, member] : members_) {
-    const uint32_t own = own_pool(member.number, count_);
-    if (size_of[own] >= size_of[member.share.pool]) continue;
-    --size_of[member.share.pool];
-    move(member, own);
-  }
-  if (!moves.empty()) return moves;
-  uint32_t smallest = smallest_choice({}, size_of);
-  for (auto& [name, member] : members_) {
-    if (size_of[member.share.pool] < size_of[smallest] + 2) continue;
-    --size_of[member.share.pool];
-    move(member, smallest);
-    smallest = smallest_choice({}, size_of);
-  }
-  return moves;
+  return seating.moves();
 }
 
 std::vector<uint32_t> Pools::empty_pools() const {

@@ -1,4 +1,8 @@
-// Sorts the live workers into pools of about four, which own the same shards (plan.h).
+// Sorts the live workers into pools, whose members own the same shards (plan.h).
+//
+// A worker has one seat for every four cores, and a pool has about four seats. A worker's seats are
+// in different pools, with different partners. So a pool that is slow, or has lost a machine, can
+// pass load on: its members take fewer leaves from their other pools.
 //
 // The workers themselves hold the assignment, and report it with each presence. Every control node
 // applies the same rules to those reports, so there is nothing to agree on or to recover. While two
@@ -15,6 +19,12 @@ namespace patchcensus {
 // The lanes have queues for this many. A larger cluster has larger pools.
 inline constexpr uint32_t max_automatic_pools = 256;
 
+// More seats would spread load further. But there would be more pools, and a job sends at least one
+// task to each.
+[[nodiscard]] constexpr uint32_t seats_for(uint32_t cores) {
+  return (cores + 3) / 4;
+}
+
 class Pools {
  public:
   struct Move {
@@ -23,7 +33,7 @@ class Pools {
     PoolShare to;
   };
 
-  // With zero, the number of pools follows the number of workers.
+  // With zero, the number of pools follows the number of seats.
   explicit Pools(uint32_t fixed_count)
       : fixed_count_(fixed_count), count_(std::max(fixed_count, 1U)) {}
 
@@ -32,20 +42,26 @@ class Pools {
   // Forgets the workers for whose names this is false.
   void keep_only(const std::function<bool(const std::string& name)>& is_alive);
 
-  // Gives each worker a pool, and returns what they must be told. A control node that has only just
-  // begun to listen cannot know that pools are short of workers, so it passes false.
+  // Gives each seat a pool, and returns what the workers must be told. A control node that has only
+  // just begun to listen cannot know that pools are short of workers, so it passes false.
   [[nodiscard]] std::vector<Move> rebalance(bool has_heard_everyone);
 
   [[nodiscard]] uint32_t count() const { return count_; }
   [[nodiscard]] std::vector<uint32_t> empty_pools() const;
 
+  // On average, and at least 1.
+  [[nodiscard]] uint32_t cores_per_seat() const;
+
  private:
   struct Member {
     std::string address;
     uint32_t number = 0;
+    uint32_t cores = 1;
     PoolShare share;
   };
+  class Seating;
 
+  [[nodiscard]] size_t seat_count() const;
   [[nodiscard]] uint32_t best_count(bool may_shrink) const;
   [[nodiscard]] std::vector<uint32_t> sizes() const;
 

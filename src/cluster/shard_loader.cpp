@@ -43,9 +43,9 @@ bool ShardLoader::put_first(const std::string& map) {
 }
 
 void ShardLoader::start_pass() {
-  if (assignment_.share.pools == 0 || runtime_.workloads.shard_budget_bytes(1) == 0) return;
+  if (assignment_.share.pools == 0 || runtime_.workloads.shard_budget_bytes(1, 1) == 0) return;
   needs_another_pass_ = false;
-  pass_ = std::make_shared<Pass>(Pass{.seed = dice_()});
+  pass_ = std::make_shared<Pass>(Pass{.seed = dice_(), .core = core_, .cores = cores_});
   for (const Content content : {Content::indexes, Content::cells}) {
     for (auto map = maps_.rbegin(); map != maps_.rend(); ++map) {
       pass_->rounds.push_back({*map, content});
@@ -64,7 +64,7 @@ void ShardLoader::pause_after_read(Duration took) {
 
 void ShardLoader::carry_on() {
   const Instant now = runtime_.loop.now();
-  if (!pass_ || leaves_running_ > 0 || is_stepping_ || now < paused_until_) return;
+  if (!pass_ || leaves_running_ > core_ || is_stepping_ || now < paused_until_) return;
   if (pass_->is_over()) {
     pass_.reset();
     if (needs_another_pass_) start_pass();
@@ -92,9 +92,12 @@ void ShardLoader::carry_on() {
 // Passes over whatever is cached already, which costs a look at each file.
 bool ShardLoader::advance(Pass& pass, const Assignment& assignment, Workloads& workloads) {
   const BytesRead before = bytes_read_by_thread();
+  const PoolShare& share = assignment.share;
+  const uint64_t budget_bytes =
+      workloads.shard_budget_bytes(share.own_pools().size(), share.pools) / pass.cores;
   while (!pass.is_over()) {
     pass.parts.empty() ? begin_round(pass, assignment, workloads) : cache_next_part(pass);
-    if (pass.cached_bytes > workloads.shard_budget_bytes(assignment.share.pools)) pass = {};
+    if (pass.cached_bytes > budget_bytes) pass = {};
     const BytesRead after = bytes_read_by_thread();
     if (after.from_store > before.from_store) return workloads.has_remote_store();
     if (after.from_cache > before.from_cache) break;
@@ -115,11 +118,16 @@ void ShardLoader::begin_round(Pass& pass, const Assignment& assignment, Workload
   const WorkArea work_area = census_work_area(pass.map, map.info().rect(), settings);
   const Frame frame{
       .bounds = map.info().rect(), .edge_depth = max_edge_depth, .wraps = map.info().wraps};
+  const Plan plan(work_area, settings);
+  std::vector<Rect> shards;
+  for (const uint32_t pool : assignment.share.own_pools())
+    std::ranges::copy(plan.shards_of(pool), std::back_inserter(shards));
   std::vector<Rect> own;
-  for (const Rect& shard : Plan(work_area, settings).shards_of(assignment.share.pool)) {
+  for (const Rect& shard : shards) {
     for (const MarginPart& near : parts_with_margin(shard, frame)) {
       for (const Rect& part : tiles_of(near.rect, {pack_side, pack_side})) {
-        if (map.uniform_code(part)) continue;
+        const int64_t diagonal = part.col / pack_side + 3 * (part.row / pack_side);
+        if (diagonal % pass.cores != pass.core || map.uniform_code(part)) continue;
         if (!intersect(part, shard).empty()) {
           own.push_back(part);
         } else if (round.content == Content::cells) {

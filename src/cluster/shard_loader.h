@@ -5,6 +5,9 @@
 // maps that were used last, one pack at a time, until the cache's budget is spent. The cells of
 // all maps come before any index. They are a sixth of its size and arrive many times sooner, and
 // from then on no job waits for the store.
+//
+// A worker has one loader for each core. They divide the packs, and each stands back while a leaf
+// needs its core.
 #pragma once
 
 #include <random>
@@ -15,7 +18,8 @@ namespace patchcensus {
 
 class ShardLoader {
  public:
-  ShardLoader(Runtime& runtime, uint64_t seed) : runtime_(runtime), dice_(seed) {}
+  ShardLoader(Runtime& runtime, uint64_t seed, uint32_t core, uint32_t cores)
+      : runtime_(runtime), dice_(seed), core_(core), cores_(cores) {}
 
   void on_assignment(const Assignment& assignment);
   void on_leaf_start() { ++leaves_running_; }
@@ -35,6 +39,8 @@ class ShardLoader {
     std::vector<Rect> parts;  // What is left of this round, each within a pack, the next one last.
     uint64_t cached_bytes = 0;
     uint64_t seed = 0;
+    uint32_t core = 0;
+    uint32_t cores = 1;
 
     [[nodiscard]] bool is_over() const { return rounds.empty() && parts.empty(); }
   };
@@ -50,11 +56,13 @@ class ShardLoader {
 
   Runtime& runtime_;
   std::minstd_rand dice_;
+  uint32_t core_;
+  uint32_t cores_;
   Assignment assignment_;
   std::vector<std::string> maps_;  // The one that was imported or used last comes first.
   std::shared_ptr<Pass> pass_;     // Null when there is nothing to do.
   bool needs_another_pass_ = false;
-  int leaves_running_ = 0;
+  uint32_t leaves_running_ = 0;
   bool is_stepping_ = false;
   Instant paused_until_;
 };

@@ -22,7 +22,7 @@ struct SiblingTimes {
 
 class Slot {
  public:
-  // A task's home is its pool's queue, or the open queue if any worker can run it equally well.
+  // A task's home is its pool's queue, or one that all workers pull.
   enum class Publish { no, home, home_again, spare };
 
   Slot(bool is_leaf, bool needs_cache, uint64_t job_hash, Instant now)
@@ -106,7 +106,7 @@ class Slot {
   uint32_t deaths_ = 0;  // Presumed. They slow the retries, and never end them.
 
   uint64_t cells_done_ = 0;
-  Instant advanced_;  // When any holder last did.
+  Instant advanced_;  // When any holder last did, or was only waiting its turn.
   bool seems_to_hang_ = false;
   std::string waiting_for_;
 

@@ -120,7 +120,11 @@ inline constexpr Duration own_retry_after = 250ms;
 
 inline constexpr Duration presence_every = 2s;
 
-// After a leaf, the spare queue is pulled only once the worker's own pool has had time to answer.
+// Work that has computed for this long gives way to younger work. A warm leaf takes about 20 ms
+// [sharing-workers].
+inline constexpr Duration give_way_after = 200ms;
+
+// After a leaf, the spare queue is pulled only once the worker's own pools have had time to answer.
 inline constexpr Duration pull_spare_queue_after = 10ms;
 
 // Nobody else would call off the tasks of a dead lead [simulation]. So a worker asks this often
@@ -133,7 +137,7 @@ inline constexpr Duration ask_lead_every = 3s;
 // Well within the time that a crashed process has left to report (node/last_words.h).
 inline constexpr Duration look_for_a_crash_every = 100ms;
 
-// A worker that fails at once would otherwise take and fail every task in its queues.
+// A worker that fails at once would otherwise take and fail every task in that task's queue.
 inline constexpr Duration pause_after_failure = 300ms;
 
 // Driver

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/pools.h"
+#include "cluster/working_for.h"
 #include "store/circuit_breaker.h"
 
 namespace patchcensus {
@@ -21,8 +23,9 @@ Worker::Worker(Runtime& runtime, WorkerSettings settings)
     : runtime_(runtime),
       settings_(std::move(settings)),
       leads_(runtime),
-      loader_(runtime, checksum(runtime.address)),
       unsent_(decode_death_note(settings_.last_lifes_note)) {
+  for (uint32_t core = 0; core < settings_.cores; ++core)
+    loaders_.emplace_back(runtime, checksum(runtime.address) + core, core, settings_.cores);
   announce();
 }
 
@@ -37,7 +40,7 @@ void Worker::announce() {
 void Worker::send_presence(Lane lane) {
   runtime_.engine.send(lane, control_address,
                        encode(Presence{settings_.name, leaving_, runtime_.address, settings_.number,
-                                       share_, maps_checksum_}));
+                                       share_, maps_checksum_, settings_.cores}));
 }
 
 void Worker::leave() {
@@ -89,14 +92,18 @@ void Worker::on_message(Lane lane, std::string bytes) {
 void Worker::on_assignment(const Assignment& assignment) {
   const uint64_t maps_checksum = checksum_of(assignment.maps);
   if (leaving_ || assignment.replaces != share_) return;
+  if (!assignment.share.is_sound_for(seats_for(settings_.cores))) return;
   if (assignment.share == share_ && maps_checksum == maps_checksum_) return;
   maps_checksum_ = maps_checksum;
-  loader_.on_assignment(assignment);
+  for (ShardLoader& loader : loaders_) loader.on_assignment(assignment);
   const PoolShare old = std::exchange(share_, assignment.share);
   if (old == share_) return;
   for (auto& [lane, pulls] : pulls_) {
-    if (old.pool != share_.pool && pulls.erase(queue_of_pool(old.pool)) > 0) {
-      runtime_.engine.stop_pulling(lane, queue_of_pool(old.pool));
+    for (const uint32_t pool : old.seats) {
+      for (uint32_t flow = 0; flow < flows && !share_.own_pools().contains(pool); ++flow) {
+        const Queue queue = queue_of_pool(pool, flow);
+        if (pulls.erase(queue) > 0) runtime_.engine.stop_pulling(lane, queue);
+      }
     }
     send_presence(lane);
   }
@@ -155,7 +162,7 @@ bool Worker::would_be_blamed(const Held& held) const {
 // This is done once for each event, not for each task: the last worker alive may hold thousands.
 void Worker::note_jobs_computing() {
   jobs_computing_.clear();
-  for (const auto& [is_urgent, job_id] : running_leaves_) jobs_computing_.insert(job_id);
+  for (const Order& order : running_leaves_) jobs_computing_.insert(order.job_id);
   for (const Held& held : held_) {
     if (held.lead && held.lead->is_computing()) jobs_computing_.insert(held.task.order.job_id);
   }
@@ -180,7 +187,9 @@ void Worker::update_death_note() {
   if (std::exchange(death_note_, note) != note) settings_.keep_note(note);
 }
 
+// A thread that crashes names its job, however many others are computing.
 void Worker::report_crash() {
+  if (const auto job_id = settings_.job_that_crashed()) jobs_computing_ = {*job_id};
   for (const Held& held : held_) {
     if (!would_be_blamed(held)) continue;
     report(held, fail(Problem::failed,
@@ -198,7 +207,12 @@ void Worker::send_heartbeat(Held& held) {
   Heartbeat heartbeat{runtime_.address, held.task.ticket};
   heartbeat.asks = !held.may_start || now - held.confirmed > timing::ask_lead_every;
   heartbeat.next_in_ms = static_cast<uint16_t>(period / 1ms);
-  if (held.watch) heartbeat.cells_done = held.watch->cells_done;
+  if (held.watch) {
+    heartbeat.cells_done = held.watch->cells_done;
+    if (std::exchange(held.cells_reported, heartbeat.cells_done) < heartbeat.cells_done)
+      leaves_advanced_ = now;
+  }
+  heartbeat.is_waiting = !held.watch && !held.lead && now - leaves_advanced_ < timing::stuck_limit;
   if (held.lead) {
     heartbeat.cells_done = held.lead->cells_done();
     heartbeat.waiting_for = held.lead->waiting_for();
@@ -239,7 +253,7 @@ void Worker::tick() {
   if (settings_.is_crashing && settings_.is_crashing()) report_crash();
   const Instant now = runtime_.loop.now();
   is_over_budget_ =
-      !jobs_computing_.empty() && settings_.memory_bytes() > settings_.memory.worker_bytes();
+      !jobs_computing_.empty() && settings_.memory_bytes() > settings_.memory.worker_bytes(settings_.cores);
   for (Held& held : held_) {
     if (held.heartbeat_due <= now) send_heartbeat(held);
   }
@@ -251,7 +265,7 @@ void Worker::carry_on() {
   for (Held& held : held_) {
     if (held.watch || held.lead || !held.may_start) continue;
     if (held.task.branch.is_leaf()) {
-      if (!running_leaves_.contains(held.task.order.urgent)) run_leaf(held);
+      if (has_turn(held.task.order, running_leaves_, settings_.cores)) run_leaf(held);
       continue;
     }
     held.lead = leads_.start(
@@ -277,51 +291,64 @@ bool Worker::seems_to_hang() const {
   return !steps.empty() && runtime_.loop.now() - *steps.begin() > timing::stuck_limit;
 }
 
-// A worker runs one ordinary leaf and one urgent leaf at a time. It takes spare copies only when it
-// is idle, and its own pool has had time to send it more.
-std::vector<Queue> Worker::queues_to_pull() const {
+// A task that its lead is slow to confirm may never start, so it does not make us busy.
+HeldLeaves Worker::held_leaves() const {
   const Instant now = runtime_.loop.now();
-  if (leaving_ || now < paused_until_ || seems_to_hang()) return {};
-  bool busy = !running_leaves_.empty();
-  bool busy_with_urgent = running_leaves_.contains(true);
+  HeldLeaves leaves(settings_.cores);
   for (const Held& held : held_) {
-    // A task that its lead is slow to confirm may never start, so it does not make us busy.
-    if (!held.may_start && now - held.came >= timing::young_heartbeat_every) continue;
-    busy |= held.task.branch.is_leaf();
-    busy_with_urgent |= held.task.branch.is_leaf() && held.queue == open_queue;
+    const bool is_likely = held.may_start || now - held.came < timing::young_heartbeat_every;
+    if (is_likely && held.task.branch.is_leaf()) leaves.add(held.lane, held.task.order);
   }
-  std::vector<Queue> queues;
-  if (!busy_with_urgent) queues.push_back(open_queue);
-  if (!busy && share_.pools > 0) queues.push_back(queue_of_pool(share_.pool));
-  if (!busy && now - idle_since_ >= timing::pull_spare_queue_after) queues.push_back(spare_queue);
+  return leaves;
+}
+
+std::vector<Queue> Worker::queues_to_pull(Lane lane, const HeldLeaves& leaves) const {
+  std::vector<Queue> queues{open_queue};
+  for (uint32_t flow = 0; flow < flows; ++flow) {
+    if (leaves.has_room_for(lane, flow, /*urgent=*/true)) queues.push_back(urgent_queue(flow));
+    if (!leaves.has_room_for(lane, flow, /*urgent=*/false)) continue;
+    for (const uint32_t pool : share_.seats) queues.push_back(queue_of_pool(pool, flow));
+  }
+  if (is_mostly_idle(leaves.count()) && is_mostly_idle(running_leaves_.size()) &&
+      runtime_.loop.now() - idle_since_ >= timing::pull_spare_queue_after) {
+    queues.push_back(spare_queue);
+  }
   return queues;
 }
 
 void Worker::pull_what_we_can() {
-  const std::vector<Queue> queues = queues_to_pull();
+  if (leaving_ || seems_to_hang()) return;
+  const Instant now = runtime_.loop.now();
+  std::erase_if(paused_until_, [&](const auto& pause) { return pause.second <= now; });
+  const HeldLeaves leaves = held_leaves();
   for (auto& [lane, pulls] : pulls_) {
-    for (const Queue queue : queues) {
-      if (pulls.insert(queue).second) runtime_.engine.pull(lane, queue);
+    for (const Queue queue : queues_to_pull(lane, leaves)) {
+      if (!paused_until_.contains(queue) && pulls.insert(queue).second)
+        runtime_.engine.pull(lane, queue);
     }
   }
 }
 
 void Worker::run_leaf(Held& held) {
-  const bool is_urgent = held.task.order.urgent;
-  running_leaves_[is_urgent] = held.task.order.job_id;
-  loader_.on_leaf_start();
+  const auto running = running_leaves_.insert(running_leaves_.end(), held.task.order);
+  leaves_advanced_ = runtime_.loop.now();
+  for (ShardLoader& loader : loaders_) loader.on_leaf_start();
   held.watch = std::make_shared<LeafWatch>();
   const auto work = [&workloads = runtime_.workloads, task = held.task, watch = held.watch] {
+    const WorkingFor working(task.order.job_id);
     return metered([&] {
       return workloads.run_leaf(task.order, task.plan, {task.branch.rect, task.attachment}, *watch);
     });
   };
   offload_for(runtime_.loop, work,
-              [this, is_urgent, task = held.task, watch = held.watch](Result<Product> outcome) {
-                running_leaves_.erase(is_urgent);
-                loader_.on_leaf_end(task, outcome ? outcome->effort : Effort());
-                idle_since_ = runtime_.loop.now();
-                carry_on_after(timing::pull_spare_queue_after);
+              [this, running, task = held.task, watch = held.watch](Result<Product> outcome) {
+                if (!is_mostly_idle(running_leaves_.size())) {
+                  idle_since_ = runtime_.loop.now();
+                  carry_on_after(timing::pull_spare_queue_after);
+                }
+                running_leaves_.erase(running);
+                for (ShardLoader& loader : loaders_)
+                  loader.on_leaf_end(task, outcome ? outcome->effort : Effort());
                 const auto still_held = std::ranges::find(held_, watch, &Held::watch);
                 if (still_held != held_.end()) report(*still_held, std::move(outcome));
                 release_if([&](const Held& other) { return other.watch == watch; });
@@ -346,7 +373,8 @@ void Worker::report(const Held& held, Result<Product> outcome) {
   const bool is_final = is_too_large || (held.lead && held.lead->has_given_up());
   runtime_.engine.send(held.lane, task.reply_to,
                        encode(Failure{runtime_.address, task.ticket, outcome.error(), is_final}));
-  paused_until_ = runtime_.loop.now() + timing::pause_after_failure;
+  if (is_final) return;  // That is the job's fault, and any user can bring it about.
+  paused_until_[held.queue] = runtime_.loop.now() + timing::pause_after_failure;
   carry_on_after(timing::pause_after_failure);
 }
 

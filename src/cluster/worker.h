@@ -1,6 +1,5 @@
-// A worker's logic. It pulls tasks from every lane, runs one leaf at a time, and leads any number
-// of branches meanwhile. An urgent leaf runs beside an ordinary one, which may take minutes.
-// It keeps nothing that anyone would miss.
+// A worker's logic. It pulls tasks from every lane, runs leaves on all its cores (sharing.h), and
+// leads any number of branches meanwhile. It keeps nothing that anyone would miss.
 #pragma once
 
 #include <list>
@@ -8,12 +7,14 @@
 #include "cluster/death_note.h"
 #include "cluster/lead.h"
 #include "cluster/shard_loader.h"
+#include "cluster/sharing.h"
 
 namespace patchcensus {
 
 struct WorkerSettings {
   std::string name;
   uint32_t number = 0;  // As in Presence.
+  uint32_t cores = 1;
 
   // For how long the store has answered no call of this worker's.
   std::function<Duration()> store_silence = [] { return Duration{}; };
@@ -21,6 +22,7 @@ struct WorkerSettings {
   // If set, asked often while there is work. Once it is true, the process has crashed
   // and has a moment left to tell its leads.
   std::function<bool()> is_crashing;
+  std::function<std::optional<std::string>()> job_that_crashed = [] { return std::nullopt; };
 
   std::function<uint64_t()> memory_bytes = [] { return 0; };  // What this process has in use.
   MemoryBudget memory;
@@ -32,8 +34,8 @@ struct WorkerSettings {
 
 class Worker final : public EngineListener {
  public:
-  // For two leaves, its leads' merges, and the shard loader.
-  static constexpr int offload_threads = 4;
+  // For its leaves, its leads' merges, and the shard loaders.
+  static constexpr int offload_threads_per_core = most_leaves_per_core + 2;
 
   Worker(Runtime& runtime, WorkerSettings settings);
 
@@ -57,6 +59,7 @@ class Worker final : public EngineListener {
     Instant heartbeat_due;
     std::shared_ptr<LeafWatch> watch;  // For a leaf that has begun.
     std::shared_ptr<Lead> lead;        // For a branch.
+    uint64_t cells_reported = 0;
 
     [[nodiscard]] bool is_for(const std::string& lead_address, const Ticket& ticket) const {
       return task.reply_to == lead_address && task.ticket == ticket;
@@ -81,7 +84,9 @@ class Worker final : public EngineListener {
   void carry_on();
   void carry_on_after(Duration delay);
   [[nodiscard]] bool seems_to_hang() const;
-  [[nodiscard]] std::vector<Queue> queues_to_pull() const;
+  [[nodiscard]] bool is_mostly_idle(size_t leaves) const { return 2 * leaves < settings_.cores; }
+  [[nodiscard]] HeldLeaves held_leaves() const;
+  [[nodiscard]] std::vector<Queue> queues_to_pull(Lane lane, const HeldLeaves& leaves) const;
   void pull_what_we_can();
   void run_leaf(Held& held);
   void report(const Held& held, Result<Product> outcome);
@@ -90,12 +95,13 @@ class Worker final : public EngineListener {
   Runtime& runtime_;
   WorkerSettings settings_;
   Leads leads_;
-  ShardLoader loader_;
+  std::list<ShardLoader> loaders_;
   PoolShare share_;
   uint64_t maps_checksum_ = checksum_of({});
   std::map<Lane, std::set<Queue>> pulls_;  // For each lane that is up, the pulls that stand.
   Holdings held_;
-  std::map<bool, std::string> running_leaves_;  // Their jobs, by whether they are urgent.
+  std::list<Order> running_leaves_;  // Even those that have been called off.
+  Instant leaves_advanced_;  // When one last began or made progress.
   std::set<std::string> jobs_computing_;
   Instant tick_due_ = Instant::max();
   bool leaving_ = false;
@@ -103,7 +109,7 @@ class Worker final : public EngineListener {
   std::string death_note_;
   std::vector<UnsentMessage> unsent_;  // From its last life, until their lanes are up.
   Instant idle_since_;
-  Instant paused_until_;
+  std::map<Queue, Instant> paused_until_;
 };
 
 }  // namespace patchcensus

@@ -28,7 +28,7 @@ struct ControlSettings {
   uint32_t min_workers = 1;                   // With fewer, jobs wait.
 
   // How many jobs of each kind this node runs at once. See fair_share.h.
-  uint32_t census_slots = 4;
+  uint32_t census_slots = 8;
   uint32_t small_census_slots = 16;
   uint32_t import_slots = 2;
 

@@ -18,10 +18,17 @@ namespace patchcensus {
 using Lane = uint32_t;
 
 using Queue = uint32_t;
-inline constexpr Queue open_queue = 0;   // Every worker pulls it, and serves it first.
-inline constexpr Queue spare_queue = 1;  // Workers pull it when they have nothing else to do.
-[[nodiscard]] constexpr Queue queue_of_pool(uint32_t pool) {
-  return 2 + pool;
+inline constexpr Queue open_queue = 0;   // For branches. Every worker always pulls it.
+inline constexpr Queue spare_queue = 1;  // Workers pull it when they have little else to do.
+
+// A flow is one set of queues for leaves. A driver gives each user a flow, so that one user's
+// leaves do not stand behind another's.
+inline constexpr uint32_t flows = 4;
+[[nodiscard]] constexpr Queue urgent_queue(uint32_t flow) {
+  return 2 + flow;
+}
+[[nodiscard]] constexpr Queue queue_of_pool(uint32_t pool, uint32_t flow = 0) {
+  return urgent_queue(flow) + (1 + pool) * flows;
 }
 [[nodiscard]] constexpr uint32_t queue_count(uint32_t pools) {
   return queue_of_pool(pools);

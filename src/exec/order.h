@@ -21,6 +21,8 @@ struct Order {
   std::string output_folder;             // For all that it stores. Folders end in a slash.
   std::string regions_key;               // The object that holds the job's polygons, if it has any.
   std::string carried;  // The Outcome::next_pass of the pass before. Empty in the first.
+  std::string user;
+  uint32_t flow = 0;  // Which queues its leaves go to (engine/engine.h). The driver chooses it.
 };
 
 struct Outcome {

@@ -27,7 +27,7 @@ struct Branch {
   [[nodiscard]] bool is_leaf() const { return leaves == 1; }
 };
 
-// Two leaves for each of a pool's four workers: enough to even out, and few enough to be cheap.
+// For a pool of four cores. Two leaves a core are enough to even out, and few enough to be cheap.
 inline constexpr uint32_t leaves_per_pool = 8;
 
 // The same for every task of a job.

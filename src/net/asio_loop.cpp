@@ -28,8 +28,8 @@ void await_signals(asio::signal_set& signals, std::function<void()> then) {
 }  // namespace
 
 struct AsioLoop::Parts {
-  Parts(int offload_threads, std::optional<Duration> idle_limit)
-      : pool(offload_threads, idle_limit) {}
+  Parts(int offload_threads, std::optional<Duration> idle_limit, Duration give_way_after)
+      : pool(offload_threads, idle_limit, give_way_after) {}
 
   asio::io_context io;
   asio::executor_work_guard<asio::io_context::executor_type> stay_when_idle{io.get_executor()};
@@ -37,8 +37,8 @@ struct AsioLoop::Parts {
   OffloadPool pool;
 };
 
-AsioLoop::AsioLoop(int offload_threads, std::optional<Duration> idle_limit)
-    : parts_(std::make_unique<Parts>(offload_threads, idle_limit)) {}
+AsioLoop::AsioLoop(int offload_threads, std::optional<Duration> idle_limit, Duration give_way_after)
+    : parts_(std::make_unique<Parts>(offload_threads, idle_limit, give_way_after)) {}
 
 AsioLoop::~AsioLoop() {
   join_offloads();

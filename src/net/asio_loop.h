@@ -15,8 +15,9 @@ namespace patchcensus {
 
 class AsioLoop final : public Loop {
  public:
-  // For `idle_limit`, see offload_pool.h.
-  explicit AsioLoop(int offload_threads, std::optional<Duration> idle_limit = {});
+  // For the two durations, see offload_pool.h.
+  explicit AsioLoop(int offload_threads, std::optional<Duration> idle_limit = {},
+                    Duration give_way_after = {});
   ~AsioLoop() override;
 
   [[nodiscard]] Instant now() const override;

@@ -3,10 +3,15 @@
 #include <malloc.h>
 #include <utility>
 
+#include "net/give_way.h"
 #include "net/signal_stack.h"
 
 namespace patchcensus {
 namespace {
+
+// Ordinary leaves keep less. Threads that each kept the peak of a costly one aborted their worker.
+constexpr int64_t most_kept_bytes = 96 << 20;
+constinit thread_local int64_t kept_bytes = 0;
 
 // The first of a thread's own objects, and so the last to go.
 struct TrimAtThreadEnd {
@@ -16,10 +21,17 @@ struct TrimAtThreadEnd {
     static std::once_flag first;
     std::call_once(first, malloc_trim, 0);
   }
-  ~TrimAtThreadEnd() { malloc_trim(0); }
+  // A thread that ends only because it gave way leaves its memory to the one that replaces it.
+  ~TrimAtThreadEnd() {
+    if (!GiveWay::has_happened() || kept_bytes > most_kept_bytes) malloc_trim(0);
+  }
 };
 
 }  // namespace
+
+void note_memory_kept_by_thread(int64_t bytes) {
+  kept_bytes += bytes;
+}
 
 void OffloadPool::post(std::function<void()> work) {
   const std::lock_guard lock(mutex_);
@@ -42,12 +54,17 @@ void OffloadPool::post(std::function<void()> work) {
 void OffloadPool::serve(Hand& hand) {
   thread_local const TrimAtThreadEnd trim;
   const SignalStack signal_stack;
+  GiveWay give_way(give_way_after_);
   std::unique_lock lock(mutex_);
   while (!joining_) {
+    // In a full pool, no other thread is on its way to the waiting work.
+    const bool is_spent = GiveWay::has_happened() || kept_bytes > most_kept_bytes;
+    if (is_spent && (waiting_.empty() || hands_.size() < most_threads_)) break;
     if (!waiting_.empty()) {
       std::function<void()> work = std::move(waiting_.front());
       waiting_.pop_front();
       lock.unlock();
+      give_way.on_new_work();
       std::exchange(work, nullptr)();
       lock.lock();
       continue;

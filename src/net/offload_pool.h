@@ -15,11 +15,16 @@
 
 namespace patchcensus {
 
+// Adds to what this thread holds between two pieces of work, such as its scratch buffers. A pool's
+// thread that holds much ends after its work, which frees them.
+void note_memory_kept_by_thread(int64_t bytes);
+
 class OffloadPool {
  public:
   // A thread that is idle for `idle_limit` ends, which gives its working memory back to the system.
-  OffloadPool(size_t most_threads, std::optional<Duration> idle_limit)
-      : most_threads_(most_threads), idle_limit_(idle_limit) {}
+  // For `give_way_after`, see give_way.h.
+  OffloadPool(size_t most_threads, std::optional<Duration> idle_limit, Duration give_way_after = {})
+      : most_threads_(most_threads), idle_limit_(idle_limit), give_way_after_(give_way_after) {}
   ~OffloadPool() { join(); }
 
   // Work begins in the order given.
@@ -43,6 +48,7 @@ class OffloadPool {
 
   size_t most_threads_;
   std::optional<Duration> idle_limit_;
+  Duration give_way_after_;
   std::mutex mutex_;
   std::deque<std::function<void()>> waiting_;
   std::list<Hand> hands_;

@@ -22,7 +22,7 @@ using std::chrono::seconds;
 void for_each_setting(auto& settings, const auto& visit) {
 #define SETTING(member) visit(#member, settings.member);
   NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(
-      SETTING, pools, fan_in, grain_side, cache_bytes, shared_cache, request_memory_bytes,
+      SETTING, pools, fan_in, grain_side, worker_cores, cache_bytes, shared_cache, request_memory_bytes,
       import_url_prefixes, max_pending_jobs, max_pending_jobs_per_user, max_upload_bytes,
       max_upload_bytes_per_user, max_map_bytes_per_user, max_trash_bytes_per_user,
       max_result_bytes_per_user, max_ledger_bytes, max_ledger_percent_per_user, min_workers,
@@ -69,7 +69,7 @@ void from_json(const Json& json, Settings& settings) {
 
 JSON_MEMBERS(Credentials, engine_password, ca, certificate, key, first_admin_token,
              worker_access_key, worker_secret_key)
-JSON_MEMBERS(Config, cluster_id, name, dir, control, listen, tls, allow_plain_text, pool, store,
+JSON_MEMBERS(Config, cluster_id, name, dir, control, listen, tls, allow_plain_text, store,
              settings, credentials)
 
 namespace {

@@ -31,7 +31,8 @@ struct Settings : ControlSettings {
   uint32_t pools = 0;       // Zero lets their number follow the number of workers.
   uint32_t fan_in = 40;     // The most parts that one lead has.
   uint32_t grain_side = 0;  // Tasks are cut on multiples of this many cells; 0 for whole packs.
-  uint64_t cache_bytes = uint64_t{8} << 30;
+  uint32_t worker_cores = 0;  // Zero for all that the process may use.
+  uint64_t cache_bytes = uint64_t{64} << 30;
   // If all workers run on one machine, a folder that they share in place of caches of their own.
   std::string shared_cache;
 
@@ -69,7 +70,6 @@ struct Config {
   std::string listen = "127.0.0.1";
   bool tls = false;               // For the API and the engine. The ledger always has it.
   bool allow_plain_text = false;  // To listen beyond loopback without `tls`.
-  int32_t pool = -1;              // A worker's. If negative, it follows from the name.
   StoreSettings store;
   Settings settings;
   Credentials credentials;

@@ -21,16 +21,14 @@ void die_of(int signal) {
 }
 
 void hold_and_die(int signal) {
+  if (const std::string* job = WorkingFor::job_of_this_thread()) crashed_job = job;
   crashing = true;
   poll(nullptr, 0, moment_ms);
   die_of(signal);
 }
 
 void name_job_and_die(int signal) {
-  const std::string* job = WorkingFor::job_of_this_thread();
-  if (job == nullptr) return die_of(signal);
-  crashed_job = job;
-  hold_and_die(signal);
+  WorkingFor::job_of_this_thread() == nullptr ? die_of(signal) : hold_and_die(signal);
 }
 
 void handle_crashes(void (*handler)(int), std::chrono::milliseconds moment) {

@@ -14,6 +14,7 @@ void allow_last_words(std::chrono::milliseconds moment);
 
 // Only for the crash of a thread that is working for a job. Any other ends the process at once.
 void allow_last_words_on_jobs(std::chrono::milliseconds moment);
+
 [[nodiscard]] std::optional<std::string> job_that_crashed();
 
 // What the kernel cannot reclaim from this process. One that is killed for its memory has no last

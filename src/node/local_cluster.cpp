@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <set>
-#include <thread>
 
 #include "node/local_processes.h"
 #include "node/local_readiness.h"
@@ -84,6 +83,11 @@ Result<Config> settle_config(const fs::path& dir, const LocalChoices& choices,
     TRY(end_nodes(dir / "nodes", [](const std::string&) { return true; }));
     return configure_local_cluster(dir, choices, ports);
   }
+  if (config && changes_worker_cores(*config, choices)) {
+    return fail(Problem::conflict,
+                "This cluster has one worker with all the cores; bring it down before you give it "
+                "a number of workers.");
+  }
   if (choices.cluster.settings.empty()) return config;
   return fail(Problem::conflict,
               "Settings change only while a cluster is down; bring it down first.");
@@ -114,7 +118,7 @@ Result<Roster> bring_cluster_up(const fs::path& given_dir, const LocalChoices& c
   TRY_ASSIGN(const FileLock lock, wait_for_other_commands(dir));
   const Roster before = read_roster(dir).value_or(Roster{});
   const uint32_t workers =
-      choices.workers.value_or(before.nodes.empty() ? std::thread::hardware_concurrency()
+      choices.workers.value_or(before.nodes.empty() ? 1
                                                     : names_in(before, "worker").size());
   PortReservation ports;
   TRY_ASSIGN(const Config config, settle_config(dir, choices, ports));

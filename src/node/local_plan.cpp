@@ -61,6 +61,7 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
   }
   // Loading has made the path absolute, which would tie DIR to where it is now.
   if (common.settings.shared_cache == dir / "cache") common.settings.shared_cache = own_cache;
+  if (changes_worker_cores(common, choices)) common.settings.worker_cores = 1;
   for (const auto& setting : choices.cluster.settings)
     TRY(change_setting(common.settings, setting));
   // DIR may be a copy of a running cluster's folder. It must not take that cluster's store.
@@ -85,6 +86,10 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
   if (common.store.location == dir / "store") common.store.location = own_store;
   TRY(write_configs(common, first.parent_path()));
   return common;
+}
+
+bool changes_worker_cores(const Config& config, const LocalChoices& choices) {
+  return choices.workers > 0 && config.settings.worker_cores == 0;
 }
 
 Result<> check_choices(const Config& config, const LocalChoices& choices) {

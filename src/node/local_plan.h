@@ -24,6 +24,10 @@ struct LocalChoices {
                                                      const LocalChoices& choices,
                                                      PortReservation& ports);
 
+// A cluster has one worker with all the cores, unless it is given a number of workers. Those have
+// one core each, unless the setting `worker_cores` says otherwise.
+[[nodiscard]] bool changes_worker_cores(const Config& config, const LocalChoices& choices);
+
 // Problem::bad_input if `choices` ask for what the cluster of `config` cannot become.
 [[nodiscard]] Result<> check_choices(const Config& config, const LocalChoices& choices);
 

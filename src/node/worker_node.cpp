@@ -1,6 +1,7 @@
 #include "node/worker_node.h"
 
 #include <malloc.h>
+#include <tbb/info.h>
 #include <unistd.h>
 
 #include "base/bytes.h"
@@ -20,7 +21,12 @@ using namespace std::chrono_literals;
 uint32_t number_of(const Config& config) {
   const std::string_view name = config.name;
   const auto number = parse_number<uint64_t>(name.substr(name.find_last_not_of("0123456789") + 1));
-  return config.pool >= 0 ? config.pool : number.value_or(checksum(name));
+  return number.value_or(checksum(name));
+}
+
+uint32_t cores_of(const Config& config) {
+  const uint32_t chosen = config.settings.worker_cores;
+  return std::min<uint32_t>(chosen > 0 ? chosen : tbb::info::default_concurrency(), max_worker_cores);
 }
 
 WorkerCache cache_of(const Config& config) {
@@ -42,15 +48,20 @@ Result<> run_worker_node(const Config& config) {
   // Indexing one pack takes about 50 MB, and faulting that in afresh cost a tenth of an import.
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
-  AsioLoop loop(Worker::offload_threads, 3s);
+  // With an arena for each thread, each kept its own peak, and together they passed 1 GB a core.
+  const uint32_t cores = cores_of(config);
+  mallopt(M_ARENA_MAX, static_cast<int>(cores));
+  AsioLoop loop(Worker::offload_threads_per_core * static_cast<int>(cores), 3s, timing::give_way_after);
   const NatsSettings settings = engine_settings(config);
   TRY_ASSIGN(auto engine, open_nats_engine(loop, settings));
   Runtime runtime{loop, *engine, workloads, settings.address};
   Worker worker(runtime,
                 {.name = config.name,
                  .number = number_of(config),
+                 .cores = cores,
                  .store_silence = [store] { return store->silence(); },
                  .is_crashing = is_crashing,
+                 .job_that_crashed = job_that_crashed,
                  .memory_bytes = private_memory_bytes,
                  .memory = config.settings.memory,
                  .last_lifes_note = take_note(config),

@@ -50,11 +50,13 @@ Node::Node(Fleet& fleet, const std::string& name, int threads, std::string share
       runtime{process, engine, workloads, process.name()} {}
 
 WorkerNode::WorkerNode(Fleet& fleet, uint32_t number)
-    : Node(fleet, fmt::format("worker-{}", number), Worker::offload_threads, ""),
+    : Node(fleet, fmt::format("worker-{}", number), Worker::offload_threads_per_core * static_cast<int>(fleet.scenario.cores_of(number)), ""),
       worker(runtime, {.name = fmt::format("worker-{}", number),
                        .number = number,
+ .cores = fleet.scenario.cores_of(number),
                        .store_silence = [this] { return store->silence(); },
                        .is_crashing = [this] { return process.is_crashing(); },
+ .job_that_crashed = [this] { return process.job_that_crashed(); },
                        .memory_bytes = [this] { return process.memory_bytes(); },
                        .last_lifes_note = std::exchange(note, ""),
                        .keep_note =

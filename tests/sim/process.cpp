@@ -1,5 +1,7 @@
 #include "sim/process.h"
 
+#include "cluster/working_for.h"
+
 namespace patchcensus::sim {
 
 Process::Process(World& world, std::string name, int threads, Duration work_time)
@@ -65,6 +67,7 @@ void Process::resume() {
 
 void Process::crash_this_thread() {
   crashing_ = in_crashed_thread_ = true;
+  if (const std::string* job_id = WorkingFor::job_of_this_thread()) crashed_job_ = *job_id;
   after(400ms, [this] { kill(); });
 }
 

@@ -47,6 +47,7 @@ class Process final : public Loop {
   [[nodiscard]] bool is_alive() const { return alive_; }
   [[nodiscard]] bool is_running() const { return alive_ && pauses_ == 0; }
   [[nodiscard]] bool is_crashing() const { return crashing_; }
+  [[nodiscard]] std::optional<std::string> job_that_crashed() const { return crashed_job_; }
   [[nodiscard]] bool can_act() const { return alive_ && !in_crashed_thread_; }
 
   std::function<void()> on_death;
@@ -75,6 +76,7 @@ class Process final : public Loop {
   int pauses_ = 0;
   bool alive_ = true;
   bool crashing_ = false;
+  std::optional<std::string> crashed_job_;
   bool in_crashed_thread_ = false;
   bool only_waiting_ = false;
   bool is_slow_step_ = false;

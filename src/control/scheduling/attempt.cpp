@@ -101,14 +101,16 @@ Order Attempt::order() const {
     return {.job_id = job.id,
             .kind = import_kind,
             .request = request_,
-            .output_folder = map_folder(job.id, name_)};
+            .output_folder = map_folder(job.id, name_),
+            .user = job.user};
   }
   Order order{.job_id = job.id,
               .urgent = job.kind == JobKind::small_census,
               .kind = job.analysis,
               .request = request_,
               .output_folder = result_folder(job.id, name_),
-              .regions_key = job.regions_key};
+              .regions_key = job.regions_key,
+              .user = job.user};
   for (const BoundMap& map : job.maps) order.map_folders.push_back(map.folder);
   return order;
 }

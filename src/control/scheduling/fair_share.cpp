@@ -6,8 +6,6 @@
 namespace patchcensus {
 namespace {
 
-constexpr uint32_t spare_slots = 2;
-
 struct Share {
   uint32_t running = 0;
   const Contender* oldest_waiting = nullptr;
@@ -30,12 +28,11 @@ std::map<std::string_view, Share> shares_of(std::span<const Contender> jobs) {
 
 std::optional<std::string> FairShare::take_next(std::span<const Contender> jobs, uint32_t slots) {
   const auto running = std::ranges::count(jobs, true, &Contender::running);
-  if (running >= slots + spare_slots) return std::nullopt;
-
+  const int64_t free_slots = 2 * int64_t{slots} - running;
   const Contender* best = nullptr;
   std::tuple<uint32_t, uint64_t, Revision> best_rank;
   for (const auto& [user, share] : shares_of(jobs)) {
-    if (!share.oldest_waiting || (running >= slots && share.running > 0)) continue;
+    if (!share.oldest_waiting || share.running >= free_slots) continue;
     const auto turn = last_turn_.find(user);
     const std::tuple rank{share.running, turn == last_turn_.end() ? 0 : turn->second,
                           share.oldest_waiting->created};

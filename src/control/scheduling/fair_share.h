@@ -2,8 +2,8 @@
 //
 // Among jobs of one kind, a free slot goes to the user who has the fewest running, then to the one
 // whose last start is longest ago, and there to the oldest job. So users take turns, however many
-// jobs each has queued. A user with nothing running may also take one of two spare slots, so that
-// not even another's very long jobs keep them out.
+// jobs each has queued. There are twice `slots` in all, and a user may not hold more than are left
+// free. So one user gets `slots`, and not even very long jobs keep the next one out.
 #pragma once
 
 #include <cstdint>

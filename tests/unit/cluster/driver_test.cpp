@@ -2,7 +2,7 @@
 //
 //     lane-up LANE, lane-down LANE
 //     workers LANE COUNT    From now on, the first COUNT workers announce themselves on that lane.
-//     submit JOB [urgent]
+//     submit JOB [urgent] [user=N]
 //     answer JOB [garbled]  Answers every task of the job's latest attempt.
 //     maps MAP...           The maps that workers should have ready.
 //     status JOB            Records how many workers are alive, and what the job waits for.
@@ -70,7 +70,7 @@ class DriverStage final : public Stage {
     Presence& worker = workers_.at(std::string(address));
     worker.share = assignment.share;
     worker.maps_checksum = checksum_of(assignment.maps);
-    record(fmt::format("assign {} to pool {}, with {} maps", address, assignment.share.pool,
+    record(fmt::format("assign {} to pool {}, with {} maps", address, assignment.share.seats[0],
                        assignment.maps.size()));
   }
 

@@ -20,12 +20,12 @@ class Fleet : public testing::Test {
     workers.erase(workers.lower_bound(first), workers.lower_bound(end));
   }
 
-  // Returns how many workers had to load shards that they did not have.
+  // Returns how many seats had to load shards that they did not have.
   size_t settle(bool has_heard_everyone = true) {
     pools.keep_only([&](const std::string& name) { return workers.contains(std::stoul(name)); });
     for (const auto& [number, share] : workers) {
       const std::string name = std::to_string(number);
-      pools.hear({.name = name, .address = name, .number = number, .share = share});
+      pools.hear({.name = name, .address = name, .number = number, .share = share, .cores = cores});
     }
     size_t loads = 0;
     while (true) {
@@ -33,18 +33,21 @@ class Fleet : public testing::Test {
       if (moves.empty()) return loads;
       for (const auto& [address, from, to] : moves) {
         workers[std::stoul(address)] = to;
-        loads +=
-            from.pools > 0 && (to.pools < from.pools || to.pool % from.pools != from.pool) ? 1 : 0;
+        for (size_t seat = 0; seat < from.seats.size(); ++seat)
+          loads += to.pools < from.pools || to.seats[seat] % from.pools != from.seats[seat] ? 1 : 0;
       }
     }
   }
 
   [[nodiscard]] std::vector<int> sizes() const {
     std::vector<int> sizes(pools.count());
-    for (const auto& [number, share] : workers) ++sizes.at(share.pool);
+    for (const auto& [number, share] : workers) {
+ for (const uint32_t pool : share.own_pools()) ++sizes.at(pool);
+}
     return sizes;
   }
 
+  uint32_t cores = 1;
   Pools pools{0};
   std::map<uint32_t, PoolShare> workers;
 };
@@ -65,7 +68,35 @@ TEST_F(Fleet, TheNumberOfPoolsFollowsTheWorkers) {
 TEST_F(Fleet, WorkersNumberedByMachineShareNoPoolWithTheirNeighbours) {
   start(0, 64);
   settle();
-  for (const auto& [number, share] : workers) EXPECT_EQ(share.pool, number % 16);
+  for (const auto& [number, share] : workers) EXPECT_EQ(share.seats[0], number % 16);
+}
+
+TEST_F(Fleet, EachPoolIsOnThreeMachinesThatShareNoOtherPool) {
+  cores = 8;
+  start(0, 100);
+  settle();
+  EXPECT_EQ(pools.count(), 64);
+  EXPECT_THAT(sizes(), Each(Ge(3)));
+  std::set<std::set<uint32_t>> pairs;
+  for (const auto& [number, share] : workers) pairs.insert(share.own_pools());
+  EXPECT_EQ(pairs.size(), 100);
+}
+
+TEST_F(Fleet, MachinesThatComeOneByOneNeverSitTwiceInOnePool) {
+  cores = 8;
+  for (uint32_t number = 0; number < 100; ++number) {
+    start(number, number + 1);
+    settle();
+  }
+  EXPECT_THAT(sizes(), Each(AllOf(Ge(3), Le(4))));
+  for (const auto& [number, share] : workers) EXPECT_EQ(share.own_pools().size(), 2) << number;
+}
+
+TEST_F(Fleet, OneLargeMachineFillsEveryPool) {
+  cores = 64;
+  start(0, 1);
+  settle();
+  EXPECT_THAT(sizes(), testing::ElementsAre(1, 1, 1, 1));
 }
 
 TEST_F(Fleet, GrowingMakesNoOldWorkerLoadAnything) {

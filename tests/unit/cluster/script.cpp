@@ -172,7 +172,9 @@ Order Stage::order_for(const std::string& job_id, const Arguments& arguments) {
           .urgent = arguments.has("urgent"),
           .kind = census_kind,
           .request = "{}",
-          .map_folders = {arguments.has("map=new") ? "new/" : "old/"}};
+          .map_folders = {arguments.has("map=new") ? "new/" : "old/"},
+ .user = fmt::format("user-{}", arguments.option("user", 0)),
+ .flow = arguments.option("flow", 0)};
 }
 
 std::string Stage::answer_to(const Task& task) {
@@ -182,7 +184,11 @@ std::string Stage::answer_to(const Task& task) {
 
 std::string Stage::name_of(Queue queue) {
   if (queue == open_queue) return "open";
-  return queue == spare_queue ? "spare" : fmt::format("pool {}", queue - queue_of_pool(0));
+  if (queue == spare_queue) return "spare";
+  const uint32_t flow = (queue - urgent_queue(0)) % flows;
+  const uint32_t pool = (queue - queue_of_pool(0)) / flows;
+  return (queue == urgent_queue(flow) ? "urgent" : fmt::format("pool {}", pool)) +
+         (flow == 0 ? "" : fmt::format(" in flow {}", flow));
 }
 
 bool register_scripts(const std::string& suite, const std::string& file,

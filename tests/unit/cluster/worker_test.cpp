@@ -1,15 +1,17 @@
-// Runs scripts/worker.txt and scripts/shard_loader.txt against a real Worker and its ShardLoader.
+// Runs worker.txt, sharing.txt and shard_loader.txt of scripts/ against a real Worker.
 //
 //     join [pool=N pools=N] [MAP...]
 //                               Its lane comes up, and it is given a pool and these maps.
-//     task ID [job=N] [lead=N] [map=new] [urgent] [copy] [repeat] [branch] [outside]
+//     task ID [job=N] [lead=N] [user=N] [flow=N] [map=new] [urgent] [copy] [repeat] [branch]
+//             [outside]
 //     confirm ID, refuse ID     The task's lead says whether it is wanted.
 //     leads-answer              From now on, every lead confirms whenever it is asked.
-//     crash, fill-memory, leave, lane-down
+//     crash [job=N], fill-memory, leave, lane-down
 //     store-silent-for TIME
 //     cache, wipe-cache         List the cache's files, or remove them.
 #include "cluster/worker.h"
 
+#include "cluster/pools.h"
 #include "script.h"
 
 namespace patchcensus {
@@ -17,13 +19,16 @@ namespace {
 
 class WorkerStage final : public Stage {
  public:
-  explicit WorkerStage(uint64_t cache_bytes) : Stage(cache_bytes) {
+  WorkerStage(uint64_t cache_bytes, uint32_t cores) : Stage(cache_bytes), cores_(cores) {
     commands["join"] = [this](const Arguments& in) { join(in); };
     commands["task"] = [this](const Arguments& in) { deliver_task(in); };
     commands["confirm"] = [this](const Arguments& in) { decide(in.number(0), true); };
     commands["refuse"] = [this](const Arguments& in) { decide(in.number(0), false); };
     commands["leads-answer"] = [this](const Arguments&) { leads_answer_ = true; };
-    commands["crash"] = [this](const Arguments&) { is_crashing_ = true; };
+    commands["crash"] = [this](const Arguments& in) {
+ is_crashing_ = true;
+ if (!in.words.empty()) crashed_job_ = fmt::format("job-{}", in.option("job", 0));
+};
     commands["fill-memory"] = [this](const Arguments&) { memory_bytes_ = uint64_t{8} << 30; };
     commands["leave"] = [this](const Arguments&) { worker_.leave(); };
     commands["lane-down"] = [this](const Arguments&) { worker_.on_lane_down(0); };
@@ -37,7 +42,8 @@ class WorkerStage final : public Stage {
  private:
   void join(const Arguments& in) {
     if (share_.pools == 0) worker_.on_lane_up(0);
-    const PoolShare share{in.option("pool", 0), in.option("pools", 1)};
+    PoolShare share{in.option("pools", 1)};
+    for (uint32_t seat = 0; seat < seats_for(cores_); ++seat) share.seats.push_back((in.option("pool", 0) + seat) % share.pools);
     Assignment assignment{std::exchange(share_, share), share};
     for (const std::string& word : in.words) {
       if (word.find('=') == std::string::npos) assignment.maps.push_back(word + "/");
@@ -54,8 +60,9 @@ class WorkerStage final : public Stage {
                                .leaves = in.has("branch") ? 2U : 1U},
                     .is_copy = in.has("copy")};
     leads_[in.number(0)] = task.reply_to;
-    const bool is_open = in.has("urgent") || in.has("branch");
-    worker_.on_task(0, {.queue = is_open ? open_queue : queue_of_pool(share_.pool),
+    const uint32_t flow = task.order.flow;
+    const Queue queue = in.has("urgent") ? urgent_queue(flow) : queue_of_pool(share_.seats[0], flow);
+    worker_.on_task(0, {.queue = in.has("branch") ? open_queue : queue,
                         .task = encode(task),
                         .is_repeat = in.has("repeat")});
   }
@@ -82,6 +89,7 @@ class WorkerStage final : public Stage {
   void on_heartbeat(const Heartbeat& heartbeat) {
     const uint32_t id = heartbeat.ticket.part;
     std::string flags = heartbeat.asks ? "asks" : "runs";
+    if (heartbeat.is_waiting && !heartbeat.asks) flags = "waits";
     if (heartbeat.is_stalled) flags += " stalled";
     if (heartbeat.lacks_store) flags += " no-store";
     record(fmt::format("heartbeat for task {}, the next in {} ms", id, heartbeat.next_in_ms));
@@ -111,6 +119,8 @@ class WorkerStage final : public Stage {
                : fmt::format("return task {} to {}", task.ticket.part, name_of(queue)));
   }
 
+  uint32_t cores_;
+  std::optional<std::string> crashed_job_;
   PoolShare share_;
   std::map<uint32_t, std::string> leads_;  // By the task's id.
   std::map<uint32_t, std::string> flags_;
@@ -120,8 +130,10 @@ class WorkerStage final : public Stage {
   Duration store_silence_{};
   Worker worker_{runtime,
                  {.name = "worker",
+ .cores = cores_,
                   .store_silence = [this] { return store_silence_; },
                   .is_crashing = [this] { return is_crashing_; },
+ .job_that_crashed = [this] { return crashed_job_; },
                   .memory_bytes = [this] { return memory_bytes_; },
                   .keep_note =
                       [this](const std::string& note) {
@@ -130,9 +142,11 @@ class WorkerStage final : public Stage {
 };
 
 const bool has_worker_scripts = register_scripts(
-    "WorkerScript", "worker.txt", [] { return std::make_unique<WorkerStage>(/*cache_bytes=*/0); });
+    "WorkerScript", "worker.txt", [] { return std::make_unique<WorkerStage>(/*cache_bytes=*/0, /*cores=*/1); });
+const bool has_sharing_scripts = register_scripts(
+    "SharingScript", "sharing.txt", [] { return std::make_unique<WorkerStage>(/*cache_bytes=*/0, /*cores=*/5); });
 const bool has_loader_scripts = register_scripts("ShardLoaderScript", "shard_loader.txt", [] {
-  return std::make_unique<WorkerStage>(/*cache_bytes=*/1 << 30);
+  return std::make_unique<WorkerStage>(/*cache_bytes=*/1 << 30, /*cores=*/1);
 });
 
 }  // namespace

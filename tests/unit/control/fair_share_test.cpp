@@ -39,8 +39,8 @@ TEST(FairShare, OneUserAloneFillsTheSlotsButNotTheSpareOnes) {
   EXPECT_EQ(starts("aaaaaaaa", 4, false), "aaaa");
 }
 
-TEST(FairShare, SpareSlotsGoToUsersWithNothingRunningAndAreFew) {
-  EXPECT_EQ(starts("aaaabbcd", 1, false), "abc");
+TEST(FairShare, NoUserHoldsMoreSlotsThanAreLeftFree) {
+  EXPECT_EQ(starts("aaaaaabbbbbb", 4, false), "ababab");
 }
 
 TEST(FairShare, APlaceInTheQueueIsTheOrderOfStarting) {

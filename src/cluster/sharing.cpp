@@ -1,0 +1,30 @@
+#include "cluster/sharing.h"
+
+#include <algorithm>
+
+namespace patchcensus {
+
+void HeldLeaves::add(Lane lane, const Order& order) {
+  ++counts_[{lane, order.flow, order.urgent}];
+  ++count_;
+}
+
+// A few leaves more than cores keep the cores busy while a pull is on its way. Many more would be
+// kept from the pool's other workers, which may be quicker.
+bool HeldLeaves::has_room_for(Lane lane, uint32_t flow, bool urgent) const {
+  const uint32_t enough = cores_ + cores_ / 4;
+  const auto own = counts_.find({lane, flow, urgent});
+  return own == counts_.end() || own->second * counts_.size() < enough || count_ < enough;
+}
+
+// One user runs at most one ordinary and one urgent leaf on each core. No user holds more places
+// than are left free, so the next user finds one.
+bool has_turn(const Order& order, const std::list<Order>& running, uint32_t cores) {
+  const size_t own = std::ranges::count(running, order.user, &Order::user);
+  const size_t alike = std::ranges::count_if(running, [&](const Order& other) {
+    return other.user == order.user && other.urgent == order.urgent;
+  });
+  return alike < cores && own + running.size() < size_t{most_leaves_per_core} * cores;
+}
+
+}  // namespace patchcensus
