@@ -27,6 +27,9 @@ struct ControlSettings {
   uint32_t max_ledger_percent_per_user = 25;  // See ledger_quota.h.
   uint32_t min_workers = 1;                   // With fewer, jobs wait.
 
+  // A job of so few cells is small even if it covers its whole map. Only tests change this.
+  uint64_t tiny_job_cells = uint64_t{1} << 20;
+
   // How many jobs of each kind this node runs at once. See fair_share.h.
   uint32_t census_slots = 8;
   uint32_t small_census_slots = 16;

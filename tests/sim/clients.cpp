@@ -105,7 +105,9 @@ void Clients::submit(Request& request) {
   const auto question = [=, this, &request](const Try& call) {
     if (request.is_refused_for_good) return call.close(true);
     ++*tries;
-    const Submission submission{call.caller, std::to_string(request.number),
+    Caller caller = call.caller;  // The analysts share the admin's token.
+    if (!request.source) caller.user = fmt::format("user-{}", request.number % fleet_.scenario.users);
+    const Submission submission{caller, std::to_string(request.number),
                                 request.source != nullptr, request.body};
     const auto hear_back = [=, this, &request](const Result<JobStatus>& status) {
       on_submitted(request, status, *tries == 1);

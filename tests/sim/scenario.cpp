@@ -27,6 +27,7 @@ ControlSettings draw_control(Dice& dice) {
   if (dice.chance(0.2)) control.take_over_after = 100ms;  // Often wrongly, which must do no harm.
   control.collect_every = dice.one_of({250ms, 500ms});
   control.trash_expiry = dice.one_of({0ms, 0ms, 2000ms});
+  if (dice.chance(0.7)) control.tiny_job_cells = 0;  // Leaves then go to the pools' queues.
   control.stall_limit = 3min;
   return control;
 }
@@ -49,6 +50,8 @@ void draw_map(Scenario& scenario, Dice& dice) {
 Scenario draw_scenario(uint64_t seed, Dice& dice) {
   Scenario scenario{.control_nodes = dice.one_of({1U, 2U, 3U, 3U}),
                     .workers = dice.one_of({1U, 2U, 3U, 4U, 6U, 12U}),
+ .most_cores = dice.one_of({1U, 1U, 2U, 5U, 8U}),
+ .users = dice.one_of({1U, 2U, 6U}),
                     .plan = {.pools = dice.between(1, 3), .fan_in = dice.one_of({2U, 3U, 5U, 40U})},
                     .control = draw_control(dice),
                     .work_time = dice.one_of({2ms, 20ms, 60ms, 200ms}),
@@ -64,6 +67,7 @@ Scenario draw_scenario(uint64_t seed, Dice& dice) {
   if (seed % 2'000 == 0) {
     scenario.control_nodes = 3;
     scenario.workers = 1'000;
+    scenario.most_cores = 1;
     scenario.plan = {.pools = 250, .grain_side = 2};
     scenario.map = {dice.between(80, 100), dice.between(80, 100)};
   }

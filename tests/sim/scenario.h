@@ -11,6 +11,8 @@ namespace patchcensus::sim {
 struct Scenario {
   uint32_t control_nodes = 3;
   uint32_t workers = 1;
+  uint32_t most_cores = 1;  // Of one worker.
+  uint32_t users = 1;
   PlanSettings plan;
   ControlSettings control;
   ClusterStore::Kind store_kind = ClusterStore::Kind::bucket;
@@ -24,6 +26,8 @@ struct Scenario {
   bool storm_from_the_start = false;
   Weather weather;
   uint32_t faults = 0;
+
+  [[nodiscard]] uint32_t cores_of(uint32_t worker) const { return worker % 3 == 2 ? 1 : most_cores; }
 };
 
 // One seed in 2,000 has 1,000 workers.

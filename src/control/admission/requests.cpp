@@ -16,7 +16,6 @@ namespace {
 constexpr uint64_t max_tiles = 250'000'000;
 
 // A small job costs no more than a modest census, and is tiny or covers a small part of its map.
-constexpr uint64_t tiny_cells = uint64_t{1} << 20;
 constexpr uint64_t modest_cells = uint64_t{1} << 27;
 constexpr uint64_t small_part = 8;
 constexpr uint64_t few_tiles = 4'096;
@@ -38,7 +37,7 @@ uint64_t squares_of(const Job& job, const MapInfo& map) {
   return divide_up(bounds.cols, side) * divide_up(bounds.rows, side);
 }
 
-bool is_small(Cost cost, uint64_t cells, uint64_t tiles, const MapInfo& map) {
+bool is_small(Cost cost, uint64_t cells, uint64_t tiles, const MapInfo& map, uint64_t tiny_cells) {
   const bool is_cheap = Uint128{cells} * cost.per_cell <= modest_cells;
   return is_cheap && tiles <= few_tiles &&
          (cells <= tiny_cells || cells * small_part <= map.rect().cell_count());
@@ -154,7 +153,8 @@ Result<Proposal> propose_census(const Context& context, Json request,
     return fail(Problem::bad_input, "That makes {} tiles, and a job may have {}; use larger ones.",
                 tiles, max_tiles);
   }
-  proposal.job.kind = is_small(cost, cells, tiles, map) ? JobKind::small_census : JobKind::census;
+  const bool small = is_small(cost, cells, tiles, map, context.settings.tiny_job_cells);
+  proposal.job.kind = small ? JobKind::small_census : JobKind::census;
   proposal.job.analysis = analysis_of(job).name;
   proposal.job.map_name = proposal.job.maps.front().name;
   proposal.job.request = job.request.dump();

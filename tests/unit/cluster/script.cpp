@@ -157,6 +157,7 @@ void Stage::enqueue(Lane lane, Queue queue, std::string task) {
 
 void Stage::record(const std::string& event) {
   if (!shown_.contains(words_of(event).front())) return;
+  if (event.find(" in flow ") != std::string::npos && !shown_.contains("flows")) return;
   // A file's checksum and version would tie the transcripts to the stored formats.
   static const std::regex file_name(R"(-[0-9a-f]{16}(\.[a-z]+)\S*)");
   events_ += fmt::format("{:>9} ms  {}\n", now().time_since_epoch() / 1ms,

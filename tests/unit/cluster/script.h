@@ -36,7 +36,8 @@ struct Arguments {
 // Stands in for the clock, the threads, the lanes and the store of one process. The store holds
 // two maps, "old" and "new", of two packs each. These commands are common to all scripts:
 //
-//     show WORD...      Record only the events that start with one of these words.
+//     show WORD...      Record only the events that start with one of these words. Those of
+//                       flows other than the first need the word "flows" too.
 //     wait TIME         Let time pass.
 //     steps-take TIME   How long each step of work that starts from now on will take.
 //     lag TIME          The round trip that the lanes report.
