@@ -47,7 +47,8 @@ class Workloads {
   // tasks fetch.
   [[nodiscard]] uint64_t shard_budget_bytes(size_t own_pools, size_t pools) const {
     if (!cache_.files) return 0;
-    return cache_.files->budget_bytes() / 4 * 3 / (cache_.is_shared ? pools : own_pools) * own_pools;
+    return cache_.files->budget_bytes() / 4 * 3 / (cache_.is_shared ? pools : own_pools) *
+           own_pools;
   }
 
  private:

@@ -1,6 +1,7 @@
 #include "cluster/driver.h"
 
 #include <spdlog/spdlog.h>
+#include <bit>
 #include <cmath>
 
 #include "cluster/working_for.h"
@@ -123,7 +124,8 @@ PlanSettings Driver::plan_for(Drive& drive) const {
   plan.pools = pools_.count();
   if (has_heard_everyone()) plan.empty_pools = pools_.empty_pools();
   if (!drive.is_later_pass) {
-    const uint32_t leaves = leaves_per_pool * pools_.cores_per_seat() * plan.pools;
+    const uint32_t leaves =
+        std::max(leaves_per_pool * plan.pools, 2 * std::bit_floor(pools_.cores()));
     drive.wanted_leaves = drive.found_driver_busy ? leaves / 2 : leaves;
   }
   plan.wanted_leaves = drive.wanted_leaves;
@@ -175,7 +177,8 @@ void Driver::assign_pools() {
   }
 }
 
-void Driver::send_assignment(Lane lane, const std::string& address, const PoolShare& from, const PoolShare& to) {
+void Driver::send_assignment(Lane lane, const std::string& address, const PoolShare& from,
+                             const PoolShare& to) {
   runtime_.engine.send(lane, address,
                        encode(Assignment{from, to, settings_.plan.grain_side, maps_}));
 }

@@ -72,7 +72,8 @@ class Driver final : public Runner, public EngineListener {
   [[nodiscard]] bool has_heard_everyone() const;
   void on_presence(Lane lane, const Presence& worker);
   void assign_pools();
-  void send_assignment(Lane lane, const std::string& address, const PoolShare& from, const PoolShare& to);
+  void send_assignment(Lane lane, const std::string& address, const PoolShare& from,
+                       const PoolShare& to);
   [[nodiscard]] std::optional<Lane> best_lane() const;
   [[nodiscard]] size_t workers_on(Lane lane) const;
   void on_root_failure(Drive& drive, const Error& error);

@@ -56,7 +56,9 @@ struct MemoryBudget {
 
   // A process that computes for one job needs no more than this: what the job may hold, and room
   // for the process's own buffers. By default these are 512 MiB a core, and 2 GiB.
-  [[nodiscard]] constexpr uint64_t worker_bytes(uint32_t cores) const { return cores * (task_bytes + (128 << 20)); }
+  [[nodiscard]] constexpr uint64_t worker_bytes(uint32_t cores) const {
+    return cores * (task_bytes + (128 << 20));
+  }
   [[nodiscard]] constexpr uint64_t control_bytes() const { return root_bytes() + (1280 << 20); }
 };
 

@@ -151,10 +151,10 @@ size_t Pools::seat_count() const {
   return seats;
 }
 
-uint32_t Pools::cores_per_seat() const {
-  size_t cores = 0;
+uint32_t Pools::cores() const {
+  uint32_t cores = 0;
   for (const auto& [name, member] : members_) cores += member.cores;
-  return members_.empty() ? 1 : (cores + seat_count() / 2) / seat_count();
+  return cores;
 }
 
 // Starts from the number that most workers believe in, which a restarted control node has no other

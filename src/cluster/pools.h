@@ -16,8 +16,9 @@
 
 namespace patchcensus {
 
-// The lanes have queues for this many. A larger cluster has larger pools.
-inline constexpr uint32_t max_automatic_pools = 256;
+// The lanes have queues for this many, and a larger cluster has larger pools. The queues for 256
+// took each NATS server 80 MB more, and doubled the time that a cluster takes to start.
+inline constexpr uint32_t max_automatic_pools = 64;
 
 // More seats would spread load further. But there would be more pools, and a job sends at least one
 // task to each.
@@ -48,9 +49,7 @@ class Pools {
 
   [[nodiscard]] uint32_t count() const { return count_; }
   [[nodiscard]] std::vector<uint32_t> empty_pools() const;
-
-  // On average, and at least 1.
-  [[nodiscard]] uint32_t cores_per_seat() const;
+  [[nodiscard]] uint32_t cores() const;
 
  private:
   struct Member {

@@ -252,8 +252,8 @@ void Worker::tick() {
   note_jobs_computing();
   if (settings_.is_crashing && settings_.is_crashing()) report_crash();
   const Instant now = runtime_.loop.now();
-  is_over_budget_ =
-      !jobs_computing_.empty() && settings_.memory_bytes() > settings_.memory.worker_bytes(settings_.cores);
+  is_over_budget_ = !jobs_computing_.empty() &&
+                    settings_.memory_bytes() > settings_.memory.worker_bytes(settings_.cores);
   for (Held& held : held_) {
     if (held.heartbeat_due <= now) send_heartbeat(held);
   }

@@ -101,7 +101,7 @@ class Worker final : public EngineListener {
   std::map<Lane, std::set<Queue>> pulls_;  // For each lane that is up, the pulls that stand.
   Holdings held_;
   std::list<Order> running_leaves_;  // Even those that have been called off.
-  Instant leaves_advanced_;  // When one last began or made progress.
+  Instant leaves_advanced_;          // When one last began or made progress.
   std::set<std::string> jobs_computing_;
   Instant tick_due_ = Instant::max();
   bool leaving_ = false;

@@ -118,8 +118,7 @@ Result<Roster> bring_cluster_up(const fs::path& given_dir, const LocalChoices& c
   TRY_ASSIGN(const FileLock lock, wait_for_other_commands(dir));
   const Roster before = read_roster(dir).value_or(Roster{});
   const uint32_t workers =
-      choices.workers.value_or(before.nodes.empty() ? 1
-                                                    : names_in(before, "worker").size());
+      choices.workers.value_or(before.nodes.empty() ? 1 : names_in(before, "worker").size());
   PortReservation ports;
   TRY_ASSIGN(const Config config, settle_config(dir, choices, ports));
   TRY(find_program(config.settings.etcd_program));

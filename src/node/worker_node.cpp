@@ -26,7 +26,8 @@ uint32_t number_of(const Config& config) {
 
 uint32_t cores_of(const Config& config) {
   const uint32_t chosen = config.settings.worker_cores;
-  return std::min<uint32_t>(chosen > 0 ? chosen : tbb::info::default_concurrency(), max_worker_cores);
+  return std::min<uint32_t>(chosen > 0 ? chosen : tbb::info::default_concurrency(),
+                            max_worker_cores);
 }
 
 WorkerCache cache_of(const Config& config) {
@@ -51,7 +52,8 @@ Result<> run_worker_node(const Config& config) {
   // With an arena for each thread, each kept its own peak, and together they passed 1 GB a core.
   const uint32_t cores = cores_of(config);
   mallopt(M_ARENA_MAX, static_cast<int>(cores));
-  AsioLoop loop(Worker::offload_threads_per_core * static_cast<int>(cores), 3s, timing::give_way_after);
+  AsioLoop loop(Worker::offload_threads_per_core * static_cast<int>(cores), 3s,
+                timing::give_way_after);
   const NatsSettings settings = engine_settings(config);
   TRY_ASSIGN(auto engine, open_nats_engine(loop, settings));
   Runtime runtime{loop, *engine, workloads, settings.address};

@@ -21,44 +21,43 @@ thread_local std::vector<uint8_t> validity;  // Zero for each hidden cell; empty
 template <class Value>
 using Number = std::conditional_t<std::is_integral_v<Value> && sizeof(Value) < 8, int64_t, double>;
 
-// The no-data value as a cell holds it, or else a number that equals no cell.
+// Writers round the huge values that floats use for no-data, as far as -3.4e38 for the lowest
+// float. No class lies out there, so anything close will do.
 template <class Value>
-Number<Value> as_stored(std::optional<double> nodata) {
-  const double value = nodata.value_or(std::numeric_limits<double>::quiet_NaN());
-  if constexpr (std::is_integral_v<Number<Value>>) {
-    const bool is_whole = value == std::floor(value) && std::abs(value) <= UINT32_MAX;
-    return is_whole ? static_cast<int64_t>(value) : INT64_MAX;
-  } else {
-    // A file often spells the value with more digits than a float has.
-    return std::is_same_v<Value, float> ? static_cast<float>(value) : value;
+bool stands_for(double nodata, double cell) {
+  if constexpr (std::is_floating_point_v<Value>) {
+    constexpr double largest = std::numeric_limits<Value>::max();
+    const double stored = static_cast<Value>(std::clamp(nodata, -largest, largest));
+    if (cell == stored || (std::abs(stored) > 1e9 && std::abs(cell / stored - 1) < 1e-3))
+      return true;
   }
+  return cell == nodata;
 }
 
 }  // namespace
 
-Result<BandReader> BandReader::open(const RasterFile& file, const RasterOptions& options) {
+Result<BandReader> BandReader::open(const std::string& name, const RasterOptions& options) {
   BandReader reader;
-  reader.file_ = &file;
-  TRY_ASSIGN(reader.dataset_, file.open());
-  reader.dataset_ = with_known_row_order(std::move(reader.dataset_));
+  reader.name_ = name;
+  TRY_ASSIGN(reader.dataset_, open_dataset(name));
   const ErrorTrap trap;
-  if (!reader.dataset_) return fail(file.unreadable(trap));
-  TRY_ASSIGN(reader.band_, choose_band(reader.dataset(), options.band, file.name()));
+  reader.dataset_ = with_known_row_order(std::move(reader.dataset_));
+  if (!reader.dataset_) return unreadable(name, trap);
+  TRY_ASSIGN(reader.band_, choose_band(reader.dataset(), options.band, name));
   reader.signed_ = is_signed(reader.band_);
   reader.is_nodata_stated_ = options.nodata.has_value();
-  reader.checks_members_ = !options.says_what_zero_is() && nodata_of(reader.band_) != 0;
-  if (options.nodata != no_data) {
-    reader.mask_ = mask_of(reader.band_);
-    reader.nodata_ =
-        options.nodata ? std::optional<double>(options.nodata) : nodata_of(reader.band_);
-  }
-  if (trap.sprung()) return fail(file.unreadable(trap));
+  reader.checks_sizes_ = !options.says_what_zero_is() && nodata_of(reader.band_) != 0;
+  TRY(check_alpha(reader.band_, options, name));
+  if (options.nodata != no_data) reader.mask_ = mask_of(reader.band_);
+  reader.nodata_ = nodata_values(reader.band_, options);
+  if (trap.sprung()) return unreadable(name, trap);
   return reader;
 }
 
 NoDataRule BandReader::no_data_rule() const {
   NoDataRule rule{.has_mask = masked(), .is_stated = is_nodata_stated_};
-  if (nodata_ && std::isfinite(*nodata_)) rule.values = {*nodata_};
+  std::ranges::copy_if(nodata_, std::back_inserter(rule.values),
+                       [](double value) { return std::isfinite(value); });
   return rule;
 }
 
@@ -66,7 +65,7 @@ Result<> BandReader::read(const MosaicView& view, Cells& cells) {
   const Rect& rect = view.rect;
   cells.reset(rect);
   if (rect.empty()) return {};
-  if (checks_members_) TRY(members_.check_sizes(view));
+  TRY(members_.check(view, checks_sizes_));
   const ErrorTrap trap;
   if (!read_validity(rect, view.gaps)) return fail(blame(view, trap));
 
@@ -84,10 +83,10 @@ Result<> BandReader::read(const MosaicView& view, Cells& cells) {
 // GDAL does not always say which member of a mosaic it could not open.
 Error BandReader::blame(const MosaicView& view, const ErrorTrap& trap) const {
   for (const MosaicMember* member : view.members) {
-    const auto dataset = RasterFile::locate(member->path, {}).and_then(&RasterFile::open);
+    const auto dataset = open_dataset(member->path);
     if (!dataset) return dataset.error();
   }
-  return file_->unreadable(trap);
+  return unreadable(name_, trap).value();
 }
 
 bool BandReader::read_validity(const Rect& rect, std::span<const Rect> gaps) {
@@ -107,7 +106,7 @@ bool BandReader::read_validity(const Rect& rect, std::span<const Rect> gaps) {
 void BandReader::name_bytes(Palette& palette) const {
   for (int byte = 0; byte < 256; ++byte) {
     const Code code = signed_ && byte > INT8_MAX ? byte - 256 : byte;
-    palette[byte] = code == nodata_ ? no_data : code;
+    palette[byte] = std::ranges::count(nodata_, code) > 0 ? no_data : code;
   }
 }
 
@@ -131,8 +130,7 @@ template <class Value>
 Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const {
   const std::string finding = fmt::format(
       "{} holds the value {} at row {}, column {}, but classes are whole numbers from {} to {}",
-      file_->name(), value, rect.row + index / rect.cols, rect.col + index % rect.cols, min_code,
-      max_code);
+      name_, value, rect.row + index / rect.cols, rect.col + index % rect.cols, min_code, max_code);
   const auto number = static_cast<double>(value);
   std::string advice = "renumber the classes.";
   if (number >= min_code && number <= max_code) {
@@ -140,7 +138,7 @@ Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const
   } else if (const auto declared = nodata_of(band_); !declared || std::isnan(*declared)) {
     // A band has one no-data value. Declaring a second would turn the first into a class.
     advice = "if that value means no-data, declare it with: " +
-             declare_nodata_command(file_->name(), fmt::format("{}", value));
+             declare_nodata_command(name_, fmt::format("{}", value));
   }
   return {Problem::bad_input, fmt::format("{}; {}", finding, advice)};
 }
@@ -150,7 +148,13 @@ template <class Value>
 Result<> BandReader::encode_as(Cells& cells) const {
   const auto* values = reinterpret_cast<const Value*>(stored_values.data());
   const uint8_t* valid = validity.empty() ? nullptr : validity.data();
-  const auto nodata = as_stored<Value>(nodata_);
+  // Only a value that is new to the palette, or no class at all, is looked up among those that
+  // mean no-data. The latest that was found there is compared first.
+  const auto means_no_data = [&](double value) {
+    return std::ranges::any_of(nodata_, [&](double own) { return stands_for<Value>(own, value); });
+  };
+  auto nodata = std::is_integral_v<Number<Value>> ? std::numeric_limits<Number<Value>>::max()
+                                                  : std::numeric_limits<Number<Value>>::quiet_NaN();
   std::vector<uint8_t> byte_of_code(no_data - min_code);
   size_t classes = 0;
   cells.palette.fill(no_data);
@@ -161,18 +165,23 @@ Result<> BandReader::encode_as(Cells& cells) const {
       out[i] = 0;
       continue;
     }
-    if (value < min_code || value > max_code || static_cast<Code>(value) != value) {
-      return fail(not_a_class(+values[i], cells.rect(), i));
-    }
-    uint8_t& byte = byte_of_code[static_cast<Code>(value) - min_code];
+    const bool is_code =
+        value >= min_code && value <= max_code && static_cast<Code>(value) == value;
+    uint8_t byte = is_code ? byte_of_code[static_cast<Code>(value) - min_code] : 0;
     if (byte == 0) [[unlikely]] {
+      if (means_no_data(value)) {
+        nodata = value;
+        out[i] = 0;
+        continue;
+      }
+      if (!is_code) return fail(not_a_class(+values[i], cells.rect(), i));
       if (classes == max_classes) {
         return fail(Problem::bad_input,
                     "{} holds more than {} classes; check that it is a classified map, and group "
                     "its values into fewer classes first.",
-                    file_->name(), max_classes);
+                    name_, max_classes);
       }
-      byte = ++classes;
+      byte = byte_of_code[static_cast<Code>(value) - min_code] = ++classes;
       cells.palette[byte] = static_cast<Code>(value);
     }
     out[i] = byte;

@@ -50,8 +50,8 @@ void draw_map(Scenario& scenario, Dice& dice) {
 Scenario draw_scenario(uint64_t seed, Dice& dice) {
   Scenario scenario{.control_nodes = dice.one_of({1U, 2U, 3U, 3U}),
                     .workers = dice.one_of({1U, 2U, 3U, 4U, 6U, 12U}),
- .most_cores = dice.one_of({1U, 1U, 2U, 5U, 8U}),
- .users = dice.one_of({1U, 2U, 6U}),
+                    .most_cores = dice.one_of({1U, 1U, 2U, 5U, 8U}),
+                    .users = dice.one_of({1U, 2U, 6U}),
                     .plan = {.pools = dice.between(1, 3), .fan_in = dice.one_of({2U, 3U, 5U, 40U})},
                     .control = draw_control(dice),
                     .work_time = dice.one_of({2ms, 20ms, 60ms, 200ms}),

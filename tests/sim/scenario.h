@@ -27,7 +27,9 @@ struct Scenario {
   Weather weather;
   uint32_t faults = 0;
 
-  [[nodiscard]] uint32_t cores_of(uint32_t worker) const { return worker % 3 == 2 ? 1 : most_cores; }
+  [[nodiscard]] uint32_t cores_of(uint32_t worker) const {
+    return worker % 3 == 2 ? 1 : most_cores;
+  }
 };
 
 // One seed in 2,000 has 1,000 workers.

@@ -42,8 +42,8 @@ class Fleet : public testing::Test {
   [[nodiscard]] std::vector<int> sizes() const {
     std::vector<int> sizes(pools.count());
     for (const auto& [number, share] : workers) {
- for (const uint32_t pool : share.own_pools()) ++sizes.at(pool);
-}
+      for (const uint32_t pool : share.own_pools()) ++sizes.at(pool);
+    }
     return sizes;
   }
 
@@ -53,7 +53,7 @@ class Fleet : public testing::Test {
 };
 
 TEST_F(Fleet, TheNumberOfPoolsFollowsTheWorkers) {
-  for (const auto& [count, expected] : {std::pair{1, 1}, {5, 1}, {6, 2}, {64, 16}, {800, 256}}) {
+  for (const auto& [count, expected] : {std::pair{1, 1}, {5, 1}, {6, 2}, {64, 16}, {800, 64}}) {
     start(static_cast<uint32_t>(workers.size()), count);
     settle();
     EXPECT_EQ(pools.count(), expected);

@@ -174,8 +174,8 @@ Order Stage::order_for(const std::string& job_id, const Arguments& arguments) {
           .kind = census_kind,
           .request = "{}",
           .map_folders = {arguments.has("map=new") ? "new/" : "old/"},
- .user = fmt::format("user-{}", arguments.option("user", 0)),
- .flow = arguments.option("flow", 0)};
+          .user = fmt::format("user-{}", arguments.option("user", 0)),
+          .flow = arguments.option("flow", 0)};
 }
 
 std::string Stage::answer_to(const Task& task) {

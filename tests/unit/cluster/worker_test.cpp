@@ -26,9 +26,9 @@ class WorkerStage final : public Stage {
     commands["refuse"] = [this](const Arguments& in) { decide(in.number(0), false); };
     commands["leads-answer"] = [this](const Arguments&) { leads_answer_ = true; };
     commands["crash"] = [this](const Arguments& in) {
- is_crashing_ = true;
- if (!in.words.empty()) crashed_job_ = fmt::format("job-{}", in.option("job", 0));
-};
+      is_crashing_ = true;
+      if (!in.words.empty()) crashed_job_ = fmt::format("job-{}", in.option("job", 0));
+    };
     commands["fill-memory"] = [this](const Arguments&) { memory_bytes_ = uint64_t{8} << 30; };
     commands["leave"] = [this](const Arguments&) { worker_.leave(); };
     commands["lane-down"] = [this](const Arguments&) { worker_.on_lane_down(0); };
@@ -43,7 +43,8 @@ class WorkerStage final : public Stage {
   void join(const Arguments& in) {
     if (share_.pools == 0) worker_.on_lane_up(0);
     PoolShare share{in.option("pools", 1)};
-    for (uint32_t seat = 0; seat < seats_for(cores_); ++seat) share.seats.push_back((in.option("pool", 0) + seat) % share.pools);
+    for (uint32_t seat = 0; seat < seats_for(cores_); ++seat)
+      share.seats.push_back((in.option("pool", 0) + seat) % share.pools);
     Assignment assignment{std::exchange(share_, share), share};
     for (const std::string& word : in.words) {
       if (word.find('=') == std::string::npos) assignment.maps.push_back(word + "/");
@@ -61,7 +62,8 @@ class WorkerStage final : public Stage {
                     .is_copy = in.has("copy")};
     leads_[in.number(0)] = task.reply_to;
     const uint32_t flow = task.order.flow;
-    const Queue queue = in.has("urgent") ? urgent_queue(flow) : queue_of_pool(share_.seats[0], flow);
+    const Queue queue =
+        in.has("urgent") ? urgent_queue(flow) : queue_of_pool(share_.seats[0], flow);
     worker_.on_task(0, {.queue = in.has("branch") ? open_queue : queue,
                         .task = encode(task),
                         .is_repeat = in.has("repeat")});
@@ -130,10 +132,10 @@ class WorkerStage final : public Stage {
   Duration store_silence_{};
   Worker worker_{runtime,
                  {.name = "worker",
- .cores = cores_,
+                  .cores = cores_,
                   .store_silence = [this] { return store_silence_; },
                   .is_crashing = [this] { return is_crashing_; },
- .job_that_crashed = [this] { return crashed_job_; },
+                  .job_that_crashed = [this] { return crashed_job_; },
                   .memory_bytes = [this] { return memory_bytes_; },
                   .keep_note =
                       [this](const std::string& note) {
@@ -141,10 +143,12 @@ class WorkerStage final : public Stage {
                       }}};
 };
 
-const bool has_worker_scripts = register_scripts(
-    "WorkerScript", "worker.txt", [] { return std::make_unique<WorkerStage>(/*cache_bytes=*/0, /*cores=*/1); });
-const bool has_sharing_scripts = register_scripts(
-    "SharingScript", "sharing.txt", [] { return std::make_unique<WorkerStage>(/*cache_bytes=*/0, /*cores=*/5); });
+const bool has_worker_scripts = register_scripts("WorkerScript", "worker.txt", [] {
+  return std::make_unique<WorkerStage>(/*cache_bytes=*/0, /*cores=*/1);
+});
+const bool has_sharing_scripts = register_scripts("SharingScript", "sharing.txt", [] {
+  return std::make_unique<WorkerStage>(/*cache_bytes=*/0, /*cores=*/5);
+});
 const bool has_loader_scripts = register_scripts("ShardLoaderScript", "shard_loader.txt", [] {
   return std::make_unique<WorkerStage>(/*cache_bytes=*/1 << 30, /*cores=*/1);
 });
