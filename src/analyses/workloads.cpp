@@ -4,80 +4,72 @@
 #include "analyses/import/survey_workload.h"
 #include "analyses/regions/region_workload.h"
 #include "census/absent_classes.h"
-#include "net/offload_pool.h"
-== == == =
 #include "exec/within_memory.h"
-             >>>>>>> main
 
-             namespace patchcensus {
+namespace patchcensus {
 
-  Result<std::shared_ptr<const Workload>> Workloads::open(
-      const Order& order, const PlanSettings& plan, const TaskScope* scope) {
-    if (order.kind == import_kind) {
-      if (auto survey = survey_workload(order, store_, s3_)) return survey;
-      TRY_ASSIGN(auto source, sources_.get("source of " + order.output_folder + order.carried,
-                                           [&] { return open_import_source(order, store_, s3_); }));
-      return import_workload(order, std::move(source), store_,
-                             cache_.is_shared ? cache_.files : nullptr);
-    }
-    TRY_ASSIGN(Inputs inputs, inputs_of(order, scope));
-    inputs.grain_side = plan.grain_side;
-    const Analysis& analysis = analysis_of(inputs.job);
-    return analysis.open_pass(std::move(inputs), order.carried);
+Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
+                                                        const PlanSettings& plan,
+                                                        const TaskScope* scope) {
+  if (order.kind == import_kind) {
+    if (auto survey = survey_workload(order, store_, s3_)) return survey;
+    TRY_ASSIGN(auto source, sources_.get("source of " + order.output_folder + order.carried,
+                                         [&] { return open_import_source(order, store_, s3_); }));
+    return import_workload(order, std::move(source), store_,
+                           cache_.is_shared ? cache_.files : nullptr);
   }
+  TRY_ASSIGN(Inputs inputs, inputs_of(order, scope));
+  inputs.grain_side = plan.grain_side;
+  const Analysis& analysis = analysis_of(inputs.job);
+  return analysis.open_pass(std::move(inputs), order.carried);
+}
 
-  Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) {
-    Inputs inputs{.store = store_, .folder = order.output_folder};
-    TRY_ASSIGN(inputs.job, read_job(Json::parse(order.request, nullptr, false)));
-    std::vector<std::shared_ptr<const PackedMap>> maps;
-    std::vector<MapInfo> infos;
-    for (const std::string& folder : order.map_folders) {
-      TRY_ASSIGN(maps.emplace_back(), open_map(folder));
-      infos.push_back(maps.back()->info());
-    }
-    TRY(check_job_on(inputs.job, infos));
-    const auto& map = maps.front();
-    inputs.map = map;
-    inputs.further_maps.assign(maps.begin() + 1, maps.end());
-    inputs.absent_classes = [map, job = inputs.job] {
-      return absent_from_map(job, map->info(), map->manifest().classes);
-    };
-    if (inputs.job.has_regions()) {
-      auto kept = scope != nullptr ? nullptr : kept_regions_.take(order.regions_key);
-      TRY_ASSIGN(inputs.regions,
-                 load_regions(order, scope, std::move(kept), inputs.job, *map, *store_));
-    }
-    return inputs;
+Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) {
+  Inputs inputs{.store = store_, .folder = order.output_folder};
+  TRY_ASSIGN(inputs.job, read_job(Json::parse(order.request, nullptr, false)));
+  std::vector<std::shared_ptr<const PackedMap>> maps;
+  std::vector<MapInfo> infos;
+  for (const std::string& folder : order.map_folders) {
+    TRY_ASSIGN(maps.emplace_back(), open_map(folder));
+    infos.push_back(maps.back()->info());
   }
-
-  void Workloads::keep_regions(const std::string& key, std::shared_ptr<const RegionSet> set) {
-    const auto bytes = static_cast<int64_t>(set->memory_bytes());
-    kept_regions_.put(key, std::move(set), bytes);
+  TRY(check_job_on(inputs.job, infos));
+  const auto& map = maps.front();
+  inputs.map = map;
+  inputs.further_maps.assign(maps.begin() + 1, maps.end());
+  inputs.absent_classes = [map, job = inputs.job] {
+    return absent_from_map(job, map->info(), map->manifest().classes);
+  };
+  if (inputs.job.has_regions()) {
+    auto kept = scope != nullptr ? nullptr : kept_regions_.take(order.regions_key);
+    TRY_ASSIGN(inputs.regions,
+               load_regions(order, scope, std::move(kept), inputs.job, *map, *store_));
   }
+  return inputs;
+}
 
-  Result<std::shared_ptr<const PackedMap>> Workloads::open_map(const std::string& folder) {
-    TRY_ASSIGN(const auto map,
-               sources_.get(folder, [&]() -> Result<std::shared_ptr<const CellSource>> {
-                 return PackedMap::open(store_, folder, cache_.files);
-               }));
-    return std::static_pointer_cast<const PackedMap>(map);
-  }
+void Workloads::keep_regions(const std::string& key, std::shared_ptr<const RegionSet> set) {
+  const auto bytes = static_cast<int64_t>(set->memory_bytes());
+  kept_regions_.put(key, std::move(set), bytes);
+}
 
-  Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan,
-                                      const TaskScope& leaf, LeafWatch& watch) {
-    MemoryMeter meter{task_memory_bytes_};
-    const MeteredMemory metered_memory(meter);
-    auto product = open(order, plan, &leaf).and_then([&](const auto& workload) -> Result<Product> {
-      return within_memory(task_memory_bytes_, [&]() -> Result<Product> {
-        watch.cells_done = 0;
-        TRY_ASSIGN(const auto workload, open(order, plan, &leaf));
-        const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);
-        if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
-        return workload->run_leaf(rect, watch);
-      });
-      const auto answer_bytes = static_cast<int64_t>(product ? product->bytes.capacity() : 0);
-      note_memory_kept_by_thread(meter.held_bytes - answer_bytes);
-      return product;
-  }
+Result<std::shared_ptr<const PackedMap>> Workloads::open_map(const std::string& folder) {
+  TRY_ASSIGN(const auto map,
+             sources_.get(folder, [&]() -> Result<std::shared_ptr<const CellSource>> {
+               return PackedMap::open(store_, folder, cache_.files);
+             }));
+  return std::static_pointer_cast<const PackedMap>(map);
+}
 
-  }  // namespace patchcensus
+Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan,
+                                    const TaskScope& leaf, LeafWatch& watch) {
+  return within_memory(task_memory_bytes_, [&]() -> Result<Product> {
+    watch.cells_done = 0;
+    TRY_ASSIGN(const auto workload, open(order, plan, &leaf));
+    const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);
+    if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
+    return workload->run_leaf(rect, watch);
+  });
+}
+
+}  // namespace patchcensus

@@ -5,9 +5,13 @@
 #include <thread>
 
 #include "base/memory_meter.h"
+#include "net/offload_pool.h"
 #include "net/signal_stack.h"
 
 namespace patchcensus {
+
+// Ordinary leaves leave less. Threads that each kept the peak of a costly one aborted their worker.
+constexpr int64_t most_bytes_left_in_a_thread = 96 << 20;
 
 Result<Product> within_memory(uint64_t limit_bytes, const std::function<Result<Product>()>& task) {
   thread_local int64_t left_by_earlier_tasks_bytes = 0;
@@ -20,6 +24,7 @@ Result<Product> within_memory(uint64_t limit_bytes, const std::function<Result<P
   const auto answer_bytes = static_cast<int64_t>(product ? product->bytes.capacity() : 0);
   left_by_earlier_tasks_bytes =
       std::max<int64_t>(0, left_by_earlier_tasks_bytes + meter.held_bytes - answer_bytes);
+  if (left_by_earlier_tasks_bytes > most_bytes_left_in_a_thread) retire_this_thread();
   if (!product || std::cmp_less_equal(most_bytes, limit_bytes)) return product;
 
   product = {};

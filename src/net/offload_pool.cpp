@@ -9,9 +9,7 @@
 namespace patchcensus {
 namespace {
 
-// Ordinary leaves keep less. Threads that each kept the peak of a costly one aborted their worker.
-constexpr int64_t most_kept_bytes = 96 << 20;
-constinit thread_local int64_t kept_bytes = 0;
+constinit thread_local bool is_retired = false;
 
 // The first of a thread's own objects, and so the last to go.
 struct TrimAtThreadEnd {
@@ -23,14 +21,14 @@ struct TrimAtThreadEnd {
   }
   // A thread that ends only because it gave way leaves its memory to the one that replaces it.
   ~TrimAtThreadEnd() {
-    if (!GiveWay::has_happened() || kept_bytes > most_kept_bytes) malloc_trim(0);
+    if (!GiveWay::has_happened() || is_retired) malloc_trim(0);
   }
 };
 
 }  // namespace
 
-void note_memory_kept_by_thread(int64_t bytes) {
-  kept_bytes += bytes;
+void retire_this_thread() {
+  is_retired = true;
 }
 
 void OffloadPool::post(std::function<void()> work) {
@@ -58,7 +56,7 @@ void OffloadPool::serve(Hand& hand) {
   std::unique_lock lock(mutex_);
   while (!joining_) {
     // In a full pool, no other thread is on its way to the waiting work.
-    const bool is_spent = GiveWay::has_happened() || kept_bytes > most_kept_bytes;
+    const bool is_spent = GiveWay::has_happened() || is_retired;
     if (is_spent && (waiting_.empty() || hands_.size() < most_threads_)) break;
     if (!waiting_.empty()) {
       std::function<void()> work = std::move(waiting_.front());

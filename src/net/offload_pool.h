@@ -15,9 +15,8 @@
 
 namespace patchcensus {
 
-// Adds to what this thread holds between two pieces of work, such as its scratch buffers. A pool's
-// thread that holds much ends after its work, which frees them.
-void note_memory_kept_by_thread(int64_t bytes);
+// If this is a pool's thread, it ends after its present work, which frees its scratch buffers.
+void retire_this_thread();
 
 class OffloadPool {
  public:
