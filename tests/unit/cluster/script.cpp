@@ -157,6 +157,7 @@ void Stage::enqueue(Lane lane, Queue queue, std::string task) {
 
 void Stage::record(const std::string& event) {
   if (!shown_.contains(words_of(event).front())) return;
+  if (event.find(" in flow ") != std::string::npos && !shown_.contains("flows")) return;
   // A file's checksum and version would tie the transcripts to the stored formats.
   static const std::regex file_name(R"(-[0-9a-f]{16}(\.[a-z]+)\S*)");
   events_ += fmt::format("{:>9} ms  {}\n", now().time_since_epoch() / 1ms,
@@ -172,7 +173,9 @@ Order Stage::order_for(const std::string& job_id, const Arguments& arguments) {
           .urgent = arguments.has("urgent"),
           .kind = census_kind,
           .request = "{}",
-          .map_folders = {arguments.has("map=new") ? "new/" : "old/"}};
+          .map_folders = {arguments.has("map=new") ? "new/" : "old/"},
+          .user = fmt::format("user-{}", arguments.option("user", 0)),
+          .flow = arguments.option("flow", 0)};
 }
 
 std::string Stage::answer_to(const Task& task) {
@@ -182,7 +185,11 @@ std::string Stage::answer_to(const Task& task) {
 
 std::string Stage::name_of(Queue queue) {
   if (queue == open_queue) return "open";
-  return queue == spare_queue ? "spare" : fmt::format("pool {}", queue - queue_of_pool(0));
+  if (queue == spare_queue) return "spare";
+  const uint32_t flow = (queue - urgent_queue(0)) % flows;
+  const uint32_t pool = (queue - queue_of_pool(0)) / flows;
+  return (queue == urgent_queue(flow) ? "urgent" : fmt::format("pool {}", pool)) +
+         (flow == 0 ? "" : fmt::format(" in flow {}", flow));
 }
 
 bool register_scripts(const std::string& suite, const std::string& file,
