@@ -65,7 +65,8 @@ struct PairColumns {
                                      size_t count, uint32_t* __restrict out) {
     for (size_t at = 0; at < count; at += records_at_a_time) {
       for (size_t i = 0; i < records_at_a_time; ++i) {
-        out[at + i] = stored_at<uint32_t>(low, at + i) >> 24 | stored_at<uint16_t>(high, at + i) << 8;
+        out[at + i] = stored_at<uint32_t>(low, at + i) >> 24 | stored_at<uint16_t>(high, at + i)
+                                                                   << 8;
       }
     }
   }

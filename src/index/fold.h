@@ -38,7 +38,8 @@ inline constexpr std::string_view index_extension = ".index2";
 // The bytes of an index file. Where the cells are so close to noise that a fold would cost more
 // than they do, the file only says so. `identity` stands for all that the fold depends on, so that
 // no other can be taken for it.
-// Requires: `cells` are those of one pack of `map`, and their palette names each class once at most.
+// Requires: `cells` are those of one pack of `map`, and their palette names each class once at
+// most.
 [[nodiscard]] std::string build_fold(const Cells& cells, const MapInfo& map, uint64_t identity);
 
 }  // namespace patchcensus

@@ -40,8 +40,12 @@ PreparedSums prepare_sums(const PatchBatch& batch, const CellSize& cell) {
   Tally tally(SizeMetrics(cell, 1, Convention::fragstats), /*for_medians=*/false);
   tally.absorb(batch);
   const ClassTotals totals = tally.take().classes.at(batch.code);
-  PreparedSums sums{totals.spreads,     totals.faces_by_root_area, totals.ln_perimeter_squares,
-                    totals.ln_products, totals.ln_area,            totals.ln_perimeter,
+  PreparedSums sums{totals.spreads,
+                    totals.faces_by_root_area,
+                    totals.ln_perimeter_squares,
+                    totals.ln_products,
+                    totals.ln_area,
+                    totals.ln_perimeter,
                     totals.faces};
   for (size_t bin = 0; const auto [patches, cells] : totals.histogram) {
     sums.histogram[bin++] = {static_cast<uint32_t>(patches), static_cast<uint32_t>(cells)};

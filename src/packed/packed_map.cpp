@@ -183,8 +183,7 @@ Result<uint64_t> PackedMap::cache_index(const Rect& part) const {
   Cells cells;
   TRY(read(rect, cells));
   if (std::ranges::count(cells.palette, no_data) == 0) return too_many_classes();
-  const std::string index =
-      build_fold(cells, info(), index_identity(info(), rect, entry));
+  const std::string index = build_fold(cells, info(), index_identity(info(), rect, entry));
   return cache_->put(index_key_of(pack), index) ? index.size() : 0;
 }
 

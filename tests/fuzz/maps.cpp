@@ -22,8 +22,7 @@ constexpr std::array map_seeds{1, 3, 20};  // Also the mean length of a run.
 constexpr std::array jobs{R"({"connectivity": 4, "patches": true})",
                           R"({"metrics": ["area_md", "frac_md"]})",
                           R"({"reclass": {"10": 50, "30": 50, "40": null}, "patches": true})",
-                          R"({"edge_depth": 1, "patches": true})",
-R"({"reclass": {"10": 30}})"};
+                          R"({"edge_depth": 1, "patches": true})", R"({"reclass": {"10": 30}})"};
 
 struct StoredMap {
   explicit StoredMap(int seed, Shape size = shape) {
@@ -56,8 +55,10 @@ struct Copy {
   }
 
   [[nodiscard]] std::shared_ptr<const Workload> census(size_t job) const {
-    const Order order{
-        .kind = census_kind, .request = jobs[job % jobs.size()], .map_folders = {folder}, .output_folder = "out/"};
+    const Order order{.kind = census_kind,
+                      .request = jobs[job % jobs.size()],
+                      .map_folders = {folder},
+                      .output_folder = "out/"};
     return Workloads(store, {cache}).open(order).value_or(nullptr);
   }
 
@@ -157,7 +158,8 @@ Seeds fold_seeds() {
     std::mt19937_64 dice(classes);
     std::string cells(400, 1);
     for (size_t i = 20; i < cells.size(); ++i) {
-      cells[i] = dice() % 4 == 0 ? static_cast<char>(dice() % classes) : cells[i - 1 - dice() % 2 * 19];
+      cells[i] =
+          dice() % 4 == 0 ? static_cast<char>(dice() % classes) : cells[i - 1 - dice() % 2 * 19];
     }
     seeds.push_back(static_cast<char>(dice()) + std::string("\23\4\1\1\2\1") + cells);
   }
@@ -248,9 +250,13 @@ Seeds tile_seeds() {
 }  // namespace
 
 std::vector<Decoder> map_targets() {
-  return {{"answers", run_answers, answer_seeds}, {"index", run_index, index_seeds},
-          {"fold", run_fold, fold_seeds}, {"upload", run_upload, upload_seeds},   {"manifest", run_manifest, manifest_seeds},
-          {"tiles", run_tiles, tile_seeds},       {"pack_list", run_pack_list, pack_list_seeds}};
+  return {{"answers", run_answers, answer_seeds},
+          {"index", run_index, index_seeds},
+          {"fold", run_fold, fold_seeds},
+          {"upload", run_upload, upload_seeds},
+          {"manifest", run_manifest, manifest_seeds},
+          {"tiles", run_tiles, tile_seeds},
+          {"pack_list", run_pack_list, pack_list_seeds}};
 }
 
 }  // namespace patchcensus::fuzz

@@ -105,8 +105,11 @@ void Clients::submit(Request& request) {
   const auto question = [=, this, &request](const Try& call) {
     if (request.is_refused_for_good) return call.close(true);
     ++*tries;
-    const Submission submission{call.caller, std::to_string(request.number),
-                                request.source != nullptr, request.body};
+    Caller caller = call.caller;  // The analysts share the admin's token.
+    if (!request.source)
+      caller.user = fmt::format("user-{}", request.number % fleet_.scenario.users);
+    const Submission submission{caller, std::to_string(request.number), request.source != nullptr,
+                                request.body};
     const auto hear_back = [=, this, &request](const Result<JobStatus>& status) {
       on_submitted(request, status, *tries == 1);
       call.close(status || !is_passing(status.error()));

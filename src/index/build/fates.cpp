@@ -82,7 +82,8 @@ void FateFiler::give_to_hubs(const Piece& piece) {
     }
     for (const Join& other : std::span(joins).subspan(i + 1, count - i - 1)) {
       if ((other.needs & out) == 0 && is_new(hub, other.hub, in | other.needs)) {
-        records_.add_link(pocket_.mask_of(in | other.needs), {hubs[hub].rank, hubs[other.hub].rank});
+        records_.add_link(pocket_.mask_of(in | other.needs),
+                          {hubs[hub].rank, hubs[other.hub].rank});
       }
     }
     if ((needs & piece.in & ~local_corners) != 0) return;  // No later hub can be the first.

@@ -1,12 +1,12 @@
 // Turns the pieces of a pocket into records.
 //
-// A piece is a closed patch in the jobs where it joins none of its hubs. In the others it belongs to
-// the first hub that it joins, and links that hub to the rest. The busiest hub comes first, so that
-// the terms of many pockets fall together.
+// A piece is a closed patch in the jobs where it joins none of its hubs. In the others it belongs
+// to the first hub that it joins, and links that hub to the rest. The busiest hub comes first, so
+// that the terms of many pockets fall together.
 //
-// A term's condition has no `out`, which lets far more of them be added up. To do without, "if a and
-// not b" is filed as "if a" less "if a and b". In general that is inclusion and exclusion: for each
-// subset of `out`, a term under `in` and that subset, whose sign changes with each class.
+// A term's condition has no `out`, which lets far more of them be added up. To do without, "if a
+// and not b" is filed as "if a" less "if a and b". In general that is inclusion and exclusion: for
+// each subset of `out`, a term under `in` and that subset, whose sign changes with each class.
 #pragma once
 
 #include "index/build/pieces.h"

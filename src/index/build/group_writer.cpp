@@ -86,7 +86,7 @@ void GroupWriter::write_pairs(Mask in, Kind kind, std::span<const Pair> pairs) {
   });
 }
 
-void GroupWriter::write_rows(Condition condition, Kind kind, std::span<Row> rows) {
+void GroupWriter::write_rows(JobCondition condition, Kind kind, std::span<Row> rows) {
   write_by_width({condition.in, condition.out, 0, kind}, rows);
 }
 
@@ -94,7 +94,7 @@ void GroupWriter::write_loose_rows(Mask in, std::span<LooseRow> rows) {
   write_by_width({in, 0, 0, Kind::loose}, rows);
 }
 
-void GroupWriter::write_sums(Condition condition, const PreparedSums& sums) {
+void GroupWriter::write_sums(JobCondition condition, const PreparedSums& sums) {
   groups_.push_back({condition.in, condition.out, sizeof sums / wide_row_bytes, Kind::sums, 1});
   bytes_.append(reinterpret_cast<const char*>(&sums), sizeof sums);
 }

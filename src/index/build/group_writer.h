@@ -21,10 +21,10 @@ class GroupWriter {
   void write_pairs(Mask in, Kind kind, std::span<const Pair> pairs);
 
   // These two put the wide rows first, and leave the order alone if they are first already.
-  void write_rows(Condition condition, Kind kind, std::span<Row> rows);
+  void write_rows(JobCondition condition, Kind kind, std::span<Row> rows);
   void write_loose_rows(Mask in, std::span<LooseRow> rows);
 
-  void write_sums(Condition condition, const PreparedSums& sums);
+  void write_sums(JobCondition condition, const PreparedSums& sums);
 
   [[nodiscard]] const std::vector<Group>& groups() const { return groups_; }
   [[nodiscard]] std::string_view bytes() const { return bytes_; }

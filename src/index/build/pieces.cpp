@@ -41,7 +41,7 @@ void PocketPieces::list_hubs(std::span<const uint32_t> nodes) {
     }
   }
   std::ranges::sort(hubs_, std::greater(), &Hub::rank);
-  for (uint8_t place = 0; Hub& hub : hubs_) {
+  for (uint8_t place = 0; Hub & hub : hubs_) {
     const uint32_t node = graph_.by_rank[hub.rank];
     place_[node] = place++;
     hub.first = graph_.nodes[node].key;

@@ -6,11 +6,11 @@
 
 namespace patchcensus::fold {
 
-struct Condition {
+struct JobCondition {
   Mask in = 0;
   Mask out = 0;
 
-  bool operator==(const Condition&) const = default;
+  bool operator==(const JobCondition&) const = default;
 };
 
 // A hash table with open addressing. Building a fold asks it once for every record.
@@ -18,11 +18,11 @@ template <class Value>
 class ByCondition {
  public:
   struct Entry {
-    Condition condition;
+    JobCondition condition;
     Value value;
   };
 
-  Value& operator[](Condition condition) {
+  Value& operator[](JobCondition condition) {
     if (2 * entries_.size() >= slots_.size()) grow();
     Slot& slot = slot_of(condition);
     if (slot.number == 0) {
@@ -34,7 +34,7 @@ class ByCondition {
 
   // By the rising `key_of(condition)`, which must differ for each.
   [[nodiscard]] std::vector<Entry*> sorted_by(auto key_of) {
-    std::vector<std::pair<decltype(key_of(Condition())), Entry*>> keyed;
+    std::vector<std::pair<decltype(key_of(JobCondition())), Entry*>> keyed;
     keyed.reserve(entries_.size());
     for (Entry& entry : entries_) keyed.emplace_back(key_of(entry.condition), &entry);
     std::ranges::sort(keyed);
@@ -48,11 +48,11 @@ class ByCondition {
 
  private:
   struct Slot {
-    Condition condition;
+    JobCondition condition;
     size_t number = 0;  // Of its entry, from 1.
   };
 
-  Slot& slot_of(Condition condition) {
+  Slot& slot_of(JobCondition condition) {
     const auto key = std::bit_cast<uint64_t>(condition);
     size_t at = (key ^ key >> 29) * 0x9e3779b97f4a7c15 >> shift_;
     while (slots_[at].condition != condition && slots_[at].number != 0) {

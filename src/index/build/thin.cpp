@@ -15,7 +15,7 @@ void keep_if(RecordList<Record>& list, auto keeps) {
 
 // A mask's subsets are lower numbers, and so have their turns before it.
 void Thinner::thin(Records& records) {
-  for (auto* const entry : records.of_hubs.sorted_by([](Condition each) { return each.in; })) {
+  for (auto* const entry : records.of_hubs.sorted_by([](JobCondition each) { return each.in; })) {
     HubRecords& own = entry->value;
     in_ = entry->condition.in;
     ++turn_;

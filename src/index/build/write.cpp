@@ -13,7 +13,7 @@ constexpr size_t least_patches_summed = 256;
 
 // Groups that a job takes together should lie together. So they are sorted by their first class,
 // and then by what they ask (out, nothing or in) of corners and of each class in turn.
-std::pair<int, uint64_t> place_in_file(Condition condition) {
+std::pair<int, uint64_t> place_in_file(JobCondition condition) {
   const Mask in = std::rotl(condition.in, 1);
   const Mask out = std::rotl(condition.out, 1);
   uint64_t digits = 0;
@@ -73,16 +73,16 @@ PreparedSums sums_of(std::span<const Row> rows, const MapInfo& map) {
     std::ranges::transform(rows, numbers.begin(), field);
     return numbers;
   };
-  return prepare_sums(
-      {0, 0, rows.size(), column(&Row::key).data(), column(&Row::cells).data(),
-       column(&Row::half_faces).data(), column(&Row::half_upright_faces).data(),
-       map.ground ? column(&Row::area).data() : nullptr,
-       map.ground ? column(&Row::length).data() : nullptr},
-      map.cell);
+  return prepare_sums({0, 0, rows.size(), column(&Row::key).data(), column(&Row::cells).data(),
+                       column(&Row::half_faces).data(), column(&Row::half_upright_faces).data(),
+                       map.ground ? column(&Row::area).data() : nullptr,
+                       map.ground ? column(&Row::length).data() : nullptr},
+                      map.cell);
 }
 
 // The largest stay out of the sums, so that a job need not look among the rest for its own largest.
-void write_summed(Condition condition, std::span<Row> rows, const MapInfo& map, GroupWriter& out) {
+void write_summed(JobCondition condition, std::span<Row> rows, const MapInfo& map,
+                  GroupWriter& out) {
   std::ranges::partial_sort(rows, rows.begin() + largest_patches_kept, {}, [](const Row& row) {
     return std::pair(~(row.area != 0 ? row.area : row.cells), row.key);
   });
