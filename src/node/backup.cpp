@@ -1,3 +1,4 @@
+#include "node/etcd_version.h"
 #include "node/backup.h"
 
 #include "control/garbage/kept_folders.h"
@@ -89,6 +90,7 @@ Result<> back_up_ledger(const Config& config, const fs::path& file) {
 
 Result<> restore_ledger(const Config& config, const std::optional<fs::path>& file) {
   TRY_ASSIGN(const size_t node, control_node_number(config));
+  TRY(check_etcd_version(config.settings));
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
   Config unchecked = with_restored_ledger(config);
   unchecked.dir += ".unchecked";
@@ -113,6 +115,7 @@ Config with_restored_ledger(Config config) {
 
 Result<> take_over_store(const Config& config) {
   TRY_ASSIGN(const size_t node, control_node_number(config));
+  TRY(check_etcd_version(config.settings));
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
   if (const auto running = other_running_member(config, node)) {
     return fail(Problem::conflict, "{} still runs; stop every control node first.", *running);

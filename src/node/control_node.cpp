@@ -1,3 +1,4 @@
+#include "node/etcd_version.h"
 #include "node/control_node.h"
 
 #include <malloc.h>
@@ -48,7 +49,7 @@ DriverSettings driver_settings(const Config& config, size_t node) {
 Result<> run_control_node(const Config& config, const std::filesystem::path& local_dir) {
   TRY_ASSIGN(const size_t node, control_node_number(config));
   TRY(check_listening(config));
-  TRY(find_program(config.settings.etcd_program));
+  TRY(check_etcd_version(config.settings));
   TRY(find_program(config.settings.nats_program));
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
   raise_open_file_limit();

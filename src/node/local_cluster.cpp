@@ -1,3 +1,4 @@
+#include "node/etcd_version.h"
 #include "node/local_cluster.h"
 
 #include <algorithm>
@@ -118,7 +119,7 @@ Result<Roster> bring_cluster_up(const fs::path& given_dir, const LocalChoices& c
                                                     : names_in(before, "worker").size());
   PortReservation ports;
   TRY_ASSIGN(const Config config, settle_config(dir, choices, ports));
-  TRY(find_program(config.settings.etcd_program));
+  TRY(check_etcd_version(config.settings));
   TRY(find_program(config.settings.nats_program));
   const Roster planned = plan_roster(dir, config, workers);
   TRY(adopt_roster(dir, before, planned));

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -14,6 +15,7 @@
 #include <utility>
 
 #include "base/bundle.h"
+#include "store/files.h"
 
 namespace patchcensus {
 namespace {
@@ -131,6 +133,17 @@ void Child::stop() {
 
 bool Child::was_killed() const {
   return WIFSIGNALED(status_.value_or(0));
+}
+
+Result<std::string> output_of(Command command, std::chrono::milliseconds timeout) {
+  const int memory = memfd_create("output", MFD_CLOEXEC);
+  command.log_file = fmt::format("/proc/self/fd/{}", memory);
+  auto output = Child::start(command).and_then([&](Child child) {
+    if (!child.ends_within(timeout)) child.stop();
+    return read_file(command.log_file);
+  });
+  close(memory);
+  return output;
 }
 
 void raise_open_file_limit() {

@@ -17,7 +17,7 @@ struct Command {
   std::string log_file;                  // Its output is added here, or else to our own.
 };
 
-// Looks on PATH and in the sbin folders.
+// Looks among the wheel's files, on PATH and in the sbin folders.
 [[nodiscard]] Result<std::string> find_program(const std::string& name);
 
 // In a session of its own, so that it outlives us and our terminal.
@@ -50,6 +50,9 @@ class Child {
   int pid_descriptor_;
   std::optional<int> status_;
 };
+
+// What the program has printed, to either stream, by the time it ends or is stopped.
+[[nodiscard]] Result<std::string> output_of(Command command, std::chrono::milliseconds timeout);
 
 // For this process and those that it starts. A lane has a connection to every worker.
 void raise_open_file_limit();

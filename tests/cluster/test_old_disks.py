@@ -211,7 +211,8 @@ def test_a_bucket_serves_as_the_witness(new_cluster, s3_server):
 
 def test_a_learner_whose_etcd_never_serves_begins_again(new_cluster, tmp_path):
     etcd, mute_once = tmp_path / "etcd", tmp_path / "mute-once"
-    etcd.write_text(f'#!/bin/sh\nrm {mute_once} 2>/dev/null && exec sleep 600\nexec etcd "$@"\n')
+    be_mute = f'[ "$1" != --version ] && rm {mute_once} 2>/dev/null && exec sleep 600'
+    etcd.write_text(f'#!/bin/sh\n{be_mute}\nexec etcd "$@"\n')
     etcd.chmod(0o755)
     cluster = new_cluster("--set", f"etcd_program={etcd}")
     job = cluster.submit_synth()
