@@ -1,5 +1,5 @@
 # Everything comes from Debian's packages, which tools/packages.txt lists.
-find_package(Boost 1.74 REQUIRED)
+find_package(Boost 1.74 CONFIG REQUIRED)
 # Boost.Geometry 1.74 includes a header that Boost itself has deprecated.
 add_compile_definitions(BOOST_ALLOW_DEPRECATED_HEADERS)
 find_package(CLI11 REQUIRED)

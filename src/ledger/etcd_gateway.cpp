@@ -42,7 +42,7 @@ Result<Json> EtcdGateway::call(std::string_view method, const Json& request,
   TRY_ASSIGN(const HttpResponse response, http_call(http));
   Json answer = Json::parse(response.body, nullptr, false);
   if (response.status == 200 && answer.is_object()) return answer;
-  const std::string reason = text_of(part_at(answer, "error"));
+  const std::string reason = text_of(part_at(answer, "message"));
   return fail(is_refusal(reason) ? Problem::conflict : Problem::unavailable,
               "The ledger's member at {} answered {} ({}).", url_, response.status, reason);
 }

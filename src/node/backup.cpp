@@ -1,5 +1,5 @@
-#include "node/etcd_version.h"
 #include "node/backup.h"
+#include "node/etcd_version.h"
 
 #include "control/garbage/kept_folders.h"
 #include "ledger/comparison.h"

@@ -1,5 +1,5 @@
-#include "node/etcd_version.h"
 #include "node/control_node.h"
+#include "node/etcd_version.h"
 
 #include <malloc.h>
 #include <unistd.h>

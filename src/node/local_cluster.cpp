@@ -1,5 +1,5 @@
-#include "node/etcd_version.h"
 #include "node/local_cluster.h"
+#include "node/etcd_version.h"
 
 #include <algorithm>
 #include <set>

@@ -15,6 +15,7 @@ import signal
 import socket
 import subprocess
 import sys
+import sysconfig
 import time
 import uuid
 from pathlib import Path
@@ -46,6 +47,8 @@ mon_data_avail_crit = 0
 paxos_propose_interval = 0.01
 paxos_min_wait = 0.001
 osd_data = {folder}/osd
+# The default of Debian 13 is a relative path.
+osd_class_dir = /usr/lib/{architecture}/rados-classes
 osd_pool_default_size = 1
 osd_pool_default_pg_num = 4
 osd_pool_default_pgp_num = 4
@@ -157,7 +160,8 @@ class S3Server(contextlib.AbstractContextManager):
         self._monitor_port = free_port()
         (self.folder / "ceph.conf").write_text(CONFIG.format(
             fsid=self._fsid, monitor_port=self._monitor_port, folder=self.folder,
-            host=self.host, port=self.port, size_bytes=self.size_gib << 30))
+            host=self.host, port=self.port, size_bytes=self.size_gib << 30,
+            architecture=sysconfig.get_config_var("MULTIARCH")))
 
     def _start_storage(self):
         monitors = self.folder / "monmap"
