@@ -100,11 +100,13 @@ void Slot::give_up_after_many_deaths() {
 bool Slot::needs_backup(const Review& at) const {
   const size_t for_another_pool = needs_cache_ && pool_lacks_store_ ? 1 : 0;
   return holders_wanted_ < timing::most_workers_per_task + for_another_pool &&
-         std::ranges::all_of(holders_, [&](const auto& entry) {
-           const Holder& holder = entry.second;
-           return asks_for_backup(holder, at) || missed_heartbeats(holder, at) ||
-                  is_straggler(holder, at);
-         });
+         std::ranges::all_of(
+             holders_,
+             [&](const auto& entry) {
+               const Holder& holder = entry.second;
+               return asks_for_backup(holder, at) || missed_heartbeats(holder, at) ||
+                      is_straggler(holder, at);
+             });
 }
 
 // A lead without the store gets a backup only if its siblings show that others can reach it.

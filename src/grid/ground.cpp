@@ -128,7 +128,7 @@ const Ground::Line* Ground::band_of(int64_t line) const {
   return band.lines->data();
 }
 
-Uint128 Ground::sum_over(int64_t row, int64_t rows, uint64_t Line::*field) const {
+Uint128 Ground::sum_over(int64_t row, int64_t rows, uint64_t Line::* field) const {
   Uint128 sum = 0;
   while (rows > 0) {
     const Line* const first = band_of(row) + row % band_rows;

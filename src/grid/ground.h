@@ -78,7 +78,7 @@ class Ground {
 
   Ground(const LonLatGrid& grid, Shape shape);
   [[nodiscard]] const Line* band_of(int64_t line) const;
-  [[nodiscard]] Uint128 sum_over(int64_t row, int64_t rows, uint64_t Line::*field) const;
+  [[nodiscard]] Uint128 sum_over(int64_t row, int64_t rows, uint64_t Line::* field) const;
 
   LonLatGrid grid_;
   GroundUnits units_;

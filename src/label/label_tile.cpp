@@ -60,8 +60,7 @@ Summary Labeler::find_patches(const Cells& cells, const Rect& tile, const Frame&
       summary.open.push_back(patch_of(label, code, tile));
     }
   }
-  trace_rims(
-      scan_, [&](uint32_t run) { return patch_of_run(run); }, summary);
+  trace_rims(scan_, [&](uint32_t run) { return patch_of_run(run); }, summary);
   return summary;
 }
 

@@ -68,7 +68,7 @@ Result<> Witnessed::wait_until_safe(Revision revision, bool mark_at_once) {
               store_trouble_);
 }
 
-Revision Witnessed::reached_by(size_t members, Revision Progress::*stage) const {
+Revision Witnessed::reached_by(size_t members, Revision Progress::* stage) const {
   std::vector<Revision> revisions;
   revisions.reserve(progress_.size());
   for (const Progress& progress : progress_) revisions.push_back(progress.*stage);

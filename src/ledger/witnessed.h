@@ -44,7 +44,7 @@ class Witnessed final : public KeyValue {
   };
 
   Result<> wait_until_safe(Revision revision, bool mark_at_once);
-  [[nodiscard]] Revision reached_by(size_t members, Revision Progress::*stage) const;
+  [[nodiscard]] Revision reached_by(size_t members, Revision Progress::* stage) const;
   [[nodiscard]] size_t majority() const { return members_.size() / 2 + 1; }
 
   void follow(size_t node);

@@ -35,7 +35,7 @@ void name_job_and_die(int signal) {
 
 void handle_crashes(void (*handler)(int), std::chrono::milliseconds moment) {
   moment_ms = static_cast<int>(moment.count());
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_handler = handler;
   action.sa_flags = SA_ONSTACK;  // The offload threads have such a stack.
   for (const int signal : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT})

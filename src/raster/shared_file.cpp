@@ -13,7 +13,7 @@ namespace {
 constexpr int open_flags = O_PATH | O_CLOEXEC;
 
 mode_t mode_of(int descriptor) {
-  struct stat facts {};
+  struct stat facts{};
   return fstat(descriptor, &facts) == 0 ? facts.st_mode : 0;
 }
 

@@ -46,7 +46,7 @@ fs::path DiskCache::path_of(const std::string& key) const {
 
 std::optional<uint64_t> DiskCache::size_of(const std::string& key) const {
   const fs::path path = path_of(key);
-  struct stat about {};
+  struct stat about{};
   if (stat(path.c_str(), &about) != 0) return std::nullopt;
   if (std::abs(time(nullptr) - about.st_mtime) > use_precision_seconds) {
     utimensat(AT_FDCWD, path.c_str(), nullptr, 0);

@@ -49,7 +49,7 @@ std::error_code write_new_file(const fs::path& path, std::string_view bytes, mod
 
 Result<std::string> read_file(const fs::path& path) {
   const OpenFile file(path, O_RDONLY);
-  struct stat facts {};
+  struct stat facts{};
   if (!file.is_open() || fstat(file.descriptor(), &facts) != 0) {
     return file_error("read", path, last_error());
   }

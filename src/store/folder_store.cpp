@@ -19,7 +19,7 @@ namespace {
 using FolderIdentity = std::pair<dev_t, ino_t>;
 
 std::optional<FolderIdentity> identity_of(const fs::path& folder) {
-  struct stat facts {};
+  struct stat facts{};
   if (stat(folder.c_str(), &facts) != 0 || !S_ISDIR(facts.st_mode)) return std::nullopt;
   return FolderIdentity(facts.st_dev, facts.st_ino);
 }

@@ -45,7 +45,7 @@ constexpr std::array<Recipe, terrain_count> recipes{{
 // A hundred points, among which each cover has its share.
 using Lottery = std::array<Point, 100>;
 
-constexpr std::array<Lottery, terrain_count> lotteries(Shares Recipe::*shares) {
+constexpr std::array<Lottery, terrain_count> lotteries(Shares Recipe::* shares) {
   std::array<Lottery, terrain_count> all{};
   for (int terrain = 0; terrain < terrain_count; ++terrain) {
     size_t next = 0;

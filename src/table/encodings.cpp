@@ -31,8 +31,7 @@ void pack(const uint64_t* values, PackedWords& words) {
 
 constexpr auto packers = []<size_t... Width>(std::index_sequence<Width...>) {
   return std::array{pack<Width>...};
-}
-(std::make_index_sequence<65>());
+}(std::make_index_sequence<65>());
 
 // `values` begins with the last value of the block before. Arithmetic wraps round, as specified.
 void write_delta_block(Writer& out, std::span<const int64_t> values) {

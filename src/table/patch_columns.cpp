@@ -77,10 +77,8 @@ void append_text(std::string text, size_t rows, ColumnValues& column) {
 
 TableSchema patch_schema(const TableForm& form) {
   TableSchema schema;
-  for_each_column(form,
-                  [&](const char* name, ColumnType type, ColumnEncoding encoding, auto /*value*/) {
-                    schema.push_back({name, type, encoding});
-                  });
+  for_each_column(form, [&](const char* name, ColumnType type, ColumnEncoding encoding,
+                            auto /*value*/) { schema.push_back({name, type, encoding}); });
   return schema;
 }
 

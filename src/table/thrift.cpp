@@ -61,8 +61,7 @@ void ThriftField::skip() {
 
 void ThriftField::skip_value(ThriftType type) {
   if (type == ThriftType::structure) {
-    read_struct(
-        in_, [](ThriftField& /*unread*/) {}, depth_ + 1);
+    read_struct(in_, [](ThriftField& /*unread*/) {}, depth_ + 1);
   } else if (type == ThriftType::binary) {
     in_.text();
   } else if (in_.require(type == ThriftType::i32 || type == ThriftType::i64)) {

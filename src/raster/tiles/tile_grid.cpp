@@ -148,8 +148,7 @@ Result<TileGrid> TileGrid::place(const std::string& folder, const TileHeaders& h
   if (tiles.empty()) {
     return fail(Problem::bad_input, "{} holds no .tif files; check the path.", folder);
   }
-  std::ranges::sort(
-      tiles, {}, [](const Tile& tile) -> const auto& { return tile.header->file; });
+  std::ranges::sort(tiles, {}, [](const Tile& tile) -> const auto& { return tile.header->file; });
   TRY_ASSIGN(Placement placement, place_all(folder, tiles));
 
   TileGrid grid;

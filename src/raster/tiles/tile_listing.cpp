@@ -37,7 +37,7 @@ tl::unexpected<Error> cannot_list(const std::string& folder, const std::string& 
 }
 
 Result<std::string> version_of(const fs::path& path, const std::string& shown_name) {
-  struct stat facts {};
+  struct stat facts{};
   if (stat(path.c_str(), &facts) != 0 || !S_ISREG(facts.st_mode)) {
     return fail(Problem::bad_input, "The tile {} is missing or is not a plain file; restore it.",
                 shown_name);

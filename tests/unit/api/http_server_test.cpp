@@ -15,9 +15,8 @@ using testing::EndsWith;
 using testing::StartsWith;
 
 void echo(const SharedExchange& exchange) {
-  exchange->read_body(100, [exchange](const std::string& body) {
-    exchange->respond({200, {}, body + "."});
-  });
+  exchange->read_body(
+      100, [exchange](const std::string& body) { exchange->respond({200, {}, body + "."}); });
 }
 
 void greet_user(const SharedExchange& exchange) {

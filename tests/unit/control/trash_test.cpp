@@ -48,9 +48,8 @@ TEST_F(TrashTest, AReceiptIsForgottenAsAJobIs) {
   settings.result_expiry = settings.job_expiry = 2s;
   Node& node = add_node();
   finish(node, submit_import(node));
-  ASSERT_TRUE(await<Revision>([&](auto reply) {
-    delete_map(node.control.context, {admin, "key"}, "land", reply);
-  }));
+  ASSERT_TRUE(await<Revision>(
+      [&](auto reply) { delete_map(node.control.context, {admin, "key"}, "land", reply); }));
   EXPECT_EQ(etcd.list(keys::receipts).value().size(), 1);
   run_until([&] { return etcd.list(keys::receipts).value().empty(); });
 }
