@@ -53,6 +53,20 @@ def samples():
 
 
 @pytest.fixture(scope="session")
+def r_library(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("r-library")
+    subprocess.run(["R", "CMD", "INSTALL", "-l", folder, ROOT / "r"], check=True)
+    return folder
+
+
+@pytest.fixture
+def r_package(r_library, patchcensus_path, monkeypatch):
+    """Lets Rscript load the package, and the package find the program."""
+    monkeypatch.setenv("R_LIBS", str(r_library))
+    monkeypatch.setenv("PATCHCENSUS", str(patchcensus_path))
+
+
+@pytest.fixture(scope="session")
 def real_data():
     """Further maps, with the tables that FRAGSTATS and others made of them. No package ships these."""
     folder = ROOT.parent / "shared" / "data"

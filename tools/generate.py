@@ -5,6 +5,7 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 import textwrap
@@ -156,11 +157,55 @@ An output has two flags: the one with a `FILE` is for one machine, and the one w
     return text
 
 
+def r_code(analyses, _):
+    def names(is_wanted):
+        chosen = [f'"{each["name"]}"' for each in distinct_options(analyses) if is_wanted(each)]
+        return textwrap.fill(", ".join(chosen), 100, initial_indent="  ", subsequent_indent="  ")
+
+    return f"""# {NOTICE}
+
+# R cannot tell a number from a vector of one, but JSON can.
+list_options <- c(
+{names(lambda option: option["schema"].get("type") == "array")}
+)
+
+output_options <- c(
+{names(lambda option: "output" in option)}
+)
+"""
+
+
+def r_manual(analyses, _):
+    items = ""
+    for option in analyses[0]["options"]:
+        meaning = re.sub(r"([%{}\\])", r"\\\1", help_of(option))
+        items += f"  \\item{{\\code{{{option['name']}}}}}{{{meaning}}}\n"
+    return rf"""% {NOTICE}
+\name{{census_options}}
+\alias{{census_options}}
+\title{{The options of a census}}
+\description{{Every function that takes a census takes these by name. Write a list as a vector, as in
+  \code{{metrics = c("np", "ed")}}. Write rules as a named vector, as in
+  \code{{reclass = c("10" = 1, "80" = NA)}}, where \code{{NA}} is no-data, or as a matrix of two columns.
+  The outputs come from \code{{\link{{patch_table}}}} and \code{{\link{{patch_map}}}}.}}
+\section{{Options}}{{\describe{{
+{items}}}}}
+"""
+
+
+def qgis(analyses, _):
+    options = ",\n".join(json.dumps(option) for option in analyses[0]["options"])
+    return f'{{"notice": "{NOTICE}", "options": [\n{options}\n]}}\n'
+
+
 # Each function gets the analyses and the file's present text, and returns its new text.
 FILES = {
     "docs/openapi.json": openapi,
     "docs/reference/options.md": manual,
     "python/patchcensus/declared.py": python,
+    "qgis/patchcensus_qgis/declared.json": qgis,
+    "r/R/declared.R": r_code,
+    "r/man/census_options.Rd": r_manual,
     "web/src/api/requests.ts": typescript,
 }
 

@@ -6,6 +6,8 @@
 #include <cstring>
 #include <vector>
 
+#include "raster/unfinished_folders.h"
+
 namespace patchcensus {
 namespace {
 
@@ -36,7 +38,9 @@ Result<StagedOutput> StagedOutput::create(const fs::path& destination) {
     return output.cannot_write("it exists and is not a plain file");
   }
   std::string folder = destination.parent_path() / ".patchcensus-partial-XXXXXX";
+  const std::lock_guard lock(unfinished_folders().mutex);
   if (mkdtemp(folder.data()) == nullptr) return output.cannot_write(std::strerror(errno));
+  unfinished_folders().paths.insert(folder);
   output.folder_.reset(new fs::path(folder));
   return output;
 }
@@ -46,6 +50,7 @@ Result<> StagedOutput::publish() const {
   std::vector<fs::path> files(fs::directory_iterator(*folder_, error), {});
   if (error) return cannot_write(error.message());
   if (!std::ranges::all_of(files, flush_to_disk)) return cannot_write(std::strerror(errno));
+  const std::lock_guard lock(unfinished_folders().mutex);
   if (fs::exists(destination_, error)) remove_sidecars(destination_);
   std::partition(files.begin(), files.end(), [&](const fs::path& file) { return file != path(); });
   for (const fs::path& file : files) {
@@ -64,7 +69,9 @@ tl::unexpected<Error> StagedOutput::cannot_write(const std::string& reason) cons
 
 void StagedOutput::RemoveFolder::operator()(const fs::path* folder) const {
   std::error_code ignored;
+  const std::lock_guard lock(unfinished_folders().mutex);
   fs::remove_all(*folder, ignored);
+  unfinished_folders().paths.erase(*folder);
   delete folder;
 }
 

@@ -14,9 +14,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
-# test_recipes.py runs the guide for R, and checks its tables too.
-GUIDES = [page for page in sorted(ROOT.glob("docs/guide/*.md")) if page.name != "r.md"]
-PAGES = [ROOT / "README.md", ROOT / "docs/tutorial.md", *GUIDES]
+PAGES = [ROOT / "README.md", ROOT / "docs/tutorial.md", *sorted(ROOT.glob("docs/guide/*.md"))]
 BLOCK = re.compile(r"^(<!-- not run: [^\n]+ -->\n)?```(\w*)\n(.*?)^```", re.DOTALL | re.MULTILINE)
 INSTALLS = re.compile(r"\./dev |\bsudo |\binstall\b", re.IGNORECASE)
 
@@ -59,7 +57,7 @@ def shared_cluster(new_module_cluster):
 
 
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
-def test_a_pages_examples_run(page, shared_cluster, samples, tmp_path, monkeypatch):
+def test_a_pages_examples_run(page, shared_cluster, samples, r_package, tmp_path, monkeypatch):
     shutil.copytree(samples, tmp_path, dirs_exist_ok=True)
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("PATH", str(shared_cluster.program.parent), prepend=":")

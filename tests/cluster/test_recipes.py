@@ -1,18 +1,14 @@
-"""Code that the documents show, and commands that the cluster's messages recommend, work as printed."""
+"""Commands that the cluster's messages recommend work as printed."""
 
-import io
 import os
 import re
 import subprocess
-from pathlib import Path
 
 import geopandas
 import pandas as pd
 import patchcensus
 import pytest
 from shapely.geometry import box
-
-R_GUIDE = Path(__file__).parents[2] / "docs" / "guide" / "r.md"
 
 
 @pytest.fixture(scope="module")
@@ -34,24 +30,6 @@ def shell(cluster, command, check=True):
     outcome = subprocess.run(command, shell=True, capture_output=True, text=True, **where)
     assert outcome.returncode == 0 or not check, outcome.stderr
     return outcome
-
-
-@pytest.mark.parametrize(
-    "arguments, flags",
-    [
-        ("connectivity = 4", "--connectivity 4"),
-        ("grid = 100", "--grid 100"),
-        ('grid = 8, metrics = list("ca")', "--grid 8 --metrics ca"),
-    ],
-)
-def test_the_r_functions_give_the_programs_table(survey, arguments, flags):
-    blocks = re.findall(r"```r\n(.*?)```", R_GUIDE.read_text(), re.DOTALL)
-    write = f'write.csv(census_over_http("survey", {arguments}), "r.csv", row.names = FALSE)'
-    survey.dir.with_name("guide.R").write_text("\n".join([*blocks, write]))
-    shell(survey, "Rscript guide.R")
-    expected = shell(survey, f"patchcensus run landcover.tif {flags} --format csv").stdout
-    found = pd.read_csv(survey.dir.with_name("r.csv"))
-    pd.testing.assert_frame_equal(found, pd.read_csv(io.StringIO(expected)), check_dtype=False)
 
 
 def test_a_clusters_result_joins_onto_numbered_regions(survey):

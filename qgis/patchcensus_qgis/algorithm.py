@@ -1,0 +1,90 @@
+"""What the three algorithms share: a raster, the options of a census, and tables of metrics."""
+
+from osgeo import gdal
+from qgis.core import (
+    QgsCoordinateReferenceSystem,
+    QgsField,
+    QgsFields,
+    QgsProcessingAlgorithm,
+    QgsProcessingException,
+    QgsProcessingParameterBand,
+    QgsProcessingParameterRasterLayer,
+    QgsProcessingUtils,
+)
+from qgis.PyQt.QtCore import QVariant
+
+from .options import OPTIONS, flags_for, parameter_for
+from .program import run_program
+
+# Each algorithm deals with regions and outputs in its own way.
+SET_APART = {"regions", "region_field", "grid", "geoparquet"}
+SET_APART |= {name for name, option in OPTIONS.items() if "output" in option}
+OF_PATCH_TABLE = {"min_area", "min_cells", "patch_classes"}
+
+
+class Algorithm(QgsProcessingAlgorithm):
+    """A subclass has a NAME, a TITLE, and a docstring that is its help."""
+
+    def name(self):
+        return self.NAME
+
+    def displayName(self):
+        return self.TITLE
+
+    def shortHelpString(self):
+        return " ".join(self.__doc__.split())
+
+    def createInstance(self):
+        return type(self)()
+
+    def add_raster(self):
+        self.addParameter(QgsProcessingParameterRasterLayer("INPUT", "Land-cover map"))
+        self.addParameter(QgsProcessingParameterBand("BAND", "Band", None, "INPUT", optional=True))
+
+    def add_options(self, but=frozenset()):
+        self.options = [OPTIONS[name] for name in OPTIONS if name not in SET_APART | but]
+        for option in self.options:
+            self.addParameter(parameter_for(option))
+
+    def take_census(self, more_flags, parameters, context, feedback):
+        flags = [flag for each in self.options for flag in flags_for(each, self, parameters, context)]
+        raster = self._raster_words(parameters, context)
+        result = run_program(["run", "--format=json", "--overwrite", *flags, *more_flags, *raster], feedback)
+        for sentence in result["warnings"]:
+            feedback.pushWarning(sentence)
+        return result
+
+    def _raster_words(self, parameters, context):
+        """The program reads the file, so what was changed in the layer's properties must be passed on."""
+        layer = self.parameterAsRasterLayer(parameters, "INPUT", context)
+        if layer is None or layer.providerType() != "gdal":
+            raise QgsProcessingException("The map must be a raster file; export it as a GeoTIFF.")
+        chosen_band = self.parameterAsInt(parameters, "BAND", context)
+        band, file = max(chosen_band, 1), layer.dataProvider()
+        if file.userNoDataValues(band):
+            raise QgsProcessingException(
+                "The layer has additional no-data values; remove them from its transparency, and "
+                "give them under Reclass instead, as in 0=nodata."
+            )
+        source = layer.source()
+        if layer.crs().isValid() and layer.crs() != file.crs():
+            source = QgsProcessingUtils.generateTempFilename("map.vrt")
+            crs = layer.crs().toWkt(QgsCoordinateReferenceSystem.WKT_PREFERRED_GDAL)
+            gdal.Translate(source, layer.source(), outputSRS=crs)
+        words = [f"--band={band}"] if chosen_band > 0 else []
+        if file.sourceHasNoDataValue(band) and not file.useSourceNoDataValue(band):
+            words.append("--nodata=none")
+        return [*words, "--", source]
+
+
+def fields_for(rows):
+    """A column for each key of these dictionaries."""
+    types = {}
+    for row in rows:
+        for name, value in row.items():
+            types.setdefault(name, set()).update([] if value is None else [type(value)])
+    fields = QgsFields()
+    for name, found in types.items():
+        number = QVariant.LongLong if found == {int} else QVariant.Double
+        fields.append(QgsField(name, QVariant.String if str in found else number))
+    return fields

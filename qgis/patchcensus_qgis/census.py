@@ -1,0 +1,51 @@
+from qgis.core import (
+    QgsFeature,
+    QgsProcessing,
+    QgsProcessingException,
+    QgsProcessingParameterFeatureSink,
+    QgsProcessingParameterVectorDestination,
+)
+
+from .algorithm import Algorithm, fields_for
+
+
+class Census(Algorithm):
+    """Labels every patch of a land-cover map, and reports the metrics of each class and of the whole
+    landscape. It can also list the patches, each as a point on its first cell."""
+
+    NAME, TITLE = "census", "Census"
+
+    def initAlgorithm(self, _config=None):
+        self.add_raster()
+        self.add_options()
+        for name, title in [("CLASSES", "Class metrics"), ("LANDSCAPE", "Landscape metrics")]:
+            self.addParameter(QgsProcessingParameterFeatureSink(name, title, QgsProcessing.TypeVector))
+        self.addParameter(
+            QgsProcessingParameterVectorDestination(
+                "PATCHES", "Patches", QgsProcessing.TypeVectorPoint, optional=True, createByDefault=False
+            )
+        )
+
+    def processAlgorithm(self, parameters, context, feedback):
+        patches = self.parameterAsOutputLayer(parameters, "PATCHES", context)
+        flags = [f"--patches={patches}"] if patches else []
+        result = self.take_census(flags, parameters, context, feedback)
+        classes = [
+            {"class": each["class"], "name": each.get("name", ""), **each["metrics"]}
+            for each in result["classes"]
+        ]
+        return {
+            "CLASSES": self._write("CLASSES", classes, parameters, context),
+            "LANDSCAPE": self._write("LANDSCAPE", [result["landscape"]["metrics"]], parameters, context),
+            **({"PATCHES": patches} if patches else {}),
+        }
+
+    def _write(self, name, rows, parameters, context):
+        fields = fields_for(rows)
+        sink, destination = self.parameterAsSink(parameters, name, context, fields)
+        for row in rows:
+            feature = QgsFeature(fields)
+            feature.setAttributes([row[column] for column in fields.names()])
+            if not sink.addFeature(feature):
+                raise QgsProcessingException(self.writeFeatureError(sink, parameters, name))
+        return destination

@@ -1,0 +1,95 @@
+from qgis.core import (
+    NULL,
+    QgsFeature,
+    QgsFeatureSink,
+    QgsProcessing,
+    QgsProcessingException,
+    QgsProcessingParameterFeatureSink,
+    QgsProcessingParameterFeatureSource,
+    QgsProcessingParameterNumber,
+    QgsProcessingUtils,
+    QgsVectorFileWriter,
+    QgsWkbTypes,
+)
+
+from .algorithm import OF_PATCH_TABLE, Algorithm, fields_for
+
+# Where a class is absent, these are zero. Its other metrics, such as a mean area, are undefined.
+ZERO_IF_ABSENT = {"np", "ca", "pland", "pd", "lpi", "te", "ed", "tca", "cpland"}
+
+
+class MetricsByPolygon(Algorithm):
+    """Treats each polygon as a landscape of its own, made of the cells whose centres lie inside it, and
+    adds its metrics to the polygon's attributes. Name a class to get that class's metrics instead. The
+    polygons may overlap, and be in any CRS."""
+
+    NAME, TITLE = "metricsbypolygon", "Metrics by polygon"
+
+    def initAlgorithm(self, _config=None):
+        self.add_raster()
+        polygons = QgsProcessing.TypeVectorPolygon
+        self.addParameter(QgsProcessingParameterFeatureSource("POLYGONS", "Polygons", [polygons]))
+        self.addParameter(QgsProcessingParameterNumber("CLASS", "Class, after any reclass", optional=True))
+        self.add_options(but=OF_PATCH_TABLE)
+        self.addParameter(QgsProcessingParameterFeatureSink("OUTPUT", "Metrics by polygon", polygons))
+
+    def processAlgorithm(self, parameters, context, feedback):
+        source = self.parameterAsSource(parameters, "POLYGONS", context)
+        features = list(source.getFeatures())
+        file = _write_regions(features, source.sourceCrs(), context)
+        regions = self.take_census([f"--regions={file}"], parameters, context, feedback)["regions"]
+        for region in regions:
+            for sentence in region.get("warnings", []):
+                feedback.pushWarning(f"{region['region']}: {sentence}")
+        if parameters.get("CLASS") in (None, NULL, ""):
+            rows = {region["region"]: region["landscape"]["metrics"] for region in regions}
+        else:
+            rows = _rows_of_class(regions, self.parameterAsInt(parameters, "CLASS", context))
+
+        metrics = fields_for(rows.values())
+        fields = QgsProcessingUtils.combineFields(source.fields(), metrics)
+        sink, destination = self.parameterAsSink(
+            parameters, "OUTPUT", context, fields, source.wkbType(), source.sourceCrs(),
+            QgsFeatureSink.RegeneratePrimaryKey,
+        )
+        for feature in features:
+            row = rows.get(_name_of(feature), {})
+            feature.setAttributes(feature.attributes() + [row.get(name) for name in metrics.names()])
+            if not sink.addFeature(feature):
+                raise QgsProcessingException(self.writeFeatureError(sink, parameters, "OUTPUT"))
+        return {"OUTPUT": destination}
+
+
+def _name_of(feature):
+    return f"feature {feature.id()}"
+
+
+def _write_regions(features, crs, context):
+    path = QgsProcessingUtils.generateTempFilename("regions.gpkg")
+    fields = fields_for([{"name": ""}])
+    options = QgsVectorFileWriter.SaveVectorOptions()
+    options.driverName = "GPKG"
+    file = QgsVectorFileWriter.create(path, fields, QgsWkbTypes.Unknown, crs, context.transformContext(), options)
+    for feature in filter(QgsFeature.hasGeometry, features):
+        shape = feature.geometry()
+        shape.convertToStraightSegment()
+        region = QgsFeature(fields)
+        region.setGeometry(shape)
+        region["name"] = _name_of(feature)
+        if not file.addFeature(region):
+            raise QgsProcessingException(f"Cannot write {path} ({file.errorMessage()}).")
+    del file  # This is how it is closed.
+    return path
+
+
+def _rows_of_class(regions, code):
+    rows = {
+        region["region"]: each["metrics"]
+        for region in regions
+        for each in region["classes"]
+        if each["class"] == code
+    }
+    if not rows:
+        raise QgsProcessingException(f"No polygon holds class {code}; choose another class.")
+    absent = {name: 0 if name in ZERO_IF_ABSENT else None for name in next(iter(rows.values()))}
+    return {region["region"]: absent for region in regions if region["classes"]} | rows

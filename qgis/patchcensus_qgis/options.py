@@ -1,0 +1,51 @@
+"""The declared options of a census, as Processing parameters and then as the program's flags."""
+
+import json
+from pathlib import Path
+
+from qgis.core import (
+    NULL,
+    QgsProcessingParameterBoolean,
+    QgsProcessingParameterDefinition,
+    QgsProcessingParameterEnum,
+    QgsProcessingParameterNumber,
+    QgsProcessingParameterString,
+)
+
+DECLARED = json.loads(Path(__file__).with_name("declared.json").read_text())["options"]
+OPTIONS = {option["name"]: option for option in DECLARED}
+COMMON = {"connectivity", "reclass", "metrics", "labels"}  # The rest are "advanced".
+
+
+def parameter_for(option, title=None, default=None):
+    name, kind = option["name"].upper(), option["type"]
+    title = title or option["name"].replace("_", " ").capitalize()
+    default = default or option.get("default")
+    if kind == "flag":
+        parameter = QgsProcessingParameterBoolean(name, title, bool(default))
+    elif kind == "choice":
+        choices = [str(each) for each in option["schema"]["enum"] if not isinstance(each, bool)]
+        parameter = QgsProcessingParameterEnum(
+            name, title, choices, False, default and str(default), default is None, True
+        )
+    elif kind in ("integer", "number"):
+        number = QgsProcessingParameterNumber
+        parameter = number(name, title, number.Integer if kind == "integer" else number.Double, default, True)
+        parameter.setMinimum(option["schema"].get("minimum", parameter.minimum()))
+    else:  # The user writes it as on the command line.
+        parameter = QgsProcessingParameterString(name, title, default, optional=True)
+    parameter.setHelp(option["help"])
+    if option["name"] not in COMMON:
+        parameter.setFlags(parameter.flags() | QgsProcessingParameterDefinition.FlagAdvanced)
+    return parameter
+
+
+def flags_for(option, algorithm, parameters, context):
+    name = option["name"].upper()
+    if option["type"] == "flag":
+        return [option["flag"]] if algorithm.parameterAsBool(parameters, name, context) else []
+    if parameters.get(name) in (None, NULL) and algorithm.parameterDefinition(name).defaultValue() is None:
+        return []
+    # As text, so that the program judges it. QGIS would turn a wrong choice into the default.
+    text = algorithm.parameterAsString(parameters, name, context).strip()
+    return [f"{option['flag']}={text}"] if text else []

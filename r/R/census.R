@@ -1,0 +1,96 @@
+# The three things that a job can give: metrics, a table of patches and a map of patches.
+
+census <- function(x, ...) {
+  options <- list(...)
+  by_layer(x, function(map) {
+    job <- run_job(map, options)
+    table <- tidy_metrics(job$result)
+    with_region_values(table, job$region_values)
+  })
+}
+
+patch_table <- function(x, ...) {
+  options <- list(...)
+  by_layer(x, function(map) {
+    file <- tempfile(fileext = ".csv")
+    on.exit(unlink(file))
+    job <- run_job(map, c(options, patches = TRUE), files = c(patches = file))
+    with_region_values(read_patches(file), job$region_values)
+  })
+}
+
+patch_map <- function(x, with = "id", filename = tempfile(fileext = ".tif"), overwrite = FALSE,
+                      ...) {
+  need_package("terra")
+  if (file.exists(filename) && !overwrite) {
+    refuse(filename, " exists; choose another name, or pass overwrite = TRUE.")
+  }
+  layers <- layers_of(x)
+  if (length(layers) != 1) refuse("patch_map takes one layer; choose one, as in x[[1]].")
+  run_job(layers[[1]], list(..., labels = with), files = c(labels = path.expand(filename)))
+  painted <- terra::rast(filename)
+  names(painted) <- with
+  painted
+}
+
+# Returns the result as JSON has it, and the values that name the regions. `files` says where each
+# output goes.
+run_job <- function(map, options, files = character()) {
+  if (sum(nzchar(names(options))) < length(options)) {
+    refuse("Give each option by its name, as in connectivity = 4.")
+  }
+  outputs <- setdiff(intersect(names(options), output_options), names(files))
+  if (length(outputs) > 0) refuse("For the output `", outputs[1], "`, see ?patch_table.")
+  regions <- named_polygons(options[["regions"]], options[["region_field"]])
+  if (!is.null(regions)) {
+    if (!is.null(options[["region_set"]])) refuse("Give either regions or a region_set.")
+    options[c("regions", "region_field")] <- NULL
+  }
+  run <- if (inherits(map, "cluster_map")) run_on_cluster else run_here
+  result <- run(map, options, regions$polygons, files)
+  warn_about(result)
+  list(result = result, region_values = regions$values)
+}
+
+by_layer <- function(x, table_of) {
+  layers <- layers_of(x)
+  tables <- lapply(seq_along(layers), function(layer) {
+    tibble::add_column(table_of(layers[[layer]]), layer = layer, .before = 1)
+  })
+  do.call(rbind, tables)
+}
+
+# The job's JSON, as a list. The program judges the names and the values.
+request_of <- function(options) {
+  options <- Filter(Negate(is.null), options)
+  request <- Map(function(name, value) {
+    if (name %in% list_options) as.list(unname(value)) else json_value(value)
+  }, names(options), options)
+  structure(request, names = as.character(names(request)))
+}
+
+json_value <- function(value) {
+  # terra::classify writes a reclass as two columns.
+  if (length(dim(value)) == 2 && ncol(value) == 2) {
+    value <- as.matrix(value)
+    value <- structure(value[, 2], names = format(value[, 1], scientific = FALSE, trim = TRUE))
+  }
+  if (anyDuplicated(names(value))) {
+    refuse(names(value)[anyDuplicated(names(value))], " is given twice; give each rule once.")
+  }
+  if (is.null(names(value))) value else as.list(value)
+}
+
+to_json <- function(value) {
+  jsonlite::toJSON(value, auto_unbox = TRUE, digits = NA, na = "null", null = "null")
+}
+
+refuse <- function(...) {
+  stop(errorCondition(paste0(...), class = "patchcensus_error"))
+}
+
+need_package <- function(name) {
+  if (!requireNamespace(name, quietly = TRUE)) {
+    refuse("This needs the package ", name, "; run install.packages(\"", name, "\").")
+  }
+}

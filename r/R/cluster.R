@@ -1,0 +1,47 @@
+# Jobs on a cluster. They go over HTTP, so they need no program and work on any system.
+
+# An acknowledged job outlives any outage, so it is worth waiting for longer than a new one.
+outage_seconds <- 300
+
+cluster_map <- function(name, server = Sys.getenv("PATCHCENSUS_SERVER"),
+                        token = Sys.getenv("PATCHCENSUS_TOKEN"),
+                        ca_file = Sys.getenv("PATCHCENSUS_CA_FILE")) {
+  servers <- sub("/+$", "", trimws(unlist(strsplit(server, ","))))
+  if (length(servers) == 0 || !nzchar(token)) {
+    refuse("Give a server and a token, or set PATCHCENSUS_SERVER and PATCHCENSUS_TOKEN.")
+  }
+  # An environment, so that requests can move the node that answered to the front.
+  cluster <- list2env(list(servers = servers, token = trimws(token), ca_file = path.expand(ca_file)))
+  structure(list(name = name, cluster = cluster), class = "cluster_map")
+}
+
+print.cluster_map <- function(x, ...) {
+  cat("<The map ", x$name, " at ", x$cluster$servers[1], ">\n", sep = "")
+  invisible(x)
+}
+
+run_on_cluster <- function(map, options, polygons, files) {
+  cluster <- map$cluster
+  names(options)[names(options) == "region_set"] <- "regions"
+  request <- c(list(raster = map$name), request_of(options))
+  if (!is.null(polygons)) request$regions <- geojson_of(polygons)
+  job <- ask(cluster, "/v1/jobs", body = to_json(request), key = new_key(),
+             takes_seconds = if (is.null(polygons)) 0 else 20)
+  path <- paste0("/v1/jobs/", job$id)
+  withCallingHandlers(
+    while (job$state == "pending") {
+      job <- ask(cluster, paste0(path, "?wait=1"), takes_seconds = 1, retry_seconds = outage_seconds)
+    },
+    interrupt = function(...) {
+      try(ask(cluster, paste0(path, "/cancel"), body = "{}", retry_seconds = 0), silent = TRUE)
+    }
+  )
+  if (job$state == "failed") refuse(job$reason)
+  for (name in names(files)) download(cluster, paste0(path, "/", name), files[[name]])
+  ask(cluster, paste0(path, "/result"))
+}
+
+# Not from R's random numbers: after set.seed, two jobs would have the same key.
+new_key <- function() {
+  sprintf("%s-%.6f", basename(tempfile("r-")), as.numeric(Sys.time()))
+}

@@ -1,0 +1,10 @@
+# Written by `./dev generate`. To change an option, edit its declaration in src/.
+
+# R cannot tell a number from a vector of one, but JSON can.
+list_options <- c(
+  "window", "metrics", "patch_classes"
+)
+
+output_options <- c(
+  "patches", "labels"
+)

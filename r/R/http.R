@@ -1,0 +1,81 @@
+# Asks whichever control node answers. Only requests that may safely be repeated come here.
+
+ask <- function(cluster, path, ...) {
+  file <- tempfile()
+  on.exit(unlink(file))
+  fetch(cluster, path, file, ...)
+  jsonlite::read_json(file)
+}
+
+# The file appears whole or not at all.
+download <- function(cluster, path, file) {
+  staged <- tempfile(".patchcensus-", dirname(file))
+  on.exit(unlink(staged))
+  if (!file.create(staged, showWarnings = FALSE)) refuse("Cannot write in ", dirname(file), ".")
+  fetch(cluster, path, staged, takes_seconds = 10)
+  if (!file.rename(staged, file)) refuse("Cannot write ", file, ".")
+}
+
+# Stays with the node that answers, and grows more patient each time that all have failed.
+fetch <- function(cluster, path, file, takes_seconds = 0, retry_seconds = 30, ...) {
+  give_up <- Sys.time() + retry_seconds
+  patience <- 2
+  repeat {
+    for (attempt in seq_along(cluster$servers)) {
+      url <- paste0(cluster$servers[1], path)
+      trouble <- try_node(url, new_request(cluster, takes_seconds + patience, ...), file)
+      if (is.null(trouble)) return(invisible())
+      cluster$servers <- c(cluster$servers[-1], cluster$servers[1])
+    }
+    if (Sys.time() + trouble$pause > give_up) refuse(trouble$sentence)
+    Sys.sleep(trouble$pause)
+    patience <- min(2 * patience, 30)
+  }
+}
+
+new_request <- function(cluster, silent_seconds, body = NULL, key = NULL) {
+  handle <- curl::new_handle(connecttimeout = silent_seconds, low_speed_time = silent_seconds,
+                             low_speed_limit = 1, followlocation = FALSE)
+  if (nzchar(cluster$ca_file)) curl::handle_setopt(handle, cainfo = cluster$ca_file)
+  if (!is.null(body)) curl::handle_setopt(handle, copypostfields = charToRaw(enc2utf8(body)))
+  headers <- c(Authorization = paste("Bearer", cluster$token), "Idempotency-Key" = key,
+               "Content-Type" = "application/json")
+  curl::handle_setheaders(handle, .list = as.list(headers))
+}
+
+# NULL if the answer is in the file. If another try may help, a sentence and a pause in seconds.
+try_node <- function(url, handle, file) {
+  answer <- tryCatch(curl::curl_fetch_disk(url, file, handle), error = conditionMessage)
+  if (is.character(answer)) {
+    if (grepl("certificate", answer)) {
+      refuse("The certificate of ", url, " is not trusted; give the cluster's ca.pem as ca_file, ",
+             "and use the host's name as the cluster knows it.")
+    }
+    return(list(sentence = paste0("No control node answers; check ", url, " (", answer, ")."),
+                pause = 0.2))
+  }
+  headers <- curl::parse_headers_list(answer$headers)
+  if (answer$status_code %in% 200:299) {
+    if (is_whole(file, headers)) return(NULL)
+    return(list(sentence = paste0("The download of ", url, " keeps breaking off."), pause = 1))
+  }
+  detail <- tryCatch(jsonlite::read_json(file)[["detail"]], error = function(...) NULL)
+  sentence <- c(detail, paste0(url, " answered ", answer$status_code, "; is it a control node?"))[1]
+  if (!answer$status_code %in% c(429, 502:504)) refuse(sentence)
+  pause <- suppressWarnings(as.numeric(headers[["retry-after"]]))
+  list(sentence = sentence, pause = max(pause, 0.2, na.rm = TRUE))
+}
+
+# Behind a proxy, a stream that broke off may just end. Its headers say how long it is.
+is_whole <- function(file, headers) {
+  if (!is.null(bytes <- headers[["file-bytes"]])) return(file.size(file) == as.numeric(bytes))
+  is.null(rows <- headers[["patch-count"]]) || count_lines(file) == as.numeric(rows) + 1
+}
+
+count_lines <- function(file) {
+  stream <- file(file, "rb")
+  on.exit(close(stream))
+  lines <- 0
+  while (length(bytes <- readBin(stream, "raw", 2^20)) > 0) lines <- lines + sum(bytes == 10)
+  lines
+}

@@ -1,0 +1,93 @@
+# The functions of landscapemetrics, under their own names and with their own arguments.
+
+of_patches <- c("area", "cai", "circle", "contig", "core", "enn", "frac", "gyrate", "para", "shape")
+summaries <- c(outer(c(of_patches, "dcore"), c("cv", "mn", "sd"), paste, sep = "_"))
+of_both <- c(summaries, "ai", "cohesion", "dcad", "division", "ed", "iji", "lpi", "lsi", "mesh",
+             "ndca", "np", "pafrac", "pd", "pladj", "split", "tca", "te")
+lsm_metrics <- list(
+  patch = c(of_patches, "ncore", "perim"),
+  class = c(of_both, "ca", "clumpy", "cpland", "nlsi", "pland"),
+  landscape = c(of_both, "condent", "contag", "ent", "joinent", "msidi", "msiei", "mutinf", "pr",
+                "prd", "relmutinf", "rpr", "shdi", "shei", "sidi", "siei", "ta")
+)
+lsm_functions <- data.frame(level = rep(names(lsm_metrics), lengths(lsm_metrics)),
+                            metric = unlist(lsm_metrics, use.names = FALSE))
+lsm_functions$name <- with(lsm_functions, paste("lsm", substr(level, 1, 1), metric, sep = "_"))
+# What landscapemetrics calls dcore is the number of cores in a patch.
+lsm_functions$ours <- sub("^dcore", "ncore", lsm_functions$metric)
+
+patch_columns <- c(area = "area_ha", perim = "perimeter_m", core = "core_ha", ncore = "cores")
+defined_otherwise <- "_sd$|_cv$|^para|^shape|^contag$|^nlsi$|^pladj$"
+
+calculate_lsm <- function(landscape, level = NULL, metric = NULL, what = NULL, directions = 8,
+                          count_boundary = FALSE, consider_boundary = FALSE, edge_depth = 1,
+                          classes_max = NULL, verbose = TRUE, progress = FALSE, ...) {
+  if (consider_boundary) refuse("The map's edge always erodes cores; leave out consider_boundary.")
+  wanted <- only_offered(choose_functions(level, metric, what), named = what, landscape, verbose)
+  if (verbose && any(differs <- grepl(defined_otherwise, wanted$metric))) {
+    caution("These follow FRAGSTATS, and so differ from landscapemetrics: ",
+            toString(unique(wanted$metric[differs])), ". See ?calculate_lsm.")
+  }
+  options <- list(connectivity = directions, count_boundary = count_boundary,
+                  max_classes = classes_max, edge_depth = if (any(wanted$needs_cores)) edge_depth)
+  job <- c(list(landscape), options, list(...))
+  is_patch <- wanted$level == "patch"
+  table <- rbind(if (any(is_patch)) patch_rows(job, wanted[is_patch, ]),
+                 if (!all(is_patch)) summary_rows(job, wanted[!is_patch, ]))
+  table[order(table$layer, table$level, table$metric, table$class, table$id, method = "radix"), ]
+}
+
+choose_functions <- function(level, metric, what) {
+  all <- lsm_functions
+  stem <- sub("_.*", "", all$metric)
+  unknown <- c(setdiff(what, c(all$name, all$level)), setdiff(level, all$level),
+               setdiff(metric, c(all$metric, stem)))
+  if (length(unknown) > 0) refuse("landscapemetrics has no ", unknown[1], "; see ?calculate_lsm.")
+  if (!is.null(what)) return(all[all$name %in% what | all$level %in% what, ])
+  all[(is.null(level) | all$level %in% level) &
+        (is.null(metric) | all$metric %in% metric | stem %in% metric), ]
+}
+
+# A metric that we lack is an error if it was `named`, and a warning if it was only one of a level.
+only_offered <- function(wanted, named, landscape, verbose) {
+  catalogue <- metric_catalogue(layers_of(landscape)[[1]])
+  ours <- vapply(catalogue, `[[`, "", "name")
+  of_cores <- c(ours[vapply(catalogue, `[[`, TRUE, "needs_cores")], "core", "ncore")
+  wanted$needs_cores <- wanted$ours %in% of_cores
+  offered <- wanted$ours %in% c(ours, names(patch_columns))
+  sentence <- paste0("patchcensus does not offer ", toString(wanted$name[!offered]), ".")
+  if (nrow(wanted) == 0) refuse("That level has no such metric; see ?calculate_lsm.")
+  if (!any(offered) || any(wanted$name[!offered] %in% named)) refuse(sentence)
+  if (verbose && !all(offered)) caution(sentence)
+  wanted[offered, ]
+}
+
+metric_catalogue <- function(map) {
+  if (inherits(map, "cluster_map")) return(ask(map$cluster, "/v1/metrics")[["metrics"]])
+  jsonlite::parse_json(call_program(c("metrics", "--format=json")))
+}
+
+summary_rows <- function(job, wanted) {
+  table <- do.call(census, c(job, list(metrics = unique(wanted$ours))))
+  table$metric <- wanted$metric[match(paste(table$level, table$metric),
+                                      paste(wanted$level, wanted$ours))]
+  table[!is.na(table$metric), ]
+}
+
+patch_rows <- function(job, wanted) {
+  patches <- do.call(patch_table, c(job, metrics = "np"))
+  id <- sequence(rle(patches$layer)$lengths)
+  do.call(rbind, lapply(wanted$metric, function(name) {
+    tibble::tibble(layer = patches$layer, level = "patch", class = patches$class, id = id,
+                   metric = name, value = patches[[patch_columns[[name]]]],
+                   region = patches[["region"]])
+  }))
+}
+
+for (name in lsm_functions$name) {
+  assign(name, eval(bquote(function(landscape, ...) {
+    if (sum(nzchar(...names())) < ...length()) refuse("Give each argument by its name.")
+    calculate_lsm(landscape, what = .(name), ...)
+  })))
+}
+rm(name)

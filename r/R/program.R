@@ -1,0 +1,59 @@
+# Jobs on this machine.
+
+find_program <- function() {
+  chosen <- Sys.getenv("PATCHCENSUS")
+  # pipx installs into ~/.local/bin, which is often missing from RStudio's PATH.
+  places <- if (nzchar(chosen)) chosen else c("patchcensus", "~/.local/bin/patchcensus")
+  found <- Sys.which(path.expand(places))
+  c(unname(found[nzchar(found)]), "")[1]
+}
+
+run_here <- function(map, options, polygons, files) {
+  folder <- tempfile("patchcensus-")
+  dir.create(folder)
+  on.exit(unlink(folder, recursive = TRUE))
+  of_program <- names(options) %in% c("band", "nodata", "threads")
+  if (!is.null(polygons)) files["regions"] <- write_polygons(polygons, folder)
+  words <- c("run", "--format=json", "--overwrite", flags_of(c(options[of_program], files)),
+             "--job", to_json(request_of(options[!of_program])), raster_words(map, folder))
+  jsonlite::parse_json(call_program(words))
+}
+
+import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL) {
+  if (is.character(to)) to <- cluster_map(to)
+  layers <- layers_of(x)
+  if (length(layers) != 1) refuse("import_map takes one layer; choose one, as in x[[1]].")
+  folder <- tempfile("patchcensus-")
+  dir.create(folder)
+  on.exit(unlink(folder, recursive = TRUE))
+  flags <- flags_of(list(name = to$name, band = band, nodata = nodata))
+  call_program(
+    c("import", flags, if (overwrite) "--overwrite", raster_words(layers[[1]], folder)),
+    c(PATCHCENSUS_SERVER = paste(to$cluster$servers, collapse = ","),
+      PATCHCENSUS_TOKEN = to$cluster$token, PATCHCENSUS_CA_FILE = to$cluster$ca_file)
+  )
+  invisible(to)
+}
+
+flags_of <- function(values) {
+  values <- Filter(Negate(is.null), as.list(values))
+  sprintf("--%s=%s", names(values), vapply(values, format, "", scientific = FALSE))
+}
+
+# Returns the program's output. An interrupt ends the program.
+call_program <- function(words, environment = NULL) {
+  program <- find_program()
+  if (!nzchar(program)) {
+    refuse("The program patchcensus was not found; install its wheel, or set PATCHCENSUS.")
+  }
+  output <- tempfile()
+  on.exit(unlink(output))
+  done <- processx::run(program, words, error_on_status = FALSE, stdout = output,
+                        env = c("current", environment), encoding = "UTF-8")
+  if (done$status != 0) {
+    said <- c(paste0("patchcensus ended with the status ", done$status, "."),
+              strsplit(done$stderr, "\n")[[1]])
+    refuse(sub("^patchcensus: ", "", said[length(said)]))
+  }
+  paste(readLines(output, encoding = "UTF-8"), collapse = "\n")
+}

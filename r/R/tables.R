@@ -1,0 +1,58 @@
+# Results as tibbles.
+
+tidy_metrics <- function(result) {
+  landscapes <- if (is.null(result[["regions"]])) list(result) else result[["regions"]]
+  # Each class is a subject, and so is each landscape, which has no class.
+  subjects_of <- lapply(landscapes, function(each) c(each[["classes"]], each["landscape"]))
+  subjects <- unname(do.call(c, subjects_of))
+  metrics <- lapply(subjects, `[[`, "metrics")
+  rows <- lengths(metrics)
+  classes <- rep(numbers(lapply(subjects, `[[`, "class")), rows)
+  values <- do.call(c, metrics)
+  table <- tibble::tibble(
+    level = c("class", "landscape")[1 + is.na(classes)], class = as.integer(classes),
+    id = NA_integer_, metric = as.character(names(values)), value = numbers(values)
+  )
+  if (!is.null(result[["regions"]])) {
+    table$region <- rep(rep(vapply(landscapes, `[[`, "", "region"), lengths(subjects_of)), rows)
+  }
+  table
+}
+
+numbers <- function(values) {
+  values[lengths(values) == 0] <- NA
+  as.numeric(unlist(values, use.names = FALSE))
+}
+
+read_patches <- function(file) {
+  columns <- strsplit(readLines(file, 1), ",")[[1]]
+  types <- ifelse(columns == "region", "character", "numeric")
+  types[columns %in% c("class", "row", "col")] <- "integer"
+  # "NA" is Namibia, not a missing name.
+  table <- utils::read.csv(file, colClasses = types, na.strings = "", encoding = "UTF-8")
+  if ("region" %in% columns) {
+    # The program guards spreadsheets with an apostrophe before what looks like a formula.
+    table$region <- gsub("(^|;)'(['\" ]*[=+@-])", "\\1\\2", table$region)
+  }
+  sort_by <- intersect(c("region", "class", "row", "col"), columns)
+  tibble::as_tibble(table[do.call(order, table[sort_by]), ])
+}
+
+# Names come back as text. Turning them into the user's own values lets the table join to theirs.
+with_region_values <- function(table, values) {
+  if (!is.null(values)) table$region <- values[match(table$region, as.character(values))]
+  table
+}
+
+warn_about <- function(result) {
+  of_regions <- unlist(lapply(result[["regions"]], function(each) {
+    sprintf("Region '%s': %s", each[["region"]], unlist(each[["warnings"]]))
+  }))
+  for (sentence in c(unlist(result[["warnings"]]), utils::head(of_regions, 10))) {
+    caution(gsub("[[:cntrl:]]", " ", sentence))
+  }
+}
+
+caution <- function(...) {
+  warning(warningCondition(paste0(...), class = "patchcensus_warning"))
+}

@@ -1,0 +1,33 @@
+\name{census}
+\alias{census}
+\title{Landscape metrics of a map}
+\description{Labels every patch of a categorical map, and reports its class and landscape metrics.}
+\usage{census(x, ...)}
+\arguments{
+  \item{x}{A \code{SpatRaster}, or anything that \code{terra::rast} takes; the path of a raster, a
+    folder of tiles or an imported folder; a \code{\link{cluster_map}}; or a list of these. Each
+    layer is a map of its own.}
+  \item{...}{Named \link[=census_options]{options}, such as \code{connectivity = 4}.}
+}
+\details{
+  A \code{SpatRaster} that is unchanged since it was opened is read from its file, however large.
+  Any other is first written to a temporary file.
+
+  \code{regions} is an \code{sf} object, a \code{SpatVector} or a file, in any CRS. Regions are named
+  by the column \code{region_field}, or else by the column \code{name}, or else by their row numbers.
+
+  On this machine there are three more options: \code{band} and \code{nodata} for a path, and
+  \code{threads}. On a cluster, \code{region_set} names regions that the cluster keeps.
+
+  Errors have the class \code{patchcensus_error}, and warnings \code{patchcensus_warning}.
+}
+\value{A tibble with the columns of \pkg{landscapemetrics}: \code{layer}, \code{level},
+  \code{class}, \code{id}, \code{metric} and \code{value}. With regions or a grid, it also has
+  \code{region}.}
+\seealso{\code{\link{calculate_lsm}}, \code{\link{patch_table}}}
+\examples{
+if (nzchar(find_program()) && requireNamespace("terra")) {
+  land <- terra::rast(volcano \%/\% 20, crs = "EPSG:2193", extent = terra::ext(0, 610, 0, 870))
+  census(land, metrics = c("np", "ed"), reclass = c("4" = 5, "9" = NA))
+}
+}

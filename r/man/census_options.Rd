@@ -1,0 +1,29 @@
+% Written by `./dev generate`. To change an option, edit its declaration in src/.
+\name{census_options}
+\alias{census_options}
+\title{The options of a census}
+\description{Every function that takes a census takes these by name. Write a list as a vector, as in
+  \code{metrics = c("np", "ed")}. Write rules as a named vector, as in
+  \code{reclass = c("10" = 1, "80" = NA)}, where \code{NA} is no-data, or as a matrix of two columns.
+  The outputs come from \code{\link{patch_table}} and \code{\link{patch_map}}.}
+\section{Options}{\describe{
+  \item{\code{connectivity}}{With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8.}
+  \item{\code{reclass}}{Regroups the classes, once: 10=1,20=1,80=nodata. Other classes stay as they are.}
+  \item{\code{window}}{Treats this rectangle of cells as the whole landscape: column, row, columns, rows.}
+  \item{\code{regions}}{Polygons. Those with the same name are one region, which is a landscape of its own.}
+  \item{\code{region_field}}{The field that names a region; by default "name".}
+  \item{\code{grid}}{Square regions with this side, in cells or with a unit: 500, 300m, 5km.}
+  \item{\code{metrics}}{Names, or default, cores, medians or all. `patchcensus metrics` explains them.}
+  \item{\code{medians}}{Also reports exact medians.}
+  \item{\code{count_boundary}}{Counts no-data and the map's edge in te and ed.}
+  \item{\code{contrast}}{Weights of pairs of classes, for cwed and teci: 10:20=0.3. Other pairs weigh 1.}
+  \item{\code{max_classes}}{The number of possible classes, for rpr.}
+  \item{\code{edge_depth}}{Also reports core areas, which lie this many cells inside patches. Naming a core metric implies 1.}
+  \item{\code{tile}}{Labels the cells in tiles of at most this side. It never changes the answer.}
+  \item{\code{patches}}{A table of every patch.}
+  \item{\code{min_area}}{Leaves patches of fewer hectares out of the patch table. Metrics still count them.}
+  \item{\code{min_cells}}{Leaves patches of fewer cells out of the patch table.}
+  \item{\code{patch_classes}}{Keeps only these classes in the patch table.}
+  \item{\code{geoparquet}}{Gives each patch a point in the table's Parquet file: the centre of its first cell.}
+  \item{\code{labels}}{A map in which each cell holds its patch's id, or else its area or its cells.}
+}}

@@ -1,0 +1,26 @@
+\name{cluster_map}
+\alias{cluster_map}
+\alias{import_map}
+\title{Maps on a cluster}
+\description{\code{cluster_map} names a map that a cluster holds. Every function takes it in place of
+  a raster, and then needs no program on this machine. \code{import_map} gives a cluster a map, and
+  does need the program.}
+\usage{
+cluster_map(name, server = Sys.getenv("PATCHCENSUS_SERVER"),
+            token = Sys.getenv("PATCHCENSUS_TOKEN"), ca_file = Sys.getenv("PATCHCENSUS_CA_FILE"))
+import_map(x, to, overwrite = FALSE, band = NULL, nodata = NULL)
+}
+\arguments{
+  \item{name}{The map's name on the cluster.}
+  \item{server}{The URLs of the control nodes, as a vector or with commas.}
+  \item{token}{Your token.}
+  \item{ca_file}{The cluster's \file{ca.pem}, if it has a certificate of its own.}
+  \item{x}{One layer, as for \code{\link{census}}.}
+  \item{to}{A name, or a \code{cluster_map}.}
+  \item{overwrite}{Whether to replace a map of that name.}
+  \item{band, nodata}{For a path: which band to read, and a no-data value in place of the file's.}
+}
+\details{A request goes to whichever control node answers. While the cluster is full or out of reach,
+  it is repeated for 30 seconds, which never makes a second job. A job that was accepted is awaited
+  through an outage of five minutes. An interrupt cancels it.}
+\value{Both give a \code{cluster_map}.}

@@ -1,0 +1,4 @@
+library(testthat)
+library(patchcensus)
+
+test_check("patchcensus")

@@ -1,0 +1,88 @@
+needs_program()
+
+test_that("a census is the tibble of landscapemetrics", {
+  expect_identical(
+    census(land(), metrics = "np", connectivity = 4),
+    tibble::tibble(layer = 1L, level = c("class", "class", "landscape"), class = c(1L, 2L, NA),
+                   id = NA_integer_, metric = "np", value = c(2, 3, 5))
+  )
+})
+
+test_that("an undefined metric is NA, and a map without data has no classes", {
+  expect_identical(of_classes(land(), "pafrac"), c(NA_real_, NA_real_))
+  nothing <- suppressWarnings(census(land(), metrics = "ca", reclass = c("1" = NA, "2" = NA)))
+  expect_identical(dim(nothing), c(0L, 6L))
+})
+
+test_that("options take R's forms", {
+  expect_equal(of_classes(land(), "ca", reclass = c("2" = NA)), 4)
+  expect_equal(of_classes(land(), "ca", reclass = list("2" = 1000, "1" = NULL)), 6)
+  expect_equal(of_classes(land(), "ca", reclass = cbind(c(1, 2), c(7, 7))), 10)
+  expect_equal(of_classes(land(), "ca", window = c(0, 0, 2, 1), grid = NULL), 2)
+  expect_equal(nrow(patch_table(land(), patch_classes = 1)), 1)
+})
+
+test_that("each layer is a map, from memory or from its band", {
+  both <- c(land(), land() * 0 + 1)
+  for (x in list(both, terra::rast(saved(both)), list(land(), saved(both[[2]])))) {
+    table <- census(x, metrics = "ca")
+    expect_equal(table$layer, c(1, 1, 2))
+    expect_equal(table$value, c(4, 6, 10))
+  }
+})
+
+test_that("what was changed in R counts, although the raster still names its file", {
+  file <- saved(land())
+  x <- terra::rast(file)
+  terra::NAflag(x) <- 1
+  expect_equal(of_classes(x, "ca"), 6)
+  x <- terra::rast(file)
+  terra::ext(x) <- c(0, 800, 0, 600) + 4e6
+  expect_equal(of_classes(x, "ca"), c(16, 24))
+  x <- terra::rast(file)
+  terra::window(x) <- terra::ext(c(0, 200, 0, 300) + 4e6)
+  expect_equal(of_classes(x, "ca"), c(4, 2))
+  x <- terra::rast(file)
+  terra::crs(x) <- "+proj=laea +lat_0=52 +lon_0=10 +units=ft"
+  expect_equal(of_classes(x, "ca"), c(4, 6) * 0.3048^2)
+  x <- terra::rast(file)
+  terra::scoff(x) <- cbind(10, 0)
+  expect_equal(census(x, metrics = "ca")$class, c(10, 20))
+})
+
+test_that("codes above 255 survive categories, which the caller's raster keeps", {
+  x <- land() * 1000
+  levels(x) <- data.frame(id = c(1000, 2000), cover = c("forest", "field"))
+  expect_equal(census(x, metrics = "ca")$class, c(1000, 2000))
+  expect_true(terra::is.factor(x))
+})
+
+test_that("regions keep their own names, in any form and CRS", {
+  expect_equal(census(land(), metrics = "ta", regions = halves(id = 3:4))$region, 1:2)
+  plots <- halves(plot = c(1e5, 2.5))
+  file <- tempfile(fileext = ".gpkg")
+  sf::write_sf(plots, file)
+  forms <- list(plots, sf::st_transform(plots, 4326), sf::st_set_crs(plots, NA), terra::vect(plots))
+  for (regions in c(forms, file)) {
+    table <- census(land(), metrics = "ta", regions = regions, region_field = "plot")
+    expect_identical(table$region, c(1e5, 2.5))
+    expect_equal(table$value, c(6, 4))
+  }
+  patches <- patch_table(land(), regions = halves(name = c("NA", "=Z\u00fcrich")))
+  expect_setequal(patches$region, c("NA", "=Z\u00fcrich"))
+})
+
+test_that("the patches come as a table and as a map", {
+  expect_equal(patch_table(land(), connectivity = 4)$area_ha, c(3, 1, 1, 1, 4))
+  painted <- patch_map(land(), with = "cells", connectivity = 4)
+  expect_equal(terra::values(painted)[1:5], c(3, 3, 1, NA, 1))
+  expect_error(patch_map(land(), filename = terra::sources(painted)), "overwrite")
+})
+
+test_that("the program's sentences become conditions", {
+  expect_error(census(land() / 2), "0.5", class = "patchcensus_error")
+  expect_error(census(land(), conectivity = 4), "conectivity", class = "patchcensus_error")
+  expect_error(census(land(), 4), "by its name")
+  expect_error(census(land(), regions = halves(id = 1:2), region_field = "x"), "one of: id")
+  expect_warning(census(matrix(1, 2, 2)), "no CRS", class = "patchcensus_warning")
+})

@@ -1,0 +1,38 @@
+needs_program()
+# These tests add and replace a map, so they must never use a cluster just because one is set up.
+skip_if(Sys.getenv("PATCHCENSUS_TEST_CLUSTER") != "true", "there is no cluster for tests")
+
+remote <- import_map(land(), "r-test", overwrite = TRUE)
+
+test_that("a cluster gives the same tables as this machine", {
+  plots <- sf::st_transform(halves(name = c("west", "\u00f6st")), 4326)
+  for (options in list(list(), list(connectivity = 4, metrics = "np"), list(regions = plots),
+                       list(regions = sf::st_set_crs(halves(id = 1:2), NA)), list(grid = 2))) {
+    for (job in list(census, patch_table)) {
+      expect_identical(suppressWarnings(do.call(job, c(list(remote), options))),
+                       suppressWarnings(do.call(job, c(list(land()), options))))
+    }
+  }
+  expect_identical(lsm_p_perim(remote), lsm_p_perim(land()))
+  expect_identical(terra::values(patch_map(remote)), terra::values(patch_map(land())))
+})
+
+test_that("a control node that is down is passed over", {
+  servers <- c("https://127.0.0.1:1", Sys.getenv("PATCHCENSUS_SERVER"))
+  expect_equal(of_classes(cluster_map("r-test", servers), "ca"), c(4, 6))
+})
+
+test_that("the same seed does not make two jobs one", {
+  patches <- vapply(c(4, 8), function(rule) {
+    set.seed(1)
+    sum(of_classes(remote, "np", connectivity = rule))
+  }, 0)
+  expect_equal(patches, c(5, 2))
+})
+
+test_that("a refusal is the cluster's own sentence, and the token is never printed", {
+  expect_error(census(cluster_map("absent")), "absent", class = "patchcensus_error")
+  expect_error(census(cluster_map("r-test", token = "wrong")), "token")
+  expect_error(census(cluster_map("r-test", ca_file = "")), "ca.pem")
+  expect_false(grepl(remote$cluster$token, capture.output(print(remote)), fixed = TRUE))
+})

@@ -1,0 +1,22 @@
+needs_program()
+
+test_that("calculate_lsm gives what was asked for, in landscapemetrics's order", {
+  table <- calculate_lsm(land(), what = c("lsm_p_area", "lsm_l_ta", "lsm_c_np"), directions = 4)
+  expect_named(table, c("layer", "level", "class", "id", "metric", "value"))
+  expect_equal(table$metric, rep(c("np", "ta", "area"), c(2, 1, 5)))
+  expect_equal(table$id, c(NA, NA, NA, 1:5))
+  expect_equal(table$value, c(2, 3, 10, 3, 1, 1, 1, 4))
+  expect_identical(lsm_c_np(land(), directions = 4), table[1:2, ])
+  expect_identical(calculate_lsm(land(), level = "class", metric = "np", directions = 4), table[1:2, ])
+})
+
+test_that("dcore is the number of cores, as it is there", {
+  expect_equal(lsm_l_dcore_mn(draw("1111", "1111", "1111"))$value, 1)
+})
+
+test_that("nothing differs or is left out in silence", {
+  expect_warning(lsm_l_area_sd(land()), "FRAGSTATS")
+  expect_error(lsm_c_ed(land(), TRUE), "by its name")
+  expect_error(calculate_lsm(land(), what = "lsm_c_shdi"), "has no lsm_c_shdi")
+  expect_error(lsm_c_tca(land(), consider_boundary = TRUE), "consider_boundary")
+})

@@ -1,0 +1,111 @@
+"""Uses the installed plug-in from a headless QGIS. test_qgis.py runs this, in a folder with clc.tif."""
+
+import json
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from osgeo import gdal
+from qgis import core, utils
+
+application = core.QgsApplication([], False)
+application.initQgis()
+sys.path += [f"{application.pkgDataPath()}/python/plugins", os.environ["PLUGINS"]]
+
+import processing  # noqa: E402
+
+processing.core.Processing.Processing.initialize()
+utils.plugin_paths = [os.environ["PLUGINS"]]
+utils.updateAvailablePlugins()
+assert utils.loadPlugin("patchcensus_qgis") and utils.startProcessingPlugin("patchcensus_qgis")
+
+TEMPORARY = core.QgsProcessing.TEMPORARY_OUTPUT
+TABLES = {"CLASSES": TEMPORARY, "LANDSCAPE": TEMPORARY}
+
+
+def run(name, feedback=None, **parameters):
+    return processing.run(f"patchcensus:{name}", {"INPUT": "clc.tif", **parameters}, feedback=feedback)
+
+
+def rows_of(output):
+    layer = core.QgsVectorLayer(output) if isinstance(output, str) else output
+    return [{name: None if row[name] == core.NULL else row[name] for name in layer.fields().names()}
+            for row in layer.getFeatures()]
+
+
+def program(*flags):
+    command = [os.environ["PATCHCENSUS"], "run", "clc.tif", "--format=json", *flags]
+    return json.loads(subprocess.check_output(command))
+
+
+def test_a_census_has_the_programs_figures():
+    found = run("census", CONNECTIVITY="4", RECLASS="24=23", COUNT_BOUNDARY=True, MIN_AREA=99.5,
+                MAX_CLASSES=50, PATCHES="patches.gpkg", **TABLES)
+    expected = program("--connectivity=4", "--reclass=24=23", "--count-boundary", "--max-classes=50")
+    assert expected["landscape"]["metrics"].items() <= rows_of(found["LANDSCAPE"])[0].items()
+    for row, each in zip(rows_of(found["CLASSES"]), expected["classes"], strict=True):
+        assert row["class"] == each["class"] and each["metrics"].items() <= row.items()
+    assert min(row["area_ha"] for row in rows_of(found["PATCHES"])) >= 99.5
+
+
+def test_polygons_keep_their_attributes_and_get_their_own_metrics():
+    raster = core.QgsRasterLayer("clc.tif")
+    middle = raster.extent().center()
+    to_degrees = core.QgsCoordinateTransform(
+        raster.crs(), core.QgsCoordinateReferenceSystem("EPSG:4326"), core.QgsProject.instance())
+    plots = core.QgsVectorLayer("Polygon?crs=EPSG:4326&field=name:string&field=np:string", "", "memory")
+    for name, x, radius in [("twin", 0, 9000), ("twin", 0, 30), ("far", 1e6, 50), ("nowhere", 0, 0)]:
+        plot = core.QgsFeature(plots.fields())
+        plot.setAttributes([name, "theirs"])
+        if radius:
+            shape = core.QgsGeometry.fromWkt(f"POINT({middle.x() + x} {middle.y()})").buffer(radius, 16)
+            shape.transform(to_degrees)
+            plot.setGeometry(shape)
+        plots.dataProvider().addFeature(plot)
+    job = {"POLYGONS": plots, "METRICS": "np,ta,pland,area_mn", "OUTPUT": TEMPORARY}
+
+    rows = rows_of(run("metricsbypolygon", **job)["OUTPUT"])
+    assert [(row["name"], row["np"]) for row in rows] == [(name, "theirs") for name in ("twin", "twin", "far", "nowhere")]
+    assert rows[0]["ta"] == pytest.approx(3.1416 * 90 * 90, rel=0.003)
+    assert [row["np_2"] for row in rows[1:]] == [1, 0, None]
+    rows = rows_of(run("metricsbypolygon", CLASS=23, **job)["OUTPUT"])
+    assert 0 < rows[0]["pland"] < 100
+    assert [(row["pland"], row["area_mn"]) for row in rows[1:]] == [(0, None), (None, None), (None, None)]
+
+
+def test_a_patch_map_holds_each_patchs_metric():
+    largest = max(each["largest"] for each in program()["classes"])
+    for choice, expected in [({}, largest / 16), ({"LABELS": "cells"}, largest)]:
+        path = run("patchmap", OUTPUT=TEMPORARY, **choice)["OUTPUT"]
+        painted = core.QgsRasterLayer(path)
+        assert painted.extent() == core.QgsRasterLayer("clc.tif").extent()
+        assert painted.dataProvider().bandStatistics(1).maximumValue == pytest.approx(expected)
+
+
+def test_what_was_changed_in_the_layers_properties_counts():
+    layer = core.QgsRasterLayer("clc.tif")
+    layer.setCrs(core.QgsCoordinateReferenceSystem("PROJ:+proj=laea +lat_0=52 +ellps=GRS80 +units=ft"))
+    (row,) = rows_of(run("census", INPUT=layer, METRICS="ta", **TABLES)["LANDSCAPE"])
+    assert row["ta"] == pytest.approx(program()["landscape"]["metrics"]["ta"] * 0.3048**2)
+    layer.dataProvider().setUserNoDataValue(1, [core.QgsRasterRange(2, 2)])
+    with pytest.raises(core.QgsProcessingException, match="no-data"):
+        run("census", INPUT=layer, **TABLES)
+
+
+def test_a_mistake_is_the_programs_sentence():
+    with pytest.raises(core.QgsProcessingException, match="^[^\n]*nonsense[^\n]*$"):
+        run("census", METRICS="nonsense", **TABLES)
+
+
+def test_progress_shows_and_cancelling_leaves_nothing():
+    gdal.Translate("huge.vrt", "clc.tif", width=300_000, height=300_000)
+    Path("cancelled").mkdir()
+    feedback, started = core.QgsProcessingFeedback(), time.monotonic()
+    feedback.progressChanged.connect(lambda percent: percent > 0 and feedback.cancel())
+    with pytest.raises(core.QgsProcessingException, match="cancelled"):
+        run("patchmap", feedback, INPUT="huge.vrt", OUTPUT="cancelled/areas.tif")
+    assert 0 < feedback.progress() < 50 and time.monotonic() - started < 60
+    assert not list(Path("cancelled").iterdir())
