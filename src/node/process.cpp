@@ -34,6 +34,8 @@ std::vector<char*> pointers_to(std::vector<std::string>& texts) {
 void prepare_child(const char* log_file, std::optional<pid_t> die_with) {
   // Our handlers write to a pipe that the parent reads, so a signal here would stop the parent.
   for (int number = 1; number < NSIG; ++number) {
+    // For SIGABRT, glibc 2.41 takes a lock that another thread's fork may have held during ours.
+    if (number == SIGABRT) continue;
     if (std::signal(number, SIG_DFL) == SIG_IGN) std::signal(number, SIG_IGN);
   }
   sigset_t none;

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 #include <pthread.h>
 #include <unistd.h>
+#include <array>
+#include <thread>
 
 #include "node/process.h"
 
@@ -21,6 +23,15 @@ TEST(Child, StartsEvenIfALibrarysForkHandlerWouldHang) {
   hangs = false;
   ASSERT_TRUE(child);
   EXPECT_TRUE(child->ends_within(5s));
+}
+
+TEST(Child, StartsWhileOtherThreadsStartTheirs) {
+  std::array<std::jthread, 8> threads;
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([] {
+      for (int i = 0; i < 25; ++i) ASSERT_TRUE(Child::start({{"true"}}).value().ends_within(10s));
+    });
+  }
 }
 
 }  // namespace
