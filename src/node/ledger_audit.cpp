@@ -62,9 +62,14 @@ std::optional<std::string> LedgerAudit::find_damage(bool suspicious) const {
   }
   if (comparison.all_agree()) return std::nullopt;
   spdlog::warn("The ledger's members hold different data. A damaged one will be replaced.");
-  if (!comparison.fingerprints[node_] || comparison.is_in_majority(node_)) return std::nullopt;
+  const auto outvotes_us = [this](const Comparison& at, size_t other) {
+    return at.fingerprints[node_] && !at.is_in_majority(node_) && at.is_in_majority(other);
+  };
   for (size_t other = 0; other < members_.size(); ++other) {
-    if (comparison.is_in_majority(other) && check_copy_of(other)) {
+    // Getting a copy can take so long that a damaged member has been replaced meanwhile. Its sound
+    // copy then says nothing against us, so we compare again.
+    if (outvotes_us(comparison, other) && check_copy_of(other) &&
+        outvotes_us(compare_members(members_), other)) {
       return "it differs from that of the other control nodes";
     }
   }

@@ -1,7 +1,9 @@
 """Flipped bits in a control node's files, while it is down and while it runs."""
 
+import json
 import re
 import struct
+import time
 from pathlib import Path
 
 import pytest
@@ -116,6 +118,28 @@ def test_a_damaged_node_does_not_vote_to_make_a_quorum(cluster, job):
 def test_two_nodes_with_the_same_damage_do_not_outvote_the_good_one(cluster, job):
     for node in (A, B):
         flip(path_of(cluster, node), PLACES["a map's key"])
+    assert_heals(cluster, job, A, B)
+
+
+def test_the_good_node_is_not_blamed_when_the_others_heal_while_it_checks_them(cluster, job, tmp_path):
+    """It has seen that they differ from it. By the time that it gets their copies, those are sound."""
+    cluster.down()
+    own_port = json.loads(cluster.config_file(C).read_text())["control"][2]["ledger_port"]
+    etcdctl = tmp_path / "etcdctl"
+    etcdctl.write_text(f"""#!/bin/sh
+        case "$*" in
+          *:{own_port}*) ;;
+          */{C}/audit.db*) until grep -q rejoins {cluster.dir}/logs/{B}.log; do sleep 0.1; done; sleep 1 ;;
+        esac
+        exec etcdctl "$@"
+        """)
+    etcdctl.chmod(0o755)
+    cluster.up("--set", f"etcdctl_program={etcdctl}")
+    for node in (A, B):
+        flip_while_running(cluster, node, PLACES["a map's key"])
+    eventually(lambda: nobody_lies(cluster, job) and all("rejoins" in cluster.log(node) for node in (A, B)))
+    time.sleep(4)  # For its audit to end.
+    assert "differs from that of the other" not in cluster.log(C)
     assert_heals(cluster, job, A, B)
 
 
