@@ -34,7 +34,7 @@ hold_services_back() {
 }
 
 server_units() {
-  compgen -G '/lib/systemd/system/*' | grep -E '/(etcd|nats-server|ceph[^@]*)\.(service|target)$' || true
+  compgen -G '/lib/systemd/system/*' | grep -E '/(etcd|nats-server|ceph[^@]*|munge|slurm[a-z]*)\.(service|target)$' || true
 }
 
 disable_units_other_than() {

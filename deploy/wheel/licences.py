@@ -17,6 +17,7 @@ def gather_licences(libraries, folder, cache):
     rows = [line.split() for line in lines if line and not line.startswith("#")]
     if unlisted := set(libraries) - {name for name, _, _ in rows}:
         raise SystemExit(f"Check the licence of {', '.join(unlisted)}, and add it to bundled.txt.")
+    rows = [row for row in rows if row[0] in libraries or not row[0].startswith("lib")]
     for name, package, _ in rows:
         shutil.copy(DOCS / package / "copyright", folder / f"{name}.txt")
     table = "".join(f"{name:16}{licence}\n" for name, _, licence in rows)

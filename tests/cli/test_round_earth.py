@@ -1,5 +1,7 @@
 """A region gets the cells whose centres lie inside it on the ground, in any pair of CRSs."""
 
+from pathlib import Path
+
 import geopandas
 import pyproj
 import pytest
@@ -9,7 +11,8 @@ from shapely import wkb
 from shapely.geometry import MultiPolygon, Point, box
 from shapely.ops import transform
 
-COUNTRIES = geopandas.datasets.get_path("naturalearth_lowres")
+# GeoPandas has this sample before version 1, and pyogrio from then on.
+COUNTRIES = str(next(Path(geopandas.__file__).parents[1].glob("**/naturalearth_lowres.shp")))
 WORLD = (-180, -90, 180, 90)
 ROTATED_POLE = "+proj=ob_tran +o_proj=longlat +o_lat_p=39.25 +lon_0=18 +datum=WGS84"
 

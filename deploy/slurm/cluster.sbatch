@@ -1,0 +1,63 @@
+#!/bin/bash
+# Runs a command beside a cluster that has the whole allocation, and lasts as long as that command:
+#
+#     sbatch --nodes=20 --time=1:00:00 cluster.sbatch python study.py
+#
+# Submit it from a folder that every node sees, with patchcensus on the PATH. The store is made in
+# that folder and removed at the end, so the command must import its maps and save its results.
+#
+#SBATCH --job-name=patchcensus
+#SBATCH --exclusive
+#SBATCH --mem=0
+#SBATCH --no-kill
+set -euo pipefail
+
+if (($# == 0)) || [[ -z ${SLURM_JOB_ID:-} ]]; then
+  echo "usage: sbatch [OPTIONS] cluster.sbatch COMMAND..." >&2
+  exit 2
+fi
+
+mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
+control_hosts=("${hosts[@]:0:$((${#hosts[@]} < 3 ? 1 : 3))}")
+shared=$PWD/patchcensus-$SLURM_JOB_ID
+# For the caches and the ledger. It should be a disk of each node's own.
+scratch=${PATCHCENSUS_SCRATCH:-${TMPDIR:-/tmp}}/patchcensus-$SLURM_JOB_ID
+
+# Each node has a step of its own, because Slurm ends a whole step when it loses one of its nodes.
+steps=()
+start_on() {
+  # shellcheck disable=SC2016
+  local until_stopped='trap : TERM; "${@:2}" --dir "$1"; rm -rf "$1"; rmdir "${1%/*}" 2>/dev/null'
+  srun --overlap --whole --cpu-bind=none --nodes=1 --ntasks=1 --nodelist="$1" --job-name="$2" \
+    --input=none --output="$shared/logs/$2.log" \
+    bash -c "$until_stopped" - "$scratch/$2" patchcensus "${@:3}" 2>>"$shared/logs/srun.log" &
+  steps+=($!)
+}
+
+stop_cluster() {
+  scancel --quiet --signal=TERM "$SLURM_JOB_ID" || true
+  wait "${steps[@]}" || true
+  rm -rf "$shared/store" "$shared/secrets"
+}
+
+mkdir -m 700 "$shared" "$shared/store" "$shared/logs"
+trap stop_cluster EXIT
+
+exports=$(IFS=, && patchcensus cluster init --dir "$shared/secrets" --store "$shared/store" \
+  --control "${control_hosts[*]}" --listen 0.0.0.0 --tls)
+eval "$exports"
+for i in "${!control_hosts[@]}"; do
+  start_on "${hosts[i]}" "control-$i" control --config "$shared/secrets/control-$i.json"
+done
+for i in "${!hosts[@]}"; do
+  start_on "${hosts[i]}" "worker-$i" worker --config "$shared/secrets/worker.json" --name "worker-$i"
+done
+
+until patchcensus maps &>/dev/null; do
+  if ((SECONDS > 300)); then
+    echo "The cluster did not start; read the logs in $shared/logs." >&2
+    exit 1
+  fi
+  sleep 1
+done
+"$@"

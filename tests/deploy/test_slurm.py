@@ -1,0 +1,43 @@
+"""deploy/slurm/cluster.sbatch, under a real Slurm whose nodes are namespaces of this machine."""
+
+import json
+import os
+from pathlib import Path
+
+import pytest
+from support.commands import ROOT, output_of
+
+STUDY = """set -e
+patchcensus import land.tif --name land
+until curl -s --cacert $PATCHCENSUS_CA_FILE ${PATCHCENSUS_SERVER%%,*}/readyz | grep '"workers":4'; do sleep 0.2; done
+patchcensus submit land --wait --format json > whole.json
+touch lose-a-node; until [ -e lost ]; do sleep 0.1; done
+patchcensus submit land --connectivity 4 --wait --format json > after.json
+exit 7
+"""
+
+# node2 has a control node and a worker.
+LOGIN = f"""
+(until [ -e lose-a-node ]; do sleep 0.1; done
+ kill -KILL $(cat slurm/node2.pid); scontrol update nodename=node2 state=down reason=test; touch lost) &
+timeout 200 sbatch --wait --nodes=4 --output=job.log {ROOT}/deploy/slurm/cluster.sbatch bash study.sh
+echo $? > status
+for n in 1 3 4; do nsenter --mount --target $(cat slurm/node$n.pid) ls /mnt; done > left
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make the nodes")
+def test_an_allocation_runs_a_cluster_outlives_a_node_and_leaves_only_logs(patchcensus_path, tmp_path):
+    output_of(patchcensus_path, "synth", tmp_path / "land.tif", "--size", "5000x5000")
+    (tmp_path / "study.sh").write_text(STUDY)
+    path = f"{patchcensus_path.parent}:/usr/bin:/usr/sbin"
+    namespaces = ["unshare", "--net", "--mount", "--uts", "--pid", "--kill-child", "--mount-proc"]
+    output_of(*namespaces, Path(__file__).with_name("with_slurm.sh"), "sh", "-c", LOGIN,
+              cwd=tmp_path, env={"PATH": path, "PATCHCENSUS_SCRATCH": "/mnt"})
+
+    assert (tmp_path / "status").read_text() == "7\n", (tmp_path / "job.log").read_text()
+    for file, connectivity in [("whole.json", "8"), ("after.json", "4")]:
+        here = output_of(patchcensus_path, "run", tmp_path / "land.tif", "--format=json", "--connectivity", connectivity)
+        assert json.loads((tmp_path / file).read_text())["digest"] == json.loads(here)["digest"]
+    assert [each.name for each in (tmp_path / "patchcensus-1").iterdir()] == ["logs"]
+    assert "patchcensus" not in (tmp_path / "left").read_text()
