@@ -34,7 +34,6 @@ struct Settings : ControlSettings {
   uint64_t cache_bytes = uint64_t{8} << 30;
   // If all workers run on one machine, a folder that they share in place of caches of their own.
   std::string shared_cache;
-  uint64_t task_memory_bytes = 384 << 20;  // A worker of 1 GB may run two tasks at once.
 
   uint64_t max_ledger_bytes = default_ledger_bytes;
   uint32_t ledger_heartbeat_ms = 25;
