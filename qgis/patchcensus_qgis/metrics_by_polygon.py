@@ -14,9 +14,6 @@ from qgis.core import (
 
 from .algorithm import OF_PATCH_TABLE, Algorithm, fields_for
 
-# Where a class is absent, these are zero. Its other metrics, such as a mean area, are undefined.
-ZERO_IF_ABSENT = {"np", "ca", "pland", "pd", "lpi", "te", "ed", "tca", "cpland"}
-
 
 class MetricsByPolygon(Algorithm):
     """Treats each polygon as a landscape of its own, made of the cells whose centres lie inside it, and
@@ -37,14 +34,15 @@ class MetricsByPolygon(Algorithm):
         source = self.parameterAsSource(parameters, "POLYGONS", context)
         features = list(source.getFeatures())
         file = _write_regions(features, source.sourceCrs(), context)
-        regions = self.take_census([f"--regions={file}"], parameters, context, feedback)["regions"]
+        result = self.take_census([f"--regions={file}"], parameters, context, feedback)
+        regions = result["regions"]
         for region in regions:
             for sentence in region.get("warnings", []):
                 feedback.pushWarning(f"{region['region']}: {sentence}")
         if parameters.get("CLASS") in (None, NULL, ""):
             rows = {region["region"]: region["landscape"]["metrics"] for region in regions}
         else:
-            rows = _rows_of_class(regions, self.parameterAsInt(parameters, "CLASS", context))
+            rows = _rows_of_class(result, self.parameterAsInt(parameters, "CLASS", context))
 
         metrics = fields_for(rows.values())
         fields = QgsProcessingUtils.combineFields(source.fields(), metrics)
@@ -82,14 +80,11 @@ def _write_regions(features, crs, context):
     return path
 
 
-def _rows_of_class(regions, code):
-    rows = {
-        region["region"]: each["metrics"]
-        for region in regions
-        for each in region["classes"]
-        if each["class"] == code
-    }
-    if not rows:
-        raise QgsProcessingException(f"No polygon holds class {code}; choose another class.")
-    absent = {name: 0 if name in ZERO_IF_ABSENT else None for name in next(iter(rows.values()))}
-    return {region["region"]: absent for region in regions if region["classes"]} | rows
+def _rows_of_class(result, code):
+    """A polygon that lacks the class has none of it, but one without cells has no figures at all."""
+    rows = {}
+    for region in result["regions"]:
+        found = [each for each in region["classes"] if each["class"] == code]
+        if region["classes"]:
+            rows[region["region"]] = (found or [result["run"]["absent_class"]])[0]["metrics"]
+    return rows

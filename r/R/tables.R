@@ -1,7 +1,7 @@
 # Results as tibbles.
 
 tidy_metrics <- function(result) {
-  landscapes <- if (is.null(result[["regions"]])) list(result) else result[["regions"]]
+  landscapes <- if (is.null(result[["regions"]])) list(result) else with_absent_classes(result)
   # Each class is a subject, and so is each landscape, which has no class.
   subjects_of <- lapply(landscapes, function(each) c(each[["classes"]], each["landscape"]))
   subjects <- unname(do.call(c, subjects_of))
@@ -17,6 +17,18 @@ tidy_metrics <- function(result) {
     table$region <- rep(rep(vapply(landscapes, `[[`, "", "region"), lengths(subjects_of)), rows)
   }
   table
+}
+
+# As in the program's CSV, each region that has cells gets every class that any region has.
+with_absent_classes <- function(result) {
+  codes_in <- function(region) vapply(region[["classes"]], `[[`, 0L, "class")
+  codes <- sort(unique(unlist(lapply(result[["regions"]], codes_in))))
+  absent <- lapply(codes, function(code) c(class = code, result[["run"]][["absent_class"]]))
+  lapply(result[["regions"]], function(region) {
+    if (length(region[["classes"]]) == 0) return(region)
+    region$classes <- replace(absent, match(codes_in(region), codes), region[["classes"]])
+    region
+  })
 }
 
 numbers <- function(values) {

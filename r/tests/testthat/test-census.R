@@ -72,6 +72,10 @@ test_that("regions keep their own names, in any form and CRS", {
   expect_setequal(patches$region, c("NA", "=Z\u00fcrich"))
 })
 
+test_that("a region has a row for a class that it lacks", {
+  expect_equal(of_classes(land(), "ca", regions = halves(id = 1:2)), c(4, 2, 0, 4))
+})
+
 test_that("the patches come as a table and as a map", {
   expect_equal(patch_table(land(), connectivity = 4)$area_ha, c(3, 1, 1, 1, 4))
   painted <- patch_map(land(), with = "cells", connectivity = 4)
