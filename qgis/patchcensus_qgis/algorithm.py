@@ -19,7 +19,7 @@ from .program import run_program
 # Each algorithm deals with regions and outputs in its own way.
 SET_APART = {"regions", "region_field", "grid", "geoparquet"}
 SET_APART |= {name for name, option in OPTIONS.items() if "output" in option}
-OF_PATCH_TABLE = {"min_area", "min_cells", "patch_classes"}
+OF_PATCH_TABLE = {"min_area", "min_cells", "patch_classes", "patch_metrics"}
 
 
 class Algorithm(QgsProcessingAlgorithm):

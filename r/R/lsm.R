@@ -13,23 +13,18 @@ lsm_metrics <- list(
 lsm_functions <- data.frame(level = rep(names(lsm_metrics), lengths(lsm_metrics)),
                             metric = unlist(lsm_metrics, use.names = FALSE))
 lsm_functions$name <- with(lsm_functions, paste("lsm", substr(level, 1, 1), metric, sep = "_"))
-# What landscapemetrics calls dcore is the number of cores in a patch.
-lsm_functions$ours <- sub("^dcore", "ncore", lsm_functions$metric)
 
+# Every patch table has these. Any other patch metric is a column of its own name, on request.
 patch_columns <- c(area = "area_ha", perim = "perimeter_m", core = "core_ha", ncore = "cores")
-defined_otherwise <- "_sd$|_cv$|^para|^shape|^contag$|^nlsi$|^pladj$"
 
 calculate_lsm <- function(landscape, level = NULL, metric = NULL, what = NULL, directions = 8,
                           count_boundary = FALSE, consider_boundary = FALSE, edge_depth = 1,
                           classes_max = NULL, verbose = TRUE, progress = FALSE, ...) {
   if (consider_boundary) refuse("The map's edge always erodes cores; leave out consider_boundary.")
   wanted <- only_offered(choose_functions(level, metric, what), named = what, landscape, verbose)
-  if (verbose && any(differs <- grepl(defined_otherwise, wanted$metric))) {
-    caution("These follow FRAGSTATS, and so differ from landscapemetrics: ",
-            toString(unique(wanted$metric[differs])), ". See ?calculate_lsm.")
-  }
-  options <- list(connectivity = directions, count_boundary = count_boundary,
-                  max_classes = classes_max, edge_depth = if (any(wanted$needs_cores)) edge_depth)
+  options <- list(convention = "landscapemetrics", connectivity = directions,
+                  count_boundary = count_boundary, max_classes = classes_max,
+                  edge_depth = if (any(wanted$needs_cores)) edge_depth)
   job <- c(list(landscape), options, list(...))
   is_patch <- wanted$level == "patch"
   table <- rbind(if (any(is_patch)) patch_rows(job, wanted[is_patch, ]),
@@ -51,10 +46,11 @@ choose_functions <- function(level, metric, what) {
 # A metric that we lack is an error if it was `named`, and a warning if it was only one of a level.
 only_offered <- function(wanted, named, landscape, verbose) {
   catalogue <- metric_catalogue(layers_of(landscape)[[1]])
-  ours <- vapply(catalogue, `[[`, "", "name")
-  of_cores <- c(ours[vapply(catalogue, `[[`, TRUE, "needs_cores")], "core", "ncore")
-  wanted$needs_cores <- wanted$ours %in% of_cores
-  offered <- wanted$ours %in% c(ours, names(patch_columns))
+  # The catalogue has no patch level, but it has the mean of every patch metric.
+  listed <- paste0(wanted$metric, ifelse(wanted$level == "patch", "_mn", ""))
+  entry <- match(listed, vapply(catalogue, `[[`, "", "name"))
+  wanted$needs_cores <- vapply(catalogue, `[[`, TRUE, "needs_cores")[entry]
+  offered <- !is.na(entry)
   sentence <- paste0("patchcensus does not offer ", toString(wanted$name[!offered]), ".")
   if (nrow(wanted) == 0) refuse("That level has no such metric; see ?calculate_lsm.")
   if (!any(offered) || any(wanted$name[!offered] %in% named)) refuse(sentence)
@@ -68,19 +64,19 @@ metric_catalogue <- function(map) {
 }
 
 summary_rows <- function(job, wanted) {
-  table <- do.call(census, c(job, list(metrics = unique(wanted$ours))))
-  table$metric <- wanted$metric[match(paste(table$level, table$metric),
-                                      paste(wanted$level, wanted$ours))]
-  table[!is.na(table$metric), ]
+  table <- do.call(census, c(job, list(metrics = unique(wanted$metric))))
+  table[paste(table$level, table$metric) %in% paste(wanted$level, wanted$metric), ]
 }
 
 patch_rows <- function(job, wanted) {
-  patches <- do.call(patch_table, c(job, metrics = "np"))
+  more <- setdiff(wanted$metric, names(patch_columns))
+  options <- list(metrics = "np", patch_metrics = if (length(more) > 0) more)
+  patches <- do.call(patch_table, c(job, options))
+  columns <- c(patch_columns, structure(more, names = more))
   id <- sequence(rle(patches$layer)$lengths)
   do.call(rbind, lapply(wanted$metric, function(name) {
     tibble::tibble(layer = patches$layer, level = "patch", class = patches$class, id = id,
-                   metric = name, value = patches[[patch_columns[[name]]]],
-                   region = patches[["region"]])
+                   metric = name, value = patches[[columns[[name]]]], region = patches[["region"]])
   }))
 }
 

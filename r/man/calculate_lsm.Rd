@@ -50,18 +50,17 @@ calculate_lsm(landscape, level = NULL, metric = NULL, what = NULL, directions = 
   \item{consider_boundary}{Only \code{FALSE}: the map's edge erodes core areas.}
   \item{edge_depth}{For core areas, in cells.}
   \item{classes_max}{The number of possible classes, for \code{rpr}.}
-  \item{verbose}{Whether to warn of metrics that are left out or defined otherwise.}
+  \item{verbose}{Whether to warn of metrics that are left out.}
   \item{progress}{Ignored.}
   \item{...}{Further \link[=census_options]{options}, such as \code{regions}.}
 }
 \details{
   Each function such as \code{lsm_c_np(landscape, ...)} takes the arguments above by name.
 
-  Where \pkg{landscapemetrics} and FRAGSTATS define a metric differently, the value is that of
-  FRAGSTATS. Standard deviations and coefficients of variation divide by n. \code{para} is in metres
-  for each hectare. \code{shape} compares with the least perimeter that the cells could have.
-  \code{contag} weights by class area, \code{nlsi} has another maximum for a class that covers over
-  half the landscape, and the landscape's \code{pladj} counts faces against no-data.
+  The definitions are those of \pkg{landscapemetrics}, where \code{\link{census}} follows FRAGSTATS.
+  Three figures can still differ: \code{circle}, since some of that package's circles do not enclose
+  their patch; the landscape's \code{pladj} beside no-data; and \code{nlsi} of a class that covers
+  over half the landscape.
 
   Patches are numbered by class, and then by their first cell, row by row. A map in degrees gets true
   areas and lengths.

@@ -13,14 +13,16 @@
   \item{\code{regions}}{Polygons. Those with the same name are one region, which is a landscape of its own.}
   \item{\code{region_field}}{The field that names a region; by default "name".}
   \item{\code{grid}}{Square regions with this side, in cells or with a unit: 500, 300m, 5km.}
-  \item{\code{metrics}}{Names, or default, cores, medians or all. `patchcensus metrics` explains them.}
+  \item{\code{metrics}}{Names, or default, cores, measures, medians, all or everything. `patchcensus metrics` explains them.}
   \item{\code{medians}}{Also reports exact medians.}
   \item{\code{count_boundary}}{Counts no-data and the map's edge in te and ed.}
-  \item{\code{contrast}}{Weights of pairs of classes, for cwed and teci: 10:20=0.3. Other pairs weigh 1.}
+  \item{\code{contrast}}{Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1.}
   \item{\code{max_classes}}{The number of possible classes, for rpr.}
   \item{\code{edge_depth}}{Also reports core areas, which lie this many cells inside patches. Naming a core metric implies 1.}
+  \item{\code{convention}}{Whose definition holds where the two programs differ; by default FRAGSTATS's.}
   \item{\code{tile}}{Labels the cells in tiles of at most this side. It never changes the answer.}
   \item{\code{patches}}{A table of every patch.}
+  \item{\code{patch_metrics}}{More columns for the patch table: names, or all.}
   \item{\code{min_area}}{Leaves patches of fewer hectares out of the patch table. Metrics still count them.}
   \item{\code{min_cells}}{Leaves patches of fewer cells out of the patch table.}
   \item{\code{patch_classes}}{Keeps only these classes in the patch table.}

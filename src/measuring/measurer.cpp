@@ -55,9 +55,8 @@ void Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const {
     const size_t entry = part.entries.size();
     part.entries.push_back({facts});
     const PatchPiece piece{pieces.runs_of(entry), facts.box, tile.cells, facts};
-    measures_.for_each([&](const Measure& measure, size_t i) {
-      measure.add({*part.states[i], entry}, piece, 0);
-    });
+    measures_.for_each(
+        [&](const Measure& measure, size_t i) { measure.add({*part.states[i], entry}, piece, 0); });
   }
   note_closed(tile.closed, part);
   settle(std::move(part), summary);

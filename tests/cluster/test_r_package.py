@@ -29,20 +29,14 @@ def test_r_cmd_check_has_no_remarks(new_cluster, tmp_path):
     assert "FAIL 0 | WARN 0 | SKIP 0" in (tmp_path / "patchcensus.Rcheck/tests/testthat.Rout").read_text()
 
 
-def test_every_figure_is_that_of_landscapemetrics_or_has_a_warning(r_package, real_data):
-    script = """
-        table <- withCallingHandlers(
-          patchcensus::calculate_lsm(commandArgs(TRUE)),
-          warning = function(w) { cat("#", conditionMessage(w), "\\n"); invokeRestart("muffleWarning") })
-        write.csv(table, row.names = FALSE)"""
-    printed = output_of("Rscript", "-e", script, real_data / "augusta_nlcd.tif")
-    ours = pd.read_csv(io.StringIO(printed), comment="#")
-    (warning,) = [line for line in printed.splitlines() if "FRAGSTATS" in line]
-    ours = ours[[f" {metric}," not in warning.replace(".", ",") for metric in ours["metric"]]]
+def test_the_figures_are_those_of_landscapemetrics(r_package, real_data):
+    script = "write.csv(patchcensus::calculate_lsm(commandArgs(TRUE)), row.names = FALSE)"
+    ours = pd.read_csv(io.StringIO(output_of("Rscript", "-e", script, real_data / "augusta_nlcd.tif")))
+    ours = ours[~ours["metric"].str.startswith("circle")]  # Some of its circles are too small.
 
     theirs = pd.read_csv(real_data / "augusta_nlcd.lsm.8.csv")
     both = ours.merge(theirs, on=["level", "class", "metric"])
-    assert both["metric"].nunique() >= 39
+    assert both["metric"].nunique() >= 57
     pd.testing.assert_series_equal(both["value_x"], both["value_y"], check_names=False, rtol=1e-6)
     patches = pd.read_csv(real_data / "augusta_nlcd.lsm.8.patch.csv")
     for metric, rows in ours[ours["level"] == "patch"].groupby("metric"):

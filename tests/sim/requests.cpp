@@ -45,9 +45,7 @@ Json draw_polygons(Shape map, Dice& dice) {
 
 // Any two of those that are declared, one for the table and one for the statistics.
 void draw_measures(Dice& dice, Json& body) {
-  const auto any = [&]() -> auto& {
-    return all_measures()[dice.below(all_measures().size())];
-  };
+  const auto any = [&]() -> auto& { return all_measures()[dice.below(all_measures().size())]; };
   body["patch_metrics"] = Json::array({any().name});
   if (const MeasureKind& kind = any(); kind.has_statistics) {
     body["metrics"] = Json::array({"np", kind.name, "medians"});

@@ -10,12 +10,13 @@ test_that("calculate_lsm gives what was asked for, in landscapemetrics's order",
   expect_identical(calculate_lsm(land(), level = "class", metric = "np", directions = 4), table[1:2, ])
 })
 
-test_that("dcore is the number of cores, as it is there", {
+test_that("the definitions are those of landscapemetrics", {
+  expect_equal(lsm_l_area_sd(land())$value, sd(c(4, 6)))
+  expect_equal(lsm_p_para(draw("1"))$value, 400 / 10000)
   expect_equal(lsm_l_dcore_mn(draw("1111", "1111", "1111"))$value, 1)
 })
 
-test_that("nothing differs or is left out in silence", {
-  expect_warning(lsm_l_area_sd(land()), "FRAGSTATS")
+test_that("what cannot be honoured is refused", {
   expect_error(lsm_c_ed(land(), TRUE), "by its name")
   expect_error(calculate_lsm(land(), what = "lsm_c_shdi"), "has no lsm_c_shdi")
   expect_error(lsm_c_tca(land(), consider_boundary = TRUE), "consider_boundary")
