@@ -191,18 +191,18 @@ std::string landscape_text(std::string_view opening, const Totals& totals, uint6
   return fmt::to_string(text);
 }
 
+}  // namespace
+
+void add_warnings(const std::vector<std::string>& sentences, Json& document) {
+  for (const std::string& each : sentences) document["warnings"].push_back(valid_text(each));
+}
+
 void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
   if (!json.contains("warnings")) json["warnings"] = Json::array();
   add_warnings(map.warnings, json);
   add_warnings(job.measures.warnings, json);
   json["run"] = {{"job", as_run(job)}, {"map", how_cells_were_read(map)}};
   json["run"]["map"].update({{"transform", map.transform}, {"crs", valid_text(map.crs_wkt)}});
-}
-
-}  // namespace
-
-void add_warnings(const std::vector<std::string>& sentences, Json& document) {
-  for (const std::string& each : sentences) document["warnings"].push_back(valid_text(each));
 }
 
 Json report(const Totals& totals, const Job& job, const MapInfo& map,

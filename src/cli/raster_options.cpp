@@ -2,8 +2,9 @@
 
 #include <tbb/info.h>
 #include <filesystem>
+#include <fstream>
 
-#include "grid/reclass.h"
+#include "base/text.h"
 #include "packed/packed_map.h"
 #include "raster/tiles/tile_set.h"
 
@@ -16,9 +17,9 @@ Result<std::unique_ptr<CellSource>> open_files(const std::string& path,
   const bool is_directory = std::filesystem::is_directory(path, ignored);
   if (!is_directory && !is_folder_url(path)) return open_raster(path, options);
 
-  const std::string folder = path.ends_with('/') ? path : path + "/";
-  TRY_ASSIGN(const auto files, list_tiles(folder, options));
-  if (files.empty() && is_directory) {
+  TRY_ASSIGN(const auto folder, Snapshot::of(path.ends_with('/') ? path : path + "/", options));
+  TRY_ASSIGN(const Listing listing, list_tiles(*folder));
+  if (listing.files.empty() && is_directory) {
     // Some of GDAL's formats are folders too.
     if (auto raster = open_raster(path, options)) return raster;
     return fail(Problem::bad_input,
@@ -26,8 +27,30 @@ Result<std::unique_ptr<CellSource>> open_files(const std::string& path,
                 "interrupted, run it again.",
                 path);
   }
-  TRY_ASSIGN(const TileHeaders headers, read_tile_headers(folder, files, options));
-  return open_tile_set(folder, headers, options);
+  TRY_ASSIGN(const TileHeaders headers, read_tile_headers(*folder, listing, listing.files));
+  return open_tile_set(folder, headers);
+}
+
+// Tiles may come with a manifest of their own. Ours begins with the tag of its format, and even if
+// that is damaged, no tiles lie beside it.
+bool is_imported(const std::string& path) {
+  const auto manifest = std::filesystem::path(path) / manifest_name;
+  if (std::error_code ignored; !std::filesystem::is_regular_file(manifest, ignored)) return false;
+  constexpr std::string_view ours = "PCmap";
+  std::string tag(ours.size(), '\0');
+  std::ifstream(manifest, std::ios::binary).read(tag.data(), std::ssize(tag));
+  if (tag == ours) return true;
+  const auto listing =
+      Snapshot::of(path + "/", {}).and_then([](auto folder) { return list_tiles(*folder); });
+  return listing && listing->files.empty();
+}
+
+Result<std::chrono::seconds> patience_for_outages() {
+  const char* text = std::getenv("PATCHCENSUS_OUTAGE_SECONDS");
+  if (const auto seconds = parse_number<uint32_t>(text == nullptr ? "60" : text)) {
+    return std::chrono::seconds(*seconds);
+  }
+  return fail(Problem::bad_input, "PATCHCENSUS_OUTAGE_SECONDS must be a whole number, 0 or more.");
 }
 
 }  // namespace
@@ -40,22 +63,17 @@ void RasterArgument::add_to(CLI::App& command) {
       ->required();
   command.add_option("--band", band, "Which band holds the classes, from 1")->type_name("N");
   command.add_option("--nodata", nodata, "In place of the file's no-data value")
-      ->type_name("CODE|none");
-}
-
-Result<std::optional<Code>> RasterArgument::nodata_code() const {
-  if (!nodata) return std::nullopt;
-  if (*nodata == "none") return no_data;
-  if (const auto code = parse_code(*nodata)) return code;
-  return fail(Problem::bad_input, "--nodata must be a whole number from {} to {}, or none.",
-              min_code, max_code);
+      ->type_name("VALUE|none");
 }
 
 Result<std::unique_ptr<CellSource>> RasterArgument::open() const {
-  TRY_ASSIGN(const auto nodata_override, nodata_code());
-  std::error_code ignored;
-  if (!std::filesystem::exists(std::filesystem::path(path) / manifest_name, ignored)) {
-    return open_files(path, {.band = band, .nodata = nodata_override});
+  if (!is_imported(path)) {
+    RasterOptions options{.band = band};
+    if (nodata) {
+      TRY_ASSIGN(options.nodata, parse_nodata(*nodata));
+    }
+    TRY_ASSIGN(options.patience, patience_for_outages());
+    return open_files(path, options);
   }
   if (band || nodata) {
     return fail(Problem::bad_input,
