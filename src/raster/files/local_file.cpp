@@ -22,7 +22,7 @@ class LocalFile final : public SourceFile {
       offset += count;
       bytes = bytes.subspan(count);
     }
-    struct stat now {};
+    struct stat now{};
     if (fstat(descriptor_, &now) != 0) return local_error(errno);
     std::string version = local_version(now);
     if (bytes.empty() || version != facts.version) return version;
@@ -42,7 +42,7 @@ OpenedFile open_local_file(const std::string& path) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
   if (descriptor < 0) return local_error(errno);
   auto file = std::make_unique<LocalFile>(descriptor);
-  struct stat facts {};
+  struct stat facts{};
   if (fstat(descriptor, &facts) != 0) return local_error(errno);
   if (S_ISDIR(facts.st_mode)) {
     file->facts = {.version = "a folder", .is_folder = true};
