@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+import urllib.request
 from pathlib import Path
 
 import patchcensus
@@ -35,5 +36,10 @@ command("import", "land.tif", "--name", "land")
 remote = json.loads(command("submit", "land", "--wait", "--format", "json"))
 command("ledger", "backup", "ledger.backup", "--config", "cluster/config/control-0.json")
 command("cluster", "down", "--dir", "cluster")
+
+with subprocess.Popen([PROGRAM, "open", "land.tif", "--no-browser"], stdout=subprocess.PIPE) as page:
+    address = page.stdout.readline().decode().strip()
+    assert b"<title>" in urllib.request.urlopen(address).read()
+    page.terminate()
 
 print(json.dumps({"regions": result.document["regions"], "digest": remote["digest"]}))
