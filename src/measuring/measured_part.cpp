@@ -8,31 +8,44 @@ namespace patchcensus {
 void write(Writer& out, const Summary& summary, const MeasureSet& measures) {
   write(out, summary);
   if (!measures.needs().cells) return;
-  out.number(summary.measured ? summary.measured->entries.size() : 0);
+  out.number(summary.measured ? 1 : 0);
   if (!summary.measured) return;
-  for (const auto& [facts, closed] : summary.measured->entries) {
-    out.number(facts.first);
-    write_code(out, facts.code);
-    out.wide_number(facts.size);
-    write(out, facts.box);
+  const MeasuredPart& part = *summary.measured;
+  out.number(part.entries.size());
+  for (const auto& [facts, closed] : part.entries) {
+    write_fields(out, facts);
+    out.number(closed ? 1 : 0);
+    if (closed) write(out, *closed, summary.rect);
   }
-  measures.for_each(
-      [&](const Measure& measure, size_t i) { measure.write(out, *summary.measured->states[i]); });
+  measures.for_each([&](const Measure& measure, size_t i) { measure.write(out, *part.states[i]); });
+  write_fields(out, part.nearest);
+  write(out, part.halo);
 }
 
 Summary read_summary(Reader& in, const Frame& frame, const MeasureSet& measures) {
   Summary summary = read_summary(in, frame);
   if (!measures.needs().cells) return summary;
-  const size_t count = in.count();
-  if (!in.require(count == summary.open.size()) || count == 0) return summary;
-  MeasuredPart part{.states = measures.blank_states(count)};
-  for (size_t i = 0; i < count; ++i) {
-    const PatchFacts facts{in.number(), read_code(in), in.wide_number(), read_rect(in)};
-    in.require(i == 0 || part.entries.back().facts.first < facts.first);
-    part.entries.push_back({facts});
+  if (in.number_up_to(1) == 0) {
+    in.require(summary.open.empty());
+    return summary;
   }
-  for (const Patch& open : summary.open) in.require(part.find(open.first) != no_patch);
+  MeasuredPart part;
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    MeasuredPart::Entry entry;
+    read_fields(in, entry.facts);
+    if (in.number_up_to(1) == 1) entry.closed = read_patch(in, summary.rect);
+    in.require(part.entries.empty() || part.entries.back().facts.first < entry.facts.first);
+    part.entries.push_back(entry);
+  }
+  if (!measures.needs().whole_patches) {
+    in.require(part.entries.size() == summary.open.size());
+    for (const Patch& open : summary.open) in.require(part.find(open.first) != no_patch);
+  }
+  part.states = measures.blank_states(part.entries.size());
   measures.for_each([&](const Measure& measure, size_t i) { measure.read(in, *part.states[i]); });
+  read_fields(in, part.nearest);
+  in.require(part.nearest.size() == (measures.needs().nearest ? part.entries.size() : 0));
+  part.halo = read_halo(in, summary.rect, part.entries.size());
   summary.measured = std::make_shared<const MeasuredPart>(std::move(part));
   return summary;
 }

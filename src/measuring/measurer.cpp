@@ -5,27 +5,10 @@
 #include "base/check.h"
 #include "measuring/antimeridian.h"
 #include "measuring/tile_pieces.h"
+#include "merge/hand_down.h"
 
 namespace patchcensus {
 namespace {
-
-// Makes one blank entry for each distinct name, and returns the entry of each of `names`.
-std::vector<uint32_t> make_entries(const std::vector<Place>& names, const MeasureSet& measures,
-                                   MeasuredPart& part) {
-  std::vector<uint32_t> order(names.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](uint32_t i) { return names[i]; });
-  std::vector<uint32_t> entry_of(names.size());
-  part.entries.reserve(names.size());
-  for (const uint32_t i : order) {
-    if (part.entries.empty() || part.entries.back().facts.first != names[i]) {
-      part.entries.push_back({{.first = names[i]}});
-    }
-    entry_of[i] = part.entries.size() - 1;
-  }
-  part.states = measures.blank_states(part.entries.size());
-  return entry_of;
-}
 
 void add_facts(PatchFacts more, int64_t shift_cols, PatchFacts& facts) {
   more.box.col += shift_cols;
@@ -34,99 +17,225 @@ void add_facts(PatchFacts more, int64_t shift_cols, PatchFacts& facts) {
   facts.size += more.size;
 }
 
-void note_closed(std::span<const Patch> closed, MeasuredPart& part) {
+// In a second pass, the two sizes come from different readings of the map.
+Result<> note_closed(std::span<const Patch> closed, MeasuredPart& part) {
   for (const Patch& patch : closed) {
     const uint32_t entry = part.find(patch.first);
-    CHECK(entry != no_patch && part.entries[entry].facts.size == patch.size(),
-          "the measures lost or repeated a part of the patch at row {}, column {}",
-          row_of(patch.first), col_of(patch.first));
+    if (entry == no_patch || part.entries[entry].facts.size != patch.size()) {
+      return patches_changed({col_of(patch.first), row_of(patch.first), 1, 1});
+    }
     part.entries[entry].closed = patch;
   }
+  return {};
+}
+
+// For each piece, its number among the summary's open patches, or no_patch.
+std::vector<uint32_t> open_numbers(const TilePieces& pieces, const Summary& summary) {
+  const std::vector<PatchFacts>& facts = pieces.facts();
+  std::vector<uint32_t> numbers(facts.size(), no_patch);
+  for (uint32_t i = 0; i < summary.open.size(); ++i) {
+    const auto at = std::ranges::lower_bound(facts, summary.open[i].first, {}, &PatchFacts::first);
+    numbers[at - facts.begin()] = i;
+  }
+  return numbers;
+}
+
+std::map<Code, LabelledRuns> runs_by_class(const TilePieces& pieces,
+                                           const std::vector<uint32_t>& entry_of_piece,
+                                           const MeasuredPart& part) {
+  std::map<Code, LabelledRuns> runs;
+  std::vector<std::pair<LabelledRuns*, Place>> homes;
+  for (const uint32_t entry : entry_of_piece) {
+    const PatchFacts& patch = part.entries[entry].facts;
+    homes.emplace_back(&runs[patch.code], patch.first);
+  }
+  pieces.for_each_run([&](const CellRun& run, uint32_t piece) {
+    homes[piece].first->push_back({run, entry_of_piece[piece], homes[piece].second});
+  });
+  return runs;
 }
 
 }  // namespace
 
-void Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const {
-  thread_local TilePieces pieces;
-  pieces.sort_runs(tile.cells, summary.rect, tile.scan, measures_.context().frame);
-  MeasuredPart part{.states = measures_.blank_states(pieces.facts().size())};
-  part.entries.reserve(pieces.facts().size());
-  for (const PatchFacts& facts : pieces.facts()) {
-    const size_t entry = part.entries.size();
-    part.entries.push_back({facts});
-    const PatchPiece piece{pieces.runs_of(entry), facts.box, tile.cells, facts};
-    measures_.for_each([&](const Measure& measure, size_t i) {
-      measure.add({*part.states[i], entry}, piece, 0);
-    });
+Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const {
+  if (needs_.whole_patches && tile.rim.size() != summary.open.size()) {
+    return patches_changed(summary.rect);
   }
-  note_closed(tile.closed, part);
-  settle(std::move(part), summary);
-}
+  thread_local TilePieces pieces;
+  pieces.sort_runs(tile.cells, summary.rect, tile.scan, job_.frame);
+  const std::vector<uint32_t> open = open_numbers(pieces, summary);
+  const auto is_told = [&](size_t piece) { return needs_.whole_patches && open[piece] != no_patch; };
 
-void Measurer::merge(std::span<const Summary* const> halves, std::span<const Patch> closed,
-                     Joined& joined) const {
-  // For the entries of both halves in turn: the patch's name after the merge, and its shift.
-  std::vector<Place> names;
-  std::vector<int64_t> shifts;
-  const auto open_shifts = halves.size() == 1
-                               ? shifts_at_antimeridian(*halves[0], measures_.context().frame)
-                               : std::vector<int64_t>(joined.patch_of_piece.size());
-  const std::vector<Patch>& open = joined.summary.open;
-  size_t piece = 0;
-  for (const Summary* half : halves) {
-    const size_t start = names.size();
-    names.resize(start + half->open.size());
-    shifts.resize(names.size());
-    for (const Patch& patch : half->open) {
-      const size_t entry = start + half->measured->find(patch.first);
-      const size_t number = joined.patch_of_piece[piece];
-      names[entry] = (number < open.size() ? open[number] : closed[number - open.size()]).first;
-      shifts[entry] = open_shifts[piece++];
-    }
+  // A scout has no use for a patch that lies within one tile.
+  std::vector<uint32_t> wanted;
+  std::vector<Placement> placements;
+  for (uint32_t piece = 0; piece < open.size(); ++piece) {
+    if (measures_.is_scouting() && open[piece] == no_patch) continue;
+    const PatchFacts& own = pieces.facts()[piece];
+    const PatchFacts& patch = is_told(piece) ? tile.rim[open[piece]] : own;
+    wanted.push_back(piece);
+    placements.push_back({patch.first, own.box.col < patch.box.col ? job_.frame.bounds.cols : 0});
   }
 
   MeasuredPart part;
-  const std::vector<uint32_t> entry_of = make_entries(names, measures_, part);
+  const std::vector<uint32_t> entry_of = make_entries(placements, part);
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    const PatchFacts& own = pieces.facts()[wanted[i]];
+    PatchFacts& patch = part.entries[entry_of[i]].facts;
+    patch = is_told(wanted[i]) ? tile.rim[open[wanted[i]]] : own;
+    const PatchPiece piece{pieces.runs_of(wanted[i]), own.box, tile.cells, patch};
+    if (needs_.whole_patches && !is_told(wanted[i])) patch.centre = measures_.centre_of(piece);
+    measures_.for_each([&](const Measure& measure, size_t column) {
+      measure.add({*part.states[column], entry_of[i]}, piece, placements[i].shift_cols);
+    });
+  }
+  if (!measures_.is_scouting()) TRY(note_closed(tile.closed, part));
+  if (needs_.compares_patches()) {
+    TRY_ASSIGN(part.halo, NeighbourSearch(job_, needs_, part.nearest)
+                              .search_tile(runs_by_class(pieces, entry_of, part), summary.rect));
+  }
+  settle(std::move(part), /*is_last=*/false, summary);
+  return {};
+}
+
+Result<> Measurer::merge(std::span<const Summary* const> halves, std::span<const Patch> closed,
+                         Joined& joined) const {
+  const std::vector<Placement> placements = place_entries(halves, closed, joined);
+  MeasuredPart part;
+  const std::vector<uint32_t> entry_of = make_entries(placements, part);
+  std::array<Halo, 2> halos;
   size_t at = 0;
-  for (const Summary* half : halves) {
-    for (size_t old = 0; half->measured && old < half->measured->entries.size(); ++old, ++at) {
-      const MeasuredPart& from = *half->measured;
-      add_facts(from.entries[old].facts, shifts[at], part.entries[entry_of[at]].facts);
+  for (size_t half = 0; half < halves.size(); ++half) {
+    if (!halves[half]->measured) continue;
+    const MeasuredPart& from = *halves[half]->measured;
+    halos[half] = from.halo;
+    halos[half].renumber(std::span(entry_of).subspan(at));
+    for (size_t old = 0; old < from.entries.size(); ++old, ++at) {
+      const uint32_t to = entry_of[at];
+      if (needs_.whole_patches) {
+        part.entries[to] = from.entries[old];
+      } else {
+        add_facts(from.entries[old].facts, placements[at].shift_cols, part.entries[to].facts);
+      }
+      if (needs_.nearest) part.nearest[to] = std::min(part.nearest[to], from.nearest[old]);
       measures_.for_each([&](const Measure& measure, size_t i) {
-        measure.combine({*part.states[i], entry_of[at]}, {*from.states[i], old}, shifts[at]);
+        measure.combine({*part.states[i], to}, {*from.states[i], old}, placements[at].shift_cols);
       });
     }
   }
-  note_closed(closed, part);
-  settle(std::move(part), joined.summary);
+  TRY(note_closed(closed, part));
+  const bool is_last = halves.size() == 1;
+  if (needs_.compares_patches()) {
+    const NeighbourSearch search(job_, needs_, part.nearest);
+    TRY_ASSIGN(part.halo, is_last ? search.search_antimeridian(halos[0])
+                                  : search.search_seam(std::move(halos[0]), std::move(halos[1]),
+                                                       halves[0]->rect, joined.summary.rect));
+  }
+  settle(std::move(part), is_last, joined.summary);
+  return {};
 }
 
-void Measurer::settle(MeasuredPart part, Summary& summary) const {
-  const MeasureContext& context = measures_.context();
-  std::vector<uint32_t> unfinished;
-  for (uint32_t i = 0; i < part.entries.size(); ++i) {
+// For the entries of each half in turn.
+std::vector<Measurer::Placement> Measurer::place_entries(std::span<const Summary* const> halves,
+                                                         std::span<const Patch> closed,
+                                                         const Joined& joined) const {
+  std::vector<Placement> placements;
+  const auto shifts = halves.size() == 1 ? shifts_at_antimeridian(*halves[0], job_.frame)
+                                         : std::vector<int64_t>(joined.patch_of_piece.size());
+  const std::vector<Patch>& open = joined.summary.open;
+  size_t piece = 0;
+  for (const Summary* half : halves) {
+    if (!half->measured) continue;
+    const size_t start = placements.size();
+    for (const auto& entry : half->measured->entries) placements.push_back({entry.facts.first});
+    if (needs_.whole_patches) continue;
+    for (const Patch& patch : half->open) {
+      const size_t number = joined.patch_of_piece[piece];
+      const Patch& whole = number < open.size() ? open[number] : closed[number - open.size()];
+      placements[start + half->measured->find(patch.first)] = {whole.first, shifts[piece++]};
+    }
+  }
+  return placements;
+}
+
+// Makes one blank entry for each patch, and returns the entry of each placement.
+std::vector<uint32_t> Measurer::make_entries(const std::vector<Placement>& placements,
+                                             MeasuredPart& part) const {
+  std::vector<uint32_t> order(placements.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](uint32_t i) { return placements[i].patch; });
+  std::vector<uint32_t> entry_of(placements.size());
+  part.entries.reserve(placements.size());
+  for (const uint32_t i : order) {
+    if (part.entries.empty() || part.entries.back().facts.first != placements[i].patch) {
+      part.entries.push_back({{.first = placements[i].patch}});
+    }
+    entry_of[i] = part.entries.size() - 1;
+  }
+  part.states = measures_.blank_states(part.entries.size());
+  part.nearest.resize(needs_.nearest ? part.entries.size() : 0);
+  return entry_of;
+}
+
+// A link is final once the rectangle holds all that is near either of its patches. So an ocean meets
+// each island within the island's own tile, and never lists its neighbours.
+void Measurer::settle_links(MeasuredPart& part, const std::vector<bool>& has_all_links) const {
+  const auto meet = [&](uint32_t entry, uint32_t other, double squared) {
+    const Neighbour neighbour{part.entries[entry].facts.code, part.entries[other].facts, squared};
+    measures_.for_each(
+        [&](const Measure& measure, size_t i) { measure.meet({*part.states[i], entry}, neighbour); });
+  };
+  std::vector<Link> waiting;
+  for (const Link& link : part.halo.links) {
+    if (has_all_links[link.low] || has_all_links[link.high]) {
+      meet(link.low, link.high, link.squared);
+      meet(link.high, link.low, link.squared);
+    } else {
+      waiting.push_back(link);
+    }
+  }
+  std::ranges::sort(waiting, {}, [](const Link& link) { return std::pair{link.low, link.high}; });
+  part.halo.links = std::move(waiting);
+  for (auto& [code, band] : part.halo.bands) {
+    std::erase_if(band, [&](const LabelledRun& run) { return has_all_links[run.entry]; });
+  }
+}
+
+void Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) const {
+  const auto sees_all_within = [&](size_t entry, double squared) {
+    return is_last || is_out_of_reach(part.entries[entry].facts.box, squared, summary.rect, job_);
+  };
+  std::vector<bool> has_all_links(part.entries.size());
+  for (size_t i = 0; i < part.entries.size(); ++i) {
+    has_all_links[i] =
+        part.entries[i].closed && (!needs_.neighbours || sees_all_within(i, job_.squared_radius));
+  }
+  settle_links(part, has_all_links);
+
+  MeasuredPart rest{.halo = std::move(part.halo)};
+  std::vector<uint32_t> number(part.entries.size(), no_patch);
+  for (size_t i = 0; i < part.entries.size(); ++i) {
     auto& [facts, closed] = part.entries[i];
-    if (!closed) {
-      unfinished.push_back(i);
+    const Nearest nearest = needs_.nearest ? part.nearest[i] : Nearest();
+    if (has_all_links[i] && (!needs_.nearest || sees_all_within(i, nearest.rank))) {
+      facts.box = job_.box_of_whole(facts);
+      measures_.finish(part.states, i, {*closed, facts, nearest}, rows_);
       continue;
     }
-    if (context.circles_the_globe(facts)) {
-      facts.box = {context.frame.bounds.col, facts.box.row, context.frame.bounds.cols,
-                   facts.box.rows};
+    number[i] = rest.entries.size();
+    rest.entries.push_back(part.entries[i]);
+    if (needs_.nearest) rest.nearest.push_back(nearest);
+  }
+  rest.halo.renumber(number);
+  rest.states = measures_.blank_states(rest.entries.size());
+  measures_.for_each([&](const Measure& measure, size_t column) {
+    for (size_t i = 0; i < number.size(); ++i) {
+      if (number[i] == no_patch) continue;
+      measure.keep({*rest.states[column], number[i]}, {*part.states[column], i}, summary.rect);
     }
-    measures_.finish(part.states, i, {*closed, facts}, rows_);
-  }
-  summary.measured = nullptr;
-  if (unfinished.empty()) return;
-
-  MeasuredPart rest{.states = measures_.blank_states(unfinished.size())};
-  for (const uint32_t old : unfinished) {
-    measures_.for_each([&](const Measure& measure, size_t i) {
-      measure.combine({*rest.states[i], rest.entries.size()}, {*part.states[i], old}, 0);
-    });
-    rest.entries.push_back(part.entries[old]);
-  }
-  summary.measured = std::make_shared<const MeasuredPart>(std::move(rest));
+  });
+  const bool is_empty = rest.entries.empty() && rest.halo.empty();
+  summary.measured = is_empty ? nullptr : std::make_shared<const MeasuredPart>(std::move(rest));
 }
 
 }  // namespace patchcensus

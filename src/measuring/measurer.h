@@ -1,7 +1,15 @@
 // Keeps a job's measures in step with labeling and merging.
 //
-// Each tile and each merge takes the same three steps. It gathers the pieces of each patch into one
-// entry, it turns the entries of closed patches into rows, and it leaves the rest with the summary.
+// Each tile and each merge takes the same steps. It gathers the pieces of each patch into one
+// entry, compares neighbours if a measure needs that, turns the entries that are finished into rows,
+// and leaves the rest with the summary.
+//
+// A patch is finished once it is closed and nothing outside the rectangle is near enough to matter.
+// So a patch may wait beyond its last merge, but only if it lies near a rim.
+//
+// A measure that needs whole patches takes two passes. The first only scouts: it finds the facts of
+// the patches that cross seams. In the second, each tile is told those, so pieces have their final
+// names from the start.
 #pragma once
 
 #include "label/scan.h"
@@ -14,25 +22,41 @@ struct LabeledTile {
   const Cells& cells;
   const Scan& scan;
   std::span<const Patch> closed;
+  std::span<const PatchFacts> rim;  // In a second pass: of the whole of each open patch.
 };
 
 // For one thread. Both methods set the `measured` of the new summary, and append to `rows`.
 class Measurer {
  public:
   // Requires: both outlive it.
-  Measurer(const MeasureSet& measures, MeasuredRows& rows) : measures_(measures), rows_(rows) {}
+  Measurer(const MeasureSet& measures, MeasuredRows& rows)
+      : measures_(measures), needs_(measures.needs()), job_(measures.context()), rows_(rows) {}
 
-  void measure_tile(const LabeledTile& tile, Summary& summary) const;
+  [[nodiscard]] Result<> measure_tile(const LabeledTile& tile, Summary& summary) const;
 
   // `halves` are the two summaries that were joined, or at the antimeridian the one. `closed` are
   // the patches that their merge closed.
-  void merge(std::span<const Summary* const> halves, std::span<const Patch> closed,
-             Joined& joined) const;
+  [[nodiscard]] Result<> merge(std::span<const Summary* const> halves,
+                               std::span<const Patch> closed, Joined& joined) const;
 
  private:
-  void settle(MeasuredPart part, Summary& summary) const;
+  // The name of the patch that a piece belongs to, and how far east it lies in that patch.
+  struct Placement {
+    Place patch = 0;
+    int64_t shift_cols = 0;
+  };
+
+  [[nodiscard]] std::vector<Placement> place_entries(std::span<const Summary* const> halves,
+                                                     std::span<const Patch> closed,
+                                                     const Joined& joined) const;
+  std::vector<uint32_t> make_entries(const std::vector<Placement>& placements,
+                                     MeasuredPart& part) const;
+  void settle_links(MeasuredPart& part, const std::vector<bool>& has_all_links) const;
+  void settle(MeasuredPart part, bool is_last, Summary& summary) const;
 
   const MeasureSet& measures_;
+  const MeasureNeeds& needs_;
+  const MeasureContext& job_;
   MeasuredRows& rows_;
 };
 

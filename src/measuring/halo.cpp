@@ -1,0 +1,196 @@
+#include "measuring/halo.h"
+
+namespace patchcensus {
+namespace {
+
+void for_each_run(Halo& halo, auto visit) {
+  for (auto& [code, band] : halo.bands) std::ranges::for_each(band, visit);
+  for (auto& [code, sides] : halo.outermost) {
+    for (LabelledRuns& side : sides) std::ranges::for_each(side, visit);
+  }
+}
+
+Rect rect_of(const CellRun& run) {
+  return {run.col, run.row, run.length(), 1};
+}
+
+// Both are in row-major order, and stay so.
+void merge_into(LabelledRuns& runs, const LabelledRuns& more) {
+  const auto middle = runs.insert(runs.end(), more.begin(), more.end());
+  std::ranges::inplace_merge(runs, middle, {},
+                             [](const CellRun& run) { return std::pair{run.row, run.col}; });
+}
+
+// Paints the runs over each other, so that in each column the last one shows.
+LabelledRuns last_in_each_column(auto begin, auto end, const Rect& tile) {
+  std::vector<const LabelledRun*> shown(tile.cols);
+  for (auto run = begin; run != end; ++run) {
+    std::fill_n(&shown[run->col - tile.col], run->length(), &*run);
+  }
+  LabelledRuns visible;
+  for (int32_t x = 0; x < tile.cols; ++x) {
+    if (shown[x] == nullptr) continue;
+    const auto col = static_cast<int32_t>(tile.col + x);
+    if (x == 0 || shown[x] != shown[x - 1]) visible.emplace_back(*shown[x]).col = col;
+    visible.back().end_col = col + 1;
+  }
+  return visible;
+}
+
+std::array<LabelledRuns, 4> outermost_of(const LabelledRuns& runs, const Rect& tile) {
+  std::array<LabelledRuns, 4> sides;
+  sides[north] = last_in_each_column(runs.rbegin(), runs.rend(), tile);
+  sides[south] = last_in_each_column(runs.begin(), runs.end(), tile);
+  for (size_t i = 0; i < runs.size(); ++i) {
+    const LabelledRun& run = runs[i];
+    if (i == 0 || runs[i - 1].row != run.row) sides[west].emplace_back(run).end_col = run.col + 1;
+    if (i + 1 == runs.size() || runs[i + 1].row != run.row) {
+      sides[east].emplace_back(run).col = run.end_col - 1;
+    }
+  }
+  return sides;
+}
+
+// All of `front`, and what it does not hide of `back`.
+LabelledRuns overlay(const LabelledRuns& front, const LabelledRuns& back, Side side) {
+  const bool upright = is_upright(side);
+  const auto start = [&](const CellRun& run) { return upright ? run.row : run.col; };
+  const auto end = [&](const CellRun& run) { return upright ? run.row + 1 : run.end_col; };
+  LabelledRuns both;
+  both.reserve(front.size() + back.size());
+  auto next = front.begin();
+  for (const LabelledRun& run : back) {
+    for (int32_t at = start(run); at < end(run);) {
+      while (next != front.end() && end(*next) <= at) both.push_back(*next++);
+      if (next != front.end() && start(*next) <= at) {
+        at = end(*next);
+        continue;
+      }
+      const int32_t until = next == front.end() ? end(run) : std::min(end(run), start(*next));
+      both.push_back(run);
+      if (!upright) static_cast<CellRun&>(both.back()) = {run.row, at, until};
+      at = until;
+    }
+  }
+  both.insert(both.end(), next, front.end());
+  return both;
+}
+
+}  // namespace
+
+void Halo::renumber(std::span<const uint32_t> number_of_entry) {
+  for_each_run(*this, [&](LabelledRun& run) {
+    if (run.entry != no_patch) run.entry = number_of_entry[run.entry];
+  });
+  for (Link& link : links) link = {number_of_entry[link.low], number_of_entry[link.high], link.squared};
+}
+
+bool is_out_of_reach(const Rect& box, double squared, const Rect& rect, const MeasureContext& job) {
+  const Rect reach = job.ruler.reach(box, squared);
+  const Rect within = intersect(reach, job.frame.bounds);
+  return rect.contains(within) && (!job.frame.wraps || within.cols == reach.cols);
+}
+
+Result<Halo> NeighbourSearch::search_tile(std::map<Code, LabelledRuns> runs,
+                                          const Rect& tile) const {
+  const auto is_compared_with_others = [&](Code code) {
+    return needs_.similar_classes &&
+           std::ranges::any_of(job_.options.similarity, [&](const auto& weight) {
+             return weight.first.first == code || weight.first.second == code;
+           });
+  };
+  Halo halo;
+  for (auto& [code, of_class] : runs) {
+    if (needs_.nearest) {
+      improve(of_class, of_class);
+      halo.outermost[code] = outermost_of(of_class, tile);
+    }
+    if (needs_.neighbours) merge_into(halo.bands[is_compared_with_others(code) ? no_data : code], of_class);
+  }
+  LinkSet links;
+  for (const auto& [code, band] : halo.bands) TRY(links.add_between(band, job_));
+  halo.links = links.take();
+  trim(halo, tile);
+  return halo;
+}
+
+Result<Halo> NeighbourSearch::search_seam(Halo first, Halo second, const Rect& first_rect,
+                                          const Rect& rect) const {
+  const bool beside = first_rect.cols < rect.cols;
+  TRY_ASSIGN(first.links, search_across(first, second, beside ? east : south,
+                                        beside ? first_rect.end_col() : first_rect.end_row()));
+  for (const auto& [code, band] : second.bands) merge_into(first.bands[code], band);
+  for (const auto& [code, others] : second.outermost) {
+    auto& sides = first.outermost[code];
+    for (const Side side : {north, west}) sides[side] = overlay(sides[side], others[side], side);
+    for (const Side side : {south, east}) sides[side] = overlay(others[side], sides[side], side);
+  }
+  trim(first, rect);
+  return first;
+}
+
+Result<Halo> NeighbourSearch::search_antimeridian(const Halo& whole) const {
+  Halo turned = whole;
+  for_each_run(turned, [turn = static_cast<int32_t>(job_.frame.bounds.cols)](CellRun& run) {
+    run = {run.row, run.col - turn, run.end_col - turn};
+  });
+  TRY_ASSIGN(auto links, search_across(turned, whole, east, 0));
+  return Halo{.links = std::move(links)};
+}
+
+// `side` is the first's, and lies on the line `seam`. It returns all links, old and new.
+Result<std::vector<Link>> NeighbourSearch::search_across(const Halo& first, const Halo& second,
+                                                         Side side, int64_t seam) const {
+  for (const auto& [code, sides] : first.outermost) {
+    if (!second.outermost.contains(code)) continue;
+    const LabelledRuns& facing = second.outermost.at(code)[side == east ? west : north];
+    improve(sides[side], facing);
+    improve(facing, sides[side]);
+  }
+  const auto near_the_seam = [&](const LabelledRuns& band) {
+    LabelledRuns near;
+    std::ranges::copy_if(band, std::back_inserter(near), [&](const LabelledRun& run) {
+      const Rect reach = job_.ruler.reach(rect_of(run), job_.squared_radius);
+      return side == east ? reach.col < seam && seam < reach.end_col()
+                          : reach.row < seam && seam < reach.end_row();
+    });
+    return near;
+  };
+  LinkSet links;
+  for (const Halo* half : {&first, &second}) {
+    for (const Link& link : half->links) links.add(link.low, link.high, link.squared);
+  }
+  for (const auto& [code, band] : first.bands) {
+    if (!second.bands.contains(code)) continue;
+    LabelledRuns near = near_the_seam(band);
+    merge_into(near, near_the_seam(second.bands.at(code)));
+    TRY(links.add_between(near, job_));
+  }
+  return links.take();
+}
+
+void NeighbourSearch::improve(const LabelledRuns& from, const LabelledRuns& to) const {
+  const RunTree tree(to, job_.ruler);
+  for (const LabelledRun& run : from) {
+    if (run.entry != no_patch) tree.improve(run, nearest_[run.entry]);
+  }
+}
+
+// Drops what no patch outside `rect` can see.
+void NeighbourSearch::trim(Halo& halo, const Rect& rect) const {
+  for (auto& [code, band] : halo.bands) {
+    std::erase_if(band, [&](const LabelledRun& run) {
+      return is_out_of_reach(rect_of(run), job_.squared_radius, rect, job_);
+    });
+    band.shrink_to_fit();
+  }
+  std::erase_if(halo.bands, [](const auto& entry) { return entry.second.empty(); });
+  for (auto& [code, sides] : halo.outermost) {
+    for (const Side side : all_sides) {
+      if (!is_seam(side, rect, job_.frame)) sides[side] = LabelledRuns();
+    }
+  }
+  if (rect == job_.frame.bounds && !job_.frame.wraps) halo.outermost.clear();
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,82 @@
+// docs/internals/formats.md gives the layout.
+#include "base/fields.h"
+#include "grid/grid_bytes.h"
+#include "measuring/halo.h"
+#include "merge/squeezed.h"
+
+namespace patchcensus {
+namespace {
+
+// Each run is told by how it differs from the one before, which is often of the same patch.
+void write_runs(Writer& out, const LabelledRuns& runs) {
+  Writer places;
+  Writer patches;
+  LabelledRun last;
+  for (const LabelledRun& run : runs) {
+    places.signed_number(run.row - last.row);
+    places.signed_number(run.col - last.col);
+    places.number(run.length());
+    patches.signed_number(static_cast<int32_t>(run.entry - last.entry));
+    patches.signed_number(row_of(run.patch) - row_of(last.patch));
+    patches.signed_number(col_of(run.patch) - col_of(last.patch));
+    last = run;
+  }
+  write_squeezed(out, places.take());
+  write_squeezed(out, patches.take());
+}
+
+LabelledRuns read_runs(Reader& in, const Rect& rect, size_t entries) {
+  const std::array bytes{read_squeezed(in), read_squeezed(in)};
+  Reader places(bytes[0]);
+  Reader patches(bytes[1]);
+  const auto step = [](Reader& from, uint32_t last) {
+    return static_cast<int32_t>(last + static_cast<uint32_t>(from.signed_number()));
+  };
+  LabelledRuns runs;
+  for (LabelledRun run; !places.at_end() && in.ok(); runs.push_back(run)) {
+    run.row = step(places, run.row);
+    run.col = step(places, run.col);
+    const auto length = static_cast<int64_t>(places.number_up_to(rect.cols));
+    run.end_col = static_cast<int32_t>(run.col + length);
+    run.entry = step(patches, run.entry);
+    const int32_t row = step(patches, row_of(run.patch));
+    run.patch = place_of(step(patches, col_of(run.patch)), row);
+    in.require(length > 0 && rect.contains({run.col, run.row, length, 1}) &&
+               (run.entry < entries || run.entry == no_patch));
+  }
+  in.require(places.finished() && patches.finished());
+  return runs;
+}
+
+}  // namespace
+
+void write(Writer& out, const Halo& halo) {
+  out.number(halo.bands.size());
+  for (const auto& [code, band] : halo.bands) {
+    write_code(out, code);
+    write_runs(out, band);
+  }
+  write_fields(out, halo.links);
+  out.number(halo.outermost.size());
+  for (const auto& [code, sides] : halo.outermost) {
+    write_code(out, code);
+    for (const LabelledRuns& side : sides) write_runs(out, side);
+  }
+}
+
+Halo read_halo(Reader& in, const Rect& rect, size_t entries) {
+  Halo halo;
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    LabelledRuns& band = halo.bands[read_code(in)];
+    band = read_runs(in, rect, entries);
+    in.require(std::ranges::count(band, no_patch, &LabelledRun::entry) == 0);
+  }
+  read_fields(in, halo.links);
+  for (const Link& link : halo.links) in.require(link.low < link.high && link.high < entries);
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    for (LabelledRuns& side : halo.outermost[read_code(in)]) side = read_runs(in, rect, entries);
+  }
+  return halo;
+}
+
+}  // namespace patchcensus

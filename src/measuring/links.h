@@ -1,0 +1,33 @@
+// The pairs of patches that lie within a radius of each other.
+#pragma once
+
+#include "measuring/run_tree.h"
+
+namespace patchcensus {
+
+struct Link {
+  uint32_t low = 0;  // Two entries of a MeasuredPart.
+  uint32_t high = 0;
+  double squared = 0;  // The least distance between them that has been seen so far.
+
+  auto fields() { return std::tie(low, high, squared); }
+};
+
+// Keeps the shortest link between each two patches.
+class LinkSet {
+ public:
+  void add(uint32_t a, uint32_t b, double squared);
+
+  // Adds those between these runs that are no longer than the job's radius. It fails if there are
+  // too many to hold. Requires: the runs are in row-major order.
+  [[nodiscard]] Result<> add_between(const LabelledRuns& runs, const MeasureContext& job);
+
+  // In no particular order.
+  [[nodiscard]] std::vector<Link> take();
+
+ private:
+  std::vector<Link> slots_;  // A hash table with linear probing. A free slot has no `high`.
+  size_t count_ = 0;
+};
+
+}  // namespace patchcensus

@@ -1,0 +1,108 @@
+// CONTIG: how many of the eight cells round each of a patch's cells are in the patch too. A face
+// counts twice and a corner once. The perimeter tells the faces, so only corners are counted here.
+//
+//     F .     Under 8-way connectivity, cells of one class that share a corner are in one patch.
+//     . F     Under 4-way, these two are only if they join somewhere else. So each notes that loose
+//             corner in its patch, and the corner counts once one patch has noted it twice.
+#include "metrics/measure_of.h"
+
+namespace patchcensus {
+namespace {
+
+struct Contiguity {
+  const MeasureContext& job;
+
+  struct State {
+    uint64_t corners = 0;
+    std::vector<Place> loose;  // Ascending.
+
+    auto fields() { return std::tie(corners, loose); }
+  };
+
+  // Both sides of the antimeridian give a corner the same name.
+  [[nodiscard]] int64_t line_at(int64_t col) const {
+    return job.frame.wraps && col == job.frame.bounds.cols ? 0 : col;
+  }
+
+  static void pair_up(State& state) {
+    std::ranges::sort(state.loose);
+    size_t kept = 0;
+    for (const Place corner : state.loose) {
+      if (kept > 0 && state.loose[kept - 1] == corner) {
+        --kept;
+        ++state.corners;
+      } else {
+        state.loose[kept++] = corner;
+      }
+    }
+    state.loose.resize(kept);
+  }
+
+  // A corner is counted by the lower of its two cells.
+  [[nodiscard]] State of(const PatchPiece& piece) const {
+    const uint8_t own = piece.byte();
+    const auto like_cells = [&](int64_t row, int64_t col, int64_t cols) {
+      return std::ranges::count(piece.bytes(row, col, col + cols), own);
+    };
+    State state;
+    const auto check_corner = [&](int64_t row, int64_t col, int64_t down, int64_t across) {
+      if (like_cells(row + down, col + across, 1) == 0) return;
+      if (like_cells(row + down, col, 1) + like_cells(row, col + across, 1) > 0) return;
+      state.loose.push_back(place_of(line_at(col + (across + 1) / 2), row + (down + 1) / 2));
+      if (down < 0) --state.corners;
+    };
+    for (const CellRun& run : piece.runs) {
+      state.corners += like_cells(run.row - 1, run.col - 1, run.length()) +
+                       like_cells(run.row - 1, run.col + 1, run.length());
+      if (job.frame.rule == Connectivity::eight) continue;
+      for (const int64_t down : {-1, 1}) {
+        check_corner(run.row, run.col, down, -1);
+        check_corner(run.row, run.end_col - 1, down, 1);
+      }
+    }
+    pair_up(state);
+    return state;
+  }
+
+  static State plainly(const PlainPatch& patch) {
+    State state;
+    for (const auto [col, row] : patch.cells) {
+      for (const int64_t across : {-1, 1}) state.corners += patch.holds(col + across, row - 1);
+    }
+    return state;
+  }
+
+  static void combine(State& state, const State& more) {
+    state.corners += more.corners;
+    state.loose.insert(state.loose.end(), more.loose.begin(), more.loose.end());
+    pair_up(state);
+  }
+
+  // A corner inside the rectangle that is still loose has another patch on its other side.
+  void forget(State& state, const Rect& rect) const {
+    std::erase_if(state.loose, [&](Place corner) {
+      return row_of(corner) != rect.row && row_of(corner) != rect.end_row() &&
+             col_of(corner) != rect.col && col_of(corner) != line_at(rect.end_col());
+    });
+  }
+
+  static void finish(const State& state, const FinishedPatch& patch, std::span<double> values) {
+    const uint64_t like_faces = 4 * patch.sums.area_cells - patch.sums.perimeter_faces;
+    values[0] = static_cast<double>(like_faces + state.corners) /
+                static_cast<double>(6 * patch.sums.area_cells);
+  }
+};
+
+}  // namespace
+
+std::vector<MeasureKind> contig_measures() {
+  return {{.name = "contig",
+           .title = "contiguity",
+           .definition = "the share of a patch's cells' neighbours that are in it, with those "
+                         "across a face counted twice",
+           .needs = {.cells = true, .margin = true},
+           .four_way_needs = {.whole_patches = true},
+           .make = make_measure<Contiguity>}};
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,208 @@
+// GYRATE: the mean distance from a patch's cells to its centre.
+//
+// No sum of powers gives a mean distance. So the first pass finds the centre, and the second visits
+// every cell again. FRAGSTATS's centre is where the two lines that halve the area cross, although
+// its manual speaks of the centroid, which is what landscapemetrics uses.
+#include "metrics/measure_of.h"
+
+namespace patchcensus {
+namespace {
+
+// A patch's size in each column, or in each row, as the places at which that size changes.
+struct Step {
+  int64_t at = 0;
+  Int128 change = 0;
+
+  auto fields() { return std::tie(at, change); }
+};
+using Steps = std::vector<Step>;
+
+// Leaves one step at each place, and none that changes nothing. Requires: they are in order.
+void tidy(Steps& steps) {
+  size_t kept = 0;
+  for (const Step step : steps) {
+    if (kept > 0 && steps[kept - 1].at == step.at) {
+      steps[kept - 1].change += step.change;
+    } else {
+      steps[kept++] = step;
+    }
+    if (steps[kept - 1].change == 0) --kept;
+  }
+  steps.resize(kept);
+}
+
+// Calls visit(from, to, size of each column) for the stretches between the steps.
+void for_each_stretch(const Steps& steps, auto visit) {
+  Int128 level = 0;
+  for (size_t i = 0; i + 1 < steps.size(); ++i) {
+    level += steps[i].change;
+    visit(steps[i].at, steps[i + 1].at, static_cast<Uint128>(level));
+  }
+}
+
+double halving_line(const Steps& steps, Uint128 size) {
+  double line = 0;
+  Uint128 before = 0;
+  for_each_stretch(steps, [&](int64_t from, int64_t to, Uint128 level) {
+    if (2 * before < size) {
+      line = static_cast<double>(from) +
+             static_cast<double>(size - 2 * before) / static_cast<double>(2 * level);
+    }
+    before += level * (to - from);
+  });
+  return line;
+}
+
+double mean_line(const Steps& steps, Uint128 size) {
+  Uint128 sum = 0;
+  for_each_stretch(
+      steps, [&](int64_t from, int64_t to, Uint128 level) { sum += level * (to - from) * (from + to); });
+  return static_cast<double>(sum) / static_cast<double>(2 * size);
+}
+
+struct Centre {
+  const MeasureContext& job;
+
+  struct State {
+    Steps cols;
+    Steps rows;
+
+    auto fields() { return std::tie(cols, rows); }
+  };
+
+  [[nodiscard]] State of(const PatchPiece& piece) const {
+    const Rect& box = piece.box;
+    State state{Steps(box.cols + 1), Steps(box.rows + 1)};
+    for (int64_t i = 0; i <= box.cols; ++i) state.cols[i].at = box.col + i;
+    for (int64_t i = 0; i <= box.rows; ++i) state.rows[i].at = box.row + i;
+    for (const CellRun& run : piece.runs) {
+      const Int128 size = job.size_of_cell(run.row);
+      state.cols[run.col - box.col].change += size;
+      state.cols[run.end_col - box.col].change -= size;
+      state.rows[run.row - box.row].change += size * run.length();
+      state.rows[run.row + 1 - box.row].change -= size * run.length();
+    }
+    tidy(state.cols);
+    tidy(state.rows);
+    return state;
+  }
+
+  [[nodiscard]] State plainly(const PlainPatch& patch) const {
+    const auto steps_by = [&](int64_t PlainPatch::Cell::*axis) {
+      std::map<int64_t, Int128> changes;
+      for (const PlainPatch::Cell& cell : patch.cells) {
+        changes[cell.*axis] += job.size_of_cell(cell.row);
+        changes[cell.*axis + 1] -= job.size_of_cell(cell.row);
+      }
+      Steps steps;
+      for (const auto& [at, change] : changes) {
+        if (change != 0) steps.push_back({at, change});
+      }
+      return steps;
+    };
+    return {steps_by(&PlainPatch::Cell::col), steps_by(&PlainPatch::Cell::row)};
+  }
+
+  static void combine(State& state, const State& more) {
+    for (const auto axis : {&State::cols, &State::rows}) {
+      Steps both((state.*axis).size() + (more.*axis).size());
+      std::ranges::merge(state.*axis, more.*axis, both.begin(), {}, &Step::at, &Step::at);
+      tidy(both);
+      state.*axis = std::move(both);
+    }
+  }
+
+  static void shift(State& state, int64_t cols) {
+    for (Step& step : state.cols) step.at += cols;
+  }
+
+  void finish(const State& state, const FinishedPatch& patch, std::span<double> centre) const {
+    if (job.circles_the_globe(patch.facts)) return;
+    const auto line = job.sizes.follows_fragstats() ? halving_line : mean_line;
+    centre[0] = line(state.cols, patch.facts.size);
+    centre[1] = line(state.rows, patch.facts.size);
+  }
+};
+
+constexpr double length_scale = 0x1p30;
+
+struct Gyration {
+  const MeasureContext& job;
+
+  // Of each cell's size times its distance.
+  struct State {
+    WideSum sum;
+
+    auto fields() { return std::tie(sum.low, sum.high); }
+  };
+
+  [[nodiscard]] double along(int64_t col, const PatchFacts& patch) const {
+    if (col < patch.box.col) col += job.frame.bounds.cols;  // Beyond the antimeridian.
+    return job.ruler.along(static_cast<double>(col) + 0.5 - patch.centre[0]);
+  }
+  [[nodiscard]] Ruler::Rows rows_to_centre(int64_t row, const PatchFacts& patch) const {
+    return job.ruler.between(static_cast<double>(row) + 0.5, patch.centre[1]);
+  }
+  [[nodiscard]] int64_t distance(const Ruler::Rows& rows, double cols) const {
+    const double length = job.ruler.length(rows.across + rows.scale * cols);
+    return static_cast<int64_t>(length * length_scale + 0.5);  // NOLINT(*-incorrect-roundings)
+  }
+
+  [[nodiscard]] State of(const PatchPiece& piece) const {
+    State state;
+    if (job.circles_the_globe(piece.patch)) return state;
+    thread_local std::vector<double> alongs;
+    alongs.resize(piece.box.cols);
+    for (int64_t i = 0; i < piece.box.cols; ++i) alongs[i] = along(piece.box.col + i, piece.patch);
+    for (auto run = piece.runs.begin(); run != piece.runs.end();) {
+      const int64_t row = run->row;
+      const Ruler::Rows rows = rows_to_centre(row, piece.patch);
+      Int128 sum = 0;
+      for (; run != piece.runs.end() && run->row == row; ++run) {
+        for (const double cols : std::span(alongs).subspan(run->col - piece.box.col, run->length())) {
+          sum += distance(rows, cols);
+        }
+      }
+      state.sum.add_product(sum, job.size_of_cell(row));
+    }
+    return state;
+  }
+
+  [[nodiscard]] State plainly(const PlainPatch& patch) const {
+    State state;
+    if (job.circles_the_globe(patch.facts)) return state;
+    for (const auto [col, row] : patch.cells) {
+      state.sum.add_product(distance(rows_to_centre(row, patch.facts), along(col, patch.facts)),
+                            job.size_of_cell(row));
+    }
+    return state;
+  }
+
+  static void combine(State& state, const State& more) { state.sum += more.sum; }
+
+  void finish(const State& state, const FinishedPatch& patch, std::span<double> values) const {
+    if (job.circles_the_globe(patch.facts)) return;
+    if (patch.sums.area_cells == 1 && job.sizes.follows_fragstats()) {
+      values[0] = std::sqrt(10'000 * area_ha(job.sizes.cell(), patch.sums)) / 2;
+      return;
+    }
+    values[0] = to_double(state.sum) / static_cast<double>(patch.facts.size) / length_scale *
+                job.ruler.unit_m();
+  }
+};
+
+}  // namespace
+
+std::vector<MeasureKind> gyrate_measures() {
+  return {{.name = "gyrate",
+           .unit = "m",
+           .title = "radius of gyration",
+           .definition = "the mean distance from a patch's cells to its centre",
+           .why_null = "they go all the way round the Earth",
+           .needs_metres = true,
+           .needs = {.cells = true, .whole_patches = true},
+           .make = make_measure<Gyration>,
+           .make_centre_finder = make_measure<Centre>}};
+}
+
+}  // namespace patchcensus
