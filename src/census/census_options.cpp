@@ -78,6 +78,18 @@ std::vector<Option> metric_options() {
            "Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1.",
        .store = [](const Json& v,
                    Job& job) { job.metric_options.contrast = pair_weights_from(v); }},
+      {.name = "radius",
+       .type = distance(),
+       .help = "How far prox, simi and connect look, in cells or with a unit: 10, 500m, 2km.",
+       .store =
+           [](const Json& v, Job& job) {
+             job.metric_options.radius_cells = distance_from(v).cells;
+             job.metric_options.radius_m = distance_from(v).metres;
+           }},
+      {.name = "similarity",
+       .type = pair_weights(),
+       .help = "Weights of pairs of classes, for simi: 10:20=0.5. Other pairs weigh 0.",
+       .store = [](const Json& v, Job& job) { job.metric_options.similarity = pair_weights_from(v); }},
       {.name = "max_classes",
        .type = whole_number(1, INT32_MAX),
        .help = "The number of possible classes, for rpr.",

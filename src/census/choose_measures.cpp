@@ -14,7 +14,7 @@ class Chooser {
   // Null if the measure is left out.
   Result<MeasureChoice::Item*> include(size_t measure, bool is_named) {
     const MeasureKind& kind = all_measures()[measure];
-    if (has_its_option(kind, job_)) return &choice.include(measure);
+    if (has_its_option(kind, job_)) return &choice.include(measure, job_.connectivity);
     const std::string flag = flag_named(kind.option);
     if (is_named) return fail(Problem::bad_input, "The metric {} needs {}.", kind.name, flag);
     std::string warning = fmt::format("There is no {}, because it needs {}.", kind.name, flag);

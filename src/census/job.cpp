@@ -32,6 +32,34 @@ Result<> check_labels(const Job& job, const MapInfo& map) {
               max_labelled_blocks, labelled_block_side, blocks);
 }
 
+// The time for each cell grows with the square of the radius, and each rim's halo with the radius.
+Result<> check_radius(const Job& job, const MapInfo& map) {
+  const MetricOptions& options = job.metric_options;
+  if (options.radius_cells > 0 && map.cell.varies_by_row()) {
+    return fail(Problem::bad_input,
+                "The cells of a longitude/latitude map differ in size; give --radius in metres, "
+                "such as 500m.");
+  }
+  if (options.radius_m > 0 && !map.cell.gives_metres()) {
+    return fail(Problem::bad_input, "This map's cells cannot be measured; give --radius in cells.");
+  }
+  const MeasureSet measures = job.measure_set(map);
+  const MeasureContext& context = measures.context();
+  const Rect& bounds = context.frame.bounds;
+  const double most_cells = std::floor(
+      std::clamp(std::sqrt(1e13 / static_cast<double>(bounds.cell_count())), 100.0, 300.0));
+  const int64_t row = bounds.row + bounds.rows / 2;
+  const Ruler::Rows down = context.ruler.between(static_cast<double>(row), static_cast<double>(row + 1));
+  const double side_m = context.ruler.metres(std::min(down.across, context.ruler.squared(row, row, 1)));
+  const double most_m = most_cells * side_m;
+  if (options.radius_in_metres(context.sizes.cell()) <= most_m * (1 + 1e-9)) return {};
+  return fail(Problem::bad_input,
+              "That radius would cost too much; on this landscape, --radius may be at most {}.",
+              options.radius_m > 0 && most_m >= 1
+                  ? fmt::format("{:.0f}m", std::floor(most_m * (1 + 1e-9)))
+                  : fmt::format("{:.0f}", std::floor(most_m * (1 + 1e-9) / context.sizes.cell().width_m)));
+}
+
 }  // namespace
 
 void PatchFilter::make_gaps(const PatchBatch& batch, const CellSize& cell,
@@ -41,6 +69,25 @@ void PatchFilter::make_gaps(const PatchBatch& batch, const CellSize& cell,
   for (size_t i = 0; i < batch.size; ++i) {
     if (keeps_size(batch.at(i), cell)) cells[i] = batch.cells[i];
   }
+}
+
+bool Job::has_ids() const {
+  return labels || std::ranges::any_of(measures.items, [](const MeasureChoice::Item& item) {
+           return item.in_table && all_measures()[item.measure].needs.nearest;
+         });
+}
+
+Job Job::for_scouting() const {
+  return {.connectivity = connectivity,
+          .reclass = reclass,
+          .window = window,
+          .metric_options = {.convention = metric_options.convention},
+          .tile = tile,
+          .labels = labels,
+          .measures = measures.for_scouting(),
+          .region_field = region_field,
+          .grid = grid,
+          .extent = extent};
 }
 
 std::vector<size_t> Job::median_measures() const {
@@ -78,6 +125,7 @@ Result<> check_job(const Job& job, const MapInfo& map) {
                 map.cell.varies_by_row() ? "On a longitude/latitude map" : "For these metrics",
                 max_median_cells);
   }
+  if (job.measures.needs.neighbours) TRY(check_radius(job, map));
   TRY(check_region_options(job, map));
   return job.labels ? check_labels(job, map) : Result<>();
 }

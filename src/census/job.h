@@ -79,6 +79,7 @@ struct Job {
   }
 
   [[nodiscard]] bool has_regions() const { return grid || !region_field.empty(); }
+  [[nodiscard]] bool has_ids() const;  // Whether its patch table has a column of them.
   [[nodiscard]] bool uses_index() const {
     return !tile && edge_depth == 0 && !measures.needs.cells;
   }
@@ -97,11 +98,18 @@ struct Job {
     return {map.cell, window.value_or(map.rect()).cell_count(), metric_options.convention};
   }
   // Requires: the job and the map outlive it.
-  [[nodiscard]] MeasureSet measure_set(const MapInfo& map) const {
-    return {measures, {map, frame(map), size_metrics(map), metric_options}};
+  [[nodiscard]] MeasureSet measure_set(const MapInfo& map, const Frame& of) const {
+    return {measures, {map, of, size_metrics(map), metric_options}};
   }
+  [[nodiscard]] MeasureSet measure_set(const MapInfo& map) const {
+    return measure_set(map, frame(map));
+  }
+
+  // Its first pass, if its measures need whole patches. That pass reports nothing.
+  [[nodiscard]] Job for_scouting() const;
+
   [[nodiscard]] TableForm table_form(const MapInfo& map) const {
-    return {map.cell,      edge_depth > 0, labels ? map.shape.cols : 0, has_regions(), geoparquet,
+    return {map.cell,      edge_depth > 0, has_ids() ? map.shape.cols : 0, has_regions(), geoparquet,
             map.transform, map.crs_wkt,    measures.table_columns()};
   }
   [[nodiscard]] std::vector<size_t> median_measures() const;

@@ -37,8 +37,11 @@ std::vector<PlacedPolygon> RegionSummarizer::placed_polygons_near(
 }
 
 Result<RegionSummary> RegionSummarizer::summarize(const Rect& rect,
-                                                  std::span<const PlacedPolygon> placed_polygons) {
-  if (const auto halves = halve(rect, step_); halves && !placed_polygons.empty()) {
+                                                  std::span<const PlacedPolygon> placed_polygons, std::map<uint32_t, std::vector<PatchFacts>> rims) {
+  // Facts are handed down to the whole of a leaf, so a job of two passes does not halve it here.
+  const bool is_scouting = job_.measures.is_scouting;
+  const bool has_one_pass = !is_scouting && !job_.measures.needs.whole_patches;
+  if (const auto halves = halve(rect, step_); halves && has_one_pass && !placed_polygons.empty()) {
     TRY_ASSIGN(auto first,
                summarize(halves->first, placed_polygons_near(halves->first, placed_polygons)));
     TRY_ASSIGN(auto second,
@@ -50,9 +53,10 @@ Result<RegionSummary> RegionSummarizer::summarize(const Rect& rect,
     const uint32_t region = begin->region;
     const auto end =
         std::ranges::upper_bound(begin, placed_polygons.end(), region, {}, &PlacedPolygon::region);
-    TRY_ASSIGN(OpenRegion part, summarize_region(region, rect, {begin, end}));
+    const std::span own(std::exchange(begin, end), end);
+    if (is_scouting && rect.contains(set_.box_of(region))) continue;
+    TRY_ASSIGN(OpenRegion part, summarize_region(region, rect, own, std::move(rims[region])));
     TRY(file(std::move(part), all));
-    begin = end;
   }
   if (hooks_.progress) hooks_.progress(rect.cell_count());
   return all;
@@ -64,13 +68,13 @@ Summarizer RegionSummarizer::summarizer_for(uint32_t region, const CellSource& s
 }
 
 Result<OpenRegion> RegionSummarizer::summarize_region(
-    uint32_t region, const Rect& rect, std::span<const PlacedPolygon> own_placed_polygons) {
+    uint32_t region, const Rect& rect, std::span<const PlacedPolygon> own_placed_polygons, std::vector<PatchFacts> rim) {
   const Rect part = intersect(rect, set_.box_of(region));
   const Mask mask(set_, own_placed_polygons,
                   job_.frame(source_.info(), set_.box_of(region)).neighbourhood_of(part));
   const MaskedSource masked(source_, mask);
   Summarizer summarizer = summarizer_for(region, masked);
-  TRY_ASSIGN(Summary summary, summarizer.summarize(part));
+  TRY_ASSIGN(Summary summary, summarizer.summarize_leaf(part, std::move(rim)));
   tiles_labeled_ += summarizer.tiles_labeled();
   return OpenRegion{region, std::move(summary), summarizer.take_totals(), mask.cells_in(part)};
 }
@@ -116,11 +120,12 @@ Result<> RegionSummarizer::file(OpenRegion part, RegionSummary& into) {
     into.open.push_back(std::move(part));
     return check_memory_limit();
   }
+  if (job_.measures.is_scouting) return {};
   Summarizer summarizer = summarizer_for(part.region, source_);
   TRY_ASSIGN(part.summary, summarizer.finish(part.summary));
   part.totals += summarizer.take_totals();
   const std::string& name = set_.name_of(part.region);
-  if (!part.summary.open.empty() || !is_conserved(part.summary, part.totals)) {
+  if (!part.summary.open.empty() || part.summary.measured || !is_conserved(part.summary, part.totals)) {
     return fail(Problem::failed,
                 "The cells or faces of the region '{}' do not add up; please report this as a bug.",
                 name);

@@ -55,9 +55,8 @@ class RegionSummarizer {
   [[nodiscard]] std::vector<PlacedPolygon> placed_polygons_near(
       const Rect& rect, std::span<const PlacedPolygon> placed_polygons) const;
 
-  // `placed_polygons` are those near `rect`.
-  [[nodiscard]] Result<RegionSummary> summarize(const Rect& rect,
-                                                std::span<const PlacedPolygon> placed_polygons);
+  // `placed_polygons` are those near `rect`. `rims` has what summarize_leaf takes, by region.
+  [[nodiscard]] Result<RegionSummary> summarize(const Rect& rect, std::span<const PlacedPolygon> placed_polygons, std::map<uint32_t, std::vector<PatchFacts>> rims = {});
 
   // Requires: `first` lies directly west or north of `second`.
   [[nodiscard]] Result<RegionSummary> join(RegionSummary first, RegionSummary second);
@@ -69,7 +68,7 @@ class RegionSummarizer {
 
  private:
   Result<OpenRegion> summarize_region(uint32_t region, const Rect& rect,
-                                      std::span<const PlacedPolygon> own_placed_polygons);
+                                      std::span<const PlacedPolygon> own_placed_polygons, std::vector<PatchFacts> rim = {});
   Result<OpenRegion> join_region(OpenRegion first, OpenRegion second);
   Result<OpenRegion> take_side(RegionSummary& side, uint32_t region);
   Result<> file(OpenRegion part, RegionSummary& into);

@@ -22,18 +22,20 @@ Shape tile_shape(const Job& job) {
   return {side, std::min(side, default_tile_side * default_tile_side / side)};
 }
 
-// In a file, a margin costs the decoding of every chunk around, so it pays to read many at a time:
-// up to four by four, within the cells of a pack.
+// In a file, a margin costs the decoding of every chunk around, so it pays to read many at a time.
 Shape reading_shape(const CellSource& source, const Frame& frame) {
+  return frame.margin() == 0 || source.index() != nullptr ? source.chunk_shape() : many_chunks(source);
+}
+
+}  // namespace
+
+Shape many_chunks(const CellSource& source) {
   const Shape chunk = source.chunk_shape();
-  if (frame.margin() == 0 || source.index() != nullptr) return chunk;
   const int64_t chunks =
       std::clamp<int64_t>(pack_side * pack_side / (chunk.cols * chunk.rows), 1, 16);
   const int64_t down = std::min<int64_t>(chunks, 4);
   return {chunks / down * chunk.cols, down * chunk.rows};
 }
-
-}  // namespace
 
 Summarizer::Summarizer(const CellSource& source, const Job& job, CensusHooks hooks,
                        const MedianSearch* search)
@@ -84,7 +86,7 @@ Result<Summary> Summarizer::label_cells(const Rect& rect) {
   thread_local Cells cells;
   TRY(read_with_margin(source_, rect, frame_, cells));
   regroup(cells, job_.reclass);
-  auto summary = label_tiles(cells, rect);
+  auto summary = summarize(cells, rect);
   if (hooks_.progress) hooks_.progress(rect.cell_count());
   return summary;
 }
@@ -137,34 +139,38 @@ Result<> Summarizer::keep(const PatchList& patches) {
   return kept_.patches.empty() ? Result<>() : hooks_.patches({kept_.patches, kept_.values});
 }
 
-Result<Summary> Summarizer::label_tiles(const Cells& cells, const Rect& rect) {
+Result<Summary> Summarizer::summarize(const Cells& cells, const Rect& rect) {
   if (const auto halves = halve(rect, tile_)) {
-    TRY_ASSIGN(const Summary first, label_tiles(cells, halves->first));
-    TRY_ASSIGN(const Summary second, label_tiles(cells, halves->second));
+    TRY_ASSIGN(const Summary first, summarize(cells, halves->first));
+    TRY_ASSIGN(const Summary second, summarize(cells, halves->second));
     return join(first, second);
   }
+  return label_tile(cells, rect, {});
+}
+
+Result<Summary> Summarizer::label_tile(const Cells& cells, const Rect& tile, std::span<const PatchFacts> rim) {
   ++tiles_labeled_;
   thread_local Labeler labeler;
-  Summary summary = labeler.label_tile(cells, rect, frame_, findings_, batch_sink());
+  Summary summary = labeler.label_tile(cells, tile, frame_, findings_, batch_sink());
   if (job_.measures.needs.cells) {
     enclosed_.insert(enclosed_.end(), findings_.closed.begin(), findings_.closed.end());
-    Measurer(measures_, rows_).measure_tile({cells, labeler.scan(), enclosed_}, summary);
+    TRY(Measurer(measures_, rows_).measure_tile({cells, labeler.scan(), enclosed_, rim}, summary));
     enclosed_.clear();
   }
   return settled(std::move(summary));
 }
 
 Result<Summary> Summarizer::join(const Summary& first, const Summary& second) {
-  return settled({{&first, &second}}, join_pieces(first, second, frame_, findings_));
+  return merge({{&first, &second}});
 }
 
 Result<Summary> Summarizer::finish(const Summary& whole) {
-  if (!frame_.wraps) return whole;
-  return settled({{&whole}}, join_antimeridian(whole, frame_, findings_));
+  return frame_.wraps ? merge({{&whole}}) : whole;
 }
 
-Result<Summary> Summarizer::settled(std::span<const Summary* const> halves, Joined joined) {
-  if (job_.measures.needs.cells) Measurer(measures_, rows_).merge(halves, findings_.closed, joined);
+Result<Summary> Summarizer::merge(Halves halves) {
+  Joined joined = join_halves(halves, frame_, findings_);
+  if (job_.measures.needs.cells) TRY(Measurer(measures_, rows_).merge(halves, findings_.closed, joined));
   return settled(std::move(joined.summary));
 }
 

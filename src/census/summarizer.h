@@ -28,13 +28,22 @@ struct CensusHooks {
   std::function<Result<>(const PatchBatch&)> batches;
 };
 
+// Up to four by four of the source's chunks, within the cells of a pack.
+[[nodiscard]] Shape many_chunks(const CellSource& source);
+
 class Summarizer {
  public:
   // Requires: check_job has passed, and `source`, `job` and `search` outlive the summarizer.
   Summarizer(const CellSource& source, const Job& job, CensusHooks hooks,
              const MedianSearch* search = nullptr);
 
+  // `rim` has the facts of the whole of each open patch, if the job's measures need those.
+  [[nodiscard]] Result<Summary> summarize_leaf(const Rect& rect, std::vector<PatchFacts> rim);
+
+  // These two require that they do not. The cells are regrouped, and have the job's margin.
   [[nodiscard]] Result<Summary> summarize(const Rect& rect);
+  [[nodiscard]] Result<Summary> summarize(const Cells& cells, const Rect& rect);
+
   [[nodiscard]] Result<Summary> join(const Summary& first, const Summary& second);
 
   // Closes the patches that are still open in the summary of the whole landscape. Only one that
@@ -52,6 +61,8 @@ class Summarizer {
   [[nodiscard]] uint64_t tiles_labeled() const { return tiles_labeled_; }
 
  private:
+  class SecondPass;
+
   // The one code that fills the rectangle and its margin, if that is known
   // unread.
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const;
@@ -66,9 +77,9 @@ class Summarizer {
   Result<> keep(PatchBatch batch);
   Result<> keep(const PatchList& patches);
   Result<Summary> label_cells(const Rect& rect);
-  Result<Summary> label_tiles(const Cells& cells, const Rect& rect);
+  Result<Summary> label_tile(const Cells& cells, const Rect& tile, std::span<const PatchFacts> rim);
   Result<Summary> settled(Summary summary);
-  Result<Summary> settled(std::span<const Summary* const> halves, Joined joined);
+  Result<Summary> merge(Halves halves);
 
   const CellSource& source_;
   const MapIndex* index_;  // Null unless the source has one and the job can use it.

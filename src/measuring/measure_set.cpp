@@ -2,10 +2,13 @@
 
 namespace patchcensus {
 
-MeasureChoice::Item& MeasureChoice::include(size_t measure) {
+MeasureChoice::Item& MeasureChoice::include(size_t measure, Connectivity rule) {
   const auto found = std::ranges::find(items, measure, &Item::measure);
   if (found != items.end()) return *found;
-  needs |= all_measures()[measure].needs;
+  const MeasureKind& kind = all_measures()[measure];
+  needs |= kind.needs;
+  if (rule == Connectivity::four) needs |= kind.four_way_needs;
+  if (kind.make_centre_finder != nullptr) centred = measure;
   return items.emplace_back(Item{measure});
 }
 
@@ -23,6 +26,30 @@ MeasureSet::MeasureSet(const MeasureChoice& choice, const MeasureContext& contex
   for (const auto& item : choice.items) {
     measures_.push_back(all_measures()[item.measure].make(context_));
   }
+  if (!choice.centred) return;
+  centre_finder_ = all_measures()[*choice.centred].make_centre_finder(context_);
+  if (is_scouting()) measures_.push_back(std::move(centre_finder_));
+}
+
+std::array<double, 2> MeasureSet::centre_from(const Measure& finder, Measure::At state,
+                                              const PatchFacts& patch) {
+  std::array<double, 2> centre{};
+  finder.finish(state, {{}, patch}, centre);
+  return centre;
+}
+
+std::array<double, 2> MeasureSet::centre_of(const PatchPiece& piece) const {
+  if (!centre_finder_) return {};
+  const auto state = centre_finder_->blank_states(1);
+  centre_finder_->add({*state}, piece, 0);
+  return centre_from(*centre_finder_, {*state}, piece.patch);
+}
+
+std::array<double, 2> MeasureSet::centre_of(const PlainPatch& patch) const {
+  if (!centre_finder_) return {};
+  const auto state = centre_finder_->blank_states(1);
+  centre_finder_->add_plainly({*state}, patch);
+  return centre_from(*centre_finder_, {*state}, patch.facts);
 }
 
 StateColumns MeasureSet::blank_states(size_t count) const {
@@ -33,6 +60,11 @@ StateColumns MeasureSet::blank_states(size_t count) const {
 
 void MeasureSet::finish(const StateColumns& states, size_t index, const FinishedPatch& patch,
                         MeasuredRows& rows) const {
+  if (is_scouting()) {
+    PatchFacts& facts = rows.facts.emplace_back(patch.facts);
+    if (choice_.centred) facts.centre = centre_from(*measures_[0], {*states[0], index}, facts);
+    return;
+  }
   rows.patches.push_back(patch.sums);
   for_each([&](const Measure& measure, size_t i) {
     const MeasureKind& kind = all_measures()[choice_.items[i].measure];

@@ -17,11 +17,16 @@ struct MeasureChoice {
   std::vector<Item> items;  // Those in the table come first.
   MeasureNeeds needs;
   std::vector<std::string> warnings;  // Of measures that had to be left out.
+  std::optional<size_t> centred;      // The measure that needs each patch's centre, if any.
+  bool is_scouting = false;           // If so it has no items, and finds only PatchFacts.
 
   // The item for this measure, which it adds if there is none.
-  Item& include(size_t measure);
+  Item& include(size_t measure, Connectivity rule);
   [[nodiscard]] bool has(size_t measure) const {
     return std::ranges::find(items, measure, &Item::measure) != items.end();
+  }
+  [[nodiscard]] MeasureChoice for_scouting() const {
+    return {.needs = {.cells = true}, .centred = centred, .is_scouting = true};
   }
   [[nodiscard]] std::vector<std::string> table_columns() const;
 };
@@ -33,10 +38,12 @@ using StateColumns = std::vector<std::unique_ptr<MeasureStates>>;
 struct MeasuredRows {
   std::vector<Patch> patches;
   std::vector<double> values;  // For each patch, the columns of each item in turn.
+  std::vector<PatchFacts> facts;  // A scout gives only these.
 
   void clear() {
     patches.clear();
     values.clear();
+    facts.clear();
   }
 };
 
@@ -47,7 +54,8 @@ class MeasureSet {
   MeasureSet(const MeasureSet&) = delete;
   MeasureSet& operator=(const MeasureSet&) = delete;
 
-  [[nodiscard]] bool empty() const { return measures_.empty(); }
+  [[nodiscard]] bool empty() const { return measures_.empty() && !is_scouting(); }
+  [[nodiscard]] bool is_scouting() const { return choice_.is_scouting; }
   [[nodiscard]] const MeasureContext& context() const { return context_; }
   [[nodiscard]] const MeasureNeeds& needs() const { return choice_.needs; }
 
@@ -62,13 +70,20 @@ class MeasureSet {
   void finish(const StateColumns& states, size_t index, const FinishedPatch& patch,
               MeasuredRows& rows) const;
 
+  // Of a patch that is one piece, or of one that `verify` holds. Zeros if no measure needs it.
+  [[nodiscard]] std::array<double, 2> centre_of(const PatchPiece& piece) const;
+  [[nodiscard]] std::array<double, 2> centre_of(const PlainPatch& patch) const;
+
   // Requires: no measure reads cells.
   void finish_from_sums(std::span<const Patch> patches, MeasuredRows& rows) const;
 
  private:
+  static std::array<double, 2> centre_from(const Measure& finder, Measure::At state, const PatchFacts& patch);
+
   const MeasureChoice& choice_;
   MeasureContext context_;
-  std::vector<std::unique_ptr<Measure>> measures_;
+  std::vector<std::unique_ptr<Measure>> measures_;  // A scout has only the centre finder, if that.
+  std::unique_ptr<Measure> centre_finder_;  // Unless it is a scout.
 };
 
 }  // namespace patchcensus

@@ -5,18 +5,21 @@
 #include <optional>
 
 #include "grid/summary.h"
+#include "measuring/halo.h"
 #include "measuring/measure_set.h"
 
 namespace patchcensus {
 
 struct MeasuredPart {
   struct Entry {
-    PatchFacts facts;             // Of as much of the patch as the rectangle holds.
+    PatchFacts facts;             // In a first pass, of as much of it as the rectangle holds.
     std::optional<Patch> closed;  // Its sums, once those are final.
   };
 
   std::vector<Entry> entries;  // By ascending first cell.
   StateColumns states;         // Each has a state for each entry.
+  std::vector<Nearest> nearest;  // The best so far for each entry, if a measure needs that.
+  Halo halo;
 
   // The number of the entry with this first cell, or no_patch.
   [[nodiscard]] uint32_t find(Place first) const {

@@ -2,10 +2,8 @@
 
 #include <numeric>
 
-#include "base/check.h"
 #include "measuring/antimeridian.h"
 #include "measuring/tile_pieces.h"
-#include "merge/hand_down.h"
 
 namespace patchcensus {
 namespace {
@@ -98,7 +96,7 @@ Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const
   return {};
 }
 
-Result<> Measurer::merge(std::span<const Summary* const> halves, std::span<const Patch> closed,
+Result<> Measurer::merge(Halves halves, std::span<const Patch> closed,
                          Joined& joined) const {
   const std::vector<Placement> placements = place_entries(halves, closed, joined);
   MeasuredPart part;
@@ -136,7 +134,7 @@ Result<> Measurer::merge(std::span<const Summary* const> halves, std::span<const
 }
 
 // For the entries of each half in turn.
-std::vector<Measurer::Placement> Measurer::place_entries(std::span<const Summary* const> halves,
+std::vector<Measurer::Placement> Measurer::place_entries(Halves halves,
                                                          std::span<const Patch> closed,
                                                          const Joined& joined) const {
   std::vector<Placement> placements;
@@ -236,6 +234,17 @@ void Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) const {
   });
   const bool is_empty = rest.entries.empty() && rest.halo.empty();
   summary.measured = is_empty ? nullptr : std::make_shared<const MeasuredPart>(std::move(rest));
+}
+
+Result<std::vector<PatchFacts>> scout_merge(const MeasureSet& scouts, Halves halves,
+                                            std::span<const Patch> closed, Joined& joined) {
+  MeasuredRows rows;
+  TRY(Measurer(scouts, rows).merge(halves, closed, joined));
+  std::vector<PatchFacts> facts;
+  for (const Patch& patch : closed) {
+    facts.push_back(*std::ranges::lower_bound(rows.facts, patch.first, {}, &PatchFacts::first));
+  }
+  return facts;
 }
 
 }  // namespace patchcensus

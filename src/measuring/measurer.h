@@ -14,7 +14,7 @@
 
 #include "label/scan.h"
 #include "measuring/measured_part.h"
-#include "merge/merge.h"
+#include "merge/hand_down.h"
 
 namespace patchcensus {
 
@@ -34,9 +34,8 @@ class Measurer {
 
   [[nodiscard]] Result<> measure_tile(const LabeledTile& tile, Summary& summary) const;
 
-  // `halves` are the two summaries that were joined, or at the antimeridian the one. `closed` are
-  // the patches that their merge closed.
-  [[nodiscard]] Result<> merge(std::span<const Summary* const> halves,
+  // `closed` are the patches that the merge has closed.
+  [[nodiscard]] Result<> merge(Halves halves,
                                std::span<const Patch> closed, Joined& joined) const;
 
  private:
@@ -46,7 +45,7 @@ class Measurer {
     int64_t shift_cols = 0;
   };
 
-  [[nodiscard]] std::vector<Placement> place_entries(std::span<const Summary* const> halves,
+  [[nodiscard]] std::vector<Placement> place_entries(Halves halves,
                                                      std::span<const Patch> closed,
                                                      const Joined& joined) const;
   std::vector<uint32_t> make_entries(const std::vector<Placement>& placements,
@@ -59,5 +58,10 @@ class Measurer {
   const MeasureContext& job_;
   MeasuredRows& rows_;
 };
+
+// The FactsOfClosed of a scouting pass.
+[[nodiscard]] Result<std::vector<PatchFacts>> scout_merge(const MeasureSet& scouts, Halves halves,
+                                                          std::span<const Patch> closed,
+                                                          Joined& joined);
 
 }  // namespace patchcensus

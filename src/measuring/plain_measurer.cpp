@@ -26,11 +26,67 @@ class PlainLandscape {
         patch.code,
         patch.size(),
         {west_end.col + shift, top.row, east_end.col + 1 - west_end.col, bottom.row + 1 - top.row}};
-    if (context_.circles_the_globe(facts)) {
-      facts.box = {bounds_.col, facts.box.row, bounds_.cols, facts.box.rows};
-    }
+    facts.box = context_.box_of_whole(facts);
     facts_.push_back(facts);
     cells_.push_back(std::move(cells));
+    for (const Cell& cell : edge_of(facts_.size() - 1)) {
+      edge_cols_[{patch.code, cell.row}].push_back(within_one_turn(cell.col));
+    }
+    ++patches_of_class_[patch.code];
+  }
+
+  void set_centre(uint32_t number, std::array<double, 2> centre) { facts_[number].centre = centre; }
+
+  // It compares the patch's edge with that of its class, in rows further and further away.
+  [[nodiscard]] Nearest nearest_to(uint32_t number) const {
+    const Code code = facts_[number].code;
+    const Ruler& ruler = context_.ruler;
+    Nearest nearest;
+    std::vector<Cell> edge = patches_of_class_.at(code) > 1 ? edge_of(number) : std::vector<Cell>();
+    const auto look_along = [&](Cell from, int64_t row) {
+      const auto found = edge_cols_.find({code, row});
+      if (found == edge_cols_.end()) return;
+      for (const int64_t col : found->second) {
+        const int64_t cols = cols_between(from.col, col);
+        const double rank = ruler.rank(from.row, row, cols);
+        if (rank > nearest.rank || patch_at(col, row) == number) continue;
+        const Place other = facts_[patch_at(col, row)].first;
+        nearest = std::min(nearest, {rank, other, ruler.squared(from.row, row, cols)});
+      }
+    };
+    for (int64_t rows = 0; rows < bounds_.rows; ++rows) {
+      if (edge.empty() || rows > -ruler.reach({0, 0, 1, 1}, nearest.rank).row) break;
+      for (const Cell cell : edge) {
+        look_along(cell, cell.row - rows);
+        look_along(cell, cell.row + rows);
+      }
+    }
+    return nearest;
+  }
+
+  // It looks at every cell near the patch's edge, of whatever class.
+  [[nodiscard]] std::vector<Neighbour> neighbours_of(uint32_t number) const {
+    std::map<uint32_t, double> distances;
+    for (const Cell cell : edge_of(number)) {
+      const Rect reach = context_.ruler.reach({cell.col, cell.row, 1, 1}, context_.squared_radius);
+      const Rect near = intersect(reach, {cell.col - bounds_.cols, bounds_.row, 2 * bounds_.cols, bounds_.rows});
+      for (int64_t row = near.row; row < near.end_row(); ++row) {
+        for (int64_t col = near.col; col < near.end_col(); ++col) {
+          const uint32_t other = patch_at(col, row);
+          if (other == no_patch || other == number) continue;
+          const double squared = context_.ruler.squared(cell.row, row, cols_between(cell.col, col));
+          if (squared > context_.squared_radius) continue;
+          double& least = distances.try_emplace(other, squared).first->second;
+          least = std::min(least, squared);
+        }
+      }
+    }
+    std::vector<Neighbour> neighbours;
+    neighbours.reserve(distances.size());
+    for (const auto& [other, squared] : distances) {
+      neighbours.push_back({facts_[number].code, facts_[other], squared});
+    }
+    return neighbours;
   }
 
   [[nodiscard]] PlainPatch patch(uint32_t number) const {
@@ -59,6 +115,21 @@ class PlainLandscape {
     return cells;
   }
 
+  [[nodiscard]] std::vector<Cell> edge_of(uint32_t number) const {
+    std::vector<Cell> edge;
+    std::ranges::copy_if(cells_[number], std::back_inserter(edge), [&](Cell at) {
+      return patch_at(at.col - 1, at.row) != number || patch_at(at.col + 1, at.row) != number ||
+             patch_at(at.col, at.row - 1) != number || patch_at(at.col, at.row + 1) != number;
+    });
+    return edge;
+  }
+
+  // The short way round.
+  [[nodiscard]] int64_t cols_between(int64_t a, int64_t b) const {
+    const int64_t cols = within_one_turn(std::abs(a - b));
+    return context_.frame.wraps ? std::min(cols, bounds_.cols - cols) : cols;
+  }
+
   [[nodiscard]] int64_t within_one_turn(int64_t col) const {
     return context_.frame.wraps ? (col % bounds_.cols + bounds_.cols) % bounds_.cols : col;
   }
@@ -82,6 +153,8 @@ class PlainLandscape {
   std::vector<uint32_t> patch_of_cell_;
   std::vector<PatchFacts> facts_;  // These two for each patch.
   std::vector<std::vector<Cell>> cells_;
+  std::map<std::pair<Code, int64_t>, std::vector<int64_t>> edge_cols_;  // By class and row.
+  std::map<Code, size_t> patches_of_class_;
 };
 
 }  // namespace
@@ -94,10 +167,15 @@ MeasuredRows measure_plainly(const MeasureSet& measures, const std::vector<Code>
   MeasuredRows rows;
   for (uint32_t number = 0; number < patches.size(); ++number) {
     const PlainPatch patch = land.patch(number);
+    land.set_centre(number, measures.centre_of(patch));
+    const auto neighbours = measures.needs().neighbours ? land.neighbours_of(number) : std::vector<Neighbour>();
+    const Nearest nearest = measures.needs().nearest ? land.nearest_to(number) : Nearest();
     const StateColumns states = measures.blank_states(1);
-    measures.for_each(
-        [&](const Measure& measure, size_t i) { measure.add_plainly({*states[i]}, patch); });
-    measures.finish(states, 0, {patches[number], patch.facts}, rows);
+    measures.for_each([&](const Measure& measure, size_t i) {
+      measure.add_plainly({*states[i]}, patch);
+      for (const Neighbour& neighbour : neighbours) measure.meet({*states[i]}, neighbour);
+    });
+    measures.finish(states, 0, {patches[number], patch.facts, nearest}, rows);
   }
   return rows;
 }

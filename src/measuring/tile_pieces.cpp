@@ -3,12 +3,13 @@
 #include <numeric>
 
 #include "base/room.h"
-#include "grid/summary.h"
 
 namespace patchcensus {
 
 void TilePieces::sort_runs(const Cells& cells, const Rect& tile, const Scan& scan,
                            const Frame& frame) {
+  scan_ = &scan;
+  tile_ = tile;
   facts_.clear();
   make_room(piece_of_label_, scan.labels);
   for (uint32_t label = 0; label < scan.labels; ++label) {
@@ -29,16 +30,7 @@ void TilePieces::sort_runs(const Cells& cells, const Rect& tile, const Scan& sca
   }
   std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
   make_room(runs_, starts_.back());
-  for (int64_t y = 0; y < tile.rows; ++y) {
-    for (uint32_t run = scan.first_run[y], end = scan.first_run[y + 1]; run < end; ++run) {
-      const uint32_t piece = piece_of_label_[scan.run_label[run]];
-      if (piece == no_patch) continue;
-      const int64_t end_col = run + 1 < end ? scan.run_col[run + 1] : tile.cols;
-      runs_[starts_[piece + 1]++] = {static_cast<int32_t>(tile.row + y),
-                                     static_cast<int32_t>(tile.col + scan.run_col[run]),
-                                     static_cast<int32_t>(tile.col + end_col)};
-    }
-  }
+  for_each_run([&](const CellRun& run, uint32_t piece) { runs_[starts_[piece + 1]++] = run; });
 
   thread_local std::vector<uint64_t> cell_sizes;  // For each row.
   cell_sizes.assign(tile.rows, 1);

@@ -44,6 +44,7 @@ std::vector<Metric> measure_metrics() {
   std::vector<Metric> metrics;
   for (size_t i = 0; i < all_measures().size(); ++i) {
     const MeasureKind& kind = all_measures()[i];
+    if (kind.total) metrics.emplace_back(*kind.total).measure = i;
     if (!kind.has_statistics) continue;
     const Metric metric{.name = kind.name,
                         .unit = kind.unit,

@@ -14,6 +14,7 @@
 
 #include "base/bytes.h"
 #include "metrics/catalogue.h"
+#include "metrics/ruler.h"
 
 namespace patchcensus {
 
@@ -32,6 +33,37 @@ struct PatchFacts {
   Code code = 0;
   Uint128 size = 0;  // As Patch::size counts it.
   Rect box;          // If the patch crosses the antimeridian, this runs on past the eastern edge.
+  std::array<double, 2> centre{};  // In columns and rows. Only in a second pass, if a measure asks.
+
+  auto fields() {
+    return std::tie(first, code, size, box.col, box.row, box.cols, box.rows, centre[0], centre[1]);
+  }
+};
+
+// The least rectangle that holds both.
+[[nodiscard]] inline Rect box_around(const Rect& a, const Rect& b) {
+  const int64_t col = std::min(a.col, b.col);
+  const int64_t row = std::min(a.row, b.row);
+  return {col, row, std::max(a.end_col(), b.end_col()) - col,
+          std::max(a.end_row(), b.end_row()) - row};
+}
+
+// The nearest other patch of a patch's class. Among equals, it is the first on the map.
+struct Nearest {
+  double rank = std::numeric_limits<double>::infinity();  // Both as a Ruler gives them.
+  Place patch = 0;
+  double squared = 0;
+
+  [[nodiscard]] bool exists() const { return std::isfinite(rank); }
+  auto fields() { return std::tie(rank, patch, squared); }
+  auto operator<=>(const Nearest&) const = default;
+};
+
+// Another patch within the job's radius.
+struct Neighbour {
+  Code own_code = 0;
+  const PatchFacts& patch;
+  double squared = 0;  // The distance between their nearest cells, as a Ruler gives it.
 };
 
 // As much of a patch as hangs together within one tile.
@@ -39,7 +71,7 @@ struct PatchPiece {
   std::span<const CellRun> runs;  // In row-major order.
   Rect box;
   const Cells& cells;  // The tile's. They have a margin of one cell, if the measure needs that.
-  const PatchFacts& patch;
+  const PatchFacts& patch;  // Of the whole patch if the measure needs that, or else of the piece.
 
   [[nodiscard]] uint8_t byte() const { return *cells.at(runs[0].col, runs[0].row); }
 
@@ -54,6 +86,7 @@ struct PatchPiece {
 struct FinishedPatch {
   const Patch& sums;
   const PatchFacts& facts;
+  Nearest nearest;  // If the measure needs it.
 };
 
 // A whole patch as `verify` sees it, in a landscape that it holds in memory.
@@ -75,6 +108,8 @@ struct MeasureContext {
   Frame frame;
   SizeMetrics sizes;
   const MetricOptions& options;
+  Ruler ruler{map, sizes.cell()};
+  double squared_radius = ruler.squared_of(options.radius_in_metres(sizes.cell()));
 
   // Of one cell, as Patch::size counts it.
   [[nodiscard]] uint64_t size_of_cell(int64_t row) const {
@@ -83,6 +118,11 @@ struct MeasureContext {
   // A patch that has cells at every longitude has no western end, and so no position or outline.
   [[nodiscard]] bool circles_the_globe(const PatchFacts& patch) const {
     return frame.wraps && patch.box.cols >= frame.bounds.cols;
+  }
+  // The box of such a patch is as wide as the map.
+  [[nodiscard]] Rect box_of_whole(const PatchFacts& patch) const {
+    const Rect& box = patch.box;
+    return circles_the_globe(patch) ? Rect{0, box.row, frame.bounds.cols, box.rows} : box;
   }
 };
 
@@ -109,6 +149,10 @@ class Measure {
   virtual void add(At to, const PatchPiece& piece, int64_t shift_cols) const = 0;
   virtual void combine(At to, At from, int64_t shift_cols) const = 0;
 
+  // Moves a state that goes on with the summary of `rect`.
+  virtual void keep(At to, At from, const Rect& rect) const = 0;
+
+  virtual void meet(At to, const Neighbour& neighbour) const = 0;
   virtual void add_plainly(At to, const PlainPatch& patch) const = 0;
 
   // `values` has an entry for each column, and they are null unless this sets them.
@@ -118,16 +162,28 @@ class Measure {
   virtual void read(Reader& in, MeasureStates& states) const = 0;
 };
 
-// What a measure looks at, besides the sums of a patch. Each costs more than the one before.
+// What a measure looks at, besides the sums of a patch.
 struct MeasureNeeds {
   bool cores = false;
   bool cells = false;   // So the job cannot use an index.
   bool margin = false;  // The classes of the cells next to a patch.
 
+  // The facts of the whole patch, while it looks at a piece. That takes a second pass, and those
+  // below need it too.
+  bool whole_patches = false;
+  bool nearest = false;
+  bool neighbours = false;       // Those of its class within the job's radius.
+  bool similar_classes = false;  // Also those of the classes that --similarity names.
+
+  [[nodiscard]] bool compares_patches() const { return nearest || neighbours; }
   void operator|=(const MeasureNeeds& other) {
     cores |= other.cores;
     cells |= other.cells;
     margin |= other.margin;
+    whole_patches |= other.whole_patches;
+    nearest |= other.nearest;
+    neighbours |= other.neighbours;
+    similar_classes |= other.similar_classes;
   }
 };
 
@@ -141,9 +197,14 @@ struct MeasureKind {
   std::string option;      // One that it cannot do without, if any.
   bool needs_metres = false;
   bool has_statistics = true;
+  std::optional<Metric> total;  // A metric of its own, which may read its sums in a Subject.
   double scale = 0x1p40;  // Of its statistics' fixed point. Values times this stay below 2^75.
   MeasureNeeds needs;
+  MeasureNeeds four_way_needs;  // Further ones, under 4-way connectivity.
   std::unique_ptr<Measure> (*make)(const MeasureContext&) = nullptr;
+
+  // A measure for the first pass, whose two values become PatchFacts::centre.
+  std::unique_ptr<Measure> (*make_centre_finder)(const MeasureContext&) = nullptr;
 };
 
 [[nodiscard]] const std::vector<MeasureKind>& all_measures();

@@ -11,11 +11,13 @@
 //       State plainly(const PlainPatch&) const;  // The slow, obvious twin, for `verify`.
 //       void combine(State&, const State&) const;
 //       void shift(State&, int64_t cols) const;  // Only if the state holds columns.
+//       void forget(State&, const Rect&) const;  // Only if it holds what merges make needless.
 //       void finish(const State&, const FinishedPatch&, std::span<double> values) const;
 //     };
 //
 // No tiling may show in a state. So round each real term once, from the whole map's coordinates,
 // and from then on add integers. A measure that needs no state has only `finish`, without one.
+// One that adds up its neighbours has meet(State&, const Neighbour&) in place of `of` and `plainly`.
 #pragma once
 
 #include "base/fields.h"
@@ -32,13 +34,20 @@ class MeasureWithState final : public Measure {
     return std::make_unique<States>(count);
   }
   void add(At to, const PatchPiece& piece, int64_t shift_cols) const override {
-    absorb(to, rules_.of(piece), shift_cols);
+    if constexpr (!sums_neighbours) absorb(to, rules_.of(piece), shift_cols);
   }
   void combine(At to, At from, int64_t shift_cols) const override {
     absorb(to, state(from), shift_cols);
   }
   void add_plainly(At to, const PlainPatch& patch) const override {
-    state(to) = rules_.plainly(patch);
+    if constexpr (!sums_neighbours) state(to) = rules_.plainly(patch);
+  }
+  void keep(At to, At from, const Rect& rect) const override {
+    if constexpr (requires { rules_.forget(state(from), rect); }) rules_.forget(state(from), rect);
+    absorb(to, std::move(state(from)), 0);
+  }
+  void meet(At to, const Neighbour& neighbour) const override {
+    if constexpr (sums_neighbours) rules_.meet(state(to), neighbour);
   }
   void finish(At at, const FinishedPatch& patch, std::span<double> values) const override {
     rules_.finish(state(at), patch, values);
@@ -52,6 +61,7 @@ class MeasureWithState final : public Measure {
 
  private:
   using State = typename Rules::State;
+  static constexpr bool sums_neighbours = requires { &Rules::meet; };
 
   struct States final : MeasureStates {
     explicit States(size_t count) : all(count), is_blank(count, true) {}
