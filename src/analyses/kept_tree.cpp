@@ -146,6 +146,7 @@ KeptTree scouted_tree(Inputs inputs) {
 }
 
 Result<> hand_down_scouted_facts(const Inputs& inputs, const std::vector<Part>& parts) {
+  if (!inputs.job.measures.needs.whole_patches) return {};
   const Job job = inputs.job.for_scouting();
   return scouted_tree(inputs).hand_down<PatchFacts>(parts, [&](const Frame& frame) {
     return [&job, &inputs, frame](Halves halves, std::span<const Patch> closed, Joined& joined) {

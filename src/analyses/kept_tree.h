@@ -18,6 +18,13 @@ namespace patchcensus {
 template <class T>
 using ByRegion = std::map<uint32_t, T>;
 
+[[nodiscard]] inline std::vector<ByRegion<Summary>> as_one_landscape(const std::vector<Summary>& parts) {
+  std::vector<ByRegion<Summary>> summaries;
+  summaries.reserve(parts.size());
+  for (const Summary& part : parts) summaries.push_back({{0, part}});
+  return summaries;
+}
+
 // Every method blocks. An object that is missing or altered is Problem::damaged.
 class KeptTree {
  public:
@@ -98,10 +105,15 @@ class KeptTree {
   Rect bounds_;
 };
 
+// What a scouting pass leaves as its Outcome::next_pass: a search for medians that has not begun.
+[[nodiscard]] inline std::string after_scouting() {
+  return encode(MedianSearch());
+}
+
 // The tree of a job whose measures need whole patches. `inputs` are those of either pass.
 [[nodiscard]] KeptTree scouted_tree(Inputs inputs);
 
-// A lead's step in the second pass of such a job.
+// A lead's step in the second pass of such a job. It does nothing in any other pass.
 [[nodiscard]] Result<> hand_down_scouted_facts(const Inputs& inputs, const std::vector<Part>& parts);
 
 // What that step has left for a leaf. Nothing if the job has one pass.

@@ -56,8 +56,7 @@ std::vector<Option> metric_options() {
   return {
       {.name = "metrics",
        .type = names(),
-       .help = "Names, or default, cores, measures, medians, all or everything. `patchcensus "
-               "metrics` explains them.",
+       .help = "Names, or the groups default, cores, measures and medians. The group all is the default ones with their medians, and everything is every metric. `patchcensus metrics` explains them.",
        .examples = metric_names,
        .store = [](const Json& v, Job& job) { job.metrics = v; }},
       {.name = "medians",
@@ -116,7 +115,12 @@ std::vector<Option> metric_options() {
 
 std::vector<Option> output_options() {
   std::vector<std::string> measure_names;
-  for (const MeasureKind& kind : all_measures()) measure_names.push_back(kind.name);
+  std::vector<Json> labels{"id", "area", "cells"};
+  for (const MeasureKind& kind : all_measures()) {
+    measure_names.push_back(kind.name);
+    if (kind.is_one_number()) labels.emplace_back(kind.name);
+  }
+  labels.insert(labels.end(), {true, false});
   return {
       {.name = "patches",
        .type = flag(),
@@ -145,8 +149,8 @@ std::vector<Option> output_options() {
            "Gives each patch a point in the table's Parquet file: the centre of its first cell.",
        .store = [](const Json& v, Job& job) { job.geoparquet = v; }},
       {.name = "labels",
-       .type = one_of({"id", "area", "cells", true, false}),
-       .help = "A map in which each cell holds its patch's id, or else its area or its cells.",
+       .type = one_of(labels),
+       .help = "A map in which each cell holds its patch's id, or else its area, its cells or a patch metric.",
        .output = OutputKind::raster,
        .other_flag = "--label-with",
        .store =
@@ -154,6 +158,10 @@ std::vector<Option> output_options() {
              job.labels = v == "area"    ? LabelWith::area
                           : v == "cells" ? LabelWith::cells
                                          : LabelWith::id;
+             if (const auto measure = find_measure(v.is_string() ? v.get<std::string>() : "")) {
+               job.labels = LabelWith::measure;
+               job.painted_measure = *measure;
+             }
            }},
   };
 }

@@ -58,6 +58,11 @@ class Chooser {
 }  // namespace
 
 Result<MeasureChoice> choose_measures(const Job& job) {
+  if (job.request.contains("patch_metrics") && !job.patches) {
+    return fail(Problem::bad_input,
+                "--patch-metrics adds columns to the patch table; ask for that with --patches FILE, "
+                "or on a cluster with --keep-patches. For statistics, use --metrics.");
+  }
   Chooser chooser(job);
   for (const std::string& name : job.request.value("patch_metrics", std::vector<std::string>())) {
     TRY(chooser.add_columns(name));
@@ -65,6 +70,10 @@ Result<MeasureChoice> choose_measures(const Job& job) {
   TRY_ASSIGN(const auto metrics, select_metrics(job.metrics));
   for (const Metric* metric : metrics) {
     if (metric->measure) TRY(chooser.add_statistic(*metric));
+  }
+  if (job.labels == LabelWith::measure) {
+    TRY(chooser.include(job.painted_measure, /*is_named=*/true));
+    chooser.choice.needs |= {.cells = true, .whole_patches = true};  // Its values go down by name.
   }
   return std::move(chooser.choice);
 }

@@ -83,15 +83,15 @@ Job Job::for_scouting() const {
           .extent = extent};
 }
 
-std::vector<size_t> Job::median_measures() const {
+std::vector<size_t> Job::median_variables() const {
   std::vector<size_t> numbers;
   if (metrics.empty()) return numbers;
   for (const Metric* metric :
        select_metrics(metrics, edge_depth > 0).value_or(std::vector<const Metric*>())) {
     if (!metric->median_of) continue;
     const bool follows_fragstats = metric_options.convention == Convention::fragstats;
-    const size_t number = metric->median_of == measure_of(disjunct_size)
-                              ? measure_of(in_convention(disjunct_size, follows_fragstats))
+    const size_t number = metric->median_of == variable_of(disjunct_size)
+                              ? variable_of(in_convention(disjunct_size, follows_fragstats))
                               : *metric->median_of;
     if (metric->measure && !measures.has(*metric->measure)) continue;
     if (std::ranges::find(numbers, number) == numbers.end()) numbers.push_back(number);
@@ -110,7 +110,7 @@ Result<> check_job(const Job& job, const MapInfo& map) {
                 "This map's cells cannot be measured, so its patches have no area in hectares; use "
                 "--min-cells instead of --min-area.");
   }
-  if (job.has_regions() && !job.median_measures().empty() && job.has_many_distinct_values(map) &&
+  if (job.has_regions() && !job.median_variables().empty() && job.has_many_distinct_values(map) &&
       job.frame(map).bounds.cell_count() > max_median_cells) {
     return fail(Problem::bad_input,
                 "{}, exact medians by region need memory for every patch; leave them out, or "

@@ -41,7 +41,7 @@ struct PatchFilter {
 };
 
 // What each cell of a labelled map says of its patch.
-enum class LabelWith { id, area, cells };
+enum class LabelWith { id, area, cells, measure };
 
 // The members before `request` are the options of a census, which any analysis may borrow.
 struct Job {
@@ -55,6 +55,7 @@ struct Job {
   bool geoparquet = false;      // Whether its Parquet file has a point for each patch.
   PatchFilter filter;
   std::optional<LabelWith> labels;  // If set, the job also makes a labelled map.
+  size_t painted_measure = 0;       // With LabelWith::measure, its place in all_measures().
   int64_t edge_depth = 0;           // In cells. Zero if core areas are not wanted.
   MeasureChoice measures;           // For the table and for `metrics`. See choose_measures.
 
@@ -108,7 +109,7 @@ struct Job {
     return {map.cell,      edge_depth > 0, has_ids() ? map.shape.cols : 0, has_regions(), geoparquet,
             map.transform, map.crs_wkt,    measures.table_columns()};
   }
-  [[nodiscard]] std::vector<size_t> median_measures() const;
+  [[nodiscard]] std::vector<size_t> median_variables() const;
 
   // Whether few patches share the values of which it wants medians.
   [[nodiscard]] bool has_many_distinct_values(const MapInfo& map) const {

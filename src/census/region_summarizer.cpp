@@ -39,8 +39,7 @@ std::vector<PlacedPolygon> RegionSummarizer::placed_polygons_near(
 Result<RegionSummary> RegionSummarizer::summarize(const Rect& rect,
                                                   std::span<const PlacedPolygon> placed_polygons, std::map<uint32_t, std::vector<PatchFacts>> rims) {
   // Facts are handed down to the whole of a leaf, so a job of two passes does not halve it here.
-  const bool is_scouting = job_.measures.is_scouting;
-  const bool has_one_pass = !is_scouting && !job_.measures.needs.whole_patches;
+  const bool has_one_pass = !job_.measures.has_two_passes();
   if (const auto halves = halve(rect, step_); halves && has_one_pass && !placed_polygons.empty()) {
     TRY_ASSIGN(auto first,
                summarize(halves->first, placed_polygons_near(halves->first, placed_polygons)));
@@ -54,7 +53,7 @@ Result<RegionSummary> RegionSummarizer::summarize(const Rect& rect,
     const auto end =
         std::ranges::upper_bound(begin, placed_polygons.end(), region, {}, &PlacedPolygon::region);
     const std::span own(std::exchange(begin, end), end);
-    if (is_scouting && rect.contains(set_.box_of(region))) continue;
+    if (job_.measures.is_scouting && rect.contains(set_.box_of(region))) continue;
     TRY_ASSIGN(OpenRegion part, summarize_region(region, rect, own, std::move(rims[region])));
     TRY(file(std::move(part), all));
   }

@@ -45,7 +45,7 @@ Summarizer::Summarizer(const CellSource& source, const Job& job, CensusHooks hoo
       hooks_(std::move(hooks)),
       frame_(job.frame(source.info())),
       tile_(tile_shape(job)),
-      tally_(job.size_metrics(source.info()), !job.median_measures().empty(), search),
+      tally_(job.size_metrics(source.info()), !job.median_variables().empty(), search),
       measures_(job.measure_set(source.info())) {}
 
 Result<Summary> Summarizer::summarize(const Rect& rect) {
@@ -165,7 +165,7 @@ Result<Summary> Summarizer::join(const Summary& first, const Summary& second) {
 }
 
 Result<Summary> Summarizer::finish(const Summary& whole) {
-  return frame_.wraps ? merge({{&whole}}) : whole;
+  return frame_.wraps || whole.measured ? merge({{&whole}}) : whole;
 }
 
 Result<Summary> Summarizer::merge(Halves halves) {

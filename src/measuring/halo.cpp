@@ -88,7 +88,7 @@ void Halo::renumber(std::span<const uint32_t> number_of_entry) {
 bool is_out_of_reach(const Rect& box, double squared, const Rect& rect, const MeasureContext& job) {
   const Rect reach = job.ruler.reach(box, squared);
   const Rect within = intersect(reach, job.frame.bounds);
-  return rect.contains(within) && (!job.frame.wraps || within.cols == reach.cols);
+  return rect.contains(within) && (!job.has_short_way_round() || within.cols == reach.cols);
 }
 
 Result<Halo> NeighbourSearch::search_tile(std::map<Code, LabelledRuns> runs,
@@ -131,7 +131,7 @@ Result<Halo> NeighbourSearch::search_seam(Halo first, Halo second, const Rect& f
 
 Result<Halo> NeighbourSearch::search_antimeridian(const Halo& whole) const {
   Halo turned = whole;
-  for_each_run(turned, [turn = static_cast<int32_t>(job_.frame.bounds.cols)](CellRun& run) {
+  for_each_run(turned, [turn = static_cast<int32_t>(job_.map.shape.cols)](CellRun& run) {
     run = {run.row, run.col - turn, run.end_col - turn};
   });
   TRY_ASSIGN(auto links, search_across(turned, whole, east, 0));
@@ -185,12 +185,14 @@ void NeighbourSearch::trim(Halo& halo, const Rect& rect) const {
     band.shrink_to_fit();
   }
   std::erase_if(halo.bands, [](const auto& entry) { return entry.second.empty(); });
+  Frame frame = job_.frame;
+  frame.wraps = job_.has_short_way_round();
   for (auto& [code, sides] : halo.outermost) {
     for (const Side side : all_sides) {
-      if (!is_seam(side, rect, job_.frame)) sides[side] = LabelledRuns();
+      if (!is_seam(side, rect, frame)) sides[side] = LabelledRuns();
     }
   }
-  if (rect == job_.frame.bounds && !job_.frame.wraps) halo.outermost.clear();
+  if (rect == frame.bounds && !frame.wraps) halo.outermost.clear();
 }
 
 }  // namespace patchcensus

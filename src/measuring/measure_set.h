@@ -25,6 +25,7 @@ struct MeasureChoice {
   [[nodiscard]] bool has(size_t measure) const {
     return std::ranges::find(items, measure, &Item::measure) != items.end();
   }
+  [[nodiscard]] bool has_two_passes() const { return is_scouting || needs.whole_patches; }
   [[nodiscard]] MeasureChoice for_scouting() const {
     return {.needs = {.cells = true}, .centred = centred, .is_scouting = true};
   }

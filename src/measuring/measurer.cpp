@@ -138,7 +138,7 @@ std::vector<Measurer::Placement> Measurer::place_entries(Halves halves,
                                                          std::span<const Patch> closed,
                                                          const Joined& joined) const {
   std::vector<Placement> placements;
-  const auto shifts = halves.size() == 1 ? shifts_at_antimeridian(*halves[0], job_.frame)
+  const auto shifts = halves.size() == 1 && job_.frame.wraps ? shifts_at_antimeridian(*halves[0], job_.frame)
                                          : std::vector<int64_t>(joined.patch_of_piece.size());
   const std::vector<Patch>& open = joined.summary.open;
   size_t piece = 0;

@@ -66,13 +66,14 @@ class PlainLandscape {
 
   // It looks at every cell near the patch's edge, of whatever class.
   [[nodiscard]] std::vector<Neighbour> neighbours_of(uint32_t number) const {
+    const int64_t cols = context_.map.shape.cols;
     std::map<uint32_t, double> distances;
     for (const Cell cell : edge_of(number)) {
       const Rect reach = context_.ruler.reach({cell.col, cell.row, 1, 1}, context_.squared_radius);
-      const Rect near = intersect(reach, {cell.col - bounds_.cols, bounds_.row, 2 * bounds_.cols, bounds_.rows});
+      const Rect near = intersect(reach, {cell.col - cols, bounds_.row, 2 * cols, bounds_.rows});
       for (int64_t row = near.row; row < near.end_row(); ++row) {
         for (int64_t col = near.col; col < near.end_col(); ++col) {
-          const uint32_t other = patch_at(col, row);
+          const uint32_t other = patch_at(on_the_map(col), row);
           if (other == no_patch || other == number) continue;
           const double squared = context_.ruler.squared(cell.row, row, cols_between(cell.col, col));
           if (squared > context_.squared_radius) continue;
@@ -126,12 +127,17 @@ class PlainLandscape {
 
   // The short way round.
   [[nodiscard]] int64_t cols_between(int64_t a, int64_t b) const {
-    const int64_t cols = within_one_turn(std::abs(a - b));
-    return context_.frame.wraps ? std::min(cols, bounds_.cols - cols) : cols;
+    const int64_t cols = on_the_map(std::abs(a - b));
+    return context_.map.wraps ? std::min(cols, context_.map.shape.cols - cols) : cols;
+  }
+
+  [[nodiscard]] int64_t on_the_map(int64_t col) const {
+    const int64_t turn = context_.map.shape.cols;
+    return context_.map.wraps ? (col % turn + turn) % turn : col;
   }
 
   [[nodiscard]] int64_t within_one_turn(int64_t col) const {
-    return context_.frame.wraps ? (col % bounds_.cols + bounds_.cols) % bounds_.cols : col;
+    return context_.frame.wraps ? on_the_map(col) : col;
   }
   [[nodiscard]] std::optional<size_t> index_of(int64_t col, int64_t row) const {
     col = within_one_turn(col);

@@ -30,7 +30,7 @@ struct Metric {
   bool counts_cells = false;  // Even on a longitude/latitude map, where their sizes differ.
   bool is_count = false;      // So a result shows it as a whole number.
 
-  // The measure, if this is a median. Those cost more, so they are computed only on request.
+  // The variable, if this is a median. Those cost more, so they are computed only on request.
   std::optional<size_t> median_of;
 
   // The place in all_measures() of the one that it summarizes. These too come only on request.

@@ -32,7 +32,7 @@ Sample sample_of(CoreMetric metric, const Subject& subject, const SizeMetrics& s
                 .count = of_patches ? subject.totals.patches : totals.cores,
                 .size = of_patches ? subject.totals.size() : core_size_of(subject),
                 .unit = size_metrics.unit_of(area),
-                .stands_for = measure_of(metric)};
+                .stands_for = variable_of(metric)};
   if (metric == patch_core_share) sample.unit = 100 / core_share_scale;
   if (metric == patch_core_count) sample.unit = 1;
 
@@ -64,7 +64,7 @@ std::vector<Metric> core_area_metrics() {
   const auto add = [&](CoreMetric metric, const std::string& name, const std::string& unit,
                        const char* title, const char* definition) {
     add_statistics(
-        {name, both, unit, title, definition, {}, unit == "ha"}, measure_of(metric),
+        {name, both, unit, title, definition, {}, unit == "ha"}, variable_of(metric),
         [metric](const Subject& subject, const Landscape& land) {
           return sample_of(metric, subject, land.size_metrics);
         },

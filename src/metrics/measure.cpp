@@ -27,7 +27,7 @@ const std::vector<MeasureKind>& all_measures() {
 #define MEASURE_FILE(name) std::ranges::move(name##_measures(), std::back_inserter(all));
 #include "measure_files.inc"
 #undef MEASURE_FILE
-    CHECK(all.size() <= max_declared_measures, "there are too many measures");
+    CHECK(all.size() <= max_measures, "there are too many measures");
     return all;
   }();
   return measures;
@@ -53,7 +53,7 @@ std::vector<Metric> measure_metrics() {
                         .needs_metres = kind.needs_metres,
                         .measure = i};
     add_statistics(
-        metric, first_declared_measure + i,
+        metric, first_measure_variable + i,
         [i](const Subject& subject, const Landscape&) { return sample_of(i, subject); }, metrics);
   }
   return metrics;

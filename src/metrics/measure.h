@@ -115,6 +115,11 @@ struct MeasureContext {
   [[nodiscard]] uint64_t size_of_cell(int64_t row) const {
     return frame.ground != nullptr ? frame.ground->area(row) : 1;
   }
+  // Whether the shortest way between two of its cells may cross the antimeridian. It may even if the
+  // landscape itself stops short of that, as a region of islands does.
+  [[nodiscard]] bool has_short_way_round() const {
+    return map.wraps && 2 * frame.bounds.cols > map.shape.cols;
+  }
   // A patch that has cells at every longitude has no western end, and so no position or outline.
   [[nodiscard]] bool circles_the_globe(const PatchFacts& patch) const {
     return frame.wraps && patch.box.cols >= frame.bounds.cols;
@@ -205,6 +210,9 @@ struct MeasureKind {
 
   // A measure for the first pass, whose two values become PatchFacts::centre.
   std::unique_ptr<Measure> (*make_centre_finder)(const MeasureContext&) = nullptr;
+
+  // Whether its first column means something alone, which a coordinate does not.
+  [[nodiscard]] bool is_one_number() const { return columns.size() == 1 || columns[0] == name; }
 };
 
 [[nodiscard]] const std::vector<MeasureKind>& all_measures();

@@ -7,7 +7,7 @@
 namespace patchcensus {
 namespace {
 
-// All the values of one measure in a class or the landscape.
+// All the values of one variable in a class or the landscape.
 struct Population {
   uint64_t count = 0;
   uint64_t zeros = 0;  // Patches without a core, which are in no histogram.
@@ -15,29 +15,29 @@ struct Population {
 };
 
 Population population_of(const MedianKey& key, const Totals& totals, bool is_first_pass) {
-  const auto [subject, measure] = key;
+  const auto [subject, variable] = key;
   Population all;
   for (const auto& [code, of_class] : totals.classes) {
     if (subject != no_data && subject != code) continue;
-    if (measure >= first_declared_measure) {
-      const auto measured = totals.measured.find({code, measure - first_declared_measure});
+    if (variable >= first_measure_variable) {
+      const auto measured = totals.measured.find({code, variable - first_measure_variable});
       all.count += measured == totals.measured.end() ? 0 : measured->second.patches;
       continue;
     }
     const CoreTotals cores = totals.cores.contains(code) ? totals.cores.at(code) : CoreTotals();
-    const bool of_cores = measure == measure_of(disjunct_size);
+    const bool of_cores = variable == variable_of(disjunct_size);
     all.count += of_cores ? cores.cores : of_class.patches;
-    if (measure >= patch_metric_count && !of_cores) all.zeros += of_class.patches - cores.patches;
+    if (variable >= patch_metric_count && !of_cores) all.zeros += of_class.patches - cores.patches;
   }
   for (const auto& [of, histogram] : totals.values) {
-    if (of == key || (is_first_pass && subject == no_data && of.second == measure)) {
+    if (of == key || (is_first_pass && subject == no_data && of.second == variable)) {
       all.histogram += histogram;
     }
   }
   return all;
 }
 
-// Measures are in fixed point, so a bucket that spans one whole number holds only that.
+// Variables are in fixed point, so a bucket that spans one whole number holds only that.
 std::optional<double> only_value_in(const KeyRange& bucket) {
   const double least = std::ceil(value_of_key(bucket.first));
   return least == std::floor(value_of_key(bucket.last)) ? std::optional(least) : std::nullopt;
@@ -71,9 +71,9 @@ Result<> narrow_one(const MedianKey& key, const Population& all, MedianSearch& n
 Result<MedianSearch> narrow(const MedianSearch& search, const Totals& totals) {
   std::vector<MedianKey> keys;
   for (const auto& [key, range] : search.ranges) keys.push_back(key);
-  for (const size_t measure : search.is_first_pass() ? search.measures : std::vector<size_t>()) {
-    keys.emplace_back(no_data, measure);
-    for (const auto& [code, of_class] : totals.classes) keys.emplace_back(code, measure);
+  for (const size_t variable : search.is_first_pass() ? search.variables : std::vector<size_t>()) {
+    keys.emplace_back(no_data, variable);
+    for (const auto& [code, of_class] : totals.classes) keys.emplace_back(code, variable);
   }
   MedianSearch next = search;
   next.ranges.clear();
@@ -102,7 +102,7 @@ Result<MedianSearch> decode_median_search(std::string_view bytes) {
   Reader in(bytes);
   const auto read_all = [&]<class Value>(std::map<MedianKey, Value>& entries) {
     for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-      const MedianKey key{read_code(in), in.number_up_to(measure_count - 1)};
+      const MedianKey key{read_code(in), in.number_up_to(variable_count - 1)};
       entries[key] = in.fixed<Value>();
     }
   };
@@ -118,19 +118,19 @@ ValueCounter::ValueCounter(const MedianSearch& search, Code code,
   const auto aim = [&](const MedianKey& key, const KeyRange& range, size_t buckets) {
     targets_.push_back({key.second, range, &into.try_emplace(key, buckets).first->second});
   };
-  for (const size_t measure : search.measures) {
-    if (search.is_first_pass()) aim({code, measure}, {}, search.first_buckets);
+  for (const size_t variable : search.variables) {
+    if (search.is_first_pass()) aim({code, variable}, {}, search.first_buckets);
     for (const Code subject : {code, no_data}) {
-      const auto open = search.ranges.find({subject, measure});
+      const auto open = search.ranges.find({subject, variable});
       if (open != search.ranges.end()) aim(open->first, open->second, search.later_buckets);
     }
   }
 }
 
-void ValueCounter::add(size_t first_measure, std::span<const Int128> values, uint64_t times) const {
-  for (const auto& [measure, range, histogram] : targets_) {
-    if (measure < first_measure || measure >= first_measure + values.size()) continue;
-    const Int128 value = values[measure - first_measure];
+void ValueCounter::add(size_t first_variable, std::span<const Int128> values, uint64_t times) const {
+  for (const auto& [variable, range, histogram] : targets_) {
+    if (variable < first_variable || variable >= first_variable + values.size()) continue;
+    const Int128 value = values[variable - first_variable];
     // Both round alike, but the first is one instruction and the second a call.
     const auto narrow = static_cast<int64_t>(value);
     const double real = narrow == value ? static_cast<double>(narrow) : static_cast<double>(value);

@@ -15,7 +15,7 @@
 namespace patchcensus {
 
 struct MedianSearch {
-  std::vector<size_t> measures;  // Those whose medians are wanted.
+  std::vector<size_t> variables;  // Those whose medians are wanted.
 
   // Every task fills the buckets of the first pass, so they decide the size of an answer. Later
   // passes see few distinct values, unless the map is in degrees.
@@ -43,12 +43,12 @@ class ValueCounter {
   // Requires: both outlive it.
   ValueCounter(const MedianSearch& search, Code code, std::map<MedianKey, ValueHistogram>& into);
 
-  // `values` are those of the measures from `first_measure` on.
-  void add(size_t first_measure, std::span<const Int128> values, uint64_t times) const;
+  // `values` are those of the variables from `first_variable` on.
+  void add(size_t first_variable, std::span<const Int128> values, uint64_t times) const;
 
  private:
   struct Target {
-    size_t measure = 0;
+    size_t variable = 0;
     KeyRange range;
     ValueHistogram* histogram = nullptr;
   };

@@ -63,16 +63,16 @@ constexpr std::array<Statistic, 6> statistics{{
 
 }  // namespace
 
-void add_statistics(const Metric& measure, size_t number,
+void add_statistics(const Metric& variable, size_t number,
                     const std::function<Sample(const Subject&, const Landscape&)>& sample_of,
                     std::vector<Metric>& metrics) {
   for (const Statistic& statistic : statistics) {
     const bool relative = statistic.of == variation;
-    Metric& metric = metrics.emplace_back(measure);
-    metric.name = fmt::format("{}_{}", measure.name, statistic.suffix);
-    metric.unit = relative ? "%" : measure.unit;
-    metric.title = fmt::format("{} {}", statistic.title, measure.title);
-    metric.definition = fmt::format("{} of {}.", statistic.definition, measure.definition);
+    Metric& metric = metrics.emplace_back(variable);
+    metric.name = fmt::format("{}_{}", variable.name, statistic.suffix);
+    metric.unit = relative ? "%" : variable.unit;
+    metric.title = fmt::format("{} {}", statistic.title, variable.title);
+    metric.definition = fmt::format("{} of {}.", statistic.definition, variable.definition);
     metric.formula = [=](const Subject& subject, const Landscape& land) {
       Sample sample = sample_of(subject, land);
       sample.follows_fragstats = land.size_metrics.follows_fragstats();
@@ -81,8 +81,8 @@ void add_statistics(const Metric& measure, size_t number,
       if (found != land.options.medians.end()) sample.median = found->second;
       return sample.count == 0 ? undefined : statistic.of(sample) * (relative ? 1 : sample.unit);
     };
-    // A change of scale cancels in a ratio, unless the measure takes logarithms and has no unit.
-    metric.needs_metres = measure.needs_metres && (!relative || measure.unit.empty());
+    // A change of scale cancels in a ratio, unless the variable takes logarithms and has no unit.
+    metric.needs_metres = variable.needs_metres && (!relative || variable.unit.empty());
     if (statistic.of == median) metric.median_of = number;
   }
 }

@@ -7,7 +7,7 @@ namespace patchcensus {
 
 using ValueCounts = std::vector<std::pair<Int128, uint64_t>>;
 
-// The values of one measure in a class or a landscape, in fixed point.
+// The values of one variable in a class or a landscape, in fixed point.
 struct Sample {
   Spread spread;
   uint64_t count = 0;
@@ -15,13 +15,13 @@ struct Sample {
   double unit = 1;
   std::function<ValueCounts()> list_values;  // In any order. Only a median asks,
   std::optional<double> median;              // and only if no search has found it already.
-  std::optional<size_t> stands_for;          // Another measure's number, if these are its values.
+  std::optional<size_t> stands_for;          // Another variable's number, if these are its values.
   bool follows_fragstats = true;             // Which add_statistics sets.
 };
 
-// `measure` has a name, unit, title and needs, and a definition that can follow "The mean of".
-// `number` is its number among the measures that have medians.
-void add_statistics(const Metric& measure, size_t number,
+// `variable` has a name, unit, title and needs, and a definition that can follow "The mean of".
+// `number` is its number among the variables that have medians.
+void add_statistics(const Metric& variable, size_t number,
                     const std::function<Sample(const Subject&, const Landscape&)>& sample_of,
                     std::vector<Metric>& metrics);
 

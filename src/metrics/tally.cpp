@@ -74,7 +74,7 @@ void Tally::absorb(const PatchList& patches, size_t column, size_t measure, bool
     totals.spread.add(value, 1, patches[i].size());
     if (!for_median) continue;
     if (tally.values) {
-      tally.values->add(first_declared_measure + measure, {&value, 1}, 1);
+      tally.values->add(first_measure_variable + measure, {&value, 1}, 1);
     } else {
       ++totals.counts[value];
     }
@@ -176,7 +176,7 @@ void Tally::count_core_values() {
   for (auto& [code, cores] : rest_.cores) {
     for (size_t metric = 0; metric < core_metric_count; ++metric) {
       for (const auto& [value, times] : std::exchange(cores.counts[metric], {})) {
-        class_of(code).values->add(measure_of(CoreMetric(metric)), {{static_cast<Int128>(value)}},
+        class_of(code).values->add(variable_of(CoreMetric(metric)), {{static_cast<Int128>(value)}},
                                    times);
       }
     }

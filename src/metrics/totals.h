@@ -83,16 +83,16 @@ struct MeasureTotals {
   bool operator==(const MeasureTotals&) const = default;
 };
 
-// All that has a median has a number: each PatchMetric, then each CoreMetric, and from this number
-// on each of all_measures().
-inline constexpr size_t first_declared_measure = patch_metric_count + core_metric_count;
-inline constexpr size_t max_declared_measures = 64;
-inline constexpr size_t measure_count = first_declared_measure + max_declared_measures;
-[[nodiscard]] constexpr size_t measure_of(CoreMetric metric) {
+// A variable is anything of which the six statistics are taken. Each has a number: first each
+// PatchMetric, then each CoreMetric, and from this number on each of all_measures().
+inline constexpr size_t first_measure_variable = patch_metric_count + core_metric_count;
+inline constexpr size_t max_measures = 64;
+inline constexpr size_t variable_count = first_measure_variable + max_measures;
+[[nodiscard]] constexpr size_t variable_of(CoreMetric metric) {
   return patch_metric_count + metric;
 }
 
-// A class, or no_data for the landscape, and a measure.
+// A class, or no_data for the landscape, and a variable.
 using MedianKey = std::pair<Code, size_t>;
 
 struct Totals {

@@ -206,11 +206,11 @@ Totals read_totals(Reader& in, const Rect& within) {
     in.require(code != no_data && totals.cores.emplace(code, read_cores(in)).second);
   }
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-    const std::pair key{read_code(in), in.number_up_to(max_declared_measures - 1)};
+    const std::pair key{read_code(in), in.number_up_to(max_measures - 1)};
     in.require(totals.measured.emplace(key, read_measured(in)).second);
   }
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-    const MedianKey key{read_code(in), in.number_up_to(measure_count - 1)};
+    const MedianKey key{read_code(in), in.number_up_to(variable_count - 1)};
     in.require(totals.values.emplace(key, read_value_histogram(in)).second);
   }
   return totals;

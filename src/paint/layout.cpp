@@ -5,6 +5,9 @@
 namespace patchcensus {
 
 RasterLayout label_layout(const Job& job, const MapInfo& map, int64_t block_side) {
+  if (job.labels == LabelWith::measure) {
+    return {job.frame(map).bounds, block_side, ValueType::float64, undefined};
+  }
   const bool is_float = job.labels == LabelWith::area || map.rect().cell_count() > UINT32_MAX;
   return {job.frame(map).bounds, block_side, is_float ? ValueType::float64 : ValueType::uint32,
           no_label};

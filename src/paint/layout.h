@@ -6,7 +6,8 @@
 
 namespace patchcensus {
 
-// What a cell outside every patch holds. No id and no area is zero.
+// What a cell outside every patch holds. No id and no area is zero. A measure may be, so a map
+// that is painted with one has NaN instead.
 inline constexpr double no_label = 0;
 
 [[nodiscard]] RasterLayout label_layout(const Job& job, const MapInfo& map,
@@ -17,7 +18,7 @@ inline constexpr double no_label = 0;
   return {.connectivity = job.connectivity, .reclass = job.reclass, .window = job.window};
 }
 
-// What each cell of a whole patch holds. A double is exact for every id and count.
+// What each cell of a whole patch holds, unless that is a measure. A double is exact for every id and count.
 [[nodiscard]] double label_of(const Patch& patch, const Job& job, const MapInfo& map);
 
 }  // namespace patchcensus

@@ -1,19 +1,18 @@
-// The second pass: from the labels on a rectangle's rim to the label of each of its cells.
-//
-//     paint(rectangle, rim) = rectangle is one canvas ? label it again and fill in its runs
-//                                              : hand `rim` down to its parts, and paint each
-//
-// Keeping every tile's summary from the first pass would take memory in step with the area. So a
-// rectangle summarizes its parts anew, a few hundred at a time, which costs one census for each
-// 256-fold of area. One leaf of the merge tree is painted so.
+// The last pass: from the labels on a leaf's rim to the label of each of its cells. It goes down to
+// each tile (census/descent.h), labels that again, and fills in its runs.
 #pragma once
 
 #include "grid/source.h"
 #include "outputs/fragment.h"
-#include "paint/hand_down.h"
 #include "paint/layout.h"
 
 namespace patchcensus {
+
+// What each cell of a whole patch holds. It is asked about pieces too, and that answer is not used.
+using LabelOfPatch = std::function<double(const Patch&)>;
+
+[[nodiscard]] std::vector<double> labels_of(std::span<const Patch> patches,
+                                            const LabelOfPatch& label_of);
 
 struct PaintHooks {
   FragmentSink fragments;           // Gets each block once.
@@ -27,7 +26,7 @@ struct PaintHooks {
 // It gives the same fragments in the same order each time.
 // Requires: `rect` is made of whole blocks, as far as the bounds allow.
 [[nodiscard]] Result<> paint_rect(const CellSource& source, const Job& job,
-                                  const RasterLayout& layout, const Rect& rect, RimLabels rim,
+                                  const RasterLayout& layout, const Rect& rect, std::vector<double> rim, const LabelOfPatch& label_of,
                                   const PaintHooks& hooks);
 
 }  // namespace patchcensus

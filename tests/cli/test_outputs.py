@@ -42,7 +42,7 @@ def test_csv_is_the_tidy_table_of_the_same_numbers(cli):
 
 def test_metrics_are_listed_and_can_be_chosen(cli):
     path = save("map.tif", land(50, 50))
-    weights = "--contrast", "1:2=0.5"
+    weights = "--contrast", "1:2=0.5", "--radius", 3
     everything = metrics_of(cli.census(path, "--metrics", "everything", *weights))
     names = {name for _, name in everything}
     assert names == set(re.findall(r"^([a-z_]+) ", cli("metrics").split("For each patch")[0], re.M))

@@ -16,8 +16,7 @@ KNOWN = {
     ("nlcd_rhodeisland_30m", 8): (274_607, "9f071d1d63b39e2d"),
 }
 
-NOT_OFFERED = {"contig", "enn", "gyrate"}
-PATCH_METRICS = ["para", "shape", "frac", "circle"]
+PATCH_METRICS = ["para", "shape", "frac", "circle", "contig", "gyrate", "enn"]
 
 # FRAGSTATS misses some cores, and landscapemetrics draws some circles too small.
 FAULTY_IN_FRAGSTATS = set("cai core cpland dcad dcore ndca tca".split())
@@ -46,7 +45,7 @@ def test_both_labelers_give_the_known_digest(cli, real_data, name, connectivity)
 
 @pytest.mark.parametrize("name", ["augusta_nlcd", "landscape"])
 def test_metrics_match_fragstats_to_its_four_decimals(cli, real_data, name):
-    expected = published(real_data / f"{name}.fragstats.8.csv", NOT_OFFERED | FAULTY_IN_FRAGSTATS)
+    expected = published(real_data / f"{name}.fragstats.8.csv", FAULTY_IN_FRAGSTATS)
     found = metrics_of(cli.census(real_data / f"{name}.tif", "--metrics", "everything"))
     assert len(expected) > 100
     assert disagreements(found, expected, abs=0.500001e-4) == {}
@@ -73,7 +72,7 @@ def test_the_other_convention_matches_landscapemetrics(cli, real_data, name, con
     table = "--patches", "patches.csv", "--patch-metrics", "all", "--tile", 100
     result = cli.census(real_data / f"{name}.tif", *job, "--metrics", "everything", *table)
     tables = real_data / f"{name}.lsm.{connectivity}"
-    expected = published(f"{tables}.csv", NOT_OFFERED | FAULTY_IN_LANDSCAPEMETRICS)
+    expected = published(f"{tables}.csv", FAULTY_IN_LANDSCAPEMETRICS)
     assert disagreements(metrics_of(result), expected, rel=1e-9, abs=1e-11) == {}
 
     # Its patches are numbered in another order, so compare each class's sorted values.

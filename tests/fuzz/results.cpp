@@ -1,12 +1,13 @@
 // What a job leaves in the store, and the pictures that an import leaves there.
+#include "analyses/kept_tree.h"
 #include "base/check.h"
 #include "control/result_pages.h"
 #include "control/scheduling/live_parts.h"
 #include "fuzz/target.h"
 #include "outputs/file_frame.h"
 #include "packed/overview.h"
-#include "paint/stored.h"
 #include "store/memory_store.h"
+#include "support/drawn_map.h"
 
 namespace patchcensus::fuzz {
 namespace {
@@ -63,30 +64,36 @@ Seeds live_part_seeds() {
 }
 
 constexpr Rect labelled{0, 0, 40, 20};
-const std::vector<Rect> halves{{0, 0, 16, 20}, {16, 0, 24, 20}};
+const std::vector<Part> halves{{{{0, 0, 16, 20}}}, {.branch = {{16, 0, 24, 20}}, .merges_after = 1}};
 const Frame around_labelled{.bounds = {0, 0, 50, 20}};
+
+KeptTree tree_in(MemoryStore& store) {
+  static const auto map = std::make_shared<const DrawnMap>(Shape{50, 20}, std::vector<Code>());
+  return {{.map = map, .store = {&store, [](Store*) {}}, .folder = "job/"}, "counted"};
+}
 
 MemoryStore labelled_map() {
   MemoryStore store;
-  const StoredLabels stored(store, "job/");
   Findings findings;
   std::vector<Summary> summaries;
-  for (const Rect& half : halves) {
-    summaries.push_back(label_uniform(1, half, around_labelled, findings));
+  for (const Part& half : halves) {
+    summaries.push_back(label_uniform(1, half.branch.rect, around_labelled, findings));
   }
-  CHECK(stored.put_rim(labelled, {7}) && stored.put_summaries(labelled, summaries),
+  const KeptTree tree = tree_in(store);
+  CHECK(tree.put_rim<double>(labelled, {{0, {7}}}) && tree.keep(halves, as_one_landscape(summaries)),
         "no labelled map was written");
   return store;
 }
 
+// Both kinds of object have one tag, so the input takes the place of each in turn.
 void run_labels(std::string_view input) {
   static const MemoryStore sound = labelled_map();
-  MemoryStore store = with_input(sound, input);
-  const StoredLabels stored(store, "job/");
-  const auto rim = stored.rim(labelled);
-  const auto summaries = stored.summaries(labelled, halves, around_labelled);
-  if (rim && summaries) {
-    (void)hand_down(*rim, *summaries, {0, 1}, around_labelled, [](const Patch&) { return 1; });
+  for (const auto& [key, bytes] : sound.contents) {
+    MemoryStore store = sound;
+    store.contents[key] = input;
+    (void)tree_in(store).hand_down<double>(halves, [](const Frame&) {
+      return [](Halves, std::span<const Patch> closed, Joined&) { return std::vector<double>(closed.size()); };
+    });
   }
 }
 

@@ -43,15 +43,20 @@ Json draw_polygons(Shape map, Dice& dice) {
           {"features", features}};
 }
 
-// Any two of those that are declared, one for the table and one for the statistics.
+// Any of those that are declared: one for the table, one for the map and one for the statistics.
 void draw_measures(Dice& dice, Json& body) {
   const auto any = [&]() -> auto& {
     return all_measures()[dice.below(all_measures().size())];
   };
-  body["patch_metrics"] = Json::array({any().name});
+  if (body["patches"] == true) body["patch_metrics"] = Json::array({any().name});
+  if (const MeasureKind& kind = any(); kind.is_one_number() && body.contains("labels")) {
+    body["labels"] = kind.name;
+  }
   if (const MeasureKind& kind = any(); kind.has_statistics) {
     body["metrics"] = Json::array({"np", kind.name, "medians"});
   }
+  body["radius"] = "40m";
+  body["similarity"] = {{"10:20", 0.5}};
   body["contrast"] = {{"10:20", 0.3}};
   body["convention"] = dice.one_of({"fragstats", "landscapemetrics"});
 }

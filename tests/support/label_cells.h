@@ -23,7 +23,8 @@ class LabelCells {
   }
 
   bool operator==(const LabelCells& other) const {
-    return labels == other.labels && blocks == other.blocks;
+    const auto are_same = [](double a, double b) { return a == b || (std::isnan(a) && std::isnan(b)); };
+    return std::ranges::equal(labels, other.labels, are_same) && blocks == other.blocks;
   }
 
   std::vector<double> labels;  // A cell that is painted twice holds the sum.

@@ -27,6 +27,9 @@ OutputForms outputs(const Inputs& inputs) {
 }
 
 Result<PassPointer> open_pass(Inputs inputs, std::string_view carried) {
+  if (inputs.job.measures.needs.whole_patches && carried.empty()) {
+    inputs.job = inputs.job.for_scouting();
+  }
   if (inputs.regions) return regions_pass(std::move(inputs));
   if (inputs.job.labels) return labels_pass(std::move(inputs), carried);
   TRY_ASSIGN(auto search, median_search_for(inputs, carried));

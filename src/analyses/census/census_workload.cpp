@@ -1,5 +1,6 @@
 #include "analyses/census/census_workload.h"
 
+#include "analyses/kept_tree.h"
 #include "census/report.h"
 #include "merge/summary_bytes.h"
 #include "metrics/totals_bytes.h"
@@ -9,7 +10,10 @@ namespace {
 
 // How much longer labeling a pack's cells takes than reading its graph.
 constexpr double cells_over_graph = 10;
-constexpr double measures_over_cells = 8;
+
+// One machine keeps the summary of every leaf for a second pass. Their rims then come to 32 times
+// the map's own.
+constexpr uint64_t most_kept_leaves = 1024;
 
 // Typical land costs about 1. Labeling cells follows their bytes, and a graph follows the patches:
 // a city has twice the bytes of farmland, but its graph takes seven times as long. All jobs share
@@ -33,10 +37,13 @@ tl::unexpected<Error> not_conserved(const Rect& rect) {
 class CensusReducer final : public Reducer<CensusAnswer> {
  public:
   CensusReducer(const Inputs& inputs, const std::optional<MedianSearch>& search, LeafWatch& watch)
-      : output_(inputs, watch),
+      : inputs_(inputs), output_(inputs, watch),
         summarizer_(*inputs.map, inputs.job, hooks(), search ? &*search : nullptr) {}
 
-  Result<Summary> leaf(const Rect& rect) override { return summarizer_.summarize(rect); }
+  Result<Summary> leaf(const Rect& rect) override {
+    TRY_ASSIGN(auto rim, scouted_facts(inputs_, rect));
+    return summarizer_.summarize_leaf(rect, std::move(rim[0]));
+  }
   Result<Summary> join(Summary first, Summary second) override {
     return summarizer_.join(first, second);
   }
@@ -72,6 +79,7 @@ class CensusReducer final : public Reducer<CensusAnswer> {
     return hooks;
   }
 
+  const Inputs& inputs_;
   TaskOutput output_;
   Summarizer summarizer_;
   Totals totals_;
@@ -83,12 +91,12 @@ class CensusReducer final : public Reducer<CensusAnswer> {
 // than labeling the cells again, but more than reading an index again.
 Result<std::optional<MedianSearch>> median_search_for(const Inputs& inputs,
                                                       std::string_view carried) {
-  std::vector<size_t> measures = inputs.job.median_measures();
+  std::vector<size_t> variables = inputs.job.median_variables();
   const bool keeps_outlines = inputs.is_local && !has_index(inputs) &&
                               !inputs.job.has_many_distinct_values(inputs.map->info());
-  if (measures.empty() || keeps_outlines) return std::nullopt;
+  if (variables.empty() || keeps_outlines) return std::nullopt;
   TRY_ASSIGN(MedianSearch search, carried.empty() ? MedianSearch() : decode_median_search(carried));
-  search.measures = std::move(measures);
+  search.variables = std::move(variables);
   // A cluster that is set to cut small maps finely is a test, and should need several passes too.
   if (inputs.grain_side > 0) search.first_buckets = search.later_buckets = 8;
   return search;
@@ -101,8 +109,18 @@ CensusPass::CensusPass(Inputs inputs, std::optional<MedianSearch> search)
 
 // Nobody knows how many passes a search will take.
 double CensusPass::progress_at_end() const {
+  if (inputs_.job.measures.is_scouting) return progress_of_scouting;
   if (!search_) return 1;
   return search_->is_first_pass() ? 0.5 : 0.95;
+}
+
+// Later passes for medians find the facts that the first has left.
+Result<> CensusPass::prepare(const std::vector<Part>& parts) const {
+  return inputs_.has_listed_patches ? Result<>() : hand_down_scouted_facts(inputs_, parts);
+}
+
+Result<> CensusPass::keep(const std::vector<Part>& parts, const std::vector<Summary>& summaries) const {
+  return scouted_tree(inputs_).keep(parts, as_one_landscape(summaries));
 }
 
 WorkArea CensusPass::work_area(const PlanSettings& plan) const {
@@ -114,9 +132,10 @@ WorkArea CensusPass::work_area(const PlanSettings& plan) const {
 
 // A thread takes a whole pack, so that two do not fetch the same. An index is fastest uncut.
 LocalCuts CensusPass::local_cuts(int /*threads*/) const {
+  const uint64_t least_cells = inputs_.job.measures.has_two_passes() ? frame_.bounds.cell_count() / most_kept_leaves : 0;
   return {.bounds = frame_.bounds,
           .grain = has_index(inputs_) ? Shape{pack_side, pack_side} : inputs_.map->chunk_shape(),
-          .leaf_cells = pack_side * pack_side};
+          .leaf_cells = std::max<uint64_t>(pack_side * pack_side, least_cells)};
 }
 
 std::unique_ptr<Reducer<CensusAnswer>> CensusPass::make_reducer(LeafWatch& watch) const {
@@ -148,13 +167,14 @@ Result<CensusAnswer> CensusPass::close_all(CensusAnswer whole) const {
   TRY_ASSIGN(Summary closed, reducer.finish(whole.summary));
   TRY(reducer.add(std::move(whole)));
   TRY_ASSIGN(CensusAnswer all, reducer.take(std::move(closed)));
-  if (!all.summary.open.empty() || !is_conserved(all.summary, all.totals)) {
+  if (!all.summary.open.empty() || all.summary.measured || !is_conserved(all.summary, all.totals)) {
     return not_conserved(frame_.bounds);
   }
   return all;
 }
 
 Result<Outcome> CensusPass::finish(CensusAnswer whole) const {
+  if (inputs_.job.measures.is_scouting) return Outcome{.next_pass = after_scouting()};
   TRY_ASSIGN(CensusAnswer all, close_all(std::move(whole)));
   Outcome outcome;
   TRY(inputs_.complete_table(all.outputs, outcome));

@@ -15,6 +15,16 @@ struct CensusAnswer {
   OutputParts outputs;
 };
 
+[[nodiscard]] inline const char* census_activity(const Job& job) {
+  return job.measures.needs.whole_patches ? "Measuring" : "Labeling";
+}
+
+// How many times as long cells take if a measure reads them.
+inline constexpr double measures_over_cells = 8;
+
+// About how much of a job its scouting pass is.
+inline constexpr double progress_of_scouting = 0.1;
+
 class CensusPass : public Pass<CensusAnswer> {
  public:
   CensusPass(Inputs inputs, std::optional<MedianSearch> search);
@@ -22,6 +32,8 @@ class CensusPass : public Pass<CensusAnswer> {
   [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override;
   [[nodiscard]] LocalCuts local_cuts(int threads) const override;
   [[nodiscard]] double progress_at_end() const override;
+  [[nodiscard]] const char* activity() const override { return census_activity(inputs_.job); }
+  [[nodiscard]] Result<> prepare(const std::vector<Part>& parts) const final;
 
   // Closes the patches that cross the antimeridian, which are the last to be open.
   [[nodiscard]] Result<CensusAnswer> close_all(CensusAnswer whole) const;
@@ -32,7 +44,9 @@ class CensusPass : public Pass<CensusAnswer> {
   [[nodiscard]] std::string encode(const CensusAnswer& answer) const final;
   [[nodiscard]] Result<CensusAnswer> decode(const Rect& rect, std::string_view bytes) const final;
   [[nodiscard]] Result<Outcome> finish(CensusAnswer whole) const override;
-  [[nodiscard]] bool stores_while_merging() const override { return inputs_.job.patches; }
+  [[nodiscard]] bool stores_while_merging() const final { return inputs_.job.patches || keeps_summaries(); }
+  [[nodiscard]] bool keeps_summaries() const override { return inputs_.job.measures.is_scouting; }
+  [[nodiscard]] Result<> keep(const std::vector<Part>& parts, const std::vector<Summary>& summaries) const override;
 
   Inputs inputs_;
   Frame frame_;
@@ -49,6 +63,7 @@ class CensusPass : public Pass<CensusAnswer> {
                                         const Rect& bounds, const PlanSettings& plan);
 
 // The totals of one pass on this machine, for those who want no result document.
+// Requires: the job's measures do not need whole patches.
 [[nodiscard]] Result<Totals> run_census(const CellSource& source, const Job& job, int threads,
                                         const CensusHooks& hooks = {});
 

@@ -4,8 +4,9 @@
 
 #include "analyses/block_cuts.h"
 #include "analyses/census/census_workload.h"
+#include "analyses/kept_tree.h"
+#include "paint/measured_labels.h"
 #include "paint/painter.h"
-#include "paint/stored.h"
 
 namespace patchcensus {
 namespace {
@@ -29,10 +30,41 @@ LocalCuts label_cuts(const Inputs& inputs) {
           .leaf_cells = bounds.cell_count() / local_leaves};
 }
 
-Rect region_of(const std::vector<Part>& parts) {
-  const Rect& first = parts.front().branch.rect;
-  const Rect& last = parts.back().branch.rect;
-  return {first.col, first.row, last.end_col() - first.col, last.end_row() - first.row};
+bool is_measured(const Inputs& inputs) {
+  return inputs.job.labels == LabelWith::measure;
+}
+
+KeptTree counted_tree(Inputs inputs) {
+  if (!is_measured(inputs)) inputs.job = bare(inputs.job);
+  return {std::move(inputs), "counted"};
+}
+
+// Requires: the map is not painted with a measure.
+LabelOfPatch plain_labels(const Inputs& inputs) {
+  return [&](const Patch& patch) { return label_of(patch, inputs.job, inputs.map->info()); };
+}
+
+// It merges the parts once more, to learn the values that were settled here.
+Result<> hand_down_values(const Inputs& inputs, const KeptTree& tree, const std::vector<Part>& parts) {
+  TRY_ASSIGN(auto own, tree.rim<NamedLabel>(tree.rect_of(parts)));
+  TRY_ASSIGN(auto kept, tree.kept(parts));
+  MeasuredLabels labels(inputs.job, std::move(own[0]));
+  Summarizer summarizer(*inputs.map, labels.job(), labels.hooks());
+  PartTree<Summary> merges(parts);
+  for (size_t i = 0; i < parts.size(); ++i) {
+    TRY(merges.add(i, kept[i][0], std::bind_front(&Summarizer::join, &summarizer)));
+  }
+  if (tree.rect_of(parts) == inputs.frame().bounds) TRY(summarizer.finish(merges.take_whole()));
+  for (size_t i = 0; i < parts.size(); ++i) {
+    std::vector<NamedLabel> rim;
+    if (const auto& unfinished = kept[i][0].measured) {
+      for (const auto& [facts, closed] : unfinished->entries) {
+        rim.push_back({facts.first, labels.label_of(facts.first)});
+      }
+    }
+    TRY(tree.put_rim<NamedLabel>(tree.rect_of(parts[i]), {{0, std::move(rim)}}));
+  }
+  return {};
 }
 
 class RisingPass final : public CensusPass {
@@ -46,11 +78,11 @@ class RisingPass final : public CensusPass {
   [[nodiscard]] double progress_at_end() const override { return 0; }  // Painting takes far longer.
 
  private:
-  [[nodiscard]] bool stores_while_merging() const override { return true; }
   [[nodiscard]] bool keeps_summaries() const override { return true; }
   Result<> keep(const std::vector<Part>& parts,
                 const std::vector<Summary>& summaries) const override {
-    return StoredLabels(*inputs_.store, inputs_.folder).put_summaries(region_of(parts), summaries);
+    if (inputs_.job.measures.is_scouting) return CensusPass::keep(parts, summaries);
+    return counted_tree(inputs_).keep(parts, as_one_landscape(summaries));
   }
 
   Result<Outcome> finish(CensusAnswer whole) const override {
@@ -65,22 +97,18 @@ struct PaintAnswer {
   OutputParts outputs;
 };
 
-Result<RimLabels> rim_of(const Rect& region, const Rect& bounds, const StoredLabels& stored) {
-  return region == bounds ? RimLabels() : stored.rim(region);
-}
-
 class PaintReducer final : public Reducer<PaintAnswer> {
  public:
-  PaintReducer(const Inputs& inputs, const StoredLabels& stored, LeafWatch& watch)
-      : inputs_(inputs), stored_(stored), watch_(watch), outputs_(inputs.outputs) {}
+  PaintReducer(const Inputs& inputs, const KeptTree& tree, LeafWatch& watch)
+      : inputs_(inputs), tree_(tree), watch_(watch), outputs_(inputs.outputs) {}
 
   Result<Summary> leaf(const Rect& rect) override {
-    const RasterLayout layout = layout_of(inputs_);
-    TRY_ASSIGN(RimLabels rim, rim_of(rect, layout.bounds, stored_));
-    TRY(paint_rect(*inputs_.map, inputs_.job, layout, rect, std::move(rim),
-                   {[&](const RasterFragment& some) { return outputs_.write(labels_output, some); },
-                    [&](uint64_t cells) { watch_.add_progress(cells); },
-                    [&] { return watch_.abandoned.load(); }}));
+    if (is_measured(inputs_)) {
+      TRY(measure_and_paint(rect));
+    } else {
+      TRY_ASSIGN(auto rim, tree_.rim<double>(rect));
+      TRY(paint(rect, std::move(rim[0]), plain_labels(inputs_)));
+    }
     return {};
   }
 
@@ -97,8 +125,29 @@ class PaintReducer final : public Reducer<PaintAnswer> {
   }
 
  private:
+  Result<> paint(const Rect& rect, std::vector<double> rim, const LabelOfPatch& label_of) {
+    return paint_rect(*inputs_.map, inputs_.job, layout_of(inputs_), rect, std::move(rim), label_of,
+                   {[&](const RasterFragment& some) { return outputs_.write(labels_output, some); },
+                    [&](uint64_t cells) { watch_.add_progress(cells); },
+                    [&] { return watch_.abandoned.load(); }});
+  }
+
+  Result<> measure_and_paint(const Rect& rect) {
+    TRY_ASSIGN(auto known, tree_.rim<NamedLabel>(rect));
+    TRY_ASSIGN(auto facts, scouted_facts(inputs_, rect));
+    MeasuredLabels labels(only_the_painted_measure(inputs_.job), std::move(known[0]));
+    CensusHooks hooks = labels.hooks();
+    hooks.abandoned = [&] { return watch_.abandoned.load(); };
+    Summarizer summarizer(*inputs_.map, labels.job(), hooks);
+    TRY_ASSIGN(const auto summary, summarizer.summarize_leaf(rect, facts[0]));
+    if (rect == inputs_.frame().bounds) TRY(summarizer.finish(summary));
+    std::vector<double> rim;
+    for (const PatchFacts& patch : facts[0]) rim.push_back(labels.label_of(patch.first));
+    return paint(rect, std::move(rim), [&](const Patch& patch) { return labels.label_of(patch.first); });
+  }
+
   const Inputs& inputs_;
-  const StoredLabels& stored_;
+  const KeptTree& tree_;
   LeafWatch& watch_;
   Outputs outputs_;
 };
@@ -106,7 +155,7 @@ class PaintReducer final : public Reducer<PaintAnswer> {
 class FallingPass final : public Pass<PaintAnswer> {
  public:
   explicit FallingPass(Inputs inputs)
-      : inputs_(std::move(inputs)), stored_(*inputs_.store, inputs_.folder) {}
+      : inputs_(std::move(inputs)), tree_(counted_tree(inputs_)) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
     return block_work_area(inputs_, plan, painting_over_census);
@@ -116,29 +165,19 @@ class FallingPass final : public Pass<PaintAnswer> {
 
   Result<> prepare(const std::vector<Part>& parts) const override {
     if (parts.size() == 1) return {};
-    std::vector<Rect> rects;
-    std::vector<uint32_t> merges_after;
-    for (const Part& part : parts) {
-      rects.push_back(part.branch.rect);
-      merges_after.push_back(part.merges_after);
-    }
-    const Frame frame = inputs_.frame();
-    TRY_ASSIGN(RimLabels own, rim_of(region_of(parts), frame.bounds, stored_));
-    TRY_ASSIGN(auto summaries, stored_.summaries(region_of(parts), rects, frame));
-    const auto label = [&](const Patch& patch) {
-      return label_of(patch, inputs_.job, inputs_.map->info());
-    };
-    TRY_ASSIGN(const auto rims,
-               hand_down(std::move(own), std::move(summaries), merges_after, frame, label));
-    for (size_t i = 0; i < rims.size(); ++i) TRY(stored_.put_rim(rects[i], rims[i]));
-    return {};
+    if (is_measured(inputs_)) return hand_down_values(inputs_, tree_, parts);
+    return tree_.hand_down<double>(parts, [&](const Frame& /*frame*/) {
+      return [&](Halves /*halves*/, std::span<const Patch> closed, Joined& /*joined*/) {
+        return labels_of(closed, plain_labels(inputs_));
+      };
+    });
   }
 
  private:
   [[nodiscard]] Rect bounds() const override { return inputs_.frame().bounds; }
 
   std::unique_ptr<Reducer<PaintAnswer>> make_reducer(LeafWatch& watch) const override {
-    return std::make_unique<PaintReducer>(inputs_, stored_, watch);
+    return std::make_unique<PaintReducer>(inputs_, tree_, watch);
   }
 
   [[nodiscard]] std::string encode(const PaintAnswer& answer) const override {
@@ -161,7 +200,7 @@ class FallingPass final : public Pass<PaintAnswer> {
   }
 
   Inputs inputs_;
-  StoredLabels stored_;
+  KeptTree tree_;
 };
 
 }  // namespace

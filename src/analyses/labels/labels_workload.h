@@ -1,9 +1,5 @@
-// A labelled map as two passes over the same tree of tasks.
-//
-// The first is the census itself, in which each lead also stores its parts' summaries. In the
-// second, each lead reads those and the labels on its own rim, and stores the labels on each part's
-// rim before it publishes the parts. The leaves paint, and answer with the names of their
-// fragments.
+// A labelled map takes one more pass over the same tree of tasks as its census. The census keeps its
+// summaries, that pass hands labels down (analyses/kept_tree.h), and the leaves paint.
 #pragma once
 
 #include "analyses/inputs.h"

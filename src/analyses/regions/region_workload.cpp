@@ -1,6 +1,7 @@
 #include "analyses/regions/region_workload.h"
 
 #include "analyses/census/census_workload.h"
+#include "analyses/kept_tree.h"
 #include "analyses/regions/region_attachments.h"
 #include "base/memory_meter.h"
 #include "census/absent_classes.h"
@@ -28,7 +29,7 @@ constexpr int64_t nearby_cells = 16 * pack_side;
 class RegionReducer final : public Reducer<RegionAnswer> {
  public:
   RegionReducer(const Inputs& inputs, LeafWatch& watch)
-      : set_(*inputs.regions),
+      : inputs_(inputs), set_(*inputs.regions),
         output_(inputs, watch),
         entries_(*inputs.store, inputs.folder),
         summarizer_(*inputs.map, inputs.job, set_,
@@ -43,7 +44,8 @@ class RegionReducer final : public Reducer<RegionAnswer> {
       block_ = grown(rect, nearby_cells);
       in_block_ = summarizer_.placed_polygons_near(block_, set_.placed_polygons());
     }
-    return summarizer_.summarize(rect, summarizer_.placed_polygons_near(rect, in_block_));
+    TRY_ASSIGN(auto rims, scouted_facts(inputs_, rect));
+    return summarizer_.summarize(rect, summarizer_.placed_polygons_near(rect, in_block_), std::move(rims));
   }
 
   Result<RegionSummary> join(RegionSummary first, RegionSummary second) override {
@@ -68,6 +70,7 @@ class RegionReducer final : public Reducer<RegionAnswer> {
   Result<> report_empty_regions() { return summarizer_.report_empty_regions(); }
 
  private:
+  const Inputs& inputs_;
   const RegionSet& set_;
   TaskOutput output_;
   EntryWriter entries_;
@@ -83,8 +86,13 @@ class RegionCensus final : public Pass<RegionAnswer> {
   [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
     WorkArea work_area = census_work_area(inputs_.map, bounds(), plan);
     work_area.weight = inputs_.job.uses_index() ? 4 : 12;
+    if (inputs_.job.measures.needs.cells) work_area.weight *= measures_over_cells;
     return work_area;
   }
+
+  [[nodiscard]] const char* activity() const override { return census_activity(inputs_.job); }
+  [[nodiscard]] double progress_at_end() const override { return is_scouting() ? progress_of_scouting : 1; }
+  Result<> prepare(const std::vector<Part>& parts) const override { return hand_down_scouted_facts(inputs_, parts); }
 
   Result<std::vector<std::string>> attachments(const std::vector<Part>& parts) const override {
     if (inputs_.job.grid) return {};
@@ -94,7 +102,7 @@ class RegionCensus final : public Pass<RegionAnswer> {
   }
 
   [[nodiscard]] std::function<Result<>()> step_beside_the_parts() const override {
-    if (inputs_.job.grid) return nullptr;
+    if (inputs_.job.grid || is_scouting()) return nullptr;
     return [this] {
       return inputs_.store->put(inputs_.folder + outlines_name,
                                 encode_outlines(set_, inputs_.map->info()));
@@ -111,6 +119,16 @@ class RegionCensus final : public Pass<RegionAnswer> {
 
  private:
   [[nodiscard]] Rect bounds() const override { return set_.bounds(); }
+  [[nodiscard]] bool is_scouting() const { return inputs_.job.measures.is_scouting; }
+  [[nodiscard]] bool keeps_summaries() const override { return is_scouting(); }
+
+  Result<> keep(const std::vector<Part>& parts, const std::vector<RegionSummary>& summaries) const override {
+    std::vector<ByRegion<patchcensus::Summary>> kept(parts.size());
+    for (size_t i = 0; i < parts.size(); ++i) {
+      for (const OpenRegion& part : summaries[i].open) kept[i][part.region] = part.summary;
+    }
+    return scouted_tree(inputs_).keep(parts, kept);
+  }
 
   std::unique_ptr<Reducer<RegionAnswer>> make_reducer(LeafWatch& watch) const override {
     return std::make_unique<RegionReducer>(inputs_, watch);
@@ -125,6 +143,7 @@ class RegionCensus final : public Pass<RegionAnswer> {
   }
 
   Result<Outcome> finish(RegionAnswer whole) const override {
+    if (is_scouting()) return Outcome{.next_pass = after_scouting()};
     LeafWatch unwatched;
     RegionReducer reducer(inputs_, unwatched);
     TRY(reducer.add(std::move(whole)));

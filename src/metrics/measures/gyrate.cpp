@@ -124,10 +124,12 @@ struct Centre {
   }
 };
 
-constexpr double length_scale = 0x1p30;
-
 struct Gyration {
   const MeasureContext& job;
+
+  // As fine as lets the longest distance on the map fit 63 bits.
+  double length_scale = std::ldexp(1, 62 - std::bit_width(static_cast<uint64_t>(
+      job.map.ground ? 4 * job.map.ground->grid().radius_m : static_cast<double>(job.map.shape.cols + job.map.shape.rows))));
 
   // Of each cell's size times its distance.
   struct State {

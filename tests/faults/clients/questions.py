@@ -9,8 +9,10 @@ LARGEST_LABELLED_CELLS = 4_000_000
 LARGEST_MEASURED_CELLS = 4_000_000
 
 MEASURES = (
-    {"metrics": ["np", "measures"], "patch_metrics": ["all"], "contrast": {"10:20": 0.3}},
-    {"metrics": ["np", "circle_md"], "patch_metrics": ["shape"], "convention": "landscapemetrics"},
+    {"metrics": ["np", "measures"], "patches": True, "patch_metrics": ["all"], "radius": "30m",
+     "contrast": {"10:20": 0.3}, "similarity": {"10:20": 0.5}},
+    {"metrics": ["np", "enn_md", "gyrate_mn"], "convention": "landscapemetrics"},
+    {"metrics": ["np", "circle"], "patches": True, "patch_metrics": ["shape", "centroid"]},
 )
 
 # The first is the one that faults are aimed at.

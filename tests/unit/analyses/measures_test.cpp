@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "support/full_census.h"
+#include "support/label_cells.h"
 #include "support/local_run.h"
 #include "support/parquet_file.h"
 
@@ -30,9 +31,9 @@ class Rows {
 };
 
 // Square cells, oblong ones, a piece of the Earth, or a belt all the way round it.
-DrawnMap random_map(std::mt19937_64& dice) {
+DrawnMap random_map(std::mt19937_64& dice, int64_t side = 30) {
   const auto up_to = [&](int64_t most) { return 1 + static_cast<int64_t>(dice() % most); };
-  const Shape shape{up_to(30), up_to(24)};
+  const Shape shape{up_to(side), up_to(side)};
   const std::vector<Code> codes{1, 2, 300, no_data};
   DrawnMap map = dice() % 2 == 0 ? DrawnMap::random(shape, codes, dice)
                                  : DrawnMap::blocky(shape, up_to(6), 30, codes, dice);
@@ -50,9 +51,13 @@ DrawnMap random_map(std::mt19937_64& dice) {
 
 Job random_measuring_job(const MapInfo& map, std::mt19937_64& dice) {
   const auto& kinds = all_measures();
+  const int cell_m = map.wraps ? 400'000 : map.ground ? 70 : 30;
   Json request = {{"connectivity", dice() % 2 == 0 ? 4 : 8},
                   {"convention", dice() % 2 == 0 ? "fragstats" : "landscapemetrics"},
                   {"tile", 1 + dice() % 12},
+                  {"patches", true},
+                  {"radius", fmt::format("{}m", (1 + dice() % 6) * (dice() % 8 == 0 ? 1 : cell_m))},
+                  {"similarity", {{"1:2", 0.5}}},
                   {"contrast", {{"1:2", 0.3}, {"2:300", 0}}},
                   {"patch_metrics", {dice() % 2 == 0 ? "all" : kinds[dice() % kinds.size()].name}},
                   {"metrics", {dice() % 4 == 0 ? "measures" : "np"}}};
@@ -60,7 +65,7 @@ Job random_measuring_job(const MapInfo& map, std::mt19937_64& dice) {
   if (dice() % 8 == 0) request["min_cells"] = 3;
   Job job = job_from_json(request).value();
   if (dice() % 2 == 0) job.window = random_job(map.shape, dice).window;
-  return job;
+  return check_job(job, map) ? job : random_measuring_job(map, dice);
 }
 
 TEST(Measures, AnyTilingMatchesThePlainTwins) {
@@ -119,8 +124,38 @@ TEST(Measures, APatchAcrossTheAntimeridianHasItsCentroidAndBoxThere) {
                                  "........"});
   map.about.lay_on(on_earth(45, -45, 45));
   map.about.transform = {-180, 45, 0, 45, 0, -45};
-  EXPECT_THAT(values_of(map, {{"patch_metrics", {"centroid", "bbox"}}, {"tile", 2}}, 4),
+  EXPECT_THAT(values_of(map, {{"patches", true}, {"patch_metrics", {"centroid", "bbox"}}, {"tile", 2}}, 4),
               testing::ElementsAre(-135, 22.5, 135, 0, 315, 45));
+}
+
+TEST(Measures, ANearestNeighbourMayLieAcrossTheAntimeridianAndOutsideTheWindow) {
+  DrawnMap map = DrawnMap::draw({".FF.....F..."});
+  map.about.lay_on(on_earth(1, -2, 30));
+  const Json request{{"patches", true}, {"patch_metrics", {"enn"}}, {"window", {1, 0, 8, 1}}};
+  constexpr double five_cells_m = 150 * 111'319.5;
+  EXPECT_THAT(values_of(map, request, 1), testing::ElementsAre(testing::DoubleNear(five_cells_m, 1e5), 2));
+}
+
+TEST(Measures, AMapIsPaintedWithAnyOfThemAsThePlainTwinsPaintIt) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    std::mt19937_64 dice(seed);
+    const DrawnMap map = random_map(dice, 90);
+    Json request = random_measuring_job(map.info(), dice).request;
+    const MeasureKind& kind = all_measures()[seed % all_measures().size()];
+    if (!kind.is_one_number()) continue;
+    request["labels"] = kind.name;
+    request["metrics"] = {"np"};
+    request["tile"] = 8 + dice() % 30;
+    request.erase("patch_metrics");
+    Inputs inputs = inputs_of(map, job_from_json(request).value());
+    inputs.grain_side = least_block_side;
+    const RasterLayout layout = label_layout(inputs.job, map.info(), inputs.block_side());
+    LabelCells cells(layout);
+    std::mutex mutex;
+    inputs.outputs[labels_output] = {.form = layout, .fragments = [&](const RasterFragment& some) { const std::lock_guard lock(mutex); cells.add(some); return Result<>(); }};
+    ASSERT_TRUE(run_locally(inputs, 2));
+    ASSERT_TRUE(cells == plain_labels(map, inputs.job, layout)) << "seed " << seed << ": " << request;
+  }
 }
 
 }  // namespace

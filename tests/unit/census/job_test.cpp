@@ -37,7 +37,7 @@ TEST(Job, RefusesWhatItDoesNotUnderstand) {
 TEST(Job, MayNameEveryMetricButNotThousands) {
   Json names;
   for (const Metric& metric : all_metrics()) names.push_back(metric.name);
-  EXPECT_TRUE(job_from_json({{"metrics", names}, {"contrast", {{"1:2", 0.5}}}}));
+  EXPECT_TRUE(job_from_json({{"metrics", names}, {"contrast", {{"1:2", 0.5}}}, {"radius", 3}}));
   EXPECT_FALSE(job_from_json({{"metrics", std::vector<std::string>(13'000, "np")}}));
 }
 

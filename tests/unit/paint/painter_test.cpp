@@ -19,7 +19,8 @@ LabelCells painted(const CellSource& map, const Job& job, int64_t block_side) {
     cells.add(fragment);
     return Result<>();
   };
-  EXPECT_TRUE(paint_rect(map, job, layout, layout.bounds, {}, {keep}));
+  const auto label = [&](const Patch& patch) { return label_of(patch, job, map.info()); };
+  EXPECT_TRUE(paint_rect(map, job, layout, layout.bounds, {}, label, {keep}));
   return cells;
 }
 

@@ -1,0 +1,55 @@
+# Nearest neighbours at any distance
+
+ENN has no search radius, so no margin round a tile is ever wide enough.
+But across a seam, only each class's outermost cell in each row or column can be half of a nearest pair.
+Those cells climb the merge tree with the summary, so the census itself finds every neighbour, with no further pass.
+
+## The problem
+
+A patch's nearest neighbour may lie across an ocean, and a cell that is near may turn out to be the same patch. PROX needs each
+neighbour's whole area, and GYRATE its own patch's centre. None of that is known while a tile is first labeled.
+
+## Two passes
+
+The first pass only scouts: it finds the name, area, box and centre of each patch that crosses a seam. Those facts go down the tree as
+the labels of a labelled map do, and both now share that code (`merge/hand_down.h`, `census/descent.h`, `analyses/kept_tree.h`). The second
+pass is an ordinary census in which every piece has its final name from the start.
+
+One pass could find the distances, by carrying pairs of open pieces until they either join or close. But a small patch could then not be
+reported until its neighbour had a name and an area, and an ocean gets those only at the root.
+
+## Options for the halo
+
+| Design | Passes | What it needs besides |
+|---|--:|---|
+| Each leaf stores its outer strips for its neighbours. A pyramid of blocks answers the patches that find nothing within 64 cells | 4 or more | A way to find the neighbouring leaves, a queue of open queries for each leaf, and both again for regions |
+| The halo is handed down with the facts | 2 | The first pass must carry and store every band, and pruning it round corners is hard |
+| **The halo climbs with the summary, and is compared at each seam** | 2 | A patch may wait beyond its last merge |
+
+We compared these on paper, and built the third. It is a pure function of a rectangle like everything else in the tree, so retries, regions,
+tiles of one cell and the antimeridian needed nothing new.
+
+Take a cell p, a cell q beyond the seam, and a cell r of their class that lies between p and the seam in p's row. Then r is nearer to both
+than they are to each other. If r is in p's patch, (r, q) is a better pair. If not, (p, r) is better for p, and for q either (r, q) is or
+p was never a candidate. So p can be forgotten. A halo is one run for each class and each cell of the rim, at most.
+
+A patch is finished when its box, grown by the radius and by its best distance so far, lies within the rectangle. A link between two patches is
+final as soon as either is finished in that sense, so an ocean never lists its islands.
+
+The price is in the upper merges, where the halo is several times the size of the summary and one thread compares the whole seam.
+
+## On the ellipsoid
+
+The argument needs a distance that grows whenever the rectangle between two cells does. A chord does not quite: a step towards the pole shortens
+it, once the cells are over about 8 km apart on nearly the same parallel of a 10 m map. Keeping the cells that this could favour would need a
+curved region of influence for each.
+
+So the search ranks pairs by the longer of that rectangle's diagonal and its sides, and reports the true distance of the winner. The two differ
+by at most (d tan φ / R)² / 8 of the distance d. The twin ranks in the same way, and no tiling shows. PROX keeps every cell within its radius,
+and so uses true distances throughout.
+
+## What failed
+
+We first let distances cross the antimeridian only if the landscape did. The test with random regions then disagreed with its twin, as the two
+drew different boxes round the same region. Both were wrong for a region of islands on either side of 180°. Now any landscape that spans over
+half of a world map is compared across that line.
