@@ -30,14 +30,18 @@ class DeclaredOptions(TypedDict, total=False):
     grid: int | str | None
     """Square regions with this side, in cells or with a unit: 500, 300m, 5km."""
     metrics: str | Iterable[str] | None
-    """Names, or default, cores, measures, medians, all or everything. `patchcensus metrics`
-    explains them."""
+    """Names, or the groups default, cores, measures and medians. The group all is the default ones
+    with their medians, and everything is every metric. `patchcensus metrics` explains them."""
     medians: bool | None
     """Also reports exact medians."""
     count_boundary: bool | None
     """Counts no-data and the map's edge in te and ed."""
     contrast: Mapping[tuple[int, int], float] | None
     """Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1."""
+    radius: int | str | None
+    """How far prox, simi and connect look, in cells or with a unit: 10, 500m, 2km."""
+    similarity: Mapping[tuple[int, int], float] | None
+    """Weights of pairs of classes, for simi: 10:20=0.5. Other pairs weigh 0."""
     max_classes: int | None
     """The number of possible classes, for rpr."""
     edge_depth: int | None
@@ -59,8 +63,9 @@ class DeclaredOptions(TypedDict, total=False):
     """Keeps only these classes in the patch table."""
     geoparquet: bool | None
     """Gives each patch a point in the table's Parquet file: the centre of its first cell."""
-    labels: Literal["id", "area", "cells", True, False] | None
-    """A map in which each cell holds its patch's id, or else its area or its cells."""
+    labels: Literal["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", True, False] | None
+    """A map in which each cell holds its patch's id, or else its area, its cells or a patch
+    metric."""
 
 
 OPTION_TYPES = {
@@ -74,6 +79,8 @@ OPTION_TYPES = {
     "medians": "flag",
     "count_boundary": "flag",
     "contrast": "weights",
+    "radius": "distance",
+    "similarity": "weights",
     "max_classes": "integer",
     "edge_depth": "integer",
     "convention": "choice",

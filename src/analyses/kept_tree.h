@@ -5,7 +5,8 @@
 // stores the facts for each part's rim before it publishes the parts. census/descent.h goes on
 // from a leaf to its tiles. docs/internals/formats.md gives the layouts.
 //
-// A key decides its object's bytes, so attempts cannot contradict each other, even with other plans.
+// A key decides its object's bytes, so attempts cannot contradict each other, even with other
+// plans.
 #pragma once
 
 #include "analyses/inputs.h"
@@ -18,7 +19,8 @@ namespace patchcensus {
 template <class T>
 using ByRegion = std::map<uint32_t, T>;
 
-[[nodiscard]] inline std::vector<ByRegion<Summary>> as_one_landscape(const std::vector<Summary>& parts) {
+[[nodiscard]] inline std::vector<ByRegion<Summary>> as_one_landscape(
+    const std::vector<Summary>& parts) {
   std::vector<ByRegion<Summary>> summaries;
   summaries.reserve(parts.size());
   for (const Summary& part : parts) summaries.push_back({{0, part}});
@@ -78,7 +80,9 @@ class KeptTree {
   }
 
   // As much of them as the job covers.
-  [[nodiscard]] Rect rect_of(const Part& part) const { return intersect(part.branch.rect, bounds_); }
+  [[nodiscard]] Rect rect_of(const Part& part) const {
+    return intersect(part.branch.rect, bounds_);
+  }
   [[nodiscard]] Rect rect_of(const std::vector<Part>& parts) const {
     return box_around(rect_of(parts.front()), rect_of(parts.back()));
   }
@@ -91,7 +95,8 @@ class KeptTree {
     std::vector<uint32_t> merges_after;
   };
 
-  [[nodiscard]] Result<ByRegion<KeptLandscape>> kept_by_region(const std::vector<Part>& parts) const;
+  [[nodiscard]] Result<ByRegion<KeptLandscape>> kept_by_region(
+      const std::vector<Part>& parts) const;
   [[nodiscard]] Frame frame_of(uint32_t region) const;
   [[nodiscard]] std::string rim_key(const Rect& rect) const;
   [[nodiscard]] std::string summaries_key(const std::vector<Part>& parts) const;
@@ -114,7 +119,8 @@ class KeptTree {
 [[nodiscard]] KeptTree scouted_tree(Inputs inputs);
 
 // A lead's step in the second pass of such a job. It does nothing in any other pass.
-[[nodiscard]] Result<> hand_down_scouted_facts(const Inputs& inputs, const std::vector<Part>& parts);
+[[nodiscard]] Result<> hand_down_scouted_facts(const Inputs& inputs,
+                                               const std::vector<Part>& parts);
 
 // What that step has left for a leaf. Nothing if the job has one pass.
 [[nodiscard]] Result<ByRegion<std::vector<PatchFacts>>> scouted_facts(const Inputs& inputs,

@@ -56,7 +56,9 @@ std::vector<Option> metric_options() {
   return {
       {.name = "metrics",
        .type = names(),
-       .help = "Names, or the groups default, cores, measures and medians. The group all is the default ones with their medians, and everything is every metric. `patchcensus metrics` explains them.",
+       .help = "Names, or the groups default, cores, measures and medians. The group all is the "
+               "default ones with their medians, and everything is every metric. `patchcensus "
+               "metrics` explains them.",
        .examples = metric_names,
        .store = [](const Json& v, Job& job) { job.metrics = v; }},
       {.name = "medians",
@@ -88,7 +90,8 @@ std::vector<Option> metric_options() {
       {.name = "similarity",
        .type = pair_weights(),
        .help = "Weights of pairs of classes, for simi: 10:20=0.5. Other pairs weigh 0.",
-       .store = [](const Json& v, Job& job) { job.metric_options.similarity = pair_weights_from(v); }},
+       .store = [](const Json& v,
+                   Job& job) { job.metric_options.similarity = pair_weights_from(v); }},
       {.name = "max_classes",
        .type = whole_number(1, INT32_MAX),
        .help = "The number of possible classes, for rpr.",
@@ -150,7 +153,8 @@ std::vector<Option> output_options() {
        .store = [](const Json& v, Job& job) { job.geoparquet = v; }},
       {.name = "labels",
        .type = one_of(labels),
-       .help = "A map in which each cell holds its patch's id, or else its area, its cells or a patch metric.",
+       .help = "A map in which each cell holds its patch's id, or else its area, its cells or a "
+               "patch metric.",
        .output = OutputKind::raster,
        .other_flag = "--label-with",
        .store =

@@ -59,9 +59,10 @@ class Chooser {
 
 Result<MeasureChoice> choose_measures(const Job& job) {
   if (job.request.contains("patch_metrics") && !job.patches) {
-    return fail(Problem::bad_input,
-                "--patch-metrics adds columns to the patch table; ask for that with --patches FILE, "
-                "or on a cluster with --keep-patches. For statistics, use --metrics.");
+    return fail(
+        Problem::bad_input,
+        "--patch-metrics adds columns to the patch table; ask for that with --patches FILE, "
+        "or on a cluster with --keep-patches. For statistics, use --metrics.");
   }
   Chooser chooser(job);
   for (const std::string& name : job.request.value("patch_metrics", std::vector<std::string>())) {

@@ -42,7 +42,8 @@ class Descent {
   virtual ~Descent() = default;
 
   [[nodiscard]] Result<> descend(const Rect& rect, RimFacts rim) {
-    if (!plan_.frame.wraps || rect != plan_.frame.bounds) return visit(rect, nullptr, std::move(rim));
+    if (!plan_.frame.wraps || rect != plan_.frame.bounds)
+      return visit(rect, nullptr, std::move(rim));
     TRY_ASSIGN(auto rims, rims_of({{rect}, {0}}, nullptr, {}));  // Across the antimeridian.
     return visit(rect, nullptr, std::move(rims[0]));
   }

@@ -42,15 +42,18 @@ Result<> check_radius(const Job& job, const MapInfo& map) {
   const double most_cells = std::floor(
       std::clamp(std::sqrt(1e13 / static_cast<double>(bounds.cell_count())), 100.0, 300.0));
   const int64_t row = bounds.row + bounds.rows / 2;
-  const Ruler::Rows down = context.ruler.between(static_cast<double>(row), static_cast<double>(row + 1));
-  const double side_m = context.ruler.metres(std::min(down.across, context.ruler.squared(row, row, 1)));
+  const Ruler::Rows down =
+      context.ruler.between(static_cast<double>(row), static_cast<double>(row + 1));
+  const double side_m =
+      context.ruler.metres(std::min(down.across, context.ruler.squared(row, row, 1)));
   const double most_m = most_cells * side_m;
   if (options.radius_in_metres(context.sizes.cell()) <= most_m * (1 + 1e-9)) return {};
-  return fail(Problem::bad_input,
-              "That radius would cost too much; on this landscape, --radius may be at most {}.",
-              options.radius_m > 0 && most_m >= 1
-                  ? fmt::format("{:.0f}m", std::floor(most_m * (1 + 1e-9)))
-                  : fmt::format("{:.0f}", std::floor(most_m * (1 + 1e-9) / context.sizes.cell().width_m)));
+  return fail(
+      Problem::bad_input,
+      "That radius would cost too much; on this landscape, --radius may be at most {}.",
+      options.radius_m > 0 && most_m >= 1
+          ? fmt::format("{:.0f}m", std::floor(most_m * (1 + 1e-9)))
+          : fmt::format("{:.0f}", std::floor(most_m * (1 + 1e-9) / context.sizes.cell().width_m)));
 }
 
 }  // namespace

@@ -106,8 +106,9 @@ struct Job {
   [[nodiscard]] Job for_scouting() const;
 
   [[nodiscard]] TableForm table_form(const MapInfo& map) const {
-    return {map.cell,      edge_depth > 0, has_ids() ? map.shape.cols : 0, has_regions(), geoparquet,
-            map.transform, map.crs_wkt,    measures.table_columns()};
+    return {
+        map.cell,      edge_depth > 0, has_ids() ? map.shape.cols : 0, has_regions(), geoparquet,
+        map.transform, map.crs_wkt,    measures.table_columns()};
   }
   [[nodiscard]] std::vector<size_t> median_variables() const;
 

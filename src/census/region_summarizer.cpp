@@ -36,8 +36,9 @@ std::vector<PlacedPolygon> RegionSummarizer::placed_polygons_near(
                                   placed_polygons);
 }
 
-Result<RegionSummary> RegionSummarizer::summarize(const Rect& rect,
-                                                  std::span<const PlacedPolygon> placed_polygons, std::map<uint32_t, std::vector<PatchFacts>> rims) {
+Result<RegionSummary> RegionSummarizer::summarize(
+    const Rect& rect, std::span<const PlacedPolygon> placed_polygons,
+    std::map<uint32_t, std::vector<PatchFacts>> rims) {
   // Facts are handed down to the whole of a leaf, so a job of two passes does not halve it here.
   const bool has_one_pass = !job_.measures.has_two_passes();
   if (const auto halves = halve(rect, step_); halves && has_one_pass && !placed_polygons.empty()) {
@@ -67,7 +68,8 @@ Summarizer RegionSummarizer::summarizer_for(uint32_t region, const CellSource& s
 }
 
 Result<OpenRegion> RegionSummarizer::summarize_region(
-    uint32_t region, const Rect& rect, std::span<const PlacedPolygon> own_placed_polygons, std::vector<PatchFacts> rim) {
+    uint32_t region, const Rect& rect, std::span<const PlacedPolygon> own_placed_polygons,
+    std::vector<PatchFacts> rim) {
   const Rect part = intersect(rect, set_.box_of(region));
   const Mask mask(set_, own_placed_polygons,
                   job_.frame(source_.info(), set_.box_of(region)).neighbourhood_of(part));
@@ -124,7 +126,8 @@ Result<> RegionSummarizer::file(OpenRegion part, RegionSummary& into) {
   TRY_ASSIGN(part.summary, summarizer.finish(part.summary));
   part.totals += summarizer.take_totals();
   const std::string& name = set_.name_of(part.region);
-  if (!part.summary.open.empty() || part.summary.measured || !is_conserved(part.summary, part.totals)) {
+  if (!part.summary.open.empty() || part.summary.measured ||
+      !is_conserved(part.summary, part.totals)) {
     return fail(Problem::failed,
                 "The cells or faces of the region '{}' do not add up; please report this as a bug.",
                 name);

@@ -56,7 +56,9 @@ class RegionSummarizer {
       const Rect& rect, std::span<const PlacedPolygon> placed_polygons) const;
 
   // `placed_polygons` are those near `rect`. `rims` has what summarize_leaf takes, by region.
-  [[nodiscard]] Result<RegionSummary> summarize(const Rect& rect, std::span<const PlacedPolygon> placed_polygons, std::map<uint32_t, std::vector<PatchFacts>> rims = {});
+  [[nodiscard]] Result<RegionSummary> summarize(
+      const Rect& rect, std::span<const PlacedPolygon> placed_polygons,
+      std::map<uint32_t, std::vector<PatchFacts>> rims = {});
 
   // Requires: `first` lies directly west or north of `second`.
   [[nodiscard]] Result<RegionSummary> join(RegionSummary first, RegionSummary second);
@@ -68,7 +70,8 @@ class RegionSummarizer {
 
  private:
   Result<OpenRegion> summarize_region(uint32_t region, const Rect& rect,
-                                      std::span<const PlacedPolygon> own_placed_polygons, std::vector<PatchFacts> rim = {});
+                                      std::span<const PlacedPolygon> own_placed_polygons,
+                                      std::vector<PatchFacts> rim = {});
   Result<OpenRegion> join_region(OpenRegion first, OpenRegion second);
   Result<OpenRegion> take_side(RegionSummary& side, uint32_t region);
   Result<> file(OpenRegion part, RegionSummary& into);

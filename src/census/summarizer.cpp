@@ -24,7 +24,8 @@ Shape tile_shape(const Job& job) {
 
 // In a file, a margin costs the decoding of every chunk around, so it pays to read many at a time.
 Shape reading_shape(const CellSource& source, const Frame& frame) {
-  return frame.margin() == 0 || source.index() != nullptr ? source.chunk_shape() : many_chunks(source);
+  return frame.margin() == 0 || source.index() != nullptr ? source.chunk_shape()
+                                                          : many_chunks(source);
 }
 
 }  // namespace
@@ -148,7 +149,8 @@ Result<Summary> Summarizer::summarize(const Cells& cells, const Rect& rect) {
   return label_tile(cells, rect, {});
 }
 
-Result<Summary> Summarizer::label_tile(const Cells& cells, const Rect& tile, std::span<const PatchFacts> rim) {
+Result<Summary> Summarizer::label_tile(const Cells& cells, const Rect& tile,
+                                       std::span<const PatchFacts> rim) {
   ++tiles_labeled_;
   thread_local Labeler labeler;
   Summary summary = labeler.label_tile(cells, tile, frame_, findings_, batch_sink());
@@ -170,7 +172,8 @@ Result<Summary> Summarizer::finish(const Summary& whole) {
 
 Result<Summary> Summarizer::merge(Halves halves) {
   Joined joined = join_halves(halves, frame_, findings_);
-  if (job_.measures.needs.cells) TRY(Measurer(measures_, rows_).merge(halves, findings_.closed, joined));
+  if (job_.measures.needs.cells)
+    TRY(Measurer(measures_, rows_).merge(halves, findings_.closed, joined));
   return settled(std::move(joined.summary));
 }
 

@@ -17,8 +17,9 @@ Rect rect_of(const CellRun& run) {
 // Both are in row-major order, and stay so.
 void merge_into(LabelledRuns& runs, const LabelledRuns& more) {
   const auto middle = runs.insert(runs.end(), more.begin(), more.end());
-  std::ranges::inplace_merge(runs, middle, {},
-                             [](const CellRun& run) { return std::pair{run.row, run.col}; });
+  std::ranges::inplace_merge(runs, middle, {}, [](const CellRun& run) {
+    return std::pair{run.row, run.col};
+  });
 }
 
 // Paints the runs over each other, so that in each column the last one shows.
@@ -82,7 +83,8 @@ void Halo::renumber(std::span<const uint32_t> number_of_entry) {
   for_each_run(*this, [&](LabelledRun& run) {
     if (run.entry != no_patch) run.entry = number_of_entry[run.entry];
   });
-  for (Link& link : links) link = {number_of_entry[link.low], number_of_entry[link.high], link.squared};
+  for (PatchLink& link : links)
+    link = {number_of_entry[link.low], number_of_entry[link.high], link.squared};
 }
 
 bool is_out_of_reach(const Rect& box, double squared, const Rect& rect, const MeasureContext& job) {
@@ -105,7 +107,8 @@ Result<Halo> NeighbourSearch::search_tile(std::map<Code, LabelledRuns> runs,
       improve(of_class, of_class);
       halo.outermost[code] = outermost_of(of_class, tile);
     }
-    if (needs_.neighbours) merge_into(halo.bands[is_compared_with_others(code) ? no_data : code], of_class);
+    if (needs_.neighbours)
+      merge_into(halo.bands[is_compared_with_others(code) ? no_data : code], of_class);
   }
   LinkSet links;
   for (const auto& [code, band] : halo.bands) TRY(links.add_between(band, job_));
@@ -139,8 +142,8 @@ Result<Halo> NeighbourSearch::search_antimeridian(const Halo& whole) const {
 }
 
 // `side` is the first's, and lies on the line `seam`. It returns all links, old and new.
-Result<std::vector<Link>> NeighbourSearch::search_across(const Halo& first, const Halo& second,
-                                                         Side side, int64_t seam) const {
+Result<std::vector<PatchLink>> NeighbourSearch::search_across(const Halo& first, const Halo& second,
+                                                              Side side, int64_t seam) const {
   for (const auto& [code, sides] : first.outermost) {
     if (!second.outermost.contains(code)) continue;
     const LabelledRuns& facing = second.outermost.at(code)[side == east ? west : north];
@@ -158,7 +161,7 @@ Result<std::vector<Link>> NeighbourSearch::search_across(const Halo& first, cons
   };
   LinkSet links;
   for (const Halo* half : {&first, &second}) {
-    for (const Link& link : half->links) links.add(link.low, link.high, link.squared);
+    for (const PatchLink& link : half->links) links.add(link.low, link.high, link.squared);
   }
   for (const auto& [code, band] : first.bands) {
     if (!second.bands.contains(code)) continue;

@@ -5,8 +5,8 @@
 //     F F . . . | . . .      rim. For the nearest patch at any distance, it is each class's
 //     . . . . . | . g g      outermost cell in each row and column: f here hides the F beside it.
 //
-// A hidden cell p never matters. For any q beyond the seam, the cell r that hides p is nearer to both
-// p and q than they are to each other. Whichever patch r is in, both then have a better pair.
+// A hidden cell p never matters. For any q beyond the seam, the cell r that hides p is nearer to
+// both p and q than they are to each other. Whichever patch r is in, both then have a better pair.
 #pragma once
 
 #include "measuring/links.h"
@@ -16,7 +16,7 @@ namespace patchcensus {
 struct Halo {
   // In row-major order. Classes that are compared with each other share the key no_data.
   std::map<Code, LabelledRuns> bands;
-  std::vector<Link> links;  // Those that more cells may yet shorten.
+  std::vector<PatchLink> links;  // Those that more cells may yet shorten.
 
   // For each class and side, from west to east or from north to south.
   std::map<Code, std::array<LabelledRuns, 4>> outermost;
@@ -50,8 +50,8 @@ class NeighbourSearch {
 
  private:
   void improve(const LabelledRuns& from, const LabelledRuns& to) const;
-  [[nodiscard]] Result<std::vector<Link>> search_across(const Halo& first, const Halo& second,
-                                                        Side side, int64_t seam) const;
+  [[nodiscard]] Result<std::vector<PatchLink>> search_across(const Halo& first, const Halo& second,
+                                                             Side side, int64_t seam) const;
   void trim(Halo& halo, const Rect& rect) const;
 
   const MeasureContext& job_;

@@ -72,7 +72,7 @@ Halo read_halo(Reader& in, const Rect& rect, size_t entries) {
     in.require(std::ranges::count(band, no_patch, &LabelledRun::entry) == 0);
   }
   read_fields(in, halo.links);
-  for (const Link& link : halo.links) in.require(link.low < link.high && link.high < entries);
+  for (const PatchLink& link : halo.links) in.require(link.low < link.high && link.high < entries);
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     for (LabelledRuns& side : halo.outermost[read_code(in)]) side = read_runs(in, rect, entries);
   }

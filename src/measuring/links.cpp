@@ -23,15 +23,16 @@ std::vector<std::span<const LabelledRun>> rows_of(const LabelledRuns& runs) {
 
 void LinkSet::add(uint32_t a, uint32_t b, double squared) {
   if (2 * count_ >= slots_.size()) {
-    const std::vector<Link> old = std::exchange(slots_, {});
+    const std::vector<PatchLink> old = std::exchange(slots_, {});
     slots_.resize(std::max<size_t>(64, 2 * old.size()));
     count_ = 0;
-    for (const Link& link : old) {
+    for (const PatchLink& link : old) {
       if (link.high != 0) add(link.low, link.high, link.squared);
     }
   }
   const auto [low, high] = std::minmax(a, b);
-  size_t at = (uint64_t{low} << 32 | high) * 0x9e3779b97f4a7c15 >> std::countl_zero(slots_.size() - 1);
+  size_t at =
+      (uint64_t{low} << 32 | high) * 0x9e3779b97f4a7c15 >> std::countl_zero(slots_.size() - 1);
   while (slots_[at].high != 0 && (slots_[at].low != low || slots_[at].high != high)) {
     at = (at + 1) & (slots_.size() - 1);
   }
@@ -68,8 +69,8 @@ Result<> LinkSet::add_between(const LabelledRuns& runs, const MeasureContext& jo
   return {};
 }
 
-std::vector<Link> LinkSet::take() {
-  std::erase_if(slots_, [](const Link& link) { return link.high == 0; });
+std::vector<PatchLink> LinkSet::take() {
+  std::erase_if(slots_, [](const PatchLink& link) { return link.high == 0; });
   count_ = 0;
   return std::exchange(slots_, {});
 }

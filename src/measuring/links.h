@@ -5,7 +5,7 @@
 
 namespace patchcensus {
 
-struct Link {
+struct PatchLink {
   uint32_t low = 0;  // Two entries of a MeasuredPart.
   uint32_t high = 0;
   double squared = 0;  // The least distance between them that has been seen so far.
@@ -23,10 +23,10 @@ class LinkSet {
   [[nodiscard]] Result<> add_between(const LabelledRuns& runs, const MeasureContext& job);
 
   // In no particular order.
-  [[nodiscard]] std::vector<Link> take();
+  [[nodiscard]] std::vector<PatchLink> take();
 
  private:
-  std::vector<Link> slots_;  // A hash table with linear probing. A free slot has no `high`.
+  std::vector<PatchLink> slots_;  // A hash table with linear probing. A free slot has no `high`.
   size_t count_ = 0;
 };
 

@@ -38,7 +38,7 @@ using StateColumns = std::vector<std::unique_ptr<MeasureStates>>;
 // Patches whose values are final.
 struct MeasuredRows {
   std::vector<Patch> patches;
-  std::vector<double> values;  // For each patch, the columns of each item in turn.
+  std::vector<double> values;     // For each patch, the columns of each item in turn.
   std::vector<PatchFacts> facts;  // A scout gives only these.
 
   void clear() {
@@ -79,12 +79,13 @@ class MeasureSet {
   void finish_from_sums(std::span<const Patch> patches, MeasuredRows& rows) const;
 
  private:
-  static std::array<double, 2> centre_from(const Measure& finder, Measure::At state, const PatchFacts& patch);
+  static std::array<double, 2> centre_from(const Measure& finder, Measure::At state,
+                                           const PatchFacts& patch);
 
   const MeasureChoice& choice_;
   MeasureContext context_;
   std::vector<std::unique_ptr<Measure>> measures_;  // A scout has only the centre finder, if that.
-  std::unique_ptr<Measure> centre_finder_;  // Unless it is a scout.
+  std::unique_ptr<Measure> centre_finder_;          // Unless it is a scout.
 };
 
 }  // namespace patchcensus

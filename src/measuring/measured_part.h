@@ -16,8 +16,8 @@ struct MeasuredPart {
     std::optional<Patch> closed;  // Its sums, once those are final.
   };
 
-  std::vector<Entry> entries;  // By ascending first cell.
-  StateColumns states;         // Each has a state for each entry.
+  std::vector<Entry> entries;    // By ascending first cell.
+  StateColumns states;           // Each has a state for each entry.
   std::vector<Nearest> nearest;  // The best so far for each entry, if a measure needs that.
   Halo halo;
 

@@ -62,7 +62,9 @@ Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const
   thread_local TilePieces pieces;
   pieces.sort_runs(tile.cells, summary.rect, tile.scan, job_.frame);
   const std::vector<uint32_t> open = open_numbers(pieces, summary);
-  const auto is_told = [&](size_t piece) { return needs_.whole_patches && open[piece] != no_patch; };
+  const auto is_told = [&](size_t piece) {
+    return needs_.whole_patches && open[piece] != no_patch;
+  };
 
   // A scout has no use for a patch that lies within one tile.
   std::vector<uint32_t> wanted;
@@ -96,8 +98,7 @@ Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const
   return {};
 }
 
-Result<> Measurer::merge(Halves halves, std::span<const Patch> closed,
-                         Joined& joined) const {
+Result<> Measurer::merge(Halves halves, std::span<const Patch> closed, Joined& joined) const {
   const std::vector<Placement> placements = place_entries(halves, closed, joined);
   MeasuredPart part;
   const std::vector<uint32_t> entry_of = make_entries(placements, part);
@@ -138,8 +139,9 @@ std::vector<Measurer::Placement> Measurer::place_entries(Halves halves,
                                                          std::span<const Patch> closed,
                                                          const Joined& joined) const {
   std::vector<Placement> placements;
-  const auto shifts = halves.size() == 1 && job_.frame.wraps ? shifts_at_antimeridian(*halves[0], job_.frame)
-                                         : std::vector<int64_t>(joined.patch_of_piece.size());
+  const auto shifts = halves.size() == 1 && job_.frame.wraps
+                          ? shifts_at_antimeridian(*halves[0], job_.frame)
+                          : std::vector<int64_t>(joined.patch_of_piece.size());
   const std::vector<Patch>& open = joined.summary.open;
   size_t piece = 0;
   for (const Summary* half : halves) {
@@ -175,16 +177,17 @@ std::vector<uint32_t> Measurer::make_entries(const std::vector<Placement>& place
   return entry_of;
 }
 
-// A link is final once the rectangle holds all that is near either of its patches. So an ocean meets
-// each island within the island's own tile, and never lists its neighbours.
+// A link is final once the rectangle holds all that is near either of its patches. So an ocean
+// meets each island within the island's own tile, and never lists its neighbours.
 void Measurer::settle_links(MeasuredPart& part, const std::vector<bool>& has_all_links) const {
   const auto meet = [&](uint32_t entry, uint32_t other, double squared) {
     const Neighbour neighbour{part.entries[entry].facts.code, part.entries[other].facts, squared};
-    measures_.for_each(
-        [&](const Measure& measure, size_t i) { measure.meet({*part.states[i], entry}, neighbour); });
+    measures_.for_each([&](const Measure& measure, size_t i) {
+      measure.meet({*part.states[i], entry}, neighbour);
+    });
   };
-  std::vector<Link> waiting;
-  for (const Link& link : part.halo.links) {
+  std::vector<PatchLink> waiting;
+  for (const PatchLink& link : part.halo.links) {
     if (has_all_links[link.low] || has_all_links[link.high]) {
       meet(link.low, link.high, link.squared);
       meet(link.high, link.low, link.squared);
@@ -192,7 +195,9 @@ void Measurer::settle_links(MeasuredPart& part, const std::vector<bool>& has_all
       waiting.push_back(link);
     }
   }
-  std::ranges::sort(waiting, {}, [](const Link& link) { return std::pair{link.low, link.high}; });
+  std::ranges::sort(waiting, {}, [](const PatchLink& link) {
+    return std::pair{link.low, link.high};
+  });
   part.halo.links = std::move(waiting);
   for (auto& [code, band] : part.halo.bands) {
     std::erase_if(band, [&](const LabelledRun& run) { return has_all_links[run.entry]; });

@@ -1,8 +1,8 @@
 // Keeps a job's measures in step with labeling and merging.
 //
 // Each tile and each merge takes the same steps. It gathers the pieces of each patch into one
-// entry, compares neighbours if a measure needs that, turns the entries that are finished into rows,
-// and leaves the rest with the summary.
+// entry, compares neighbours if a measure needs that, turns the entries that are finished into
+// rows, and leaves the rest with the summary.
 //
 // A patch is finished once it is closed and nothing outside the rectangle is near enough to matter.
 // So a patch may wait beyond its last merge, but only if it lies near a rim.
@@ -35,8 +35,7 @@ class Measurer {
   [[nodiscard]] Result<> measure_tile(const LabeledTile& tile, Summary& summary) const;
 
   // `closed` are the patches that the merge has closed.
-  [[nodiscard]] Result<> merge(Halves halves,
-                               std::span<const Patch> closed, Joined& joined) const;
+  [[nodiscard]] Result<> merge(Halves halves, std::span<const Patch> closed, Joined& joined) const;
 
  private:
   // The name of the patch that a piece belongs to, and how far east it lies in that patch.
@@ -45,8 +44,7 @@ class Measurer {
     int64_t shift_cols = 0;
   };
 
-  [[nodiscard]] std::vector<Placement> place_entries(Halves halves,
-                                                     std::span<const Patch> closed,
+  [[nodiscard]] std::vector<Placement> place_entries(Halves halves, std::span<const Patch> closed,
                                                      const Joined& joined) const;
   std::vector<uint32_t> make_entries(const std::vector<Placement>& placements,
                                      MeasuredPart& part) const;

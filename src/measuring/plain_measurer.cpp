@@ -174,7 +174,8 @@ MeasuredRows measure_plainly(const MeasureSet& measures, const std::vector<Code>
   for (uint32_t number = 0; number < patches.size(); ++number) {
     const PlainPatch patch = land.patch(number);
     land.set_centre(number, measures.centre_of(patch));
-    const auto neighbours = measures.needs().neighbours ? land.neighbours_of(number) : std::vector<Neighbour>();
+    const auto neighbours =
+        measures.needs().neighbours ? land.neighbours_of(number) : std::vector<Neighbour>();
     const Nearest nearest = measures.needs().nearest ? land.nearest_to(number) : Nearest();
     const StateColumns states = measures.blank_states(1);
     measures.for_each([&](const Measure& measure, size_t i) {

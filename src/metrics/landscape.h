@@ -9,10 +9,10 @@ namespace patchcensus {
 
 struct MetricOptions {
   bool count_boundary = false;  // Whether TE and ED count faces against no-data and the outside.
-  std::map<std::pair<Code, Code>, double> contrast;  // By lower and higher code; 1 if not named.
-  std::optional<int64_t> max_classes;                // For RPR.
+  std::map<std::pair<Code, Code>, double> contrast;    // By lower and higher code; 1 if not named.
+  std::optional<int64_t> max_classes;                  // For RPR.
   std::map<std::pair<Code, Code>, double> similarity;  // Keyed as `contrast` is; 0 if not named.
-  int64_t radius_cells = 0;  // At most one of these two is set.
+  int64_t radius_cells = 0;                            // At most one of these two is set.
   double radius_m = 0;
   Convention convention = Convention::fragstats;
   std::map<MedianKey, double> medians;  // What a MedianSearch found, in fixed point.

@@ -115,8 +115,8 @@ struct MeasureContext {
   [[nodiscard]] uint64_t size_of_cell(int64_t row) const {
     return frame.ground != nullptr ? frame.ground->area(row) : 1;
   }
-  // Whether the shortest way between two of its cells may cross the antimeridian. It may even if the
-  // landscape itself stops short of that, as a region of islands does.
+  // Whether the shortest way between two of its cells may cross the antimeridian. It may even if
+  // the landscape itself stops short of that, as a region of islands does.
   [[nodiscard]] bool has_short_way_round() const {
     return map.wraps && 2 * frame.bounds.cols > map.shape.cols;
   }

@@ -17,7 +17,8 @@
 //
 // No tiling may show in a state. So round each real term once, from the whole map's coordinates,
 // and from then on add integers. A measure that needs no state has only `finish`, without one.
-// One that adds up its neighbours has meet(State&, const Neighbour&) in place of `of` and `plainly`.
+// One that adds up its neighbours has meet(State&, const Neighbour&) in place of `of` and
+// `plainly`.
 #pragma once
 
 #include "base/fields.h"

@@ -127,7 +127,8 @@ ValueCounter::ValueCounter(const MedianSearch& search, Code code,
   }
 }
 
-void ValueCounter::add(size_t first_variable, std::span<const Int128> values, uint64_t times) const {
+void ValueCounter::add(size_t first_variable, std::span<const Int128> values,
+                       uint64_t times) const {
   for (const auto& [variable, range, histogram] : targets_) {
     if (variable < first_variable || variable >= first_variable + values.size()) continue;
     const Int128 value = values[variable - first_variable];

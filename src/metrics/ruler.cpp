@@ -138,7 +138,8 @@ Rect Ruler::reach(const Rect& box, double squared) const {
   const auto grown_by = [&](int64_t cols, int64_t rows) {
     return Rect{box.col - cols, box.row - rows, box.cols + 2 * cols, box.rows + 2 * rows};
   };
-  if (grid_ == nullptr) return grown_by(whole_cells(length / width_), whole_cells(length / height_));
+  if (grid_ == nullptr)
+    return grown_by(whole_cells(length / width_), whole_cells(length / height_));
 
   // How many steps a chord of that length can span on a circle.
   const auto steps = [&](double radius_m, double step_deg) {

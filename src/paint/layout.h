@@ -18,7 +18,8 @@ inline constexpr double no_label = 0;
   return {.connectivity = job.connectivity, .reclass = job.reclass, .window = job.window};
 }
 
-// What each cell of a whole patch holds, unless that is a measure. A double is exact for every id and count.
+// What each cell of a whole patch holds, unless that is a measure. A double is exact for every id
+// and count.
 [[nodiscard]] double label_of(const Patch& patch, const Job& job, const MapInfo& map);
 
 }  // namespace patchcensus

@@ -72,7 +72,8 @@ class Painter final : public Descent<double> {
       double* const row = &canvas.values[y * tile.cols];
       for (uint32_t run = scan.first_run[y], end = scan.first_run[y + 1]; run < end; ++run) {
         const uint32_t patch = labeler.patch_of_run(run);
-        std::fill(row + scan.run_col[run], row + (run + 1 < end ? scan.run_col[run + 1] : tile.cols),
+        std::fill(row + scan.run_col[run],
+                  row + (run + 1 < end ? scan.run_col[run + 1] : tile.cols),
                   patch == no_patch ? layout_.no_value : labels[patch]);
       }
     }

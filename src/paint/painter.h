@@ -26,7 +26,8 @@ struct PaintHooks {
 // It gives the same fragments in the same order each time.
 // Requires: `rect` is made of whole blocks, as far as the bounds allow.
 [[nodiscard]] Result<> paint_rect(const CellSource& source, const Job& job,
-                                  const RasterLayout& layout, const Rect& rect, std::vector<double> rim, const LabelOfPatch& label_of,
+                                  const RasterLayout& layout, const Rect& rect,
+                                  std::vector<double> rim, const LabelOfPatch& label_of,
                                   const PaintHooks& hooks);
 
 }  // namespace patchcensus

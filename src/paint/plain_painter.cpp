@@ -14,7 +14,8 @@ Result<> paint_plainly(const CellSource& source, const Job& job, const RasterLay
   std::unordered_map<Place, double> labels;
   const auto note = [&](PatchList patches) {
     for (size_t i = 0; i < patches.size(); ++i) {
-      labels[patches[i].first] = is_measured ? patches.row(i)[0] : label_of(patches[i], job, source.info());
+      labels[patches[i].first] =
+          is_measured ? patches.row(i)[0] : label_of(patches[i], job, source.info());
     }
     return Result<>();
   };

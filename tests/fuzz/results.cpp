@@ -64,7 +64,8 @@ Seeds live_part_seeds() {
 }
 
 constexpr Rect labelled{0, 0, 40, 20};
-const std::vector<Part> halves{{{{0, 0, 16, 20}}}, {.branch = {{16, 0, 24, 20}}, .merges_after = 1}};
+const std::vector<Part> halves{{{{0, 0, 16, 20}}},
+                               {.branch = {{16, 0, 24, 20}}, .merges_after = 1}};
 const Frame around_labelled{.bounds = {0, 0, 50, 20}};
 
 KeptTree tree_in(MemoryStore& store) {
@@ -80,8 +81,9 @@ MemoryStore labelled_map() {
     summaries.push_back(label_uniform(1, half.branch.rect, around_labelled, findings));
   }
   const KeptTree tree = tree_in(store);
-  CHECK(tree.put_rim<double>(labelled, {{0, {7}}}) && tree.keep(halves, as_one_landscape(summaries)),
-        "no labelled map was written");
+  CHECK(
+      tree.put_rim<double>(labelled, {{0, {7}}}) && tree.keep(halves, as_one_landscape(summaries)),
+      "no labelled map was written");
   return store;
 }
 
@@ -92,7 +94,9 @@ void run_labels(std::string_view input) {
     MemoryStore store = sound;
     store.contents[key] = input;
     (void)tree_in(store).hand_down<double>(halves, [](const Frame&) {
-      return [](Halves, std::span<const Patch> closed, Joined&) { return std::vector<double>(closed.size()); };
+      return [](Halves, std::span<const Patch> closed, Joined&) {
+        return std::vector<double>(closed.size());
+      };
     });
   }
 }

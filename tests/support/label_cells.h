@@ -23,7 +23,9 @@ class LabelCells {
   }
 
   bool operator==(const LabelCells& other) const {
-    const auto are_same = [](double a, double b) { return a == b || (std::isnan(a) && std::isnan(b)); };
+    const auto are_same = [](double a, double b) {
+      return a == b || (std::isnan(a) && std::isnan(b));
+    };
     return std::ranges::equal(labels, other.labels, are_same) && blocks == other.blocks;
   }
 

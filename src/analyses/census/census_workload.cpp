@@ -37,7 +37,8 @@ tl::unexpected<Error> not_conserved(const Rect& rect) {
 class CensusReducer final : public Reducer<CensusAnswer> {
  public:
   CensusReducer(const Inputs& inputs, const std::optional<MedianSearch>& search, LeafWatch& watch)
-      : inputs_(inputs), output_(inputs, watch),
+      : inputs_(inputs),
+        output_(inputs, watch),
         summarizer_(*inputs.map, inputs.job, hooks(), search ? &*search : nullptr) {}
 
   Result<Summary> leaf(const Rect& rect) override {
@@ -119,7 +120,8 @@ Result<> CensusPass::prepare(const std::vector<Part>& parts) const {
   return inputs_.has_listed_patches ? Result<>() : hand_down_scouted_facts(inputs_, parts);
 }
 
-Result<> CensusPass::keep(const std::vector<Part>& parts, const std::vector<Summary>& summaries) const {
+Result<> CensusPass::keep(const std::vector<Part>& parts,
+                          const std::vector<Summary>& summaries) const {
   return scouted_tree(inputs_).keep(parts, as_one_landscape(summaries));
 }
 
@@ -132,7 +134,8 @@ WorkArea CensusPass::work_area(const PlanSettings& plan) const {
 
 // A thread takes a whole pack, so that two do not fetch the same. An index is fastest uncut.
 LocalCuts CensusPass::local_cuts(int /*threads*/) const {
-  const uint64_t least_cells = inputs_.job.measures.has_two_passes() ? frame_.bounds.cell_count() / most_kept_leaves : 0;
+  const uint64_t least_cells =
+      inputs_.job.measures.has_two_passes() ? frame_.bounds.cell_count() / most_kept_leaves : 0;
   return {.bounds = frame_.bounds,
           .grain = has_index(inputs_) ? Shape{pack_side, pack_side} : inputs_.map->chunk_shape(),
           .leaf_cells = std::max<uint64_t>(pack_side * pack_side, least_cells)};

@@ -44,9 +44,12 @@ class CensusPass : public Pass<CensusAnswer> {
   [[nodiscard]] std::string encode(const CensusAnswer& answer) const final;
   [[nodiscard]] Result<CensusAnswer> decode(const Rect& rect, std::string_view bytes) const final;
   [[nodiscard]] Result<Outcome> finish(CensusAnswer whole) const override;
-  [[nodiscard]] bool stores_while_merging() const final { return inputs_.job.patches || keeps_summaries(); }
+  [[nodiscard]] bool stores_while_merging() const final {
+    return inputs_.job.patches || keeps_summaries();
+  }
   [[nodiscard]] bool keeps_summaries() const override { return inputs_.job.measures.is_scouting; }
-  [[nodiscard]] Result<> keep(const std::vector<Part>& parts, const std::vector<Summary>& summaries) const override;
+  [[nodiscard]] Result<> keep(const std::vector<Part>& parts,
+                              const std::vector<Summary>& summaries) const override;
 
   Inputs inputs_;
   Frame frame_;

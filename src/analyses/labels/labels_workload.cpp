@@ -45,7 +45,8 @@ LabelOfPatch plain_labels(const Inputs& inputs) {
 }
 
 // It merges the parts once more, to learn the values that were settled here.
-Result<> hand_down_values(const Inputs& inputs, const KeptTree& tree, const std::vector<Part>& parts) {
+Result<> hand_down_values(const Inputs& inputs, const KeptTree& tree,
+                          const std::vector<Part>& parts) {
   TRY_ASSIGN(auto own, tree.rim<NamedLabel>(tree.rect_of(parts)));
   TRY_ASSIGN(auto kept, tree.kept(parts));
   MeasuredLabels labels(inputs.job, std::move(own[0]));
@@ -126,10 +127,11 @@ class PaintReducer final : public Reducer<PaintAnswer> {
 
  private:
   Result<> paint(const Rect& rect, std::vector<double> rim, const LabelOfPatch& label_of) {
-    return paint_rect(*inputs_.map, inputs_.job, layout_of(inputs_), rect, std::move(rim), label_of,
-                   {[&](const RasterFragment& some) { return outputs_.write(labels_output, some); },
-                    [&](uint64_t cells) { watch_.add_progress(cells); },
-                    [&] { return watch_.abandoned.load(); }});
+    return paint_rect(
+        *inputs_.map, inputs_.job, layout_of(inputs_), rect, std::move(rim), label_of,
+        {[&](const RasterFragment& some) { return outputs_.write(labels_output, some); },
+         [&](uint64_t cells) { watch_.add_progress(cells); },
+         [&] { return watch_.abandoned.load(); }});
   }
 
   Result<> measure_and_paint(const Rect& rect) {
@@ -143,7 +145,8 @@ class PaintReducer final : public Reducer<PaintAnswer> {
     if (rect == inputs_.frame().bounds) TRY(summarizer.finish(summary));
     std::vector<double> rim;
     for (const PatchFacts& patch : facts[0]) rim.push_back(labels.label_of(patch.first));
-    return paint(rect, std::move(rim), [&](const Patch& patch) { return labels.label_of(patch.first); });
+    return paint(rect, std::move(rim),
+                 [&](const Patch& patch) { return labels.label_of(patch.first); });
   }
 
   const Inputs& inputs_;
@@ -154,8 +157,7 @@ class PaintReducer final : public Reducer<PaintAnswer> {
 
 class FallingPass final : public Pass<PaintAnswer> {
  public:
-  explicit FallingPass(Inputs inputs)
-      : inputs_(std::move(inputs)), tree_(counted_tree(inputs_)) {}
+  explicit FallingPass(Inputs inputs) : inputs_(std::move(inputs)), tree_(counted_tree(inputs_)) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
     return block_work_area(inputs_, plan, painting_over_census);

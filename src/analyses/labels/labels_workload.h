@@ -1,5 +1,5 @@
-// A labelled map takes one more pass over the same tree of tasks as its census. The census keeps its
-// summaries, that pass hands labels down (analyses/kept_tree.h), and the leaves paint.
+// A labelled map takes one more pass over the same tree of tasks as its census. The census keeps
+// its summaries, that pass hands labels down (analyses/kept_tree.h), and the leaves paint.
 #pragma once
 
 #include "analyses/inputs.h"

@@ -29,7 +29,8 @@ constexpr int64_t nearby_cells = 16 * pack_side;
 class RegionReducer final : public Reducer<RegionAnswer> {
  public:
   RegionReducer(const Inputs& inputs, LeafWatch& watch)
-      : inputs_(inputs), set_(*inputs.regions),
+      : inputs_(inputs),
+        set_(*inputs.regions),
         output_(inputs, watch),
         entries_(*inputs.store, inputs.folder),
         summarizer_(*inputs.map, inputs.job, set_,
@@ -45,7 +46,8 @@ class RegionReducer final : public Reducer<RegionAnswer> {
       in_block_ = summarizer_.placed_polygons_near(block_, set_.placed_polygons());
     }
     TRY_ASSIGN(auto rims, scouted_facts(inputs_, rect));
-    return summarizer_.summarize(rect, summarizer_.placed_polygons_near(rect, in_block_), std::move(rims));
+    return summarizer_.summarize(rect, summarizer_.placed_polygons_near(rect, in_block_),
+                                 std::move(rims));
   }
 
   Result<RegionSummary> join(RegionSummary first, RegionSummary second) override {
@@ -91,8 +93,12 @@ class RegionCensus final : public Pass<RegionAnswer> {
   }
 
   [[nodiscard]] const char* activity() const override { return census_activity(inputs_.job); }
-  [[nodiscard]] double progress_at_end() const override { return is_scouting() ? progress_of_scouting : 1; }
-  Result<> prepare(const std::vector<Part>& parts) const override { return hand_down_scouted_facts(inputs_, parts); }
+  [[nodiscard]] double progress_at_end() const override {
+    return is_scouting() ? progress_of_scouting : 1;
+  }
+  Result<> prepare(const std::vector<Part>& parts) const override {
+    return hand_down_scouted_facts(inputs_, parts);
+  }
 
   Result<std::vector<std::string>> attachments(const std::vector<Part>& parts) const override {
     if (inputs_.job.grid) return {};
@@ -122,7 +128,8 @@ class RegionCensus final : public Pass<RegionAnswer> {
   [[nodiscard]] bool is_scouting() const { return inputs_.job.measures.is_scouting; }
   [[nodiscard]] bool keeps_summaries() const override { return is_scouting(); }
 
-  Result<> keep(const std::vector<Part>& parts, const std::vector<RegionSummary>& summaries) const override {
+  Result<> keep(const std::vector<Part>& parts,
+                const std::vector<RegionSummary>& summaries) const override {
     std::vector<ByRegion<patchcensus::Summary>> kept(parts.size());
     for (size_t i = 0; i < parts.size(); ++i) {
       for (const OpenRegion& part : summaries[i].open) kept[i][part.region] = part.summary;

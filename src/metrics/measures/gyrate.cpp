@@ -55,8 +55,9 @@ double halving_line(const Steps& steps, Uint128 size) {
 
 double mean_line(const Steps& steps, Uint128 size) {
   Uint128 sum = 0;
-  for_each_stretch(
-      steps, [&](int64_t from, int64_t to, Uint128 level) { sum += level * (to - from) * (from + to); });
+  for_each_stretch(steps, [&](int64_t from, int64_t to, Uint128 level) {
+    sum += level * (to - from) * (from + to);
+  });
   return static_cast<double>(sum) / static_cast<double>(2 * size);
 }
 
@@ -128,8 +129,10 @@ struct Gyration {
   const MeasureContext& job;
 
   // As fine as lets the longest distance on the map fit 63 bits.
-  double length_scale = std::ldexp(1, 62 - std::bit_width(static_cast<uint64_t>(
-      job.map.ground ? 4 * job.map.ground->grid().radius_m : static_cast<double>(job.map.shape.cols + job.map.shape.rows))));
+  double length_scale = std::ldexp(
+      1, 62 - std::bit_width(static_cast<uint64_t>(
+                  job.map.ground ? 4 * job.map.ground->grid().radius_m
+                                 : static_cast<double>(job.map.shape.cols + job.map.shape.rows))));
 
   // Of each cell's size times its distance.
   struct State {
@@ -161,7 +164,8 @@ struct Gyration {
       const Ruler::Rows rows = rows_to_centre(row, piece.patch);
       Int128 sum = 0;
       for (; run != piece.runs.end() && run->row == row; ++run) {
-        for (const double cols : std::span(alongs).subspan(run->col - piece.box.col, run->length())) {
+        for (const double cols :
+             std::span(alongs).subspan(run->col - piece.box.col, run->length())) {
           sum += distance(rows, cols);
         }
       }

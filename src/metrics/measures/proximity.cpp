@@ -76,7 +76,8 @@ std::vector<MeasureKind> proximity_measures() {
        .make = make_measure<SumOverNeighbours<proximity>>},
       {.name = "simi",
        .title = "similarity",
-       .definition = "a patch's prox with the patches of other classes too, weighted by --similarity",
+       .definition =
+           "a patch's prox with the patches of other classes too, weighted by --similarity",
        .option = "radius",
        .needs_metres = true,
        .scale = scale,

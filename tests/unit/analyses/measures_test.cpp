@@ -124,8 +124,9 @@ TEST(Measures, APatchAcrossTheAntimeridianHasItsCentroidAndBoxThere) {
                                  "........"});
   map.about.lay_on(on_earth(45, -45, 45));
   map.about.transform = {-180, 45, 0, 45, 0, -45};
-  EXPECT_THAT(values_of(map, {{"patches", true}, {"patch_metrics", {"centroid", "bbox"}}, {"tile", 2}}, 4),
-              testing::ElementsAre(-135, 22.5, 135, 0, 315, 45));
+  EXPECT_THAT(
+      values_of(map, {{"patches", true}, {"patch_metrics", {"centroid", "bbox"}}, {"tile", 2}}, 4),
+      testing::ElementsAre(-135, 22.5, 135, 0, 315, 45));
 }
 
 TEST(Measures, ANearestNeighbourMayLieAcrossTheAntimeridianAndOutsideTheWindow) {
@@ -133,7 +134,8 @@ TEST(Measures, ANearestNeighbourMayLieAcrossTheAntimeridianAndOutsideTheWindow) 
   map.about.lay_on(on_earth(1, -2, 30));
   const Json request{{"patches", true}, {"patch_metrics", {"enn"}}, {"window", {1, 0, 8, 1}}};
   constexpr double five_cells_m = 150 * 111'319.5;
-  EXPECT_THAT(values_of(map, request, 1), testing::ElementsAre(testing::DoubleNear(five_cells_m, 1e5), 2));
+  EXPECT_THAT(values_of(map, request, 1),
+              testing::ElementsAre(testing::DoubleNear(five_cells_m, 1e5), 2));
 }
 
 TEST(Measures, AMapIsPaintedWithAnyOfThemAsThePlainTwinsPaintIt) {
@@ -152,9 +154,14 @@ TEST(Measures, AMapIsPaintedWithAnyOfThemAsThePlainTwinsPaintIt) {
     const RasterLayout layout = label_layout(inputs.job, map.info(), inputs.block_side());
     LabelCells cells(layout);
     std::mutex mutex;
-    inputs.outputs[labels_output] = {.form = layout, .fragments = [&](const RasterFragment& some) { const std::lock_guard lock(mutex); cells.add(some); return Result<>(); }};
+    inputs.outputs[labels_output] = {.form = layout, .fragments = [&](const RasterFragment& some) {
+                                       const std::lock_guard lock(mutex);
+                                       cells.add(some);
+                                       return Result<>();
+                                     }};
     ASSERT_TRUE(run_locally(inputs, 2));
-    ASSERT_TRUE(cells == plain_labels(map, inputs.job, layout)) << "seed " << seed << ": " << request;
+    ASSERT_TRUE(cells == plain_labels(map, inputs.job, layout))
+        << "seed " << seed << ": " << request;
   }
 }
 

@@ -15,7 +15,7 @@ export interface CensusRequest {
   region_field?: string;
   /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
   grid?: number | string;
-  /** Names, or default, cores, measures, medians, all or everything. `patchcensus metrics` explains them. */
+  /** Names, or the groups default, cores, measures and medians. The group all is the default ones with their medians, and everything is every metric. `patchcensus metrics` explains them. */
   metrics?: string[];
   /** Also reports exact medians. */
   medians?: boolean;
@@ -23,6 +23,10 @@ export interface CensusRequest {
   count_boundary?: boolean;
   /** Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1. */
   contrast?: Record<string, number>;
+  /** How far prox, simi and connect look, in cells or with a unit: 10, 500m, 2km. */
+  radius?: number | string;
+  /** Weights of pairs of classes, for simi: 10:20=0.5. Other pairs weigh 0. */
+  similarity?: Record<string, number>;
   /** The number of possible classes, for rpr. */
   max_classes?: number;
   /** Also reports core areas, which lie this many cells inside patches. Naming a core metric implies 1. */
@@ -43,6 +47,6 @@ export interface CensusRequest {
   patch_classes?: number[];
   /** Gives each patch a point in the table's Parquet file: the centre of its first cell. */
   geoparquet?: boolean;
-  /** A map in which each cell holds its patch's id, or else its area or its cells. */
-  labels?: "id" | "area" | "cells" | true | false;
+  /** A map in which each cell holds its patch's id, or else its area, its cells or a patch metric. */
+  labels?: "id" | "area" | "cells" | "circle" | "contig" | "econ" | "enn" | "gyrate" | "prox" | "simi" | "connect" | "perim" | "para" | "shape" | "frac" | "core" | "ncore" | "cai" | true | false;
 }
