@@ -75,7 +75,7 @@ def test_a_painted_metric_is_that_of_the_table(cli):
 
 
 def test_what_cannot_be_measured_is_refused_with_a_way_out(cli):
-    path = save("map.tif", land(50, 50), size=(10, 10))
+    path = save("map.tif", land(50, 50), cell=(10, 10))
     assert "needs --radius" in cli.refusal("run", path, "--metrics", "prox_mn")
     assert "--patches" in cli.refusal("run", path, "--patch-metrics", "enn")
     assert "at most 3000m" in cli.refusal("run", path, "--metrics", "prox", "--radius", "4km")
