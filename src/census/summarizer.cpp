@@ -142,6 +142,7 @@ Result<> Summarizer::keep(const PatchList& patches) {
 
 Result<Summary> Summarizer::summarize(const Cells& cells, const Rect& rect) {
   if (const auto halves = halve(rect, tile_)) {
+    if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");
     TRY_ASSIGN(const Summary first, summarize(cells, halves->first));
     TRY_ASSIGN(const Summary second, summarize(cells, halves->second));
     return join(first, second);

@@ -36,7 +36,8 @@ struct Arguments {
 // Stands in for the clock, the threads, the lanes and the store of one process. The store holds
 // two maps, "old" and "new", of two packs each. These commands are common to all scripts:
 //
-//     show WORD...      Record only the events that start with one of these words.
+//     show WORD...      Record only the events that start with one of these words. Those of
+//                       flows other than the first need the word "flows" too.
 //     wait TIME         Let time pass.
 //     steps-take TIME   How long each step of work that starts from now on will take.
 //     lag TIME          The round trip that the lanes report.
@@ -70,7 +71,7 @@ class Stage : public Loop, public Engine {
   // process, so it goes on while the component is frozen.
   void repeat(Duration period, const std::function<bool()>& action);
 
-  // A census. Options: map=new, and urgent.
+  // A census. Options: map=new, user=N, flow=N and urgent.
   [[nodiscard]] static Order order_for(const std::string& job_id, const Arguments& arguments);
 
   // What a worker would answer.
