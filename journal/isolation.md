@@ -38,6 +38,17 @@ final as soon as either is finished in that sense, so an ocean never lists its i
 
 The price is in the upper merges, where the halo is several times the size of the summary and one thread compares the whole seam.
 
+## Within a tile
+
+A k-d tree of runs finds the nearest run of another patch, and skips any node that holds only the searcher's own. But most runs belong to large
+patches, whose neighbour is two cells away. So a sweep of the next few rows goes first, and only the patches that it leaves unsettled use the tree.
+These are core-seconds for `enn` on a busy machine, one run each.
+
+| Rows swept | 0 | 2 | 3 | **4** | 6 |
+|---|--:|--:|--:|--:|--:|
+| Ecuador, mirrored to 256 M cells | 12.7 | 9.0 | 7.5 | 7.3 | 7.2 |
+| Rhode Island | 1.43 | 0.93 | 0.89 | 0.77 | 0.92 |
+
 ## On the ellipsoid
 
 The argument needs a distance that grows whenever the rectangle between two cells does. A chord does not quite: a step towards the pole shortens

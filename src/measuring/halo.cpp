@@ -1,5 +1,7 @@
 #include "measuring/halo.h"
 
+#include "measuring/run_sweep.h"
+
 namespace patchcensus {
 namespace {
 
@@ -104,7 +106,7 @@ Result<Halo> NeighbourSearch::search_tile(std::map<Code, LabelledRuns> runs,
   Halo halo;
   for (auto& [code, of_class] : runs) {
     if (needs_.nearest) {
-      improve(of_class, of_class);
+      improve_within(of_class);
       halo.outermost[code] = outermost_of(of_class, tile);
     }
     if (needs_.neighbours)
@@ -172,7 +174,28 @@ Result<std::vector<PatchLink>> NeighbourSearch::search_across(const Halo& first,
   return links.take();
 }
 
+// Nearly all runs are of patches that have a neighbour within a few cells. A sweep settles those far
+// sooner than the tree would.
+void NeighbourSearch::improve_within(const LabelledRuns& runs) const {
+  constexpr int64_t few_cells = 4;
+  const Ruler& ruler = job_.ruler;
+  const double close = ruler.rank(runs[0].row, runs[0].row + few_cells, 0);
+  const auto compare = [&](const LabelledRun& a, const LabelledRun& b, int64_t cols) {
+    const double rank = ruler.rank(a.row, b.row, cols);
+    Nearest& of_a = nearest_[a.entry];
+    Nearest& of_b = nearest_[b.entry];
+    if (rank <= of_a.rank) of_a = std::min(of_a, {rank, b.patch, ruler.squared(a.row, b.row, cols)});
+    if (rank <= of_b.rank) of_b = std::min(of_b, {rank, a.patch, ruler.squared(a.row, b.row, cols)});
+  };
+  sweep_close_runs(runs, ruler, close, compare, [] { return true; });
+  LabelledRuns unsettled;
+  std::ranges::copy_if(runs, std::back_inserter(unsettled),
+                       [&](const LabelledRun& run) { return nearest_[run.entry].rank > close; });
+  improve(unsettled, runs);
+}
+
 void NeighbourSearch::improve(const LabelledRuns& from, const LabelledRuns& to) const {
+  if (from.empty()) return;
   const RunTree tree(to, job_.ruler);
   for (const LabelledRun& run : from) {
     if (run.entry != no_patch) tree.improve(run, nearest_[run.entry]);

@@ -49,6 +49,7 @@ class NeighbourSearch {
   [[nodiscard]] Result<Halo> search_antimeridian(const Halo& whole) const;
 
  private:
+  void improve_within(const LabelledRuns& runs) const;
   void improve(const LabelledRuns& from, const LabelledRuns& to) const;
   [[nodiscard]] Result<std::vector<PatchLink>> search_across(const Halo& first, const Halo& second,
                                                              Side side, int64_t seam) const;

@@ -2,22 +2,13 @@
 
 #include <bit>
 
+#include "measuring/run_sweep.h"
+
 namespace patchcensus {
 namespace {
 
 // They then take half a gigabyte.
 constexpr size_t max_links = 15'000'000;
-
-// The runs of each row that has any.
-std::vector<std::span<const LabelledRun>> rows_of(const LabelledRuns& runs) {
-  std::vector<std::span<const LabelledRun>> rows;
-  for (auto begin = runs.begin(); begin != runs.end();) {
-    const auto end = std::ranges::upper_bound(begin, runs.end(), begin->row, {}, &CellRun::row);
-    rows.emplace_back(begin, end);
-    begin = end;
-  }
-  return rows;
-}
 
 }  // namespace
 
@@ -43,30 +34,16 @@ void LinkSet::add(uint32_t a, uint32_t b, double squared) {
   slots_[at].squared = std::min(slots_[at].squared, squared);
 }
 
-// Each row is swept together with itself, and with each row within reach below it.
 Result<> LinkSet::add_between(const LabelledRuns& runs, const MeasureContext& job) {
-  const auto rows = rows_of(runs);
-  for (auto upper = rows.begin(); upper != rows.end(); ++upper) {
-    const Rect reach = job.ruler.reach({0, upper->front().row, 1, 1}, job.squared_radius);
-    const int64_t cols = -reach.col;
-    for (auto lower = upper; lower != rows.end() && lower->front().row < reach.end_row(); ++lower) {
-      auto first = lower->begin();
-      for (const LabelledRun& a : *upper) {
-        while (first != lower->end() && first->end_col + cols <= a.col) ++first;
-        for (auto b = first; b != lower->end() && b->col < a.end_col + cols; ++b) {
-          if (b->entry == a.entry) continue;
-          const double squared = job.ruler.squared(a.row, b->row, cols_between(a, *b));
-          if (squared <= job.squared_radius) add(a.entry, b->entry, squared);
-        }
-      }
-      if (count_ <= max_links) continue;
-      return fail(Problem::bad_input,
-                  "Around row {}, over {} pairs of patches lie within the radius of each other; "
-                  "use a smaller --radius.",
-                  upper->front().row, max_links);
-    }
-  }
-  return {};
+  const auto link = [&](const LabelledRun& a, const LabelledRun& b, int64_t cols) {
+    const double squared = job.ruler.squared(a.row, b.row, cols);
+    if (squared <= job.squared_radius) add(a.entry, b.entry, squared);
+  };
+  const auto has_room = [&] { return count_ <= max_links; };
+  if (sweep_close_runs(runs, job.ruler, job.squared_radius, link, has_room)) return {};
+  return fail(Problem::bad_input,
+              "Near row {}, column {}, over {} pairs of patches lie within the radius of each other; use a smaller --radius.",
+              runs[0].row, runs[0].col, max_links);
 }
 
 std::vector<PatchLink> LinkSet::take() {

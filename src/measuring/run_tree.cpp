@@ -49,7 +49,7 @@ void RunTree::build(size_t node, uint32_t begin, uint32_t end) {
 }
 
 // It errs a little downwards, so that no rounding can hide a tie.
-double RunTree::least_rank(const Node& node, const LabelledRun& from) const {
+[[gnu::always_inline]] inline double RunTree::least_rank(const Node& node, const LabelledRun& from) const {
   const int32_t row = std::clamp(from.row, node.top.row, node.last_row);
   return ruler_.rank(from.row, row, cols_between(from, node.top)) * (1 - 1e-9);
 }
