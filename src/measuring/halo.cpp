@@ -19,9 +19,8 @@ Rect rect_of(const CellRun& run) {
 // Both are in row-major order, and stay so.
 void merge_into(LabelledRuns& runs, const LabelledRuns& more) {
   const auto middle = runs.insert(runs.end(), more.begin(), more.end());
-  std::ranges::inplace_merge(runs, middle, {}, [](const CellRun& run) {
-    return std::pair{run.row, run.col};
-  });
+  std::ranges::inplace_merge(runs, middle, {},
+                             [](const CellRun& run) { return std::pair{run.row, run.col}; });
 }
 
 // Paints the runs over each other, so that in each column the last one shows.
@@ -174,8 +173,8 @@ Result<std::vector<PatchLink>> NeighbourSearch::search_across(const Halo& first,
   return links.take();
 }
 
-// Nearly all runs are of patches that have a neighbour within a few cells. A sweep settles those far
-// sooner than the tree would.
+// Nearly all runs are of patches that have a neighbour within a few cells. A sweep settles those
+// far sooner than the tree would.
 void NeighbourSearch::improve_within(const LabelledRuns& runs) const {
   constexpr int64_t few_cells = 4;
   const Ruler& ruler = job_.ruler;
@@ -184,8 +183,10 @@ void NeighbourSearch::improve_within(const LabelledRuns& runs) const {
     const double rank = ruler.rank(a.row, b.row, cols);
     Nearest& of_a = nearest_[a.entry];
     Nearest& of_b = nearest_[b.entry];
-    if (rank <= of_a.rank) of_a = std::min(of_a, {rank, b.patch, ruler.squared(a.row, b.row, cols)});
-    if (rank <= of_b.rank) of_b = std::min(of_b, {rank, a.patch, ruler.squared(a.row, b.row, cols)});
+    if (rank <= of_a.rank)
+      of_a = std::min(of_a, {rank, b.patch, ruler.squared(a.row, b.row, cols)});
+    if (rank <= of_b.rank)
+      of_b = std::min(of_b, {rank, a.patch, ruler.squared(a.row, b.row, cols)});
   };
   sweep_close_runs(runs, ruler, close, compare, [] { return true; });
   LabelledRuns unsettled;

@@ -42,7 +42,8 @@ Result<> LinkSet::add_between(const LabelledRuns& runs, const MeasureContext& jo
   const auto has_room = [&] { return count_ <= max_links; };
   if (sweep_close_runs(runs, job.ruler, job.squared_radius, link, has_room)) return {};
   return fail(Problem::bad_input,
-              "Near row {}, column {}, over {} pairs of patches lie within the radius of each other; use a smaller --radius.",
+              "Near row {}, column {}, over {} pairs of patches lie within the radius of each "
+              "other; use a smaller --radius.",
               runs[0].row, runs[0].col, max_links);
 }
 

@@ -55,9 +55,23 @@ std::map<Code, LabelledRuns> runs_by_class(const TilePieces& pieces,
 
 }  // namespace
 
+<<<<<<< HEAD
 Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const {
   if (needs_.whole_patches && tile.rim.size() != summary.open.size()) {
     return patches_changed(summary.rect);
+=======
+void Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const {
+  thread_local TilePieces pieces;
+  pieces.sort_runs(tile.cells, summary.rect, tile.scan, measures_.context().frame);
+  MeasuredPart part{.states = measures_.blank_states(pieces.facts().size())};
+  part.entries.reserve(pieces.facts().size());
+  for (const PatchFacts& facts : pieces.facts()) {
+    const size_t entry = part.entries.size();
+    part.entries.push_back({facts});
+    const PatchPiece piece{pieces.runs_of(entry), facts.box, tile.cells, facts};
+    measures_.for_each(
+        [&](const Measure& measure, size_t i) { measure.add({*part.states[i], entry}, piece, 0); });
+>>>>>>> main
   }
   thread_local TilePieces pieces;
   pieces.sort_runs(tile.cells, summary.rect, tile.scan, job_.frame);
@@ -195,9 +209,8 @@ void Measurer::settle_links(MeasuredPart& part, const std::vector<bool>& has_all
       waiting.push_back(link);
     }
   }
-  std::ranges::sort(waiting, {}, [](const PatchLink& link) {
-    return std::pair{link.low, link.high};
-  });
+  std::ranges::sort(waiting, {},
+                    [](const PatchLink& link) { return std::pair{link.low, link.high}; });
   part.halo.links = std::move(waiting);
   for (auto& [code, band] : part.halo.bands) {
     std::erase_if(band, [&](const LabelledRun& run) { return has_all_links[run.entry]; });

@@ -30,7 +30,7 @@ void remove_cluster(const fs::path& dir) {
 }
 
 bool is_our_own_folder(const fs::path& path) {
-  struct stat status {};
+  struct stat status{};
   return lstat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode) && status.st_uid == getuid();
 }
 

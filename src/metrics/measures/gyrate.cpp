@@ -89,7 +89,7 @@ struct Centre {
   }
 
   [[nodiscard]] State plainly(const PlainPatch& patch) const {
-    const auto steps_by = [&](int64_t PlainPatch::Cell::*axis) {
+    const auto steps_by = [&](int64_t PlainPatch::Cell::* axis) {
       std::map<int64_t, Int128> changes;
       for (const PlainPatch::Cell& cell : patch.cells) {
         changes[cell.*axis] += job.size_of_cell(cell.row);
