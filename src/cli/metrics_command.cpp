@@ -20,11 +20,11 @@ Names and conventions are those of FRAGSTATS. A metric that is undefined for a c
 - Connectivity decides only which cells form a patch. Perimeters and edges always count faces.
 - Cells that are not square get true lengths. Indices that compare a perimeter with the least
   possible (`shape`, `lsi`, `nlsi`, `ai`, `clumpy`), and `cohesion`, count faces instead.
-- A [longitude/latitude map](lon-lat.md) gets true areas and lengths on its ellipsoid, and shares go
+- A [longitude/latitude map](../guide/lon-lat.md) gets true areas and lengths on its ellipsoid, and shares go
   by true area. The metrics marked *in cells* count cells and faces there too, whatever their size.
 - On a map that cannot be measured, such as a rotated grid in degrees, the metrics marked *metres*
   are `null`, and the rest count cells and faces.
-- Those marked *cores* are of [core areas](core-areas.md). Ask for them with `--edge-depth`, or by name.
+- Those marked *cores* are of [core areas](../guide/core-areas.md). Ask for them with `--edge-depth`, or by name.
 - Ask for the medians (`_md`) with `--medians`, or by name. 
 - Those marked *measure* summarize a [patch metric](../guide/patch-metrics.md) that takes longer to find. Ask
   for them by name, for all but the median by its name alone (`--metrics circle`), or with

@@ -55,23 +55,9 @@ std::map<Code, LabelledRuns> runs_by_class(const TilePieces& pieces,
 
 }  // namespace
 
-<<<<<<< HEAD
 Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const {
   if (needs_.whole_patches && tile.rim.size() != summary.open.size()) {
     return patches_changed(summary.rect);
-=======
-void Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const {
-  thread_local TilePieces pieces;
-  pieces.sort_runs(tile.cells, summary.rect, tile.scan, measures_.context().frame);
-  MeasuredPart part{.states = measures_.blank_states(pieces.facts().size())};
-  part.entries.reserve(pieces.facts().size());
-  for (const PatchFacts& facts : pieces.facts()) {
-    const size_t entry = part.entries.size();
-    part.entries.push_back({facts});
-    const PatchPiece piece{pieces.runs_of(entry), facts.box, tile.cells, facts};
-    measures_.for_each(
-        [&](const Measure& measure, size_t i) { measure.add({*part.states[i], entry}, piece, 0); });
->>>>>>> main
   }
   thread_local TilePieces pieces;
   pieces.sort_runs(tile.cells, summary.rect, tile.scan, job_.frame);

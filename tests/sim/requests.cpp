@@ -45,16 +45,11 @@ Json draw_polygons(Shape map, Dice& dice) {
 
 // Any of those that are declared: one for the table, one for the map and one for the statistics.
 void draw_measures(Dice& dice, Json& body) {
-<<<<<<< HEAD
   const auto any = [&]() -> auto& { return all_measures()[dice.below(all_measures().size())]; };
   if (body["patches"] == true) body["patch_metrics"] = Json::array({any().name});
   if (const MeasureKind& kind = any(); kind.is_one_number() && body.contains("labels")) {
     body["labels"] = kind.name;
   }
-=======
-  const auto any = [&]() -> auto& { return all_measures()[dice.below(all_measures().size())]; };
-  body["patch_metrics"] = Json::array({any().name});
->>>>>>> main
   if (const MeasureKind& kind = any(); kind.has_statistics) {
     body["metrics"] = Json::array({"np", kind.name, "medians"});
   }

@@ -98,7 +98,7 @@ struct Contiguity {
 std::vector<MeasureKind> contig_measures() {
   return {{.name = "contig",
            .title = "contiguity",
-           .definition = "the share of a patch's cells' neighbours that are in it, with those "
+           .definition = "how far the neighbours of a patch's cells are in it too, with those "
                          "across a face counted twice",
            .needs = {.cells = true, .margin = true},
            .four_way_needs = {.whole_patches = true},
