@@ -41,7 +41,7 @@ struct PatchFilter {
 };
 
 // What each cell of a labelled map says of its patch.
-enum class LabelWith { id, area, cells };
+enum class LabelWith { id, area, cells, measure };
 
 // The members before `request` are the options of a census, which any analysis may borrow.
 struct Job {
@@ -55,6 +55,7 @@ struct Job {
   bool geoparquet = false;      // Whether its Parquet file has a point for each patch.
   PatchFilter filter;
   std::optional<LabelWith> labels;  // If set, the job also makes a labelled map.
+  size_t painted_measure = 0;       // With LabelWith::measure, its place in all_measures().
   int64_t edge_depth = 0;           // In cells. Zero if core areas are not wanted.
   MeasureChoice measures;           // For the table and for `metrics`. See choose_measures.
 
@@ -75,6 +76,7 @@ struct Job {
   }
 
   [[nodiscard]] bool has_regions() const { return grid || !region_field.empty(); }
+  [[nodiscard]] bool has_ids() const;  // Whether its patch table has a column of them.
   [[nodiscard]] bool uses_index() const {
     return !tile && edge_depth == 0 && !measures.needs.cells;
   }
@@ -93,14 +95,22 @@ struct Job {
     return {map.cell, window.value_or(map.rect()).cell_count(), metric_options.convention};
   }
   // Requires: the job and the map outlive it.
+  [[nodiscard]] MeasureSet measure_set(const MapInfo& map, const Frame& of) const {
+    return {measures, {map, of, size_metrics(map), metric_options}};
+  }
   [[nodiscard]] MeasureSet measure_set(const MapInfo& map) const {
-    return {measures, {map, frame(map), size_metrics(map), metric_options}};
+    return measure_set(map, frame(map));
   }
+
+  // Its first pass, if its measures need whole patches. That pass reports nothing.
+  [[nodiscard]] Job for_scouting() const;
+
   [[nodiscard]] TableForm table_form(const MapInfo& map) const {
-    return {map.cell,      edge_depth > 0, labels ? map.shape.cols : 0, has_regions(), geoparquet,
-            map.transform, map.crs_wkt,    measures.table_columns()};
+    return {
+        map.cell,      edge_depth > 0, has_ids() ? map.shape.cols : 0, has_regions(), geoparquet,
+        map.transform, map.crs_wkt,    measures.table_columns()};
   }
-  [[nodiscard]] std::vector<size_t> median_measures() const;
+  [[nodiscard]] std::vector<size_t> median_variables() const;
 
   // Whether few patches share the values of which it wants medians.
   [[nodiscard]] bool has_many_distinct_values(const MapInfo& map) const {
