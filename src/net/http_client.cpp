@@ -14,7 +14,7 @@
 #include <set>
 
 #include "base/check.h"
-#include "net/sha256.h"
+#include "net/aws_signature.h"
 #include "net/system_ca_file.h"
 
 namespace patchcensus {
@@ -115,12 +115,11 @@ int watch_progress(Exchange* exchange, curl_off_t /*to_receive*/, curl_off_t /*r
 HeaderList headers_of(const HttpRequest& request) {
   curl_slist* list = nullptr;
   for (const std::string& header : request.headers) list = curl_slist_append(list, header.c_str());
-  if (request.aws_access_key.empty()) {
-    // Spares a large body a round trip. libcurl would sign this line though it sends none.
-    list = curl_slist_append(list, "Expect:");
-  } else {
-    // S3 demands this header and checks the body against it. libcurl 7.88 does not add it.
-    list = curl_slist_append(list, ("x-amz-content-sha256: " + sha256_of(request.body)).c_str());
+  list = curl_slist_append(list, "Expect:");  // Spares a large body a round trip.
+  if (!request.aws_access_key.empty()) {
+    for (const std::string& header : aws_headers(request, std::time(nullptr))) {
+      list = curl_slist_append(list, header.c_str());
+    }
   }
   return {list, curl_slist_free_all};
 }
@@ -158,11 +157,6 @@ void set_credentials(CURL* handle, const HttpRequest& request) {
   }
   if (!tls.cert_file.empty()) curl_easy_setopt(handle, CURLOPT_SSLCERT, tls.cert_file.c_str());
   if (!tls.key_file.empty()) curl_easy_setopt(handle, CURLOPT_SSLKEY, tls.key_file.c_str());
-  if (!request.aws_access_key.empty()) {
-    curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, ("aws:amz:" + request.aws_region + ":s3").c_str());
-    curl_easy_setopt(handle, CURLOPT_USERNAME, request.aws_access_key.c_str());
-    curl_easy_setopt(handle, CURLOPT_PASSWORD, request.aws_secret_key.c_str());
-  }
 }
 
 void set_connection(CURL* handle, const HttpRequest& request, Sockets& sockets) {

@@ -146,7 +146,7 @@ class S3Store final : public Store {
   }
 
   Result<S3Page> page(const std::string& folder, bool stop_at_slashes, const std::string& token) {
-    // libcurl 7.88 signs the query as it stands, so it must be in canonical order already.
+    // The query is signed as it stands, so it must be in canonical order already.
     std::string query = "?";
     if (!token.empty()) query += "continuation-token=" + percent_encode(token) + "&";
     if (stop_at_slashes) query += "delimiter=%2F&";
