@@ -2,7 +2,7 @@
 
 One wheel of 50 MB holds the program, GDAL, PROJ's data, etcd and NATS, and needs only glibc 2.34 and Python.
 Its GDAL comes from rasterio's wheel, because Debian's links libraries that are under the GPL.
-It is made from the ordinary build in about 15 seconds, so the tests make and install it every time.
+It is made from the ordinary build in about half a minute, so the tests make and install it every time.
 
 ## The problem
 

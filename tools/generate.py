@@ -198,8 +198,18 @@ def qgis(analyses, _):
     return f'{{"notice": "{NOTICE}", "options": [\n{options}\n]}}\n'
 
 
+def version_after(label):
+    """Copies the version from CMakeLists.txt to where a file has it after this pattern."""
+    version = re.search(r"project\(patchcensus VERSION (\S+)", (ROOT / "CMakeLists.txt").read_text())[1]
+    return lambda _, text: re.sub(rf"(?m)({label})\d+\.\d+\.\d+", rf"\g<1>{version}", text, count=1)
+
+
 # Each function gets the analyses and the file's present text, and returns its new text.
 FILES = {
+    "CITATION.cff": version_after('^version: "?'),
+    "python/pyproject.toml": version_after('^version = "'),
+    "qgis/patchcensus_qgis/metadata.txt": version_after("^version="),
+    "r/DESCRIPTION": version_after("^Version: "),
     "docs/openapi.json": openapi,
     "docs/reference/options.md": manual,
     "python/patchcensus/declared.py": python,

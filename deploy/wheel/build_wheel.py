@@ -6,6 +6,7 @@ pip installs the program as PREFIX/bin/patchcensus, and the rest in PREFIX/lib/p
 src/base/bundle.h looks for it. journal/the-wheel.md says why it is made this way.
 """
 
+import json
 import platform
 import shutil
 import subprocess
@@ -69,15 +70,17 @@ def point_to_the_bundle(program, bundle):
     elf.patchelf("--force-rpath", "--set-rpath", "$ORIGIN", *bundle.glob("*.so*"))
 
 
-def pack(tree, about, prefix, folder):
-    programs = [file for file in prefix.rglob("*") if elf.is_elf(file)]
-    tag = f"py3-none-manylinux_2_{max(map(elf.oldest_glibc_for, programs))}_x86_64"
-    (about / "WHEEL").write_text(f"Wheel-Version: 1.0\nRoot-Is-Purelib: false\nTag: {tag}\n")
+def pack(tree, about, folder):
+    """auditwheel finds the oldest systems that have all that the wheel asks for."""
+    draft_tag = "py3-none-linux_x86_64"
+    (about / "WHEEL").write_text(f"Wheel-Version: 1.0\nRoot-Is-Purelib: false\nTag: {draft_tag}\n")
     folder.mkdir(exist_ok=True)
     for old in folder.glob("patchcensus-*.whl"):
         old.unlink()
     run_module("wheel", "pack", "--dest-dir", folder, tree)
-    return folder / f"{about.stem}-{tag}.whl"
+    draft = folder / f"{about.stem}-{draft_tag}.whl"
+    systems = json.loads(run_module("auditwheel", "show", "--json", draft))["overall_tag"]
+    return folder / run_module("wheel", "tags", "--remove", "--platform-tag", systems, draft).strip()
 
 
 def main(program, folder):
@@ -99,7 +102,7 @@ def main(program, folder):
         (about / "licenses").mkdir(exist_ok=True)
         libraries = [elf.library_name(file.name) for file in bundle.glob("*.so*")]
         gather_licences(libraries, about / "licenses", CACHE)
-        print(pack(tree, about, prefix, Path(folder)))
+        print(pack(tree, about, Path(folder)))
 
 
 if __name__ == "__main__":

@@ -35,19 +35,6 @@ def library_name(file_name):
     return re.sub(r"(-[0-9a-f]{8})?\.so.*", "", file_name)
 
 
-def is_elf(path):
-    if not path.is_file():
-        return False
-    with open(path, "rb") as file:
-        return file.read(4) == b"\x7fELF"
-
-
-def oldest_glibc_for(path):
-    """The N of 2.N. The tests have auditwheel check that the C++ library of that age will do too."""
-    headers = subprocess.check_output(["objdump", "--private-headers", path], text=True)
-    return max(map(int, re.findall(r"GLIBC_2\.(\d+)", headers)), default=0)
-
-
 def relax_versions(path):
     """Asks for the OLDER_VERSIONS, and for no version of libcurl, as only Debian's copy has any.
 

@@ -69,10 +69,8 @@ def _write_regions(features, crs, context):
     options.driverName = "GPKG"
     file = QgsVectorFileWriter.create(path, fields, QgsWkbTypes.Unknown, crs, context.transformContext(), options)
     for feature in filter(QgsFeature.hasGeometry, features):
-        shape = feature.geometry()
-        shape.convertToStraightSegment()
         region = QgsFeature(fields)
-        region.setGeometry(shape)
+        region.setGeometry(feature.geometry())
         region["name"] = _name_of(feature)
         if not file.addFeature(region):
             raise QgsProcessingException(f"Cannot write {path} ({file.errorMessage()}).")

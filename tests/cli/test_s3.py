@@ -24,7 +24,9 @@ def test_maps_in_a_bucket_are_read_exactly_or_not_at_all(cli, s3_server):
     cells = np.tile(land(300, 300), (7, 7))
     west, east = save("west.tif", cells, 20), save("east.tif", cells, 20, at=(4e6 + 63_000, 3e6))
     masked = gdal.Open(west, gdal.GA_Update)
+    gdal.SetThreadLocalConfigOption("GDAL_TIFF_INTERNAL_MASK", "NO")  # The default before GDAL 3.9.
     masked.CreateMaskBand(gdal.GMF_PER_DATASET)
+    gdal.SetThreadLocalConfigOption("GDAL_TIFF_INTERNAL_MASK", None)
     masked.GetRasterBand(1).GetMaskBand().WriteArray(255 * (cells != 7))
     del masked
     gdal.BuildVRT("mosaic.vrt", [west, east]).FlushCache()

@@ -1,6 +1,7 @@
 """Uses the installed plug-in from a headless QGIS. test_qgis.py runs this, in a folder with clc.tif."""
 
 import json
+import math
 import os
 import subprocess
 import sys
@@ -74,6 +75,17 @@ def test_polygons_keep_their_attributes_and_get_their_own_metrics():
     rows = rows_of(run("metricsbypolygon", CLASS=23, **job)["OUTPUT"])
     assert 0 < rows[0]["pland"] < 100
     assert [(row["pland"], row["area_mn"]) for row in rows[1:]] == [(0, None), (None, None), (None, None)]
+
+
+def test_a_circle_keeps_its_whole_area():
+    raster = core.QgsRasterLayer("clc.tif")
+    x, y = raster.extent().center()
+    plots, plot = core.QgsVectorLayer("CurvePolygon?crs=EPSG:3035", "", "memory"), core.QgsFeature()
+    ring = ", ".join(f"{x + dx * 2e4} {y + dy * 2e4}" for dx, dy in [(1, 0), (0, 1), (-1, 0), (0, -1), (1, 0)])
+    plot.setGeometry(core.QgsGeometry.fromWkt(f"CURVEPOLYGON(CIRCULARSTRING({ring}))"))
+    plots.dataProvider().addFeature(plot)
+    (row,) = rows_of(run("metricsbypolygon", POLYGONS=plots, METRICS="ta", OUTPUT=TEMPORARY)["OUTPUT"])
+    assert row["ta"] == pytest.approx(math.pi * 200 * 200, rel=3e-5)
 
 
 def test_a_patch_map_holds_each_patchs_metric():
