@@ -95,7 +95,7 @@ export const test = plainTest.extend<object, { cluster: Cluster }>({
 /** The share of the map's pixels that have this colour. */
 export function shareOf(colour: string, place: Page | Locator): Promise<number> {
   return place
-    .locator(".surface canvas")
+    .locator(".cells canvas")
     .first()
     .evaluate(
       (canvas: HTMLCanvasElement, rgb) => {

@@ -1,5 +1,5 @@
 // Talks to the control node that served the page. Every failure becomes a sentence to show.
-import type { CensusRequest, Job, Metric } from "./types";
+import type { CensusRequest, Job, Metric, PageSettings } from "./types";
 
 const TOKEN_KEY = "patchcensus-token";
 const TRIES = 4;
@@ -97,6 +97,10 @@ export async function finished(job: Job, signal: AbortSignal, onProgress?: (job:
     job = await get<Job>(`${jobPath(job.id)}?wait=0.3`);
   }
   if (job.reason) throw new Error(job.reason);
+}
+
+export function getPageSettings(): Promise<PageSettings> {
+  return get("/v1/page");
 }
 
 export type Catalogue = Map<string, Metric>;

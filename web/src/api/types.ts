@@ -1,4 +1,5 @@
 // The documents of the HTTP API, as far as the page reads them. docs/openapi.json has the rest.
+import type { Feature } from "geojson";
 import type { CensusRequest } from "./requests";
 
 export type { CensusRequest };
@@ -12,6 +13,11 @@ export type Reclass = Record<string, number | null>;
 export interface Caller {
   user: string;
   role: "analyst" | "admin";
+}
+
+export interface PageSettings {
+  basemap_url: string;
+  basemap_attribution: string;
 }
 
 export interface MapEntry {
@@ -54,7 +60,7 @@ export interface Metric {
 export interface RegionFile {
   type: "FeatureCollection";
   crs?: { properties?: { name?: string } };
-  features: { properties?: object }[];
+  features: Feature[];
 }
 
 /** Times are seconds from the job's start. */

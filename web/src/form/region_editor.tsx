@@ -1,8 +1,12 @@
 import { useEffect, useState } from "preact/hooks";
 import { get } from "../api/client";
-import type { RegionFile } from "../api/types";
-import { namingFields, readRegionFile } from "../map/regions";
+import type { CensusRequest, Rect, RegionFile } from "../api/types";
+import type { Plane } from "../map/plane";
+import { holdsPoints, namingFields, type Layer } from "../regions/layer";
+import { circlesAround } from "../regions/points";
+import { readLayers, REGION_FILES } from "../regions/read_layers";
 import { Menu, Section, Segments } from "../ui/controls";
+import { FileChooser, useDrop } from "../ui/file_drop";
 import { count } from "../ui/format";
 import { Problem } from "../ui/notice";
 import { useAction } from "../ui/use_action";
@@ -11,18 +15,66 @@ import type { EditorProps } from "./options";
 
 const NO_REGIONS = { regions: undefined, region_field: undefined, grid: undefined };
 
-/** A file may be dropped anywhere on the page. */
-function useDrop(take: (file: File) => void) {
-  useEffect(() => {
-    const listening = new AbortController();
-    const drop = (event: DragEvent) => {
-      event.preventDefault();
-      if (event.dataTransfer?.files[0]) take(event.dataTransfer.files[0]);
-    };
-    addEventListener("dragover", (event) => event.preventDefault(), listening);
-    addEventListener("drop", drop, listening);
-    return () => listening.abort();
-  }, []);
+/** A file that the reader has dropped, and what they have chosen in it. */
+interface Dropped {
+  layers: Layer[];
+  layer: Layer;
+  field: string;
+  radii: string;
+}
+
+function regionsOf({ layer: { file }, field, radii }: Dropped, plane: Plane): CensusRequest {
+  if (!holdsPoints(file)) return { regions: file, region_field: field };
+  return { regions: circlesAround(file, field, radii, plane), region_field: "name" };
+}
+
+const startingAt = (layer: Layer) => ({ layer, field: namingFields(layer.file)[0] });
+
+function NameField(props: { file: RegionFile; field: string; onChange: (field: string) => void }) {
+  return (
+    <label class="field">
+      Named by
+      <Menu
+        label="Named by"
+        value={props.field}
+        options={namingFields(props.file).map((field) => [field, field])}
+        onChange={props.onChange}
+      />
+    </label>
+  );
+}
+
+function FileChoices({ dropped, use }: { dropped: Dropped; use: (next: Dropped) => void }) {
+  const { layers, layer } = dropped;
+  return (
+    <>
+      {layers.length > 1 && (
+        <label class="field">
+          Layer
+          <Menu
+            label="Layer"
+            value={layer}
+            options={layers.map((each) => [each, each.name])}
+            onChange={(next) => use({ ...dropped, ...startingAt(next) })}
+          />
+        </label>
+      )}
+      <NameField
+        file={layer.file}
+        field={dropped.field}
+        onChange={(field) => use({ ...dropped, field })}
+      />
+      {holdsPoints(layer.file) && (
+        <label class="field">
+          Radii
+          <input
+            value={dropped.radii}
+            onChange={(event) => use({ ...dropped, radii: event.currentTarget.value })}
+          />
+        </label>
+      )}
+    </>
+  );
 }
 
 function SavedSets({ request, change }: EditorProps) {
@@ -38,7 +90,7 @@ function SavedSets({ request, change }: EditorProps) {
           [undefined, "None"],
           ...value.regions.map(({ name }): [string, string] => [name, name]),
         ]}
-        onChange={(regions) => change({ ...NO_REGIONS, regions })}
+        onChange={(regions) => change({ regions })}
       />
     </label>
   );
@@ -52,34 +104,48 @@ function GridSide({ request, change }: EditorProps) {
       <input
         size={7}
         value={request.grid}
-        onInput={(event) => set(event.currentTarget.value.trim())}
+        onChange={(event) => set(event.currentTarget.value.trim())}
       />
     </label>
   );
 }
 
 interface RegionEditorProps extends EditorProps {
+  plane: Plane;
   /** The polygons that the request holds or names. */
   file?: RegionFile;
-  firstGridSide: number;
 }
 
-export function RegionEditor({ request, change, file, firstGridSide }: RegionEditorProps) {
-  const [mode, setMode] = useState(request.grid ? "grid" : request.regions ? "polygons" : "none");
+/** A round number that gives some ten squares across. */
+function gridSideFor([, , cols, rows]: Rect): number {
+  return Number(Math.ceil(Math.max(cols, rows) / 10).toPrecision(1));
+}
+
+export function RegionEditor({ request, change, plane, file }: RegionEditorProps) {
+  const [mode, setMode] = useState(request.grid ? "grid" : request.regions ? "file" : "none");
+  const [dropped, setDropped] = useState<Dropped>();
   const reading = useAction();
-  const take = (chosen: File) =>
+  const apply = async (next: Dropped) => {
+    setMode("file");
+    setDropped(next);
+    change({ ...NO_REGIONS, ...regionsOf(next, plane) });
+  };
+  const take = (files: File[]) =>
     reading.run(async () => {
-      const regions = await readRegionFile(chosen);
-      setMode("polygons");
-      change({ ...NO_REGIONS, regions });
+      const layers = await readLayers(files);
+      await apply({ layers, ...startingAt(layers[0]), radii: dropped?.radii ?? "500m, 1km" });
     });
   useDrop(take);
   useEffect(() => {
     if (file && !request.region_field) change({ region_field: namingFields(file)[0] });
   }, [file]);
+  const replace = (fields: CensusRequest) => {
+    setDropped(undefined);
+    change({ ...NO_REGIONS, ...fields });
+  };
   const choose = (next: string) => {
     setMode(next);
-    if (next !== mode) change({ ...NO_REGIONS, grid: next === "grid" ? firstGridSide : undefined });
+    if (next !== mode) replace(next === "grid" ? { grid: gridSideFor(request.window ?? plane.whole) } : {});
   };
   return (
     <Section
@@ -95,35 +161,29 @@ export function RegionEditor({ request, change, file, firstGridSide }: RegionEdi
         value={mode}
         options={[
           ["none", "None"],
-          ["polygons", "Polygons"],
+          ["file", "Polygons or points"],
           ["grid", "Grid"],
         ]}
         onChange={choose}
       />
       {mode === "grid" && <GridSide request={request} change={change} />}
-      {mode === "polygons" && (
+      {mode === "file" && (
         <>
-          <label class="drop">
-            Drop a GeoJSON file on the page, or <span class="link">choose one</span>
-            <input
-              type="file"
-              accept=".geojson,.json"
-              onChange={({ currentTarget: { files } }) => files?.[0] && take(files[0])}
-            />
-          </label>
-          <SavedSets request={request} change={change} />
+          <FileChooser accept={REGION_FILES} multiple onChosen={take}>
+            {reading.busy
+              ? "Reading the file"
+              : "Drop a GeoPackage, a zipped shapefile, GeoJSON or a CSV of points"}
+          </FileChooser>
+          <SavedSets request={request} change={replace} />
         </>
       )}
-      {file && (
-        <label class="field">
-          Named by
-          <Menu
-            label="Named by"
-            value={request.region_field ?? "name"}
-            options={namingFields(file).map((field) => [field, field])}
-            onChange={(region_field) => change({ region_field })}
-          />
-        </label>
+      {dropped && <FileChoices dropped={dropped} use={(next) => reading.run(() => apply(next))} />}
+      {file && !dropped && (
+        <NameField
+          file={file}
+          field={request.region_field ?? "name"}
+          onChange={(region_field) => change({ region_field })}
+        />
       )}
       <Problem error={reading.error} />
     </Section>

@@ -9,11 +9,14 @@ import { useContext, useEffect, useLayoutEffect, useMemo, useRef, useState } fro
 import type { Rect } from "../api/types";
 import { numbersParam, setParams } from "../route";
 import { Problem } from "../ui/notice";
+import { Background } from "./background";
 import type { Groups } from "./classes";
 import { paletteOf, PictureSource } from "./pictures";
 import type { Plane } from "./plane";
 
 const MARGIN = [40, 20, 40, 20];
+// Even from a small map, one can zoom out far enough to see whole countries.
+const WIDEST_METRES_PER_PIXEL = 3000;
 
 interface Surface {
   map: OlMap;
@@ -36,7 +39,10 @@ export function viewOf(plane: Plane): View {
     constrainOnlyCenter: true,
     enableRotation: false,
     minResolution: 1 / 48,
-    maxResolution: Math.max(1, ...plane.map.size) / 128,
+    maxResolution: Math.max(
+      Math.max(1, ...plane.map.size) / 128,
+      plane.isPlaced ? WIDEST_METRES_PER_PIXEL / plane.cellMetres : 0,
+    ),
   });
 }
 
@@ -48,9 +54,9 @@ function mapOf(plane: Plane, source: PictureSource, view: View): OlMap {
       label: "□",
       tipLabel: "Show the whole map",
     }),
-    ...(plane.map.cell_size_m ? [new ScaleLine()] : []),
+    ...(plane.map.cell_size_m || plane.isPlaced ? [new ScaleLine()] : []),
   ];
-  const layer = new TileLayer({ source, preload: 1, extent: plane.extentOf(plane.whole) });
+  const layer = new TileLayer({ source, className: "cells", preload: 1, extent: plane.extentOf(plane.whole) });
   return new OlMap({
     view,
     controls,
@@ -139,6 +145,7 @@ export function MapView({ plane, groups, focus, start, view, inLink, children }:
         aria-label={`Map of ${plane.map.name}`}
       />
       <Surface.Provider value={surface}>
+        <Background cells={surface.map.getLayers().item(0)} />
         <PlaceUnderPointer />
         {children}
       </Surface.Provider>

@@ -3,13 +3,14 @@
 import type { Coordinate } from "ol/coordinate";
 import type { Extent } from "ol/extent";
 import Projection from "ol/proj/Projection";
+import { getDistance } from "ol/sphere";
 import proj4 from "proj4";
 import { get } from "../api/client";
 import type { Layout, MapEntry, Rect } from "../api/types";
 
 function converterOf(from: string, to: string) {
   try {
-    return to ? proj4(from, to) : undefined;
+    return from && to ? proj4(from, to) : undefined;
   } catch {
     return undefined;
   }
@@ -18,6 +19,8 @@ function converterOf(from: string, to: string) {
 export class Plane {
   readonly aspect: number;
   readonly whole: Rect;
+  /** The width of a cell in the middle of the map. */
+  readonly cellMetres: number;
   readonly projection: Projection;
   private readonly converter;
 
@@ -30,10 +33,12 @@ export class Plane {
     this.aspect = Math.max(1, Math.round((side * Math.hypot(b, d)) / Math.hypot(a, c))) / side;
     this.whole = [0, 0, ...map.size];
     this.converter = converterOf("EPSG:4326", layout.crs);
+    this.cellMetres = this.cellMetresAt(this.pointAt(map.size[0] / 2, map.size[1] / 2));
     this.projection = new Projection({
       code: map.version,
       units: "pixels",
-      getPointResolution: (resolution) => resolution * (map.cell_size_m?.[0] ?? 1),
+      metersPerUnit: this.cellMetres,
+      getPointResolution: (resolution, point) => resolution * this.cellMetresAt(point),
     });
   }
 
@@ -49,6 +54,17 @@ export class Plane {
   get cellHectares(): number | undefined {
     const size = this.map.cell_size_m;
     return size ? (size[0] * size[1]) / 10_000 : undefined;
+  }
+
+  private cellMetresAt([x, y]: Coordinate): number {
+    if (this.map.cell_size_m) return this.map.cell_size_m[0];
+    const [here, next] = [this.lonLatAt([x, y]), this.lonLatAt([x + 1, y])];
+    return (here && next && getDistance(here, next)) || 1;
+  }
+
+  /** Whether the page can tell where on Earth the map lies. */
+  get isPlaced(): boolean {
+    return !!this.converter;
   }
 
   pointAt(col: number, row: number): Coordinate {
@@ -72,16 +88,35 @@ export class Plane {
     return endCol > col && endRow > row ? [col, row, endCol - col, endRow - row] : undefined;
   }
 
+  /** What proj4 takes for the system that GeoJSON names `crs`: a code or WKT. */
+  private definitionOf(crs = "CRS84"): string {
+    if (crs.includes("[")) return crs;
+    const code = crs.endsWith("CRS84") ? "4326" : crs.split(/[:/]/).pop();
+    const isOwn = crs === "map" || this.layout.crs.endsWith(`ID["EPSG",${code}]]`);
+    return isOwn ? this.layout.crs : `EPSG:${code}`;
+  }
+
+  converterFromLonLat(crs?: string) {
+    return converterOf("EPSG:4326", this.definitionOf(crs));
+  }
+
   /** What puts coordinates in the system that GeoJSON names `crs` on the plane, if that is known. */
-  placerFrom(crs = "CRS84"): ((position: Coordinate) => Coordinate) | undefined {
+  placerFrom(crs?: string): ((position: Coordinate) => Coordinate) | undefined {
     const [x, a, b, y, c, d] = this.layout.transform;
     const size = a * d - b * c;
     const fromOwn = ([u, v]: Coordinate) =>
       this.pointAt((d * (u - x) - b * (v - y)) / size, (a * (v - y) - c * (u - x)) / size);
-    const code = crs.endsWith("CRS84") ? "4326" : crs.split(/[:/]/).pop();
-    if (crs === "map" || this.layout.crs.endsWith(`ID["EPSG",${code}]]`)) return fromOwn;
-    const converter = converterOf(`EPSG:${code}`, this.layout.crs);
-    return converter && ((position) => fromOwn(converter.forward(position)));
+    const definition = this.definitionOf(crs);
+    if (definition === this.layout.crs) return fromOwn;
+    const converter = converterOf(definition, this.layout.crs);
+    return converter && ((position) => fromOwn(converter.forward(position) ?? [NaN, NaN]));
+  }
+
+  /** `lon`, give or take whole turns, as near as can be to the middle of a map in degrees. */
+  nearestTurn(lon: number): number {
+    const [x, step] = this.layout.transform;
+    const middle = x + (step * this.map.size[0]) / 2;
+    return /^GEOG/.test(this.layout.crs) ? lon + 360 * Math.round((middle - lon) / 360) : lon;
   }
 
   /** Undefined if the browser does not know the map's projection. */

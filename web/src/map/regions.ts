@@ -5,29 +5,6 @@ import { fromExtent } from "ol/geom/Polygon";
 import type { RegionFile, Run } from "../api/types";
 import type { Plane } from "./plane";
 
-export async function readRegionFile(file: File): Promise<RegionFile> {
-  const json = await file
-    .text()
-    .then(JSON.parse)
-    .catch(() => undefined);
-  const features = json?.type === "Feature" ? [json] : json?.features;
-  if (!Array.isArray(features) || features.length === 0) {
-    throw new Error(
-      `${file.name} holds no GeoJSON features; export the polygons as GeoJSON, or convert them with \`ogr2ogr regions.geojson FILE\`.`,
-    );
-  }
-  return { type: "FeatureCollection", crs: json.crs, features };
-}
-
-/** The properties that could name the regions, the likeliest first. */
-export function namingFields({ features }: RegionFile): string[] {
-  const fields = new Set([
-    ...Object.keys(features[0].properties ?? {}),
-    ...("id" in features[0] ? ["id"] : []),
-  ]);
-  return [...fields].sort((a, b) => Number(/name/i.test(b)) - Number(/name/i.test(a)));
-}
-
 /** Undefined if the browser cannot tell where they lie. The cluster may still know. */
 export function shapesOf(file: RegionFile, plane: Plane): Feature[] | undefined {
   const place = plane.placerFrom(file.crs?.properties?.name);

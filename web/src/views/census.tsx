@@ -55,11 +55,6 @@ function useRegionFile({ regions }: CensusRequest): RegionFile | undefined {
   return typeof regions === "string" ? saved.value : regions;
 }
 
-/** A round number that gives some ten squares across. */
-function gridSideFor([, , cols, rows]: Rect): number {
-  return Number(Math.ceil(Math.max(cols, rows) / 10).toPrecision(1));
-}
-
 function whatIsMissing(request: CensusRequest): string | undefined {
   if (request.metrics?.length === 0) return "Choose a metric first";
   if (request.grid === "") return "Give the squares a side first";
@@ -150,12 +145,7 @@ function Workbench({ plane, first, catalogue }: WorkbenchProps) {
           onDraw={() => setDrawing(true)}
           onChange={setWindow}
         />
-        <RegionEditor
-          request={request}
-          change={change}
-          file={file}
-          firstGridSide={gridSideFor(request.window ?? plane.whole)}
-        />
+        <RegionEditor {...{ request, change, plane, file }} />
         <PatchRules request={request} change={change} />
         <MetricPicker
           catalogue={catalogue}

@@ -1,0 +1,63 @@
+import type { Feature, Geometry } from "geojson";
+import GeoJSON from "ol/format/GeoJSON";
+import WKB from "ol/format/WKB";
+import proj4 from "proj4";
+import type { Database } from "sql.js";
+// The WebAssembly build would need a looser content security policy.
+import startSqlite from "sql.js/dist/sql-asm-memory-growth.js";
+import { layerOf, type Layer } from "./layer";
+
+const LAYERS = `
+  SELECT table_name, column_name, organization, organization_coordsys_id, definition
+  FROM gpkg_geometry_columns JOIN gpkg_spatial_ref_sys USING (srs_id) ORDER BY table_name`;
+
+// By bits 1 to 3 of a geometry's flags.
+const ENVELOPE_BYTES = [0, 32, 48, 48, 64];
+
+/** A geometry is a header of eight bytes, an envelope, and WKB. */
+function geometryOf(blob: Uint8Array): Geometry {
+  const wkb = blob.slice(8 + ENVELOPE_BYTES[(blob[3] >> 1) & 7]);
+  try {
+    return new GeoJSON().writeGeometryObject(new WKB().readGeometry(wkb));
+  } catch {
+    throw new Error("it has curves or a damaged shape");
+  }
+}
+
+function featuresOf(database: Database, table: string, geometryColumn: string): Feature[] {
+  const [found] = database.exec(`SELECT * FROM "${table.replaceAll('"', '""')}"`);
+  return (found?.values ?? []).map((values) => {
+    const cells = found.columns.map((column, i) => [column, values[i]] as const);
+    const blob = cells.find(([column]) => column.toLowerCase() === geometryColumn.toLowerCase())![1];
+    return {
+      type: "Feature",
+      properties: Object.fromEntries(cells.filter(([, value]) => !(value instanceof Uint8Array))),
+      geometry: (blob && geometryOf(blob as Uint8Array)) as Geometry,
+    };
+  });
+}
+
+function crsOf(organization: string, id: string, definition: string): string {
+  const isDefined = /^(?!LOCAL_CS|ENGCRS)\w+\[/.test(definition);
+  if (organization.toUpperCase() !== "EPSG") return isDefined ? definition : "map";
+  const code = `EPSG:${id}`;
+  try {
+    if (isDefined && !proj4.defs(code)) proj4.defs(code, definition);
+  } catch {
+    // The page then cannot preview these regions, but the cluster knows the code.
+  }
+  return code;
+}
+
+export async function readGeoPackage(file: File): Promise<Layer[]> {
+  const database = new (await startSqlite()).Database(new Uint8Array(await file.arrayBuffer()));
+  try {
+    return (database.exec(LAYERS)[0]?.values ?? []).map((row) => {
+      const [table, column, organization, id, definition] = row.map(String);
+      const features = featuresOf(database, table, column);
+      return layerOf(table, features, crsOf(organization, id, definition));
+    });
+  } finally {
+    database.close();
+  }
+}

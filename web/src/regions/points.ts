@@ -1,0 +1,65 @@
+// A region for each point and radius.
+import { dsvFormat } from "d3-dsv";
+import type { Feature, Point } from "geojson";
+import proj4 from "proj4";
+import type { RegionFile } from "../api/types";
+import type { Plane } from "../map/plane";
+import { layerOf, type Layer } from "./layer";
+
+// The polygon then lies within 0.01% of the radius from the true circle.
+const CORNERS = 256;
+
+/** Columns of longitude and latitude, or else of x and y in the map's own coordinates. */
+export async function readPointTable(file: File): Promise<Layer[]> {
+  const text = (await file.text()).trim();
+  const [names, ...rows] = dsvFormat(/^.*;/.test(text) ? ";" : ",").parseRows(text);
+  const find = (...patterns: RegExp[]) =>
+    patterns.map((pattern) => names.findIndex((name) => pattern.test(name.trim())));
+  const degrees = find(/^(lon|long|lng|(decimal)?longitude)$/i, /^(lat|(decimal)?latitude)$/i);
+  const inDegrees = !degrees.includes(-1);
+  const columns = inDegrees ? degrees : find(/^x$/i, /^y$/i);
+  if (columns.includes(-1)) throw new Error("it needs columns named lon and lat, or x and y");
+  const features = rows.map((row, i): Feature => {
+    const coordinates = columns.map((column) => Number(row[column]?.trim().replace(",", ".") || NaN));
+    if (coordinates.some(isNaN)) throw new Error(`line ${i + 2} has no coordinates`);
+    const properties = Object.fromEntries(names.map((name, column) => [name, row[column]]));
+    for (const column of columns) delete properties[names[column]];
+    return { type: "Feature", properties, geometry: { type: "Point", coordinates } };
+  });
+  return [layerOf(file.name, features, inDegrees ? undefined : "map")];
+}
+
+function metresOf(radius: string): number {
+  const [, amount, unit] = /^(\d*\.?\d+)(m|km)$/.exec(radius) ?? [];
+  if (Number(amount) > 0) return Number(amount) * (unit === "km" ? 1000 : 1);
+  throw new Error(`"${radius}" is not a radius; write them with units, such as 500m, 1km.`);
+}
+
+/** True circles on the ground, given in the points' own CRS so that no change of datum moves them. */
+export function circlesAround(points: RegionFile, field: string, radii: string, plane: Plane) {
+  const crs = points.crs?.properties?.name;
+  const own = plane.converterFromLonLat(crs);
+  if (!own) throw new Error("The page does not know these points' CRS; save them in EPSG:4326.");
+  const lengths = radii.replaceAll(" ", "").split(",");
+  const circles = points.features.flatMap(({ id, properties, geometry }) => {
+    const centre = (geometry as Point).coordinates.slice(0, 2);
+    const [lon, lat] = own.inverse(centre);
+    if (!(Math.abs(lat) <= 90)) {
+      throw new Error(`The point ${id} lies off the Earth; give the file its true CRS.`);
+    }
+    const local = proj4(`+proj=aeqd +lon_0=${lon} +lat_0=${lat} +datum=WGS84`);
+    return lengths.map((radius): Feature => {
+      const metres = metresOf(radius);
+      const ring = Array.from({ length: CORNERS + 1 }, (_, i) => {
+        const angle = (2 * Math.PI * (i % CORNERS)) / CORNERS;
+        return own.forward(local.inverse([metres * Math.cos(angle), metres * Math.sin(angle)]));
+      });
+      return {
+        type: "Feature",
+        properties: { ...properties, name: `${properties?.[field] ?? id} ${radius}` },
+        geometry: { type: "Polygon", coordinates: [ring] },
+      };
+    });
+  });
+  return layerOf("", circles, crs).file;
+}

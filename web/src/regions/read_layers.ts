@@ -1,0 +1,36 @@
+import { holdsPoints, holdsPolygons, layerOf, type Layer } from "./layer";
+import { readPointTable } from "./points";
+
+export const REGION_FILES = ".gpkg,.zip,.shp,.dbf,.prj,.cpg,.geojson,.json,.csv";
+
+async function readGeoJson(file: File): Promise<Layer[]> {
+  const json = JSON.parse(await file.text());
+  const features = json.type === "Feature" ? [json] : json.features;
+  return [layerOf(file.name, features, json.crs?.properties?.name)];
+}
+
+// The libraries for these formats are loaded only when they are needed.
+async function readAny(files: File[]): Promise<Layer[]> {
+  const [file] = files;
+  if (files.some(({ name }) => /\.(zip|shp)$/i.test(name))) {
+    return (await import("./shapefile")).readShapefiles(files);
+  }
+  if (/\.gpkg$/i.test(file.name)) return (await import("./geopackage")).readGeoPackage(file);
+  return /\.csv$/i.test(file.name) ? readPointTable(file) : readGeoJson(file);
+}
+
+/** Those layers that hold polygons, or only points. There is at least one. */
+export async function readLayers(files: File[]): Promise<Layer[]> {
+  const { name } = files[0];
+  const layers = await readAny(files).catch((error) => {
+    const reason = /\.(gpkg|zip|shp|csv|geojson|json)$/i.test(name) ? error.message : "wrong format";
+    throw new Error(
+      `${name} cannot be read (${reason}); export the regions as a GeoPackage, a zipped shapefile or GeoJSON.`,
+    );
+  });
+  const useful = layers.filter(
+    ({ file }) => file.features.length > 0 && (holdsPolygons(file) || holdsPoints(file)),
+  );
+  if (useful.length > 0) return useful;
+  throw new Error(`${name} holds no polygons or points; if it has lines, give them a buffer first.`);
+}
