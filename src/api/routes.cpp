@@ -32,6 +32,7 @@ std::span<const ApiRoute> api_routes() {
       {"DELETE", "/v1/uploads/{id}", remove_upload},
       {"PUT", "/v1/uploads/{id}/{object}", put_upload_object},
       {"GET", "/v1/me", get_caller},
+      {"GET", "/v1/page", get_page_settings},
       {"GET", "/v1/tokens", list_tokens},
       {"POST", "/v1/tokens", create_token, Access::token, Body::json},
       {"DELETE", "/v1/tokens/{id}", revoke_token},

@@ -62,6 +62,7 @@ void get_picture(const Call& call);
 // page_routes.cpp
 void get_page(const Call& call);
 void get_page_asset(const Call& call);
+void get_page_settings(const Call& call);
 void list_metrics(const Call& call);
 
 // monitoring_routes.cpp

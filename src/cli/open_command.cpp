@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 struct OpenOptions {
   RasterArgument raster;
   int threads = 1;
+  std::vector<std::string> settings;
   bool no_browser = false;
 };
 
@@ -33,10 +34,12 @@ std::string map_name_of(std::string path) {
 }
 
 LocalChoices choices_for(const OpenOptions& options) {
+  LocalChoices choices{.workers = options.threads, .control_nodes = 1};
   // The only user is the one who runs the workers, so they may fetch whatever that user could.
-  return {.workers = options.threads,
-          .control_nodes = 1,
-          .cluster = {.settings = {R"(import_url_prefixes=["https://", "http://"])"}}};
+  auto& settings = choices.cluster.settings;
+  settings = {R"(import_url_prefixes=["https://", "http://"])"};
+  settings.insert(settings.end(), options.settings.begin(), options.settings.end());
+  return choices;
 }
 
 // The link is printed too, so it does not matter if this fails.
@@ -80,6 +83,8 @@ void add_open_command(CLI::App& app) {
   options->raster.add_to(command);
   command.get_option("raster")->required(false);
   command.add_flag("--no-browser", options->no_browser, "Only print the page's address");
+  command.add_option("--set", options->settings, "NAME=VALUE of a setting, such as basemap_url")
+      ->allow_extra_args(false);
   add_threads_option(command, options->threads);
   on_run(command, [options] { return open_page(*options); });
 }

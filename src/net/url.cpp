@@ -18,4 +18,11 @@ std::string percent_encode(std::string_view text, std::string_view keep) {
   return encoded;
 }
 
+std::string_view origin_of(std::string_view url) {
+  if (!url.starts_with("http://") && !url.starts_with("https://")) return {};
+  const size_t host = url.find('/') + 2;
+  const size_t end = url.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-:", host);
+  return end != url.npos && end > host && url[end] == '/' ? url.substr(0, end) : "";
+}
+
 }  // namespace patchcensus

@@ -8,4 +8,7 @@ namespace patchcensus {
 // Writes as %XX every byte that is not a letter, a digit or one of `keep`.
 [[nodiscard]] std::string percent_encode(std::string_view text, std::string_view keep = "-._~");
 
+// Such as "https://example.org:8443". Empty unless the URL begins with a plain one and a slash.
+[[nodiscard]] std::string_view origin_of(std::string_view url);
+
 }  // namespace patchcensus

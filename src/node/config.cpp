@@ -5,6 +5,7 @@
 #include <array>
 #include <climits>
 
+#include "net/url.h"
 #include "node/json_members.h"
 #include "store/files.h"
 
@@ -27,7 +28,7 @@ void for_each_setting(auto& settings, const auto& visit) {
       max_upload_bytes_per_user, max_map_bytes_per_user, max_trash_bytes_per_user,
       max_result_bytes_per_user, max_ledger_bytes, max_ledger_percent_per_user, min_workers,
       census_slots, small_census_slots, ledger_heartbeat_ms, ledger_election_ms, etcd_program,
-      etcdctl_program, nats_program))
+      etcdctl_program, nats_program, basemap_url, basemap_attribution))
 #undef SETTING
   visit("task_memory_bytes", settings.memory.task_bytes);
   visit("job_stall_seconds", settings.stall_limit, seconds(1));
@@ -100,6 +101,11 @@ Result<> check(const Settings& settings) {
   }
   if (settings.max_ledger_percent_per_user == 0 || settings.max_ledger_percent_per_user > 100) {
     return fail(Problem::bad_input, "Set max_ledger_percent_per_user to between 1 and 100.");
+  }
+  const std::string& tiles = settings.basemap_url;
+  if (!tiles.empty() && (origin_of(tiles).empty() || tiles.find("{z}") == tiles.npos)) {
+    return fail(Problem::bad_input,
+                "Set basemap_url to a URL like https://tiles.example.org/{{z}}/{{x}}/{{y}}.png.");
   }
   if (settings.ledger_heartbeat_ms == 0 ||
       settings.ledger_election_ms < 5 * settings.ledger_heartbeat_ms) {

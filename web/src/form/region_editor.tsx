@@ -1,4 +1,4 @@
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useMemo, useState } from "preact/hooks";
 import { get } from "../api/client";
 import type { CensusRequest, Rect, RegionFile } from "../api/types";
 import type { Plane } from "../map/plane";
@@ -31,13 +31,14 @@ function regionsOf({ layer: { file }, field, radii }: Dropped, plane: Plane): Ce
 const startingAt = (layer: Layer) => ({ layer, field: namingFields(layer.file)[0] });
 
 function NameField(props: { file: RegionFile; field: string; onChange: (field: string) => void }) {
+  const fields = useMemo(() => namingFields(props.file), [props.file]);
   return (
     <label class="field">
       Named by
       <Menu
         label="Named by"
         value={props.field}
-        options={namingFields(props.file).map((field) => [field, field])}
+        options={fields.map((field) => [field, field])}
         onChange={props.onChange}
       />
     </label>
@@ -139,10 +140,11 @@ export function RegionEditor({ request, change, plane, file }: RegionEditorProps
   useEffect(() => {
     if (file && !request.region_field) change({ region_field: namingFields(file)[0] });
   }, [file]);
-  const replace = (fields: CensusRequest) => {
-    setDropped(undefined);
-    change({ ...NO_REGIONS, ...fields });
-  };
+  const replace = (fields: CensusRequest) =>
+    reading.run(async () => {
+      setDropped(undefined);
+      change({ ...NO_REGIONS, ...fields });
+    });
   const choose = (next: string) => {
     setMode(next);
     if (next !== mode) replace(next === "grid" ? { grid: gridSideFor(request.window ?? plane.whole) } : {});

@@ -18,7 +18,7 @@ const ENVELOPE_BYTES = [0, 32, 48, 48, 64];
 function geometryOf(blob: Uint8Array): Geometry {
   const wkb = blob.slice(8 + ENVELOPE_BYTES[(blob[3] >> 1) & 7]);
   try {
-    return new GeoJSON().writeGeometryObject(new WKB().readGeometry(wkb));
+    return new GeoJSON().writeGeometryObject(new WKB().readGeometry(wkb)!);
   } catch {
     throw new Error("it has curves or a damaged shape");
   }

@@ -37,5 +37,8 @@ export function namingFields({ features }: RegionFile): string[] {
     if (new Set(values).size < values.length) return 0;
     return typeof values[0] === "string" ? 3 : Number.isInteger(values[0]) ? 2 : 0;
   };
-  return [...fields].sort((a, b) => likelihood(b) - likelihood(a));
+  return [...fields]
+    .map((field) => ({ field, rank: likelihood(field) }))
+    .sort((a, b) => b.rank - a.rank)
+    .map(({ field }) => field);
 }

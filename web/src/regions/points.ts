@@ -40,6 +40,7 @@ export function circlesAround(points: RegionFile, field: string, radii: string, 
   const crs = points.crs?.properties?.name;
   const own = plane.converterFromLonLat(crs);
   if (!own) throw new Error("The page does not know these points' CRS; save them in EPSG:4326.");
+  const inDegrees = own.oProj?.names.includes("longlat");
   const lengths = radii.replaceAll(" ", "").split(",");
   const circles = points.features.flatMap(({ id, properties, geometry }) => {
     const centre = (geometry as Point).coordinates.slice(0, 2);
@@ -52,7 +53,9 @@ export function circlesAround(points: RegionFile, field: string, radii: string, 
       const metres = metresOf(radius);
       const ring = Array.from({ length: CORNERS + 1 }, (_, i) => {
         const angle = (2 * Math.PI * (i % CORNERS)) / CORNERS;
-        return own.forward(local.inverse([metres * Math.cos(angle), metres * Math.sin(angle)]));
+        const [x, y] = own.forward(local.inverse([metres * Math.cos(angle), metres * Math.sin(angle)]));
+        // In degrees, a circle must not jump by 360 at the antimeridian.
+        return [inDegrees ? x + 360 * Math.round((centre[0] - x) / 360) : x, y];
       });
       return {
         type: "Feature",
