@@ -4,6 +4,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "control/maps.h"
+#include "raster/crs/georeference.h"
 
 namespace patchcensus {
 namespace {
@@ -21,6 +22,7 @@ Result<Response> layout_of(const MapPictures& map) {
   return json_response({{"classes", classes},
                         {"transform", info.transform},
                         {"crs", info.crs_wkt},
+                        {"proj", proj_string_of(info.crs_wkt)},
                         {"warnings", info.warnings},
                         {"wraps", info.wraps},
                         {"picture_side", picture_side},

@@ -5,7 +5,7 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { fileURLToPath } from "node:url";
 
-const PROGRAM =
+export const PROGRAM =
   process.env.PATCHCENSUS ?? fileURLToPath(new URL("../../build/patchcensus", import.meta.url));
 
 interface Roster {

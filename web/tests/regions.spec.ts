@@ -51,10 +51,9 @@ test("dropped regions are counted as the command line counts them, and can be pi
   await cluster.signIn(page, "maps/land");
   await expect.poll(() => shareOf(TREES, page)).toBeGreaterThan(0);
   await drop(page, "a shapefile, perhaps");
-  await expect(page.getByRole("alert")).toContainText("export the polygons as GeoJSON");
+  await expect(page.getByRole("alert")).toContainText("export the regions as a GeoPackage");
   await drop(page, DISTRICTS);
   await expect(page.getByText("3 features")).toBeVisible();
-  await expect(page.getByText("cannot be previewed")).toBeHidden();
 
   await expect(page.getByLabel("Scale of the regions' colours").locator("span")).toHaveCount(3);
   const id = await shownJob(page);

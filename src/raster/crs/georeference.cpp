@@ -147,6 +147,16 @@ std::string wkt_of(OGRSpatialReferenceH crs) {
   return text;
 }
 
+std::string proj_string_of(const std::string& crs_wkt) {
+  if (crs_wkt.empty() || !load_gdal()) return {};
+  const ErrorTrap ignored;
+  char* proj = nullptr;
+  if (const Crs crs = crs_from(crs_wkt)) GDAL(OSRExportToProj4)(crs.get(), &proj);
+  std::string text = text_of(proj);
+  GDAL(VSIFree)(proj);
+  return text;
+}
+
 Result<Georeference> read_georeference(GDALDatasetH dataset) {
   TRY_ASSIGN(const Evidence evidence, gather_evidence(dataset));
   TRY_ASSIGN(Georeference found, interpret(evidence));

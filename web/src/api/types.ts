@@ -39,7 +39,9 @@ export interface MapClass {
 export interface Layout {
   classes: MapClass[];
   transform: number[];
+  /** As WKT, and as a PROJ string. */
   crs: string;
+  proj: string;
   warnings: string[];
   /** Whether the map spans 360 degrees, so that its last column touches its first. */
   wraps: boolean;

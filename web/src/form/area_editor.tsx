@@ -1,6 +1,6 @@
 import type { Rect } from "../api/types";
 import type { Plane } from "../map/plane";
-import { Section, Segments } from "../ui/controls";
+import { Entry, Section, Segments } from "../ui/controls";
 import { number } from "../ui/format";
 
 const FIELDS = ["Column", "Row", "Columns", "Rows"];
@@ -20,11 +20,11 @@ function WindowFields({ rect, onChange }: { rect: Rect; onChange: (rect: Rect) =
       {FIELDS.map((label, i) => (
         <label>
           {label}
-          <input
+          <Entry
             type="number"
             min={i < 2 ? 0 : 1}
             value={rect[i]}
-            onChange={(event) => set(i, Number(event.currentTarget.value))}
+            onEnter={(text) => set(i, Number(text))}
           />
         </label>
       ))}

@@ -1,5 +1,5 @@
 import type { CensusRequest } from "../api/types";
-import { Check, Section, Segments } from "../ui/controls";
+import { Check, Entry, Section, Segments } from "../ui/controls";
 
 export interface EditorProps {
   request: CensusRequest;
@@ -26,15 +26,13 @@ export function PatchRules({ request, change }: EditorProps) {
       </Check>
       <label class="field">
         Core areas: the depth of the edge, in cells
-        <input
+        <Entry
           type="number"
           min={1}
           max={100}
           placeholder="none"
           value={request.edge_depth ?? ""}
-          onChange={(event) =>
-            change({ edge_depth: Number(event.currentTarget.value) || undefined })
-          }
+onEnter={(text) => change({ edge_depth: Number(text) || undefined })}
         />
       </label>
     </Section>

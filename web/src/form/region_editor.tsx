@@ -5,7 +5,7 @@ import type { Plane } from "../map/plane";
 import { holdsPoints, namingFields, type Layer } from "../regions/layer";
 import { circlesAround } from "../regions/points";
 import { readLayers, REGION_FILES } from "../regions/read_layers";
-import { Menu, Section, Segments } from "../ui/controls";
+import { Entry, Menu, Section, Segments } from "../ui/controls";
 import { FileChooser, useDrop } from "../ui/file_drop";
 import { count } from "../ui/format";
 import { Problem } from "../ui/notice";
@@ -68,10 +68,7 @@ function FileChoices({ dropped, use }: { dropped: Dropped; use: (next: Dropped) 
       {holdsPoints(layer.file) && (
         <label class="field">
           Radii
-          <input
-            value={dropped.radii}
-            onChange={(event) => use({ ...dropped, radii: event.currentTarget.value })}
-          />
+<Entry value={dropped.radii} onEnter={(radii) => use({ ...dropped, radii })} />
         </label>
       )}
     </>
@@ -102,11 +99,7 @@ function GridSide({ request, change }: EditorProps) {
   return (
     <label class="field">
       A square's side: 500 (cells), 300m or 5km
-      <input
-        size={7}
-        value={request.grid}
-        onChange={(event) => set(event.currentTarget.value.trim())}
-      />
+<Entry size={7} value={request.grid ?? ""} onEnter={set} />
     </label>
   );
 }
@@ -174,7 +167,7 @@ export function RegionEditor({ request, change, plane, file }: RegionEditorProps
           <FileChooser accept={REGION_FILES} multiple onChosen={take}>
             {reading.busy
               ? "Reading the file"
-              : "Drop a GeoPackage, a zipped shapefile, GeoJSON or a CSV of points"}
+              : "Drop a GeoPackage, zipped shapefile, GeoJSON or CSV file"}
           </FileChooser>
           <SavedSets request={request} change={replace} />
         </>

@@ -1,6 +1,6 @@
 // Natural Earth's countries around a map, on that map's plane.
-import { geoEquirectangular, geoPath } from "d3-geo";
-import type { FeatureCollection } from "geojson";
+import { geoArea, geoEquirectangular, geoPath } from "d3-geo";
+import type { FeatureCollection, MultiPolygon, Polygon as GeoPolygon } from "geojson";
 import Feature from "ol/Feature";
 import { Polygon } from "ol/geom";
 import { feature as featuresIn } from "topojson-client";
@@ -72,7 +72,12 @@ export async function countriesAround(plane: Plane): Promise<Feature[]> {
   });
   return countries.features.flatMap((country) => {
     rings = [];
-    draw(country);
+    const shape = country.geometry as MultiPolygon | GeoPolygon;
+    for (const coordinates of shape.type === "Polygon" ? [shape.coordinates] : shape.coordinates) {
+      const part = { type: "Polygon", coordinates } as const;
+      // Rounding has turned a few islets inside out, so that they would cover the Earth.
+      if (geoArea(part) < 2 * Math.PI) draw(part);
+    }
     return rings
       .filter((ring) => ring.length > 3)
       .map((ring) => new Polygon([ring]))

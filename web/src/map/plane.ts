@@ -6,7 +6,7 @@ import Projection from "ol/proj/Projection";
 import { getDistance } from "ol/sphere";
 import proj4 from "proj4";
 import { get } from "../api/client";
-import type { Layout, MapEntry, Rect } from "../api/types";
+import type { Job, Layout, MapEntry, Rect } from "../api/types";
 
 function converterOf(from: string, to: string) {
   try {
@@ -19,7 +19,7 @@ function converterOf(from: string, to: string) {
 export class Plane {
   readonly aspect: number;
   readonly whole: Rect;
-  /** The width of a cell in the middle of the map. */
+  /** The width of a cell on the ground, in the middle of the map. */
   readonly cellMetres: number;
   readonly projection: Projection;
   private readonly converter;
@@ -32,13 +32,13 @@ export class Plane {
     const side = layout.picture_side;
     this.aspect = Math.max(1, Math.round((side * Math.hypot(b, d)) / Math.hypot(a, c))) / side;
     this.whole = [0, 0, ...map.size];
-    this.converter = converterOf("EPSG:4326", layout.crs);
+    this.converter = converterOf("EPSG:4326", layout.proj);
     this.cellMetres = this.cellMetresAt(this.pointAt(map.size[0] / 2, map.size[1] / 2));
     this.projection = new Projection({
       code: map.version,
       units: "pixels",
       metersPerUnit: this.cellMetres,
-      getPointResolution: (resolution, point) => resolution * this.cellMetresAt(point),
+      getPointResolution: (resolution, point) => (resolution * this.cellMetresAt(point)) / this.cellMetres,
     });
   }
 
@@ -47,8 +47,15 @@ export class Plane {
     return new Plane(map, await get(`/v1/maps/${map.name}/${version ?? map.version}/layout`));
   }
 
+  /** A job is submitted by the map's name, which may meanwhile have passed to another map. */
+  checkVersionOf(job: Job) {
+    if (job.version === this.map.version) return;
+    throw new Error(`The map ${job.raster} has been replaced; reload the page.`);
+  }
+
   get crsName(): string {
-    return /"([^"]*)"/.exec(this.layout.crs)?.[1] ?? "No coordinate system";
+    const name = /"([^"]*)"/.exec(this.layout.crs)?.[1] ?? "No coordinate system";
+    return /^(unnamed|unknown)$/.test(name) ? (/METHOD\["([^"]*)"/.exec(this.layout.crs)?.[1] ?? name) : name;
   }
 
   get cellHectares(): number | undefined {
@@ -57,9 +64,8 @@ export class Plane {
   }
 
   private cellMetresAt([x, y]: Coordinate): number {
-    if (this.map.cell_size_m) return this.map.cell_size_m[0];
     const [here, next] = [this.lonLatAt([x, y]), this.lonLatAt([x + 1, y])];
-    return (here && next && getDistance(here, next)) || 1;
+    return (here && next && getDistance(here, next)) || (this.map.cell_size_m?.[0] ?? 1);
   }
 
   /** Whether the page can tell where on Earth the map lies. */
@@ -93,7 +99,7 @@ export class Plane {
     if (crs.includes("[")) return crs;
     const code = crs.endsWith("CRS84") ? "4326" : crs.split(/[:/]/).pop();
     const isOwn = crs === "map" || this.layout.crs.endsWith(`ID["EPSG",${code}]]`);
-    return isOwn ? this.layout.crs : `EPSG:${code}`;
+    return isOwn ? this.layout.proj : `EPSG:${code}`;
   }
 
   converterFromLonLat(crs?: string) {
@@ -107,8 +113,8 @@ export class Plane {
     const fromOwn = ([u, v]: Coordinate) =>
       this.pointAt((d * (u - x) - b * (v - y)) / size, (a * (v - y) - c * (u - x)) / size);
     const definition = this.definitionOf(crs);
-    if (definition === this.layout.crs) return fromOwn;
-    const converter = converterOf(definition, this.layout.crs);
+    if (definition === this.layout.proj) return fromOwn;
+    const converter = converterOf(definition, this.layout.proj);
     return converter && ((position) => fromOwn(converter.forward(position) ?? [NaN, NaN]));
   }
 
@@ -116,7 +122,7 @@ export class Plane {
   nearestTurn(lon: number): number {
     const [x, step] = this.layout.transform;
     const middle = x + (step * this.map.size[0]) / 2;
-    return /^GEOG/.test(this.layout.crs) ? lon + 360 * Math.round((middle - lon) / 360) : lon;
+    return this.layout.proj.includes("longlat") ? lon + 360 * Math.round((middle - lon) / 360) : lon;
   }
 
   /** Undefined if the browser does not know the map's projection. */

@@ -1,5 +1,5 @@
-import { createEmpty, extend, isEmpty } from "ol/extent";
-import type Feature from "ol/Feature";
+import { createEmpty, extend, getArea, isEmpty } from "ol/extent";
+import type { default as Feature, FeatureLike } from "ol/Feature";
 import type MapBrowserEvent from "ol/MapBrowserEvent";
 import { useEffect, useMemo } from "preact/hooks";
 import { number } from "../ui/format";
@@ -37,6 +37,9 @@ function colourOf(step: number, steps: number[]): string {
   return RAMP[Math.round((step * (RAMP.length - 1)) / Math.max(1, steps.length - 1))];
 }
 
+const sizeOf = (shape: FeatureLike) => getArea(shape.getGeometry()!.getExtent());
+const largerFirst = (a: FeatureLike, b: FeatureLike) => sizeOf(b) - sizeOf(a);
+
 interface ChoroplethProps {
   /** Each has a "name". */
   shapes: Feature[];
@@ -59,14 +62,16 @@ export function Choropleth({ shapes, title, values, onPick }: ChoroplethProps) {
   const layer = useShapes(
     {
       "fill-color": ["get", "fill"],
-      "stroke-color": "rgba(255, 255, 255, 0.6)",
+      "stroke-color": shapes.length > 200 ? "rgba(255, 255, 255, 0.6)" : "#14231c",
       "stroke-width": 0.75,
     },
     painted,
   );
+  // Small regions lie on top, so that circles around one point can all be seen and picked.
+  useMemo(() => layer.setRenderOrder(largerFirst), []);
   useEffect(() => {
     const pick = ({ coordinate }: MapBrowserEvent) =>
-      onPick(layer.getSource()!.getFeaturesAtCoordinate(coordinate).at(-1)?.get("name"));
+      onPick(layer.getSource()!.getFeaturesAtCoordinate(coordinate).sort(largerFirst).at(-1)?.get("name"));
     map.on("singleclick", pick);
     return () => map.un("singleclick", pick);
   }, [onPick]);

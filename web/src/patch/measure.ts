@@ -7,6 +7,10 @@ import type { Trace } from "./trace";
 /** A row of the patch table, by the names of its columns. */
 export type PatchRow = Record<string, number | null>;
 
+const NOT_FOR_ONE_PATCH = Object.fromEntries(
+  "regions region_field grid medians labels geoparquet min_area".split(" ").map((name) => [name, undefined]),
+);
+
 /** The patch's box and the cells that touch it, within the area. */
 function surroundings({ box }: Trace, area: Rect): Rect {
   const start = [0, 1].map((i) => Math.max(area[i], box[i] - 1));
@@ -35,15 +39,16 @@ export async function measure(
 ): Promise<PatchRow | undefined> {
   const area = request.window ?? plane.whole;
   const job = await submit(plane.map.name, {
-    connectivity: request.connectivity,
-    reclass: request.reclass,
-    edge_depth: request.edge_depth,
+    ...request,
+    ...NOT_FOR_ONE_PATCH,
     window: trace.whole ? surroundings(trace, area) : area,
     metrics: ["np"],
     patches: true,
+    patch_metrics: ["shape", "frac", "para", ...(request.edge_depth ? ["cai"] : [])],
     patch_classes: [trace.code],
     min_cells: trace.cells,
   });
+  plane.checkVersionOf(job);
   await finished(job, signal);
   const rows = rowsOf(await (await send(`${jobPath(job.id)}/patches`, { signal })).text());
   if (!trace.whole) return rows.length === 1 ? rows[0] : undefined;

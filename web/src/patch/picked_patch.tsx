@@ -24,7 +24,11 @@ const COLUMNS: [column: string, title: string, unit?: string][] = [
   ["area_ha", "Area", "ha"],
   ["perimeter_m", "Perimeter", "m"],
   ["cells", "Cells"],
+  ["para", "Perimeter over area", "m/ha"],
+  ["shape", "Shape index"],
+  ["frac", "Fractal dimension"],
   ["core_ha", "Core area", "ha"],
+  ["cai", "Share that is core", "%"],
   ["cores", "Separate cores"],
 ];
 

@@ -1,6 +1,7 @@
 // A region for each point and radius.
 import { dsvFormat } from "d3-dsv";
 import type { Feature, Point } from "geojson";
+import { containsCoordinate } from "ol/extent";
 import proj4 from "proj4";
 import type { RegionFile } from "../api/types";
 import type { Plane } from "../map/plane";
@@ -39,11 +40,20 @@ function metresOf(radius: string): number {
 export function circlesAround(points: RegionFile, field: string, radii: string, plane: Plane) {
   const crs = points.crs?.properties?.name;
   const own = plane.converterFromLonLat(crs);
-  if (!own) throw new Error("The page does not know these points' CRS; save them in EPSG:4326.");
+  const place = plane.placerFrom(crs);
+  if (!own || !place) {
+    throw new Error("The page cannot tell where these points lie on this map; make the circles in a GIS, and drop those.");
+  }
+  const centreOf = ({ geometry }: Feature) => (geometry as Point).coordinates.slice(0, 2);
+  const isOnMap = (point: Feature) => containsCoordinate(plane.extentOf(plane.whole), place(centreOf(point)));
+  if (!points.features.some(isOnMap)) {
+    throw new Error("None of these points lies on the map; check their CRS, and that longitude and latitude are not swapped.");
+  }
   const inDegrees = own.oProj?.names.includes("longlat");
   const lengths = radii.replaceAll(" ", "").split(",");
-  const circles = points.features.flatMap(({ id, properties, geometry }) => {
-    const centre = (geometry as Point).coordinates.slice(0, 2);
+  const circles = points.features.flatMap((point) => {
+    const { id, properties } = point;
+    const centre = centreOf(point);
     const [lon, lat] = own.inverse(centre);
     if (!(Math.abs(lat) <= 90)) {
       throw new Error(`The point ${id} lies off the Earth; give the file its true CRS.`);

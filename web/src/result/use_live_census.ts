@@ -43,7 +43,9 @@ export function useLiveCensus(plane: Plane, request?: CensusRequest) {
     if (!wanted || doneJobs.current.has(key)) return doneJobs.current.get(key);
     if (automatic) await pause(PAUSE_BEFORE_RUNNING_MS);
     signal.throwIfAborted();
-    const { id } = await submit(plane.map.name, request);
+    const job = await submit(plane.map.name, request);
+    plane.checkVersionOf(job);
+    const { id } = job;
     // Nobody will read a job that started by itself, once the form has changed again.
     const drop = () => {
       if (automatic && presentKey.current !== key && !doneJobs.current.has(key)) {

@@ -1,4 +1,4 @@
-import type { ComponentChildren } from "preact";
+import type { ComponentChildren, InputHTMLAttributes } from "preact";
 import { useState } from "preact/hooks";
 
 export function Swatch({ colour }: { colour: string }) {
@@ -37,6 +37,28 @@ export function Menu<T>({ label, value, options, onChange }: ChoiceProps<T>) {
         <option value={i}>{text}</option>
       ))}
     </select>
+  );
+}
+
+type EntryProps = Omit<InputHTMLAttributes, "value" | "type" | "role"> & {
+  value: string | number;
+  type?: "number" | "color";
+  onEnter: (text: string) => void;
+};
+
+/** A field whose text counts once the reader leaves it or presses Enter. Until then nothing disturbs it. */
+export function Entry({ value, onEnter, ...attributes }: EntryProps) {
+  const [draft, setDraft] = useState<string>();
+  return (
+    <input
+      {...(attributes as object)}
+      value={draft ?? value}
+      onInput={(event) => setDraft(event.currentTarget.value)}
+      onChange={(event) => {
+        setDraft(undefined);
+        onEnter(event.currentTarget.value.trim());
+      }}
+    />
   );
 }
 

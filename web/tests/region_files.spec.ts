@@ -1,0 +1,94 @@
+import { expect, type Page } from "@playwright/test";
+import { zipSync } from "fflate";
+import { execFileSync } from "node:child_process";
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { download, shownJob, test, type Cluster } from "./cluster";
+
+const square = (x: number, y: number, reach: number) =>
+  [-1, 1, 1, -1, -1].map((east, i) => [x + east * reach, y + [-1, -1, 1, 1, -1][i] * reach]);
+
+// In UTM, which the map is not. The first has a lake, with an island, which has a pond.
+const [X, Y] = [533_000, 5_808_000];
+const WOODS = [
+  ["Süntel", [9000, 7000].map((reach) => square(X, Y, reach)), [5000, 2000].map((reach) => square(X, Y, reach))],
+  ["Deister", [square(X + 14_000, Y, 3000)]],
+].map(([title, ...coordinates]) => ({
+  type: "Feature",
+  properties: { kind: 1.5, title },
+  geometry: { type: "MultiPolygon", coordinates },
+}));
+
+function convert(cluster: Cluster, features: object[], out: string, ...options: string[]): string {
+  const crs = { type: "name", properties: { name: "EPSG:25832" } };
+  const source = `${cluster.dir}/source.json`;
+  writeFileSync(source, JSON.stringify({ type: "FeatureCollection", crs, features }));
+  execFileSync("ogr2ogr", [...options, `${cluster.dir}/${out}`, source]);
+  return `${cluster.dir}/${out}`;
+}
+
+async function regionsShown(page: Page) {
+  await shownJob(page);
+  return JSON.parse(await download(page, "Everything")).regions;
+}
+
+async function chooser(page: Page, cluster: Cluster) {
+  await cluster.signIn(page, "maps/hanover");
+  await page.getByRole("button", { name: "Polygons or points" }).click();
+  return (files: string | string[]) => page.getByLabel("choose one").setInputFiles(files);
+}
+
+test("a GeoPackage and a zipped shapefile give what the command line gives", async ({
+  page,
+  cluster,
+}) => {
+  convert(cluster, WOODS.slice(1), "woods.gpkg", "-nln", "a few");
+  const geopackage = convert(cluster, WOODS, "woods.gpkg", "-update", "-nln", "all", "-dim", "XYZ");
+  const folder = convert(cluster, WOODS, "woods", "-lco", "ENCODING=UTF-8");
+  const parts = readdirSync(folder).map((name) => [`in/${name}`, readFileSync(`${folder}/${name}`)]);
+  const zip = zipSync(Object.fromEntries(parts));
+  writeFileSync(`${folder}.zip`, zip);
+  const { regions } = cluster.census("hanover", "--regions", `${folder}/source.shp`, "--region-field", "title");
+
+  const choose = await chooser(page, cluster);
+  await choose(geopackage);
+  await expect(page.locator(".metrics tbody th")).toHaveText(["Deister"]);
+  await page.getByLabel("Layer", { exact: true }).selectOption("all");
+  await expect(page.locator(".metrics tbody th")).toHaveText(["Süntel", "Deister"]);
+  expect(await regionsShown(page)).toEqual(regions);
+
+  const first = await shownJob(page);
+  await choose(`${folder}.zip`);
+  await expect.poll(() => shownJob(page)).not.toBe(first);
+  expect(await regionsShown(page)).toEqual(regions);
+
+  writeFileSync(`${cluster.dir}/cut.zip`, zip.slice(0, 300));
+  writeFileSync(`${cluster.dir}/cut.gpkg`, readFileSync(geopackage).subarray(0, 9000));
+  for (const bad of [`${cluster.dir}/cut.zip`, `${cluster.dir}/cut.gpkg`, `${folder}/source.shp`]) {
+    await choose(bad);
+    await expect(page.getByRole("alert")).toContainText(`${bad.split("/").pop()} cannot be read`);
+  }
+  await expect(page.getByText("2 features")).toBeVisible();
+});
+
+test("points and radii make circles of the true size", async ({ page, cluster }) => {
+  const geometry = { type: "Point", coordinates: [X, Y] };
+  const geopackage = convert(cluster, [{ type: "Feature", properties: { site: "A" }, geometry }], "sites.gpkg");
+  const table = `${cluster.dir}/sites.csv`;
+  const choose = await chooser(page, cluster);
+  writeFileSync(table, "site;lat;lon\nB;9,5;52,3\n");
+  await choose(table);
+  await expect(page.getByRole("alert")).toContainText("are not swapped");
+  writeFileSync(table, "site;lon;lat\nB;9,5;52,3\n");
+
+  await page.getByLabel("Radii").fill("2km, 5000m");
+  await page.getByLabel("Radii").blur();
+  for (const [site, file] of Object.entries({ A: geopackage, B: table })) {
+    await choose(file);
+    await expect(page.locator(".metrics tbody th")).toHaveText([`${site} 2km`, `${site} 5000m`]);
+    const [, wide] = await regionsShown(page);
+    expect(wide.landscape.cells / (Math.PI * (5000 / 25) ** 2)).toBeCloseTo(1, 3);
+  }
+  await page.getByLabel("Radii").fill("500");
+  await page.getByLabel("Radii").blur();
+  await expect(page.getByRole("alert")).toContainText("write them with units");
+});
