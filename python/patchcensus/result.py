@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, Literal, Protocol, overload
 import pandas as pd
 
 from . import display
+from .declared import OUTPUTS
 from .errors import BadInput
 from .options import FilePath
 from .patch_table import has_pyarrow, read_csv, read_parquet
@@ -30,7 +31,7 @@ class MapWarning(UserWarning):
 
 class KeptFiles(Protocol):
     def read(self, name: str) -> Iterator[bytes]:
-        """All of "patches.parquet", "patches" or "labels", or else an exception."""
+        """All of an output, such as "patches.csv" or "labels.tif", or else an exception."""
 
 
 class Result:
@@ -42,6 +43,7 @@ class Result:
         self.document = document
         """Everything, as JSON has it: also histograms, the largest patches and timings."""
         self._files = files
+        self._kind = document.get("run", {}).get("job", {}).get("kind")  # None for a census.
         self.has_regions = "regions" in document
         self._landscapes: list[dict[str, Any]] = document.get("regions", [document])
         self._regions = regions
@@ -177,33 +179,35 @@ class Result:
         With `geometry`, a GeoDataFrame with a point inside each patch. With `chunksize`, tables of
         so many rows, of which only one is in memory at a time. This is much faster with pyarrow.
         """
-        if has_pyarrow():
-            rows = read_parquet(self._files.read("patches.parquet"), self._name_type, chunksize)
-        else:
-            rows = read_csv(self._files.read("patches"), self._name_type, chunksize)
+        rows = self.table("patches", chunksize)
         if not geometry:
             return rows
         run = self.document["run"]
         return (with_points(each, run) for each in rows) if chunksize else with_points(rows, run)
 
-    def save_patches(self, path: FilePath, overwrite: bool = False) -> None:
-        """Writes the table of a census that had `patches=True`, as Parquet, whole or not at all."""
-        if Path(path).suffix.lower() != ".parquet":
-            raise BadInput("save_patches writes Parquet; end the name with .parquet.")
-        self._save("patches.parquet", path, overwrite)
+    def table(self, name: str, chunksize: int | None = None) -> Any:
+        """Any table that the job kept, read as `patches` reads its own."""
+        if has_pyarrow():
+            return read_parquet(self._files.read(f"{name}.parquet"), self._name_type, chunksize)
+        return read_csv(self._files.read(f"{name}.csv"), self._name_type, chunksize)
 
-    def save_labels(self, path: FilePath, overwrite: bool = False) -> None:
-        """Writes the labelled map of a census that had `labels`, as a GeoTIFF, whole or not at all."""
-        self._save("labels", path, overwrite)
+    def save(self, name: str, path: FilePath, overwrite: bool = False) -> None:
+        """Writes an output that the job kept, such as "patches" or "labels", whole or not at all.
 
-    def _save(self, name: str, path: FilePath, overwrite: bool) -> None:
+        A table becomes a Parquet file, and a raster a GeoTIFF.
+        """
+        if name not in OUTPUTS:
+            raise BadInput(f"There is no output {name!r}; use one of {', '.join(OUTPUTS)}.")
+        suffixes = (".parquet",) if OUTPUTS[name] == "table" else (".tif", ".tiff")
+        if Path(path).suffix.lower() not in suffixes:
+            raise BadInput(f"That output is a {OUTPUTS[name]}; end the name with {suffixes[0]}.")
         target = Path(path)
         if target.exists() and not overwrite:
             raise BadInput(f"{target} exists; choose another name, or pass overwrite=True.")
         staged = target.with_name(f".{target.name}.{uuid.uuid4().hex}")
         try:
             with open(staged, "wb") as file:
-                file.writelines(self._files.read(name))
+                file.writelines(self._files.read(name + suffixes[0]))
             os.replace(staged, target)
         finally:
             staged.unlink(missing_ok=True)
@@ -225,13 +229,15 @@ class Result:
         return {code: found[code] | absent for code in sorted(found)}
 
     def _classes_in(self, landscape: dict[str, Any]) -> list[dict[str, Any]]:
-        own = {one["class"]: one for one in landscape["classes"]}
+        own = {one["class"]: one for one in landscape.get("classes", [])}
         return list((self._absent_classes | own).values()) if own else []
 
-    def _repr_html_(self) -> str:
-        return display.html_of(self)
+    def _repr_html_(self) -> str | None:
+        return None if self._kind else display.html_of(self)
 
     def __repr__(self) -> str:
+        if self._kind:
+            return f"<Result of {self._kind}>"
         patches = sum(each["landscape"]["patches"] for each in self._landscapes)
         if self.has_regions:
             return f"<Result: {patches:,} patches in {len(self._landscapes):,} regions>"

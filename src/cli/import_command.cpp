@@ -22,10 +22,9 @@ bool is_url(const std::string& path) {
 }
 
 Result<> import_url(const RasterArgument& raster, const MapTarget& target) {
-  TRY_ASSIGN(const auto nodata, raster.nodata_code());
   Json source = {{"url", raster.path}};
   if (raster.band) source["band"] = *raster.band;
-  if (nodata) source["nodata"] = *nodata;
+  if (raster.nodata) source["nodata"] = *raster.nodata;
   return import_by_workers(source, target);
 }
 

@@ -16,9 +16,6 @@ struct RasterArgument {
 
   void add_to(CLI::App& command);
 
-  // --nodata as a code, which is no_data for "none".
-  [[nodiscard]] Result<std::optional<Code>> nodata_code() const;
-
   // A raster, a folder of tiles, or a folder that `import --to` wrote.
   [[nodiscard]] Result<std::unique_ptr<CellSource>> open() const;
 };

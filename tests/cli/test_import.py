@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -17,20 +18,24 @@ def files_in(folder):
 
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGINT])
 def test_an_interrupted_import_does_not_look_whole_and_can_be_repeated(cli, how):
-    # A mosaic whose last piece is a pipe that nobody writes to: the import cannot finish.
     save("first.tif", np.tile(land(256, 256), (8, 8)))
-    pieces = "".join(
-        f"""<SimpleSource><SourceFilename relativeToVRT="1">{name}</SourceFilename>
-            <SrcRect xOff="0" yOff="0" xSize="2048" ySize="2048"/>
-            <DstRect xOff="0" yOff="{2048 * i}" xSize="2048" ySize="2048"/></SimpleSource>"""
-        for i, name in enumerate(["first.tif"] * 15 + ["last.tif"])
-    )
-    Path("map.vrt").write_text(
-        f"""<VRTDataset rasterXSize="2048" rasterYSize="{2048 * 16}">
-            <VRTRasterBand dataType="Byte" band="1">{pieces}</VRTRasterBand></VRTDataset>"""
-    )
-    subprocess.run(["mkfifo", "last.tif"], check=True)
-    with subprocess.Popen(cli.command("import", "map.vrt", "--to", "imported")) as importing:
+
+    def write_mosaic(last):
+        pieces = "".join(
+            f"""<SimpleSource><SourceFilename relativeToVRT="{int(name == "first.tif")}">{name}</SourceFilename>
+                <SrcRect xOff="0" yOff="0" xSize="2048" ySize="2048"/>
+                <DstRect xOff="0" yOff="{2048 * i}" xSize="2048" ySize="2048"/></SimpleSource>"""
+            for i, name in enumerate(["first.tif"] * 15 + [last])
+        )
+        Path("map.vrt").write_text(
+            f"""<VRTDataset rasterXSize="2048" rasterYSize="{2048 * 16}">
+                <VRTRasterBand dataType="Byte" band="1">{pieces}</VRTRasterBand></VRTDataset>"""
+        )
+
+    # The last piece is on a server that never answers: the import cannot finish.
+    silent = socket.create_server(("127.0.0.1", 0))
+    write_mosaic(f"http://127.0.0.1:{silent.getsockname()[1]}/last.tif")
+    with silent, subprocess.Popen(cli.command("import", "map.vrt", "--to", "imported")) as importing:
         deadline = time.monotonic() + 60
         while len(files_in(".")) == 2 and time.monotonic() < deadline:
             time.sleep(0.01)
@@ -38,8 +43,7 @@ def test_an_interrupted_import_does_not_look_whole_and_can_be_repeated(cli, how)
     assert len(files_in(".")) > 2, "it was stopped before it had written anything"
     cli.refusal("run", "imported")
 
-    Path("last.tif").unlink()
-    Path("last.tif").symlink_to("first.tif")
+    write_mosaic("first.tif")
     cli("import", "map.vrt", "--to", "imported")
     assert cli.census("imported") == cli.census("map.vrt")
 

@@ -81,7 +81,7 @@ def test_the_same_arguments_give_the_same_tables_here_and_there(shared, tmp_path
     pd.testing.assert_frame_equal(pd.concat(there.patches(chunksize=999)), there.patches())
 
     for name, result in (("here.tif", here), ("there.tif", there)):
-        result.save_labels(tmp_path / name)
+        result.save("labels", tmp_path / name)
     first, second = (gdal.Open(str(path)).ReadAsArray() for path in tmp_path.iterdir())
     assert (first == second).all()
 
@@ -154,7 +154,7 @@ def test_exceptions_carry_the_servers_sentence(shared):
         client.run("sea")
     with pytest.raises(patchcensus.BadInput, match="window"):
         client.run("land", window=(0, 0, 9999, 1))
-    with pytest.raises(patchcensus.NotFound, match="kept no patch table"):
+    with pytest.raises(patchcensus.NotFound, match="--keep-patches"):
         client.run("land").patches(chunksize=10)
     with pytest.raises(patchcensus.Denied):
         patchcensus.Client(roster["servers"], "wrong", roster["ca_file"]).maps()

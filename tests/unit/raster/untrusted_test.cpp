@@ -9,7 +9,9 @@
 #include <mutex>
 #include <thread>
 
+#include "base/text.h"
 #include "raster/crs/geo_tags.h"
+#include "raster/files/side_files.h"
 #include "raster/vector/region_geometry.h"
 #include "unit/raster/sample_files.h"
 
@@ -22,7 +24,8 @@ using testing::Each;
 using testing::HasSubstr;
 using testing::StartsWith;
 
-// Serves ranges of one file under every name, or else fails in the way that it is told to.
+// Serves ranges of one file under every name but those of side files, or else fails in the way that
+// it is told to.
 class WebServer {
  public:
   explicit WebServer(const std::string& path) : bytes_(bytes_of(path)) {
@@ -55,6 +58,8 @@ class WebServer {
   std::string answer(const std::string& request) {
     const std::lock_guard lock(mutex_);
     requests_.push_back(request);
+    if (is_side_file(split(request, ' ').at(1)))
+      return "HTTP/1.1 404 -\r\nConnection: close\r\n\r\n";
     size_t first = 0;
     size_t last = 0;
     const size_t range = std::min(request.find("Range:"), request.size());
@@ -92,7 +97,7 @@ TEST_F(Untrusted, S3RequestsGoSignedToTheConfiguredEndpoint) {
   EXPECT_THAT(trouble_with("s3://b/a.tif", untrusted), IsError(Problem::bad_input, "endpoint"));
   const StoreSettings s3{.endpoint = server.url(), .access_key = "key", .secret_key = "secret"};
   EXPECT_EQ(codes_of("s3://b/a b.tif", {.untrusted = true, .s3 = s3}), Sample().values);
-  EXPECT_THAT(server.requests(), Each(AllOf(StartsWith("GET /b/a%20b.tif "), HasSubstr("=key/"))));
+  EXPECT_THAT(server.requests(), Each(AllOf(StartsWith("GET /b/a%20b."), HasSubstr("=key/"))));
 }
 
 TEST_F(Untrusted, NothingLeadsToAnotherFile) {
@@ -233,6 +238,34 @@ TEST_F(Untrusted, AGeoTiffsCitationMayNotNameAFile) {
     EXPECT_THAT(trouble_with(server.url(), untrusted), IsError(Problem::bad_input, "names a file"));
     EXPECT_FALSE(watch.was_opened());
   }
+}
+
+TEST_F(Untrusted, SideFilesAreReadOrRefused) {
+  const std::string url = "file://" + save({});
+  RasterOptions options{.untrusted = true, .allowed_folder = "file://" + path_of("")};
+  const auto write_notes = [&](const std::string& notes) {
+    save_text("<PAMDataset>" + notes + "</PAMDataset>", "map.tif.aux.xml");
+  };
+  write_notes(R"(<PAMRasterBand band="1"><NoDataValue>4</NoDataValue></PAMRasterBand>)");
+  EXPECT_EQ(codes_of(url, options), (Grid{{1, 2}, {3, no_data}}));
+
+  const std::string secret = save_text("secret", "secret.txt");
+  const OpenWatch watch(secret);
+  for (const std::string& notes :
+       {"<SRS>" + secret + "</SRS>", "<SRS>" + with_extension("+init=" + secret + ":k") + "</SRS>",
+        R"(<Metadata domain="OVERVIEWS"><MDI key="OVERVIEW_FILE">)" + secret +
+            "</MDI></Metadata>"}) {
+    write_notes(notes);
+    EXPECT_THAT(trouble_with(url, options), IsError(Problem::bad_input, "names a"));
+  }
+  write_notes("");
+  save_text(R"(<VRTDataset rasterXSize="1" rasterYSize="1"><SRS>)" + secret + "</SRS></VRTDataset>",
+            "map.tif.ovr");
+  save_text("", "map.tif.msk");
+  EXPECT_THAT(trouble_with(url, options), IsError(Problem::bad_input, "map.tif.msk"));
+  options.nodata = no_data;
+  EXPECT_EQ(codes_of(url, options), Sample().values);
+  EXPECT_FALSE(watch.was_opened());
 }
 
 // A job's reason is shown to whoever has its id, and is logged.
