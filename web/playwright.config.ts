@@ -3,7 +3,7 @@ import { execSync } from "node:child_process";
 
 export default defineConfig({
   testDir: "tests",
-  workers: 1,
+  workers: 3, // Each has a cluster of its own.
   timeout: 120_000,
   expect: { timeout: 30_000 },
   reporter: "list",

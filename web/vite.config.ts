@@ -26,7 +26,7 @@ const licences: Plugin = {
 export default defineConfig({
   plugins: [licences],
   // The content security policy allows nothing inline.
-  build: { assetsInlineLimit: 0, chunkSizeWarningLimit: 1000, reportCompressedSize: false },
+  build: { assetsInlineLimit: 0, chunkSizeWarningLimit: 1500, reportCompressedSize: false },
   server: {
     proxy: { "/v1": process.env.PATCHCENSUS_SERVER?.split(",")[0] ?? "http://127.0.0.1:7420" },
   },

@@ -1,5 +1,8 @@
+#include "analyses/import/uploaded_geotiff.h"
 #include "api/documents.h"
 #include "api/routes.h"
+#include "base/text.h"
+#include "control/admission/import_source.h"
 #include "control/maps.h"
 #include "control/names.h"
 #include "control/store_layout.h"
@@ -14,15 +17,24 @@ Response no_content() {
   return {204};
 }
 
-void charge_and_store(const Call& call, const std::shared_ptr<const std::string>& file) {
-  const auto store = [call, file](const Result<>& charged) {
-    if (!charged) return call.refuse(charged.error());
-    call.run_bulk([call, file] {
-      const std::string key = upload_folder(call.parts[0]) + call.parts[1];
-      call.replying(no_content)(call.context().store.put(key, *file));
+// Reads the body as a file of an upload, and charges it before `store` gets it.
+void take_into_upload(const Call& call, uint64_t most_bytes, uint64_t memory_per_byte,
+                      const std::function<Result<>(Store&, std::string_view)>& store) {
+  const auto allowed =
+      find_upload(call.context().live(), call.caller, call.parts[0]).and_then([&](const auto&) {
+        return check_name("file", call.parts[1]);
+      });
+  if (!allowed) return call.refuse(allowed.error());
+  call.read_body(most_bytes, memory_per_byte, [call, store](std::string bytes) {
+    const auto file = std::make_shared<const std::string>(std::move(bytes));
+    const auto keep = [call, store, file](const Result<>& charged) {
+      if (!charged) return call.refuse(charged.error());
+      call.run_bulk([=] { call.replying(no_content)(store(call.context().store, *file)); });
+    };
+    call.context().loop.after({}, [=] {
+      call.control().upload_quota.charge(call.caller, call.parts[0], file->size(), keep);
     });
-  };
-  call.control().upload_quota.charge(call.caller, call.parts[0], file->size(), store);
+  });
 }
 
 }  // namespace
@@ -52,14 +64,18 @@ void open_upload(const Call& call) {
 }
 
 void put_upload_object(const Call& call) {
-  const auto allowed =
-      find_upload(call.context().live(), call.caller, call.parts[0]).and_then([&](const auto&) {
-        return check_name("file", call.parts[1]);
-      });
+  take_into_upload(call, max_object_bytes, 1, [parts = call.parts](Store& store, auto bytes) {
+    return store.put(upload_folder(parts[0]) + parts[1], bytes);
+  });
+}
+
+void put_geotiff_piece(const Call& call) {
+  const auto number = parse_number<uint32_t>(call.parts[2]);
+  if (!number) return call.refuse({Problem::not_found, "A file's pieces are numbered from 0."});
+  const auto allowed = check_takes_geotiffs(call.context().settings);
   if (!allowed) return call.refuse(allowed.error());
-  call.read_body(max_object_bytes, 1, [call](std::string bytes) {
-    const auto file = std::make_shared<const std::string>(std::move(bytes));
-    call.context().loop.after({}, [call, file] { charge_and_store(call, file); });
+  take_into_upload(call, upload_piece_bytes, 2, [=, parts = call.parts](Store& store, auto bytes) {
+    return put_upload_piece(store, upload_folder(parts[0]), parts[1], *number, bytes);
   });
 }
 

@@ -45,8 +45,8 @@ std::optional<Response> page_file(const Call& call, const std::string& path) {
 }  // namespace
 
 void get_page(const Call& call) {
-  call.exchange->respond(
-      page_file(call, "index.html").value_or(Response{200, {{"Content-Type", "text/plain"}}, no_page}));
+  call.exchange->respond(page_file(call, "index.html")
+                             .value_or(Response{200, {{"Content-Type", "text/plain"}}, no_page}));
 }
 
 // An asset's name holds a hash of its bytes.

@@ -31,6 +31,7 @@ std::span<const ApiRoute> api_routes() {
       {"POST", "/v1/uploads", open_upload},
       {"DELETE", "/v1/uploads/{id}", remove_upload},
       {"PUT", "/v1/uploads/{id}/{object}", put_upload_object},
+      {"PUT", "/v1/uploads/{id}/{object}/{piece}", put_geotiff_piece},
       {"GET", "/v1/me", get_caller},
       {"GET", "/v1/page", get_page_settings},
       {"GET", "/v1/tokens", list_tokens},

@@ -53,6 +53,7 @@ void get_map(const Call& call);
 void remove_map(const Call& call);
 void open_upload(const Call& call);
 void put_upload_object(const Call& call);
+void put_geotiff_piece(const Call& call);
 void remove_upload(const Call& call);
 
 // picture_routes.cpp

@@ -16,7 +16,9 @@ struct ControlSettings {
   uint32_t control_nodes = 1;
   std::string first_admin_token;  // Entered in a new ledger, once.
   std::vector<std::string> import_url_prefixes;
-  std::string basemap_url;  // Of the tiles that the page shows beneath a map, with {z}, {x} and {y}.
+  bool import_uploaded_geotiffs = true;
+  std::string
+      basemap_url;  // Of the tiles that the page shows beneath a map, with {z}, {x} and {y}.
   std::string basemap_attribution;
 
   uint32_t max_pending_jobs = 4'000;

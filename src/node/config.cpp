@@ -28,7 +28,7 @@ void for_each_setting(auto& settings, const auto& visit) {
       max_upload_bytes_per_user, max_map_bytes_per_user, max_trash_bytes_per_user,
       max_result_bytes_per_user, max_ledger_bytes, max_ledger_percent_per_user, min_workers,
       census_slots, small_census_slots, ledger_heartbeat_ms, ledger_election_ms, etcd_program,
-      etcdctl_program, nats_program, basemap_url, basemap_attribution))
+      etcdctl_program, nats_program, import_uploaded_geotiffs, basemap_url, basemap_attribution))
 #undef SETTING
   visit("task_memory_bytes", settings.memory.task_bytes);
   visit("job_stall_seconds", settings.stall_limit, seconds(1));

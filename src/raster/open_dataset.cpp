@@ -50,10 +50,10 @@ tl::unexpected<Error> unopenable(const std::string& name, const std::string& rea
     }
   }
   if (snapshot.options().untrusted) {
-    return fail(Problem::bad_input,
-                "{} cannot be opened as a GeoTIFF ({}); check the URL, or download the map and "
-                "import the file.",
-                name, reason);
+    return fail(Problem::bad_input, "{} cannot be opened as a GeoTIFF ({}); {}.", name, reason,
+                snapshot.options().open_upload
+                    ? "export it again, or import it with the command line"
+                    : "check the URL, or download the map and import the file");
   }
   return fail(Problem::bad_input,
               "{} cannot be opened as a raster ({}); check that it is a whole GeoTIFF or another "

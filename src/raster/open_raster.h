@@ -16,6 +16,7 @@
 namespace patchcensus {
 
 class Snapshot;
+class SourceFile;
 
 struct RasterOptions {
   // Counted from 1. Needed if the file has several, not counting an alpha band.
@@ -34,6 +35,9 @@ struct RasterOptions {
 
   // The file:// URL of the folder that an untrusted file:// URL must not lead out of.
   std::string allowed_folder;
+
+  // Opens the file of that name for an untrusted upload:// URL.
+  std::function<Result<std::unique_ptr<SourceFile>>(const std::string& name)> open_upload;
 
   // How long an outage of the server or the disk is waited out, before it is Problem::unavailable.
   std::chrono::milliseconds patience{0};

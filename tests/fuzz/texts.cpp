@@ -34,7 +34,8 @@ Seeds job_request_seeds() {
 void run_import_request(std::string_view input) {
   const auto body = parse_body(input);
   if (!body || !body->is_object()) return;
-  if (const auto source = import_source_from(*body, {"https://maps.example/land/", "s3://land"})) {
+  if (const auto source = import_source_from(
+          *body, {.import_url_prefixes = {"https://maps.example/land/", "s3://land"}})) {
     (void)source->dump();
   }
 }

@@ -63,7 +63,12 @@ export class Cluster {
 export const test = plainTest.extend<object, { cluster: Cluster }>({
   cluster: [
     async ({}, use) => {
-      const cluster = new Cluster("--workers", "3");
+      const cluster = new Cluster(
+        "--workers",
+        "3",
+        "--set",
+        `import_url_prefixes=["file://${sample("")}"]`,
+      );
       try {
         cluster.run("synth", "--name", "land", "--size", "12000x9000");
         cluster.run("import", sample("clc.tif"), "--name", "hanover");

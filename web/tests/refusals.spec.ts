@@ -77,7 +77,7 @@ test("a new cluster, a job without workers and a node that is gone are explained
   const bare = new Cluster("--workers", "1", "--control-nodes", "1");
   try {
     await bare.signIn(page);
-    await expect(page.getByText("This cluster has no maps yet")).toBeVisible();
+    await expect(page.getByText("There are no maps yet")).toBeVisible();
     bare.run("synth", "--name", "plot", "--size", "200x200", "--preset", "typical");
     await expect(page.getByRole("link", { name: /^plot/ })).toBeVisible();
 

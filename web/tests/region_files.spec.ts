@@ -10,7 +10,11 @@ const square = (x: number, y: number, reach: number) =>
 // In UTM, which the map is not. The first has a lake, with an island, which has a pond.
 const [X, Y] = [533_000, 5_808_000];
 const WOODS = [
-  ["Süntel", [9000, 7000].map((reach) => square(X, Y, reach)), [5000, 2000].map((reach) => square(X, Y, reach))],
+  [
+    "Süntel",
+    [9000, 7000].map((reach) => square(X, Y, reach)),
+    [5000, 2000].map((reach) => square(X, Y, reach)),
+  ],
   ["Deister", [square(X + 14_000, Y, 3000)]],
 ].map(([title, ...coordinates]) => ({
   type: "Feature",
@@ -44,10 +48,19 @@ test("a GeoPackage and a zipped shapefile give what the command line gives", asy
   convert(cluster, WOODS.slice(1), "woods.gpkg", "-nln", "a few");
   const geopackage = convert(cluster, WOODS, "woods.gpkg", "-update", "-nln", "all", "-dim", "XYZ");
   const folder = convert(cluster, WOODS, "woods", "-lco", "ENCODING=UTF-8");
-  const parts = readdirSync(folder).map((name) => [`in/${name}`, readFileSync(`${folder}/${name}`)]);
+  const parts = readdirSync(folder).map((name) => [
+    `in/${name}`,
+    readFileSync(`${folder}/${name}`),
+  ]);
   const zip = zipSync(Object.fromEntries(parts));
   writeFileSync(`${folder}.zip`, zip);
-  const { regions } = cluster.census("hanover", "--regions", `${folder}/source.shp`, "--region-field", "title");
+  const { regions } = cluster.census(
+    "hanover",
+    "--regions",
+    `${folder}/source.shp`,
+    "--region-field",
+    "title",
+  );
 
   const choose = await chooser(page, cluster);
   await choose(geopackage);
@@ -72,7 +85,11 @@ test("a GeoPackage and a zipped shapefile give what the command line gives", asy
 
 test("points and radii make circles of the true size", async ({ page, cluster }) => {
   const geometry = { type: "Point", coordinates: [X, Y] };
-  const geopackage = convert(cluster, [{ type: "Feature", properties: { site: "A" }, geometry }], "sites.gpkg");
+  const geopackage = convert(
+    cluster,
+    [{ type: "Feature", properties: { site: "A" }, geometry }],
+    "sites.gpkg",
+  );
   const table = `${cluster.dir}/sites.csv`;
   const choose = await chooser(page, cluster);
   writeFileSync(table, "site;lat;lon\nB;9,5;52,3\n");

@@ -1,5 +1,6 @@
 #include "analyses/import/import_workload.h"
 
+#include "analyses/import/uploaded_geotiff.h"
 #include "analyses/import/url_source.h"
 #include "packed/write_map.h"
 #include "synth/synth.h"
@@ -18,6 +19,7 @@ Result<std::shared_ptr<const CellSource>> open_source(const Json& source,
                                                       const std::string& survey_key,
                                                       const std::shared_ptr<Store>& store,
                                                       const StoreSettings& s3) {
+  if (source.contains("files")) return open_uploaded_geotiff(source, store);
   if (source.contains("upload")) return PackedMap::open(store, source.at("upload"));
   if (source.contains("synth")) {
     const Json& synth = source.at("synth");

@@ -13,6 +13,7 @@ namespace patchcensus {
 // From one of  {"synth": {"preset", "size": [cols, rows], "seed"}}
 //              {"url": an allowed one, "band", "nodata", "within": the folder that allows a file}
 //              {"upload": the folder in the store that holds the uploaded map}
+//              {"upload", "files", "band", "nodata"}, as uploaded_geotiff.h describes
 [[nodiscard]] Result<std::shared_ptr<const CellSource>> open_import_source(
     const Order& order, const std::shared_ptr<Store>& store, const StoreSettings& s3);
 

@@ -12,18 +12,21 @@ constexpr std::chrono::seconds patience{1};
 
 }  // namespace
 
+Result<RasterOptions> options_for_stranger(const Json& source) {
+  RasterOptions options{
+      .untrusted = true, .allowed_folder = source.value("within", ""), .patience = patience};
+  if (const Json band = source.value("band", Json()); !band.is_null()) options.band = band;
+  if (const Json nodata = source.value("nodata", Json()); !nodata.is_null()) {
+    TRY_ASSIGN(options.nodata, parse_nodata(nodata.get<std::string>()));
+  }
+  return options;
+}
+
 Result<UrlSource> url_source_of(const Json& source, const StoreSettings& s3) try {
   if (!source.contains("url")) return fail(Problem::bad_input, "The import names no source.");
-  UrlSource found{.url = source.at("url"),
-                  .options = {.untrusted = true,
-                              .s3 = s3,
-                              .allowed_folder = source.value("within", ""),
-                              .patience = patience}};
-  if (const Json band = source.value("band", Json()); !band.is_null()) found.options.band = band;
-  if (const Json nodata = source.value("nodata", Json()); !nodata.is_null()) {
-    TRY_ASSIGN(found.options.nodata, parse_nodata(nodata.get<std::string>()));
-  }
-  return found;
+  TRY_ASSIGN(RasterOptions options, options_for_stranger(source));
+  options.s3 = s3;
+  return UrlSource{source.at("url"), options};
 } catch (const Json::exception& error) {
   return fail(Problem::bad_input, "The URL to import is malformed: {}.", error.what());
 }

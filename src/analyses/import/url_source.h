@@ -11,6 +11,9 @@ struct UrlSource {
   RasterOptions options;
 };
 
+// From an import's request. It throws if that is malformed.
+[[nodiscard]] Result<RasterOptions> options_for_stranger(const Json& source);
+
 // From an import's request. Fails for any other kind of source.
 [[nodiscard]] Result<UrlSource> url_source_of(const Json& source, const StoreSettings& s3);
 

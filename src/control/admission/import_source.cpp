@@ -7,6 +7,7 @@
 
 #include "analyses/import/import_workload.h"
 #include "base/json_number.h"
+#include "control/names.h"
 #include "raster/open_raster.h"
 #include "synth/synth.h"
 
@@ -49,17 +50,42 @@ bool is_below(const std::string& url, const std::string& prefix) {
   return prefix.ends_with('/') || url.size() == prefix.size() || url[prefix.size()] == '/';
 }
 
-Result<Json> url_source(const Json& fields, const std::vector<std::string>& prefixes) {
-  TRY(check_fields(fields, {"url", "band", "nodata"}));
-  Json source = fields;
+Result<Json> with_band_and_nodata(Json source) {
   if (source.value("nodata", Json()).is_number()) source["nodata"] = source["nodata"].dump();
   const Json nodata = source.value("nodata", Json("none"));
-  if (!source["url"].is_string() || !is_whole(source.value("band", Json(1)), 1, UINT16_MAX) ||
-      !nodata.is_string() || !parse_nodata(nodata.get<std::string>())) {
-    return fail(Problem::bad_input,
-                "\"url\" must be text, \"band\" a number from 1, and \"nodata\" a whole number, "
-                "\"nan\" or \"none\".");
+  if (is_whole(source.value("band", Json(1)), 1, UINT16_MAX) && nodata.is_string() &&
+      parse_nodata(nodata.get<std::string>())) {
+    return source;
   }
+  return fail(Problem::bad_input,
+              "\"band\" must be a number from 1, and \"nodata\" a whole number, \"nan\" or "
+              "\"none\".");
+}
+
+Result<Json> geotiff_source(const Json& fields, const ControlSettings& settings) {
+  constexpr size_t most_files = 8;
+  TRY(check_fields(fields, {"upload", "files", "band", "nodata"}));
+  TRY(check_takes_geotiffs(settings));
+  const Json& files = fields["files"];
+  const auto is_file = [](const Json& file) {
+    return file.is_object() && file.size() == 2 && file.value("name", Json()).is_string() &&
+           file.value("bytes", Json()).is_number_unsigned();
+  };
+  if (!files.is_array() || files.empty() || files.size() > most_files ||
+      !std::ranges::all_of(files, is_file)) {
+    return fail(Problem::bad_input,
+                "\"files\" must list the \"name\" and \"bytes\" of a GeoTIFF, and then of up to "
+                "{} side files.",
+                most_files - 1);
+  }
+  for (const Json& file : files) TRY(check_name("file", file["name"].get<std::string>()));
+  return with_band_and_nodata(fields);
+}
+
+Result<Json> url_source(const Json& fields, const std::vector<std::string>& prefixes) {
+  TRY(check_fields(fields, {"url", "band", "nodata"}));
+  if (!fields["url"].is_string()) return fail(Problem::bad_input, "\"url\" must be text.");
+  TRY_ASSIGN(Json source, with_band_and_nodata(fields));
   const std::string url = source["url"];
   TRY(check_url(url, prefixes));
   if (url.starts_with("file://")) {
@@ -95,16 +121,24 @@ Result<> check_url(const std::string& url, const std::vector<std::string>& prefi
               fmt::join(prefixes, " or "));
 }
 
+Result<> check_takes_geotiffs(const ControlSettings& settings) {
+  if (settings.import_uploaded_geotiffs) return {};
+  return fail(Problem::denied,
+              "This cluster does not open uploaded GeoTIFFs; use `patchcensus import`, or ask an "
+              "admin to set import_uploaded_geotiffs.");
+}
+
 uint64_t bytes_to_reserve(const Json& source) {
   if (!source.contains("synth")) return 0;
   const Json& synth = source["synth"];
   return most_imported_bytes({synth["preset"], {synth["size"][0], synth["size"][1]}});
 }
 
-Result<Json> import_source_from(const Json& fields, const std::vector<std::string>& url_prefixes) {
+Result<Json> import_source_from(const Json& fields, const ControlSettings& settings) {
   if (fields.contains("synth")) return synth_source(fields);
-  if (fields.contains("url")) return url_source(fields, url_prefixes);
+  if (fields.contains("url")) return url_source(fields, settings.import_url_prefixes);
   if (fields.contains("upload") && fields["upload"].is_string()) {
+    if (fields.contains("files")) return geotiff_source(fields, settings);
     TRY(check_fields(fields, {"upload"}));
     return fields;
   }

@@ -6,13 +6,15 @@
 
 #include "base/json.h"
 #include "base/result.h"
+#include "control/settings.h"
 
 namespace patchcensus {
 
 // Checks the fields and fills in the defaults. The answer is what open_import_source reads,
 // except that "upload" is still the upload's id.
-[[nodiscard]] Result<Json> import_source_from(const Json& fields,
-                                              const std::vector<std::string>& url_prefixes);
+[[nodiscard]] Result<Json> import_source_from(const Json& fields, const ControlSettings& settings);
+
+[[nodiscard]] Result<> check_takes_geotiffs(const ControlSettings& settings);
 
 // A prefix allows what lies below it, and nothing that a server might resolve to another place.
 [[nodiscard]] Result<> check_url(const std::string& url, const std::vector<std::string>& prefixes);

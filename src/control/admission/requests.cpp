@@ -171,7 +171,7 @@ Result<Proposal> propose_import(const Context& context, const Caller& caller, Js
   TRY_ASSIGN(proposal.job.map_name, take_map_name(request, "name"));
   TRY_ASSIGN(proposal.job.replaces, take_overwrite(request, caller));
   TRY(take_if_revision(request, context.live(), proposal));
-  TRY_ASSIGN(Json source, import_source_from(request, context.settings.import_url_prefixes));
+  TRY_ASSIGN(Json source, import_source_from(request, context.settings));
   TRY(check_name_is_free(context.live(), proposal.job));
   TRY(check_room_in_trash(context, caller.user));
   proposal.job.reserved_bytes = bytes_to_reserve(source);

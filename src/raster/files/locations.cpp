@@ -18,13 +18,14 @@ bool is_web_url(std::string_view name) {
 }
 
 bool is_url(std::string_view name) {
-  return is_web_url(name) || name.starts_with(s3_scheme) || name.starts_with(file_scheme);
+  return is_web_url(name) || name.starts_with(s3_scheme) || name.starts_with(file_scheme) ||
+         name.starts_with(upload_scheme);
 }
 
 // With an ending added, a query would fetch the map itself, and a bare host would be another host.
 bool can_have_side_files(std::string_view name) {
   const size_t host = name.find("://");
-  return host == name.npos ||
+  return host == name.npos || name.starts_with(upload_scheme) ||
          (name.find('?') == name.npos && name.find('/', host + 3) != name.npos);
 }
 
@@ -41,6 +42,7 @@ bool is_shown_to_strangers(const std::string& name, const std::string& source,
 }
 
 OpenedFile open_for_stranger(const std::string& url, const RasterOptions& options) {
+  if (options.open_upload) return options.open_upload(url.substr(upload_scheme.size()));
   if (url.starts_with(file_scheme)) {
     TRY_ASSIGN(const auto file, SharedFile::open(url, options.allowed_folder));
     return open_local_file(file->path());
@@ -111,6 +113,8 @@ Error explain(const std::string& name, const Error& reason) {
   const char* advice = "check the file and the disk";
   if (name.starts_with(file_scheme)) {
     advice = "check the path, and that every node has it mounted";
+  } else if (name.starts_with(upload_scheme)) {
+    advice = "upload it again";
   } else if (is_web_url(name) || is_in_cloud(name)) {
     advice = "check the address, the credentials and the server";
   } else if (reason.problem == Problem::not_found) {

@@ -11,6 +11,8 @@
 
 namespace patchcensus {
 
+inline constexpr std::string_view upload_scheme = "upload://";
+
 // The name of what the user calls `source`. A stranger's URL loses its query, which may be secret.
 [[nodiscard]] std::string file_name_of(const std::string& source, const RasterOptions& options);
 

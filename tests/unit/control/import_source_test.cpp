@@ -32,7 +32,7 @@ TEST(ImportSource, MistakesAreBadInput) {
         R"({"synth": {"size": [5, 5], "seed": -1}})", R"({"synth": {"size": [5, 5]}, "url": "x"})",
         R"({"synth": {"size": [2147483647, 2147483647]}})",
         R"({"url": "s3://survey/public/a.tif", "band": 0})"}) {
-    const auto source = import_source_from(Json::parse(fields), prefixes);
+    const auto source = import_source_from(Json::parse(fields), {.import_url_prefixes = prefixes});
     ASSERT_FALSE(source) << fields;
     EXPECT_EQ(source.error().problem, Problem::bad_input) << fields;
   }

@@ -55,6 +55,7 @@ export interface Metric {
   unit: string;
   title: string;
   definition: string;
+  default: boolean;
   needs_cores: boolean;
 }
 

@@ -1,5 +1,6 @@
 import { useState } from "preact/hooks";
 import type { Catalogue } from "../api/client";
+import type { Metric } from "../api/types";
 import { Check, Section, Segments } from "../ui/controls";
 import { capital } from "../ui/format";
 
@@ -7,10 +8,19 @@ export const HEADLINE_METRICS = ["np", "area_mn", "ed", "lpi"];
 
 /** A job may name a whole set, such as "medians", in place of its members. */
 function spelledOut(names: string[], catalogue: Catalogue): string[] {
-  const setOf = (name: string) => (name.endsWith("_md") ? "medians" : "default");
-  return [...catalogue.keys()].filter((name) =>
-    [name, "all", setOf(name)].some((each) => names.includes(each)),
-  );
+  const all = [...catalogue.values()];
+  const setsOf = ({ name, ...metric }: Metric): string[] => {
+    const isMedian = name.endsWith("_md");
+    const { default: usual, needs_cores } =
+      (isMedian && catalogue.get(name.replace("_md", "_mn"))) || metric;
+    if (!usual && !needs_cores) return isMedian ? [] : ["measures"];
+    return ["all", isMedian ? "medians" : "default"];
+  };
+  return all
+    .filter((metric) =>
+      [metric.name, "everything", ...setsOf(metric)].some((each) => names.includes(each)),
+    )
+    .map(({ name }) => name);
 }
 
 interface MetricListProps {

@@ -32,7 +32,7 @@ export function PatchRules({ request, change }: EditorProps) {
           max={100}
           placeholder="none"
           value={request.edge_depth ?? ""}
-onEnter={(text) => change({ edge_depth: Number(text) || undefined })}
+          onEnter={(text) => change({ edge_depth: Number(text) || undefined })}
         />
       </label>
     </Section>

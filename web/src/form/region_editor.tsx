@@ -68,7 +68,7 @@ function FileChoices({ dropped, use }: { dropped: Dropped; use: (next: Dropped) 
       {holdsPoints(layer.file) && (
         <label class="field">
           Radii
-<Entry value={dropped.radii} onEnter={(radii) => use({ ...dropped, radii })} />
+          <Entry value={dropped.radii} onEnter={(radii) => use({ ...dropped, radii })} />
         </label>
       )}
     </>
@@ -99,7 +99,7 @@ function GridSide({ request, change }: EditorProps) {
   return (
     <label class="field">
       A square's side: 500 (cells), 300m or 5km
-<Entry size={7} value={request.grid ?? ""} onEnter={set} />
+      <Entry size={7} value={request.grid ?? ""} onEnter={set} />
     </label>
   );
 }
@@ -140,7 +140,8 @@ export function RegionEditor({ request, change, plane, file }: RegionEditorProps
     });
   const choose = (next: string) => {
     setMode(next);
-    if (next !== mode) replace(next === "grid" ? { grid: gridSideFor(request.window ?? plane.whole) } : {});
+    if (next !== mode)
+      replace(next === "grid" ? { grid: gridSideFor(request.window ?? plane.whole) } : {});
   };
   return (
     <Section

@@ -24,6 +24,7 @@ function atlasLayers(features: Feature[], plane: Plane): BaseLayer[] {
   const lines = {
     "stroke-color": "rgba(20, 35, 28, 0.55)",
     "text-value": ["get", "name"],
+    "text-overflow": true,
     "text-font": "12px Inter, sans-serif",
     "text-fill-color": colourOf("--muted"),
     "text-stroke-color": colourOf("--paper"),
@@ -50,9 +51,9 @@ function tileLayer(url: string, plane: Plane): BaseLayer[] {
     "EPSG:3857",
     (point) => fromLonLat(plane.lonLatAt(point) ?? [NaN, NaN]),
     (point) => {
-const [lon, lat] = toLonLat(point);
-return place([plane.nearestTurn(lon), lat]);
-},
+      const [lon, lat] = toLonLat(point);
+      return place([plane.nearestTurn(lon), lat]);
+    },
   );
   // Public tile servers ask who is calling. They learn our host's name, and not the page's address.
   const source = new XYZ({ url, maxZoom: 19, referrerPolicy: "origin" });

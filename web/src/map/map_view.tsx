@@ -56,7 +56,12 @@ function mapOf(plane: Plane, source: PictureSource, view: View): OlMap {
     }),
     ...(plane.map.cell_size_m || plane.isPlaced ? [new ScaleLine()] : []),
   ];
-  const layer = new TileLayer({ source, className: "cells", preload: 1, extent: plane.extentOf(plane.whole) });
+  const layer = new TileLayer({
+    source,
+    className: "cells",
+    preload: 1,
+    extent: plane.extentOf(plane.whole),
+  });
   return new OlMap({
     view,
     controls,

@@ -38,7 +38,8 @@ export class Plane {
       code: map.version,
       units: "pixels",
       metersPerUnit: this.cellMetres,
-      getPointResolution: (resolution, point) => (resolution * this.cellMetresAt(point)) / this.cellMetres,
+      getPointResolution: (resolution, point) =>
+        (resolution * this.cellMetresAt(point)) / this.cellMetres,
     });
   }
 
@@ -55,7 +56,9 @@ export class Plane {
 
   get crsName(): string {
     const name = /"([^"]*)"/.exec(this.layout.crs)?.[1] ?? "No coordinate system";
-    return /^(unnamed|unknown)$/.test(name) ? (/METHOD\["([^"]*)"/.exec(this.layout.crs)?.[1] ?? name) : name;
+    return /^(unnamed|unknown)$/.test(name)
+      ? (/METHOD\["([^"]*)"/.exec(this.layout.crs)?.[1] ?? name)
+      : name;
   }
 
   get cellHectares(): number | undefined {
@@ -122,7 +125,9 @@ export class Plane {
   nearestTurn(lon: number): number {
     const [x, step] = this.layout.transform;
     const middle = x + (step * this.map.size[0]) / 2;
-    return this.layout.proj.includes("longlat") ? lon + 360 * Math.round((middle - lon) / 360) : lon;
+    return this.layout.proj.includes("longlat")
+      ? lon + 360 * Math.round((middle - lon) / 360)
+      : lon;
   }
 
   /** Undefined if the browser does not know the map's projection. */

@@ -71,7 +71,14 @@ export function Choropleth({ shapes, title, values, onPick }: ChoroplethProps) {
   useMemo(() => layer.setRenderOrder(largerFirst), []);
   useEffect(() => {
     const pick = ({ coordinate }: MapBrowserEvent) =>
-      onPick(layer.getSource()!.getFeaturesAtCoordinate(coordinate).sort(largerFirst).at(-1)?.get("name"));
+      onPick(
+        layer
+          .getSource()!
+          .getFeaturesAtCoordinate(coordinate)
+          .sort(largerFirst)
+          .at(-1)
+          ?.get("name"),
+      );
     map.on("singleclick", pick);
     return () => map.un("singleclick", pick);
   }, [onPick]);

@@ -28,7 +28,9 @@ function featuresOf(database: Database, table: string, geometryColumn: string): 
   const [found] = database.exec(`SELECT * FROM "${table.replaceAll('"', '""')}"`);
   return (found?.values ?? []).map((values) => {
     const cells = found.columns.map((column, i) => [column, values[i]] as const);
-    const blob = cells.find(([column]) => column.toLowerCase() === geometryColumn.toLowerCase())![1];
+    const blob = cells.find(
+      ([column]) => column.toLowerCase() === geometryColumn.toLowerCase(),
+    )![1];
     return {
       type: "Feature",
       properties: Object.fromEntries(cells.filter(([, value]) => !(value instanceof Uint8Array))),

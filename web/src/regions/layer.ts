@@ -32,7 +32,8 @@ export function namingFields({ features }: RegionFile): string[] {
   ]);
   const likelihood = (field: string) => {
     const values = features.map(({ properties }) => properties?.[field]);
-    if (values.some((value) => value === null || value === undefined)) return field === "id" ? 1 : 0;
+    if (values.some((value) => value === null || value === undefined))
+      return field === "id" ? 1 : 0;
     if (/name/i.test(field)) return 4;
     if (new Set(values).size < values.length) return 0;
     return typeof values[0] === "string" ? 3 : Number.isInteger(values[0]) ? 2 : 0;

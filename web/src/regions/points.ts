@@ -21,7 +21,9 @@ export async function readPointTable(file: File): Promise<Layer[]> {
   const columns = inDegrees ? degrees : find(/^x$/i, /^y$/i);
   if (columns.includes(-1)) throw new Error("it needs columns named lon and lat, or x and y");
   const features = rows.map((row, i): Feature => {
-    const coordinates = columns.map((column) => Number(row[column]?.trim().replace(",", ".") || NaN));
+    const coordinates = columns.map((column) =>
+      Number(row[column]?.trim().replace(",", ".") || NaN),
+    );
     if (coordinates.some(isNaN)) throw new Error(`line ${i + 2} has no coordinates`);
     const properties = Object.fromEntries(names.map((name, column) => [name, row[column]]));
     for (const column of columns) delete properties[names[column]];
@@ -42,12 +44,17 @@ export function circlesAround(points: RegionFile, field: string, radii: string, 
   const own = plane.converterFromLonLat(crs);
   const place = plane.placerFrom(crs);
   if (!own || !place) {
-    throw new Error("The page cannot tell where these points lie on this map; make the circles in a GIS, and drop those.");
+    throw new Error(
+      "The page cannot tell where these points lie on this map; make the circles in a GIS, and drop those.",
+    );
   }
   const centreOf = ({ geometry }: Feature) => (geometry as Point).coordinates.slice(0, 2);
-  const isOnMap = (point: Feature) => containsCoordinate(plane.extentOf(plane.whole), place(centreOf(point)));
+  const isOnMap = (point: Feature) =>
+    containsCoordinate(plane.extentOf(plane.whole), place(centreOf(point)));
   if (!points.features.some(isOnMap)) {
-    throw new Error("None of these points lies on the map; check their CRS, and that longitude and latitude are not swapped.");
+    throw new Error(
+      "None of these points lies on the map; check their CRS, and that longitude and latitude are not swapped.",
+    );
   }
   const inDegrees = own.oProj?.names.includes("longlat");
   const lengths = radii.replaceAll(" ", "").split(",");
@@ -63,7 +70,9 @@ export function circlesAround(points: RegionFile, field: string, radii: string, 
       const metres = metresOf(radius);
       const ring = Array.from({ length: CORNERS + 1 }, (_, i) => {
         const angle = (2 * Math.PI * (i % CORNERS)) / CORNERS;
-        const [x, y] = own.forward(local.inverse([metres * Math.cos(angle), metres * Math.sin(angle)]));
+        const [x, y] = own.forward(
+          local.inverse([metres * Math.cos(angle), metres * Math.sin(angle)]),
+        );
         // In degrees, a circle must not jump by 360 at the antimeridian.
         return [inDegrees ? x + 360 * Math.round((centre[0] - x) / 360) : x, y];
       });

@@ -23,7 +23,9 @@ async function readAny(files: File[]): Promise<Layer[]> {
 export async function readLayers(files: File[]): Promise<Layer[]> {
   const { name } = files[0];
   const layers = await readAny(files).catch((error) => {
-    const reason = /\.(gpkg|zip|shp|csv|geojson|json)$/i.test(name) ? error.message : "wrong format";
+    const reason = /\.(gpkg|zip|shp|csv|geojson|json)$/i.test(name)
+      ? error.message
+      : "wrong format";
     throw new Error(
       `${name} cannot be read (${reason}); export the regions as a GeoPackage, a zipped shapefile or GeoJSON.`,
     );
@@ -32,5 +34,7 @@ export async function readLayers(files: File[]): Promise<Layer[]> {
     ({ file }) => file.features.length > 0 && (holdsPolygons(file) || holdsPoints(file)),
   );
   if (useful.length > 0) return useful;
-  throw new Error(`${name} holds no polygons or points; if it has lines, give them a buffer first.`);
+  throw new Error(
+    `${name} holds no polygons or points; if it has lines, give them a buffer first.`,
+  );
 }

@@ -42,7 +42,11 @@ async function readShapefile(name: string, part: (ending: string) => Uint8Array 
       geometry.coordinates = withHolesInPlace(geometry.coordinates);
     }
   }
-  return layerOf(name, dbf ? withoutDeleted(features, dbf) : features, textOf(part("prj")) || "map");
+  return layerOf(
+    name,
+    dbf ? withoutDeleted(features, dbf) : features,
+    textOf(part("prj")) || "map",
+  );
 }
 
 /** From a zip file, or from the parts of a shapefile that were dropped together. */

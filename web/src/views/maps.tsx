@@ -1,5 +1,6 @@
 import { get } from "../api/client";
 import type { MapEntry } from "../api/types";
+import { MapAdder } from "../form/map_adder";
 import { Groups } from "../map/classes";
 import { fetchPicture, paint, paletteOf } from "../map/pictures";
 import { Plane } from "../map/plane";
@@ -48,20 +49,11 @@ export function MapsView() {
     <div class="page">
       <h1>Maps</h1>
       <Problem error={error} />
-      {value.maps.length === 0 ? (
-        <Notice kind="empty" title="This cluster has no maps yet">
-          <p>
-            Import a classified raster, or make up a continent to try things on. It will appear
-            here.
-          </p>
-          <pre>
-            {
-              "patchcensus import landcover.tif --name survey\npatchcensus synth --name demo --size 20000x15000"
-            }
-          </pre>
+      <MapAdder taken={value.maps.map(({ name }) => name)} />
+      {value.maps.length === 0 && (
+        <Notice kind="empty" title="There are no maps yet">
+          Add one above, and then explore it and take a census.
         </Notice>
-      ) : (
-        <p class="muted">Open one to explore it and take a census.</p>
       )}
       <div class="map-cards">
         {value.maps.map((map) => (

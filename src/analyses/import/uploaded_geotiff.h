@@ -1,0 +1,25 @@
+// A GeoTIFF that a client has uploaded as it is, because it cannot read rasters: the web page.
+//
+// Each file arrives in pieces of one size, so a worker fetches only those that it needs. The files
+// are a stranger's, and are read on the same terms as a URL.
+#pragma once
+
+#include "base/json.h"
+#include "grid/source.h"
+#include "store/store.h"
+
+namespace patchcensus {
+
+inline constexpr uint64_t upload_piece_bytes = 4 << 20;
+
+// `folder` is the upload's.
+[[nodiscard]] Result<> put_upload_piece(Store& store, const std::string& folder,
+                                        const std::string& file, uint32_t number,
+                                        std::string_view bytes);
+
+// From {"upload": its folder, "files": [{"name", "bytes"}], "band", "nodata"}. The first file is
+// the GeoTIFF, and any others are its side files.
+[[nodiscard]] Result<std::shared_ptr<const CellSource>> open_uploaded_geotiff(
+    const Json& source, const std::shared_ptr<Store>& store);
+
+}  // namespace patchcensus

@@ -1,0 +1,78 @@
+"""A GeoTIFF that is uploaded in pieces, as the page sends it."""
+
+import json
+import subprocess
+
+import pytest
+from api_checks import accepted, problem
+
+PIECE = 4 << 20
+NODATA_12 = b'<PAMDataset><PAMRasterBand band="1"><NoDataValue>12</NoDataValue></PAMRasterBand></PAMDataset>'
+
+
+@pytest.fixture(scope="module")
+def cluster(new_module_cluster):
+    return new_module_cluster(workers=2)
+
+
+def translate(source, out, *options):
+    subprocess.run(["gdal_translate", "-q", *options, source, out], check=True)
+    return out
+
+
+def send(cluster, files, leave_out=None):
+    upload = cluster.request("POST", "/v1/uploads").json()["id"]
+    for name, content in files.items():
+        for piece, at in enumerate(range(0, len(content), PIECE)):
+            if piece != leave_out:
+                path = f"/v1/uploads/{upload}/{name}/{piece}"
+                assert cluster.request("PUT", path, data=content[at : at + PIECE]).status_code == 204
+    return {"upload": upload, "files": [{"name": n, "bytes": len(c)} for n, c in files.items()]}
+
+
+def ending_of(cluster, name, source):
+    job = accepted(cluster.request("POST", "/v1/maps", json={"name": name, **source}))
+    return cluster.request("GET", f"/v1/jobs/{job}?wait=100").json()
+
+
+@pytest.mark.parametrize("tiled", ["YES", "NO"])
+def test_pieces_and_a_side_file_give_what_run_gives(cluster, patchcensus_path, samples, tmp_path, tiled):
+    tiff = translate(samples / "clc.tif", tmp_path / "a.tif", "-outsize", "4500", "3000", "-co", f"TILED={tiled}")
+    (tmp_path / "a.tif.aux.xml").write_bytes(NODATA_12)
+    source = send(cluster, {"a.tif": tiff.read_bytes(), "a.tif.aux.xml": NODATA_12})
+    assert ending_of(cluster, tiled, source)["state"] == "done"
+
+    job = accepted(cluster.request("POST", "/v1/jobs", json={"raster": tiled}))
+    cluster.wait(job)
+    result = cluster.request("GET", f"/v1/jobs/{job}/result").json()
+    local = subprocess.check_output([patchcensus_path, "run", tiff, "--format", "json"])
+    assert result["digest"] == json.loads(local)["digest"]
+    assert 12 not in [each["class"] for each in result["classes"]]
+
+
+def test_a_missing_piece_is_an_error_and_not_no_data(cluster, samples, tmp_path):
+    tiff = translate(samples / "clc.tif", tmp_path / "a.tif", "-outsize", "4500", "3000")
+    ending = ending_of(cluster, "gappy", send(cluster, {"a.tif": tiff.read_bytes()}, leave_out=2))
+    assert "piece 2 is missing" in ending["reason"] and ending["cause"] == "bad_input"
+    assert cluster.request("GET", "/v1/maps/gappy").status_code == 404
+
+
+def test_an_upload_leads_to_no_other_file(cluster, samples, tmp_path):
+    secret = samples / "clc.tif"
+    overviews = translate(secret, tmp_path / "b.tif")
+    script = f"from osgeo import gdal; gdal.Open('{overviews}', 1).SetMetadataItem('OVERVIEW_FILE', '{secret}', 'OVERVIEWS')"
+    subprocess.run(["/usr/bin/python3", "-c", script], check=True)
+    for tiff in translate(secret, tmp_path / "a.vrt"), overviews:
+        ending = ending_of(cluster, "sly", send(cluster, {"a.tif": tiff.read_bytes()}))
+        assert "cannot be opened as a GeoTIFF" in ending["reason"]
+
+    source = send(cluster, {}) | {"name": "sly", "files": [{"name": "../a.tif", "bytes": 9}]}
+    assert "cannot name a file" in problem(cluster.request("POST", "/v1/maps", json=source), 400)
+
+
+def test_an_operator_can_refuse_them(new_cluster):
+    cluster = new_cluster("--set", "import_uploaded_geotiffs=false", workers=0)
+    source = send(cluster, {}) | {"name": "a", "files": [{"name": "a.tif", "bytes": 9}]}
+    piece = cluster.request("PUT", f"/v1/uploads/{source['upload']}/a.tif/0", data=b"II*")
+    for answer in piece, cluster.request("POST", "/v1/maps", json=source):
+        assert "import_uploaded_geotiffs" in problem(answer, 403)

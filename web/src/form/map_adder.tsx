@@ -1,0 +1,142 @@
+import { useEffect, useRef, useState } from "preact/hooks";
+import { addMap, plainName, type NewMap } from "../api/add_map";
+import { href } from "../route";
+import { Entry, Section } from "../ui/controls";
+import { FileChooser, useDrop } from "../ui/file_drop";
+import { Problem } from "../ui/notice";
+
+const GEOTIFF = /\.tiff?$/i;
+const SIDE_FILE = /\.(aux\.xml|aux|tab|tfw|tiff?w|wld|msk)$/i;
+
+/** The file's own name, with a number if that is taken. */
+function nameFor(path: string, taken: string[]): string {
+  const file = path.split("?")[0].replace(/\/$/, "").split("/").pop()!;
+  const stem = plainName(file.replace(GEOTIFF, "")).slice(0, 90);
+  let name = stem;
+  for (let n = 2; taken.includes(name); ++n) name = `${stem}-${n}`;
+  return name;
+}
+
+/** The server names the options as the command line does. */
+function inOurWords({ message }: Error): Error {
+  return new Error(
+    message
+      .replace(/--band\b/g, "“Band”")
+      .replace(/--nodata\b/g, "“No-data”")
+      .replaceAll("upload://", ""),
+  );
+}
+
+interface Attempt {
+  map?: NewMap;
+  progress?: { activity: string; share: number };
+  error?: Error;
+}
+
+/** For an import that has failed. */
+function Remedies({
+  map,
+  onChange,
+  onRetry,
+}: {
+  map: NewMap;
+  onChange: (map: NewMap) => void;
+  onRetry: () => void;
+}) {
+  return (
+    <p class="actions">
+      <label class="field">
+        Name
+        <Entry value={map.name} onEnter={(name) => onChange({ ...map, name })} />
+      </label>
+      <label class="field">
+        Band
+        <Entry
+          type="number"
+          min={1}
+          value={map.band ?? ""}
+          onEnter={(text) => onChange({ ...map, band: Number(text) || undefined })}
+        />
+      </label>
+      <label class="field">
+        No-data
+        <Entry
+          size={12}
+          placeholder="as in the file"
+          value={map.nodata ?? ""}
+          onEnter={(text) => onChange({ ...map, nodata: text || undefined })}
+        />
+      </label>
+      <button onClick={onRetry}>Try again</button>
+    </p>
+  );
+}
+
+export function MapAdder({ taken }: { taken: string[] }) {
+  const [{ map, progress, error }, setAttempt] = useState<Attempt>({});
+  const stop = useRef<AbortController>();
+  const inSight = useRef(true);
+  useEffect(() => () => (inSight.current = false), []);
+
+  const add = async (next: NewMap) => {
+    const { signal } = (stop.current = new AbortController());
+    const show = (activity: string, share: number) => {
+      if (!signal.aborted) setAttempt({ map: next, progress: { activity, share } });
+    };
+    show("Starting", 0);
+    try {
+      await addMap(next, signal, show);
+      if (inSight.current) location.hash = href("maps", next.name);
+    } catch (failure) {
+      setAttempt(signal.aborted ? {} : { map: next, error: inOurWords(failure as Error) });
+      stop.current?.abort();
+    }
+  };
+  const take = (files: File[]) => {
+    if (progress) return;
+    const [tiff, ...more] = files.filter(({ name }) => GEOTIFF.test(name));
+    if (!tiff || more.length > 0) {
+      const sentence =
+        "Drop one GeoTIFF; for other formats and for sets of tiles, use `patchcensus open` or `patchcensus import`.";
+      return setAttempt({ error: new Error(sentence) });
+    }
+    const sides = files.filter(({ name }) => SIDE_FILE.test(name));
+    void add({ name: nameFor(tiff.name, taken), source: [tiff, ...sides] });
+  };
+  const fetchUrl = (event: SubmitEvent) => {
+    event.preventDefault();
+    const source = String(new FormData(event.currentTarget as HTMLFormElement).get("url")).trim();
+    void add({ name: nameFor(source, taken), source });
+  };
+  useDrop(take);
+  return (
+    <Section title="Add a map">
+      {progress && (
+        <>
+          <p class="heading">
+            {map!.name}: {progress.activity}
+            <button onClick={() => stop.current!.abort()}>Cancel</button>
+          </p>
+          <progress value={progress.share} />
+        </>
+      )}
+      <div class="map-sources" hidden={!!progress}>
+        <FileChooser accept="" multiple onChosen={take}>
+          Drop a GeoTIFF of classes here, with any side files such as .aux.xml
+        </FileChooser>
+        <form class="actions" onSubmit={fetchUrl}>
+          <input name="url" aria-label="URL" required placeholder="https://example.org/map.tif" />
+          <button>Fetch</button>
+        </form>
+      </div>
+      <Problem error={error} title={map && `${map.name} was not added`} />
+      {error && map && (
+        <Remedies
+          map={map}
+          onChange={(next) => setAttempt({ map: next, error })}
+          onRetry={() => add(map)}
+        />
+      )}
+    </Section>
+  );
+}
