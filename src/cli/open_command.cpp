@@ -34,12 +34,11 @@ std::string map_name_of(std::string path) {
 }
 
 LocalChoices choices_for(const OpenOptions& options) {
-  LocalChoices choices{.workers = options.threads, .control_nodes = 1};
   // The only user is the one who runs the workers, so they may fetch whatever that user could.
-  auto& settings = choices.cluster.settings;
-  settings = {R"(import_url_prefixes=["https://", "http://"])"};
+  std::vector<std::string> settings{R"(import_url_prefixes=["https://", "http://"])",
+                                    fmt::format("worker_cores={}", options.threads)};
   settings.insert(settings.end(), options.settings.begin(), options.settings.end());
-  return choices;
+  return {.control_nodes = 1, .cluster = {.settings = settings}};
 }
 
 // The link is printed too, so it does not matter if this fails.

@@ -15,11 +15,15 @@
 
 namespace patchcensus {
 
+// If this is a pool's thread, it ends after its present work, which frees its scratch buffers.
+void retire_this_thread();
+
 class OffloadPool {
  public:
   // A thread that is idle for `idle_limit` ends, which gives its working memory back to the system.
-  OffloadPool(size_t most_threads, std::optional<Duration> idle_limit)
-      : most_threads_(most_threads), idle_limit_(idle_limit) {}
+  // For `give_way_after`, see give_way.h.
+  OffloadPool(size_t most_threads, std::optional<Duration> idle_limit, Duration give_way_after = {})
+      : most_threads_(most_threads), idle_limit_(idle_limit), give_way_after_(give_way_after) {}
   ~OffloadPool() { join(); }
 
   // Work begins in the order given.
@@ -43,6 +47,7 @@ class OffloadPool {
 
   size_t most_threads_;
   std::optional<Duration> idle_limit_;
+  Duration give_way_after_;
   std::mutex mutex_;
   std::deque<std::function<void()>> waiting_;
   std::list<Hand> hands_;
