@@ -53,6 +53,7 @@ void get_map(const Call& call);
 void remove_map(const Call& call);
 void open_upload(const Call& call);
 void put_upload_object(const Call& call);
+void put_geotiff_piece(const Call& call);
 void remove_upload(const Call& call);
 
 // picture_routes.cpp
@@ -62,6 +63,7 @@ void get_picture(const Call& call);
 // page_routes.cpp
 void get_page(const Call& call);
 void get_page_asset(const Call& call);
+void get_page_settings(const Call& call);
 void list_metrics(const Call& call);
 
 // monitoring_routes.cpp
