@@ -13,10 +13,12 @@
   \item{\code{regions}}{Polygons. Those with the same name are one region, which is a landscape of its own.}
   \item{\code{region_field}}{The field that names a region; by default "name".}
   \item{\code{grid}}{Square regions with this side, in cells or with a unit: 500, 300m, 5km.}
-  \item{\code{metrics}}{Names, or default, cores, measures, medians, all or everything. `patchcensus metrics` explains them.}
+  \item{\code{metrics}}{Names, or the groups default, cores, measures and medians. The group all is the default ones with their medians, and everything is every metric. `patchcensus metrics` explains them.}
   \item{\code{medians}}{Also reports exact medians.}
   \item{\code{count_boundary}}{Counts no-data and the map's edge in te and ed.}
   \item{\code{contrast}}{Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1.}
+  \item{\code{radius}}{How far prox, simi and connect look, in cells or with a unit: 10, 500m, 2km.}
+  \item{\code{similarity}}{Weights of pairs of classes, for simi: 10:20=0.5. Other pairs weigh 0.}
   \item{\code{max_classes}}{The number of possible classes, for rpr.}
   \item{\code{edge_depth}}{Also reports core areas, which lie this many cells inside patches. Naming a core metric implies 1.}
   \item{\code{convention}}{Whose definition holds where the two programs differ; by default FRAGSTATS's.}
@@ -27,5 +29,5 @@
   \item{\code{min_cells}}{Leaves patches of fewer cells out of the patch table.}
   \item{\code{patch_classes}}{Keeps only these classes in the patch table.}
   \item{\code{geoparquet}}{Gives each patch a point in the table's Parquet file: the centre of its first cell.}
-  \item{\code{labels}}{A map in which each cell holds its patch's id, or else its area or its cells.}
+  \item{\code{labels}}{A map in which each cell holds its patch's id, or else its area, its cells or a patch metric.}
 }}

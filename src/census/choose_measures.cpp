@@ -14,7 +14,7 @@ class Chooser {
   // Null if the measure is left out.
   Result<MeasureChoice::Item*> include(size_t measure, bool is_named) {
     const MeasureKind& kind = all_measures()[measure];
-    if (has_its_option(kind, job_)) return &choice.include(measure);
+    if (has_its_option(kind, job_)) return &choice.include(measure, job_.connectivity);
     const std::string flag = flag_named(kind.option);
     if (is_named) return fail(Problem::bad_input, "The metric {} needs {}.", kind.name, flag);
     std::string warning = fmt::format("There is no {}, because it needs {}.", kind.name, flag);
@@ -58,6 +58,12 @@ class Chooser {
 }  // namespace
 
 Result<MeasureChoice> choose_measures(const Job& job) {
+  if (job.request.contains("patch_metrics") && !job.patches) {
+    return fail(
+        Problem::bad_input,
+        "--patch-metrics adds columns to the patch table; ask for that with --patches FILE, "
+        "or on a cluster with --keep-patches. For statistics, use --metrics.");
+  }
   Chooser chooser(job);
   for (const std::string& name : job.request.value("patch_metrics", std::vector<std::string>())) {
     TRY(chooser.add_columns(name));
@@ -65,6 +71,10 @@ Result<MeasureChoice> choose_measures(const Job& job) {
   TRY_ASSIGN(const auto metrics, select_metrics(job.metrics));
   for (const Metric* metric : metrics) {
     if (metric->measure) TRY(chooser.add_statistic(*metric));
+  }
+  if (job.labels == LabelWith::measure) {
+    TRY(chooser.include(job.painted_measure, /*is_named=*/true));
+    chooser.choice.needs |= {.cells = true, .whole_patches = true};  // Its values go down by name.
   }
   return std::move(chooser.choice);
 }

@@ -68,7 +68,7 @@ void write_records_of_hubs(ByCondition<HubRecords>& records, const std::vector<u
 }
 
 PreparedSums sums_of(std::span<const Row> rows, const MapInfo& map) {
-  const auto column = [&]<class Number>(Number Row::*field) {
+  const auto column = [&]<class Number>(Number Row::* field) {
     std::vector<Number> numbers(rows.size());
     std::ranges::transform(rows, numbers.begin(), field);
     return numbers;

@@ -1,4 +1,5 @@
 // The documents of the HTTP API, as far as the page reads them. docs/openapi.json has the rest.
+import type { Feature } from "geojson";
 import type { CensusRequest } from "./requests";
 
 export type { CensusRequest };
@@ -12,6 +13,11 @@ export type Reclass = Record<string, number | null>;
 export interface Caller {
   user: string;
   role: "analyst" | "admin";
+}
+
+export interface PageSettings {
+  basemap_url: string;
+  basemap_attribution: string;
 }
 
 export interface MapEntry {
@@ -33,7 +39,9 @@ export interface MapClass {
 export interface Layout {
   classes: MapClass[];
   transform: number[];
+  /** As WKT, and as a PROJ string. */
   crs: string;
+  proj: string;
   warnings: string[];
   /** Whether the map spans 360 degrees, so that its last column touches its first. */
   wraps: boolean;
@@ -47,6 +55,7 @@ export interface Metric {
   unit: string;
   title: string;
   definition: string;
+  default: boolean;
   needs_cores: boolean;
 }
 
@@ -54,7 +63,7 @@ export interface Metric {
 export interface RegionFile {
   type: "FeatureCollection";
   crs?: { properties?: { name?: string } };
-  features: { properties?: object }[];
+  features: Feature[];
 }
 
 /** Times are seconds from the job's start. */
