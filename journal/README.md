@@ -28,6 +28,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The patch table](patch-table.md) | Columns of packed bits, straight from the graphs. |
 | [The patch table as Parquet](parquet.md) | Row groups from the workers, served as one file by ranges. |
 | [One machine's threads](threads.md) | What 32 cores can give, and where `run` lost the rest. |
+| [Ranges, thresholds and metres](saying-what-one-means.md) | Where a threshold is applied, and how a length becomes cells. |
 | [Declared once](declared-once.md) | Options and outputs are declared by their analysis, and all else follows. |
 | [One description](one-description.md) | `run` and the cluster execute the same passes. |
 | [One union-find, two seam walks](one-union-find.md) | Which copies paid for themselves. |

@@ -24,7 +24,10 @@ TYPES = {
     "window": ("Iterable[int]", "Rect"),
     "distance": ("int | str", "number | string"),
     "weights": ("Mapping[tuple[int, int], float]", "Record<string, number>"),
-    "reclass": ("Mapping[int, int | None]", "Reclass"),
+    "reclass": ("Mapping[Any, int | None] | str", "Reclass"),
+    "groups": ("Mapping[str, Any]", "{ name: string; classes: (number | string)[] }[]"),
+    "legend": ("Mapping[int, Any] | FilePath", "string | Record<string, { name?: string; colour?: string }>"),
+    "bbox": ("Iterable[float]", "[number, number, number, number]"),
     "regions": ("GeoDataFrame | FilePath", "RegionFile | string"),
 }
 UNKNOWN_TYPE = ("Any", "unknown")

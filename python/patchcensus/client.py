@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import contextlib
+import json
 import os
 import time
 import uuid
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 from urllib.parse import quote
 
@@ -126,11 +127,19 @@ class Client:
         *,
         band: int | None = None,
         nodata: int | str | None = None,
+        reclass: Mapping[Any, int | None] | str | None = None,
+        group: Mapping[str, Any] | None = None,
+        legend: Mapping[int, Any] | FilePath | None = None,
         overwrite: bool = False,
         progress: bool | None = None,
     ) -> None:
-        """Gives the cluster a file, a folder of tiles or a URL. Only this method needs the program."""
+        """Gives the cluster a file, a folder of tiles or a URL. This needs the program.
+
+        `reclass`, `group` and `legend` are as in a job, but change the imported map for good.
+        """
+        classes = request_of({"reclass": reclass, "group": group, "legend": legend})
         flags = {"name": name, "band": band, "nodata": nodata, "overwrite": overwrite or None}
+        flags["job"] = json.dumps(classes)
         environment = {
             "PATCHCENSUS_SERVER": ",".join(self._connection.servers),
             "PATCHCENSUS_TOKEN": self._connection.token,

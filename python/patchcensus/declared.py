@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 from collections.abc import Iterable, Mapping
-from typing import TYPE_CHECKING, Literal, TypedDict, Union
+from typing import TYPE_CHECKING, Any, Literal, TypedDict, Union
 
 if TYPE_CHECKING:
     from geopandas import GeoDataFrame
@@ -19,10 +19,20 @@ class DeclaredOptions(TypedDict, total=False):
     """The analysis; by default a census."""
     connectivity: Literal[4, 8] | None
     """With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8."""
-    reclass: Mapping[int, int | None] | None
-    """Regroups the classes, once: 10=1,20=1,80=nodata. Other classes stay as they are."""
+    reclass: Mapping[Any, int | None] | str | None
+    """Regroups the classes, once: 10=1,20..40=2,80=nodata. Other classes stay as they are, unless
+    there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in
+    0..<0.5."""
+    group: Mapping[str, Any] | None
+    """In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered
+    from 1, and a class in no group is no-data."""
+    legend: Mapping[int, Any] | FilePath | None
+    """Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover,
+    nlcd, corine, cci, dynamicworld, mapbiomas."""
     window: Iterable[int] | None
     """Treats this rectangle of cells as the whole landscape: column, row, columns, rows."""
+    bbox: Iterable[float] | None
+    """A window in the map's own coordinates. It takes the cells whose centres lie within it."""
     regions: GeoDataFrame | FilePath | None
     """Polygons. Those with the same name are one region, which is a landscape of its own."""
     region_field: str | None
@@ -40,9 +50,9 @@ class DeclaredOptions(TypedDict, total=False):
     """Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1."""
     max_classes: int | None
     """The number of possible classes, for rpr."""
-    edge_depth: int | None
-    """Also reports core areas, which lie this many cells inside patches. Naming a core metric
-    implies 1."""
+    edge_depth: int | str | None
+    """Also reports core areas, which lie this far inside patches: up to 100 cells, or a length such
+    as 100m. Naming a core metric implies 1."""
     convention: Literal["fragstats", "landscapemetrics"] | None
     """Whose definition holds where the two programs differ; by default FRAGSTATS's."""
     tile: int | None
@@ -66,7 +76,10 @@ class DeclaredOptions(TypedDict, total=False):
 OPTION_TYPES = {
     "connectivity": "choice",
     "reclass": "reclass",
+    "group": "groups",
+    "legend": "legend",
     "window": "window",
+    "bbox": "bbox",
     "regions": "regions",
     "region_field": "text",
     "grid": "distance",
@@ -75,7 +88,7 @@ OPTION_TYPES = {
     "count_boundary": "flag",
     "contrast": "weights",
     "max_classes": "integer",
-    "edge_depth": "integer",
+    "edge_depth": "distance",
     "convention": "choice",
     "tile": "integer",
     "patches": "flag",

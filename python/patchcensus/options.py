@@ -1,11 +1,14 @@
 """From the keywords of a job to its JSON."""
 
+import json
+import os
 from collections.abc import Iterable, Mapping
 from typing import Any
 
 import numpy as np
 
 from .declared import OPTION_TYPES, DeclaredOptions, FilePath
+from .program import call_program
 
 __all__ = ["FilePath", "JobOptions", "flags_of", "request_of"]
 
@@ -30,6 +33,9 @@ def request_of(options: JobOptions) -> dict[str, Any]:
     for name, value in request.items():
         if OPTION_TYPES.get(name) == "names" and isinstance(value, str):
             request[name] = [each.strip() for each in value.split(",")]
+        elif OPTION_TYPES.get(name) == "legend" and _names_a_file(value):
+            words = ["legend", "--format=json", "--", os.path.abspath(value)]
+            request[name] = json.loads(call_program(words, False))
     return request
 
 
@@ -46,6 +52,10 @@ def flags_of(values: Mapping[str, Any]) -> list[str]:
     return words
 
 
+def _names_a_file(value: Any) -> bool:
+    return isinstance(value, os.PathLike) or (isinstance(value, str) and bool({*value} & {*"./"}))
+
+
 def _plain(value: Any) -> Any:
     """Classes often come out of a table, as NumPy's numbers, which JSON does not know."""
     if isinstance(value, np.generic):
@@ -58,4 +68,6 @@ def _plain(value: Any) -> Any:
 
 
 def _key(key: Any) -> str:
+    if isinstance(key, range) and key.step == 1:
+        return f"{key.start}..<{key.stop}"
     return ":".join(map(str, key)) if isinstance(key, tuple) else str(key)

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/check.h"
+#include "census/fit_to_map.h"
 #include "raster/crs/same_crs.h"
 
 namespace patchcensus {
@@ -55,7 +56,7 @@ Result<> check_same_grid(const MapInfo& map, const MapInfo& other) {
               "size as -ts.");
 }
 
-Result<Cost> check_job_on(const Job& job, std::span<const MapInfo> maps) {
+Result<Cost> fit_job(Job& job, std::span<const MapInfo> maps) {
   const Analysis& analysis = analysis_of(job);
   if (maps.size() != analysis.maps.size()) {
     return fail(Problem::bad_input, "This job names {} maps, but a {} job takes {}: {}.",
@@ -63,6 +64,7 @@ Result<Cost> check_job_on(const Job& job, std::span<const MapInfo> maps) {
                 fmt::join(analysis.maps, " and "));
   }
   for (const MapInfo& other : maps.subspan(1)) TRY(check_same_grid(maps.front(), other));
+  TRY(fit_to_map(job, maps.front()));
   TRY(check_job(job, maps.front()));
   for (const auto& [name, kind] : outputs_asked_for(job)) {
     if (kind == OutputKind::raster) TRY(check_raster_size(job.frame(maps.front()).bounds));

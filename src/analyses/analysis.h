@@ -29,7 +29,7 @@ struct Analysis {
   std::vector<Option> options;
 
   // Refuses a job that makes no sense on these maps. The window and the maps' common grid are
-  // checked before. When a cluster admits a job, it knows only a map's shape, cell and transform.
+  // checked before. When a cluster admits a job, it knows only where a map's cells lie.
   std::function<Result<Cost>(const Job& job, std::span<const MapInfo> maps)> check;
 
   // The columns or the layout of each output. It may be null if there are none.
@@ -54,8 +54,8 @@ struct Analysis {
 
 [[nodiscard]] Result<> check_same_grid(const MapInfo& map, const MapInfo& other);
 
-// Whether the job makes sense on these maps, and what it costs.
-[[nodiscard]] Result<Cost> check_job_on(const Job& job, std::span<const MapInfo> maps);
+// Fits the job to these maps (fit_to_map), checks that it makes sense on them, and gives its cost.
+[[nodiscard]] Result<Cost> fit_job(Job& job, std::span<const MapInfo> maps);
 
 // The names of the outputs that the job asks for, and their kinds.
 [[nodiscard]] std::map<std::string, OutputKind> outputs_asked_for(const Job& job);

@@ -19,7 +19,7 @@ inline constexpr const char* patches_output = "patches";
 inline constexpr const char* labels_output = "labels";
 
 struct Inputs {
-  Job job;                                   // check_job_on has passed.
+  Job job;                                   // fit_job has passed.
   std::shared_ptr<const CellSource> map;     // On a cluster, a PackedMap.
   std::shared_ptr<const RegionSet> regions;  // Null unless the job has some.
 

@@ -35,7 +35,7 @@ Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) 
     TRY_ASSIGN(maps.emplace_back(), open_map(folder));
     infos.push_back(maps.back()->info());
   }
-  TRY(check_job_on(inputs.job, infos));
+  TRY(fit_job(inputs.job, infos));
   const auto& map = maps.front();
   inputs.map = map;
   inputs.further_maps.assign(maps.begin() + 1, maps.end());

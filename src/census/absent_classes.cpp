@@ -57,7 +57,7 @@ std::vector<Rect> chunks_to_search(const CellSource& source, const RegionSet* re
 std::set<Code> absent_from_map(const Job& job, const MapInfo& map, std::span<const Code> classes) {
   if (is_large(map) && !reads_whole_map(job, map) && !job.has_regions()) return {};
   std::set<Code> absent = classes_in_contrast(job);
-  for (const auto& [from, to] : job.reclass) absent.insert(from);
+  for (const auto& [from, to] : job.reclass.singles) absent.insert(from);
   for (const Code code : classes) absent.erase(code);
   return absent;
 }
@@ -70,16 +70,18 @@ std::vector<std::string> warnings_about_classes(const Job& job, const MapInfo& m
   };
   std::vector<Code> of_reclass;
   std::set<Code> made_by_reclass;
-  for (const auto& [from, to] : job.reclass) {
+  for (const auto& [from, to] : job.reclass.singles) {
     if (absent.contains(from) || is_not_in_result(to)) {
       of_reclass.push_back(from);
     } else {
       made_by_reclass.insert(to);
     }
   }
+  for (const Reclass::Range& range : job.reclass.ranges) made_by_reclass.insert(range.to);
+  if (job.reclass.others) made_by_reclass.insert(*job.reclass.others);
   std::vector<Code> of_contrast;
   for (const Code code : classes_in_contrast(job)) {
-    const bool is_gone = absent.contains(code) || job.reclass.contains(code);
+    const bool is_gone = absent.contains(code) || reclassed(job.reclass, code) != code;
     if (is_not_in_result(code) || (is_gone && !made_by_reclass.contains(code))) {
       of_contrast.push_back(code);
     }
@@ -89,14 +91,14 @@ std::vector<std::string> warnings_about_classes(const Job& job, const MapInfo& m
                             : job.window                       ? "window"
                                                                : "map";
   if (!of_reclass.empty()) {
-    warnings.push_back(
-        fmt::format("The reclass names classes that are absent from the {}: {}; check their codes.",
-                    place, some_of(of_reclass)));
+    warnings.push_back(fmt::format(
+        "The {} classes that are absent from the {}: {}; check their codes.",
+        job.group_names.empty() ? "reclass names" : "groups name", place, some_of(of_reclass)));
   }
   if (!of_contrast.empty()) {
     warnings.push_back(fmt::format(
         "The contrast names classes that are absent from the {}{}: {}; check their codes.", place,
-        job.reclass.empty() ? "" : " after the reclass", some_of(of_contrast)));
+        job.asked_reclass().empty() ? "" : " after the reclass", some_of(of_contrast)));
   }
   return warnings;
 }

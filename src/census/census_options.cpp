@@ -1,8 +1,11 @@
 // The options of a census. After a change here, run `./dev generate`.
+#include <fmt/ranges.h>
 #include <algorithm>
 
 #include "base/check.h"
 #include "census/choose_measures.h"
+#include "census/class_options.h"
+#include "grid/known_legends.h"
 #include "label/cores.h"
 #include "metrics/catalogue.h"
 
@@ -17,6 +20,8 @@ std::vector<Option> landscape_options() {
                               return must_be(v.is_string() && v != "",
                                              "GeoJSON, or the name of a set of regions");
                             }};
+  std::vector<std::string> products;
+  for (const KnownLegend& known : known_legends()) products.push_back(known.name);
   return {
       {.name = "connectivity",
        .type = one_of({4, 8}),
@@ -25,8 +30,25 @@ std::vector<Option> landscape_options() {
        .store = [](const Json& v, Job& job) { job.connectivity = v; }},
       {.name = "reclass",
        .type = reclass_rules(),
-       .help = "Regroups the classes, once: 10=1,20=1,80=nodata. Other classes stay as they are.",
+       .help = "Regroups the classes, once: 10=1,20..40=2,80=nodata. Other classes stay as they "
+               "are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack "
+               "its upper end, as in 0..<0.5.",
        .store = [](const Json& v, Job& job) { job.reclass = reclass_from(v); }},
+      {.name = "group",
+       .type = named_groups(),
+       .help = "In place of a reclass, named groups of classes: forest=10,95 and other=*. They are "
+               "numbered from 1, and a class in no group is no-data.",
+       .store =
+           [](const Json& v, Job& job) {
+             Groups groups = groups_from(v);
+             job.reclass = std::move(groups.reclass);
+             job.group_names = std::move(groups.names);
+           }},
+      {.name = "legend",
+       .type = legend_of_classes(),
+       .help = "Names and colours for the map's classes: a CSV file, a QGIS style, or one of " +
+               fmt::to_string(fmt::join(products, ", ")) + ".",
+       .store = [](const Json& v, Job& job) { job.legend = legend_from(v); }},
       {.name = "window",
        .type = rectangle(),
        .help = "Treats this rectangle of cells as the whole landscape: column, row, columns, rows.",
@@ -34,6 +56,10 @@ std::vector<Option> landscape_options() {
            [](const Json& v, Job& job) {
              job.window = Rect{v[0], v[1], v[2], v[3]};
            }},
+      {.name = "bbox",
+       .type = bounding_box(),
+       .help = "A window in the map's own coordinates. It takes the cells whose centres lie within "
+               "it."},
       {.name = "regions",
        .type = polygons,
        .help =
@@ -83,10 +109,12 @@ std::vector<Option> metric_options() {
        .help = "The number of possible classes, for rpr.",
        .store = [](const Json& v, Job& job) { job.metric_options.max_classes = v.get<int64_t>(); }},
       {.name = "edge_depth",
-       .type = whole_number(1, max_edge_depth),
-       .help = "Also reports core areas, which lie this many cells inside patches. Naming a core "
-               "metric implies 1.",
-       .store = [](const Json& v, Job& job) { job.edge_depth = v; }},
+       .type = distance(max_edge_depth),
+       .help = "Also reports core areas, which lie this far inside patches: up to 100 cells, or a "
+               "length such as 100m. Naming a core metric implies 1.",
+       // fit_to_map turns metres into cells.
+       .store = [](const Json& v,
+                   Job& job) { job.edge_depth = std::max<int64_t>(distance_from(v).cells, 1); }},
       {.name = "convention",
        .type = one_of({"fragstats", "landscapemetrics"}),
        .help = "Whose definition holds where the two programs differ; by default FRAGSTATS's.",
@@ -167,6 +195,11 @@ const Option& census_option(std::string_view name) {
 Result<Job> job_from_json(const Json& json, std::span<const Option> options) {
   Job job;
   TRY_ASSIGN(job.request, check_request(options, json));
+  for (const auto& [one, other] : {std::pair("reclass", "group"), {"window", "bbox"}}) {
+    if (!job.request.contains(one) || !job.request.contains(other)) continue;
+    return fail(Problem::bad_input, "A job has either a {} or a {}; leave one of them out.", one,
+                other);
+  }
   for (const Option& option : options) {
     if (option.store && job.has(option)) option.store(job.request[option.name], job);
   }
@@ -183,6 +216,9 @@ Json as_run(const Job& job) {
   if (!job.metrics.empty()) json["metrics"] = job.metrics;
   json.erase("medians");
   if (job.edge_depth > 0) json["edge_depth"] = job.edge_depth;
+  if (job.grid && job.grid->cells > 0) json["grid"] = job.grid->cells;
+  if (const auto& w = job.window) json["window"] = {w->col, w->row, w->cols, w->rows};
+  json.erase("bbox");
   return json;
 }
 

@@ -64,6 +64,11 @@ struct Job {
   std::optional<Distance> grid;
   std::optional<Rect> extent;  // Set only while one region is surveyed: the box around it.
 
+  std::vector<std::string> group_names;  // Of the classes 1, 2 and so on that the reclass makes.
+  Legend legend;                         // Of the map's own classes.
+  Reclass reclass_on_reading;  // `reclass` moves here if the map's reader applies it instead.
+  std::vector<std::string> warnings;  // From fit_to_map.
+
   Json request = Json::object();  // What all this was read from, as check_request gives it.
 
   // For an option that has no member here.
@@ -74,6 +79,9 @@ struct Job {
     return request.at(option.name).get<T>();
   }
 
+  [[nodiscard]] const Reclass& asked_reclass() const {
+    return reclass.empty() ? reclass_on_reading : reclass;
+  }
   [[nodiscard]] bool has_regions() const { return grid || !region_field.empty(); }
   [[nodiscard]] bool uses_index() const {
     return !tile && edge_depth == 0 && !measures.needs.cells;
@@ -116,7 +124,7 @@ struct Job {
 [[nodiscard]] Result<Job> job_from_json(const Json& json,
                                         std::span<const Option> options = census_options());
 
-// The request with what it implies, as a result's `run.job` shows it.
+// The request with what it implies and with its lengths in cells, as a result's `run.job` shows it.
 [[nodiscard]] Json as_run(const Job& job);
 
 // Whether the job makes sense on this map.

@@ -38,7 +38,7 @@ std::vector<std::string> warnings_about_zeros(const Totals& totals, const Job& j
   constexpr uint64_t least_cells = 1000;
   const auto zeros = totals.classes.find(0);
   if (map.nodata != NoDataRule{} || zeros == totals.classes.end() || totals.classes.size() < 3 ||
-      job.window || !job.reclass.empty() || zeros->second.cells < least_cells) {
+      job.window || !job.asked_reclass().empty() || zeros->second.cells < least_cells) {
     return {};
   }
   uint64_t in_largest = 0;

@@ -30,6 +30,8 @@ struct OptionType {
 
   // From the command line. Text that makes no sense may stay text, for `check` to refuse.
   std::function<Result<Json>(std::string_view text)> from_text;
+
+  bool repeats = false;  // If so, its flag may be given again, and the lists are joined.
 };
 
 enum class OutputKind { none, table, raster };

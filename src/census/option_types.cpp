@@ -27,9 +27,10 @@ Json number_or_text(std::string_view text) {
   return number ? Json(*number) : Json(text);
 }
 
-Json whole_numbers(std::string_view text) {
+template <class Number>
+Json numbers(std::string_view text) {
   Json list = Json::array();
-  for (const auto piece : split(text, ',')) list.push_back(number_or_text<int64_t>(piece));
+  for (const auto piece : split(text, ',')) list.push_back(number_or_text<Number>(piece));
   return list;
 }
 
@@ -71,27 +72,6 @@ Json pair_weights_in(std::string_view text) {
     // A pair with two weights gets none, which the check refuses.
     const auto entry = object.emplace(std::string(sides.front()), Json(weight)).first;
     if (*entry != weight) *entry = nullptr;
-  }
-  return object;
-}
-
-std::optional<Reclass> read_reclass(const Json& value) {
-  if (!value.is_object()) return std::nullopt;
-  Reclass reclass;
-  for (const auto& [key, to] : value.items()) {
-    const auto from = parse_code(key);
-    if (!from || !(to.is_null() || is_code(to))) return std::nullopt;
-    if (!reclass.emplace(*from, to.is_null() ? no_data : to.get<Code>()).second)
-      return std::nullopt;
-  }
-  return reclass;
-}
-
-Result<Json> reclass_in(std::string_view text) {
-  TRY_ASSIGN(const Reclass reclass, parse_reclass(text));
-  Json object = Json::object();
-  for (const auto& [from, to] : reclass) {
-    object[std::to_string(from)] = to == no_data ? Json() : Json(to);
   }
   return object;
 }
@@ -176,7 +156,7 @@ OptionType classes() {
           [](const Json& value) {
             return must_be(is_list_of(value, is_code), "a list of class codes");
           },
-          whole_numbers};
+          numbers<int64_t>};
 }
 
 OptionType rectangle() {
@@ -188,16 +168,33 @@ OptionType rectangle() {
         is_list_of(value, fits) && value.size() == 4 && value[2] > 0 && value[3] > 0,
         "COL,ROW,COLS,ROWS: four whole numbers, none negative and the last two at least 1");
   };
-  return {"window", "COL,ROW,COLS,ROWS", schema, check, whole_numbers};
+  return {"window", "COL,ROW,COLS,ROWS", schema, check, numbers<int64_t>};
 }
 
-OptionType distance() {
+OptionType bounding_box() {
+  Json schema = list_of("number");
+  schema.update({{"minItems", 4}, {"maxItems", 4}});
+  const auto check = [](const Json& value) {
+    const auto fits = [](const Json& each) {
+      return each.is_number() && std::isfinite(each.get<double>());
+    };
+    return must_be(
+        is_list_of(value, fits) && value.size() == 4 && value[0] < value[2] && value[1] < value[3],
+        "XMIN,YMIN,XMAX,YMAX: four numbers, of which the first two are the lesser");
+  };
+  return {"bbox", "XMIN,YMIN,XMAX,YMAX", schema, check, numbers<double>};
+}
+
+OptionType distance(int64_t most_cells) {
+  const std::string cells =
+      most_cells < INT32_MAX ? fmt::format("from 1 to {} cells", most_cells) : "a number of cells";
   return {"distance",
           "LENGTH",
           {{"type", {"integer", "string"}}},
-          [](const Json& value) {
-            return must_be(read_distance(value).has_value(),
-                           "a length in cells or with a unit, such as 500, 300m or 5km");
+          [=](const Json& value) {
+            const auto length = read_distance(value);
+            return must_be(length && length->cells <= most_cells,
+                           cells + ", or a length such as 300m or 5km");
           },
           number_or_text<int64_t>};
 }
@@ -221,22 +218,6 @@ OptionType pair_weights() {
 
 PairWeights pair_weights_from(const Json& value) {
   return read_pair_weights(value).value();
-}
-
-OptionType reclass_rules() {
-  return {"reclass",
-          "RULES",
-          {{"type", "object"}, {"additionalProperties", {{"type", {"integer", "null"}}}}},
-          [](const Json& value) {
-            return must_be(
-                read_reclass(value).has_value(),
-                R"(an object from codes to codes or null, such as {"10": 1, "80": null})");
-          },
-          reclass_in};
-}
-
-Reclass reclass_from(const Json& value) {
-  return read_reclass(value).value();
 }
 
 }  // namespace patchcensus

@@ -18,22 +18,20 @@ namespace patchcensus {
 [[nodiscard]] OptionType names();                            // A list of them, in lower case.
 [[nodiscard]] OptionType classes();                          // A list of codes.
 [[nodiscard]] OptionType rectangle();                        // Column, row, columns and rows.
+[[nodiscard]] OptionType bounding_box();  // The least x and y, and then the greatest.
 
 // A length along the map. One of the two is zero.
 struct Distance {
   int64_t cells = 0;
   double metres = 0;
 };
-[[nodiscard]] OptionType distance();  // 500 (cells), "300m" or "5km".
+[[nodiscard]] OptionType distance(int64_t most_cells = INT32_MAX);  // 500, "300m" or "5km".
 [[nodiscard]] Distance distance_from(const Json& value);
 
 // From 0 to 1, for pairs of different classes. The lower class of a pair comes first.
 using PairWeights = std::map<std::pair<Code, Code>, double>;
 [[nodiscard]] OptionType pair_weights();  // {"10:20": 0.3}
 [[nodiscard]] PairWeights pair_weights_from(const Json& value);
-
-[[nodiscard]] OptionType reclass_rules();  // {"10": 1, "80": null}
-[[nodiscard]] Reclass reclass_from(const Json& value);
 
 // For the `check` of a type of one's own.
 [[nodiscard]] Result<> must_be(bool is_so, std::string_view expected);

@@ -1,7 +1,6 @@
 #include "census/region_job.h"
 
-#include <cmath>
-
+#include "base/check.h"
 #include "census/region_entries.h"
 #include "metrics/catalogue.h"
 #include "regions/box.h"
@@ -31,27 +30,11 @@ Result<> check_result_size(const Job& job, size_t regions) {
               metrics.size(), regions, max_regions_times_metrics / regions);
 }
 
-Result<int64_t> cells_along(double metres, const CellSize& cell) {
-  // Cell sizes are often computed from a map's corners, and then differ in their last digits.
-  constexpr double tolerance = 1e-6;
-  if (!cell.known || std::abs(cell.width_m - cell.height_m) > tolerance * cell.width_m) {
-    return fail(Problem::bad_input,
-                "This map's cells are not squares of one size in metres; give --grid in cells.");
-  }
-  const double cells = metres / cell.width_m;
-  if (cells < max_side_cells && std::abs(cells - std::round(cells)) < tolerance * cells) {
-    return std::llround(cells);
-  }
-  return fail(Problem::bad_input,
-              "A grid of {} m would cut through cells of {} m; use a multiple of that.", metres,
-              cell.width_m);
-}
-
 }  // namespace
 
 Result<int64_t> grid_side_cells(const Job& job, const MapInfo& map) {
-  TRY_ASSIGN(const int64_t side, job.grid->cells > 0 ? Result<int64_t>(job.grid->cells)
-                                                     : cells_along(job.grid->metres, map.cell));
+  const int64_t side = job.grid->cells;
+  CHECK(side > 0, "the job has not been fitted to its map");
   const Rect window = job.window.value_or(map.rect());
   const auto squares =
       static_cast<size_t>(divide_up(window.cols, side) * divide_up(window.rows, side));

@@ -6,8 +6,7 @@
 
 namespace patchcensus {
 
-// Fails unless that is a whole number of cells and makes few enough squares.
-// Requires: the job has a grid.
+// Fails unless that makes few enough squares. Requires: the job has a grid, and fit_to_map has run.
 [[nodiscard]] Result<int64_t> grid_side_cells(const Job& job, const MapInfo& map);
 [[nodiscard]] Result<RegionSet> grid_of(const Job& job, const MapInfo& map);
 

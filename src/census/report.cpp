@@ -8,6 +8,7 @@
 
 #include "census/absent_classes.h"
 #include "census/class_rows.h"
+#include "census/class_styles.h"
 #include "census/measured.h"
 #include "census/region_job.h"
 
@@ -28,15 +29,6 @@ void append(std::string_view more, Text& text) {
 std::string in_quotes(const std::string& text) {
   const auto is_plain = [](char c) { return c >= ' ' && c <= '~' && c != '"' && c != '\\'; };
   return std::ranges::all_of(text, is_plain) ? '"' + text + '"' : on_one_line(text);
-}
-
-// A class keeps its name only if it is still that class and no other.
-const ClassStyle* style_of(Code code, const Job& job, const MapInfo& map) {
-  for (const auto& [from, to] : job.reclass) {
-    if (to == code && from != code) return nullptr;
-  }
-  const auto entry = map.legend.find(code);
-  return entry == map.legend.end() ? nullptr : &entry->second;
 }
 
 // The fewest digits that read back as `value`, and never in the form of an integer.
@@ -103,6 +95,7 @@ Json largest_of(const ClassTotals& totals, const Job& job, const MapInfo& map) {
 struct Layout {
   const Job& job;
   const MapInfo& map;
+  const Legend& styles;
   const std::vector<const Metric*>& metrics;
   bool in_detail = true;
 };
@@ -115,7 +108,8 @@ void describe(const Subject& subject, const Landscape& land, const Layout& layou
   append("{", text);
   if (subject.code) {
     fmt::format_to(fmt::appender(text), FMT_COMPILE("\"class\":{}"), *subject.code);
-    const ClassStyle* style = style_of(*subject.code, layout.job, layout.map);
+    const auto entry = layout.styles.find(*subject.code);
+    const ClassStyle* style = entry == layout.styles.end() ? nullptr : &entry->second;
     if (style && !style->name.empty()) append_member("name", in_quotes(style->name), text);
     if (style && !style->colour.empty()) append_member("colour", in_quotes(style->colour), text);
     append(",", text);
@@ -200,6 +194,7 @@ void add_warnings(const std::vector<std::string>& sentences, Json& document) {
 void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
   if (!json.contains("warnings")) json["warnings"] = Json::array();
   add_warnings(map.warnings, json);
+  add_warnings(job.warnings, json);
   add_warnings(job.measures.warnings, json);
   json["run"] = {{"job", as_run(job)}, {"map", how_cells_were_read(map)}};
   json["run"]["map"].update({{"transform", map.transform}, {"crs", valid_text(map.crs_wkt)}});
@@ -207,17 +202,23 @@ void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
 
 Json report(const Totals& totals, const Job& job, const MapInfo& map,
             const std::set<Code>& absent) {
-  Json document = Json::parse(
-      landscape_text("{", totals, job.window.value_or(map.rect()).cell_count(),
-                     {job, map, select_metrics(job.metrics, job.edge_depth > 0).value()}));
+  Json document = Json::parse(landscape_text(
+      "{", totals, job.window.value_or(map.rect()).cell_count(),
+      {job, map, styles_of(job, map), select_metrics(job.metrics, job.edge_depth > 0).value()}));
   add_warnings_and_run(document, job, map);
   add_warnings(warnings_about_classes(job, map, absent, &totals), document);
   add_warnings(warnings_about_zeros(totals, job, map), document);
+  std::set<Code> codes;
+  for (const auto& [code, of_class] : totals.classes) codes.insert(code);
+  if (const auto fitting = legends_to_suggest(job, map, codes); !fitting.empty()) {
+    document["run"]["legends_that_fit"] = fitting;
+  }
   return document;
 }
 
 RegionReporter::RegionReporter(Job job, const MapInfo& map, size_t regions)
     : job_(std::move(job)), map_(map), in_detail_(regions <= most_regions_in_detail) {
+  styles_ = styles_of(job_, map);
   const auto names = metrics_for_regions(job_, regions);
   metrics_ = select_metrics(names, job_.edge_depth > 0).value();
   has_fewer_metrics_ = names != job_.metrics;
@@ -226,7 +227,7 @@ RegionReporter::RegionReporter(Job job, const MapInfo& map, size_t regions)
 std::string RegionReporter::entry(const std::string& name, const Totals& totals,
                                   uint64_t cells) const {
   return landscape_text(fmt::format(R"({{"region":{},)", in_quotes(name)), totals, cells,
-                        {job_, map_, metrics_, in_detail_});
+                        {job_, map_, styles_, metrics_, in_detail_});
 }
 
 Json RegionReporter::rest() const {

@@ -36,6 +36,7 @@ class RegionReporter {
  private:
   Job job_;
   const MapInfo& map_;
+  Legend styles_;
   std::vector<const Metric*> metrics_;
   bool in_detail_;
   bool has_fewer_metrics_ = false;

@@ -1,5 +1,7 @@
 #include "cli/job_options.h"
 
+#include "base/valid_text.h"
+
 namespace patchcensus {
 namespace {
 
@@ -27,6 +29,16 @@ std::string help_of(const Option& option) {
 
 bool is_set(const Json& request, const std::string& name) {
   return request.contains(name) && !request[name].is_null() && request[name] != false;
+}
+
+Result<Json> value_of(const OptionType& type, const std::vector<std::string>& texts) {
+  if (!type.repeats) return type.from_text ? type.from_text(texts.front()) : Json(true);
+  Json list = Json::array();
+  for (const std::string& text : texts) {
+    TRY_ASSIGN(const Json more, type.from_text(valid_text(text)));
+    list.insert(list.end(), more.begin(), more.end());
+  }
+  return list;
 }
 
 bool has_flag(const CLI::App& command, const std::string& flag) {
@@ -62,10 +74,11 @@ void JobOptions::add_option(CLI::App& command, const Option& option, const std::
   const std::string flag = option.flag();
   if (has_flag(command, flag) || (is_output && is_flag)) return;
   if (option.type.name == "regions") return regions.add_to(command, on_a_cluster_);
-  const auto note = [this, flag](const std::string& text) { texts_[flag] = text; };
+  const auto note = [this, flag](const std::string& text) { texts_[flag].push_back(text); };
   const std::string help = is_output ? "What that holds." : help_of(option);
   CLI::Option* added = is_flag ? command.add_flag_callback(flag, std::bind_front(note, ""), help)
                                : command.add_option_function<std::string>(flag, note, help);
+  if (option.type.repeats) added->trigger_on_parse();
   added->type_name(option.type.placeholder)->group(group);
 }
 
@@ -104,8 +117,7 @@ Result<> JobOptions::put_flags_into(Json& request, const Analysis& analysis) con
                   flag_named(option.name), flag_named("keep_" + option.name));
     }
     if (!given) continue;
-    TRY_ASSIGN(request[option.name],
-               option.type.from_text ? option.type.from_text(given.mapped()) : Json(true));
+    TRY_ASSIGN(request[option.name], value_of(option.type, given.mapped()));
     if (const Result<> sound = option.type.check(request[option.name]); !sound) {
       return fail(Problem::bad_input, "{} {}.", option.flag(), sound.error().message);
     }
@@ -115,9 +127,20 @@ Result<> JobOptions::put_flags_into(Json& request, const Analysis& analysis) con
               unused.begin()->first);
 }
 
-Result<Job> JobOptions::job() const {
+Result<Json> JobOptions::given_json() const {
   Json request = Json::parse(json_, nullptr, false);
-  if (!request.is_object()) return fail(Problem::bad_input, "--job must be a JSON object.");
+  if (request.is_object()) return request;
+  return fail(Problem::bad_input, "--job must be a JSON object.");
+}
+
+Result<Job> JobOptions::shared_options() const {
+  TRY_ASSIGN(Json request, given_json());
+  TRY(put_flags_into(request, *analysis_));
+  return job_from_json(request, analysis_->options);
+}
+
+Result<Job> JobOptions::job() const {
+  TRY_ASSIGN(Json request, given_json());
   if (analysis_ || kind_) request["kind"] = analysis_ ? analysis_->name : *kind_;
   TRY_ASSIGN(const Analysis* analysis, analysis_named_in(request));
   TRY(put_flags_into(request, *analysis));

@@ -17,12 +17,16 @@ class JobOptions {
 
   [[nodiscard]] Result<Job> job() const;
 
+  // For a command that is no job, but shares some options. It gave add_to an analysis of its own.
+  [[nodiscard]] Result<Job> shared_options() const;
+
   // On one machine, the file for each output that is wanted, by the output's name.
   [[nodiscard]] const std::map<std::string, std::string>& files() const { return files_; }
 
   RegionOptions regions;
 
  private:
+  [[nodiscard]] Result<Json> given_json() const;
   void add_option(CLI::App& command, const Option& option, const std::string& group);
   void add_output(CLI::App& command, const Option& option, const std::string& group);
   [[nodiscard]] Result<> put_flags_into(Json& request, const Analysis& analysis) const;
@@ -31,8 +35,8 @@ class JobOptions {
   const Analysis* analysis_ = nullptr;
   std::optional<std::string> kind_;
   std::string json_ = "{}";
-  std::map<std::string, std::string> texts_;  // By flag, of those that were given.
-  std::map<std::string, std::string> files_;  // Empty texts on a cluster.
+  std::map<std::string, std::vector<std::string>> texts_;  // By flag, of those that were given.
+  std::map<std::string, std::string> files_;               // Empty texts on a cluster.
 };
 
 }  // namespace patchcensus

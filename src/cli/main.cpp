@@ -38,6 +38,7 @@ int run_program(int argc, char** argv) {
   add_import_command(app);
   add_synth_command(app);
   add_metrics_command(app);
+  add_legend_command(app);
   add_describe_command(app);
   add_job_commands(app);
   add_download_commands(app);

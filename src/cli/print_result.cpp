@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/csv.h"
+#include "base/printable.h"
 #include "census/class_rows.h"
 #include "cli/result_tables.h"
 #include "metrics/catalogue.h"
@@ -215,7 +216,16 @@ Result<> print_result(const ResultDocument& result, const std::string& format) {
   if (json.contains(Json::json_pointer("/run/job/kind")))
     return print_to_stdout(text_of_other_kind(json, format));
   if (format == "csv") return print_to_stdout(fmt::format("{}\n{}", tidy_header, tidy_rows(json)));
-  return print_to_stdout(as_table(json));
+  TRY(print_to_stdout(as_table(json)));
+  if (const Json fitting = json.at("run").value("legends_that_fit", Json::array());
+      !fitting.empty()) {
+    std::fflush(stdout);
+    fmt::print(
+        stderr,
+        "These classes fit a known product. If the map is one, name them with --legend {}.\n",
+        printable(fmt::to_string(fmt::join(fitting.get<std::vector<std::string>>(), " or "))));
+  }
+  return {};
 }
 
 }  // namespace patchcensus

@@ -66,9 +66,9 @@ void RasterArgument::add_to(CLI::App& command) {
       ->type_name("VALUE|none");
 }
 
-Result<std::unique_ptr<CellSource>> RasterArgument::open() const {
+Result<std::unique_ptr<CellSource>> RasterArgument::open(const Reclass& reclass) const {
   if (!is_imported(path)) {
-    RasterOptions options{.band = band};
+    RasterOptions options{.band = band, .reclass = reclass};
     if (nodata) {
       TRY_ASSIGN(options.nodata, parse_nodata(*nodata));
     }

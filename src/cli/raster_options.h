@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "cli/command.h"
+#include "grid/reclass.h"
 #include "grid/source.h"
 
 namespace patchcensus {
@@ -16,8 +17,9 @@ struct RasterArgument {
 
   void add_to(CLI::App& command);
 
-  // A raster, a folder of tiles, or a folder that `import --to` wrote.
-  [[nodiscard]] Result<std::unique_ptr<CellSource>> open() const;
+  // A raster, a folder of tiles, or a folder that `import --to` wrote. The reclass is as in
+  // RasterOptions.
+  [[nodiscard]] Result<std::unique_ptr<CellSource>> open(const Reclass& reclass = {}) const;
 };
 
 // --threads, which starts out as the number of cores that this process may use.

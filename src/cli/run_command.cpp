@@ -9,7 +9,7 @@
 #include "cli/output_files.h"
 #include "cli/print_result.h"
 #include "cli/progress_bar.h"
-#include "cli/raster_options.h"
+#include "cli/reclassed_source.h"
 #include "raster/vector/check_polygons.h"
 #include "raster/vector/region_geometry.h"
 
@@ -88,21 +88,32 @@ Result<ResultDocument> take_census(const RunOptions& options, const ClassWatcher
   return result;
 }
 
+// If the reader of any map has to apply the reclass, all maps are read with it applied.
+Result<Maps> open_maps(const RunOptions& options, Job& job) {
+  Maps maps;
+  bool is_applied = false;
+  for (size_t i = 0; i <= options.further_paths.size(); ++i) {
+    RasterArgument raster = options.raster;
+    if (i > 0) raster.path = options.further_paths[i - 1];
+    TRY_ASSIGN(maps.emplace_back(), raster.open(job.reclass));
+    is_applied |= was_read_with(job.reclass, *maps.back());
+  }
+  if (!is_applied) return maps;
+  for (auto& map : maps) map = reclassed_source(map, job.reclass, map->info().legend);
+  job.reclass_on_reading = std::exchange(job.reclass, {});
+  return maps;
+}
+
 Result<> run(const RunOptions& options) {
   keep_freed_memory();
   const auto started = std::chrono::steady_clock::now();
   const std::clock_t cpu_started = std::clock();
-  TRY_ASSIGN(const Job job, options.job.job());
+  TRY_ASSIGN(Job job, options.job.job());
   TRY(options.job.regions.check_output(job, options.overwrite));
-  Maps maps;
+  TRY_ASSIGN(const Maps maps, open_maps(options, job));
   std::vector<MapInfo> infos;
-  for (size_t i = 0; i <= options.further_paths.size(); ++i) {
-    RasterArgument raster = options.raster;
-    if (i > 0) raster.path = options.further_paths[i - 1];
-    TRY_ASSIGN(maps.emplace_back(), raster.open());
-    infos.push_back(maps.back()->info());
-  }
-  TRY(check_job_on(job, infos));
+  for (const auto& map : maps) infos.push_back(map->info());
+  TRY(fit_job(job, infos));
   const ClassWatcher watcher(*maps.front(), job);
   TRY_ASSIGN(ResultDocument result, take_census(options, watcher, job, maps));
 

@@ -39,6 +39,7 @@ struct MapInfo {
   std::shared_ptr<const Ground> ground;  // Of a longitude/latitude map.
   bool wraps = false;  // Whether it spans 360 degrees, so that its last column touches its first.
   NoDataRule nodata;
+  bool has_wide_values = false;  // Whether it is read from files with more than a byte for a cell.
 
   // Takes the sizes of the cells from `grid`, if it can be measured.
   bool lay_on(const LonLatGrid& grid) {

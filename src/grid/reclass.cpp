@@ -1,8 +1,112 @@
 #include "grid/reclass.h"
 
+#include <cmath>
+
 #include "base/text.h"
 
 namespace patchcensus {
+namespace {
+
+using Range = Reclass::Range;
+
+constexpr double infinity = std::numeric_limits<double>::infinity();
+
+std::optional<double> parse_end(std::string_view text, double if_open) {
+  if (text.empty()) return if_open;
+  const auto end = parse_number<double>(text);
+  return end && std::isfinite(*end) ? end : std::nullopt;
+}
+
+std::optional<Range> parse_range(std::string_view text, Code to) {
+  const size_t dots = text.find("..");
+  if (dots == text.npos || text == ".." || text.find("...") != text.npos) return std::nullopt;
+  std::string_view rest = text.substr(dots + 2);
+  const bool excludes_high = rest.size() > 1 && rest.starts_with('<');
+  if (excludes_high) rest.remove_prefix(1);
+  const auto low = parse_end(text.substr(0, dots), -infinity);
+  const auto high = parse_end(rest, infinity);
+  if (!low || !high) return std::nullopt;
+  const Range range{*low, *high, excludes_high, to};
+  return range.holds(range.low) ? std::optional(range) : std::nullopt;
+}
+
+// The first range that begins above the value.
+auto range_after(const std::vector<Range>& ranges, double value) {
+  return std::ranges::upper_bound(ranges, value, {}, &Range::low);
+}
+
+tl::unexpected<Error> overlap_at(double value) {
+  return fail(Problem::bad_input,
+              "has more than one rule for {}; keep one, end a range below a value as in 10..<30, "
+              "or use * for all others",
+              std::isfinite(value) ? fmt::format("{}", value) : "the lowest values");
+}
+
+tl::unexpected<Error> malformed(std::string_view rule) {
+  return fail(Problem::bad_input,
+              "has the malformed rule '{}'; write FROM=TO with codes from {} to {}, as in "
+              "10=1,20..40=2,80=nodata,*=0",
+              rule, min_code, max_code);
+}
+
+}  // namespace
+
+Result<> Reclass::add(std::string_view from, Code to) {
+  if (from == "*") {
+    if (others.value_or(to) != to) return fail(Problem::bad_input, "has * twice; keep one");
+    others = to;
+    return {};
+  }
+  if (const auto code = parse_code(from)) {
+    const auto next = range_after(ranges, *code);
+    const bool is_in_range = next != ranges.begin() && std::prev(next)->holds(*code);
+    if (is_in_range || singles.emplace(*code, to).first->second != to) return overlap_at(*code);
+    return {};
+  }
+  const auto range = parse_range(from, to);
+  if (!range) return malformed(from);
+  const auto next = range_after(ranges, range->low);
+  if (next != ranges.begin() && std::prev(next)->holds(range->low)) return overlap_at(range->low);
+  if (next != ranges.end() && range->holds(next->low)) return overlap_at(next->low);
+  const auto single = singles.lower_bound(
+      static_cast<Code>(std::clamp<double>(std::ceil(range->low), min_code, no_data)));
+  if (single != singles.end() && range->holds(single->first)) return overlap_at(single->first);
+  ranges.insert(next, *range);
+  return {};
+}
+
+std::optional<Code> Reclass::target_of(double value) const {
+  const auto next = range_after(ranges, value);
+  if (next != ranges.begin() && std::prev(next)->holds(value)) return std::prev(next)->to;
+  if (value >= min_code && value <= max_code && static_cast<Code>(value) == value) {
+    if (const auto rule = singles.find(static_cast<Code>(value)); rule != singles.end()) {
+      return rule->second;
+    }
+  }
+  return others;
+}
+
+std::set<Code> Reclass::merged_into() const {
+  std::set<Code> targets;
+  for (const auto& [from, to] : singles) {
+    if (from != to) targets.insert(to);
+  }
+  for (const Range& range : ranges) targets.insert(range.to);
+  if (others) targets.insert(*others);
+  return targets;
+}
+
+Reclass Reclass::with_float_ends() const {
+  const auto round = [](double& end) {
+    if (std::abs(end) <= std::numeric_limits<float>::max()) end = static_cast<float>(end);
+  };
+  Reclass rounded = *this;
+  for (Range& range : rounded.ranges) {
+    round(range.low);
+    round(range.high);
+  }
+  return rounded;
+}
 
 std::optional<Code> parse_code(std::string_view text) {
   const auto code = parse_number<Code>(text);
@@ -13,18 +117,9 @@ Result<Reclass> parse_reclass(std::string_view text) {
   Reclass reclass;
   for (const std::string_view rule : split(text, ',')) {
     const auto sides = split(rule, '=');
-    const auto from = parse_code(sides.front());
     const auto to = sides.back() == "nodata" ? no_data : parse_code(sides.back());
-    if (sides.size() != 2 || !from || !to) {
-      return fail(Problem::bad_input,
-                  "The reclass rule '{}' is malformed; write FROM=TO with codes from {} to {}, as "
-                  "in 10=1,20=1,80=nodata.",
-                  rule, min_code, max_code);
-    }
-    if (reclass.emplace(*from, *to).first->second != *to) {
-      return fail(Problem::bad_input, "The reclass sends class {} to two places; keep one rule.",
-                  *from);
-    }
+    if (sides.size() != 2 || !to) return malformed(rule);
+    TRY(reclass.add(sides.front(), *to));
   }
   return reclass;
 }

@@ -1,24 +1,66 @@
 // A regrouping of classes. It applies once: with 1=2 and 2=3, class 1 becomes 2 and not 3.
+//
+//     10=1        one class            20..40=2    a range, with both its ends
+//     80=nodata   left out             0.2..<0.5=3 a range without its upper end
+//     *=0         all other classes    30..=1      either end may be open
+//
+// Without a rule for all others, a class that no rule names stays as it is. No-data always does.
 #pragma once
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "grid/cells.h"
 
 namespace patchcensus {
 
-// From a code to a code or no_data. Codes that it does not name stay as they are.
-using Reclass = std::map<Code, Code>;
+class Reclass {
+ public:
+  struct Range {
+    double low = 0;
+    double high = 0;
+    bool excludes_high = false;
+    Code to = 0;
+
+    [[nodiscard]] bool holds(double value) const {
+      return value >= low && (value < high || (value == high && !excludes_high));
+    }
+  };
+
+  Reclass() = default;
+  Reclass(std::initializer_list<std::pair<const Code, Code>> rules) : singles(rules) {}
+
+  // `from` is the left side of a rule. It is refused if it overlaps another, and the error's
+  // message then continues the sentence "The reclass ...".
+  [[nodiscard]] Result<> add(std::string_view from, Code to);
+
+  // Nothing if no rule covers the value.
+  [[nodiscard]] std::optional<Code> target_of(double value) const;
+
+  [[nodiscard]] bool empty() const { return singles.empty() && !covers_fractions(); }
+  [[nodiscard]] bool covers_fractions() const { return !ranges.empty() || others; }
+
+  // The classes that other classes may become.
+  [[nodiscard]] std::set<Code> merged_into() const;
+
+  // For cells of 32-bit floats. The float that is written 0.7 is a little less than the double.
+  [[nodiscard]] Reclass with_float_ends() const;
+
+  // Each leads to a code or to no_data.
+  std::map<Code, Code> singles;
+  std::vector<Range> ranges;  // Ascending.
+  std::optional<Code> others;
+};
 
 [[nodiscard]] inline Code reclassed(const Reclass& reclass, Code code) {
-  const auto rule = reclass.find(code);
-  return rule == reclass.end() ? code : rule->second;
+  return code == no_data || reclass.empty() ? code : reclass.target_of(code).value_or(code);
 }
 
-// Reads "10=1,20=1,80=nodata".
+// Reads "10=1,20..40=2,80=nodata". An error's message is as that of Reclass::add.
 [[nodiscard]] Result<Reclass> parse_reclass(std::string_view text);
 
 // Reads a whole number between min_code and max_code.

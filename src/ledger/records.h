@@ -79,6 +79,7 @@ struct MapRecord {
   Shape shape;
   CellSize cell;
   Geotransform transform{0, 1, 0, 0, 0, 1};
+  LonLatGrid lon_lat;  // If its cells vary by row.
   uint64_t size_bytes = 0;
   int64_t imported_ms = 0;
 

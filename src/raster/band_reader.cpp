@@ -44,6 +44,10 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   reader.dataset_ = with_known_row_order(std::move(reader.dataset_));
   if (!reader.dataset_) return unreadable(name, trap);
   TRY_ASSIGN(reader.band_, choose_band(reader.dataset(), options.band, name));
+  if (reader.has_wide_values() && options.reclass.covers_fractions()) {
+    const bool has_floats = GDAL(GDALGetRasterDataType)(reader.band_) == GDT_Float32;
+    reader.reclass_ = has_floats ? options.reclass.with_float_ends() : options.reclass;
+  }
   reader.signed_ = is_signed(reader.band_);
   reader.is_nodata_stated_ = options.nodata.has_value();
   reader.checks_sizes_ = !options.says_what_zero_is() && nodata_of(reader.band_) != 0;
@@ -52,6 +56,10 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   reader.nodata_ = nodata_values(reader.band_, options);
   if (trap.sprung()) return unreadable(name, trap);
   return reader;
+}
+
+bool BandReader::has_wide_values() const {
+  return value_bytes_of(band_) > 1;
 }
 
 NoDataRule BandReader::no_data_rule() const {
@@ -134,7 +142,9 @@ Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const
   const auto number = static_cast<double>(value);
   std::string advice = "renumber the classes.";
   if (number >= min_code && number <= max_code) {
-    advice = "classify the map, or if it was resampled, do that again by nearest neighbour.";
+    advice =
+        "classify the map with ranges that cover every value, as in --reclass '30..=1,*=0', or if "
+        "it was resampled, do that again by nearest neighbour.";
   } else if (const auto declared = nodata_of(band_); !declared || std::isnan(*declared)) {
     // A band has one no-data value. Declaring a second would turn the first into a class.
     advice = "if that value means no-data, declare it with: " +
@@ -144,8 +154,9 @@ Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const
 }
 
 // Byte 0 is no-data, and the others go to the codes in the order in which they are met.
-template <class Value>
+template <class Value, bool Reclasses>
 Result<> BandReader::encode_as(Cells& cells) const {
+  if (!Reclasses && !reclass_.empty()) return encode_as<Value, true>(cells);
   const auto* values = reinterpret_cast<const Value*>(stored_values.data());
   const uint8_t* valid = validity.empty() ? nullptr : validity.data();
   // Only a value that is new to the palette, or no class at all, is looked up among those that
@@ -160,16 +171,24 @@ Result<> BandReader::encode_as(Cells& cells) const {
   cells.palette.fill(no_data);
   uint8_t* out = cells.data();
   for (size_t i = 0, count = cells.rect().cell_count(); i < count; ++i) {
-    const auto value = static_cast<Number<Value>>(+values[i]);
+    auto value = static_cast<Number<Value>>(+values[i]);
     if (value == nodata || std::isnan(value) || (valid != nullptr && valid[i] == 0)) {
       out[i] = 0;
       continue;
+    }
+    if constexpr (Reclasses) {
+      const auto to = means_no_data(value) ? no_data : reclass_.target_of(value);
+      if (to == no_data) {
+        out[i] = 0;
+        continue;
+      }
+      if (to) value = *to;
     }
     const bool is_code =
         value >= min_code && value <= max_code && static_cast<Code>(value) == value;
     uint8_t byte = is_code ? byte_of_code[static_cast<Code>(value) - min_code] : 0;
     if (byte == 0) [[unlikely]] {
-      if (means_no_data(value)) {
+      if (!Reclasses && means_no_data(value)) {
         nodata = value;
         out[i] = 0;
         continue;
@@ -177,8 +196,8 @@ Result<> BandReader::encode_as(Cells& cells) const {
       if (!is_code) return fail(not_a_class(+values[i], cells.rect(), i));
       if (classes == max_classes) {
         return fail(Problem::bad_input,
-                    "{} holds more than {} classes; check that it is a classified map, and group "
-                    "its values into fewer classes first.",
+                    "{} holds more than {} classes; check that it is a classified map, or group "
+                    "its values with ranges, as in --reclass '30..=1,*=0'.",
                     name_, max_classes);
       }
       byte = byte_of_code[static_cast<Code>(value) - min_code] = ++classes;

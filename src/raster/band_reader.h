@@ -21,6 +21,7 @@ class BandReader {
   [[nodiscard]] GDALDatasetH dataset() const { return dataset_.get(); }
   [[nodiscard]] GDALRasterBandH band() const { return band_; }
   [[nodiscard]] bool masked() const { return mask_ != nullptr; }
+  [[nodiscard]] bool has_wide_values() const;
   [[nodiscard]] NoDataRule no_data_rule() const;
 
   // The view's gaps become no-data. A raster that is no mosaic has neither gaps nor members.
@@ -30,7 +31,7 @@ class BandReader {
   [[nodiscard]] Error blame(const MosaicView& view, const ErrorTrap& trap) const;
   [[nodiscard]] bool read_validity(const Rect& rect, std::span<const Rect> gaps);
   [[nodiscard]] Result<> encode(Cells& cells) const;
-  template <class Value>
+  template <class Value, bool Reclasses = false>
   [[nodiscard]] Result<> encode_as(Cells& cells) const;
   template <class Value>
   [[nodiscard]] Error not_a_class(Value value, const Rect& rect, size_t index) const;
@@ -44,6 +45,7 @@ class BandReader {
   bool is_nodata_stated_ = false;
   bool checks_sizes_ = false;
   std::vector<double> nodata_;
+  Reclass reclass_;  // Empty unless it is applied here.
   MemberReader members_;
 };
 

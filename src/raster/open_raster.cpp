@@ -36,6 +36,7 @@ class Raster final : public CellSource {
     is_transposed_ = found.is_transposed;
     if (is_transposed_) std::swap(info_.shape.cols, info_.shape.rows);
     info_.nodata = reader.no_data_rule();
+    info_.has_wide_values = reader.has_wide_values();
     info_.legend = read_legend(reader.band());
     warn_of_ignored_properties(reader.band(), options_, info_.warnings);
     parallel_ = allows_parallel_reading(reader.dataset());

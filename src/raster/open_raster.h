@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 
+#include "grid/reclass.h"
 #include "grid/source.h"
 #include "store/store.h"
 
@@ -24,6 +25,11 @@ struct RasterOptions {
   // Takes the place of the file's no-data values. `no_data` itself, which is no class, stands for
   // "none": every cell of the file that is not NaN then counts, whatever its mask says.
   std::optional<double> nodata;
+
+  // A band of more than a byte may hold fractions, or more values than a map may have classes. So
+  // if this has ranges or a rule for all others, it is applied to such a band's values as they are
+  // read.
+  Reclass reclass;
 
   // The path is an http(s)://, s3:// or file:// URL that someone else chose. It is read only as a
   // GeoTIFF, with those side files that are safe, and through no redirect or symbolic link.

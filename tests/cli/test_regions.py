@@ -260,7 +260,6 @@ def test_mistaken_options_are_refused(cli):
         (("--regions", "metres.geojson"), "longitude and latitude"),
         (("--regions", "r.gpkg", "--grid", 5), "either"),
         (("--region-field", "district"), "--regions"),
-        (("--grid", "100m"), "multiple"),
         (("--grid", "0"), "grid must be"),
         (("--grid", 1), "360000 squares"),
         (("--grid", 2, "--metrics", "all"), "too large a result"),

@@ -152,7 +152,7 @@ def test_mistakes_are_refused_at_submission(cluster):
         ({"regions": {"type": "Polygon"}}, "FeatureCollection"),
         ({"regions": 7}, "GeoJSON"),
         ({"region_field": "name"}, '"regions"'),
-        ({"grid": "15m"}, "multiple"),
+        ({"grid": "15 miles"}, "5km"),
     ]:
         assert words in problem(post(cluster, **job), 400)
     nested = '{"regions":' + "[" * 100_000 + "]" * 100_000 + "}"

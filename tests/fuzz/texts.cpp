@@ -26,6 +26,8 @@ void run_job_request(std::string_view input) {
 Seeds job_request_seeds() {
   return {R"({"connectivity": 4, "reclass": {"10": 1, "80": null}, "window": [1, 2, 3, 4]})",
           R"({"metrics": ["np", "area_md", "cwed"], "contrast": {"10:20": 0.5}, "max_classes": 9})",
+          R"({"reclass": {"0.5..<9": 1, "9..": 2, "*": null}, "legend": {"1": {"name": "a"}}})",
+          R"({"group": {"a": [1, "3..4"], "b": "*"}, "bbox": [0, 0, 9, 9], "grid": "9m"})",
           R"({"edge_depth": 2, "labels": "id"})",
           R"({"patches": true, "min_area": 0.1, "min_cells": 2, "patch_classes": [10], "tile": 3,
               "count_boundary": true})"};

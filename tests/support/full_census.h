@@ -54,14 +54,14 @@ inline const std::vector<Code> awkward_codes{0, 1, 2, 255, 256, min_code, max_co
 // What random_job chose, for the message of a test that fails.
 inline std::string text_of(const Job& job) {
   return fmt::format("{}-way, reclass {}, window {}", static_cast<int>(job.connectivity),
-                     Json(job.reclass).dump(), to_string(job.window.value_or(Rect{})));
+                     Json(job.reclass.singles).dump(), to_string(job.window.value_or(Rect{})));
 }
 
 inline Job random_job(const Shape& map, std::mt19937_64& dice) {
   const auto below = [&](int64_t limit) { return static_cast<int64_t>(dice() % limit); };
   Job job{.connectivity = below(2) == 0 ? Connectivity::four : Connectivity::eight};
   for (int64_t rules = below(5); rules > 0; --rules) {
-    job.reclass[awkward_codes[below(7)]] = awkward_codes[below(8)];
+    job.reclass.singles[awkward_codes[below(7)]] = awkward_codes[below(8)];
   }
   if (below(2) == 0) {
     const int64_t col = below(map.cols);

@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include "analyses/regions/region_attachments.h"
+#include "census/fit_to_map.h"
 #include "census/region_job.h"
 #include "control/maps.h"
 #include "control/region_sets.h"
@@ -63,15 +64,16 @@ Result<RegionLayer> layer_for(Store& store, const Placing& placing) {
 Result<Placed> place_and_store(Store& store, const Placing& placing, const std::string& upload_id) {
   TRY_ASSIGN(const auto packed, PackedMap::open(borrowed(store), placing.map.folder));
   const MapInfo& map = packed->info();
-  TRY(check_job(placing.job, map));
+  Job job = placing.job;
+  TRY(fit_to_map(job, map));
+  TRY(check_job(job, map));
   TRY_ASSIGN(RegionLayer layer, layer_for(store, placing));
   const double for_size = seconds_per_vertex * static_cast<double>(count_vertices(layer.regions));
   TRY(check_polygons(layer.regions, TimeLimit(checking_seconds + for_size)));
   TRY_ASSIGN(auto regions, reproject(std::move(layer), map, TimeLimit(placing_seconds + for_size)));
-  TRY_ASSIGN(RegionSet set,
-             RegionSet::place(std::move(regions), map, placing.job.frame(map).bounds));
-  TRY(check_regions(set, placing.job, map));
-  TRY(check_largest_result(set, placing.job, packed->manifest().classes));
+  TRY_ASSIGN(RegionSet set, RegionSet::place(std::move(regions), map, job.frame(map).bounds));
+  TRY(check_regions(set, job, map));
+  TRY(check_largest_result(set, job, packed->manifest().classes));
   const std::string bytes = encode(set);
   const std::string key = region_set_key(upload_folder(upload_id), seal_of(bytes));
   TRY(store.put(key, bytes));

@@ -135,16 +135,17 @@ Result<JobOnMaps> job_on_maps(const LiveRecords& live, Json request) {
 Result<Proposal> propose_census(const Context& context, Json request,
                                 const Result<StoredRegions>& regions) {
   TRY(regions);
-  TRY_ASSIGN(const JobOnMaps asked, job_on_maps(context.live(), std::move(request)));
-  const Job& job = asked.job;
+  TRY_ASSIGN(JobOnMaps asked, job_on_maps(context.live(), std::move(request)));
+  Job& job = asked.job;
   Proposal proposal;
   std::vector<MapInfo> maps;
   for (const auto& [record, revision, created] : asked.maps) {
     maps.push_back({record.shape, record.cell, record.transform});
+    if (record.cell.varies_by_row()) maps.back().lay_on(record.lon_lat);
     proposal.job.maps.push_back({record.name, record.version, record.folder});
     proposal.transaction.conditions.push_back({keys::maps + record.name, revision});
   }
-  TRY_ASSIGN(const Cost cost, check_job_on(job, maps));
+  TRY_ASSIGN(const Cost cost, fit_job(job, maps));
   const MapInfo& map = maps.front();
   const Rect bounds = job.frame(map).bounds;
   const uint64_t cells = regions->key.empty() ? bounds.cell_count() : regions->covered_cells;

@@ -207,6 +207,7 @@ MapRecord Attempt::imported_map(const Manifest& manifest) const {
           .shape = manifest.info.shape,
           .cell = manifest.info.cell,
           .transform = manifest.info.transform,
+          .lon_lat = manifest.info.ground ? manifest.info.ground->grid() : LonLatGrid(),
           .size_bytes = manifest.size_bytes(),
           .imported_ms = context_.surroundings.wall_clock_ms()};
 }

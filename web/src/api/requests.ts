@@ -5,10 +5,16 @@ export interface CensusRequest {
   kind?: "census";
   /** With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8. */
   connectivity?: 4 | 8;
-  /** Regroups the classes, once: 10=1,20=1,80=nodata. Other classes stay as they are. */
+  /** Regroups the classes, once: 10=1,20..40=2,80=nodata. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
   reclass?: Reclass;
+  /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
+  group?: { name: string; classes: (number | string)[] }[];
+  /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas. */
+  legend?: string | Record<string, { name?: string; colour?: string }>;
   /** Treats this rectangle of cells as the whole landscape: column, row, columns, rows. */
   window?: Rect;
+  /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
+  bbox?: [number, number, number, number];
   /** Polygons. Those with the same name are one region, which is a landscape of its own. */
   regions?: RegionFile | string;
   /** The field that names a region; by default "name". */
@@ -25,8 +31,8 @@ export interface CensusRequest {
   contrast?: Record<string, number>;
   /** The number of possible classes, for rpr. */
   max_classes?: number;
-  /** Also reports core areas, which lie this many cells inside patches. Naming a core metric implies 1. */
-  edge_depth?: number;
+  /** Also reports core areas, which lie this far inside patches: up to 100 cells, or a length such as 100m. Naming a core metric implies 1. */
+  edge_depth?: number | string;
   /** Whose definition holds where the two programs differ; by default FRAGSTATS's. */
   convention?: "fragstats" | "landscapemetrics";
   /** Labels the cells in tiles of at most this side. It never changes the answer. */

@@ -1,0 +1,176 @@
+#include "census/class_options.h"
+
+#include <fmt/ranges.h>
+
+#include "base/json_number.h"
+#include "base/text.h"
+#include "census/option_types.h"
+#include "grid/known_legends.h"
+#include "raster/legend_file.h"
+
+namespace patchcensus {
+namespace {
+
+// A result repeats the names for every region.
+constexpr size_t max_name_bytes = 200;
+
+template <class T>
+Result<> success_of(const Result<T>& result) {
+  return result ? Result<>() : fail(result.error());
+}
+
+bool is_name(const Json& value) {
+  return value.is_string() && value.get_ref<const std::string&>().size() <= max_name_bytes;
+}
+
+Result<Reclass> read_reclass(const Json& value) {
+  if (value.is_string()) return parse_reclass(value.get<std::string>());
+  const auto is_target = [](const Json& to) {
+    return to.is_null() || is_whole(to, min_code, max_code);
+  };
+  TRY(must_be(value.is_object() && std::all_of(value.begin(), value.end(), is_target),
+              R"(an object from classes to codes or null, such as {"10": 1, "20..40": null})"));
+  Reclass reclass;
+  for (const auto& [from, to] : value.items()) {
+    TRY(reclass.add(from, to.is_null() ? no_data : to.get<Code>()));
+  }
+  return reclass;
+}
+
+// `members` is a class, a text such as "10,20..40", or a list of those.
+Result<> add_group(const Json& name, const Json& members, Groups& groups) {
+  TRY(must_be(is_name(name) && name != "" && !members.empty() && groups.names.size() < max_classes,
+              "names that each have some classes, as in forest=10,95"));
+  if (std::ranges::count(groups.names, name.get<std::string>()) > 0) {
+    return fail(Problem::bad_input, "has the name '{}' twice; list its classes together",
+                name.get<std::string>());
+  }
+  groups.names.push_back(name);
+  for (const Json& member : members.is_array() ? members : Json::array({members})) {
+    const std::string text = member.is_string() ? member.get<std::string>() : member.dump();
+    for (const std::string_view from : split(text, ',')) {
+      TRY(groups.reclass.add(from, static_cast<Code>(groups.names.size())));
+    }
+  }
+  return {};
+}
+
+Result<Groups> read_groups(const Json& value) {
+  TRY(must_be(value.is_structured() && !value.empty(),
+              R"(an object from names to classes, such as {"forest": [10, 95], "other": "*"})"));
+  Groups groups;
+  for (const auto& [key, entry] : value.items()) {
+    if (value.is_object()) {
+      TRY(add_group(key, entry, groups));
+    } else {
+      TRY(must_be(entry.is_object(), R"(a list of objects with a "name" and "classes")"));
+      TRY(add_group(entry.value("name", Json()), entry.value("classes", Json()), groups));
+    }
+  }
+  if (!groups.reclass.others) groups.reclass.others = no_data;
+  return groups;
+}
+
+Json group_in(std::string_view text) {
+  const size_t sign = text.rfind('=');
+  const Json members = sign == text.npos ? Json() : Json(text.substr(sign + 1));
+  return Json::array({{{"name", text.substr(0, sign)}, {"classes", members}}});
+}
+
+const KnownLegend* find_known(const Json& name) {
+  const auto found = std::ranges::find_if(
+      known_legends(), [&](const KnownLegend& known) { return name == known.name; });
+  return found == known_legends().end() ? nullptr : &*found;
+}
+
+std::string names_of_products() {
+  std::vector<std::string> names;
+  for (const KnownLegend& known : known_legends()) names.push_back(known.name);
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
+Result<Legend> read_legend_in(const Json& value) {
+  if (const KnownLegend* known = find_known(value)) return known->legend;
+  TRY(must_be(value.is_object(),
+              fmt::format(R"(one of {}, or an object such as {{"10": {{"name": "Forest"}}}})",
+                          names_of_products())));
+  Legend legend;
+  for (const auto& [key, style] : value.items()) {
+    const auto code = parse_code(key);
+    const Json name = style.is_object() ? style.value("name", Json("")) : style;
+    const Json colour = style.is_object() ? style.value("colour", Json("")) : Json("");
+    const auto plain = colour.is_string() ? parse_colour(colour.get<std::string>()) : std::nullopt;
+    if (!code || !is_name(name) || !plain) {
+      return fail(Problem::bad_input,
+                  "has a malformed entry for '{}'; give a class a name of up to {} bytes, and a "
+                  "colour such as #1f8d49",
+                  key, max_name_bytes);
+    }
+    legend[*code] = {name, *plain};
+  }
+  return legend;
+}
+
+Result<Json> legend_named(std::string_view text) {
+  if (find_known(text) || text.find_first_of("./") == text.npos) return Json(text);
+  return read_legend_file(std::string(text)).map(json_of);
+}
+
+}  // namespace
+
+OptionType reclass_rules() {
+  return {
+      "reclass",
+      "RULES",
+      {{"type", {"object", "string"}}, {"additionalProperties", {{"type", {"integer", "null"}}}}},
+      [](const Json& value) { return success_of(read_reclass(value)); },
+      [](std::string_view text) {
+        // As an object, which is what clients expect to find in a job's request.
+        if (!parse_reclass(text)) return Json(text);
+        Json rules = Json::object();
+        for (const auto rule : split(text, ',')) {
+          const auto to = parse_code(split(rule, '=').back());
+          rules[std::string(split(rule, '=').front())] = to ? Json(*to) : Json();
+        }
+        return rules;
+      }};
+}
+
+Reclass reclass_from(const Json& value) {
+  return read_reclass(value).value();
+}
+
+OptionType named_groups() {
+  return {.name = "groups",
+          .placeholder = "NAME=CLASSES",
+          .schema = {{"type", {"object", "array"}}},
+          .check = [](const Json& value) { return success_of(read_groups(value)); },
+          .from_text = group_in,
+          .repeats = true};
+}
+
+Groups groups_from(const Json& value) {
+  return read_groups(value).value();
+}
+
+OptionType legend_of_classes() {
+  return {"legend",
+          "NAME|FILE",
+          {{"type", {"string", "object"}}},
+          [](const Json& value) { return success_of(read_legend_in(value)); },
+          legend_named};
+}
+
+Legend legend_from(const Json& value) {
+  return read_legend_in(value).value();
+}
+
+Json json_of(const Legend& legend) {
+  Json json = Json::object();
+  for (const auto& [code, style] : legend) {
+    json[std::to_string(code)] = {{"name", style.name}, {"colour", style.colour}};
+  }
+  return json;
+}
+
+}  // namespace patchcensus

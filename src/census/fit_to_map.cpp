@@ -1,0 +1,94 @@
+#include "census/fit_to_map.h"
+
+#include <cmath>
+
+#include "label/cores.h"
+
+namespace patchcensus {
+namespace {
+
+// The first and the end of the cells whose centres lie between two coordinates, or on one.
+std::pair<int64_t, int64_t> span_of(double a, double b, double origin, double step, int64_t cells) {
+  constexpr double tolerance_cells = 1e-6;
+  const auto within = [&](double cell) {
+    return static_cast<int64_t>(std::clamp(cell, 0.0, static_cast<double>(cells)));
+  };
+  const auto [low, high] = std::minmax({(a - origin) / step, (b - origin) / step});
+  return {within(std::ceil(low - 0.5 - tolerance_cells)),
+          within(std::floor(high + 0.5 + tolerance_cells))};
+}
+
+Result<Rect> window_of(const std::array<double, 4>& box, const MapInfo& map) {
+  const Geotransform& t = map.transform;
+  if (t[2] != 0 || t[4] != 0 || !std::isnormal(t[1]) || !std::isnormal(t[5]) ||
+      !std::isfinite(t[0] + t[3])) {
+    return fail(Problem::bad_input,
+                "This map's rows do not run along its x axis, so a bbox is no rectangle of its "
+                "cells; use --window or --regions.");
+  }
+  const auto [col, end_col] = span_of(box[0], box[2], t[0], t[1], map.shape.cols);
+  const auto [row, end_row] = span_of(box[1], box[3], t[3], t[5], map.shape.rows);
+  if (col < end_col && row < end_row) return Rect{col, row, end_col - col, end_row - row};
+  const auto [x, y] =
+      transformed(t, static_cast<double>(map.shape.cols), static_cast<double>(map.shape.rows));
+  return fail(Problem::bad_input,
+              "The bbox holds no cell of the map; give it in the map's own coordinates, within "
+              "{:.10g},{:.10g},{:.10g},{:.10g}.",
+              std::min(t[0], x), std::min(t[3], y), std::max(t[0], x), std::max(t[3], y));
+}
+
+// The width and the height of a cell in metres. Requires: the map gives metres.
+std::pair<double, double> cell_in_the_middle(const Rect& window, const MapInfo& map) {
+  if (!map.ground) return {map.cell.width_m, map.cell.height_m};
+  const int64_t row = std::clamp<int64_t>(window.row + window.rows / 2, 0, map.shape.rows - 1);
+  const GroundUnits& units = map.ground->units();
+  const double height = static_cast<double>(map.ground->height(row)) * units.length_m;
+  return {static_cast<double>(map.ground->area(row)) * units.area_m2 / height, height};
+}
+
+}  // namespace
+
+Result<int64_t> cells_along(const Distance& length, std::string_view what, Job& job,
+                            const MapInfo& map) {
+  if (length.cells > 0) return length.cells;
+  if (!map.cell.gives_metres()) {
+    return fail(Problem::bad_input,
+                "This map's cells cannot be measured in metres; give the {} in cells.", what);
+  }
+  const auto [width, height] = cell_in_the_middle(job.window.value_or(map.rect()), map);
+  const double cells =
+      std::clamp<double>(std::round(length.metres / std::sqrt(width * height)), 1, max_side_cells);
+  const auto is_as_asked = [&](double side) {
+    return std::abs(cells * side - length.metres) < 1e-4 * length.metres;
+  };
+  if (!is_as_asked(width) || !is_as_asked(height)) {
+    const bool is_square = std::abs(width - height) < 1e-4 * width;
+    job.warnings.push_back(fmt::format(
+        "The {} of {} m came to {} {}, which is {:.5g} m{}{}.", what, length.metres, cells,
+        cells == 1 ? "cell" : "cells", cells * width,
+        is_square ? "" : fmt::format(" along a row and {:.5g} m along a column", cells * height),
+        map.ground ? ", in the middle of the landscape" : ""));
+  }
+  return static_cast<int64_t>(cells);
+}
+
+Result<> fit_to_map(Job& job, const MapInfo& map) {
+  if (const Option& bbox = census_option("bbox"); job.has(bbox)) {
+    TRY_ASSIGN(job.window, window_of(job.get<std::array<double, 4>>(bbox), map));
+  }
+  if (const Option& depth = census_option("edge_depth"); job.has(depth)) {
+    TRY_ASSIGN(job.edge_depth, cells_along(distance_from(job.get(depth)), "edge depth", job, map));
+  }
+  if (job.edge_depth > max_edge_depth) {
+    return fail(Problem::bad_input,
+                "The edge depth comes to {} cells, and may be {} at most; choose a smaller one.",
+                job.edge_depth, max_edge_depth);
+  }
+  if (job.grid) {
+    TRY_ASSIGN(const int64_t side, cells_along(*job.grid, "grid", job, map));
+    job.grid = Distance{.cells = side};
+  }
+  return {};
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,44 @@
+#include "cli/reclassed_source.h"
+
+namespace patchcensus {
+namespace {
+
+class ReclassedSource final : public CellSource {
+ public:
+  ReclassedSource(std::shared_ptr<const CellSource> source, Reclass reclass, Legend legend)
+      : source_(std::move(source)), reclass_(std::move(reclass)), info_(source_->info()) {
+    info_.legend = std::move(legend);
+  }
+
+  [[nodiscard]] const MapInfo& info() const override { return info_; }
+  [[nodiscard]] Shape chunk_shape() const override { return source_->chunk_shape(); }
+  [[nodiscard]] bool is_gap(const Rect& rect) const override { return source_->is_gap(rect); }
+  [[nodiscard]] Result<> check_unchanged() const override { return source_->check_unchanged(); }
+
+  [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
+    TRY(source_->read(rect, cells));
+    for (Code& code : cells.palette) code = reclassed(reclass_, code);
+    return {};
+  }
+
+  [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override {
+    const auto code = source_->uniform_code(rect);
+    return code ? std::optional(reclassed(reclass_, *code)) : std::nullopt;
+  }
+
+ private:
+  std::shared_ptr<const CellSource> source_;
+  Reclass reclass_;
+  MapInfo info_;
+};
+
+}  // namespace
+
+std::shared_ptr<const CellSource> reclassed_source(std::shared_ptr<const CellSource> source,
+                                                   const Reclass& reclass, Legend legend) {
+  Reclass remaining = was_read_with(reclass, *source) ? Reclass() : reclass;
+  return std::make_shared<ReclassedSource>(std::move(source), std::move(remaining),
+                                           std::move(legend));
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,218 @@
+#include "grid/known_legends.h"
+
+namespace patchcensus {
+namespace {
+
+Legend worldcover() {
+  return {
+      {10, {"Tree cover", "#006400"}},         {20, {"Shrubland", "#ffbb22"}},
+      {30, {"Grassland", "#ffff4c"}},          {40, {"Cropland", "#f096ff"}},
+      {50, {"Built-up", "#fa0000"}},           {60, {"Bare or sparse vegetation", "#b4b4b4"}},
+      {70, {"Snow and ice", "#f0f0f0"}},       {80, {"Permanent water bodies", "#0064c8"}},
+      {90, {"Herbaceous wetland", "#0096a0"}}, {95, {"Mangroves", "#00cf75"}},
+      {100, {"Moss and lichen", "#fae6a0"}},
+  };
+}
+
+Legend nlcd() {
+  return {
+      {11, {"Open water", "#466b9f"}},
+      {12, {"Perennial ice and snow", "#d1def8"}},
+      {21, {"Developed, open space", "#dec5c5"}},
+      {22, {"Developed, low intensity", "#d99282"}},
+      {23, {"Developed, medium intensity", "#eb0000"}},
+      {24, {"Developed, high intensity", "#ab0000"}},
+      {31, {"Barren land", "#b3ac9f"}},
+      {41, {"Deciduous forest", "#68ab5f"}},
+      {42, {"Evergreen forest", "#1c5f2c"}},
+      {43, {"Mixed forest", "#b5c58f"}},
+      {51, {"Dwarf scrub", "#af963c"}},
+      {52, {"Shrub and scrub", "#ccb879"}},
+      {71, {"Grassland and herbaceous", "#dfdfc2"}},
+      {72, {"Sedge and herbaceous", "#d1d182"}},
+      {73, {"Lichens", "#a3cc51"}},
+      {74, {"Moss", "#82ba9e"}},
+      {81, {"Pasture and hay", "#dcd939"}},
+      {82, {"Cultivated crops", "#ab6c28"}},
+      {90, {"Woody wetlands", "#b8d9eb"}},
+      {95, {"Emergent herbaceous wetlands", "#6c9fb8"}},
+  };
+}
+
+Legend corine() {
+  return {
+      {111, {"Continuous urban fabric", "#e6004d"}},
+      {112, {"Discontinuous urban fabric", "#ff0000"}},
+      {121, {"Industrial or commercial units", "#cc4df2"}},
+      {122, {"Road and rail networks", "#cc0000"}},
+      {123, {"Port areas", "#e6cccc"}},
+      {124, {"Airports", "#e6cce6"}},
+      {131, {"Mineral extraction sites", "#a600cc"}},
+      {132, {"Dump sites", "#a64d00"}},
+      {133, {"Construction sites", "#ff4dff"}},
+      {141, {"Green urban areas", "#ffa6ff"}},
+      {142, {"Sport and leisure facilities", "#ffe6ff"}},
+      {211, {"Non-irrigated arable land", "#ffffa8"}},
+      {212, {"Permanently irrigated land", "#ffff00"}},
+      {213, {"Rice fields", "#e6e600"}},
+      {221, {"Vineyards", "#e68000"}},
+      {222, {"Fruit trees and berry plantations", "#f2a64d"}},
+      {223, {"Olive groves", "#e6a600"}},
+      {231, {"Pastures", "#e6e64d"}},
+      {241, {"Annual crops with permanent crops", "#ffe6a6"}},
+      {242, {"Complex cultivation patterns", "#ffe64d"}},
+      {243, {"Agriculture with natural vegetation", "#e6cc4d"}},
+      {244, {"Agro-forestry areas", "#f2cca6"}},
+      {311, {"Broad-leaved forest", "#80ff00"}},
+      {312, {"Coniferous forest", "#00a600"}},
+      {313, {"Mixed forest", "#4dff00"}},
+      {321, {"Natural grasslands", "#ccf24d"}},
+      {322, {"Moors and heathland", "#a6ff80"}},
+      {323, {"Sclerophyllous vegetation", "#a6e64d"}},
+      {324, {"Transitional woodland-shrub", "#a6f200"}},
+      {331, {"Beaches, dunes and sands", "#e6e6e6"}},
+      {332, {"Bare rocks", "#cccccc"}},
+      {333, {"Sparsely vegetated areas", "#ccffcc"}},
+      {334, {"Burnt areas", "#000000"}},
+      {335, {"Glaciers and perpetual snow", "#a6e6cc"}},
+      {411, {"Inland marshes", "#a6a6ff"}},
+      {412, {"Peat bogs", "#4d4dff"}},
+      {421, {"Salt marshes", "#ccccff"}},
+      {422, {"Salines", "#e6e6ff"}},
+      {423, {"Intertidal flats", "#a6a6e6"}},
+      {511, {"Water courses", "#00ccf2"}},
+      {512, {"Water bodies", "#80f2e6"}},
+      {521, {"Coastal lagoons", "#00ffa6"}},
+      {522, {"Estuaries", "#a6ffe6"}},
+      {523, {"Sea and ocean", "#e6f2ff"}},
+  };
+}
+
+Legend cci() {
+  return {
+      {10, {"Cropland, rainfed", "#ffff64"}},
+      {11, {"Cropland, rainfed, herbaceous", "#ffff64"}},
+      {12, {"Cropland, rainfed, trees or shrubs", "#ffff00"}},
+      {20, {"Cropland, irrigated or post-flooding", "#aaf0f0"}},
+      {30, {"Mosaic, mostly cropland", "#dcf064"}},
+      {40, {"Mosaic, mostly natural vegetation", "#c8c864"}},
+      {50, {"Trees, broadleaved evergreen", "#006400"}},
+      {60, {"Trees, broadleaved deciduous", "#00a000"}},
+      {61, {"Trees, broadleaved deciduous, closed", "#00a000"}},
+      {62, {"Trees, broadleaved deciduous, open", "#aac800"}},
+      {70, {"Trees, needleleaved evergreen", "#003c00"}},
+      {71, {"Trees, needleleaved evergreen, closed", "#003c00"}},
+      {72, {"Trees, needleleaved evergreen, open", "#005000"}},
+      {80, {"Trees, needleleaved deciduous", "#285000"}},
+      {81, {"Trees, needleleaved deciduous, closed", "#285000"}},
+      {82, {"Trees, needleleaved deciduous, open", "#286400"}},
+      {90, {"Trees, mixed leaf type", "#788200"}},
+      {100, {"Mosaic, mostly trees and shrubs", "#8ca000"}},
+      {110, {"Mosaic, mostly herbaceous", "#be9600"}},
+      {120, {"Shrubland", "#966400"}},
+      {121, {"Shrubland, evergreen", "#784b00"}},
+      {122, {"Shrubland, deciduous", "#966400"}},
+      {130, {"Grassland", "#ffb432"}},
+      {140, {"Lichens and mosses", "#ffdcd2"}},
+      {150, {"Sparse vegetation", "#ffebaf"}},
+      {151, {"Sparse trees", "#ffc864"}},
+      {152, {"Sparse shrubs", "#ffd278"}},
+      {153, {"Sparse herbaceous cover", "#ffebaf"}},
+      {160, {"Trees, flooded by fresh or brackish water", "#00785a"}},
+      {170, {"Trees, flooded by saline water", "#009678"}},
+      {180, {"Shrubs or herbaceous cover, flooded", "#00dc82"}},
+      {190, {"Urban areas", "#c31400"}},
+      {200, {"Bare areas", "#fff5d7"}},
+      {201, {"Consolidated bare areas", "#dcdcdc"}},
+      {202, {"Unconsolidated bare areas", "#fff5d7"}},
+      {210, {"Water bodies", "#0046c8"}},
+      {220, {"Permanent snow and ice", "#ffffff"}},
+  };
+}
+
+Legend dynamicworld() {
+  return {
+      {0, {"Water", "#419bdf"}},        {1, {"Trees", "#397d49"}},
+      {2, {"Grass", "#88b053"}},        {3, {"Flooded vegetation", "#7a87c6"}},
+      {4, {"Crops", "#e49635"}},        {5, {"Shrub and scrub", "#dfc35a"}},
+      {6, {"Built area", "#c4281b"}},   {7, {"Bare ground", "#a59b8f"}},
+      {8, {"Snow and ice", "#b39fe1"}},
+  };
+}
+
+Legend mapbiomas() {
+  return {
+      {3, {"Forest formation", "#1f8d49"}},
+      {4, {"Savanna formation", "#7dc975"}},
+      {5, {"Mangrove", "#04381d"}},
+      {6, {"Floodable forest", "#007785"}},
+      {9, {"Forest plantation", "#7a5900"}},
+      {11, {"Wetland", "#519799"}},
+      {12, {"Grassland", "#d6bc74"}},
+      {13, {"Other non-forest formations", "#d89f5c"}},
+      {15, {"Pasture", "#edde8e"}},
+      {18, {"Agriculture", "#e974ed"}},
+      {19, {"Temporary crops", "#c27ba0"}},
+      {20, {"Sugar cane", "#db7093"}},
+      {21, {"Mosaic of uses", "#ffefc3"}},
+      {23, {"Beach, dune and sand spot", "#ffa07a"}},
+      {24, {"Urban area", "#d4271e"}},
+      {25, {"Other non-vegetated areas", "#db4d4f"}},
+      {27, {"Not observed", "#ffffff"}},
+      {29, {"Rocky outcrop", "#ffaa5f"}},
+      {30, {"Mining", "#9c0027"}},
+      {31, {"Aquaculture", "#091077"}},
+      {32, {"Hypersaline tidal flat", "#fc8114"}},
+      {33, {"River, lake and ocean", "#2532e4"}},
+      {35, {"Palm oil", "#9065d0"}},
+      {36, {"Perennial crops", "#d082de"}},
+      {39, {"Soybean", "#f5b3c8"}},
+      {40, {"Rice", "#c71585"}},
+      {41, {"Other temporary crops", "#f54ca9"}},
+      {46, {"Coffee", "#d68fe2"}},
+      {47, {"Citrus", "#9932cc"}},
+      {48, {"Other perennial crops", "#e6ccff"}},
+      {49, {"Wooded sandbank vegetation", "#02d659"}},
+      {50, {"Herbaceous sandbank vegetation", "#ad5100"}},
+      {62, {"Cotton", "#ff69b4"}},
+  };
+}
+
+// Many of CORINE's rasters number its classes from 1 to 44, in the same order.
+Legend corine_with_both_numberings() {
+  Legend both = corine();
+  Code number = 0;
+  for (const auto& [code, style] : corine()) both[++number] = style;
+  return both;
+}
+
+}  // namespace
+
+const std::vector<KnownLegend>& known_legends() {
+  static const std::vector<KnownLegend> all{
+      {"worldcover", "ESA WorldCover", worldcover()},
+      {"nlcd", "National Land Cover Database of the USA", nlcd()},
+      {"corine", "CORINE Land Cover", corine_with_both_numberings()},
+      {"cci", "ESA CCI and C3S Land Cover", cci()},
+      {"dynamicworld", "Dynamic World", dynamicworld()},
+      {"mapbiomas", "MapBiomas Brazil, collections 8 and 9", mapbiomas()},
+  };
+  return all;
+}
+
+// A few classes, or a short run such as 1 to 5, would fit by chance.
+std::vector<const KnownLegend*> legends_that_fit(const std::set<Code>& classes) {
+  if (classes.size() < 4 || *classes.rbegin() - *classes.begin() < 7) return {};
+  std::vector<const KnownLegend*> fitting;
+  for (const KnownLegend& known : known_legends()) {
+    const auto is_known = [&](Code code) { return known.legend.contains(code); };
+    if (classes.size() >= known.legend.size() / 8 && std::ranges::all_of(classes, is_known)) {
+      fitting.push_back(&known);
+    }
+  }
+  std::ranges::stable_sort(fitting, {},
+                           [](const KnownLegend* each) { return each->legend.size(); });
+  return fitting;
+}
+
+}  // namespace patchcensus
