@@ -1,4 +1,5 @@
 #include "node/control_node.h"
+#include "node/etcd_version.h"
 
 #include <malloc.h>
 #include <unistd.h>
@@ -45,7 +46,7 @@ DriverSettings driver_settings(const Config& config, size_t node) {
 Result<> run_control_node(const Config& config, const std::filesystem::path& local_dir) {
   TRY_ASSIGN(const size_t node, control_node_number(config));
   TRY(check_listening(config));
-  TRY(find_program(config.settings.etcd_program));
+  TRY(check_etcd_version(config.settings));
   TRY(find_program(config.settings.nats_program));
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
   raise_open_file_limit();

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -14,6 +15,7 @@
 #include <utility>
 
 #include "base/bundle.h"
+#include "store/files.h"
 
 namespace patchcensus {
 namespace {
@@ -32,6 +34,8 @@ std::vector<char*> pointers_to(std::vector<std::string>& texts) {
 void prepare_child(const char* log_file, std::optional<pid_t> die_with) {
   // Our handlers write to a pipe that the parent reads, so a signal here would stop the parent.
   for (int number = 1; number < NSIG; ++number) {
+    // For SIGABRT, glibc 2.41 takes a lock that another thread's fork may have held during ours.
+    if (number == SIGABRT) continue;
     if (std::signal(number, SIG_DFL) == SIG_IGN) std::signal(number, SIG_IGN);
   }
   sigset_t none;
@@ -131,6 +135,17 @@ void Child::stop() {
 
 bool Child::was_killed() const {
   return WIFSIGNALED(status_.value_or(0));
+}
+
+Result<std::string> output_of(Command command, std::chrono::milliseconds timeout) {
+  const int memory = memfd_create("output", MFD_CLOEXEC);
+  command.log_file = fmt::format("/proc/self/fd/{}", memory);
+  auto output = Child::start(command).and_then([&](Child child) {
+    if (!child.ends_within(timeout)) child.stop();
+    return read_file(command.log_file);
+  });
+  close(memory);
+  return output;
 }
 
 void raise_open_file_limit() {

@@ -16,8 +16,8 @@ namespace {
 // A job that is accepted must mean the same to a worker, and must run.
 void run_job_request(std::string_view input) {
   static const auto map = open_synthetic({"percolation", {12, 9}}).value();
-  const auto job = parse_body(input).and_then(read_job);
-  if (!job || !check_job(*job, map->info())) return;
+  auto job = parse_body(input).and_then(read_job);
+  if (!job || !fit_job(*job, std::span(&map->info(), 1))) return;
   const std::string text = job->request.dump();
   CHECK(read_job(Json::parse(text)).value().request.dump() == text, "{} changes", text);
   (void)report(run_census(*map, *job, 1).value(), *job, map->info()).dump();

@@ -14,7 +14,7 @@ namespace {
 constexpr int open_flags = O_PATH | O_CLOEXEC;
 
 Result<mode_t> mode_of(int descriptor) {
-  struct stat facts {};
+  struct stat facts{};
   if (fstat(descriptor, &facts) != 0) return local_error(errno);
   return facts.st_mode;
 }
