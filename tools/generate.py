@@ -190,6 +190,7 @@ def r_manual(analyses, _):
 \description{{Every function that takes a census takes these by name. Write a list as a vector, as in
   \code{{metrics = c("np", "ed")}}. Write rules as a named vector, as in
   \code{{reclass = c("10" = 1, "80" = NA)}}, where \code{{NA}} is no-data, or as a matrix of two columns.
+  Write groups as a named list, as in \code{{group = list(forest = 23:25, other = "*")}}.
   The outputs come from \code{{\link{{patch_table}}}} and \code{{\link{{patch_map}}}}.}}
 \section{{Options}}{{\describe{{
 {items}}}}}

@@ -14,12 +14,13 @@ from qgis.core import (
 
 DECLARED = json.loads(Path(__file__).with_name("declared.json").read_text())["options"]
 OPTIONS = {option["name"]: option for option in DECLARED}
-COMMON = {"connectivity", "reclass", "metrics", "labels"}  # The rest are "advanced".
+COMMON = {"connectivity", "reclass", "group", "legend", "metrics", "labels"}  # The rest are "advanced".
 
 
 def parameter_for(option, title=None, default=None):
     name, kind = option["name"].upper(), option["type"]
     title = title or option["name"].replace("_", " ").capitalize()
+    title += " (separate several with ;)" if option.get("repeats") else ""
     default = default or option.get("default")
     if kind == "flag":
         parameter = QgsProcessingParameterBoolean(name, title, bool(default))
@@ -48,4 +49,5 @@ def flags_for(option, algorithm, parameters, context):
         return []
     # As text, so that the program judges it. QGIS would turn a wrong choice into the default.
     text = algorithm.parameterAsString(parameters, name, context).strip()
-    return [f"{option['flag']}={text}"] if text else []
+    texts = text.split(";") if option.get("repeats") else [text]
+    return [f"{option['flag']}={each.strip()}" for each in texts if each.strip()]

@@ -63,6 +63,11 @@ by_layer <- function(x, table_of) {
 # The job's JSON, as a list. The program judges the names and the values.
 request_of <- function(options) {
   options <- Filter(Negate(is.null), options)
+  legend <- options[["legend"]]
+  if (is.character(legend) && is.null(names(legend)) && any(grepl("[./]", legend))) {
+    words <- c("legend", "--format=json", "--", path.expand(legend))
+    options[["legend"]] <- jsonlite::parse_json(call_program(words))
+  }
   request <- Map(function(name, value) {
     if (name %in% list_options) as.list(unname(value)) else json_value(value)
   }, names(options), options)

@@ -19,7 +19,7 @@ run_here <- function(map, options, polygons, files) {
   jsonlite::parse_json(call_program(words))
 }
 
-import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL) {
+import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL, ...) {
   if (is.character(to)) to <- cluster_map(to)
   layers <- layers_of(x)
   if (length(layers) != 1) refuse("import_map takes one layer; choose one, as in x[[1]].")
@@ -27,6 +27,7 @@ import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL) {
   dir.create(folder)
   on.exit(unlink(folder, recursive = TRUE))
   flags <- flags_of(list(name = to$name, band = band, nodata = nodata))
+  flags <- c(flags, "--job", to_json(request_of(list(...))))
   call_program(
     c("import", flags, if (overwrite) "--overwrite", raster_words(layers[[1]], folder)),
     c(PATCHCENSUS_SERVER = paste(to$cluster$servers, collapse = ","),

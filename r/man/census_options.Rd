@@ -5,11 +5,15 @@
 \description{Every function that takes a census takes these by name. Write a list as a vector, as in
   \code{metrics = c("np", "ed")}. Write rules as a named vector, as in
   \code{reclass = c("10" = 1, "80" = NA)}, where \code{NA} is no-data, or as a matrix of two columns.
+  Write groups as a named list, as in \code{group = list(forest = 23:25, other = "*")}.
   The outputs come from \code{\link{patch_table}} and \code{\link{patch_map}}.}
 \section{Options}{\describe{
   \item{\code{connectivity}}{With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8.}
-  \item{\code{reclass}}{Regroups the classes, once: 10=1,20=1,80=nodata. Other classes stay as they are.}
+  \item{\code{reclass}}{Regroups the classes, once: 10=1,20..40=2,80=nodata. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5.}
+  \item{\code{group}}{In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data.}
+  \item{\code{legend}}{Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas.}
   \item{\code{window}}{Treats this rectangle of cells as the whole landscape: column, row, columns, rows.}
+  \item{\code{bbox}}{A window in the map's own coordinates. It takes the cells whose centres lie within it.}
   \item{\code{regions}}{Polygons. Those with the same name are one region, which is a landscape of its own.}
   \item{\code{region_field}}{The field that names a region; by default "name".}
   \item{\code{grid}}{Square regions with this side, in cells or with a unit: 500, 300m, 5km.}
@@ -18,7 +22,7 @@
   \item{\code{count_boundary}}{Counts no-data and the map's edge in te and ed.}
   \item{\code{contrast}}{Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1.}
   \item{\code{max_classes}}{The number of possible classes, for rpr.}
-  \item{\code{edge_depth}}{Also reports core areas, which lie this many cells inside patches. Naming a core metric implies 1.}
+  \item{\code{edge_depth}}{Also reports core areas, which lie this far inside patches: up to 100 cells, or a length such as 100m. Naming a core metric implies 1.}
   \item{\code{convention}}{Whose definition holds where the two programs differ; by default FRAGSTATS's.}
   \item{\code{tile}}{Labels the cells in tiles of at most this side. It never changes the answer.}
   \item{\code{patches}}{A table of every patch.}

@@ -8,9 +8,10 @@
 \usage{
 cluster_map(name, server = Sys.getenv("PATCHCENSUS_SERVER"),
             token = Sys.getenv("PATCHCENSUS_TOKEN"), ca_file = Sys.getenv("PATCHCENSUS_CA_FILE"))
-import_map(x, to, overwrite = FALSE, band = NULL, nodata = NULL)
+import_map(x, to, overwrite = FALSE, band = NULL, nodata = NULL, ...)
 }
 \arguments{
+  \item{...}{A \code{reclass}, \code{group} or \code{legend} for the imported map, as in \code{\link{census_options}}.}
   \item{name}{The map's name on the cluster.}
   \item{server}{The URLs of the control nodes, as a vector or with commas.}
   \item{token}{Your token.}

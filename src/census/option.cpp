@@ -43,6 +43,7 @@ Json describe(const Option& option) {
                {"type", option.type.name}, {"placeholder", option.type.placeholder},
                {"help", option.help},      {"schema", option.type.schema}};
   if (!option.fallback.is_null()) json["default"] = option.fallback;
+  if (option.type.repeats) json["repeats"] = true;
   if (option.is_required) json["required"] = true;
   if (option.output != OutputKind::none) json["output"] = name_of(option.output);
   return json;

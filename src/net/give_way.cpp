@@ -22,7 +22,7 @@ void be_nice(int /*signal*/) {
 
 GiveWay::GiveWay(Duration after) : after_(after) {
   if (after_ == Duration()) return;
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_handler = be_nice;
   action.sa_flags = SA_RESTART;
   sigaction(SIGVTALRM, &action, nullptr);

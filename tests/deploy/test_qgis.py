@@ -38,7 +38,7 @@ def test_qgis_process_takes_a_census(in_qgis, tmp_path):
     # Debian 12 wraps the command in a script that does not work.
     command = shutil.which("qgis_process.bin") or "qgis_process"
     in_qgis(command, "plugins", "enable", "patchcensus_qgis")
-    in_qgis(command, "run", "patchcensus:census", "--", "INPUT=clc.tif", "RECLASS=24=23,25=23",
+    in_qgis(command, "run", "patchcensus:census", "--", "INPUT=clc.tif", "GROUP=forest=23..25; other=*",
             f"CLASSES={tmp_path}/classes.csv", f"LANDSCAPE={tmp_path}/landscape.csv")
     with open(tmp_path / "classes.csv", encoding="utf-8-sig") as file:
-        assert {row["class"]: row["np"] for row in csv.DictReader(file)}["23"] == "158"
+        assert {row["class"]: row["np"] for row in csv.DictReader(file)}["1"] == "158"

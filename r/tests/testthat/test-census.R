@@ -22,6 +22,15 @@ test_that("options take R's forms", {
   expect_equal(nrow(patch_table(land(), patch_classes = 1)), 1)
 })
 
+test_that("groups, ranges and legends are taken", {
+  whole <- sum(of_classes(land(), "ca"))
+  expect_equal(of_classes(land(), "ca", group = list(all = c(1, 2))), whole)
+  expect_equal(of_classes(land(), "ca", reclass = c("0.5.." = 7)), whole)
+  file <- tempfile(fileext = ".csv")
+  writeLines("1,Forest,#006400", file)
+  expect_equal(sum(of_classes(land(), "ca", legend = file)), whole)
+})
+
 test_that("each layer is a map, from memory or from its band", {
   both <- c(land(), land() * 0 + 1)
   for (x in list(both, terra::rast(saved(both)), list(land(), saved(both[[2]])))) {
