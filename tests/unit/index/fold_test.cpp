@@ -66,7 +66,7 @@ class Dice {
     const int64_t codes = 1 + below(4);
     for (Code code = 1; code <= classes; ++code) {
       if (one_in(kept_odds)) continue;
-      job.reclass[code] = one_in(9) ? no_data : static_cast<Code>(below(codes) * 13'333);
+      job.reclass.singles[code] = one_in(9) ? no_data : static_cast<Code>(below(codes) * 13'333);
     }
     return job;
   }
