@@ -15,8 +15,7 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
     if (auto survey = survey_workload(order, store_, s3_)) return survey;
     TRY_ASSIGN(auto source, sources_.get("source of " + order.output_folder + order.carried,
                                          [&] { return open_import_source(order, store_, s3_); }));
-    return import_workload(order, std::move(source), store_,
-                           cache_.is_shared ? cache_.files : nullptr);
+    return import_workload(order, std::move(source), store_, cache_);
   }
   TRY_ASSIGN(Inputs inputs, inputs_of(order, scope));
   inputs.grain_side = plan.grain_side;

@@ -10,11 +10,6 @@ namespace patchcensus {
 // Such an order's request is what open_import_source reads. That of any other is for read_job.
 inline constexpr const char* import_kind = "import";
 
-struct WorkerCache {
-  std::shared_ptr<DiskCache> files;  // Null on a control node.
-  bool is_shared = false;            // By all the workers, as in a cluster on one machine.
-};
-
 // Opens workloads, and keeps the maps of the latest ones open. For many threads at once.
 class Workloads {
  public:
@@ -41,15 +36,7 @@ class Workloads {
   [[nodiscard]] Result<Product> run_leaf(const Order& order, const PlanSettings& plan,
                                          const TaskScope& leaf, LeafWatch& watch);
 
-  [[nodiscard]] bool has_remote_store() const { return store_->is_remote(); }
-
-  // How much of the cache the shards of a worker's own pools may fill. The rest is for what other
-  // tasks fetch.
-  [[nodiscard]] uint64_t shard_budget_bytes(size_t own_pools, size_t pools) const {
-    if (!cache_.files) return 0;
-    return cache_.files->budget_bytes() / 4 * 3 / (cache_.is_shared ? pools : own_pools) *
-           own_pools;
-  }
+  [[nodiscard]] const WorkerCache& cache() const { return cache_; }
 
  private:
   Result<Inputs> inputs_of(const Order& order, const TaskScope* scope);

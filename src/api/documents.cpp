@@ -68,8 +68,9 @@ Json document_of(const JobStatus& status) {
   return document;
 }
 
-Json document_of(const Stored<MapRecord>& stored) {
+Json document_of(const Stored<MapRecord>& stored, const Runner& runner) {
   const MapRecord& map = stored.record;
+  const Warmth warmth = runner.warmth_of(map.folder);
   return {{"name", map.name},
           {"version", map.version},
           {"revision", stored.revision},
@@ -77,6 +78,8 @@ Json document_of(const Stored<MapRecord>& stored) {
           {"size", {map.shape.cols, map.shape.rows}},
           {"cell_size_m", map.cell.known ? Json{map.cell.width_m, map.cell.height_m} : Json()},
           {"bytes", map.size_bytes},
+          {"warm", warmth.share},
+          {"copies", warmth.copies},
           {"imported", rfc3339(map.imported_ms)}};
 }
 

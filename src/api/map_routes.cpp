@@ -29,13 +29,16 @@ void charge_and_store(const Call& call, const std::shared_ptr<const std::string>
 
 void list_maps(const Call& call) {
   Json maps = Json::array();
-  for (const auto& [name, map] : call.context().live().maps) maps.push_back(document_of(map));
+  for (const auto& [name, map] : call.context().live().maps) {
+    maps.push_back(document_of(map, call.context().runner));
+  }
   call.exchange->respond(json_response({{"maps", maps}}));
 }
 
 void get_map(const Call& call) {
   const auto map = find_map(call.context().live(), call.parts.front());
-  map ? call.exchange->respond(json_response(document_of(*map))) : call.refuse(map.error());
+  if (!map) return call.refuse(map.error());
+  call.exchange->respond(json_response(document_of(*map, call.context().runner)));
 }
 
 void remove_map(const Call& call) {

@@ -16,6 +16,7 @@ struct SynthOptions {
   std::string path;
   std::string folder;
   std::string tiles_folder;
+  std::pair<size_t, size_t> part{1, 1};
   std::string name;
   std::string size;
   SynthSpec spec;
@@ -37,6 +38,19 @@ Json request_for(const SynthSpec& spec) {
   return {{"synth", {{"preset", spec.preset}, {"size", size}, {"seed", spec.seed}}}};
 }
 
+
+Result<std::vector<Rect>> part_of(const std::vector<Rect>& tiles, std::pair<size_t, size_t> part) {
+  const auto [number, parts] = part;
+  if (number < 1 || number > parts) {
+    return fail(Problem::bad_input, "There is no part {} of {}; they count from 1.", number, parts);
+  }
+  std::vector<Rect> chosen;
+  for (size_t i = 0; i < tiles.size(); ++i) {
+    if (i % parts == number - 1) chosen.push_back(tiles[i]);
+  }
+  return chosen;
+}
+
 Result<> synthesize(SynthOptions options) {
   if (options.path.empty() + options.folder.empty() + options.tiles_folder.empty() +
           options.name.empty() !=
@@ -55,8 +69,8 @@ Result<> synthesize(SynthOptions options) {
   }
   ProgressBar bar("Synthesizing", source->info().rect().cell_count());
   if (!options.tiles_folder.empty()) {
-    return write_tiles(*source, synthetic_tiles(options.spec), options.tiles_folder,
-                       options.threads, bar.sink());
+    TRY_ASSIGN(const auto tiles, part_of(synthetic_tiles(options.spec), options.part));
+    return write_tiles(*source, tiles, options.tiles_folder, options.threads, bar.sink());
   }
   TRY(check_not_overwriting(options.path, options.overwrite));
   return as_bad_input(write_geotiff(*source, options.path, options.threads, bar.sink()));
@@ -79,6 +93,10 @@ void add_synth_command(CLI::App& app) {
   command
       .add_option("--tiles", options->tiles_folder, "Write a new folder of GeoTIFF tiles instead")
       ->type_name("FOLDER");
+  command.add_option("--part", options->part, "Only every Nth of the tiles, from the Ith on")
+      ->type_name("I/N")
+      ->delimiter('/')
+      ->needs("--tiles");
   command.add_option("--to", options->folder, "Write an imported map instead")->type_name("FOLDER");
   command.add_option("--name", options->name, "Have a cluster's workers make it instead")
       ->type_name("NAME");

@@ -162,9 +162,17 @@ void Driver::on_presence(Lane lane, const Presence& worker) {
   if (worker.share.pools == 0 && !std::exchange(is_assignment_due_, true)) {
     runtime_.loop.after(timing::assign_new_workers_after, [this] { assign_pools(); });
   }
-  if (lane == best_lane() && worker.share.pools > 0 && worker.maps_checksum != checksum_of(maps_)) {
+  if (lane != best_lane() || worker.share.pools == 0 || !maps_.is_known) return;
+  const uint64_t partners_checksum = checksum_of(pools_.partners_of(worker.address, worker.share));
+  if (worker.news_checksum != maps_checksum_ + partners_checksum) {
     send_assignment(lane, worker.address, worker.share, worker.share);
   }
+}
+
+void Driver::expect_jobs_on(const LiveMaps& maps) {
+  if (maps == maps_) return;
+  maps_ = maps;
+  maps_checksum_ = checksum_of(maps);
 }
 
 // An assignment that is lost shows in the worker's next presence, and is then made again.
@@ -180,7 +188,7 @@ void Driver::assign_pools() {
 void Driver::send_assignment(Lane lane, const std::string& address, const PoolShare& from,
                              const PoolShare& to) {
   runtime_.engine.send(lane, address,
-                       encode(Assignment{from, to, settings_.plan.grain_side, maps_}));
+                       encode(Assignment{from, to, settings_.plan.grain_side, maps_, pools_.partners_of(address, to)}));
 }
 
 // An answer that does not add up may come from one worker's bad memory. Lower in the tree, the

@@ -27,7 +27,10 @@ class Driver final : public Runner, public EngineListener {
   [[nodiscard]] bool has_lost_lane_of(const std::string& node) const override;
   [[nodiscard]] Duration stuck_for(const std::string& job_id) const override;
   [[nodiscard]] Duration computing_for(const std::string& job_id) const override;
-  void expect_jobs_on(const std::vector<std::string>& maps) override { maps_ = maps; }
+  void expect_jobs_on(const LiveMaps& maps) override;
+  [[nodiscard]] Warmth warmth_of(const std::string& map_folder) const override {
+    return pools_.warmth_of(map_folder);
+  }
   void expect_regions(const std::string& key,
                       const std::shared_ptr<const RegionSet>& set) override {
     runtime_.workloads.keep_regions(key, set);
@@ -92,7 +95,8 @@ class Driver final : public Runner, public EngineListener {
 
   Pools pools_;
   bool is_assignment_due_ = false;
-  std::vector<std::string> maps_;
+  LiveMaps maps_;
+  uint64_t maps_checksum_ = checksum_of(maps_);
 };
 
 }  // namespace patchcensus

@@ -41,10 +41,16 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, Decision>) return std::tie(v.lead_address, v.ticket, v.is_wanted);
   if constexpr (is_same_v<Plain, PoolShare>) return std::tie(v.pools, v.seats);
   if constexpr (is_same_v<Plain, Presence>) {
-    return std::tie(v.name, v.leaving, v.address, v.number, v.share, v.maps_checksum, v.cores);
+    return std::tie(v.name, v.leaving, v.address, v.number, v.share, v.news_checksum, v.cores, v.warmth);
   }
+  if constexpr (is_same_v<Plain, MapWarmth>)
+    return std::tie(v.map, v.packs_of_map, v.first_indexes, v.further_indexes, v.missing_files);
+  if constexpr (is_same_v<Plain, LiveMaps>) return std::tie(v.is_known, v.newest, v.folders);
+  if constexpr (is_same_v<Plain, Partner>) return std::tie(v.pool, v.name, v.address);
+  if constexpr (is_same_v<Plain, Referral>)
+    return std::tie(v.task, v.queue, v.to_ask, v.best_worker, v.least_shortfall);
   if constexpr (is_same_v<Plain, Assignment>) {
-    return std::tie(v.replaces, v.share, v.grain_side, v.maps);
+    return std::tie(v.replaces, v.share, v.grain_side, v.maps, v.partners);
   }
 }
 
@@ -94,16 +100,26 @@ void get(Reader& in, T& value) {
   }
 }
 
-bool is_usable(const PlanSettings& plan) {
-  return plan.pools > 0 && plan.fan_in > 1;
+bool is_usable(const Task& task) {
+  return task.plan.pools > 0 && task.plan.fan_in > 1 && task.branch.leaves > 0 &&
+         !task.branch.rect.empty() && task.order.flow < flows;
+}
+
+template <class T>
+uint64_t checksum_of_fields(const T& value) {
+  Writer out;
+  put(out, value);
+  return checksum(out.take());
 }
 
 }  // namespace
 
-uint64_t checksum_of(const std::vector<std::string>& maps) {
-  Writer out;
-  put(out, maps);
-  return checksum(out.take());
+uint64_t checksum_of(const LiveMaps& maps) {
+  return checksum_of_fields(maps);
+}
+
+uint64_t checksum_of(const std::vector<Partner>& partners) {
+  return checksum_of_fields(partners);
 }
 
 std::string encode(const Message& message) {
@@ -120,9 +136,9 @@ std::optional<Message> decode_message(std::string_view sealed) {
   in.require(in.number() == format_version);
   Message message;
   get(in, message);
-  if (const auto* task = std::get_if<Task>(&message)) {
-    in.require(is_usable(task->plan) && task->branch.leaves > 0 && !task->branch.rect.empty());
-    in.require(task->order.flow < flows);
+  if (const auto* task = std::get_if<Task>(&message)) in.require(is_usable(*task));
+  if (const auto* referral = std::get_if<Referral>(&message)) {
+    in.require(is_usable(referral->task) && !referral->task.order.map_folders.empty());
   }
   if (const auto* presence = std::get_if<Presence>(&message)) {
     in.require(presence->cores > 0 && presence->cores <= max_worker_cores);

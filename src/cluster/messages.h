@@ -9,6 +9,7 @@
 #include <variant>
 
 #include "cluster/runner.h"
+#include "engine/engine.h"
 #include "exec/effort.h"
 #include "exec/plan.h"
 
@@ -16,7 +17,7 @@ namespace patchcensus {
 
 // Changes with any format that workers read or write, and with anything that changes an answer or
 // a plan. The engine keeps each version's queues apart.
-inline constexpr uint32_t format_version = 28;
+inline constexpr uint32_t format_version = 29;
 
 // Names one part of one lead, within the process that the lead runs in.
 struct Ticket {
@@ -34,6 +35,15 @@ struct Task {
   Branch branch;
   bool is_copy = false;  // Of one published before. It may well be stale, so the worker asks first.
   std::string attachment;  // From Workload::attachments.
+};
+
+// From a worker to another of its pool: "do you have this task's shard?" See referral.h.
+struct Referral {
+  Task task;
+  Queue queue = 0;                  // Which it came from.
+  std::vector<std::string> to_ask;  // The addresses of those that have not seen it.
+  std::string best_worker;          // Of those that have.
+  uint64_t least_shortfall = UINT64_MAX;
 };
 
 // "I hold this task." Sent on taking it, and then as often as timing.h says.
@@ -90,6 +100,22 @@ struct PoolShare {
 
 inline constexpr uint32_t max_worker_cores = 1024;
 
+// Another worker in one of a worker's pools.
+struct Partner {
+  uint32_t pool = 0;
+  std::string name;
+  std::string address;
+};
+
+// What one worker has of the files that it wants of a map (wanted_files.h).
+struct MapWarmth {
+  uint64_t map = 0;  // The checksum of its folder.
+  uint64_t packs_of_map = 0;
+  uint64_t first_indexes = 0;
+  uint64_t further_indexes = 0;
+  uint64_t missing_files = 0;  // Without the margins.
+};
+
 // From a worker to the control nodes.
 struct Presence {
   std::string name;
@@ -97,8 +123,9 @@ struct Presence {
   std::string address;
   uint32_t number = 0;  // Other things being equal, this decides its pools.
   PoolShare share;
-  uint64_t maps_checksum = 0;  // Of the maps that it was last told of.
+  uint64_t news_checksum = 0;  // Of the maps and partners that it was last told of.
   uint32_t cores = 1;
+  std::vector<MapWarmth> warmth;
 };
 
 // From a control node to a worker whose presence was out of date.
@@ -106,13 +133,16 @@ struct Assignment {
   PoolShare replaces;  // Several control nodes may answer one presence, and only the first counts.
   PoolShare share;
   uint32_t grain_side = 0;
-  std::vector<std::string> maps;  // The folders of the newest maps, newest first.
+  LiveMaps maps;
+  std::vector<Partner> partners;
 };
 
-[[nodiscard]] uint64_t checksum_of(const std::vector<std::string>& maps);
+// A driver combines these two for every presence, and the first seldom changes.
+[[nodiscard]] uint64_t checksum_of(const LiveMaps& maps);
+[[nodiscard]] uint64_t checksum_of(const std::vector<Partner>& partners);
 
-using Message =
-    std::variant<Task, Heartbeat, PartAnswer, Failure, HandBack, Decision, Presence, Assignment>;
+using Message = std::variant<Task, Heartbeat, PartAnswer, Failure, HandBack, Decision, Presence,
+                             Assignment, Referral>;
 
 [[nodiscard]] std::string encode(const Message& message);
 

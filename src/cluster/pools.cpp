@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 namespace patchcensus {
 namespace {
@@ -138,7 +139,7 @@ class Pools::Seating {
 void Pools::hear(const Presence& worker) {
   const bool is_sound = worker.share.is_sound_for(seats_for(worker.cores));
   members_[worker.name] = {worker.address, worker.number, worker.cores,
-                           is_sound ? worker.share : PoolShare()};
+                           is_sound ? worker.share : PoolShare(), worker.warmth};
 }
 
 void Pools::keep_only(const std::function<bool(const std::string&)>& is_alive) {
@@ -155,6 +156,36 @@ uint32_t Pools::cores() const {
   uint32_t cores = 0;
   for (const auto& [name, member] : members_) cores += member.cores;
   return cores;
+}
+
+std::vector<Partner> Pools::partners_of(const std::string& address, const PoolShare& share) const {
+  std::vector<Partner> partners;
+  const std::set<uint32_t> pools = share.own_pools();
+  for (const auto& [name, member] : members_) {
+    for (const uint32_t pool : pools) {
+      const bool is_in = std::ranges::count(member.share.seats, pool) > 0;
+      if (is_in && member.share.pools == share.pools && member.address != address)
+        partners.push_back({pool, name, member.address});
+    }
+  }
+  return partners;
+}
+
+// Each pack has one first copy, so the workers' counts add up. While they disagree on who is in a
+// pool, two may count the same.
+Warmth Pools::warmth_of(const std::string& map_folder) const {
+  const uint64_t map = checksum(map_folder);
+  Warmth sum;
+  for (const auto& [name, member] : members_) {
+    const auto own = std::ranges::find(member.warmth, map, &MapWarmth::map);
+    if (own == member.warmth.end()) continue;
+    if (own->packs_of_map == 0) return {.share = 1, .copies = 1};
+    const auto packs = static_cast<double>(own->packs_of_map);
+    sum.share += static_cast<double>(own->first_indexes) / packs;
+    sum.copies += static_cast<double>(own->first_indexes + own->further_indexes) / packs;
+  }
+  const auto in_hundredths = [](double value) { return std::floor(100 * value + 1e-6) / 100; };
+  return {in_hundredths(std::min(sum.share, 1.0)), in_hundredths(sum.copies)};
 }
 
 // Starts from the number that most workers believe in, which a restarted control node has no other

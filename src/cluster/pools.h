@@ -51,12 +51,19 @@ class Pools {
   [[nodiscard]] std::vector<uint32_t> empty_pools() const;
   [[nodiscard]] uint32_t cores() const;
 
+  // The other members of the pools in `share`, in the order of their names.
+  [[nodiscard]] std::vector<Partner> partners_of(const std::string& address,
+                                                 const PoolShare& share) const;
+
+  [[nodiscard]] Warmth warmth_of(const std::string& map_folder) const;
+
  private:
   struct Member {
     std::string address;
     uint32_t number = 0;
     uint32_t cores = 1;
     PoolShare share;
+    std::vector<MapWarmth> warmth;
   };
   class Seating;
 

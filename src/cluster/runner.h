@@ -3,10 +3,12 @@
 // lanes meanwhile.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/json.h"
 #include "base/loop.h"
 #include "base/result.h"
@@ -36,6 +38,31 @@ struct PartRecord {
           {"tasks", part.tasks},
           {"retries", part.retries}};
 }
+
+// What the workers' caches should hold, and what they may hold.
+struct LiveMaps {
+  bool is_known = false;            // Not until the control node has read the ledger.
+  std::vector<std::string> newest;  // The folders of the maps to load unasked, newest first.
+
+  // The checksums of the folders of all maps that have a name, or that a pending job reads or
+  // writes. Ascending.
+  std::vector<uint64_t> folders;
+
+  // Whether this key of the store is known to lie below none of those folders.
+  [[nodiscard]] bool is_dead(std::string_view key) const {
+    for (size_t end = key.find('/'); end != std::string_view::npos; end = key.find('/', end + 1)) {
+      if (std::ranges::binary_search(folders, checksum(key.substr(0, end + 1)))) return false;
+    }
+    return is_known;
+  }
+  bool operator==(const LiveMaps&) const = default;
+};
+
+// How much of a map the workers have indexed.
+struct Warmth {
+  double share = 0;   // Of its packs, those whose first copy is ready. At 1, jobs run at full speed.
+  double copies = 0;  // Of each pack, on average.
+};
 
 // Used from the loop's thread.
 class Runner {
@@ -70,8 +97,10 @@ class Runner {
   // dead.
   [[nodiscard]] virtual bool has_lost_lane_of(const std::string& /*node*/) const { return false; }
 
-  // The maps that the workers should have ready, as folders in the store, newest first.
-  virtual void expect_jobs_on(const std::vector<std::string>& /*maps*/) {}
+  virtual void expect_jobs_on(const LiveMaps& /*maps*/) {}
+
+  // As the workers last reported it.
+  [[nodiscard]] virtual Warmth warmth_of(const std::string& /*map_folder*/) const { return {}; }
 
   // The polygons that this node has just stored under that key, for a job that may start soon.
   virtual void expect_regions(const std::string& /*key*/,

@@ -1,36 +1,55 @@
 #include "cluster/shard_loader.h"
 
 #include <algorithm>
-#include <new>
 
-#include "analyses/census/census_workload.h"
-#include "grid/margin.h"
-#include "label/cores.h"
+#include "cluster/failure_policy.h"
 
 namespace patchcensus {
 
 void ShardLoader::on_assignment(const Assignment& assignment) {
-  const Assignment old = std::exchange(assignment_, assignment);
-  const auto lists = [](const Assignment& each, const std::string& map) {
-    return std::ranges::find(each.maps, map) != each.maps.end();
-  };
-  for (auto map = assignment.maps.rbegin(); map != assignment.maps.rend(); ++map) {
-    if (!lists(old, *map)) put_first(*map);
+  if (!runtime_.workloads.cache().files) return;
+  const LiveMaps old = std::exchange(assignment_, assignment).maps;
+  const LiveMaps& maps = assignment.maps;
+  for (auto map = maps.newest.rbegin(); map != maps.newest.rend(); ++map) {
+    if (std::ranges::find(old.newest, *map) == old.newest.end()) put_first(*map);
   }
-  start_pass();
+  std::erase_if(maps_, [&](const std::string& map) { return maps.is_dead(map); });
+  if (maps != old) remove_dead_maps_later();
+  survey_after({});
 }
 
-// A large job puts its map first. If its leaf missed the cache, the shards are checked again.
-void ShardLoader::on_leaf_end(const Task& task, const Effort& effort) {
-  --leaves_running_;
-  if (!task.order.map_folders.empty() && !task.order.urgent) {
-    const bool is_other_map = put_first(task.order.map_folders.front());
-    if (effort.cache_misses > 0) {
-      if (is_other_map || !pass_) return start_pass();
-      needs_another_pass_ = true;
-    }
-  }
+// A control node may lag behind the ledger, so its word counts once no other has contradicted it.
+void ShardLoader::remove_dead_maps_later() {
+  runtime_.loop.after(timing::remove_dead_maps_after, [this, change = ++changes_of_maps_] {
+    if (change != changes_of_maps_) return;
+    runtime_.loop.offload(
+        [cache = runtime_.workloads.cache().files, maps = assignment_.maps] {
+          cache->remove_if([&](const std::string& key) { return maps.is_dead(key); });
+        },
+        [this] {
+          if (is_full_) survey_after({});
+        });
+  });
+}
+
+void ShardLoader::on_leaves_running(size_t leaves) {
+  leaves_running_ = leaves;
   carry_on();
+}
+
+// A survey under way will find what the task missed. In a full cache, misses are to be expected.
+void ShardLoader::on_use(const Order& order, bool has_missed_cache) {
+  if (assignment_.share.pools == 0 || order.map_folders.empty() || order.urgent) return;
+  is_order_new_ |= put_first(order.map_folders.front());
+  if (!has_missed_cache) return;
+  const bool is_loading = is_surveying_ || !work_.fetches.empty() || !work_.builds.empty();
+  const bool is_expected = !is_order_new_ && (is_full_ || is_loading);
+  survey_after(is_expected ? timing::survey_again_after : Duration{});
+}
+
+bool ShardLoader::has_all_of(const std::string& map) const {
+  const auto warmth = std::ranges::find(warmth_, checksum(map), &MapWarmth::map);
+  return warmth != warmth_.end() && warmth->missing_files == 0;
 }
 
 // Says whether another map was first.
@@ -42,112 +61,137 @@ bool ShardLoader::put_first(const std::string& map) {
   return true;
 }
 
-void ShardLoader::start_pass() {
-  if (assignment_.share.pools == 0 || runtime_.workloads.shard_budget_bytes(1, 1) == 0) return;
-  needs_another_pass_ = false;
-  pass_ = std::make_shared<Pass>(Pass{.seed = dice_(), .core = core_, .cores = cores_});
-  for (const Content content : {Content::indexes, Content::cells}) {
-    for (auto map = maps_.rbegin(); map != maps_.rend(); ++map) {
-      pass_->rounds.push_back({*map, content});
-    }
-  }
-  carry_on();
+void ShardLoader::survey_after(Duration delay) {
+  const Instant due = runtime_.loop.now() + delay;
+  if (due >= survey_due_) return;
+  survey_due_ = due;
+  runtime_.loop.after(delay, [this] { carry_on(); });
 }
 
-// The pause leaves the store free for jobs. Its length varies, so that loaders do not read in step.
-void ShardLoader::pause_after_read(Duration took) {
-  const auto percent = static_cast<int64_t>(50 + dice_() % 100);
-  const Duration pause = timing::pause_after_read(took) * percent / 100;
-  paused_until_ = runtime_.loop.now() + pause;
-  runtime_.loop.after(pause, [this] { carry_on(); });
-}
-
-void ShardLoader::carry_on() {
-  const Instant now = runtime_.loop.now();
-  if (!pass_ || leaves_running_ > core_ || is_stepping_ || now < paused_until_) return;
-  if (pass_->is_over()) {
-    pass_.reset();
-    if (needs_another_pass_) start_pass();
-    return;
-  }
-  is_stepping_ = true;
+void ShardLoader::survey() {
+  survey_due_ = Instant::max();
+  is_order_new_ = false;
+  is_surveying_ = true;
   offload_for(
       runtime_.loop,
-      [pass = pass_, assignment = assignment_, &workloads = runtime_.workloads] {
-        try {
-          return advance(*pass, assignment, workloads);
-        } catch (const std::bad_alloc&) {
-          // Nobody waits for this work, and every worker does it, so it must not end the process.
-          pass->parts.clear();
-          return false;
-        }
+      [maps = maps_, assignment = assignment_, worker = worker_, &workloads = runtime_.workloads] {
+        return unless_out_of_memory(
+            [&] { return Result<Survey>(look(maps, assignment, worker, workloads)); });
       },
-      [this, now](bool has_read_store) {
-        is_stepping_ = false;
-        if (has_read_store) pause_after_read(runtime_.loop.now() - now);
+      [this](Result<Survey> found) {
+        is_surveying_ = false;
+        if (found) {
+          wanted_ = std::move(found->wanted);
+          work_ = std::move(found->work);
+          warmth_ = std::move(found->warmth);
+          is_full_ = false;
+          if (found->lacked_store) survey_after(timing::survey_again_after);
+        }
         carry_on();
       });
 }
 
-// Passes over whatever is cached already, which costs a look at each file.
-bool ShardLoader::advance(Pass& pass, const Assignment& assignment, Workloads& workloads) {
-  const BytesRead before = bytes_read_by_thread();
-  const PoolShare& share = assignment.share;
-  const uint64_t budget_bytes =
-      workloads.shard_budget_bytes(share.own_pools().size(), share.pools) / pass.cores;
-  while (!pass.is_over()) {
-    pass.parts.empty() ? begin_round(pass, assignment, workloads) : cache_next_part(pass);
-    if (pass.cached_bytes > budget_bytes) pass = {};
-    const BytesRead after = bytes_read_by_thread();
-    if (after.from_store > before.from_store) return workloads.has_remote_store();
-    if (after.from_cache > before.from_cache) break;
+// A map that cannot be read is skipped. A job on it will report why.
+ShardLoader::Survey ShardLoader::look(const std::vector<std::string>& maps,
+                                      const Assignment& assignment, const std::string& worker,
+                                      Workloads& workloads) {
+  Survey found;
+  std::vector<std::shared_ptr<const PackedMap>> readable;
+  for (const std::string& folder : maps) {
+    const auto map = unless_out_of_memory([&] { return workloads.open_map(folder); });
+    if (map) readable.push_back(*map);
+    found.lacked_store |= !map && is_outage(map.error());
   }
-  return false;
+  const WorkerCache& cache = workloads.cache();
+  found.wanted =
+      std::make_shared<WantedFiles>(std::move(readable), assignment, worker, cache.is_shared);
+  cache.files->want(found.wanted->keys());
+  found.work = missing_of(*found.wanted);
+  found.warmth = found.wanted->count();
+  return found;
 }
 
-// A map that cannot be read is skipped. A job on it will report why, and ask for another pass.
-void ShardLoader::begin_round(Pass& pass, const Assignment& assignment, Workloads& workloads) {
-  const Round round = pass.rounds.back();
-  pass.rounds.pop_back();
-  pass.content = round.content;
-  pass.map = workloads.open_map(round.map_folder).value_or(nullptr);
-  if (!pass.map) return;
-
-  const PackedMap& map = *pass.map;
-  const PlanSettings settings{.pools = assignment.share.pools, .grain_side = assignment.grain_side};
-  const WorkArea work_area = census_work_area(pass.map, map.info().rect(), settings);
-  const Frame frame{
-      .bounds = map.info().rect(), .edge_depth = max_edge_depth, .wraps = map.info().wraps};
-  const Plan plan(work_area, settings);
-  std::vector<Rect> shards;
-  for (const uint32_t pool : assignment.share.own_pools())
-    std::ranges::copy(plan.shards_of(pool), std::back_inserter(shards));
-  std::vector<Rect> own;
-  for (const Rect& shard : shards) {
-    for (const MarginPart& near : parts_with_margin(shard, frame)) {
-      for (const Rect& part : tiles_of(near.rect, {pack_side, pack_side})) {
-        const int64_t diagonal = part.col / pack_side + 3 * (part.row / pack_side);
-        if (diagonal % pass.cores != pass.core || map.uniform_code(part)) continue;
-        if (!intersect(part, shard).empty()) {
-          own.push_back(part);
-        } else if (round.content == Content::cells) {
-          pass.parts.push_back(part);
-        }
-      }
+ShardLoader::Work ShardLoader::missing_of(const WantedFiles& wanted) {
+  Work work;
+  std::map<std::pair<uint32_t, uint32_t>, size_t> fetch_of_pack;
+  for (size_t place = 0; place < wanted.files().size(); ++place) {
+    const WantedFile& file = wanted.files()[place];
+    if (!file.is_ours || wanted.map_of(file).has_cached(file.pack, file.kind)) continue;
+    const std::pair pack(file.map, file.pack);
+    if (file.kind != PackFile::index) {
+      work.fetches.insert(place);
+      fetch_of_pack[pack] = place;
+    } else if (const auto fetch = fetch_of_pack.find(pack); fetch != fetch_of_pack.end()) {
+      work.build_after_fetch[fetch->second] = place;
+    } else {
+      work.builds.insert(place);
     }
   }
-  // Workers who share a cache then seldom build the same index.
-  std::ranges::shuffle(own, std::minstd_rand(pass.seed));
-  pass.parts.insert(pass.parts.end(), own.begin(), own.end());
+  return work;
 }
 
-void ShardLoader::cache_next_part(Pass& pass) {
-  const Rect part = pass.parts.back();
-  pass.parts.pop_back();
-  const Result<uint64_t> size_bytes =
-      pass.content == Content::cells ? pass.map->cache_cells(part) : pass.map->cache_index(part);
-  if (!size_bytes) pass.parts.clear();
-  pass.cached_bytes += size_bytes.value_or(0);
+// A fetch mostly waits, so each free core has one of those beside its build.
+void ShardLoader::carry_on() {
+  if (is_surveying_) return;
+  if (runtime_.loop.now() >= survey_due_) return survey();
+  while (!work_.fetches.empty() && leaves_running_ + fetches_running_ < cores_) {
+    load_first_of(work_.fetches, fetches_running_);
+  }
+  while (!work_.builds.empty() && leaves_running_ + builds_running_ < cores_) {
+    load_first_of(work_.builds, builds_running_);
+  }
+}
+
+// The pause leaves the store free for jobs. Its length varies, so that loaders do not read in step.
+void ShardLoader::load_first_of(std::set<size_t>& places, size_t& running) {
+  const size_t place = places.extract(places.begin()).value();
+  const WantedFile file = wanted_->files()[place];
+  ++running;
+  const auto load = [wanted = wanted_, file] {
+    return unless_out_of_memory(
+        [&] { return wanted->map_of(file).add_to_cache(file.pack, file.kind); });
+  };
+  offload_for(runtime_.loop, load,
+              [=, this, &running, wanted = wanted_, began = runtime_.loop.now()](auto had_room) {
+                if (wanted == wanted_) on_loaded(place, had_room);
+                recount_later();
+                const auto percent = static_cast<int64_t>(50 + dice_() % 100);
+                const Duration took = runtime_.loop.now() - began;
+                const Duration pause = timing::pause_after_read(took) * percent / 100;
+                runtime_.loop.after(file.kind == PackFile::index ? Duration{} : pause, [&] {
+                  --running;
+                  carry_on();
+                });
+                carry_on();
+              });
+}
+
+void ShardLoader::on_loaded(size_t place, const Result<bool>& had_room) {
+  if (!had_room) {
+    if (!is_outage(had_room.error())) return;  // A job that needs this file will report it.
+    work_.fetches.clear();
+    survey_after(timing::survey_again_after);
+  } else if (!*had_room) {
+    is_full_ = true;
+    work_.fetches.erase(work_.fetches.upper_bound(place), work_.fetches.end());
+    work_.builds.erase(work_.builds.upper_bound(place), work_.builds.end());
+    std::erase_if(work_.build_after_fetch, [&](const auto& both) { return both.second > place; });
+  } else if (const auto build = work_.build_after_fetch.extract(place)) {
+    work_.builds.insert(build.mapped());
+  }
+}
+
+// Adding a file may have evicted others, so the only true count is one from the disk.
+void ShardLoader::recount_later() {
+  if (std::exchange(is_recount_due_, true)) return;
+  runtime_.loop.after(timing::presence_every, [this] {
+    is_recount_due_ = false;
+    offload_for(
+        runtime_.loop, [wanted = wanted_] { return wanted->count(); },
+        [this, wanted = wanted_](std::vector<MapWarmth> warmth) {
+          if (wanted == wanted_) warmth_ = std::move(warmth);
+        });
+  });
 }
 
 }  // namespace patchcensus

@@ -1,70 +1,97 @@
-// Keeps a worker's shards in its cache: their cells, the margins round them, and their indexes.
+// Loads a worker's wanted files (wanted_files.h) into its cache, on the cores that no leaf needs.
 //
 // Nothing depends on it. A task that finds something missing fetches the cells and labels those.
-// The loader only makes that rare: whenever the worker is idle, it goes through the shards of the
-// maps that were used last, one pack at a time, until the cache's budget is spent. The cells of
-// all maps come before any index. They are a sixth of its size and arrive many times sooner, and
-// from then on no job waits for the store.
-//
-// A worker has one loader for each core. They divide the packs, and each stands back while a leaf
-// needs its core.
+// The loader only makes that rare. When the maps or the pools change, or a task misses the cache,
+// it *surveys*: it makes the list anew, and looks which files are missing. Cells are then fetched
+// in the order of the list, until the cache has no more room. Meanwhile, indexes are built from
+// the cells that are there, so neither the store nor the processors wait for the other.
 #pragma once
 
+#include <new>
 #include <random>
 
 #include "cluster/lead.h"
+#include "cluster/wanted_files.h"
 
 namespace patchcensus {
 
+// Every worker does this work by itself, so running out of memory in it must not end the process.
+template <class Work>
+[[nodiscard]] auto unless_out_of_memory(const Work& work) -> decltype(work()) {
+  try {
+    return work();
+  } catch (const std::bad_alloc&) {
+    return fail(Problem::failed, "There is too little memory to load a map into the cache.");
+  }
+}
+
 class ShardLoader {
  public:
-  ShardLoader(Runtime& runtime, uint64_t seed, uint32_t core, uint32_t cores)
-      : runtime_(runtime), dice_(seed), core_(core), cores_(cores) {}
+  ShardLoader(Runtime& runtime, std::string worker, uint32_t cores)
+      : runtime_(runtime),
+        worker_(std::move(worker)),
+        cores_(cores),
+        dice_(checksum(runtime.address)) {}
 
   void on_assignment(const Assignment& assignment);
-  void on_leaf_start() { ++leaves_running_; }
-  void on_leaf_end(const Task& task, const Effort& effort);
+  void on_leaves_running(size_t leaves);
+
+  // A large job puts its map first.
+  void on_use(const Order& order, bool has_missed_cache);
+
+  // Null until the first survey.
+  [[nodiscard]] std::shared_ptr<const WantedFiles> wanted() const { return wanted_; }
+
+  // These two lag by up to two presence periods.
+  [[nodiscard]] const std::vector<MapWarmth>& warmth() const { return warmth_; }
+  [[nodiscard]] bool has_all_of(const std::string& map) const;
 
  private:
-  enum class Content { cells, indexes };
-  struct Round {
-    std::string map_folder;
-    Content content = Content::cells;
+  // The missing files, by their places in the list.
+  struct Work {
+    std::set<size_t> fetches;
+    std::set<size_t> builds;
+    std::map<size_t, size_t> build_after_fetch;
   };
-  // One pass over all the maps.
-  struct Pass {
-    std::vector<Round> rounds;  // Still to begin, the next one last.
-    std::shared_ptr<const PackedMap> map;
-    Content content = Content::cells;
-    std::vector<Rect> parts;  // What is left of this round, each within a pack, the next one last.
-    uint64_t cached_bytes = 0;
-    uint64_t seed = 0;
-    uint32_t core = 0;
-    uint32_t cores = 1;
-
-    [[nodiscard]] bool is_over() const { return rounds.empty() && parts.empty(); }
+  struct Survey {
+    std::shared_ptr<const WantedFiles> wanted;
+    Work work;
+    std::vector<MapWarmth> warmth;
+    bool lacked_store = false;
   };
 
   bool put_first(const std::string& map);
-  void start_pass();
-  void pause_after_read(Duration took);
+  void remove_dead_maps_later();
+  void survey();
+  void survey_after(Duration delay);
+  static Survey look(const std::vector<std::string>& maps, const Assignment& assignment,
+                     const std::string& worker, Workloads& workloads);
+  static Work missing_of(const WantedFiles& wanted);
   void carry_on();
-  // Adds one file to the cache, and says whether that read from a remote store.
-  static bool advance(Pass& pass, const Assignment& assignment, Workloads& workloads);
-  static void begin_round(Pass& pass, const Assignment& assignment, Workloads& workloads);
-  static void cache_next_part(Pass& pass);
+  void load_first_of(std::set<size_t>& places, size_t& running);
+  void on_loaded(size_t place, const Result<bool>& had_room);
+  void recount_later();
 
   Runtime& runtime_;
+  std::string worker_;
+  size_t cores_;
   std::minstd_rand dice_;
-  uint32_t core_;
-  uint32_t cores_;
   Assignment assignment_;
+  uint64_t changes_of_maps_ = 0;
   std::vector<std::string> maps_;  // The one that was imported or used last comes first.
-  std::shared_ptr<Pass> pass_;     // Null when there is nothing to do.
-  bool needs_another_pass_ = false;
-  uint32_t leaves_running_ = 0;
-  bool is_stepping_ = false;
-  Instant paused_until_;
+  bool is_order_new_ = false;      // Of maps_, since the last survey began.
+
+  std::shared_ptr<const WantedFiles> wanted_;
+  Work work_;
+  std::vector<MapWarmth> warmth_;
+  bool is_full_ = false;
+
+  size_t leaves_running_ = 0;
+  size_t fetches_running_ = 0;  // With those that pause.
+  size_t builds_running_ = 0;
+  bool is_surveying_ = false;
+  Instant survey_due_ = Instant::max();
+  bool is_recount_due_ = false;
 };
 
 }  // namespace patchcensus

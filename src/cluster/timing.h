@@ -165,4 +165,10 @@ inline constexpr int jobs_of_a_busy_driver = 2;
 
 inline constexpr size_t most_preloaded_maps = 16;
 
+// After the store did not answer, or a task missed a cache that is full or still being filled.
+inline constexpr Duration survey_again_after = 10s;
+
+// Every control node answers a presence within this time.
+inline constexpr Duration remove_dead_maps_after = presence_timeout;
+
 }  // namespace patchcensus::timing

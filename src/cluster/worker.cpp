@@ -23,9 +23,9 @@ Worker::Worker(Runtime& runtime, WorkerSettings settings)
     : runtime_(runtime),
       settings_(std::move(settings)),
       leads_(runtime),
+      loader_(runtime, settings_.name, settings_.cores),
+      referrals_(runtime, loader_, std::bind_front(&Worker::take, this), [this] { carry_on(); }),
       unsent_(decode_death_note(settings_.last_lifes_note)) {
-  for (uint32_t core = 0; core < settings_.cores; ++core)
-    loaders_.emplace_back(runtime, checksum(runtime.address) + core, core, settings_.cores);
   announce();
 }
 
@@ -40,7 +40,7 @@ void Worker::announce() {
 void Worker::send_presence(Lane lane) {
   runtime_.engine.send(lane, control_address,
                        encode(Presence{settings_.name, leaving_, runtime_.address, settings_.number,
-                                       share_, maps_checksum_, settings_.cores}));
+                                       share_, news_checksum_, settings_.cores, loader_.warmth()}));
 }
 
 void Worker::leave() {
@@ -84,18 +84,21 @@ void Worker::on_message(Lane lane, std::string bytes) {
   if (const auto* decision = std::get_if<Decision>(&*message)) return on_decision(*decision);
   if (const auto* assignment = std::get_if<Assignment>(&*message))
     return on_assignment(*assignment);
+  if (auto* referral = std::get_if<Referral>(&*message))
+    return referrals_.on_referral(lane, std::move(*referral));
   leads_.deliver(lane, *message);
   update_death_note();
   plan_tick();
 }
 
 void Worker::on_assignment(const Assignment& assignment) {
-  const uint64_t maps_checksum = checksum_of(assignment.maps);
+  const uint64_t news_checksum = checksum_of(assignment.maps) + checksum_of(assignment.partners);
   if (leaving_ || assignment.replaces != share_) return;
   if (!assignment.share.is_sound_for(seats_for(settings_.cores))) return;
-  if (assignment.share == share_ && maps_checksum == maps_checksum_) return;
-  maps_checksum_ = maps_checksum;
-  for (ShardLoader& loader : loaders_) loader.on_assignment(assignment);
+  if (assignment.share == share_ && news_checksum == news_checksum_) return;
+  news_checksum_ = news_checksum;
+  loader_.on_assignment(assignment);
+  referrals_.set_partners(assignment.partners);
   const PoolShare old = std::exchange(share_, assignment.share);
   if (old == share_) return;
   for (auto& [lane, pulls] : pulls_) {
@@ -132,11 +135,25 @@ void Worker::on_task(Lane lane, Delivery delivery) {
   if (leaving_) return;
   auto message = decode_message(delivery.task);
   if (auto* task = message ? std::get_if<Task>(&*message) : nullptr; task && !find(*task)) {
-    const bool may_start = may_start_at_once(*task, delivery);
-    // The heartbeat goes out before the accept, so the queue or the lead always has the task.
-    hold(lane, delivery.queue, std::move(*task), may_start);
+    // The heartbeat goes out before the accept, so the queue or the lead always has the task,
+    // unless it is being referred.
+    may_start_at_once(*task, delivery)
+        ? referrals_.on_task(lane, delivery.queue, std::move(*task))
+        : hold(lane, delivery.queue, std::move(*task), /*may_start=*/false);
   }
   runtime_.engine.accept(lane, delivery.receipt);
+  carry_on();
+}
+
+// A task that we cannot run after all goes back to its queue as a copy, which is not referred here
+// again.
+void Worker::take(Lane lane, Queue queue, Task task) {
+  if (!pulls_.contains(lane) || find(task) != nullptr) return carry_on_after({});
+  if (leaving_ || seems_to_hang()) {
+    task.is_copy = true;
+    return runtime_.engine.enqueue(lane, queue, encode(task));
+  }
+  hold(lane, queue, std::move(task), /*may_start=*/true);
   carry_on();
 }
 
@@ -299,6 +316,7 @@ HeldLeaves Worker::held_leaves() const {
     const bool is_likely = held.may_start || now - held.came < timing::young_heartbeat_every;
     if (is_likely && held.task.branch.is_leaf()) leaves.add(held.lane, held.task.order);
   }
+  for (const auto& [lane, referral] : referrals_.waiting()) leaves.add(lane, referral.task.order);
   return leaves;
 }
 
@@ -332,7 +350,7 @@ void Worker::pull_what_we_can() {
 void Worker::run_leaf(Held& held) {
   const auto running = running_leaves_.insert(running_leaves_.end(), held.task.order);
   leaves_advanced_ = runtime_.loop.now();
-  for (ShardLoader& loader : loaders_) loader.on_leaf_start();
+  loader_.on_leaves_running(running_leaves_.size());
   held.watch = std::make_shared<LeafWatch>();
   const auto work = [&workloads = runtime_.workloads, task = held.task, watch = held.watch] {
     const WorkingFor working(task.order.job_id);
@@ -347,11 +365,11 @@ void Worker::run_leaf(Held& held) {
                   carry_on_after(timing::pull_spare_queue_after);
                 }
                 running_leaves_.erase(running);
-                for (ShardLoader& loader : loaders_)
-                  loader.on_leaf_end(task, outcome ? outcome->effort : Effort());
+                loader_.on_use(task.order, outcome && outcome->effort.cache_misses > 0);
                 const auto still_held = std::ranges::find(held_, watch, &Held::watch);
                 if (still_held != held_.end()) report(*still_held, std::move(outcome));
                 release_if([&](const Held& other) { return other.watch == watch; });
+                loader_.on_leaves_running(running_leaves_.size());
               });
 }
 

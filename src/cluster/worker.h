@@ -6,6 +6,7 @@
 
 #include "cluster/death_note.h"
 #include "cluster/lead.h"
+#include "cluster/referral.h"
 #include "cluster/shard_loader.h"
 #include "cluster/sharing.h"
 
@@ -34,7 +35,7 @@ struct WorkerSettings {
 
 class Worker final : public EngineListener {
  public:
-  // For its leaves, its leads' merges, and the shard loaders.
+  // For its leaves, its leads' merges, and the shard loader.
   static constexpr int offload_threads_per_core = most_leaves_per_core + 2;
 
   Worker(Runtime& runtime, WorkerSettings settings);
@@ -70,6 +71,7 @@ class Worker final : public EngineListener {
   void announce();
   void send_presence(Lane lane);
   [[nodiscard]] Held* find(const Task& task);
+  void take(Lane lane, Queue queue, Task task);
   void hold(Lane lane, Queue queue, Task task, bool may_start);
   void on_assignment(const Assignment& assignment);
   void on_decision(const Decision& decision);
@@ -95,9 +97,10 @@ class Worker final : public EngineListener {
   Runtime& runtime_;
   WorkerSettings settings_;
   Leads leads_;
-  std::list<ShardLoader> loaders_;
+  ShardLoader loader_;
+  Referrals referrals_;
   PoolShare share_;
-  uint64_t maps_checksum_ = checksum_of({});
+  uint64_t news_checksum_ = 0;
   std::map<Lane, std::set<Queue>> pulls_;  // For each lane that is up, the pulls that stand.
   Holdings held_;
   std::list<Order> running_leaves_;  // Even those that have been called off.

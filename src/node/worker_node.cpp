@@ -31,6 +31,7 @@ uint32_t cores_of(const Config& config) {
 }
 
 WorkerCache cache_of(const Config& config) {
+  if (config.settings.cache_bytes == 0) return {};
   const bool is_shared = !config.settings.shared_cache.empty();
   const std::string folder = is_shared ? config.settings.shared_cache : config.dir + "/cache";
   return {std::make_shared<DiskCache>(folder, config.settings.cache_bytes), is_shared};

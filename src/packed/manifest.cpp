@@ -9,7 +9,7 @@
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag manifest_tag = "PCmap007";
+constexpr FormatTag manifest_tag = "PCmap008";
 
 constexpr uint64_t max_pack_bytes = 3 * pack_side * pack_side;  // Noise takes under two a cell.
 
@@ -18,7 +18,10 @@ constexpr uint64_t has_wrapping = 2;
 
 void write_entry(Writer& out, const PackEntry& entry) {
   out.number(entry.size_bytes);
-  if (entry.uniform) return write_code(out, *entry.uniform);
+  if (entry.uniform) {
+    write_code(out, *entry.uniform);
+    return out.number(entry.is_gap ? 1 : 0);
+  }
   out.fixed(entry.checksum);
   out.number(entry.border_bytes);
   out.number(entry.estimated_patches);
@@ -26,7 +29,7 @@ void write_entry(Writer& out, const PackEntry& entry) {
 
 PackEntry read_entry(Reader& in) {
   const uint64_t size_bytes = in.number_up_to(max_pack_bytes);
-  if (size_bytes == 0) return {.uniform = read_code(in)};
+  if (size_bytes == 0) return {.uniform = read_code(in), .is_gap = in.number_up_to(1) == 1};
   return {.checksum = in.fixed<uint64_t>(),
           .size_bytes = size_bytes,
           .border_bytes = in.number_up_to(size_bytes),

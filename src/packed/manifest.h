@@ -23,7 +23,10 @@ struct PackEntry {
   uint64_t checksum = 0;  // The last eight bytes of its border part (packed/pack.h).
   uint64_t size_bytes = 0;
   uint64_t border_bytes = 0;
-  uint64_t estimated_patches = 0;  // Only for planning.
+
+  // Only for planning.
+  uint64_t estimated_patches = 0;
+  bool is_gap = false;  // The import knew beforehand that it is uniform.
 };
 
 // Packs are numbered in row-major order.

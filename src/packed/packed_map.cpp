@@ -10,8 +10,6 @@
 namespace patchcensus {
 namespace {
 
-constexpr const char* border_suffix = ".border";
-
 // A thread reads many parts of one pack in turn, with margins from its eight neighbours.
 constexpr size_t packs_held = 9;
 constexpr uint64_t most_bytes_held = 32 << 20;
@@ -52,15 +50,14 @@ PackedMap::PackedMap(std::shared_ptr<Store> store, std::shared_ptr<DiskCache> ca
       cache_(std::move(cache)),
       folder_(std::move(folder)),
       manifest_(std::move(manifest)),
+      stored_packs_(std::ranges::count(manifest_.packs, std::optional<Code>(), &PackEntry::uniform)),
       missing_index_(missing_index),
       serial_(++maps_opened) {}
 
-std::string PackedMap::key_of(size_t pack) const {
-  return folder_ + pack_name(pack, manifest_.packs[pack].checksum);
-}
-
-std::string PackedMap::index_key_of(size_t pack) const {
-  return folder_ + index_name(pack, manifest_.packs[pack]);
+std::string PackedMap::key_of(size_t pack, PackFile file) const {
+  const PackEntry& entry = manifest_.packs[pack];
+  if (file == PackFile::index) return folder_ + index_name(pack, entry);
+  return folder_ + pack_name(pack, entry.checksum) + (file == PackFile::border ? ".border" : "");
 }
 
 std::optional<Code> PackedMap::uniform_code(const Rect& rect) const {
@@ -125,7 +122,7 @@ Result<> PackedMap::read_pack(size_t pack, bool with_interior, Pack& into) const
   const std::string key = key_of(pack);
   const auto stored = store_->file_of(key);
   if (stored ? read_file(*stored, bytes_read.from_store)
-             : read_copy(key) || (!with_interior && read_copy(key + border_suffix))) {
+             : read_copy(key) || (!with_interior && read_copy(key_of(pack, PackFile::border)))) {
     return {};
   }
   TRY_ASSIGN(const std::string bytes,
@@ -137,7 +134,7 @@ Result<> PackedMap::read_pack(size_t pack, bool with_interior, Pack& into) const
   const Result<> opened = bytes.size() == size_bytes ? into.open(rect, entry)
                                                      : fail(Problem::damaged, "has the wrong size");
   if (!opened) return damaged_object(key, opened.error().message, import_again);
-  if (cache_ && !stored) cache_->put(with_interior ? key : key + border_suffix, bytes);
+  if (cache_ && !stored) cache_->put(with_interior ? key : key_of(pack, PackFile::border), bytes);
   return {};
 }
 
@@ -150,10 +147,10 @@ PackIndex* PackedMap::held_index(size_t pack) const {
   const Rect rect = manifest_.grid().rect_of(pack);
 
   // If it cannot be built, the census reads the cells and reports whatever is wrong with them.
-  if (missing_index_ == MissingIndex::build && cache_index(rect).value_or(1) == 0) {
+  if (missing_index_ == MissingIndex::build && !add_to_cache(pack, PackFile::index).value_or(true)) {
     missing_index_ = MissingIndex::use_cells;  // The cache is full or read-only.
   }
-  const std::string key = index_key_of(pack);
+  const std::string key = key_of(pack, PackFile::index);
   if (cache_->size_of(key)) {
     last_index.index.emplace(cache_->path_of(key), index_identity(info(), rect, entry));
     if (last_index.index->is_open()) return &*last_index.index;
@@ -203,38 +200,39 @@ std::vector<RowSpan> PackedMap::spans_of(const Rect& rect) const {
 bool PackedMap::is_sound(const Result<>& read) const {
   bytes_read.from_cache += last_index.index->take_bytes_read();
   if (read) return true;
-  cache_->remove(index_key_of(last_index.id.second));
+  cache_->remove(key_of(last_index.id.second, PackFile::index));
   last_index.index.reset();
   ++bytes_read.cache_misses;
   return false;
 }
 
-Result<uint64_t> PackedMap::cache_cells(const Rect& part) const {
-  const size_t pack = manifest_.grid().index_at(part.col, part.row);
-  if (manifest_.packs[pack].uniform || !store_->is_remote()) return 0;
-  const bool whole = needs_interior(manifest_.grid().rect_of(pack), part);
-  const auto cached_bytes = [&] {
-    const auto size_bytes = cache_->size_of(key_of(pack));
-    return size_bytes || whole ? size_bytes : cache_->size_of(key_of(pack) + border_suffix);
-  };
-  if (const auto size_bytes = cached_bytes()) return *size_bytes;
-  Pack fetched;
-  TRY(read_pack(pack, whole, fetched));
-  return cached_bytes().value_or(0);
+bool PackedMap::needs_cached(size_t pack, PackFile file) const {
+  return !manifest_.packs[pack].uniform && (file == PackFile::index || store_->is_remote());
 }
 
-Result<uint64_t> PackedMap::cache_index(const Rect& part) const {
-  const size_t pack = manifest_.grid().index_at(part.col, part.row);
+bool PackedMap::has_cached(size_t pack, PackFile file) const {
+  return !needs_cached(pack, file) || cache_->size_of(key_of(pack, file)) ||
+         (file == PackFile::border && cache_->size_of(key_of(pack)));
+}
+
+Result<bool> PackedMap::add_to_cache(size_t pack, PackFile file) const {
+  if (has_cached(pack, file)) return true;
+  Pack fetched;
+  TRY(file == PackFile::index ? cache_index(pack)
+                              : read_pack(pack, file == PackFile::cells, fetched));
+  return has_cached(pack, file);
+}
+
+Result<> PackedMap::cache_index(size_t pack) const {
   const PackEntry& entry = manifest_.packs[pack];
-  if (entry.uniform) return 0;
-  if (const auto size_bytes = cache_->size_of(index_key_of(pack))) return *size_bytes;
   const Rect rect = manifest_.grid().rect_of(pack);
   Cells cells;
   TRY(read(rect, cells));
   if (std::ranges::count(cells.palette, no_data) == 0) return too_many_classes();
   const std::string index =
       build_index(cells, info().ground.get(), index_identity(info(), rect, entry));
-  return cache_->put(index_key_of(pack), index) ? index.size() : 0;
+  cache_->put(key_of(pack, PackFile::index), index);
+  return {};
 }
 
 std::shared_ptr<DiskCache> cache_of_folder(const std::filesystem::path& folder) {

@@ -24,6 +24,14 @@ enum class MissingIndex {
   build,      // For a process that has no later chance to build it.
 };
 
+struct WorkerCache {
+  std::shared_ptr<DiskCache> files;  // Null on a control node, and on a worker that has none.
+  bool is_shared = false;            // By all the workers, as in a cluster on one machine.
+};
+
+// What a cache may hold of a pack. The border is the first part of the cells (pack.h).
+enum class PackFile : uint8_t { cells, border, index };
+
 // An object of the store that is damaged or missing is Problem::damaged, and the sentence names it.
 class PackedMap final : public CellSource, public MapIndex {
  public:
@@ -48,17 +56,24 @@ class PackedMap final : public CellSource, public MapIndex {
   [[nodiscard]] const PackChips* chips_of(const Rect& rect) const override;
   [[nodiscard]] std::vector<RowSpan> spans_of(const Rect& rect) const override;
 
-  // These two fill the cache ahead of the jobs, unless it already has what they ask for. They
-  // return the bytes that it takes there. `part` lies within one pack. Requires: there is a cache.
-  [[nodiscard]] Result<uint64_t> cache_cells(const Rect& part) const;
-  [[nodiscard]] Result<uint64_t> cache_index(const Rect& part) const;
+  // How many packs are not uniform.
+  [[nodiscard]] size_t stored_packs() const { return stored_packs_; }
+
+  [[nodiscard]] std::string key_of(size_t pack, PackFile file = PackFile::cells) const;
+
+  // A uniform pack has no files, and cells on this machine need no copy.
+  [[nodiscard]] bool needs_cached(size_t pack, PackFile file) const;
+
+  // Both are true for a file that is not needed. The second fetches or builds one that is missing,
+  // and says whether the cache had room. Requires: there is a cache.
+  [[nodiscard]] bool has_cached(size_t pack, PackFile file) const;
+  [[nodiscard]] Result<bool> add_to_cache(size_t pack, PackFile file) const;
 
  private:
   PackedMap(std::shared_ptr<Store> store, std::shared_ptr<DiskCache> cache, std::string folder,
             Manifest manifest, MissingIndex missing_index);
 
-  [[nodiscard]] std::string key_of(size_t pack) const;
-  [[nodiscard]] std::string index_key_of(size_t pack) const;
+  [[nodiscard]] Result<> cache_index(size_t pack) const;
 
   // These two last until this thread asks again. The second is null if there is no index.
   [[nodiscard]] Result<const Pack*> held_pack(size_t pack, bool with_interior) const;
@@ -73,6 +88,7 @@ class PackedMap final : public CellSource, public MapIndex {
   std::shared_ptr<DiskCache> cache_;  // May be null.
   std::string folder_;
   Manifest manifest_;
+  size_t stored_packs_;
   mutable std::atomic<MissingIndex> missing_index_;
   uint64_t serial_;  // Unique in this process, for what threads hold of the map.
 };

@@ -71,7 +71,9 @@ Result<PackList> store_pack(const MapInfo& map, size_t index, const PackBlocks& 
   if (codes.size() == 1) return list_of(index, {.uniform = *codes.begin()}, codes);
   const auto [bytes, entry] = blocks.encode();
   TRY_ASSIGN(PackList list, list_of(index, entry, codes));
-  TRY(to.store.put(to.folder + pack_name(index, entry.checksum), bytes));
+  const std::string key = to.folder + pack_name(index, entry.checksum);
+  TRY(to.store.put(key, bytes));
+  if (to.copies != nullptr) to.copies->put(key, bytes);
   if (to.cache == nullptr && !to.with_overviews) return list;
 
   const Cells& cells = blocks.decode();

@@ -6,7 +6,9 @@
 #include <unistd.h>
 #include <algorithm>
 #include <fstream>
-#include <vector>
+
+#include "base/bytes.h"
+#include "base/memory_meter.h"
 
 namespace patchcensus {
 namespace {
@@ -17,23 +19,19 @@ namespace fs = std::filesystem;
 // job write to the disk, so it is only this precise.
 constexpr time_t use_precision_seconds = 60;
 
-// Other processes may be filling the same folder, so it is counted again this often.
+// Other processes may be filling the same folder or disk, so it is counted again this often.
 constexpr auto count_every = std::chrono::seconds(10);
 
-struct CachedFile {
-  fs::file_time_type used_at;
-  uint64_t size_bytes = 0;
-  fs::path path;
-};
+// For logs, and for whatever else lives on the disk. A small disk keeps a twentieth free.
+constexpr uint64_t most_reserve_bytes = uint64_t{2} << 30;
 
-std::vector<CachedFile> files_in(const fs::path& folder) {
-  std::vector<CachedFile> files;
-  std::error_code error;
-  for (fs::directory_iterator file(folder, error); file != end(file); file.increment(error)) {
-    const uint64_t size_bytes = file->file_size(error);
-    if (!error) files.push_back({file->last_write_time(error), size_bytes, file->path()});
-  }
-  return files;
+constexpr size_t unwanted = SIZE_MAX;
+constexpr const char* draft_extension = ".tmp";
+
+std::string key_of(const fs::path& file) {
+  std::string key = file.filename();
+  std::ranges::replace(key, '+', '/');
+  return key;
 }
 
 }  // namespace
@@ -54,12 +52,18 @@ std::optional<uint64_t> DiskCache::size_of(const std::string& key) const {
   return about.st_size;
 }
 
+void DiskCache::want(const std::vector<std::string>& keys) {
+  const std::lock_guard lock(mutex_);
+  places_.clear();
+  for (const std::string& key : keys) places_.try_emplace(checksum(key), places_.size());
+  counted_at_.reset();
+}
+
 bool DiskCache::put(const std::string& key, std::string_view bytes) {
-  if (bytes.size() > budget_bytes_) return false;
-  make_room_for(bytes.size());
   std::error_code error;
   fs::create_directories(folder_, error);
-  const fs::path draft = path_of(fmt::format("{}.{}.tmp", key, gettid()));
+  if (!make_room_for(key, bytes.size())) return false;
+  const fs::path draft = path_of(fmt::format("{}.{}{}", key, gettid(), draft_extension));
   const bool is_written = (std::ofstream(draft, std::ios::binary) << bytes << std::flush).good();
   if (is_written) fs::rename(draft, path_of(key), error);
   if (is_written && !error) return true;
@@ -72,24 +76,79 @@ void DiskCache::remove(const std::string& key) const {
   fs::remove(path_of(key), ignored);
 }
 
-// A full cache is trimmed by an eighth, so that it need not be counted again for the next file.
-void DiskCache::make_room_for(uint64_t size_bytes) {
-  const std::lock_guard lock(mutex_);
-  const auto now = std::chrono::steady_clock::now();
-  used_bytes_ += size_bytes;
-  if (counted_at_ && now - *counted_at_ < count_every && used_bytes_ <= budget_bytes_) return;
-  counted_at_ = now;
-  std::vector<CachedFile> files = files_in(folder_);
-  used_bytes_ = size_bytes;
-  for (const CachedFile& file : files) used_bytes_ += file.size_bytes;
-  if (used_bytes_ <= budget_bytes_) return;
-  std::ranges::sort(files, {}, &CachedFile::used_at);
-  for (const CachedFile& file : files) {
-    if (used_bytes_ <= budget_bytes_ - budget_bytes_ / 8) break;
-    std::error_code ignored;
-    fs::remove(file.path, ignored);
-    used_bytes_ -= file.size_bytes;
+void DiskCache::remove_if(const std::function<bool(const std::string&)>& condition) {
+  std::error_code error;
+  for (fs::directory_iterator file(folder_, error); file != end(file); file.increment(error)) {
+    if (const std::string key = key_of(file->path()); condition(key)) remove(key);
   }
+  const std::lock_guard lock(mutex_);
+  counted_at_.reset();
+}
+
+size_t DiskCache::place_of(const std::string& key) const {
+  const auto place = places_.find(checksum(key));
+  return place == places_.end() ? unwanted : place->second;
+}
+
+// A recent draft is still being written, and must not be dropped. An old one is a crash's leftover.
+void DiskCache::count_files() {
+  counted_at_ = std::chrono::steady_clock::now();
+  files_.clear();
+  used_bytes_ = 0;
+  const auto lately = fs::file_time_type::clock::now() - count_every;
+  std::error_code error;
+  for (fs::directory_iterator each(folder_, error); each != end(each); each.increment(error)) {
+    const std::string key = key_of(each->path());
+    const File file{each->file_size(error), each->last_write_time(error), place_of(key)};
+    if (error || (key.ends_with(draft_extension) && file.used_at > lately)) continue;
+    files_[key] = file;
+    used_bytes_ += file.size_bytes;
+  }
+  const fs::space_info disk = fs::space(folder_, error);
+  const uint64_t room_bytes = error ? 0 : used_bytes_ + disk.available;
+  const uint64_t reserve_bytes = std::min({disk.capacity / 20, most_reserve_bytes, room_bytes});
+  limit_bytes_ = std::min(budget_bytes_, room_bytes - reserve_bytes);
+}
+
+bool DiskCache::make_room_for(const std::string& key, uint64_t size_bytes) {
+  MemoryMeter own;  // The task that happens to add a file does not pay for the table of all.
+  const MeteredMemory metered(own);
+  const std::lock_guard lock(mutex_);
+  if (!counted_at_ || std::chrono::steady_clock::now() - *counted_at_ > count_every) count_files();
+  if (const auto old = files_.extract(key)) used_bytes_ -= old.mapped().size_bytes;
+  const size_t place = place_of(key);
+  const uint64_t total_bytes = used_bytes_ + size_bytes;
+  if (total_bytes > limit_bytes_ && !drop_files_after(place, total_bytes - limit_bytes_)) {
+    return false;
+  }
+  files_[key] = {size_bytes, fs::file_time_type::clock::now(), place};
+  used_bytes_ += size_bytes;
+  return true;
+}
+
+// Drops nothing unless that frees enough.
+bool DiskCache::drop_files_after(size_t place, uint64_t needed_bytes) {
+  std::vector<decltype(files_)::iterator> heap;
+  uint64_t bytes = 0;
+  for (auto file = files_.begin(); file != files_.end(); ++file) {
+    if (file->second.place < place) continue;
+    heap.push_back(file);
+    bytes += file->second.size_bytes;
+  }
+  if (bytes < needed_bytes) return false;
+  const auto stays_longer = [](auto a, auto b) {
+    return std::tie(a->second.place, b->second.used_at) <
+           std::tie(b->second.place, a->second.used_at);
+  };
+  std::ranges::make_heap(heap, stays_longer);
+  for (const uint64_t goal_bytes = used_bytes_ - needed_bytes; used_bytes_ > goal_bytes;) {
+    std::ranges::pop_heap(heap, stays_longer);
+    remove(heap.back()->first);
+    used_bytes_ -= heap.back()->second.size_bytes;
+    files_.erase(heap.back());
+    heap.pop_back();
+  }
+  return true;
 }
 
 }  // namespace patchcensus

@@ -2,21 +2,28 @@
 //
 // It promises nothing: a file may be missing, cut short or damaged, so the reader checks each one.
 // That is why it needs no fsync, and why a full or broken disk only makes it slower.
+//
+// Its owner lists the files that it wants, the most important first. In a full cache, a file takes
+// the place only of those that come later in the list, or are not in it. So a map that does not fit
+// leaves a fixed part of itself here. Dropping the oldest file would drop the one needed next.
 #pragma once
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <unordered_map>
+#include <vector>
 
 namespace patchcensus {
 
-// Beyond its budget, it drops the files that were used longest ago. The folder is its only record,
-// so many threads and many processes can share it.
+// The folder is its only record of what it holds, so many threads and many processes can share it.
 class DiskCache {
  public:
+  // It stays within the budget, and also leaves some of the disk free.
   DiskCache(std::filesystem::path folder, uint64_t budget_bytes)
       : folder_(std::move(folder)), budget_bytes_(budget_bytes) {}
 
@@ -25,20 +32,37 @@ class DiskCache {
   // Nothing if there is no such file. Asking counts as using it.
   [[nodiscard]] std::optional<uint64_t> size_of(const std::string& key) const;
 
+  // Replaces the list. Of the files that are not in it, those used longest ago are dropped first.
+  void want(const std::vector<std::string>& keys);
+
   // Says whether there was room. A reader sees the old file or the new one, never a part.
   bool put(const std::string& key, std::string_view bytes);
 
   void remove(const std::string& key) const;
-
-  [[nodiscard]] uint64_t budget_bytes() const { return budget_bytes_; }
+  void remove_if(const std::function<bool(const std::string& key)>& condition);
 
  private:
-  void make_room_for(uint64_t size_bytes);
+  struct File {
+    uint64_t size_bytes = 0;
+    std::filesystem::file_time_type used_at;
+    size_t place = 0;  // In the list.
+  };
+
+  [[nodiscard]] size_t place_of(const std::string& key) const;
+  void count_files();
+  [[nodiscard]] bool make_room_for(const std::string& key, uint64_t size_bytes);
+  [[nodiscard]] bool drop_files_after(size_t place, uint64_t needed_bytes);
 
   std::filesystem::path folder_;
   uint64_t budget_bytes_;
+
   std::mutex mutex_;
-  uint64_t used_bytes_ = 0;  // At the last count, plus what we have written since.
+  std::unordered_map<uint64_t, size_t> places_;  // By the checksum of the key.
+
+  // As of the last count, with this process's changes since.
+  std::unordered_map<std::string, File> files_;
+  uint64_t used_bytes_ = 0;
+  uint64_t limit_bytes_ = 0;
   std::optional<std::chrono::steady_clock::time_point> counted_at_;
 };
 

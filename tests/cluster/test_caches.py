@@ -11,11 +11,11 @@ SIZE, PACKS = (12288, 8192), 6
 KINDS = [{}, {"window": [100, 200, 11000, 7000]}, {"grid": 1000}, {"edge_depth": 10}, {"labels": True}]
 
 
-def cluster_on_s3(new_cluster, s3_server, workers):
+def cluster_on_s3(new_cluster, s3_server, workers, cache_bytes=1 << 30):
     store = s3_server.store_settings(uuid.uuid4().hex)
     return new_cluster("--store", store["location"], "--s3-endpoint", store["endpoint"],
                        "--s3-access-key", store["access_key"],
-                       "--s3-secret-key", store["secret_key"], workers=workers)
+                       "--s3-secret-key", store["secret_key"], "--set", f"cache_bytes={cache_bytes}", workers=workers)
 
 
 @pytest.fixture
@@ -40,6 +40,56 @@ def census(cluster, job):
     job_id = cluster.submit({"raster": "land", **job})
     assert cluster.wait(job_id)["state"] == "done"
     return cluster.request("GET", f"/v1/jobs/{job_id}/result").json()
+
+
+def cached_bytes(cluster, worker, pattern="*"):
+    return sum(path.stat().st_size for path in (cluster.dir / "nodes" / worker / "cache").glob(pattern))
+
+
+def warmth(cluster):
+    land = cluster.request("GET", "/v1/maps/land").json()
+    return land["warm"], land["copies"]
+
+
+def test_a_map_is_shown_warm_and_leaves_the_caches_when_it_is_deleted(cluster):
+    import_map(cluster)
+    import_map(cluster, "other")
+    eventually(lambda: warmth(cluster) == (1, 3))
+    wait_until_warm(cluster, *cluster.names("worker"), packs=2 * PACKS)
+    cluster.request("DELETE", "/v1/maps/other").raise_for_status()
+    wait_until_warm(cluster, *cluster.names("worker"))
+    assert len(list((cluster.dir / "nodes" / "worker-0" / "cache").iterdir())) == 2 * PACKS
+    assert census(cluster, {})["run"]["cache_misses"] == 0
+
+
+def test_small_caches_are_used_well(new_cluster, s3_server):
+    size = (24576, 16384)
+
+    def cluster_with(workers, cache_bytes=1 << 30):
+        cluster = cluster_on_s3(new_cluster, s3_server, workers, int(cache_bytes))
+        assert cluster.wait(cluster.submit_synth("land", size=size))["state"] == "done"
+        return cluster
+
+    def fetched(cluster):
+        result = census(cluster, {})
+        assert result["digest"] == expected["digest"]
+        return result["run"]["store_bytes_read"]
+
+    roomy = cluster_with(1)
+    expected = census(roomy, {})
+    assert expected["run"]["store_bytes_read"] == 0  # The worker kept what it imported.
+    eventually(lambda: warmth(roomy) == (1, 1))
+    cells, everything = cached_bytes(roomy, "worker-0", "*.cells"), cached_bytes(roomy, "worker-0")
+
+    tiny = cluster_with(1, 0.8 * cells)
+    eventually(lambda: max(fetched(tiny) for _ in range(3)) < 0.35 * cells)
+    assert cached_bytes(tiny, "worker-0") <= 0.8 * cells
+
+    # No worker holds the map, but between them they do.
+    three = cluster_with(3, 0.8 * everything)
+    eventually(lambda: warmth(three)[0] == 1)
+    eventually(lambda: all(census(three, {})["run"]["cache_misses"] == 0 for _ in range(5)))
+    assert fetched(three) == 0 and warmth(three)[1] < 3
 
 
 def test_caches_fill_for_several_maps_and_on_a_new_disk_with_no_job_to_ask_for_it(cluster):

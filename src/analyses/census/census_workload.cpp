@@ -1,5 +1,6 @@
 #include "analyses/census/census_workload.h"
 
+#include "analyses/even_shards.h"
 #include "census/report.h"
 #include "merge/summary_bytes.h"
 #include "metrics/totals_bytes.h"
@@ -177,18 +178,19 @@ WorkArea census_work_area(const std::shared_ptr<const CellSource>& source, const
   const auto map = std::dynamic_pointer_cast<const PackedMap>(source);
   CHECK(map != nullptr, "only an imported map has shards");
   const int64_t side = plan.grain_side > 0 ? plan.grain_side : pack_side;
-  const auto cost_of = [map](const Rect& rect) {
-    const PackGrid grid = map->manifest().grid();
+  const PackGrid grid = map->manifest().grid();
+  WorkArea area = even_work_area(map->info().rect(), {side, side}, map->folder(), [=](const Rect& rect) {
+    return map->manifest().packs[grid.index_at(rect.col, rect.row)].is_gap;
+  });
+  area.bounds = bounds;
+  area.needs_cache = map->is_remote();
+  if (map->stored_packs() >= least_packs_for_even_shards) return area;
+  area.cost_of = [map, grid](const Rect& rect) {
     const size_t index = grid.index_at(rect.col, rect.row);
     return cost_of_pack(map->manifest().packs[index]) * static_cast<double>(rect.cell_count()) /
            static_cast<double>(grid.rect_of(index).cell_count());
   };
-  return {.map = map->info().rect(),
-          .bounds = bounds,
-          .grain = {side, side},
-          .cost_of = cost_of,
-          .pool_offset = static_cast<uint32_t>(checksum(map->folder())),
-          .needs_cache = map->is_remote()};
+  return area;
 }
 
 Result<Totals> run_census(const CellSource& source, const Job& job, int threads,

@@ -1,5 +1,6 @@
 #include "analyses/import/import_workload.h"
 
+#include "analyses/even_shards.h"
 #include "analyses/import/url_source.h"
 #include "packed/write_map.h"
 #include "synth/synth.h"
@@ -7,9 +8,9 @@
 namespace patchcensus {
 namespace {
 
-// Writing a pack takes several times as long as counting one.
+// Writing a pack takes several times as long as counting one. Only a map that is too small for even
+// shards is cut by that, since a larger one must be cut as its census will be.
 constexpr double cost_of_a_pack = 4;
-constexpr double cost_of_a_uniform_pack = 1e-3;
 
 // The whole earth at 10 m has 550,000. The list of this many takes about 50 MB of memory.
 constexpr size_t max_packs_on_a_cluster = 600'000;
@@ -30,6 +31,12 @@ Result<std::shared_ptr<const CellSource>> open_source(const Json& source,
   return open_url_source(url, survey_key, *store);
 }
 
+// Only an upload says at no cost where it is uniform. Other sources know only their gaps.
+bool is_gap(const std::shared_ptr<const CellSource>& source, const Rect& rect) {
+  const bool is_upload = dynamic_cast<const PackedMap*>(source.get()) != nullptr;
+  return is_upload ? source->uniform_code(rect).has_value() : source->is_gap(rect);
+}
+
 Result<PackList> decode_list(std::string_view bytes) {
   Reader in(bytes);
   PackList list = read_pack_list(in);
@@ -46,23 +53,19 @@ Product product_of(const PackList& list) {
 class Import final : public Workload {
  public:
   Import(std::string folder, std::shared_ptr<const CellSource> source, std::shared_ptr<Store> store,
-         std::shared_ptr<DiskCache> shared_cache)
+         WorkerCache cache)
       : folder_(std::move(folder)),
         source_(std::move(source)),
         store_(std::move(store)),
-        shared_cache_(std::move(shared_cache)) {}
+        cache_(std::move(cache)) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& /*plan*/) const override {
-    const Rect map = source_->info().rect();
-    // Only an upload says at no cost where it is uniform. Other sources know only their gaps.
-    const auto upload = std::dynamic_pointer_cast<const PackedMap>(source_);
-    return {map, map, import_grain(*source_), [source = source_, upload](const Rect& rect) {
-              if (source->is_gap(rect) || (upload && upload->uniform_code(rect))) {
-                return cost_of_a_uniform_pack;
-              }
-              return cost_of_a_pack * static_cast<double>(rect.cell_count()) /
-                     (pack_side * pack_side);
-            }};
+    WorkArea area = even_work_area(source_->info().rect(), import_grain(*source_), folder_,
+                                   std::bind_front(is_gap, source_));
+    if (PackGrid(source_->info().shape).count() < least_packs_for_even_shards) {
+      area.cost_of = [even = area.cost_of](const Rect& rect) { return cost_of_a_pack * even(rect); };
+    }
+    return area;
   }
 
   Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const override {
@@ -83,8 +86,12 @@ class Import final : public Workload {
   }
 
   Result<Outcome> conclude(const std::string& answer) const override {
-    TRY_ASSIGN(const PackList packs, decode_list(answer));
+    TRY_ASSIGN(PackList packs, decode_list(answer));
     TRY(source_->check_unchanged());
+    const PackGrid grid(source_->info().shape);
+    for (auto& [pack, entry] : packs.entries) {
+      entry.is_gap = entry.uniform && pack < grid.count() && is_gap(source_, grid.rect_of(pack));
+    }
     TRY_ASSIGN(const Manifest manifest, write_manifest(source_->info(), packs, destination()));
     const Shape shape = manifest.info.shape;
     return Outcome{{{"size", {shape.cols, shape.rows}}, {"bytes", manifest.size_bytes()}}};
@@ -92,14 +99,17 @@ class Import final : public Workload {
 
  private:
   [[nodiscard]] MapDestination destination() const {
-    return {
-        .store = *store_, .folder = folder_, .with_overviews = true, .cache = shared_cache_.get()};
+    return {.store = *store_,
+            .folder = folder_,
+            .with_overviews = true,
+            .cache = cache_.is_shared ? cache_.files.get() : nullptr,
+            .copies = store_->is_remote() ? cache_.files.get() : nullptr};
   }
 
   std::string folder_;
   std::shared_ptr<const CellSource> source_;
   std::shared_ptr<Store> store_;
-  std::shared_ptr<DiskCache> shared_cache_;
+  WorkerCache cache_;
 };
 
 }  // namespace
@@ -124,10 +134,10 @@ Result<std::shared_ptr<const CellSource>> open_import_source(const Order& order,
 Result<std::shared_ptr<const Workload>> import_workload(const Order& order,
                                                         std::shared_ptr<const CellSource> source,
                                                         std::shared_ptr<Store> store,
-                                                        std::shared_ptr<DiskCache> shared_cache) {
+                                                        WorkerCache cache) {
   TRY(check_fits_a_cluster(source->info().shape));
   return std::make_shared<Import>(order.output_folder, std::move(source), std::move(store),
-                                  std::move(shared_cache));
+                                  std::move(cache));
 }
 
 }  // namespace patchcensus

@@ -16,9 +16,10 @@ namespace patchcensus {
 [[nodiscard]] Result<std::shared_ptr<const CellSource>> open_import_source(
     const Order& order, const std::shared_ptr<Store>& store, const StoreSettings& s3);
 
-// If all workers share one cache, the indexes are built along the way and put there.
+// The worker keeps the cells that it writes to a remote store in its cache. If all workers share
+// that, it also builds the indexes along the way.
 [[nodiscard]] Result<std::shared_ptr<const Workload>> import_workload(
     const Order& order, std::shared_ptr<const CellSource> source, std::shared_ptr<Store> store,
-    std::shared_ptr<DiskCache> shared_cache);
+    WorkerCache cache);
 
 }  // namespace patchcensus

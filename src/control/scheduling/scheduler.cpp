@@ -1,3 +1,4 @@
+#include "control/store_layout.h"
 #include "control/scheduling/scheduler.h"
 
 #include <spdlog/spdlog.h>
@@ -27,15 +28,23 @@ constexpr size_t most_jobs_with_parts = 2;
 // An older map is loaded into the caches once a job uses it.
 constexpr size_t most_maps_expected = 12;
 
-std::vector<std::string> newest_maps(const LiveRecords& live) {
+LiveMaps live_maps(const LiveRecords& live) {
+  std::set<uint64_t> folders;
   std::vector<const Stored<MapRecord>*> maps;
-  for (const auto& [name, map] : live.maps) maps.push_back(&map);
+  for (const auto& [name, map] : live.maps) {
+    maps.push_back(&map);
+    folders.insert(checksum(map.record.folder));
+  }
+  for (const auto& [id, job] : live.pending) {
+    for (const BoundMap& map : job.record.maps) folders.insert(checksum(map.folder));
+    if (job.record.kind == JobKind::import) folders.insert(checksum(maps_area + id + "/"));
+  }
   const size_t count = std::min(maps.size(), most_maps_expected);
   std::ranges::partial_sort(maps, maps.begin() + static_cast<std::ptrdiff_t>(count), std::greater(),
                             &Stored<MapRecord>::revision);
-  std::vector<std::string> folders;
-  for (size_t i = 0; i < count; ++i) folders.push_back(maps[i]->record.folder);
-  return folders;
+  LiveMaps found{.is_known = true, .folders = {folders.begin(), folders.end()}};
+  for (size_t i = 0; i < count; ++i) found.newest.push_back(maps[i]->record.folder);
+  return found;
 }
 
 }  // namespace
@@ -144,7 +153,7 @@ void Scheduler::on_poll() {
   start_announced_jobs();
   note_setbacks();
   fail_convicted_jobs();
-  context_.runner.expect_jobs_on(newest_maps(context_.live()));
+  context_.runner.expect_jobs_on(live_maps(context_.live()));
   if (is_fit()) {
     silence_.observe(context_.live(), context_.loop.now());
   } else {

@@ -28,7 +28,7 @@ class DriverStage final : public Stage {
       });
     };
     commands["answer"] = [this](const Arguments& in) { answer(attempts_.at(in[0]), in); };
-    commands["maps"] = [this](const Arguments& in) { driver_.expect_jobs_on(in.words); };
+    commands["maps"] = [this](const Arguments& in) { driver_.expect_jobs_on({true, in.words}); };
     commands["status"] = [this](const Arguments& in) {
       record(fmt::format("status {} alive, waiting for \"{}\"", driver_.live_workers().size(),
                          driver_.waiting_for(in[0])));
@@ -50,7 +50,7 @@ class DriverStage final : public Stage {
       for (uint32_t number = 0; number < counts_[lane]; ++number) {
         const std::string name = fmt::format("worker-{}", number);
         Presence& worker =
-            workers_.try_emplace(name, Presence{name, false, name, number, {}, checksum_of({})})
+            workers_.try_emplace(name, Presence{name, false, name, number})
                 .first->second;
         driver_.on_message(lane, encode(worker));
       }
@@ -69,9 +69,9 @@ class DriverStage final : public Stage {
     const auto& assignment = std::get<Assignment>(message);
     Presence& worker = workers_.at(std::string(address));
     worker.share = assignment.share;
-    worker.maps_checksum = checksum_of(assignment.maps);
+    worker.news_checksum = checksum_of(assignment.maps) + checksum_of(assignment.partners);
     record(fmt::format("assign {} to pool {}, with {} maps", address, assignment.share.seats[0],
-                       assignment.maps.size()));
+                       assignment.maps.newest.size()));
   }
 
   void on_queued(Lane lane, Queue queue, const Task& task) override {

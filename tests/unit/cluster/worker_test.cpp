@@ -1,9 +1,11 @@
-// Runs worker.txt, sharing.txt and shard_loader.txt of scripts/ against a real Worker.
+// Runs worker.txt, sharing.txt, shard_loader.txt and referral.txt of scripts/ against a real Worker.
 //
-//     join [pool=N pools=N] [MAP...]
+//     join [pool=N pools=N partners=N] [MAP...]
 //                               Its lane comes up, and it is given a pool and these maps.
 //     task ID [job=N] [lead=N] [user=N] [flow=N] [map=new] [urgent] [copy] [repeat] [branch]
 //             [outside]
+//     referred ID [to-ask=N] [shortfall=N] [final]
+//                               A partner that lacks so much refers such a task to it.
 //     confirm ID, refuse ID     The task's lead says whether it is wanted.
 //     leads-answer              From now on, every lead confirms whenever it is asked.
 //     crash [job=N], fill-memory, leave, lane-down
@@ -22,6 +24,7 @@ class WorkerStage final : public Stage {
   WorkerStage(uint64_t cache_bytes, uint32_t cores) : Stage(cache_bytes), cores_(cores) {
     commands["join"] = [this](const Arguments& in) { join(in); };
     commands["task"] = [this](const Arguments& in) { deliver_task(in); };
+    commands["referred"] = [this](const Arguments& in) { refer_task(in); };
     commands["confirm"] = [this](const Arguments& in) { decide(in.number(0), true); };
     commands["refuse"] = [this](const Arguments& in) { decide(in.number(0), false); };
     commands["leads-answer"] = [this](const Arguments&) { leads_answer_ = true; };
@@ -46,14 +49,34 @@ class WorkerStage final : public Stage {
     for (uint32_t seat = 0; seat < seats_for(cores_); ++seat)
       share.seats.push_back((in.option("pool", 0) + seat) % share.pools);
     Assignment assignment{std::exchange(share_, share), share};
+    assignment.maps.is_known = true;
     for (const std::string& word : in.words) {
-      if (word.find('=') == std::string::npos) assignment.maps.push_back(word + "/");
+      if (word.find('=') != std::string::npos) continue;
+      assignment.maps.newest.push_back(word + "/");
+      assignment.maps.folders.push_back(checksum(word + "/"));
     }
+    std::ranges::sort(assignment.maps.folders);
+    for (const std::string& name : partners(in.option("partners", 0)))
+      assignment.partners.push_back({share.seats[0], name, name});
     worker_.on_message(0, encode(assignment));
   }
 
-  void deliver_task(const Arguments& in) {
-    const Task task{.reply_to = fmt::format("lead-{}", in.option("lead", 0)),
+  static std::vector<std::string> partners(uint32_t count) {
+    std::vector<std::string> names;
+    while (names.size() < count) names.push_back(fmt::format("partner-{}", names.size()));
+    return names;
+  }
+
+  void refer_task(const Arguments& in) {
+    const Referral referral{task_for(in), queue_of_pool(share_.seats[0]),
+                            partners(in.option("to-ask", 0)),
+                            in.has("final") ? runtime.address : "sender",
+                            in.option("shortfall", 1)};
+    worker_.on_message(0, encode(referral));
+  }
+
+  Task task_for(const Arguments& in) {
+    Task task{.reply_to = fmt::format("lead-{}", in.option("lead", 0)),
                     .ticket = {.part = in.number(0)},
                     .order = order_for(fmt::format("job-{}", in.option("job", 0)), in),
                     .plan = {.grain_side = 512, .wanted_leaves = 2},
@@ -61,6 +84,11 @@ class WorkerStage final : public Stage {
                                .leaves = in.has("branch") ? 2U : 1U},
                     .is_copy = in.has("copy")};
     leads_[in.number(0)] = task.reply_to;
+    return task;
+  }
+
+  void deliver_task(const Arguments& in) {
+    const Task task = task_for(in);
     const uint32_t flow = task.order.flow;
     const Queue queue =
         in.has("urgent") ? urgent_queue(flow) : queue_of_pool(share_.seats[0], flow);
@@ -101,7 +129,7 @@ class WorkerStage final : public Stage {
     if (heartbeat.asks && leads_answer_) after({}, [this, id] { decide(id, true); });
   }
 
-  void on_sent(std::string_view /*address*/, const Message& message) override {
+  void on_sent(std::string_view address, const Message& message) override {
     if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
       on_heartbeat(*heartbeat);
     } else if (const auto* answer = std::get_if<PartAnswer>(&message)) {
@@ -110,6 +138,9 @@ class WorkerStage final : public Stage {
       record(fmt::format("fail task {}: {:.50}", failure->ticket.part, failure->error.message));
     } else if (const auto* back = std::get_if<HandBack>(&message)) {
       record(fmt::format("hand-back task {}", back->ticket.part));
+    } else if (const auto* referral = std::get_if<Referral>(&message)) {
+      record(fmt::format("refer task {} to {}; the best so far is {}", referral->task.ticket.part,
+                         address, referral->best_worker));
     } else if (const auto* presence = std::get_if<Presence>(&message)) {
       record(presence->leaving ? "leave" : "presence");
     }
@@ -150,6 +181,9 @@ const bool has_sharing_scripts = register_scripts("SharingScript", "sharing.txt"
   return std::make_unique<WorkerStage>(/*cache_bytes=*/0, /*cores=*/5);
 });
 const bool has_loader_scripts = register_scripts("ShardLoaderScript", "shard_loader.txt", [] {
+  return std::make_unique<WorkerStage>(/*cache_bytes=*/1 << 30, /*cores=*/1);
+});
+const bool has_referral_scripts = register_scripts("ReferralScript", "referral.txt", [] {
   return std::make_unique<WorkerStage>(/*cache_bytes=*/1 << 30, /*cores=*/1);
 });
 

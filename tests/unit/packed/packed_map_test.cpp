@@ -120,8 +120,8 @@ TEST_F(Packed, AMarginFetchesOnlyTheBorderOfANeighbouringPack) {
   const auto packs = write_packed_map(*source, {*remote, ""}, 2).value().packs;
   const auto map = PackedMap::open(remote, "", cache).value();
   const uint64_t before = bytes_read_by_thread().from_store;
-  ASSERT_TRUE(map->cache_cells({0, 0, pack_side, pack_side}));
-  ASSERT_TRUE(map->cache_cells({pack_side, 0, 100, pack_side}));
+  ASSERT_TRUE(map->add_to_cache(0, PackFile::cells).value());
+  ASSERT_TRUE(map->add_to_cache(1, PackFile::border).value());
   EXPECT_LT(packs[1].border_bytes, packs[1].size_bytes / 3);
   const Job job{.edge_depth = 100};
   EXPECT_EQ(Summarizer(*map, job, {}).summarize({0, 0, pack_side, pack_side}).value(),
@@ -162,6 +162,20 @@ TEST(DiskCache, DropsWhatWasUsedLongestAgoWhoeverWroteIt) {
   ASSERT_TRUE(ours.put("new", std::string(400, 'x')));
   EXPECT_FALSE(ours.size_of("old"));
   EXPECT_TRUE(ours.size_of("used") && ours.size_of("new"));
+}
+
+TEST(DiskCache, AFileTakesThePlaceOnlyOfThoseThatAreWantedLess) {
+  const ScratchFolder folder;
+  DiskCache cache(folder.path(), 1000);
+  const std::string bytes(400, 'x');
+  cache.want({"map/first", "map/second", "map/third"});
+  ASSERT_TRUE(cache.put("map/third", bytes) && cache.put("other", bytes));
+  EXPECT_TRUE(cache.put("map/second", bytes));
+  EXPECT_TRUE(cache.size_of("map/third") && !cache.size_of("other"));
+  EXPECT_FALSE(cache.put("other", bytes));
+  EXPECT_TRUE(cache.put("map/first", bytes));
+  EXPECT_FALSE(cache.put("map/third", bytes));
+  EXPECT_TRUE(cache.size_of("map/first") && cache.size_of("map/second"));
 }
 
 // An uploaded one is a stranger's. Its cell size goes into the ledger, whose JSON has no NaN, and a

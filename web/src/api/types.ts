@@ -21,6 +21,8 @@ export interface MapEntry {
   size: [number, number];
   cell_size_m: [number, number] | null;
   bytes: number;
+  warm: number;
+  copies: number;
   imported: string;
 }
 

@@ -33,6 +33,9 @@ function MapCard({ map }: { map: MapEntry }) {
       <p class="muted">
         {map.owner}, {moment(map.imported)}
       </p>
+      <p class="muted" title="How much of the map the workers hold ready. Jobs work either way.">
+        {map.warm < 1 ? `${Math.round(100 * map.warm)}% warm: jobs take longer` : "Warm"}
+      </p>
     </a>
   );
 }

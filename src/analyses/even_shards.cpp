@@ -1,0 +1,19 @@
+#include "analyses/even_shards.h"
+
+#include "packed/manifest.h"
+
+namespace patchcensus {
+
+WorkArea even_work_area(const Rect& map, Shape grain, const std::string& map_folder,
+                        std::function<bool(const Rect&)> is_gap) {
+  const auto cost_of = [is_gap = std::move(is_gap)](const Rect& rect) {
+    return is_gap(rect) ? 1e-3 : static_cast<double>(rect.cell_count()) / (pack_side * pack_side);
+  };
+  return {.map = map,
+          .bounds = map,
+          .grain = grain,
+          .cost_of = cost_of,
+          .pool_offset = static_cast<uint32_t>(checksum(map_folder))};
+}
+
+}  // namespace patchcensus

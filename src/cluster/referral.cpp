@@ -1,0 +1,78 @@
+#include "cluster/referral.h"
+
+#include "cluster/working_for.h"
+
+namespace patchcensus {
+namespace {
+
+// Fetching a pack takes several times as long as labeling it from cached cells.
+constexpr uint64_t fetch_over_labeling = 8;
+
+// The last digits of a shortfall are the number of the copy, which settles ties.
+constexpr uint64_t most_copies = 1000;
+
+// Zero if the cache has all that the task needs. A map that cannot be opened counts as cached, so
+// that the task runs and reports why.
+uint64_t shortfall_of(Workloads& workloads, const WantedFiles* wanted, const std::string& folder,
+                      const Rect& rect) {
+  const auto map = unless_out_of_memory([&] { return workloads.open_map(folder); }).value_or(nullptr);
+  if (!map) return 0;
+  uint64_t missing = 0;
+  for (const size_t pack : map->manifest().grid().touching(intersect(rect, map->info().rect()))) {
+    missing += map->has_cached(pack, PackFile::cells) ? 0 : fetch_over_labeling;
+    missing += map->has_cached(pack, PackFile::index) ? 0 : 1;
+  }
+  const auto copy = wanted != nullptr ? wanted->copy_at(folder, rect) : std::nullopt;
+  return missing == 0 ? 0 : missing * most_copies + copy.value_or(most_copies - 1);
+}
+
+}  // namespace
+
+void Referrals::on_task(Lane lane, Queue queue, Task task) {
+  std::vector<std::string> partners;
+  for (const Partner& partner : partners_) {
+    if (queue == queue_of_pool(partner.pool, task.order.flow)) partners.push_back(partner.address);
+  }
+  const WorkerCache& cache = runtime_.workloads.cache();
+  if (partners.empty() || task.order.map_folders.empty() || !cache.files || cache.is_shared) {
+    return take_(lane, queue, std::move(task));
+  }
+  on_referral(lane, {.task = std::move(task), .queue = queue, .to_ask = std::move(partners)});
+}
+
+void Referrals::on_referral(Lane lane, Referral referral) {
+  const std::string folder = referral.task.order.map_folders.front();
+  if (!runtime_.workloads.cache().files) return pass_on(lane, std::move(referral), UINT64_MAX - 1);
+  if (referral.best_worker == runtime_.address || loader_.has_all_of(folder)) {
+    return take_(lane, referral.queue, std::move(referral.task));
+  }
+  const auto look = for_job(referral.task.order.job_id,
+                            [&workloads = runtime_.workloads, wanted = loader_.wanted(), folder,
+                             rect = referral.task.branch.rect] {
+                              return shortfall_of(workloads, wanted.get(), folder, rect);
+                            });
+  const auto entry = waiting_.insert(waiting_.end(), {lane, std::move(referral)});
+  offload_for(runtime_.loop, look, [this, entry](uint64_t shortfall) {
+    Waiting done = std::move(*entry);
+    waiting_.erase(entry);
+    loader_.on_use(done.referral.task.order, /*has_missed_cache=*/shortfall > 0);
+    pass_on(done.lane, std::move(done.referral), shortfall);
+  });
+}
+
+void Referrals::pass_on(Lane lane, Referral referral, uint64_t shortfall) {
+  if (shortfall < referral.least_shortfall) {
+    referral.least_shortfall = shortfall;
+    referral.best_worker = runtime_.address;
+  }
+  std::string next = referral.best_worker;
+  if (shortfall > 0 && !referral.to_ask.empty()) {
+    next = std::move(referral.to_ask.back());
+    referral.to_ask.pop_back();
+  }
+  if (next == runtime_.address) return take_(lane, referral.queue, std::move(referral.task));
+  runtime_.engine.send(lane, next, encode(referral));
+  on_sent_();
+}
+
+}  // namespace patchcensus

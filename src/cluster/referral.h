@@ -1,0 +1,55 @@
+// Takes a task to the member of its pool that has its shard cached.
+//
+// A pool's queue gives a task to any member. Once each has all the pool's shards, that is as good as
+// any other, and this file does nothing. But a shard may have only one copy: just after its import,
+// on a partner's new disk, or for good if the map is very large. A worker that lacks anything then
+// *refers* the task to its partners, one after another. The first that lacks nothing runs it. If
+// there is none, the one that lacks least runs it, and of equals the one that keeps the first copy.
+// So a cold job reads each shard into the cache where it belongs.
+//
+// Nobody keeps a table of who has what. A task that is referred to a dead worker is lost, and its
+// lead replaces it like one that a lane has lost, with a copy that is never referred.
+#pragma once
+
+#include <list>
+
+#include "cluster/shard_loader.h"
+
+namespace patchcensus {
+
+class Referrals {
+ public:
+  using Take = std::function<void(Lane, Queue, Task)>;
+  struct Waiting {
+    Lane lane = 0;
+    Referral referral;
+  };
+
+  // `take` is called for each task that stays here, and `on_sent` when one has gone.
+  Referrals(Runtime& runtime, ShardLoader& loader, Take take, std::function<void()> on_sent)
+      : runtime_(runtime),
+        loader_(loader),
+        take_(std::move(take)),
+        on_sent_(std::move(on_sent)) {}
+
+  void set_partners(std::vector<Partner> partners) { partners_ = std::move(partners); }
+
+  // Both come before the worker has told the task's lead anything.
+  void on_task(Lane lane, Queue queue, Task task);
+  void on_referral(Lane lane, Referral referral);
+
+  // The tasks for which the cache is being searched.
+  [[nodiscard]] const std::list<Waiting>& waiting() const { return waiting_; }
+
+ private:
+  void pass_on(Lane lane, Referral referral, uint64_t shortfall);
+
+  Runtime& runtime_;
+  ShardLoader& loader_;
+  Take take_;
+  std::function<void()> on_sent_;
+  std::vector<Partner> partners_;
+  std::list<Waiting> waiting_;
+};
+
+}  // namespace patchcensus
