@@ -9,7 +9,7 @@ got wrong on the way. It opens with a summary of three lines.
 2. [The merge](merge-topology.md). How patches are joined across tiles: a tree beat two rivals.
 3. [The cell kernel](kernel.md). How one core labels hundreds of millions of cells a second.
 4. [Exact sums](exact-sums.md). Why the last bit of a metric depends on no order and no processor.
-5. [Shards](shards.md). How workers keep their own part of a map, and its index.
+5. [Shards](shards.md). How workers keep their own part of a map, and its index. [One list of wanted files](wanted-files.md) says what fills a cache.
 6. [The ledger](ledger-and-takeover.md). How a job is acknowledged, and taken over when its node dies.
 7. [The fault campaign](fault-campaign.md). What thousands of faults under load did, and did not, break.
 8. [Unsafe readers, floats and degrees](unsafe-readers.md). Three ways in which we gave a wrong number with every test passing.
