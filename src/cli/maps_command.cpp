@@ -6,11 +6,13 @@ namespace {
 
 Result<> list_maps(ApiClient& client, const std::string& format) {
   TRY_ASSIGN(const Json document, client.ask({.path = "/v1/maps"}));
-  std::vector<TableRow> rows{{"name", "cols", "rows", "bytes", "warm", "copies", "owner", "imported", "version"}};
+  std::vector<TableRow> rows{
+      {"name", "cols", "rows", "bytes", "warm", "copies", "owner", "imported", "version"}};
   for (const Json& map : document.at("maps")) {
     rows.push_back({map.at("name"), map.at("size").at(0).dump(), map.at("size").at(1).dump(),
-                    map.at("bytes").dump(), fmt::format("{:.0f}%", 100 * map.value("warm", 0.0)), fmt::format("{:.1f}", map.value("copies", 0.0)), map.at("owner"), map.at("imported"),
-                    map.at("version")});
+                    map.at("bytes").dump(), fmt::format("{:.0f}%", 100 * map.value("warm", 0.0)),
+                    fmt::format("{:.1f}", map.value("copies", 0.0)), map.at("owner"),
+                    map.at("imported"), map.at("version")});
   }
   return print_list(document, rows, "lrrrrrlll", format);
 }

@@ -38,7 +38,6 @@ Json request_for(const SynthSpec& spec) {
   return {{"synth", {{"preset", spec.preset}, {"size", size}, {"seed", spec.seed}}}};
 }
 
-
 Result<std::vector<Rect>> part_of(const std::vector<Rect>& tiles, std::pair<size_t, size_t> part) {
   const auto [number, parts] = part;
   if (number < 1 || number > parts) {

@@ -188,7 +188,8 @@ void Driver::assign_pools() {
 void Driver::send_assignment(Lane lane, const std::string& address, const PoolShare& from,
                              const PoolShare& to) {
   runtime_.engine.send(lane, address,
-                       encode(Assignment{from, to, settings_.plan.grain_side, maps_, pools_.partners_of(address, to)}));
+                       encode(Assignment{from, to, settings_.plan.grain_side, maps_,
+                                         pools_.partners_of(address, to)}));
 }
 
 // An answer that does not add up may come from one worker's bad memory. Lower in the tree, the

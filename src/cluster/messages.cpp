@@ -41,7 +41,8 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, Decision>) return std::tie(v.lead_address, v.ticket, v.is_wanted);
   if constexpr (is_same_v<Plain, PoolShare>) return std::tie(v.pools, v.seats);
   if constexpr (is_same_v<Plain, Presence>) {
-    return std::tie(v.name, v.leaving, v.address, v.number, v.share, v.news_checksum, v.cores, v.warmth);
+    return std::tie(v.name, v.leaving, v.address, v.number, v.share, v.news_checksum, v.cores,
+                    v.warmth);
   }
   if constexpr (is_same_v<Plain, MapWarmth>)
     return std::tie(v.map, v.packs_of_map, v.first_indexes, v.further_indexes, v.missing_files);

@@ -15,7 +15,8 @@ constexpr uint64_t most_copies = 1000;
 // that the task runs and reports why.
 uint64_t shortfall_of(Workloads& workloads, const WantedFiles* wanted, const std::string& folder,
                       const Rect& rect) {
-  const auto map = unless_out_of_memory([&] { return workloads.open_map(folder); }).value_or(nullptr);
+  const auto map =
+      unless_out_of_memory([&] { return workloads.open_map(folder); }).value_or(nullptr);
   if (!map) return 0;
   uint64_t missing = 0;
   for (const size_t pack : map->manifest().grid().touching(intersect(rect, map->info().rect()))) {

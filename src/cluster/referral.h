@@ -1,11 +1,11 @@
 // Takes a task to the member of its pool that has its shard cached.
 //
-// A pool's queue gives a task to any member. Once each has all the pool's shards, that is as good as
-// any other, and this file does nothing. But a shard may have only one copy: just after its import,
-// on a partner's new disk, or for good if the map is very large. A worker that lacks anything then
-// *refers* the task to its partners, one after another. The first that lacks nothing runs it. If
-// there is none, the one that lacks least runs it, and of equals the one that keeps the first copy.
-// So a cold job reads each shard into the cache where it belongs.
+// A pool's queue gives a task to any member. Once each has all the pool's shards, that is as good
+// as any other, and this file does nothing. But a shard may have only one copy: just after its
+// import, on a partner's new disk, or for good if the map is very large. A worker that lacks
+// anything then *refers* the task to its partners, one after another. The first that lacks nothing
+// runs it. If there is none, the one that lacks least runs it, and of equals the one that keeps the
+// first copy. So a cold job reads each shard into the cache where it belongs.
 //
 // Nobody keeps a table of who has what. A task that is referred to a dead worker is lost, and its
 // lead replaces it like one that a lane has lost, with a copy that is never referred.
@@ -27,10 +27,7 @@ class Referrals {
 
   // `take` is called for each task that stays here, and `on_sent` when one has gone.
   Referrals(Runtime& runtime, ShardLoader& loader, Take take, std::function<void()> on_sent)
-      : runtime_(runtime),
-        loader_(loader),
-        take_(std::move(take)),
-        on_sent_(std::move(on_sent)) {}
+      : runtime_(runtime), loader_(loader), take_(std::move(take)), on_sent_(std::move(on_sent)) {}
 
   void set_partners(std::vector<Partner> partners) { partners_ = std::move(partners); }
 

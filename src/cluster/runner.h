@@ -60,7 +60,7 @@ struct LiveMaps {
 
 // How much of a map the workers have indexed.
 struct Warmth {
-  double share = 0;   // Of its packs, those whose first copy is ready. At 1, jobs run at full speed.
+  double share = 0;  // Of its packs, those whose first copy is ready. At 1, jobs run at full speed.
   double copies = 0;  // Of each pack, on average.
 };
 

@@ -50,7 +50,8 @@ PackedMap::PackedMap(std::shared_ptr<Store> store, std::shared_ptr<DiskCache> ca
       cache_(std::move(cache)),
       folder_(std::move(folder)),
       manifest_(std::move(manifest)),
-      stored_packs_(std::ranges::count(manifest_.packs, std::optional<Code>(), &PackEntry::uniform)),
+      stored_packs_(
+          std::ranges::count(manifest_.packs, std::optional<Code>(), &PackEntry::uniform)),
       missing_index_(missing_index),
       serial_(++maps_opened) {}
 
@@ -147,7 +148,8 @@ PackIndex* PackedMap::held_index(size_t pack) const {
   const Rect rect = manifest_.grid().rect_of(pack);
 
   // If it cannot be built, the census reads the cells and reports whatever is wrong with them.
-  if (missing_index_ == MissingIndex::build && !add_to_cache(pack, PackFile::index).value_or(true)) {
+  if (missing_index_ == MissingIndex::build &&
+      !add_to_cache(pack, PackFile::index).value_or(true)) {
     missing_index_ = MissingIndex::use_cells;  // The cache is full or read-only.
   }
   const std::string key = key_of(pack, PackFile::index);

@@ -17,7 +17,7 @@ struct MapDestination {
   // If set, each pack's index is built at once and put here. That is of use only if whoever will
   // count the map reads this same cache.
   DiskCache* cache = nullptr;
-  DiskCache* copies = nullptr;  // If set, each pack's cells are put here too.
+  DiskCache* copies = nullptr;                   // If set, each pack's cells are put here too.
   const std::atomic<bool>* abandoned = nullptr;  // Once it is true, no further pack is begun.
 };
 

@@ -179,9 +179,10 @@ WorkArea census_work_area(const std::shared_ptr<const CellSource>& source, const
   CHECK(map != nullptr, "only an imported map has shards");
   const int64_t side = plan.grain_side > 0 ? plan.grain_side : pack_side;
   const PackGrid grid = map->manifest().grid();
-  WorkArea area = even_work_area(map->info().rect(), {side, side}, map->folder(), [=](const Rect& rect) {
-    return map->manifest().packs[grid.index_at(rect.col, rect.row)].is_gap;
-  });
+  WorkArea area =
+      even_work_area(map->info().rect(), {side, side}, map->folder(), [=](const Rect& rect) {
+        return map->manifest().packs[grid.index_at(rect.col, rect.row)].is_gap;
+      });
   area.bounds = bounds;
   area.needs_cache = map->is_remote();
   if (map->stored_packs() >= least_packs_for_even_shards) return area;

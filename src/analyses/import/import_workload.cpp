@@ -63,7 +63,9 @@ class Import final : public Workload {
     WorkArea area = even_work_area(source_->info().rect(), import_grain(*source_), folder_,
                                    std::bind_front(is_gap, source_));
     if (PackGrid(source_->info().shape).count() < least_packs_for_even_shards) {
-      area.cost_of = [even = area.cost_of](const Rect& rect) { return cost_of_a_pack * even(rect); };
+      area.cost_of = [even = area.cost_of](const Rect& rect) {
+        return cost_of_a_pack * even(rect);
+      };
     }
     return area;
   }

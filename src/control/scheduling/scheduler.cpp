@@ -1,5 +1,5 @@
-#include "control/store_layout.h"
 #include "control/scheduling/scheduler.h"
+#include "control/store_layout.h"
 
 #include <spdlog/spdlog.h>
 

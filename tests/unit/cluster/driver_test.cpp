@@ -50,8 +50,7 @@ class DriverStage final : public Stage {
       for (uint32_t number = 0; number < counts_[lane]; ++number) {
         const std::string name = fmt::format("worker-{}", number);
         Presence& worker =
-            workers_.try_emplace(name, Presence{name, false, name, number})
-                .first->second;
+            workers_.try_emplace(name, Presence{name, false, name, number}).first->second;
         driver_.on_message(lane, encode(worker));
       }
       return true;

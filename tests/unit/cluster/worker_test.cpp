@@ -1,4 +1,5 @@
-// Runs worker.txt, sharing.txt, shard_loader.txt and referral.txt of scripts/ against a real Worker.
+// Runs worker.txt, sharing.txt, shard_loader.txt and referral.txt of scripts/ against a real
+// Worker.
 //
 //     join [pool=N pools=N partners=N] [MAP...]
 //                               Its lane comes up, and it is given a pool and these maps.
@@ -68,21 +69,20 @@ class WorkerStage final : public Stage {
   }
 
   void refer_task(const Arguments& in) {
-    const Referral referral{task_for(in), queue_of_pool(share_.seats[0]),
-                            partners(in.option("to-ask", 0)),
-                            in.has("final") ? runtime.address : "sender",
-                            in.option("shortfall", 1)};
+    const Referral referral{
+        task_for(in), queue_of_pool(share_.seats[0]), partners(in.option("to-ask", 0)),
+        in.has("final") ? runtime.address : "sender", in.option("shortfall", 1)};
     worker_.on_message(0, encode(referral));
   }
 
   Task task_for(const Arguments& in) {
     Task task{.reply_to = fmt::format("lead-{}", in.option("lead", 0)),
-                    .ticket = {.part = in.number(0)},
-                    .order = order_for(fmt::format("job-{}", in.option("job", 0)), in),
-                    .plan = {.grain_side = 512, .wanted_leaves = 2},
-                    .branch = {.rect = {0, in.has("outside") ? 100 : 0, pack_side, 2},
-                               .leaves = in.has("branch") ? 2U : 1U},
-                    .is_copy = in.has("copy")};
+              .ticket = {.part = in.number(0)},
+              .order = order_for(fmt::format("job-{}", in.option("job", 0)), in),
+              .plan = {.grain_side = 512, .wanted_leaves = 2},
+              .branch = {.rect = {0, in.has("outside") ? 100 : 0, pack_side, 2},
+                         .leaves = in.has("branch") ? 2U : 1U},
+              .is_copy = in.has("copy")};
     leads_[in.number(0)] = task.reply_to;
     return task;
   }
