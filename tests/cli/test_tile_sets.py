@@ -164,6 +164,7 @@ def test_the_planet_is_the_same_from_its_tiles(cli):
     assert len(list(Path("tiles").glob("*.tif"))) == 2651
     assert cli.census("tiles") == cli.census("imported")
     assert "exists" in cli.refusal("synth", "--tiles", "tiles", *planet)
+    Path("halves").mkdir()
     for part in 1, 2:
         cli("synth", "--tiles", f"halves/{part}", "--part", f"{part}/2", *planet)
     assert cli.census("halves") == cli.census("tiles")
