@@ -31,7 +31,7 @@ struct Metric {
   bool is_count = false;      // So a result shows it as a whole number.
   bool is_amount = false;     // So it is 0, and not undefined, for a class without cells.
 
-  // The measure, if this is a median. Those cost more, so they are computed only on request.
+  // The variable, if this is a median. Those cost more, so they are computed only on request.
   std::optional<size_t> median_of;
 
   // The place in all_measures() of the one that it summarizes. These too come only on request.
