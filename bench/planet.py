@@ -77,8 +77,8 @@ def read_s3(path):
 def keys_in(bucket, prefix):
     """The objects and folders whose keys begin so."""
     query = f"delimiter=%2F&prefix={urllib.parse.quote(prefix, safe='')}"
-    found = re.findall(r"<(?:Key|CommonPrefixes><Prefix)>([^<]*)", read_s3(f"{bucket}?{query}").decode())
-    return found
+    listing = read_s3(f"{bucket}?{query}").decode()
+    return re.findall(r"<(?:Key|CommonPrefixes><Prefix)>([^<]*)", listing)
 
 
 class Planet:
@@ -153,7 +153,7 @@ class Planet:
         result = self.count("window", job, name)
         expected = harness.local_result("verify", raster, job)
         harness.require_same({"digest": result["digest"]}, {"digest": expected["digest"]}, job)
-        self.note("verified", window=window, patches=result["landscape"]["np"])
+        self.note("verified", window=window, digest=result["digest"])
 
     def do_windows(self):
         bucket, _, prefix = self.args.store.removeprefix("s3://").partition("/")
