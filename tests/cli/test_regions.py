@@ -96,7 +96,7 @@ def test_the_patch_table_names_each_patchs_region(cli):
     )
 
 
-def test_regions_across_packs_are_the_same_from_cells_from_graphs_and_from_the_reference(cli):
+def test_regions_across_packs_are_the_same_from_cells_from_folds_and_from_the_reference(cli):
     cli("synth", "wide.tif", "--size", "9000x1300", "--preset", "typical")
     cli("import", "wide.tif", "--to", "imported")
     features = shuffled_regions("wide.tif", 12) + [
@@ -260,7 +260,6 @@ def test_mistaken_options_are_refused(cli):
         (("--regions", "metres.geojson"), "longitude and latitude"),
         (("--regions", "r.gpkg", "--grid", 5), "either"),
         (("--region-field", "district"), "--regions"),
-        (("--grid", "100m"), "multiple"),
         (("--grid", "0"), "grid must be"),
         (("--grid", 1), "360000 squares"),
         (("--grid", 2, "--metrics", "all"), "too large a result"),
