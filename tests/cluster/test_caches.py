@@ -24,7 +24,7 @@ def cluster(new_cluster, s3_server):
 
 
 def indexes_of(cluster, worker):
-    return {path.name for path in (cluster.dir / "nodes" / worker / "cache").glob("*.index1")}
+    return {path.name for path in (cluster.dir / "nodes" / worker / "cache").glob("*.index?")}
 
 
 def wait_until_warm(cluster, *workers, packs=PACKS):
@@ -136,7 +136,7 @@ def test_a_worker_that_cannot_cache_still_gives_right_answers(cluster):
 def test_on_one_machine_the_import_builds_one_index_for_all_and_the_store_has_only_cells(new_cluster):
     cluster = new_cluster(workers=6)
     import_map(cluster)
-    assert len(list(cluster.dir.glob("cache/*.index1"))) == PACKS
+    assert len(list(cluster.dir.glob("cache/*.index?"))) == PACKS
     assert census(cluster, {"grid": 1000})["run"]["cache_misses"] == 0
     kinds = {path.suffix or path.name for path in cluster.dir.glob("store/maps/*/*/*")}
     assert kinds == {".cells", ".view", "overview", "manifest"}
