@@ -120,7 +120,10 @@ bool Scheduler::has_outdated_heartbeat() const {
 
 // Memory that was already in use is not the suspect's: a stopped job's last step may still hold it.
 bool Scheduler::suspect_has_taken_much_memory() {
-  if (isolating_.empty() || attempts_.size() > 1) return false;
+  if (isolating_.empty() || attempts_.size() > attempts_.count(isolating_)) {
+    alone_with_little_memory_.clear();
+    return false;
+  }
   const bool is_much =
       context_.surroundings.memory_bytes() > context_.settings.memory.control_bytes();
   if (!is_much) alone_with_little_memory_ = isolating_;
@@ -197,7 +200,9 @@ void Scheduler::note_setbacks() {
     if (live.pending.contains(id))
       setbacks_.note(id, attempt->work_done(), attempt->activity().waiting_for);
   }
-  if (attempts_.empty()) setbacks_.note(isolating_, 0, setbacks_.reason_to_pause(isolating_, now));
+  if (!attempts_.contains(isolating_)) {
+    setbacks_.note(isolating_, 0, setbacks_.reason_to_pause(isolating_, now));
+  }
 }
 
 void Scheduler::fail_convicted_jobs() {
@@ -223,8 +228,9 @@ bool Scheduler::is_another_node_isolating() const {
   });
 }
 
-// One node at a time does this, so that the others go on with the other jobs.
-void Scheduler::isolate_a_suspect() {
+// One node at a time does this, so that the others go on with the other jobs. Says whether the
+// suspect needs this node now. While it pauses it does not, and there may be no other sound node.
+bool Scheduler::isolate_a_suspect() {
   const LiveRecords& live = context_.live();
   const auto may_take = [&](const std::string& id) {
     const auto* job = find_in(live.pending, id);
@@ -236,9 +242,11 @@ void Scheduler::isolate_a_suspect() {
     const auto next = std::ranges::find_if(suspects, may_take);
     if (next != suspects.end()) isolating_ = *next;
   }
-  if (isolating_.empty() || !attempts_.empty() || !claiming_.empty()) return;
-  const Stored<JobRecord>& job = live.pending.at(isolating_);
-  if (setbacks_.reason_to_pause(isolating_, context_.loop.now()).empty()) take(job);
+  if (isolating_.empty()) return false;
+  if (attempts_.contains(isolating_) || claiming_.contains(isolating_)) return true;
+  if (!setbacks_.reason_to_pause(isolating_, context_.loop.now()).empty()) return false;
+  if (attempts_.empty() && claiming_.empty()) take(live.pending.at(isolating_));
+  return true;
 }
 
 void Scheduler::take(const Stored<JobRecord>& job) {
@@ -252,9 +260,7 @@ void Scheduler::reconcile() {
     entry.second->stop();
     return true;
   });
-  if (crashing_ || !has_workers()) return;
-  isolate_a_suspect();
-  if (!isolating_.empty()) return;
+  if (crashing_ || !has_workers() || isolate_a_suspect()) return;
   fill_slots(JobKind::small_census, context_.settings.small_census_slots);
   fill_slots(JobKind::census, context_.settings.census_slots);
   fill_slots(JobKind::import, context_.settings.import_slots);

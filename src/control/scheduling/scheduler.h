@@ -51,7 +51,7 @@ class Scheduler {
   void start_announced_jobs();
   void note_setbacks();
   void fail_convicted_jobs();
-  void isolate_a_suspect();
+  [[nodiscard]] bool isolate_a_suspect();
   void take(const Stored<JobRecord>& job);
   void fill_slots(JobKind kind, uint32_t slots);
   [[nodiscard]] std::vector<Contender> candidates(JobKind kind) const;
