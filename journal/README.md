@@ -28,6 +28,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The patch table](patch-table.md) | Columns of packed bits, straight from the graphs. |
 | [The patch table as Parquet](parquet.md) | Row groups from the workers, served as one file by ranges. |
 | [One machine's threads](threads.md) | What 32 cores can give, and where `run` lost the rest. |
+| [Declared once](declared-once.md) | Options and outputs are declared by their analysis, and all else follows. |
 | [One description](one-description.md) | `run` and the cluster execute the same passes. |
 | [One union-find, two seam walks](one-union-find.md) | Which copies paid for themselves. |
 | [Medians](medians.md) | Exact, from small histograms in several passes. |
@@ -59,6 +60,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 
 | The proof | |
 |---|---|
+| [Sharing workers](sharing-workers.md) | The machine is the worker, its pools overlap, and each user has queues of their own. |
 | [A hostile user](hostile-user.md) | What one user can still do to the others, and fault tests that had stopped hitting. |
 | [Simulation](simulation.md) | Seeds, fuzzers and planted bugs. |
 | [The whole suite in one run](one-run.md) | Six minutes, and what failed only on a busy machine. |

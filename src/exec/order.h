@@ -7,7 +7,7 @@
 
 #include "base/json.h"
 #include "census/region_entries.h"
-#include "table/table_part.h"
+#include "outputs/stored_output.h"
 
 namespace patchcensus {
 
@@ -21,14 +21,16 @@ struct Order {
   std::string output_folder;             // For all that it stores. Folders end in a slash.
   std::string regions_key;               // The object that holds the job's polygons, if it has any.
   std::string carried;  // The Outcome::next_pass of the pass before. Empty in the first.
+  std::string user;
+  uint32_t flow = 0;  // Which queues its leaves go to (engine/engine.h). The driver chooses it.
 };
 
 struct Outcome {
   // A census's whole result, with `run.core_seconds` and more in `run`. After an import, which has
   // made the map durable and whole in its folder: {"size": [cols, rows], "bytes", "run"}.
   Json document = Json::object();
-  std::vector<TablePart> table;
-  RegionEntries entries;  // With regions, the document lacks these.
+  std::vector<StoredOutput> outputs;  // Those that the pass has completed.
+  RegionEntries entries;              // With regions, the document lacks these.
 
   // If set, the job goes on with another pass, which is told this. Every task carries it.
   std::optional<std::string> next_pass;
@@ -36,7 +38,7 @@ struct Outcome {
   // A job's outcome is that of all its passes together.
   void add(Outcome later) {
     document.update(later.document, /*merge_objects=*/true);
-    table.insert(table.end(), later.table.begin(), later.table.end());
+    std::ranges::move(later.outputs, std::back_inserter(outputs));
     entries = std::move(later.entries);
     next_pass = std::move(later.next_pass);
   }
