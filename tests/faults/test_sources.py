@@ -61,7 +61,7 @@ def check_reader(read, program, places, place, form, kinds, scratch):
             assert measured(outcome) in truths[: 2 if isinstance(fault, faults.Replaced) else 1], story
         else:
             # netCDF's library reads for itself, so an error from the disk is final there.
-            may_fail = not fault.survivable or (form is maps.netcdf and kind in DISK_ERRORS)
+            may_fail = not fault.survivable or ((place, form) == ("file", maps.netcdf) and kind in DISK_ERRORS)
             assert may_fail and (outcome.returncode, outcome.stdout) == (2, ""), story
         return fault
 
@@ -77,7 +77,7 @@ def check_reader(read, program, places, place, form, kinds, scratch):
 ON_THIS_MACHINE = [
     *(("file", form) for form in (maps.geotiff, maps.masked, maps.tiles, maps.mosaic, maps.resampled,
                                   maps.png, maps.netcdf, maps.archive)),
-    *(("http", form) for form in (maps.geotiff, maps.masked, maps.mosaic)),
+    *(("http", form) for form in (maps.geotiff, maps.masked, maps.mosaic, maps.netcdf)),
     *(("s3", form) for form in (maps.geotiff, maps.tiles, maps.mosaic)),
 ]
 
@@ -101,6 +101,24 @@ def test_run_and_import_to_a_folder(patchcensus_path, places, place, form, tmp_p
         return outcome if outcome.returncode else patchcensus("run", folder, "--format=json")
 
     check_reader(read, patchcensus_path, places, place, form, [*FAULTS, faults.OutageBeyondPatience], tmp_path)
+
+
+def test_an_error_from_the_disk_loses_no_region(patchcensus_path, places, tmp_path):
+    maps.masked(tmp_path, 0)
+    square = "POLYGON ((4000000 3000000, 4000100 3000000, 4000100 2999900, 4000000 3000000))"
+    regions = places.folder / "regions.csv"
+    regions.write_text("name,WKT\n" + "".join(f'r{number},"{square}"\n' for number in range(300)))
+
+    def attempt(fault):
+        places.fault = fault
+        return subprocess.run([patchcensus_path, "run", tmp_path / "map.tif", "--regions", regions, "--format=csv"],
+                              capture_output=True, env=os.environ | places.environment()).stdout
+
+    whole = attempt(counter := faults.Fault())
+    assert b"r299" in whole
+    for moment in range(counter.accesses):
+        assert attempt(faults.OneError(moment)) in (whole, b""), moment
+    places.fault = faults.Fault()
 
 
 @pytest.fixture(scope="module")

@@ -66,6 +66,28 @@ class PinnedHandle final : public Handle {
   uint64_t start_ = 0;  // Of the buffer, within the file.
 };
 
+// For the thread with which GDAL reads netCDF from a server. If that could not open or read the
+// file, the caller would wait for it for ever. So it gets zeros, and Snapshot::run fails anyway.
+class UnfailingHandle final : public Handle {
+ public:
+  explicit UnfailingHandle(Handle* file) : file_(file) {}
+
+  [[nodiscard]] size_t read(char* bytes, size_t count) override {
+    if (file_) {
+      file_->position = position;
+      const size_t done = file_->read(bytes, count);
+      if (done > 0 || position >= size_bytes()) return done;
+    }
+    std::memset(bytes, 0, count);
+    return count;
+  }
+
+  [[nodiscard]] uint64_t size_bytes() override { return file_ ? file_->size_bytes() : 0; }
+
+ private:
+  std::unique_ptr<Handle> file_;  // Null if it could not be opened.
+};
+
 class PlainHandle final : public Handle {
  public:
   explicit PlainHandle(FILE* file) : file_(file) { position = next_ = std::max(ftello(file), 0L); }
@@ -107,8 +129,20 @@ class PlainHandle final : public Handle {
   bool writes_ = false;
 };
 
+// To read netCDF from a server, GDAL starts a thread that opens the file once more. That thread is
+// in no Snapshot::run, so we remember who last asked for each remote file. Null outside a snapshot.
+std::shared_ptr<Snapshot> snapshot_for(const std::string& name) {
+  Snapshot* current = Snapshot::current();
+  auto own = current == nullptr ? nullptr : current->shared_from_this();
+  if (gdal_path_of(name) == name || (own && own->options().untrusted)) return own;
+  static std::mutex mutex;
+  static std::map<std::string, std::weak_ptr<Snapshot>> askers;
+  const std::lock_guard lock(mutex);
+  return own ? (askers[name] = own).lock() : askers[name].lock();
+}
+
 void* open_handle(void* /*user*/, const char* name, const char* access) {
-  Snapshot* snapshot = Snapshot::current();
+  const std::shared_ptr<Snapshot> snapshot = snapshot_for(name);
   Handle* handle = nullptr;
   if (snapshot == nullptr) {
     if (FILE* file = std::fopen(name, access)) handle = new PlainHandle(file);
@@ -119,12 +153,14 @@ void* open_handle(void* /*user*/, const char* name, const char* access) {
   } else {
     errno = file ? EISDIR : ENOENT;
   }
+  if (snapshot != nullptr && Snapshot::current() == nullptr) handle = new UnfailingHandle(handle);
   return handle;
 }
 
 int look_at(void* /*user*/, const char* name, VSIStatBufL* status, int /*flags*/) {
-  if (Snapshot::current() == nullptr) return stat64(name, status);
-  const auto file = Snapshot::current()->open(name);
+  const std::shared_ptr<Snapshot> snapshot = snapshot_for(name);
+  if (snapshot == nullptr) return stat64(name, status);
+  const auto file = snapshot->open(name);
   if (!file) return -1;
   const SourceFile::Facts& facts = (*file)->facts;
   status->st_mode = facts.is_folder ? S_IFDIR : S_IFREG;

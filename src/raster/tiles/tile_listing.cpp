@@ -39,7 +39,7 @@ Result<Files> list_on_disk(const fs::path& path, const std::string& folder, bool
   for (fs::recursive_directory_iterator at(path, how, error), end; !error && at != end;
        at.increment(error)) {
     const std::string name = at->path().lexically_relative(path);
-    struct stat facts {};
+    struct stat facts{};
     if (is_hidden(name)) {
       at.disable_recursion_pending();
     } else if (stat(at->path().c_str(), &facts) != 0 && errno != ENOENT) {
@@ -131,10 +131,11 @@ Listing sort_out(Files files) {
       listing.skipped.push_back(std::move(file.name));
     }
   }
-  std::ranges::stable_partition(listing.skipped, [&](const std::string& name) {
-    return strcasestr(name.c_str(), ".tif") != nullptr &&
-           !owners.contains(name.substr(0, name.rfind('.')));
-  });
+  std::stable_partition(listing.skipped.begin(), listing.skipped.end(),
+                        [&](const std::string& name) {
+                          return strcasestr(name.c_str(), ".tif") != nullptr &&
+                                 !owners.contains(name.substr(0, name.rfind('.')));
+                        });
   return listing;
 }
 

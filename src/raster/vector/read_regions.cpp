@@ -1,4 +1,5 @@
 #include "raster/vector/read_regions.h"
+#include "raster/files/snapshot.h"
 
 #include <fmt/format.h>
 #include <functional>
@@ -117,9 +118,8 @@ RegionAttributes::Field field_of(OGRFeatureH feature, int index) {
 using FeatureVisitor = std::function<Result<>(const std::string& name, OGRFeatureH)>;
 
 // Gives the layer's CRS.
-Result<std::string> for_each_feature(const std::string& path, const std::string& field,
-                                     const std::string& layer_name, const FeatureVisitor& visit) {
-  TRY(load_gdal());
+Result<std::string> visit_features(const std::string& path, const std::string& field,
+                                   const std::string& layer_name, const FeatureVisitor& visit) {
   register_all_drivers();
   const ErrorTrap trap;
   const auto unreadable = [&] {
@@ -137,6 +137,13 @@ Result<std::string> for_each_feature(const std::string& path, const std::string&
   }
   if (trap.sprung()) return unreadable();
   return crs_of_layer(layer);
+}
+
+// Without a snapshot, a disk's error in a CSV file would look like its end.
+Result<std::string> for_each_feature(const std::string& path, const std::string& field,
+                                     const std::string& layer_name, const FeatureVisitor& visit) {
+  TRY_ASSIGN(const auto files, Snapshot::of(path, {}));
+  return files->run([&] { return visit_features(path, field, layer_name, visit); });
 }
 
 }  // namespace
