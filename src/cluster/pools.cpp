@@ -1,7 +1,10 @@
 #include "cluster/pools.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
+
+#include "base/bytes.h"
 
 namespace patchcensus {
 namespace {
@@ -11,12 +14,18 @@ namespace {
 constexpr double size_to_split = 6;
 constexpr double size_to_merge = 2.5;
 
-// The seats of consecutive workers fill the pools in rounds. Each round shifts a worker's later
-// seats by another distance, so that two workers seldom share more than one pool.
+// Consecutive workers fill the pools evenly, and keep half of their shards when the pools double,
+// because a seat's pool is some number modulo the number of pools. Each seat shuffles the worker's
+// number in its own way, so that two workers who share one pool seldom share another. The shuffle
+// (Owen's scrambling) flips each bit by a hash of the bits above it, which keeps the pools even.
 uint32_t own_pool(uint64_t number, uint64_t seat, uint64_t seats, uint32_t count) {
-  const uint64_t place = number * seats + seat;
-  const uint64_t round = place / count;
-  return (place + seats * seat * round * (round + 4)) % count;
+  constexpr uint64_t bits = 16;
+  uint64_t shuffled = number;
+  for (uint64_t bit = 0; bit < bits && seat > 0; ++bit) {
+    const std::array key{number >> (bit + 1), bit, seat};
+    shuffled ^= (checksum({reinterpret_cast<const char*>(key.data()), sizeof key}) & 1) << bit;
+  }
+  return (shuffled * seats + seat) % count;
 }
 
 }  // namespace
@@ -42,7 +51,8 @@ class Pools::Seating {
   }
 
   // For new workers, and for all when the number of pools has changed.
-  bool place_the_unseated() {
+  // Until all are heard, a pool that looks too full may not be, so each seat gets its own pool.
+  bool place_the_unseated(bool has_heard_everyone) {
     std::vector<Seat> unseated;
     std::ranges::copy_if(seats_, std::back_inserter(unseated),
                          [&](const Seat& seat) { return seat.member->share.pools != count_; });
@@ -55,7 +65,7 @@ class Pools::Seating {
     const auto full_size = static_cast<size_t>(divide_up(std::ssize(seats_), count_));
     for (const Seat& seat : unseated) {
       const bool is_a_choice = seat.own % seat.step == seat.first_choice;
-      if (is_a_choice && size_of_[seat.own] < full_size) move(seat, seat.own);
+      if (is_a_choice && (size_of_[seat.own] < full_size || !has_heard_everyone)) move(seat, seat.own);
     }
     for (const Seat& seat : unseated) {
       if (seat.pool() == no_pool) move(seat, best_choice(seat));
@@ -187,7 +197,7 @@ std::vector<uint32_t> Pools::sizes() const {
 std::vector<Pools::Move> Pools::rebalance(bool has_heard_everyone) {
   count_ = best_count(has_heard_everyone);
   Seating seating(*this);
-  if (!seating.place_the_unseated() && has_heard_everyone &&
+  if (!seating.place_the_unseated(has_heard_everyone) && has_heard_everyone &&
       !seating.return_to_own_pools_if_smaller()) {
     seating.close_gaps_of_two();
   }
