@@ -124,12 +124,11 @@ PlanSettings Driver::plan_for(Drive& drive) const {
   plan.pools = pools_.count();
   if (has_heard_everyone()) plan.empty_pools = pools_.empty_pools();
   if (!drive.is_later_pass) {
-    const uint32_t leaves = std::max(leaves_per_pool * plan.pools, 2 * std::bit_floor(pools_.cores()));
-    drive.first_plan.wanted_leaves = drive.found_driver_busy ? std::max(1U, leaves / knob("X_BUSY", 16)) : leaves;
-    drive.first_plan.batch_leaves = drive.order.urgent ? 1 : std::min(knob("X_BATCH", 8), pools_.cores() / std::max(pools_.workers(), 1U));
+    const uint32_t leaves =
+        std::max(leaves_per_pool * plan.pools, 2 * std::bit_floor(pools_.cores()));
+    drive.wanted_leaves = drive.found_driver_busy ? leaves / 2 : leaves;
   }
-  plan.wanted_leaves = drive.first_plan.wanted_leaves;
-  plan.batch_leaves = std::max(1U, drive.first_plan.batch_leaves);
+  plan.wanted_leaves = drive.wanted_leaves;
   return plan;
 }
 

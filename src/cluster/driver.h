@@ -45,7 +45,7 @@ class Driver final : public Runner, public EngineListener {
     std::function<void(Result<Outcome>)> done;
     bool found_driver_busy = false;
     Instant started;
-    PlanSettings first_plan;  // Later passes must walk the same tree.
+    uint32_t wanted_leaves = 0;  // Of its first pass, since the later ones must walk the same tree.
     Lane lane = 0;
     std::shared_ptr<Lead> root;
     uint64_t attempts = 0;

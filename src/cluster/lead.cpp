@@ -80,7 +80,7 @@ void Lead::start(std::string attachment) {
         attachments.resize(parts.size());
         auto early = workload->merge_early(parts);
         return Layout{std::move(workload),    work_area.bounds,      std::move(parts),
-                      std::move(attachments), work_area.needs_cache, branch && cuts.is_batch(*branch), std::move(early)};
+                      std::move(attachments), work_area.needs_cache, std::move(early)};
       },
       [this](Layout layout) { publish_parts(std::move(layout)); });
 }
@@ -90,7 +90,8 @@ void Lead::publish_parts(Layout layout) {
   started_ = tick_due_ = runtime_.loop.now();
   answers_.resize(layout_.parts.size());
   for (const Part& part : layout_.parts) {
-    slots_.emplace_back(part.branch.is_leaf(), part.is_batch && layout_.needs_cache && !order_.urgent,
+    const bool is_leaf = part.branch.is_leaf();
+    slots_.emplace_back(is_leaf, is_leaf && layout_.needs_cache && !order_.urgent,
                         checksum(order_.job_id), started_);
     records_.push_back({intersect(part.branch.rect, layout_.bounds)});
   }
@@ -147,13 +148,13 @@ void Lead::publish(uint32_t part, Slot::Publish where) {
                                  : "published again",
                 slot.retries());
   const bool is_copy = where != home || slot.retries() > 0;
-  Task task{runtime_.address, {id_, part}, order_, plan_, branch, is_copy, layout_.attachments[part]};
+  std::string task = encode(Task{
+      runtime_.address, {id_, part}, order_, plan_, branch, is_copy, layout_.attachments[part]});
   const uint32_t pool = layout_.parts[part].pool;
   const Queue leaf_queue =
       order_.urgent ? urgent_queue(order_.flow) : queue_of_pool(pool, order_.flow);
-  const Queue own_queue = layout_.parts[part].is_batch ? leaf_queue : open_queue;
-  if (layout_.is_batch && !is_copy && runtime_.take_own_task(lane_, own_queue, task)) return;
-  runtime_.engine.enqueue(lane_, where == spare ? spare_queue : own_queue, encode(task));
+  const Queue own_queue = branch.is_leaf() ? leaf_queue : open_queue;
+  runtime_.engine.enqueue(lane_, where == spare ? spare_queue : own_queue, std::move(task));
 }
 
 bool Lead::on_heartbeat(const Heartbeat& heartbeat) {

@@ -18,9 +18,6 @@ struct Runtime {
 
   // When each of its leads' unfinished steps was offloaded, even if that lead is gone.
   std::multiset<Instant> steps_begun;
-
-  // A worker takes such a task at once, if it pulls that queue.
-  std::function<bool(Lane, Queue, Task&)> take_own_task = [](Lane, Queue, Task&) { return false; };
 };
 
 // Destroying it calls the branch off: its workers are told at their next heartbeat.
@@ -67,7 +64,6 @@ class Lead : public std::enable_shared_from_this<Lead> {
     std::vector<Part> parts;
     std::vector<std::string> attachments;
     bool needs_cache = false;
-    bool is_batch = false;
     std::shared_ptr<EarlyMerge> early;  // May be null.
   };
 

@@ -18,13 +18,12 @@ namespace patchcensus {
 
 // The lanes have queues for this many, and a larger cluster has larger pools. The queues for 256
 // took each NATS server 80 MB more, and doubled the time that a cluster takes to start.
-inline const uint32_t max_automatic_pools = knob("X_POOLS", 64);
+inline constexpr uint32_t max_automatic_pools = 64;
 
 // More seats would spread load further. But there would be more pools, and a job sends at least one
 // task to each.
-[[nodiscard]] inline uint32_t seats_for(uint32_t cores) {
-  static const uint32_t each = knob("X_SEAT", 4);
-  return (cores + each - 1) / each;
+[[nodiscard]] constexpr uint32_t seats_for(uint32_t cores) {
+  return (cores + 3) / 4;
 }
 
 class Pools {
@@ -51,7 +50,6 @@ class Pools {
   [[nodiscard]] uint32_t count() const { return count_; }
   [[nodiscard]] std::vector<uint32_t> empty_pools() const;
   [[nodiscard]] uint32_t cores() const;
-  [[nodiscard]] uint32_t workers() const { return members_.size(); }
 
  private:
   struct Member {

@@ -4,9 +4,9 @@
 
 namespace patchcensus {
 
-void HeldLeaves::add(Lane lane, const Order& order, uint32_t leaves) {
-  counts_[{lane, order.flow, order.urgent}] += leaves;
-  count_ += leaves;
+void HeldLeaves::add(Lane lane, const Order& order) {
+  ++counts_[{lane, order.flow, order.urgent}];
+  ++count_;
 }
 
 // A few leaves more than cores keep the cores busy while a pull is on its way. Many more would be

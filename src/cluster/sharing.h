@@ -25,7 +25,7 @@ class HeldLeaves {
  public:
   explicit HeldLeaves(uint32_t cores) : cores_(cores) {}
 
-  void add(Lane lane, const Order& order, uint32_t leaves);
+  void add(Lane lane, const Order& order);
 
   [[nodiscard]] bool has_room_for(Lane lane, uint32_t flow, bool urgent) const;
   [[nodiscard]] uint32_t count() const { return count_; }

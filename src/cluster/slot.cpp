@@ -138,7 +138,7 @@ void Slot::retry_at(Instant when) {
 // A worker that took a spare copy may have to fetch the leaf. So one more worker is let in, which
 // may be from the pool and finish first.
 bool Slot::has_room_for(const std::string& worker) const {
-  const size_t room = holders_wanted_ + ((is_leaf_ || needs_cache_) && spare_copies_ > 0 ? 1 : 0);
+  const size_t room = holders_wanted_ + (is_leaf_ && spare_copies_ > 0 ? 1 : 0);
   return holders_.contains(worker) || holders_.size() < room;
 }
 

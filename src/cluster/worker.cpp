@@ -26,7 +26,6 @@ Worker::Worker(Runtime& runtime, WorkerSettings settings)
       unsent_(decode_death_note(settings_.last_lifes_note)) {
   for (uint32_t core = 0; core < settings_.cores; ++core)
     loaders_.emplace_back(runtime, checksum(runtime.address) + core, core, settings_.cores);
-  runtime.take_own_task = std::bind_front(&Worker::take_own_task, this);
   announce();
 }
 
@@ -47,7 +46,7 @@ void Worker::send_presence(Lane lane) {
 void Worker::leave() {
   leaving_ = true;
   release_if([&](const Held& held) {
-    send(held.lane, held.task.reply_to,
+    runtime_.engine.send(held.lane, held.task.reply_to,
                          encode(HandBack{runtime_.address, held.task.ticket}));
     return true;
   });
@@ -141,22 +140,6 @@ void Worker::on_task(Lane lane, Delivery delivery) {
   carry_on();
 }
 
-bool Worker::take_own_task(Lane lane, Queue queue, Task& task) {
-  const auto is_its_pool = [&](uint32_t pool) { return queue == queue_of_pool(pool, task.order.flow); };
-  if (std::ranges::none_of(share_.seats, is_its_pool)) return false;
-  hold(lane, queue, std::move(task), /*may_start=*/true);
-  carry_on_after({});
-  return true;
-}
-
-// Most messages are for this worker's own leads, and those need not pass through the lane.
-void Worker::send(Lane lane, const std::string& address, std::string message) {
-  if (address != runtime_.address) return runtime_.engine.send(lane, address, std::move(message));
-  runtime_.loop.after({}, [this, lane, message = std::move(message)]() mutable {
-    on_message(lane, std::move(message));
-  });
-}
-
 Worker::Held* Worker::find(const Task& task) {
   const auto held = std::ranges::find_if(
       held_, [&](const Held& each) { return each.is_for(task.reply_to, task.ticket); });
@@ -239,7 +222,7 @@ void Worker::send_heartbeat(Held& held) {
       settings_.store_silence() >= store_silence_limit && (!held.lead || held.lead->is_computing());
   heartbeat.is_stalled |=
       heartbeat.lacks_store && held.task.order.urgent;  // Those are cheap to run twice.
-  send(held.lane, held.task.reply_to, encode(heartbeat));
+  runtime_.engine.send(held.lane, held.task.reply_to, encode(heartbeat));
 }
 
 // A lead that does not say whether it still wants a task is presumed dead.
@@ -314,10 +297,7 @@ HeldLeaves Worker::held_leaves() const {
   HeldLeaves leaves(settings_.cores);
   for (const Held& held : held_) {
     const bool is_likely = held.may_start || now - held.came < timing::young_heartbeat_every;
-    // A batch counts until its lead has handed us its leaves.
-    const bool is_batch = held.queue != open_queue && held.queue != spare_queue && !(held.lead && held.lead->workload());
-    if (is_likely && (is_batch || held.task.branch.is_leaf()))
-      leaves.add(held.lane, held.task.order, held.task.branch.leaves);
+    if (is_likely && held.task.branch.is_leaf()) leaves.add(held.lane, held.task.order);
   }
   return leaves;
 }
@@ -381,7 +361,7 @@ void Worker::report(const Held& held, Result<Product> outcome) {
     spdlog::debug("job {}, leaves {}+{} from queue {}: done {} us after it came, in {} us of CPU",
                   task.order.job_id, task.branch.first_leaf, task.branch.leaves, held.queue,
                   (runtime_.loop.now() - held.came).count(), outcome->effort.cpu_microseconds);
-    return send(held.lane, task.reply_to,
+    return runtime_.engine.send(held.lane, task.reply_to,
                                 encode(PartAnswer{runtime_.address, task.ticket, outcome->effort,
                                                   std::move(outcome->bytes)}));
   }
@@ -391,7 +371,7 @@ void Worker::report(const Held& held, Result<Product> outcome) {
   const bool is_too_large =
       outcome.error().problem == Problem::bad_input && !task.order.map_folders.empty();
   const bool is_final = is_too_large || (held.lead && held.lead->has_given_up());
-  send(held.lane, task.reply_to,
+  runtime_.engine.send(held.lane, task.reply_to,
                        encode(Failure{runtime_.address, task.ticket, outcome.error(), is_final}));
   if (is_final) return;  // That is the job's fault, and any user can bring it about.
   paused_until_[held.queue] = runtime_.loop.now() + timing::pause_after_failure;

@@ -69,8 +69,6 @@ class Worker final : public EngineListener {
 
   void announce();
   void send_presence(Lane lane);
-  [[nodiscard]] bool take_own_task(Lane lane, Queue queue, Task& task);
-  void send(Lane lane, const std::string& address, std::string message);
   [[nodiscard]] Held* find(const Task& task);
   void hold(Lane lane, Queue queue, Task task, bool may_start);
   void on_assignment(const Assignment& assignment);

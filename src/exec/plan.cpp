@@ -13,14 +13,11 @@ namespace {
 constexpr double leaves_per_root_cost = 5;
 
 // A larger shard would lose too much time when it had to be run again.
-constexpr double max_shard_cost = 96;
+constexpr double max_shard_cost = 24;
 constexpr double max_shards = 1 << 20;
 
-// Every shard costs each job a task and an answer, so a map has no more than the pools can use.
-constexpr uint32_t usual_pools = 64;
-
 // With more, a leaf would be smaller than the margins that it reads.
-constexpr double max_leaves_per_shard = 32;
+constexpr double max_leaves_per_shard = 8;
 
 Shape grains_in(const Rect& rect, Shape grain) {
   return {divide_up(rect.cols, grain.cols), divide_up(rect.rows, grain.rows)};
@@ -120,17 +117,16 @@ Plan::Plan(const WorkArea& work_area, const PlanSettings& settings)
 
   // A cluster that is set to cut finely is there to test deep trees, and cuts even a tiny map.
   const bool cuts_finely = settings.grain_side > 0;
-  const double useful_shards =
-      std::min<double>(worthwhile_leaves / 2, std::max<uint32_t>(knob("X_SHARDS", usual_pools), settings.pools));
-  const double shards = cuts_finely
-                            ? std::max(wanted_leaves / 2, cost / max_shard_cost)
-                            : nearest_power_of_two(std::max(useful_shards, cost / max_shard_cost));
+  const double shards =
+      cuts_finely ? std::max(wanted_leaves / 2, cost / max_shard_cost)
+                  : nearest_power_of_two(std::max(worthwhile_leaves / 2, cost / max_shard_cost));
   const int64_t most_shards = divide_up(grain_count(work_area.map, work_area.grain), 2);
   shards_ = static_cast<uint32_t>(
       std::clamp(shards, 1.0, std::min(max_shards, static_cast<double>(most_shards))));
 
-  const double plain_leaves = std::min(wanted_leaves, nearest_power_of_two(worthwhile_leaves));
-  const double leaves = cuts_finely ? wanted_leaves : plain_leaves * std::sqrt(work_area.weight);
+  const double leaves = cuts_finely
+                            ? wanted_leaves
+                            : std::min(wanted_leaves, 2.0 * shards_) * std::sqrt(work_area.weight);
   leaves_per_shard_ =
       static_cast<uint32_t>(std::clamp(std::round(leaves / shards_), 1.0, max_leaves_per_shard));
 }
@@ -174,11 +170,10 @@ void Plan::split(std::vector<Part>& parts, size_t at) const {
 std::vector<Part> Plan::parts_of(const Branch& branch) const {
   // The leaves that the job covers, roughly. Parts that fit one lead are not cut further, unless
   // all their leaves fit this one: a lead with two parts would only add a hop.
-  const uint32_t batch = is_batch(branch) ? 1 : batch_leaves();
   const auto leaves_of = [&](const Part& part) {
     const Rect& rect = part.branch.rect;
-    if (part.branch.leaves <= batch) return 0.0;
-    return static_cast<double>(part.branch.leaves) / batch *
+    if (part.branch.is_leaf()) return 0.0;
+    return part.branch.leaves *
            static_cast<double>(intersect(rect, work_area_.bounds).cell_count()) /
            static_cast<double>(rect.cell_count());
   };
@@ -192,19 +187,8 @@ std::vector<Part> Plan::parts_of(const Branch& branch) const {
     if (leaves_of(*largest) <= enough) break;
     split(parts, largest - parts.begin());
   }
-  for (Part& part : parts) {
-    part.pool = pool_for(part.branch);
-    part.is_batch = is_batch(part.branch);
-  }
+  for (Part& part : parts) part.pool = pool_for(part.branch);
   return parts;
-}
-
-uint32_t Plan::batch_leaves() const {
-  return std::min(settings_.batch_leaves, leaves_per_shard_);
-}
-
-bool Plan::is_batch(const Branch& branch) const {
-  return branch.leaves <= batch_leaves();
 }
 
 uint32_t Plan::owner_of(uint32_t shard) const {

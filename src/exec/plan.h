@@ -18,11 +18,6 @@
 
 namespace patchcensus {
 
-inline uint32_t knob(const char* name, uint32_t usual) {
-  const char* text = std::getenv(name);
-  return text ? std::atoi(text) : usual;
-}
-
 // A subtree: a rectangle of the map, and the numbers of the leaves that it is cut into.
 struct Branch {
   Rect rect;
@@ -42,7 +37,6 @@ struct PlanSettings {
   uint32_t grain_side = 0;            // Cuts fall on multiples of this; zero for whole packs.
   std::vector<uint32_t> empty_pools;  // Those known to have no workers, ascending.
   uint32_t wanted_leaves = leaves_per_pool * pools;  // For a plain census of a large map.
-  uint32_t batch_leaves = 1;  // The most in one batch.
 };
 
 // What the plan needs to know of the work.
@@ -66,7 +60,6 @@ struct Part {
   // To put the parts together, push each on a stack and then merge the top two this many times.
   uint32_t merges_after = 0;
   uint32_t pool = 0;  // Of a leaf: its shard's, or if that is empty, always the same other one.
-  bool is_batch = false;  // A single leaf is one too.
 };
 
 class Plan {
@@ -79,8 +72,6 @@ class Plan {
   // The parts of `branch` that the job covers. A leaf is its own only part.
   [[nodiscard]] std::vector<Part> parts_of(const Branch& branch) const;
 
-  [[nodiscard]] bool is_batch(const Branch& branch) const;
-
   // The shards of the whole map that one pool owns.
   [[nodiscard]] std::vector<Rect> shards_of(uint32_t pool) const;
 
@@ -88,7 +79,6 @@ class Plan {
   [[nodiscard]] Branch counting_leaves(Branch shards) const;
   [[nodiscard]] std::pair<Part, Part> bisect(const Branch& branch) const;
   void split(std::vector<Part>& parts, size_t at) const;
-  [[nodiscard]] uint32_t batch_leaves() const;
   [[nodiscard]] uint32_t owner_of(uint32_t shard) const;
   [[nodiscard]] uint32_t pool_for(const Branch& leaf) const;
 
