@@ -30,10 +30,7 @@ std::vector<Option> landscape_options() {
       {.name = "window",
        .type = rectangle(),
        .help = "Treats this rectangle of cells as the whole landscape: column, row, columns, rows.",
-       .store =
-           [](const Json& v, Job& job) {
-             job.window = Rect{v[0], v[1], v[2], v[3]};
-           }},
+       .store = [](const Json& v, Job& job) { job.window = Rect{v[0], v[1], v[2], v[3]}; }},
       {.name = "regions",
        .type = polygons,
        .help =
@@ -56,7 +53,8 @@ std::vector<Option> metric_options() {
   return {
       {.name = "metrics",
        .type = names(),
-       .help = "Names, or default, cores, measures, medians, all or everything. `patchcensus "
+       .help = "Names, or the groups default, cores, measures and medians. The group all is the "
+               "default ones with their medians, and everything is every metric. `patchcensus "
                "metrics` explains them.",
        .examples = metric_names,
        .store = [](const Json& v, Job& job) { job.metrics = v; }},
@@ -78,6 +76,19 @@ std::vector<Option> metric_options() {
            "Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1.",
        .store = [](const Json& v,
                    Job& job) { job.metric_options.contrast = pair_weights_from(v); }},
+      {.name = "radius",
+       .type = distance(),
+       .help = "How far prox, simi and connect look, in cells or with a unit: 10, 500m, 2km.",
+       .store =
+           [](const Json& v, Job& job) {
+             job.metric_options.radius_cells = distance_from(v).cells;
+             job.metric_options.radius_m = distance_from(v).metres;
+           }},
+      {.name = "similarity",
+       .type = pair_weights(),
+       .help = "Weights of pairs of classes, for simi: 10:20=0.5. Other pairs weigh 0.",
+       .store = [](const Json& v,
+                   Job& job) { job.metric_options.similarity = pair_weights_from(v); }},
       {.name = "max_classes",
        .type = whole_number(1, INT32_MAX),
        .help = "The number of possible classes, for rpr.",
@@ -104,7 +115,12 @@ std::vector<Option> metric_options() {
 
 std::vector<Option> output_options() {
   std::vector<std::string> measure_names;
-  for (const MeasureKind& kind : all_measures()) measure_names.push_back(kind.name);
+  std::vector<Json> labels{"id", "area", "cells"};
+  for (const MeasureKind& kind : all_measures()) {
+    measure_names.push_back(kind.name);
+    if (kind.is_one_number()) labels.emplace_back(kind.name);
+  }
+  labels.insert(labels.end(), {true, false});
   return {
       {.name = "patches",
        .type = flag(),
@@ -133,8 +149,9 @@ std::vector<Option> output_options() {
            "Gives each patch a point in the table's Parquet file: the centre of its first cell.",
        .store = [](const Json& v, Job& job) { job.geoparquet = v; }},
       {.name = "labels",
-       .type = one_of({"id", "area", "cells", true, false}),
-       .help = "A map in which each cell holds its patch's id, or else its area or its cells.",
+       .type = one_of(labels),
+       .help = "A map in which each cell holds its patch's id, or else its area, its cells or a "
+               "patch metric.",
        .output = OutputKind::raster,
        .other_flag = "--label-with",
        .store =
@@ -142,6 +159,10 @@ std::vector<Option> output_options() {
              job.labels = v == "area"    ? LabelWith::area
                           : v == "cells" ? LabelWith::cells
                                          : LabelWith::id;
+             if (const auto measure = find_measure(v.is_string() ? v.get<std::string>() : "")) {
+               job.labels = LabelWith::measure;
+               job.painted_measure = *measure;
+             }
            }},
   };
 }

@@ -2,9 +2,8 @@
 
 #include "base/memory_meter.h"
 #include "census/halve.h"
-#include "chips/label_chips.h"
-#include "graph/label_graph.h"
 #include "grid/margin.h"
+#include "index/label_fold.h"
 #include "label/label_tile.h"
 #include "label/regroup.h"
 #include "merge/merge.h"
@@ -22,18 +21,21 @@ Shape tile_shape(const Job& job) {
   return {side, std::min(side, default_tile_side * default_tile_side / side)};
 }
 
-// In a file, a margin costs the decoding of every chunk around, so it pays to read many at a time:
-// up to four by four, within the cells of a pack.
+// In a file, a margin costs the decoding of every chunk around, so it pays to read many at a time.
 Shape reading_shape(const CellSource& source, const Frame& frame) {
+  return frame.margin() == 0 || source.index() != nullptr ? source.chunk_shape()
+                                                          : many_chunks(source);
+}
+
+}  // namespace
+
+Shape many_chunks(const CellSource& source) {
   const Shape chunk = source.chunk_shape();
-  if (frame.margin() == 0 || source.index() != nullptr) return chunk;
   const int64_t chunks =
       std::clamp<int64_t>(pack_side * pack_side / (chunk.cols * chunk.rows), 1, 16);
   const int64_t down = std::min<int64_t>(chunks, 4);
   return {chunks / down * chunk.cols, down * chunk.rows};
 }
-
-}  // namespace
 
 Summarizer::Summarizer(const CellSource& source, const Job& job, CensusHooks hooks,
                        const MedianSearch* search)
@@ -43,7 +45,7 @@ Summarizer::Summarizer(const CellSource& source, const Job& job, CensusHooks hoo
       hooks_(std::move(hooks)),
       frame_(job.frame(source.info())),
       tile_(tile_shape(job)),
-      tally_(job.size_metrics(source.info()), !job.median_measures().empty(), search),
+      tally_(job.size_metrics(source.info()), !job.median_variables().empty(), search),
       measures_(job.measure_set(source.info())) {}
 
 Result<Summary> Summarizer::summarize(const Rect& rect) {
@@ -52,16 +54,9 @@ Result<Summary> Summarizer::summarize(const Rect& rect) {
     if (hooks_.progress) hooks_.progress(rect.cell_count());
     return settled(label_uniform(reclassed(job_.reclass, *code), rect, frame_, findings_));
   }
-  if (has_index(rect)) {
-    thread_local LoadedGraph graph;
-    if (index_->load_graph_of(rect, job_.reclass, frame_.rule, graph)) {
-      return from_index(rect,
-                        label_graph(graph, rect, frame_, job_.reclass, findings_, batch_sink()));
-    }
-    if (const PackChips* chips = suits_chips(rect, frame_) ? index_->chips_of(rect) : nullptr) {
-      return from_index(rect, label_chips(*chips, index_->spans_of(rect), rect, frame_,
-                                          job_.reclass, findings_, batch_sink()));
-    }
+  thread_local LoadedFold fold;
+  if (index_ != nullptr && index_->load_fold_of(rect, fold_query(), fold)) {
+    return from_fold(rect, fold);
   }
   if (const auto halves = halve(rect, reading_shape(source_, frame_))) {
     TRY_ASSIGN(const Summary first, summarize(halves->first));
@@ -84,12 +79,18 @@ Result<Summary> Summarizer::label_cells(const Rect& rect) {
   thread_local Cells cells;
   TRY(read_with_margin(source_, rect, frame_, cells));
   regroup(cells, job_.reclass);
-  auto summary = label_tiles(cells, rect);
+  auto summary = summarize(cells, rect);
   if (hooks_.progress) hooks_.progress(rect.cell_count());
   return summary;
 }
 
-Result<Summary> Summarizer::from_index(const Rect& rect, std::optional<Summary> summary) {
+FoldQuery Summarizer::fold_query() const {
+  return {job_.reclass, frame_.rule, !hooks_.patches && measures_.empty() && tally_.takes_sums()};
+}
+
+Result<Summary> Summarizer::from_fold(const Rect& rect, const LoadedFold& fold) {
+  auto summary = label_fold(fold, rect, frame_, findings_, batch_sink(),
+                            std::bind_front(&Tally::absorb_sums, &tally_));
   if (!summary) {
     return fail(Problem::failed, "The index of {} is malformed; please report this as a bug.",
                 to_string(rect));
@@ -137,35 +138,41 @@ Result<> Summarizer::keep(const PatchList& patches) {
   return kept_.patches.empty() ? Result<>() : hooks_.patches({kept_.patches, kept_.values});
 }
 
-Result<Summary> Summarizer::label_tiles(const Cells& cells, const Rect& rect) {
+Result<Summary> Summarizer::summarize(const Cells& cells, const Rect& rect) {
   if (const auto halves = halve(rect, tile_)) {
     if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");
-    TRY_ASSIGN(const Summary first, label_tiles(cells, halves->first));
-    TRY_ASSIGN(const Summary second, label_tiles(cells, halves->second));
+    TRY_ASSIGN(const Summary first, summarize(cells, halves->first));
+    TRY_ASSIGN(const Summary second, summarize(cells, halves->second));
     return join(first, second);
   }
+  return label_tile(cells, rect, {});
+}
+
+Result<Summary> Summarizer::label_tile(const Cells& cells, const Rect& tile,
+                                       std::span<const PatchFacts> rim) {
   ++tiles_labeled_;
   thread_local Labeler labeler;
-  Summary summary = labeler.label_tile(cells, rect, frame_, findings_, batch_sink());
+  Summary summary = labeler.label_tile(cells, tile, frame_, findings_, batch_sink());
   if (job_.measures.needs.cells) {
     enclosed_.insert(enclosed_.end(), findings_.closed.begin(), findings_.closed.end());
-    Measurer(measures_, rows_).measure_tile({cells, labeler.scan(), enclosed_}, summary);
+    TRY(Measurer(measures_, rows_).measure_tile({cells, labeler.scan(), enclosed_, rim}, summary));
     enclosed_.clear();
   }
   return settled(std::move(summary));
 }
 
 Result<Summary> Summarizer::join(const Summary& first, const Summary& second) {
-  return settled({{&first, &second}}, join_pieces(first, second, frame_, findings_));
+  return merge({{&first, &second}});
 }
 
 Result<Summary> Summarizer::finish(const Summary& whole) {
-  if (!frame_.wraps) return whole;
-  return settled({{&whole}}, join_antimeridian(whole, frame_, findings_));
+  return frame_.wraps || whole.measured ? merge({{&whole}}) : whole;
 }
 
-Result<Summary> Summarizer::settled(std::span<const Summary* const> halves, Joined joined) {
-  if (job_.measures.needs.cells) Measurer(measures_, rows_).merge(halves, findings_.closed, joined);
+Result<Summary> Summarizer::merge(Halves halves) {
+  Joined joined = join_halves(halves, frame_, findings_);
+  if (job_.measures.needs.cells)
+    TRY(Measurer(measures_, rows_).merge(halves, findings_.closed, joined));
   return settled(std::move(joined.summary));
 }
 
