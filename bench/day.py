@@ -12,6 +12,7 @@ Steps:
   warm    Run one untimed job on each map, and give the caches --settle seconds.
   day     Run each kind of job --rounds times.
   burst   Submit --burst habitat jobs at once, with one small window after another meanwhile.
+  steady  A minute of jobs of all --kinds that come at random, --rate a second, whoever else waits.
   cold    A minute of jobs after every cache was lost. On your own cluster, empty them just before.
   check   Run each job in the log again, in other tiles and without the index, and compare.
   report  Print the tables for the whole log.
@@ -39,7 +40,7 @@ import harness
 from day_jobs import KINDS, make_job
 from day_report import print_report
 
-STEPS = ("import", "warm", "day", "burst", "cold", "check", "report")
+STEPS = ("import", "warm", "day", "burst", "steady", "cold", "check", "report")
 
 
 def parse_arguments():
@@ -57,9 +58,12 @@ def parse_arguments():
     add("--kinds", type=lambda text: text.split(","), default=KINDS, help=",".join(KINDS))
     add("--rounds", type=int, default=5)
     add("--gap", type=float, default=3, help="seconds between jobs")
-    add("--minute", type=float, default=60, help="seconds of jobs, in the steps import and cold")
+    add("--minute", type=float, default=60, help="seconds of jobs, in import, steady and cold")
     add("--settle", type=float, default=30)
     add("--burst", type=int, default=250)
+    add("--users", type=int, default=1, help="who share the jobs of a burst, or the steady ones")
+    add("--rate", type=float, default=1, help="jobs a second, in the step steady")
+    add("--cores", type=int, help="of all workers together, for the targets; by default one each")
     add("--give-up", type=float, default=120, help="cancel a timed job after this many seconds")
     add("--log", type=Path, help="gets a line of JSON for each job")
     args = parser.parse_args()
@@ -69,10 +73,10 @@ def parse_arguments():
     return args
 
 
-def new_client():
+def new_client(token=None):
     servers = os.environ["PATCHCENSUS_SERVER"].split(",")
     first = random.randrange(len(servers))
-    return harness.Client(servers, os.environ["PATCHCENSUS_TOKEN"], first, timeout=60)
+    return harness.Client(servers, token or os.environ["PATCHCENSUS_TOKEN"], first, timeout=60)
 
 
 def request_of(order, **more):
@@ -80,9 +84,9 @@ def request_of(order, **more):
     return json.dumps({"raster": order["map"], **job, **more}, separators=(",", ":")).encode()
 
 
-def take(order, request, give_up=None):
+def take(order, request, give_up=None, token=None):
     """Runs a job from a new client, and returns its record. Parsing the result is not timed."""
-    client, started = new_client(), time.perf_counter()
+    client, started = new_client(token), time.perf_counter()
     record = {**order, "at": time.time(), "request_bytes": len(request)}
     job_id = client.post("/v1/jobs", request)
     record |= {"id": job_id, "acknowledged": time.perf_counter() - started}
@@ -103,9 +107,25 @@ def answer_from_cells(record):
     return take(record, request_of(record, tile=1000))["answer"]
 
 
-def small_windows(order, stop, give_up):
+def take_on_time(jobs, give_up):
+    """Each job is its time to be sent, its order and a token. Each gets a thread."""
+
+    def take_one(due, order, request, token):
+        time.sleep(max(0, due - time.time()))
+        return take(order, request, give_up, token)
+
+    with ThreadPoolExecutor(len(jobs)) as pool:
+        futures = []
+        for due, order, token in jobs:
+            time.sleep(max(0, due - 2 - time.time()))
+            futures.append(pool.submit(take_one, due, order, request_of(order), token))
+        return [future.result() for future in futures]
+
+
+def small_windows(order, start, stop, give_up):
     """Runs in a process of its own, so that the burst's threads do not delay it."""
     records = []
+    time.sleep(max(0, start - time.time()))
     while not (records and stop.is_set()):
         order = {**order, "seed": order["seed"] + 1}
         records.append(take(order, request_of(order), give_up))
@@ -126,6 +146,7 @@ class Day:
         self.dice = random.Random(f"{self.args.seed} {step}")
         workers = new_client().call("GET", "/readyz")["workers"]
         self.common = {"step": step, "step_began": time.time(), "workers": workers}
+        self.common |= {"cores": self.args.cores or workers, "users": self.args.users}
         return getattr(self, "import_maps" if step == "import" else step)()
 
     def order(self, kind, name):
@@ -187,14 +208,27 @@ class Day:
         os.environ.update(self.cluster.__enter__().env)
 
     def burst(self):
-        name, give_up = self.maps[0], self.args.give_up
-        orders = [self.order("habitat", name) for _ in range(self.args.burst)]
-        with multiprocessing.Manager() as manager, ProcessPoolExecutor(1) as apart:
-            stop = manager.Event()
-            windows = apart.submit(small_windows, self.order("small window", name), stop, give_up)
+        self.all_on_time([(0, self.order("habitat", self.maps[0])) for _ in range(self.args.burst)])
+
+    def steady(self):
+        gaps = (self.dice.expovariate(self.args.rate) for _ in itertools.count())
+        times = itertools.takewhile(lambda at: at < self.args.minute, itertools.accumulate(gaps))
+        self.all_on_time(list(zip(times, self.rounds(self.maps))))
+
+    def all_on_time(self, jobs):
+        """Each job is its seconds from the start, and its order. One process could not keep up."""
+        admin, give_up, processes = new_client(), self.args.give_up, min(6, len(jobs))
+        users = (f"user-{number}" for number in range(self.args.users))
+        tokens = [admin.call("POST", "/v1/tokens", {"user": user})["token"] for user in users]
+        with multiprocessing.Manager() as manager, ProcessPoolExecutor(processes + 1) as pool:
+            start, stop = time.time() + 2, manager.Event()
+            window = self.order("small window", self.maps[0])
+            windows = pool.submit(small_windows, window, start, stop, give_up)
+            jobs = [(start + at, order, token) for (at, order), token in zip(jobs, itertools.cycle(tokens))]
+            shares = [jobs[first::processes] for first in range(processes)]
             try:
-                with ThreadPoolExecutor(len(orders)) as pool:
-                    self.write(*pool.map(lambda job: take(job, request_of(job), give_up), orders))
+                for records in pool.map(take_on_time, shares, itertools.repeat(give_up)):
+                    self.write(*records)
             finally:
                 stop.set()
             self.write(*windows.result())

@@ -15,7 +15,7 @@ def target_seconds(record):
     """The longest that a job should take. Cold jobs may also take 1.5 times a read of the cells."""
     if record["step"] in ("import", "cold"):
         return 6
-    return 2 * record["run"]["core_seconds"] / record["workers"] + 0.8
+    return 2 * record["run"]["core_seconds"] / record["cores"] + 0.5
 
 
 def row_of(kind, records):
@@ -44,7 +44,7 @@ def row_of(kind, records):
 
 
 def print_kinds(title, records):
-    print(f"\n{title}, on {records[0]['workers']} workers:\n")
+    print(f"\n{title}, on {records[0]['cores']} cores:\n")
     print(f"| {HEADINGS} |\n|---" + "|--:" * HEADINGS.count("|") + "|")
     for kind in FIELDS:
         if of_kind := [record for record in records if record["kind"] == kind]:
@@ -65,13 +65,25 @@ def print_burst(records):
     seconds = max(job["at"] + job["wait"] for job in jobs) - min(job["at"] for job in jobs)
     work = [job["run"]["core_seconds"] for job in jobs if "run" in job]
     print(
-        f"\n{len(jobs)} habitat jobs at once on {jobs[0]['workers']} workers: "
-        f"{len(work)} done in {seconds:.2f} s (target 4 on 800 workers), "
-        f"{sum(work) / seconds / jobs[0]['workers']:.0%} of the cores on useful work (target 60%), "
+        f"\n{len(jobs)} habitat jobs at once from {jobs[0]['users']} users on {jobs[0]['cores']} cores: "
+        f"{len(work)} done in {seconds:.2f} s (target 2 on 800 cores), "
+        f"{sum(work) / seconds / jobs[0]['cores']:.0%} of the cores on useful work, "
         f"{sum(work) / max(len(work), 1):.1f} core-seconds each, "
         f"all acknowledged in {max(job['acknowledged'] for job in jobs):.2f} s.\n"
         f"{len(windows)} small windows meanwhile: median {median(windows):.2f} s, "
         f"p99 {percentile(windows, 0.99):.2f} s (target 0.3)."
+    )
+
+
+def print_steady(records):
+    jobs = [record for record in records if record["kind"] != "small window"]
+    seconds = max(job["at"] for job in jobs) - min(job["at"] for job in jobs)
+    work = sum(job["run"]["core_seconds"] for job in jobs if "run" in job)
+    waits = [job["wait"] for job in jobs]
+    print(
+        f"\n{len(jobs)} jobs in {seconds:.0f} s, which kept {work / seconds / jobs[0]['cores']:.0%} "
+        f"of {jobs[0]['cores']} cores busy: median {median(waits):.2f} s, "
+        f"p99 {percentile(waits, 0.99):.2f} s, worst {max(waits):.2f} s."
     )
 
 
@@ -89,7 +101,9 @@ def print_report(records):
         ("cold", "The first jobs after every cache was lost"),
         ("day", "The day (a warm job should read under 10 MB from the store)"),
     ):
-        for group in groups(step, "workers"):
+        for group in groups(step, "cores"):
             print_kinds(title, group)
+    for group in groups("steady", "step_began"):
+        print_steady(group)
     for group in groups("burst", "step_began"):
         print_burst(group)

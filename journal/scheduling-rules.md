@@ -70,7 +70,7 @@ These runs showed nothing, except where a figure is given.
 | A spare copy does not shut out the pool | slot: ASpareCopy | The same section |
 | Empty pools are avoided | driver: PoolsWithoutWorkers | The same section |
 | A late leaf is queued again for its pool; or early as a spare | slot: ALateLeaf, ALateTask | [Frozen workers](dispatch.md#frozen-workers-again). Large: wait +3% without the first. |
-| A busy driver cuts half as many leaves | driver: TheThirdLargeJob | [What a lane can carry](dispatch.md#what-a-lane-can-carry) |
+| A busy driver cuts as few leaves as it can | driver: TheThirdLargeJob | [Fewer messages](fewer-messages.md) |
 | Young tasks send heartbeats faster, and the backup's limit follows the longest silence | worker: HeartbeatsSlowDown | [Noticing death](dispatch.md#noticing-death). Here it costs a third more messages. |
 | Old tasks send them less often, and say when the next is due | slot: AWorkerIsAllowed | [Overload](overload.md) |
 | Spare copies thin out | slot: AnUntakenTask | [Seed 910000](simulation.md#the-long-run), with 1,000 workers |

@@ -128,7 +128,8 @@ void add_up(CLI::App& cluster) {
   const auto choices = std::make_shared<LocalChoices>();
   command
       .add_option("--workers", choices->workers,
-                  "So many workers of one core each (as before, or one with all the cores)")
+                  "Start N workers of one core each. Without it, a new cluster gets one worker "
+                  "that uses every core")
       ->check(CLI::Range(0, 10'000));
   command.add_option("--control-nodes", choices->control_nodes, "How many (3)")
       ->check(CLI::Range(1, 7));

@@ -51,7 +51,6 @@ uint32_t Driver::flow_for(const Order& order) const {
   return std::ranges::min_element(ages) - ages.begin();
 }
 
-// A busy cluster gains nothing from more leaves, and pays for each, so it gets half as many.
 bool Driver::is_busy() const {
   const auto is_large = [](const auto& job) { return !job.second->order.urgent; };
   return std::ranges::count_if(jobs_, is_large) >= timing::jobs_of_a_busy_driver;
@@ -124,11 +123,11 @@ PlanSettings Driver::plan_for(Drive& drive) const {
   plan.pools = pools_.count();
   if (has_heard_everyone()) plan.empty_pools = pools_.empty_pools();
   if (!drive.is_later_pass) {
-    const uint32_t leaves =
+    drive.wanted_leaves =
         std::max(leaves_per_pool * plan.pools, 2 * std::bit_floor(pools_.cores()));
-    drive.wanted_leaves = drive.found_driver_busy ? leaves / 2 : leaves;
   }
   plan.wanted_leaves = drive.wanted_leaves;
+  plan.is_busy = drive.found_driver_busy;
   return plan;
 }
 

@@ -19,7 +19,7 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, Ticket>) return std::tie(v.lead, v.part);
   if constexpr (is_same_v<Plain, Branch>) return std::tie(v.rect, v.first_leaf, v.leaves);
   if constexpr (is_same_v<Plain, PlanSettings>)
-    return std::tie(v.pools, v.fan_in, v.grain_side, v.empty_pools, v.wanted_leaves);
+    return std::tie(v.pools, v.fan_in, v.grain_side, v.empty_pools, v.wanted_leaves, v.is_busy);
   if constexpr (is_same_v<Plain, Order>) {
     return std::tie(v.job_id, v.urgent, v.kind, v.request, v.map_folders, v.output_folder,
                     v.regions_key, v.carried, v.user, v.flow);

@@ -65,7 +65,8 @@ class Pools::Seating {
     const auto full_size = static_cast<size_t>(divide_up(std::ssize(seats_), count_));
     for (const Seat& seat : unseated) {
       const bool is_a_choice = seat.own % seat.step == seat.first_choice;
-      if (is_a_choice && (size_of_[seat.own] < full_size || !has_heard_everyone)) move(seat, seat.own);
+      if (is_a_choice && (size_of_[seat.own] < full_size || !has_heard_everyone))
+        move(seat, seat.own);
     }
     for (const Seat& seat : unseated) {
       if (seat.pool() == no_pool) move(seat, best_choice(seat));

@@ -16,10 +16,6 @@
 
 namespace patchcensus {
 
-// The lanes have queues for this many, and a larger cluster has larger pools. The queues for 256
-// took each NATS server 80 MB more, and doubled the time that a cluster takes to start.
-inline constexpr uint32_t max_automatic_pools = 64;
-
 // More seats would spread load further. But there would be more pools, and a job sends at least one
 // task to each.
 [[nodiscard]] constexpr uint32_t seats_for(uint32_t cores) {

@@ -150,8 +150,8 @@ inline constexpr Duration presence_timeout = 2 * presence_every + 1s;
 // Workers often start together, and assigning them together saves moving them between pools.
 inline constexpr Duration assign_new_workers_after = 10ms;
 
-// A driver with this many large jobs cuts the next into half as many leaves. A burst on real
-// machines was limited by the bytes that pass through the control nodes [dispatch].
+// A driver with this many large jobs cuts the next into as few leaves as it can. That took a burst
+// of 250 jobs from 7.0 s to 2.9 [fewer-messages].
 inline constexpr int jobs_of_a_busy_driver = 2;
 
 // ShardLoader

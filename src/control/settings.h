@@ -35,7 +35,7 @@ struct ControlSettings {
   uint64_t tiny_job_cells = uint64_t{1} << 20;
 
   // How many jobs of each kind this node runs at once. See fair_share.h.
-  uint32_t census_slots = 8;
+  uint32_t census_slots = 16;
   uint32_t small_census_slots = 16;
   uint32_t import_slots = 2;
 

@@ -12,12 +12,13 @@ namespace {
 // side. The sum of the two is least when the leaves number about the root of the work.
 constexpr double leaves_per_root_cost = 5;
 
-// A larger shard would lose too much time when it had to be run again.
-constexpr double max_shard_cost = 24;
+// Every shard costs each job a task and an answer, so a map has no more shards than the pools can
+// use. But a costlier leaf than this would lose too much time when it had to be run again.
+constexpr double max_leaf_cost = 128;
 constexpr double max_shards = 1 << 20;
 
 // With more, a leaf would be smaller than the margins that it reads.
-constexpr double max_leaves_per_shard = 8;
+constexpr double max_leaves_per_shard = 32;
 
 Shape grains_in(const Rect& rect, Shape grain) {
   return {divide_up(rect.cols, grain.cols), divide_up(rect.rows, grain.rows)};
@@ -117,16 +118,21 @@ Plan::Plan(const WorkArea& work_area, const PlanSettings& settings)
 
   // A cluster that is set to cut finely is there to test deep trees, and cuts even a tiny map.
   const bool cuts_finely = settings.grain_side > 0;
-  const double shards =
-      cuts_finely ? std::max(wanted_leaves / 2, cost / max_shard_cost)
-                  : nearest_power_of_two(std::max(worthwhile_leaves / 2, cost / max_shard_cost));
+  // If the pools are not a power of two, each needs many shards for them to come out even.
+  const double useful_shards =
+      std::has_single_bit(settings.pools)
+          ? std::min<double>(worthwhile_leaves / 2, std::max(max_automatic_pools, settings.pools))
+          : worthwhile_leaves;
+  const double shards = cuts_finely
+                            ? std::max(wanted_leaves / 2, cost / max_leaf_cost)
+                            : nearest_power_of_two(std::max(useful_shards, cost / max_leaf_cost));
   const int64_t most_shards = divide_up(grain_count(work_area.map, work_area.grain), 2);
   shards_ = static_cast<uint32_t>(
       std::clamp(shards, 1.0, std::min(max_shards, static_cast<double>(most_shards))));
 
-  const double leaves = cuts_finely
-                            ? wanted_leaves
-                            : std::min(wanted_leaves, 2.0 * shards_) * std::sqrt(work_area.weight);
+  const double quickest = nearest_power_of_two(worthwhile_leaves) * std::sqrt(work_area.weight);
+  double leaves = cuts_finely ? wanted_leaves : std::min(quickest, 4 * wanted_leaves);
+  if (settings.is_busy) leaves = std::min(leaves, cost * work_area.weight / max_leaf_cost);
   leaves_per_shard_ =
       static_cast<uint32_t>(std::clamp(std::round(leaves / shards_), 1.0, max_leaves_per_shard));
 }

@@ -5,7 +5,9 @@
 // workers, which keep its cells and its index in their caches.
 //
 // A job cuts each shard further, into as many leaves as its own cost is worth, and every leaf goes
-// to the pool that owns the shard. Nobody holds the whole tree: each lead works out its own parts.
+// to the pool that owns the shard. On a busy cluster a cheap job has one leaf for each shard, so
+// its messages follow the number of machines (journal/fewer-messages.md). Nobody holds the whole
+// tree: each lead works out its own parts.
 //
 // Shards and pools both come in powers of two, and shard N goes to pool N modulo their number. So
 // all pools own equally many, and when the pools double, each worker keeps half of what it had.
@@ -27,16 +29,22 @@ struct Branch {
   [[nodiscard]] bool is_leaf() const { return leaves == 1; }
 };
 
-// For a pool of four cores. Two leaves a core are enough to even out, and few enough to be cheap.
+// The lanes have queues for this many, and a larger cluster has larger pools. The queues for 256
+// took each NATS server 80 MB more, and doubled the time that a cluster takes to start.
+inline constexpr uint32_t max_automatic_pools = 64;
+
+// Two for each core, in a pool of four cores.
 inline constexpr uint32_t leaves_per_pool = 8;
 
 // The same for every task of a job.
 struct PlanSettings {
   uint32_t pools = 1;
-  uint32_t fan_in = 40;               // The most parts that one lead has.
+  uint32_t fan_in = 64;               // The most parts that one lead has.
   uint32_t grain_side = 0;            // Cuts fall on multiples of this; zero for whole packs.
   std::vector<uint32_t> empty_pools;  // Those known to have no workers, ascending.
-  uint32_t wanted_leaves = leaves_per_pool * pools;  // For a plain census of a large map.
+  uint32_t wanted_leaves = leaves_per_pool * pools;  // Large jobs get up to four times as many.
+  // Other jobs fill the cores, so more leaves would gain nothing, and each has a cost.
+  bool is_busy = false;
 };
 
 // What the plan needs to know of the work.

@@ -29,7 +29,7 @@ struct ControlAddress {
 // if config.cpp names it.
 struct Settings : ControlSettings {
   uint32_t pools = 0;         // Zero lets their number follow the number of workers.
-  uint32_t fan_in = 40;       // The most parts that one lead has.
+  uint32_t fan_in = 64;       // The most parts that one lead has.
   uint32_t grain_side = 0;    // Tasks are cut on multiples of this many cells; 0 for whole packs.
   uint32_t worker_cores = 0;  // Zero for all that the process may use.
   uint64_t cache_bytes = uint64_t{64} << 30;

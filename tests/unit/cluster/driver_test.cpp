@@ -78,9 +78,9 @@ class DriverStage final : public Stage {
     Attempt& attempt = attempts_[task.order.job_id];
     if (attempt.lead != task.ticket.lead) {
       attempt = {task.ticket.lead, lane};
-      record(fmt::format("start job {} on lane {}, for {} leaves, avoiding {} pools",
+      record(fmt::format("start job {} on lane {}, for {} leaves, avoiding {} pools{}",
                          task.order.job_id, lane, task.plan.wanted_leaves,
-                         task.plan.empty_pools.size()));
+                         task.plan.empty_pools.size(), task.plan.is_busy ? ", busy" : ""));
     }
     attempt.tasks[task.ticket.part] = task;
     record("queue a task on " + name_of(queue));

@@ -58,7 +58,8 @@ RC_GTEST_PROP(Plan, LeavesOfAnyJobCoverItsWindowOnceAndGoToTheOwnersOfTheirShard
   job.weight = static_cast<double>(up_to(100));
   const PlanSettings settings{.pools = idle.pools,
                               .fan_in = static_cast<uint32_t>(1 + up_to(40)),
-                              .wanted_leaves = static_cast<uint32_t>(up_to(500))};
+                              .wanted_leaves = static_cast<uint32_t>(up_to(500)),
+                              .is_busy = *rc::gen::arbitrary<bool>()};
   const Part leaf = *rc::gen::elementOf(leaves_of(job, settings));
   RC_ASSERT(std::ranges::count_if(owners.shards_of(leaf.pool), [&](const Rect& shard) {
               return shard.contains(leaf.branch.rect);
@@ -95,6 +96,19 @@ TEST(Plan, WhenThePoolsDoubleEachKeepsHalfOfItsShards) {
     EXPECT_EQ(2 * after.size(), before.size());
     for (const Rect& shard : after) EXPECT_EQ(std::ranges::count(before, shard), 1);
   }
+}
+
+TEST(Plan, OnABusyClusterACheapJobIsOneTaskForEachPoolButACostlyOneIsStillCut) {
+  const Rect map{0, 0, 100, 72};
+  WorkArea continent{map, map, {1, 1}, [](const Rect& /*pack*/) { return 1; }};
+  const PlanSettings idle{.pools = 64, .wanted_leaves = 1024};
+  const PlanSettings busy{.pools = 64, .wanted_leaves = 1024, .is_busy = true};
+  EXPECT_EQ(leaves_of(continent, idle).size(), 512);
+  EXPECT_EQ(leaves_of(continent, busy).size(), 64);
+  const Plan plan(continent, busy);
+  EXPECT_EQ(plan.parts_of(plan.root()).size(), 64);
+  continent.weight = 10;
+  EXPECT_EQ(leaves_of(continent, busy).size(), 9 * 64);
 }
 
 TEST(Plan, PoolsGetEqualWorkThoughCitiesCostFiftyTimesMore) {
