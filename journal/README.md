@@ -9,7 +9,7 @@ got wrong on the way. It opens with a summary of three lines.
 2. [The merge](merge-topology.md). How patches are joined across tiles: a tree beat two rivals.
 3. [The cell kernel](kernel.md). How one core labels hundreds of millions of cells a second.
 4. [Exact sums](exact-sums.md). Why the last bit of a metric depends on no order and no processor.
-5. [Shards](shards.md). How workers keep their own part of a map, and its index.
+5. [Shards](shards.md). How workers keep their own part of a map, and its index. [One list of wanted files](wanted-files.md) says what fills a cache.
 6. [The ledger](ledger-and-takeover.md). How a job is acknowledged, and taken over when its node dies.
 7. [The fault campaign](fault-campaign.md). What thousands of faults under load did, and did not, break.
 8. [Unsafe readers, floats and degrees](unsafe-readers.md). Three ways in which we gave a wrong number with every test passing.
@@ -29,6 +29,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The patch table](patch-table.md) | Columns of packed bits, straight from the graphs. |
 | [The patch table as Parquet](parquet.md) | Row groups from the workers, served as one file by ranges. |
 | [One machine's threads](threads.md) | What 32 cores can give, and where `run` lost the rest. |
+| [Ranges, thresholds and metres](saying-what-one-means.md) | Where a threshold is applied, and how a length becomes cells. |
 | [Declared once](declared-once.md) | Options and outputs are declared by their analysis, and all else follows. |
 | [One description](one-description.md) | `run` and the cluster execute the same passes. |
 | [One union-find, two seam walks](one-union-find.md) | Which copies paid for themselves. |

@@ -25,7 +25,10 @@ TYPES = {
     "window": ("Iterable[int]", "Rect"),
     "distance": ("int | str", "number | string"),
     "weights": ("Mapping[tuple[int, int], float]", "Record<string, number>"),
-    "reclass": ("Mapping[int, int | None]", "Reclass"),
+    "reclass": ("Mapping[Any, int | None] | str", "Reclass"),
+    "groups": ("Mapping[str, Any]", "{ name: string; classes: (number | string)[] }[]"),
+    "legend": ("Mapping[int, Any] | FilePath", "string | Record<string, { name?: string; colour?: string }>"),
+    "bbox": ("Iterable[float]", "[number, number, number, number]"),
     "regions": ("GeoDataFrame | FilePath", "RegionFile | string"),
 }
 UNKNOWN_TYPE = ("Any", "unknown")
@@ -187,6 +190,7 @@ def r_manual(analyses, _):
 \description{{Every function that takes a census takes these by name. Write a list as a vector, as in
   \code{{metrics = c("np", "ed")}}. Write rules as a named vector, as in
   \code{{reclass = c("10" = 1, "80" = NA)}}, where \code{{NA}} is no-data, or as a matrix of two columns.
+  Write groups as a named list, as in \code{{group = list(forest = 23:25, other = "*")}}.
   The outputs come from \code{{\link{{patch_table}}}} and \code{{\link{{patch_map}}}}.}}
 \section{{Options}}{{\describe{{
 {items}}}}}

@@ -15,6 +15,8 @@ constexpr double leaves_per_root_cost = 5;
 // Every shard costs each job a task and an answer, so a map has no more shards than the pools can
 // use. But a costlier leaf than this would lose too much time when it had to be run again.
 constexpr double max_leaf_cost = 128;
+// The same for any job, with its weight. That is about half a second.
+constexpr double max_leaf_work = 1024;
 constexpr double max_shards = 1 << 20;
 
 // With more, a leaf would be smaller than the margins that it reads.
@@ -131,8 +133,10 @@ Plan::Plan(const WorkArea& work_area, const PlanSettings& settings)
       std::clamp(shards, 1.0, std::min(max_shards, static_cast<double>(most_shards))));
 
   const double quickest = nearest_power_of_two(worthwhile_leaves) * std::sqrt(work_area.weight);
+  const double work = cost * work_area.weight;
   double leaves = cuts_finely ? wanted_leaves : std::min(quickest, 4 * wanted_leaves);
-  if (settings.is_busy) leaves = std::min(leaves, cost * work_area.weight / max_leaf_cost);
+  if (settings.is_busy) leaves = std::min(leaves, work / max_leaf_cost);
+  leaves = std::max(leaves, work / max_leaf_work);
   leaves_per_shard_ =
       static_cast<uint32_t>(std::clamp(std::round(leaves / shards_), 1.0, max_leaves_per_shard));
 }

@@ -42,7 +42,7 @@ struct PlanSettings {
   uint32_t fan_in = 64;               // The most parts that one lead has.
   uint32_t grain_side = 0;            // Cuts fall on multiples of this; zero for whole packs.
   std::vector<uint32_t> empty_pools;  // Those known to have no workers, ascending.
-  uint32_t wanted_leaves = leaves_per_pool * pools;  // Large jobs get up to four times as many.
+  uint32_t wanted_leaves = leaves_per_pool * pools;  // Large jobs get more.
   // Other jobs fill the cores, so more leaves would gain nothing, and each has a cost.
   bool is_busy = false;
 };

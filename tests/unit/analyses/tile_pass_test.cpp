@@ -48,6 +48,12 @@ TEST(TilePass, VisitsEachCellOfAWindowOnceAndStoresAWholeRaster) {
     MemoryStore store;
     const RasterLayout layout = inputs.raster_layout(ValueType::uint8, 255);
     inputs.outputs = destinations_in(store, "job/", {{"copy", layout}}, map.about);
+    std::mutex mutex;  // A MemoryStore has no lock of its own.
+    auto& put = inputs.outputs["copy"].put;
+    put = [&mutex, unlocked = put](OutputPart& part, std::string_view bytes) {
+      const std::lock_guard lock(mutex);
+      return unlocked(part, bytes);
+    };
 
     LeafWatch watch;
     const Outcome outcome = CopyPass(inputs, {}).run_locally(up_to(4), watch).value();
