@@ -85,7 +85,8 @@ Result<Summary> Summarizer::label_cells(const Rect& rect) {
 }
 
 FoldQuery Summarizer::fold_query() const {
-  return {job_.reclass, frame_.rule, !hooks_.patches && measures_.empty() && tally_.takes_sums()};
+  const bool needs_each_patch = hooks_.patches || !measures_.empty();
+  return {job_.reclass, frame_.rule, needs_each_patch ? nullptr : tally_.sums_for()};
 }
 
 Result<Summary> Summarizer::from_fold(const Rect& rect, const LoadedFold& fold) {

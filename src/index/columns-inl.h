@@ -14,6 +14,7 @@
 #include "base/room.h"
 #include "grid/patch_batch.h"
 #include "index/load.h"
+#include "index/size_estimate.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace patchcensus::HWY_NAMESPACE {
@@ -103,6 +104,19 @@ class RowColumns {
     }
     if (with_ground) add_ground(in, count, group.ground_bytes);
     size += count;
+  }
+
+  // Makes true sizes of what the rows from `begin` on have stored.
+  template <class FirstCellOf = std::identity>
+  HWY_INLINE void add_estimates(const fold::SizeEstimate estimate, size_t begin,
+                                FirstCellOf first_cell_of_key = {}) {
+    uint64_t* __restrict const areas = area.data();
+    uint64_t* __restrict const lengths = length.data();
+    for (size_t i = begin, end = size; i < end; ++i) {
+      const uint32_t first = first_cell_of_key(key[i]);
+      areas[i] += estimate.area(first, cells[i]);
+      lengths[i] += estimate.length(first, half_faces[i], half_upright_faces[i]);
+    }
   }
 
   // Copies the rows that are no gaps. A gap is copied too, and then written over.

@@ -33,7 +33,7 @@
 namespace patchcensus {
 
 // The name of an index file ends like this, so that a release with another format builds its own.
-inline constexpr std::string_view index_extension = ".index2";
+inline constexpr std::string_view index_extension = ".index3";
 
 // The bytes of an index file. Where the cells are so close to noise that a fold would cost more
 // than they do, the file only says so. `identity` stands for all that the fold depends on, so that

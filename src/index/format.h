@@ -11,9 +11,9 @@
 
 namespace patchcensus::fold {
 
-inline constexpr FormatTag tag = "PCfld001";
+inline constexpr FormatTag tag = "PCfld002";
 inline constexpr uint64_t page_bytes = 4096;
-inline constexpr uint64_t most_bytes = 1 << 24;  // A pack whose fold would be larger gets none.
+inline constexpr uint64_t most_bytes = 1 << 26;  // A pack whose fold would be larger gets none.
 
 struct Header {
   uint64_t identity = 0;
@@ -48,7 +48,8 @@ inline constexpr Mask corners = Mask{1} << 31;
 }
 
 // A *pair* is two numbers of 24 bits. A *row* is a key, cells, half the faces and half the upright
-// faces; and on a longitude/latitude map, a true area and a true length.
+// faces; and on a longitude/latitude map, a true area and a true length, each less its
+// SizeEstimate.
 enum class Kind : uint8_t {
   rim,     // Pairs: a run's length, and its hub plus one. Every job takes these.
   hubs,    // Rows, keyed by their first cells. Every job takes these too.

@@ -23,8 +23,12 @@ using namespace fold;
 class Hubs {
  public:
   // Leaves each patch's sums at its lowest hub, and makes gaps of the other hubs.
-  [[nodiscard]] bool unite(const LoadedFold& fold) {
+  [[nodiscard]] bool unite(const LoadedFold& fold, const std::optional<SizeEstimate>& estimate) {
     if (!unpack(fold)) return false;
+    if (estimate) {
+      hubs_.add_estimates(*estimate, 0);
+      terms_.add_estimates(*estimate, 0, [&](uint32_t hub) { return hubs_.key[hub]; });
+    }
     follow_links();
     add_terms(fold.on_ground);
     add_up_patches(fold.on_ground);
@@ -174,16 +178,18 @@ uint64_t sum_digests(const PatchBatch& whole) {
 
 // Hands over the closed patches, and the hubs that are left, in batches that stay in the cache.
 // Groups lie in the order of their first classes, so those of one code come in long stretches.
-bool hand_over(const LoadedFold& fold, const RowColumns& hubs, Place origin,
-               const BatchSink& enclosed, const SumsSink& take_sums) {
+bool hand_over(const LoadedFold& fold, const std::optional<SizeEstimate>& estimate,
+ const RowColumns& hubs, Place origin, const BatchSink& enclosed, const SumsSink& take_sums) {
   constexpr size_t batch_size = 4096;
   thread_local RowColumns closed;
   thread_local RowColumns summed;  // Only for the digest, which depends on the job's codes.
   closed.size = summed.size = 0;
+  size_t roots = 0;  // The first of `closed` are hubs, whose sizes are whole already.
   ClassTotals sums;
   Code code = no_data;
   const auto flush = [&]() HWY_ATTR {
     if (!closed.are_possible_patches()) return false;
+    if (estimate) closed.add_estimates(*estimate, std::exchange(roots, 0));
     if (closed.size > 0) enclosed(closed.batch(code, origin, fold.on_ground));
     if (summed.size > 0) {
       take_sums(code, std::exchange(sums, {}), sum_digests(summed.batch(code, origin, false)));
@@ -200,6 +206,7 @@ bool hand_over(const LoadedFold& fold, const RowColumns& hubs, Place origin,
     const char* const in = &fold.bytes[offset];
     if (group.kind == Kind::hubs) {
       if (code != no_data) closed.add_from(hubs, hub, group.count, fold.on_ground);
+      roots = closed.size;
       hub += group.count;
     } else if (code == no_data) {
       return false;
@@ -216,12 +223,14 @@ bool hand_over(const LoadedFold& fold, const RowColumns& hubs, Place origin,
 
 }  // namespace
 
-bool label_fold_on_target(const LoadedFold& fold, const BatchSink& enclosed, const SumsSink& summed,
-                          Summary& summary) {
+bool label_fold_on_target(const LoadedFold& fold, const Ground* ground, const BatchSink& enclosed,
+ const SumsSink& summed, Summary& summary) {
+  std::optional<SizeEstimate> estimate;
+  if (ground != nullptr) estimate.emplace(*ground, summary.rect);
   thread_local Hubs hubs;
   const Place origin = place_of(summary.rect.col, summary.rect.row);
-  return hubs.unite(fold) && hubs.open_rim_patches(fold, summary) &&
-         hand_over(fold, hubs.rows(), origin, enclosed, summed);
+  return hubs.unite(fold, estimate) && hubs.open_rim_patches(fold, summary) &&
+         hand_over(fold, estimate, hubs.rows(), origin, enclosed, summed);
 }
 
 }  // namespace patchcensus::HWY_NAMESPACE
@@ -237,7 +246,7 @@ std::optional<Summary> label_fold(const LoadedFold& fold, const Rect& rect, cons
                                   const SumsSink& summed) {
   Summary summary{.rect = rect};
   if (fold.on_ground != (frame.ground != nullptr) ||
-      !HWY_DYNAMIC_DISPATCH(label_fold_on_target)(fold, enclosed, summed, summary)) {
+      !HWY_DYNAMIC_DISPATCH(label_fold_on_target)(fold, frame.ground, enclosed, summed, summary)) {
     return std::nullopt;
   }
   findings.edges.insert(findings.edges.end(), fold.edges.begin(), fold.edges.end());

@@ -151,7 +151,8 @@ FoldState load_fold(const ReadAt& read_at, uint64_t identity, const FoldQuery& q
   }
 
   Reader in(directory);
-  fold.takes_sums = query.takes_sums;
+  const auto units = in.fixed<SumsUnits>();
+  fold.takes_sums = query.sums_for != nullptr && units == units_of(*query.sums_for);
   fold.on_ground = in.number_up_to(1) != 0;
   fold.no_data_cells = in.number();
   for (uint32_t& runs : fold.rim_runs) runs = in.number_up_to(pack_side);

@@ -4,7 +4,7 @@
 #include <functional>
 #include <span>
 
-#include "grid/patch.h"
+#include "grid/cell_size.h"
 #include "grid/reclass.h"
 #include "index/format.h"
 
@@ -13,7 +13,9 @@ namespace patchcensus {
 struct FoldQuery {
   const Reclass& reclass;
   Connectivity rule = Connectivity::eight;
-  bool takes_sums = false;  // Whether prepared sums will do in place of their patches.
+
+  // If set, sums that were prepared for cells of this size will do in place of their patches.
+  const CellSize* sums_for = nullptr;
 };
 
 // Keeps its memory from pack to pack.

@@ -32,6 +32,12 @@ bool PreparedSums::add_to(ClassTotals& totals) const {
   return true;
 }
 
+SumsUnits units_of(const CellSize& cell) {
+  const CellSize used = SizeMetrics(cell, 1).cell();
+  return {used.width_m, used.height_m, used.ground.area_m2, used.ground.length_m,
+          used.ground.most_length_per_area};
+}
+
 bool can_prepare_sums(const CellSize& cell) {
   return cell.varies_by_row() || SizeMetrics(cell, 1).is_square();
 }

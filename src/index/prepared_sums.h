@@ -1,6 +1,6 @@
 // The totals of a large group of closed patches, which are measured once, when the fold is built.
 // That makes a job 1.6 times as fast on a longitude/latitude map, where hardly two patches have the
-// same size. Whoever changes a formula of metrics/size_formulas.h must raise `index_extension`.
+// same size. A test fails if a formula changes and `index_extension` does not.
 #pragma once
 
 #include "grid/patch_batch.h"
@@ -27,6 +27,10 @@ struct PreparedSums {
   // False, with nothing added, if no pack can have such sums.
   [[nodiscard]] bool add_to(ClassTotals& totals) const;
 };
+
+// All that prepared sums depend on, besides their patches.
+using SumsUnits = std::array<double, 5>;
+[[nodiscard]] SumsUnits units_of(const CellSize& cell);
 
 // Not where cells are oblong, since the unit of a perimeter then depends on the job's landscape.
 [[nodiscard]] bool can_prepare_sums(const CellSize& cell);

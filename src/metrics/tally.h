@@ -29,14 +29,16 @@ class Tally {
   void absorb(Findings& findings);
   void absorb(const PatchBatch& batch);
 
-  // Counts patches that were measured beforehand, under FRAGSTATS's convention.
-  // Requires: takes_sums(), and none of them is among the largest of its class.
+  // Counts patches that were measured beforehand, under FRAGSTATS's convention and for the cells
+  // that sums_for() gives. Requires: none of them is among the largest of its class.
   void absorb_sums(Code code, const ClassTotals& totals, uint64_t digest) {
     class_of(code).totals += totals;
     rest_.digest += digest;
   }
-  [[nodiscard]] bool takes_sums() const {
-    return !for_medians_ && search_ == nullptr && size_metrics_.follows_fragstats();
+  // Null if it takes no such sums.
+  [[nodiscard]] const CellSize* sums_for() const {
+    const bool takes = !for_medians_ && search_ == nullptr && size_metrics_.follows_fragstats();
+    return takes ? &size_metrics_.cell() : nullptr;
   }
 
   // Counts one value of each patch for all_measures()[measure].

@@ -129,7 +129,6 @@ uint64_t index_identity(const MapInfo& map, const Rect& pack, const PackEntry& e
   write(out, pack);
   write(out, map.rect());
   if (map.ground) out.fixed(map.ground->grid());
-  if (map.cell.known) out.fixed(std::array{map.cell.width_m, map.cell.height_m});
   return checksum(out.take());
 }
 

@@ -20,8 +20,8 @@ void run_message(std::string_view input) {
 Seeds message_seeds() {
   const Branch branch{{1, 2, 30, 40}, 5, 6};
   return {encode(Task{
-              "lead", {1, 2}, {"job", true, "census", "{}", "a/", "b/", "c", "paint"}, {}, branch}),
-          encode(Task{"lead", {1, 2}, {"job", false, "import", "{}", "", "a/"}, {}, branch}),
+              "lead", {1, 2}, {"job", true, "census", "{}", {"a/"}, "b/", "c", "paint"}, {}, branch}),
+          encode(Task{"lead", {1, 2}, {"job", false, "import", "{}", {}, "a/"}, {}, branch}),
           encode(Heartbeat{"worker", {1, 2}, 3, "the store"}),
           encode(PartAnswer{"worker", {1, 2}, {3, 4}, "bytes"}),
           encode(Failure{"worker", {1, 2}, {Problem::damaged, "why"}, true}),

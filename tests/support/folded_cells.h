@@ -15,6 +15,7 @@ struct PackJob {
   Convention convention = Convention::fragstats;
   bool medians = false;
   bool table = false;
+  std::optional<CellSize> cell;  // In place of the map's.
 };
 
 struct PackCensus {
@@ -38,7 +39,7 @@ class FoldedCells {
     };
     Counter counter(map_, job);
     thread_local LoadedFold fold;
-    const FoldQuery query{job.reclass, job.rule, !job.table && counter.tally.takes_sums()};
+    const FoldQuery query{job.reclass, job.rule, job.table ? nullptr : counter.tally.sums_for()};
     if (load_fold(read_at, 0, query, fold) != FoldState::loaded) return std::nullopt;
     return counter.finish(label_fold(fold, cells_.rect(), frame_of(job), counter.findings,
                                      std::ref(counter),
@@ -59,7 +60,7 @@ class FoldedCells {
  private:
   struct Counter {
     Counter(const MapInfo& map, const PackJob& job)
-        : tally({map.cell, map.rect().cell_count(), job.convention}, job.medians),
+        : tally({job.cell.value_or(map.cell), map.rect().cell_count(), job.convention}, job.medians),
           keeps_table(job.table) {}
 
     void operator()(const PatchBatch& batch) {

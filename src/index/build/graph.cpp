@@ -57,6 +57,19 @@ void number_classes(const Palette& palette, Graph& graph) {
   for (uint8_t& byte : graph.class_of) byte = class_of_byte[byte];
 }
 
+// False if there are too many nodes. A city's labels and patches take 100 MB, and end here.
+bool find_nodes_and_links(const Cells& cells, const Ground* ground, Graph& graph) {
+  Labeler labeler;
+  const Frame frame{graph.pack, Connectivity::four, ground};
+  Summary all = labeler.find_patches(cells, graph.pack, frame, graph.findings);
+  if (all.open.size() > most_nodes(graph.pack)) return false;
+  list_nodes(std::exchange(all.open, {}), cells, graph);
+  graph.rims = std::move(all.rims);
+  number_classes(cells.palette, graph);
+  graph.links = find_links(labeler, cells, ground, graph.nodes.size());
+  return true;
+}
+
 // A counting sort. While it fills, `first_arc[node + 1]` is where the node's next arc goes.
 void list_arcs(Graph& graph) {
   auto& first_arc = graph.first_arc;
@@ -91,17 +104,8 @@ void rank_nodes(Graph& graph) {
 std::optional<Graph> graph_of(const Cells& cells, const Ground* ground) {
   const Rect& pack = cells.rect();
   if (count_runs(cells) > most_runs(pack)) return std::nullopt;
-  Graph graph;
-  thread_local Labeler labeler;
-  {
-    Summary all =
-        labeler.find_patches(cells, pack, {pack, Connectivity::four, ground}, graph.findings);
-    if (all.open.size() > most_nodes(pack)) return std::nullopt;
-    list_nodes(all.open, cells, graph);
-    graph.rims = std::move(all.rims);
-  }
-  number_classes(cells.palette, graph);
-  graph.links = find_links(labeler, cells, ground, graph.nodes.size());
+  Graph graph{pack};
+  if (!find_nodes_and_links(cells, ground, graph)) return std::nullopt;
   list_arcs(graph);
   rank_nodes(graph);
   return graph;

@@ -47,6 +47,7 @@ struct Graph {
     return {arcs.data() + first_arc[node], arcs.data() + first_arc[node + 1]};
   }
 
+  Rect pack;
   std::vector<Code> codes;  // By class. The class with the most nodes comes first.
   std::vector<Row> nodes;   // In the order of their first cells.
   std::vector<uint8_t> class_of;

@@ -1,5 +1,7 @@
 #include "index/build/group_writer.h"
 
+#include <ranges>
+
 namespace patchcensus::fold {
 namespace {
 
@@ -15,13 +17,10 @@ bool is_wide(const LooseRow& row, Kind kind) {
   return row.out > UINT16_MAX || is_wide(static_cast<const Row&>(row), kind);
 }
 
-// Enough for each true area and length, as a signed number.
-template <class Record>
-uint8_t ground_bytes_for(std::span<const Record> rows) {
+// Enough for its true area and for its true length, as signed numbers.
+uint8_t ground_bytes_for(const Row& row) {
   const auto magnitude = [](uint64_t n) { return n ^ (0 - (n >> 63)); };
-  uint64_t bits = 0;
-  for (const Row& row : rows) bits |= magnitude(row.area) | magnitude(row.length);
-  return std::bit_width(bits) / 8 + 1;
+  return std::bit_width(magnitude(row.area) | magnitude(row.length)) / 8 + 1;
 }
 
 }  // namespace
@@ -58,8 +57,8 @@ void GroupWriter::write_group(Group group, std::span<const Record> rows) {
   if constexpr (std::is_same_v<Record, LooseRow>) {
     write_column(rows, group.is_wide ? 4 : 2, &LooseRow::out);
   }
-  if (on_ground_) {
-    group.ground_bytes = ground_bytes_for(rows);
+  if (estimate_) {
+    group.ground_bytes = std::ranges::max(rows | std::views::transform(ground_bytes_for));
     write_column(rows, group.ground_bytes, &Row::area);
     write_column(rows, group.ground_bytes, &Row::length);
   }
@@ -67,15 +66,36 @@ void GroupWriter::write_group(Group group, std::span<const Record> rows) {
   groups_.push_back(group);
 }
 
+// The rows that need a byte or two less for their true sizes get a group of their own, if they are
+// many.
+template <class Record>
+void GroupWriter::write_by_ground_bytes(Group group, std::span<Record> rows) {
+  constexpr size_t least_rows_apart = 48;
+  const auto write = [&](std::span<const Record> some) { write_group(group, some); };
+  for (uint8_t bytes = 1; estimate_ && group.kind != Kind::hubs && bytes <= 3; ++bytes) {
+    const std::span<Record> rest =
+        std::ranges::partition(rows, [&](const Row& row) { return ground_bytes_for(row) <= bytes; });
+    if (rows.size() - rest.size() < least_rows_apart) continue;
+    in_groups<Record>(rows.first(rows.size() - rest.size()), write);
+    rows = rest;
+  }
+  in_groups<Record>(rows, write);
+}
+
 template <class Record>
 void GroupWriter::write_by_width(Group group, std::span<Record> rows) {
-  const std::span<const Record> narrow =
+  for (Row& row : estimate_ ? rows : std::span<Record>()) {
+    if (group.kind == Kind::hubs) first_of_hub_.push_back(row.key);
+    const uint32_t first = group.kind == Kind::terms ? first_of_hub_[row.key] : row.key;
+    row.area -= estimate_->area(first, row.cells);
+    row.length -= estimate_->length(first, row.half_faces, row.half_upright_faces);
+  }
+  const std::span<Record> narrow =
       std::ranges::partition(rows, [&](const Record& row) { return is_wide(row, group.kind); });
-  const auto write = [&](std::span<const Record> some) { write_group(group, some); };
   group.is_wide = 1;
-  in_groups<Record>(rows.first(rows.size() - narrow.size()), write);
+  write_by_ground_bytes(group, rows.first(rows.size() - narrow.size()));
   group.is_wide = 0;
-  in_groups(narrow, write);
+  write_by_ground_bytes(group, narrow);
 }
 
 void GroupWriter::write_pairs(Mask in, Kind kind, std::span<const Pair> pairs) {

@@ -3,6 +3,7 @@
 
 #include "index/build/records.h"
 #include "index/prepared_sums.h"
+#include "index/size_estimate.h"
 
 namespace patchcensus::fold {
 
@@ -16,11 +17,14 @@ struct LooseRow : Row {
 // Each method writes as many groups as its records need, and so none for no records.
 class GroupWriter {
  public:
-  explicit GroupWriter(bool on_ground) : on_ground_(on_ground) {}
+  GroupWriter(const Ground* ground, const Rect& pack) {
+    if (ground != nullptr) estimate_.emplace(*ground, pack);
+  }
 
   void write_pairs(Mask in, Kind kind, std::span<const Pair> pairs);
 
-  // These two put the wide rows first, and leave the order alone if they are first already.
+  // These two spoil the rows. Hubs keep their order, and are numbered by it.
+  // Requires: the wide hubs of a class come first, and all hubs come before the terms.
   void write_rows(JobCondition condition, Kind kind, std::span<Row> rows);
   void write_loose_rows(Mask in, std::span<LooseRow> rows);
 
@@ -35,9 +39,12 @@ class GroupWriter {
   template <class Record>
   void write_by_width(Group group, std::span<Record> rows);
   template <class Record>
+  void write_by_ground_bytes(Group group, std::span<Record> rows);
+  template <class Record>
   void write_group(Group group, std::span<const Record> rows);
 
-  bool on_ground_;
+  std::optional<SizeEstimate> estimate_;  // On a longitude/latitude map.
+  std::vector<uint32_t> first_of_hub_;
   std::vector<Group> groups_;
   std::string bytes_;
 };

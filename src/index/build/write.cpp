@@ -54,7 +54,7 @@ void write_rim(const Graph& graph, const std::vector<uint32_t>& number_of, Group
   out.write_pairs(0, Kind::rim, runs);
 }
 
-void write_records_of_hubs(ByCondition<HubRecords>& records, const std::vector<uint32_t>& number_of,
+void write_records_of_hubs(ByCondition<HubRecords> records, const std::vector<uint32_t>& number_of,
                            GroupWriter& out) {
   for (auto* const entry : records.sorted_by(place_in_file)) {
     auto& [terms, firsts, links] = entry->value;
@@ -91,7 +91,7 @@ void write_summed(JobCondition condition, std::span<Row> rows, const MapInfo& ma
   out.write_rows(condition, Kind::summed, rows.subspan(largest_patches_kept));
 }
 
-void write_closed(ByCondition<std::vector<Row>>& closed, const MapInfo& map, GroupWriter& out) {
+void write_closed(ByCondition<std::vector<Row>> closed, const MapInfo& map, GroupWriter& out) {
   ByCondition<std::vector<LooseRow>> loose;
   for (auto* const entry : closed.sorted_by(place_in_file)) {
     auto& [condition, rows] = *entry;
@@ -133,9 +133,10 @@ void write_classes_and_edges(const Graph& graph, Writer& out) {
   }
 }
 
-std::string directory_of(const Graph& graph, bool on_ground, const GroupWriter& records) {
+std::string directory_of(const Graph& graph, const MapInfo& map, const GroupWriter& records) {
   Writer out;
-  out.number(on_ground ? 1 : 0);
+  out.fixed(units_of(map.cell));
+  out.number(map.ground ? 1 : 0);
   out.number(graph.findings.no_data_cells);
   for (const Rim& side : graph.rims) out.number(side.size());
   write_classes_and_edges(graph, out);
@@ -157,13 +158,12 @@ std::string file_of(uint64_t identity, std::string_view directory, std::string_v
 
 std::string write_fold(const Graph& graph, const std::vector<uint32_t>& pocket_of, Records records,
                        const MapInfo& map, uint64_t identity) {
-  const bool on_ground = map.ground != nullptr;
-  GroupWriter out(on_ground);
+  GroupWriter out(map.ground.get(), graph.pack);
   const std::vector<uint32_t> number_of = write_hubs(graph, pocket_of, out);
   write_rim(graph, number_of, out);
-  write_records_of_hubs(records.of_hubs, number_of, out);
-  write_closed(records.closed, map, out);
-  const std::string directory = directory_of(graph, on_ground, out);
+  write_records_of_hubs(std::move(records.of_hubs), number_of, out);
+  write_closed(std::move(records.closed), map, out);
+  const std::string directory = directory_of(graph, map, out);
   if (directory.size() + out.bytes().size() > most_bytes) return write_no_fold(identity);
   return file_of(identity, directory, out.bytes());
 }

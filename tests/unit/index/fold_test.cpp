@@ -135,11 +135,26 @@ TEST(Fold, PreparedSumsServeOnlyTheJobsThatTheyAreRightFor) {
   for (const bool in_degrees : {false, true}) {
     ASSERT_TRUE(!in_degrees || map.about.lay_on(on_earth(60, -0.001, 0.001)));
     const FoldedCells pack = fold_of(map);
+    CellSize larger = map.info().cell;
+    larger.width_m = larger.height_m = 3;
+    larger.ground.area_m2 *= 9;
     for (const PackJob& job : {PackJob{}, PackJob{.convention = Convention::landscapemetrics},
-                               PackJob{.medians = true}, PackJob{.table = true}}) {
+                               PackJob{.medians = true}, PackJob{.table = true}, PackJob{.cell = larger}}) {
       EXPECT_TRUE(pack.from_fold(job) == pack.from_cells(job));
     }
   }
+}
+
+// Caches hold folds that earlier releases have built. If this fails because the format, the sizes of
+// cells on the ground or a metric's formula has changed, raise `index_extension` too.
+TEST(Fold, ItsBytesChangeOnlyWithItsFileName) {
+  Dice dice(1);
+  const Cells cells = dice.cells({0, 0, 600, 600}, 3);
+  MapInfo map{.shape = {600, 600}, .cell = {30, 30}};
+  std::string both = build_fold(cells, map, 0);
+  ASSERT_TRUE(map.lay_on(on_earth(60, -0.001, 0.001)));
+  both += build_fold(cells, map, 0);
+  EXPECT_EQ(fmt::format("{} {:016x}", index_extension, checksum(both)), ".index3 PIN");
 }
 
 TEST(Fold, NoiseGetsNone) {
