@@ -179,7 +179,8 @@ uint64_t sum_digests(const PatchBatch& whole) {
 // Hands over the closed patches, and the hubs that are left, in batches that stay in the cache.
 // Groups lie in the order of their first classes, so those of one code come in long stretches.
 bool hand_over(const LoadedFold& fold, const std::optional<SizeEstimate>& estimate,
- const RowColumns& hubs, Place origin, const BatchSink& enclosed, const SumsSink& take_sums) {
+               const RowColumns& hubs, Place origin, const BatchSink& enclosed,
+               const SumsSink& take_sums) {
   constexpr size_t batch_size = 4096;
   thread_local RowColumns closed;
   thread_local RowColumns summed;  // Only for the digest, which depends on the job's codes.
@@ -224,7 +225,7 @@ bool hand_over(const LoadedFold& fold, const std::optional<SizeEstimate>& estima
 }  // namespace
 
 bool label_fold_on_target(const LoadedFold& fold, const Ground* ground, const BatchSink& enclosed,
- const SumsSink& summed, Summary& summary) {
+                          const SumsSink& summed, Summary& summary) {
   std::optional<SizeEstimate> estimate;
   if (ground != nullptr) estimate.emplace(*ground, summary.rect);
   thread_local Hubs hubs;

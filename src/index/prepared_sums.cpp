@@ -6,17 +6,32 @@
 namespace patchcensus::fold {
 
 static_assert(sizeof(PreparedSums) % wide_row_bytes == 0);
+static_assert(std::has_unique_object_representations_v<PreparedSums>, "padding would be stored");
+
+namespace {
+
+PreparedSums::Words words_of(const WideSum& sum) {
+  return {sum.low, static_cast<uint64_t>(sum.high), static_cast<uint64_t>(sum.high >> 64)};
+}
+
+WideSum sum_of(const PreparedSums::Words& words) {
+  return {words[0], Uint128{words[2]} << 64 | words[1]};
+}
+
+}  // namespace
 
 bool PreparedSums::add_to(ClassTotals& totals) const {
   const auto is_modest = [](Int128 sum) { return (sum >> 96) + 1 == 0 || sum >> 96 == 0; };
   if (!is_modest(ln_area) || !is_modest(ln_perimeter) || spreads[area].sum <= 0 ||
-      !std::ranges::all_of(spreads, is_modest, &Spread::sum)) {
+      !std::ranges::all_of(spreads, is_modest, &StoredSpread::sum)) {
     return false;
   }
-  for (size_t i = 0; i < patch_metric_count; ++i) totals.spreads[i] += spreads[i];
-  totals.faces_by_root_area += faces_by_root_area;
-  totals.ln_perimeter_squares += ln_perimeter_squares;
-  totals.ln_products += ln_products;
+  for (size_t i = 0; const auto& [sum, least, most, weighted_sum, squares] : spreads) {
+    totals.spreads[i++] += {sum, sum_of(weighted_sum), sum_of(squares), least, most};
+  }
+  totals.faces_by_root_area += sum_of(faces_by_root_area);
+  totals.ln_perimeter_squares += sum_of(ln_perimeter_squares);
+  totals.ln_products += sum_of(ln_products);
   totals.ln_area += ln_area;
   totals.ln_perimeter += ln_perimeter;
   totals.faces += faces;
@@ -46,13 +61,15 @@ PreparedSums prepare_sums(const PatchBatch& batch, const CellSize& cell) {
   Tally tally(SizeMetrics(cell, 1, Convention::fragstats), /*for_medians=*/false);
   tally.absorb(batch);
   const ClassTotals totals = tally.take().classes.at(batch.code);
-  PreparedSums sums{totals.spreads,
-                    totals.faces_by_root_area,
-                    totals.ln_perimeter_squares,
-                    totals.ln_products,
-                    totals.ln_area,
-                    totals.ln_perimeter,
-                    totals.faces};
+  PreparedSums sums{.ln_area = totals.ln_area,
+                    .ln_perimeter = totals.ln_perimeter,
+                    .faces_by_root_area = words_of(totals.faces_by_root_area),
+                    .ln_perimeter_squares = words_of(totals.ln_perimeter_squares),
+                    .ln_products = words_of(totals.ln_products),
+                    .faces = totals.faces};
+  for (size_t i = 0; const auto& [sum, weighted_sum, squares, least, most] : totals.spreads) {
+    sums.spreads[i++] = {sum, least, most, words_of(weighted_sum), words_of(squares)};
+  }
   for (size_t bin = 0; const auto [patches, cells] : totals.histogram) {
     sums.histogram[bin++] = {static_cast<uint32_t>(patches), static_cast<uint32_t>(cells)};
   }

@@ -10,19 +10,28 @@ namespace patchcensus::fold {
 
 // ClassTotals as plain bytes, under FRAGSTATS's convention and without the largest patches.
 struct PreparedSums {
+  // A WideSum has padding, whose bytes would differ from one build to the next.
+  using Words = std::array<uint64_t, 3>;
+  struct StoredSpread {
+    Int128 sum = 0;
+    Int128 least = 0;
+    Int128 most = 0;
+    Words area_weighted_sum{};
+    Words squares{};
+  };
   struct Bin {
     uint32_t patches = 0;
     uint32_t cells = 0;
   };
 
-  std::array<Spread, patch_metric_count> spreads;
-  WideSum faces_by_root_area;
-  WideSum ln_perimeter_squares;
-  WideSum ln_products;
+  std::array<StoredSpread, patch_metric_count> spreads;
   Int128 ln_area = 0;
   Int128 ln_perimeter = 0;
+  Words faces_by_root_area{};
+  Words ln_perimeter_squares{};
+  Words ln_products{};
   uint64_t faces = 0;
-  std::array<Bin, 2 * batch_side_bits + 1> histogram{};
+  std::array<Bin, 2 * batch_side_bits + 2> histogram{};
 
   // False, with nothing added, if no pack can have such sums.
   [[nodiscard]] bool add_to(ClassTotals& totals) const;

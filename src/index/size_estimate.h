@@ -33,7 +33,9 @@ class SizeEstimate {
     Parabola(const Rect& pack, auto size_of_row) : start_(size_of_row(pack.row)) {
       const int64_t half = (pack.rows - 1) / 2;
       if (half == 0) return;
-      const auto rise = [&](int64_t rows) { return (Int128{size_of_row(pack.row + rows)} - start_) * one; };
+      const auto rise = [&](int64_t rows) {
+        return (Int128{size_of_row(pack.row + rows)} - start_) * one;
+      };
       const Int128 bend = (rise(2 * half) - 2 * rise(half)) / (2 * half * half);
       slope_ = static_cast<uint64_t>(rise(half) / half - bend * half);
       bend_ = static_cast<uint64_t>(bend);

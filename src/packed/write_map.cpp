@@ -1,10 +1,12 @@
 #include "packed/write_map.h"
 
+#include <malloc.h>
 #include <tbb/parallel_for.h>
 #include <tbb/task_arena.h>
 
 #include <set>
 
+#include "base/byte_budget.h"
 #include "base/check.h"
 #include "base/first_error.h"
 #include "grid/paste.h"
@@ -41,8 +43,7 @@ class PackBlocks {
 
   // From the blocks as they are stored, so that no index can disagree with the cells.
   // Requires: they hold no more than max_classes classes.
-  [[nodiscard]] const Cells& decode() const {
-    thread_local Cells cells;
+  void decode(Cells& cells) const {
     BlockDecoder decoder(pack_, cells);
     BlockRuns runs;
     for (const Rect& block : blocks_of(pack_)) {
@@ -50,7 +51,6 @@ class PackBlocks {
                 decoder.add(runs, block),
             "the block {} does not read back", to_string(block));
     }
-    return cells;
   }
 
  private:
@@ -65,6 +65,20 @@ Result<PackList> list_of(size_t index, const PackEntry& entry, std::set<Code> co
   return list;
 }
 
+// Building takes 60 MB for farmland and 330 MB for a city, so not every thread may do it at once.
+std::string fold_within_budget(const MapInfo& map, const PackBlocks& blocks,
+                               const PackEntry& entry) {
+  static ByteBudget budget(1'600'000'000);
+  const ByteBudget::Share share(
+      budget, 20'000'000 + 1600 * std::min<uint64_t>(entry.estimated_patches, 250'000));
+  Cells cells;
+  blocks.decode(cells);
+  std::string fold = build_fold(cells, map, index_identity(map, cells.rect(), entry));
+  cells = {};
+  malloc_trim(0);  // Each thread has a heap of its own, and cannot reuse what another has freed.
+  return fold;
+}
+
 Result<PackList> store_pack(const MapInfo& map, size_t index, const PackBlocks& blocks,
                             const MapDestination& to) {
   const std::set<Code> codes = blocks.codes();
@@ -74,14 +88,12 @@ Result<PackList> store_pack(const MapInfo& map, size_t index, const PackBlocks& 
   const std::string key = to.folder + pack_name(index, entry.checksum);
   TRY(to.store.put(key, bytes));
   if (to.copies != nullptr) to.copies->put(key, bytes);
-  if (to.cache == nullptr && !to.with_overviews) return list;
-
-  const Cells& cells = blocks.decode();
   if (to.cache != nullptr) {
-    to.cache->put(to.folder + index_name(index, entry),
-                  build_fold(cells, map, index_identity(map, cells.rect(), entry)));
+    to.cache->put(to.folder + index_name(index, entry), fold_within_budget(map, blocks, entry));
   }
   if (to.with_overviews) {
+    thread_local Cells cells;
+    blocks.decode(cells);
     const Cells view = shrink(cells, view_level);
     list.thumbnails[index] = thumbnail_of(view, map.shape);
     TRY(to.store.put(to.folder + view_name(index, entry), encode_view(view, entry)));

@@ -139,7 +139,8 @@ void run_fold(std::string_view input) {
               .convention = flags[1] ? Convention::landscapemetrics : Convention::fragstats,
               .medians = flags[2],
               .table = flags[3]};
-  for (Code code = 0; const uint8_t to : in.text()) job.reclass[++code] = to == 0 ? no_data : to;
+  for (Code code = 0; const uint8_t to : in.text())
+    job.reclass.singles[++code] = to == 0 ? no_data : to;
   const auto rows = static_cast<int64_t>(std::min<size_t>(in.rest().size() / cols, 64));
   if (rows == 0) return;
   MapInfo map{.shape = {cols + flags[4], rows + flags[5]}, .cell = {30, flags[6] ? 17.0 : 30.0}};

@@ -19,16 +19,17 @@ void run_message(std::string_view input) {
 
 Seeds message_seeds() {
   const Branch branch{{1, 2, 30, 40}, 5, 6};
-  return {encode(Task{
-              "lead", {1, 2}, {"job", true, "census", "{}", {"a/"}, "b/", "c", "paint"}, {}, branch}),
-          encode(Task{"lead", {1, 2}, {"job", false, "import", "{}", {}, "a/"}, {}, branch}),
-          encode(Heartbeat{"worker", {1, 2}, 3, "the store"}),
-          encode(PartAnswer{"worker", {1, 2}, {3, 4}, "bytes"}),
-          encode(Failure{"worker", {1, 2}, {Problem::damaged, "why"}, true}),
-          encode(HandBack{"worker", {1, 2}}),
-          encode(Decision{"lead", {1, 2}}),
-          encode(Presence{"worker", true}),
-          encode(Assignment{{}, {2, {1}}, 0, {true, {"a/"}, {7}}, {{1, "w", "w.1"}}})};
+  return {
+      encode(Task{
+          "lead", {1, 2}, {"job", true, "census", "{}", {"a/"}, "b/", "c", "paint"}, {}, branch}),
+      encode(Task{"lead", {1, 2}, {"job", false, "import", "{}", {}, "a/"}, {}, branch}),
+      encode(Heartbeat{"worker", {1, 2}, 3, "the store"}),
+      encode(PartAnswer{"worker", {1, 2}, {3, 4}, "bytes"}),
+      encode(Failure{"worker", {1, 2}, {Problem::damaged, "why"}, true}),
+      encode(HandBack{"worker", {1, 2}}),
+      encode(Decision{"lead", {1, 2}}),
+      encode(Presence{"worker", true}),
+      encode(Assignment{{}, {2, {1}}, 0, {true, {"a/"}, {7}}, {{1, "w", "w.1"}}})};
 }
 
 // Keeps what is published, as one text after another.

@@ -60,7 +60,8 @@ class FoldedCells {
  private:
   struct Counter {
     Counter(const MapInfo& map, const PackJob& job)
-        : tally({job.cell.value_or(map.cell), map.rect().cell_count(), job.convention}, job.medians),
+        : tally({job.cell.value_or(map.cell), map.rect().cell_count(), job.convention},
+                job.medians),
           keeps_table(job.table) {}
 
     void operator()(const PatchBatch& batch) {

@@ -10,19 +10,21 @@ namespace patchcensus {
 namespace {
 
 // How much longer labeling a pack's cells takes than reading its fold.
-constexpr double cells_over_fold = 10;
+constexpr double cells_over_fold = 20;
 
 // One machine keeps the summary of every leaf for a second pass. Their rims then come to 32 times
 // the map's own.
 constexpr uint64_t most_kept_leaves = 1024;
 
-// Typical land costs about 1. Labeling cells follows their bytes, and a fold follows the patches:
-// a city has twice the bytes of farmland, but its fold takes seven times as long. All jobs share
-// the shards, so this mixes the two, and favours the fold since most jobs use it.
+// Typical land costs about 1. All jobs share the shards, so this mixes two measured times, 3 to 2.
+// Labeling cells follows their bytes: a city takes twice as long as farmland, and a desert half as
+// long. A habitat job from the fold follows the patches, and more steeply where they are dense: a
+// city takes ten times as long, and a desert an eighth.
 double cost_of_pack(const PackEntry& pack) {
   if (pack.uniform) return 1e-3;
   const double megabytes = static_cast<double>(pack.size_bytes) / 1e6;
-  return 0.05 + 0.2 * megabytes + static_cast<double>(pack.estimated_patches) / 42'000;
+  const double patches = std::min(static_cast<double>(pack.estimated_patches) / 100'000, 3.0);
+  return 0.24 + 0.22 * megabytes + 1.45 * patches + patches * patches;
 }
 
 bool has_index(const Inputs& inputs) {

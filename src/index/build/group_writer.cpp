@@ -73,8 +73,8 @@ void GroupWriter::write_by_ground_bytes(Group group, std::span<Record> rows) {
   constexpr size_t least_rows_apart = 48;
   const auto write = [&](std::span<const Record> some) { write_group(group, some); };
   for (uint8_t bytes = 1; estimate_ && group.kind != Kind::hubs && bytes <= 3; ++bytes) {
-    const std::span<Record> rest =
-        std::ranges::partition(rows, [&](const Row& row) { return ground_bytes_for(row) <= bytes; });
+    const std::span<Record> rest = std::ranges::partition(
+        rows, [&](const Row& row) { return ground_bytes_for(row) <= bytes; });
     if (rows.size() - rest.size() < least_rows_apart) continue;
     in_groups<Record>(rows.first(rows.size() - rest.size()), write);
     rows = rest;

@@ -138,15 +138,16 @@ TEST(Fold, PreparedSumsServeOnlyTheJobsThatTheyAreRightFor) {
     CellSize larger = map.info().cell;
     larger.width_m = larger.height_m = 3;
     larger.ground.area_m2 *= 9;
-    for (const PackJob& job : {PackJob{}, PackJob{.convention = Convention::landscapemetrics},
-                               PackJob{.medians = true}, PackJob{.table = true}, PackJob{.cell = larger}}) {
+    for (const PackJob& job :
+         {PackJob{}, PackJob{.convention = Convention::landscapemetrics}, PackJob{.medians = true},
+          PackJob{.table = true}, PackJob{.cell = larger}}) {
       EXPECT_TRUE(pack.from_fold(job) == pack.from_cells(job));
     }
   }
 }
 
-// Caches hold folds that earlier releases have built. If this fails because the format, the sizes of
-// cells on the ground or a metric's formula has changed, raise `index_extension` too.
+// Caches hold folds that earlier releases have built. If this fails because the format, the sizes
+// of cells on the ground or a metric's formula has changed, raise `index_extension` too.
 TEST(Fold, ItsBytesChangeOnlyWithItsFileName) {
   Dice dice(1);
   const Cells cells = dice.cells({0, 0, 600, 600}, 3);
@@ -154,7 +155,8 @@ TEST(Fold, ItsBytesChangeOnlyWithItsFileName) {
   std::string both = build_fold(cells, map, 0);
   ASSERT_TRUE(map.lay_on(on_earth(60, -0.001, 0.001)));
   both += build_fold(cells, map, 0);
-  EXPECT_EQ(fmt::format("{} {:016x}", index_extension, checksum(both)), ".index3 PIN");
+  ASSERT_GT(both.size(), 50'000);  // So it has groups that are large enough for sums.
+  EXPECT_EQ(fmt::format("{} {:016x}", index_extension, checksum(both)), ".index3 14695be3c4b967a8");
 }
 
 TEST(Fold, NoiseGetsNone) {
