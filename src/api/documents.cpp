@@ -76,6 +76,7 @@ Json document_of(const Stored<MapRecord>& stored) {
           {"owner", map.owner},
           {"size", {map.shape.cols, map.shape.rows}},
           {"cell_size_m", map.cell.known ? Json{map.cell.width_m, map.cell.height_m} : Json()},
+          {"legend", map.legend.empty() ? Json() : Json::parse(map.legend, nullptr, false)},
           {"bytes", map.size_bytes},
           {"imported", rfc3339(map.imported_ms)}};
 }

@@ -57,6 +57,17 @@ void remove_map(const Call& call) {
              call.replying([](Revision) { return no_content(); }));
 }
 
+void put_legend(const Call& call) {
+  const auto change = call.name_change();
+  if (!change) return call.refuse(change.error());
+  if (call.body.size() != 1 || !call.body.contains("legend")) {
+    return call.refuse({Problem::bad_input, R"(Send an object with one member, "legend".)"});
+  }
+  set_legend(
+      call.context(), *change, call.parts.front(), call.body["legend"],
+      call.replying([](Revision revision) { return json_response({{"revision", revision}}); }));
+}
+
 void open_upload(const Call& call) {
   begin_upload(call.context(), call.caller, call.replying([](const std::string& id) {
     return json_response({{"id", id}}, 201);

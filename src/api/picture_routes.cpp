@@ -3,13 +3,31 @@
 #include "api/routes.h"
 #include "base/check.h"
 #include "base/text.h"
+#include "census/class_options.h"
 #include "control/maps.h"
+#include "grid/known_legends.h"
 #include "raster/crs/georeference.h"
 
 namespace patchcensus {
 namespace {
 
 constexpr uint8_t blank = 255;
+
+// The known products' names and colours for these classes.
+Json legends_for(const std::vector<Code>& classes) {
+  const auto fitting = legends_that_fit({classes.begin(), classes.end()});
+  Json legends = Json::array();
+  for (const KnownLegend& known : known_legends()) {
+    Legend used = known.legend;
+    std::erase_if(used,
+                  [&](const auto& each) { return std::ranges::count(classes, each.first) == 0; });
+    legends.push_back({{"name", known.name},
+                       {"title", known.title},
+                       {"fits", std::ranges::count(fitting, &known) > 0},
+                       {"classes", json_of(used)}});
+  }
+  return legends;
+}
 
 Result<Response> layout_of(const MapPictures& map) {
   const MapInfo& info = map.manifest().info;
@@ -20,6 +38,7 @@ Result<Response> layout_of(const MapPictures& map) {
     classes.push_back({{"class", code}, {"name", found.name}, {"colour", found.colour}});
   }
   return json_response({{"classes", classes},
+                        {"legends", legends_for(map.manifest().classes)},
                         {"transform", info.transform},
                         {"crs", info.crs_wkt},
                         {"proj", proj_string_of(info.crs_wkt)},

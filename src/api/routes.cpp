@@ -18,6 +18,7 @@ std::span<const ApiRoute> api_routes() {
       {"GET", "/v1/maps", list_maps},
       {"GET", "/v1/maps/{name}", get_map},
       {"DELETE", "/v1/maps/{name}", remove_map},
+      {"PUT", "/v1/maps/{name}/legend", put_legend, Access::token, Body::json},
       {"GET", "/v1/maps/{name}/{version}/layout", get_layout},
       {"GET", "/v1/maps/{name}/{version}/pictures/{level}/{across}/{down}", get_picture,
        Access::picture},

@@ -51,6 +51,7 @@ void get_labels(const Call& call);
 void list_maps(const Call& call);
 void get_map(const Call& call);
 void remove_map(const Call& call);
+void put_legend(const Call& call);
 void open_upload(const Call& call);
 void put_upload_object(const Call& call);
 void put_geotiff_piece(const Call& call);

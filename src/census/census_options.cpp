@@ -52,10 +52,7 @@ std::vector<Option> landscape_options() {
       {.name = "window",
        .type = rectangle(),
        .help = "Treats this rectangle of cells as the whole landscape: column, row, columns, rows.",
-       .store =
-           [](const Json& v, Job& job) {
-             job.window = Rect{v[0], v[1], v[2], v[3]};
-           }},
+       .store = [](const Json& v, Job& job) { job.window = Rect{v[0], v[1], v[2], v[3]}; }},
       {.name = "bbox",
        .type = bounding_box(),
        .help = "A window in the map's own coordinates. It takes the cells whose centres lie within "

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "census/class_options.h"
 #include "control/garbage/tombstones.h"
 #include "ledger/keys.h"
 
@@ -10,6 +11,7 @@ namespace {
 
 constexpr size_t max_maps = 10'000;
 constexpr size_t max_maps_per_user = 2'500;
+constexpr size_t max_legend_bytes = 16 << 10;
 constexpr int64_t max_uploads_per_user = 64;
 constexpr int64_t max_brief_uploads_per_user = 1'000;
 
@@ -43,6 +45,17 @@ void enter_upload(Context& context, const UploadRecord& upload, const Reply<std:
   context.ledger_quota.prepare(upload.user, [&context, plan, answer](const Result<>& prepared) {
     prepared ? context.ledger.update(plan, answer) : answer(prepared);
   });
+}
+
+Result<Stored<MapRecord>> map_to_change(const LiveRecords& live, const NameChange& change,
+                                        const std::string& name, const char* verb) {
+  TRY_ASSIGN(const auto map, find_map(live, name));
+  if (!change.caller.may_act_for(map.record.owner)) {
+    return fail(Problem::denied, "The map {} belongs to {}; ask them or an admin to {} it.", name,
+                map.record.owner, verb);
+  }
+  TRY(check_revision(name, map.revision, change.if_revision));
+  return map;
 }
 
 }  // namespace
@@ -85,17 +98,36 @@ Result<> check_room_for_map(const Context& context, const std::string& user,
 void delete_map(Context& context, const NameChange& change, const std::string& name,
                 const Reply<Revision>& reply) {
   const auto plan = [&context, change, name]() -> Result<Transaction> {
-    TRY_ASSIGN(const auto map, find_map(context.live(), name));
-    if (!change.caller.may_act_for(map.record.owner)) {
-      return fail(Problem::denied, "The map {} belongs to {}; ask them or an admin to delete it.",
-                  name, map.record.owner);
-    }
-    TRY(check_revision(name, map.revision, change.if_revision));
+    TRY_ASSIGN(const auto map, map_to_change(context.live(), change, name, "delete"));
     Transaction deleting = removal_of(keys::maps + name, map.revision);
     deleting.puts.push_back(tombstone_of(context, map.record));
     return deleting;
   };
   commit_name_change(context, change, "delete map " + name, plan, reply);
+}
+
+void set_legend(Context& context, const NameChange& change, const std::string& name,
+                const Json& legend, const Reply<Revision>& reply) {
+  if (const auto valid = legend_of_classes().check(legend); !valid) {
+    return reply(fail(Problem::bad_input, "The legend {}.", valid.error().message));
+  }
+  const std::string text = legend.empty() ? "" : legend.dump();
+  if (text.size() > max_legend_bytes) {
+    return reply(fail(Problem::bad_input, "A map's legend may have {} KiB; shorten the names.",
+                      max_legend_bytes >> 10));
+  }
+  const auto plan = [&context, change, name, text]() -> Result<Transaction> {
+    TRY_ASSIGN(auto map, map_to_change(context.live(), change, name, "change"));
+    TRY(context.ledger_quota.check(change.caller.user));
+    context.ledger_quota.add_rewrite(change.caller.user, text.size());
+    map.record.legend = text;
+    return Transaction{.conditions = {{keys::maps + name, map.revision}},
+                       .puts = {{keys::maps + name, encode_record(map.record)}}};
+  };
+  context.ledger_quota.prepare(change.caller.user, [=, &context](const Result<>& prepared) {
+    if (!prepared) return reply(fail(prepared.error()));
+    commit_name_change(context, change, fmt::format("legend {} {}", name, text), plan, reply);
+  });
 }
 
 void begin_upload(Context& context, const Caller& caller, const Reply<std::string>& reply) {

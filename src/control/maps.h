@@ -6,6 +6,7 @@
 
 #include <string>
 
+#include "base/json.h"
 #include "control/name_change.h"
 
 namespace patchcensus {
@@ -20,6 +21,10 @@ namespace patchcensus {
 // For its owner or an admin.
 void delete_map(Context& context, const NameChange& change, const std::string& name,
                 const Reply<Revision>& reply);
+
+// For its owner or an admin. `legend` is as a job takes it, and an empty object removes it.
+void set_legend(Context& context, const NameChange& change, const std::string& name,
+                const Json& legend, const Reply<Revision>& reply);
 
 // Replies with the upload's id.
 void begin_upload(Context& context, const Caller& caller, const Reply<std::string>& reply);

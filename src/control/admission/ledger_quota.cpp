@@ -25,6 +25,16 @@ uint64_t count_owned(const Table<Record>& table, const std::string& user, Owner 
       table, [&](const auto& entry) { return std::invoke(owner, entry.second.record) == user; });
 }
 
+uint64_t legend_bytes(const LiveRecords& live, const std::string& user) {
+  uint64_t bytes = 0;
+  const auto add = [&](const MapRecord& map) {
+    bytes += map.owner == user ? map.legend.size() : 0;
+  };
+  for (const auto& [name, map] : live.maps) add(map.record);
+  for (const auto& [id, item] : live.trash) add(item.record.map);
+  return bytes;
+}
+
 }  // namespace
 
 void LedgerQuota::prepare(const std::string& user, Reply<> reply) {
@@ -98,6 +108,10 @@ void LedgerQuota::add_upload(const std::string& user) {
   accounts_[user].recent_uploads.push_back(context_.loop.now());
 }
 
+void LedgerQuota::add_rewrite(const std::string& user, uint64_t bytes) {
+  for (uint64_t counted = 0; counted <= bytes; counted += closed_upload_bytes) add_upload(user);
+}
+
 uint64_t LedgerQuota::share_bytes() const {
   return context_.surroundings.ledger_space().quota_bytes / 100 *
          context_.settings.max_ledger_percent_per_user;
@@ -116,7 +130,7 @@ uint64_t LedgerQuota::used_bytes(const std::string& user) {
                            count_owned(live.trash, user, &TrashRecord::owner) +
                            count_owned(live.tokens, user, &TokenRecord::user) +
                            count_owned(live.uploads, user, &UploadRecord::user);
-  return records * record_bytes + uploads.size() * closed_upload_bytes;
+  return records * record_bytes + uploads.size() * closed_upload_bytes + legend_bytes(live, user);
 }
 
 }  // namespace patchcensus

@@ -45,6 +45,9 @@ class LedgerQuota {
   // An upload leaves a record behind for a while after it is closed.
   void add_upload(const std::string& user);
 
+  // An old version of a record takes room until the ledger is compacted, as a closed upload does.
+  void add_rewrite(const std::string& user, uint64_t bytes);
+
  private:
   struct Account {
     uint64_t counted_records = 0;

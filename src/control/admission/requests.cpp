@@ -124,9 +124,16 @@ Result<JobOnMaps> job_on_maps(const LiveRecords& live, Json request) {
   }
   request.erase("raster");
   JobOnMaps found;
-  TRY_ASSIGN(found.job, read_job(std::move(request)));
+  TRY_ASSIGN(found.job, read_job(request));
   for (const std::string& name : names) {
     TRY_ASSIGN(found.maps.emplace_back(), find_map(live, name));
+  }
+  const std::string& legend = found.maps.front().record.legend;
+  const auto& options = analysis_of(found.job).options;
+  if (!legend.empty() && !request.contains("legend") &&
+      std::ranges::count(options, "legend", &Option::name) > 0) {
+    request["legend"] = Json::parse(legend, nullptr, false);
+    TRY_ASSIGN(found.job, read_job(std::move(request)));
   }
   return found;
 }

@@ -10,6 +10,8 @@ export type Rect = [number, number, number, number];
 /** From a class to its new code, or to null for no data. */
 export type Reclass = Record<string, number | null>;
 
+export type Legend = NonNullable<CensusRequest["legend"]>;
+
 export interface Caller {
   user: string;
   role: "analyst" | "admin";
@@ -23,7 +25,9 @@ export interface PageSettings {
 export interface MapEntry {
   name: string;
   version: string;
+  revision: number;
   owner: string;
+  legend: Legend | null;
   size: [number, number];
   cell_size_m: [number, number] | null;
   bytes: number;
@@ -38,6 +42,8 @@ export interface MapClass {
 
 export interface Layout {
   classes: MapClass[];
+  /** The known products. */
+  legends: { name: string; title: string; fits: boolean; classes: Exclude<Legend, string> }[];
   transform: number[];
   /** As WKT, and as a PROJ string. */
   crs: string;
@@ -85,6 +91,7 @@ export interface Job {
   raster: string;
   version: string;
   request: CensusRequest;
+  request_omits?: (keyof CensusRequest)[];
   driver: string;
   takeovers: number;
   submitted: string;
@@ -127,6 +134,8 @@ export interface Census {
 }
 
 export interface Run {
+  /** The request, with its window and its lengths in cells. */
+  job?: CensusRequest;
   seconds: number;
   core_seconds: number;
   tasks?: number;

@@ -1,57 +1,121 @@
-import type { Layout, Reclass } from "../api/types";
+import { useState } from "preact/hooks";
+import type { CensusRequest } from "../api/types";
 import { Groups } from "../map/classes";
-import { Menu, Section, Swatch } from "../ui/controls";
+import type { Plane } from "../map/plane";
+import { groupsIn, targetsOf } from "../map/rules";
+import { Entry, Menu, Section, Swatch } from "../ui/controls";
+import { LegendEditor, LegendOffer } from "./legend_editor";
+import type { EditorProps } from "./options";
+import { againstTheRest, movedToClass, movedToGroup, renamed } from "./regroup";
 
-/** A reclass is applied once, so those that had joined `code` must follow it. */
-function moved(reclass: Reclass, code: number, to: number | null): Reclass {
-  const next: Reclass = { ...reclass, [code]: to };
-  for (const [from, target] of Object.entries(reclass)) {
-    if (target === code && !(code in reclass)) next[from] = to ?? Number(from);
-  }
-  return Object.fromEntries(
-    Object.entries(next).filter(([from, target]) => Number(from) !== target),
+type Choice = [target: number | null, text: string];
+
+interface ClassEditorProps extends EditorProps {
+  plane: Plane;
+  /** For a change that gives the classes other codes. */
+  regroup: (fields: CensusRequest) => void;
+}
+
+function GroupNames({ plane, request, change }: ClassEditorProps) {
+  return (
+    <ul class="class-editor" aria-label="Groups">
+      {new Groups(plane, request).all.map(({ code, name, colour }) => (
+        <li>
+          <Swatch colour={colour} />
+          <Entry
+            class="name"
+            aria-label={`Name of group ${code}`}
+            value={name}
+            onEnter={(text) => text && change(renamed(request, code, text))}
+          />
+        </li>
+      ))}
+    </ul>
   );
 }
 
-interface ClassEditorProps {
-  layout: Layout;
-  reclass: Reclass;
-  onChange: (reclass: Reclass) => void;
+function ClassList({ plane, request, regroup }: ClassEditorProps) {
+  const own = new Groups(plane, { legend: request.legend });
+  const groups = new Groups(plane, request);
+  const target = targetsOf(request);
+  const codes = own.all.map(({ code }) => code);
+  const choices = (code: number): Choice[] =>
+    request.group
+      ? [
+          ...groups.all.map((group): Choice => [group.code, group.name]),
+          [groupsIn(request).length + 1, "A new group"],
+          [null, "Leave out"],
+        ]
+      : [
+          [code, "Keep"],
+          [null, "Leave out"],
+          ...groups.all
+            .filter((group) => group.code !== code)
+            .map((group): Choice => [group.code, `Join ${own.of(group.code).name}`]),
+        ];
+  return (
+    <ul class="class-editor">
+      {own.all.map(({ code, name }, i) => (
+        <li class={!request.group && target(code) !== code ? "changed" : ""}>
+          <Swatch colour={groups.ofClass[i]?.colour ?? "transparent"} />
+          <span class="name" title={`${name} (${code})`}>
+            {name !== `Class ${code}` && <small>{code}</small>} {name}
+          </span>
+          <Menu
+            label={name}
+            value={target(code)}
+            options={choices(code)}
+            onChange={(to) =>
+              regroup(
+                request.group
+                  ? movedToGroup(request, codes, code, to, name)
+                  : movedToClass(request, codes, code, to),
+              )
+            }
+          />
+          <button
+            class="plain"
+            title={`${name} against the rest`}
+            aria-label={`Set class ${code} against the rest`}
+            onClick={() => {
+              // The classes that were joined to it come along.
+              const joined = !request.group && groups.ofClass[i];
+              const members = codes.filter(
+                (each, j) => each === code || groups.ofClass[j] === joined,
+              );
+              regroup(againstTheRest(name, members));
+            }}
+          >
+            ◐
+          </button>
+        </li>
+      ))}
+    </ul>
+  );
 }
 
-export function ClassEditor({ layout, reclass, onChange }: ClassEditorProps) {
-  const own = new Groups(layout);
-  const groups = new Groups(layout, { reclass });
-  const choices = (code: number): [number | null, string][] => [
-    [code, "Keep"],
-    [null, "Leave out"],
-    ...groups.all
-      .filter((group) => group.code !== code)
-      .map((group): [number, string] => [group.code, `Join ${own.of(group.code).name}`]),
-  ];
-  const reset = Object.keys(reclass).length > 0 && (
-    <button type="button" class="plain" onClick={() => onChange({})}>
-      Reset
-    </button>
+export function ClassEditor(props: ClassEditorProps) {
+  const { request, regroup } = props;
+  const [editing, setEditing] = useState(false);
+  if (editing) return <LegendEditor {...props} onClose={() => setEditing(false)} />;
+  const tools = (
+    <span class="actions">
+      {(request.group || request.reclass) && (
+        <button class="plain" onClick={() => regroup({ group: undefined, reclass: undefined })}>
+          Reset
+        </button>
+      )}
+      <button class="plain" onClick={() => setEditing(true)}>
+        Edit the legend
+      </button>
+    </span>
   );
   return (
-    <Section title="Classes" tools={reset}>
-      <ul class="class-editor">
-        {own.all.map(({ code, name }, i) => (
-          <li class={code in reclass ? "changed" : ""}>
-            <Swatch colour={groups.ofClass[i]?.colour ?? "transparent"} />
-            <span class="name" title={name}>
-              {name} <small>{name !== `Class ${code}` && code}</small>
-            </span>
-            <Menu
-              label={name}
-              value={code in reclass ? reclass[code] : code}
-              options={choices(code)}
-              onChange={(to) => onChange(moved(reclass, code, to))}
-            />
-          </li>
-        ))}
-      </ul>
+    <Section title="Classes" tools={tools}>
+      <LegendOffer {...props} />
+      {request.group && <GroupNames {...props} />}
+      <ClassList {...props} />
+      {!request.group && <p class="muted">◐ sets a class against the rest, as named groups.</p>}
     </Section>
   );
 }

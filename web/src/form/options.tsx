@@ -6,6 +6,11 @@ export interface EditorProps {
   change: (fields: CensusRequest) => void;
 }
 
+/** The API takes cells as a number, and a length as text. */
+export function distanceIn(text: string): number | string {
+  return /^\d+$/.test(text) ? Number(text) : text;
+}
+
 export function PatchRules({ request, change }: EditorProps) {
   return (
     <Section title="Patches">
@@ -25,14 +30,12 @@ export function PatchRules({ request, change }: EditorProps) {
         Count the landscape's boundary as edge
       </Check>
       <label class="field">
-        Core areas: the depth of the edge, in cells
+        Core areas: the edge's depth, as 3 (cells) or 100m
         <Entry
-          type="number"
-          min={1}
-          max={100}
+          size={7}
           placeholder="none"
           value={request.edge_depth ?? ""}
-          onEnter={(text) => change({ edge_depth: Number(text) || undefined })}
+          onEnter={(text) => change({ edge_depth: distanceIn(text) || undefined })}
         />
       </label>
     </Section>

@@ -11,7 +11,7 @@ import { count } from "../ui/format";
 import { Problem } from "../ui/notice";
 import { useAction } from "../ui/use_action";
 import { useLoad } from "../ui/use_load";
-import type { EditorProps } from "./options";
+import { distanceIn, type EditorProps } from "./options";
 
 const NO_REGIONS = { regions: undefined, region_field: undefined, grid: undefined };
 
@@ -95,7 +95,7 @@ function SavedSets({ request, change }: EditorProps) {
 }
 
 function GridSide({ request, change }: EditorProps) {
-  const set = (text: string) => change({ grid: /^\d+$/.test(text) ? Number(text) : text });
+  const set = (text: string) => change({ grid: distanceIn(text) });
   return (
     <label class="field">
       A square's side: 500 (cells), 300m or 5km

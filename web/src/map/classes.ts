@@ -1,5 +1,7 @@
 // The classes as a job sees them: the map's own, after regrouping.
-import type { CensusRequest, Layout } from "../api/types";
+import type { CensusRequest, MapClass } from "../api/types";
+import type { Plane } from "./plane";
+import { ALL_OTHERS, groupsIn, targetsOf } from "./rules";
 
 export interface Group {
   code: number;
@@ -7,24 +9,48 @@ export interface Group {
   colour: string;
 }
 
+const COLOUR_OF_THE_REST = "#d9d9d9";
+
+/** The map's own classes. The request's legend comes first, or else the one saved with the map. */
+export function stylesOf({ map, layout }: Plane, request: CensusRequest): MapClass[] {
+  const legend = request.legend ?? map.legend ?? {};
+  const styles =
+    typeof legend === "string"
+      ? layout.legends.find(({ name }) => name === legend)?.classes
+      : legend;
+  return layout.classes.map((own) => {
+    const style = styles?.[own.class];
+    const { name, colour } =
+      typeof style === "string" ? { name: style, colour: "" } : (style ?? {});
+    return { ...own, name: name || own.name, colour: colour || own.colour };
+  });
+}
+
 export class Groups {
   /** For each of the map's classes, its group, or nothing if it is left out. */
   readonly ofClass: (Group | undefined)[];
   private readonly byCode = new Map<number, Group>();
+  private readonly names: string[];
 
-  constructor(layout: Layout | undefined, { reclass = {} }: CensusRequest = {}) {
-    const classes = layout?.classes ?? [];
-    const target = (code: number) => (code in reclass ? reclass[code] : code);
+  constructor(plane: Plane | undefined, request: CensusRequest = {}) {
+    const classes = plane ? stylesOf(plane, request) : [];
+    const target = targetsOf(request);
+    const named = groupsIn(request);
+    this.names = named.map(({ name }) => name);
     for (const code of new Set(classes.map((each) => target(each.class)))) {
       if (code === null) continue;
-      const members = classes
-        .filter((each) => target(each.class) === code)
-        .sort((a, b) => Number(b.class === code) - Number(a.class === code));
-      const name = members.map((each) => each.name || `Class ${each.class}`).join(" + ");
+      const members = classes.filter((each) => target(each.class) === code);
+      const group = named.at(code - 1);
+      if (!group) members.sort((a, b) => Number(b.class === code) - Number(a.class === code));
+      const names = members.map((each) => each.name || `Class ${each.class}`);
+      const colour = members[0].colour || spareColour(classes.indexOf(members[0]));
+      const isRest = group?.classes.includes(ALL_OTHERS) || group?.name === "Other";
       this.byCode.set(code, {
         code,
-        name,
-        colour: members[0].colour || spareColour(classes.indexOf(members[0])),
+        name:
+          group?.name ??
+          (names.length > 3 ? `${names[0]} + ${names.length - 1} more` : names.join(" + ")),
+        colour: isRest ? COLOUR_OF_THE_REST : colour,
       });
     }
     this.ofClass = classes.map((each) => this.byCode.get(target(each.class) ?? NaN));
@@ -36,7 +62,13 @@ export class Groups {
 
   /** A result outlives its map, so this knows every code. */
   of(code: number): Group {
-    return this.byCode.get(code) ?? { code, name: `Class ${code}`, colour: spareColour(code) };
+    return (
+      this.byCode.get(code) ?? {
+        code,
+        name: this.names[code - 1] ?? `Class ${code}`,
+        colour: spareColour(code),
+      }
+    );
   }
 }
 

@@ -1,5 +1,6 @@
 import { cancel } from "../api/client";
 import type { Job, Result } from "../api/types";
+import { groupsIn, rulesIn } from "../map/rules";
 import { href } from "../route";
 import { count, duration, moment, number } from "../ui/format";
 import { Notice, Problem } from "../ui/notice";
@@ -8,14 +9,23 @@ import { useAction } from "../ui/use_action";
 /** What was asked, in a few words each. */
 export function requestWords({ kind, request }: Job): string[] {
   if (kind === "import") return ["import"];
-  const targets = Object.values(request.reclass ?? {});
+  const targets = rulesIn({ reclass: request.reclass }).map(([, to]) => to);
   const leftOut = targets.filter((target) => target === null).length;
   const window = request.window;
   return [
-    window ? `window of ${number(window[2])} × ${number(window[3])}` : "whole map",
+    window
+      ? `window of ${number(window[2])} × ${number(window[3])}`
+      : request.bbox
+        ? "window"
+        : "whole map",
     request.grid && `grid of ${request.grid}${typeof request.grid === "number" ? " cells" : ""}`,
     request.region_field && `regions by ${request.region_field}`,
     `${request.connectivity ?? 8}-way`,
+    request.group &&
+      groupsIn(request)
+        .map(({ name }) => name)
+        .join(", ")
+        .slice(0, 60),
     targets.length > leftOut && `${count(targets.length - leftOut, "class", "classes")} regrouped`,
     leftOut > 0 && `${count(leftOut, "class", "classes")} left out`,
     request.edge_depth && `edge depth ${request.edge_depth}`,

@@ -20,7 +20,7 @@ function pickInLink(): Pick | undefined {
 }
 
 export function useReading(catalogue: Catalogue, plane?: Plane, job?: Job, result?: Result) {
-  const groups = new Groups(plane?.layout, job?.request);
+  const groups = new Groups(plane, job?.request);
   const shapes = useRegionShapes(job, result, plane);
   const measure = useRegionMeasure(result?.regions, catalogue);
   const [code, setCode] = useState(numbersParam("class", 1)?.[0]);
@@ -29,7 +29,7 @@ export function useReading(catalogue: Catalogue, plane?: Plane, job?: Job, resul
   useParams({ class: code?.toString(), patch: pick?.cell.join(), region: name });
   const region = result?.regions?.find((each) => each.region === name);
   return {
-    ...{ catalogue, plane, result, groups, shapes, measure },
+    ...{ catalogue, plane, job, result, groups, shapes, measure },
     ...{ code, setCode, pick, setPick, region },
     pickRegion(next?: string) {
       setRegion(next);
@@ -87,6 +87,9 @@ export function ReadingLayers({ reading, request, groups, children }: ReadingLay
   const { measure, pick, setPick } = reading;
   const shapes = reading.result?.regions && reading.shapes.value;
   const name = reading.region?.region;
+  // In degrees, a depth in metres would come to other cells around one patch than in the landscape.
+  const sameDepth = request.edge_depth === reading.job?.request.edge_depth;
+  const edge_depth = (sameDepth && reading.result?.run.job?.edge_depth) || request.edge_depth;
   const outlines = useMemo(
     () => shapes?.filter((shape) => shape.get("name") === name),
     [shapes, name],
@@ -100,7 +103,13 @@ export function ReadingLayers({ reading, request, groups, children }: ReadingLay
       {outlines && <InSight key={name} shapes={outlines} />}
       {children}
       <PatchPicker onPick={setPick} />
-      {pick && <PickedPatch {...{ pick, request, groups }} onClose={() => setPick(undefined)} />}
+      {pick && (
+        <PickedPatch
+          {...{ pick, groups }}
+          request={{ ...request, edge_depth }}
+          onClose={() => setPick(undefined)}
+        />
+      )}
     </>
   );
 }

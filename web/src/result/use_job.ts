@@ -19,7 +19,21 @@ export function useJob(id = "") {
   const result = useLoad(`${id} ${done}`, async () =>
     done ? get<Result>(`${jobPath(id)}/result`) : undefined,
   );
-  return { job, result: result.value, error: status.error ?? result.error };
+  // A job's record may lack long options, and has its window in cells only if it was given so.
+  const asRun = result.value?.run.job;
+  const omitted = Object.fromEntries(
+    (job?.request_omits ?? []).map((name) => [name, asRun?.[name]]),
+  );
+  const request = {
+    ...omitted,
+    ...job?.request,
+    ...(asRun && { window: asRun.window, bbox: undefined }),
+  };
+  return {
+    job: job && { ...job, request },
+    result: result.value,
+    error: status.error ?? result.error,
+  };
 }
 
 /** A job outlives its map, so a result is shown with or without the plane. */
@@ -28,5 +42,5 @@ export function usePlaneOf(job?: Job) {
   const { value: plane, error } = useLoad(exists ? job.version : "", async () =>
     exists ? Plane.open(job.raster, job.version) : undefined,
   );
-  return { plane, error, groups: new Groups(plane?.layout, job?.request) };
+  return { plane, error, groups: new Groups(plane, job?.request) };
 }

@@ -116,6 +116,10 @@ function Workbench({ plane, first, catalogue }: WorkbenchProps) {
   const missing = whatIsMissing(request);
   const live = useLiveCensus(plane, missing ? undefined : request);
   const reading = useReading(catalogue, plane, live.shown?.job, live.shown?.result);
+  const regroup = (fields: CensusRequest) => {
+    change(fields);
+    reading.setCode(undefined);
+  };
   const samePolygons = live.current ? live.shown?.job.id : undefined;
   useParams(
     paramsOf(request, request.regions === first.regions ? param("polygons") : samePolygons),
@@ -123,21 +127,14 @@ function Workbench({ plane, first, catalogue }: WorkbenchProps) {
 
   const file = useRegionFile(request);
   const shapes = useMemo(() => file && shapesOf(file, plane), [file]);
-  const groups = new Groups(plane.layout, request);
+  const groups = new Groups(plane, request);
   return (
     <div class="workbench">
       <div class="panel scrolling form">
         <h1>{plane.map.name}</h1>
         {!live.shown &&
           plane.layout.warnings.map((warning) => <Notice kind="warning">{warning}</Notice>)}
-        <ClassEditor
-          layout={plane.layout}
-          reclass={request.reclass ?? {}}
-          onChange={(reclass) => {
-            change({ reclass });
-            reading.setCode(undefined);
-          }}
-        />
+        <ClassEditor {...{ plane, request, change, regroup }} />
         <AreaEditor
           plane={plane}
           rect={request.window}

@@ -12,7 +12,7 @@ import { useLoad } from "../ui/use_load";
 async function portraitOf(map: MapEntry) {
   const plane = await Plane.open(map.name);
   const picture = await fetchPicture(plane, plane.layout.top_level, 0, 0);
-  return { plane, image: paint(picture, paletteOf(new Groups(plane.layout))) };
+  return { plane, image: paint(picture, paletteOf(new Groups(plane))) };
 }
 
 function MapCard({ map }: { map: MapEntry }) {

@@ -1,0 +1,123 @@
+// A legend is at first only part of the request. The map's owner can then save it with the map.
+import { get, newKey, send } from "../api/client";
+import type { Caller, Legend } from "../api/types";
+import { Groups, stylesOf } from "../map/classes";
+import type { Plane } from "../map/plane";
+import { Entry, Menu, Section } from "../ui/controls";
+import { Problem } from "../ui/notice";
+import { useAction } from "../ui/use_action";
+import { useLoad } from "../ui/use_load";
+import type { EditorProps } from "./options";
+
+interface LegendProps extends EditorProps {
+  plane: Plane;
+}
+
+function useSaving({ map }: Plane) {
+  const { value: me } = useLoad("", () => get<Caller>("/v1/me"));
+  const save = async (legend: Legend) => {
+    const path = `/v1/maps/${map.name}/legend?if_revision=${map.revision}`;
+    const body = JSON.stringify({ legend });
+    const answer = await send(path, { method: "PUT", headers: newKey(), body });
+    Object.assign(map, await answer.json(), { legend });
+  };
+  return { ...useAction(), save, allowed: me?.role === "admin" || me?.user === map.owner };
+}
+
+/** For a map that has only numbers, which fit a known product. */
+export function LegendOffer({ plane, request, change }: LegendProps) {
+  const saving = useSaving(plane);
+  const fitting = plane.layout.legends.filter(({ fits }) => fits);
+  const unnamed = stylesOf(plane, request).every(({ name }) => !name);
+  const use = (legend: string) =>
+    saving.run(async () => {
+      change({ legend });
+      if (saving.allowed) await saving.save(legend);
+    });
+  return (
+    <>
+      {unnamed && fitting.length > 0 && (
+        <p class="offer">
+          These numbers fit a known product. Take the names and colours of
+          {fitting.map(({ name, title }) => (
+            <button onClick={() => use(name)}>{title}</button>
+          ))}
+        </p>
+      )}
+      <Problem error={saving.error} title="The legend was not saved" />
+    </>
+  );
+}
+
+export function LegendEditor({
+  plane,
+  request,
+  change,
+  onClose,
+}: LegendProps & { onClose: () => void }) {
+  const saving = useSaving(plane);
+  const legend = request.legend ?? plane.map.legend ?? {};
+  const styles = stylesOf(plane, request);
+  const own = new Groups(plane, { legend });
+  const edit = (code: number, style: { name?: string; colour?: string }) => {
+    const entries = styles.map(({ class: each, ...old }) => [
+      each,
+      each === code ? { ...old, ...style } : old,
+    ]);
+    change({ legend: Object.fromEntries(entries) });
+  };
+  const save = () =>
+    saving.run(async () => {
+      await saving.save(legend);
+      onClose();
+    });
+  const isEdited = typeof legend === "object" && Object.keys(legend).length > 0;
+  return (
+    <Section title="Legend">
+      <label class="field">
+        Start from
+        <Menu
+          label="Start from"
+          value={typeof legend === "string" ? legend : isEdited ? "edited" : ""}
+          options={[
+            ...(isEdited ? [["edited", "Edited by hand"] as [string, string]] : []),
+            ["", "The file's own"],
+            ...plane.layout.legends.map(({ name, title }): [string, string] => [name, title]),
+          ]}
+          onChange={(name) => change({ legend: name || {} })}
+        />
+      </label>
+      <ul class="class-editor">
+        {styles.map(({ class: code, name }) => (
+          <li>
+            <Entry
+              type="color"
+              aria-label={`Colour of class ${code}`}
+              value={own.of(code).colour}
+              onEnter={(colour) => edit(code, { colour })}
+            />
+            <small class="code">{code}</small>
+            <Entry
+              class="name"
+              aria-label={`Name of class ${code}`}
+              placeholder={`Class ${code}`}
+              value={name}
+              onEnter={(text) => edit(code, { name: text })}
+            />
+          </li>
+        ))}
+      </ul>
+      <Problem error={saving.error} title="The legend was not saved" />
+      <p class="actions">
+        {saving.allowed && (
+          <button class="primary" disabled={saving.busy} onClick={save}>
+            Save with the map
+          </button>
+        )}
+        <button title="Your jobs and your link keep this legend" onClick={onClose}>
+          Use it only here
+        </button>
+      </p>
+    </Section>
+  );
+}
