@@ -22,6 +22,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 
 | The census | |
 |---|---|
+| [One folded index](folds.md) | What can become of each small patch, worked out once. It replaced graphs and chips. |
 | [The census from graphs](graph-census.md) | Exact sums in vectors, and links that do not wait for each other. |
 | [One index](one-index.md) | Chips against graphs of small blocks, and against no index. |
 | [Core areas, a bit for each cell](cores-by-bits.md) | Erosion on words of bits. |
@@ -78,8 +79,10 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Chips](chips.md) | Small graphs for the inside of a region, and why districts still miss their target. |
 | [True areas and core areas](true-areas-and-cores.md) | More sums for each patch. |
 | [A measure is one file](measures.md) | States beside the summary, at no cost to other jobs. |
+| [Isolation](isolation.md) | Nearest neighbours at any distance, from the outermost cells alone. |
 | [The antimeridian](antimeridian.md) | One last merge, for a map that goes round the Earth. |
 | [The labelled map](labelled-map.md) | The pass back down the tree. |
 | [Drawing the map](drawing-the-map.md) | 120 billion cells in a browser. |
 | [The patch under a click](page-patch.md) | Traced in the browser, and measured by a census. |
 | [The wheel](the-wheel.md) | Which GDAL to ship, and how old a Linux it fits. |
+| [Debian 13, R, QGIS and Slurm](other-systems.md) | Four bugs that only a second system showed, and clients that interpret nothing. |

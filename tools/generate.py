@@ -190,6 +190,7 @@ def r_manual(analyses, _):
 \description{{Every function that takes a census takes these by name. Write a list as a vector, as in
   \code{{metrics = c("np", "ed")}}. Write rules as a named vector, as in
   \code{{reclass = c("10" = 1, "80" = NA)}}, where \code{{NA}} is no-data, or as a matrix of two columns.
+  Write groups as a named list, as in \code{{group = list(forest = 23:25, other = "*")}}.
   The outputs come from \code{{\link{{patch_table}}}} and \code{{\link{{patch_map}}}}.}}
 \section{{Options}}{{\describe{{
 {items}}}}}
@@ -201,8 +202,18 @@ def qgis(analyses, _):
     return f'{{"notice": "{NOTICE}", "options": [\n{options}\n]}}\n'
 
 
+def version_after(label):
+    """Copies the version from CMakeLists.txt to where a file has it after this pattern."""
+    version = re.search(r"project\(patchcensus VERSION (\S+)", (ROOT / "CMakeLists.txt").read_text())[1]
+    return lambda _, text: re.sub(rf"(?m)({label})\d+\.\d+\.\d+", rf"\g<1>{version}", text, count=1)
+
+
 # Each function gets the analyses and the file's present text, and returns its new text.
 FILES = {
+    "CITATION.cff": version_after('^version: "?'),
+    "python/pyproject.toml": version_after('^version = "'),
+    "qgis/patchcensus_qgis/metadata.txt": version_after("^version="),
+    "r/DESCRIPTION": version_after("^Version: "),
     "docs/openapi.json": openapi,
     "docs/reference/options.md": manual,
     "python/patchcensus/declared.py": python,

@@ -25,6 +25,37 @@ Result<> check_labels(const Job& job, const MapInfo& map) {
   return {};
 }
 
+// The time for each cell grows with the square of the radius, and each rim's halo with the radius.
+Result<> check_radius(const Job& job, const MapInfo& map) {
+  const MetricOptions& options = job.metric_options;
+  if (options.radius_cells > 0 && map.cell.varies_by_row()) {
+    return fail(Problem::bad_input,
+                "The cells of a longitude/latitude map differ in size; give --radius in metres, "
+                "such as 500m.");
+  }
+  if (options.radius_m > 0 && !map.cell.gives_metres()) {
+    return fail(Problem::bad_input, "This map's cells cannot be measured; give --radius in cells.");
+  }
+  const MeasureSet measures = job.measure_set(map);
+  const MeasureContext& context = measures.context();
+  const Rect& bounds = context.frame.bounds;
+  const double most_cells = std::floor(
+      std::clamp(std::sqrt(1e13 / static_cast<double>(bounds.cell_count())), 100.0, 300.0));
+  const int64_t row = bounds.row + bounds.rows / 2;
+  const Ruler::Rows down =
+      context.ruler.between(static_cast<double>(row), static_cast<double>(row + 1));
+  const double side_m =
+      context.ruler.metres(std::min(down.across, context.ruler.squared(row, row, 1)));
+  const double most_m = most_cells * side_m;
+  if (options.radius_in_metres(context.sizes.cell()) <= most_m * (1 + 1e-9)) return {};
+  return fail(
+      Problem::bad_input,
+      "That radius would cost too much; on this landscape, --radius may be at most {}.",
+      options.radius_m > 0 && most_m >= 1
+          ? fmt::format("{:.0f}m", std::floor(most_m * (1 + 1e-9)))
+          : fmt::format("{:.0f}", std::floor(most_m * (1 + 1e-9) / context.sizes.cell().width_m)));
+}
+
 }  // namespace
 
 void PatchFilter::make_gaps(const PatchBatch& batch, const CellSize& cell,
@@ -36,15 +67,34 @@ void PatchFilter::make_gaps(const PatchBatch& batch, const CellSize& cell,
   }
 }
 
-std::vector<size_t> Job::median_measures() const {
+bool Job::has_ids() const {
+  return labels || std::ranges::any_of(measures.items, [](const MeasureChoice::Item& item) {
+           return item.in_table && all_measures()[item.measure].needs.nearest;
+         });
+}
+
+Job Job::for_scouting() const {
+  return {.connectivity = connectivity,
+          .reclass = reclass,
+          .window = window,
+          .metric_options = {.convention = metric_options.convention},
+          .tile = tile,
+          .labels = labels,
+          .measures = measures.for_scouting(),
+          .region_field = region_field,
+          .grid = grid,
+          .extent = extent};
+}
+
+std::vector<size_t> Job::median_variables() const {
   std::vector<size_t> numbers;
   if (metrics.empty()) return numbers;
   for (const Metric* metric :
        select_metrics(metrics, edge_depth > 0).value_or(std::vector<const Metric*>())) {
     if (!metric->median_of) continue;
     const bool follows_fragstats = metric_options.convention == Convention::fragstats;
-    const size_t number = metric->median_of == measure_of(disjunct_size)
-                              ? measure_of(in_convention(disjunct_size, follows_fragstats))
+    const size_t number = metric->median_of == variable_of(disjunct_size)
+                              ? variable_of(in_convention(disjunct_size, follows_fragstats))
                               : *metric->median_of;
     if (metric->measure && !measures.has(*metric->measure)) continue;
     if (std::ranges::find(numbers, number) == numbers.end()) numbers.push_back(number);
@@ -63,7 +113,7 @@ Result<> check_job(const Job& job, const MapInfo& map) {
                 "This map's cells cannot be measured, so its patches have no area in hectares; use "
                 "--min-cells instead of --min-area.");
   }
-  if (job.has_regions() && !job.median_measures().empty() && job.has_many_distinct_values(map) &&
+  if (job.has_regions() && !job.median_variables().empty() && job.has_many_distinct_values(map) &&
       job.frame(map).bounds.cell_count() > max_median_cells) {
     return fail(Problem::bad_input,
                 "{}, exact medians by region need memory for every patch; leave them out, or "
@@ -71,6 +121,7 @@ Result<> check_job(const Job& job, const MapInfo& map) {
                 map.cell.varies_by_row() ? "On a longitude/latitude map" : "For these metrics",
                 max_median_cells);
   }
+  if (job.measures.needs.neighbours) TRY(check_radius(job, map));
   TRY(check_region_options(job, map));
   return job.labels ? check_labels(job, map) : Result<>();
 }

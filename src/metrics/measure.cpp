@@ -27,7 +27,7 @@ const std::vector<MeasureKind>& all_measures() {
 #define MEASURE_FILE(name) std::ranges::move(name##_measures(), std::back_inserter(all));
 #include "measure_files.inc"
 #undef MEASURE_FILE
-    CHECK(all.size() <= max_declared_measures, "there are too many measures");
+    CHECK(all.size() <= max_measures, "there are too many measures");
     return all;
   }();
   return measures;
@@ -44,6 +44,7 @@ std::vector<Metric> measure_metrics() {
   std::vector<Metric> metrics;
   for (size_t i = 0; i < all_measures().size(); ++i) {
     const MeasureKind& kind = all_measures()[i];
+    if (kind.total) metrics.emplace_back(*kind.total).measure = i;
     if (!kind.has_statistics) continue;
     const Metric metric{.name = kind.name,
                         .unit = kind.unit,
@@ -52,7 +53,7 @@ std::vector<Metric> measure_metrics() {
                         .needs_metres = kind.needs_metres,
                         .measure = i};
     add_statistics(
-        metric, first_declared_measure + i,
+        metric, first_measure_variable + i,
         [i](const Subject& subject, const Landscape&) { return sample_of(i, subject); }, metrics);
   }
   return metrics;
