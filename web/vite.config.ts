@@ -1,11 +1,14 @@
 import { readdirSync, readFileSync } from "node:fs";
 import { defineConfig, type Plugin } from "vite";
 
+// Only a stylesheet names it, so it is not among the modules.
+const FONT = `${process.cwd()}/node_modules/@fontsource-variable/inter`;
+
 // The libraries' licences ask that their notices travel with their code.
 const licences: Plugin = {
   name: "licences",
   generateBundle() {
-    const folders = [...this.getModuleIds()].map(
+    const folders = [...this.getModuleIds(), FONT].map(
       (id) => /\/.*node_modules\/(@[^/]+\/)?[^/]+/.exec(id)?.[0],
     );
     const notices = [...new Set(folders)]
@@ -26,7 +29,13 @@ const licences: Plugin = {
 export default defineConfig({
   plugins: [licences],
   // The content security policy allows nothing inline.
-  build: { assetsInlineLimit: 0, chunkSizeWarningLimit: 1500, reportCompressedSize: false },
+  build: {
+    assetsInlineLimit: 0,
+    chunkSizeWarningLimit: 1500,
+    reportCompressedSize: false,
+    // SQLite asks for these only under Node.
+    commonjsOptions: { ignore: ["node:fs", "node:crypto"] },
+  },
   server: {
     proxy: { "/v1": process.env.PATCHCENSUS_SERVER?.split(",")[0] ?? "http://127.0.0.1:7420" },
   },

@@ -24,6 +24,13 @@ bool stands_for(const std::string& name, const Metric& metric,
   return name == "all" || name == (metric.median_of ? "medians" : "default");
 }
 
+// The names of sets that bring this metric by themselves, in a job that has core areas.
+std::vector<std::string> sets_with(const Metric& metric) {
+  std::vector<std::string> sets{"default", "cores", "measures", "medians", "all", "everything"};
+  std::erase_if(sets, [&](const auto& set) { return !stands_for(set, metric, {set}, true); });
+  return sets;
+}
+
 }  // namespace
 
 std::optional<double> Metric::value(const Subject& subject, const Landscape& land) const {
@@ -85,6 +92,7 @@ Json describe_metrics() {
                     {"title", m.title},
                     {"definition", m.definition},
                     {"default", !m.median_of && !m.needs_cores && !m.measure},
+                    {"sets", sets_with(m)},
                     {"needs_metres", m.needs_metres},
                     {"needs_cores", m.needs_cores},
                     {"counts_cells", m.counts_cells}});

@@ -86,7 +86,13 @@ test("a grid is coloured by any metric of any class", async ({ page, cluster }) 
   await cluster.signIn(page, "maps/land");
   await page.getByRole("button", { name: "Grid" }).click();
   await page.getByLabel("A square's side").fill("10km");
+  await page.keyboard.press("Enter");
+  await expect(page.getByText("grid of 10km")).toBeVisible();
   await expect(page.locator(".metrics tbody tr")).toHaveCount(12 * 9);
+  // Squares of ocean have a row of zeros for each class of the land.
+  expect(tidy(await download(page, "Metrics (CSV)"))).toEqual(
+    tidy(cluster.run("result", await shownJob(page), "--format", "csv")),
+  );
   await page.getByLabel("Class", { exact: true }).selectOption("of Tree cover");
   await page.getByLabel("Colour the regions by").selectOption("Share of landscape (pland)");
   await expect(page.getByLabel("Scale of the regions' colours")).toContainText(

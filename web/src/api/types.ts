@@ -61,7 +61,8 @@ export interface Metric {
   unit: string;
   title: string;
   definition: string;
-  default: boolean;
+  /** Such as "default" and "all". */
+  sets: string[];
   needs_cores: boolean;
 }
 
@@ -141,6 +142,7 @@ export interface Run {
   tasks?: number;
   retries?: number;
   timeline?: Part[];
+  absent_class?: Subject;
   grid?: { side_cells: number; window: Rect };
 }
 

@@ -38,7 +38,7 @@ export function LegendOffer({ plane, request, change }: LegendProps) {
     <>
       {unnamed && fitting.length > 0 && (
         <p class="offer">
-          These numbers fit a known product. Take the names and colours of
+          These numbers fit a known product. Name the classes as in
           {fitting.map(({ name, title }) => (
             <button onClick={() => use(name)}>{title}</button>
           ))}
@@ -75,7 +75,7 @@ export function LegendEditor({
   return (
     <Section title="Legend">
       <label class="field">
-        Start from
+        From
         <Menu
           label="Start from"
           value={typeof legend === "string" ? legend : isEdited ? "edited" : ""}

@@ -122,7 +122,7 @@ export function MapAdder({ taken }: { taken: string[] }) {
       )}
       <div class="map-sources" hidden={!!progress}>
         <FileChooser accept="" multiple onChosen={take}>
-          Drop a GeoTIFF of classes here, with any side files such as .aux.xml
+          Drop a GeoTIFF here, with any side files
         </FileChooser>
         <form class="actions" onSubmit={fetchUrl}>
           <input name="url" aria-label="URL" required placeholder="https://example.org/map.tif" />

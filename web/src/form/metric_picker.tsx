@@ -1,6 +1,5 @@
 import { useState } from "preact/hooks";
 import type { Catalogue } from "../api/client";
-import type { Metric } from "../api/types";
 import { Check, Section, Segments } from "../ui/controls";
 import { capital } from "../ui/format";
 
@@ -8,18 +7,8 @@ export const HEADLINE_METRICS = ["np", "area_mn", "ed", "lpi"];
 
 /** A job may name a whole set, such as "medians", in place of its members. */
 function spelledOut(names: string[], catalogue: Catalogue): string[] {
-  const all = [...catalogue.values()];
-  const setsOf = ({ name, ...metric }: Metric): string[] => {
-    const isMedian = name.endsWith("_md");
-    const { default: usual, needs_cores } =
-      (isMedian && catalogue.get(name.replace("_md", "_mn"))) || metric;
-    if (!usual && !needs_cores) return isMedian ? [] : ["measures"];
-    return ["all", isMedian ? "medians" : "default"];
-  };
-  return all
-    .filter((metric) =>
-      [metric.name, "everything", ...setsOf(metric)].some((each) => names.includes(each)),
-    )
+  return [...catalogue.values()]
+    .filter(({ name, sets }) => [name, ...sets].some((each) => names.includes(each)))
     .map(({ name }) => name);
 }
 

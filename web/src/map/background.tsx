@@ -12,6 +12,7 @@ import { getPageSettings } from "../api/client";
 import { useLoad } from "../ui/use_load";
 import { useSurface } from "./map_view";
 import type { Plane } from "./plane";
+import { largerFirst } from "./region_layers";
 
 // Natural Earth is right to a kilometre or so. Closer than this, its lines would contradict the map.
 const LEAST_METRES_PER_PIXEL = 250;
@@ -34,7 +35,13 @@ function atlasLayers(features: Feature[], plane: Plane): BaseLayer[] {
   const minResolution = LEAST_METRES_PER_PIXEL / plane.cellMetres;
   return [
     new VectorLayer({ source, style: land, zIndex: -2, background: colourOf("--sea") }),
-    new VectorLayer({ source, style: lines, declutter: true, minResolution }),
+    new VectorLayer({
+      source,
+      style: lines,
+      declutter: true,
+      renderOrder: largerFirst,
+      minResolution,
+    }),
     new VectorLayer({
       source: new VectorSource({ features: frame }),
       style: { "stroke-color": colourOf("--ink") },

@@ -34,6 +34,8 @@ export class Groups {
 
   constructor(plane: Plane | undefined, request: CensusRequest = {}) {
     const classes = plane ? stylesOf(plane, request) : [];
+    // A product that fits lends its colours unasked, so that a sea is not green. Its names could mislead.
+    const guessed = plane?.layout.legends.find(({ fits }) => fits)?.classes;
     const target = targetsOf(request);
     const named = groupsIn(request);
     this.names = named.map(({ name }) => name);
@@ -43,7 +45,10 @@ export class Groups {
       const group = named.at(code - 1);
       if (!group) members.sort((a, b) => Number(b.class === code) - Number(a.class === code));
       const names = members.map((each) => each.name || `Class ${each.class}`);
-      const colour = members[0].colour || spareColour(classes.indexOf(members[0]));
+      const colour =
+        members[0].colour ||
+        guessed?.[members[0].class]?.colour ||
+        spareColour(classes.indexOf(members[0]));
       const isRest = group?.classes.includes(ALL_OTHERS) || group?.name === "Other";
       this.byCode.set(code, {
         code,

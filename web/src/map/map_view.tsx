@@ -21,7 +21,8 @@ const WIDEST_METRES_PER_PIXEL = 3000;
 interface Surface {
   map: OlMap;
   plane: Plane;
-  flyTo: (extent: Extent) => void;
+  /** It leaves so many pixels free at the bottom. */
+  flyTo: (extent: Extent, clearance?: number) => void;
 }
 
 const Surface = createContext<Surface>(undefined!);
@@ -99,9 +100,9 @@ function surfaceOf(plane: Plane, map: OlMap, pinned: boolean): Surface {
   for (const act of ["pointerdown", "keydown", "drop", "change"]) {
     addEventListener(act, () => (pinned = false), { capture: true, once: true });
   }
-  const flyTo = (extent: Extent) => {
-    if (!pinned)
-      map.getView().fit(extent, { duration: 500, padding: MARGIN, minResolution: 1 / 24 });
+  const flyTo = (extent: Extent, clearance = 0) => {
+    const padding = MARGIN.map((pixels, side) => pixels + (side === 2 ? clearance : 0));
+    if (!pinned) map.getView().fit(extent, { duration: 500, padding, minResolution: 1 / 24 });
   };
   return { map, plane, flyTo };
 }

@@ -38,7 +38,7 @@ function colourOf(step: number, steps: number[]): string {
 }
 
 const sizeOf = (shape: FeatureLike) => getArea(shape.getGeometry()!.getExtent());
-const largerFirst = (a: FeatureLike, b: FeatureLike) => sizeOf(b) - sizeOf(a);
+export const largerFirst = (a: FeatureLike, b: FeatureLike) => sizeOf(b) - sizeOf(a);
 
 interface ChoroplethProps {
   /** Each has a "name". */

@@ -20,6 +20,8 @@ export interface Pick {
   fly?: boolean;
 }
 
+const CARD_PIXELS = 260;
+
 const COLUMNS: [column: string, title: string, unit?: string][] = [
   ["area_ha", "Area", "ha"],
   ["perimeter_m", "Perimeter", "m"],
@@ -57,7 +59,7 @@ interface PickedPatchProps {
 }
 
 export function PickedPatch({ pick, request, groups, onClose }: PickedPatchProps) {
-  const { plane, flyTo } = useSurface();
+  const { map, plane, flyTo } = useSurface();
   const { window: area = plane.whole, connectivity = 8 } = request;
   const key = JSON.stringify([pick, area, connectivity, groups.ofClass.map((each) => each?.code)]);
   const traced = useLoad(key, async (signal) => ({
@@ -67,7 +69,8 @@ export function PickedPatch({ pick, request, groups, onClose }: PickedPatchProps
   const measured = useLoad(`${key} ${!!trace} ${request.edge_depth}`, async (signal) =>
     trace ? { row: await measure(trace, plane, request, signal) } : undefined,
   );
-  const show = () => trace && flyTo(plane.extentOf(trace.box));
+  const show = () =>
+    trace && flyTo(plane.extentOf(trace.box), Math.min(CARD_PIXELS, map.getSize()![1] / 3));
   useEffect(() => {
     if (traced.value && !trace) onClose();
     if (pick.fly) show();

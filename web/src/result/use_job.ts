@@ -4,6 +4,25 @@ import { Groups } from "../map/classes";
 import { Plane } from "../map/plane";
 import { useLoad } from "../ui/use_load";
 
+/** A region without forest has 0% forest. JSON leaves such rows out, and every table needs them. */
+function withAbsentClasses(result: Result): Result {
+  const regions = result.regions?.filter(({ classes }) => classes.length > 0) ?? [];
+  const codes = new Set(regions.flatMap(({ classes }) => classes.map((each) => each.class)));
+  const absent = [...codes]
+    .sort((a, b) => a - b)
+    .map((code) => ({
+      ...result.run.absent_class!,
+      class: code,
+      histogram: [],
+      largest_patches: [],
+    }));
+  for (const region of regions) {
+    const present = new Map(region.classes.map((each) => [each.class, each]));
+    region.classes = absent.map((none) => present.get(none.class) ?? none);
+  }
+  return result;
+}
+
 /** Follows a job to its end. Each long poll returns the moment that it ends. */
 export function useJob(id = "") {
   let wait = 0;
@@ -17,7 +36,7 @@ export function useJob(id = "") {
   const job = status.value;
   const done = job?.state === "done";
   const result = useLoad(`${id} ${done}`, async () =>
-    done ? get<Result>(`${jobPath(id)}/result`) : undefined,
+    done ? withAbsentClasses(await get(`${jobPath(id)}/result`)) : undefined,
   );
   // A job's record may lack long options, and has its window in cells only if it was given so.
   const asRun = result.value?.run.job;
