@@ -35,6 +35,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [One union-find, two seam walks](one-union-find.md) | Which copies paid for themselves. |
 | [Medians](medians.md) | Exact, from small histograms in several passes. |
 | [Reading rasters](reading-rasters.md) | Where GDAL is trusted, and where it is not. |
+| [One version, or an error](one-version.md) | A file system beneath GDAL, so that no outage or replaced file becomes a number. |
 | [Georeferencing](georeferencing.md) | One function places files and arrays alike, and a result says what it measured. |
 | [Synthetic landscapes](synthetic-landscapes.md) | Maps of any size that are as ragged as real ones. |
 
@@ -63,6 +64,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | The proof | |
 |---|---|
 | [Sharing workers](sharing-workers.md) | The machine is the worker, its pools overlap, and each user has queues of their own. |
+| [Fewer messages](fewer-messages.md) | In a burst a job is one task for each pool, and why merging on each machine lost. |
 | [A hostile user](hostile-user.md) | What one user can still do to the others, and fault tests that had stopped hitting. |
 | [Simulation](simulation.md) | Seeds, fuzzers and planted bugs. |
 | [The whole suite in one run](one-run.md) | Six minutes, and what failed only on a busy machine. |

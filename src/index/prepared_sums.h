@@ -1,6 +1,6 @@
 // The totals of a large group of closed patches, which are measured once, when the fold is built.
 // That makes a job 1.6 times as fast on a longitude/latitude map, where hardly two patches have the
-// same size. Whoever changes a formula of metrics/size_formulas.h must raise `index_extension`.
+// same size. A test fails if a formula changes and `index_extension` does not.
 #pragma once
 
 #include "grid/patch_batch.h"
@@ -10,23 +10,36 @@ namespace patchcensus::fold {
 
 // ClassTotals as plain bytes, under FRAGSTATS's convention and without the largest patches.
 struct PreparedSums {
+  // A WideSum has padding, whose bytes would differ from one build to the next.
+  using Words = std::array<uint64_t, 3>;
+  struct StoredSpread {
+    Int128 sum = 0;
+    Int128 least = 0;
+    Int128 most = 0;
+    Words area_weighted_sum{};
+    Words squares{};
+  };
   struct Bin {
     uint32_t patches = 0;
     uint32_t cells = 0;
   };
 
-  std::array<Spread, patch_metric_count> spreads;
-  WideSum faces_by_root_area;
-  WideSum ln_perimeter_squares;
-  WideSum ln_products;
+  std::array<StoredSpread, patch_metric_count> spreads;
   Int128 ln_area = 0;
   Int128 ln_perimeter = 0;
+  Words faces_by_root_area{};
+  Words ln_perimeter_squares{};
+  Words ln_products{};
   uint64_t faces = 0;
-  std::array<Bin, 2 * batch_side_bits + 1> histogram{};
+  std::array<Bin, 2 * batch_side_bits + 2> histogram{};
 
   // False, with nothing added, if no pack can have such sums.
   [[nodiscard]] bool add_to(ClassTotals& totals) const;
 };
+
+// All that prepared sums depend on, besides their patches.
+using SumsUnits = std::array<double, 5>;
+[[nodiscard]] SumsUnits units_of(const CellSize& cell);
 
 // Not where cells are oblong, since the unit of a perimeter then depends on the job's landscape.
 [[nodiscard]] bool can_prepare_sums(const CellSize& cell);
