@@ -5,7 +5,7 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { fileURLToPath } from "node:url";
 
-const PROGRAM =
+export const PROGRAM =
   process.env.PATCHCENSUS ?? fileURLToPath(new URL("../../build/patchcensus", import.meta.url));
 
 interface Roster {
@@ -63,7 +63,12 @@ export class Cluster {
 export const test = plainTest.extend<object, { cluster: Cluster }>({
   cluster: [
     async ({}, use) => {
-      const cluster = new Cluster("--workers", "3");
+      const cluster = new Cluster(
+        "--workers",
+        "3",
+        "--set",
+        `import_url_prefixes=["file://${sample("")}"]`,
+      );
       try {
         cluster.run("synth", "--name", "land", "--size", "12000x9000");
         cluster.run("import", sample("clc.tif"), "--name", "hanover");
@@ -95,7 +100,7 @@ export const test = plainTest.extend<object, { cluster: Cluster }>({
 /** The share of the map's pixels that have this colour. */
 export function shareOf(colour: string, place: Page | Locator): Promise<number> {
   return place
-    .locator(".surface canvas")
+    .locator(".cells canvas")
     .first()
     .evaluate(
       (canvas: HTMLCanvasElement, rgb) => {
