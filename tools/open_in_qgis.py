@@ -76,6 +76,7 @@ def main(picture, labels_path, patches_path, regions_path=None):
     print(f"{labels_path}: {labels.crs().userFriendlyIdentifier()}; "
           f"{check_ids(labels, patches)} ids sampled; {patches.featureCount()} patches joined; "
           f"{check_join(labels, patches)} cells of no-data")
+    assert labels.renderer().type() == "singlebandpseudocolor", "the labelled map has no style"
     assert patches.renderer().type() == "graduatedSymbol", "the patches have no style"
     patches.setSubsetString("cells >= 1000")
     layers = [patches, labels]

@@ -38,7 +38,8 @@ class Scratch:
 
     def read(self, name: str) -> Iterator[bytes]:
         kind = Path(name).stem
-        if not (path := next(self.folder.glob(f"{kind}.*"), None)):
+        kept = (each for each in self.folder.glob(f"{kind}.*") if each.suffix != ".qml")
+        if not (path := next(kept, None)):
             raise BadInput(f"That job kept no {kind}; run it with {kind}=True.")
         if name.endswith(".parquet") and path.name != name:
             raise BadInput("That job kept its table as CSV; install pyarrow and run it again.")

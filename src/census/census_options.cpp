@@ -8,6 +8,7 @@
 #include "grid/known_legends.h"
 #include "label/cores.h"
 #include "metrics/catalogue.h"
+#include "raster/qgis_style.h"
 
 namespace patchcensus {
 namespace {
@@ -141,6 +142,16 @@ std::vector<Option> metric_options() {
   };
 }
 
+// The range of any other measure is not known beforehand, so QGIS is left to find it.
+std::string style_of_labels(const Job& job, const MapInfo& map) {
+  if (job.labels == LabelWith::area) return style_of_sizes(0.01, "ha");
+  if (job.labels == LabelWith::cells) return style_of_sizes(1, "cells");
+  if (job.labels != LabelWith::id) return "";
+  const Rect window = job.window.value_or(map.rect());
+  return style_of_ids(static_cast<double>(window.row * map.shape.cols),
+                      static_cast<double>(window.end_row() * map.shape.cols));
+}
+
 std::vector<Option> output_options() {
   std::vector<std::string> measure_names;
   std::vector<Json> labels{"id", "area", "cells"};
@@ -191,7 +202,8 @@ std::vector<Option> output_options() {
                job.labels = LabelWith::measure;
                job.painted_measure = *measure;
              }
-           }},
+           },
+       .style = style_of_labels},
   };
 }
 

@@ -18,6 +18,7 @@
 namespace patchcensus {
 
 struct Job;
+struct MapInfo;
 
 // The values that an option may have. option_types.h has the usual ones.
 struct OptionType {
@@ -56,6 +57,10 @@ struct Option {
 
   // For a member of Job, which the census reads often. A new option is read with Job::get instead.
   std::function<void(const Json& value, Job& job)> store;
+
+  // For a raster output, its QGIS style (raster/qgis_style.h). Of the map, it may use only the
+  // shape.
+  std::function<std::string(const Job& job, const MapInfo& map)> style;
 
   // Such as --edge-depth. For an output, the flag that chooses its content, if there is a choice.
   [[nodiscard]] std::string flag() const;

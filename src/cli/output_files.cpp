@@ -3,6 +3,8 @@
 #include <CLI/StringTools.hpp>
 #include <mutex>
 
+#include "analyses/analysis.h"
+#include "raster/qgis_style.h"
 #include "raster/vector/patch_point_writer.h"
 #include "table/csv_rows.h"
 
@@ -43,6 +45,14 @@ Result<> check_raster_path(const std::string& path, bool overwrite) {
 Result<> finish_raster(OutputFile& file) {
   remove_sidecars(file.path());  // Even if the old map itself is gone.
   return file.finish();
+}
+
+void write_style(const Job& job, const MapInfo& map, const std::string& output,
+                 const std::string& path) {
+  for (const Option& option : analysis_of(job).options) {
+    if (option.name != output || option.output != OutputKind::raster) continue;
+    write_style_beside(path, option.style ? option.style(job, map) : "");
+  }
 }
 
 Result<Destination> OutputFiles::add(const std::string& path, const OutputForm& form,

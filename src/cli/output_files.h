@@ -2,6 +2,7 @@
 // Parquet, or points in any OGR format, by its extension.
 #pragma once
 
+#include "census/job.h"
 #include "cli/output_file.h"
 #include "outputs/outputs.h"
 
@@ -17,6 +18,10 @@ enum class TableFormat { csv, parquet, points };
 
 // Finishes a raster, without the statistics and overviews that a viewer kept of an old one.
 [[nodiscard]] Result<> finish_raster(OutputFile& file);
+
+// Writes the output's QGIS style beside it, if it is a raster.
+void write_style(const Job& job, const MapInfo& map, const std::string& output,
+                 const std::string& path);
 
 // Nothing appears at a path until finish() is called, unless it is a pipe or a device.
 class OutputFiles {

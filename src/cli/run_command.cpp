@@ -84,6 +84,7 @@ Result<ResultDocument> take_census(const RunOptions& options, const ClassWatcher
                                             : run_locally(inputs, options.threads, show));
   for (const auto& each : maps) TRY(each->check_unchanged());  // Before any output file appears.
   TRY(files.finish());
+  for (const auto& [name, path] : options.job.files()) write_style(job, map, name, path);
   if (placed.set) TRY(options.job.regions.save(std::move(placed.layer), map, result));
   return result;
 }

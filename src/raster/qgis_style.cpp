@@ -5,6 +5,8 @@
 #include <array>
 #include <charconv>
 #include <cmath>
+#include <filesystem>
+#include <fstream>
 
 #include "raster/vector/feature.h"
 
@@ -37,8 +39,10 @@ std::string shade_of(Colour colour, double strength) {
   return text_from(colour);
 }
 
+constexpr std::string_view signature = "<!-- Written by patchcensus. -->";
+
 std::string document(std::string_view body) {
-  return fmt::format("<!-- Written by patchcensus. -->\n<qgis version=\"3.22\">{}</qgis>\n", body);
+  return fmt::format("{}\n<qgis version=\"3.22\">{}</qgis>\n", signature, body);
 }
 
 struct Grade {
@@ -70,6 +74,20 @@ std::string graduated(const std::string& field, const std::vector<Grade>& grades
       R"(<renderer-v2 type="graduatedSymbol" attr="{}" enableorderby="{}"><ranges>{}</ranges>)"
       "<symbols>{}</symbols>{}</renderer-v2>",
       field, are_points ? 1 : 0, ranges, symbols, order));
+}
+
+// A raster's cell gets the colour of the first item whose value is not below its own.
+std::string item(double up_to, std::string_view colour, std::string_view label) {
+  return fmt::format(R"(<item value="{}" color="{}" alpha="255" label="{}"/>)", up_to, colour,
+                     label);
+}
+
+std::string banded(std::string_view items) {
+  return document(fmt::format(
+      R"(<pipe><rasterrenderer type="singlebandpseudocolor" band="1" opacity="1"><rastershader>)"
+      R"(<colorrampshader colorRampType="DISCRETE">{}</colorrampshader>)"
+      "</rastershader></rasterrenderer></pipe>",
+      items));
 }
 
 // One for each power of ten from `least` on. The last has no upper end to speak of.
@@ -110,6 +128,42 @@ std::string style_of_regions(const std::string& field, std::vector<double> value
 
 std::string style_of_patch_points() {
   return graduated("cells", grades_of_size(1, "cells"), /*are_points=*/true);
+}
+
+// QGIS cannot colour by a function of the value, and a continent has too many ids to list. So ids
+// share a colour in bands. Neighbours seldom begin in the same row, so on a small map they differ.
+std::string style_of_ids(double least, double largest) {
+  constexpr int bands = 1000;
+  constexpr double golden_angle = 2.39996;
+  std::string items;
+  for (int band = 1; band <= bands; ++band) {
+    const auto part = [&](int third) {
+      return 130 + 25 * (band % 3) + 70 * std::cos(band * golden_angle + third * 2.0944);
+    };
+    items +=
+        item(least + (largest - least) * band / bands, text_from({part(0), part(1), part(2)}), "");
+  }
+  return banded(items);
+}
+
+std::string style_of_sizes(double least, std::string_view unit) {
+  std::string items;
+  for (const Grade& grade : grades_of_size(least, unit)) {
+    items += item(grade.upper, grade.colour, grade.label);
+  }
+  return banded(items);
+}
+
+void write_style_beside(const std::string& raster_path, const std::string& style) {
+  namespace fs = std::filesystem;
+  const fs::path path = fs::path(raster_path).replace_extension(".qml");
+  std::error_code ignored;
+  if (fs::exists(fs::symlink_status(path, ignored))) {
+    std::string first_line;
+    if (fs::is_regular_file(path, ignored)) std::getline(std::ifstream(path), first_line);
+    if (first_line != signature || !fs::remove(path, ignored)) return;
+  }
+  if (!style.empty() && !(std::ofstream(path) << style << std::flush)) fs::remove(path, ignored);
 }
 
 // The table is the one in which QGIS saves a style "in the database".

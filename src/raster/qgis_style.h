@@ -16,6 +16,17 @@ namespace patchcensus {
 // Points whose size and colour follow their field "cells".
 [[nodiscard]] std::string style_of_patch_points();
 
+// A raster of the ids of patches, which lie from `least` to `largest`.
+[[nodiscard]] std::string style_of_ids(double least, double largest);
+
+// A raster of sizes, with a colour for each power of ten from `least` on.
+[[nodiscard]] std::string style_of_sizes(double least, std::string_view unit);
+
+// QGIS reads no style from inside a GeoTIFF, so this writes NAME.qml beside NAME.tif. It replaces
+// only a style that it wrote itself, and an empty `style` removes that. The raster is whole without
+// it, so a failure is no error.
+void write_style_beside(const std::string& raster_path, const std::string& style);
+
 // Makes `style` the default of a GeoPackage's layer. A failure springs the caller's trap.
 void embed_style(GDALDatasetH package, const std::string& layer, const std::string& style);
 

@@ -106,3 +106,17 @@ def test_what_cannot_be_done_is_refused_and_leaves_nothing(cli):
     whole = Path(save("cut.tif", CELLS)).read_bytes()
     Path("cut.tif").write_bytes(whole[: len(whole) // 2])
     cli.refusal("run", "cut.tif", "--labels", "ids.tif")
+
+
+def test_a_style_lies_beside_the_map_and_never_replaces_the_users(cli):
+    job = "run", save("map.tif", land(40, 40)), "--labels", "out.tif", "--overwrite"
+    style = Path("out.qml")
+    cli(*job)
+    assert '<item value="1600"' in style.read_text()
+    cli(*job, "--label-with", "area")
+    assert "up to 10 ha" in style.read_text()
+    cli(*job, "--label-with", "shape")
+    assert not style.exists()
+    style.write_text("<qgis/>")
+    cli(*job)
+    assert style.read_text() == "<qgis/>"
