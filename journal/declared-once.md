@@ -36,3 +36,14 @@ raster's own stream, its index object and its file writer are gone, and a raster
 The check that nothing is partial now starts from the job's record, which lists the outputs that were asked for. An
 analysis that forgets one fails. Completing a raster also refuses a tile that comes twice; before, a repeated block
 could hide a lost one, since only their number was compared.
+
+On one machine with 32 cores, three runs each of 1.2 billion cells, before and after, in seconds for three jobs in a row:
+
+| Output | Before | After |
+|---|---|---|
+| Labelled map | 2.80 to 2.89 | 2.87 to 2.93 |
+| Parquet | 0.83 to 0.90 | 0.87 to 0.90 |
+| CSV | 0.92 to 0.98 | 0.91 to 1.02 |
+
+Processor time rose by 1.7% over the three together. A likely cause is that a raster's tiles are now copied once more, into parts.
+The cluster was not timed.

@@ -32,3 +32,8 @@ squares then have the right area there, and an edge depth is too long one way an
 lengths. A depth that differs by direction and by row would be truer, but needs another kernel for cores.
 
 Every node works out the number of cells for itself, from the integer sizes in `grid/ground.h`, so all agree.
+
+## A mistake found in review
+
+The first version let `*=0` swallow a fill value such as -3.4e38 that the file had not declared. Without ranges that value had been
+refused, so the feature made a silent wrong answer. The usual fill values are now refused unless a rule names them or has two ends.

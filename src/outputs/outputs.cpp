@@ -58,6 +58,7 @@ Result<> Outputs::write(const std::string& name, const RasterFragment& fragment)
 }
 
 void Outputs::add(OutputParts parts) {
+  parts_.merge(parts);  // This leaves behind the names that both have.
   for (auto& [name, list] : parts) std::ranges::move(list, std::back_inserter(parts_[name]));
 }
 

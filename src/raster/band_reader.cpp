@@ -153,6 +153,22 @@ Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const
   return {Problem::bad_input, fmt::format("{}; {}", finding, advice)};
 }
 
+// Writers fill the gaps of a continuous raster with one of a few values, and often fail to say so.
+// A rule that names the value, or has two ends, is taken at its word.
+bool BandReader::is_undeclared_fill(double value) const {
+  if (value > -9'999 && value < INT16_MAX) return false;
+  constexpr std::array<double, 8> usual{-9'999,     -99'999,   INT16_MIN, INT16_MAX,
+                                        UINT16_MAX, INT32_MIN, INT32_MAX, UINT32_MAX};
+  const bool is_usual = std::ranges::count(usual, value) > 0;
+  if (std::abs(value) < 1e30 && !(is_usual && no_data_rule() == NoDataRule{})) return false;
+  const auto bounds_it = [&](const Reclass::Range& range) {
+    return range.holds(value) && std::isfinite(range.low) && std::isfinite(range.high);
+  };
+  const bool is_named =
+      value >= min_code && value <= max_code && reclass_.singles.contains(static_cast<Code>(value));
+  return !is_named && std::ranges::none_of(reclass_.ranges, bounds_it);
+}
+
 // Byte 0 is no-data, and the others go to the codes in the order in which they are met.
 template <class Value, bool Reclasses>
 Result<> BandReader::encode_as(Cells& cells) const {
@@ -181,6 +197,14 @@ Result<> BandReader::encode_as(Cells& cells) const {
       if (to == no_data) {
         out[i] = 0;
         continue;
+      }
+      if (to && is_undeclared_fill(value)) [[unlikely]] {
+        return fail(Problem::bad_input,
+                    "{0} holds the value {1} at row {2}, column {3}, which looks like no-data but "
+                    "would fall under * or an open range; give --nodata {1}, or if it is a true "
+                    "value, a range with two ends that holds it.",
+                    name_, +values[i], cells.rect().row + i / cells.rect().cols,
+                    cells.rect().col + i % cells.rect().cols);
       }
       if (to) value = *to;
     }

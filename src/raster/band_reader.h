@@ -35,6 +35,7 @@ class BandReader {
   [[nodiscard]] Result<> encode_as(Cells& cells) const;
   template <class Value>
   [[nodiscard]] Error not_a_class(Value value, const Rect& rect, size_t index) const;
+  [[nodiscard]] bool is_undeclared_fill(double value) const;
   void name_bytes(Palette& palette) const;
 
   std::string name_;

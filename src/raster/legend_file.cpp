@@ -37,16 +37,19 @@ std::vector<std::string> fields_of(std::string_view line, char separator) {
   return fields;
 }
 
-// Past the end if the header has none of the titles.
+// Of the first of the titles that the header has. Past the end if it has none.
 size_t column_of(const std::vector<std::string>& header, const std::vector<std::string>& titles) {
-  const auto found = std::ranges::find_first_of(header, titles, {}, in_lower_case);
-  return found == header.end() ? SIZE_MAX : found - header.begin();
+  for (const std::string& title : titles) {
+    const auto found = std::ranges::find(header, title, in_lower_case);
+    if (found != header.end()) return found - header.begin();
+  }
+  return SIZE_MAX;
 }
 
 // The class, its name and its colour. A header that has no known title for the first two is taken
 // to have them in the usual order.
 std::array<size_t, 3> columns_in(const std::vector<std::string>& header) {
-  const size_t code = column_of(header, {"class", "code", "value", "id"});
+  const size_t code = column_of(header, {"code", "value", "class", "id"});
   const size_t name = column_of(header, {"name", "label", "description"});
   return {code == SIZE_MAX ? 0 : code, name == SIZE_MAX ? 1 : name,
           column_of(header, {"colour", "color", "hex"})};
@@ -111,7 +114,7 @@ Result<Legend> read_legend_file(const std::string& path) {
     text.erase(0, mark.size());
   }
   const bool is_style = text.find_first_not_of(" \r\n") == text.find('<');
-  const auto legend = is_style ? read_style(text) : read_csv(valid_text(text));
+  auto legend = is_style ? read_style(text) : read_csv(valid_text(text));
   if (legend && !legend->empty()) return legend;
   return fail(Problem::bad_input,
               "The legend {} {}; give a paletted QGIS style, or CSV with lines such as "

@@ -54,8 +54,27 @@ def test_a_threshold_is_as_numpy_has_it(cli, dtype):
     assert "30..=1,*=0" in cli.refusal("run", path, "--reclass", "0.7..=1")
 
 
+@pytest.mark.parametrize("dtype, fill", [(np.int16, -9999), (np.uint16, 65535), (np.float32, -3.4e38)])
+def test_an_undeclared_fill_value_does_not_vanish_into_a_class(cli, dtype, fill):
+    cover = land(40, 40, (5, 50), dtype=dtype)
+    cover[30:] = fill
+    path = save("cover.tif", cover)
+    for rules in "30..99=1,*=0", "..<30=0,30..=1":
+        assert "row 30, column 0" in cli.refusal("run", path, "--reclass", rules)
+        assert cli.census(path, "--reclass", rules, f"--nodata={fill}")["landscape"]["cells"] == 1200
+    assert cli.census(path, "--reclass", "-1e39..99999=1")["landscape"]["cells"] == 1600
+
+
+@pytest.mark.parametrize("rules", ["10=1,20=1", "10=20,80=nodata", "..30=1,*=2"])
+def test_importing_with_a_reclass_is_as_running_with_it(cli, rules):
+    path = save("map.tif", land(700, 600, WORLDCOVER))
+    cli("import", path, "--reclass", rules, "--to", "imported")
+    for job in [], ["--connectivity", 4], ["--window", "9,70,500,333"], ["--edge-depth", 1]:
+        assert cli.census("imported", *job) == cli.census(path, "--reclass", rules, *job)
+
+
 def test_a_threshold_takes_more_values_than_a_map_may_have_classes(cli):
-    ndvi = np.random.default_rng(1).integers(-10_000, 10_000, (90, 90), np.int16)
+    ndvi = np.random.default_rng(1).integers(-2_000, 10_000, (90, 90), np.int16)
     found = cli.census(save("ndvi.tif", ndvi), "--group", "green=3000..", "--group", "other=*")
     assert [each["cells"] for each in found["classes"]] == [(ndvi >= 3000).sum(), (ndvi < 3000).sum()]
 
@@ -94,6 +113,7 @@ def test_legends_are_suggested_and_read_from_files(cli):
     files = {
         "plain.csv": '10,"Wood, old & dark",#00FF00\n20,Scrub\n',
         "excel.csv": '\ufeffColor;Value;Label\r\n00ff00;10;Wood, old & dark\r\n;20;Scrub\r\n',
+        "table.csv": 'id,value,name,hex\n1,10,"Wood, old & dark",#00ff00\n2,20,Scrub,\n',
         "style.qml": "<!DOCTYPE qgis PUBLIC 'http://mrcc.com/qgis.dtd' 'SYSTEM'>\n<qgis><colorPalette>"
         '<paletteEntry color="#00ff00" value="10" label="Wood, old &amp; dark"/>'
         '<paletteEntry value="20" label="Scrub"/></colorPalette></qgis>',
