@@ -39,9 +39,21 @@ const Analysis& analysis_of(const Job& job) {
   return *analysis_named_in(job.request).value();
 }
 
+tl::unexpected<Error> has_no_regions(const Analysis& analysis) {
+  return fail(Problem::bad_input,
+              "A {} job takes no regions; give it a window or a bbox, or summarise its map by "
+              "region in a GIS.",
+              analysis.name);
+}
+
 Result<Job> read_job(Json request) {
   TRY_ASSIGN(const Analysis* analysis, analysis_named_in(request));
   if (request.is_object()) request.erase("kind");
+  for (const char* name : {"regions", "region_field", "grid"}) {
+    if (request.contains(name) && std::ranges::count(analysis->options, name, &Option::name) == 0) {
+      return has_no_regions(*analysis);
+    }
+  }
   TRY_ASSIGN(Job job, job_from_json(request, analysis->options));
   if (analysis->name != census_kind) job.request["kind"] = analysis->name;
   return job;

@@ -52,6 +52,8 @@ struct Analysis {
 // From the body of POST /v1/jobs, less "raster".
 [[nodiscard]] Result<Job> read_job(Json request);
 
+[[nodiscard]] tl::unexpected<Error> has_no_regions(const Analysis& analysis);
+
 [[nodiscard]] Result<> check_same_grid(const MapInfo& map, const MapInfo& other);
 
 // Fits the job to these maps (fit_to_map), checks that it makes sense on them, and gives its cost.

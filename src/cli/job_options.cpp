@@ -6,6 +6,7 @@ namespace patchcensus {
 namespace {
 
 constexpr const char* hidden = "";
+constexpr const char* regions_flag = "--regions";
 
 // CLI11 does not wrap its lines.
 std::string wrapped(std::string text) {
@@ -56,6 +57,12 @@ void JobOptions::add_to(CLI::App& command, bool on_a_cluster, const Analysis* an
       .add_option("--job", json_, "Options as JSON, as the API takes them. Flags override them.")
       ->type_name("JSON")
       ->group("The job");
+  if (analysis && analysis->name != census_kind && !has_flag(command, regions_flag)) {
+    const auto note = [this](const std::string& text) { texts_[regions_flag].push_back(text); };
+    command.add_option_function<std::string>("--regions,--region-field,--grid", note)
+        ->take_last()
+        ->group(hidden);
+  }
   if (analysis) return;
   command
       .add_option("--kind", kind_,
@@ -123,6 +130,7 @@ Result<> JobOptions::put_flags_into(Json& request, const Analysis& analysis) con
     }
   }
   if (unused.empty()) return {};
+  if (unused.contains(regions_flag) || unused.contains("--grid")) return has_no_regions(analysis);
   return fail(Problem::bad_input, "A {} job has no option {}; leave it out.", analysis.name,
               unused.begin()->first);
 }

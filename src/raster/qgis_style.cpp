@@ -154,6 +154,12 @@ std::string style_of_sizes(double least, std::string_view unit) {
   return banded(items);
 }
 
+std::string style_of_bands(const std::vector<ColourBand>& bands) {
+  std::string items;
+  for (const ColourBand& band : bands) items += item(band.up_to, band.colour, band.label);
+  return banded(items);
+}
+
 void write_style_beside(const std::string& raster_path, const std::string& style) {
   namespace fs = std::filesystem;
   const fs::path path = fs::path(raster_path).replace_extension(".qml");

@@ -22,6 +22,14 @@ namespace patchcensus {
 // A raster of sizes, with a colour for each power of ten from `least` on.
 [[nodiscard]] std::string style_of_sizes(double least, std::string_view unit);
 
+// A cell gets the colour of the first band whose end is not below its value.
+struct ColourBand {
+  double up_to = 0;
+  std::string colour;
+  std::string label;
+};
+[[nodiscard]] std::string style_of_bands(const std::vector<ColourBand>& bands);
+
 // QGIS reads no style from inside a GeoTIFF, so this writes NAME.qml beside NAME.tif. It replaces
 // only a style that it wrote itself, and an empty `style` removes that. The raster is whole without
 // it, so a failure is no error.

@@ -1,0 +1,167 @@
+// Each column keeps its counts over the window's rows, and gains one row and loses one as the window
+// moves down. Along a row, a window's count is then the difference of two running totals.
+#include "analyses/density/density.h"
+#include "analyses/moving_window.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr int data_bit = 0;
+constexpr int forest_bit = 1;
+
+// Counts the cells that have one bit set, and the pairs of neighbours that both have it.
+template <int Bit>
+class WindowCounts {
+ public:
+  WindowCounts(size_t windows, size_t side)
+      : cells(windows),
+        pairs(windows),
+        side_(side),
+        cells_in_column_(windows + side - 1),
+        eastward_(cells_in_column_.size()),
+        southward_(cells_in_column_.size()),
+        totals_(cells_in_column_.size() + 1) {}
+
+  // A row enters or leaves. `inner` is its neighbour within the window.
+  template <int Sign>
+  void change(const uint8_t* __restrict row, const uint8_t* __restrict inner) {
+    const size_t width = cells_in_column_.size();
+    uint16_t* const __restrict own = cells_in_column_.data();
+    uint16_t* const __restrict east = eastward_.data();
+    uint16_t* const __restrict south = southward_.data();
+    for (size_t x = 0; x < width; ++x) own[x] += Sign * (row[x] >> Bit & 1);
+    for (size_t x = 0; x < width; ++x) south[x] += Sign * ((row[x] & inner[x]) >> Bit & 1);
+    for (size_t x = 0; x + 1 < width; ++x) east[x] += Sign * ((row[x] & row[x + 1]) >> Bit & 1);
+  }
+
+  // Sets `cells` and `pairs`. The eastward pairs of a window's last column lead out of it.
+  void sum_along_row() {
+    Total total;
+    for (size_t x = 0; x < cells_in_column_.size(); ++x) {
+      total.cells += cells_in_column_[x];
+      total.pairs += eastward_[x] + southward_[x];
+      totals_[x + 1] = total;
+    }
+    const Total* const first = totals_.data();
+    const Total* const end = first + side_;
+    const uint16_t* const leading_out = &eastward_[side_ - 1];
+    for (size_t x = 0; x < cells.size(); ++x) {
+      cells[x] = static_cast<int32_t>(end[x].cells - first[x].cells);
+      pairs[x] = static_cast<int32_t>(end[x].pairs - first[x].pairs - leading_out[x]);
+    }
+  }
+
+  std::vector<int32_t> cells;  // For each window of the row.
+  std::vector<int32_t> pairs;
+
+ private:
+  // These may overflow in a long row, which leaves their differences right.
+  struct Total {
+    uint32_t cells = 0;
+    uint32_t pairs = 0;
+  };
+
+  size_t side_;
+  std::vector<uint16_t> cells_in_column_;
+  std::vector<uint16_t> eastward_;
+  std::vector<uint16_t> southward_;
+  std::vector<Total> totals_;
+};
+
+// Doubles, because processors divide several of those at once. A quotient of such small integers
+// never rounds up to a whole number. Nothing out of nothing gives 0.
+void set_percents(const std::vector<int32_t>& parts, const std::vector<int32_t>& wholes,
+                  uint8_t* __restrict percents) {
+  for (size_t x = 0; x < parts.size(); ++x) {
+    const int32_t whole = wholes[x];
+    percents[x] = static_cast<uint8_t>(static_cast<double>(200 * parts[x] + whole) /
+                                       static_cast<double>(2 * whole + (whole == 0 ? 1 : 0)));
+  }
+}
+
+// Over the cells of a row that are forest.
+uint64_t sum_of(const std::vector<uint8_t>& percents, const uint8_t* bits) {
+  uint64_t sum = 0;
+  for (size_t x = 0; x < percents.size(); ++x) {
+    sum += static_cast<uint8_t>(percents[x] * (bits[x] >> forest_bit));
+  }
+  return sum;
+}
+
+uint32_t count_up_to(uint8_t most, std::span<const uint8_t> values) {
+  uint32_t count = 0;
+  for (const uint8_t value : values) count += value <= most ? 1 : 0;
+  return count;
+}
+
+void paint_row(const uint8_t* __restrict percents, const uint8_t* __restrict bits,
+               std::span<uint8_t> row) {
+  for (size_t x = 0; x < row.size(); ++x) {
+    const uint8_t percent = percents[x];
+    const uint8_t otherwise = bits[x] == 0 ? no_density : not_forest;
+    row[x] = bits[x] >> forest_bit != 0 ? percent : otherwise;
+  }
+}
+
+void add_classes(std::span<const uint8_t> row, uint64_t cell_size, DensitySums& sums) {
+  uint32_t in_lower_classes = 0;
+  for (size_t i = 0; i < density_classes.size(); ++i) {
+    const uint32_t count = count_up_to(density_classes[i].most, row);
+    sums.classes[i].add(count - in_lower_classes, cell_size);
+    in_lower_classes = count;
+  }
+  sums.with_data.add(count_up_to(not_forest, row), cell_size);
+}
+
+void turn_into_bits(Cells& cells, const std::set<Code>& forest) {
+  std::array<uint8_t, 256> bits{};
+  std::ranges::transform(cells.palette, bits.begin(), [&](Code code) {
+    return code == no_data ? 0 : 1 << data_bit | forest.count(code) << forest_bit;
+  });
+  for (uint8_t& byte : std::span(cells.data(), cells.rect().cell_count())) byte = bits[byte];
+}
+
+}  // namespace
+
+Result<Canvas<uint8_t>> slide_over(const Inputs& inputs, const DensityQuestion& asked,
+                                   const Rect& rect, DensitySums& sums) {
+  const int64_t reach = asked.reach;
+  Cells bits;
+  TRY(read_surroundings(inputs, rect, reach, bits));
+  turn_into_bits(bits, asked.forest);
+  const Rect& near = bits.rect();
+  const std::vector<uint8_t> blank(near.cols);
+  const auto line = [&](int64_t row) {
+    return row < near.row ? blank.data() : bits.at(near.col, row);
+  };
+
+  WindowCounts<data_bit> data(rect.cols, 2 * reach + 1);
+  WindowCounts<forest_bit> forest(rect.cols, 2 * reach + 1);
+  std::vector<uint8_t> fad(rect.cols);
+  std::vector<uint8_t> fac(rect.cols);
+  Canvas<uint8_t> canvas{rect, std::vector<uint8_t>(rect.cell_count())};
+  for (int64_t row = near.row - reach; row < rect.end_row(); ++row) {
+    data.change<1>(line(row + reach), line(row + reach - 1));
+    forest.change<1>(line(row + reach), line(row + reach - 1));
+    if (row < rect.row) continue;
+
+    data.sum_along_row();
+    forest.sum_along_row();
+    set_percents(forest.cells, data.cells, fad.data());
+    set_percents(forest.pairs, data.pairs, fac.data());
+    const uint8_t* const middles = bits.at(rect.col, row);
+    const auto painted = std::span(canvas.values).subspan((row - rect.row) * rect.cols, rect.cols);
+    paint_row((asked.by_fac ? fac : fad).data(), middles, painted);
+
+    const uint64_t cell_size = cell_size_in(inputs.map->info(), row);
+    add_classes(painted, cell_size, sums);
+    sums.fad += Uint128{sum_of(fad, middles)} * cell_size;
+    sums.fac += Uint128{sum_of(fac, middles)} * cell_size;
+
+    data.change<-1>(line(row - reach), line(row - reach + 1));
+    forest.change<-1>(line(row - reach), line(row - reach + 1));
+  }
+  return canvas;
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,66 @@
+#include "analyses/moving_window.h"
+
+#include "grid/margin.h"
+
+namespace patchcensus {
+
+Option side_option(bool is_required) {
+  return {.name = "side",
+          .type = whole_number(3, max_window_side),
+          .help = "The side of the square moving window, as an odd number of cells.",
+          .is_required = is_required};
+}
+
+std::vector<Option> with_common_options(std::vector<Option> own) {
+  for (const char* name : {"reclass", "group", "window", "bbox"}) {
+    own.push_back(census_option(name));
+  }
+  return own;
+}
+
+Result<> check_window_side(int64_t side, const MapInfo& map) {
+  if (side % 2 == 0) {
+    return fail(Problem::bad_input,
+                "A moving window with a side of {} has no middle cell; choose {} or {}.", side,
+                side - 1, side + 1);
+  }
+  const int64_t most = map.wraps ? std::min(max_window_side, map.shape.cols) : max_window_side;
+  if (side <= most) return {};
+  return fail(Problem::bad_input,
+              "The moving window is {} cells wide, and on this map it may be {} at most; choose a "
+              "smaller one.",
+              side, most);
+}
+
+Result<> read_surroundings(const Inputs& inputs, const Rect& tile, int64_t reach, Cells& cells) {
+  const MapInfo& map = inputs.map->info();
+  const Frame whole{.bounds = map.rect(), .wraps = map.wraps, .measured_margin = reach};
+  const Rect near = grown(tile, reach);
+  TRY(read_with_margin(*inputs.map, tile, whole, cells));
+  if (cells.rect() != near) {
+    const Cells on_the_map = cells;
+    TRY_ASSIGN(const uint8_t blank, byte_for_no_data(on_the_map));
+    const Rect& part = on_the_map.rect();
+    cells.reset(near);
+    cells.fill(near, blank);
+    cells.palette[blank] = no_data;
+    for (int64_t row = part.row; row < part.end_row(); ++row) {
+      std::copy_n(on_the_map.at(part.col, row), part.cols, cells.at(part.col, row));
+    }
+  }
+  for (Code& code : cells.palette) code = reclassed(inputs.job.reclass, code);
+  return {};
+}
+
+Result<PlainRows> PlainRows::around(const Inputs& inputs, const Rect& rect, int64_t reach) {
+  const MapInfo& map = inputs.map->info();
+  Rect near = grown(rect, reach);
+  if (map.wraps) near = {0, near.row, map.shape.cols, near.rows};
+  PlainRows rows;
+  rows.wraps_ = map.wraps;
+  TRY(inputs.map->read(intersect(near, map.rect()), rows.cells_));
+  for (Code& code : rows.cells_.palette) code = reclassed(inputs.job.reclass, code);
+  return rows;
+}
+
+}  // namespace patchcensus
