@@ -68,8 +68,9 @@ Json document_of(const JobStatus& status) {
   return document;
 }
 
-Json document_of(const Stored<MapRecord>& stored) {
+Json document_of(const Stored<MapRecord>& stored, const Runner& runner) {
   const MapRecord& map = stored.record;
+  const Warmth warmth = runner.warmth_of(map.folder);
   return {{"name", map.name},
           {"version", map.version},
           {"revision", stored.revision},
@@ -78,6 +79,8 @@ Json document_of(const Stored<MapRecord>& stored) {
           {"cell_size_m", map.cell.known ? Json{map.cell.width_m, map.cell.height_m} : Json()},
           {"legend", map.legend.empty() ? Json() : Json::parse(map.legend, nullptr, false)},
           {"bytes", map.size_bytes},
+          {"warm", warmth.share},
+          {"copies", warmth.copies},
           {"imported", rfc3339(map.imported_ms)}};
 }
 
