@@ -1,22 +1,14 @@
 // patchcensus import
 
-#include "census/class_styles.h"
 #include "cli/import_to_cluster.h"
 #include "cli/import_to_folder.h"
-#include "cli/job_options.h"
-#include "cli/reclassed_source.h"
+#include "cli/raster_to_import.h"
 #include "cli/remote.h"
 
 namespace patchcensus {
 namespace {
 
-struct ImportOptions {
-  // What it shares with a job. The imported map has these classes and names for good.
-  const Analysis shared{
-      .name = "import",
-      .options = {census_option("reclass"), census_option("group"), census_option("legend")}};
-  JobOptions classes;
-  RasterArgument raster;
+struct ImportOptions : RasterToImport {
   std::string folder;
   MapTarget target;
   bool upload = false;
@@ -40,17 +32,14 @@ Result<> import_map(const ImportOptions& options) {
   if (to_cluster != options.folder.empty()) {
     return fail(Problem::bad_input, "Say where the map goes: either --to FOLDER or --name NAME.");
   }
-  TRY_ASSIGN(const Job job, options.classes.shared_options());
   if (to_cluster && is_url(options.raster.path) && !options.upload) {
+    TRY_ASSIGN(const Job job, options.classes.shared_options());
     if (job.request.empty()) return import_url(options.raster, options.target);
     return fail(
         Problem::bad_input,
         "The workers import a URL as it is; to give it other classes or names, add --upload.");
   }
-  TRY_ASSIGN(std::shared_ptr<const CellSource> source,
-             as_bad_input(options.raster.open(job.reclass)));
-  if (!job.request.empty())
-    source = reclassed_source(source, job.reclass, styles_of(job, source->info()));
+  TRY_ASSIGN(const auto source, options.open());
   if (!to_cluster) return import_to_folder(*source, options.folder, options.threads);
   TRY_ASSIGN(const auto client, connect_to_cluster());
   return import_by_upload(*client, *source, options.target, options.threads);
@@ -61,8 +50,7 @@ Result<> import_map(const ImportOptions& options) {
 void add_import_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("import", "Store a map in the form that reads fastest");
   const auto options = std::make_shared<ImportOptions>();
-  options->raster.add_to(command);
-  options->classes.add_to(command, /*on_a_cluster=*/false, &options->shared);
+  options->add_to(command);
   command.add_option("--to", options->folder, "A new folder, which `run` can then read")
       ->type_name("FOLDER");
   command.add_option("--name", options->target.name, "A name for it on the cluster")

@@ -3,7 +3,7 @@
 #include <cctype>
 
 #include "cli/import_to_cluster.h"
-#include "cli/raster_options.h"
+#include "cli/raster_to_import.h"
 #include "cli/table.h"
 #include "node/local_cluster.h"
 #include "node/process.h"
@@ -14,8 +14,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct OpenOptions {
-  RasterArgument raster;
+struct OpenOptions : RasterToImport {
   int threads = 1;
   std::vector<std::string> settings;
   bool no_browser = false;
@@ -54,9 +53,9 @@ void show_in_browser(const std::string& link) {
 
 Result<> open_page(const OpenOptions& options) {
   TRY_ASSIGN(const fs::path dir, make_temporary_cluster_dir());
-  std::unique_ptr<CellSource> source;
+  std::shared_ptr<const CellSource> source;
   if (!options.raster.path.empty()) {
-    TRY_ASSIGN(source, as_bad_input(options.raster.open()));
+    TRY_ASSIGN(source, options.open());
   }
   TRY_ASSIGN(const Roster roster, bring_cluster_up(dir, choices_for(options)));
   std::string link = roster.servers.front() + "/#/maps";
@@ -79,7 +78,7 @@ Result<> open_page(const OpenOptions& options) {
 void add_open_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("open", "Explore a map in the browser, on this machine");
   const auto options = std::make_shared<OpenOptions>();
-  options->raster.add_to(command);
+  options->add_to(command);
   command.get_option("raster")->required(false);
   command.add_flag("--no-browser", options->no_browser, "Only print the page's address");
   command.add_option("--set", options->settings, "NAME=VALUE of a setting, such as basemap_url")

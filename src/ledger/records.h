@@ -82,8 +82,9 @@ struct MapRecord {
   LonLatGrid lon_lat;  // If its cells vary by row.
   uint64_t size_bytes = 0;
   int64_t imported_ms = 0;
-  std::string
-      legend;  // Empty, or JSON as a job's "legend" takes it. It comes before the map's own.
+
+  // Empty, or JSON as a job's "legend" takes it. It comes before the map's own.
+  std::string legend;
 
   // The revision at which the ledger accepted the import that gave it this name, if one did.
   Revision accepted = std::numeric_limits<Revision>::max();

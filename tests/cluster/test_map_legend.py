@@ -48,3 +48,13 @@ def test_refusals(cluster):
     assert "#1f8d49" in problem(put(cluster, {"10": {"colour": "greenish"}}), 400)
     assert "worldcover" in problem(put(cluster, "/etc/passwd"), 400)
     assert "shorten" in problem(put(cluster, {str(code): "x" * 200 for code in range(100)}), 400)
+
+
+def test_a_retried_job_is_found_after_the_legend_has_changed(cluster):
+    ids = set()
+    for legend in "nlcd", "corine":
+        assert put(cluster, legend).status_code == 200
+        once = {"Idempotency-Key": "retried"}
+        ids.add(accepted(cluster.request("POST", "/v1/jobs", headers=once, json={"raster": "land"})))
+    assert len(ids) == 1
+    assert put(cluster, {}).status_code == 200

@@ -64,14 +64,16 @@ def test_the_browser_gets_a_link_that_is_signed_in(start, scratch, samples, tmp_
     browser = tmp_path / "browser"
     browser.write_text(f'#!/bin/sh\necho "$1" > {tmp_path}/part && mv {tmp_path}/part {tmp_path}/link')
     browser.chmod(0o700)
-    command = start(shutil.copy(samples / "clc.tif", tmp_path / "(my) map.tif"), browser=browser)
+    command = start(shutil.copy(samples / "clc.tif", tmp_path / "(my) map.tif"), "--legend", "corine", browser=browser)
     link = command.stdout.readline()
     wait_until((tmp_path / "link").exists)
     assert (tmp_path / "link").read_text() == link
 
     server, token = link.strip().split("/#/maps/my__map?token=")
     headers = {"Authorization": f"Bearer {token}"}
-    assert requests.get(f"{server}/v1/maps/my__map", headers=headers).status_code == 200
+    version = requests.get(f"{server}/v1/maps/my__map", headers=headers).json()["version"]
+    layout = requests.get(f"{server}/v1/maps/my__map/{version}/layout", headers=headers)
+    assert "Broad-leaved forest" in layout.text
     assert requests.get(f"{server}/v1/maps/my__map").status_code == 401
     os.killpg(command.pid, signal.SIGINT)
     assert_leaves_nothing(command, scratch)

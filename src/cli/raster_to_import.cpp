@@ -1,0 +1,20 @@
+#include "cli/raster_to_import.h"
+
+#include "census/class_styles.h"
+#include "cli/reclassed_source.h"
+
+namespace patchcensus {
+
+void RasterToImport::add_to(CLI::App& command) {
+  raster.add_to(command);
+  classes.add_to(command, /*on_a_cluster=*/false, &shared);
+}
+
+Result<std::shared_ptr<const CellSource>> RasterToImport::open() const {
+  TRY_ASSIGN(const Job job, classes.shared_options());
+  TRY_ASSIGN(std::shared_ptr<const CellSource> source, as_bad_input(raster.open(job.reclass)));
+  if (job.request.empty()) return source;
+  return reclassed_source(source, job.reclass, styles_of(job, source->info()));
+}
+
+}  // namespace patchcensus
