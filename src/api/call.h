@@ -23,14 +23,14 @@ struct Services {
   PictureCache picture_cache{control.context.store};
   Quota memory{control.context.settings.request_memory_bytes};
 
-  // One user gets half of the calls that a node sends to the ledger at once, and all but one of the
-  // threads that place polygons on a map.
-  Throttle throttle{control.context.loop, 8};
+  // One user may fill one batch of calls to the ledger, and all but one of the threads that place
+  // polygons on a map.
+  Throttle throttle{control.context.loop, Batcher::most_in_a_batch};
   Throttle region_throttle{control.context.loop, RegionAdmission::offload_threads - 1};
 
   // Separate pools, so that a user's result does not wait behind the same user's gigabytes of
   // tables. Pictures get only the time that nothing else wants, so panning cannot slow a job.
-  UserPool quick{{.threads = 32, .threads_per_user = 8}};
+  UserPool quick{{.threads = 64, .threads_per_user = 24}};
   UserPool bulk{{.threads = 32, .threads_per_user = 8, .niceness = 5}};
   UserPool pictures{{.threads = 12, .threads_per_user = 4, .niceness = 19}};
 };

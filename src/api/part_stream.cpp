@@ -47,8 +47,7 @@ class Sender : public std::enable_shared_from_this<Sender> {
     while (!busy_ && ready_.contains(sent_)) send(std::move(ready_.extract(sent_).mapped()));
     if (!busy_ && sent_ == stream_.memory_bytes.size()) end();
     while (!over_ && asked_ < window_end(stream_, sent_)) {
-      call_.run_on(stream_.is_short ? call_.services.quick : call_.services.bulk,
-                   [self = shared_from_this(), index = asked_++] { self->load(index); });
+      call_.run_bulk([self = shared_from_this(), index = asked_++] { self->load(index); });
     }
   }
 

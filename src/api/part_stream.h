@@ -22,7 +22,6 @@ struct PartStream {
   std::function<void(const Error&)> refuse;
 
   size_t most_parts_in_memory = 7;  // Counting the one that is being sent.
-  bool is_short = false;            // If so, it does not wait behind the user's long downloads.
 };
 
 // With `check` in the query, it loads every part, sends none, and answers 204 or the first error.

@@ -21,16 +21,22 @@ void stream_result(const Call& call, ResultFile result, const std::string& folde
   const auto pages = std::make_shared<const ResultPages>(std::move(result), folder, page_bytes);
   const std::string size = std::to_string(pages->total_bytes());
   Response opening{200, {{"Content-Type", "application/json"}, {"File-Bytes", size}}};
-  // A longer one goes in chunks, as some clients overlook a Content-Length that is not met.
-  if (pages->size() == 1) opening.headers["Content-Length"] = size;
+  // A short one is read here, so that it waits neither in a second queue nor behind downloads.
+  if (pages->size() == 1 && !call.target.query.contains("check")) {
+    if (const auto room = call.reserve(pages->total_bytes()); !room)
+      return call.refuse(room.error());
+    auto page = pages->read_page(call.context().store, 0, parts_at_once);
+    if (!page) return refuse(page.error());
+    opening.body = std::move(*page);
+    return call.exchange->respond(std::move(opening));
+  }
   stream_parts(
       call, {.opening = opening,
              .memory_bytes = std::vector(pages->size(), std::min(pages->total_bytes(), page_bytes)),
              .load = [pages, &store = call.context().store](
                          size_t page) { return pages->read_page(store, page, parts_at_once); },
              .refuse = refuse,
-             .most_parts_in_memory = 2,
-             .is_short = pages->size() == 1});
+             .most_parts_in_memory = 2});
 }
 
 }  // namespace patchcensus

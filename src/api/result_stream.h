@@ -10,7 +10,7 @@
 namespace patchcensus {
 
 // With `check` in the query, it reads every page, sends none, and answers 204 or the first error.
-// `refuse` gets an error that comes before anything was sent. May be called on any thread.
+// `refuse` gets an error that comes before anything was sent. It may block.
 void stream_result(const Call& call, ResultFile result, const std::string& folder,
                    const std::function<void(const Error&)>& refuse);
 

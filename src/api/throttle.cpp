@@ -8,9 +8,9 @@ namespace {
 using namespace std::chrono_literals;
 
 // A token bucket: each unit of processor time costs five of the clock's, and a user can save up
-// for `most_saved`. So a burst of 10 ms of work is never delayed.
+// for `most_saved`. That pays for a script that sends some hundreds of jobs at once.
 constexpr int clock_time_per_processor_time = 5;
-constexpr Duration most_saved = 50ms;
+constexpr Duration most_saved = 2s;
 
 Duration processor_time_of_this_thread() {
   timespec time{};

@@ -17,8 +17,9 @@ namespace patchcensus {
 
 struct Control {
   // With this many threads for offloads, none of Control's ever waits for a thread.
-  static constexpr int offload_threads =
-      27 + Admission::offload_threads + RegionAdmission::offload_threads;
+  static constexpr int offload_threads = 10 + LedgerSession::offload_threads +
+                                         Admission::offload_threads +
+                                         RegionAdmission::offload_threads;
 
   // Begins when the loop runs.
   Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,

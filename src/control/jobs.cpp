@@ -14,7 +14,7 @@ constexpr uint32_t max_waits_per_user = 4'000;
 
 // Leaves out the unknown ones: a job may be forgotten between a list and the reading of its page.
 void Jobs::read(const std::vector<std::string>& ids, const Reply<std::vector<JobStatus>>& reply) {
-  Transaction reading;
+  Transaction reading{.may_be_batched = ids.size() == 1};
   for (const std::string& id : ids) {
     reading.reads.push_back({.key = keys::pending + id});
     reading.reads.push_back({.key = keys::ended + id});

@@ -7,22 +7,22 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t calls_at_once = 16;
 constexpr Duration patience = 1500ms;  // An election takes about 0.4 s.
 constexpr Duration gathering = 20ms;
 constexpr Duration retry_pause = 20ms;
 
 }  // namespace
 
-LedgerSession::LedgerSession(Loop& loop, KeyValue& key_value, Duration poll_every)
-    : loop_(loop), key_value_(key_value), poll_every_(poll_every), gate_(loop, calls_at_once) {}
+LedgerSession::LedgerSession(Loop& loop, KeyValue& key_value, Duration poll_every,
+                             Duration poll_at_rest_every)
+    : loop_(loop),
+      key_value_(key_value),
+      poll_every_(poll_every),
+      poll_at_rest_every_(poll_at_rest_every) {}
 
 void LedgerSession::start(Hooks hooks) {
   hooks_ = std::move(hooks);
-  loop_.after({}, [this] {
-    last_answer_ = loop_.now();
-    poll();
-  });
+  loop_.after({}, [this] { poll(); });
 }
 
 void LedgerSession::catch_up(Reply<> reply) {
@@ -46,6 +46,7 @@ void LedgerSession::poll() {
   polling_ = true;
   ++polls_;
   poll_left_ = loop_.now();
+  if (!unanswered_since_) unanswered_since_ = poll_left_;
   for (auto& reply : std::exchange(on_next_poll_, {})) on_this_poll_.push_back(std::move(reply));
   Transaction transaction{.reads = {mirror_.next_poll()}};
   if (auto heartbeat = hooks_.heartbeat()) transaction.puts.push_back(std::move(*heartbeat));
@@ -58,10 +59,10 @@ void LedgerSession::on_poll_answer(const Result<Answer>& answer) {
   const bool current = answer && mirror_.take_poll(*answer);
   if (current) {
     if (std::exchange(lost_, std::nullopt)) spdlog::info("The ledger answers again.");
-    last_answer_ = loop_.now();
+    unanswered_since_.reset();
     hooks_.on_poll();
     for (const auto& reply : std::exchange(on_this_poll_, {})) reply({});
-  } else if (!answer && loop_.now() - last_answer_ > patience) {
+  } else if (!answer && loop_.now() - *unanswered_since_ > patience) {
     if (!lost_) spdlog::warn("The ledger does not answer: {}", answer.error().message);
     lost_ = Error{Problem::unavailable,
                   fmt::format("This control node cannot reach a majority of the ledger, so try "
@@ -77,9 +78,11 @@ void LedgerSession::on_poll_answer(const Result<Answer>& answer) {
 }
 
 // A client who waits here for another node's job learns of its end from a poll. So they come
-// sooner then, as long as they take no more than a fifth of the time.
+// sooner then, as long as they take no more than a fifth of the time. Without any job
+// there is nothing to watch, and each request catches up by itself.
 Duration LedgerSession::pause_before_poll() const {
   if (!on_this_poll_.empty()) return retry_pause;
+  if (live().pending.empty() && !unanswered_since_) return poll_at_rest_every_;
   if (!hooks_.is_awaited()) return poll_every_;
   return std::min(poll_every_, std::max(retry_pause, 4 * (loop_.now() - poll_left_)));
 }
@@ -90,16 +93,26 @@ void LedgerSession::poll_later() {
   });
 }
 
+Batcher::Send LedgerSession::sender_through(Gate& gate) {
+  return [this, &gate](Transaction transaction, Reply<Answer> reply) {
+    gate.offload([this, sent = std::move(transaction)] { return key_value_.transact(sent); },
+                 std::move(reply));
+  };
+}
+
 void LedgerSession::transact(Transaction transaction, Reply<Answer> reply) {
-  const auto shared = std::make_shared<const Transaction>(std::move(transaction));
-  gate_.offload([this, shared] { return key_value_.transact(*shared); },
-                [this, shared, reply = std::move(reply)](Result<Answer> answer) {
-                  if (answer && answer->held && !shared->puts.empty()) {
-                    mirror_.take_own_write(*shared, answer->revision);
-                    hooks_.on_commit(*shared);
-                  }
-                  reply(std::move(answer));
-                });
+  auto on_answer = [this, transaction, reply = std::move(reply)](Result<Answer> answer) {
+    if (answer && answer->held && !transaction.puts.empty()) {
+      const bool was_at_rest = live().pending.empty();
+      mirror_.take_own_write(transaction, answer->revision);
+      hooks_.on_commit(transaction);
+      if (was_at_rest) reschedule_poll();
+    }
+    reply(std::move(answer));
+  };
+  if (!transaction.may_be_batched) return sender_through(gate_)(std::move(transaction), on_answer);
+  Batcher& batcher = transaction.writes() ? writes_ : reads_;
+  batcher.transact(std::move(transaction), std::move(on_answer));
 }
 
 void LedgerSession::transact_patiently(const Transaction& transaction, const Reply<Answer>& reply) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/loop.h"
+#include "control/batcher.h"
 #include "control/gate.h"
 #include "ledger/mirror.h"
 
@@ -29,7 +30,10 @@ class LedgerSession {
     std::function<void(const Error&)> on_lost;          // The polls have been failing for a while.
   };
 
-  LedgerSession(Loop& loop, KeyValue& key_value, Duration poll_every);
+  static constexpr size_t calls_at_once = 16;  // Apart from the poll and the batches.
+  static constexpr size_t offload_threads = 1 + calls_at_once + 2 * Batcher::batches_at_once;
+
+  LedgerSession(Loop& loop, KeyValue& key_value, Duration poll_every, Duration poll_at_rest_every);
   void start(Hooks hooks);
 
   [[nodiscard]] const LiveRecords& live() const { return mirror_.records(); }
@@ -59,6 +63,7 @@ class LedgerSession {
   void update(const std::function<Result<Transaction>()>& plan, const Reply<>& reply);
 
  private:
+  [[nodiscard]] Batcher::Send sender_through(Gate& gate);
   void poll();
   void on_poll_answer(const Result<Answer>& answer);
   void poll_later();
@@ -68,7 +73,14 @@ class LedgerSession {
   Loop& loop_;
   KeyValue& key_value_;
   Duration poll_every_;
-  Gate gate_;
+  Duration poll_at_rest_every_;  // While no job is pending.
+  Gate gate_{loop_, calls_at_once};
+  Gate batch_gate_{loop_, 2 * Batcher::batches_at_once};
+
+  // Apart, because a read that joined a write would have to wait for the members' disks.
+  Batcher reads_{sender_through(batch_gate_), sender_through(gate_)};
+  Batcher writes_{sender_through(batch_gate_), sender_through(gate_)};
+
   Hooks hooks_;
   Mirror mirror_;
 
@@ -78,7 +90,7 @@ class LedgerSession {
   std::vector<Reply<>> on_next_poll_;
   Instant poll_left_;
   std::vector<Reply<>> unhurried_;
-  Instant last_answer_;
+  std::optional<Instant> unanswered_since_;
   std::optional<Error> lost_;
 };
 

@@ -59,6 +59,11 @@ struct ControlSettings {
     return std::max<Duration>(std::chrono::milliseconds(250),
                               std::min(collect_every, result_expiry / 4));
   }
+
+  // The clock advances at a poll, so polls must stay much closer together than its steps.
+  [[nodiscard]] Duration poll_at_rest_every() const {
+    return std::clamp(clock_step() / 10, poll_every, 5 * poll_every);
+  }
 };
 
 }  // namespace patchcensus

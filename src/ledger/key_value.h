@@ -58,6 +58,9 @@ struct Transaction {
   std::vector<Read> reads;
   std::vector<Read> reads_otherwise;
 
+  // It is small, and does not need a revision to itself. See control/batcher.h.
+  bool may_be_batched = false;
+
   [[nodiscard]] bool writes() const { return !puts.empty() || !removals.empty(); }
 };
 

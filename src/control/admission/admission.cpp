@@ -131,6 +131,7 @@ void Admission::commit(const Shared& submission, const Proposal& proposal) {
   const JobRecord& job = proposal.job;
   const std::string history = keys::history_entry(job.user, job.submitted_ms, job.id);
   Transaction entering = proposal.transaction;
+  entering.may_be_batched = !submission->is_import;  // Imports of one name need a strict order.
   entering.conditions.push_back({history, absent});
   entering.puts.push_back({keys::pending + job.id, encode_record(job)});
   entering.puts.push_back({history, job.id});

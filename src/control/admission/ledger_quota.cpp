@@ -52,7 +52,8 @@ void LedgerQuota::count(const std::string& user) {
   const Read history{.key = keys::history_of(user), .prefix = true, .limit = 1};
   const Read receipts{.key = keys::receipts_of(user), .prefix = true, .limit = 1};
   context_.ledger.transact_patiently(
-      {.reads = {history, receipts}}, [this, &account, settled](const Result<Answer>& answer) {
+      {.reads = {history, receipts}, .may_be_batched = true},
+      [this, &account, settled](const Result<Answer>& answer) {
         if (answer) {
           account.counted_records = answer->counts.front() + answer->counts.back();
           account.later_records -= settled;

@@ -53,7 +53,8 @@ uint64_t place_in_queue(std::span<const Contender> jobs, const Contender& job) {
     if (other.running) continue;
     Queued& queued = by_user[other.user];
     ++queued.all;
-    if (other.created < job.created) ++queued.older;
+    // Jobs that were committed in one batch start in the order of their ids.
+    if (std::tie(other.created, other.job_id) < std::tie(job.created, job.job_id)) ++queued.older;
   }
   // Each user starts one job in each round, and within a round the older go first.
   const uint64_t rounds = by_user[job.user].older;

@@ -93,10 +93,11 @@ TEST(Throttle, AUserGetsAFifthOfTheLoopsTime) {
     }
   };
   const Instant began = loop.now();
+  throttle.charge("eve", 500ms);  // A burst, which spends what she had saved up.
   for (int i = 0; i < 6; ++i) throttle.post("eve", compute_for_10ms);
   throttle.post("eve", [&](const Throttle::Turn&) { loop.stop(); });
   loop.run();
-  EXPECT_GT(loop.now() - began, 240ms);  // 300 ms, less the 50 that a user can save up.
+  EXPECT_GT(loop.now() - began, 290ms);
 }
 
 }  // namespace

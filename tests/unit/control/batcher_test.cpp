@@ -1,0 +1,82 @@
+#include "control/batcher.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace patchcensus {
+namespace {
+
+using testing::ElementsAre;
+
+// The ledger is busy with as many batches as it may have, so what a test sends has to wait.
+class BatcherTest : public testing::Test {
+ protected:
+  struct Sent {
+    Transaction transaction;
+    Batcher::OnAnswer answer;
+  };
+
+  BatcherTest() {
+    for (size_t i = 0; i < Batcher::batches_at_once; ++i) batcher.transact({}, [](const auto&) {});
+  }
+
+  static Batcher::Send into(std::deque<Sent>& sent) {
+    return [&sent](Transaction transaction, Batcher::OnAnswer answer) {
+      sent.push_back({std::move(transaction), std::move(answer)});
+    };
+  }
+
+  void send(Transaction transaction) {
+    batcher.transact(std::move(transaction), [this](auto answer) { answers.push_back(answer); });
+  }
+
+  Sent next_batch() {
+    batches.at(freed++).answer(Answer{.held = true});
+    return batches.back();
+  }
+
+  std::deque<Sent> batches;
+  std::deque<Sent> alone;
+  size_t freed = 0;
+  std::vector<Result<Answer>> answers;
+  Batcher batcher{into(batches), into(alone)};
+};
+
+TEST_F(BatcherTest, EachReaderGetsItsOwnPartOfTheAnswer) {
+  send({.reads = {{"a"}, {"b"}}});
+  send({.reads = {{"c"}}});
+  next_batch().answer(Answer{true, 7, {{{"a"}}, {}, {{"c"}}}, {1, 0, 1}});
+  EXPECT_THAT(answers.at(0)->counts, ElementsAre(1, 0));
+  EXPECT_THAT(answers.at(1)->found, ElementsAre(ElementsAre(Entry{"c"})));
+}
+
+TEST_F(BatcherTest, WhatDependsOnAnEarlierWriteWaitsForTheNextBatch) {
+  send({.puts = {{"a", "1"}}});
+  send({.conditions = {{"a", absent}}, .puts = {{"b", "2"}}});
+  send({.removals = {"a"}});
+  send({.puts = {{"c", "3"}}});
+  const Transaction first = next_batch().transaction;
+  ASSERT_EQ(first.puts.size(), 2);
+  EXPECT_EQ(first.puts[1].key, "c");
+  EXPECT_TRUE(first.removals.empty());
+  EXPECT_THAT(next_batch().transaction.removals, ElementsAre("a"));
+}
+
+TEST_F(BatcherTest, OneFailedConditionRefusesNobodyElse) {
+  send({.conditions = {{"a", 1}}, .puts = {{"a", "1"}}});
+  send({.conditions = {{"b", 2}}, .puts = {{"b", "2"}}});
+  next_batch().answer(Answer{.held = false});
+  EXPECT_TRUE(answers.empty());
+  EXPECT_EQ(alone.size(), 2);
+}
+
+TEST_F(BatcherTest, AnUnknownOutcomeIsEverybodysAndNothingIsSentAgain) {
+  send({.puts = {{"a", "1"}}});
+  send({.puts = {{"b", "2"}}});
+  next_batch().answer(fail(Problem::unavailable, "The answer was lost."));
+  EXPECT_FALSE(answers.at(0) || answers.at(1));
+  EXPECT_TRUE(alone.empty());
+}
+
+}  // namespace
+}  // namespace patchcensus
