@@ -53,6 +53,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [One ledger owns a store](one-owner.md) | Why a restore has two steps, and how a rehearsal used to delete real data. |
 | [A damaged ledger](damaged-ledger.md) | One flipped bit on one control node, and why two members give each answer. |
 | [Sharing a control node](sharing-a-node.md) | Memory, threads and sockets, counted for each user. |
+| [Group commit](group-commit.md) | What a burst of jobs, and no job at all, cost the control nodes. |
 | [Untrusted text](untrusted-text.md) | Names in spreadsheets and on terminals, and what schemathesis found. |
 | [Deleting needs proof](deleting-needs-proof.md) | Tombstones, the trash, and a store that names its cluster. |
 | [Conditional names](conditional-names.md) | Why a late request needs both a receipt and a revision. |

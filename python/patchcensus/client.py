@@ -99,14 +99,17 @@ class Client:
             )
         elif region_set:
             request["regions"] = region_set
-        answer = self._connection.ask(
+        status = self._connection.ask(
             "POST",
             "/v1/jobs",
             takes_seconds=0 if regions is None else 20,
             json=request,
             headers={"Idempotency-Key": key or uuid.uuid4().hex},
-        )
-        return Job(self._connection, answer.json()["id"], Regions.of_job(options))
+        ).json()
+        # A job runs on the node that accepted it, and the next node may have a free slot.
+        if "queue_position" in status:
+            self._connection.move_on()
+        return Job(self._connection, status["id"], Regions.of_job(options))
 
     def job(self, job_id: str) -> Job:
         """One that was submitted earlier, by anyone and from anywhere."""

@@ -12,6 +12,7 @@ from .errors import BadInput, Denied, Error, NotFound, Unavailable
 
 FIRST_PATIENCE_SECONDS = 0.6
 MOST_PATIENCE_SECONDS = 30.0
+STAY_AFTER_FAILURE_SECONDS = 60
 ERRORS: dict[int, type[Error]] = {401: Denied, 403: Denied, 404: NotFound, 410: NotFound}
 
 
@@ -22,6 +23,7 @@ class Connection:
         self.ca_file = ca_file
         self._retry_seconds = retry_seconds
         self._favourite = 0
+        self._stay_until = 0.0
         self._session = requests.Session()
         self._session.auth = self._sign  # As a mere header, the token would lose to ~/.netrc.
         self._session.hooks["response"].append(_insist_on_length)
@@ -43,6 +45,8 @@ class Connection:
             for step in range(len(self.servers)):
                 server = (self._favourite + step) % len(self.servers)
                 url = self.servers[server]
+                if step > 0:
+                    self._stay_until = time.monotonic() + STAY_AFTER_FAILURE_SECONDS
                 try:
                     response = self._send(
                         method, url + path, (patience, takes_seconds + patience), more
@@ -61,6 +65,11 @@ class Connection:
                 raise Unavailable(refusal or silence)
             time.sleep(pause)
             patience = min(2 * patience, MOST_PATIENCE_SECONDS)
+
+    def move_on(self) -> None:
+        """Turns to the next node, unless one has lately failed to answer."""
+        if time.monotonic() > self._stay_until:
+            self._favourite += 1
 
     def starting_further(self, steps: int) -> "Connection":
         """A new one, which first tries the node that comes `steps` after this one's current node."""
