@@ -4,6 +4,25 @@ import { Groups } from "../map/classes";
 import { Plane } from "../map/plane";
 import { useLoad } from "../ui/use_load";
 
+/** A region without forest has 0% forest. JSON leaves such rows out, and every table needs them. */
+function withAbsentClasses(result: Result): Result {
+  const regions = result.regions?.filter(({ classes }) => classes.length > 0) ?? [];
+  const codes = new Set(regions.flatMap(({ classes }) => classes.map((each) => each.class)));
+  const absent = [...codes]
+    .sort((a, b) => a - b)
+    .map((code) => ({
+      ...result.run.absent_class!,
+      class: code,
+      histogram: [],
+      largest_patches: [],
+    }));
+  for (const region of regions) {
+    const present = new Map(region.classes.map((each) => [each.class, each]));
+    region.classes = absent.map((none) => present.get(none.class) ?? none);
+  }
+  return result;
+}
+
 /** Follows a job to its end. Each long poll returns the moment that it ends. */
 export function useJob(id = "") {
   let wait = 0;
@@ -17,9 +36,23 @@ export function useJob(id = "") {
   const job = status.value;
   const done = job?.state === "done";
   const result = useLoad(`${id} ${done}`, async () =>
-    done ? get<Result>(`${jobPath(id)}/result`) : undefined,
+    done ? withAbsentClasses(await get(`${jobPath(id)}/result`)) : undefined,
   );
-  return { job, result: result.value, error: status.error ?? result.error };
+  // A job's record may lack long options, and has its window in cells only if it was given so.
+  const asRun = result.value?.run.job;
+  const omitted = Object.fromEntries(
+    (job?.request_omits ?? []).map((name) => [name, asRun?.[name]]),
+  );
+  const request = {
+    ...omitted,
+    ...job?.request,
+    ...(asRun && { window: asRun.window, bbox: undefined }),
+  };
+  return {
+    job: job && { ...job, request },
+    result: result.value,
+    error: status.error ?? result.error,
+  };
 }
 
 /** A job outlives its map, so a result is shown with or without the plane. */
@@ -28,5 +61,5 @@ export function usePlaneOf(job?: Job) {
   const { value: plane, error } = useLoad(exists ? job.version : "", async () =>
     exists ? Plane.open(job.raster, job.version) : undefined,
   );
-  return { plane, error, groups: new Groups(plane?.layout, job?.request) };
+  return { plane, error, groups: new Groups(plane, job?.request) };
 }
