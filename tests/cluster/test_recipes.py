@@ -59,11 +59,12 @@ def test_a_command_that_a_refusal_recommends_runs(survey, mistake):
 
 def test_the_commands_that_fetch_a_jobs_files_run(survey, parquet_readers):
     said = shell(survey, "patchcensus submit survey --keep-patches --keep-labels --wait").stderr
-    commands = re.findall(r": (patchcensus (?:patches|labels) .*)", said)
+    commands = re.findall(r": (patchcensus download .*)", said)
     assert len(commands) == 2, said
     for command in commands:
         shell(survey, command)
-    shell(survey, commands[0].replace(".parquet", ".csv"))
+    (table,) = (command for command in commands if command.endswith(".parquet"))
+    shell(survey, table.replace(".parquet", ".csv"))
     parquet_readers("file", *(survey.dir.with_name(f"FILE.{end}") for end in ("parquet", "csv")))
     result = patchcensus.Client(survey.roster["servers"], survey.roster["token"]).run("survey")
     assert len(pd.read_csv(survey.dir.with_name("FILE.csv"))) == result.landscape["np"].item()
