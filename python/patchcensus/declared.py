@@ -15,7 +15,7 @@ FilePath = Union[str, "os.PathLike[str]"]
 class DeclaredOptions(TypedDict, total=False):
     """None means the default."""
 
-    kind: Literal["census"] | None
+    kind: Literal["census", "density"] | None
     """The analysis; by default a census."""
     connectivity: Literal[4, 8] | None
     """With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8."""
@@ -76,6 +76,14 @@ class DeclaredOptions(TypedDict, total=False):
     labels: Literal["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", True, False] | None
     """A map in which each cell holds its patch's id, or else its area, its cells or a patch
     metric."""
+    forest: Iterable[int] | None
+    """The classes that count as forest, after any reclass. Required."""
+    side: int | None
+    """The side of the square moving window, as an odd number of cells. Required."""
+    measure: Literal["fad", "fac"] | None
+    """What the map and the five classes show: density or clustering. Default: fad."""
+    density: bool | None
+    """A map with the percentage at each forest cell, and 101 at other cells with data."""
 
 
 OPTION_TYPES = {
@@ -105,9 +113,14 @@ OPTION_TYPES = {
     "patch_classes": "classes",
     "geoparquet": "flag",
     "labels": "choice",
+    "forest": "classes",
+    "side": "integer",
+    "measure": "choice",
+    "density": "flag",
 }
 
 OUTPUTS = {
     "patches": "table",
     "labels": "raster",
+    "density": "raster",
 }

@@ -12,9 +12,10 @@ Option side_option(bool is_required) {
 }
 
 std::vector<Option> with_common_options(std::vector<Option> own) {
-  for (const char* name : {"reclass", "group", "window", "bbox"}) {
-    own.push_back(census_option(name));
-  }
+  Option window = census_option("window");
+  window.help = "The part of the map to answer for. Moving windows still see beyond it.";
+  own.insert(own.end(),
+             {census_option("reclass"), census_option("group"), window, census_option("bbox")});
   return own;
 }
 

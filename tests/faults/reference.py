@@ -11,7 +11,7 @@ import tempfile
 import threading
 from pathlib import Path
 
-from faults.labelled_map import fingerprint
+from faults.labelled_map import RASTERS, fingerprint
 
 # The fields of a request that cannot change a result.
 _NOT_ASKED = ("raster", "tile", "patches")
@@ -44,6 +44,8 @@ def _options(question, folder):
         flag = "--" + name.replace("_", "-")
         if name == "labels":
             yield from ("--label-with", value)
+        elif name in RASTERS:
+            continue
         elif name == "regions":
             yield from (flag, _regions_file(question, folder))
         elif value is True:
@@ -103,10 +105,11 @@ class Reference:
     def _verify(self, source, question, keeps_table):
         with tempfile.TemporaryDirectory(dir=self._folder) as scratch:
             table = Path(scratch) / "patches.csv"
-            labels = Path(scratch) / "labels.tif" if "labels" in question else None
+            raster = next(filter(question.get, RASTERS), None)
+            labels = raster and Path(scratch) / "raster.tif"
             result = json.loads(self._run("verify", self.local_copy(source), "--format", "json",
                                           *_options(question, scratch),
-                                          *(["--labels", labels] if labels else []),
+                                          *([f"--{raster}", labels] if labels else []),
                                           *(["--patches", table] if keeps_table else [])))
             del result["run"]
             return (result, sorted_table(table.read_text()) if keeps_table else None,

@@ -12,20 +12,20 @@ void DensitySums::add(const DensitySums& other) {
 void DensitySums::write(Writer& out) const {
   const auto put = [&](const Amount& amount) {
     out.number(amount.cells);
-    out.wide(amount.size);
+    out.wide_number(amount.size);
   };
   put(with_data);
   std::ranges::for_each(classes, put);
-  out.wide(fad);
-  out.wide(fac);
+  out.wide_number(fad);
+  out.wide_number(fac);
 }
 
 DensitySums DensitySums::read(Reader& in) {
   DensitySums sums;
-  sums.with_data = {in.number(), in.wide()};
-  for (Amount& amount : sums.classes) amount = {in.number(), in.wide()};
-  sums.fad = in.wide();
-  sums.fac = in.wide();
+  sums.with_data = {in.number(), in.wide_number()};
+  for (Amount& amount : sums.classes) amount = {in.number(), in.wide_number()};
+  sums.fad = in.wide_number();
+  sums.fac = in.wide_number();
   return sums;
 }
 

@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 from faults.clients.client import Client, OutOfTime
+from faults.labelled_map import RASTERS
 
 
 class Analyst(Client):
@@ -70,7 +71,7 @@ class Analyst(Client):
 
     def download(self, job, once=False):
         get = self.call if once else self.insist
-        for word in [*filter(job["request"].get, ("labels", "patches")), "result"]:
+        for word in [*filter(job["request"].get, (*RASTERS, "patches")), "result"]:
             get("GET", f"/v1/jobs/{job['id']}/{word}")
 
     def follow(self, job):

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from urllib.parse import urlsplit
 
 from faults.history import Recorder, now
-from faults.labelled_map import fingerprint
+from faults.labelled_map import RASTERS, fingerprint
 from faults.reference import sorted_table
 
 # An impatient first try leaves requests in frozen nodes, which act on them when they wake.
@@ -102,7 +102,7 @@ class Client:
     def _keep_answer(self, call, response, content):
         if response.getheader("Retry-After"):
             call["retry_after"] = response.getheader("Retry-After")
-        if response.status == 200 and call["path"].endswith("/labels"):
+        if response.status == 200 and call["path"].rsplit("/", 1)[-1] in RASTERS and "/jobs/" in call["path"]:
             call["order"] = zlib.crc32(content)
             call["body"] = self.target.recorder.keep_body(fingerprint(content))
             return

@@ -74,6 +74,7 @@ class Load:
             sweeper = Sweeper(self.maps[0], f"strip-{self._run}", self._random)
             habits += [(sweeper.sweep, self.analyst("dee"), pause_seconds),
                        (sweeper.renew, self.analyst("curator"), pause_seconds * 2)]
+        habits.append((self._ask_for_moving_windows, self.analyst(USERS[0]), pause_seconds * 4))
         self._pool = ThreadPoolExecutor(len(habits))
         self._clients = [self._pool.submit(self._repeat, *habit) for habit in habits]
 
@@ -107,6 +108,11 @@ class Load:
         popularity = [1 / (rank + 1) for rank in range(len(self.maps))]
         maps = self._changing if random.random() < 0.2 else random.choices(self.maps, popularity)
         job = analyst.submit(random.choice(maps).request(random))
+        if job:
+            analyst.follow(job)
+
+    def _ask_for_moving_windows(self, analyst):
+        job = analyst.submit(analyst.random.choice(self.maps).moving_window_request(analyst.random))
         if job:
             analyst.follow(job)
 

@@ -7,12 +7,18 @@ CLASSES = range(10, 111, 10)
 LARGEST_TABLE_CELLS = 8_000_000
 LARGEST_LABELLED_CELLS = 4_000_000
 LARGEST_MEASURED_CELLS = 4_000_000
+MOVING_WINDOWS_SIDE = 600
 
 MEASURES = (
     {"metrics": ["np", "measures"], "patches": True, "patch_metrics": ["all"], "radius": "30m",
      "contrast": {"10:20": 0.3}, "similarity": {"10:20": 0.5}},
     {"metrics": ["np", "enn_md", "gyrate_mn"], "convention": "landscapemetrics"},
     {"metrics": ["np", "circle"], "patches": True, "patch_metrics": ["shape", "centroid"]},
+)
+
+MOVING_WINDOWS = (
+    {"kind": "density", "forest": [10, 20], "side": 5, "density": True},
+    {"kind": "density", "forest": [10], "side": 7, "measure": "fac", "reclass": {"80": None}},
 )
 
 # The first is the one that faults are aimed at.
@@ -76,6 +82,12 @@ class Map:
         if cells <= LARGEST_LABELLED_CELLS and not has_regions and random.random() < 0.15:
             request["labels"] = random.choice(["id", "id", "area", "cells"])
         return request
+
+    def moving_window_request(self, random):
+        """Of a window that is fixed for the map, and small enough for `verify`."""
+        cols, rows = (min(side, MOVING_WINDOWS_SIDE) for side in self.size)
+        window = [self.size[0] - cols, (self.size[1] - rows) // 2, cols, rows]
+        return {"raster": self.name, "window": window, **random.choice(MOVING_WINDOWS)}
 
 
 def regions_question(random, cols, rows):

@@ -6,6 +6,7 @@ from collections import Counter
 
 from faults.judge.jobs import names_damage
 from faults.judge.record import describe, is_whole
+from faults.labelled_map import RASTERS
 
 MASK = (1 << 64) - 1
 
@@ -28,7 +29,7 @@ def answered(record):
     """The censuses that gave out anything, each with its map's source."""
     return [(job, record.sources[job.facts["version"]]) for job in record.censuses
             if job.facts["version"] in record.sources
-            and any(_bodies(job, word) for word in ("result", "patches", "labels"))]
+            and any(_bodies(job, word) for word in ("result", "patches", *RASTERS))]
 
 
 def equals_the_reference(record, reference):
@@ -53,7 +54,7 @@ def every_patch_is_right(record, reference):
 def every_label_is_right(record, reference):
     for job, source in answered(record):
         right = reference.answer(source, job.request)[2]
-        for body in _bodies(job, "labels"):
+        for body in (body for word in RASTERS for body in _bodies(job, word)):
             got = record.bodies[body]
             # Two files that cannot be read are no match.
             if got != right or not right.isalnum():
@@ -100,6 +101,8 @@ def each_cell_counts_once(record):
     """By arithmetic alone, so it would hold even if the reference were wrong."""
     tables = {}
     for job, source in answered(record):
+        if "kind" in job.request:  # Only a census has patches.
+            continue
         for body in _bodies(job, "result"):
             sums = _sums_of_result(json.loads(record.bodies[body]))
             # Synthetic maps have no no-data of their own, and a grid leaves nothing out.
@@ -122,7 +125,7 @@ def results_never_change(record):
         orders = {call["order"] for call in job.calls["patches"] if "order" in call}
         if max(map(len, (runs, orders, _bodies(job, "result"), _bodies(job, "patches")))) > 1:
             yield f"{job.id} gave out more than one result or table: {sorted(runs)}"
-        if len({call["order"] for call in job.calls["labels"] if "order" in call}) > 1:
+        if len({call["order"] for word in RASTERS for call in job.calls[word] if "order" in call}) > 1:
             yield f"{job.id} gave out more than one labelled map"
 
 
@@ -138,7 +141,7 @@ def _is_withheld(record, call):
 
 def nothing_partial_shows(record):
     for job in record.censuses:
-        for word in ["result", *filter(job.request.get, ("patches", "labels"))]:
+        for word in ["result", *filter(job.request.get, ("patches", *RASTERS))]:
             for call in job.calls[word]:
                 if call["status"] == 200 and job.state == "failed":
                     yield f"{job.id} failed, but {describe(call)}"

@@ -4,6 +4,7 @@ import re
 from collections import Counter
 
 from faults.judge.record import describe, is_whole
+from faults.labelled_map import RASTERS
 
 FIXED_FACTS = ("kind", "user", "raster", "version", "request", "submitted")
 ENDING_FACTS = ("state", "ended", "cause", "reason")
@@ -36,9 +37,8 @@ def never_moves_back(record):
                 if len(values) > 1:
                     yield f"{job.id} had more than one {name}: {sorted(values)}"
         # A result, or a refusal to cancel, tells of the end just as a status does.
-        proofs = [call["received"] for word, status in (("result", 200), ("patches", 200),
-                                                        ("labels", 200), ("cancel", 409))
-                  for call in job.calls[word] if call["status"] == status]
+        proofs = [call["received"] for word in ("result", "patches", *RASTERS, "cancel")
+                  for call in job.calls[word] if call["status"] == (409 if word == "cancel" else 200)]
         known_ended = min([job.end_seen, *proofs])
         yield from (f"{job.id} had ended by {known_ended:.3f}, but pending when {describe(call)}"
                     for call, seen in job.sightings

@@ -56,3 +56,23 @@ export interface CensusRequest {
   /** A map in which each cell holds its patch's id, or else its area, its cells or a patch metric. */
   labels?: "id" | "area" | "cells" | "circle" | "contig" | "econ" | "enn" | "gyrate" | "prox" | "simi" | "connect" | "perim" | "para" | "shape" | "frac" | "core" | "ncore" | "cai" | true | false;
 }
+
+export interface DensityRequest {
+  kind: "density";
+  /** The classes that count as forest, after any reclass. Required. */
+  forest: number[];
+  /** The side of the square moving window, as an odd number of cells. Required. */
+  side: number;
+  /** What the map and the five classes show: density or clustering. Default: fad. */
+  measure?: "fad" | "fac";
+  /** A map with the percentage at each forest cell, and 101 at other cells with data. */
+  density?: boolean;
+  /** Regroups the classes, once: 10=1,20..40=2,80=nodata. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
+  reclass?: Reclass;
+  /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
+  group?: { name: string; classes: (number | string)[] }[];
+  /** Treats this rectangle of cells as the whole landscape: column, row, columns, rows. */
+  window?: Rect;
+  /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
+  bbox?: [number, number, number, number];
+}

@@ -1,0 +1,46 @@
+"""Moving windows on a cluster give what they give on one machine."""
+
+import numpy as np
+import pytest
+from api_checks import census, problem
+from label_oracle import read_cells
+from osgeo import gdal
+
+DEEP = ("--set", "grain_side=100", "--set", "fan_in=3", "--set", "pools=4")
+
+JOBS = [
+    ("density", "--forest", "10,20", "--side", 27),
+    ("density", "--forest", 10, "--side", 301, "--measure", "fac", "--window", "13,101,900,333"),
+]
+
+
+@pytest.fixture(scope="module", params=[DEEP, ()], ids=["deep", "packs"])
+def cluster(new_module_cluster, request):
+    return new_module_cluster(*request.param, workers=3)
+
+
+@pytest.fixture(scope="module")
+def globe(cluster, tmp_path_factory):
+    flat, path = (tmp_path_factory.mktemp("map") / name for name in ("flat.tif", "globe.tif"))
+    cluster.run("synth", flat, "--size", "4320x500", "--preset", "continent")
+    gdal.Translate(str(path), str(flat), outputSRS="EPSG:4326", outputBounds=(-180, 70, 180, 20))
+    cluster.run("import", path, "--name", "globe")
+    return path
+
+
+@pytest.mark.parametrize("job", JOBS, ids=lambda job: "-".join(map(str, job)))
+def test_the_map_and_the_result_are_those_of_one_machine(cluster, globe, tmp_path, job):
+    kind, *words = (*job, "--reclass", "110=nodata")
+    local = census(cluster, kind, globe, tmp_path / "local.tif", *words)
+    kept = cluster.run("submit", "globe", "--kind", kind, *words, f"--keep-{kind}").stdout.strip()
+    cluster.run("download", kept, kind, tmp_path / "cluster.tif", "--wait")
+    assert census(cluster, "result", kept) == local
+    assert census(cluster, "submit", "globe", "--kind", kind, *words, "--wait") == local
+    here, there = (read_cells(tmp_path / name) for name in ("local.tif", "cluster.tif"))
+    assert np.array_equal(here, there, equal_nan=True)
+
+
+@pytest.mark.parametrize("more, advice", [({"side": 4}, "choose 3 or 5"), ({"grid": 9}, "no regions")])
+def test_refusals(cluster, globe, more, advice):
+    request = {"raster": "globe", "kind": "density", "forest": [10], "side": 3, **more}
+    assert advice in problem(cluster.request("POST", "/v1/jobs", json=request), 400)
