@@ -18,7 +18,9 @@ def waits_by_kind_of_period(record):
     """From an analyst's first submission until she has the result, by when she submitted."""
     waits = defaultdict(list)
     for job in record.censuses:
-        had = [call["received"] for call in job.calls["result"] if "body" in call]
+        # A result that only the final audit read is one that nobody waited for.
+        had = [call["received"] for call in job.calls["result"]
+               if "body" in call and call["sent"] < (record.audit_time or math.inf)]
         if had and not job.calls["cancel"] and job.facts["user"].startswith(ANALYSTS):
             for period in record.events["period"]:
                 if period["start"] <= job.first_sent < period["end"]:
