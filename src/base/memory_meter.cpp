@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <algorithm>
+#include <atomic>
 #include <cstdlib>
 #include <new>
 #include <utility>
@@ -11,6 +12,12 @@ namespace {
 
 constinit thread_local MemoryMeter* current_meter = nullptr;
 
+// Meters report in these steps, so that threads seldom write to the totals.
+constexpr int64_t step_bytes = 1 << 20;
+std::atomic<uint64_t> limit_of_all_bytes = UINT64_MAX;
+std::atomic<uint64_t> held_by_all_bytes = 0;
+std::atomic<uint64_t> holders = 0;
+
 }  // namespace
 
 MeteredMemory::MeteredMemory(MemoryMeter& meter) : outer_(std::exchange(current_meter, &meter)) {}
@@ -19,20 +26,41 @@ MeteredMemory::~MeteredMemory() {
   current_meter = outer_;
 }
 
-Result<> check_memory_limit() {
-  MemoryMeter* meter = current_meter;
-  if (meter == nullptr) return {};
-  meter->peak_bytes = std::max(meter->peak_bytes, meter->held_bytes);
-  if (std::cmp_less_equal(meter->held_bytes, meter->limit_bytes)) return {};
-  return needs_too_much_memory(meter->limit_bytes);
+void MemoryMeter::Part::set(int64_t bytes) {
+  bytes = std::max<int64_t>(0, bytes) / step_bytes * step_bytes;
+  if (bytes == bytes_) return;
+  held_by_all_bytes += bytes - bytes_;
+  holders += (bytes > 0 ? 1 : 0) - (bytes_ > 0 ? 1 : 0);
+  bytes_ = bytes;
 }
 
-tl::unexpected<Error> needs_too_much_memory(uint64_t limit_bytes) {
-  return fail(Problem::bad_input,
-              "One task of this job needs more than {} MiB of memory; use fewer regions, merge "
-              "classes with --reclass, leave out medians, choose a smaller --window, or ask an "
-              "admin to raise task_memory_bytes.",
-              limit_bytes >> 20);
+Result<> MemoryMeter::check() {
+  peak_bytes = std::max(peak_bytes, held_bytes);
+  if (std::cmp_greater(held_bytes, limit_bytes)) {
+    return fail(Problem::bad_input,
+                "One task of this job needs more than {} MiB of memory; use fewer regions, merge "
+                "classes with --reclass, leave out medians, choose a smaller --window, or ask an "
+                "admin to raise task_memory_bytes.",
+                limit_bytes >> 20);
+  }
+  if (limit_bytes == UINT64_MAX) return {};  // It only measures.
+  part.set(held_bytes);
+  const uint64_t limit_of_all = limit_of_all_bytes;
+  if (held_by_all_bytes <= limit_of_all ||
+      std::cmp_less_equal(held_bytes, limit_of_all / std::max<uint64_t>(holders, 1))) {
+    return {};
+  }
+  return fail(Problem::unavailable,
+              "The workers are short of memory for this job's tasks beside those of other jobs; it "
+              "goes on when they have room.");
+}
+
+void limit_memory_of_all_tasks(uint64_t bytes) {
+  limit_of_all_bytes = bytes;
+}
+
+Result<> check_memory_limit() {
+  return current_meter == nullptr ? Result<>() : current_meter->check();
 }
 
 }  // namespace patchcensus

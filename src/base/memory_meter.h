@@ -4,6 +4,9 @@
 // the different sizes among the patches. No formula over the request bounds that closely. So
 // operator new and delete count for whichever meter their thread has, and long work asks between
 // its steps whether it may go on. Under a sanitizer, which has its own, nothing is counted.
+//
+// A worker's tasks also have one limit together. When they pass it, those that hold more than an
+// equal part of it stop, to be tried again later or elsewhere. So the small ones go on.
 #pragma once
 
 #include <cstdint>
@@ -16,8 +19,28 @@ namespace patchcensus {
 struct MemoryMeter {
   uint64_t limit_bytes = UINT64_MAX;
   int64_t held_bytes = 0;  // Negative if the work has freed what others allocated.
-  int64_t peak_bytes = 0;  // The most that check_memory_limit has seen.
+  int64_t peak_bytes = 0;  // The most that a check has seen.
+
+  // Its part of the process's total, as of the last check.
+  class Part {
+   public:
+    Part() = default;
+    Part(const Part&) = delete;
+    Part& operator=(const Part&) = delete;
+    ~Part() { set(0); }
+
+    void set(int64_t bytes);
+
+   private:
+    int64_t bytes_ = 0;
+  } part;
+
+  // Problem::bad_input if it is past its own limit, and Problem::unavailable if it must make room.
+  [[nodiscard]] Result<> check();
 };
+
+// For all the meters of this process together. There is no limit at first.
+void limit_memory_of_all_tasks(uint64_t bytes);
 
 // While it lives, its thread counts for `meter` and no other.
 class MeteredMemory {
@@ -31,9 +54,7 @@ class MeteredMemory {
   MemoryMeter* outer_;
 };
 
-// Fails if this thread's meter is past its limit.
+// Checks this thread's meter, if it has one.
 [[nodiscard]] Result<> check_memory_limit();
-
-[[nodiscard]] tl::unexpected<Error> needs_too_much_memory(uint64_t limit_bytes);
 
 }  // namespace patchcensus

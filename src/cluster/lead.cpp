@@ -26,7 +26,9 @@ Lead::Lead(Runtime& runtime, Lane lane, uint64_t id, Order order, PlanSettings p
       plan_(std::move(plan)),
       branch_(branch),
       done_(std::move(done)),
-      meter_(std::make_shared<MemoryMeter>(MemoryMeter{runtime.workloads.task_memory_bytes()})) {}
+      meter_(std::make_shared<MemoryMeter>()) {
+  answers_meter_.limit_bytes = meter_->limit_bytes = runtime.workloads.task_memory_bytes();
+}
 
 // `then` is not called if the lead has been called off meanwhile.
 template <class Work, class Then>
@@ -185,9 +187,8 @@ void Lead::on_report(Message& message) {
 void Lead::on_answer(PartAnswer& answer) {
   Slot& slot = slots_[answer.ticket.part];
   if (!done_ || slot.is_filled()) return;
-  answer_bytes_ += answer.bytes.size();
-  if (answer_bytes_ > meter_->limit_bytes)
-    return finish(needs_too_much_memory(meter_->limit_bytes));
+  answers_meter_.held_bytes += std::ssize(answer.bytes);
+  if (const Result<> fits = answers_meter_.check(); !fits) return finish(fail(fits.error()));
   const Instant now = runtime_.loop.now();
   run_times_.push_back(slot.fill(answer.worker, now));
   PartRecord& record = records_[answer.ticket.part];

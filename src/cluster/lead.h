@@ -97,7 +97,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   std::vector<uint32_t> arrivals_;  // Answered, and not yet given to the early merge.
   std::vector<PartRecord> records_;
   Effort effort_;
-  uint64_t answer_bytes_ = 0;
+  MemoryMeter answers_meter_;
   std::shared_ptr<MemoryMeter> meter_;  // Of its own steps, which run one at a time.
   bool is_busy_meanwhile_ = false;      // With Workload::step_beside_the_parts.
   std::string own_wait_;

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/bytes.h"
+#include "base/memory_meter.h"
 #include "base/text.h"
 #include "cluster/worker.h"
 #include "net/asio_loop.h"
@@ -53,6 +54,7 @@ Result<> run_worker_node(const Config& config) {
   // With an arena for each thread, each kept its own peak, and together they passed 1 GB a core.
   const uint32_t cores = cores_of(config);
   mallopt(M_ARENA_MAX, static_cast<int>(cores));
+  limit_memory_of_all_tasks(config.settings.memory.worker_bytes(cores));
   AsioLoop loop(Worker::offload_threads_per_core * static_cast<int>(cores), 3s,
                 timing::give_way_after);
   const NatsSettings settings = engine_settings(config);

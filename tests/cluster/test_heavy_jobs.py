@@ -54,6 +54,15 @@ def test_a_task_that_outgrows_its_memory_fails_its_job_and_kills_nobody(cluster)
     assert cluster.peak_memory_bytes("worker-0") < WORKER_BYTES * 0.75
 
 
+def test_the_largest_tasks_of_four_users_at_once_kill_nobody(cluster):
+    job = {"raster": "many", "regions": bands(2_000, 16), "metrics": ["np"]}
+    users = [new_user(cluster, f"user-{number}") for number in range(4)]
+    jobs = [accepted(cluster.request("POST", "/v1/jobs", json=job, headers=user)) for user in users]
+    for job_id in jobs:
+        assert "task_memory_bytes" in cluster.wait(job_id, seconds=120)["reason"]
+    assert cluster.peak_memory_bytes("worker-0") < WORKER_BYTES
+
+
 def test_the_limit_does_not_depend_on_earlier_jobs(new_cluster):
     cluster = new_cluster("--set", f"task_memory_bytes={128 << 20}", "--set", "cache_bytes=0", workers=1)
     cluster.run("synth", "--name", "board", "--size", "4096x4096", "--preset", "checkerboard")
