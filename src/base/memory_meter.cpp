@@ -17,13 +17,15 @@ constexpr int64_t step_bytes = 1 << 20;
 std::atomic<uint64_t> limit_of_all_bytes = UINT64_MAX;
 std::atomic<uint64_t> held_by_all_bytes = 0;
 std::atomic<uint64_t> holders = 0;
+std::atomic<MemoryMeter*> spared = nullptr;
 
 }  // namespace
 
 MeteredMemory::MeteredMemory(MemoryMeter& meter) : outer_(std::exchange(current_meter, &meter)) {}
 
 MeteredMemory::~MeteredMemory() {
-  current_meter = outer_;
+  MemoryMeter* ours = std::exchange(current_meter, outer_);
+  if (spared == ours) spared = nullptr;
 }
 
 void MemoryMeter::Part::set(int64_t bytes) {
@@ -46,10 +48,12 @@ Result<> MemoryMeter::check() {
   if (limit_bytes == UINT64_MAX) return {};  // It only measures.
   part.set(held_bytes);
   const uint64_t limit_of_all = limit_of_all_bytes;
-  if (held_by_all_bytes <= limit_of_all ||
-      std::cmp_less_equal(held_bytes, limit_of_all / std::max<uint64_t>(holders, 1))) {
-    return {};
-  }
+  if (held_by_all_bytes <= limit_of_all) return {};
+  // Those that go on hold half of the limit at most, besides the one that is spared.
+  const uint64_t small_bytes = limit_of_all / 2 / std::max<uint64_t>(holders, 1);
+  if (std::cmp_less_equal(held_bytes, small_bytes) || spared == this) return {};
+  MemoryMeter* nobody = nullptr;
+  if (this == current_meter && spared.compare_exchange_strong(nobody, this)) return {};
   return fail(Problem::unavailable,
               "The workers are short of memory for this job's tasks beside those of other jobs; it "
               "goes on when they have room.");

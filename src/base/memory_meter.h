@@ -5,8 +5,8 @@
 // operator new and delete count for whichever meter their thread has, and long work asks between
 // its steps whether it may go on. Under a sanitizer, which has its own, nothing is counted.
 //
-// A worker's tasks also have one limit together. When they pass it, those that hold more than an
-// equal part of it stop, to be tried again later or elsewhere. So the small ones go on.
+// A worker's tasks also have one limit together. When they pass it, the large ones stop, to be
+// tried again later or elsewhere. One of them is spared until it ends, or none might ever end.
 #pragma once
 
 #include <cstdint>

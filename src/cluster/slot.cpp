@@ -108,6 +108,8 @@ bool Slot::needs_backup(const Review& at) const {
 
 // A lead without the store gets a backup only if its siblings show that others can reach it.
 bool Slot::asks_for_backup(const Holder& holder, const Review& at) const {
+  if (holder.latest.is_waiting && at.now - holder.since > timing::longest_wait_in_worker + at.slack)
+    return true;
   return holder.latest.is_stalled || (holder.latest.lacks_store && at.siblings && !is_leaf_);
 }
 
@@ -142,8 +144,22 @@ bool Slot::has_room_for(const std::string& worker) const {
   return holders_.contains(worker) || holders_.size() < room;
 }
 
+// A leaf that waits in two workers runs on whichever starts it first.
+bool Slot::drop_if_overtaken(const std::string& worker) {
+  const auto holder = holders_.find(worker);
+  if (holder == holders_.end() || !holder->second.latest.is_waiting) return false;
+  const bool is_overtaken = std::ranges::any_of(holders_, [&](const auto& other) {
+    return other.second.since > holder->second.since && !other.second.latest.is_waiting;
+  });
+  if (!is_overtaken) return false;
+  holders_.erase(holder);
+  holders_wanted_ = std::max<size_t>(holders_wanted_ - 1, 1);
+  return true;
+}
+
 bool Slot::on_heartbeat(const Heartbeat& heartbeat, Instant now) {
   if (filled_ || !has_room_for(heartbeat.worker)) return false;
+  if (heartbeat.is_waiting && drop_if_overtaken(heartbeat.worker)) return false;
   Holder& holder =
       holders_.try_emplace(heartbeat.worker, Holder{.since = now, .heard = now}).first->second;
   longest_gap_ = std::max(longest_gap_, now - holder.heard);

@@ -87,6 +87,7 @@ class Slot {
   [[nodiscard]] bool is_straggler(const Holder& holder, const Review& at) const;
 
   [[nodiscard]] bool has_room_for(const std::string& worker) const;
+  [[nodiscard]] bool drop_if_overtaken(const std::string& worker);
   void retry_at(Instant when);
 
   bool is_leaf_;

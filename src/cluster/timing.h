@@ -83,6 +83,10 @@ inline constexpr Duration spare_copy_of_cached_leaf_after = 1500ms;
   return 3 * usual_run + 100ms;
 }
 
+// A leaf that has waited this long for its turn in a worker is offered to another. One of 0.2 ms
+// once waited 2.7 s behind long ones, while other workers were idle [sharing-workers].
+inline constexpr Duration longest_wait_in_worker = 250ms;
+
 // Work that shows no progress for this long is presumed to hang. At 3 s, 800 workers that shared
 // one store ran their leaves again and again, and the first cold job never ended [dispatch].
 inline constexpr Duration stuck_limit = 15s;

@@ -62,7 +62,8 @@ class LeadStage final : public Stage {
             .ticket = ticket_of(in),
             .next_in_ms = static_cast<uint16_t>(in.option("every", 25)),
             .is_stalled = in.has("stalled"),
-            .lacks_store = in.has("no-store")};
+            .lacks_store = in.has("no-store"),
+            .is_waiting = in.has("waiting")};
   }
 
   void take(const Arguments& in) {

@@ -13,18 +13,23 @@ class SharedLimit : public testing::Test {
   void TearDown() override { limit_memory_of_all_tasks(UINT64_MAX); }
 };
 
-TEST_F(SharedLimit, TheLargeTaskMakesRoomAndTheSmallOnesGoOn) {
-  MemoryMeter large{.limit_bytes = 400 * mib, .held_bytes = 390 * mib};
-  MemoryMeter small{.limit_bytes = 400 * mib, .held_bytes = 100 * mib};
-  EXPECT_TRUE(large.check());
-  EXPECT_TRUE(small.check());
+TEST_F(SharedLimit, SmallTasksAndOneLargeOneGoOnAndTheOthersMakeRoom) {
+  MemoryMeter first{.limit_bytes = 400 * mib, .held_bytes = 200 * mib};
+  MemoryMeter second{.limit_bytes = 400 * mib, .held_bytes = 280 * mib};
+  MemoryMeter small{.limit_bytes = 400 * mib, .held_bytes = 50 * mib};
+  const auto passes = [](MemoryMeter& meter) {
+    const MeteredMemory metered(meter);
+    return check_memory_limit().has_value();
+  };
+  EXPECT_TRUE(passes(first) && passes(second) && passes(small));
   {
-    MemoryMeter another{.limit_bytes = 400 * mib, .held_bytes = 100 * mib};
-    EXPECT_TRUE(another.check());
-    EXPECT_TRUE(small.check());
-    EXPECT_EQ(large.check().error().problem, Problem::unavailable);
+    const MeteredMemory running(first);
+    EXPECT_TRUE(check_memory_limit());
+    EXPECT_FALSE(passes(second));
+    EXPECT_TRUE(passes(small));
+    EXPECT_TRUE(check_memory_limit());
   }
-  EXPECT_TRUE(large.check());
+  EXPECT_TRUE(passes(second));
 }
 
 TEST_F(SharedLimit, ATaskPastItsOwnLimitIsNotTriedAgain) {
