@@ -100,7 +100,7 @@ def take(order, request, give_up=None, token=None):
     for part in (result, *result.get("regions", ())):
         part.pop("warnings", None)  # They differ between versions.
     answer = hashlib.sha256(json.dumps(result, sort_keys=True).encode()).hexdigest()
-    return {**record, "run": run, "answer": answer}
+    return {**record, "run": run, "answer": answer, "digest": result.get("digest")}
 
 
 def answer_from_cells(record):
@@ -165,11 +165,11 @@ class Day:
     def records(self):
         return [json.loads(line) for line in self.args.log.read_text().splitlines()]
 
-    def one_by_one(self, orders, until=float("inf")):
-        """The next request is prepared in the gap."""
-        next_at = 0
+    def one_by_one(self, orders, until=float("inf"), requests=()):
+        """Unless it is among `requests`, the next one is prepared in the gap."""
+        next_at, requests = 0, iter(requests)
         for order in orders:
-            request = request_of(order)
+            request = next(requests, None) or request_of(order)
             if max(next_at, time.time()) > until:
                 break
             time.sleep(max(0, next_at - time.time()))
@@ -196,7 +196,10 @@ class Day:
 
     def day(self):
         count = self.args.rounds * len(self.args.kinds)
-        self.one_by_one(itertools.islice(self.rounds(self.maps), count))
+        orders = list(itertools.islice(self.rounds(self.maps), count))
+        with ProcessPoolExecutor() as pool:  # Drawing the districts takes ten seconds.
+            requests = list(pool.map(request_of, orders))
+        self.one_by_one(orders, requests=requests)
 
     def cold(self):
         self.one_by_one(self.rounds(self.maps), time.time() + self.args.minute)
@@ -237,7 +240,7 @@ class Day:
         """Every count and metric must be the same to the bit. Equal jobs are run only once."""
         records = [record for record in self.records() if "answer" in record]
         jobs = {(record["map"], record["seed"]): record for record in records}
-        with ProcessPoolExecutor(6) as pool:
+        with ProcessPoolExecutor(12) as pool:
             expected = dict(zip(jobs, pool.map(answer_from_cells, jobs.values())))
         if wrong := [job for job in records if job["answer"] != expected[job["map"], job["seed"]]]:
             names = ", ".join(f"{job['id']} ({job['kind']})" for job in wrong)
