@@ -45,6 +45,23 @@ to 4.9. We kept its design, with one seat for four cores, since every pool costs
 
 With many jobs on one worker, a crash could no longer be blamed on "the only job computing". The crashed thread now names its job, as on a control node.
 
+A leaf can still wait in a worker, behind its own user's long ones. One of 0.2 ms waited 2.7 s so, while other workers were idle. After 250 ms its lead now
+offers it to another worker, and the first drops it.
+
+## Memory
+
+Four users' leaves on one core may each hold 384 MiB, and a core has 1 GB. The prototype answered that by recommending 2 GB.
+
+| Option | Why, or why not |
+|---|---|
+| Reserve the most that a leaf may need | Then only two leaves fit on a core, although nearly all need a tenth of that. |
+| Make a growing leaf wait | It keeps what it holds meanwhile, and a wait inside `operator new` can deadlock. |
+| Throw from `operator new` | It is the only exact bound, but the exception would pass through GDAL and curl. |
+| **Stop large leaves between two steps, once all together pass the budget** | Built. It uses the checks that each task's own limit already has. A step can overshoot, so the budget is half of the recommended memory. |
+
+Our first version stopped every task that held more than an equal part. Four users' largest tasks then stopped each other in turn, and after two minutes
+none had ended. Now the first large task to be asked is spared until it ends.
+
 ## What we got wrong
 
 - [Our first attempt](hostile-user.md#a-first-attempt-at-a-fix-taken-out-again) kept shared queues and moved long users' tasks to slower ones. One
