@@ -22,6 +22,12 @@ class MapIndex {
   // False unless `rect` is a whole pack, and its fold is ready and intact.
   [[nodiscard]] virtual bool load_fold_of(const Rect& rect, const FoldQuery& query,
                                           LoadedFold& fold) const = 0;
+
+  // A first column and an end column, outside which `rect` is known to be no-data.
+  // Requires: it is not known to be no-data throughout.
+  [[nodiscard]] virtual std::pair<int64_t, int64_t> columns_with_data(const Rect& rect) const {
+    return {rect.col, rect.end_col()};
+  }
 };
 
 }  // namespace patchcensus

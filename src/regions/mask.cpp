@@ -148,6 +148,17 @@ uint64_t Mask::cells_in(const Rect& part) const {
   return cells;
 }
 
+std::pair<int64_t, int64_t> Mask::columns_in(const Rect& part) const {
+  int64_t col = part.end_col();
+  int64_t end_col = part.col;
+  for (const RowSpan& span : spans_of_rows(part.row, part.end_row())) {
+    if (span.end_col <= part.col || span.col >= part.end_col()) continue;
+    col = std::min<int64_t>(col, span.col);
+    end_col = std::max<int64_t>(end_col, span.end_col);
+  }
+  return {std::max(col, part.col), std::min(end_col, part.end_col())};
+}
+
 Coverage Mask::coverage_of(const Rect& part) const {
   int64_t full_rows = 0;
   for (const RowSpan& span : spans_of_rows(part.row, part.end_row())) {

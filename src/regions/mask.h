@@ -27,6 +27,8 @@ class Mask {
   // These require that `part` lies within the mask's rectangle.
   [[nodiscard]] Coverage coverage_of(const Rect& part) const;
   [[nodiscard]] uint64_t cells_in(const Rect& part) const;
+  // The first column of those cells, and the one after their last. Requires: there are some.
+  [[nodiscard]] std::pair<int64_t, int64_t> columns_in(const Rect& part) const;
 
  private:
   Rect rect_;

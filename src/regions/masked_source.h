@@ -24,6 +24,9 @@ class MaskedSource final : public CellSource, public MapIndex {
                                   LoadedFold& fold) const override {
     return coverage_of(rect) == Coverage::all && map_.index()->load_fold_of(rect, query, fold);
   }
+  [[nodiscard]] std::pair<int64_t, int64_t> columns_with_data(const Rect& rect) const override {
+    return mask_.columns_in(rect);
+  }
 
  private:
   [[nodiscard]] Coverage coverage_of(const Rect& rect) const;

@@ -140,6 +140,12 @@ TEST_F(ImportedRegions, RegionsAreRightAcrossPacks) {
   }
 }
 
+// Large enough that packs are cut into strips, and the strips trimmed.
+TEST_F(ImportedRegions, RegionsAreRightInLargeParts) {
+  std::mt19937_64 dice(1);
+  expect_right(DrawnMap::blocky({2100, 900}, 16, 500, awkward_codes, dice), dice, 4);
+}
+
 TEST_F(ImportedRegions, ARegionMayCutAPackThatOneClassFills) {
   std::mt19937_64 dice(1);
   std::vector<Code> codes((pack_side + 70) * 140, 2);
