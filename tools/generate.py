@@ -198,8 +198,10 @@ def r_manual(analyses, _):
 
 
 def qgis(analyses, _):
-    options = ",\n".join(json.dumps(option) for option in analyses[0]["options"])
-    return f'{{"notice": "{NOTICE}", "options": [\n{options}\n]}}\n'
+    lists = ",\n".join(
+        f'"{each["name"]}": [\n' + ",\n".join(map(json.dumps, each["options"])) + "\n]" for each in analyses
+    )
+    return f'{{"notice": "{NOTICE}",\n{lists}}}\n'
 
 
 def version_after(label):

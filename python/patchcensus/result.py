@@ -116,6 +116,8 @@ class Result:
     @cached_property
     def landscape(self) -> pd.DataFrame:
         """One row, or one for each region."""
+        if self._kind:
+            return pd.DataFrame([_row(self.document.get("landscape", {"metrics": {}}))])
         names = [each.get("region") for each in self._landscapes]
         return pd.DataFrame(
             [_row(each["landscape"]) | {"left_out": each["left_out"]} for each in self._landscapes],

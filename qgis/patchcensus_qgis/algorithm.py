@@ -1,4 +1,4 @@
-"""What the three algorithms share: a raster, the options of a census, and tables of metrics."""
+"""What the algorithms share: a raster, the options of a census, and tables of metrics."""
 
 from osgeo import gdal
 from qgis.core import (

@@ -1,4 +1,4 @@
-"""The declared options of a census, as Processing parameters and then as the program's flags."""
+"""The declared options of a job, as Processing parameters and then as the program's flags."""
 
 import json
 from pathlib import Path
@@ -12,9 +12,10 @@ from qgis.core import (
     QgsProcessingParameterString,
 )
 
-DECLARED = json.loads(Path(__file__).with_name("declared.json").read_text())["options"]
-OPTIONS = {option["name"]: option for option in DECLARED}
-COMMON = {"connectivity", "reclass", "group", "legend", "metrics", "labels"}  # The rest are "advanced".
+DECLARED = json.loads(Path(__file__).with_name("declared.json").read_text())  # By kind of job.
+OPTIONS = {option["name"]: option for option in DECLARED["census"]}
+# The rest are "advanced".
+COMMON = {"connectivity", "reclass", "group", "legend", "metrics", "labels", "forest", "side", "measure"}
 
 
 def parameter_for(option, title=None, default=None):

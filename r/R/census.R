@@ -1,4 +1,4 @@
-# The three things that a job can give: metrics, a table of patches and a map of patches.
+# What a job can give: metrics, a table of patches, and maps.
 
 census <- function(x, ...) {
   options <- list(...)
@@ -21,15 +21,25 @@ patch_table <- function(x, ...) {
 
 patch_map <- function(x, with = "id", filename = tempfile(fileext = ".tif"), overwrite = FALSE,
                       ...) {
+  map_from(x, list(..., labels = with), "labels", with, filename, overwrite)
+}
+
+density_map <- function(x, forest, side, filename = tempfile(fileext = ".tif"), overwrite = FALSE,
+                        ...) {
+  options <- list(..., kind = "density", forest = forest, side = side, density = TRUE)
+  map_from(x, options, "density", "density", filename, overwrite)
+}
+
+map_from <- function(x, options, output, layer_name, filename, overwrite) {
   need_package("terra")
   if (file.exists(filename) && !overwrite) {
     refuse(filename, " exists; choose another name, or pass overwrite = TRUE.")
   }
   layers <- layers_of(x)
-  if (length(layers) != 1) refuse("patch_map takes one layer; choose one, as in x[[1]].")
-  run_job(layers[[1]], list(..., labels = with), files = c(labels = path.expand(filename)))
+  if (length(layers) != 1) refuse("A map is made from one layer; choose one, as in x[[1]].")
+  run_job(layers[[1]], options, files = structure(path.expand(filename), names = output))
   painted <- terra::rast(filename)
-  names(painted) <- with
+  names(painted) <- layer_name
   painted
 }
 

@@ -37,7 +37,9 @@ run_on_cluster <- function(map, options, polygons, files) {
     }
   )
   if (job$state == "failed") refuse(job$reason)
-  for (name in names(files)) download(cluster, paste0(path, "/", name), files[[name]])
+  for (name in names(files)) {
+    download(cluster, paste0(path, if (name == "patches") "/" else "/outputs/", name), files[[name]])
+  }
   ask(cluster, paste0(path, "/result"))
 }
 

@@ -97,6 +97,14 @@ def test_a_patch_map_holds_each_patchs_metric():
         assert painted.dataProvider().bandStatistics(1).maximumValue == pytest.approx(expected)
 
 
+def test_a_density_map_opens_in_its_five_classes():
+    path = run("density", FOREST="23,24,25", SIDE=9, OUTPUT=TEMPORARY)["OUTPUT"]
+    program("--kind=density", "--forest=23,24,25", "--side=9", "--density=density.tif")
+    assert gdal.Open(path).ReadRaster() == gdal.Open("density.tif").ReadRaster()
+    layer = core.QgsRasterLayer(path)
+    assert "rare (0 to 9%)" in [label for label, _ in layer.renderer().legendSymbologyItems()]
+
+
 def test_what_was_changed_in_the_layers_properties_counts():
     layer = core.QgsRasterLayer("clc.tif")
     layer.setCrs(core.QgsCoordinateReferenceSystem("PROJ:+proj=laea +lat_0=52 +ellps=GRS80 +units=ft"))

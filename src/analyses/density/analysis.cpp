@@ -126,18 +126,18 @@ Result<ResultDocument> verify(const Inputs& inputs, const PassListener& /*on_pas
 }  // namespace
 
 Analysis density_analysis() {
-  return {.name = "density",
-          .summary = "Measures forest area density and clustering in a moving window",
-          .options = with_common_options({forest, side, measure, density}),
-          .check = check,
-          .outputs =
-              [](const Inputs& inputs) {
-                return OutputForms{
-                    {density.name, inputs.raster_layout(ValueType::uint8, no_density)}};
-              },
-          .open_pass = [](const Inputs& inputs,
-                          std::string_view) { return std::make_shared<DensityPass>(inputs); },
-          .verify = verify};
+  return {
+      .name = "density",
+      .summary = "Measures forest area density and clustering in a moving window",
+      .options = with_common_options({forest, side, measure, density}),
+      .check = check,
+      .outputs =
+          [](const Inputs& inputs) {
+            return OutputForms{{density.name, inputs.raster_layout(ValueType::uint8, no_density)}};
+          },
+      .open_pass = [](const Inputs& inputs,
+                      std::string_view) { return std::make_shared<DensityPass>(inputs); },
+      .verify = verify};
 }
 
 }  // namespace patchcensus

@@ -1,5 +1,5 @@
-// Each column keeps its counts over the window's rows, and gains one row and loses one as the window
-// moves down. Along a row, a window's count is then the difference of two running totals.
+// Each column keeps its counts over the window's rows, and gains one row and loses one as the
+// window moves down. Along a row, a window's count is then the difference of two running totals.
 #include "analyses/density/density.h"
 #include "analyses/moving_window.h"
 

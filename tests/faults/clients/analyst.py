@@ -72,7 +72,8 @@ class Analyst(Client):
     def download(self, job, once=False):
         get = self.call if once else self.insist
         for word in [*filter(job["request"].get, (*RASTERS, "patches")), "result"]:
-            get("GET", f"/v1/jobs/{job['id']}/{word}")
+            folder = "" if word in ("labels", "patches", "result") else "outputs/"
+            get("GET", f"/v1/jobs/{job['id']}/{folder}{word}")
 
     def follow(self, job):
         if self.random.random() < 0.2:

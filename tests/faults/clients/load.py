@@ -74,7 +74,7 @@ class Load:
             sweeper = Sweeper(self.maps[0], f"strip-{self._run}", self._random)
             habits += [(sweeper.sweep, self.analyst("dee"), pause_seconds),
                        (sweeper.renew, self.analyst("curator"), pause_seconds * 2)]
-        habits.append((self._ask_for_moving_windows, self.analyst(USERS[0]), pause_seconds * 4))
+        habits.append((self._ask_for_moving_windows, self.analyst(USERS[0]), pause_seconds))
         self._pool = ThreadPoolExecutor(len(habits))
         self._clients = [self._pool.submit(self._repeat, *habit) for habit in habits]
 

@@ -5,7 +5,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from datetime import datetime
 
-JOB_PATH = re.compile(r"/v1/jobs/(\w+)(?:/(\w+))?")
+JOB_PATH = re.compile(r"/v1/jobs/(\w+)(?:/(?:outputs/)?(\w+))?")
 SUBMIT_PATHS = ("/v1/jobs", "/v1/maps")
 
 

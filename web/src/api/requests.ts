@@ -71,7 +71,7 @@ export interface DensityRequest {
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
-  /** Treats this rectangle of cells as the whole landscape: column, row, columns, rows. */
+  /** The part of the map to answer for. Moving windows still see beyond it. */
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
   bbox?: [number, number, number, number];

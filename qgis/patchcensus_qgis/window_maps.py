@@ -1,0 +1,27 @@
+from qgis.core import QgsProcessingParameterRasterDestination
+
+from .algorithm import Algorithm
+from .options import DECLARED, parameter_for
+
+
+class WindowMap(Algorithm):
+    """Its NAME is that of a kind of job, and of that job's raster."""
+
+    def initAlgorithm(self, _config=None):
+        self.add_raster()
+        self.options = [option for option in DECLARED[self.NAME] if "output" not in option]
+        for option in self.options:
+            self.addParameter(parameter_for(option))
+        self.addParameter(QgsProcessingParameterRasterDestination("OUTPUT", self.TITLE))
+
+    def processAlgorithm(self, parameters, context, feedback):
+        path = self.parameterAsOutputLayer(parameters, "OUTPUT", context)
+        self.take_census([f"--kind={self.NAME}", f"--{self.NAME}={path}"], parameters, context, feedback)
+        return {"OUTPUT": path}
+
+
+class Density(WindowMap):
+    """Makes a raster in which each forest cell holds the percentage of forest in a square around it.
+    Other cells with data hold 101."""
+
+    NAME, TITLE = "density", "Forest area density"
