@@ -3,11 +3,18 @@
 #include "packed/manifest.h"
 
 namespace patchcensus {
+namespace {
+
+// Twice that of typical land, which keeps a shard of cities from holding up a job for long.
+constexpr double cost_of_a_pack = 2;
+
+}  // namespace
 
 WorkArea even_work_area(const Rect& map, Shape grain, const std::string& map_folder,
                         std::function<bool(const Rect&)> is_gap) {
   const auto cost_of = [is_gap = std::move(is_gap)](const Rect& rect) {
-    return is_gap(rect) ? 1e-3 : static_cast<double>(rect.cell_count()) / (pack_side * pack_side);
+    const double packs = static_cast<double>(rect.cell_count()) / (pack_side * pack_side);
+    return is_gap(rect) ? 1e-3 : cost_of_a_pack * packs;
   };
   return {.map = map,
           .bounds = map,

@@ -163,8 +163,7 @@ void Driver::on_presence(Lane lane, const Presence& worker) {
     runtime_.loop.after(timing::assign_new_workers_after, [this] { assign_pools(); });
   }
   if (lane != best_lane() || worker.share.pools == 0 || !maps_.is_known) return;
-  const uint64_t partners_checksum = checksum_of(pools_.partners_of(worker.address, worker.share));
-  if (worker.news_checksum != maps_checksum_ + partners_checksum) {
+  if (worker.news_checksum != maps_checksum_ + pools_.checksum_of_partners(worker)) {
     send_assignment(lane, worker.address, worker.share, worker.share);
   }
 }

@@ -138,12 +138,17 @@ class Pools::Seating {
 
 void Pools::hear(const Presence& worker) {
   const bool is_sound = worker.share.is_sound_for(seats_for(worker.cores));
-  members_[worker.name] = {worker.address, worker.number, worker.cores,
-                           is_sound ? worker.share : PoolShare(), worker.warmth};
+  Member heard{worker.address, worker.number, worker.cores, is_sound ? worker.share : PoolShare(),
+               worker.warmth};
+  Member& member = members_[worker.name];
+  if (member.address != heard.address || member.share != heard.share)
+    checksums_of_partners_.clear();
+  member = std::move(heard);
 }
 
 void Pools::keep_only(const std::function<bool(const std::string&)>& is_alive) {
-  std::erase_if(members_, [&](const auto& member) { return !is_alive(member.first); });
+  const auto is_dead = [&](const auto& member) { return !is_alive(member.first); };
+  if (std::erase_if(members_, is_dead) > 0) checksums_of_partners_.clear();
 }
 
 size_t Pools::seat_count() const {
@@ -164,11 +169,18 @@ std::vector<Partner> Pools::partners_of(const std::string& address, const PoolSh
   for (const auto& [name, member] : members_) {
     for (const uint32_t pool : pools) {
       const bool is_in = std::ranges::count(member.share.seats, pool) > 0;
-      if (is_in && member.share.pools == share.pools && member.address != address)
+      if (is_in && member.share.pools == share.pools && member.address != address) {
         partners.push_back({pool, name, member.address});
+      }
     }
   }
   return partners;
+}
+
+uint64_t Pools::checksum_of_partners(const Presence& worker) {
+  const auto [known, is_new] = checksums_of_partners_.try_emplace(worker.name);
+  if (is_new) known->second = checksum_of(partners_of(worker.address, worker.share));
+  return known->second;
 }
 
 // Each pack has one first copy, so the workers' counts add up. While they disagree on who is in a
@@ -222,7 +234,9 @@ std::vector<Pools::Move> Pools::rebalance(bool has_heard_everyone) {
       !seating.return_to_own_pools_if_smaller()) {
     seating.close_gaps_of_two();
   }
-  return seating.moves();
+  std::vector<Move> moves = seating.moves();
+  if (!moves.empty()) checksums_of_partners_.clear();
+  return moves;
 }
 
 std::vector<uint32_t> Pools::empty_pools() const {

@@ -55,6 +55,9 @@ class Pools {
   [[nodiscard]] std::vector<Partner> partners_of(const std::string& address,
                                                  const PoolShare& share) const;
 
+  // Of that list, for a worker that was just heard. It is kept until any member or share changes.
+  [[nodiscard]] uint64_t checksum_of_partners(const Presence& worker);
+
   [[nodiscard]] Warmth warmth_of(const std::string& map_folder) const;
 
  private:
@@ -73,7 +76,8 @@ class Pools {
 
   uint32_t fixed_count_;
   uint32_t count_;
-  std::map<std::string, Member> members_;  // By name.
+  std::map<std::string, Member> members_;                  // By name.
+  std::map<std::string, uint64_t> checksums_of_partners_;  // By name.
 };
 
 }  // namespace patchcensus

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/text.h"
 #include "cluster/worker.h"
+#include "control/store_layout.h"
 #include "net/asio_loop.h"
 #include "node/last_words.h"
 #include "node/logging.h"
@@ -34,7 +35,7 @@ WorkerCache cache_of(const Config& config) {
   if (config.settings.cache_bytes == 0) return {};
   const bool is_shared = !config.settings.shared_cache.empty();
   const std::string folder = is_shared ? config.settings.shared_cache : config.dir + "/cache";
-  return {std::make_shared<DiskCache>(folder, config.settings.cache_bytes), is_shared};
+  return {std::make_shared<DiskCache>(folder, config.settings.cache_bytes, maps_area), is_shared};
 }
 
 }  // namespace

@@ -28,12 +28,6 @@ constexpr uint64_t most_reserve_bytes = uint64_t{2} << 30;
 constexpr size_t unwanted = SIZE_MAX;
 constexpr const char* draft_extension = ".tmp";
 
-std::string key_of(const fs::path& file) {
-  std::string key = file.filename();
-  std::ranges::replace(key, '+', '/');
-  return key;
-}
-
 }  // namespace
 
 fs::path DiskCache::path_of(const std::string& key) const {
@@ -77,12 +71,22 @@ void DiskCache::remove(const std::string& key) const {
 }
 
 void DiskCache::remove_if(const std::function<bool(const std::string&)>& condition) {
-  std::error_code error;
-  for (fs::directory_iterator file(folder_, error); file != end(file); file.increment(error)) {
-    if (const std::string key = key_of(file->path()); condition(key)) remove(key);
+  for (const std::string& key : keys_on_disk()) {
+    if (condition(key)) remove(key);
   }
   const std::lock_guard lock(mutex_);
   counted_at_.reset();
+}
+
+std::vector<std::string> DiskCache::keys_on_disk() const {
+  std::vector<std::string> keys;
+  std::error_code error;
+  for (fs::directory_iterator file(folder_, error); file != end(file); file.increment(error)) {
+    std::string key = file->path().filename();
+    std::ranges::replace(key, '+', '/');
+    if (key.starts_with(key_prefix_)) keys.push_back(std::move(key));
+  }
+  return keys;
 }
 
 size_t DiskCache::place_of(const std::string& key) const {
@@ -97,9 +101,10 @@ void DiskCache::count_files() {
   used_bytes_ = 0;
   const auto lately = fs::file_time_type::clock::now() - count_every;
   std::error_code error;
-  for (fs::directory_iterator each(folder_, error); each != end(each); each.increment(error)) {
-    const std::string key = key_of(each->path());
-    const File file{each->file_size(error), each->last_write_time(error), place_of(key)};
+  for (const std::string& key : keys_on_disk()) {
+    const fs::path path = path_of(key);
+    const auto used_at = fs::last_write_time(path, error);
+    const File file{fs::file_size(path, error), used_at, place_of(key)};
     if (error || (key.ends_with(draft_extension) && file.used_at > lately)) continue;
     files_[key] = file;
     used_bytes_ += file.size_bytes;

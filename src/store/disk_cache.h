@@ -23,9 +23,12 @@ namespace patchcensus {
 // The folder is its only record of what it holds, so many threads and many processes can share it.
 class DiskCache {
  public:
-  // It stays within the budget, and also leaves some of the disk free.
-  DiskCache(std::filesystem::path folder, uint64_t budget_bytes)
-      : folder_(std::move(folder)), budget_bytes_(budget_bytes) {}
+  // It stays within the budget, and also leaves some of the disk free. All its keys begin with
+  // `key_prefix`, and it neither counts nor removes any other file in the folder.
+  DiskCache(std::filesystem::path folder, uint64_t budget_bytes, std::string key_prefix = "")
+      : folder_(std::move(folder)),
+        budget_bytes_(budget_bytes),
+        key_prefix_(std::move(key_prefix)) {}
 
   [[nodiscard]] std::filesystem::path path_of(const std::string& key) const;
 
@@ -49,12 +52,14 @@ class DiskCache {
   };
 
   [[nodiscard]] size_t place_of(const std::string& key) const;
+  [[nodiscard]] std::vector<std::string> keys_on_disk() const;
   void count_files();
   [[nodiscard]] bool make_room_for(const std::string& key, uint64_t size_bytes);
   [[nodiscard]] bool drop_files_after(size_t place, uint64_t needed_bytes);
 
   std::filesystem::path folder_;
   uint64_t budget_bytes_;
+  std::string key_prefix_;
 
   std::mutex mutex_;
   std::unordered_map<uint64_t, size_t> places_;  // By the checksum of the key.

@@ -56,9 +56,11 @@ def test_a_map_is_shown_warm_and_leaves_the_caches_when_it_is_deleted(cluster):
     import_map(cluster, "other")
     eventually(lambda: warmth(cluster) == (1, 3))
     wait_until_warm(cluster, *cluster.names("worker"), packs=2 * PACKS)
+    (cluster.dir / "nodes" / "worker-0" / "cache" / "not-ours.txt").touch()
     cluster.request("DELETE", "/v1/maps/other").raise_for_status()
     wait_until_warm(cluster, *cluster.names("worker"))
-    assert len(list((cluster.dir / "nodes" / "worker-0" / "cache").iterdir())) == 2 * PACKS
+    eventually(lambda: len(list((cluster.dir / "nodes" / "worker-0" / "cache").iterdir())) == 2 * PACKS + 1)
+    assert (cluster.dir / "nodes" / "worker-0" / "cache" / "not-ours.txt").exists()
     assert census(cluster, {})["run"]["cache_misses"] == 0
 
 

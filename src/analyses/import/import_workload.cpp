@@ -9,9 +9,9 @@
 namespace patchcensus {
 namespace {
 
-// Writing a pack takes several times as long as counting one. Only a map that is too small for even
-// shards is cut by that, since a larger one must be cut as its census will be.
-constexpr double cost_of_a_pack = 4;
+// Writing a pack takes longer than counting one. Only a map that is too small for even shards is
+// cut finer for that, since a larger one must be cut as its census will be.
+constexpr double writing_over_counting = 2;
 
 // The whole earth at 10 m has 550,000. The list of this many takes about 50 MB of memory.
 constexpr size_t max_packs_on_a_cluster = 600'000;
@@ -66,7 +66,7 @@ class Import final : public Workload {
                                    std::bind_front(is_gap, source_));
     if (PackGrid(source_->info().shape).count() < least_packs_for_even_shards) {
       area.cost_of = [even = area.cost_of](const Rect& rect) {
-        return cost_of_a_pack * even(rect);
+        return writing_over_counting * even(rect);
       };
     }
     return area;

@@ -182,6 +182,16 @@ TEST(DiskCache, AFileTakesThePlaceOnlyOfThoseThatAreWantedLess) {
   EXPECT_TRUE(cache.size_of("map/first") && cache.size_of("map/second"));
 }
 
+TEST(DiskCache, LeavesOtherFilesInItsFolderAlone) {
+  const ScratchFolder folder;
+  std::ofstream(folder.path() / "thesis.odt") << std::string(900, 'x');
+  DiskCache cache(folder.path(), 1000, "maps/");
+  EXPECT_TRUE(cache.put("maps/a", std::string(900, 'x')));
+  cache.remove_if([](const std::string& /*key*/) { return true; });
+  EXPECT_FALSE(cache.size_of("maps/a"));
+  EXPECT_TRUE(fs::exists(folder.path() / "thesis.odt"));
+}
+
 // An uploaded one is a stranger's. Its cell size goes into the ledger, whose JSON has no NaN, and a
 // reader makes room for a pack before it has seen the object.
 TEST(Manifest, RefusesSizesThatNoImportWrites) {
