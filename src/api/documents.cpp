@@ -77,6 +77,7 @@ Json document_of(const Stored<MapRecord>& stored, const Runner& runner) {
           {"owner", map.owner},
           {"size", {map.shape.cols, map.shape.rows}},
           {"cell_size_m", map.cell.known ? Json{map.cell.width_m, map.cell.height_m} : Json()},
+          {"legend", map.legend.empty() ? Json() : Json::parse(map.legend, nullptr, false)},
           {"bytes", map.size_bytes},
           {"warm", warmth.share},
           {"copies", warmth.copies},

@@ -68,6 +68,8 @@ class Import final : public Workload {
       area.cost_of = [even = area.cost_of](const Rect& rect) {
         return writing_over_counting * even(rect);
       };
+    } else {
+      area.weight = 40;  // The shards are a census's, but the leaves must be smaller.
     }
     return area;
   }
