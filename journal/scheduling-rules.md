@@ -57,6 +57,7 @@ With all six gone, seeds 1 to 6,000 keep every promise.
 | A crash is reported | worker: ACrashIsReported | Messages +5% |
 | It is reported for the worker's leads too | the same | Steps +145%, and one seed never ended |
 | A hung worker returns a task | worker: AWorkerWhoseStepHangs | Large: one seed never ended |
+| A worker whose leaves hang asks for backups of new ones, and returns those backups; a hung leaf goes to other pools after 1.5 s | worker: WhileItsLeavesHang; slot: TheBackupOfAHungLeaf | One seed in 8,000 did not end within a minute. With them it takes 21 s. |
 | New workers are assigned within 10 ms | driver: NewWorkers | Typical wait +32% |
 | A failed merge at the root starts again | driver: ARootWhoseMergeFails | 63 seeds failed a sound job |
 

@@ -152,8 +152,9 @@ void Pools::hear(const Presence& worker) {
   Member heard{worker.address, worker.number, worker.cores, is_sound ? worker.share : PoolShare(),
                worker.warmth};
   Member& member = members_[worker.name];
-  if (member.address != heard.address || member.share != heard.share)
+  if (member.address != heard.address || member.share != heard.share) {
     checksums_of_partners_.clear();
+  }
   member = std::move(heard);
 }
 

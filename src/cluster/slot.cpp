@@ -45,12 +45,13 @@ bool Slot::is_late_in_queue(const Review& at) const {
 }
 
 // A worker of another pool would have to fetch a cached leaf first, so such a leaf waits longer.
+// One that hangs does not wait to be later than its siblings, which may have hung as long.
 bool Slot::is_spare_copy_due(const Review& at) const {
   const Duration waited = at.now - published_ - at.slack;
   if (spare_copies_ > 0) return waited >= timing::next_spare_copy_after(spare_copies_);
   if (!needs_cache_) return waited >= timing::spare_copy_after || is_late_in_queue(at);
   return waited >= timing::spare_copy_of_cached_leaf_after &&
-         (!at.siblings || is_late_in_queue(at));
+         (!at.siblings || is_late_in_queue(at) || seems_to_hang_);
 }
 
 // A dead worker is replaced, unless another worker has the task too.

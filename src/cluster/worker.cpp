@@ -82,10 +82,12 @@ void Worker::on_message(Lane lane, std::string bytes) {
   auto message = decode_message(bytes);
   if (!message) return;
   if (const auto* decision = std::get_if<Decision>(&*message)) return on_decision(*decision);
-  if (const auto* assignment = std::get_if<Assignment>(&*message))
+  if (const auto* assignment = std::get_if<Assignment>(&*message)) {
     return on_assignment(*assignment);
-  if (auto* referral = std::get_if<Referral>(&*message))
+  }
+  if (auto* referral = std::get_if<Referral>(&*message)) {
     return referrals_.on_referral(lane, std::move(*referral));
+  }
   leads_.deliver(lane, *message);
   update_death_note();
   plan_tick();
@@ -128,13 +130,18 @@ void Worker::on_decision(const Decision& decision) {
 void Worker::on_task(Lane lane, Delivery delivery) {
   if (!pulls_.contains(lane)) return;
   pulls_[lane].erase(delivery.queue);
-  if (seems_to_hang()) {  // The pull was sent before the step began to hang.
+  auto message = decode_message(delivery.task);
+  Task* const task = message ? std::get_if<Task>(&*message) : nullptr;
+  const bool is_held = task != nullptr && find(*task) != nullptr;
+
+  // The pull was sent before a step began to hang, or this is the backup of a leaf that hangs here.
+  if (seems_to_hang() || (is_held && leaves_seem_to_hang())) {
     runtime_.engine.enqueue(lane, delivery.queue, std::move(delivery.task));
-    return runtime_.engine.accept(lane, delivery.receipt);
+    runtime_.engine.accept(lane, delivery.receipt);
+    return pause_pulling(delivery.queue);
   }
   if (leaving_) return;
-  auto message = decode_message(delivery.task);
-  if (auto* task = message ? std::get_if<Task>(&*message) : nullptr; task && !find(*task)) {
+  if (task != nullptr && !is_held) {
     // The heartbeat goes out before the accept, so the queue or the lead always has the task,
     // unless it is being referred.
     may_start_at_once(*task, delivery)
@@ -229,7 +236,8 @@ void Worker::send_heartbeat(Held& held) {
     if (std::exchange(held.cells_reported, heartbeat.cells_done) < heartbeat.cells_done)
       leaves_advanced_ = now;
   }
-  heartbeat.is_waiting = !held.watch && !held.lead && now - leaves_advanced_ < timing::stuck_limit;
+  heartbeat.is_waiting = !held.watch && !held.lead && !leaves_seem_to_hang();
+  heartbeat.is_stalled = held.task.branch.is_leaf() && leaves_seem_to_hang();
   if (held.lead) {
     heartbeat.cells_done = held.lead->cells_done();
     heartbeat.waiting_for = held.lead->waiting_for();
@@ -308,6 +316,12 @@ bool Worker::seems_to_hang() const {
   return !steps.empty() && runtime_.loop.now() - *steps.begin() > timing::stuck_limit;
 }
 
+// Perhaps only those leaves hang, so the worker goes on taking others. But until one of them makes
+// progress, it asks for a backup of each, or every pass of a job would wait to find the same hang.
+bool Worker::leaves_seem_to_hang() const {
+  return !running_leaves_.empty() && runtime_.loop.now() - leaves_advanced_ > timing::stuck_limit;
+}
+
 // A task that its lead is slow to confirm may never start, so it does not make us busy.
 HeldLeaves Worker::held_leaves() const {
   const Instant now = runtime_.loop.now();
@@ -348,8 +362,8 @@ void Worker::pull_what_we_can() {
 }
 
 void Worker::run_leaf(Held& held) {
+  if (running_leaves_.empty()) leaves_advanced_ = runtime_.loop.now();
   const auto running = running_leaves_.insert(running_leaves_.end(), held.task.order);
-  leaves_advanced_ = runtime_.loop.now();
   loader_.on_leaves_running(running_leaves_.size());
   held.watch = std::make_shared<LeafWatch>();
   const auto work = [&workloads = runtime_.workloads, task = held.task, watch = held.watch] {
@@ -365,6 +379,7 @@ void Worker::run_leaf(Held& held) {
                   carry_on_after(timing::pull_spare_queue_after);
                 }
                 running_leaves_.erase(running);
+                leaves_advanced_ = runtime_.loop.now();
                 loader_.on_use(task.order, outcome && outcome->effort.cache_misses > 0);
                 const auto still_held = std::ranges::find(held_, watch, &Held::watch);
                 if (still_held != held_.end()) report(*still_held, std::move(outcome));
@@ -392,7 +407,11 @@ void Worker::report(const Held& held, Result<Product> outcome) {
   runtime_.engine.send(held.lane, task.reply_to,
                        encode(Failure{runtime_.address, task.ticket, outcome.error(), is_final}));
   if (is_final) return;  // That is the job's fault, and any user can bring it about.
-  paused_until_[held.queue] = runtime_.loop.now() + timing::pause_after_failure;
+  pause_pulling(held.queue);
+}
+
+void Worker::pause_pulling(Queue queue) {
+  paused_until_[queue] = runtime_.loop.now() + timing::pause_after_failure;
   carry_on_after(timing::pause_after_failure);
 }
 

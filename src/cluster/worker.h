@@ -86,10 +86,12 @@ class Worker final : public EngineListener {
   void carry_on();
   void carry_on_after(Duration delay);
   [[nodiscard]] bool seems_to_hang() const;
+  [[nodiscard]] bool leaves_seem_to_hang() const;
   [[nodiscard]] bool is_mostly_idle(size_t leaves) const { return 2 * leaves < settings_.cores; }
   [[nodiscard]] HeldLeaves held_leaves() const;
   [[nodiscard]] std::vector<Queue> queues_to_pull(Lane lane, const HeldLeaves& leaves) const;
   void pull_what_we_can();
+  void pause_pulling(Queue queue);
   void run_leaf(Held& held);
   void report(const Held& held, Result<Product> outcome);
   void release_if(const std::function<bool(const Held&)>& condition);
@@ -104,7 +106,7 @@ class Worker final : public EngineListener {
   std::map<Lane, std::set<Queue>> pulls_;  // For each lane that is up, the pulls that stand.
   Holdings held_;
   std::list<Order> running_leaves_;  // Even those that have been called off.
-  Instant leaves_advanced_;          // When one last began or made progress.
+  Instant leaves_advanced_;          // When one last made progress or ended, or the first began.
   std::set<std::string> jobs_computing_;
   Instant tick_due_ = Instant::max();
   bool leaving_ = false;
