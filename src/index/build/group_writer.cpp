@@ -1,7 +1,5 @@
 #include "index/build/group_writer.h"
 
-#include <ranges>
-
 namespace patchcensus::fold {
 namespace {
 
@@ -15,6 +13,12 @@ void in_groups(std::span<const Record> records, auto write) {
 
 bool is_wide(const LooseRow& row, Kind kind) {
   return row.out > UINT16_MAX || is_wide(static_cast<const Row&>(row), kind);
+}
+
+// Moves the rows that pass to the front, and counts them.
+template <class Record>
+size_t move_to_front(std::span<Record> rows, auto passes) {
+  return std::partition(rows.begin(), rows.end(), passes) - rows.begin();
 }
 
 // Enough for its true area and for its true length, as signed numbers.
@@ -58,7 +62,9 @@ void GroupWriter::write_group(Group group, std::span<const Record> rows) {
     write_column(rows, group.is_wide ? 4 : 2, &LooseRow::out);
   }
   if (estimate_) {
-    group.ground_bytes = std::ranges::max(rows | std::views::transform(ground_bytes_for));
+    uint8_t bytes = 0;
+    for (const Row& row : rows) bytes = std::max(bytes, ground_bytes_for(row));
+    group.ground_bytes = bytes;
     write_column(rows, group.ground_bytes, &Row::area);
     write_column(rows, group.ground_bytes, &Row::length);
   }
@@ -73,11 +79,11 @@ void GroupWriter::write_by_ground_bytes(Group group, std::span<Record> rows) {
   constexpr size_t least_rows_apart = 48;
   const auto write = [&](std::span<const Record> some) { write_group(group, some); };
   for (uint8_t bytes = 1; estimate_ && group.kind != Kind::hubs && bytes <= 3; ++bytes) {
-    const std::span<Record> rest = std::ranges::partition(
-        rows, [&](const Row& row) { return ground_bytes_for(row) <= bytes; });
-    if (rows.size() - rest.size() < least_rows_apart) continue;
-    in_groups<Record>(rows.first(rows.size() - rest.size()), write);
-    rows = rest;
+    const size_t count =
+        move_to_front(rows, [&](const Row& row) { return ground_bytes_for(row) <= bytes; });
+    if (count < least_rows_apart) continue;
+    in_groups<Record>(rows.first(count), write);
+    rows = rows.subspan(count);
   }
   in_groups<Record>(rows, write);
 }
@@ -90,12 +96,12 @@ void GroupWriter::write_by_width(Group group, std::span<Record> rows) {
     row.area -= estimate_->area(first, row.cells);
     row.length -= estimate_->length(first, row.half_faces, row.half_upright_faces);
   }
-  const std::span<Record> narrow =
-      std::ranges::partition(rows, [&](const Record& row) { return is_wide(row, group.kind); });
+  const size_t wide =
+      move_to_front(rows, [&](const Record& row) { return is_wide(row, group.kind); });
   group.is_wide = 1;
-  write_by_ground_bytes(group, rows.first(rows.size() - narrow.size()));
+  write_by_ground_bytes(group, rows.first(wide));
   group.is_wide = 0;
-  write_by_ground_bytes(group, narrow);
+  write_by_ground_bytes(group, rows.subspan(wide));
 }
 
 void GroupWriter::write_pairs(Mask in, Kind kind, std::span<const Pair> pairs) {

@@ -94,8 +94,10 @@ void list_touches(const Labeler& labeler, const Cells& cells, const Ground* grou
       // Patches that meet at a corner also share a face, unless each of the four cells there
       // differs from the two beside it.
       if (i == 0) continue;
-      if ((segments.run(i - 1) != run) & (segments.run_above(i - 1) != run_above) &
-          (segments.byte(i - 1) != segments.byte_above(i - 1))) {
+      const bool here = segments.run(i - 1) != run;
+      const bool up = segments.run_above(i - 1) != run_above;
+      const bool before = segments.byte(i - 1) != segments.byte_above(i - 1);
+      if (here & up & before) {  // One branch, as each of the three is hard to predict.
         touches.note(row[run - 1], above[run_above], 0, 0);
         touches.note(row[run], above[run_above - 1], 0, 0);
       }
