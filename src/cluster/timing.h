@@ -111,10 +111,11 @@ inline constexpr size_t most_workers_per_task = 3;
 
 // Two jobs that killed the last worker together came back together, for ever, and neither could be
 // blamed. So after many deaths, each job adds a delay of its own [simulation]. After more than
-// chance explains the delay is long, so that other jobs find living workers meanwhile.
+// chance explains the delay grows long, so that other jobs find living workers meanwhile. It grows
+// by steps, or a job that was only unlucky would spend the rest of its deadline in it.
 [[nodiscard]] constexpr Duration delay_after_deaths(uint64_t job_hash, uint32_t deaths) {
   const Duration jitter = 1ms * ((job_hash * (2 * deaths + 1) >> 32) % 1000);
-  return deaths < 8 ? 0ms : jitter * (deaths < 25 ? 1 : 30);
+  return deaths < 8 ? 0ms : jitter * (deaths < 25 ? 1 : std::min(3 * (deaths - 24), 30U));
 }
 
 // Between two attempts at a step of a lead's or a driver's own, such as opening the map.
