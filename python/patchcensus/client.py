@@ -15,7 +15,7 @@ import pandas as pd
 
 from .connection import Connection
 from .errors import BadInput, Error, JobFailed, Unavailable
-from .options import FilePath, JobOptions, flags_of, request_of
+from .options import FilePath, JobOptions, flags_of, regions_in, request_of
 from .program import call_program
 from .progress import progress_bar
 from .ranges import download_by_ranges
@@ -91,7 +91,7 @@ class Client:
         One `key` makes one job, so a script that is run again can find its jobs again.
         """
         request = request_of(options) | {"raster": name}
-        if (regions := options.get("regions")) is not None:
+        if (regions := regions_in(options)) is not None:
             if region_set:
                 raise BadInput("Give either regions or a region_set.")
             request["regions"] = geojson_of(
@@ -106,7 +106,8 @@ class Client:
             json=request,
             headers={"Idempotency-Key": key or uuid.uuid4().hex},
         )
-        return Job(self._connection, answer.json()["id"], Regions.of_job(options))
+        shapes = None if "radii" in request else Regions.of_job(options)
+        return Job(self._connection, answer.json()["id"], shapes)
 
     def job(self, job_id: str) -> Job:
         """One that was submitted earlier, by anyone and from anywhere."""

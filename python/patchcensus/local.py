@@ -96,7 +96,7 @@ def run(
             raise _about_the_array(error, path) if path.startswith(inputs) else error from None
     document = json.loads(output)
     document["warnings"] += warnings
-    return Result(document, kept, regions)
+    return Result(document, kept, None if "radii" in request else regions)
 
 
 def _whole_if_possible(nodata: float | str | None) -> float | str | None:

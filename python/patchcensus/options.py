@@ -3,14 +3,20 @@
 import json
 import os
 from collections.abc import Iterable, Mapping
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
 from .declared import OPTION_TYPES, DeclaredOptions, FilePath
+from .errors import BadInput
 from .program import call_program
 
-__all__ = ["FilePath", "JobOptions", "flags_of", "request_of"]
+__all__ = ["FilePath", "JobOptions", "flags_of", "regions_in", "request_of"]
+
+if TYPE_CHECKING:
+    from geopandas import GeoDataFrame
+
+_NOT_IN_THE_REQUEST = ("regions", "points", "region_layer")
 
 
 class JobOptions(DeclaredOptions, total=False):
@@ -18,6 +24,17 @@ class JobOptions(DeclaredOptions, total=False):
 
     region_layer: str | None
     """Which layer of the file of regions, if it has several."""
+
+    points: "GeoDataFrame | FilePath | None"
+    """Another name for `regions`, for use with `radii`."""
+
+
+def regions_in(options: JobOptions) -> Any:
+    """The polygons or the points, if there are any."""
+    regions, points = options.get("regions"), options.get("points")
+    if regions is not None and points is not None:
+        raise BadInput("Give either regions or points.")
+    return points if regions is None else regions
 
 
 def request_of(options: JobOptions) -> dict[str, Any]:
@@ -28,7 +45,7 @@ def request_of(options: JobOptions) -> dict[str, Any]:
     request = {
         name: _plain(value)
         for name, value in options.items()
-        if value is not None and value is not False and name not in ("regions", "region_layer")
+        if value is not None and value is not False and name not in _NOT_IN_THE_REQUEST
     }
     for name, value in request.items():
         if OPTION_TYPES.get(name) == "names" and isinstance(value, str):

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import Any
 
 from .errors import BadInput
-from .options import JobOptions
+from .options import JobOptions, regions_in
 from .shapes import import_geopandas, one_row_each
 
 
@@ -24,7 +24,7 @@ class Regions:
 
     @staticmethod
     def of_job(options: JobOptions) -> "Regions | None":
-        if (given := options.get("regions")) is None:
+        if (given := regions_in(options)) is None:
             return None
         return Regions(given, options.get("region_field"), options.get("region_layer"))
 

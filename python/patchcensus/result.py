@@ -218,7 +218,7 @@ class Result:
         if "grid" in run:
             return squares_of(run)
         if not (self.has_regions and self._regions):
-            raise BadInput("That census had no regions; run it with regions or a grid.")
+            raise BadInput("That census had no polygons; run it with regions or a grid.")
         return self._regions.table(run["map"]["crs"]).reindex(self.landscape.index)
 
     @cached_property

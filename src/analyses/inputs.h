@@ -40,6 +40,10 @@ struct Inputs {
   bool has_listed_patches = false;  // In an earlier pass, so this one does not.
 
   [[nodiscard]] Frame frame() const { return job.frame(map->info()); }
+  // The part of the map that its passes cover.
+  [[nodiscard]] Rect bounds() const {
+    return regions && !job.crosses_borders() ? regions->bounds() : frame().bounds;
+  }
   [[nodiscard]] MeasureSet measure_set() const { return job.measure_set(map->info()); }
 
   // Of a raster's blocks. Only a cluster that is set to cut small maps finely has small ones.

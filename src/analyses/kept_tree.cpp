@@ -34,9 +34,7 @@ std::vector<Node> nodes_of(const std::vector<Part>& parts) {
 }  // namespace
 
 KeptTree::KeptTree(Inputs inputs, const std::string& name)
-    : inputs_(std::move(inputs)),
-      prefix_(inputs_.folder + name),
-      bounds_(inputs_.regions ? inputs_.regions->bounds() : inputs_.frame().bounds) {}
+    : inputs_(std::move(inputs)), prefix_(inputs_.folder + name), bounds_(inputs_.bounds()) {}
 
 Result<> KeptTree::keep(const std::vector<Part>& parts,
                         const std::vector<ByRegion<Summary>>& summaries) const {

@@ -70,7 +70,8 @@ void identify(Control& control, Access access, const std::string& secret,
 }
 
 void parse_and_handle(const ApiRoute& route, Call call, const std::string& text) {
-  if (route.body == Body::json_with_regions && text.find(R"("regions")") != std::string::npos) {
+  if (route.body == Body::json_with_regions && (text.find(R"("regions")") != std::string::npos ||
+                                                text.find(R"("points")") != std::string::npos)) {
     call.text = std::make_shared<const std::string>(text);
   } else {
     auto body = parse_body(text);

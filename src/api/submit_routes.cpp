@@ -51,7 +51,8 @@ void parse_and_submit(Call call, std::string text) {
   std::string_view regions;
   std::string rest = "{";
   for (auto member = whole->begin(); member != whole->end(); ++member) {
-    if (regions.empty() && (*member).is_object() && member.key().string() == "regions") {
+    if (regions.empty() && (*member).is_object() &&
+        (member.key().string() == "regions" || member.key().string() == "points")) {
       regions = (*member).text();
     } else if (rest.size() <= max_json_bytes) {
       rest += fmt::format("{}{}:{}", rest.size() > 1 ? "," : "", member.key().text(),

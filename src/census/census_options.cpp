@@ -66,6 +66,14 @@ std::vector<Option> landscape_options() {
        .type = any_text("NAME"),
        .help = R"(The field that names a region; by default "name".)",
        .store = [](const Json& v, Job& job) { job.region_field = v; }},
+      {.name = "radii",
+       .type = lengths(),
+       .help = "Takes points in place of polygons, and makes a region of the cells within each of "
+               "these distances of each point: 500m,1km.",
+       .store =
+           [](const Json& v, Job& job) {
+             for (const Json& each : v) job.radii.push_back({each, distance_from(each).metres});
+           }},
       {.name = "grid",
        .type = distance(),
        .help = "Square regions with this side, in cells or with a unit: 500, 300m, 5km.",
@@ -226,6 +234,7 @@ Result<Job> job_from_json(const Json& json, std::span<const Option> options) {
   }
   TRY_ASSIGN(const auto named, select_metrics(job.metrics));
   TRY_ASSIGN(job.measures, choose_measures(job));
+  job.names_mesh_cbc = std::ranges::any_of(named, &Metric::crosses_borders);
   const bool needs_cores =
       job.measures.needs.cores || std::ranges::any_of(named, &Metric::needs_cores);
   if (job.edge_depth == 0 && needs_cores) job.edge_depth = 1;

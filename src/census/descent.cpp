@@ -21,4 +21,18 @@ Cutting cut_for_descent(const Rect& rect, Shape step, const Rect& anchor) {
   return cutting;
 }
 
+std::vector<uint32_t> open_patches_of(const Summary& unclosed, const Frame& frame) {
+  std::vector<bool> is_open(unclosed.open.size());
+  std::vector<uint32_t> open;
+  for (const Side side : all_sides) {
+    if (!is_seam(side, unclosed.rect, frame)) continue;
+    for (const RimRun& run : unclosed.rims[side]) {
+      if (run.patch == no_patch || is_open[run.patch]) continue;
+      is_open[run.patch] = true;
+      open.push_back(run.patch);
+    }
+  }
+  return open;
+}
+
 }  // namespace patchcensus

@@ -18,6 +18,9 @@ namespace patchcensus {
 // Cuts `rect` into at most 256 parts, along a grid of `step` that starts at the corner of `anchor`.
 [[nodiscard]] Cutting cut_for_descent(const Rect& rect, Shape step, const Rect& anchor);
 
+// Which patches of Labeler::find_patches stay open, in the order that close_enclosed_patches gives.
+[[nodiscard]] std::vector<uint32_t> open_patches_of(const Summary& unclosed, const Frame& frame);
+
 struct DescentPlan {
   Job job;      // For the summaries: no more of the real job than the facts depend on.
   Frame frame;  // The real job's, whose margin is read with each chunk.
@@ -61,6 +64,15 @@ class Descent {
 
   // The last two rectangles that were visited or merged now make one.
   virtual Result<> visit_merge() { return {}; }
+
+  // `facts` has one for each patch that Labeler::find_patches gave. Puts those of the rim in place.
+  Result<std::vector<Fact>> with_rim(std::vector<Fact> facts, const Summary& unclosed,
+                                     const RimFacts& rim) const {
+    const std::vector<uint32_t> open = open_patches_of(unclosed, plan_.frame);
+    if (open.size() != rim.size()) return patches_changed(unclosed.rect);
+    for (size_t i = 0; i < rim.size(); ++i) facts[open[i]] = rim[i];
+    return facts;
+  }
 
   const CellSource& source_;
   const DescentPlan plan_;

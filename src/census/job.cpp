@@ -74,16 +74,12 @@ bool Job::has_ids() const {
 }
 
 Job Job::for_scouting() const {
-  return {.connectivity = connectivity,
-          .reclass = reclass,
-          .window = window,
-          .metric_options = {.convention = metric_options.convention},
-          .tile = tile,
-          .labels = labels,
-          .measures = measures.for_scouting(),
-          .region_field = region_field,
-          .grid = grid,
-          .extent = extent};
+  Job job = *this;
+  job.measures = measures.for_scouting();
+  job.metrics.clear();
+  job.patches = false;
+  job.edge_depth = 0;
+  return job;
 }
 
 std::vector<size_t> Job::median_variables() const {

@@ -12,6 +12,7 @@
 #include "label/label_tile.h"
 #include "measuring/measure_set.h"
 #include "metrics/landscape.h"
+#include "regions/discs.h"
 #include "table/patch_columns.h"
 
 namespace patchcensus {
@@ -58,10 +59,12 @@ struct Job {
   size_t painted_measure = 0;       // With LabelWith::measure, its place in all_measures().
   int64_t edge_depth = 0;           // In cells. Zero if core areas are not wanted.
   MeasureChoice measures;           // For the table and for `metrics`. See choose_measures.
+  bool names_mesh_cbc = false;
 
   // Each region is a landscape of its own. Polygons are too large to travel with the job.
-  std::string region_field;  // Empty without polygons.
-  std::string region_set;    // The name under which a cluster keeps them, if it does.
+  std::string region_field;   // Empty without polygons.
+  std::string region_set;     // The name under which a cluster keeps them, if it does.
+  std::vector<Radius> radii;  // If there are any, the regions are discs round points.
   std::optional<Distance> grid;
   std::optional<Rect> extent;  // Set only while one region is surveyed: the box around it.
 
@@ -84,6 +87,11 @@ struct Job {
     return reclass.empty() ? reclass_on_reading : reclass;
   }
   [[nodiscard]] bool has_regions() const { return grid || !region_field.empty(); }
+  // Whether its regions need the areas of whole patches (analyses/regions/across_borders.h).
+  [[nodiscard]] bool crosses_borders() const { return names_mesh_cbc && has_regions(); }
+  [[nodiscard]] Features features() const {
+    return radii.empty() ? Features::polygons : Features::points;
+  }
   [[nodiscard]] bool has_ids() const;  // Whether its patch table has a column of them.
   [[nodiscard]] bool uses_index() const {
     return !tile && edge_depth == 0 && !measures.needs.cells;
@@ -136,6 +144,16 @@ struct Job {
 
 // The request with what it implies and with its lengths in cells, as a result's `run.job` shows it.
 [[nodiscard]] Json as_run(const Job& job);
+
+// The job without anything that its patches' names and sizes do not depend on.
+[[nodiscard]] inline Job bare(Job job) {
+  job.measures = {};
+  job.metrics.clear();
+  job.filter = {};
+  job.tile.reset();
+  job.edge_depth = 0;
+  return job;
+}
 
 // Whether the job makes sense on this map.
 [[nodiscard]] Result<> check_job(const Job& job, const MapInfo& map);

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include <set>
+
 #include "base/json_number.h"
 #include "base/text.h"
 
@@ -197,6 +199,20 @@ OptionType distance(int64_t most_cells) {
                            cells + ", or a length such as 300m or 5km");
           },
           number_or_text<int64_t>};
+}
+
+OptionType lengths() {
+  OptionType type = names();
+  type.check = [are_names = type.check](const Json& value) {
+    const auto has_unit = [](const Json& each) {
+      return read_distance(each).value_or(Distance()).metres > 0;
+    };
+    return must_be(are_names(value) && !value.empty() &&
+                       std::all_of(value.begin(), value.end(), has_unit) &&
+                       value.get<std::set<std::string>>().size() == value.size(),
+                   "a list of different lengths with units, such as 500m,1km");
+  };
+  return type;
 }
 
 Distance distance_from(const Json& value) {

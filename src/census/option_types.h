@@ -26,6 +26,7 @@ struct Distance {
   double metres = 0;
 };
 [[nodiscard]] OptionType distance(int64_t most_cells = INT32_MAX);  // 500, "300m" or "5km".
+[[nodiscard]] OptionType lengths();  // A list of different ones with units: ["300m", "5km"].
 [[nodiscard]] Distance distance_from(const Json& value);
 
 // From 0 to 1, for pairs of different classes. The lower class of a pair comes first.

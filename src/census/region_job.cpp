@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "census/region_entries.h"
 #include "metrics/catalogue.h"
+#include "raster/vector/region_geometry.h"
 #include "regions/box.h"
 
 namespace patchcensus {
@@ -63,7 +64,16 @@ Result<std::vector<Region>> grid_on_the_map(const Job& job, const MapInfo& map) 
   return squares;
 }
 
+Result<std::vector<Region>> regions_on_the_map(RegionLayer layer, const Job& job,
+                                               const MapInfo& map, const TimeLimit& limit) {
+  TRY_ASSIGN(auto regions, reproject(std::move(layer), map, limit));
+  return job.radii.empty() ? std::move(regions) : discs_round(regions, job.radii, map);
+}
+
 Result<> check_region_options(const Job& job, const MapInfo& map) {
+  if (!job.radii.empty() && job.region_field.empty()) {
+    return fail(Problem::bad_input, "--radii needs points; name them with --points.");
+  }
   if (job.grid && !job.region_field.empty()) {
     return fail(Problem::bad_input, "A job has either regions or a grid; leave one of them out.");
   }

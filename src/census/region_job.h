@@ -3,6 +3,7 @@
 
 #include "census/job.h"
 #include "regions/region_set.h"
+#include "regions/time_limit.h"
 
 namespace patchcensus {
 
@@ -12,6 +13,11 @@ namespace patchcensus {
 
 // The same squares in the map's own coordinates.
 [[nodiscard]] Result<std::vector<Region>> grid_on_the_map(const Job& job, const MapInfo& map);
+
+// The job's polygons, or the discs round its points, in the map's own coordinates.
+[[nodiscard]] Result<std::vector<Region>> regions_on_the_map(RegionLayer layer, const Job& job,
+                                                             const MapInfo& map,
+                                                             const TimeLimit& limit = {});
 
 // The part of check_job that is about regions, which needs no polygons.
 [[nodiscard]] Result<> check_region_options(const Job& job, const MapInfo& map);

@@ -27,6 +27,7 @@ RegionSummarizer::RegionSummarizer(const CellSource& source, const Job& job, con
       hooks_(std::move(hooks)),
       chunks_(source),
       source_(source.index() != nullptr ? source : chunks_),
+      ruler_(source.info(), source.info().cell),
       step_(region_step(source.chunk_shape())) {}
 
 std::vector<PlacedPolygon> RegionSummarizer::placed_polygons_near(
@@ -72,12 +73,14 @@ Result<OpenRegion> RegionSummarizer::summarize_region(
     std::vector<PatchFacts> rim) {
   const Rect part = intersect(rect, set_.box_of(region));
   const Mask mask(set_, own_placed_polygons,
-                  job_.frame(source_.info(), set_.box_of(region)).neighbourhood_of(part));
+                  job_.frame(source_.info(), set_.box_of(region)).neighbourhood_of(part), &ruler_);
   const MaskedSource masked(source_, mask);
   Summarizer summarizer = summarizer_for(region, masked);
   TRY_ASSIGN(Summary summary, summarizer.summarize_leaf(part, std::move(rim)));
   tiles_labeled_ += summarizer.tiles_labeled();
-  return OpenRegion{region, std::move(summary), summarizer.take_totals(), mask.cells_in(part)};
+  Totals totals = summarizer.take_totals();
+  if (auto sums = credits_.extract(region)) totals.across_borders = std::move(sums.mapped());
+  return OpenRegion{region, std::move(summary), std::move(totals), mask.cells_in(part)};
 }
 
 Result<RegionSummary> RegionSummarizer::join(RegionSummary first, RegionSummary second) {

@@ -60,6 +60,9 @@ class RegionSummarizer {
       const Rect& rect, std::span<const PlacedPolygon> placed_polygons,
       std::map<uint32_t, std::vector<PatchFacts>> rims = {});
 
+  // For the next call of summarize() to add to its regions' totals.
+  void credit(std::map<uint32_t, SumsAcrossBorders> sums) { credits_ = std::move(sums); }
+
   // Requires: `first` lies directly west or north of `second`.
   [[nodiscard]] Result<RegionSummary> join(RegionSummary first, RegionSummary second);
 
@@ -84,6 +87,8 @@ class RegionSummarizer {
   RegionHooks hooks_;
   ChunkCache chunks_;
   const CellSource& source_;  // An imported map itself, or else the chunks of a file.
+  Ruler ruler_;
+  std::map<uint32_t, SumsAcrossBorders> credits_;
   Shape step_;
   uint64_t tiles_labeled_ = 0;
 };

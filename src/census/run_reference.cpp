@@ -4,6 +4,7 @@
 #include "measuring/plain_measurer.h"
 #include "raster/vector/burned_source.h"
 #include "reference/plain_cores.h"
+#include "reference/plain_namer.h"
 
 namespace patchcensus {
 namespace {
@@ -25,6 +26,50 @@ std::vector<Code> codes_of_row(const std::vector<Cells>& chunks, int64_t row) {
     }
   }
   return codes;
+}
+
+// For each cell of the job's window, row by row, the size of its whole patch.
+Result<std::vector<Uint128>> whole_size_of_each_cell(const CellSource& source, const Job& job) {
+  std::map<Place, Uint128> sizes;
+  const auto note = [&](std::span<const Patch> patches) {
+    for (const Patch& patch : patches) sizes[patch.first] = patch.size();
+    return Result<>();
+  };
+  TRY(run_reference(source, bare(job), {.patches = note}));
+  PlainNamer namer(job.frame(source.info()));
+  std::vector<Uint128> of_cells;
+  for (const bool is_named : {false, true}) {
+    TRY(for_each_row(source, job, [&](const std::vector<Code>& codes) {
+      const std::vector<Place> names = namer.add_row(codes);
+      for (size_t x = 0; is_named && x < codes.size(); ++x) {
+        of_cells.push_back(codes[x] == no_data ? 0 : sizes[names[x]]);
+      }
+      return Result<>();
+    }));
+  }
+  return of_cells;
+}
+
+// `region` is the map as one region sees it, and the job's extent is that region's box.
+Result<SumsAcrossBorders> plain_sums_across_borders(const CellSource& region, const Job& job,
+                                                    const std::vector<Uint128>& whole_sizes) {
+  const MapInfo& map = region.info();
+  const Rect window = job.window.value_or(map.rect());
+  const Rect box = job.frame(map).bounds;
+  SumsAcrossBorders sums;
+  int64_t row = box.row;
+  TRY(for_each_row(region, job, [&](const std::vector<Code>& codes) {
+    for (int64_t x = 0; x < box.cols; ++x) {
+      if (codes[x] == no_data) continue;
+      const Uint128 whole =
+          whole_sizes[(row - window.row) * window.cols + box.col + x - window.col];
+      sums[codes[x]].add_product(map.ground ? map.ground->area(row) : 1,
+                                 static_cast<Int128>(whole));
+    }
+    ++row;
+    return Result<>();
+  }));
+  return sums;
 }
 
 }  // namespace
@@ -83,12 +128,20 @@ Result<ResultDocument> run_regions_by_reference(const CellSource& source, const 
   const RegionReporter reporter(job, source.info(), regions.size());
   ResultDocument result{reporter.rest()};
   Job of_one = job;
+  std::vector<Uint128> whole_sizes;
+  if (job.crosses_borders()) {
+    TRY_ASSIGN(whole_sizes, whole_size_of_each_cell(source, job));
+  }
   for (const Region& region : regions) {
     const BurnedSource burned(source, region);
     of_one.extent = intersect(burned.box(), job.window.value_or(source.info().rect()));
     Totals totals;
     if (!of_one.extent->empty()) {
       TRY_ASSIGN(totals, run_reference(burned, of_one, hooks.of_region(region.name)));
+      if (job.crosses_borders()) {
+        TRY_ASSIGN(totals.across_borders,
+                   plain_sums_across_borders(BurnedSource(source, region), of_one, whole_sizes));
+      }
     }
     result.regions.push_back(reporter.entry(region.name, totals, burned.cells_inside()));
   }

@@ -11,8 +11,9 @@ void RegionOptions::add_to(CLI::App& command, bool on_a_cluster) {
   const auto add = [&](const char* name, auto& target, const char* type, const char* help) {
     return command.add_option(name, target, help)->type_name(type)->group("The job");
   };
-  auto* file = add("--regions", path_, "FILE",
-                   "Polygons in any OGR format and CRS; each region is a landscape of its own");
+  auto* file = add("--regions,--points", path_, "FILE",
+                   "Polygons in any OGR format and CRS; each region is a landscape of its own. Or "
+                   "points, with --radii");
   if (on_a_cluster) {
     add("--region-set", set_name_, "NAME", "Or a set that `regions` lists")->excludes(file);
   }
@@ -36,6 +37,10 @@ Result<> RegionOptions::check_output(const Job& job, bool overwrite) const {
   if (!has_file() && !job.grid) {
     return fail(Problem::bad_input, "--regions-out needs --regions or --grid; add one of them.");
   }
+  if (!job.radii.empty()) {
+    return fail(Problem::bad_input,
+                "--regions-out writes polygons, and --radii makes none; use --format csv.");
+  }
   if (!output_path_.ends_with(".gpkg")) {
     return fail(Problem::bad_input, "--regions-out writes a GeoPackage; name a .gpkg file.");
   }
@@ -43,7 +48,7 @@ Result<> RegionOptions::check_output(const Job& job, bool overwrite) const {
 }
 
 Result<RegionLayer> RegionOptions::load(const Job& job, const MapInfo& map) const {
-  if (has_file()) return read_regions(path_, job.region_field, layer_);
+  if (has_file()) return read_regions(path_, job.region_field, layer_, job.features());
   if (!job.grid) return fail(Problem::bad_input, "Name a file of polygons with --regions.");
   TRY_ASSIGN(auto squares, grid_on_the_map(job, map));
   return RegionLayer{.regions = std::move(squares)};

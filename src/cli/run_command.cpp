@@ -51,7 +51,8 @@ Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& ma
   if (!job.has_regions()) return placed;
   TRY_ASSIGN(placed.layer, options.job.regions.load(job, map));
   if (!job.grid) TRY(check_polygons(placed.layer.regions));
-  TRY_ASSIGN(placed.regions, job.grid ? placed.layer.regions : reproject(placed.layer, map));
+  TRY_ASSIGN(placed.regions,
+             job.grid ? placed.layer.regions : regions_on_the_map(placed.layer, job, map));
   TRY_ASSIGN(RegionSet set, job.grid
                                 ? grid_of(job, map)
                                 : RegionSet::place(placed.regions, map, job.frame(map).bounds));

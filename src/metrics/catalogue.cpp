@@ -12,6 +12,7 @@ namespace {
 bool stands_for(const std::string& name, const Metric& metric,
                 const std::vector<std::string>& names, bool with_cores) {
   if (name == metric.name || name == "everything") return true;
+  if (metric.crosses_borders) return false;
   if (metric.measure) {
     const auto is_its_group = [&](const std::string& each) {
       return each == "measures" || each == all_measures()[*metric.measure].name;
@@ -84,7 +85,7 @@ Json describe_metrics() {
                     {"unit", m.unit},
                     {"title", m.title},
                     {"definition", m.definition},
-                    {"default", !m.median_of && !m.needs_cores && !m.measure},
+                    {"default", !m.median_of && !m.needs_cores && !m.measure && !m.crosses_borders},
                     {"needs_metres", m.needs_metres},
                     {"needs_cores", m.needs_cores},
                     {"counts_cells", m.counts_cells}});

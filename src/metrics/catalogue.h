@@ -37,6 +37,8 @@ struct Metric {
   // The place in all_measures() of the one that it summarizes. These too come only on request.
   std::optional<size_t> measure;
 
+  bool crosses_borders = false;  // So it is computed only if it is named.
+
   [[nodiscard]] bool applies_to(const Subject& subject) const {
     return level == Level::both || (level == Level::of_class) == subject.code.has_value();
   }

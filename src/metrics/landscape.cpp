@@ -19,6 +19,11 @@ Landscape::Landscape(const Totals& totals, const SizeMetrics& measured_with, Met
     classes[index_of.at(key.first)].measured[key.second] = of_measure;
     whole.measured[key.second] += of_measure;
   }
+  for (const auto& [code, sum] : totals.across_borders) {
+    classes[index_of.at(code)].across_borders = sum;
+    if (!whole.across_borders) whole.across_borders.emplace();
+    *whole.across_borders += sum;
+  }
   for (const auto& [codes, edge] : totals.edges) {
     if (edge.faces == 0) continue;
     const size_t low = index_of.at(codes.first);

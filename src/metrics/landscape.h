@@ -26,6 +26,7 @@ struct MetricOptions {
 struct Subject {
   ClassTotals totals;
   CoreTotals cores;
+  std::optional<WideSum> across_borders;
   std::map<size_t, MeasureTotals> measured;  // By the measure's place in all_measures().
   EdgeFaces inner_edge;  // Against other classes. For the landscape, each face counts once.
   EdgeFaces boundary;    // Against no-data and the outside.

@@ -36,6 +36,12 @@ double mesh(const Subject& subject, const Landscape& land) {
   return coherence(subject, land) * land.hectares();
 }
 
+// Without regions, every patch is whole.
+double mesh_across_borders(const Subject& subject, const Landscape& land) {
+  if (!subject.across_borders) return mesh(subject, land);
+  return to_double(*subject.across_borders) / (land.size() * land.size()) * land.hectares();
+}
+
 double division(const Subject& subject, const Landscape& land) {
   return 1 - coherence(subject, land);
 }
@@ -74,6 +80,14 @@ std::vector<Metric> patch_sum_metrics() {
        largest_share},
       {"mesh", both, "ha", "effective mesh size",
        "The sum of the squared patch areas, over the landscape's area.", mesh, true},
+      {.name = "mesh_cbc",
+       .unit = "ha",
+       .title = "mesh size across borders",
+       .definition = "The sum of each patch's area within the region times its whole area, over "
+                     "the region's area. It is reported only if it is named.",
+       .formula = mesh_across_borders,
+       .needs_metres = true,
+       .crosses_borders = true},
       {"division", both, "", "landscape division",
        "The chance that two random points are not in one of these patches together.", division},
       {"split", both, "", "splitting index",

@@ -94,9 +94,8 @@ double Ruler::along(double cols) const {
 
 // The short way round is for the caller to find, so beyond half a turn this grows no more.
 double Ruler::along_cells(int64_t cols) const {
-  return remembered(alongs_, cols, [&] {
-    return along(std::min(static_cast<double>(cols), 180 / grid_->col_step_deg));
-  });
+  return remembered(alongs_, cols,
+                    [&] { return along(std::min(static_cast<double>(cols), half_a_turn())); });
 }
 
 double Ruler::chord(int64_t row, int64_t other_row, int64_t cols) const {

@@ -5,6 +5,7 @@
 // arcs only when they are reported. As in grid/ground.h, every processor rounds them alike.
 #pragma once
 
+#include <limits>
 #include <vector>
 
 #include "grid/map_info.h"
@@ -14,7 +15,7 @@ namespace patchcensus {
 // For one thread.
 class Ruler {
  public:
-  // `cell` is as SizeMetrics has it. Requires: `map` outlives the ruler.
+  // `cell` is the map's, or as SizeMetrics has it. Requires: `map` outlives the ruler.
   Ruler(const MapInfo& map, const CellSize& cell);
 
   // The squared distance between points of two rows is `across` + `scale` * along(cols).
@@ -24,6 +25,11 @@ class Ruler {
   };
   [[nodiscard]] Rows between(double y, double other_y) const;
   [[nodiscard]] double along(double cols) const;
+
+  // In columns. `along` shrinks again beyond this.
+  [[nodiscard]] double half_a_turn() const {
+    return grid_ == nullptr ? std::numeric_limits<double>::infinity() : 180 / grid_->col_step_deg;
+  }
 
   // Between two cells that are `cols` apart.
   [[nodiscard]] double squared(int64_t row, int64_t other_row, int64_t cols) const {

@@ -111,6 +111,7 @@ void Totals::operator+=(const Totals& other) {
   for (const auto& [codes, faces] : other.edges) edges[codes] += faces;
   for (const auto& [code, totals] : other.cores) cores[code] += totals;
   for (const auto& [key, totals] : other.measured) measured[key] += totals;
+  for (const auto& [code, sum] : other.across_borders) across_borders[code] += sum;
   for (const auto& [key, histogram] : other.values) values[key] += histogram;
 }
 

@@ -95,6 +95,9 @@ inline constexpr size_t variable_count = first_measure_variable + max_measures;
 // A class, or no_data for the landscape, and a variable.
 using MedianKey = std::pair<Code, size_t>;
 
+// For each class of a region: the size of each cell times that of its whole patch, added up.
+using SumsAcrossBorders = std::map<Code, WideSum>;
+
 struct Totals {
   uint64_t digest = 0;
   uint64_t no_data_cells = 0;
@@ -102,7 +105,8 @@ struct Totals {
   std::map<std::pair<Code, Code>, EdgeFaces> edges;  // By Edge's low and high.
   std::map<Code, CoreTotals> cores;
   std::map<std::pair<Code, size_t>, MeasureTotals> measured;  // By class, and as in Subject.
-  std::map<MedianKey, ValueHistogram> values;                 // Only in a MedianSearch.
+  SumsAcrossBorders across_borders;
+  std::map<MedianKey, ValueHistogram> values;  // Only in a MedianSearch.
 
   void operator+=(const Totals& other);
   bool operator==(const Totals&) const = default;

@@ -178,6 +178,11 @@ void write(Writer& out, const Totals& totals, const Rect& within) {
     out.number(key.second);
     write_measured(out, measured);
   }
+  out.number(totals.across_borders.size());
+  for (const auto& [code, sum] : totals.across_borders) {
+    write_code(out, code);
+    write_wide(out, sum);
+  }
   out.number(totals.values.size());
   for (const auto& [key, histogram] : totals.values) {
     write_code(out, key.first);
@@ -208,6 +213,9 @@ Totals read_totals(Reader& in, const Rect& within) {
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     const std::pair key{read_code(in), in.number_up_to(max_measures - 1)};
     in.require(totals.measured.emplace(key, read_measured(in)).second);
+  }
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    read_wide(in, totals.across_borders[read_code(in)]);
   }
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     const MedianKey key{read_code(in), in.number_up_to(variable_count - 1)};

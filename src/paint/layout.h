@@ -13,11 +13,6 @@ inline constexpr double no_label = 0;
 [[nodiscard]] RasterLayout label_layout(const Job& job, const MapInfo& map,
                                         int64_t block_side = raster_block_side);
 
-// No more of the job than decides what the patches are.
-[[nodiscard]] inline Job bare(const Job& job) {
-  return {.connectivity = job.connectivity, .reclass = job.reclass, .window = job.window};
-}
-
 // What each cell of a whole patch holds, unless that is a measure. A double is exact for every id
 // and count.
 [[nodiscard]] double label_of(const Patch& patch, const Job& job, const MapInfo& map);

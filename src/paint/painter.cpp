@@ -10,21 +10,6 @@ int64_t canvas_side(const RasterLayout& layout) {
   return 2 * layout.block_side;
 }
 
-// Numbers them as close_enclosed_patches does.
-std::vector<uint32_t> open_patches_of(const Summary& unclosed, const Frame& frame) {
-  std::vector<bool> is_open(unclosed.open.size());
-  std::vector<uint32_t> open;
-  for (const Side side : all_sides) {
-    if (!is_seam(side, unclosed.rect, frame)) continue;
-    for (const RimRun& run : unclosed.rims[side]) {
-      if (run.patch == no_patch || is_open[run.patch]) continue;
-      is_open[run.patch] = true;
-      open.push_back(run.patch);
-    }
-  }
-  return open;
-}
-
 class Painter final : public Descent<double> {
  public:
   Painter(const CellSource& source, const Job& job, const RasterLayout& layout,
@@ -59,10 +44,7 @@ class Painter final : public Descent<double> {
     thread_local Labeler labeler;
     Findings unused;
     const Summary patches = labeler.find_patches(cells, tile, plan_.frame, unused);
-    const std::vector<uint32_t> open = open_patches_of(patches, plan_.frame);
-    if (open.size() != rim.size()) return patches_changed(tile);
-    std::vector<double> labels = labels_of(patches.open, label_of_);
-    for (size_t i = 0; i < rim.size(); ++i) labels[open[i]] = rim[i];
+    TRY_ASSIGN(const auto labels, with_rim(labels_of(patches.open, label_of_), patches, rim));
 
     thread_local Canvas<double> canvas;
     canvas.rect = tile;

@@ -103,27 +103,36 @@ Result<std::string> name_of(JsonView feature, size_t number, const std::string& 
   return unnamed_feature(number, field, fields);
 }
 
-Result<Region> region_from(JsonView feature, size_t number, const std::string& field) {
+Result<Region> region_from(JsonView feature, size_t number, const std::string& field,
+                           Features kind) {
   Region region;
   TRY_ASSIGN(region.name, name_of(feature, number, field));
-  TRY(add_polygons(feature["geometry"], region.name, region.polygons));
+  const JsonView geometry = feature["geometry"];
+  if (kind == Features::polygons) {
+    TRY(add_polygons(geometry, region.name, region.polygons));
+    return region;
+  }
+  const auto point = geometry["coordinates"].first_two_numbers();
+  if (geometry["type"].string() != "Point" || !point) return not_a_point(region.name);
+  region.disc = Disc{{point->front(), point->back()}};
   return region;
 }
 
 // They are read side by side and gathered in order, so the first flaw is the one reported.
 Result<> add_features(std::span<const JsonView> features, size_t first_number,
-                      const std::string& field, RegionGatherer& gatherer) {
+                      const std::string& field, Features kind, RegionGatherer& gatherer) {
   size_t bytes = 0;
   for (const JsonView feature : features) bytes += feature.text().size();
   std::vector<Result<Region>> regions(features.size());
   in_parallel(threads_for_vertices(bytes / usual_bytes_per_vertex), features.size(),
               [&](auto next) {
                 while (const auto i = next())
-                  regions[*i] = region_from(features[*i], first_number + *i, field);
+                  regions[*i] = region_from(features[*i], first_number + *i, field, kind);
               });
   for (Result<Region>& region : regions) {
     TRY(region);
-    TRY(gatherer.add(region->name, std::move(region->polygons)));
+    TRY(region->disc ? gatherer.add(region->name, region->disc->centre)
+                     : gatherer.add(region->name, std::move(region->polygons)));
   }
   return {};
 }
@@ -144,9 +153,16 @@ std::string quoted(const std::string& text) {
   return Json(text).dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
-void append_feature(const std::string& field, const std::string& name,
-                    std::span<const Polygon> polygons, Geometries form, std::string& text) {
-  text += fmt::format(R"({{"type":"Feature","properties":{{{}:{}}},)", quoted(field), quoted(name));
+void append_feature(const std::string& field, const Region& region, Geometries form,
+                    std::string& text) {
+  const std::span polygons = region.polygons;
+  text += fmt::format(R"({{"type":"Feature","properties":{{{}:{}}},)", quoted(field),
+                      quoted(region.name));
+  if (const auto& point = region.disc) {
+    text += fmt::format(R"("geometry":{{"type":"Point","coordinates":[{},{}]}}}})", point->centre.x,
+                        point->centre.y);
+    return;
+  }
   if (form == Geometries::wkb) {
     text += R"("geometry":{"type":"WKB","base64":")";
     text.append(to_base64(to_wkb(polygons))).append("\"}}");
@@ -162,7 +178,8 @@ void append_feature(const std::string& field, const std::string& name,
 
 }  // namespace
 
-Result<RegionLayer> regions_from_geojson(JsonView geojson, const std::string& field) {
+Result<RegionLayer> regions_from_geojson(JsonView geojson, const std::string& field,
+                                         Features kind) {
   const auto [type_value, listed, crs] = geojson.members<3>({"type", "features", "crs"});
   const std::string type = type_value.string();
   const JsonView features = type == "FeatureCollection" ? listed : JsonView();
@@ -172,13 +189,13 @@ Result<RegionLayer> regions_from_geojson(JsonView geojson, const std::string& fi
   RegionLayer layer;
   TRY_ASSIGN(layer.crs, crs_named_in(crs));
   RegionGatherer gatherer;
-  if (type == "Feature") TRY(add_features({&geojson, 1}, 1, field, gatherer));
+  if (type == "Feature") TRY(add_features({&geojson, 1}, 1, field, kind, gatherer));
   auto next = features.begin();
   for (size_t number = 1; next != features.end(); number += features_at_once) {
     std::vector<JsonView> batch;
     for (; next != features.end() && batch.size() < features_at_once; ++next)
       batch.push_back(*next);
-    TRY(add_features(batch, number, field, gatherer));
+    TRY(add_features(batch, number, field, kind, gatherer));
   }
   TRY_ASSIGN(layer.regions, gatherer.finish());
   return layer;
@@ -190,8 +207,8 @@ std::string to_geojson(const RegionLayer& layer, const std::string& field, Geome
       quoted(layer.crs.empty() ? "map" : layer.crs));
   for (const Region& region : layer.regions) {
     if (&region != layer.regions.data()) text += ",\n";
-    append_feature(field, region.name, region.polygons, form, text);
-    if (region.is_merged) append_feature(field, region.name, {}, form, text.append(",\n"));
+    append_feature(field, region, form, text);
+    if (region.is_merged) append_feature(field, {region.name}, form, text.append(",\n"));
   }
   text += "]}";
   return text;

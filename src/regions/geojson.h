@@ -11,7 +11,8 @@ inline constexpr std::string_view lon_lat_crs = "OGC:CRS84";
 // From a FeatureCollection or a Feature. Its CRS is longitude and latitude unless a "crs" member
 // names an EPSG or ESRI code, holds WKT, or says "map" for the map's own coordinates. The regions
 // take at most five times the memory of their text, whatever else that holds.
-[[nodiscard]] Result<RegionLayer> regions_from_geojson(JsonView geojson, const std::string& field);
+[[nodiscard]] Result<RegionLayer> regions_from_geojson(JsonView geojson, const std::string& field,
+                                                       Features kind = Features::polygons);
 
 // As the standard writes them, or as {"type": "WKB", "base64": "..."}. Only this program reads the
 // second form, which is half the size and needs no decimal conversions.

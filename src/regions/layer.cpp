@@ -71,6 +71,18 @@ Result<> RegionGatherer::add(const std::string& name, std::vector<Polygon> polyg
   return {};
 }
 
+Result<> RegionGatherer::add(const std::string& name, Vertex point) {
+  if (!std::isfinite(point.x) || !std::isfinite(point.y)) return not_a_point(name);
+  if (index_of_.contains(name)) {
+    return fail(Problem::bad_input,
+                "Several points are named '{}'; choose a --region-field whose values are unique.",
+                name);
+  }
+  TRY(add(name, std::vector<Polygon>()));
+  regions_.back().disc = Disc{point};
+  return {};
+}
+
 Result<std::vector<Region>> RegionGatherer::finish() {
   if (!regions_.empty()) return std::move(regions_);
   return fail(Problem::bad_input, "The regions hold no features; give at least one polygon.");
@@ -85,8 +97,13 @@ tl::unexpected<Error> invalid_polygon(const std::string& name, std::string_view 
 
 tl::unexpected<Error> not_a_polygon(const std::string& name, std::string_view type) {
   return fail(Problem::bad_input,
-              "The region '{}' has a {} where a polygon is needed; buffer it or leave it out.",
-              name, type);
+              "The region '{}' has a {} where a polygon is needed; {} or leave it out.", name, type,
+              type == "Point" ? "buffer it with --radii," : "buffer it");
+}
+
+tl::unexpected<Error> not_a_point(const std::string& name) {
+  return fail(Problem::bad_input, "With --radii each feature must be one point, and '{}' is not.",
+              name);
 }
 
 tl::unexpected<Error> unnamed_feature(size_t number, const std::string& field,

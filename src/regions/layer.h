@@ -1,16 +1,18 @@
 // An analyst's regions as they were drawn: named polygons, in any coordinates.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <unordered_map>
 #include <vector>
 
 #include "base/result.h"
 #include "grid/geotransform.h"
+#include "grid/rect.h"
 
 namespace patchcensus {
 
-inline constexpr size_t max_regions = 250'000;
+inline constexpr size_t max_regions = 300'000;
 inline constexpr size_t max_region_name_bytes = 200;
 inline constexpr const char* default_region_field = "name";
 
@@ -24,6 +26,22 @@ struct Vertex {
 using Ring = std::vector<Vertex>;   // It ends where it began.
 using Polygon = std::vector<Ring>;  // The outline, and then the holes.
 
+// A buffer round a point (regions/discs.h), or without a radius the point itself.
+struct Disc {
+  Vertex centre;
+  double radius_m = 0;
+  Rect box;               // These two once it is placed. The box may reach beyond the map.
+  int64_t turn_cols = 0;  // Zero unless the map wraps.
+
+  auto fields() {
+    return std::tie(centre.x, centre.y, radius_m, box.col, box.row, box.cols, box.rows, turn_cols);
+  }
+  bool operator==(const Disc&) const = default;
+};
+
+// What the features of a layer must be.
+enum class Features { polygons, points };
+
 // All that any of its polygons covers. They may overlap.
 struct Region {
   std::string name;
@@ -31,6 +49,7 @@ struct Region {
   bool is_merged = false;          // From several features that share the name.
   bool goes_the_long_way = false;  // It was drawn with an edge of over 180 degrees of longitude.
   bool is_partly_off_the_map = false;
+  std::optional<Disc> disc;  // In place of polygons.
 
   bool operator==(const Region&) const = default;
 };
@@ -53,6 +72,7 @@ void transform_regions(const Geotransform& transform, std::vector<Region>& regio
 class RegionGatherer {
  public:
   [[nodiscard]] Result<> add(const std::string& name, std::vector<Polygon> polygons);
+  [[nodiscard]] Result<> add(const std::string& name, Vertex point);
   [[nodiscard]] Result<std::vector<Region>> finish();
 
  private:
@@ -63,6 +83,7 @@ class RegionGatherer {
 // What is wrong with a file and with GeoJSON is said in the same words.
 [[nodiscard]] tl::unexpected<Error> invalid_polygon(const std::string& name, std::string_view flaw);
 [[nodiscard]] tl::unexpected<Error> not_a_polygon(const std::string& name, std::string_view type);
+[[nodiscard]] tl::unexpected<Error> not_a_point(const std::string& name);
 [[nodiscard]] tl::unexpected<Error> unnamed_feature(size_t number, const std::string& field,
                                                     const std::vector<std::string>& fields);
 

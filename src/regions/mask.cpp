@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "regions/discs.h"
+
 namespace patchcensus {
 namespace {
 
@@ -107,14 +109,17 @@ void add_rows_of(const Rect& rect, std::vector<RowSpan>& spans) {
 
 }  // namespace
 
-Mask::Mask(const RegionSet& set, std::span<const PlacedPolygon> placed_polygons, const Rect& rect)
+Mask::Mask(const RegionSet& set, std::span<const PlacedPolygon> placed_polygons, const Rect& rect,
+           const Ruler* ruler)
     : rect_(rect) {
   spans_.reserve(placed_polygons.empty() ? 0 : rect.rows + rect.rows / 2);
   for (const PlacedPolygon& placed_polygon : placed_polygons) {
     const Rect shared = intersect(placed_polygon.box, rect);
     if (shared.empty()) continue;
     if (!placed_polygon.polygon) {
-      add_rows_of(shared, spans_);
+      const auto& disc = set.disc_of(placed_polygon.region);
+      disc&& ruler != nullptr ? add_spans_of(*disc, *ruler, shared, spans_)
+                              : add_rows_of(shared, spans_);
       continue;
     }
     PolygonScan scan(shared, spans_);

@@ -10,6 +10,7 @@
 #pragma once
 
 #include "grid/row_span.h"
+#include "metrics/ruler.h"
 #include "regions/region_set.h"
 
 namespace patchcensus {
@@ -17,7 +18,9 @@ namespace patchcensus {
 class Mask {
  public:
   // Of all that the placed polygons cover. Time follows their vertices and the rows, not the cells.
-  Mask(const RegionSet& set, std::span<const PlacedPolygon> placed_polygons, const Rect& rect);
+  // Discs need the map's ruler. Without one, they fill their boxes.
+  Mask(const RegionSet& set, std::span<const PlacedPolygon> placed_polygons, const Rect& rect,
+       const Ruler* ruler = nullptr);
 
   [[nodiscard]] const Rect& rect() const { return rect_; }
 

@@ -1,12 +1,14 @@
 #include "regions/outlines.h"
 
 #include "base/bytes.h"
+#include "regions/discs.h"
 #include "regions/geojson.h"
 
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag outlines_tag = "PCout001";
+constexpr FormatTag outlines_tag = "PCout002";
+constexpr size_t all_corners = 1'000'000;  // For the discs of one job.
 
 }  // namespace
 
@@ -23,7 +25,13 @@ Result<std::string> outlines_as_geojson(std::string_view sealed) {
   const auto transform = in.fixed<Geotransform>();
   TRY_ASSIGN(const RegionSet set, decode_region_set(in.text(), {0, 0, 1, 1}));
   RegionLayer layer{.regions = set.regions()};
-  for (Region& region : layer.regions) region.is_merged = false;  // One feature for each.
+  for (Region& region : layer.regions) {
+    region.is_merged = false;  // One feature for each.
+    if (const auto disc = std::exchange(region.disc, {}); disc && !disc->box.empty()) {
+      region.polygons = {
+          {rough_outline_of(*disc, std::clamp<size_t>(all_corners / set.size(), 4, 64))}};
+    }
+  }
   transform_regions(transform, layer.regions);
   return to_geojson(layer, default_region_field);
 }

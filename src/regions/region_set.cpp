@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/fields.h"
 #include "regions/box.h"
+#include "regions/discs.h"
+#include "regions/off_the_map.h"
 
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag set_tag = "PCreg003";
+constexpr FormatTag set_tag = "PCreg004";
 
 // Further out, a double no longer places a crossing to a small part of a cell.
 constexpr double farthest_cells = 1e12;
@@ -57,12 +60,20 @@ RegionSet::RegionSet(std::vector<Region> regions, const Rect& window)
     const std::vector<Polygon>& polygons = held_.regions[region].polygons;
     held_.numbers.push_back(region);
     Rect& region_box = held_.boxes.emplace_back();
-    for (uint32_t polygon = 0; polygon < polygons.size(); ++polygon) {
-      const Rect box = intersect(cells_around(polygons[polygon].front()), window);
-      if (box.empty()) continue;
+    const auto add = [&](Rect box, std::optional<uint32_t> polygon) {
+      box = intersect(box, window);
+      if (box.empty()) return;
       held_.placed_polygons.push_back({box, region, polygon});
       region_box = around(region_box, box);
       held_.bounds = around(held_.bounds, box);
+    };
+    for (uint32_t polygon = 0; polygon < polygons.size(); ++polygon) {
+      add(cells_around(polygons[polygon].front()), polygon);
+    }
+    if (const auto& disc = held_.regions[region].disc) {
+      const Rect& box = disc->box;
+      for (const int64_t shift : shifts_of(*disc))
+        add({box.col + shift, box.row, box.cols, box.rows}, {});
     }
   }
   if (held_.bounds.empty()) held_.bounds = {window.col, window.row, 1, 1};
@@ -71,7 +82,13 @@ RegionSet::RegionSet(std::vector<Region> regions, const Rect& window)
 Result<RegionSet> RegionSet::place(std::vector<Region> regions, const MapInfo& map,
                                    const Rect& window) {
   const Geotransform to_cells = inverse_of(map.transform);
+  const Ruler ruler(map, map.cell);
   for (Region& region : regions) {
+    if (region.disc) {
+      region.disc = placed(*region.disc, map, ruler);
+      region.is_partly_off_the_map =
+          share_off_the_map(*region.disc, map, ruler) > tolerated_share_off_the_map;
+    }
     for (Polygon& polygon : region.polygons) {
       for (Ring& ring : polygon) {
         if (move_to_cells(ring, to_cells)) continue;
@@ -164,6 +181,24 @@ Polygon read_polygon(Reader& in, size_t least_vertices) {
   return polygon;
 }
 
+void write_disc(Writer& out, const std::optional<Disc>& disc) {
+  out.number(disc ? 1 : 0);
+  if (disc) write_fields(out, *disc);
+}
+
+std::optional<Disc> read_disc(Reader& in) {
+  if (in.number_up_to(1) == 0) return std::nullopt;
+  Disc disc;
+  read_fields(in, disc);
+  const auto is_near = [](int64_t cells) { return is_in_reach({static_cast<double>(cells), 0}); };
+  const Rect& box = disc.box;
+  const bool is_sound =
+      is_in_reach(disc.centre) && disc.radius_m > 0 &&
+      std::ranges::all_of(std::array{box.col, box.row, box.cols, box.rows, disc.turn_cols},
+                          is_near);
+  return in.require(is_sound) ? disc : Disc();
+}
+
 std::string encode(const RegionSet& set) {
   constexpr size_t usual_bytes_per_region = 32;
   Writer out;
@@ -174,6 +209,7 @@ std::string encode(const RegionSet& set) {
     out.number(region.is_merged ? 1 : 0);
     out.number(region.goes_the_long_way ? 1 : 0);
     out.number(region.is_partly_off_the_map ? 1 : 0);
+    write_disc(out, region.disc);
     out.number(region.polygons.size());
     for (const Polygon& polygon : region.polygons) write_polygon(out, polygon);
   }
@@ -189,6 +225,7 @@ Result<RegionSet> decode_region_set(std::string_view sealed, const Rect& window)
     region.is_merged = in.number_up_to(1) == 1;
     region.goes_the_long_way = in.number_up_to(1) == 1;
     region.is_partly_off_the_map = in.number_up_to(1) == 1;
+    region.disc = read_disc(in);
     for (size_t polygons = in.count(); polygons > 0 && in.ok(); --polygons) {
       region.polygons.push_back(read_polygon(in, /*least_vertices=*/4));
       in.require(!region.polygons.back().empty());

@@ -15,7 +15,8 @@ namespace patchcensus {
 struct PlacedPolygon {
   Rect box;  // It holds none outside this.
   uint32_t region = 0;
-  std::optional<uint32_t> polygon;  // A grid's square has none, and simply fills its box.
+  std::optional<uint32_t>
+      polygon;  // A disc has none. Nor has a grid's square, which fills its box.
 };
 
 // All of a job's regions, or the subset of them that one task needs (see region_subset.h). A region
@@ -53,7 +54,7 @@ class RegionSet {
   [[nodiscard]] bool holds(size_t region) const;
   [[nodiscard]] const std::vector<Region>& regions() const { return held_.regions; }
 
-  // These three require that the region is held. Its box lies around its placed polygons in the
+  // These four require that the region is held. Its box lies around its placed polygons in the
   // whole set, and is empty if it has none.
   [[nodiscard]] const std::string& name_of(size_t region) const {
     return held_.regions[position_of(region)].name;
@@ -62,6 +63,10 @@ class RegionSet {
   [[nodiscard]] const Polygon& polygon_of(const PlacedPolygon& placed_polygon) const {
     return held_.regions[position_of(placed_polygon.region)]
         .polygons[placed_polygon.polygon.value()];
+  }
+
+  [[nodiscard]] const std::optional<Disc>& disc_of(size_t region) const {
+    return held_.regions[position_of(region)].disc;
   }
 
   // Ordered by region.
@@ -92,6 +97,9 @@ class RegionSet {
 // In cell coordinates. Each ring that is read must be closed, and have that many vertices.
 void write_polygon(Writer& out, const Polygon& polygon);
 [[nodiscard]] Polygon read_polygon(Reader& in, size_t least_vertices);
+
+void write_disc(Writer& out, const std::optional<Disc>& disc);
+[[nodiscard]] std::optional<Disc> read_disc(Reader& in);
 
 // A whole set as a sealed object. docs/internals/formats.md gives the layout.
 [[nodiscard]] std::string encode(const RegionSet& set);

@@ -48,12 +48,15 @@ void read_region(Reader& in, RegionSet::Contents& subset) {
   Region& region = subset.regions.emplace_back(Region{std::string(in.text())});
   const Rect box = subset.boxes.emplace_back(read_rect(in));
   in.require(!box.empty() && subset.bounds.contains(box));
+  region.disc = read_disc(in);
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-    const PlacedPolygon placed_polygon{read_rect(in), number,
-                                       static_cast<uint32_t>(region.polygons.size())};
+    PlacedPolygon placed_polygon{read_rect(in), number};
     in.require(!placed_polygon.box.empty() && box.contains(placed_polygon.box));
+    if (!region.disc) {
+      placed_polygon.polygon = region.polygons.size();
+      region.polygons.push_back(read_polygon(in, /*least_vertices=*/3));
+    }
     subset.placed_polygons.push_back(placed_polygon);
-    region.polygons.push_back(read_polygon(in, /*least_vertices=*/3));
   }
 }
 
@@ -72,10 +75,12 @@ std::string encode_subset(const RegionSet& set, std::span<const PlacedPolygon> p
     out.number(region);
     out.text(set.name_of(region));
     write(out, set.box_of(region));
+    write_disc(out, set.disc_of(region));
     out.number(own.size());
     for (const PlacedPolygon& placed_polygon : own) {
       write(out, placed_polygon.box);
-      write_polygon(out, trimmed(set.polygon_of(placed_polygon), box_of(rect)));
+      if (placed_polygon.polygon)
+        write_polygon(out, trimmed(set.polygon_of(placed_polygon), box_of(rect)));
     }
     placed_polygons = placed_polygons.subspan(own.size());
   }

@@ -1,5 +1,7 @@
 """Patch metrics, against another program and against PROJ. test_real_maps.py has FRAGSTATS's tables."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 from osgeo import gdal
@@ -82,3 +84,35 @@ def test_what_cannot_be_measured_is_refused_with_a_way_out(cli):
     assert cli.census(path, "--metrics", "prox", "--radius", "3000m")["warnings"] == []
     warnings = cli.census(path, "--metrics", "measures")["warnings"]
     assert "There is no connect, because it needs --radius." in warnings
+
+
+def write_points(points):
+    rows = [f"{name},POINT ({x} {y})" for name, (x, y) in points.items()]
+    Path("points.csv").write_text("\n".join(["name,WKT", *rows]) + "\n")
+    return "points.csv"
+
+
+def test_a_buffer_holds_the_cells_within_its_true_radius(cli):
+    step, top = 0.001, 65
+    path = save("map.tif", np.ones((300, 400), np.uint8), None, (step, step), 4326, (6, top))
+    points = {"mid": (6.2003, 64.8501), "edge": (6.001, 64.9), "away": (100, 0)}
+    job = path, "--points", write_points(points), "--radii", "500m,7km", "--metrics", "np"
+    result = cli.census(*job)
+    lon, lat = np.meshgrid(6 + step * (np.arange(400) + 0.5), top - step * (np.arange(300) + 0.5))
+    expected = {}
+    for name, at in points.items():
+        metres = Geod(ellps="WGS84").inv(lon, lat, *(np.full_like(lon, v) for v in at))[2]
+        expected |= {f"{name} 500m": (metres <= 500).sum(), f"{name} 7km": (metres <= 7000).sum()}
+    assert {r["region"]: r["landscape"]["cells"] for r in result["regions"]} == expected
+    assert ["'away 500m'" in result["warnings"][0], "'edge 7km'" in result["warnings"][1]] == [1, 1]
+    assert cli.census(*job, verb="verify") == result
+    assert "--radii" in cli.refusal("run", path, "--points", "points.csv")
+    assert "--points" in cli.refusal("run", path, "--radii", "1km")
+
+
+def test_mesh_size_across_borders_counts_whole_patches(cli):
+    cells = np.array([[1, 1, 1, 1], [2, 2, 1, 2]], np.uint8)
+    path = save("map.tif", cells, cell=(100, 100))
+    west, east = cli.census(path, "--grid", 2, "--metrics", "mesh,mesh_cbc")["regions"]
+    assert west["classes"][0]["metrics"] == {"mesh": 2 * 2 / 4, "mesh_cbc": 2 * 5 / 4}
+    assert east["landscape"]["metrics"] == {"mesh": (3 * 3 + 1) / 4, "mesh_cbc": (3 * 5 + 1) / 4}

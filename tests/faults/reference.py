@@ -32,6 +32,10 @@ def _regions_file(question, folder):
     field, path = question["region_field"], Path(folder) / "regions.csv"
     rows = [f"{field},WKT"]
     for feature in question["regions"]["features"]:
+        if feature["geometry"]["type"] == "Point":
+            x, y = feature["geometry"]["coordinates"]
+            rows.append(f'{feature["properties"][field]},POINT ({x} {y})')
+            continue
         [ring] = feature["geometry"]["coordinates"]
         vertices = ",".join(f"{x} {y}" for x, y in ring)
         rows.append(f'{feature["properties"][field]},"POLYGON (({vertices}))"')

@@ -70,7 +70,9 @@ Result<> check_labels(Store& store, const ResultFile& result, const Job& job,
 Result<std::vector<Region>> regions_of(const Request& request, const Job& job, const MapInfo& map) {
   if (job.grid) return grid_on_the_map(job, map);
   TRY_ASSIGN(const RegionLayer layer,
-             regions_from_geojson(JsonView::of_object(*request.geojson).value(), job.region_field));
+             regions_from_geojson(JsonView::of_object(*request.geojson).value(), job.region_field,
+                                  job.features()));
+  if (!job.radii.empty()) return discs_round(layer.regions, job.radii, map);
   return reproject(layer, map);
 }
 

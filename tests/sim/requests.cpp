@@ -17,6 +17,12 @@ std::shared_ptr<const CellSource> draw_map(Shape shape, Dice& dice) {
   return map;
 }
 
+Json in_the_maps_coordinates(const Json& features) {
+  return {{"type", "FeatureCollection"},
+          {"crs", {{"properties", {{"name", "map"}}}}},
+          {"features", features}};
+}
+
 // Triangles that overlap and share names. Each comes twice: where a drawn map lies, and where a
 // synthetic one does.
 Json draw_polygons(Shape map, Dice& dice) {
@@ -38,9 +44,22 @@ Json draw_polygons(Shape map, Dice& dice) {
     features.push_back({{"properties", {{"name", dice.below(3)}}},
                         {"geometry", {{"type", "MultiPolygon"}, {"coordinates", parts}}}});
   }
-  return {{"type", "FeatureCollection"},
-          {"crs", {{"properties", {{"name", "map"}}}}},
-          {"features", features}};
+  return in_the_maps_coordinates(features);
+}
+
+// Likewise, each where a drawn map lies and where a synthetic one does.
+Json draw_points(Shape map, Dice& dice) {
+  Json features = Json::array();
+  for (uint32_t left = dice.between(1, 3); left > 0; --left) {
+    const double x = dice.below(map.cols);
+    const double y = dice.below(map.rows);
+    for (const Json& at : {Json{x, y}, Json{10 * x - static_cast<double>(5 * map.cols),
+                                            static_cast<double>(5 * map.rows) - 10 * y}}) {
+      features.push_back({{"properties", {{"name", features.size()}}},
+                          {"geometry", {{"type", "Point"}, {"coordinates", at}}}});
+    }
+  }
+  return in_the_maps_coordinates(features);
 }
 
 // Any of those that are declared: one for the table, one for the map and one for the statistics.
@@ -85,14 +104,18 @@ Request draw_census(uint64_t number, Shape map, Dice& dice) {
     body["window"] = {col, row, dice.between(1, map.cols - col), dice.between(1, map.rows - row)};
   }
   if (body.contains("labels") || dice.chance(0.7)) return {number, body};
+  if (dice.chance(0.3)) body["metrics"].push_back("mesh_cbc");
   if (dice.chance(0.3)) {
     body["grid"] = std::max(map.cols, map.rows) / dice.between(1, 3) + 1;
     return {number, body};
   }
   body["region_field"] = "name";
+  const bool has_points = dice.chance(0.2);
+  if (has_points) body["radii"] = Json::array({"25m", "60m"});
+  const Json regions = has_points ? draw_points(map, dice) : draw_polygons(map, dice);
   return {.number = number,
           .body = body,
-          .geojson = std::make_shared<const std::string>(draw_polygons(map, dice).dump())};
+          .geojson = std::make_shared<const std::string>(regions.dump())};
 }
 
 Request draw_import(uint64_t number, Shape map, Dice& dice) {

@@ -3,7 +3,7 @@
 
 #include "analyses/census/census_workload.h"
 #include "analyses/labels/labels_workload.h"
-#include "analyses/regions/region_workload.h"
+#include "analyses/regions/across_borders.h"
 #include "census/run_reference.h"
 #include "paint/plain_painter.h"
 
@@ -16,7 +16,7 @@ constexpr uint64_t cost_of_measures = 64;
 
 Result<Cost> check(const Job& job, std::span<const MapInfo> /*maps*/) {
   return Cost{(job.edge_depth > 0 ? cost_of_cores + job.edge_depth : 1) +
-              (job.measures.needs.cells ? cost_of_measures : 0)};
+              (job.measures.needs.cells || job.crosses_borders() ? cost_of_measures : 0)};
 }
 
 OutputForms outputs(const Inputs& inputs) {
@@ -27,7 +27,9 @@ OutputForms outputs(const Inputs& inputs) {
 }
 
 Result<PassPointer> open_pass(Inputs inputs, std::string_view carried) {
-  if (inputs.job.measures.needs.whole_patches && carried.empty()) {
+  if (inputs.job.crosses_borders() && carried.empty()) return whole_areas_pass(inputs);
+  if (inputs.job.measures.needs.whole_patches &&
+      (carried.empty() || carried == after_whole_areas)) {
     inputs.job = inputs.job.for_scouting();
   }
   if (inputs.regions) return regions_pass(std::move(inputs));

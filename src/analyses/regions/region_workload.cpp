@@ -2,6 +2,7 @@
 
 #include "analyses/census/census_workload.h"
 #include "analyses/kept_tree.h"
+#include "analyses/regions/across_borders.h"
 #include "analyses/regions/region_attachments.h"
 #include "base/memory_meter.h"
 #include "census/absent_classes.h"
@@ -26,6 +27,10 @@ constexpr size_t max_inline_head_bytes = 1 << 20;
 // many cells.
 constexpr int64_t nearby_cells = 16 * pack_side;
 
+bool sums_across_borders(const Job& job) {
+  return job.crosses_borders() && !job.measures.is_scouting;
+}
+
 class RegionReducer final : public Reducer<RegionAnswer> {
  public:
   RegionReducer(const Inputs& inputs, LeafWatch& watch)
@@ -45,9 +50,13 @@ class RegionReducer final : public Reducer<RegionAnswer> {
       block_ = grown(rect, nearby_cells);
       in_block_ = summarizer_.placed_polygons_near(block_, set_.placed_polygons());
     }
+    const auto near = summarizer_.placed_polygons_near(rect, in_block_);
+    if (sums_across_borders(inputs_.job)) {
+      TRY_ASSIGN(auto sums, sum_across_borders(inputs_, rect, near, output_.hooks().abandoned));
+      summarizer_.credit(std::move(sums));
+    }
     TRY_ASSIGN(auto rims, scouted_facts(inputs_, rect));
-    return summarizer_.summarize(rect, summarizer_.placed_polygons_near(rect, in_block_),
-                                 std::move(rims));
+    return summarizer_.summarize(rect, near, std::move(rims));
   }
 
   Result<RegionSummary> join(RegionSummary first, RegionSummary second) override {
@@ -60,7 +69,7 @@ class RegionReducer final : public Reducer<RegionAnswer> {
   }
 
   Result<RegionAnswer> take(RegionSummary summary) override {
-    const bool is_whole = summary.rect == set_.bounds();
+    const bool is_whole = summary.rect == inputs_.bounds();
     RegionAnswer answer{std::move(summary)};
     TRY_ASSIGN(answer.entries,
                entries_.finish(is_whole ? max_inline_head_bytes : max_inline_answer_bytes));
@@ -97,6 +106,7 @@ class RegionCensus final : public Pass<RegionAnswer> {
     return is_scouting() ? progress_of_scouting : 1;
   }
   Result<> prepare(const std::vector<Part>& parts) const override {
+    if (sums_across_borders(inputs_.job)) TRY(hand_down_whole_areas(inputs_, parts));
     return hand_down_scouted_facts(inputs_, parts);
   }
 
@@ -124,7 +134,7 @@ class RegionCensus final : public Pass<RegionAnswer> {
   }
 
  private:
-  [[nodiscard]] Rect bounds() const override { return set_.bounds(); }
+  [[nodiscard]] Rect bounds() const override { return inputs_.bounds(); }
   [[nodiscard]] bool is_scouting() const { return inputs_.job.measures.is_scouting; }
   [[nodiscard]] bool keeps_summaries() const override { return is_scouting(); }
 

@@ -58,7 +58,8 @@ bool is_outdated(const Placing& placing, const LiveRecords& live) {
 Result<RegionLayer> layer_for(Store& store, const Placing& placing) {
   TRY_ASSIGN(const std::string text, placing.geojson ? std::exchange(*placing.geojson, {})
                                                      : read_region_set(store, placing.set));
-  return regions_from_geojson(JsonView::of_checked_object(text), placing.job.region_field);
+  return regions_from_geojson(JsonView::of_checked_object(text), placing.job.region_field,
+                              placing.job.features());
 }
 
 Result<Placed> place_and_store(Store& store, const Placing& placing, const std::string& upload_id) {
@@ -70,7 +71,8 @@ Result<Placed> place_and_store(Store& store, const Placing& placing, const std::
   TRY_ASSIGN(RegionLayer layer, layer_for(store, placing));
   const double for_size = seconds_per_vertex * static_cast<double>(count_vertices(layer.regions));
   TRY(check_polygons(layer.regions, TimeLimit(checking_seconds + for_size)));
-  TRY_ASSIGN(auto regions, reproject(std::move(layer), map, TimeLimit(placing_seconds + for_size)));
+  TRY_ASSIGN(auto regions,
+             regions_on_the_map(std::move(layer), job, map, TimeLimit(placing_seconds + for_size)));
   TRY_ASSIGN(RegionSet set, RegionSet::place(std::move(regions), map, job.frame(map).bounds));
   TRY(check_regions(set, job, map));
   TRY(check_largest_result(set, job, packed->manifest().classes));

@@ -31,7 +31,14 @@ int move_to_band(void* argument, int /*inverse*/, int count, double* x, double* 
 }  // namespace
 
 BurnedSource::BurnedSource(const CellSource& source, const Region& region)
-    : source_(source), geometry_(geometry_of(region.polygons)) {
+    : source_(source), ruler_(info(), info().cell), geometry_(geometry_of(region.polygons)) {
+  if (region.disc) {
+    disc_ = placed(*region.disc, info(), ruler_);
+    const Rect box = grown(disc_->box, 2);
+    box_ = intersect(info().wraps ? Rect{0, box.row, info().shape.cols, box.rows} : box,
+                     info().rect());
+    return;
+  }
   Geotransform transform = info().transform;
   if (GDAL(GDALInvGeoTransform)(transform.data(), to_cells_.data()) == 0) return;
   OGREnvelope extent;
@@ -77,7 +84,7 @@ Result<> BurnedSource::burn_from(int64_t row, int64_t least_rows) const {
 }
 
 Result<> BurnedSource::read(const Rect& rect, Cells& cells) const {
-  if (!inside_.rect().contains(rect)) TRY(burn_from(rect.row, rect.rows));
+  if (!disc_ && !inside_.rect().contains(rect)) TRY(burn_from(rect.row, rect.rows));
   Cells unmasked;
   TRY(source_.read(rect, unmasked));
   cells.reset(rect);
@@ -85,8 +92,9 @@ Result<> BurnedSource::read(const Rect& rect, Cells& cells) const {
   std::map<Code, size_t> byte_of;
   for (int64_t row = rect.row; row < rect.end_row(); ++row) {
     for (int64_t col = rect.col; col < rect.end_col(); ++col) {
-      cells_inside_ += *inside_.at(col, row);
-      const Code code = *inside_.at(col, row) != 0 ? unmasked.code_at(col, row) : no_data;
+      const bool is_inside = disc_ ? holds(*disc_, ruler_, col, row) : *inside_.at(col, row) != 0;
+      cells_inside_ += is_inside ? 1 : 0;
+      const Code code = is_inside ? unmasked.code_at(col, row) : no_data;
       const size_t byte = byte_of.try_emplace(code, byte_of.size()).first->second;
       if (byte >= cells.palette.size()) return too_many_classes();
       cells.palette[byte] = code;

@@ -3,6 +3,7 @@
 
 #include "grid/source.h"
 #include "raster/vector/region_geometry.h"
+#include "regions/discs.h"
 
 namespace patchcensus {
 
@@ -26,6 +27,8 @@ class BurnedSource final : public CellSource {
   [[nodiscard]] Result<> burn_from(int64_t row, int64_t least_rows) const;
 
   const CellSource& source_;
+  std::optional<Disc> disc_;  // Placed. If there is one, each cell is tested against that instead.
+  Ruler ruler_;
   Geometry geometry_;
   Geotransform to_cells_{};
   Rect box_;

@@ -69,6 +69,14 @@ Polygon polygon_from(OGRGeometryH geometry) {
   return polygon;
 }
 
+std::optional<Vertex> point_from(OGRGeometryH geometry) {
+  if (geometry == nullptr || GDAL(OGR_G_IsEmpty)(geometry) != 0 ||
+      GDAL(OGR_GT_Flatten)(GDAL(OGR_G_GetGeometryType)(geometry)) != wkbPoint) {
+    return std::nullopt;
+  }
+  return Vertex{GDAL(OGR_G_GetX)(geometry, 0), GDAL(OGR_G_GetY)(geometry, 0)};
+}
+
 bool has_area(OGRGeometryH geometry) {
   return GDAL(OGR_G_GetDimension)(geometry) == 2;
 }
@@ -142,9 +150,13 @@ Result<std::string> for_each_feature(const std::string& path, const std::string&
 }  // namespace
 
 Result<RegionLayer> read_regions(const std::string& path, const std::string& field,
-                                 const std::string& layer_name) {
+                                 const std::string& layer_name, Features kind) {
   RegionGatherer gatherer;
   const auto gather = [&](const std::string& name, OGRFeatureH feature) -> Result<> {
+    if (kind == Features::points) {
+      const auto point = point_from(GDAL(OGR_F_GetGeometryRef)(feature));
+      return point ? gatherer.add(name, *point) : not_a_point(name);
+    }
     std::vector<Polygon> polygons;
     TRY(add_polygons(GDAL(OGR_F_GetGeometryRef)(feature), name, polygons));
     return gatherer.add(name, std::move(polygons));

@@ -10,7 +10,8 @@ namespace patchcensus {
 
 // `layer_name` may be empty if only one layer has geometries. Arcs become short straight edges.
 [[nodiscard]] Result<RegionLayer> read_regions(const std::string& path, const std::string& field,
-                                               const std::string& layer_name);
+                                               const std::string& layer_name,
+                                               Features kind = Features::polygons);
 
 // The user's own columns in such a file.
 struct RegionAttributes {

@@ -24,9 +24,12 @@ Result<> check_degrees(std::vector<Region>& regions, const Plane& plane) {
     return std::abs(v.x) > 1.5 * plane.period || std::abs(v.y) > 1.1 * plane.pole_y;
   };
   for (Region& region : regions) {
+    bool strays = region.disc && is_astray(region.disc->centre);
     for (const Polygon& polygon : region.polygons) {
       region.goes_the_long_way |= goes_the_long_way(polygon.front(), plane);
-      if (std::ranges::none_of(polygon.front(), is_astray)) continue;
+      strays |= std::ranges::any_of(polygon.front(), is_astray);
+    }
+    if (strays) {
       return fail(Problem::bad_input,
                   "The region '{}' should be in longitude and latitude, but its coordinates are "
                   "too large; give the file its true CRS.",
@@ -129,6 +132,10 @@ Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map,
   }
   TRY(check_degrees(layer.regions, pair->drawn));
   TRY(check_on_the_earth(layer.regions, from.get()));
+  if (!layer.regions.empty() && layer.regions.front().disc) {
+    for (Region& point : layer.regions) pair->to_map({&point.disc->centre, 1});
+    return std::move(layer.regions);
+  }
   mark_regions_partly_off(layer.regions, *pair, map);
   return project_regions(std::move(layer.regions), *pair, map, limit);
 }

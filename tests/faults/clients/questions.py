@@ -56,11 +56,13 @@ class Map:
         return self
 
     def _add_measures(self):
-        """Every fourth question is asked with patch metrics too, if `verify` can hold the map."""
+        """Every fourth question is asked with patch metrics too, and one more about points, if
+        `verify` can hold the map."""
         if math.prod(self.size) > LARGEST_MEASURED_CELLS:
             return
         for number, question in enumerate(self.questions[::4]):
             self.questions.append({**question, **MEASURES[number % len(MEASURES)]})
+        self.questions.append({"metrics": ["np", "mesh_cbc", "enn_mn"], **_points(*self.size)})
 
     def request(self, random, tiles=None, whole=False):
         """More `tiles` make the same question last longer."""
@@ -91,6 +93,16 @@ def regions_question(random, cols, rows):
         features.append({"type": "Feature", "properties": {"ward": random.choice("abcd")},
                          "geometry": {"type": "Polygon", "coordinates": [ring]}})
     return {"region_field": "ward",
+            "regions": {"type": "FeatureCollection", "features": features,
+                        "crs": {"type": "name", "properties": {"name": "map"}}}}
+
+
+def _points(cols, rows):
+    """Along the diagonal of a synthetic map, from its centre to beyond its corner."""
+    features = [{"type": "Feature", "properties": {"plot": f"p{i}"},
+                 "geometry": {"type": "Point", "coordinates": [2 * i * cols, 2 * i * rows]}}
+                for i in range(4)]
+    return {"region_field": "plot", "radii": ["300m", "3km"],
             "regions": {"type": "FeatureCollection", "features": features,
                         "crs": {"type": "name", "properties": {"name": "map"}}}}
 

@@ -62,10 +62,27 @@ Job random_measuring_job(const MapInfo& map, std::mt19937_64& dice) {
                   {"patch_metrics", {dice() % 2 == 0 ? "all" : kinds[dice() % kinds.size()].name}},
                   {"metrics", {dice() % 4 == 0 ? "measures" : "np"}}};
   if (dice() % 4 == 0) request["metrics"].push_back("medians");
+  if (dice() % 3 == 0) request["metrics"].push_back("mesh_cbc");
   if (dice() % 8 == 0) request["min_cells"] = 3;
   Job job = job_from_json(request).value();
   if (dice() % 2 == 0) job.window = random_job(map.shape, dice).window;
   return check_job(job, map) ? job : random_measuring_job(map, dice);
+}
+
+// Some have cells exactly on their rims, and some lie off the map.
+std::vector<Region> random_discs(const MapInfo& map, std::mt19937_64& dice) {
+  const auto near = [&](int64_t side) {
+    return 0.5 * static_cast<double>(dice() % (2 * side + 8)) - 2;
+  };
+  std::vector<Region> points;
+  for (const char* name : {"a", "b"}) {
+    points.push_back({.name = name, .disc = Disc{{near(map.shape.cols), near(map.shape.rows)}}});
+  }
+  const double cell_m = map.wraps ? 500'000 : map.ground ? 100 : 30;
+  return discs_round(points,
+                     {{"near", cell_m}, {"far", cell_m * static_cast<double>(2 + dice() % 12)}},
+                     map)
+      .value();
 }
 
 TEST(Measures, AnyTilingMatchesThePlainTwins) {
@@ -86,13 +103,15 @@ TEST(Measures, AnyTilingMatchesThePlainTwins) {
 }
 
 TEST(Measures, EachRegionMatchesThePlainTwins) {
-  for (uint64_t seed = 0; seed < 700; ++seed) {
+  for (uint64_t seed = 0; seed < 1'200; ++seed) {
     std::mt19937_64 dice(seed);
     const DrawnMap map = random_map(dice);
     Job job = random_measuring_job(map.info(), dice);
     job.region_field = "name";
-    const auto regions = random_polygons(map.info().shape, dice);
-    const RegionSet set(regions, job.frame(map.info()).bounds);
+    const auto regions =
+        seed % 3 == 0 ? random_discs(map.info(), dice) : random_polygons(map.info().shape, dice);
+    const RegionSet set =
+        RegionSet::place(regions, map.info(), job.frame(map.info()).bounds).value();
     Rows fast(job, map.info());
     Rows plain(job, map.info());
     ASSERT_EQ(
