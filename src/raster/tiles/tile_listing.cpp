@@ -131,10 +131,11 @@ Listing sort_out(Files files) {
       listing.skipped.push_back(std::move(file.name));
     }
   }
-  std::ranges::stable_partition(listing.skipped, [&](const std::string& name) {
-    return strcasestr(name.c_str(), ".tif") != nullptr &&
-           !owners.contains(name.substr(0, name.rfind('.')));
-  });
+  std::stable_partition(listing.skipped.begin(), listing.skipped.end(),
+                        [&](const std::string& name) {
+                          return strcasestr(name.c_str(), ".tif") != nullptr &&
+                                 !owners.contains(name.substr(0, name.rfind('.')));
+                        });
   return listing;
 }
 
