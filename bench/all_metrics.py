@@ -1,8 +1,9 @@
 #!/usr/bin/python3
-"""Every metric by `run`, against landschaft, on a real map that is mirrored up to a given size.
+"""Metrics by `run`, against other programs, on a real map that is mirrored up to a given size.
 
-    python3 -m venv /tmp/peers && /tmp/peers/bin/pip install landschaft==1.52.0
-    bench/all_metrics.py --python /tmp/peers/bin/python MAP.tif
+    python3 -m venv /tmp/peers
+    /tmp/peers/bin/pip install landschaft==1.52.0 pylandstats==3.1.0 connected-components-3d==4.1.1
+    bench/all_metrics.py MAP.tif --python /tmp/peers/bin/python
 
 Each contestant is a fresh process that starts from the same GeoTIFF on the same cores, and they take
 turns. Every value that both report is compared. Without --python, only patchcensus runs.
@@ -21,26 +22,20 @@ from harness import PROGRAM
 from osgeo import gdal
 from peers import measure, spread
 
-# It prints class,metric,value. Reading in blocks is its faster mode, but PROX does not allow that.
-LANDSCHAFT = """
-import sys, landschaft
-raster, race, cores = sys.argv[1:]
-options = {
-    "landscapemetrics": {"level": ["class", "landscape"], "block_rows": "auto"},
-    "radius": {"what": [f"lsm_{l}_{m}" for l in "cl" for m in ("prox_mn", "connect")], "extras": True,
-               "convention": "fragstats", "search_radius": 100, "connect_threshold": 100},
-}[race]
-table = landschaft.landscape_metrics(raster, n_threads=int(cores), **options)
-table[["class", "metric", "value"]].to_csv(sys.stdout, index=False)
-"""
+PEERS = Path(__file__).with_name("peer_metrics.py")
 
+# For each race, our options and the peer.
 RACES = {
-    "landscapemetrics": "--convention landscapemetrics --metrics default,cores,circle,contig,enn,gyrate",
-    "radius": "--radius 100m --metrics prox_mn,connect",
-    "enn": "--metrics enn",
-    "everything": "--radius 100m --contrast 10:20=0.5 --similarity 10:20=0.5 --metrics everything",
+    "landscapemetrics": (
+        "--convention landscapemetrics --metrics default,cores,circle,contig,enn,gyrate",
+        "landschaft",
+    ),
+    "radius": ("--radius 100m --metrics prox_mn,connect", "landschaft"),
+    "shapes": ("--metrics np,ed,lpi,mesh,area_mn,frac_mn", "pylandstats"),
+    "count": ("--metrics np,lpi", "connected-components-3d"),
+    "enn": ("--metrics enn", None),
+    "everything": ("--radius 100m --contrast 10:20=0.5 --similarity 10:20=0.5 --metrics everything", None),
 }
-WITH_A_PEER = ("landscapemetrics", "radius")
 
 # landscapemetrics has faults in these, which landschaft copies.
 NOT_COMPARED = ("circle", "nlsi", "pladj")
@@ -73,10 +68,11 @@ def values_in(text):
 
 def race(name, raster, cores, args):
     """Prints a row for each contestant, and says whether they agreed."""
-    ours = [PROGRAM, "run", raster, "--format", "csv", "--threads", len(cores), *RACES[name].split()]
+    options, peer = RACES[name]
+    ours = [PROGRAM, "run", raster, "--format", "csv", "--threads", len(cores), *options.split()]
     commands = {"patchcensus": ours}
-    if args.python and name in WITH_A_PEER:
-        commands["landschaft"] = [args.python, "-c", LANDSCHAFT, raster, name, len(cores)]
+    if args.python and peer:
+        commands[peer] = [args.python, PEERS, name, raster, len(cores)]
     runs = {who: [] for who in commands}
     for _ in range(args.runs):
         for who, command in commands.items():
@@ -104,7 +100,7 @@ def main():
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("raster", type=Path, metavar="GEOTIFF")
-    parser.add_argument("--python", help="an interpreter that has landschaft")
+    parser.add_argument("--python", help="an interpreter that has the peers")
     parser.add_argument("--side", type=int, default=16_000, help="of the mirrored map, in cells")
     parser.add_argument("--races", nargs="+", choices=RACES, default=list(RACES))
     parser.add_argument("--cores", nargs="+", type=int, default=[len(os.sched_getaffinity(0))])

@@ -37,6 +37,9 @@ class DeclaredOptions(TypedDict, total=False):
     """Polygons. Those with the same name are one region, which is a landscape of its own."""
     region_field: str | None
     """The field that names a region; by default "name"."""
+    radii: str | Iterable[str] | None
+    """Takes points in place of polygons, and makes a region of the cells within each of these
+    distances of each point: 500m,1km."""
     grid: int | str | None
     """Square regions with this side, in cells or with a unit: 500, 300m, 5km."""
     metrics: str | Iterable[str] | None
@@ -87,6 +90,7 @@ OPTION_TYPES = {
     "bbox": "bbox",
     "regions": "regions",
     "region_field": "text",
+    "radii": "names",
     "grid": "distance",
     "metrics": "names",
     "medians": "flag",

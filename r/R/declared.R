@@ -2,7 +2,7 @@
 
 # R cannot tell a number from a vector of one, but JSON can.
 list_options <- c(
-  "window", "bbox", "metrics", "patch_metrics", "patch_classes"
+  "window", "bbox", "radii", "metrics", "patch_metrics", "patch_classes"
 )
 
 output_options <- c(

@@ -19,6 +19,8 @@ export interface CensusRequest {
   regions?: RegionFile | string;
   /** The field that names a region; by default "name". */
   region_field?: string;
+  /** Takes points in place of polygons, and makes a region of the cells within each of these distances of each point: 500m,1km. */
+  radii?: string[];
   /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
   grid?: number | string;
   /** Names, or the groups default, cores, measures and medians. The group all is the default ones with their medians, and everything is every metric. `patchcensus metrics` explains them. */
