@@ -84,7 +84,8 @@ Job Job::for_scouting() const {
 
 std::vector<size_t> Job::median_variables() const {
   std::vector<size_t> numbers;
-  if (metrics.empty()) return numbers;
+  // Each region asks this, and searching the catalogue took a twelfth of a job with a fine grid.
+  if (std::ranges::none_of(metrics, may_name_a_median)) return numbers;
   for (const Metric* metric :
        select_metrics(metrics, edge_depth > 0).value_or(std::vector<const Metric*>())) {
     if (!metric->median_of) continue;

@@ -77,6 +77,10 @@ Result<std::vector<const Metric*>> select_metrics(const std::vector<std::string>
   return selected;
 }
 
+bool may_name_a_median(const std::string& name) {
+  return name.ends_with("_md") || name == "medians" || name == "all" || name == "everything";
+}
+
 Json describe_metrics() {
   Json list = Json::array();
   for (const Metric& m : all_metrics()) {

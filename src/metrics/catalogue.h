@@ -55,6 +55,8 @@ struct Metric {
 [[nodiscard]] Result<std::vector<const Metric*>> select_metrics(
     const std::vector<std::string>& names, bool with_cores = false);
 
+[[nodiscard]] bool may_name_a_median(const std::string& name);
+
 // The name, unit and meaning of every metric, as the API lists them.
 [[nodiscard]] Json describe_metrics();
 

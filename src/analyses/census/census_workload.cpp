@@ -106,7 +106,7 @@ Result<std::optional<MedianSearch>> median_search_for(const Inputs& inputs,
 
 CensusPass::CensusPass(Inputs inputs, std::optional<MedianSearch> search)
     : inputs_(std::move(inputs)), frame_(inputs_.frame()), search_(std::move(search)) {
-  inputs_.has_listed_patches = search_ && !search_->is_first_pass();
+  inputs_.has_listed_patches |= search_ && !search_->is_first_pass();
 }
 
 // Nobody knows how many passes a search will take.
