@@ -53,6 +53,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [One ledger owns a store](one-owner.md) | Why a restore has two steps, and how a rehearsal used to delete real data. |
 | [A damaged ledger](damaged-ledger.md) | One flipped bit on one control node, and why two members give each answer. |
 | [Sharing a control node](sharing-a-node.md) | Memory, threads and sockets, counted for each user. |
+| [Group commit](group-commit.md) | What a burst of jobs, and no job at all, cost the control nodes. |
 | [Untrusted text](untrusted-text.md) | Names in spreadsheets and on terminals, and what schemathesis found. |
 | [Deleting needs proof](deleting-needs-proof.md) | Tombstones, the trash, and a store that names its cluster. |
 | [Conditional names](conditional-names.md) | Why a late request needs both a receipt and a revision. |
@@ -64,6 +65,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | The proof | |
 |---|---|
 | [Sharing workers](sharing-workers.md) | The machine is the worker, its pools overlap, and each user has queues of their own. |
+| [Fewer messages](fewer-messages.md) | In a burst a job is one task for each pool, and why merging on each machine lost. |
 | [A hostile user](hostile-user.md) | What one user can still do to the others, and fault tests that had stopped hitting. |
 | [Simulation](simulation.md) | Seeds, fuzzers and planted bugs. |
 | [The whole suite in one run](one-run.md) | Six minutes, and what failed only on a busy machine. |

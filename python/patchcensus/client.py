@@ -99,15 +99,18 @@ class Client:
             )
         elif region_set:
             request["regions"] = region_set
-        answer = self._connection.ask(
+        status = self._connection.ask(
             "POST",
             "/v1/jobs",
             takes_seconds=0 if regions is None else 20,
             json=request,
             headers={"Idempotency-Key": key or uuid.uuid4().hex},
-        )
+        ).json()
+        # A job runs on the node that accepted it, and the next node may have a free slot.
+        if "queue_position" in status:
+            self._connection.move_on()
         shapes = None if "radii" in request else Regions.of_job(options)
-        return Job(self._connection, answer.json()["id"], shapes)
+        return Job(self._connection, status["id"], shapes)
 
     def job(self, job_id: str) -> Job:
         """One that was submitted earlier, by anyone and from anywhere."""

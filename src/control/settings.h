@@ -35,7 +35,7 @@ struct ControlSettings {
   uint64_t tiny_job_cells = uint64_t{1} << 20;
 
   // How many jobs of each kind this node runs at once. See fair_share.h.
-  uint32_t census_slots = 8;
+  uint32_t census_slots = 16;
   uint32_t small_census_slots = 16;
   uint32_t import_slots = 2;
 
@@ -58,6 +58,11 @@ struct ControlSettings {
   [[nodiscard]] Duration clock_step() const {
     return std::max<Duration>(std::chrono::milliseconds(250),
                               std::min(collect_every, result_expiry / 4));
+  }
+
+  // The clock advances at a poll, so polls must stay much closer together than its steps.
+  [[nodiscard]] Duration poll_at_rest_every() const {
+    return std::clamp(clock_step() / 10, poll_every, 5 * poll_every);
   }
 };
 
