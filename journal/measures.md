@@ -32,3 +32,18 @@ even a spiral that never closes, since its box is all that later passes know of 
 
 We first made `pladj` follow landscapemetrics by leaving all boundary faces out, and it was 0.13 too high on Augusta. That package leaves
 out faces against no-data but keeps the map's edge, and only for the landscape. We count the two together, and list this as its fault.
+
+## What other jobs pay
+
+Core-seconds on one core of an idle machine, for a synthetic map of 1.2 G cells. Each is the median of four runs, in turns, with the worst in brackets.
+The later commit also has a dozen unrelated changes.
+
+| | Before the measures | With all of them |
+|---|--:|--:|
+| Two plain jobs from a GeoTIFF | 3.53 (4.04) | 3.59 (3.68) |
+| Fifteen reclasses from the index, much of it start-up | 1.55 (1.62) | 1.67 (1.80) |
+| Two patch tables from the index | 0.56 (0.58) | 0.61 (0.85) |
+| A grid of 30,000 squares | 4.52 (4.55) | 5.01 (5.25) |
+
+The plain job paid under 2%, as expected. The grid did not, and the measures' code was not the cause. Each region searched the catalogue of metrics by
+name to learn whether it needs medians, and the catalogue had grown by half. That search took 8% of the job, and is now skipped unless a name can be a median's.
