@@ -12,6 +12,7 @@ namespace {
 bool stands_for(const std::string& name, const Metric& metric,
                 const std::vector<std::string>& names, bool with_cores) {
   if (name == metric.name || name == "everything") return true;
+  if (metric.crosses_borders) return false;
   if (metric.measure) {
     const auto is_its_group = [&](const std::string& each) {
       return each == "measures" || each == all_measures()[*metric.measure].name;
@@ -83,6 +84,10 @@ Result<std::vector<const Metric*>> select_metrics(const std::vector<std::string>
   return selected;
 }
 
+bool may_name_a_median(const std::string& name) {
+  return name.ends_with("_md") || name == "medians" || name == "all" || name == "everything";
+}
+
 Json describe_metrics() {
   Json list = Json::array();
   for (const Metric& m : all_metrics()) {
@@ -91,7 +96,7 @@ Json describe_metrics() {
                     {"unit", m.unit},
                     {"title", m.title},
                     {"definition", m.definition},
-                    {"default", !m.median_of && !m.needs_cores && !m.measure},
+                    {"default", !m.median_of && !m.needs_cores && !m.measure && !m.crosses_borders},
                     {"sets", sets_with(m)},
                     {"needs_metres", m.needs_metres},
                     {"needs_cores", m.needs_cores},
