@@ -52,7 +52,7 @@ void Lead::compute(Work work, Then then) {
 // Runs a blocking step of the lead's own until it succeeds. The root waits out an
 // outage. Any other lead soon gives its branch back, as another worker may fare better.
 template <class Work, class Then>
-void Lead::persist(Work work, Then then, uint32_t tries, FailureCount failures) {
+void Lead::persist(Work work, Then then, uint32_t tries, const FailureCount& failures) {
   compute(work, [this, work, then, tries, failures](auto got) {
     own_wait_ = got ? "" : got.error().message;
     stuck_since_ = got ? std::nullopt : std::optional(stuck_since_.value_or(runtime_.loop.now()));

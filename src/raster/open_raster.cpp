@@ -137,10 +137,10 @@ Result<double> parse_nodata(std::string_view text) {
 Result<std::unique_ptr<CellSource>> open_raster(const std::string& path,
                                                 const RasterOptions& options) {
   TRY_ASSIGN(auto files, Snapshot::of(path, options));
-  return open_raster(std::move(files));
+  return open_raster(files);
 }
 
-Result<std::unique_ptr<CellSource>> open_raster(std::shared_ptr<Snapshot> files) {
+Result<std::unique_ptr<CellSource>> open_raster(const std::shared_ptr<Snapshot>& files) {
   auto raster = std::make_unique<Raster>(files);
   TRY(files->run([&] { return raster->describe(); }));
   const auto upright =
