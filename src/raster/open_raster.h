@@ -59,6 +59,7 @@ struct RasterOptions {
 // Whatever is wrong with the file is Problem::bad_input, here or from a later read().
 [[nodiscard]] Result<std::unique_ptr<CellSource>> open_raster(const std::string& path,
                                                               const RasterOptions& options = {});
-[[nodiscard]] Result<std::unique_ptr<CellSource>> open_raster(const std::shared_ptr<Snapshot>& files);
+[[nodiscard]] Result<std::unique_ptr<CellSource>> open_raster(
+    const std::shared_ptr<Snapshot>& files);
 
 }  // namespace patchcensus
