@@ -2,9 +2,9 @@
 
 # R cannot tell a number from a vector of one, but JSON can.
 list_options <- c(
-  "window", "bbox", "radii", "metrics", "patch_metrics", "patch_classes"
+  "window", "bbox", "radii", "metrics", "patch_metrics", "patch_classes", "forest"
 )
 
 output_options <- c(
-  "patches", "labels"
+  "patches", "labels", "density"
 )

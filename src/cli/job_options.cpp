@@ -59,7 +59,8 @@ void JobOptions::add_to(CLI::App& command, bool on_a_cluster, const Analysis* an
       ->group("The job");
   if (analysis && analysis->name != census_kind && !has_flag(command, regions_flag)) {
     const auto note = [this](const std::string& text) { texts_[regions_flag].push_back(text); };
-    command.add_option_function<std::string>("--regions,--region-field,--grid", note)
+    command
+        .add_option_function<std::string>("--regions,--region-field,--grid,--points,--radii", note)
         ->take_last()
         ->group(hidden);
   }
