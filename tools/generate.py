@@ -92,6 +92,10 @@ def python(analyses, _):
     options = distinct_options(analyses)
     types = "".join(f'    "{each["name"]}": "{each["type"]}",\n' for each in options)
     outputs = "".join(f'    "{each["name"]}": "{each["output"]}",\n' for each in options if "output" in each)
+    default_outputs = {
+        kind["name"]: [each["name"] for each in kind["options"] if "output" in each and each.get("default")]
+        for kind in analyses
+    }
     return f'''"""{NOTICE}"""
 
 from __future__ import annotations
@@ -116,6 +120,9 @@ OPTION_TYPES = {{
 
 OUTPUTS = {{
 {outputs}}}
+
+# Those that each kind of job makes without being asked.
+DEFAULT_OUTPUTS: dict[str, list[str]] = {json.dumps(default_outputs)}
 '''
 
 

@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from .arrays import ArrayMap, CellSize
-from .declared import OUTPUTS
+from .declared import DEFAULT_OUTPUTS, OUTPUTS
 from .errors import BadInput
 from .from_rasterio import file_behind, is_rasterio_dataset, read_dataset
 from .from_xarray import is_data_array, read_data_array
@@ -73,7 +73,7 @@ def run(
     flags: dict[str, Any] = {"job": json.dumps(request, default=str), "threads": threads}
     kept = Scratch()
     warnings: list[str] = []
-    for name in OUTPUTS.keys() & request.keys():
+    for name in OUTPUTS.keys() & {*request, *DEFAULT_OUTPUTS.get(request.get("kind", "census"), [])}:
         extension = "tif" if OUTPUTS[name] == "raster" else "parquet" if has_pyarrow() else "csv"
         flags[name] = kept.folder / f"{name}.{extension}"
     with tempfile.TemporaryDirectory(prefix="patchcensus-") as inputs:

@@ -14,11 +14,10 @@ from qgis.core import (
 
 DECLARED = json.loads(Path(__file__).with_name("declared.json").read_text())  # By kind of job.
 OPTIONS = {option["name"]: option for option in DECLARED["census"]}
-# The rest are "advanced".
-COMMON = {"connectivity", "reclass", "group", "legend", "metrics", "labels", "forest", "side", "measure"}
+COMMON = {"connectivity", "reclass", "group", "legend", "metrics", "labels"}  # The rest are "advanced".
 
 
-def parameter_for(option, title=None, default=None):
+def parameter_for(option, title=None, default=None, is_common=False):
     name, kind = option["name"].upper(), option["type"]
     title = title or option["name"].replace("_", " ").capitalize()
     title += " (separate several with ;)" if option.get("repeats") else ""
@@ -37,7 +36,7 @@ def parameter_for(option, title=None, default=None):
     else:  # The user writes it as on the command line.
         parameter = QgsProcessingParameterString(name, title, default, optional=True)
     parameter.setHelp(option["help"])
-    if option["name"] not in COMMON:
+    if option["name"] not in COMMON and not is_common:
         parameter.setFlags(parameter.flags() | QgsProcessingParameterDefinition.FlagAdvanced)
     return parameter
 

@@ -1,7 +1,7 @@
 from qgis.core import QgsProcessingParameterRasterDestination
 
 from .algorithm import Algorithm
-from .options import DECLARED, parameter_for
+from .options import DECLARED, OPTIONS, parameter_for
 
 
 class WindowMap(Algorithm):
@@ -11,7 +11,7 @@ class WindowMap(Algorithm):
         self.add_raster()
         self.options = [option for option in DECLARED[self.NAME] if "output" not in option]
         for option in self.options:
-            self.addParameter(parameter_for(option))
+            self.addParameter(parameter_for(option, is_common=option != OPTIONS.get(option["name"])))
         self.addParameter(QgsProcessingParameterRasterDestination("OUTPUT", self.TITLE))
 
     def processAlgorithm(self, parameters, context, feedback):
@@ -25,3 +25,10 @@ class Density(WindowMap):
     Other cells with data hold 101."""
 
     NAME, TITLE = "density", "Forest area density"
+
+
+class Focal(WindowMap):
+    """Makes a raster in which each cell holds a metric of the window around it. Give either the side
+    of a square or the radius of a circle."""
+
+    NAME, TITLE = "focal", "Moving-window metric"

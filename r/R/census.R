@@ -30,6 +30,11 @@ density_map <- function(x, forest, side, filename = tempfile(fileext = ".tif"), 
   map_from(x, options, "density", "density", filename, overwrite)
 }
 
+focal_map <- function(x, metric, filename = tempfile(fileext = ".tif"), overwrite = FALSE, ...) {
+  options <- list(..., kind = "focal", metric = metric, focal = TRUE)
+  map_from(x, options, "focal", metric, filename, overwrite)
+}
+
 map_from <- function(x, options, output, layer_name, filename, overwrite) {
   need_package("terra")
   if (file.exists(filename) && !overwrite) {

@@ -53,6 +53,12 @@ Result<> read_surroundings(const Inputs& inputs, const Rect& tile, int64_t reach
   return {};
 }
 
+void replace_bytes(Cells& cells, const std::function<uint8_t(Code)>& byte_of) {
+  std::array<uint8_t, 256> table{};
+  std::ranges::transform(cells.palette, table.begin(), byte_of);
+  for (uint8_t& byte : std::span(cells.data(), cells.rect().cell_count())) byte = table[byte];
+}
+
 Result<PlainRows> PlainRows::around(const Inputs& inputs, const Rect& rect, int64_t reach) {
   const MapInfo& map = inputs.map->info();
   Rect near = grown(rect, reach);

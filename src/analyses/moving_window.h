@@ -23,7 +23,15 @@ inline constexpr int64_t max_window_side = 2001;
 [[nodiscard]] Result<> read_surroundings(const Inputs& inputs, const Rect& tile, int64_t reach,
                                          Cells& cells);
 
-// The same cells for `verify`, by other code: whole rows of the map, and a look-up for each cell.
+// Replaces each cell's byte by `byte_of` its code. The palette then no longer applies.
+void replace_bytes(Cells& cells, const std::function<uint8_t(Code)>& byte_of);
+
+// As Patch::size counts it: 1, or the true area on a longitude/latitude map.
+[[nodiscard]] inline uint64_t cell_size_in(const MapInfo& map, int64_t row) {
+  return map.ground ? map.ground->area(row) : 1;
+}
+
+// A rectangle's surroundings for `verify`, by other code: whole rows of the map, and a look-up for each cell.
 class PlainRows {
  public:
   [[nodiscard]] static Result<PlainRows> around(const Inputs& inputs, const Rect& rect,

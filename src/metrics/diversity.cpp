@@ -24,6 +24,7 @@ double entropy(const std::vector<double>& weights) {
 template <class Weight>
 double entropy_of_classes(const Landscape& land, Weight weight_of) {
   std::vector<double> weights;
+  weights.reserve(land.classes.size());
   for (const Subject& each : land.classes) weights.push_back(weight_of(each));
   return weights.empty() ? undefined : entropy(weights);
 }
@@ -31,6 +32,7 @@ double entropy_of_classes(const Landscape& land, Weight weight_of) {
 template <class Weight>
 double entropy_of_pairs(const Landscape& land, Weight weight_of) {
   std::vector<double> weights;
+  weights.reserve(land.classes.size() * land.classes.size());
   for (size_t i = 0; i < land.classes.size(); ++i) {
     for (size_t k = 0; k < land.classes.size(); ++k) weights.push_back(weight_of(i, k));
   }

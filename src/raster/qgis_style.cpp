@@ -154,6 +154,17 @@ std::string style_of_sizes(double least, std::string_view unit) {
   return banded(items);
 }
 
+std::string style_of_range(double least, double most) {
+  constexpr int steps = 10;
+  const auto end = [&](int step) { return least + (most - least) * step / steps; };
+  const auto colour = [](int step) { return shade_of(colour_from(""), 1.0 * step / steps); };
+  std::string items = item(end(1), colour(1), fmt::format("up to {:.3g}", end(1)));
+  for (int step = 2; step < steps; ++step) {
+    items += item(end(step), colour(step), fmt::format("{:.3g} to {:.3g}", end(step - 1), end(step)));
+  }
+  return banded(items + item(1e18, colour(steps), fmt::format("over {:.3g}", end(steps - 1))));
+}
+
 std::string style_of_bands(const std::vector<ColourBand>& bands) {
   std::string items;
   for (const ColourBand& band : bands) items += item(band.up_to, band.colour, band.label);

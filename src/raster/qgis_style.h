@@ -22,6 +22,9 @@ namespace patchcensus {
 // A raster of sizes, with a colour for each power of ten from `least` on.
 [[nodiscard]] std::string style_of_sizes(double least, std::string_view unit);
 
+// A raster in ten equal steps from `least` to `most`. The first and the last are open.
+[[nodiscard]] std::string style_of_range(double least, double most);
+
 // A cell gets the colour of the first band whose end is not below its value.
 struct ColourBand {
   double up_to = 0;

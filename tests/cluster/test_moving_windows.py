@@ -11,6 +11,8 @@ DEEP = ("--set", "grain_side=100", "--set", "fan_in=3", "--set", "pools=4")
 JOBS = [
     ("density", "--forest", "10,20", "--side", 27),
     ("density", "--forest", 10, "--side", 301, "--measure", "fac", "--window", "13,101,900,333"),
+    ("focal", "--metric", "ed", "--side", 51),
+    ("focal", "--metric", "iji", "--class", 10, "--radius", "50km", "--window", "0,101,900,333"),
 ]
 
 

@@ -105,6 +105,12 @@ def test_a_density_map_opens_in_its_five_classes():
     assert "rare (0 to 9%)" in [label for label, _ in layer.renderer().legendSymbologyItems()]
 
 
+def test_a_focal_map_is_the_programs():
+    path = run("focal", METRIC="pland", OF_CLASS=23, RADIUS="100m", OUTPUT=TEMPORARY)["OUTPUT"]
+    program("--kind=focal", "--metric=pland", "--class=23", "--radius=100m", "--focal=focal.tif")
+    assert gdal.Open(path).ReadRaster() == gdal.Open("focal.tif").ReadRaster()
+
+
 def test_what_was_changed_in_the_layers_properties_counts():
     layer = core.QgsRasterLayer("clc.tif")
     layer.setCrs(core.QgsCoordinateReferenceSystem("PROJ:+proj=laea +lat_0=52 +ellps=GRS80 +units=ft"))

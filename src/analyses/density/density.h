@@ -70,8 +70,4 @@ struct DensitySums {
                                                     const DensityQuestion& asked, const Rect& rect,
                                                     DensitySums& sums);
 
-[[nodiscard]] inline uint64_t cell_size_in(const MapInfo& map, int64_t row) {
-  return map.ground ? map.ground->area(row) : 1;
-}
-
 }  // namespace patchcensus

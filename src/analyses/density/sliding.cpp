@@ -113,14 +113,6 @@ void add_classes(std::span<const uint8_t> row, uint64_t cell_size, DensitySums& 
   sums.with_data.add(count_up_to(not_forest, row), cell_size);
 }
 
-void turn_into_bits(Cells& cells, const std::set<Code>& forest) {
-  std::array<uint8_t, 256> bits{};
-  std::ranges::transform(cells.palette, bits.begin(), [&](Code code) {
-    return code == no_data ? 0 : 1 << data_bit | forest.count(code) << forest_bit;
-  });
-  for (uint8_t& byte : std::span(cells.data(), cells.rect().cell_count())) byte = bits[byte];
-}
-
 }  // namespace
 
 Result<Canvas<uint8_t>> slide_over(const Inputs& inputs, const DensityQuestion& asked,
@@ -128,7 +120,9 @@ Result<Canvas<uint8_t>> slide_over(const Inputs& inputs, const DensityQuestion& 
   const int64_t reach = asked.reach;
   Cells bits;
   TRY(read_surroundings(inputs, rect, reach, bits));
-  turn_into_bits(bits, asked.forest);
+  replace_bytes(bits, [&](Code code) {
+    return code == no_data ? 0 : 1 << data_bit | asked.forest.count(code) << forest_bit;
+  });
   const Rect& near = bits.rect();
   const std::vector<uint8_t> blank(near.cols);
   const auto line = [&](int64_t row) {

@@ -19,6 +19,8 @@ MEASURES = (
 MOVING_WINDOWS = (
     {"kind": "density", "forest": [10, 20], "side": 5, "density": True},
     {"kind": "density", "forest": [10], "side": 7, "measure": "fac", "reclass": {"80": None}},
+    {"kind": "focal", "metric": "ed", "side": 3, "focal": True},
+    {"kind": "focal", "metric": "contag", "radius": 2, "focal": True},
 )
 
 # The first is the one that faults are aimed at.

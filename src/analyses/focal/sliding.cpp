@@ -1,0 +1,228 @@
+// Moves a window along each row of a tile.
+//
+// For a square, each column keeps a short list of what it holds within the window's rows. A step
+// east adds one column's list and takes away another's, so its time follows the number of classes
+// there and not the side. For a circle, a step changes the two ends of each of its rows.
+#include "analyses/focal/window_totals.h"
+#include "analyses/moving_window.h"
+
+namespace patchcensus {
+namespace {
+
+// A tile's surroundings, as ranks. Columns and rows count from their corner. What it finds there,
+// it gives to the `add_cells` or `add_faces` of a `counter`.
+class Surroundings {
+ public:
+  Surroundings(Cells cells, const MapInfo& map, Counts counts)
+      : cells_(std::move(cells)), has_faces_(counts >= Counts::edges), rows_(cells_.rect().rows) {
+    const Frame frame{.ground = map.ground.get()};
+    const Rect on_the_map = intersect(cells_.rect(), map.rect());
+    for (int64_t row = on_the_map.row; row < on_the_map.end_row(); ++row) {
+      const auto height = static_cast<uint64_t>(frame.length(row, 1, /*upright=*/true));
+      const auto top = static_cast<uint64_t>(frame.length(row, 1, /*upright=*/false));
+      const auto bottom = static_cast<uint64_t>(frame.length(row + 1, 1, /*upright=*/false));
+      rows_[row - cells_.rect().row] = {.cell = {1, 0, 2 * height + top + bottom, cell_size_in(map, row)},
+                                        .east = {1, 1, height},
+                                        .south = {1, 0, bottom}};
+    }
+  }
+
+  [[nodiscard]] int64_t cols() const { return cells_.rect().cols; }
+  [[nodiscard]] Rank at(int64_t col, int64_t row) const { return cells_.data()[row * cols() + col]; }
+
+  template <int Sign>
+  void cell(int64_t col, int64_t row, auto& counter) const {
+    const Rank rank = at(col, row);
+    if (rank != no_rank) counter.add_cells(rank, Sign > 0 ? rows_[row].cell : -rows_[row].cell);
+  }
+  template <int Sign>
+  void east_face(int64_t col, int64_t row, auto& counter) const {
+    face<Sign>(at(col, row), at(col + 1, row), rows_[row].east, counter);
+  }
+  template <int Sign>
+  void south_face(int64_t col, int64_t row, auto& counter) const {
+    face<Sign>(at(col, row), at(col, row + 1), rows_[row].south, counter);
+  }
+
+ private:
+  struct Row {
+    FocalSums cell;
+    FocalSums east;
+    FocalSums south;
+  };
+
+  template <int Sign>
+  void face(Rank a, Rank b, const FocalSums& one, auto& counter) const {
+    if (!has_faces_ || a == no_rank || b == no_rank) return;
+    counter.add_faces(std::min(a, b), std::max(a, b), Sign > 0 ? one : -one);
+  }
+
+  Cells cells_;
+  bool has_faces_;
+  std::vector<Row> rows_;
+};
+
+// The cells and faces of a strip, with one entry for each class and each pair that occurs there.
+class Strip {
+ public:
+  void add_cells(Rank rank, const FocalSums& cells) { add_faces(rank, no_rank, cells); }
+
+  void add_faces(Rank low, Rank high, const FocalSums& faces) {
+    for (Entry& entry : entries_) {
+      if (entry.low != low || entry.high != high) continue;
+      entry.sums += faces;
+      if (entry.sums.count > 0) return;
+      entry = entries_.back();
+      return entries_.pop_back();
+    }
+    entries_.push_back({low, high, faces});
+  }
+
+  template <int Sign>
+  void add_to(WindowTotals& window) const {
+    for (const auto& [low, high, sums] : entries_) {
+      if (high == no_rank) {
+        window.add_cells(low, Sign > 0 ? sums : -sums);
+      } else {
+        window.add_faces(low, high, Sign > 0 ? sums : -sums);
+      }
+    }
+  }
+
+ private:
+  struct Entry {
+    Rank low;
+    Rank high;  // For cells, no_rank.
+    FocalSums sums;
+  };
+
+  std::vector<Entry> entries_;
+};
+
+// This and Circle name a window by the corner of its box. Rows must be started from the top down.
+class Square {
+ public:
+  Square(const Surroundings& land, int64_t reach)
+      : land_(land), last_(2 * reach), columns_(land.cols()), seams_(land.cols() - 1) {}
+
+  void start_row(int64_t top, WindowTotals& window) {
+    if (top > 0) change_row<-1>(top - 1, top - 1);
+    for (int64_t row = top > 0 ? top + last_ : 0; row <= top + last_; ++row) {
+      change_row<1>(row, row - 1);
+    }
+    for (int64_t col = 0; col <= last_; ++col) columns_[col].add_to<1>(window);
+    for (int64_t col = 0; col < last_; ++col) seams_[col].add_to<1>(window);
+  }
+
+  void step_to(int64_t left, int64_t /*top*/, WindowTotals& window) const {
+    columns_[left - 1].add_to<-1>(window);
+    seams_[left - 1].add_to<-1>(window);
+    columns_[left + last_].add_to<1>(window);
+    seams_[left + last_ - 1].add_to<1>(window);
+  }
+
+ private:
+  // The faces that tie `row` to the window lie south of `upper`.
+  template <int Sign>
+  void change_row(int64_t row, int64_t upper) {
+    for (int64_t col = 0; col < land_.cols(); ++col) {
+      land_.cell<Sign>(col, row, columns_[col]);
+      if (upper >= 0) land_.south_face<Sign>(col, upper, columns_[col]);
+      if (col > 0) land_.east_face<Sign>(col - 1, row, seams_[col - 1]);
+    }
+  }
+
+  const Surroundings& land_;
+  int64_t last_;  // The window's last column and row.
+  std::vector<Strip> columns_;
+  std::vector<Strip> seams_;  // East of each column.
+};
+
+class Circle {
+ public:
+  Circle(const Surroundings& land, const FocalQuestion& asked) : land_(land), reach_(asked.reach) {
+    for (int64_t rows = -reach_; rows <= reach_; ++rows) {
+      int64_t half = 0;
+      while (asked.holds(half + 1, rows)) ++half;
+      halves_.push_back(half);
+    }
+  }
+
+  void start_row(int64_t top, WindowTotals& window) const {
+    for (int64_t y = 0; y <= 2 * reach_; ++y) {
+      for (int64_t x = -halves_[y]; x <= halves_[y]; ++x) {
+        land_.cell<1>(reach_ + x, top + y, window);
+        if (x < halves_[y]) land_.east_face<1>(reach_ + x, top + y, window);
+        if (y > 0 && std::abs(x) <= halves_[y - 1]) {
+          land_.south_face<1>(reach_ + x, top + y - 1, window);
+        }
+      }
+    }
+  }
+
+  void step_to(int64_t left, int64_t top, WindowTotals& window) const {
+    const int64_t middle = left + reach_;
+    for (int64_t y = 0; y <= 2 * reach_; ++y) {
+      const int64_t half = halves_[y];
+      land_.cell<-1>(middle - half - 1, top + y, window);
+      land_.cell<1>(middle + half, top + y, window);
+      land_.east_face<-1>(middle - half - 1, top + y, window);
+      land_.east_face<1>(middle + half - 1, top + y, window);
+      if (y == 0) continue;
+      const int64_t shared = std::min(half, halves_[y - 1]);
+      land_.south_face<-1>(middle - shared - 1, top + y - 1, window);
+      land_.south_face<1>(middle + shared, top + y - 1, window);
+    }
+  }
+
+ private:
+  const Surroundings& land_;
+  int64_t reach_;
+  std::vector<int64_t> halves_;  // How far each of its rows reaches from the middle column.
+};
+
+// Returns the code of each rank.
+Result<std::vector<Code>> turn_into_ranks(Cells& cells) {
+  const auto is_used = bytes_in_use(cells, cells.rect());
+  std::set<Code> codes;
+  for (size_t byte = 0; byte < is_used.size(); ++byte) {
+    if (is_used[byte] && cells.palette[byte] != no_data) codes.insert(cells.palette[byte]);
+  }
+  if (codes.size() > max_classes) return too_many_classes();
+  replace_bytes(cells, [&](Code code) {
+    return codes.contains(code) ? std::distance(codes.begin(), codes.find(code)) : no_rank;
+  });
+  return std::vector(codes.begin(), codes.end());
+}
+
+Result<Canvas<float>> sweep(auto shape, const Surroundings& land, WindowTotals& window,
+                            const FocalQuestion& asked, const Rect& rect) {
+  Canvas<float> canvas{rect, std::vector<float>(rect.cell_count(), undefined)};
+  for (int64_t top = 0; top < rect.rows; ++top) {
+    window.clear();
+    shape.start_row(top, window);
+    for (int64_t left = 0; left < rect.cols; ++left) {
+      if (left > 0) shape.step_to(left, top, window);
+      if (land.at(left + asked.reach, top + asked.reach) == no_rank) continue;
+      const Landscape* landscape = window.landscape();
+      if (landscape == nullptr) return too_many_classes_to_pair();
+      canvas.values[top * rect.cols + left] = asked.value_in(*landscape);
+    }
+  }
+  return canvas;
+}
+
+}  // namespace
+
+Result<Canvas<float>> slide_over(const Inputs& inputs, const FocalQuestion& asked,
+                                 const Rect& rect) {
+  Cells cells;
+  TRY(read_surroundings(inputs, rect, asked.reach, cells));
+  TRY_ASSIGN(std::vector<Code> codes, turn_into_ranks(cells));
+  const Surroundings land(std::move(cells), inputs.map->info(), asked.counts);
+  WindowTotals window(inputs, asked.counts, std::move(codes));
+  return asked.is_circle ? sweep(Circle(land, asked), land, window, asked, rect)
+                         : sweep(Square(land, asked.reach), land, window, asked, rect);
+}
+
+}  // namespace patchcensus
