@@ -1,5 +1,7 @@
 """A rasterio dataset as a map. The caller has rasterio, so this package does not depend on it."""
 
+import contextlib
+import glob
 import os
 from typing import Any
 
@@ -19,7 +21,7 @@ def file_behind(dataset: Any) -> str | None:
     """The name of the file, if the program would find the same map there.
 
     The map then need not fit in memory. A dataset may differ from its file: it may be warped, be
-    an overview, or have changes that are not saved yet.
+    an overview, or have changes that are not saved yet. Its name may by now be another file's.
     """
     import rasterio
 
@@ -32,9 +34,33 @@ def file_behind(dataset: Any) -> str | None:
         return None
     if not (os.path.isfile(name) or name.startswith(("http://", "https://", "s3://"))):
         return None
+    if dataset.driver == "GTiff" and os.path.isfile(name) and not _is_open(name):
+        return None
     with rasterio.open(name) as plain:
         same = (plain.shape, plain.transform) == (dataset.shape, dataset.transform)
     return name if same else None
+
+
+def _is_open(path: str) -> bool:
+    """Whether this process holds that very file open, as GDAL does a GeoTIFF."""
+    for descriptor in glob.glob("/proc/self/fd/*"):
+        with contextlib.suppress(OSError):
+            if os.path.samefile(descriptor, path):
+                return True
+    return False
+
+
+def has_mask(path: str) -> bool:
+    """Whether the file has a mask band, which is apart from any no-data value."""
+    import rasterio
+
+    with contextlib.suppress(rasterio.RasterioIOError), rasterio.open(path) as dataset:
+        return _has_mask_band(dataset, 0)
+    return False
+
+
+def _has_mask_band(dataset: Any, index: int) -> bool:
+    return not {flag.name for flag in dataset.mask_flag_enums[index]} & NO_MASK_OF_ITS_OWN
 
 
 def read_dataset(dataset: Any, band: int | None, nodata: float | str | None) -> ArrayMap:
@@ -50,7 +76,7 @@ def read_dataset(dataset: Any, band: int | None, nodata: float | str | None) -> 
     cells = np.ma.asarray(dataset.read(band))
     if has_alpha:
         cells.mask = dataset.read(dataset.count) == 0
-    elif not {flag.name for flag in dataset.mask_flag_enums[index]} & NO_MASK_OF_ITS_OWN:
+    elif _has_mask_band(dataset, index):
         cells.mask = dataset.read_masks(band) == 0
     elif hasattr(dataset, "src_dataset") and dataset.nodata is None and nodata not in (0, "none"):
         raise BadInput(

@@ -6,6 +6,7 @@ import numpy as np
 
 from .arrays import ArrayMap
 from .errors import BadInput
+from .from_rasterio import has_mask
 
 # What `band=` may choose along. Any other dimension could be x or y.
 LAYER_DIMENSIONS = "band", "layer", "time", "year"
@@ -38,6 +39,14 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
     )
     if nodata is None:
         _question_nodata(found, is_computed=not source)
+        _warn_of_invalid_cells(found, array.attrs)
+    # rioxarray moves _FillValue to the encoding when it applies the file's mask.
+    is_unmasked = "rasterio_dtype" in array.encoding and "_FillValue" not in array.encoding
+    if source and is_unmasked and layer.dtype == array.encoding["rasterio_dtype"] and has_mask(source):
+        found.warnings.append(
+            "The array's file has a mask, which the array lacks, so masked cells are counted; open "
+            "it with masked=True, or give its path."
+        )
     return found
 
 
@@ -138,4 +147,20 @@ def _question_nodata(found: ArrayMap, is_computed: bool) -> None:
         found.warnings.append(
             "The array holds only 0 and 1, so if it comes from a comparison, the map's no-data "
             'counts as class 0; use reclass on the map itself, or pass nodata="none" to confirm.'
+        )
+
+
+def _warn_of_invalid_cells(found: ArrayMap, attributes: Any) -> None:
+    """xarray does not apply a valid range, and keeps it when it scales or computes the cells."""
+    limits = attributes.get("valid_min", -np.inf), attributes.get("valid_max", np.inf)
+    ends = np.ravel(attributes.get("valid_range", limits))
+    cells = found.cells
+    if ends.size != 2 or ends.dtype.kind not in "uif" or cells.dtype.kind not in "uif":
+        return
+    if np.isinf(ends).all():
+        return
+    if not np.isin(cells[(cells < ends[0]) | (cells > ends[1])], found.nodata).all():
+        found.warnings.append(
+            f"Some cells lie outside the array's valid range of {ends[0]:g} to {ends[1]:g}, and are "
+            "counted; if they are no-data, hide them with .where()."
         )

@@ -28,6 +28,17 @@ Result<Rect> window_of(const std::array<double, 4>& box, const MapInfo& map) {
   }
   const auto [col, end_col] = span_of(box[0], box[2], t[0], t[1], map.shape.cols);
   const auto [row, end_row] = span_of(box[1], box[3], t[3], t[5], map.shape.rows);
+  // Longitude repeats, so what lies beyond one edge of the map may be on it further along.
+  const double turn = map.wraps ? t[1] * static_cast<double>(map.shape.cols) : map.ground ? 360 : 0;
+  for (const double shift : {turn, -turn}) {
+    const auto [first, end] = span_of(box[0] + shift, box[2] + shift, t[0], t[1], map.shape.cols);
+    if (col < end_col && first < end && (first < col || end > end_col)) {
+      return fail(Problem::bad_input,
+                  "The bbox leaves the map at one side and enters it at the other, so it is no "
+                  "rectangle of its cells; use --regions, or keep x between {:.10g} and {:.10g}.",
+                  t[0], t[0] + t[1] * static_cast<double>(map.shape.cols));
+    }
+  }
   if (col < end_col && row < end_row) return Rect{col, row, end_col - col, end_row - row};
   const auto [x, y] =
       transformed(t, static_cast<double>(map.shape.cols), static_cast<double>(map.shape.rows));

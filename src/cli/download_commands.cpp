@@ -109,7 +109,7 @@ void add_download(CLI::App& command, const std::string& output = "") {
   command
       .add_option("file", options->path,
                   "It appears only when whole. For a raster, .tif. For a table, .parquet,\n"
-                  ".csv, points as .gpkg, .fgb, .shp and so on, or - for CSV on stdout")
+                  ".csv, points as .gpkg, .geojson, .shp and so on, or - for CSV on stdout")
       ->required();
   command.add_flag("--overwrite", options->overwrite, "Replace that file if it exists");
   command.add_flag("--wait", options->wait, "First wait for the job to end");

@@ -38,6 +38,34 @@ Error no_bands(GDALDatasetH dataset, const std::string& file_name) {
                       file_name, shell_word(text_of(first)), shell_word(file_name))};
 }
 
+// Of a netCDF attribute, without NaN. GDAL shows a list as {1,2}.
+std::vector<double> numbers_in(GDALRasterBandH band, const char* attribute) {
+  std::string list = text_of(GDAL(GDALGetMetadataItem)(band, attribute, nullptr));
+  std::erase_if(list, [](char letter) { return letter == '{' || letter == '}'; });
+  std::vector<double> numbers;
+  for (const std::string_view text : split(list, ',')) {
+    const auto value = parse_number<double>(text);
+    if (value && !std::isnan(*value)) numbers.push_back(*value);
+  }
+  return numbers;
+}
+
+void warn_of_the_file(GDALDatasetH dataset, std::vector<std::string>& warnings) {
+  const auto item = [&](const char* key, const char* domain) {
+    return text_of(GDAL(GDALGetMetadataItem)(dataset, key, domain));
+  };
+  if (item("COMPRESSION", "IMAGE_STRUCTURE").ends_with("JPEG") || driver_of(dataset) == "JPEG") {
+    warnings.emplace_back(
+        "The map is compressed as JPEG, which changes values and so makes up classes and patches; "
+        "export it again without loss, as with DEFLATE.");
+  }
+  if (driver_of(dataset) == "GTiff" && !item("SUBDATASET_2_NAME", "SUBDATASETS").empty()) {
+    warnings.emplace_back(
+        "The file holds several images, and only the first is measured; to choose one, name it as "
+        "GTIFF_DIR:NUMBER:FILE.");
+  }
+}
+
 }  // namespace
 
 Result<GDALRasterBandH> choose_band(GDALDatasetH dataset, std::optional<int> asked,
@@ -109,16 +137,30 @@ std::vector<double> nodata_values(GDALRasterBandH band, const RasterOptions& opt
   if (options.nodata) return {*options.nodata};
   std::vector<double> values;
   if (const auto declared = nodata_of(band)) values.push_back(*declared);
-  // GDAL drops netCDF's second marker if there is a _FillValue too. It shows a list as {1,2}.
-  std::string missing = text_of(GDAL(GDALGetMetadataItem)(band, "missing_value", nullptr));
-  std::erase_if(missing, [](char letter) { return letter == '{' || letter == '}'; });
-  for (const std::string_view text : split(missing, ',')) {
-    const auto value = parse_number<double>(text);
-    if (value && !std::isnan(*value) && std::ranges::count(values, *value) == 0) {
-      values.push_back(*value);
-    }
+  // GDAL drops netCDF's second marker if there is a _FillValue too.
+  for (const double value : numbers_in(band, "missing_value")) {
+    if (std::ranges::count(values, value) == 0) values.push_back(value);
   }
   return values;
+}
+
+std::optional<double> stand_in_for_invalid(GDALRasterBandH band) {
+  if (driver_of(GDAL(GDALGetBandDataset)(band)) != "netCDF" || nodata_of(band)) return std::nullopt;
+  std::vector<double> ends;
+  for (const char* attribute : {"valid_range", "valid_min", "valid_max"}) {
+    std::ranges::copy(numbers_in(band, attribute), std::back_inserter(ends));
+  }
+  if (ends.size() < 2) return std::nullopt;
+  const GDALDataType type = GDAL(GDALGetRasterDataType)(band);
+  const bool is_signed_byte = type == GDT_Byte && is_signed(band);
+  const auto nearest = [&](double value) {
+    return is_signed_byte ? std::clamp<double>(value, INT8_MIN, INT8_MAX)
+                          : GDAL(GDALAdjustValueToDataType)(type, value, nullptr, nullptr);
+  };
+  for (const double extreme : {nearest(1e18), nearest(-1e18)}) {
+    if (extreme < ends[0] || extreme > ends[1]) return extreme;
+  }
+  return std::nullopt;
 }
 
 bool marks_gaps(GDALRasterBandH band) {
@@ -133,6 +175,7 @@ bool is_signed(GDALRasterBandH band) {
 
 void warn_of_ignored_properties(GDALRasterBandH band, const RasterOptions& options,
                                 std::vector<std::string>& warnings) {
+  warn_of_the_file(GDAL(GDALGetBandDataset)(band), warnings);
   const double scale = GDAL(GDALGetRasterScale)(band, nullptr);
   const double offset = GDAL(GDALGetRasterOffset)(band, nullptr);
   if (scale != 1 || offset != 0) {

@@ -27,6 +27,10 @@ namespace patchcensus {
 // All the values that mean no-data, given the options.
 [[nodiscard]] std::vector<double> nodata_values(GDALRasterBandH band, const RasterOptions& options);
 
+// GDAL reads a cell outside netCDF's valid range as the no-data value, or as 0 if there is none.
+// For a band that has such a range and needs such a value, this is one outside the range.
+[[nodiscard]] std::optional<double> stand_in_for_invalid(GDALRasterBandH band);
+
 // Whether it has a mask, or a no-data value that a cell can hold.
 [[nodiscard]] bool marks_gaps(GDALRasterBandH band);
 

@@ -9,6 +9,7 @@
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
 #include "raster/crs/coordinate_arrays.h"
+#include "raster/file_length.h"
 
 namespace patchcensus {
 namespace {
@@ -44,6 +45,10 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   reader.dataset_ = with_known_row_order(std::move(reader.dataset_));
   if (!reader.dataset_) return unreadable(name, trap);
   TRY_ASSIGN(reader.band_, choose_band(reader.dataset(), options.band, name));
+  TRY(check_file_length(reader.dataset()));
+  if (const auto value = stand_in_for_invalid(reader.band_)) {
+    GDAL(GDALSetRasterNoDataValue)(reader.band_, *value);  // Only in memory: the file is read-only.
+  }
   if (reader.has_wide_values() && options.reclass.covers_fractions()) {
     const bool has_floats = GDAL(GDALGetRasterDataType)(reader.band_) == GDT_Float32;
     reader.reclass_ = has_floats ? options.reclass.with_float_ends() : options.reclass;

@@ -40,6 +40,8 @@ constexpr std::pair<const char*, const char*> settings[] = {
     {"GDAL_HTTP_LOW_SPEED_LIMIT", "1"},
     // Each thread that reads a mosaic holds a file of this pool, and fails if there is none.
     {"GDAL_MAX_DATASET_POOL_SIZE", "400"},
+    // A short cut for windows of raw files, which gives zeros past the end of the file.
+    {"GDAL_ONE_BIG_READ", "NO"},
     // Threads of GDAL's own would open a VRT's members outside their Snapshot.
     {"VRT_NUM_THREADS", "1"},
 };
@@ -119,6 +121,14 @@ void* gdal_symbol(const char* name) {
 
 std::string driver_of(GDALDatasetH dataset) {
   return text_of(GDAL(GDALGetDriverShortName)(GDAL(GDALGetDatasetDriver)(dataset)));
+}
+
+std::string main_file_of(GDALDatasetH dataset) {
+  char** files = GDAL(GDALGetFileList)(dataset);
+  std::string first =
+      files != nullptr && *files != nullptr ? *files : GDAL(GDALGetDescription)(dataset);
+  GDAL(CSLDestroy)(files);
+  return first;
 }
 
 std::string text_of(const char* text) {

@@ -39,6 +39,9 @@ using Dataset = std::unique_ptr<void, CloseDataset>;
 
 [[nodiscard]] std::string driver_of(GDALDatasetH dataset);
 
+// The file that holds the dataset, even if that was opened by the name of a subdataset.
+[[nodiscard]] std::string main_file_of(GDALDatasetH dataset);
+
 // GDAL's text, which may be absent or in Latin-1, as UTF-8.
 [[nodiscard]] std::string text_of(const char* text);
 

@@ -15,6 +15,7 @@
 #include "raster/spool.h"
 #include "raster/transposed.h"
 #include "raster/vrt/mosaic.h"
+#include "raster/vrt/sources.h"
 #include "raster/vrt/stray_zeros.h"
 
 namespace patchcensus {
@@ -39,6 +40,7 @@ class Raster final : public CellSource {
     info_.has_wide_values = reader.has_wide_values();
     info_.legend = read_legend(reader.band());
     warn_of_ignored_properties(reader.band(), options_, info_.warnings);
+    TRY(check_sources(reader.dataset(), info_.warnings));
     parallel_ = allows_parallel_reading(reader.dataset());
     mosaic_ = read_mosaic(reader.band());
     if (!options_.says_what_zero_is()) {

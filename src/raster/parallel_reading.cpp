@@ -1,12 +1,11 @@
 #include "raster/parallel_reading.h"
 
 #include <algorithm>
-#include <filesystem>
 #include <set>
 
 #include "raster/open_dataset.h"
 #include "raster/vrt/mosaic.h"
-#include "raster/vrt/vrt_xml.h"
+#include "raster/vrt/sources.h"
 
 namespace patchcensus {
 namespace {
@@ -31,37 +30,18 @@ bool is_safe_transformer(std::string_view name) {
       .contains(name);
 }
 
-// Adds the rasters that an element refers to. False if the element itself is not known to be safe.
-bool collect_sources(const CPLXMLNode* node, const std::filesystem::path& folder,
-                     std::set<std::string>& paths) {
+bool is_safe_element(const CPLXMLNode* node) {
   const std::string_view name = node->pszValue;
   if (!is_safe_subclass(text_at(node, "subClass"))) return false;
   if (name.ends_with("Transformer") && !is_safe_transformer(name)) return false;
-  if (name == "SourceFilename" || name == "SourceDataset") paths.insert(source_path(node, folder));
-  return std::ranges::all_of(children_of(node), [&](const CPLXMLNode* child) {
-    return collect_sources(child, folder, paths);
-  });
-}
-
-// A mosaic may have thousands of members, so we do not open them. A local file is recognised by its
-// first bytes, and a file on a server or in an archive by its name.
-bool is_geotiff(const std::string& path) {
-  if (const auto start = start_of_local_file(path)) {
-    using namespace std::string_view_literals;
-    return Names{"II*\0"sv, "MM\0*"sv, "II+\0"sv, "MM\0+"sv}.contains(start->substr(0, 4));
-  }
-  const std::filesystem::path name = path.substr(0, path.find('?'));
-  return Names{".tif", ".tiff", ".TIF", ".TIFF"}.contains(name.extension().native());
+  return std::ranges::all_of(children_of(node), is_safe_element);
 }
 
 bool is_safe(GDALDatasetH dataset, int depth) {
   const Xml vrt = xml_of(dataset);
   if (!vrt) return is_safe_driver(driver_of(dataset));
-  std::set<std::string> paths;
-  if (depth > deepest_nesting || !collect_sources(vrt.get(), folder_of(dataset), paths))
-    return false;
-  return std::ranges::all_of(paths, [&](const std::string& path) {
-    if (is_geotiff(path)) return true;
+  if (depth > deepest_nesting || !is_safe_element(vrt.get())) return false;
+  return std::ranges::all_of(sources_but_geotiffs(dataset, vrt), [&](const std::string& path) {
     const auto source = open_dataset(path);
     return source && is_safe(source->get(), depth + 1);
   });

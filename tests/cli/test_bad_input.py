@@ -1,5 +1,6 @@
 """Bad input gets one sentence, exit status 2 and no partial output: see Program.refusal."""
 
+import os
 import resource
 import subprocess
 from pathlib import Path
@@ -127,3 +128,12 @@ def test_a_result_that_cannot_be_printed(cli):
     with open("/dev/full", "w") as full:
         outcome = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True)
     assert (outcome.returncode, outcome.stderr.count("\n")) == (2, 1)
+
+
+def test_a_format_that_this_gdal_lacks_is_named(cli):
+    """The wheel's GDAL has fewer drivers than Debian's."""
+    Path("wards.csv").write_text('name,WKT\na,"POLYGON ((0 0,1 0,1 1,0 0))"\n')
+    lacking = os.environ | {"GDAL_SKIP": "CSV FlatGeobuf"}
+    raster = save("map.tif", land(9, 9))
+    assert "no driver for .csv" in cli.refusal("run", raster, "--regions", "wards.csv", env=lacking)
+    assert "no driver for .fgb" in cli.refusal("run", raster, "--patches", "all.fgb", env=lacking)

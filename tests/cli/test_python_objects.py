@@ -1,5 +1,7 @@
 """Objects of rasterio, xarray and geopandas give what their files give."""
 
+import os
+
 import geopandas
 import numpy as np
 import pandas as pd
@@ -129,3 +131,32 @@ def test_results_join_back_onto_numbered_polygons():
         joined = parks.join(result.classes.xs(1, level="class")["cells"], on="name")
         assert list(joined["cells"]) == [(half == 1).sum() for half in np.hsplit(CELLS, 2)]
         assert set(result.patches()["region"]) == {7, -3}
+
+
+@pytest.mark.parametrize("how", ["replaced", "left behind"])
+def test_an_open_dataset_is_not_confused_with_the_file_that_now_has_its_name(how, monkeypatch):
+    expected = patchcensus.run(save())
+    with rasterio.open("map.tif") as dataset:
+        if how == "replaced":
+            os.remove("map.tif")
+        else:
+            os.mkdir("other")
+            monkeypatch.chdir("other")
+        with rasterio.open("map.tif", "w", **dataset.profile) as other:
+            other.write(CELLS[::-1], 1)
+        assert_same(patchcensus.run(dataset), expected)
+
+
+def test_an_array_is_not_measured_in_silence_without_the_mask_of_its_file():
+    with rasterio.open(save(nodata=None), "r+") as file:
+        file.write_mask(CELLS != 4)
+    assert "has a mask" in " ".join(patchcensus.run(rioxarray.open_rasterio("map.tif")).warnings)
+    masked = patchcensus.run(rioxarray.open_rasterio("map.tif", masked=True))
+    assert (masked.digest, masked.warnings) == (patchcensus.run("map.tif").digest, [])
+
+
+@pytest.mark.parametrize("declared", [{"valid_range": [1, 3]}, {"valid_max": 3}, {"valid_min": 2}])
+def test_cells_outside_the_valid_range_of_an_array_get_a_warning(declared):
+    array = rioxarray.open_rasterio(save(nodata=None))
+    assert "valid range" in " ".join(patchcensus.run(array.assign_attrs(declared)).warnings)
+    assert patchcensus.run(array.assign_attrs(valid_range=[1, 4])).warnings == []

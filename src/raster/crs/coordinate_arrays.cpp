@@ -123,22 +123,19 @@ VariablePath path_of(GDALDatasetH dataset) {
     if (count < 3 || text_of(parts.get()[0]) != "ZARR") return {description};
     return {parts.get()[1], parts.get()[2]};
   }
-  const auto files = owned(GDAL(GDALGetFileList)(dataset), GDAL(CSLDestroy));
   const char* const name =
       GDAL(GDALGetMetadataItem)(GDAL(GDALGetRasterBand)(dataset, 1), "NETCDF_VARNAME", nullptr);
   // Only the description says which group holds the variable.
   const std::string in_group = count >= 3 ? parts.get()[count - 1] : "";
   return {
-      files && *files != nullptr ? *files : description,
+      main_file_of(dataset),
       in_group.starts_with('/') && in_group.ends_with(text_of(name)) ? in_group : text_of(name)};
 }
 
 // In the order in which the file stores the rows. Nothing if the variable cannot be found.
 std::optional<Coordinates> stored_coordinates(GDALDatasetH dataset) {
+  if (!has_coordinate_arrays(dataset)) return Coordinates{};
   const std::string driver = driver_of(dataset);
-  if ((driver != "netCDF" && driver != "Zarr") || GDAL(GDALGetRasterCount)(dataset) == 0) {
-    return Coordinates{};
-  }
   const VariablePath path = path_of(dataset);
   const char* const drivers[] = {driver.c_str(), nullptr};
   const Dataset file(
@@ -164,6 +161,11 @@ bool reverses_rows(GDALDatasetH dataset, const Coordinates& stored) {
 }
 
 }  // namespace
+
+bool has_coordinate_arrays(GDALDatasetH dataset) {
+  const std::string driver = driver_of(dataset);
+  return (driver == "netCDF" || driver == "Zarr") && GDAL(GDALGetRasterCount)(dataset) > 0;
+}
 
 Result<Coordinates> read_coordinate_arrays(GDALDatasetH dataset) {
   auto coordinates = stored_coordinates(dataset);

@@ -108,28 +108,14 @@ Result<Georeference> interpret(const Evidence& evidence) {
 Result<> check_gdal_places(const std::string& path, MapInfo& map) {
   register_all_drivers();
   Dataset file(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_RASTER, nullptr, nullptr, nullptr));
-  if (file) file = with_known_row_order(std::move(file));
   if (!file) {
     map.warnings.emplace_back(
         "The array's file cannot be opened, so nothing confirms where rasterio has put it; if "
         "that was a netCDF file, open it with xarray.open_dataarray.");
     return {};
   }
-  TRY_ASSIGN(const Evidence evidence, gather_evidence(file.get()));
-  TRY_ASSIGN(const auto grid, fit_grid(evidence.coordinates, evidence.transform));
-  if (!grid) return {};
-  const Geotransform to_cells = inverse_of(grid->transform);
-  const auto agrees_at = [&](int64_t col, int64_t row) {
-    const auto [x, y] =
-        transformed(*evidence.transform, static_cast<double>(col), static_cast<double>(row));
-    const auto [true_col, true_row] = transformed(to_cells, x, y);
-    return std::hypot(true_col - static_cast<double>(col), true_row - static_cast<double>(row)) <
-           0.1;
-  };
-  if (evidence.transform && !is_transposed(evidence.coordinates) && agrees_at(0, 0) &&
-      agrees_at(evidence.shape.cols, evidence.shape.rows) && gdal_knows_row_order(file.get())) {
-    return {};
-  }
+  TRY_ASSIGN(const GdalsPlacement placement, judge_gdals_placement(file.get()));
+  if (placement == GdalsPlacement::right || placement == GdalsPlacement::unconfirmed) return {};
   return fail(Problem::bad_input,
               "rasterio has put the array elsewhere than the coordinates in {} say; give that path "
               "in its place, or open it with xarray.open_dataarray.",
@@ -163,6 +149,28 @@ Result<Georeference> read_georeference(GDALDatasetH dataset) {
   const std::string& path = evidence.read_by_gdal_from;
   if (!path.empty()) TRY(check_gdal_places(path, found.map));
   return found;
+}
+
+Result<GdalsPlacement> judge_gdals_placement(GDALDatasetH dataset) {
+  if (!has_coordinate_arrays(dataset)) return GdalsPlacement::right;
+  TRY_ASSIGN(const Evidence evidence, gather_evidence(dataset));
+  const auto fitted = fit_grid(evidence.coordinates, evidence.transform);
+  // A swath has no grid. It is for gdalwarp to place that by its arrays.
+  if (!fitted && !evidence.transform) return GdalsPlacement::right;
+  TRY_ASSIGN(const auto grid, fitted);
+  if (!grid) return GdalsPlacement::unconfirmed;
+  if (is_transposed(evidence.coordinates) || !gdal_knows_row_order(dataset)) return GdalsPlacement::wrong;
+  if (!evidence.transform) return GdalsPlacement::missing;
+  const Geotransform to_cells = inverse_of(grid->transform);
+  const auto agrees_at = [&](int64_t col, int64_t row) {
+    const auto [x, y] =
+        transformed(*evidence.transform, static_cast<double>(col), static_cast<double>(row));
+    const auto [true_col, true_row] = transformed(to_cells, x, y);
+    return std::hypot(true_col - static_cast<double>(col), true_row - static_cast<double>(row)) <
+           0.1;
+  };
+  const bool agrees = agrees_at(0, 0) && agrees_at(evidence.shape.cols, evidence.shape.rows);
+  return agrees ? GdalsPlacement::right : GdalsPlacement::wrong;
 }
 
 MapInfo describe_grid(Shape shape, const Geotransform& transform, const std::string& crs_wkt) {

@@ -27,7 +27,16 @@ struct Georeference {
 // Requires: `dataset` has passed through with_known_row_order().
 [[nodiscard]] Result<Georeference> read_georeference(GDALDatasetH dataset);
 
-// The same for a grid that no one file describes. `crs_wkt` may be empty.
+// How GDAL alone places a netCDF or Zarr array, as it does for rasterio and beneath a VRT.
+enum class GdalsPlacement : uint8_t {
+  right,        // Or the dataset is in another format.
+  wrong,        // The array's coordinates say otherwise.
+  missing,      // GDAL has not understood them.
+  unconfirmed,  // There are none.
+};
+[[nodiscard]] Result<GdalsPlacement> judge_gdals_placement(GDALDatasetH dataset);
+
+// Like read_georeference, for a grid that no one file describes. `crs_wkt` may be empty.
 [[nodiscard]] MapInfo describe_grid(Shape shape, const Geotransform& transform,
                                     const std::string& crs_wkt);
 

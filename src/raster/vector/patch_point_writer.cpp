@@ -11,6 +11,7 @@
 #include "raster/qgis_style.h"
 #include "raster/staged_output.h"
 #include "raster/vector/feature.h"
+#include "raster/vector/drivers.h"
 
 namespace patchcensus {
 namespace {
@@ -31,29 +32,12 @@ bool has_places(const TableSchema& schema) {
          schema[col_column].type == ColumnType::int32;
 }
 
-std::string property_of(GDALDriverH driver, const char* name) {
-  return text_of(GDAL(GDALGetMetadataItem)(driver, name, nullptr));
-}
-
 Result<GDALDriverH> driver_for(const std::filesystem::path& path) {
-  register_all_drivers();
-  std::string extension = path.extension();
-  std::ranges::transform(extension, extension.begin(),
-                         [](unsigned char c) { return c == '.' ? ' ' : std::tolower(c); });
-  for (int i = 0; !extension.empty() && i < GDAL(GDALGetDriverCount)(); ++i) {
-    GDALDriverH driver = GDAL(GDALGetDriver)(i);
-    const std::string known = " " + property_of(driver, GDAL_DMD_EXTENSIONS) + " ";
-    if (property_of(driver, GDAL_DCAP_VECTOR) == "YES" &&
-        property_of(driver, GDAL_DCAP_CREATE) == "YES" &&
-        known.find(extension + " ") != std::string::npos) {
-      return driver;
-    }
-  }
-  return fail(
-      Problem::bad_input,
-      "No format for points goes by the extension of {}; end the name with .parquet, .csv, .gpkg, "
-      ".geojson or .shp.",
-      path.string());
+  if (GDALDriverH driver = vector_driver_for(path, GDAL_DCAP_CREATE)) return driver;
+  return fail(Problem::bad_input,
+              "{} cannot be written, because the GDAL in use has no driver for {} files of points; "
+              "end the name with .parquet, .csv, .gpkg, .geojson or .shp.",
+              path.string(), path.has_extension() ? path.extension().string() : "such");
 }
 
 OGRLayerH create_layer(GDALDatasetH dataset, const std::string& name, const MapInfo& map,
@@ -182,7 +166,7 @@ Result<> PatchPointWriter::finish() {
   if (state_->in_transaction) GDAL(GDALDatasetCommitTransaction)(state_->dataset.get());
   state_->dataset.reset();
   if (trap.sprung()) return state_->output.cannot_write(trap.reason());
-  if (state_->written > 0 && property_of(driver, GDAL_DCAP_OPEN) == "YES" &&
+  if (state_->written > 0 && has_ability(driver, GDAL_DCAP_OPEN) &&
       !holds_points(state_->output.path(), state_->written)) {
     return state_->output.cannot_write("it did not read back whole");
   }

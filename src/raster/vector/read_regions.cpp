@@ -7,6 +7,7 @@
 
 #include "raster/vector/feature.h"
 #include "raster/vector/region_geometry.h"
+#include "raster/vector/drivers.h"
 
 namespace patchcensus {
 namespace {
@@ -128,6 +129,13 @@ Result<std::string> visit_features(const std::string& path, const std::string& f
   };
   const Dataset dataset(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_VECTOR | GDAL_OF_VERBOSE_ERROR,
                                          nullptr, nullptr, nullptr));
+  if (const std::filesystem::path file = path; !dataset && file.has_extension() &&
+                                               vector_driver_for(file, GDAL_DCAP_OPEN) == nullptr) {
+    return fail(Problem::bad_input,
+                "{} cannot be read as regions, because the GDAL in use has no driver for {} files "
+                "of polygons; convert it to a GeoPackage, or in Python pass a GeoDataFrame.",
+                path, file.extension().string());
+  }
   if (!dataset) return unreadable();
   TRY_ASSIGN(OGRLayerH layer, choose_layer(dataset.get(), path, layer_name));
   size_t number = 0;

@@ -47,10 +47,10 @@ Result<> MemberReader::check(const MosaicView& view, bool sizes) {
     if (!member->inner.empty()) TRY(check(view_within(view.rect, *member), sizes));
     if (!checked_.insert(member).second) continue;
     pin_member(member->path);
-    if (!sizes || member->needed.empty()) continue;
     const auto source = open(member->path);
     if (!source) continue;  // Reading it will say why.
-    TRY(check_size(*member, (*source)->dataset.get()));
+    if (sizes && !member->needed.empty()) TRY(check_size(*member, (*source)->dataset.get()));
+    TRY(check_is_as_built(*member, (*source)->dataset.get()));
   }
   return {};
 }

@@ -20,8 +20,8 @@ class MemberReader {
   // there members overlap, or are resampled, converted or otherwise changed.
   [[nodiscard]] Result<bool> read(const MosaicView& view, GDALDataType type, uint8_t* values);
 
-  // Before a read. Pins each member's version. With `sizes`, it also refuses a member that lacks
-  // cells that the mosaic needs, since a VRT does not say how large they are.
+  // Before a read. Pins each member's version, and refuses one that has been replaced by another
+  // kind of file. With `sizes`, it also refuses one that lacks cells that the mosaic needs.
   [[nodiscard]] Result<> check(const MosaicView& view, bool sizes);
 
  private:

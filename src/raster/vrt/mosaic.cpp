@@ -124,9 +124,9 @@ bool computes_values(GDALRasterBandH band, const CPLXMLNode* element) {
 }
 
 // Null if `vrt` is.
-const CPLXMLNode* element_of(GDALRasterBandH band, const Xml& vrt) {
+const CPLXMLNode* element_of(GDALRasterBandH band, const CPLXMLNode* vrt) {
   int bands = 0;
-  for (const CPLXMLNode* child : children_of(vrt.get())) {
+  for (const CPLXMLNode* child : children_of(vrt)) {
     const bool is_band = child->pszValue == std::string_view("VRTRasterBand");
     if (is_band && ++bands == GDAL(GDALGetBandNumber)(band)) return child;
   }
@@ -146,18 +146,45 @@ void add_what_is_left(const Rect& whole, const Rect& member, std::vector<Rect>& 
   }
 }
 
+std::string describe_member(std::string_view cols, std::string_view rows, std::string_view type) {
+  if (cols.empty() || rows.empty() || type.empty()) return {};
+  // Before version 3.7 GDAL has one name for both kinds of byte.
+  return fmt::format("{} x {} cells of {}", cols, rows, type == "Int8" ? "Byte" : type);
+}
+
+// <SimpleSource>, <ComplexSource> and their kin.
+std::vector<const CPLXMLNode*> sources_in(const CPLXMLNode* band) {
+  std::vector<const CPLXMLNode*> sources = children_of(band);
+  std::erase_if(sources, [](const CPLXMLNode* child) {
+    return !std::string_view(child->pszValue).ends_with("Source");
+  });
+  return sources;
+}
+
+// GDAL drops these notes when it opens a VRT, so they come from the file itself.
+void add_what_was_built_from(GDALRasterBandH band, std::vector<MosaicMember>& members) {
+  const ErrorTrap ignored;  // A VRT may exist only in memory.
+  const Xml file(GDAL(CPLParseXMLFile)(GDAL(GDALGetDescription)(GDAL(GDALGetBandDataset)(band))));
+  const CPLXMLNode* root = file.get();  // A declaration or a comment may come first.
+  while (root != nullptr && root->pszValue != std::string_view("VRTDataset")) root = root->psNext;
+  const auto sources = sources_in(element_of(band, root));
+  for (size_t i = 0; i < members.size() && sources.size() == members.size(); ++i) {
+    members[i].built_from = describe_member(text_at(sources[i], "SourceProperties.RasterXSize"),
+                                            text_at(sources[i], "SourceProperties.RasterYSize"),
+                                            text_at(sources[i], "SourceProperties.DataType"));
+  }
+}
+
 MaybeMosaic read_nested(GDALRasterBandH band, int depth) {
   const Xml vrt = xml_of(GDAL(GDALGetBandDataset)(band));
-  const CPLXMLNode* element = element_of(band, vrt);
+  const CPLXMLNode* element = element_of(band, vrt.get());
   const auto folder = folder_of(GDAL(GDALGetBandDataset)(band));
   std::vector<MosaicMember> members;
-  for (const CPLXMLNode* child : children_of(element)) {
-    // <SimpleSource>, <ComplexSource> and their kin.
-    if (std::string_view(child->pszValue).ends_with("Source")) {
-      members.push_back(member_of(child, band, folder, depth));
-    }
+  for (const CPLXMLNode* source : sources_in(element)) {
+    members.push_back(member_of(source, band, folder, depth));
   }
   if (members.empty()) return std::nullopt;
+  add_what_was_built_from(band, members);
   if (computes_values(band, element)) {
     for (MosaicMember& member : members) member.verbatim = false;
   }
@@ -210,6 +237,20 @@ Result<> check_size(const MosaicMember& member, GDALDatasetH dataset) {
               "{} is smaller than its place in the mosaic, and the rest would count as class 0; "
               "build the VRT again.",
               member.path);
+}
+
+Result<> check_is_as_built(const MosaicMember& member, GDALDatasetH dataset) {
+  if (member.built_from.empty() || member.band < 1 ||
+      member.band > GDAL(GDALGetRasterCount)(dataset)) {
+    return {};
+  }
+  GDALRasterBandH band = GDAL(GDALGetRasterBand)(dataset, member.band);
+  const std::string now =
+      describe_member(std::to_string(rect_of(band).cols), std::to_string(rect_of(band).rows),
+                      GDAL(GDALGetDataTypeName)(GDAL(GDALGetRasterDataType)(band)));
+  if (now == member.built_from) return {};
+  return fail(Problem::bad_input, "{} has {}, but had {} when its VRT was built; build the VRT again.",
+              member.path, now, member.built_from);
 }
 
 MosaicView view_of(const Rect& rect, const std::vector<MosaicMember>& members) {

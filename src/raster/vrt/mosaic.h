@@ -26,6 +26,9 @@ struct MosaicMember {
   // The cells that it must have, or GDAL makes up zeros. Empty if the mosaic marks its gaps.
   Rect needed;
 
+  // Its columns, rows and type of cells when the VRT was built. Empty if the VRT does not say.
+  std::string built_from;
+
   // Whether the mosaic shows the member's values unchanged, cell for cell. If so, adding these
   // shifts to a place in the mosaic gives the place in the member.
   bool verbatim = false;
@@ -64,6 +67,9 @@ struct MosaicView {
 
 // Fails unless the member's dataset has the cells that are needed of it. Requires: some are.
 [[nodiscard]] Result<> check_size(const MosaicMember& member, GDALDatasetH dataset);
+
+// Fails if the VRT was built from a file of another size or type. GDAL would crop or clamp this one.
+[[nodiscard]] Result<> check_is_as_built(const MosaicMember& member, GDALDatasetH dataset);
 
 [[nodiscard]] MosaicView view_of(const Rect& rect, const std::vector<MosaicMember>& members);
 

@@ -1,0 +1,21 @@
+// The rasters beneath a VRT. GDAL reads those by its own rules, so where ours differ for a file that
+// is named directly, the VRT is refused or gets a warning.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "raster/vrt/vrt_xml.h"
+
+namespace patchcensus {
+
+// Those that the VRT itself names, except GeoTIFFs. A mosaic may have thousands of those, so they
+// are not opened: a local one is known by its first bytes, and any other by its name.
+[[nodiscard]] std::set<std::string> sources_but_geotiffs(GDALDatasetH dataset, const Xml& vrt);
+
+// At any depth. Does nothing unless `dataset` is a VRT.
+[[nodiscard]] Result<> check_sources(GDALDatasetH dataset, std::vector<std::string>& warnings);
+
+}  // namespace patchcensus
