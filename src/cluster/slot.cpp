@@ -45,12 +45,13 @@ bool Slot::is_late_in_queue(const Review& at) const {
 }
 
 // A worker of another pool would have to fetch a cached leaf first, so such a leaf waits longer.
+// One that hangs does not wait to be later than its siblings, which may have hung as long.
 bool Slot::is_spare_copy_due(const Review& at) const {
   const Duration waited = at.now - published_ - at.slack;
   if (spare_copies_ > 0) return waited >= timing::next_spare_copy_after(spare_copies_);
   if (!needs_cache_) return waited >= timing::spare_copy_after || is_late_in_queue(at);
   return waited >= timing::spare_copy_of_cached_leaf_after &&
-         (!at.siblings || is_late_in_queue(at));
+         (!at.siblings || is_late_in_queue(at) || seems_to_hang_);
 }
 
 // A dead worker is replaced, unless another worker has the task too.
@@ -108,6 +109,8 @@ bool Slot::needs_backup(const Review& at) const {
 
 // A lead without the store gets a backup only if its siblings show that others can reach it.
 bool Slot::asks_for_backup(const Holder& holder, const Review& at) const {
+  if (holder.latest.is_waiting && at.now - holder.since > timing::longest_wait_in_worker + at.slack)
+    return true;
   return holder.latest.is_stalled || (holder.latest.lacks_store && at.siblings && !is_leaf_);
 }
 
@@ -142,8 +145,22 @@ bool Slot::has_room_for(const std::string& worker) const {
   return holders_.contains(worker) || holders_.size() < room;
 }
 
+// A leaf that waits in two workers runs on whichever starts it first.
+bool Slot::drop_if_overtaken(const std::string& worker) {
+  const auto holder = holders_.find(worker);
+  if (holder == holders_.end() || !holder->second.latest.is_waiting) return false;
+  const bool is_overtaken = std::ranges::any_of(holders_, [&](const auto& other) {
+    return other.second.since > holder->second.since && !other.second.latest.is_waiting;
+  });
+  if (!is_overtaken) return false;
+  holders_.erase(holder);
+  holders_wanted_ = std::max<size_t>(holders_wanted_ - 1, 1);
+  return true;
+}
+
 bool Slot::on_heartbeat(const Heartbeat& heartbeat, Instant now) {
   if (filled_ || !has_room_for(heartbeat.worker)) return false;
+  if (heartbeat.is_waiting && drop_if_overtaken(heartbeat.worker)) return false;
   Holder& holder =
       holders_.try_emplace(heartbeat.worker, Holder{.since = now, .heard = now}).first->second;
   longest_gap_ = std::max(longest_gap_, now - holder.heard);

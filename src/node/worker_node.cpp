@@ -5,8 +5,10 @@
 #include <unistd.h>
 
 #include "base/bytes.h"
+#include "base/memory_meter.h"
 #include "base/text.h"
 #include "cluster/worker.h"
+#include "control/store_layout.h"
 #include "net/asio_loop.h"
 #include "node/last_words.h"
 #include "node/logging.h"
@@ -34,7 +36,7 @@ WorkerCache cache_of(const Config& config) {
   if (config.settings.cache_bytes == 0) return {};
   const bool is_shared = !config.settings.shared_cache.empty();
   const std::string folder = is_shared ? config.settings.shared_cache : config.dir + "/cache";
-  return {std::make_shared<DiskCache>(folder, config.settings.cache_bytes), is_shared};
+  return {std::make_shared<DiskCache>(folder, config.settings.cache_bytes, maps_area), is_shared};
 }
 
 }  // namespace
@@ -53,6 +55,7 @@ Result<> run_worker_node(const Config& config) {
   // With an arena for each thread, each kept its own peak, and together they passed 1 GB a core.
   const uint32_t cores = cores_of(config);
   mallopt(M_ARENA_MAX, static_cast<int>(cores));
+  limit_memory_of_all_tasks(config.settings.memory.worker_bytes(cores));
   AsioLoop loop(Worker::offload_threads_per_core * static_cast<int>(cores), 3s,
                 timing::give_way_after);
   const NatsSettings settings = engine_settings(config);
