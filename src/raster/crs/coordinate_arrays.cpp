@@ -127,9 +127,9 @@ VariablePath path_of(GDALDatasetH dataset) {
       GDAL(GDALGetMetadataItem)(GDAL(GDALGetRasterBand)(dataset, 1), "NETCDF_VARNAME", nullptr);
   // Only the description says which group holds the variable.
   const std::string in_group = count >= 3 ? parts.get()[count - 1] : "";
-  return {
-      main_file_of(dataset),
-      in_group.starts_with('/') && in_group.ends_with(text_of(name)) ? in_group : text_of(name)};
+  return {main_file_of(dataset), in_group.starts_with('/') && in_group.ends_with(text_of(name))
+                                     ? in_group
+                                     : text_of(name)};
 }
 
 // In the order in which the file stores the rows. Nothing if the variable cannot be found.

@@ -159,7 +159,8 @@ Result<GdalsPlacement> judge_gdals_placement(GDALDatasetH dataset) {
   if (!fitted && !evidence.transform) return GdalsPlacement::right;
   TRY_ASSIGN(const auto grid, fitted);
   if (!grid) return GdalsPlacement::unconfirmed;
-  if (is_transposed(evidence.coordinates) || !gdal_knows_row_order(dataset)) return GdalsPlacement::wrong;
+  if (is_transposed(evidence.coordinates) || !gdal_knows_row_order(dataset))
+    return GdalsPlacement::wrong;
   if (!evidence.transform) return GdalsPlacement::missing;
   const Geotransform to_cells = inverse_of(grid->transform);
   const auto agrees_at = [&](int64_t col, int64_t row) {

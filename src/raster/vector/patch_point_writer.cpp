@@ -10,8 +10,8 @@
 #include "raster/crs/georeference.h"
 #include "raster/qgis_style.h"
 #include "raster/staged_output.h"
-#include "raster/vector/feature.h"
 #include "raster/vector/drivers.h"
+#include "raster/vector/feature.h"
 
 namespace patchcensus {
 namespace {

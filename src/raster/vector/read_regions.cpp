@@ -5,9 +5,9 @@
 #include <functional>
 #include <set>
 
+#include "raster/vector/drivers.h"
 #include "raster/vector/feature.h"
 #include "raster/vector/region_geometry.h"
-#include "raster/vector/drivers.h"
 
 namespace patchcensus {
 namespace {
@@ -129,8 +129,8 @@ Result<std::string> visit_features(const std::string& path, const std::string& f
   };
   const Dataset dataset(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_VECTOR | GDAL_OF_VERBOSE_ERROR,
                                          nullptr, nullptr, nullptr));
-  if (const std::filesystem::path file = path; !dataset && file.has_extension() &&
-                                               vector_driver_for(file, GDAL_DCAP_OPEN) == nullptr) {
+  if (const std::filesystem::path file = path;
+      !dataset && file.has_extension() && vector_driver_for(file, GDAL_DCAP_OPEN) == nullptr) {
     return fail(Problem::bad_input,
                 "{} cannot be read as regions, because the GDAL in use has no driver for {} files "
                 "of polygons; convert it to a GeoPackage, or in Python pass a GeoDataFrame.",

@@ -249,8 +249,9 @@ Result<> check_is_as_built(const MosaicMember& member, GDALDatasetH dataset) {
       describe_member(std::to_string(rect_of(band).cols), std::to_string(rect_of(band).rows),
                       GDAL(GDALGetDataTypeName)(GDAL(GDALGetRasterDataType)(band)));
   if (now == member.built_from) return {};
-  return fail(Problem::bad_input, "{} has {}, but had {} when its VRT was built; build the VRT again.",
-              member.path, now, member.built_from);
+  return fail(Problem::bad_input,
+              "{} has {}, but had {} when its VRT was built; build the VRT again.", member.path,
+              now, member.built_from);
 }
 
 MosaicView view_of(const Rect& rect, const std::vector<MosaicMember>& members) {

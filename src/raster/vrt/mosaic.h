@@ -68,7 +68,8 @@ struct MosaicView {
 // Fails unless the member's dataset has the cells that are needed of it. Requires: some are.
 [[nodiscard]] Result<> check_size(const MosaicMember& member, GDALDatasetH dataset);
 
-// Fails if the VRT was built from a file of another size or type. GDAL would crop or clamp this one.
+// Fails if the VRT was built from a file of another size or type. GDAL would crop or clamp this
+// one.
 [[nodiscard]] Result<> check_is_as_built(const MosaicMember& member, GDALDatasetH dataset);
 
 [[nodiscard]] MosaicView view_of(const Rect& rect, const std::vector<MosaicMember>& members);

@@ -15,7 +15,8 @@ bool is_geotiff(const std::string& path) {
     return std::set{"II*\0"sv, "MM\0*"sv, "II+\0"sv, "MM\0+"sv}.contains(start->substr(0, 4));
   }
   const std::filesystem::path name = path.substr(0, path.find('?'));
-  return std::set<std::string_view>{".tif", ".tiff", ".TIF", ".TIFF"}.contains(name.extension().native());
+  return std::set<std::string_view>{".tif", ".tiff", ".TIF", ".TIFF"}.contains(
+      name.extension().native());
 }
 
 void collect(const CPLXMLNode* node, const std::filesystem::path& folder,

@@ -1,5 +1,5 @@
-// The rasters beneath a VRT. GDAL reads those by its own rules, so where ours differ for a file that
-// is named directly, the VRT is refused or gets a warning.
+// The rasters beneath a VRT. GDAL reads those by its own rules, so where ours differ for a file
+// that is named directly, the VRT is refused or gets a warning.
 #pragma once
 
 #include <set>

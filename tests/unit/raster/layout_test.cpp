@@ -129,7 +129,12 @@ TEST_F(Mosaics, MembersAreShiftedLayeredAndChangedAsTheVrtSays) {
 // As when a tile has been replaced since the mosaic was built.
 TEST_F(Mosaics, MemberSmallerThanItsPlaceIsAnErrorWhereGdalWouldMakeUpZeros) {
   save({.values = {{1, 2}}}, "a.tif");
-  const std::string too_wide = member("a.tif", {0, 0, 3, 1});
+  std::string too_wide = member("a.tif", {0, 0, 3, 1});
+  EXPECT_THAT(trouble_with(save_text(vrt({2, 1}, too_wide), "stale.vrt")),
+              IsError(Problem::bad_input, "had 3 x 1 cells"));
+  // A VRT need not say how large its members were.
+  const size_t note = too_wide.find("<SourceProperties");
+  too_wide.erase(note, too_wide.find("/>", note) + 2 - note);
   const auto inner = save_text(vrt({3, 1}, too_wide), "inner.vrt");
   const auto outer = save_text(vrt({4, 1}, member("inner.vrt", {1, 0, 3, 1})), "outer.vrt");
   for (const std::string& path : {inner, outer}) {
