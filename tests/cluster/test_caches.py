@@ -11,11 +11,12 @@ SIZE, PACKS = (12288, 8192), 6
 KINDS = [{}, {"window": [100, 200, 11000, 7000]}, {"grid": 1000}, {"edge_depth": 10}, {"labels": True}]
 
 
-def cluster_on_s3(new_cluster, s3_server, workers, cache_bytes=1 << 30):
+def cluster_on_s3(new_cluster, s3_server, workers, cache_bytes=1 << 30, pools=0):
     store = s3_server.store_settings(uuid.uuid4().hex)
     return new_cluster("--store", store["location"], "--s3-endpoint", store["endpoint"],
                        "--s3-access-key", store["access_key"],
-                       "--s3-secret-key", store["secret_key"], "--set", f"cache_bytes={cache_bytes}", workers=workers)
+                       "--s3-secret-key", store["secret_key"], "--set", f"cache_bytes={cache_bytes}",
+                       "--set", f"pools={pools}", workers=workers)
 
 
 @pytest.fixture
@@ -114,6 +115,17 @@ def test_pools_own_their_shards_and_margins_for_every_kind_of_job(new_cluster, s
     for job in KINDS:
         eventually(lambda: census(cluster, job)["run"]["store_bytes_read"] == 0)
     assert list(copies().values()) == [3] * PACKS
+
+
+def test_neither_an_import_nor_a_job_waits_for_a_dead_pool(new_cluster, s3_server):
+    cluster = cluster_on_s3(new_cluster, s3_server, workers=2, pools=2)
+    cluster.kill("worker-1")  # Nobody knows that yet.
+    import_map(cluster)
+    alone = [census(cluster, job)["digest"] for job in KINDS]
+    cluster.start("worker-1")
+    eventually(lambda: warmth(cluster)[0] == 1)
+    cluster.kill("worker-0")
+    assert [census(cluster, job)["digest"] for job in KINDS] == alone
 
 
 def test_a_job_needs_no_cache_and_brings_lost_ones_back(cluster):

@@ -14,7 +14,8 @@ from faults.rig.injector import COMBINATIONS, DRAWN, LONG_OUTAGE
 from faults.stories import STORIES
 from faults.trial import SHAPES, run_trial
 
-ROTATION = ("plain", "s3", "wide", "clocks", "packs", "s3-packs", "elastic", "s3-elastic")
+ROTATION = ("plain", "s3", "wide", "clocks", "packs", "s3-packs", "elastic", "s3-elastic", "cores",
+            "s3-cores")
 EPISODES = 36
 ON_A_THOUSAND = ["kill-busy-workers", "freeze-busy-workers", "kill-10%-of-workers",
                  "freeze-10%-of-workers", "kill-70%-of-workers", "freeze-70%-of-workers",

@@ -46,6 +46,8 @@ def _options(question, folder):
             yield from ("--label-with", value)
         elif name == "regions":
             yield from (flag, _regions_file(question, folder))
+        elif name == "group":
+            yield from ("--job", json.dumps({name: value}))
         elif value is True:
             yield flag
         elif name == "reclass":

@@ -170,6 +170,16 @@ def forget_a_map(forgery):
     forgery.add_error({**forgery.job.acks[0], "key": "new"}, 404)
 
 
+@caught_by("maps_stay")
+def let_a_late_delete_undo_an_import(forgery):
+    delete = {**forgery.calls[0], "method": "DELETE", "status": 204, "answer": {},
+              "path": f"/v1/maps/{forgery.job.request['raster']}?if_revision=1"}
+    forgery.all.append(delete)
+    forgery.add(delete)
+    forgery.add({**forgery.job.acks[0], "key": "new"}, status=404, answer={"detail": "No."},
+                sent=forgery.calls[-1]["received"] + 3, received=forgery.calls[-1]["received"] + 4)
+
+
 @caught_by("refusals_are_explicit")
 def refuse_without_saying_how_long(forgery):
     forgery.add_error({**forgery.job.acks[0], "key": "new"}, 503)

@@ -30,6 +30,7 @@ QUOTAS_FOR_A_SMALL_STORE = {
 @dataclass
 class Shape:
     workers: int = 10
+    worker_cores: int = 1
     analysts: int = 8
     pause_seconds: float = 0.4
     grain_side: int = 256
@@ -49,7 +50,7 @@ class Shape:
             return QUOTAS_FOR_A_SMALL_STORE
         pools = {} if self.elastic else {"pools": max(1, self.workers // 4)}
         return {"grain_side": self.grain_side, "fan_in": self.fan_in, **pools,
-                "max_pending_jobs_per_user": 8,
+                "worker_cores": self.worker_cores, "max_pending_jobs_per_user": 8,
                 "collect_every_seconds": 1, "trash_expiry_seconds": 0}
 
     def kinds(self):
@@ -73,6 +74,10 @@ SHAPES = {"plain": Shape(), "wide": Shape(workers=24, grain_side=128, fan_in=8),
           "elastic": Shape(grain_side=0, maps=PACKED_MAPS, sweeps=True, elastic=True,
                            shared_cache=True),
           "s3-elastic": Shape(grain_side=0, maps=PACKED_MAPS, s3=True, sweeps=True, elastic=True),
+          "cores": Shape(workers=5, worker_cores=3),
+          # A worker of eight cores is in two pools.
+          "s3-cores": Shape(workers=4, worker_cores=8, grain_side=0, maps=PACKED_MAPS, s3=True,
+                            sweeps=True, elastic=True),
           "hostile": Shape(workers=6, grain_side=0, maps=PACKED_MAPS, hostile=True),
           "thousand": Shape(workers=1000, grain_side=48, fan_in=16, pause_seconds=1.0),
           "thousand-packs": Shape(workers=1000, grain_side=0, fan_in=16, pause_seconds=1.0,

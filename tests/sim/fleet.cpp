@@ -114,8 +114,8 @@ void Fleet::replace_control_nodes() {
   const auto works = [](const ControlNode* node) {
     return !node->stays_dead && node->process.cut_from_store_until != Instant::max();
   };
-  if (std::ranges::count_if(controls, works) >= 2) return;
   for (uint32_t number = 0; number < controls.size(); ++number) {
+    if (controls.size() == 1 || std::ranges::count_if(controls, works) >= 2) return;
     controls[number]->process.cut_from_store_until = {};
     if (controls[number]->stays_dead) start_control(number);
   }

@@ -186,14 +186,15 @@ bool Judge::is_true_reason(const Known& job) const {
     return job.request->source && live_.maps.contains(map_name) &&
            (job.request->body["overwrite"] == false || named_by_ > job.accepted);
   }
-  if (mentions("made no progress")) {
-    return world_.now() - job.began >= scenario_.control.stall_limit &&
-           (job.workers_killed + job.drivers_killed > 0 ||
-            job.request->poison == Poison::is_never_stored);
+  // Nothing proves a silent killer guilty. Any other poison must be found out before the deadline.
+  const Poison poison = job.request->poison;
+  if (poison == Poison::kills_silently || poison == Poison::kills_drivers_silently ||
+      poison == Poison::is_never_stored) {
+    return mentions("made no progress") &&
+           world_.now() - job.began >= scenario_.control.stall_limit &&
+           (job.workers_killed + job.drivers_killed > 0 || poison == Poison::is_never_stored);
   }
-  if (job.request->poison == Poison::kills_silently ||
-      job.request->poison == Poison::kills_drivers_silently)
-    return false;  // Nothing proves it guilty.
+  if (mentions("made no progress")) return false;
   if (mentions("control nodes died")) return job.drivers_killed > 0;
   return job.workers_killed > 0 && mentions("workers");
 }

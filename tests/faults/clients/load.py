@@ -10,6 +10,7 @@ from random import Random
 from faults.clients.analyst import Analyst
 from faults.clients.client import Client, OutOfTime
 from faults.clients.questions import Map
+from faults.clients.replacer import Replacer
 from faults.clients.sweeper import AimedStrip, Sweeper
 from faults.history import now
 
@@ -48,6 +49,8 @@ class Load:
         if not self.analyst("curator").import_map(name, source, files):
             raise RuntimeError(f"The import of {name} failed; the history says why.")
         self.use_map(name, None)
+        if not source.get("degrees"):
+            self.maps[-1].add_wordings()
 
     def use_map(self, name, source):
         """`source` is needed for a map that this run did not import."""
@@ -74,6 +77,8 @@ class Load:
             sweeper = Sweeper(self.maps[0], f"strip-{self._run}", self._random)
             habits += [(sweeper.sweep, self.analyst("dee"), pause_seconds),
                        (sweeper.renew, self.analyst("curator"), pause_seconds * 2)]
+        habits += [(Replacer(f"replaced-{self._run}").replace, self.analyst("curator"),
+                    pause_seconds * 2)]
         self._pool = ThreadPoolExecutor(len(habits))
         self._clients = [self._pool.submit(self._repeat, *habit) for habit in habits]
 

@@ -15,6 +15,13 @@ MEASURES = (
     {"metrics": ["np", "circle"], "patches": True, "patch_metrics": ["shape", "centroid"]},
 )
 
+# Other ways to name classes, windows and lengths.
+WORDINGS = (
+    {"group": {"wood": [10, 20, 100], "wet": ["80..90"], "other": "*"}, "legend": "worldcover"},
+    {"reclass": {"10..30": 1, "80": None, "*": 2}, "edge_depth": "30m", "grid": "9km"},
+    {"bbox": [-1205, -900, 800, 95], "legend": "worldcover", "metrics": ["all"], "connectivity": 4},
+)
+
 # The first is the one that faults are aimed at.
 SMALL_MAPS = ("continent:2000x1500", "dense:900x700", "percolation:700x500", "ocean:2500x1300",
               "spiral:600x600", "checkerboard:300x280", "typical:1500x37", "typical:800x600:degrees")
@@ -54,6 +61,10 @@ class Map:
             self.questions.append(question)
         self._add_measures()
         return self
+
+    def add_wordings(self):
+        """For a synthetic map in metres, whose centre is at 0, 0."""
+        self.questions += WORDINGS
 
     def _add_measures(self):
         """Every fourth question is asked with patch metrics too, if `verify` can hold the map."""

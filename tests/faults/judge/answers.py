@@ -103,7 +103,7 @@ def each_cell_counts_once(record):
         for body in _bodies(job, "result"):
             sums = _sums_of_result(json.loads(record.bodies[body]))
             # Synthetic maps have no no-data of their own, and a grid leaves nothing out.
-            if ("synth" in source and "regions" not in job.request
+            if ("synth" in source and not {"regions", "bbox"} & job.request.keys()
                     and None not in job.request.get("reclass", {}).values()):
                 valid = math.prod(job.request.get("window", [0, 0, *source["synth"]["size"]])[2:])
                 cells = sum(found["cells"] for found in sums.values())

@@ -6,10 +6,15 @@ from faults.judge.record import describe, is_submission, is_whole
 
 
 def _deletions(record):
-    by_name = defaultdict(list)
+    """All requests to delete one revision are one deletion, which is over at the first answer."""
+    by_name, of_revisions = defaultdict(list), defaultdict(list)
     for call in record.calls:
         if call["method"] == "DELETE" and call["path"].startswith("/v1/maps/"):
-            by_name[call["path"].rpartition("/")[2]].append(call)
+            name, _, condition = call["path"].rpartition("/")[2].partition("?")
+            (of_revisions[name, condition] if condition else by_name[name]).append(call)
+    for (name, _), calls in of_revisions.items():
+        answers = (call for call in calls if is_whole(call) and call["status"] in (204, 404, 409))
+        by_name[name].append({**next(answers, calls[-1]), "sent": min(c["sent"] for c in calls)})
     return by_name
 
 

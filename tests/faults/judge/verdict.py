@@ -59,7 +59,7 @@ def _episode(record, fault):
     in_flight = [job for job in record.acknowledged
                  if job.first_sent < fault["end"] and job.end_time > fault["struck"]]
     missed = (fault["kind"].startswith("cache-") and not any(fault["cached_files"])
-              or fault.get("import_held") == [False])
+              or not all(fault.get("import_held", [])))
     return {"kind": fault["kind"], "hit": target.end_time > fault["struck"] and not missed,
             "jobs": len(in_flight), "outlasted": target.end_time > fault["end"],
             "wait": target.end_time - target.first_sent,

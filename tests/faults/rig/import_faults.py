@@ -1,6 +1,6 @@
-"""The same faults, aimed at an import into S3: while it writes its packs, or as the workers
-then fetch them into their caches. The import has ended by then, so the target of that step is the
-map's first census."""
+"""The same faults, aimed at an import into S3: while it writes its packs, as it ends by writing
+the manifest, or as the workers then fetch the packs into their caches. The import has ended by
+then, so the target of that step is the map's first census."""
 
 import dataclasses
 
@@ -9,19 +9,27 @@ from faults.rig import disk_faults, network_faults, process_faults  # noqa: F401
 from faults.rig.episode import FAULTS, PATIENCE_SECONDS, fault
 
 SECONDS_TO_REACH_THE_STORE = 10
-STEPS = {"writes": "PUT", "fetches": "GET"}
+STEPS = {"writes": ("PUT", ".cells"), "ends": ("PUT", "/manifest"), "fetches": ("GET", ".cells")}
 BLOWS = ("kill-70%-of-workers", "freeze-70%-of-workers", "kill-all-workers", "terminate-workers",
          "full-worker-disks", "isolate-workers", "kill-driver", "freeze-driver", "kill-each-driver",
          "freeze-driver-and-cancel", "kill-nats-server", "kill-everything", "store-down",
          "store-503-after-acting", "store-cut", "store-silent")
 
 
-def _stop_at(episode, method):
-    """Either step is over in a moment, so the store keeps it waiting for the blow."""
-    gate = episode.rig.proxy.hold(method, f"/{episode.job['version']}/", ".cells",
-                                  after=episode.random.randrange(4))
+def _close_gate(episode, step, after=0):
+    gate = episode.rig.proxy.hold(*STEPS[step], f"/{episode.job['version']}/", after=after)
     episode.repairs.callback(gate.opened.set)
+    return gate
+
+
+def _wait_at(episode, gate):
     episode.note("import_held", gate.reached.wait(SECONDS_TO_REACH_THE_STORE))
+
+
+def _stop_at(episode, step):
+    """Each step is over in a moment, so the store keeps it waiting for the blow."""
+    gate = _close_gate(episode, step, after=0 if step == "ends" else episode.random.randrange(4))
+    _wait_at(episode, gate)
     return gate
 
 
@@ -37,7 +45,7 @@ def _aim_at_the_first_census(episode):
 
 def _register(blow, step):
     def inject(episode):
-        gate = _stop_at(episode, STEPS[step])
+        gate = _stop_at(episode, step)
         if step == "fetches":
             _aim_at_the_first_census(episode)
         FAULTS[blow].inject(episode)
@@ -55,9 +63,13 @@ for _step in STEPS:
 
 @fault("no-answer-as-import-fetches", survivable=True, drawn=False, on_import=True)
 def never_let_the_caches_fill(episode):
-    """The map is whole by then, so the import must end as done, whatever becomes of the caches."""
+    """The import must end as done, whatever becomes of the caches. It is held at its last step
+    until the store has stopped giving out its packs, so that it cannot have fetched any."""
+    last_step = _stop_at(episode, "ends")
+    fetches = _close_gate(episode, "fetches")
     episode.struck = now()
-    _stop_at(episode, "GET")
+    last_step.opened.set()
+    _wait_at(episode, fetches)
 
 
 ON_IMPORTS = [name for name, known in FAULTS.items() if known.on_import]

@@ -101,7 +101,7 @@ class Injector:
         else:
             self._analyst.download(episode.job, once=True)
         missed = (episode.notes.get("cached_files") == [0]
-                  or episode.notes.get("import_held") == [False])
+                  or not all(episode.notes.get("import_held", [])))
         return was_pending_at(episode.job, episode.struck) and not missed
 
     def _ask_about_the_import(self):
