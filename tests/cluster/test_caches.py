@@ -123,11 +123,11 @@ def test_neither_an_import_nor_a_job_waits_for_a_dead_pool(new_cluster, s3_serve
     cluster = cluster_on_s3(new_cluster, s3_server, workers=2, pools=2)
     cluster.kill("worker-1")  # Nobody knows that yet.
     import_map(cluster)
-    alone = [census(cluster, job)["digest"] for job in KINDS]
+    alone = [census(cluster, job) | {"run": None} for job in KINDS]
     cluster.start("worker-1")
     eventually(lambda: warmth(cluster)[0] == 1)
     cluster.kill("worker-0")
-    assert [census(cluster, job)["digest"] for job in KINDS] == alone
+    assert [census(cluster, job) | {"run": None} for job in KINDS] == alone
 
 
 def test_a_job_needs_no_cache_and_brings_lost_ones_back(cluster):

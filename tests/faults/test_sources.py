@@ -48,6 +48,8 @@ def check_reader(read, program, places, place, form, kinds, scratch):
     truths = [measured(subprocess.run([program, "verify", f"{prefix}{folder}/{name}", "--format=json"],
                                       capture_output=True, check=True)) for folder in versions]
 
+    needless_errors = []
+
     def attempt(kind, moment):
         folder = places.folder / str(next(_numbers))
         shutil.copytree(versions[0], folder)
@@ -60,9 +62,9 @@ def check_reader(read, program, places, place, form, kinds, scratch):
         if outcome.returncode == 0:
             assert measured(outcome) in truths[: 2 if isinstance(fault, faults.Replaced) else 1], story
         else:
-            # netCDF's library reads for itself, so an error from the disk is final there.
-            may_fail = not fault.survivable or ((place, form) == ("file", maps.netcdf) and kind in DISK_ERRORS)
-            assert may_fail and (outcome.returncode, outcome.stdout) == (2, ""), story
+            assert (outcome.returncode, outcome.stdout) == (2, ""), story
+            if fault.survivable:
+                needless_errors.append((kind, story))
         return fault
 
     accesses = attempt(faults.Fault, 0).accesses
@@ -72,6 +74,10 @@ def check_reader(read, program, places, place, form, kinds, scratch):
         moments = [dice.randrange(min(accesses, 12)),
                    *(int((part + dice.random()) / MOMENTS * accesses) for part in range(MOMENTS))]
         assert any([attempt(kind, moment).has_struck for moment in moments])
+    is_a_known_limit = (place, form) == ("file", maps.netcdf) and all(kind in DISK_ERRORS for kind, _ in needless_errors)
+    if needless_errors and is_a_known_limit:
+        pytest.xfail(f"No census was wrong, but netCDF's library gave up {len(needless_errors)} times at a disk's error.")
+    assert not needless_errors
 
 
 ON_THIS_MACHINE = [

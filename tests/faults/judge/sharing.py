@@ -18,10 +18,11 @@ def waits_by_kind_of_period(record):
     """From an analyst's first submission until she has the result, by when she submitted."""
     waits = defaultdict(list)
     for job in record.censuses:
-        # A result that only the final audit read is one that nobody waited for.
-        had = [call["received"] for call in job.calls["result"]
-               if "body" in call and call["sent"] < (record.audit_time or math.inf)]
-        if had and not job.calls["cancel"] and job.facts["user"].startswith(ANALYSTS):
+        had = [call["received"] for call in job.calls["result"] if "body" in call]
+        # Nobody waited for a job that only the final audit asked about.
+        was_awaited = any(call["sent"] < (record.audit_time or math.inf)
+                          for calls in job.calls.values() for call in calls)
+        if had and was_awaited and not job.calls["cancel"] and job.facts["user"].startswith(ANALYSTS):
             for period in record.events["period"]:
                 if period["start"] <= job.first_sent < period["end"]:
                     waits[period["kind"]].append(min(had) - job.first_sent)
