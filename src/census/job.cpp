@@ -74,21 +74,18 @@ bool Job::has_ids() const {
 }
 
 Job Job::for_scouting() const {
-  return {.connectivity = connectivity,
-          .reclass = reclass,
-          .window = window,
-          .metric_options = {.convention = metric_options.convention},
-          .tile = tile,
-          .labels = labels,
-          .measures = measures.for_scouting(),
-          .region_field = region_field,
-          .grid = grid,
-          .extent = extent};
+  Job job = *this;
+  job.measures = measures.for_scouting();
+  job.metrics.clear();
+  job.patches = false;
+  job.edge_depth = 0;
+  return job;
 }
 
 std::vector<size_t> Job::median_variables() const {
   std::vector<size_t> numbers;
-  if (metrics.empty()) return numbers;
+  // Each region asks this, and searching the catalogue took a twelfth of a job with a fine grid.
+  if (std::ranges::none_of(metrics, may_name_a_median)) return numbers;
   for (const Metric* metric :
        select_metrics(metrics, edge_depth > 0).value_or(std::vector<const Metric*>())) {
     if (!metric->median_of) continue;
