@@ -234,17 +234,23 @@ bool Scheduler::isolate_a_suspect() {
   const LiveRecords& live = context_.live();
   const auto may_take = [&](const std::string& id) {
     const auto* job = find_in(live.pending, id);
-    return job && (is_mine(job->record) || is_orphan(job->record) || claiming_.contains(id));
+    return job && (is_mine(job->record) || is_orphan(job->record) ||
+                   is_kept_from_store(job->record) || claiming_.contains(id));
+  };
+  const auto is_due = [&](const std::string& id) {
+    return may_take(id) && setbacks_.reason_to_pause(id, context_.loop.now()).empty();
   };
   if (!may_take(isolating_)) isolating_.clear();
   if (isolating_.empty() && !is_another_node_isolating()) {
+    // One that pauses comes last, or a guilty job would keep an innocent one from its trial.
     const auto suspects = setbacks_.suspects();
-    const auto next = std::ranges::find_if(suspects, may_take);
+    auto next = std::ranges::find_if(suspects, is_due);
+    if (next == suspects.end()) next = std::ranges::find_if(suspects, may_take);
     if (next != suspects.end()) isolating_ = *next;
   }
   if (isolating_.empty()) return false;
   if (attempts_.contains(isolating_) || claiming_.contains(isolating_)) return true;
-  if (!setbacks_.reason_to_pause(isolating_, context_.loop.now()).empty()) return false;
+  if (!is_due(isolating_)) return false;
   if (attempts_.empty() && claiming_.empty()) take(live.pending.at(isolating_));
   return true;
 }
