@@ -16,6 +16,13 @@ MEASURES = (
     {"metrics": ["np", "circle"], "patches": True, "patch_metrics": ["shape", "centroid"]},
 )
 
+# Other ways to name classes, windows and lengths.
+WORDINGS = (
+    {"group": {"wood": [10, 20, 100], "wet": ["80..90"], "other": "*"}, "legend": "worldcover"},
+    {"reclass": {"10..30": 1, "80": None, "*": 2}, "edge_depth": "30m", "grid": "9km"},
+    {"bbox": [-1205, -900, 800, 95], "legend": "worldcover", "metrics": ["all"], "connectivity": 4},
+)
+
 MOVING_WINDOWS = (
     {"kind": "density", "forest": [10, 20], "side": 5, "density": True},
     {"kind": "density", "forest": [10], "side": 7, "measure": "fac", "reclass": {"80": None}},
@@ -62,6 +69,10 @@ class Map:
             self.questions.append(question)
         self._add_measures()
         return self
+
+    def add_wordings(self):
+        """For a synthetic map in metres, whose centre is at 0, 0."""
+        self.questions += WORDINGS
 
     def _add_measures(self):
         """Every fourth question is asked with patch metrics too, and one more about points, if
