@@ -15,7 +15,7 @@ FilePath = Union[str, "os.PathLike[str]"]
 class DeclaredOptions(TypedDict, total=False):
     """None means the default."""
 
-    kind: Literal["census", "density"] | None
+    kind: Literal["census", "density", "focal"] | None
     """The analysis; by default a census."""
     connectivity: Literal[4, 8] | None
     """With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8."""
@@ -87,6 +87,12 @@ class DeclaredOptions(TypedDict, total=False):
     """What the map and the five classes show: density or clustering. Default: fad."""
     density: bool | None
     """A map with the percentage at each forest cell, and 101 at other cells with data."""
+    metric: Literal["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf"] | None
+    """The metric to map, such as pland, shdi or ed. It cannot need patches. Required."""
+    of_class: int | None
+    """The class whose metric it is. Without one, it is the landscape's."""
+    focal: bool | None
+    """The map of the metric."""
 
 
 OPTION_TYPES = {
@@ -121,10 +127,17 @@ OPTION_TYPES = {
     "side": "integer",
     "measure": "choice",
     "density": "flag",
+    "metric": "choice",
+    "of_class": "integer",
+    "focal": "flag",
 }
 
 OUTPUTS = {
     "patches": "table",
     "labels": "raster",
     "density": "raster",
+    "focal": "raster",
 }
+
+# Those that each kind of job makes without being asked.
+DEFAULT_OUTPUTS: dict[str, list[str]] = {"census": [], "density": [], "focal": ["focal"]}

@@ -31,7 +31,8 @@ void replace_bytes(Cells& cells, const std::function<uint8_t(Code)>& byte_of);
   return map.ground ? map.ground->area(row) : 1;
 }
 
-// A rectangle's surroundings for `verify`, by other code: whole rows of the map, and a look-up for each cell.
+// A rectangle's surroundings for `verify`, by other code: whole rows of the map, and a look-up for
+// each cell.
 class PlainRows {
  public:
   [[nodiscard]] static Result<PlainRows> around(const Inputs& inputs, const Rect& rect,

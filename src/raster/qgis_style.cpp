@@ -160,7 +160,8 @@ std::string style_of_range(double least, double most) {
   const auto colour = [](int step) { return shade_of(colour_from(""), 1.0 * step / steps); };
   std::string items = item(end(1), colour(1), fmt::format("up to {:.3g}", end(1)));
   for (int step = 2; step < steps; ++step) {
-    items += item(end(step), colour(step), fmt::format("{:.3g} to {:.3g}", end(step - 1), end(step)));
+    items +=
+        item(end(step), colour(step), fmt::format("{:.3g} to {:.3g}", end(step - 1), end(step)));
   }
   return banded(items + item(1e18, colour(steps), fmt::format("over {:.3g}", end(steps - 1))));
 }

@@ -22,15 +22,34 @@ struct FocalMetric {
 
 using enum Counts;
 constexpr FocalMetric focal_metrics[] = {
-    {"ca", cells}, {"ta", cells}, {"pland", cells, 0, 100}, {"pr", cells, 0, 10}, {"prd", cells},
-    {"rpr", cells, 0, 100}, {"shdi", cells, 0, 2.5}, {"shei", cells, 0, 1}, {"sidi", cells, 0, 1},
-    {"siei", cells, 0, 1}, {"msidi", cells, 0, 2.5}, {"msiei", cells, 0, 1},
-    {"te", edges}, {"ed", edges}, {"lsi", edges}, {"nlsi", edges, 0, 1}, {"pladj", edges, 0, 100},
-    {"ai", edges, 0, 100}, {"clumpy", edges, -1, 1},
-    {"cwed", pairs_of_classes}, {"teci", pairs_of_classes, 0, 100}, {"iji", pairs_of_classes, 0, 100},
-    {"contag", pairs_of_classes, 0, 100}, {"ent", pairs_of_classes, 0, 4},
-    {"joinent", pairs_of_classes, 0, 6}, {"condent", pairs_of_classes, 0, 2},
-    {"mutinf", pairs_of_classes, 0, 2}, {"relmutinf", pairs_of_classes, 0, 1},
+    {"ca", cells},
+    {"ta", cells},
+    {"pland", cells, 0, 100},
+    {"pr", cells, 0, 10},
+    {"prd", cells},
+    {"rpr", cells, 0, 100},
+    {"shdi", cells, 0, 2.5},
+    {"shei", cells, 0, 1},
+    {"sidi", cells, 0, 1},
+    {"siei", cells, 0, 1},
+    {"msidi", cells, 0, 2.5},
+    {"msiei", cells, 0, 1},
+    {"te", edges},
+    {"ed", edges},
+    {"lsi", edges},
+    {"nlsi", edges, 0, 1},
+    {"pladj", edges, 0, 100},
+    {"ai", edges, 0, 100},
+    {"clumpy", edges, -1, 1},
+    {"cwed", pairs_of_classes},
+    {"teci", pairs_of_classes, 0, 100},
+    {"iji", pairs_of_classes, 0, 100},
+    {"contag", pairs_of_classes, 0, 100},
+    {"ent", pairs_of_classes, 0, 4},
+    {"joinent", pairs_of_classes, 0, 6},
+    {"condent", pairs_of_classes, 0, 2},
+    {"mutinf", pairs_of_classes, 0, 2},
+    {"relmutinf", pairs_of_classes, 0, 1},
 };
 
 OptionType focal_metric_names() {
@@ -73,16 +92,19 @@ const Option focal{.name = "focal",
 Result<> check_metric(const FocalQuestion& asked, const Job& job, const MapInfo& map) {
   const std::string& name = asked.metric->name;
   if (!asked.metric->applies_to({.code = asked.code})) {
-    return asked.code
-               ? fail(Problem::bad_input, "{} is a metric of the landscape; leave out --class.", name)
-               : fail(Problem::bad_input, "{} is a metric of a class; name one with --class.", name);
+    return asked.code ? fail(Problem::bad_input,
+                             "{} is a metric of the landscape; leave out --class.", name)
+                      : fail(Problem::bad_input,
+                             "{} is a metric of a class; name one with --class.", name);
   }
   if (asked.metric->needs_metres && !map.cell.gives_metres()) {
     return fail(Problem::bad_input,
-                "This map's cells cannot be measured in metres, which {} needs; give it a CRS.", name);
+                "This map's cells cannot be measured in metres, which {} needs; give it a CRS.",
+                name);
   }
   if (name == "rpr" && !job.metric_options.max_classes) {
-    return fail(Problem::bad_input, "rpr needs the number of possible classes; give --max-classes.");
+    return fail(Problem::bad_input,
+                "rpr needs the number of possible classes; give --max-classes.");
   }
   if ((name == "cwed" || name == "teci") && job.metric_options.contrast.empty()) {
     return fail(Problem::bad_input, "{} needs the classes' contrasts; give --contrast.", name);
@@ -219,13 +241,14 @@ Analysis focal_analysis() {
   for (const char* name : {"count_boundary", "contrast", "max_classes", "convention"}) {
     options.push_back(census_option(name));
   }
-  return {.name = "focal",
-          .summary = "Maps a metric of the moving window around each cell",
-          .options = std::move(options),
-          .check = check,
-          .outputs = [](const Inputs& inputs) { return OutputForms{{focal.name, layout_of(inputs)}}; },
-          .open_pass = open_pass,
-          .verify = verify};
+  return {
+      .name = "focal",
+      .summary = "Maps a metric of the moving window around each cell",
+      .options = std::move(options),
+      .check = check,
+      .outputs = [](const Inputs& inputs) { return OutputForms{{focal.name, layout_of(inputs)}}; },
+      .open_pass = open_pass,
+      .verify = verify};
 }
 
 }  // namespace patchcensus

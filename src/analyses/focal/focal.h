@@ -1,7 +1,8 @@
 // A metric of the window around each cell, for the metrics that need no patches.
 //
-// Such a metric follows from the window's cells of each class, and its faces between each two. Those
-// counts are integers, and are kept up to date as the window slides. The formula is the census's own.
+// Such a metric follows from the window's cells of each class, and its faces between each two.
+// Those counts are integers, and are kept up to date as the window slides. The formula is the
+// census's own.
 #pragma once
 
 #include "analyses/analysis.h"

@@ -21,14 +21,17 @@ class Surroundings {
       const auto height = static_cast<uint64_t>(frame.length(row, 1, /*upright=*/true));
       const auto top = static_cast<uint64_t>(frame.length(row, 1, /*upright=*/false));
       const auto bottom = static_cast<uint64_t>(frame.length(row + 1, 1, /*upright=*/false));
-      rows_[row - cells_.rect().row] = {.cell = {1, 0, 2 * height + top + bottom, cell_size_in(map, row)},
-                                        .east = {1, 1, height},
-                                        .south = {1, 0, bottom}};
+      rows_[row - cells_.rect().row] = {
+          .cell = {1, 0, 2 * height + top + bottom, cell_size_in(map, row)},
+          .east = {1, 1, height},
+          .south = {1, 0, bottom}};
     }
   }
 
   [[nodiscard]] int64_t cols() const { return cells_.rect().cols; }
-  [[nodiscard]] Rank at(int64_t col, int64_t row) const { return cells_.data()[row * cols() + col]; }
+  [[nodiscard]] Rank at(int64_t col, int64_t row) const {
+    return cells_.data()[row * cols() + col];
+  }
 
   template <int Sign>
   void cell(int64_t col, int64_t row, auto& counter) const {

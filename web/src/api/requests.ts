@@ -78,3 +78,33 @@ export interface DensityRequest {
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
   bbox?: [number, number, number, number];
 }
+
+export interface FocalRequest {
+  kind: "focal";
+  /** The metric to map, such as pland, shdi or ed. It cannot need patches. Required. */
+  metric: "ca" | "ta" | "pland" | "pr" | "prd" | "rpr" | "shdi" | "shei" | "sidi" | "siei" | "msidi" | "msiei" | "te" | "ed" | "lsi" | "nlsi" | "pladj" | "ai" | "clumpy" | "cwed" | "teci" | "iji" | "contag" | "ent" | "joinent" | "condent" | "mutinf" | "relmutinf";
+  /** The class whose metric it is. Without one, it is the landscape's. */
+  of_class?: number;
+  /** The side of the square moving window, as an odd number of cells. */
+  side?: number;
+  /** The radius of a round moving window, in cells or with a unit: 500m. */
+  radius?: number | string;
+  /** The map of the metric. */
+  focal?: boolean;
+  /** Regroups the classes, once: 10=1,20..40=2,80=nodata. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
+  reclass?: Reclass;
+  /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
+  group?: { name: string; classes: (number | string)[] }[];
+  /** The part of the map to answer for. Moving windows still see beyond it. */
+  window?: Rect;
+  /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
+  bbox?: [number, number, number, number];
+  /** Counts no-data and the map's edge in te and ed. */
+  count_boundary?: boolean;
+  /** Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1. */
+  contrast?: Record<string, number>;
+  /** The number of possible classes, for rpr. */
+  max_classes?: number;
+  /** Whose definition holds where the two programs differ; by default FRAGSTATS's. */
+  convention?: "fragstats" | "landscapemetrics";
+}
