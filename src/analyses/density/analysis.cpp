@@ -9,6 +9,7 @@ namespace {
 
 std::string style_of_density(const Job& /*job*/, const MapInfo& /*map*/) {
   std::vector<ColourBand> bands;
+  bands.reserve(density_classes.size() + 1);
   for (const DensityClass& each : density_classes) {
     bands.push_back({static_cast<double>(each.most), each.colour,
                      fmt::format("{} ({} to {}%)", each.name, each.least, each.most)});
