@@ -6,6 +6,20 @@
 namespace patchcensus {
 namespace {
 
+// Half of what a transaction may hold, since the cross-check adds reads of its own.
+constexpr size_t most_steps = max_transaction_steps / 2;
+constexpr size_t most_bytes = 512 << 10;
+
+struct Size {
+  size_t steps = 0;
+  size_t bytes = 0;  // Of the values. Keys are short.
+
+  void add(const Transaction& more) {
+    steps += more.conditions.size() + more.puts.size() + more.removals.size() + more.reads.size();
+    for (const Put& put : more.puts) bytes += put.value.size();
+  }
+};
+
 std::vector<std::string> keys_written_by(const Transaction& transaction) {
   std::vector<std::string> keys = transaction.removals;
   for (const Put& put : transaction.puts) keys.push_back(put.key);
@@ -47,6 +61,7 @@ void Batcher::send_next() {
 // does just what its members would do one after another.
 std::vector<Batcher::Member> Batcher::take_batch() {
   std::vector<Member> batch;
+  Size size;
   std::set<std::string> written;
   const auto is_written = [&](const std::string& key) { return written.contains(key); };
   for (auto next = waiting_.begin(); next != waiting_.end() && batch.size() < most_in_a_batch;) {
@@ -56,6 +71,8 @@ std::vector<Batcher::Member> Batcher::take_batch() {
       ++next;
       continue;
     }
+    size.add(next->transaction);
+    if (!batch.empty() && (size.steps > most_steps || size.bytes > most_bytes)) break;
     written.insert(keys.begin(), keys.end());
     batch.push_back(std::move(*next));
     next = waiting_.erase(next);

@@ -20,7 +20,6 @@ class Batcher {
   using OnAnswer = std::function<void(Result<Answer>)>;
   using Send = std::function<void(Transaction, OnAnswer)>;
 
-  // A job's transaction has about 10 steps and a few KB, so a batch is within etcd's limits.
   static constexpr size_t most_in_a_batch = 64;
 
   // A second batch need not wait for one that is slow.

@@ -62,6 +62,13 @@ TEST_F(BatcherTest, WhatDependsOnAnEarlierWriteWaitsForTheNextBatch) {
   EXPECT_THAT(next_batch().transaction.removals, ElementsAre("a"));
 }
 
+TEST_F(BatcherTest, LargeTransactionsDoNotMakeABatchThatEtcdWouldRefuse) {
+  for (const char* key : {"a", "b", "c"}) send({.puts = {{key, std::string(200'000, 'x')}}});
+  for (int i = 0; i < 2; ++i) send({.conditions = std::vector<Condition>(300)});
+  EXPECT_EQ(next_batch().transaction.puts.size(), 2);
+  EXPECT_EQ(next_batch().transaction.conditions.size(), 300);
+}
+
 TEST_F(BatcherTest, OneFailedConditionRefusesNobodyElse) {
   send({.conditions = {{"a", 1}}, .puts = {{"a", "1"}}});
   send({.conditions = {{"b", 2}}, .puts = {{"b", "2"}}});
