@@ -12,6 +12,10 @@ Landscape::Landscape(const Totals& totals, const SizeMetrics& measured_with, Met
     subject.neighbours[classes.size()] = static_cast<double>(4 * of_class.cells - of_class.faces);
     if (totals.cores.contains(code)) subject.cores = totals.cores.at(code);
     whole.cores += subject.cores;
+    for (const auto& [patch_size, count] : of_class.patch_sizes) {
+      subject.patch_values.emplace_back(size_metrics.measure(patch_size).values, count);
+      whole.patch_values.push_back(subject.patch_values.back());
+    }
     classes.push_back(std::move(subject));
     whole.totals += of_class;
   }

@@ -31,6 +31,10 @@ struct Subject {
   EdgeFaces boundary;    // Against no-data and the outside.
   double contrast_m = 0;
 
+  // The patch metrics of each of `totals.patch_sizes`, and how many patches have them. All the
+  // medians share these, since measuring costs more than finding a median does.
+  std::vector<std::pair<std::array<Int128, patch_metric_count>, uint64_t>> patch_values;
+
   // Of a class alone.
   std::optional<Code> code;
   std::vector<double> neighbours;  // Ordered pairs of cells, with each class in turn and itself.

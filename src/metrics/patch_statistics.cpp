@@ -4,12 +4,13 @@
 namespace patchcensus {
 namespace {
 
-Sample sample_of(PatchMetric metric, const ClassTotals& totals, const SizeMetrics& size_metrics) {
-  const auto list_values = [metric, &totals, &size_metrics] {
+Sample sample_of(PatchMetric metric, const Subject& subject, const SizeMetrics& size_metrics) {
+  const ClassTotals& totals = subject.totals;
+  const auto list_values = [metric, &subject] {
     ValueCounts counts;
-    for (const auto& [patch_size, count] : totals.patch_sizes) {
-      counts.emplace_back(size_metrics.measure(patch_size).values[metric], count);
-    }
+    counts.reserve(subject.patch_values.size());
+    for (const auto& [values, count] : subject.patch_values)
+      counts.emplace_back(values[metric], count);
     return counts;
   };
   return {totals.spreads[metric], totals.patches, totals.size(), size_metrics.unit_of(metric),
@@ -25,7 +26,7 @@ std::vector<Metric> patch_statistic_metrics() {
     add_statistics(
         {name, Level::both, unit, title, definition, {}, metric != shape}, metric,
         [metric](const Subject& subject, const Landscape& land) {
-          return sample_of(metric, subject.totals, land.size_metrics);
+          return sample_of(metric, subject, land.size_metrics);
         },
         metrics);
   };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 
 namespace patchcensus {
 namespace {
@@ -31,18 +32,25 @@ double range(const Sample& sample) {
   return static_cast<double>(sample.spread.most - sample.spread.least);
 }
 
+// Counting from 0. Each round keeps the half of the entries that holds the rank, so none is sorted.
+double value_of_rank(std::span<ValueCounts::value_type> counts, uint64_t rank) {
+  while (counts.size() > 1) {
+    const auto lower = counts.first(counts.size() / 2);
+    std::ranges::nth_element(counts, lower.end(), {}, &ValueCounts::value_type::first);
+    uint64_t in_lower = 0;
+    for (const auto& [value, count] : lower) in_lower += count;
+    counts = rank < in_lower ? lower : counts.subspan(lower.size());
+    if (rank >= in_lower) rank -= in_lower;
+  }
+  return !counts.empty() && rank < counts[0].second ? static_cast<double>(counts[0].first)
+                                                    : undefined;
+}
+
 double median(const Sample& sample) {
   if (sample.median) return *sample.median;
   ValueCounts counts = sample.list_values();
-  std::ranges::sort(counts);
-  const auto value_at = [&](uint64_t rank) {
-    for (const auto& [value, count] : counts) {
-      if (rank < count) return static_cast<double>(value);
-      rank -= count;
-    }
-    return undefined;
-  };
-  return (value_at((sample.count - 1) / 2) + value_at(sample.count / 2)) / 2;
+  const double lower = value_of_rank(counts, (sample.count - 1) / 2);
+  return sample.count % 2 == 1 ? lower : (lower + value_of_rank(counts, sample.count / 2)) / 2;
 }
 
 struct Statistic {

@@ -17,6 +17,28 @@ TEST_F(AdmissionTest, ACommitWhoseAnswerIsLostMakesOneJobEvenWithoutAKey) {
   EXPECT_EQ(finish(node, id).state, JobState::done);
 }
 
+TEST_F(AdmissionTest, ABurstOfLongRequestsIsAcceptedInBatchesApartFromItsOneBadJob) {
+  Node& node = add_node();
+  finish(node, submit_import(node));
+  ASSERT_TRUE(submit_census(node, "used"));
+  Json request = {{"raster", "land"}};
+  for (int code = 1000; code < 1140; ++code) request["reclass"][std::to_string(code)] = code + 1000;
+  int answered = 0;
+  int accepted = 0;
+  for (int i = 0; i < 300; ++i) {
+    const std::string key = i == 150 ? "used" : std::to_string(i);
+    node.control.admission.submit({admin, key, false, request}, [&](const auto& status) {
+      ++answered;
+      accepted += status ? 1 : 0;
+    });
+  }
+  run_until([&] { return answered == 300; });
+  EXPECT_EQ(accepted, 299);
+  std::set<Revision> revisions;
+  for (const auto& [id, job] : node.control.context.live().pending) revisions.insert(job.created);
+  EXPECT_LT(revisions.size(), 150);
+}
+
 TEST_F(AdmissionTest, AKeyFindsItsJobOnAnyNodeThoughTheQueueIsFullAndTheMapIsGone) {
   settings.max_pending_jobs = 1;
   Node& first = add_node();
