@@ -7,7 +7,6 @@
 #include <boost/beast/http/basic_parser.hpp>
 
 #include "api/exchange.h"
-#include "net/huge_pages.h"
 
 namespace patchcensus {
 
@@ -42,7 +41,7 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
   }
 
   void on_body_init_impl(const boost::optional<uint64_t>& length, Code& /*error*/) override {
-    reserve_in_huge_pages(body, length.value_or(0));
+    body.reserve(length.value_or(0));
   }
 
   size_t on_body_impl(Text bytes, Code& /*error*/) override {

@@ -7,7 +7,6 @@
 
 #include "base/compression.h"
 #include "census/result_text.h"
-#include "net/huge_pages.h"
 #include "store/promised.h"
 
 namespace patchcensus {
@@ -37,7 +36,7 @@ Result<std::string> ResultPages::begin_page(size_t page) const {
   const uint32_t end = page_starts_[page + 1];
   const std::string_view ending = page + 1 == size() ? ending_ : std::string_view();
   std::string text;
-  reserve_in_huge_pages(text, offsets_[end] - offsets_[first] + ending.size());
+  text.reserve(offsets_[end] - offsets_[first] + ending.size());
   for (uint32_t region = first; region < end; ++region) {
     text += text_before_entry(region);
     text.resize(offsets_[region + 1] - offsets_[first]);
