@@ -1,8 +1,8 @@
 # Group commit
 
-A burst of 250 tiny jobs cost the control nodes 5 to 7 core-seconds, mostly in etcd, and one user's first result came after nearly a second.
+A burst of 250 tiny jobs cost the control nodes 5 to 10 core-seconds, mostly in etcd, and one user's first result came after up to 0.8 s.
 Submissions, endings and status reads now share their calls to the ledger, and a user may spend a burst of the API's time at once.
-That halves the work. At rest, a node polls the ledger twice a second in place of ten times.
+That saves two fifths of the work. At rest, a node polls the ledger twice a second in place of ten times.
 
 ## The problem
 
@@ -21,6 +21,27 @@ first in, first out, so every wait stood behind all the submissions, and every r
 - A short result is read in one step, in place of two that each queued for a thread.
 - The Python client turns to the next node when its job had to queue. Every script used to send all its jobs to the first node in the list.
 - With no job pending there is nothing to take over, and each request catches up by itself. So polls are five times rarer then.
+
+## Measurements
+
+A quiet machine of 32 cores, with three control nodes and four workers. The two builds took three turns each, of two bursts, before and after
+"control: batch small ledger transactions, let a user's burst through, and poll slowly at rest". These are the best and worst of six, in seconds.
+
+| 250 jobs | Last acknowledged | First result | Last result | Control nodes' core-seconds |
+|---|--:|--:|--:|--:|
+| One user, one node: before | 0.49, 0.66 | 0.64, 0.84 | 0.74, 0.97 | 6.7, 9.3 |
+| after | 0.20, 0.34 | 0.24, 0.33 | 0.56, 0.72 | 3.6, 5.2 |
+| 250 users, one node: before | 0.24, 0.65 | 0.29, 0.71 | 0.65, 1.24 | 6.3, 9.8 |
+| after | 0.12, 0.27 | 0.11, 0.26 | 0.48, 0.70 | 3.1, 4.2 |
+| One user, three nodes: before | 0.30, 0.51 | 0.38, 0.61 | 0.50, 0.80 | 6.3, 9.4 |
+| after | 0.15, 0.22 | 0.13, 0.22 | 0.43, 0.55 | 4.3, 5.6 |
+| 250 users, three nodes: before | 0.19, 0.38 | 0.25, 0.37 | 0.44, 0.69 | 5.4, 8.1 |
+| after | 0.12, 0.16 | 0.16, 0.26 | 0.36, 0.53 | 3.4, 4.7 |
+
+One user still ends about a sixth later than 250 do. The likely cause is that one user gets half of a node's slots, so that a newcomer always finds one.
+
+Just after those bursts, a control node at rest used 0.20 of a core before, and 0.12 to 0.13 after. On a new cluster it uses 0.08. Four fifths of that
+is etcd. Halving the rate of its heartbeats saved only 0.01 a node, so we kept the quicker elections.
 
 ## Options that we did not build
 

@@ -61,6 +61,7 @@ One job of 100,000 circles of 64 vertices took 3.5 s to submit. The control node
 | zstd on the stored polygons, whose borders are shared | 15.4 MB became 10.7 at 117 MB/s, or 8.6 at 103 MB/s. That is over 0.1 s to save at most 7 MB. Dropped. |
 | simdjson | Not tried. It indexes the whole text first, so the sender would again choose how much memory padding takes. |
 | GEOS on eight threads, and nothing else | Kept for polygons with holes. It saves no processor time, so a control node with two cores would gain little. |
+| Huge pages for the request's body and the result's pages ("api: huge pages for large bodies and pages of results") | Page faults were a fifth of the profile, but the submission took 0.22 to 0.44 s with them and 0.22 to 0.38 s without. Clearing the pages took the time instead. Removed. |
 | Merging early at the root | Not built. The root's merges were a few per cent of the control node's profile. |
 
 ## Wrong guesses
@@ -72,6 +73,8 @@ One job of 100,000 circles of 64 vertices took 3.5 s to submit. The control node
 
 ## What is left
 
+- No one step holds up a submission of the districts. Of 0.3 s on a busy machine, receiving took up to 0.10, validating 0.05, finding the features 0.04,
+  parsing 0.03, checking and placing 0.03, and storing 0.05. On real machines it has taken from 0.5 to 1.6 s, which we did not trace.
 - Polygons in another CRS are still moved on one thread, which adds about 0.1 s for a million vertices.
 - `submit` reads a GeoJSON file through OGR, which is slow: converting these districts with `ogr2ogr` took 1.3 s. A GeoPackage is quick.
 - The result of a fine grid is large, 69 MB here, and takes 0.2 s or more to download.

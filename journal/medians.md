@@ -59,6 +59,10 @@ A region is reported by the task that completes it, in one pass, so regions stil
 A search for them would put a range for each region, class and measure into every task. Medians by region
 are therefore still refused on a large map in degrees, and a few very large regions still send large answers.
 
+On 48 countries, much of the extra time went on reporting: each outline was measured ten times, for five metrics of its class and of the
+landscape, and then sorted. It is now measured once, and each median is selected. On 1.2 G cells and a busy machine, such a job's computing went
+from between 0.27 and 0.37 s to between 0.22 and 0.32 s, in eight jobs each, with the same result.
+
 ## A wrong guess
 
 We expected one pass with outlines to be the fastest way on one machine, and first used it for imports too. Keeping
