@@ -42,7 +42,7 @@ Result<> check_files_differ(const JobOptions& job) {
 
 struct PlacedRegions {
   RegionLayer layer;            // As they were given.
-  std::vector<Region> regions;  // In the map's coordinates.
+  std::vector<Region> regions;  // In the map's coordinates. A grid's layer is in those already.
   std::shared_ptr<const RegionSet> set;
 };
 
@@ -50,9 +50,10 @@ Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& ma
   PlacedRegions placed;
   if (!job.has_regions()) return placed;
   TRY_ASSIGN(placed.layer, options.job.regions.load(job, map));
-  if (!job.grid) TRY(check_polygons(placed.layer.regions));
-  TRY_ASSIGN(placed.regions,
-             job.grid ? placed.layer.regions : regions_on_the_map(placed.layer, job, map));
+  if (!job.grid) {
+    TRY(check_polygons(placed.layer.regions));
+    TRY_ASSIGN(placed.regions, regions_on_the_map(placed.layer, job, map));
+  }
   TRY_ASSIGN(RegionSet set, job.grid
                                 ? grid_of(job, map)
                                 : RegionSet::place(placed.regions, map, job.frame(map).bounds));
@@ -70,7 +71,7 @@ Result<ResultDocument> take_census(const RunOptions& options, const ClassWatcher
   Inputs inputs{job, borrowed(watcher.source()), placed.set,
                 [&] { return watcher.absent(placed.set.get()); }};
   inputs.further_maps.assign(maps.begin() + 1, maps.end());
-  if (options.reference) inputs.polygons = std::move(placed.regions);
+  if (options.reference) inputs.polygons = job.grid ? placed.layer.regions : placed.regions;
   TRY(check_files_differ(options.job));
   OutputFiles files;
   for (const auto& [name, form] : output_forms(inputs)) {

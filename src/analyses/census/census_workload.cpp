@@ -9,9 +9,6 @@
 namespace patchcensus {
 namespace {
 
-// How much longer labeling a pack's cells takes than reading its fold.
-constexpr double cells_over_fold = 20;
-
 // One machine keeps the summary of every leaf for a second pass. Their rims then come to 32 times
 // the map's own.
 constexpr uint64_t most_kept_leaves = 1024;

@@ -19,6 +19,13 @@ struct CensusAnswer {
   return job.measures.needs.whole_patches ? "Measuring" : "Labeling";
 }
 
+// How much longer labeling a pack's cells takes than reading its fold.
+inline constexpr double cells_over_fold = 20;
+
+// A job by regions labels most packs, since a border cuts them, and it draws their masks too.
+inline constexpr double regions_over_fold = 20;
+inline constexpr double regions_without_index_over_fold = 24;
+
 // How many times as long cells take if a measure reads them.
 inline constexpr double measures_over_cells = 8;
 

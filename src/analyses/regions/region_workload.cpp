@@ -96,7 +96,8 @@ class RegionCensus final : public Pass<RegionAnswer> {
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
     WorkArea work_area = census_work_area(inputs_.map, bounds(), plan);
-    work_area.weight = inputs_.job.uses_index() ? 20 : 24;  // Most packs are cut, and labeled.
+    work_area.weight =
+        inputs_.job.uses_index() ? regions_over_fold : regions_without_index_over_fold;
     if (inputs_.job.measures.needs.cells) work_area.weight *= measures_over_cells;
     return work_area;
   }
