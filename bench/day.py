@@ -27,6 +27,7 @@ import hashlib
 import itertools
 import json
 import multiprocessing
+import operator
 import os
 import random
 import shutil
@@ -239,10 +240,11 @@ class Day:
     def check(self):
         """Every count and metric must be the same to the bit. Equal jobs are run only once."""
         records = [record for record in self.records() if "answer" in record]
-        jobs = {(record["map"], record["seed"]): record for record in records}
+        key_of = operator.itemgetter("map", "kind", "seed")
+        jobs = {key_of(record): record for record in records}
         with ProcessPoolExecutor(12) as pool:
             expected = dict(zip(jobs, pool.map(answer_from_cells, jobs.values())))
-        if wrong := [job for job in records if job["answer"] != expected[job["map"], job["seed"]]]:
+        if wrong := [job for job in records if job["answer"] != expected[key_of(job)]]:
             names = ", ".join(f"{job['id']} ({job['kind']})" for job in wrong)
             sys.exit(f"WRONG ANSWERS, {len(wrong)} of {len(records)}: {names}")
         print(f"All {len(records)} answers are right.")
