@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 from faults.clients.client import Client, OutOfTime
+from faults.labelled_map import RASTERS
 
 
 class Analyst(Client):
@@ -70,8 +71,9 @@ class Analyst(Client):
 
     def download(self, job, once=False):
         get = self.call if once else self.insist
-        for word in [*filter(job["request"].get, ("labels", "patches")), "result"]:
-            get("GET", f"/v1/jobs/{job['id']}/{word}")
+        for word in [*filter(job["request"].get, (*RASTERS, "patches")), "result"]:
+            folder = "" if word in ("labels", "patches", "result") else "outputs/"
+            get("GET", f"/v1/jobs/{job['id']}/{folder}{word}")
 
     def follow(self, job):
         if self.random.random() < 0.2:
