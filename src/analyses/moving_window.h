@@ -8,8 +8,9 @@
 
 namespace patchcensus {
 
-// A tile's surroundings then take 9 MB, and a window's sums of true areas fit in 64 bits.
-inline constexpr int64_t max_window_side = 2001;
+// A tile's surroundings are then four times its size. Even on noise of 250 classes, focal counts
+// its first window in a few seconds.
+inline constexpr int64_t max_window_side = 1001;
 
 [[nodiscard]] Option side_option(bool is_required);
 

@@ -16,6 +16,10 @@
 
 namespace patchcensus {
 
+// Work that shows no progress for some seconds is taken to hang. So a slow tile tells of its cells
+// as it finishes them. This fails if the work has been called off.
+using TileProgress = std::function<Result<>(uint64_t cells)>;
+
 template <class Sums>
 struct TileAnswer {
   std::monostate summary;  // Neighbours need nothing of each other.
@@ -47,7 +51,8 @@ class TilePass : public Pass<TileAnswer<Sums>> {
  protected:
   // A tile has about a million cells. If the job has outputs, it is made of whole blocks of a
   // raster. This is called from many threads at once, and perhaps again for the same tile.
-  [[nodiscard]] virtual Result<> visit(const Rect& tile, Sums& sums, Outputs& outputs) const = 0;
+  [[nodiscard]] virtual Result<> visit(const Rect& tile, Sums& sums, Outputs& outputs,
+                                       const TileProgress& progress) const = 0;
 
   // The result, from the sums of all tiles. The warnings and `run` are added to it.
   [[nodiscard]] virtual Result<Json> report(const Sums& sums) const = 0;
@@ -63,10 +68,17 @@ class TilePass : public Pass<TileAnswer<Sums>> {
         : pass_(pass), watch_(watch), outputs_(pass.inputs_.outputs) {}
 
     Result<std::monostate> leaf(const Rect& rect) override {
-      for (const Rect& tile : tiles_from_corner(rect, pass_.tile_shape())) {
+      uint64_t cells_left = 0;  // Of the tile.
+      const TileProgress progress = [&](uint64_t cells) -> Result<> {
         if (watch_.abandoned) return fail(Problem::failed, "It was called off.");
-        TRY(pass_.visit(tile, sums_, outputs_));
-        watch_.add_progress(tile.cell_count());
+        watch_.add_progress(cells);
+        cells_left -= cells;
+        return {};
+      };
+      for (const Rect& tile : tiles_from_corner(rect, pass_.tile_shape())) {
+        cells_left = tile.cell_count();
+        TRY(pass_.visit(tile, sums_, outputs_, progress));
+        TRY(progress(cells_left));
       }
       return {};
     }

@@ -86,7 +86,8 @@ def test_windows_cross_the_antimeridian_and_the_summary_weighs_true_areas(cli):
     [forest] = cli.census("globe.tif", "--group", "forest=0,20", "--metrics", "ca")["classes"]
     hectares = sum(each["area_ha"] for each in result["density_classes"])
     assert hectares == pytest.approx(forest["metrics"]["ca"], rel=1e-12)
-    assert "1200 at most" in cli.refusal("density", "globe.tif", *FOREST, "--side", 1201)
+    save("small.tif", cells[:, :36], cell=(10, 1), epsg=4326, at=(-180, 85))
+    assert "36 at most" in cli.refusal("density", "small.tif", *FOREST, "--side", 37)
 
 
 def test_the_map_lies_on_its_source_and_has_a_style(cli):
@@ -105,7 +106,7 @@ def test_a_map_without_forest_has_no_density_and_says_so(cli):
 
 @pytest.mark.parametrize("words, advice", [
     ((*FOREST, "--side", 4), "choose 3 or 5"),
-    ((*FOREST, "--side", 2003), "2001"),
+    ((*FOREST, "--side", 1003), "1001"),
     (FOREST, "--side"),
     (("--side", 3), "--forest"),
     ((*FOREST, "--side", 3, "--regions", "a.gpkg", "--region-field", "name"), "takes no regions"),

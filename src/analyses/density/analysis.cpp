@@ -84,7 +84,8 @@ class DensityPass final : public TilePass<DensitySums> {
       : TilePass(inputs, cost_of(inputs.job)), asked_(question_of(inputs.job)) {}
 
  private:
-  Result<> visit(const Rect& tile, DensitySums& sums, Outputs& outputs) const override {
+  Result<> visit(const Rect& tile, DensitySums& sums, Outputs& outputs,
+                 const TileProgress& /*progress*/) const override {
     if (const auto stored = inputs_.map->uniform_code(tile)) {
       const Code code = reclassed(inputs_.job.reclass, *stored);
       if (!asked_.forest.contains(code)) return visit_without_forest(tile, code, sums, outputs);

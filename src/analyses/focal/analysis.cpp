@@ -10,7 +10,7 @@
 namespace patchcensus {
 namespace {
 
-// A circle takes time in proportion to its radius: at this one, about 5 microseconds for a cell.
+// A circle takes time in proportion to its radius: at this one, about 10 microseconds for a cell.
 constexpr int64_t max_radius_cells = 250;
 
 struct FocalMetric {
@@ -200,12 +200,13 @@ class FocalPass final : public TilePass<ValueRange> {
       : TilePass(std::move(inputs), cost_of(asked)), asked_(asked) {}
 
  private:
-  Result<> visit(const Rect& tile, ValueRange& range, Outputs& outputs) const override {
+  Result<> visit(const Rect& tile, ValueRange& range, Outputs& outputs,
+                 const TileProgress& progress) const override {
     const auto stored = inputs_.map->uniform_code(tile);
     if (stored && reclassed(inputs_.job.reclass, *stored) == no_data) {
       return outputs.write(focal.name, compress_uniform(tile, undefined, layout_of(inputs_)));
     }
-    TRY_ASSIGN(const auto canvas, slide_over(inputs_, asked_, tile));
+    TRY_ASSIGN(const auto canvas, slide_over(inputs_, asked_, tile, progress));
     return put(canvas, range, outputs);
   }
 

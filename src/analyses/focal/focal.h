@@ -5,7 +5,7 @@
 // census's own.
 #pragma once
 
-#include "analyses/analysis.h"
+#include "analyses/tile_pass.h"
 #include "metrics/catalogue.h"
 
 namespace patchcensus {
@@ -36,7 +36,7 @@ struct FocalQuestion {
 
 // Both give the map of `rect`. The second counts each window afresh.
 [[nodiscard]] Result<Canvas<float>> slide_over(const Inputs& inputs, const FocalQuestion& asked,
-                                               const Rect& rect);
+                                               const Rect& rect, const TileProgress& progress);
 [[nodiscard]] Result<Canvas<float>> count_plainly(const Inputs& inputs, const FocalQuestion& asked,
                                                   const Rect& rect);
 

@@ -199,7 +199,8 @@ Result<std::vector<Code>> turn_into_ranks(Cells& cells) {
 }
 
 Result<Canvas<float>> sweep(auto shape, const Surroundings& land, WindowTotals& window,
-                            const FocalQuestion& asked, const Rect& rect) {
+                            const FocalQuestion& asked, const Rect& rect,
+                            const TileProgress& progress) {
   Canvas<float> canvas{rect, std::vector<float>(rect.cell_count(), undefined)};
   for (int64_t top = 0; top < rect.rows; ++top) {
     window.clear();
@@ -211,21 +212,22 @@ Result<Canvas<float>> sweep(auto shape, const Surroundings& land, WindowTotals& 
       if (landscape == nullptr) return too_many_classes_to_pair();
       canvas.values[top * rect.cols + left] = asked.value_in(*landscape);
     }
+    TRY(progress(rect.cols));
   }
   return canvas;
 }
 
 }  // namespace
 
-Result<Canvas<float>> slide_over(const Inputs& inputs, const FocalQuestion& asked,
-                                 const Rect& rect) {
+Result<Canvas<float>> slide_over(const Inputs& inputs, const FocalQuestion& asked, const Rect& rect,
+                                 const TileProgress& progress) {
   Cells cells;
   TRY(read_surroundings(inputs, rect, asked.reach, cells));
   TRY_ASSIGN(std::vector<Code> codes, turn_into_ranks(cells));
   const Surroundings land(std::move(cells), inputs.map->info(), asked.counts);
   WindowTotals window(inputs, asked.counts, std::move(codes));
-  return asked.is_circle ? sweep(Circle(land, asked), land, window, asked, rect)
-                         : sweep(Square(land, asked.reach), land, window, asked, rect);
+  return asked.is_circle ? sweep(Circle(land, asked), land, window, asked, rect, progress)
+                         : sweep(Square(land, asked.reach), land, window, asked, rect, progress);
 }
 
 }  // namespace patchcensus

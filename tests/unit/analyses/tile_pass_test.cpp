@@ -23,7 +23,8 @@ struct Sum {
 class CopyPass final : public TilePass<Sum> {
   using TilePass::TilePass;
 
-  Result<> visit(const Rect& tile, Sum& sum, Outputs& outputs) const override {
+  Result<> visit(const Rect& tile, Sum& sum, Outputs& outputs,
+                 const TileProgress& /*progress*/) const override {
     Cells cells;
     TRY(inputs_.map->read(tile, cells));
     Canvas<uint8_t> canvas{tile};
@@ -70,6 +71,7 @@ TEST(TilePass, VisitsEachCellOfAWindowOnceAndStoresAWholeRaster) {
       expected.push_back(cells.palette[cells.data()[i]]);
     }
     ASSERT_EQ(found.labels, expected) << "seed " << seed;
+    ASSERT_EQ(watch.cells_done, window.cell_count());
     ASSERT_EQ(outcome.document["sum"], std::reduce(expected.begin(), expected.end()));
   }
 }

@@ -4,6 +4,7 @@ import { Section } from "../ui/controls";
 import { csvField } from "../ui/csv";
 import { Problem } from "../ui/notice";
 import { useAction } from "../ui/use_action";
+import { hasOwnMap } from "./analysis";
 
 // A download that needs a token passes through the browser's memory.
 const MAX_BYTES = 500e6;
@@ -42,7 +43,7 @@ function tidyTable(result: Result): Blob {
 async function largeFile(id: string, output: string, extension: string): Promise<Blob> {
   const fileName = `${output}.${extension}`;
   const response = await send(`${jobPath(id)}/outputs/${fileName}`);
-  const instead = `use \`patchcensus ${output} ${id} ${fileName}\``;
+  const instead = `use \`patchcensus download ${id} ${output} ${fileName}\``;
   const header = (name: string) => Number(response.headers.get(name));
   if ((header("File-Bytes") || BYTES_PER_ROW * header("Patch-Count")) > MAX_BYTES) {
     await response.body?.cancel();
@@ -68,7 +69,7 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
   return (
     <Section title="Downloads">
       <p class="actions">
-        {button("Metrics (CSV)", ".csv", async () => tidyTable(result))}
+        {job.kind === "census" && button("Metrics (CSV)", ".csv", async () => tidyTable(result))}
         {button("Everything (JSON)", ".json", async () =>
           (await send(`${jobPath(job.id)}/result`)).blob(),
         )}
@@ -80,8 +81,10 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
           )}
         {job.request.labels &&
           button("Labelled map (GeoTIFF)", ".tif", () => largeFile(job.id, "labels", "tif"))}
+        {hasOwnMap(job) &&
+          button("Map (GeoTIFF)", ".tif", () => largeFile(job.id, job.kind, "tif"))}
       </p>
-      {!job.request.patches && (
+      {job.kind === "census" && !job.request.patches && (
         <p class="meaning">
           For a row for each patch, run the census with “Keep a table of every patch”.
         </p>

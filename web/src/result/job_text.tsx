@@ -20,7 +20,9 @@ export function requestWords({ kind, request }: Job): string[] {
         : "whole map",
     request.grid && `grid of ${request.grid}${typeof request.grid === "number" ? " cells" : ""}`,
     request.region_field && `regions by ${request.region_field}`,
-    `${request.connectivity ?? 8}-way`,
+    kind === "census" ? `${request.connectivity ?? 8}-way` : kind,
+    "metric" in request && request.metric,
+    "side" in request && `side of ${request.side}`,
     request.group &&
       groupsIn(request)
         .map(({ name }) => name)

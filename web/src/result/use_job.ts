@@ -57,7 +57,7 @@ export function useJob(id = "") {
 
 /** A job outlives its map, so a result is shown with or without the plane. */
 export function usePlaneOf(job?: Job) {
-  const exists = job && (job.kind === "census" || job.state === "done");
+  const exists = job && (job.kind !== "import" || job.state === "done");
   const { value: plane, error } = useLoad(exists ? job.version : "", async () =>
     exists ? Plane.open(job.raster, job.version) : undefined,
   );

@@ -145,7 +145,7 @@ function Comparison({ sides, catalogue }: { sides: Side[]; catalogue: Catalogue 
 function useSide(id: string): { side?: Side; error?: Error } {
   const { job, result, error } = useJob(id);
   const { plane, groups, error: mapError } = usePlaneOf(job);
-  if (job?.state === "failed" || job?.kind === "import") {
+  if (job?.state === "failed" || (job && job.kind !== "census")) {
     return { error: new Error(`The job ${id} has no census to compare; choose another.`) };
   }
   return job && result && (plane || mapError)

@@ -3,6 +3,7 @@ import type { Job, Result } from "../api/types";
 import { MapView } from "../map/map_view";
 import { Legend, PartVeils, WindowFrame } from "../map/overlays";
 import { InSight } from "../map/region_layers";
+import { AnalysisResult } from "../result/analysis";
 import { Downloads } from "../result/downloads";
 import { JobSummary, Pending, RequestChips, StateBadge } from "../result/job_text";
 import { Findings, ReadingLayers, useReading, type Reading } from "../result/reading";
@@ -68,7 +69,7 @@ function JobMap({ job, reading, error }: { job: Job; reading: Reading; error?: E
 export function JobView({ id, catalogue }: { id: string; catalogue: Catalogue }) {
   const { job, result, error } = useJob(id);
   const { plane, error: mapError } = usePlaneOf(job);
-  const reading = useReading(catalogue, plane, job, result);
+  const reading = useReading(catalogue, plane, job, job?.kind === "census" ? result : undefined);
   if (!job) return <Awaiting error={error} />;
   return (
     <div class="split">
@@ -77,9 +78,13 @@ export function JobView({ id, catalogue }: { id: string; catalogue: Catalogue })
         <Problem error={error} />
         {job.state === "pending" && <Pending job={job} />}
         {job.reason && <Problem error={new Error(job.reason)} title="This job has no result" />}
-        {result && job.kind === "census" && (
+        {result && job.kind !== "import" && (
           <>
-            <Findings reading={reading} />
+            {job.kind === "census" ? (
+              <Findings reading={reading} />
+            ) : (
+              <AnalysisResult result={result} />
+            )}
             <Downloads job={job} result={result} />
           </>
         )}
