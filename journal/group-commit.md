@@ -43,6 +43,10 @@ One user still ends about a sixth later than 250 do. The likely cause is that on
 Just after those bursts, a control node at rest used 0.20 of a core before, and 0.12 to 0.13 after. On a new cluster it uses 0.08. Four fifths of that
 is etcd. Halving the rate of its heartbeats saved only 0.01 a node, so we kept the quicker elections.
 
+On 100 real machines with S3, and with fewer tasks for each job too, 250 habitat jobs took 1.8 to 2.3 s from one user and 2.2 s from 250. The last was
+acknowledged after 0.3 to 0.5 s. But a small window during a burst took up to 1.3 s, against a target of 0.3 s, although it ran for only some 0.04 s.
+Submitting, saving and fetching were all slow, and we did not trace why. Small jobs have since got their own queue for saving results, whose gain is not measured.
+
 ## Options that we did not build
 
 | Option | Why not |

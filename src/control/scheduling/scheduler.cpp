@@ -52,6 +52,7 @@ LiveMaps live_maps(const LiveRecords& live) {
 Scheduler::Scheduler(Context& context)
     : context_(context),
       store_gate_(context.loop, store_calls_at_once),
+      small_jobs_store_gate_(context.loop, store_calls_at_once),
       silence_(context.settings.poll_every),
       setbacks_(context.settings, context.surroundings.was_stopped_cleanly) {}
 
@@ -292,7 +293,8 @@ std::vector<Contender> Scheduler::candidates(JobKind kind) const {
 }
 
 void Scheduler::start(const Stored<JobRecord>& job) {
-  const auto attempt = std::make_shared<Attempt>(context_, store_gate_, job);
+  Gate& gate = job.record.kind == JobKind::small_census ? small_jobs_store_gate_ : store_gate_;
+  const auto attempt = std::make_shared<Attempt>(context_, gate, job);
   attempts_[job.record.id] = attempt;
   // A job that this node's last life left may have killed it sooner than a heartbeat could name
   // the job. So this time the heartbeat goes first, and such a death is counted.

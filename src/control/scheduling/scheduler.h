@@ -73,6 +73,7 @@ class Scheduler {
 
   Context& context_;
   Gate store_gate_;
+  Gate small_jobs_store_gate_;  // So that their results do not queue behind those of a burst.
   Silence silence_;
   std::map<JobKind, FairShare> shares_;
   std::map<std::string, std::shared_ptr<Attempt>> attempts_;
