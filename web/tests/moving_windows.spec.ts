@@ -11,6 +11,5 @@ for (const [kind, options, words] of [
     await expect(page.getByRole("cell", { name: words })).toBeVisible();
     await expect(page.getByText("side of 9")).toBeVisible();
     expect(await download(page, "Map (GeoTIFF)")).toMatch(/^II\+/);
-    await page.screenshot({ path: `/tmp/maps/${kind}.png` });
   });
 }
