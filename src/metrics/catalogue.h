@@ -37,6 +37,8 @@ struct Metric {
   // The place in all_measures() of the one that it summarizes. These too come only on request.
   std::optional<size_t> measure;
 
+  bool crosses_borders = false;  // So it is computed only if it is named.
+
   [[nodiscard]] bool applies_to(const Subject& subject) const {
     return level == Level::both || (level == Level::of_class) == subject.code.has_value();
   }
@@ -52,6 +54,8 @@ struct Metric {
 // medians come with "medians" or "all". "everything" leaves nothing out.
 [[nodiscard]] Result<std::vector<const Metric*>> select_metrics(
     const std::vector<std::string>& names, bool with_cores = false);
+
+[[nodiscard]] bool may_name_a_median(const std::string& name);
 
 // The name, unit and meaning of every metric, as the API lists them.
 [[nodiscard]] Json describe_metrics();
