@@ -82,7 +82,7 @@ class Raster final : public CellSource {
   // cached zeros for cells that it could not read, or noted such a block as left out of the file.
   [[nodiscard]] Result<> with_reader(const std::function<Result<>(BandReader&)>& use) const {
     const auto turn = wait_for_turn();
-    TRY_ASSIGN(BandReader reader, files_->run([&]() -> Result<BandReader> {
+    TRY_ASSIGN(BandReader reader, files_->run_and_confirm_errors([&]() -> Result<BandReader> {
       TRY_ASSIGN(BandReader taken, take_reader());
       const ErrorTrap trap;
       TRY(use(taken));
@@ -144,7 +144,7 @@ Result<std::unique_ptr<CellSource>> open_raster(const std::string& path,
 
 Result<std::unique_ptr<CellSource>> open_raster(const std::shared_ptr<Snapshot>& files) {
   auto raster = std::make_unique<Raster>(files);
-  TRY(files->run([&] { return raster->describe(); }));
+  TRY(files->run_and_confirm_errors([&] { return raster->describe(); }));
   const auto upright =
       raster->is_transposed() ? transposed : [](std::unique_ptr<CellSource> same) { return same; };
   if (raster->top_down_only()) return spool(std::move(raster)).map(upright);

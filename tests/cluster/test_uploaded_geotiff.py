@@ -57,6 +57,17 @@ def test_a_missing_piece_is_an_error_and_not_no_data(cluster, samples, tmp_path)
     assert cluster.request("GET", "/v1/maps/gappy").status_code == 404
 
 
+@pytest.mark.parametrize("flipped, state", [(0, "done"), (1, "failed")])
+def test_a_piece_that_is_sent_again_never_changes_the_map(cluster, samples, tmp_path, flipped, state):
+    content = translate(samples / "clc.tif", tmp_path / "a.tif", "-outsize", "4500", "3000").read_bytes()
+    source = send(cluster, {"a.tif": content})
+    again = bytes([content[PIECE] ^ flipped]) + content[PIECE + 1 : 2 * PIECE]
+    assert cluster.request("PUT", f"/v1/uploads/{source['upload']}/a.tif/1", data=again).status_code == 204
+    ending = ending_of(cluster, state, source)
+    assert ending["state"] == state
+    assert not flipped or "a.tif.1 was sent twice" in ending["reason"]
+
+
 def test_an_upload_leads_to_no_other_file(cluster, samples, tmp_path):
     secret = samples / "clc.tif"
     overviews = translate(secret, tmp_path / "b.tif")

@@ -9,14 +9,37 @@ namespace {
 
 constexpr FormatTag piece_tag = "PCupl001";
 
-std::string piece_key(const std::string& path, uint64_t number) {
-  return fmt::format("{}.{}.piece", path, number);
+constexpr std::string_view piece_ending = ".piece";
+
+// A piece's key is its place, its checksum and that ending. So a late copy with other bytes cannot
+// replace the piece under a running import: it becomes a second object, which is refused.
+std::string place_of(const std::string& path, uint64_t number) {
+  return fmt::format("{}.{}", path, number);
+}
+
+using KeysByPlace = std::map<std::string, std::string>;
+
+Result<KeysByPlace> list_pieces(Store& store, const std::string& folder) {
+  TRY_ASSIGN(const auto objects, store.list(folder));
+  KeysByPlace keys;
+  for (const ObjectInfo& object : objects) {
+    const std::string& key = object.key;
+    if (!key.ends_with(piece_ending)) continue;
+    const std::string place = key.substr(0, key.rfind('.', key.size() - piece_ending.size() - 1));
+    if (!keys.try_emplace(place, key).second) {
+      return fail(Problem::bad_input,
+                  "The piece {} was sent twice with different bytes; upload the file afresh.",
+                  place.substr(folder.size()));
+    }
+  }
+  return keys;
 }
 
 class UploadedFile final : public SourceFile {
  public:
-  UploadedFile(std::shared_ptr<Store> store, std::string path, uint64_t size_bytes)
-      : store_(std::move(store)), path_(std::move(path)) {
+  UploadedFile(std::shared_ptr<Store> store, std::shared_ptr<const KeysByPlace> keys,
+               std::string path, uint64_t size_bytes)
+      : store_(std::move(store)), keys_(std::move(keys)), path_(std::move(path)) {
     facts = {.version = "uploaded", .size_bytes = size_bytes};
   }
 
@@ -34,22 +57,27 @@ class UploadedFile final : public SourceFile {
   [[nodiscard]] uint64_t read_ahead_bytes() const override { return 64 << 10; }
 
  private:
+  [[nodiscard]] static tl::unexpected<Error> missing(uint64_t number) {
+    return fail(Problem::bad_input, "its piece {} is missing or damaged", number);
+  }
+
   [[nodiscard]] Result<> hold(uint64_t number) {
     if (held_ == number) return {};
-    const auto sealed = store_->get(piece_key(path_, number));
+    const auto key = keys_->find(place_of(path_, number));
+    if (key == keys_->end()) return missing(number);
+    const auto sealed = store_->get(key->second);
     if (!sealed && sealed.error().problem != Problem::not_found) return fail(sealed.error());
     const auto body = sealed.and_then([](const auto& bytes) { return unseal(piece_tag, bytes); });
     const uint64_t size =
         std::min(upload_piece_bytes, facts.size_bytes - number * upload_piece_bytes);
-    if (!body || body->size() != size) {
-      return fail(Problem::bad_input, "its piece {} is missing or damaged", number);
-    }
+    if (!body || body->size() != size) return missing(number);
     piece_ = *body;
     held_ = number;
     return {};
   }
 
   std::shared_ptr<Store> store_;
+  std::shared_ptr<const KeysByPlace> keys_;
   std::string path_;
   std::optional<uint64_t> held_;
   std::string piece_;
@@ -59,7 +87,9 @@ class UploadedFile final : public SourceFile {
 
 Result<> put_upload_piece(Store& store, const std::string& folder, const std::string& file,
                           uint32_t number, std::string_view bytes) {
-  return store.put(piece_key(folder + file, number), seal(piece_tag, bytes));
+  return store.put(
+      fmt::format("{}.{:016x}{}", place_of(folder + file, number), checksum(bytes), piece_ending),
+      seal(piece_tag, bytes));
 }
 
 Result<std::shared_ptr<const CellSource>> open_uploaded_geotiff(
@@ -68,10 +98,12 @@ Result<std::shared_ptr<const CellSource>> open_uploaded_geotiff(
   for (const Json& file : source.at("files")) sizes[file.at("name")] = file.at("bytes");
   const std::string folder = source.at("upload");
   TRY_ASSIGN(RasterOptions options, options_for_stranger(source));
-  options.open_upload = [store, folder, sizes](const std::string& name) -> OpenedFile {
+  TRY_ASSIGN(KeysByPlace listed, list_pieces(*store, folder));
+  const auto keys = std::make_shared<const KeysByPlace>(std::move(listed));
+  options.open_upload = [store, keys, folder, sizes](const std::string& name) -> OpenedFile {
     const auto size = sizes.find(name);
     if (size == sizes.end()) return fail(Problem::not_found, "it was not uploaded");
-    return std::make_unique<UploadedFile>(store, folder + name, size->second);
+    return std::make_unique<UploadedFile>(store, keys, folder + name, size->second);
   };
   const std::string name = source.at("files").at(0).at("name");
   return open_raster(fmt::format("{}{}", upload_scheme, name), options);

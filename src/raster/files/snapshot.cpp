@@ -54,13 +54,31 @@ std::vector<FileVersion> Snapshot::files() const {
   return found;
 }
 
-Result<> Snapshot::check_unchanged() {
+std::vector<std::string> Snapshot::names_found() const {
+  const std::lock_guard lock(mutex_);
   std::vector<std::string> names;
-  std::unique_lock lock(mutex_);
   for (const auto& [name, pin] : pins_) {
     if (pin) names.push_back(name);
   }
-  lock.unlock();
+  return names;
+}
+
+Result<bool> Snapshot::await_files_that_libraries_read() {
+  constexpr std::string_view signatures[] = {"CDF", "\x89HDF", "\x0e\x03\x13\x01"};
+  bool has_any = false;
+  for (const std::string& name : names_found()) {
+    if (gdal_path_of(name).starts_with("/vsi")) continue;
+    TRY_ASSIGN(auto file, open(name));
+    std::string start(4, '\0');
+    if (file->facts.size_bytes < start.size()) continue;
+    TRY(read(name, file, 0, start));
+    has_any |= std::ranges::any_of(signatures, [&](auto each) { return start.starts_with(each); });
+  }
+  return has_any;
+}
+
+Result<> Snapshot::check_unchanged() {
+  const std::vector<std::string> names = names_found();
   constexpr size_t most_threads = 16;  // They mostly wait for a server.
   FirstError error;
   in_parallel(std::min(most_threads, names.size() / 4), names.size(), [&](const auto& next) {

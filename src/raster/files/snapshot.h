@@ -57,6 +57,21 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
     return outcome;
   }
 
+  // The same, for a step that opens what it needs afresh. The libraries of netCDF and HDF read
+  // local files for themselves, and report a disk's error as damage. So for those an error counts
+  // only if it repeats, each time after the file has answered a read of our own.
+  template <class Step>
+  [[nodiscard]] auto run_and_confirm_errors(const Step& step) -> decltype(step()) {
+    constexpr int most_attempts = 4;
+    for (int attempt = 1;; ++attempt) {
+      const uint64_t failures_before = failures_;
+      auto outcome = run(step);
+      if (outcome || failures_ != failures_before || attempt == most_attempts) return outcome;
+      TRY_ASSIGN(const bool has_any, await_files_that_libraries_read());
+      if (!has_any) return outcome;
+    }
+  }
+
   // Opens each file again. This shows that they all had their versions at one moment, and covers
   // the formats whose libraries read files for themselves, such as netCDF.
   [[nodiscard]] Result<> check_unchanged();
@@ -87,6 +102,8 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
  private:
   Snapshot(std::string source, RasterOptions options);
 
+  [[nodiscard]] std::vector<std::string> names_found() const;
+  [[nodiscard]] Result<bool> await_files_that_libraries_read();  // Whether there are any.
   [[nodiscard]] OpenedFile open_once(const std::string& name);
   [[nodiscard]] Error note_failure(Error error);
   [[nodiscard]] Error last_failure() const;
