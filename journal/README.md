@@ -36,6 +36,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Medians](medians.md) | Exact, from small histograms in several passes. |
 | [Reading rasters](reading-rasters.md) | Where GDAL is trusted, and where it is not. |
 | [One version, or an error](one-version.md) | A file system beneath GDAL, so that no outage or replaced file becomes a number. |
+| [A second attack](second-attack.md) | New wrong answers of the old classes, what held, and what is left. |
 | [Georeferencing](georeferencing.md) | One function places files and arrays alike, and a result says what it measured. |
 | [Synthetic landscapes](synthetic-landscapes.md) | Maps of any size that are as ragged as real ones. |
 

@@ -74,9 +74,11 @@ def check_reader(read, program, places, place, form, kinds, scratch):
         moments = [dice.randrange(min(accesses, 12)),
                    *(int((part + dice.random()) / MOMENTS * accesses) for part in range(MOMENTS))]
         assert any([attempt(kind, moment).has_struck for moment in moments])
-    is_a_known_limit = (place, form) == ("file", maps.netcdf) and all(kind in DISK_ERRORS for kind, _ in needless_errors)
+    # If HDF5 meets an error in a file's first bytes, it keeps a broken handle and never opens that file again.
+    is_a_known_limit = (place, form) == ("file", maps.netcdf) and all(
+        kind in DISK_ERRORS and "not recognized as" in story for kind, story in needless_errors)
     if needless_errors and is_a_known_limit:
-        pytest.xfail(f"No census was wrong, but netCDF's library gave up {len(needless_errors)} times at a disk's error.")
+        pytest.xfail(f"No census was wrong, but HDF5 could not open the file again {len(needless_errors)} times.")
     assert not needless_errors
 
 
