@@ -1,4 +1,4 @@
-"""The declared options of a census, as Processing parameters and then as the program's flags."""
+"""The declared options of a job, as Processing parameters and then as the program's flags."""
 
 import json
 from pathlib import Path
@@ -12,12 +12,12 @@ from qgis.core import (
     QgsProcessingParameterString,
 )
 
-DECLARED = json.loads(Path(__file__).with_name("declared.json").read_text())["options"]
-OPTIONS = {option["name"]: option for option in DECLARED}
+DECLARED = json.loads(Path(__file__).with_name("declared.json").read_text())  # By kind of job.
+OPTIONS = {option["name"]: option for option in DECLARED["census"]}
 COMMON = {"connectivity", "reclass", "group", "legend", "metrics", "labels"}  # The rest are "advanced".
 
 
-def parameter_for(option, title=None, default=None):
+def parameter_for(option, title=None, default=None, is_common=False):
     name, kind = option["name"].upper(), option["type"]
     title = title or option["name"].replace("_", " ").capitalize()
     title += " (separate several with ;)" if option.get("repeats") else ""
@@ -36,7 +36,7 @@ def parameter_for(option, title=None, default=None):
     else:  # The user writes it as on the command line.
         parameter = QgsProcessingParameterString(name, title, default, optional=True)
     parameter.setHelp(option["help"])
-    if option["name"] not in COMMON:
+    if option["name"] not in COMMON and not is_common:
         parameter.setFlags(parameter.flags() | QgsProcessingParameterDefinition.FlagAdvanced)
     return parameter
 

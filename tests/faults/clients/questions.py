@@ -7,6 +7,7 @@ CLASSES = range(10, 111, 10)
 LARGEST_TABLE_CELLS = 8_000_000
 LARGEST_LABELLED_CELLS = 4_000_000
 LARGEST_MEASURED_CELLS = 4_000_000
+MOVING_WINDOWS_SIDE = 600
 
 MEASURES = (
     {"metrics": ["np", "measures"], "patches": True, "patch_metrics": ["all"], "radius": "30m",
@@ -20,6 +21,13 @@ WORDINGS = (
     {"group": {"wood": [10, 20, 100], "wet": ["80..90"], "other": "*"}, "legend": "worldcover"},
     {"reclass": {"10..30": 1, "80": None, "*": 2}, "edge_depth": "30m", "grid": "9km"},
     {"bbox": [-1205, -900, 800, 95], "legend": "worldcover", "metrics": ["all"], "connectivity": 4},
+)
+
+MOVING_WINDOWS = (
+    {"kind": "density", "forest": [10, 20], "side": 5, "density": True},
+    {"kind": "density", "forest": [10], "side": 7, "measure": "fac", "reclass": {"80": None}},
+    {"kind": "focal", "metric": "ed", "side": 3, "focal": True},
+    {"kind": "focal", "metric": "contag", "radius": 2, "focal": True},
 )
 
 # The first is the one that faults are aimed at.
@@ -89,6 +97,12 @@ class Map:
         if cells <= LARGEST_LABELLED_CELLS and not has_regions and random.random() < 0.15:
             request["labels"] = random.choice(["id", "id", "area", "cells"])
         return request
+
+    def moving_window_request(self, random):
+        """Of a window that is fixed for the map, and small enough for `verify`."""
+        cols, rows = (min(side, MOVING_WINDOWS_SIDE) for side in self.size)
+        window = [self.size[0] - cols, (self.size[1] - rows) // 2, cols, rows]
+        return {"raster": self.name, "window": window, **random.choice(MOVING_WINDOWS)}
 
 
 def regions_question(random, cols, rows):
