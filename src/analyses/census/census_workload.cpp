@@ -31,6 +31,14 @@ bool has_index(const Inputs& inputs) {
   return inputs.job.uses_index() && inputs.map->index() != nullptr;
 }
 
+// Whether some pack has too many patches to get a fold. A city has a quarter as many.
+bool has_noise(const CellSource& source) {
+  const auto* const map = dynamic_cast<const PackedMap*>(&source);
+  return map != nullptr && std::ranges::any_of(map->manifest().packs, [](const PackEntry& pack) {
+           return pack.estimated_patches > pack_side * pack_side / 20;
+         });
+}
+
 tl::unexpected<Error> not_conserved(const Rect& rect) {
   return fail(Problem::failed,
               "The cells or faces of the region {} do not add up; please report this as a bug.",
@@ -135,12 +143,14 @@ WorkArea CensusPass::work_area(const PlanSettings& plan) const {
   return work_area;
 }
 
-// A thread takes a whole pack, so that two do not fetch the same. An index is fastest uncut.
+// A thread takes a whole pack, so that two do not fetch the same. An index is fastest uncut, but
+// noise has none, and its last packs are worth sharing between the threads.
 LocalCuts CensusPass::local_cuts(int /*threads*/) const {
   const uint64_t least_cells =
       inputs_.job.measures.has_two_passes() ? frame_.bounds.cell_count() / most_kept_leaves : 0;
+  const bool keeps_packs_whole = has_index(inputs_) && !has_noise(*inputs_.map);
   return {.bounds = frame_.bounds,
-          .grain = has_index(inputs_) ? Shape{pack_side, pack_side} : inputs_.map->chunk_shape(),
+          .grain = keeps_packs_whole ? Shape{pack_side, pack_side} : inputs_.map->chunk_shape(),
           .leaf_cells = std::max<uint64_t>(pack_side * pack_side, least_cells)};
 }
 
