@@ -3,7 +3,9 @@
 #include <malloc.h>
 #include <tbb/parallel_for.h>
 #include <tbb/task_arena.h>
+#include <unistd.h>
 
+#include <fstream>
 #include <set>
 
 #include "base/byte_budget.h"
@@ -65,17 +67,26 @@ Result<PackList> list_of(size_t index, const PackEntry& entry, std::set<Code> co
   return list;
 }
 
+uint64_t resident_bytes() {
+  uint64_t pages = 0;
+  std::ifstream("/proc/self/statm") >> pages >> pages;
+  return pages * sysconf(_SC_PAGESIZE);
+}
+
 // Building takes 60 MB for farmland and 330 MB for a city, so not every thread may do it at once.
 std::string fold_within_budget(const MapInfo& map, const PackBlocks& blocks,
                                const PackEntry& entry) {
-  static ByteBudget budget(1'600'000'000);
+  constexpr uint64_t budget_bytes = 1'600'000'000;
+  static ByteBudget budget(budget_bytes);
   const ByteBudget::Share share(
       budget, 20'000'000 + 1600 * std::min<uint64_t>(entry.estimated_patches, 250'000));
   Cells cells;
   blocks.decode(cells);
   std::string fold = build_fold(cells, map, index_identity(map, cells.rect(), entry));
   cells = {};
-  malloc_trim(0);  // Each thread has a heap of its own, and cannot reuse what another has freed.
+  // Each thread has a heap of its own, and cannot reuse what another has freed. But giving the
+  // pages back after every pack made an import take half as long again.
+  if (resident_bytes() > budget_bytes * 3 / 4) malloc_trim(0);
   return fold;
 }
 
