@@ -116,6 +116,8 @@ class Result:
     @cached_property
     def landscape(self) -> pd.DataFrame:
         """One row, or one for each region."""
+        if self._kind:
+            return pd.DataFrame([_row(self.document.get("landscape", {"metrics": {}}))])
         names = [each.get("region") for each in self._landscapes]
         return pd.DataFrame(
             [_row(each["landscape"]) | {"left_out": each["left_out"]} for each in self._landscapes],
@@ -218,7 +220,7 @@ class Result:
         if "grid" in run:
             return squares_of(run)
         if not (self.has_regions and self._regions):
-            raise BadInput("That census had no regions; run it with regions or a grid.")
+            raise BadInput("That census had no polygons; run it with regions or a grid.")
         return self._regions.table(run["map"]["crs"]).reindex(self.landscape.index)
 
     @cached_property

@@ -12,12 +12,21 @@ Landscape::Landscape(const Totals& totals, const SizeMetrics& measured_with, Met
     subject.neighbours[classes.size()] = static_cast<double>(4 * of_class.cells - of_class.faces);
     if (totals.cores.contains(code)) subject.cores = totals.cores.at(code);
     whole.cores += subject.cores;
+    for (const auto& [patch_size, count] : of_class.patch_sizes) {
+      subject.patch_values.emplace_back(size_metrics.measure(patch_size).values, count);
+      whole.patch_values.push_back(subject.patch_values.back());
+    }
     classes.push_back(std::move(subject));
     whole.totals += of_class;
   }
   for (const auto& [key, of_measure] : totals.measured) {
     classes[index_of.at(key.first)].measured[key.second] = of_measure;
     whole.measured[key.second] += of_measure;
+  }
+  for (const auto& [code, sum] : totals.across_borders) {
+    classes[index_of.at(code)].across_borders = sum;
+    if (!whole.across_borders) whole.across_borders.emplace();
+    *whole.across_borders += sum;
   }
   for (const auto& [codes, edge] : totals.edges) {
     if (edge.faces == 0) continue;

@@ -26,10 +26,15 @@ struct MetricOptions {
 struct Subject {
   ClassTotals totals;
   CoreTotals cores;
+  std::optional<WideSum> across_borders;
   std::map<size_t, MeasureTotals> measured;  // By the measure's place in all_measures().
   EdgeFaces inner_edge;  // Against other classes. For the landscape, each face counts once.
   EdgeFaces boundary;    // Against no-data and the outside.
   double contrast_m = 0;
+
+  // The patch metrics of each of `totals.patch_sizes`, and how many patches have them. All the
+  // medians share these, since measuring costs more than finding a median does.
+  std::vector<std::pair<std::array<Int128, patch_metric_count>, uint64_t>> patch_values;
 
   // Of a class alone.
   std::optional<Code> code;

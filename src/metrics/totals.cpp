@@ -93,7 +93,11 @@ void ClassTotals::operator+=(const ClassTotals& other) {
     histogram[bin].cells += other.histogram[bin].cells;
   }
   for (const Patch& patch : other.largest) consider_for_largest(patch);
-  for (const auto& [patch_size, count] : other.patch_sizes) patch_sizes[patch_size] += count;
+  auto hint = patch_sizes.begin();  // Both are in order, so the next size mostly belongs here.
+  for (const auto& [patch_size, count] : other.patch_sizes) {
+    hint = patch_sizes.try_emplace(hint, patch_size);
+    (hint++)->second += count;
+  }
 }
 
 void MeasureTotals::operator+=(const MeasureTotals& other) {
@@ -111,6 +115,7 @@ void Totals::operator+=(const Totals& other) {
   for (const auto& [codes, faces] : other.edges) edges[codes] += faces;
   for (const auto& [code, totals] : other.cores) cores[code] += totals;
   for (const auto& [key, totals] : other.measured) measured[key] += totals;
+  for (const auto& [code, sum] : other.across_borders) across_borders[code] += sum;
   for (const auto& [key, histogram] : other.values) values[key] += histogram;
 }
 

@@ -11,7 +11,7 @@ import tempfile
 import threading
 from pathlib import Path
 
-from faults.labelled_map import fingerprint
+from faults.labelled_map import RASTERS, fingerprint
 
 # The fields of a request that cannot change a result.
 _NOT_ASKED = ("raster", "tile", "patches")
@@ -32,6 +32,10 @@ def _regions_file(question, folder):
     field, path = question["region_field"], Path(folder) / "regions.csv"
     rows = [f"{field},WKT"]
     for feature in question["regions"]["features"]:
+        if feature["geometry"]["type"] == "Point":
+            x, y = feature["geometry"]["coordinates"]
+            rows.append(f'{feature["properties"][field]},POINT ({x} {y})')
+            continue
         [ring] = feature["geometry"]["coordinates"]
         vertices = ",".join(f"{x} {y}" for x, y in ring)
         rows.append(f'{feature["properties"][field]},"POLYGON (({vertices}))"')
@@ -44,8 +48,12 @@ def _options(question, folder):
         flag = "--" + name.replace("_", "-")
         if name == "labels":
             yield from ("--label-with", value)
+        elif name in RASTERS:
+            continue
         elif name == "regions":
             yield from (flag, _regions_file(question, folder))
+        elif name == "group":
+            yield from ("--job", json.dumps({name: value}))
         elif value is True:
             yield flag
         elif name == "reclass":
@@ -103,10 +111,11 @@ class Reference:
     def _verify(self, source, question, keeps_table):
         with tempfile.TemporaryDirectory(dir=self._folder) as scratch:
             table = Path(scratch) / "patches.csv"
-            labels = Path(scratch) / "labels.tif" if "labels" in question else None
+            raster = next(filter(question.get, RASTERS), None)
+            labels = raster and Path(scratch) / "raster.tif"
             result = json.loads(self._run("verify", self.local_copy(source), "--format", "json",
                                           *_options(question, scratch),
-                                          *(["--labels", labels] if labels else []),
+                                          *([f"--{raster}", labels] if labels else []),
                                           *(["--patches", table] if keeps_table else [])))
             del result["run"]
             return (result, sorted_table(table.read_text()) if keeps_table else None,

@@ -9,9 +9,6 @@
 namespace patchcensus {
 namespace {
 
-// How much longer labeling a pack's cells takes than reading its fold.
-constexpr double cells_over_fold = 20;
-
 // One machine keeps the summary of every leaf for a second pass. Their rims then come to 32 times
 // the map's own.
 constexpr uint64_t most_kept_leaves = 1024;
@@ -116,7 +113,7 @@ Result<std::optional<MedianSearch>> median_search_for(const Inputs& inputs,
 
 CensusPass::CensusPass(Inputs inputs, std::optional<MedianSearch> search)
     : inputs_(std::move(inputs)), frame_(inputs_.frame()), search_(std::move(search)) {
-  inputs_.has_listed_patches = search_ && !search_->is_first_pass();
+  inputs_.has_listed_patches |= search_ && !search_->is_first_pass();
 }
 
 // Nobody knows how many passes a search will take.

@@ -5,6 +5,7 @@
 #include <functional>
 #include <set>
 
+#include "raster/vector/drivers.h"
 #include "raster/vector/feature.h"
 #include "raster/vector/region_geometry.h"
 
@@ -70,6 +71,14 @@ Polygon polygon_from(OGRGeometryH geometry) {
   return polygon;
 }
 
+std::optional<Vertex> point_from(OGRGeometryH geometry) {
+  if (geometry == nullptr || GDAL(OGR_G_IsEmpty)(geometry) != 0 ||
+      GDAL(OGR_GT_Flatten)(GDAL(OGR_G_GetGeometryType)(geometry)) != wkbPoint) {
+    return std::nullopt;
+  }
+  return Vertex{GDAL(OGR_G_GetX)(geometry, 0), GDAL(OGR_G_GetY)(geometry, 0)};
+}
+
 bool has_area(OGRGeometryH geometry) {
   return GDAL(OGR_G_GetDimension)(geometry) == 2;
 }
@@ -128,6 +137,13 @@ Result<std::string> visit_features(const std::string& path, const std::string& f
   };
   const Dataset dataset(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_VECTOR | GDAL_OF_VERBOSE_ERROR,
                                          nullptr, nullptr, nullptr));
+  if (const std::filesystem::path file = path;
+      !dataset && file.has_extension() && vector_driver_for(file, GDAL_DCAP_OPEN) == nullptr) {
+    return fail(Problem::bad_input,
+                "{} cannot be read as regions, because the GDAL in use has no driver for {} files "
+                "of polygons; convert it to a GeoPackage, or in Python pass a GeoDataFrame.",
+                path, file.extension().string());
+  }
   if (!dataset) return unreadable();
   TRY_ASSIGN(OGRLayerH layer, choose_layer(dataset.get(), path, layer_name));
   size_t number = 0;
@@ -149,9 +165,13 @@ Result<std::string> for_each_feature(const std::string& path, const std::string&
 }  // namespace
 
 Result<RegionLayer> read_regions(const std::string& path, const std::string& field,
-                                 const std::string& layer_name) {
+                                 const std::string& layer_name, Features kind) {
   RegionGatherer gatherer;
   const auto gather = [&](const std::string& name, OGRFeatureH feature) -> Result<> {
+    if (kind == Features::points) {
+      const auto point = point_from(GDAL(OGR_F_GetGeometryRef)(feature));
+      return point ? gatherer.add(name, *point) : not_a_point(name);
+    }
     std::vector<Polygon> polygons;
     TRY(add_polygons(GDAL(OGR_F_GetGeometryRef)(feature), name, polygons));
     return gatherer.add(name, std::move(polygons));

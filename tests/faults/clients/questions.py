@@ -7,12 +7,27 @@ CLASSES = range(10, 111, 10)
 LARGEST_TABLE_CELLS = 8_000_000
 LARGEST_LABELLED_CELLS = 4_000_000
 LARGEST_MEASURED_CELLS = 4_000_000
+MOVING_WINDOWS_SIDE = 600
 
 MEASURES = (
     {"metrics": ["np", "measures"], "patches": True, "patch_metrics": ["all"], "radius": "30m",
      "contrast": {"10:20": 0.3}, "similarity": {"10:20": 0.5}},
     {"metrics": ["np", "enn_md", "gyrate_mn"], "convention": "landscapemetrics"},
     {"metrics": ["np", "circle"], "patches": True, "patch_metrics": ["shape", "centroid"]},
+)
+
+# Other ways to name classes, windows and lengths.
+WORDINGS = (
+    {"group": {"wood": [10, 20, 100], "wet": ["80..90"], "other": "*"}, "legend": "worldcover"},
+    {"reclass": {"10..30": 1, "80": None, "*": 2}, "edge_depth": "30m", "grid": "9km"},
+    {"bbox": [-1205, -900, 800, 95], "legend": "worldcover", "metrics": ["all"], "connectivity": 4},
+)
+
+MOVING_WINDOWS = (
+    {"kind": "density", "forest": [10, 20], "side": 5, "density": True},
+    {"kind": "density", "forest": [10], "side": 7, "measure": "fac", "reclass": {"80": None}},
+    {"kind": "focal", "metric": "ed", "side": 3, "focal": True},
+    {"kind": "focal", "metric": "contag", "radius": 2, "focal": True},
 )
 
 # The first is the one that faults are aimed at.
@@ -55,12 +70,18 @@ class Map:
         self._add_measures()
         return self
 
+    def add_wordings(self):
+        """For a synthetic map in metres, whose centre is at 0, 0."""
+        self.questions += WORDINGS
+
     def _add_measures(self):
-        """Every fourth question is asked with patch metrics too, if `verify` can hold the map."""
+        """Every fourth question is asked with patch metrics too, and one more about points, if
+        `verify` can hold the map."""
         if math.prod(self.size) > LARGEST_MEASURED_CELLS:
             return
         for number, question in enumerate(self.questions[::4]):
             self.questions.append({**question, **MEASURES[number % len(MEASURES)]})
+        self.questions.append({"metrics": ["np", "mesh_cbc", "enn_mn"], **_points(*self.size)})
 
     def request(self, random, tiles=None, whole=False):
         """More `tiles` make the same question last longer."""
@@ -77,6 +98,12 @@ class Map:
             request["labels"] = random.choice(["id", "id", "area", "cells"])
         return request
 
+    def moving_window_request(self, random):
+        """Of a window that is fixed for the map, and small enough for `verify`."""
+        cols, rows = (min(side, MOVING_WINDOWS_SIDE) for side in self.size)
+        window = [self.size[0] - cols, (self.size[1] - rows) // 2, cols, rows]
+        return {"raster": self.name, "window": window, **random.choice(MOVING_WINDOWS)}
+
 
 def regions_question(random, cols, rows):
     """A grid, or triangles that overlap and share names, on and off a synthetic map."""
@@ -91,6 +118,16 @@ def regions_question(random, cols, rows):
         features.append({"type": "Feature", "properties": {"ward": random.choice("abcd")},
                          "geometry": {"type": "Polygon", "coordinates": [ring]}})
     return {"region_field": "ward",
+            "regions": {"type": "FeatureCollection", "features": features,
+                        "crs": {"type": "name", "properties": {"name": "map"}}}}
+
+
+def _points(cols, rows):
+    """Along the diagonal of a synthetic map, from its centre to beyond its corner."""
+    features = [{"type": "Feature", "properties": {"plot": f"p{i}"},
+                 "geometry": {"type": "Point", "coordinates": [2 * i * cols, 2 * i * rows]}}
+                for i in range(4)]
+    return {"region_field": "plot", "radii": ["300m", "3km"],
             "regions": {"type": "FeatureCollection", "features": features,
                         "crs": {"type": "name", "properties": {"name": "map"}}}}
 
