@@ -5,7 +5,7 @@ got wrong on the way. It opens with a summary of three lines.
 
 ## Read these first
 
-1. [The stored form](stored-form.md). Why an imported map is a graph of patches, and twenty times as fast.
+1. [The stored form](stored-form.md), and [the folded index](folds.md) that followed it. Why an imported map is thirty times as fast.
 2. [The merge](merge-topology.md). How patches are joined across tiles: a tree beat two rivals.
 3. [The cell kernel](kernel.md). How one core labels hundreds of millions of cells a second.
 4. [Exact sums](exact-sums.md). Why the last bit of a metric depends on no order and no processor.

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "api/api_server.h"
+#include "base/process_memory.h"
 #include "cluster/driver.h"
 #include "control/control.h"
 #include "net/asio_loop.h"

@@ -4,7 +4,6 @@
 #include <unistd.h>
 #include <atomic>
 #include <csignal>
-#include <fstream>
 
 #include "cluster/working_for.h"
 
@@ -52,14 +51,6 @@ bool is_crashing() {
 
 void allow_last_words_on_jobs(std::chrono::milliseconds moment) {
   handle_crashes(name_job_and_die, moment);
-}
-
-uint64_t private_memory_bytes() {
-  uint64_t mapped_pages = 0;
-  uint64_t resident_pages = 0;
-  uint64_t file_pages = 0;
-  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages >> file_pages;
-  return (resident_pages - file_pages) * getpagesize();
 }
 
 std::optional<std::string> job_that_crashed() {

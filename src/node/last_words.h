@@ -17,8 +17,4 @@ void allow_last_words_on_jobs(std::chrono::milliseconds moment);
 
 [[nodiscard]] std::optional<std::string> job_that_crashed();
 
-// What the kernel cannot reclaim from this process. One that is killed for its memory has no last
-// words, so nodes note beforehand whether this is over their budget.
-[[nodiscard]] uint64_t private_memory_bytes();
-
 }  // namespace patchcensus

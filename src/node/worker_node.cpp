@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/memory_meter.h"
+#include "base/process_memory.h"
 #include "base/text.h"
 #include "cluster/worker.h"
 #include "control/store_layout.h"

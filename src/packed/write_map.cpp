@@ -3,14 +3,13 @@
 #include <malloc.h>
 #include <tbb/parallel_for.h>
 #include <tbb/task_arena.h>
-#include <unistd.h>
 
-#include <fstream>
 #include <set>
 
 #include "base/byte_budget.h"
 #include "base/check.h"
 #include "base/first_error.h"
+#include "base/process_memory.h"
 #include "grid/paste.h"
 #include "index/fold.h"
 #include "packed/overview.h"
@@ -67,12 +66,6 @@ Result<PackList> list_of(size_t index, const PackEntry& entry, std::set<Code> co
   return list;
 }
 
-uint64_t resident_bytes() {
-  uint64_t pages = 0;
-  std::ifstream("/proc/self/statm") >> pages >> pages;
-  return pages * sysconf(_SC_PAGESIZE);
-}
-
 // Building takes 60 MB for farmland and 330 MB for a city, so not every thread may do it at once.
 std::string fold_within_budget(const MapInfo& map, const PackBlocks& blocks,
                                const PackEntry& entry) {
@@ -86,7 +79,7 @@ std::string fold_within_budget(const MapInfo& map, const PackBlocks& blocks,
   cells = {};
   // Each thread has a heap of its own, and cannot reuse what another has freed. But giving the
   // pages back after every pack made an import take half as long again.
-  if (resident_bytes() > budget_bytes * 3 / 4) malloc_trim(0);
+  if (private_memory_bytes() > budget_bytes * 3 / 4) malloc_trim(0);
   return fold;
 }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <thread>
 
+#include "base/process_memory.h"
 #include "cluster/working_for.h"
 #include "net/offload_pool.h"
 
