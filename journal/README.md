@@ -5,7 +5,7 @@ got wrong on the way. It opens with a summary of three lines.
 
 ## Read these first
 
-1. [The stored form](stored-form.md). Why an imported map is a graph of patches, and twenty times as fast.
+1. [The stored form](stored-form.md), and [the folded index](folds.md) that followed it. Why an imported map is thirty times as fast.
 2. [The merge](merge-topology.md). How patches are joined across tiles: a tree beat two rivals.
 3. [The cell kernel](kernel.md). How one core labels hundreds of millions of cells a second.
 4. [Exact sums](exact-sums.md). Why the last bit of a metric depends on no order and no processor.
@@ -36,6 +36,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Medians](medians.md) | Exact, from small histograms in several passes. |
 | [Reading rasters](reading-rasters.md) | Where GDAL is trusted, and where it is not. |
 | [One version, or an error](one-version.md) | A file system beneath GDAL, so that no outage or replaced file becomes a number. |
+| [A second attack](second-attack.md) | New wrong answers of the old classes, what held, and what is left. |
 | [Georeferencing](georeferencing.md) | One function places files and arrays alike, and a result says what it measured. |
 | [Synthetic landscapes](synthetic-landscapes.md) | Maps of any size that are as ragged as real ones. |
 

@@ -9,6 +9,7 @@
 #include "base/byte_budget.h"
 #include "base/check.h"
 #include "base/first_error.h"
+#include "base/process_memory.h"
 #include "grid/paste.h"
 #include "index/fold.h"
 #include "packed/overview.h"
@@ -68,14 +69,17 @@ Result<PackList> list_of(size_t index, const PackEntry& entry, std::set<Code> co
 // Building takes 60 MB for farmland and 330 MB for a city, so not every thread may do it at once.
 std::string fold_within_budget(const MapInfo& map, const PackBlocks& blocks,
                                const PackEntry& entry) {
-  static ByteBudget budget(1'600'000'000);
+  constexpr uint64_t budget_bytes = 1'600'000'000;
+  static ByteBudget budget(budget_bytes);
   const ByteBudget::Share share(
       budget, 20'000'000 + 1600 * std::min<uint64_t>(entry.estimated_patches, 250'000));
   Cells cells;
   blocks.decode(cells);
   std::string fold = build_fold(cells, map, index_identity(map, cells.rect(), entry));
   cells = {};
-  malloc_trim(0);  // Each thread has a heap of its own, and cannot reuse what another has freed.
+  // Each thread has a heap of its own, and cannot reuse what another has freed. But giving the
+  // pages back after every pack made an import take half as long again.
+  if (private_memory_bytes() > budget_bytes * 3 / 4) malloc_trim(0);
   return fold;
 }
 
