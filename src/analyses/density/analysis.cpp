@@ -9,6 +9,7 @@ namespace {
 
 std::string style_of_density(const Job& /*job*/, const MapInfo& /*map*/) {
   std::vector<ColourBand> bands;
+  bands.reserve(density_classes.size() + 1);
   for (const DensityClass& each : density_classes) {
     bands.push_back({static_cast<double>(each.most), each.colour,
                      fmt::format("{} ({} to {}%)", each.name, each.least, each.most)});
@@ -83,7 +84,8 @@ class DensityPass final : public TilePass<DensitySums> {
       : TilePass(inputs, cost_of(inputs.job)), asked_(question_of(inputs.job)) {}
 
  private:
-  Result<> visit(const Rect& tile, DensitySums& sums, Outputs& outputs) const override {
+  Result<> visit(const Rect& tile, DensitySums& sums, Outputs& outputs,
+                 const TileProgress& /*progress*/) const override {
     if (const auto stored = inputs_.map->uniform_code(tile)) {
       const Code code = reclassed(inputs_.job.reclass, *stored);
       if (!asked_.forest.contains(code)) return visit_without_forest(tile, code, sums, outputs);
