@@ -43,7 +43,10 @@ bool Judge::before_worker_puts(Process& worker, const std::string& key) {
   if (poison == kills_silently) worker.kill();
   if (poison == exhausts_workers) worker.exhaust_memory();
   if (poison == meets_dying_workers && ++job->strokes_of_bad_luck <= 27) worker.kill();
-  if (poison == meets_pausing_workers && ++job->strokes_of_bad_luck <= 6) worker.swell_and_pause();
+  if (poison == meets_pausing_workers && ++job->strokes_of_bad_luck <= 6) {
+    worker.swell_and_pause();
+    job->swollen_workers.insert(&worker);
+  }
   return poison != is_never_stored;
 }
 
@@ -196,6 +199,11 @@ bool Judge::is_true_reason(const Known& job) const {
   }
   if (mentions("made no progress")) return false;
   if (mentions("control nodes died")) return job.drivers_killed > 0;
+  // A pause is no crash, but the storm may have killed three of the workers that this job had filled.
+  if (poison == Poison::meets_pausing_workers) {
+    return mentions("over their memory budget") &&
+           std::ranges::count(job.swollen_workers, false, &Process::is_alive) >= 3;
+  }
   return job.workers_killed > 0 && mentions("workers");
 }
 

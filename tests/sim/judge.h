@@ -54,6 +54,7 @@ class Judge {
     uint32_t workers_killed = 0;
     uint32_t drivers_killed = 0;
     uint32_t strokes_of_bad_luck = 0;
+    std::set<const Process*> swollen_workers;
     Instant began;
   };
 
