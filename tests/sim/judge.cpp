@@ -199,7 +199,8 @@ bool Judge::is_true_reason(const Known& job) const {
   }
   if (mentions("made no progress")) return false;
   if (mentions("control nodes died")) return job.drivers_killed > 0;
-  // A pause is no crash, but the storm may have killed three of the workers that this job had filled.
+  // A pause is no crash, but the storm may have killed three of the workers that this job had
+  // filled.
   if (poison == Poison::meets_pausing_workers) {
     return mentions("over their memory budget") &&
            std::ranges::count(job.swollen_workers, false, &Process::is_alive) >= 3;
