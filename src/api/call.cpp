@@ -1,5 +1,6 @@
 #include "api/call.h"
 
+#include "base/printable.h"
 #include "base/text.h"
 
 namespace patchcensus {
@@ -12,7 +13,13 @@ Result<std::string> Call::idempotency_key() const {
               max_key_bytes);
 }
 
+// A misspelt condition must not leave the change unconditional.
 Result<NameChange> Call::name_change() const {
+  for (const auto& [name, value] : target.query) {
+    if (name == "if_revision" || name == "overwrite" || name == "name") continue;
+    return fail(Problem::bad_input, "The query has the unknown parameter '{}'; check its spelling.",
+                printable(name.substr(0, 40)));
+  }
   TRY_ASSIGN(const std::string key, idempotency_key());
   if (!target.query.contains("if_revision")) return NameChange{caller, key};
   const auto revision = parse_number<Revision>(target.text("if_revision"));

@@ -19,12 +19,17 @@ std::chrono::milliseconds look_period(bool is_control_node) {
 }
 
 // A thousand idle workers should not keep asking a bucket, so only their own calls check it. While
-// a call is unanswered, a check tells a long call from a lost store.
+// a call is unanswered, a check tells a long call from a lost store. If the silence lasts, workers
+// check ever more seldom, or their checks alone would keep an overloaded bucket down. A worker that
+// has work loses little by that, since its own next call is a check too.
 bool is_check_due(const ClusterStore& store, bool is_control_node, uint64_t look) {
   const auto is_time_for = [&](Duration period) {
     return look % (period / look_period(is_control_node)) == 0;
   };
-  if (store.silence() >= look_period(is_control_node)) return true;
+  if (const Duration silence = store.silence(); silence >= look_period(is_control_node)) {
+    if (is_control_node || !store.is_remote() || silence < 2s) return true;
+    return is_time_for(silence < 10s ? 2s : 8s);
+  }
   if (!store.is_remote() || !store.refusal().empty()) return is_time_for(500ms);
   return is_control_node && is_time_for(5s);
 }

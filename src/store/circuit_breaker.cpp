@@ -3,7 +3,7 @@
 namespace patchcensus {
 namespace {
 
-// A node probes its store more often than this. Where nothing does, the next call is the probe.
+// Unless the node has probed its store within this time, the next call is the probe.
 constexpr Duration try_again_after = std::chrono::seconds(1);
 
 }  // namespace

@@ -62,7 +62,7 @@ def test_squares_and_patches_lie_on_their_cells():
     assert all(squares.geometry[each.region].contains(each.geometry) for each in points.itertuples())
     assert (4e6 + 50, 3e6 - 50) in zip(points.geometry.x, points.geometry.y, strict=True)
     assert pd.concat(result.patches(2, geometry=True)).equals(points)
-    with pytest.raises(patchcensus.BadInput, match="no regions"):
+    with pytest.raises(patchcensus.BadInput, match="no polygons"):
         patchcensus.run(CELLS).for_class(1)
 
 

@@ -83,6 +83,12 @@ def test_a_late_delete_spares_what_has_the_name_now(cluster, held, gives_up, res
     assert version_of(cluster, name)
 
 
+def test_a_misspelt_condition_deletes_nothing(cluster):
+    cluster.run(*synth("heath"))
+    assert "if_revison" in problem(cluster.request("DELETE", "/v1/maps/heath?if_revison=1"), 400)
+    assert version_of(cluster, "heath")
+
+
 def test_a_late_import_replaces_nothing_newer(cluster, held):
     deliver = held(*synth("coast"), gives_up=True)
     cluster.run(*synth("coast", 2))
