@@ -32,7 +32,7 @@ def print_values(values):
 def shapes(raster, _cores):
     import pylandstats
 
-    land = pylandstats.Landscape(raster)
+    land = pylandstats.Landscape(raster, nodata=0)  # It fails on a file that names none.
     print_values({
         "np": land.number_of_patches(),
         "ed": land.edge_density(),

@@ -94,7 +94,7 @@ bool is_out_of_reach(const Rect& box, double squared, const Rect& rect, const Me
   return rect.contains(within) && (!job.has_short_way_round() || within.cols == reach.cols);
 }
 
-Result<Halo> NeighbourSearch::search_tile(std::map<Code, LabelledRuns> runs,
+Result<Halo> NeighbourSearch::search_tile(const std::map<Code, LabelledRuns>& runs,
                                           const Rect& tile) const {
   const auto is_compared_with_others = [&](Code code) {
     return needs_.similar_classes &&
@@ -103,7 +103,7 @@ Result<Halo> NeighbourSearch::search_tile(std::map<Code, LabelledRuns> runs,
            });
   };
   Halo halo;
-  for (auto& [code, of_class] : runs) {
+  for (const auto& [code, of_class] : runs) {
     if (needs_.nearest) {
       improve_within(of_class);
       halo.outermost[code] = outermost_of(of_class, tile);
@@ -118,7 +118,7 @@ Result<Halo> NeighbourSearch::search_tile(std::map<Code, LabelledRuns> runs,
   return halo;
 }
 
-Result<Halo> NeighbourSearch::search_seam(Halo first, Halo second, const Rect& first_rect,
+Result<Halo> NeighbourSearch::search_seam(Halo first, const Halo& second, const Rect& first_rect,
                                           const Rect& rect) const {
   const bool beside = first_rect.cols < rect.cols;
   TRY_ASSIGN(first.links, search_across(first, second, beside ? east : south,

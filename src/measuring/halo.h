@@ -39,10 +39,11 @@ class NeighbourSearch {
       : job_(job), needs_(needs), nearest_(nearest) {}
 
   // `runs` are all of the tile's, by class and in row-major order.
-  [[nodiscard]] Result<Halo> search_tile(std::map<Code, LabelledRuns> runs, const Rect& tile) const;
+  [[nodiscard]] Result<Halo> search_tile(const std::map<Code, LabelledRuns>& runs,
+                                         const Rect& tile) const;
 
   // The halos have the entries' new numbers. `rect` is the two rectangles together.
-  [[nodiscard]] Result<Halo> search_seam(Halo first, Halo second, const Rect& first_rect,
+  [[nodiscard]] Result<Halo> search_seam(Halo first, const Halo& second, const Rect& first_rect,
                                          const Rect& rect) const;
 
   // What is left of the halo is its links.

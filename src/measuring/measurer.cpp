@@ -127,7 +127,7 @@ Result<> Measurer::merge(Halves halves, std::span<const Patch> closed, Joined& j
   if (needs_.compares_patches()) {
     const NeighbourSearch search(job_, needs_, part.nearest);
     TRY_ASSIGN(part.halo, is_last ? search.search_antimeridian(halos[0])
-                                  : search.search_seam(std::move(halos[0]), std::move(halos[1]),
+                                  : search.search_seam(std::move(halos[0]), halos[1],
                                                        halves[0]->rect, joined.summary.rect));
   }
   settle(std::move(part), is_last, joined.summary);

@@ -118,8 +118,11 @@ Mask::Mask(const RegionSet& set, std::span<const PlacedPolygon> placed_polygons,
     if (shared.empty()) continue;
     if (!placed_polygon.polygon) {
       const auto& disc = set.disc_of(placed_polygon.region);
-      disc&& ruler != nullptr ? add_spans_of(*disc, *ruler, shared, spans_)
-                              : add_rows_of(shared, spans_);
+      if (disc && ruler != nullptr) {
+        add_spans_of(*disc, *ruler, shared, spans_);
+      } else {
+        add_rows_of(shared, spans_);
+      }
       continue;
     }
     PolygonScan scan(shared, spans_);
