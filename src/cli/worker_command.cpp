@@ -10,7 +10,7 @@ void add_worker_command(CLI::App& app) {
     ConfigOverrides overrides;
   };
   const auto options = std::make_shared<Options>();
-  auto& command = *app.add_subcommand("worker", "Run a worker, which uses one core");
+  auto& command = *app.add_subcommand("worker", "Run a worker, which uses every core");
   command.add_option("--config", options->config_file, "The workers' file from `cluster init`")
       ->required();
   command.add_option("--name", options->overrides.name,

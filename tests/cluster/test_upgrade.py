@@ -21,7 +21,11 @@ RELEASES = sorted((Path(__file__).parents[1] / "data").glob("kept-by-*.tar.xz"))
 
 # The first has cells in metres, and the second in degrees.
 MAPS = {"land": ("typical", (300, 200)), "globe": ("planet", (360, 144))}
+SQUARE = {"type": "Polygon", "coordinates": [[[0, 0], [500, 0], [500, 500], [0, 500], [0, 0]]]}
+WARDS = {"type": "FeatureCollection", "crs": {"type": "name", "properties": {"name": "EPSG:3035"}},
+         "features": [{"type": "Feature", "properties": {"name": "east"}, "geometry": SQUARE}]}
 JOBS = [
+    {"raster": "land", "regions": "wards"},
     {"raster": "land", "group": {"forest": 10, "other": "*"}, "patches": True, "labels": "id"},
     {"raster": "land", "grid": 100, "edge_depth": 2},
     {"raster": "globe", "connectivity": 4},
@@ -44,6 +48,8 @@ def counts(result):
 def stored_answers(cluster, job, request):
     outputs = [name for name in ("patches", "labels") if name in request]
     contents = [get(cluster, f"/v1/jobs/{job}/outputs/{name}").content for name in outputs]
+    if "regions" in request:
+        contents.append(get(cluster, f"/v1/jobs/{job}/regions").content)
     return {"counts": counts(get(cluster, f"/v1/jobs/{job}/result").json()),
             "outputs": [hashlib.sha256(content).hexdigest() for content in contents]}
 
@@ -57,9 +63,11 @@ def ledger(cluster, verb, *words):
 
 
 def keep_release(cluster, folder):
-    for name, (preset, size) in {**MAPS, "deleted": MAPS["land"]}.items():
+    for name, (preset, size) in {**MAPS, "marsh": MAPS["land"]}.items():
         cluster.wait(cluster.submit_synth(name, size, preset))
-    assert cluster.request("DELETE", "/v1/maps/deleted").ok
+    trashed = get(cluster, "/v1/maps/marsh").json()["version"]
+    assert cluster.request("DELETE", "/v1/maps/marsh").ok
+    assert cluster.request("PUT", "/v1/regions/wards", json=WARDS).ok
     assert cluster.request("PUT", "/v1/maps/land/legend", json={"legend": LEGEND}).ok
     answers = {}
     for request in JOBS:
@@ -69,7 +77,7 @@ def keep_release(cluster, folder):
     ledger(cluster, "backup", folder / "ledger.db")
     shutil.copytree(cluster.dir / "store", folder / "store")
     cluster.run("synth", "--size", "300x200", "--to", folder / "imported")
-    expected = {"jobs": answers, "imported": count_folder(cluster, folder / "imported"),
+    expected = {"jobs": answers, "imported": count_folder(cluster, folder / "imported"), "trashed": trashed,
                 "token": cluster.roster["token"]}  # It opens nothing but this ledger.
     (folder / "expected.json").write_text(json.dumps(expected))
 
@@ -99,7 +107,8 @@ def test_a_releases_store_and_backup_are_read(cluster, tmp_path, release):
     cluster.up()
 
     assert get(cluster, "/v1/maps/land").json()["legend"] == LEGEND
-    assert "deleted" in cluster.run("trash").stdout
+    cluster.run("trash", "restore", expected["trashed"])
+    assert cluster.wait(cluster.submit({"raster": "marsh"}))["state"] == "done"
     for job, kept in expected["jobs"].items():
         assert stored_answers(cluster, job, kept["request"]) == kept["stored"]
         again = cluster.submit(kept["request"])
