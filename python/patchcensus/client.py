@@ -186,7 +186,7 @@ class Job:
     def read(self, name: str) -> Iterator[bytes]:
         """The bytes of an output, such as "patches.parquet", "patches.csv" or "labels.tif"."""
         path = f"{self._path}/outputs/{quote(name, safe='')}"
-        if name.endswith(".csv"):
+        if name.endswith((".csv", ".qml")):
             return self._connection.download(path)
         return download_by_ranges(self._connection, path)
 

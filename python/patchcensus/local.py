@@ -38,6 +38,9 @@ class Scratch:
 
     def read(self, name: str) -> Iterator[bytes]:
         kind = Path(name).stem
+        if name.endswith(".qml"):
+            yield from (each.read_bytes() for each in self.folder.glob(name))
+            return
         kept = (each for each in self.folder.glob(f"{kind}.*") if each.suffix != ".qml")
         if not (path := next(kept, None)):
             raise BadInput(f"That job kept no {kind}; run it with {kind}=True.")

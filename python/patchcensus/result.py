@@ -23,6 +23,7 @@ if TYPE_CHECKING:
     from geopandas import GeoDataFrame
 
 COUNTS = ["patches", "cells", "faces", "largest"]
+STYLE_SIGNATURE = b"<!-- Written by patchcensus. -->"
 
 
 class MapWarning(UserWarning):
@@ -196,7 +197,7 @@ class Result:
     def save(self, name: str, path: FilePath, overwrite: bool = False) -> None:
         """Writes an output that the job kept, such as "patches" or "labels", whole or not at all.
 
-        A table becomes a Parquet file, and a raster a GeoTIFF.
+        A table becomes a Parquet file, and a raster a GeoTIFF with its QGIS style beside it.
         """
         if name not in OUTPUTS:
             raise BadInput(f"There is no output {name!r}; use one of {', '.join(OUTPUTS)}.")
@@ -210,6 +211,8 @@ class Result:
         try:
             with open(staged, "wb") as file:
                 file.writelines(self._files.read(name + suffixes[0]))
+            if OUTPUTS[name] == "raster":
+                _write_style(b"".join(self._files.read(f"{name}.qml")), target.with_suffix(".qml"))
             os.replace(staged, target)
         finally:
             staged.unlink(missing_ok=True)
@@ -244,6 +247,16 @@ class Result:
         if self.has_regions:
             return f"<Result: {patches:,} patches in {len(self._landscapes):,} regions>"
         return f"<Result: {patches:,} patches of {len(self.classes)} classes, {self.digest}>"
+
+
+def _write_style(style: bytes, path: Path) -> None:
+    """As the command line does: a user's own style stays, and an empty style removes ours."""
+    if os.path.lexists(path):
+        if not (path.is_file() and path.read_bytes().startswith(STYLE_SIGNATURE)):
+            return
+        path.unlink()
+    if style:
+        path.write_bytes(style)
 
 
 def _row(subject: dict[str, Any]) -> dict[str, Any]:

@@ -39,8 +39,20 @@ run_on_cluster <- function(map, options, polygons, files) {
   if (job$state == "failed") refuse(job$reason)
   for (name in names(files)) {
     download(cluster, paste0(path, if (name == "patches") "/" else "/outputs/", name), files[[name]])
+    if (grepl("[.]tiff?$", files[[name]], ignore.case = TRUE)) {
+      download_style(cluster, paste0(path, "/outputs/", name, ".qml"), files[[name]])
+    }
   }
   ask(cluster, paste0(path, "/result"))
+}
+
+# As the command line does: a user's own style stays, and an empty style removes ours.
+download_style <- function(cluster, path, raster_file) {
+  file <- sub("[^.]+$", "qml", raster_file)
+  signature <- "<!-- Written by patchcensus. -->"
+  if (file.exists(file) && !identical(readLines(file, 1, warn = FALSE), signature)) return()
+  download(cluster, path, file)
+  if (file.size(file) == 0) unlink(file)
 }
 
 # Not from R's random numbers: after set.seed, two jobs would have the same key.

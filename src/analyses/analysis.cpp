@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "census/fit_to_map.h"
 #include "raster/crs/same_crs.h"
+#include "raster/qgis_style.h"
 
 namespace patchcensus {
 namespace {
@@ -100,6 +101,17 @@ OutputForms output_forms(const Inputs& inputs) {
   std::erase_if(forms, [&](const auto& form) { return !asked_for.contains(form.first); });
   CHECK(forms.size() == asked_for.size(), "an output of {} has no form", analysis.name);
   return forms;
+}
+
+std::string style_of_output(const std::string& name, const Job& job, const MapInfo& map,
+                            const Json& result) {
+  const std::vector<Option>& options = analysis_of(job).options;
+  const auto option = std::ranges::find(options, name, &Option::name);
+  if (option == options.end() || option->output != OutputKind::raster) return "";
+  if (std::string own = option->style ? option->style(job, map) : ""; !own.empty()) return own;
+  const Json values = result.value("values", Json::object());
+  if (values.value("cells", uint64_t{0}) == 0) return "";
+  return style_of_range(values.at("least"), values.at("most"));
 }
 
 Json describe_analyses() {

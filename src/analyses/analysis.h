@@ -65,6 +65,11 @@ struct Analysis {
 // Of those same outputs.
 [[nodiscard]] OutputForms output_forms(const Inputs& inputs);
 
+// The QGIS style of that output, or nothing. A raster whose option gives none is shaded over the
+// range of the result's "values", if it has those.
+[[nodiscard]] std::string style_of_output(const std::string& name, const Job& job,
+                                          const MapInfo& map, const Json& result);
+
 // What `patchcensus describe` prints.
 [[nodiscard]] Json describe_analyses();
 

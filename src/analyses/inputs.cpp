@@ -1,5 +1,7 @@
 #include "analyses/inputs.h"
 
+#include "analyses/analysis.h"
+
 namespace patchcensus {
 
 int64_t Inputs::block_side() const {
@@ -12,7 +14,10 @@ Result<> Inputs::complete_output(const std::string& name, OutputParts& parts,
   const auto wanted = outputs.find(name);
   if (wanted == outputs.end() || !wanted->second.complete) return {};
   TRY_ASSIGN(outcome.outputs.emplace_back(), wanted->second.complete(std::move(parts[name])));
-  return {};
+  const std::string style = style_of_output(name, job, map->info(), outcome.document);
+  if (style.empty()) return {};
+  outcome.outputs.push_back({name + style_suffix, OutputKind::raster, folder});
+  return outcome.outputs.back().append_part(*store, style);
 }
 
 TaskOutput::TaskOutput(const Inputs& inputs, LeafWatch& watch)

@@ -18,7 +18,12 @@ uint64_t csv_bytes_per_row(const TableSchema& schema) {
   return bytes;
 }
 
-// The last part lists the sizes of the others, but not their checksums, so all are included.
+const char* content_type_of(const StoredOutput& output) {
+  if (output.kind == OutputKind::table) return "application/vnd.apache.parquet";
+  return output.name.ends_with(style_suffix) ? "application/x-qgis-layer-settings" : "image/tiff";
+}
+
+// One part lists the sizes of the others, but not their checksums, so all are included.
 std::string entity_tag(const std::vector<OutputPart>& parts) {
   Writer checksums;
   for (const OutputPart& part : parts) checksums.fixed(part.checksum);
@@ -89,7 +94,7 @@ void stream_output(const Call& call, StoredOutput output,
   const ByteRange range = asked.value_or(ByteRange{0, file_bytes});
   PartStream stream{
       .opening = {asked ? 206 : 200,
-                  {{"Content-Type", is_table ? "application/vnd.apache.parquet" : "image/tiff"},
+                  {{"Content-Type", content_type_of(output)},
                    {"Content-Length", std::to_string(range.size())},
                    {"Accept-Ranges", "bytes"},
                    {"ETag", tag},

@@ -52,7 +52,7 @@ void with_result(const Call& call, const std::function<void(const JobRecord&, Re
 }
 
 // `file` is the output's name. For a table it may end in .parquet or .csv, and for a raster in
-// .tif.
+// .tif, or in .qml for its style.
 void send_output(const Call& call, const std::string& file) {
   with_result(call, [call, file](const JobRecord& /*job*/, ResultFile result) {
     const auto refuse = [call](const Error& error) { explain_unreadable(call, error); };
@@ -66,6 +66,11 @@ void send_output(const Call& call, const std::string& file) {
       }
     }
     const std::string name = file.substr(0, file.find('.'));
+    const auto named = std::ranges::find(result.outputs, name, &StoredOutput::name);
+    if (file == name + style_suffix && named != result.outputs.end() &&
+        named->kind == OutputKind::raster) {
+      return stream_output(call, {file, OutputKind::raster}, refuse);  // It has no style.
+    }
     call.exchange->respond(problem_response(
         404, fmt::format("That job kept no output '{}'; submit it with {} (\"{}\": true).", file,
                          flag_named("keep_" + name), name)));

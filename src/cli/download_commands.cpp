@@ -1,10 +1,9 @@
 // patchcensus download, and its short forms patches and labels.
-#include "analyses/analysis.h"
 #include "api/remote_table.h"
-#include "census/fit_to_map.h"
 #include "cli/keep_freed_memory.h"
 #include "cli/output_files.h"
 #include "cli/remote.h"
+#include "raster/qgis_style.h"
 #include "raster/table_metadata.h"
 #include "raster/vector/patch_point_writer.h"
 #include "table/csv_rows.h"
@@ -28,18 +27,17 @@ Result<> await_job(ApiClient& client, const Options& options, Json status) {
   return check_done(status);
 }
 
-Result<> save_raster(ApiClient& client, const Options& options, const Json& status) {
+Result<> save_raster(ApiClient& client, const Options& options) {
   TRY_ASSIGN(auto file, OutputFile::staged(options.path));
   TRY(client.fetch_output(options.id, options.output,
                           [&](std::string_view bytes) { return file.write(bytes); }));
+  std::string style;
+  TRY(client.fetch_output(options.id, options.output + style_suffix, [&](std::string_view bytes) {
+    style += bytes;
+    return Result<>();
+  }));
   TRY(finish_raster(file));
-  // The raster is whole without a style, which needs a map that may have been deleted since.
-  auto job = read_job(status.at("request"));
-  const auto map = describe_map(client, status.at("raster"));
-  if (job && map) {
-    std::ignore = fit_to_map(*job, *map);
-    write_style(*job, *map, options.output, options.path);
-  }
+  write_style_beside(options.path, style);
   return {};
 }
 
@@ -97,7 +95,7 @@ Result<> download(ApiClient& client, const Options& options) {
       status.value("outputs", Json::object()).value(options.output, "") == "raster";
   if (is_raster) TRY(check_raster_path(options.path, options.overwrite));
   TRY(await_job(client, options, status));
-  return is_raster ? save_raster(client, options, status) : save_table(client, options);
+  return is_raster ? save_raster(client, options) : save_table(client, options);
 }
 
 void add_download(CLI::App& command, const std::string& output = "") {

@@ -26,11 +26,6 @@ Result<> OutputFile::write(std::string_view bytes) {
   return state();
 }
 
-Result<> OutputFile::write_over_start(std::string_view bytes) {
-  file_.seekp(0);
-  return write(bytes);
-}
-
 Result<> OutputFile::finish() {
   file_.close();
   TRY(state());

@@ -20,9 +20,6 @@ class OutputFile {
 
   [[nodiscard]] Result<> write(std::string_view bytes);
 
-  // Requires: it is staged.
-  [[nodiscard]] Result<> write_over_start(std::string_view bytes);
-
   [[nodiscard]] Result<> finish();
   [[nodiscard]] const std::string& path() const { return path_; }
 

@@ -3,8 +3,7 @@
 #include <CLI/StringTools.hpp>
 #include <mutex>
 
-#include "analyses/analysis.h"
-#include "raster/qgis_style.h"
+#include "cli/spooled_parts.h"
 #include "raster/vector/patch_point_writer.h"
 #include "table/csv_rows.h"
 
@@ -20,7 +19,6 @@ struct LockedFile {
   std::mutex mutex;
   OutputFile file;
   std::vector<OutputPart> parts;  // In the file's order.
-  uint64_t parts_bytes = 0;
 };
 
 std::string extension_of(const std::string& path) {
@@ -47,43 +45,48 @@ Result<> finish_raster(OutputFile& file) {
   return file.finish();
 }
 
-void write_style(const Job& job, const MapInfo& map, const std::string& output,
-                 const std::string& path) {
-  for (const Option& option : analysis_of(job).options) {
-    if (option.name != output || option.output != OutputKind::raster) continue;
-    write_style_beside(path, option.style ? option.style(job, map) : "");
-  }
-}
-
 Result<Destination> OutputFiles::add(const std::string& path, const OutputForm& form,
                                      const MapInfo& map, bool overwrite) {
   const auto* schema = std::get_if<TableSchema>(&form);
   TRY(schema ? check_not_overwriting(path, overwrite) : check_raster_path(path, overwrite));
+  if (!schema) return add_raster(path, std::get<RasterLayout>(form), map);
   const TableFormat format = table_format_of(path);
-  if (!schema || format == TableFormat::parquet) return add_in_parts(path, form, map);
+  if (format == TableFormat::parquet) return add_parquet(path, *schema, map);
   return format == TableFormat::csv ? add_csv(path, *schema) : add_points(path, *schema, map);
 }
 
-Result<Destination> OutputFiles::add_in_parts(const std::string& path, const OutputForm& form,
-                                              const MapInfo& map) {
-  const bool is_raster = std::holds_alternative<RasterLayout>(form);
-  TRY_ASSIGN(auto file, is_raster ? OutputFile::staged(path) : OutputFile::staged_or_stream(path));
-  TRY(file.write(head_of(form, 0)));
+Result<Destination> OutputFiles::add_raster(const std::string& path, const RasterLayout& layout,
+                                            const MapInfo& map) {
+  TRY_ASSIGN(const std::shared_ptr<SpooledParts> spool, SpooledParts::beside(path));
+  finishers_.emplace_back([spool, path, layout, &map]() -> Result<> {
+    TRY_ASSIGN(const TiffFrame frame, tiff_frame(layout, map, spool->parts()));
+    TRY_ASSIGN(OutputFile file, OutputFile::staged(path));
+    TRY(file.write(frame.opening));
+    for (const size_t part : frame.order) TRY(spool->move_to(file, part));
+    return finish_raster(file);
+  });
+  const auto put = [spool](OutputPart& part, std::string_view bytes) {
+    return spool->add(part, bytes);
+  };
+  return Destination{.form = layout, .put = put, .raster_part_bytes = raster_part_bytes};
+}
+
+Result<Destination> OutputFiles::add_parquet(const std::string& path, const TableSchema& schema,
+                                             const MapInfo& map) {
+  TRY_ASSIGN(auto file, OutputFile::staged_or_stream(path));
+  TRY(file.write(parquet_magic));
   const auto shared = std::make_shared<LockedFile>(std::move(file));
-  finishers_.emplace_back([shared, form, is_raster, &map]() -> Result<> {
-    TRY_ASSIGN(const std::string closing, closing_of(form, map, shared->parts));
-    TRY(shared->file.write(closing));
-    if (!is_raster) return shared->file.finish();
-    TRY(shared->file.write_over_start(head_of(form, shared->parts_bytes)));
-    return finish_raster(shared->file);
+  finishers_.emplace_back([shared, schema, &map]() -> Result<> {
+    TRY_ASSIGN(const std::string footer, parquet_footer(schema, map, shared->parts));
+    TRY(shared->file.write(footer));
+    return shared->file.finish();
   });
   const auto put = [shared](OutputPart& part, std::string_view bytes) {
     const std::lock_guard lock(shared->mutex);
     shared->parts.push_back(part);
-    shared->parts_bytes += bytes.size();
     return shared->file.write(bytes);
   };
-  return Destination{.form = form, .put = put, .raster_part_bytes = raster_part_bytes};
+  return Destination{.form = schema, .put = put};
 }
 
 Result<Destination> OutputFiles::add_csv(const std::string& path, const TableSchema& schema) {

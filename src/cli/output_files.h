@@ -2,7 +2,6 @@
 // Parquet, or points in any OGR format, by its extension.
 #pragma once
 
-#include "census/job.h"
 #include "cli/output_file.h"
 #include "outputs/outputs.h"
 
@@ -19,10 +18,6 @@ enum class TableFormat { csv, parquet, points };
 // Finishes a raster, without the statistics and overviews that a viewer kept of an old one.
 [[nodiscard]] Result<> finish_raster(OutputFile& file);
 
-// Writes the output's QGIS style beside it, if it is a raster.
-void write_style(const Job& job, const MapInfo& map, const std::string& output,
-                 const std::string& path);
-
 // Nothing appears at a path until finish() is called, unless it is a pipe or a device.
 class OutputFiles {
  public:
@@ -34,8 +29,10 @@ class OutputFiles {
   [[nodiscard]] Result<> finish();
 
  private:
-  Result<Destination> add_in_parts(const std::string& path, const OutputForm& form,
-                                   const MapInfo& map);
+  Result<Destination> add_raster(const std::string& path, const RasterLayout& layout,
+                                 const MapInfo& map);
+  Result<Destination> add_parquet(const std::string& path, const TableSchema& schema,
+                                  const MapInfo& map);
   Result<Destination> add_csv(const std::string& path, const TableSchema& schema);
   Result<Destination> add_points(const std::string& path, const TableSchema& schema,
                                  const MapInfo& map);

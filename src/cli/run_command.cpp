@@ -10,6 +10,7 @@
 #include "cli/print_result.h"
 #include "cli/progress_bar.h"
 #include "cli/reclassed_source.h"
+#include "raster/qgis_style.h"
 #include "raster/vector/check_polygons.h"
 #include "raster/vector/region_geometry.h"
 
@@ -86,7 +87,10 @@ Result<ResultDocument> take_census(const RunOptions& options, const ClassWatcher
                                             : run_locally(inputs, options.threads, show));
   for (const auto& each : maps) TRY(each->check_unchanged());  // Before any output file appears.
   TRY(files.finish());
-  for (const auto& [name, path] : options.job.files()) write_style(job, map, name, path);
+  for (const auto& [name, kind] : outputs_asked_for(job)) {
+    if (kind != OutputKind::raster) continue;
+    write_style_beside(options.job.files().at(name), style_of_output(name, job, map, result.json));
+  }
   if (placed.set) TRY(options.job.regions.save(std::move(placed.layer), map, result));
   return result;
 }

@@ -11,6 +11,26 @@ tl::unexpected<Error> parts_do_not_fit() {
               "The parts of an output do not add up to a whole; please report this as a bug.");
 }
 
+// The tiles that a raster's part lists. Nothing if they do not fit the part and the layout.
+std::optional<std::vector<RasterFragment::Tile>> tiles_in(const OutputPart& part,
+                                                          const RasterLayout& layout) {
+  std::vector<RasterFragment::Tile> tiles;
+  const uint64_t last_tile = layout.tile_count() - 1;
+  Reader in(part.index);
+  for (uint64_t end = 0; !in.at_end();) {
+    const uint64_t number = in.number_up_to(last_tile);
+    const uint64_t offset = end + static_cast<uint64_t>(in.signed_number());
+    end = offset + in.number_up_to(part.size_bytes);
+    in.require(offset < end && end <= part.size_bytes);
+    in.require(tiles.empty() || layout.level_of(number) == layout.level_of(tiles[0].number));
+    tiles.push_back({static_cast<uint32_t>(number), static_cast<uint32_t>(offset),
+                     static_cast<uint32_t>(end - offset)});
+  }
+  return in.ok() ? std::optional(std::move(tiles)) : std::nullopt;
+}
+
+}  // namespace
+
 Result<std::string> parquet_footer(const TableSchema& schema, const MapInfo& map,
                                    const std::vector<OutputPart>& parts) {
   ParquetFooter footer{schema};
@@ -30,21 +50,28 @@ Result<std::string> parquet_footer(const TableSchema& schema, const MapInfo& map
   return encode_footer(footer);
 }
 
-Result<std::string> tiff_directories(const RasterLayout& layout, const MapInfo& map,
-                                     const std::vector<OutputPart>& parts) {
-  TRY_ASSIGN(auto geo_tags, geo_tags_of(map, layout.bounds));
+Result<TiffFrame> tiff_frame(const RasterLayout& layout, const MapInfo& map,
+                             const std::vector<OutputPart>& parts) {
+  MapInfo placed = map;
+  placed.transform = layout.transform.value_or(map.transform);
+  TRY_ASSIGN(auto geo_tags, geo_tags_of(placed, layout.bounds));
   TiffAssembly assembly(layout, std::move(geo_tags));
+  TiffFrame frame;
   uint64_t blocks = 0;
-  for (const OutputPart& part : parts) {
-    const auto tiles = tiles_in(part, layout);
-    if (!tiles || !assembly.add(*tiles, part.size_bytes)) return parts_do_not_fit();
-    blocks += part.count;
+  for (size_t level = layout.reductions().size(); level-- > 0;) {
+    for (size_t i = 0; i < parts.size(); ++i) {
+      const auto tiles = tiles_in(parts[i], layout);
+      if (!tiles) return parts_do_not_fit();
+      if (level != (tiles->empty() ? 0 : layout.level_of(tiles->front().number))) continue;
+      if (!assembly.add(*tiles, parts[i].size_bytes)) return parts_do_not_fit();
+      frame.order.push_back(i);
+      blocks += parts[i].count;
+    }
   }
   if (blocks != layout.blocks_in(layout.bounds)) return parts_do_not_fit();
-  return assembly.closing();
+  frame.opening = assembly.opening();
+  return frame;
 }
-
-}  // namespace
 
 OutputPart part_of(const RowGroupInfo& group) {
   Writer index;
@@ -70,34 +97,6 @@ OutputPart part_of(const RasterFragment& fragment) {
     end = int64_t{tile.offset_bytes} + tile.size_bytes;
   }
   return {.size_bytes = fragment.data.size(), .count = fragment.blocks, .index = index.take()};
-}
-
-std::optional<std::vector<RasterFragment::Tile>> tiles_in(const OutputPart& part,
-                                                          const RasterLayout& layout) {
-  std::vector<RasterFragment::Tile> tiles;
-  const uint64_t last_tile = layout.tile_count() - 1;
-  Reader in(part.index);
-  for (uint64_t end = 0; !in.at_end();) {
-    const uint64_t number = in.number_up_to(last_tile);
-    const uint64_t offset = end + static_cast<uint64_t>(in.signed_number());
-    end = offset + in.number_up_to(part.size_bytes);
-    in.require(offset < end && end <= part.size_bytes);
-    tiles.push_back({static_cast<uint32_t>(number), static_cast<uint32_t>(offset),
-                     static_cast<uint32_t>(end - offset)});
-  }
-  return in.ok() ? std::optional(std::move(tiles)) : std::nullopt;
-}
-
-std::string head_of(const OutputForm& form, uint64_t parts_bytes) {
-  return std::holds_alternative<TableSchema>(form) ? std::string(parquet_magic)
-                                                   : TiffAssembly::opening(parts_bytes);
-}
-
-Result<std::string> closing_of(const OutputForm& form, const MapInfo& map,
-                               const std::vector<OutputPart>& parts) {
-  const auto* schema = std::get_if<TableSchema>(&form);
-  return schema ? parquet_footer(*schema, map, parts)
-                : tiff_directories(std::get<RasterLayout>(form), map, parts);
 }
 
 }  // namespace patchcensus

@@ -1,4 +1,4 @@
-// What makes the parts of an output a file: the head before them, and the closing after them.
+// What makes the parts of an output a file: a table's footer, or a raster's directories.
 #pragma once
 
 #include <variant>
@@ -16,15 +16,17 @@ using OutputForm = std::variant<TableSchema, RasterLayout>;
 [[nodiscard]] OutputPart part_of(const RowGroupInfo& group);
 [[nodiscard]] OutputPart part_of(const RasterFragment& fragment);
 
-// Before parts of this many bytes in all. Its own size does not depend on that.
-[[nodiscard]] std::string head_of(const OutputForm& form, uint64_t parts_bytes);
+// What follows these parts, in this order. It fails unless they are sound.
+[[nodiscard]] Result<std::string> parquet_footer(const TableSchema& schema, const MapInfo& map,
+                                                 const std::vector<OutputPart>& parts);
 
-// After these parts, in this order. It fails unless they are sound, and cover all of a raster.
-[[nodiscard]] Result<std::string> closing_of(const OutputForm& form, const MapInfo& map,
-                                             const std::vector<OutputPart>& parts);
+struct TiffFrame {
+  std::string opening;
+  std::vector<size_t> order;  // In which the parts follow it.
+};
 
-// The tiles that a raster's part lists. Nothing if they do not fit the part and the layout.
-[[nodiscard]] std::optional<std::vector<RasterFragment::Tile>> tiles_in(const OutputPart& part,
-                                                                        const RasterLayout& layout);
+// It fails unless the parts are sound, each holds tiles of one level, and they cover the raster.
+[[nodiscard]] Result<TiffFrame> tiff_frame(const RasterLayout& layout, const MapInfo& map,
+                                           const std::vector<OutputPart>& parts);
 
 }  // namespace patchcensus

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <span>
 
 #include "base/compression.h"
@@ -54,13 +55,15 @@ void for_each_block(const Rect& rect, int64_t side, const std::function<void(con
 
 }  // namespace
 
-void RasterFragment::append(const RasterFragment& other) {
-  blocks += other.blocks;
-  for (Tile tile : other.tiles) {
-    tile.offset_bytes += data.size();
-    tiles.push_back(tile);
+void RasterFragment::append(const RasterFragment& other, const RasterLayout& layout, size_t level) {
+  if (level == 0) blocks += other.blocks;
+  std::map<uint32_t, uint32_t> new_offsets;
+  for (const Tile& tile : other.tiles) {
+    if (layout.level_of(tile.number) != level) continue;
+    const auto [moved, is_new] = new_offsets.try_emplace(tile.offset_bytes, data.size());
+    if (is_new) data.append(other.data, tile.offset_bytes, tile.size_bytes);
+    tiles.push_back({tile.number, moved->second, tile.size_bytes});
   }
-  data += other.data;
 }
 
 template <class Value>

@@ -27,7 +27,8 @@ struct RasterFragment {
   std::vector<Tile> tiles;
   std::string data;
 
-  void append(const RasterFragment& other);
+  // Takes the tiles of one level. The first level also takes the count of blocks.
+  void append(const RasterFragment& other, const RasterLayout& layout, size_t level);
 };
 
 using FragmentSink = std::function<Result<>(const RasterFragment&)>;

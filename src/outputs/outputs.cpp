@@ -3,14 +3,27 @@
 namespace patchcensus {
 namespace {
 
+Result<> add_parts(Store& store, StoredOutput& output, const TableSchema& schema,
+                   const MapInfo& map, std::vector<OutputPart> parts) {
+  TRY_ASSIGN(const std::string footer, parquet_footer(schema, map, parts));
+  output.head = parquet_magic;
+  output.parts = std::move(parts);
+  return output.append_part(store, footer);
+}
+
+Result<> add_parts(Store& store, StoredOutput& output, const RasterLayout& layout,
+                   const MapInfo& map, std::vector<OutputPart> parts) {
+  TRY_ASSIGN(const TiffFrame frame, tiff_frame(layout, map, parts));
+  TRY(output.append_part(store, frame.opening));
+  for (const size_t i : frame.order) output.parts.push_back(std::move(parts[i]));
+  return {};
+}
+
 Result<StoredOutput> complete(Store& store, StoredOutput output, const OutputForm& form,
-                              const MapInfo& map) {
-  TRY_ASSIGN(const std::string closing, closing_of(form, map, output.parts));
-  output.head = head_of(form, output.file_bytes());
+                              const MapInfo& map, std::vector<OutputPart> parts) {
+  TRY(std::visit(
+      [&](const auto& its) { return add_parts(store, output, its, map, std::move(parts)); }, form));
   for (OutputPart& part : output.parts) part.index.clear();
-  OutputPart last{.size_bytes = closing.size()};
-  TRY(output.write_part(store, last, closing));
-  output.parts.push_back(last);
   return output;
 }
 
@@ -28,9 +41,7 @@ Destinations destinations_in(Store& store, const std::string& folder, const Outp
       return blank.write_part(store, part, bytes);
     };
     destination.complete = [&store, &map, blank, entry](std::vector<OutputPart> parts) {
-      StoredOutput output = blank;
-      output.parts = std::move(parts);
-      return complete(store, std::move(output), entry.second, map);
+      return complete(store, blank, entry.second, map, std::move(parts));
     };
   }
   return destinations;
@@ -51,10 +62,14 @@ Result<> Outputs::write(const std::string& name, const TableBatch& batch) {
 Result<> Outputs::write(const std::string& name, const RasterFragment& fragment) {
   const Destination& destination = destinations_.at(name);
   if (destination.fragments) return destination.fragments(fragment);
-  RasterFragment& waiting = waiting_[name];
-  waiting.append(fragment);
-  if (waiting.data.size() < destination.raster_part_bytes) return {};
-  return put_waiting_fragment(name);
+  const auto& layout = std::get<RasterLayout>(destination.form);
+  std::vector<RasterFragment>& levels = waiting_[name];
+  levels.resize(layout.reductions().size());
+  for (size_t level = 0; level < levels.size(); ++level) {
+    levels[level].append(fragment, layout, level);
+    if (levels[level].data.size() >= destination.raster_part_bytes) TRY(flush(name, levels[level]));
+  }
+  return {};
 }
 
 void Outputs::add(OutputParts parts) {
@@ -64,8 +79,8 @@ void Outputs::add(OutputParts parts) {
 
 Result<OutputParts> Outputs::finish() {
   for (auto& [name, table] : tables_) TRY(table.flush());
-  for (const auto& [name, fragment] : waiting_) {
-    if (fragment.blocks > 0) TRY(put_waiting_fragment(name));
+  for (auto& [name, levels] : waiting_) {
+    for (RasterFragment& level : levels) TRY(flush(name, level));
   }
   return std::move(parts_);
 }
@@ -77,8 +92,9 @@ Result<> Outputs::put(const std::string& name, OutputPart part, std::string_view
   return {};
 }
 
-Result<> Outputs::put_waiting_fragment(const std::string& name) {
-  const RasterFragment fragment = std::exchange(waiting_.at(name), {});
+Result<> Outputs::flush(const std::string& name, RasterFragment& waiting) {
+  if (waiting.blocks == 0 && waiting.tiles.empty()) return {};
+  const RasterFragment fragment = std::exchange(waiting, {});
   return put(name, part_of(fragment), fragment.data);
 }
 

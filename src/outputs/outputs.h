@@ -61,11 +61,11 @@ class Outputs {
 
  private:
   Result<> put(const std::string& name, OutputPart part, std::string_view bytes);
-  Result<> put_waiting_fragment(const std::string& name);
+  Result<> flush(const std::string& name, RasterFragment& waiting);
 
   const Destinations& destinations_;
   std::map<std::string, RowGroupWriter> tables_;
-  std::map<std::string, RasterFragment> waiting_;
+  std::map<std::string, std::vector<RasterFragment>> waiting_;  // One for each level.
   OutputParts parts_;
 };
 

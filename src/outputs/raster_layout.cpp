@@ -1,18 +1,17 @@
 #include "outputs/raster_layout.h"
 
 namespace patchcensus {
-namespace {
 
-// A viewer draws a map of this side quickly enough without overviews.
-constexpr int64_t viewable_side = 4096;
-
-}  // namespace
-
+// An overview's tile is made from one block, and its side must be a multiple of the least.
 std::vector<int64_t> RasterLayout::reductions() const {
-  if (block_side != raster_block_side || std::max(bounds.cols, bounds.rows) <= viewable_side) {
-    return {1};
+  const int64_t coarsest = block_side / least_block_side;
+  const int64_t side = std::max(bounds.cols, bounds.rows);
+  std::vector<int64_t> steps{1};
+  for (const int64_t step : {int64_t{8}, coarsest}) {
+    const bool is_wanted = side > steps.back() * raster_block_side;
+    if (is_wanted && step > steps.back() && coarsest % step == 0) steps.push_back(step);
   }
-  return {1, 8, raster_block_side / least_block_side};
+  return steps;
 }
 
 uint32_t RasterLayout::tile_at(size_t level, int64_t col, int64_t row) const {

@@ -5,9 +5,11 @@
 // whoever computes a block can finish it alone.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/result.h"
+#include "grid/geotransform.h"
 #include "grid/rect.h"
 
 namespace patchcensus {
@@ -26,6 +28,13 @@ struct RasterLayout {
   ValueType type = ValueType::uint32;
   double no_value = 0;  // The no-data value. It may be NaN.
 
+  // For bytes, the colour of each value from 0 on, as 0xRRGGBB. The file holds these itself, so
+  // they show in any viewer.
+  std::vector<uint32_t> colours;
+
+  // Set if the cells are not the map's own. The bounds then count the raster's cells.
+  std::optional<Geotransform> transform;
+
   [[nodiscard]] int64_t blocks_across() const { return divide_up(bounds.cols, block_side); }
   [[nodiscard]] uint64_t blocks_in(const Rect& rect) const {
     return divide_up(rect.cols, block_side) * divide_up(rect.rows, block_side);
@@ -37,6 +46,7 @@ struct RasterLayout {
   // Tiles are numbered level by level, and within a level row by row.
   [[nodiscard]] uint64_t tile_count() const { return reductions().size() * blocks_in(bounds); }
   [[nodiscard]] uint32_t tile_at(size_t level, int64_t col, int64_t row) const;
+  [[nodiscard]] size_t level_of(uint32_t tile) const { return tile / blocks_in(bounds); }
 };
 
 // Calls `use` with a zero of that type.

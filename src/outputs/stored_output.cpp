@@ -50,6 +50,11 @@ Result<> StoredOutput::write_part(Store& store, OutputPart& part, std::string_vi
   return store.put(key_of(part), sealed);
 }
 
+Result<> StoredOutput::append_part(Store& store, std::string_view bytes) {
+  parts.push_back({.size_bytes = bytes.size()});
+  return write_part(store, parts.back(), bytes);
+}
+
 Result<std::string> StoredOutput::read_part(Store& store, const OutputPart& part) const {
   TRY_ASSIGN(std::string bytes, get_promised(store, key_of(part), submit_again));
   const auto body = unseal(part_tag, bytes);

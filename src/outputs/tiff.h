@@ -1,9 +1,9 @@
-// Puts the fragments of a raster together as one BigTIFF, without decompressing any.
+// Puts the fragments of a raster together as a cloud-optimised GeoTIFF, without decompressing any.
 //
-//     opening | the data of each fragment, in any order | closing
+//     header and directories | tiles of the smallest overview | ... | tiles at full size
 //
-// The closing holds the directories, which say where each tile lies. So all that is remembered
-// meanwhile is 12 bytes for each tile.
+// The directories say where each tile lies, so they are made last, though they come first. All that
+// is remembered meanwhile is 12 bytes for each tile. Within a level, tiles may lie in any order.
 #pragma once
 
 #include "outputs/fragment.h"
@@ -13,26 +13,23 @@ namespace patchcensus {
 
 class TiffAssembly {
  public:
-  static constexpr uint64_t opening_bytes = 16;
-
   TiffAssembly(const RasterLayout& layout, std::vector<TiffField> geo_tags);
-
-  // For a file whose fragments hold this much data in all.
-  [[nodiscard]] static std::string opening(uint64_t data_bytes);
 
   // Notes that the data of a fragment comes next. It returns false if a tile has come before.
   // Requires: the tiles belong to the layout.
   [[nodiscard]] bool add(const std::vector<RasterFragment::Tile>& tiles, uint64_t size_bytes);
 
-  [[nodiscard]] std::string closing() const;
+  // All that comes before the first fragment's data.
+  [[nodiscard]] std::string opening() const;
 
  private:
-  [[nodiscard]] std::vector<TiffField> fields_of(size_t level) const;
+  [[nodiscard]] std::string opening_for_data_at(uint64_t start) const;
+  [[nodiscard]] std::vector<TiffField> fields_of(size_t level, uint64_t start) const;
 
   RasterLayout layout_;
   std::vector<TiffField> geo_tags_;
-  std::vector<uint64_t> offsets_;  // Zero for a tile of no-data, which is left out.
-  std::vector<uint32_t> sizes_;
+  std::vector<uint64_t> offsets_;  // From the start of the data.
+  std::vector<uint32_t> sizes_;  // Zero for a tile of no-data, which is left out.
   uint64_t data_bytes_ = 0;
 };
 

@@ -19,9 +19,14 @@ using Colour = std::array<double, 3>;  // Red, green and blue, from 0 to 255.
 constexpr const char* size_colours[] = {"#fff3b0", "#cfe68c", "#8fd18a", "#4db69a", "#2a94a8",
                                         "#286fa5", "#2d4a91", "#2b2a6e", "#1a1240"};
 
-Colour colour_from(const std::string& text) {
+uint32_t bits_of(const std::string& colour) {
   uint32_t bits = 0x1f5fa8;
-  if (text.size() == 7) std::from_chars(text.data() + 1, text.data() + text.size(), bits, 16);
+  if (colour.size() == 7) std::from_chars(colour.data() + 1, colour.data() + 7, bits, 16);
+  return bits;
+}
+
+Colour colour_from(const std::string& text) {
+  const uint32_t bits = bits_of(text);
   return {static_cast<double>(bits >> 16), static_cast<double>(bits >> 8 & 255),
           static_cast<double>(bits & 255)};
 }
@@ -170,6 +175,14 @@ std::string style_of_bands(const std::vector<ColourBand>& bands) {
   std::string items;
   for (const ColourBand& band : bands) items += item(band.up_to, band.colour, band.label);
   return banded(items);
+}
+
+std::vector<uint32_t> colours_of_bytes(const std::vector<ColourBand>& bands) {
+  std::vector<uint32_t> colours;
+  for (const ColourBand& band : bands) {
+    colours.resize(static_cast<size_t>(band.up_to) + 1, bits_of(band.colour));
+  }
+  return colours;
 }
 
 void write_style_beside(const std::string& raster_path, const std::string& style) {

@@ -33,6 +33,9 @@ struct ColourBand {
 };
 [[nodiscard]] std::string style_of_bands(const std::vector<ColourBand>& bands);
 
+// The same for RasterLayout::colours. Requires: the bands end on bytes.
+[[nodiscard]] std::vector<uint32_t> colours_of_bytes(const std::vector<ColourBand>& bands);
+
 // QGIS reads no style from inside a GeoTIFF, so this writes NAME.qml beside NAME.tif. It replaces
 // only a style that it wrote itself, and an empty `style` removes that. The raster is whole without
 // it, so a failure is no error.

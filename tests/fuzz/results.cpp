@@ -111,8 +111,8 @@ const RasterLayout raster{labelled, least_block_side};
 void run_output_parts(std::string_view input) {
   Reader in(input);
   for (const auto& [name, parts] : read_output_parts(in)) {
-    (void)closing_of(raster, {}, parts);
-    (void)closing_of(TableSchema{{"cells"}}, {}, parts);
+    (void)tiff_frame(raster, {}, parts);
+    (void)parquet_footer(TableSchema{{"cells"}}, {}, parts);
   }
 }
 

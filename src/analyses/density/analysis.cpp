@@ -7,7 +7,7 @@
 namespace patchcensus {
 namespace {
 
-std::string style_of_density(const Job& /*job*/, const MapInfo& /*map*/) {
+std::vector<ColourBand> colour_bands() {
   std::vector<ColourBand> bands;
   bands.reserve(density_classes.size() + 1);
   for (const DensityClass& each : density_classes) {
@@ -15,7 +15,13 @@ std::string style_of_density(const Job& /*job*/, const MapInfo& /*map*/) {
                      fmt::format("{} ({} to {}%)", each.name, each.least, each.most)});
   }
   bands.push_back({not_forest, "#e6e6e6", "not forest"});
-  return style_of_bands(bands);
+  return bands;
+}
+
+RasterLayout layout_of(const Inputs& inputs) {
+  RasterLayout layout = inputs.raster_layout(ValueType::uint8, no_density);
+  layout.colours = colours_of_bytes(colour_bands());
+  return layout;
 }
 
 const Option forest{.name = "forest",
@@ -32,7 +38,7 @@ const Option density{
     .type = flag(),
     .help = "A map with the percentage at each forest cell, and 101 at other cells with data.",
     .output = OutputKind::raster,
-    .style = style_of_density};
+    .style = [](const Job&, const MapInfo&) { return style_of_bands(colour_bands()); }};
 
 DensityQuestion question_of(const Job& job) {
   return {job.get<std::set<Code>>(forest), job.get<int64_t>(side) / 2, job.get(measure) == "fac"};
@@ -103,7 +109,7 @@ class DensityPass final : public TilePass<DensitySums> {
     if (!outputs.wants(density.name)) return {};
     return outputs.write(density.name,
                          compress_uniform(tile, code == no_data ? no_density : not_forest,
-                                          inputs_.raster_layout(ValueType::uint8, no_density)));
+                                          layout_of(inputs_)));
   }
 
   [[nodiscard]] Result<Json> report(const DensitySums& sums) const override {
@@ -135,7 +141,7 @@ Analysis density_analysis() {
       .check = check,
       .outputs =
           [](const Inputs& inputs) {
-            return OutputForms{{density.name, inputs.raster_layout(ValueType::uint8, no_density)}};
+            return OutputForms{{density.name, layout_of(inputs)}};
           },
       .open_pass = [](const Inputs& inputs,
                       std::string_view) { return std::make_shared<DensityPass>(inputs); },

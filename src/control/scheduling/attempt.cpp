@@ -28,12 +28,13 @@ Result<> check_result_is_whole(Store& store, const JobRecord& job, const std::st
     keys.push_back(entry_part_key(folder, part.checksum));
   }
   for (const auto& [name, kind] : job.outputs) {
-    const auto output = std::ranges::find(outcome.outputs, name, &StoredOutput::name);
-    if (output == outcome.outputs.end()) {
+    if (std::ranges::count(outcome.outputs, name, &StoredOutput::name) == 0) {
       return fail(Problem::failed, "The job made no output '{}'; please report this as a bug.",
                   name);
     }
-    for (const OutputPart& part : output->parts) keys.push_back(output->key_of(part));
+  }
+  for (const StoredOutput& output : outcome.outputs) {
+    for (const OutputPart& part : output.parts) keys.push_back(output.key_of(part));
   }
   return check_present(store, folder, keys);
 }

@@ -43,10 +43,10 @@ TEST(Outputs, ARasterThatLacksABlockOrHasOneTwiceIsNeverCompleted) {
   const RasterLayout layout{{5, 5, 32, 16}, least_block_side, ValueType::uint8, 255};
   const OutputPart west = part_of(compress_uniform({5, 5, 16, 16}, 0, layout));
   const OutputPart east = part_of(compress_uniform({21, 5, 16, 16}, 1, layout));
-  EXPECT_TRUE(closing_of(layout, {}, {east, west}));
-  EXPECT_FALSE(closing_of(layout, {}, {west}));
-  EXPECT_FALSE(closing_of(layout, {}, {west, west}));
-  EXPECT_FALSE(closing_of(layout, {}, {west, east, east}));
+  EXPECT_TRUE(tiff_frame(layout, {}, {east, west}));
+  EXPECT_FALSE(tiff_frame(layout, {}, {west}));
+  EXPECT_FALSE(tiff_frame(layout, {}, {west, west}));
+  EXPECT_FALSE(tiff_frame(layout, {}, {west, east, east}));
 }
 
 TEST(Outputs, OnlyABlockOfTheNoDataValueIsLeftOut) {

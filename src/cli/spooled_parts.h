@@ -1,0 +1,39 @@
+// Keeps a raster's parts on disk until their places in the file are known. The overviews come first
+// there, and their size is known only at the end.
+#pragma once
+
+#include <mutex>
+
+#include "cli/output_file.h"
+#include "outputs/stored_output.h"
+
+namespace patchcensus {
+
+class SpooledParts {
+ public:
+  // In a hidden file, on the disk that is to hold `path`.
+  [[nodiscard]] static Result<std::shared_ptr<SpooledParts>> beside(const std::string& path);
+
+  explicit SpooledParts(StagedOutput place);
+  SpooledParts(const SpooledParts&) = delete;
+  SpooledParts& operator=(const SpooledParts&) = delete;
+  ~SpooledParts();
+
+  // Many threads may call this at once.
+  [[nodiscard]] Result<> add(const OutputPart& part, std::string_view bytes);
+
+  [[nodiscard]] const std::vector<OutputPart>& parts() const { return parts_; }
+
+  // Frees the part's room, if the file system can, so the disk need not hold the raster twice.
+  [[nodiscard]] Result<> move_to(OutputFile& file, size_t part);
+
+ private:
+  StagedOutput place_;  // It is never published.
+  int descriptor_;
+  std::mutex mutex_;
+  std::vector<OutputPart> parts_;
+  std::vector<off_t> offsets_{0};  // Of each part, and of their end.
+  std::string buffer_;
+};
+
+}  // namespace patchcensus
