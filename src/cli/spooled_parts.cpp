@@ -26,7 +26,7 @@ Result<> SpooledParts::add(const OutputPart& part, std::string_view bytes) {
   parts_.push_back(part);
   offsets_.push_back(offsets_.back() + static_cast<off_t>(bytes.size()));
   while (!bytes.empty()) {
-    const ssize_t written = write(descriptor_, bytes.data(), bytes.size());
+    const ssize_t written = ::write(descriptor_, bytes.data(), bytes.size());
     if (written < 0) return place_.cannot_write(std::strerror(errno));
     bytes.remove_prefix(written);
   }
