@@ -25,6 +25,23 @@ WorkArea block_work_area(const Inputs& inputs, const PlanSettings& plan, double 
           }};
 }
 
+WorkArea tile_work_area(const Inputs& inputs, const Rect& bounds, const PlanSettings& plan,
+                        double weight) {
+  if (!inputs.outputs.empty()) return block_work_area(inputs, plan, weight);
+  WorkArea shards = census_work_area(inputs.map, bounds, plan);
+  shards.weight = weight;
+  return shards;
+}
+
+WorkArea coarse_work_area(const RasterLayout& layout, int64_t stride, double weight) {
+  const double cost_of_a_cell = cost_of_a_pack_per_weight * weight *
+                                static_cast<double>(stride * stride) / (pack_side * pack_side);
+  return {
+      layout.bounds, layout.bounds, {layout.block_side, layout.block_side}, [=](const Rect& rect) {
+        return cost_of_a_cell * static_cast<double>(rect.cell_count());
+      }};
+}
+
 std::vector<Rect> tiles_from_corner(const Rect& rect, Shape tile) {
   std::vector<Rect> tiles = tiles_of({0, 0, rect.cols, rect.rows}, tile);
   for (Rect& each : tiles) each = {each.col + rect.col, each.row + rect.row, each.cols, each.rows};

@@ -52,7 +52,8 @@ struct Inputs {
     return {frame().bounds, block_side(), type, no_value};
   }
 
-  // Adds that output and its style to the outcome, if it goes to the store. `parts` are those of the whole job.
+  // Adds that output and its style to the outcome, if it goes to the store. `parts` are those of
+  // the whole job.
   [[nodiscard]] Result<> complete_output(const std::string& name, OutputParts& parts,
                                          Outcome& outcome) const;
 

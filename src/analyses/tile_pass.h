@@ -35,11 +35,7 @@ class TilePass : public Pass<TileAnswer<Sums>> {
   TilePass(Inputs inputs, Cost cost) : inputs_(std::move(inputs)), cost_(cost) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
-    const auto weight = static_cast<double>(cost_.per_cell);
-    if (!inputs_.outputs.empty()) return block_work_area(inputs_, plan, weight);
-    WorkArea shards = census_work_area(inputs_.map, bounds(), plan);
-    shards.weight = weight;
-    return shards;
+    return tile_work_area(inputs_, bounds(), plan, static_cast<double>(cost_.per_cell));
   }
 
   [[nodiscard]] LocalCuts local_cuts(int /*threads*/) const override {
@@ -57,7 +53,11 @@ class TilePass : public Pass<TileAnswer<Sums>> {
   // The result, from the sums of all tiles. The warnings and `run` are added to it.
   [[nodiscard]] virtual Result<Json> report(const Sums& sums) const = 0;
 
-  [[nodiscard]] Rect bounds() const final { return inputs_.frame().bounds; }
+  [[nodiscard]] Rect bounds() const override { return inputs_.frame().bounds; }
+
+  [[nodiscard]] virtual Shape tile_shape() const {
+    return painting_chunk(*inputs_.map, {.block_side = inputs_.block_side()});
+  }
 
   Inputs inputs_;
 
@@ -104,10 +104,6 @@ class TilePass : public Pass<TileAnswer<Sums>> {
     Sums sums_{};
     Outputs outputs_;
   };
-
-  [[nodiscard]] Shape tile_shape() const {
-    return painting_chunk(*inputs_.map, {.block_side = inputs_.block_side()});
-  }
 
   std::unique_ptr<Reducer<Answer>> make_reducer(LeafWatch& watch) const final {
     return std::make_unique<TileReducer>(*this, watch);

@@ -92,14 +92,13 @@ void stream_output(const Call& call, StoredOutput output,
     return call.exchange->respond(std::move(refusal));
   }
   const ByteRange range = asked.value_or(ByteRange{0, file_bytes});
-  PartStream stream{
-      .opening = {asked ? 206 : 200,
-                  {{"Content-Type", content_type_of(output)},
-                   {"Content-Length", std::to_string(range.size())},
-                   {"Accept-Ranges", "bytes"},
-                   {"ETag", tag},
-                   {"File-Bytes", std::to_string(file_bytes)}}},
-      .refuse = std::move(refuse)};
+  PartStream stream{.opening = {asked ? 206 : 200,
+                                {{"Content-Type", content_type_of(output)},
+                                 {"Content-Length", std::to_string(range.size())},
+                                 {"Accept-Ranges", "bytes"},
+                                 {"ETag", tag},
+                                 {"File-Bytes", std::to_string(file_bytes)}}},
+                    .refuse = std::move(refuse)};
   if (is_table) stream.opening.headers["Patch-Count"] = std::to_string(output.count());
   if (asked) {
     stream.opening.headers["Content-Range"] =

@@ -44,6 +44,7 @@ ClassRows::ClassRows(const ResultDocument& result) {
 
 Json ClassRows::region_from(std::string_view entry) const {
   Json region = Json::parse(entry);
+  if (!region.contains("classes")) return region;  // Only a census has them.
   Json& own = region.at("classes");
   if (own.empty()) return region;
   Json all = Json::array();

@@ -54,6 +54,12 @@ Result<RegionSet> grid_of(const Job& job, const MapInfo& map) {
   return RegionSet::grid(side, job.window.value_or(map.rect()));
 }
 
+Json describe_grid(const Job& job, const MapInfo& map) {
+  const Rect w = job.window.value_or(map.rect());
+  return {{"side_cells", grid_side_cells(job, map).value()},
+          {"window", {w.col, w.row, w.cols, w.rows}}};
+}
+
 Result<std::vector<Region>> grid_on_the_map(const Job& job, const MapInfo& map) {
   TRY_ASSIGN(const RegionSet grid, grid_of(job, map));
   std::vector<Region> squares = grid.regions();

@@ -11,7 +11,10 @@ namespace patchcensus {
 [[nodiscard]] Result<int64_t> grid_side_cells(const Job& job, const MapInfo& map);
 [[nodiscard]] Result<RegionSet> grid_of(const Job& job, const MapInfo& map);
 
-// The same squares in the map's own coordinates.
+// As a result's `run.grid` has it. Requires: grid_side_cells succeeds.
+[[nodiscard]] Json describe_grid(const Job& job, const MapInfo& map);
+
+// The grid's squares in the map's own coordinates.
 [[nodiscard]] Result<std::vector<Region>> grid_on_the_map(const Job& job, const MapInfo& map);
 
 // The job's polygons, or the discs round its points, in the map's own coordinates.

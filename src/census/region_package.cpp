@@ -21,8 +21,11 @@ Json flattened(Json row, const Json& subject) {
 }
 
 Json row_of_region(const Json& region) {
-  return flattened({{"digest", region.at("digest")}, {"left_out", region.at("left_out")}},
-                   region.at("landscape"));
+  Json row = Json::object();
+  for (const char* key : {"digest", "left_out"}) {
+    if (region.contains(key)) row[key] = region.at(key);
+  }
+  return flattened(row, region.at("landscape"));
 }
 
 Json row_of_class(const Json& subject) {
@@ -98,34 +101,38 @@ class PackageWriter {
   bool write(const RegionLayer& layer, const ErrorTrap& trap) {
     const auto create = GDAL(GDALDatasetCreateLayer);
     regions_ = create(package_, "regions", crs_from(layer.crs).get(), wkbMultiPolygon, nullptr);
-    classes_ = create(package_, "classes", nullptr, wkbNone, nullptr);
-    if (regions_ == nullptr || classes_ == nullptr) return false;
+    if (has_classes()) classes_ = create(package_, "classes", nullptr, wkbNone, nullptr);
+    if (regions_ == nullptr || (has_classes() && classes_ == nullptr)) return false;
     const Json first = Json::parse(result_.regions.front());
-    add_columns(row_of_region(first), row_of_class(absent_class()));
+    add_region_columns(row_of_region(first));
+    if (has_classes()) add_class_columns(row_of_class(absent_class()));
     Shading shading(first.at("landscape"), "ed");
     GDAL(GDALDatasetStartTransaction)(package_, /*force=*/FALSE);
     for (size_t i = 0; i < result_.regions.size() && !trap.sprung(); ++i) {
       add_region(rows_.region_from(result_.regions[i]), layer.regions.at(i), shading);
     }
     embed_style(package_, "regions", shading.style(""));
-    execute("CREATE INDEX classes_by_class ON classes (class, region)");
+    if (has_classes()) execute("CREATE INDEX classes_by_class ON classes (class, region)");
     execute("CREATE INDEX regions_by_name ON regions (region)");
     for (const auto& [code, subject] : rows_.classes()) add_view(code, subject);
     return GDAL(GDALDatasetCommitTransaction)(package_) == OGRERR_NONE;
   }
 
  private:
-  [[nodiscard]] const Json& absent_class() const {
-    return result_.json.at("run").at("absent_class");
+  // Only a census has them.
+  [[nodiscard]] bool has_classes() const { return result_.json.at("run").contains("absent_class"); }
+
+  [[nodiscard]] Json absent_class() const {
+    return result_.json.at("run").value("absent_class", Json{{"metrics", Json::object()}});
   }
 
-  void add_columns(const Json& of_region, const Json& of_class) {
+  void add_region_columns(const Json& of_region) {
     add_field(regions_, "region", OFTString);
-    add_field(classes_, "region", OFTString);
     view_columns_ = "r.fid AS OGC_FID, r.geom, r.region";
     std::vector<std::string> taken{"fid", "ogc_fid", "geom", "region"};
     for (const auto& [name, value] : of_region.items()) taken.push_back(name);
-    for (const auto& [name, value] : absent_class().at("metrics").items()) taken.push_back(name);
+    const Json of_class = absent_class().at("metrics");
+    for (const auto& [name, value] : of_class.items()) taken.push_back(name);
     for (const RegionAttributes::Field& field : attributes_.fields) {
       std::string name = field.name;
       const auto is_same = [&](const std::string& other) {
@@ -137,6 +144,10 @@ class PackageWriter {
       taken.push_back(name);
     }
     add_fields(regions_, of_region);
+  }
+
+  void add_class_columns(const Json& of_class) {
+    add_field(classes_, "region", OFTString);
     add_fields(classes_, of_class);
     for (const auto& [name, value] : of_class.items()) {
       if (name != "class" && name != "name") view_columns_ += ", c." + between('"', name);
@@ -149,6 +160,7 @@ class PackageWriter {
     const Json row = row_of_region(region);
     add_row(regions_, {&name, &own, &row}, geometry_of(drawn.polygons));
     shading.add(row);
+    if (!has_classes()) return;
     for (const Json& each : region.at("classes")) {
       const Json of_class = row_of_class(each);
       add_row(classes_, {&name, &of_class}, nullptr);

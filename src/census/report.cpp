@@ -238,11 +238,7 @@ Json RegionReporter::rest() const {
     document["warnings"].push_back(
         "With so many regions only a few metrics are reported; name others with --metrics.");
   }
-  if (job_.grid) {
-    const Rect w = job_.window.value_or(map_.rect());
-    document["run"]["grid"] = {{"side_cells", grid_side_cells(job_, map_).value()},
-                               {"window", {w.col, w.row, w.cols, w.rows}}};
-  }
+  if (job_.grid) document["run"]["grid"] = describe_grid(job_, map_);
   return document;
 }
 

@@ -164,12 +164,32 @@ std::string as_table_of_regions(const ResultDocument& result) {
                      rule_and_time(result.json.at("run")));
 }
 
+bool is_of_a_census(const Json& result) {
+  return !result.contains(Json::json_pointer("/run/job/kind"));
+}
+
+// For any other analysis: a row for each region's landscape.
+std::string as_table_of_landscapes(const ResultDocument& result) {
+  Json rows = Json::array();
+  for (const std::string& entry : result.regions) {
+    const Json region = Json::parse(entry);
+    rows.push_back(Json{{"region", region.at("region")}});
+    rows.back().update(region.at("landscape"));
+  }
+  return fmt::format("{}\nIn {:.2f} s\n",
+                     format_table(tables_in({{"regions", rows}}, value_text).front(), "l"),
+                     result.json.at("run").value("seconds", 0.0));
+}
+
 Result<> print_regions(const ResultDocument& result, const std::string& format) {
   if (format == "json") {
     TRY(print_to_stdout(to_text(result.json, result.regions)));
     return print_to_stdout("\n");
   }
-  if (format == "table") return print_to_stdout(as_table_of_regions(result));
+  if (format == "table") {
+    return print_to_stdout(is_of_a_census(result.json) ? as_table_of_regions(result)
+                                                       : as_table_of_landscapes(result));
+  }
   TRY(print_to_stdout(fmt::format("{},region\n", tidy_header)));
   const ClassRows rows(result);
   for (const std::string& entry : result.regions) {
@@ -213,8 +233,7 @@ Result<> print_result(const ResultDocument& result, const std::string& format) {
   print_warnings(warnings_of(result));
   if (!result.regions.empty()) return print_regions(result, format);
   if (format == "json") return print_to_stdout(json.dump(1) + '\n');
-  if (json.contains(Json::json_pointer("/run/job/kind")))
-    return print_to_stdout(text_of_other_kind(json, format));
+  if (!is_of_a_census(json)) return print_to_stdout(text_of_other_kind(json, format));
   if (format == "csv") return print_to_stdout(fmt::format("{}\n{}", tidy_header, tidy_rows(json)));
   TRY(print_to_stdout(as_table(json)));
   if (const Json fitting = json.at("run").value("legends_that_fit", Json::array());

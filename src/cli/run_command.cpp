@@ -147,6 +147,7 @@ void add_command(CLI::App& command, bool reference, const Analysis* analysis = n
   }
   options->job.add_to(command, /*on_a_cluster=*/false, analysis);
   add_format_option(command, options->format);
+  if (analysis) command.get_option("--format")->description("How to print the summary");
   command.add_flag("--overwrite", options->overwrite, "Replace output files if they exist");
   add_threads_option(command, options->threads);
   on_run(command, [options] { return as_bad_input(run(*options)); });

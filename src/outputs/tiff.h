@@ -29,7 +29,7 @@ class TiffAssembly {
   RasterLayout layout_;
   std::vector<TiffField> geo_tags_;
   std::vector<uint64_t> offsets_;  // From the start of the data.
-  std::vector<uint32_t> sizes_;  // Zero for a tile of no-data, which is left out.
+  std::vector<uint32_t> sizes_;    // Zero for a tile of no-data, which is left out.
   uint64_t data_bytes_ = 0;
 };
 

@@ -1,5 +1,5 @@
 // Forest area density and clustering, as a map and as a summary. density.h defines them.
-#include "analyses/density/density.h"
+#include "analyses/density/density_tile.h"
 #include "analyses/moving_window.h"
 #include "analyses/tile_pass.h"
 #include "raster/qgis_style.h"
@@ -34,7 +34,7 @@ const Option measure{.name = "measure",
                      .help = "What the map and the five classes show: density or clustering.",
                      .fallback = "fad"};
 const Option density{
-    .name = "density",
+    .name = density_output,
     .type = flag(),
     .help = "A map with the percentage at each forest cell, and 101 at other cells with data.",
     .output = OutputKind::raster,
@@ -54,98 +54,69 @@ Result<Cost> check(const Job& job, std::span<const MapInfo> maps) {
   return cost_of(job);
 }
 
-Json result_of(const DensitySums& sums, const CellSize& cell) {
-  const auto ratio = [](Uint128 part, Uint128 whole) {
-    return whole == 0 ? Json() : Json(static_cast<double>(part) / static_cast<double>(whole));
-  };
-  DensitySums::Amount all_forest;
-  for (const auto& of_class : sums.classes) all_forest += of_class;
-  Json result{{"landscape",
-               {{"cells", sums.with_data.cells},
-                {"forest_cells", all_forest.cells},
-                {"metrics",
-                 {{"fad", ratio(sums.fad, all_forest.size)},
-                  {"fac", ratio(sums.fac, all_forest.size)},
-                  {"avcon", ratio(sums.fad, sums.with_data.size)}}}}}};
-  for (size_t i = 0; i < density_classes.size(); ++i) {
-    const auto& [cells, size] = sums.classes[i];
-    result["density_classes"].push_back(
-        {{"name", density_classes[i].name},
-         {"from", density_classes[i].least},
-         {"to", density_classes[i].most},
-         {"cells", cells},
-         {"area_ha", cell.gives_metres() ? Json(area_ha(cell, size)) : Json()},
-         {"percent_of_forest", ratio(100 * size, all_forest.size)}});
-  }
-  if (all_forest.cells == 0) {
-    result["warnings"] = {
-        "No cell is forest; check that the forest's classes are those after any reclass."};
-  }
-  return result;
-}
+struct WholeSums {
+  DensitySums sums;
+  ClassesSeen seen;
 
-class DensityPass final : public TilePass<DensitySums> {
+  void add(const WholeSums& other) {
+    sums.add(other.sums);
+    seen.add(other.seen);
+  }
+  void write(Writer& out) const {
+    sums.write(out);
+    seen.write(out);
+  }
+  static WholeSums read(Reader& in) { return {DensitySums::read(in), ClassesSeen::read(in)}; }
+};
+
+class DensityPass final : public TilePass<WholeSums> {
  public:
   explicit DensityPass(const Inputs& inputs)
       : TilePass(inputs, cost_of(inputs.job)), asked_(question_of(inputs.job)) {}
 
  private:
-  Result<> visit(const Rect& tile, DensitySums& sums, Outputs& outputs,
+  Result<> visit(const Rect& rect, WholeSums& whole, Outputs& outputs,
                  const TileProgress& /*progress*/) const override {
-    if (const auto stored = inputs_.map->uniform_code(tile)) {
-      const Code code = reclassed(inputs_.job.reclass, *stored);
-      if (!asked_.forest.contains(code)) return visit_without_forest(tile, code, sums, outputs);
+    TRY_ASSIGN(const auto tile, DensityTile::of(inputs_, asked_, rect, {&rect, 1}, whole.seen));
+    for (int64_t row = rect.row; row < rect.end_row(); ++row) {
+      tile.add_to(whole.sums, row, rect.col, rect.end_col());
     }
-    TRY_ASSIGN(const auto canvas, slide_over(inputs_, asked_, tile, sums));
-    return outputs.wants(density.name) ? outputs.write(density.name, canvas) : Result<>();
+    return tile.write(outputs);
   }
 
-  // Much of a continent's map is sea.
-  Result<> visit_without_forest(const Rect& tile, Code code, DensitySums& sums,
-                                Outputs& outputs) const {
-    for (int64_t row = tile.row; code != no_data && row < tile.end_row(); ++row) {
-      sums.with_data.add(tile.cols, cell_size_in(inputs_.map->info(), row));
-    }
-    if (!outputs.wants(density.name)) return {};
-    return outputs.write(density.name,
-                         compress_uniform(tile, code == no_data ? no_density : not_forest,
-                                          layout_of(inputs_)));
-  }
-
-  [[nodiscard]] Result<Json> report(const DensitySums& sums) const override {
-    return result_of(sums, inputs_.map->info().cell);
+  [[nodiscard]] Result<Json> report(const WholeSums& whole) const override {
+    Json result = summary_of(whole.sums, inputs_.map->info().cell);
+    TRY(warn_of_absent_classes(inputs_, asked_.forest, whole.seen, result));
+    return result;
   }
 
   DensityQuestion asked_;
 };
 
-Result<ResultDocument> verify(const Inputs& inputs, const PassListener& /*on_pass*/) {
-  DensitySums sums;
-  TRY_ASSIGN(const auto canvas,
-             count_plainly(inputs, question_of(inputs.job), inputs.frame().bounds, sums));
-  Outputs outputs(inputs.outputs);
-  if (outputs.wants(density.name)) TRY(outputs.write(density.name, canvas));
-  TRY(outputs.finish());
-  ResultDocument result{result_of(sums, inputs.map->info().cell)};
-  add_warnings_and_run(result.json, inputs.job, inputs.map->info());
-  return result;
+Result<PassPointer> open_pass(const Inputs& inputs, std::string_view /*carried*/) {
+  if (!inputs.regions) return std::make_shared<DensityPass>(inputs);
+  return density_by_region(inputs, question_of(inputs.job), cost_of(inputs.job));
 }
 
 }  // namespace
 
 Analysis density_analysis() {
+  std::vector<Option> options = with_common_options({forest, side, measure, density});
+  for (const char* name : {"regions", "region_field", "radii", "grid"}) {
+    options.push_back(census_option(name));
+  }
+  std::ranges::find(options, "regions", &Option::name)->help =
+      "Polygons. Those with the same name are one region. Moving windows see across its border.";
   return {
       .name = "density",
       .summary = "Measures forest area density and clustering in a moving window",
-      .options = with_common_options({forest, side, measure, density}),
+      .options = std::move(options),
       .check = check,
       .outputs =
-          [](const Inputs& inputs) {
-            return OutputForms{{density.name, layout_of(inputs)}};
-          },
-      .open_pass = [](const Inputs& inputs,
-                      std::string_view) { return std::make_shared<DensityPass>(inputs); },
-      .verify = verify};
+          [](const Inputs& inputs) { return OutputForms{{density.name, layout_of(inputs)}}; },
+      .open_pass = open_pass,
+      .verify = [](const Inputs& inputs,
+                   const PassListener&) { return count_plainly(inputs, question_of(inputs.job)); }};
 }
 
 }  // namespace patchcensus

@@ -1,5 +1,8 @@
 #include "analyses/density/density.h"
 
+#include "census/region_job.h"
+#include "regions/region_warnings.h"
+
 namespace patchcensus {
 
 void DensitySums::add(const DensitySums& other) {
@@ -27,6 +30,54 @@ DensitySums DensitySums::read(Reader& in) {
   sums.fad = in.wide_number();
   sums.fac = in.wide_number();
   return sums;
+}
+
+// The classes' shares are metrics too, so that every table of metrics has them.
+Json summary_of(const DensitySums& sums, const CellSize& cell) {
+  const auto ratio = [](Uint128 part, Uint128 whole) {
+    return whole == 0 ? Json() : Json(static_cast<double>(part) / static_cast<double>(whole));
+  };
+  const auto hectares = [&](Uint128 size) {
+    return cell.gives_metres() ? Json(area_ha(cell, size)) : Json();
+  };
+  DensitySums::Amount forest;
+  for (const auto& of_class : sums.classes) forest += of_class;
+  Json metrics{{"fad", ratio(sums.fad, forest.size)},
+               {"fac", ratio(sums.fac, forest.size)},
+               {"avcon", ratio(sums.fad, sums.with_data.size)},
+               {"forest_ha", hectares(forest.size)}};
+  Json classes = Json::array();
+  for (size_t i = 0; i < density_classes.size(); ++i) {
+    const auto& [cells, size] = sums.classes[i];
+    const Json percentage = ratio(100 * size, forest.size);
+    metrics[density_classes[i].name] = percentage;
+    classes.push_back({{"name", density_classes[i].name},
+                       {"from", density_classes[i].least},
+                       {"to", density_classes[i].most},
+                       {"cells", cells},
+                       {"area_ha", hectares(size)},
+                       {"percent_of_forest", percentage}});
+  }
+  return {{"landscape",
+           {{"cells", sums.with_data.cells}, {"forest_cells", forest.cells}, {"metrics", metrics}}},
+          {"density_classes", classes}};
+}
+
+std::string entry_of(const std::string& region, const DensitySums& sums, const CellSize& cell) {
+  Json entry{{"region", region}};
+  entry.update(summary_of(sums, cell));
+  return on_one_line(entry);
+}
+
+Result<Json> rest_of_result(const Inputs& inputs, const DensityQuestion& asked,
+                            const ClassesSeen& seen) {
+  const Job& job = inputs.job;
+  Json result = Json::object();
+  TRY(warn_of_absent_classes(inputs, asked.forest, seen, result));
+  if (!job.grid) add_warnings(warnings_about(*inputs.regions), result);
+  add_warnings_and_run(result, job, inputs.map->info());
+  if (job.grid) result["run"]["grid"] = describe_grid(job, inputs.map->info());
+  return result;
 }
 
 }  // namespace patchcensus

@@ -10,8 +10,11 @@
 #include <array>
 
 #include "analyses/analysis.h"
+#include "analyses/named_classes.h"
 
 namespace patchcensus {
+
+inline constexpr const char* density_output = "density";
 
 // What a density map holds where there is no forest.
 inline constexpr uint8_t not_forest = 101;
@@ -62,12 +65,31 @@ struct DensitySums {
   static DensitySums read(Reader& in);
 };
 
-// Both add the cells of `rect` to the sums, and give its map. The first takes the same time for a
-// cell whatever the window's size. The second counts each window afresh.
-[[nodiscard]] Result<Canvas<uint8_t>> slide_over(const Inputs& inputs, const DensityQuestion& asked,
-                                                 const Rect& rect, DensitySums& sums);
-[[nodiscard]] Result<Canvas<uint8_t>> count_plainly(const Inputs& inputs,
-                                                    const DensityQuestion& asked, const Rect& rect,
-                                                    DensitySums& sums);
+// The percentages at forest cells, and elsewhere not_forest or no_density.
+struct DensityMaps {
+  Canvas<uint8_t> fad;
+  Canvas<uint8_t> fac;
+};
+
+// It takes the same time for a cell whatever the window's size. `near` is as read_surroundings
+// gives it.
+[[nodiscard]] DensityMaps slide_over(Cells near, const DensityQuestion& asked, const Rect& rect);
+
+// The members `landscape` and `density_classes` of a result, or of a region's entry.
+[[nodiscard]] Json summary_of(const DensitySums& sums, const CellSize& cell);
+
+// One line of JSON.
+[[nodiscard]] std::string entry_of(const std::string& region, const DensitySums& sums,
+                                   const CellSize& cell);
+
+// A result less its "regions". Requires: the job has some.
+[[nodiscard]] Result<Json> rest_of_result(const Inputs& inputs, const DensityQuestion& asked,
+                                          const ClassesSeen& seen);
+
+[[nodiscard]] PassPointer density_by_region(Inputs inputs, DensityQuestion asked, Cost cost);
+
+// For `verify`. It counts each window afresh.
+[[nodiscard]] Result<ResultDocument> count_plainly(const Inputs& inputs,
+                                                   const DensityQuestion& asked);
 
 }  // namespace patchcensus

@@ -1,6 +1,7 @@
 // The definitions, word for word, for `verify`.
 #include "analyses/density/density.h"
 #include "analyses/moving_window.h"
+#include "raster/vector/burned_source.h"
 
 namespace patchcensus {
 namespace {
@@ -38,16 +39,17 @@ std::pair<uint64_t, uint64_t> percents_in(const Rect& window, const PlainRows& l
   return {cells.percent(), pairs.percent()};
 }
 
-}  // namespace
-
-Result<Canvas<uint8_t>> count_plainly(const Inputs& inputs, const DensityQuestion& asked,
-                                      const Rect& rect, DensitySums& sums) {
+// Gives the map of `rect`, and adds its cells to the sums. Those that `counted` lacks are left out.
+Result<Canvas<uint8_t>> count(const Inputs& inputs, const DensityQuestion& asked, const Rect& rect,
+                              const CellSource& counted, DensitySums& sums) {
   TRY_ASSIGN(const PlainRows land, PlainRows::around(inputs, rect, asked.reach));
+  Cells middles;
+  TRY(counted.read(rect, middles));
   Canvas<uint8_t> canvas{rect};
   for (int64_t row = rect.row; row < rect.end_row(); ++row) {
     const uint64_t cell_size = cell_size_in(inputs.map->info(), row);
     for (int64_t col = rect.col; col < rect.end_col(); ++col) {
-      const Code code = land.code_at(col, row);
+      const Code code = reclassed(inputs.job.reclass, middles.code_at(col, row));
       if (code != no_data) sums.with_data.add(1, cell_size);
       uint8_t& value = canvas.values.emplace_back(code == no_data ? no_density : not_forest);
       if (!asked.forest.contains(code)) continue;
@@ -63,6 +65,44 @@ Result<Canvas<uint8_t>> count_plainly(const Inputs& inputs, const DensityQuestio
     }
   }
   return canvas;
+}
+
+Result<ResultDocument> count_by_region(const Inputs& inputs, const DensityQuestion& asked) {
+  TRY(load_gdal());
+  ResultDocument result;
+  for (const Region& region : inputs.polygons) {
+    const BurnedSource burned(*inputs.map, region);
+    const Rect box = intersect(burned.box(), inputs.frame().bounds);
+    DensitySums sums;
+    if (!box.empty()) TRY(count(inputs, asked, box, burned, sums));
+    result.regions.push_back(entry_of(region.name, sums, inputs.map->info().cell));
+  }
+  ClassesSeen seen;
+  for (const PlacedPolygon& polygon : inputs.regions->placed_polygons()) {
+    TRY(seen.look_at_all(inputs, polygon.box));
+  }
+  TRY_ASSIGN(result.json, rest_of_result(inputs, asked, seen));
+  return result;
+}
+
+}  // namespace
+
+Result<ResultDocument> count_plainly(const Inputs& inputs, const DensityQuestion& asked) {
+  const Rect bounds = inputs.frame().bounds;
+  DensitySums sums;
+  Outputs outputs(inputs.outputs);
+  if (!inputs.regions || outputs.wants(density_output)) {
+    TRY_ASSIGN(const auto canvas, count(inputs, asked, bounds, *inputs.map, sums));
+    if (outputs.wants(density_output)) TRY(outputs.write(density_output, canvas));
+    TRY(outputs.finish());
+  }
+  if (inputs.regions) return count_by_region(inputs, asked);
+  ClassesSeen seen;
+  TRY(seen.look_at_all(inputs, bounds));
+  ResultDocument result{summary_of(sums, inputs.map->info().cell)};
+  TRY(warn_of_absent_classes(inputs, asked.forest, seen, result.json));
+  add_warnings_and_run(result.json, inputs.job, inputs.map->info());
+  return result;
 }
 
 }  // namespace patchcensus

@@ -79,21 +79,6 @@ void set_percents(const std::vector<int32_t>& parts, const std::vector<int32_t>&
   }
 }
 
-// Over the cells of a row that are forest.
-uint64_t sum_of(const std::vector<uint8_t>& percents, const uint8_t* bits) {
-  uint64_t sum = 0;
-  for (size_t x = 0; x < percents.size(); ++x) {
-    sum += static_cast<uint8_t>(percents[x] * (bits[x] >> forest_bit));
-  }
-  return sum;
-}
-
-uint32_t count_up_to(uint8_t most, std::span<const uint8_t> values) {
-  uint32_t count = 0;
-  for (const uint8_t value : values) count += value <= most ? 1 : 0;
-  return count;
-}
-
 void paint_row(const uint8_t* __restrict percents, const uint8_t* __restrict bits,
                std::span<uint8_t> row) {
   for (size_t x = 0; x < row.size(); ++x) {
@@ -103,59 +88,44 @@ void paint_row(const uint8_t* __restrict percents, const uint8_t* __restrict bit
   }
 }
 
-void add_classes(std::span<const uint8_t> row, uint64_t cell_size, DensitySums& sums) {
-  uint32_t in_lower_classes = 0;
-  for (size_t i = 0; i < density_classes.size(); ++i) {
-    const uint32_t count = count_up_to(density_classes[i].most, row);
-    sums.classes[i].add(count - in_lower_classes, cell_size);
-    in_lower_classes = count;
-  }
-  sums.with_data.add(count_up_to(not_forest, row), cell_size);
-}
-
 }  // namespace
 
-Result<Canvas<uint8_t>> slide_over(const Inputs& inputs, const DensityQuestion& asked,
-                                   const Rect& rect, DensitySums& sums) {
+DensityMaps slide_over(Cells near, const DensityQuestion& asked, const Rect& rect) {
   const int64_t reach = asked.reach;
-  Cells bits;
-  TRY(read_surroundings(inputs, rect, reach, bits));
+  Cells bits = std::move(near);
   replace_bytes(bits, [&](Code code) {
     return code == no_data ? 0 : 1 << data_bit | asked.forest.count(code) << forest_bit;
   });
-  const Rect& near = bits.rect();
-  const std::vector<uint8_t> blank(near.cols);
+  const Rect& all = bits.rect();
+  const std::vector<uint8_t> blank(all.cols);
   const auto line = [&](int64_t row) {
-    return row < near.row ? blank.data() : bits.at(near.col, row);
+    return row < all.row ? blank.data() : bits.at(all.col, row);
   };
 
   WindowCounts<data_bit> data(rect.cols, 2 * reach + 1);
   WindowCounts<forest_bit> forest(rect.cols, 2 * reach + 1);
-  std::vector<uint8_t> fad(rect.cols);
-  std::vector<uint8_t> fac(rect.cols);
-  Canvas<uint8_t> canvas{rect, std::vector<uint8_t>(rect.cell_count())};
-  for (int64_t row = near.row - reach; row < rect.end_row(); ++row) {
+  std::vector<uint8_t> percents(rect.cols);
+  DensityMaps maps{{rect, std::vector<uint8_t>(rect.cell_count())},
+                   {rect, std::vector<uint8_t>(rect.cell_count())}};
+  for (int64_t row = all.row - reach; row < rect.end_row(); ++row) {
     data.change<1>(line(row + reach), line(row + reach - 1));
     forest.change<1>(line(row + reach), line(row + reach - 1));
     if (row < rect.row) continue;
 
     data.sum_along_row();
     forest.sum_along_row();
-    set_percents(forest.cells, data.cells, fad.data());
-    set_percents(forest.pairs, data.pairs, fac.data());
-    const uint8_t* const middles = bits.at(rect.col, row);
-    const auto painted = std::span(canvas.values).subspan((row - rect.row) * rect.cols, rect.cols);
-    paint_row((asked.by_fac ? fac : fad).data(), middles, painted);
-
-    const uint64_t cell_size = cell_size_in(inputs.map->info(), row);
-    add_classes(painted, cell_size, sums);
-    sums.fad += Uint128{sum_of(fad, middles)} * cell_size;
-    sums.fac += Uint128{sum_of(fac, middles)} * cell_size;
+    const auto paint = [&](const auto& parts, const auto& wholes, Canvas<uint8_t>& map) {
+      set_percents(parts, wholes, percents.data());
+      paint_row(percents.data(), bits.at(rect.col, row),
+                std::span(map.values).subspan((row - rect.row) * rect.cols, rect.cols));
+    };
+    paint(forest.cells, data.cells, maps.fad);
+    paint(forest.pairs, data.pairs, maps.fac);
 
     data.change<-1>(line(row - reach), line(row - reach + 1));
     forest.change<-1>(line(row - reach), line(row - reach + 1));
   }
-  return canvas;
+  return maps;
 }
 
 }  // namespace patchcensus

@@ -1,9 +1,6 @@
 // A map of a metric in a moving window. focal.h has the idea.
-#include <bit>
-
-#include "analyses/focal/focal.h"
+#include "analyses/focal/focal_pass.h"
 #include "analyses/moving_window.h"
-#include "analyses/tile_pass.h"
 #include "census/fit_to_map.h"
 #include "raster/qgis_style.h"
 
@@ -12,6 +9,10 @@ namespace {
 
 // A circle takes time in proportion to its radius: at this one, about 10 microseconds for a cell.
 constexpr int64_t max_radius_cells = 250;
+constexpr int64_t max_stride_cells = 1001;
+
+// A job's cells times its Cost. This much takes about 100 hours of one core.
+constexpr double max_work = 2e15;
 
 struct FocalMetric {
   const char* name;
@@ -50,6 +51,19 @@ constexpr FocalMetric focal_metrics[] = {
     {"condent", pairs_of_classes, 0, 2},
     {"mutinf", pairs_of_classes, 0, 2},
     {"relmutinf", pairs_of_classes, 0, 1},
+    {"np", patches},
+    {"pd", patches},
+    {"lpi", patches, 0, 100},
+    {"mesh", patches},
+    {"division", patches, 0, 1},
+    {"split", patches},
+    {"cohesion", patches},
+    {"area_mn", patches},
+    {"area_am", patches},
+    {"area_sd", patches},
+    {"area_cv", patches},
+    {"area_ra", patches},
+    {"area_md", patches},
 };
 
 OptionType focal_metric_names() {
@@ -62,7 +76,7 @@ OptionType focal_metric_names() {
 
 const Option metric{.name = "metric",
                     .type = focal_metric_names(),
-                    .help = "The metric to map, such as pland, shdi or ed. It cannot need patches.",
+                    .help = "The metric to map, such as pland, shdi, ed or mesh.",
                     .is_required = true};
 const Option of_class{.name = "of_class",
                       .type = whole_number(min_code, max_code),
@@ -72,6 +86,11 @@ const Option side = side_option(/*is_required=*/false);
 const Option radius{.name = "radius",
                     .type = distance(),
                     .help = "The radius of a round moving window, in cells or with a unit: 500m."};
+const Option stride{
+    .name = "stride",
+    .type = whole_number(1, max_stride_cells),
+    .help =
+        "Takes a window only at every so many cells, for a coarser map that is quicker to make."};
 
 const FocalMetric& metric_of(const Job& job) {
   return *std::ranges::find(focal_metrics, job.get<std::string>(metric), &FocalMetric::name);
@@ -82,7 +101,7 @@ std::string style_of_focal(const Job& job, const MapInfo& /*map*/) {
   return asked.most > asked.least ? style_of_range(asked.least, asked.most) : "";
 }
 
-const Option focal{.name = "focal",
+const Option focal{.name = focal_output,
                    .type = flag(),
                    .help = "The map of the metric.",
                    .fallback = true,
@@ -123,7 +142,14 @@ Result<FocalQuestion> question_of(Job& job, const MapInfo& map) {
                       .counts = named.counts,
                       .is_circle = job.has(radius)};
   if (job.has(of_class)) asked.code = job.get<Code>(of_class);
+  if (job.has(stride)) asked.stride = job.get<int64_t>(stride);
   TRY(check_metric(asked, job, map));
+  if (middles_in(job.frame(map).bounds, asked.stride).empty()) {
+    return fail(
+        Problem::bad_input,
+        "With a stride of {}, no window's middle lies in the landscape; choose a smaller one.",
+        asked.stride);
+  }
   if (!asked.is_circle) {
     TRY(check_window_side(job.get<int64_t>(side), map));
     asked.reach = job.get<int64_t>(side) / 2;
@@ -140,9 +166,16 @@ Result<FocalQuestion> question_of(Job& job, const MapInfo& map) {
   return asked;
 }
 
+// Rows between those of the windows' middles are only read.
 Cost cost_of(const FocalQuestion& asked) {
-  const uint64_t formula = asked.counts == pairs_of_classes ? 1500 : 500;
-  return {.per_cell = formula + asked.reach * (asked.is_circle ? 60 : 2)};
+  constexpr int64_t reading = 50;
+  int64_t per_window = asked.counts == pairs_of_classes ? 1500 : 500;
+  int64_t per_step = asked.reach * (asked.is_circle ? 60 : 2);
+  if (asked.counts == patches) {
+    per_step = asked.shares_patches() ? 60 * asked.side() : 0;
+    per_window += asked.shares_patches() ? 0 : 20 * asked.side() * asked.side();
+  }
+  return {static_cast<uint64_t>(reading + (per_step + per_window / asked.stride) / asked.stride)};
 }
 
 Result<Cost> check(const Job& job, std::span<const MapInfo> maps) {
@@ -150,106 +183,51 @@ Result<Cost> check(const Job& job, std::span<const MapInfo> maps) {
     return fail(Problem::bad_input, "A focal job always makes its map; leave out \"focal\".");
   }
   Job copy = job;
-  return question_of(copy, maps.front()).map(cost_of);
+  TRY_ASSIGN(const Cost cost, question_of(copy, maps.front()).map(cost_of));
+  const auto cells = static_cast<double>(job.frame(maps.front()).bounds.cell_count());
+  const double work = cells * static_cast<double>(cost.per_cell);
+  if (work <= max_work) return cost;
+  return fail(Problem::bad_input,
+              "That is {:.1f} times as much work as a focal job may be; give a larger --stride, "
+              "a smaller moving window, or a --window of the map.",
+              work / max_work);
 }
 
-struct ValueRange {
-  uint64_t cells = 0;  // That have a value.
-  float least = INFINITY;
-  float most = -INFINITY;
-
-  void add(const ValueRange& other) {
-    cells += other.cells;
-    least = std::min(least, other.least);
-    most = std::max(most, other.most);
-  }
-  void write(Writer& out) const {
-    out.number(cells);
-    for (const float end : {least, most}) out.number(std::bit_cast<uint32_t>(end));
-  }
-  static ValueRange read(Reader& in) {
-    const auto end = [&] { return std::bit_cast<float>(static_cast<uint32_t>(in.number())); };
-    return {in.number(), end(), end()};
-  }
-};
-
-Result<> put(const Canvas<float>& canvas, ValueRange& range, Outputs& outputs) {
-  for (const float value : canvas.values) {
-    if (!std::isnan(value)) range.add({1, value, value});
-  }
-  return outputs.write(focal.name, canvas);
+Result<FocalQuestion> fit_question(Inputs& inputs) {
+  return question_of(inputs.job, inputs.map->info());
 }
 
-Json result_of(const FocalQuestion& asked, const ValueRange& range) {
-  const auto end = [&](float value) { return range.cells > 0 ? Json(value) : Json(); };
-  return {{"values",
-           {{"metric", asked.metric->name},
-            {"unit", asked.metric->unit},
-            {"cells", range.cells},
-            {"least", end(range.least)},
-            {"most", end(range.most)}}}};
+OutputForms outputs(Inputs inputs) {
+  const FocalQuestion asked = fit_question(inputs).value();
+  return {{focal.name, focal_layout(inputs, asked.stride)}};
 }
-
-RasterLayout layout_of(const Inputs& inputs) {
-  return inputs.raster_layout(ValueType::float32, undefined);
-}
-
-class FocalPass final : public TilePass<ValueRange> {
- public:
-  FocalPass(Inputs inputs, const FocalQuestion& asked)
-      : TilePass(std::move(inputs), cost_of(asked)), asked_(asked) {}
-
- private:
-  Result<> visit(const Rect& tile, ValueRange& range, Outputs& outputs,
-                 const TileProgress& progress) const override {
-    const auto stored = inputs_.map->uniform_code(tile);
-    if (stored && reclassed(inputs_.job.reclass, *stored) == no_data) {
-      return outputs.write(focal.name, compress_uniform(tile, undefined, layout_of(inputs_)));
-    }
-    TRY_ASSIGN(const auto canvas, slide_over(inputs_, asked_, tile, progress));
-    return put(canvas, range, outputs);
-  }
-
-  [[nodiscard]] Result<Json> report(const ValueRange& range) const override {
-    return result_of(asked_, range);
-  }
-
-  FocalQuestion asked_;
-};
 
 Result<PassPointer> open_pass(Inputs inputs, std::string_view /*carried*/) {
-  TRY_ASSIGN(const FocalQuestion asked, question_of(inputs.job, inputs.map->info()));
-  return std::make_shared<FocalPass>(std::move(inputs), asked);
+  TRY_ASSIGN(const FocalQuestion asked, fit_question(inputs));
+  return focal_pass(std::move(inputs), asked, cost_of(asked));
 }
 
-Result<ResultDocument> verify(const Inputs& inputs, const PassListener& /*on_pass*/) {
-  Job job = inputs.job;
-  TRY_ASSIGN(const FocalQuestion asked, question_of(job, inputs.map->info()));
-  TRY_ASSIGN(const auto canvas, count_plainly(inputs, asked, inputs.frame().bounds));
-  ValueRange range;
-  Outputs outputs(inputs.outputs);
-  TRY(put(canvas, range, outputs));
-  TRY(outputs.finish());
-  ResultDocument result{result_of(asked, range)};
-  add_warnings_and_run(result.json, job, inputs.map->info());
-  return result;
+Result<ResultDocument> verify(Inputs inputs, const PassListener& /*on_pass*/) {
+  TRY_ASSIGN(const FocalQuestion asked, fit_question(inputs));
+  return map_plainly(inputs, asked);
 }
 
 }  // namespace
 
 Analysis focal_analysis() {
-  std::vector<Option> options = with_common_options({metric, of_class, side, radius, focal});
-  for (const char* name : {"count_boundary", "contrast", "max_classes", "convention"}) {
+  std::vector<Option> options =
+      with_common_options({metric, of_class, side, radius, stride, focal});
+  for (const char* name :
+       {"connectivity", "count_boundary", "contrast", "max_classes", "convention"}) {
     options.push_back(census_option(name));
   }
-  return {
-      .name = "focal",
-      .summary = "Maps a metric of the moving window around each cell",
-      .options = std::move(options),
-      .check = check,
-      .outputs = [](const Inputs& inputs) { return OutputForms{{focal.name, layout_of(inputs)}}; },
-      .open_pass = open_pass,
-      .verify = verify};
+  return {.name = "focal",
+          .summary = "Maps a metric of the moving window around each cell",
+          .options = std::move(options),
+          .check = check,
+          .outputs = outputs,
+          .open_pass = open_pass,
+          .verify = verify};
 }
 
 }  // namespace patchcensus

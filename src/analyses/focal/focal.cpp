@@ -1,5 +1,7 @@
 #include "analyses/focal/focal.h"
 
+#include "analyses/moving_window.h"
+
 namespace patchcensus {
 
 tl::unexpected<Error> too_many_classes_to_pair() {
@@ -7,6 +9,29 @@ tl::unexpected<Error> too_many_classes_to_pair() {
               "A moving window holds more than {} classes, which is too slow for this metric; "
               "merge some with --reclass or --group.",
               max_paired_classes);
+}
+
+Result<std::vector<Code>> turn_into_ranks(Cells& cells) {
+  const auto is_used = bytes_in_use(cells, cells.rect());
+  std::set<Code> codes;
+  for (size_t byte = 0; byte < is_used.size(); ++byte) {
+    if (is_used[byte] && cells.palette[byte] != no_data) codes.insert(cells.palette[byte]);
+  }
+  if (codes.size() > max_classes) return too_many_classes();
+  replace_bytes(cells, [&](Code code) {
+    return codes.contains(code) ? std::distance(codes.begin(), codes.find(code)) : no_rank;
+  });
+  return std::vector(codes.begin(), codes.end());
+}
+
+std::vector<int64_t> FocalQuestion::half_widths() const {
+  std::vector<int64_t> halves;
+  for (int64_t rows = -reach; rows <= reach; ++rows) {
+    int64_t half = reach;
+    while (!holds(half, rows)) --half;
+    halves.push_back(half);
+  }
+  return halves;
 }
 
 float FocalQuestion::value_in(const Landscape& window) const {

@@ -1,8 +1,8 @@
-// A metric of the window around each cell, for the metrics that need no patches.
+// A metric of the window around each cell.
 //
-// Such a metric follows from the window's cells of each class, and its faces between each two.
-// Those counts are integers, and are kept up to date as the window slides. The formula is the
-// census's own.
+// Many metrics follow from the window's cells of each class, and its faces between each two. Those
+// counts are integers, and are kept up to date as the window slides (sliding.cpp). The others need
+// the patches as the window cuts them (patches.cpp). The formula is always the census's own.
 #pragma once
 
 #include "analyses/tile_pass.h"
@@ -10,8 +10,15 @@
 
 namespace patchcensus {
 
-// What a metric looks at. Each includes those before it.
-enum class Counts { cells, edges, pairs_of_classes };
+// What a metric looks at. Of the first three, each includes those before it.
+enum class Counts { cells, edges, pairs_of_classes, patches };
+
+// A class's place among those near the tile, in the order of their codes.
+using Rank = uint8_t;
+inline constexpr Rank no_rank = 255;  // For no-data.
+
+// Returns the code of each rank.
+[[nodiscard]] Result<std::vector<Code>> turn_into_ranks(Cells& cells);
 
 // For Counts::pairs_of_classes, whose time grows with the square of a window's classes.
 inline constexpr size_t max_paired_classes = 48;
@@ -23,6 +30,20 @@ struct FocalQuestion {
   std::optional<Code> code;  // Of the class. Without one, the metric is the landscape's.
   int64_t reach = 0;         // From the window's middle to its rim.
   bool is_circle = false;
+  int64_t stride = 1;  // From one window's middle to the next.
+
+  [[nodiscard]] int64_t side() const { return 2 * reach + 1; }
+
+  // Whether windows side by side share the work of finding their patches.
+  [[nodiscard]] bool shares_patches() const { return !is_circle && !metric->median_of; }
+
+  // How many windows there are across and down, if the first one's middle is the corner of `rect`.
+  [[nodiscard]] Shape windows_in(const Rect& rect) const {
+    return {divide_up(rect.cols, stride), divide_up(rect.rows, stride)};
+  }
+
+  // For each row of a window, how far it reaches from the middle. Its columns reach equally far.
+  [[nodiscard]] std::vector<int64_t> half_widths() const;
 
   // Whether the window holds the cell that lies so far from its middle.
   [[nodiscard]] bool holds(int64_t cols, int64_t rows) const {
@@ -34,10 +55,16 @@ struct FocalQuestion {
   [[nodiscard]] float value_in(const Landscape& window) const;
 };
 
-// Both give the map of `rect`. The second counts each window afresh.
-[[nodiscard]] Result<Canvas<float>> slide_over(const Inputs& inputs, const FocalQuestion& asked,
-                                               const Rect& rect, const TileProgress& progress);
-[[nodiscard]] Result<Canvas<float>> count_plainly(const Inputs& inputs, const FocalQuestion& asked,
-                                                  const Rect& rect);
+// Each of these gives the values of the windows in `rect`, row by row. `near` is what
+// read_surroundings gives for it, and `progress` counts windows. The last is for `verify`.
+using FocalValues = std::vector<float>;
+[[nodiscard]] Result<FocalValues> slide_counts(const Inputs& inputs, const FocalQuestion& asked,
+                                               const Rect& rect, Cells near,
+                                               const TileProgress& progress);
+[[nodiscard]] Result<FocalValues> slide_patches(const Inputs& inputs, const FocalQuestion& asked,
+                                                const Rect& rect, Cells near,
+                                                const TileProgress& progress);
+[[nodiscard]] Result<FocalValues> count_plainly(const Inputs& inputs, const FocalQuestion& asked,
+                                                const Rect& rect);
 
 }  // namespace patchcensus

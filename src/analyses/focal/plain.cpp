@@ -33,26 +33,77 @@ Totals totals_around(int64_t col, int64_t row, const PlainRows& land, const Foca
   return totals;
 }
 
+// Takes the patch that holds this cell out of `left`, by a flood fill.
+PatchSize take_patch(std::pair<int64_t, int64_t> first, const auto& code_at,
+                     std::set<std::pair<int64_t, int64_t>>& left, const Inputs& inputs) {
+  const MapInfo& map = inputs.map->info();
+  PatchSize patch;
+  left.erase(first);
+  for (std::vector waiting{first}; !waiting.empty();) {
+    const auto [x, y] = waiting.back();
+    waiting.pop_back();
+    ++patch.area_cells;
+    if (map.ground) patch.ground_area += map.ground->area(y);
+    for (const int dy : {-1, 0, 1}) {
+      for (const int dx : {-1, 0, 1}) {
+        const bool shares_face = std::abs(dx) + std::abs(dy) == 1;
+        const bool is_alike = code_at(x + dx, y + dy) == code_at(x, y);
+        if (shares_face && !is_alike) ++patch.perimeter_faces;
+        if (is_alike && (shares_face || inputs.job.connectivity == Connectivity::eight) &&
+            left.erase({x + dx, y + dy}) > 0) {
+          waiting.emplace_back(x + dx, y + dy);
+        }
+      }
+    }
+  }
+  return patch;
+}
+
+// Perimeters are counted in faces only, which is all that the focal metrics of patches need.
+Totals patches_around(int64_t col, int64_t row, const PlainRows& land, const FocalQuestion& asked,
+                      const Inputs& inputs, const SizeMetrics& size_metrics) {
+  const auto code_at = [&](int64_t x, int64_t y) {
+    return asked.holds(x - col, y - row) ? land.code_at(x, y) : no_data;
+  };
+  std::set<std::pair<int64_t, int64_t>> left;
+  for (int64_t y = row - asked.reach; y <= row + asked.reach; ++y) {
+    for (int64_t x = col - asked.reach; x <= col + asked.reach; ++x) {
+      if (code_at(x, y) != no_data) left.emplace(x, y);
+    }
+  }
+  Totals totals;
+  while (!left.empty()) {
+    const auto first = *left.begin();
+    const PatchSize patch = take_patch(first, code_at, left, inputs);
+    ClassTotals& of_class = totals.classes[code_at(first.first, first.second)];
+    of_class.add(patch, 1, size_metrics);
+    ++of_class.patch_sizes[patch];
+  }
+  return totals;
+}
+
 }  // namespace
 
-Result<Canvas<float>> count_plainly(const Inputs& inputs, const FocalQuestion& asked,
-                                    const Rect& rect) {
+Result<FocalValues> count_plainly(const Inputs& inputs, const FocalQuestion& asked,
+                                  const Rect& rect) {
   const MapInfo& map = inputs.map->info();
   const SizeMetrics size_metrics = inputs.job.size_metrics(map);
   TRY_ASSIGN(const PlainRows land, PlainRows::around(inputs, rect, asked.reach));
-  Canvas<float> canvas{rect};
-  for (int64_t row = rect.row; row < rect.end_row(); ++row) {
-    for (int64_t col = rect.col; col < rect.end_col(); ++col) {
-      float& value = canvas.values.emplace_back(undefined);
+  FocalValues values;
+  for (int64_t row = rect.row; row < rect.end_row(); row += asked.stride) {
+    for (int64_t col = rect.col; col < rect.end_col(); col += asked.stride) {
+      float& value = values.emplace_back(undefined);
       if (land.code_at(col, row) == no_data) continue;
-      const Totals totals = totals_around(col, row, land, asked, map);
+      const Totals totals = asked.counts == Counts::patches
+                                ? patches_around(col, row, land, asked, inputs, size_metrics)
+                                : totals_around(col, row, land, asked, map);
       if (asked.counts == Counts::pairs_of_classes && totals.classes.size() > max_paired_classes) {
         return too_many_classes_to_pair();
       }
       value = asked.value_in(Landscape(totals, size_metrics, inputs.job.metric_options));
     }
   }
-  return canvas;
+  return values;
 }
 
 }  // namespace patchcensus

@@ -109,9 +109,10 @@ class Square {
       : land_(land), last_(2 * reach), columns_(land.cols()), seams_(land.cols() - 1) {}
 
   void start_row(int64_t top, WindowTotals& window) {
-    if (top > 0) change_row<-1>(top - 1, top - 1);
-    for (int64_t row = top > 0 ? top + last_ : 0; row <= top + last_; ++row) {
-      change_row<1>(row, row - 1);
+    for (; end_row_ <= top + last_; ++end_row_) {
+      const int64_t leaving = end_row_ - last_ - 1;
+      if (leaving >= 0) change_row<-1>(leaving, leaving);
+      change_row<1>(end_row_, end_row_ - 1);
     }
     for (int64_t col = 0; col <= last_; ++col) columns_[col].add_to<1>(window);
     for (int64_t col = 0; col < last_; ++col) seams_[col].add_to<1>(window);
@@ -136,20 +137,16 @@ class Square {
   }
 
   const Surroundings& land_;
-  int64_t last_;  // The window's last column and row.
+  int64_t last_;         // The window's last column and row.
+  int64_t end_row_ = 0;  // The first row that the columns have not taken in yet.
   std::vector<Strip> columns_;
   std::vector<Strip> seams_;  // East of each column.
 };
 
 class Circle {
  public:
-  Circle(const Surroundings& land, const FocalQuestion& asked) : land_(land), reach_(asked.reach) {
-    for (int64_t rows = -reach_; rows <= reach_; ++rows) {
-      int64_t half = 0;
-      while (asked.holds(half + 1, rows)) ++half;
-      halves_.push_back(half);
-    }
-  }
+  Circle(const Surroundings& land, const FocalQuestion& asked)
+      : land_(land), reach_(asked.reach), halves_(asked.half_widths()) {}
 
   void start_row(int64_t top, WindowTotals& window) const {
     for (int64_t y = 0; y <= 2 * reach_; ++y) {
@@ -181,50 +178,37 @@ class Circle {
  private:
   const Surroundings& land_;
   int64_t reach_;
-  std::vector<int64_t> halves_;  // How far each of its rows reaches from the middle column.
+  std::vector<int64_t> halves_;
 };
 
-// Returns the code of each rank.
-Result<std::vector<Code>> turn_into_ranks(Cells& cells) {
-  const auto is_used = bytes_in_use(cells, cells.rect());
-  std::set<Code> codes;
-  for (size_t byte = 0; byte < is_used.size(); ++byte) {
-    if (is_used[byte] && cells.palette[byte] != no_data) codes.insert(cells.palette[byte]);
-  }
-  if (codes.size() > max_classes) return too_many_classes();
-  replace_bytes(cells, [&](Code code) {
-    return codes.contains(code) ? std::distance(codes.begin(), codes.find(code)) : no_rank;
-  });
-  return std::vector(codes.begin(), codes.end());
-}
-
-Result<Canvas<float>> sweep(auto shape, const Surroundings& land, WindowTotals& window,
-                            const FocalQuestion& asked, const Rect& rect,
-                            const TileProgress& progress) {
-  Canvas<float> canvas{rect, std::vector<float>(rect.cell_count(), undefined)};
-  for (int64_t top = 0; top < rect.rows; ++top) {
+Result<FocalValues> sweep(auto shape, const Surroundings& land, WindowTotals& window,
+                          const FocalQuestion& asked, const Rect& rect,
+                          const TileProgress& progress) {
+  const Shape windows = asked.windows_in(rect);
+  FocalValues values;
+  values.reserve(windows.cols * windows.rows);
+  for (int64_t top = 0; top < rect.rows; top += asked.stride) {
     window.clear();
     shape.start_row(top, window);
-    for (int64_t left = 0; left < rect.cols; ++left) {
-      if (left > 0) shape.step_to(left, top, window);
+    for (int64_t left = 0, reached = 0; left < rect.cols; left += asked.stride) {
+      while (reached < left) shape.step_to(++reached, top, window);
+      float& value = values.emplace_back(undefined);
       if (land.at(left + asked.reach, top + asked.reach) == no_rank) continue;
       const Landscape* landscape = window.landscape();
       if (landscape == nullptr) return too_many_classes_to_pair();
-      canvas.values[top * rect.cols + left] = asked.value_in(*landscape);
+      value = asked.value_in(*landscape);
     }
-    TRY(progress(rect.cols));
+    TRY(progress(windows.cols));
   }
-  return canvas;
+  return values;
 }
 
 }  // namespace
 
-Result<Canvas<float>> slide_over(const Inputs& inputs, const FocalQuestion& asked, const Rect& rect,
-                                 const TileProgress& progress) {
-  Cells cells;
-  TRY(read_surroundings(inputs, rect, asked.reach, cells));
-  TRY_ASSIGN(std::vector<Code> codes, turn_into_ranks(cells));
-  const Surroundings land(std::move(cells), inputs.map->info(), asked.counts);
+Result<FocalValues> slide_counts(const Inputs& inputs, const FocalQuestion& asked, const Rect& rect,
+                                 Cells near, const TileProgress& progress) {
+  TRY_ASSIGN(std::vector<Code> codes, turn_into_ranks(near));
+  const Surroundings land(std::move(near), inputs.map->info(), asked.counts);
   WindowTotals window(inputs, asked.counts, std::move(codes));
   return asked.is_circle ? sweep(Circle(land, asked), land, window, asked, rect, progress)
                          : sweep(Square(land, asked.reach), land, window, asked, rect, progress);

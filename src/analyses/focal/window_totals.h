@@ -5,10 +5,6 @@
 
 namespace patchcensus {
 
-// A class's place among those near the tile, in the order of their codes.
-using Rank = uint8_t;
-inline constexpr Rank no_rank = 255;  // For no-data.
-
 // Some cells of one class, or some faces between cells of two classes, which may be the same.
 // To take them away, add their negative: unsigned sums come out right again.
 struct FocalSums {

@@ -112,18 +112,11 @@ class RegionCensus final : public Pass<RegionAnswer> {
   }
 
   Result<std::vector<std::string>> attachments(const std::vector<Part>& parts) const override {
-    if (inputs_.job.grid) return {};
-    const MapInfo& map = inputs_.map->info();
-    return attach_regions(set_, inputs_.job.frame(map, map.rect()), parts,
-                          attachment_budget(set_, parts), *inputs_.store, inputs_.folder);
+    return polygons_for_parts(inputs_, parts);
   }
 
   [[nodiscard]] std::function<Result<>()> step_beside_the_parts() const override {
-    if (inputs_.job.grid || is_scouting()) return nullptr;
-    return [this] {
-      return inputs_.store->put(inputs_.folder + outlines_name,
-                                encode_outlines(set_, inputs_.map->info()));
-    };
+    return is_scouting() ? nullptr : storing_of_outlines(inputs_);
   }
 
   // A small map has too few packs to go round, so there threads share out the chunks.
@@ -255,6 +248,22 @@ Result<std::shared_ptr<const RegionSet>> load_regions(const Order& order, const 
   TRY(scope != nullptr ? check_memory_limit()
                        : check_largest_result(*kept, job, map.manifest().classes));
   return kept;
+}
+
+Result<std::vector<std::string>> polygons_for_parts(const Inputs& inputs,
+                                                    const std::vector<Part>& parts) {
+  if (inputs.job.grid) return {};
+  const MapInfo& map = inputs.map->info();
+  return attach_regions(*inputs.regions, inputs.job.frame(map, map.rect()), parts,
+                        attachment_budget(*inputs.regions, parts), *inputs.store, inputs.folder);
+}
+
+std::function<Result<>()> storing_of_outlines(const Inputs& inputs) {
+  if (inputs.job.grid) return nullptr;
+  return [&inputs] {
+    return inputs.store->put(inputs.folder + outlines_name,
+                             encode_outlines(*inputs.regions, inputs.map->info()));
+  };
 }
 
 Result<Json> document_without_regions(const Inputs& inputs) {

@@ -28,6 +28,11 @@ struct RegionAnswer {
     const Order& order, const TaskScope* scope, std::shared_ptr<const RegionSet> kept,
     const Job& job, const PackedMap& map, Store& store);
 
+// The `attachments` and the `step_beside_the_parts` of any pass with regions.
+[[nodiscard]] Result<std::vector<std::string>> polygons_for_parts(const Inputs& inputs,
+                                                                  const std::vector<Part>& parts);
+[[nodiscard]] std::function<Result<>()> storing_of_outlines(const Inputs& inputs);
+
 // The result, less its "regions". Requires: the map has been read.
 [[nodiscard]] Result<Json> document_without_regions(const Inputs& inputs);
 
