@@ -116,6 +116,19 @@ Result<> check(const Settings& settings) {
   return {};
 }
 
+Result<> assign(Settings& settings, const std::string& assignment) {
+  const size_t equals = assignment.find('=');
+  if (equals == std::string::npos) {
+    return fail(Problem::bad_input, "Write the setting {} as name=value.", assignment);
+  }
+  const std::string text = assignment.substr(equals + 1);
+  const Json value = Json::parse(text, nullptr, false);
+  Json json = settings;
+  json[assignment.substr(0, equals)] = value.is_discarded() ? Json(text) : value;
+  TRY_ASSIGN(settings, read_strictly<Settings>(json, "The setting " + assignment));
+  return {};
+}
+
 std::string host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   gethostname(name.data(), HOST_NAME_MAX);
@@ -154,16 +167,8 @@ Result<> save_config(const Config& config, const fs::path& file) {
   return write_file(file, Json(config).dump(2) + "\n", 0600);
 }
 
-Result<> change_setting(Settings& settings, const std::string& assignment) {
-  const size_t equals = assignment.find('=');
-  if (equals == std::string::npos) {
-    return fail(Problem::bad_input, "Write the setting {} as name=value.", assignment);
-  }
-  const std::string text = assignment.substr(equals + 1);
-  const Json value = Json::parse(text, nullptr, false);
-  Json json = settings;
-  json[assignment.substr(0, equals)] = value.is_discarded() ? Json(text) : value;
-  TRY_ASSIGN(settings, read_strictly<Settings>(json, "The setting " + assignment));
+Result<> change_settings(Settings& settings, const std::vector<std::string>& assignments) {
+  for (const std::string& assignment : assignments) TRY(assign(settings, assignment));
   return check(settings);
 }
 

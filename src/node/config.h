@@ -89,8 +89,10 @@ struct ConfigOverrides {
 // Readable by its owner alone.
 [[nodiscard]] Result<> save_config(const Config& config, const std::filesystem::path& file);
 
-// Applies one "name=value", where the value is JSON or else plain text.
-[[nodiscard]] Result<> change_setting(Settings& settings, const std::string& assignment);
+// Applies each "name=value", where the value is JSON or else plain text. Some settings must agree
+// with others, so only the outcome of all is judged.
+[[nodiscard]] Result<> change_settings(Settings& settings,
+                                       const std::vector<std::string>& assignments);
 
 [[nodiscard]] bool is_loopback(const std::string& host);
 

@@ -62,8 +62,7 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
   // Loading has made the path absolute, which would tie DIR to where it is now.
   if (common.settings.shared_cache == dir / "cache") common.settings.shared_cache = own_cache;
   if (changes_worker_cores(common, choices)) common.settings.worker_cores = 1;
-  for (const auto& setting : choices.cluster.settings)
-    TRY(change_setting(common.settings, setting));
+  TRY(change_settings(common.settings, choices.cluster.settings));
   // DIR may be a copy of a running cluster's folder. It must not take that cluster's store.
   if (resuming && common.store.location != dir / "store") {
     TRY(write_tls_files(common));

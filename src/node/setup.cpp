@@ -62,7 +62,7 @@ Result<Config> new_cluster(const std::vector<std::string>& hosts, const ClusterC
   StoreSettings& store = common.store;
   if (!store.location.empty() && !is_s3(store)) store.location = fs::absolute(store.location);
   if (!store.ca_file.empty()) store.ca_file = fs::absolute(store.ca_file);
-  for (const std::string& setting : choices.settings) TRY(change_setting(common.settings, setting));
+  TRY(change_settings(common.settings, choices.settings));
   for (const std::string& host : hosts) {
     common.control.push_back({fmt::format("control-{}", common.control.size()), host});
   }

@@ -75,14 +75,20 @@ TEST_F(Setup, AMisspeltNameIsRefused) {
 
 TEST(Settings, TakeJsonOrPlainTextOfTheRightKind) {
   Settings settings;
-  ASSERT_TRUE(change_setting(settings, R"(import_url_prefixes=["https://a/"])"));
-  ASSERT_TRUE(change_setting(settings, "etcd_program=/opt/etcd"));
+  ASSERT_TRUE(change_settings(settings,
+                              {R"(import_url_prefixes=["https://a/"])", "etcd_program=/opt/etcd"}));
   EXPECT_EQ(settings.import_url_prefixes.at(0), "https://a/");
   EXPECT_EQ(settings.etcd_program, "/opt/etcd");
   for (const char* wrong : {"pools", "pools=many", "pools=-1", "pools=1.5", "pool=1"}) {
     Settings fresh;
-    EXPECT_FALSE(change_setting(fresh, wrong).has_value()) << wrong;
+    EXPECT_FALSE(change_settings(fresh, {wrong}).has_value()) << wrong;
   }
+}
+
+TEST(Settings, AreJudgedTogether) {
+  Settings settings;
+  EXPECT_TRUE(change_settings(settings, {"ledger_heartbeat_ms=500", "ledger_election_ms=2500"}));
+  EXPECT_FALSE(change_settings(settings, {"ledger_heartbeat_ms=501"}).has_value());
 }
 
 TEST(Ports, AreKeptWhileFreeAndReplacedOnceTaken) {
