@@ -2,7 +2,7 @@
 
 A request that a paused node read on waking could delete or replace a newer map.
 Now a change to a name commits with a receipt for its idempotency key, and only at the revision that its client saw.
-Imports of one name take effect in the order in which they were accepted.
+An import must still find that revision when it ends.
 
 ## The problem
 
@@ -30,9 +30,17 @@ needed too. They count towards the user's share of the ledger, and are forgotten
 
 ## Two imports of one name
 
-A strict compare-and-swap at the import's end is simplest, and fails the wrong job. A user starts to import the wrong file, sees it,
-and imports the right one. The wrong one ends first and changes the revision, so the right one would fail. Instead the revision is
-checked when the job is accepted, and a map remembers when its import was accepted. The later import wins, whichever ends first.
+At first the revision was checked only when the job was accepted, and the later import won, whichever ended first. We had in mind a user
+who starts to import the wrong file, sees it, and imports the right one. That was a mistake. [The second attack](second-attack.md) sent six
+overwrites of one revision, and four were told that they had succeeded. A pending import also brought back a name that had been deleted.
+
+| Option | Why, or why not |
+|---|---|
+| A new import cancels those that are pending on its name | The user above is served. But a request that arrives late would cancel a newer one. |
+| A pending import locks its name | Exactly one wins, and the others learn it at once. But a delete would be refused for as long as an import waits for its source. |
+| **Compare and swap in the transaction that ends the import** | Chosen. It is the rule of every other change. The user above is told that the right file was not imported, and must repeat it. |
+
+Imports that name no revision keep the older rule: a map remembers when its import was accepted, and the later one wins.
 
 ## Keys in the store
 

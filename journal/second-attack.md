@@ -25,6 +25,8 @@ The attack used GDAL 3.6. The new tests of sources were also run with the wheel'
 | A piece of an uploaded GeoTIFF, sent again with other bytes | It replaced the piece | Its key holds its checksum, and two at one place fail the import |
 | A TIFF with several pages; JPEG; rioxarray without its file's mask | No word | Warnings |
 | CSV or FlatGeobuf with the wheel | GDAL's "not recognized" | The refusal names the missing driver |
+| Six imports with `overwrite` and the same `if_revision`, at once; a delete during one | Four succeeded; the name came back | [The revision must hold at the end](conditional-names.md#two-imports-of-one-name) |
+| A misspelt `if_revision` in a query | The delete was unconditional | Refused |
 | A passing disk error under netCDF's library | The run failed | The file is awaited and the step repeated, except as below |
 
 ## What held
@@ -51,8 +53,6 @@ The attack used GDAL 3.6. The new tests of sources were also run with the wheel'
 | Case | Why |
 |---|---|
 | A disk's error while HDF5 first reads a file's header: 10 of the first 215 accesses, in a run of 616 | HDF5 1.10 keeps the broken handle, and finds it again by the inode. The run fails, and is never wrong |
-| Six imports with `overwrite` and the same `if_revision`, at once | Four succeeded, in order. The revision is checked when an import is accepted, not when it ends. Nor does a delete stop one. Replaced maps are in the trash |
-| A misspelt `if_revision` in a query | It is ignored, so the delete is unconditional |
 | A flipped bit in a zip archive; a missing Zarr chunk | GDAL checks no checksum on random access, and Zarr allows the gap |
 | A shifted range through `/vsicurl/` | GDAL does not check it. Our own reader does |
 | Members of a VRT with different no-data values | The first one's value is left out of all, which is what the VRT says |

@@ -15,9 +15,8 @@ Result<Revision> repeated_answer(const Entry& entry, const std::string& request_
 
 }  // namespace
 
-Result<> check_revision(const std::string& name, Revision current,
-                        std::optional<Revision> if_revision) {
-  if (if_revision.value_or(current) == current) return {};
+Result<> check_revision(const std::string& name, Revision current, Revision if_revision) {
+  if (if_revision == any_revision || if_revision == current) return {};
   return fail(Problem::conflict,
               "The name {} was changed by another request meanwhile; look at what it means now, "
               "and try again if you still want to.",

@@ -9,10 +9,9 @@
 //   repeated cannot touch anything that its client had not seen.
 //
 // An import is a job, so admission checks both as it accepts the job. The name changes only at the
-// job's end; see `ending_of_import`.
+// job's end, where `ending_of_import` checks the revision again.
 #pragma once
 
-#include <optional>
 #include <string>
 
 #include "control/context.h"
@@ -23,12 +22,12 @@ namespace patchcensus {
 struct NameChange {
   Caller caller;
   std::string idempotency_key;          // May be empty.
-  std::optional<Revision> if_revision;  // `absent` if the name must be free.
+  Revision if_revision = any_revision;  // `absent` if the name must be free.
 };
 
 // Requires: `current` is the revision of the name's record, or `absent`.
 [[nodiscard]] Result<> check_revision(const std::string& name, Revision current,
-                                      std::optional<Revision> if_revision);
+                                      Revision if_revision);
 
 // Commits what `plan` makes of the live records, at most once for each idempotency key, and replies
 // with the revision at which that happened. `request` tells this change from any other.

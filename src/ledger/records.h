@@ -26,6 +26,9 @@ enum class JobState { pending, done, failed };
 // What an import may do if its name is in use.
 enum class Replaces { nothing, own_map, any_map };
 
+// Stands for the revision of a name that is to be changed whatever it means.
+inline constexpr Revision any_revision = -1;
+
 // The version that had this name when a job was submitted. It is kept while the job is pending.
 struct BoundMap {
   std::string name;
@@ -52,6 +55,7 @@ struct JobRecord {
   uint64_t reserved_bytes = 0;  // Of its user's room for maps, while an import is pending.
   std::string regions_key;      // A census's polygons, in an upload that is kept likewise.
   Replaces replaces = Replaces::nothing;
+  Revision if_revision = any_revision;  // The one that an import's name must still have at its end.
 
   std::string driver;  // The control node that is to run it.
   uint32_t takeovers = 0;

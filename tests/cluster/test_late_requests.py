@@ -7,7 +7,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 import requests
-from api_checks import problem
+from api_checks import accepted, problem, start_workers, stop_workers
 
 SQUARE = {"type": "Polygon", "coordinates": [[[0, 0], [9, 0], [9, 9], [0, 9], [0, 0]]]}
 
@@ -93,6 +93,25 @@ def test_a_late_import_replaces_nothing_newer(cluster, held):
     deliver = held(*synth("coast"), gives_up=True)
     cluster.run(*synth("coast", 2))
     assert "meanwhile" in problem(deliver(), 409)
+
+
+def test_an_import_replaces_only_the_revision_that_it_named(cluster):
+    def overwrite(name):
+        revision = cluster.request("GET", f"/v1/maps/{name}").json()["revision"]
+        body = {"name": name, "synth": {"size": [64, 64]}, "overwrite": True, "if_revision": revision}
+        return accepted(cluster.request("POST", "/v1/maps", json=body))
+
+    for name in "fen", "moor":
+        cluster.run(*synth(name))
+    stop_workers(cluster)
+    rivals, orphan = [overwrite("fen") for _ in range(6)], overwrite("moor")
+    cluster.run("maps", "delete", "moor")
+    start_workers(cluster)
+
+    ended = [cluster.wait(job) for job in [*rivals, orphan]]
+    assert [job["id"] for job in ended if job["state"] == "done"] == [version_of(cluster, "fen")]
+    assert sum("meanwhile" in json.dumps(job) for job in ended) == 6
+    assert not version_of(cluster, "moor")
 
 
 def test_a_late_restore_does_not_undo_a_delete(cluster, held):

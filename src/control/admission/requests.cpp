@@ -61,17 +61,17 @@ Result<Replaces> take_overwrite(Json& request, const Caller& caller) {
   return caller.is_admin() ? Replaces::any_map : Replaces::own_map;
 }
 
-Result<> take_if_revision(Json& request, const LiveRecords& live, Proposal& proposal) {
+Result<> take_if_revision(Json& request, Proposal& proposal) {
   if (!request.contains("if_revision")) return {};
   const Json wanted = request["if_revision"];
   request.erase("if_revision");
-  if (!wanted.is_number_integer() || wanted < 0) {
+  if (!wanted.is_number_integer() || wanted.get<Revision>() < 0) {
     return fail(Problem::bad_input, "\"if_revision\" must be a map's revision, or 0 for no map.");
   }
-  const std::string& name = proposal.job.map_name;
-  const auto* holder = find_in(live.maps, name);
-  proposal.transaction.conditions.push_back({keys::maps + name, wanted.get<Revision>()});
-  return check_revision(name, holder ? holder->revision : absent, wanted.get<Revision>());
+  JobRecord& import = proposal.job;
+  import.if_revision = wanted.get<Revision>();
+  proposal.transaction.conditions.push_back({keys::maps + import.map_name, import.if_revision});
+  return {};
 }
 
 // The upload closes as its import is entered, and from then on the job keeps its folder alive.
@@ -178,9 +178,9 @@ Result<Proposal> propose_import(const Context& context, const Caller& caller, Js
   Proposal proposal{.job = {.user = caller.user, .kind = JobKind::import}};
   TRY_ASSIGN(proposal.job.map_name, take_map_name(request, "name"));
   TRY_ASSIGN(proposal.job.replaces, take_overwrite(request, caller));
-  TRY(take_if_revision(request, context.live(), proposal));
+  TRY(take_if_revision(request, proposal));
   TRY_ASSIGN(Json source, import_source_from(request, context.settings));
-  TRY(check_name_is_free(context.live(), proposal.job));
+  TRY(check_may_take_name(context.live(), proposal.job));
   TRY(check_room_in_trash(context, caller.user));
   proposal.job.reserved_bytes = bytes_to_reserve(source);
   TRY(check_room_for_map(context, caller.user, proposal.job.map_name, proposal.job.reserved_bytes));

@@ -1,6 +1,7 @@
 #include "control/scheduling/ending.h"
 
 #include "control/garbage/tombstones.h"
+#include "control/name_change.h"
 #include "ledger/keys.h"
 
 namespace patchcensus {
@@ -76,7 +77,7 @@ Transaction counting_a_crash(const Context& context, Stored<JobRecord> job) {
 Transaction ending_of_import(const Context& context, const Stored<JobRecord>& job,
                              const std::string& attempt, MapRecord map) {
   const auto* holder = find_in(context.live().maps, map.name);
-  const Result<> free = check_name_is_free(context.live(), job.record).and_then([&] {
+  const Result<> free = check_may_take_name(context.live(), job.record).and_then([&] {
     return check_not_overtaken(holder, job);
   });
   map.accepted = job.created;
@@ -88,8 +89,9 @@ Transaction ending_of_import(const Context& context, const Stored<JobRecord>& jo
   return transaction;
 }
 
-Result<> check_name_is_free(const LiveRecords& live, const JobRecord& import) {
+Result<> check_may_take_name(const LiveRecords& live, const JobRecord& import) {
   const auto* holder = find_in(live.maps, import.map_name);
+  TRY(check_revision(import.map_name, holder ? holder->revision : absent, import.if_revision));
   if (!holder || import.replaces == Replaces::any_map) return {};
   if (import.replaces == Replaces::nothing) {
     return fail(Problem::conflict,

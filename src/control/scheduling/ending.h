@@ -16,13 +16,13 @@ namespace patchcensus {
 // Counts a crash of this node against the job, which fails if it was not the first.
 [[nodiscard]] Transaction counting_a_crash(const Context& context, Stored<JobRecord> job);
 
-// Done, and the name now means `map`. Or failed, if the name has meanwhile gone to a map that this
-// import may not replace. Imports of one name take effect in the order in which they were accepted,
-// so that includes a map whose own import, or whose restoring, came after this one.
+// Done, and the name now means `map`. Or failed, if the name no longer has the revision that the
+// import named, or has gone to a map that it may not replace. Even without a revision, an import
+// spares a map whose own import, or whose restoring, was accepted after it.
 [[nodiscard]] Transaction ending_of_import(const Context& context, const Stored<JobRecord>& job,
                                            const std::string& attempt, MapRecord map);
 
 // Whether an import may take its name, as things stand.
-[[nodiscard]] Result<> check_name_is_free(const LiveRecords& live, const JobRecord& import);
+[[nodiscard]] Result<> check_may_take_name(const LiveRecords& live, const JobRecord& import);
 
 }  // namespace patchcensus
