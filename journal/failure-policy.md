@@ -48,6 +48,11 @@ the price of never failing a sound job. It applies only where nodes are killed w
 
 A cluster without workers does not run the clock. Operators hold jobs that way on purpose.
 
+Nor does a control node that has lost the store while another still has it. Three seeds in 100,000 (7365581, 7367360 and 7395694) failed a sound job
+on such a node, because the only good node had its slots full until the deadline. Any long job could have done that, and the sound job was only
+waiting for its turn. Letting the good node exceed its slots would have mended two of the seeds; in the third, its own job was stuck, so it took none.
+The clock now stands for one deadline after each heartbeat of a node that has the store. So it runs again if that node dies.
+
 ## Hangs and unreadable files
 
 A task that hangs on all three of its workers now gets another after 15 s, a minute, and four minutes. We did not evict the hung

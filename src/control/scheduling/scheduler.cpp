@@ -195,7 +195,7 @@ void Scheduler::start_announced_jobs() {
 void Scheduler::note_setbacks() {
   const Instant now = context_.loop.now();
   const LiveRecords& live = context_.live();
-  setbacks_.observe(live, now);
+  setbacks_.observe(live, now, context_.surroundings.store_silence());
   if (!has_workers()) return;
   for (const auto& [id, attempt] : attempts_) {
     if (live.pending.contains(id))

@@ -14,10 +14,14 @@ constexpr Duration longest_pause = 10s;
 // A longer gap between two polls means that this node was paused or cut off, and saw nothing.
 constexpr Duration longest_gap_that_counts = 1s;
 
+// If the store is away for everybody, every control node has noticed it by then.
+constexpr Duration outage_is_known_after = 10s;
+
 }  // namespace
 
-void Setbacks::observe(const LiveRecords& live, Instant now) {
+void Setbacks::observe(const LiveRecords& live, Instant now, Duration store_silence) {
   since_last_poll_ = std::min(now - std::exchange(observed_, now), longest_gap_that_counts);
+  note_who_has_the_store(live, store_silence);
   for (const auto& [name, heartbeat] : live.heartbeats) {
     for (const auto& [id, record] : heartbeat.record.setbacks) merge(id, record);
   }
@@ -26,6 +30,17 @@ void Setbacks::observe(const LiveRecords& live, Instant now) {
     count_own_death(own_heartbeat->record);
   }
   std::erase_if(jobs_, [&](const auto& job) { return !live.pending.contains(job.first); });
+}
+
+// A node whose own job is stuck writes no heartbeats for a while, so each counts for long.
+void Setbacks::note_who_has_the_store(const LiveRecords& live, Duration store_silence) {
+  for (const auto& [name, heartbeat] : live.heartbeats) {
+    if (name == node_name_ || heartbeat.record.store_silence_ms > 0) continue;
+    if (heartbeat.revision <= last_heartbeat_with_store_) continue;
+    last_heartbeat_with_store_ = heartbeat.revision;
+    others_have_store_until_ = observed_ + stall_limit_;
+  }
+  if (store_silence < outage_is_known_after) others_have_store_until_ = {};
 }
 
 void Setbacks::merge(const std::string& job_id, const Setback& other) {
@@ -54,7 +69,8 @@ void Setbacks::note(const std::string& job_id, uint64_t work_done, const std::st
   merge(job_id, {.most_work_done = work_done});
   Known& known = jobs_.at(job_id);
   known.waiting_for = waiting_for;
-  if (!waiting_for.empty()) known.record.stall_ms += since_last_poll_ / 1ms;
+  if (waiting_for.empty() || observed_ < others_have_store_until_) return;
+  known.record.stall_ms += since_last_poll_ / 1ms;
 }
 
 std::map<std::string, Setback> Setbacks::records() const {

@@ -3,7 +3,8 @@
 //
 // A job's *stall* is the time that it has spent waiting for something to be mended, since it last
 // got further than ever before. Doing lost work again neither adds to the stall nor ends it. The
-// job fails when its stall reaches the limit.
+// job fails when its stall reaches the limit. But on a node that has lost a store which others
+// still have, a job only waits for its turn on one of those, and that is no stall.
 //
 // A heartbeat names the jobs that its node runs. So a node that starts after it was killed can read
 // what its last life was running. A job that was present at two such deaths is a *suspect*, and
@@ -30,7 +31,7 @@ class Setbacks {
         has_death_to_count_(!was_stopped_cleanly) {}
 
   // Call after each poll that succeeded, and so before this node's first heartbeat.
-  void observe(const LiveRecords& live, Instant now);
+  void observe(const LiveRecords& live, Instant now, Duration store_silence = {});
 
   // Call after `observe`, for each job that is this node's to advance. `waiting_for` is empty
   // unless something is wrong.
@@ -55,6 +56,7 @@ class Setbacks {
     std::string waiting_for;  // As this node last noted it.
   };
 
+  void note_who_has_the_store(const LiveRecords& live, Duration store_silence);
   void merge(const std::string& job_id, const Setback& other);
   void count_own_death(const HeartbeatRecord& last_heartbeat);
 
@@ -63,6 +65,8 @@ class Setbacks {
   bool has_death_to_count_;
   Instant observed_;
   Duration since_last_poll_{};
+  Revision last_heartbeat_with_store_ = absent;  // Of any other node.
+  Instant others_have_store_until_;              // As far as this node can tell, while it has none.
   std::map<std::string, Known> jobs_;
 };
 

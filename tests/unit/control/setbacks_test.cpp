@@ -47,6 +47,21 @@ TEST_F(SetbacksTest, NoNumberOfDeathsFailsAJobThatGetsFurther) {
   }
 }
 
+TEST_F(SetbacksTest, AJobWithoutTheStoreWaitsItsTurnOnANodeThatHasItUntilThatFallsSilent) {
+  Duration store_silence{};
+  const auto lack_the_store = [&](int seconds, bool other_has_it) {
+    for (; seconds > 0; --seconds) {
+      if (other_has_it) ++live.heartbeats["control-1"].revision;
+      node.observe(live, now += 1s, store_silence += 1s);
+      node.note("job", 0, "The store did not answer.");
+    }
+  };
+  lack_the_store(1'000, true);
+  EXPECT_FALSE(has_failed());
+  lack_the_store(200, false);
+  EXPECT_TRUE(has_failed());
+}
+
 TEST_F(SetbacksTest, CleanRestartsAreNotEvenNoted) {
   for (int stop = 0; stop < 20; ++stop) restart(/*cleanly=*/true);
   EXPECT_TRUE(node.records().empty());
