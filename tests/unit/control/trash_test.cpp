@@ -36,6 +36,7 @@ TEST_F(TrashTest, ImportsOfOneNameTakeEffectInTheOrderOfTheirSubmission) {
 }
 
 TEST_F(TrashTest, ASlowImportSparesAMapThatWasRestoredMeanwhile) {
+  settings.trash_expiry = 1h;
   Node& node = add_node();
   const std::string old = finish(node, submit_import(node)).id;
   const std::string slow = submit_import(node, true);
