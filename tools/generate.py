@@ -138,7 +138,11 @@ def typescript(analyses, _):
             mark = "" if option.get("required") else "?"
             text += f"  /** {help_of(option)} */\n  {option['name']}{mark}: {annotation};\n"
         text += "}\n"
-    return text
+    choices = {
+        kind["name"]: {each["name"]: each["schema"]["enum"] for each in kind["options"] if each["type"] == "choice"}
+        for kind in analyses
+    }
+    return text + f"\nexport const CHOICES = {json.dumps(choices)} as const;\n"
 
 
 def flags_of(option):

@@ -87,10 +87,12 @@ class DeclaredOptions(TypedDict, total=False):
     """What the map and the five classes show: density or clustering. Default: fad."""
     density: bool | None
     """A map with the percentage at each forest cell, and 101 at other cells with data."""
-    metric: Literal["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf"] | None
-    """The metric to map, such as pland, shdi or ed. It cannot need patches. Required."""
+    metric: Literal["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf", "np", "pd", "lpi", "mesh", "division", "split", "cohesion", "area_mn", "area_am", "area_sd", "area_cv", "area_ra", "area_md"] | None
+    """The metric to map, such as pland, shdi, ed or mesh. Required."""
     of_class: int | None
     """The class whose metric it is. Without one, it is the landscape's."""
+    stride: int | None
+    """Takes a window only at every so many cells, for a coarser map that is quicker to make."""
     focal: bool | None
     """The map of the metric."""
 
@@ -129,6 +131,7 @@ OPTION_TYPES = {
     "density": "flag",
     "metric": "choice",
     "of_class": "integer",
+    "stride": "integer",
     "focal": "flag",
 }
 

@@ -117,13 +117,15 @@ class Result:
     @cached_property
     def landscape(self) -> pd.DataFrame:
         """One row, or one for each region."""
-        if self._kind:
-            return pd.DataFrame([_row(self.document.get("landscape", {"metrics": {}}))])
         names = [each.get("region") for each in self._landscapes]
-        return pd.DataFrame(
-            [_row(each["landscape"]) | {"left_out": each["left_out"]} for each in self._landscapes],
+        table = pd.DataFrame(
+            [_row(each.get("landscape", {"metrics": {}})) for each in self._landscapes],
             index=pd.Index(names, name="region") if self.has_regions else None,
-        ).astype({"left_out": float})
+        )
+        if self._kind:
+            return table
+        shares = [each["left_out"] for each in self._landscapes]
+        return table.assign(left_out=shares).astype({"left_out": float})
 
     @property
     def regions(self) -> "GeoDataFrame":

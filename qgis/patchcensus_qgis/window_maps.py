@@ -1,6 +1,6 @@
 from qgis.core import QgsProcessingParameterRasterDestination
 
-from .algorithm import Algorithm
+from .algorithm import SET_APART, Algorithm
 from .options import DECLARED, OPTIONS, parameter_for
 
 
@@ -9,7 +9,8 @@ class WindowMap(Algorithm):
 
     def initAlgorithm(self, _config=None):
         self.add_raster()
-        self.options = [option for option in DECLARED[self.NAME] if "output" not in option]
+        set_apart = SET_APART | {"radii", self.NAME}
+        self.options = [option for option in DECLARED[self.NAME] if option["name"] not in set_apart]
         for option in self.options:
             self.addParameter(parameter_for(option, is_common=option != OPTIONS.get(option["name"])))
         self.addParameter(QgsProcessingParameterRasterDestination("OUTPUT", self.TITLE))

@@ -17,6 +17,6 @@ focal_map(x, metric, filename = tempfile(fileext = ".tif"), overwrite = FALSE, .
   \item{filename}{The GeoTIFF to write.}
   \item{overwrite}{Whether to replace that file if it exists.}
   \item{...}{Further named options, such as \code{reclass}, \code{bbox} or \code{measure = "fac"}.
-    \code{focal_map} needs a \code{side} or a \code{radius}, and takes \code{of_class}.}
+    \code{focal_map} needs a \code{side} or a \code{radius}, and takes \code{of_class} and \code{stride}.}
 }
 \value{A \code{SpatRaster}. In a map of density, cells that are not forest hold 101.}

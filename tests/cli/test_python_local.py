@@ -95,7 +95,7 @@ def test_the_kept_files_come_whole_or_in_chunks_and_go_with_the_result(tmp_path,
         result.save("labels", "ids.tif")
     del result
     gc.collect()
-    assert os.listdir(tmp_path) == ["ids.tif"]
+    assert sorted(os.listdir(tmp_path)) == ["ids.qml", "ids.tif"]
 
 
 def test_errors_carry_the_programs_sentence(cli, monkeypatch):

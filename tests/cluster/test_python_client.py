@@ -82,8 +82,10 @@ def test_the_same_arguments_give_the_same_tables_here_and_there(shared, tmp_path
 
     for name, result in (("here.tif", here), ("there.tif", there)):
         result.save("labels", tmp_path / name)
-    first, second = (gdal.Open(str(path)).ReadAsArray() for path in tmp_path.iterdir())
+    first, second = (gdal.Open(str(path)).ReadAsArray() for path in tmp_path.glob("*.tif"))
     assert (first == second).all()
+    first, second = (path.read_text() for path in tmp_path.glob("*.qml"))
+    assert first == second
 
 
 @pytest.mark.parametrize("form", ["own", "degrees", "nameless CRS", "no CRS", "index", "file"])

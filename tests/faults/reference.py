@@ -52,7 +52,7 @@ def _options(question, folder):
             continue
         elif name == "regions":
             yield from (flag, _regions_file(question, folder))
-        elif name == "group":
+        elif name in ("group", "of_class"):
             yield from ("--job", json.dumps({name: value}))
         elif value is True:
             yield flag

@@ -4,6 +4,7 @@ import csv
 
 import numpy as np
 from osgeo import gdal
+from osgeo_utils.samples.validate_cloud_optimized_geotiff import validate
 from skimage.measure import label
 
 gdal.UseExceptions()
@@ -25,6 +26,11 @@ def expected_labels(cells, valid, connectivity=8, window=None):
 
 def read_cells(path):
     return gdal.Open(str(path)).ReadAsArray()
+
+
+def assert_is_cloud_optimised(path):
+    warnings, errors, _ = validate(str(path), full_check=True)
+    assert warnings + errors == []
 
 
 def assert_counts_give_table(ids, table_path, map_cols):

@@ -14,7 +14,10 @@ test_that("a cluster gives the same tables as this machine", {
     }
   }
   expect_identical(lsm_p_perim(remote), lsm_p_perim(land()))
-  expect_identical(terra::values(patch_map(remote)), terra::values(patch_map(land())))
+  maps <- list(patch_map(remote), patch_map(land()))
+  expect_identical(terra::values(maps[[1]]), terra::values(maps[[2]]))
+  styles <- lapply(maps, function(map) readLines(sub("tif$", "qml", terra::sources(map))))
+  expect_identical(styles[[1]], styles[[2]])
 })
 
 test_that("a control node that is down is passed over", {

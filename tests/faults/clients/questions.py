@@ -28,6 +28,10 @@ MOVING_WINDOWS = (
     {"kind": "density", "forest": [10], "side": 7, "measure": "fac", "reclass": {"80": None}},
     {"kind": "focal", "metric": "ed", "side": 3, "focal": True},
     {"kind": "focal", "metric": "contag", "radius": 2, "focal": True},
+    {"kind": "density", "forest": [10], "side": 5, "grid": 170, "density": True},
+    {"kind": "focal", "metric": "mesh", "side": 5, "stride": 2, "focal": True},
+    {"kind": "focal", "metric": "np", "of_class": 10, "radius": 3, "stride": 5, "connectivity": 4,
+     "focal": True},
 )
 
 # The first is the one that faults are aimed at.

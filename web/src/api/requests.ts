@@ -77,18 +77,28 @@ export interface DensityRequest {
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
   bbox?: [number, number, number, number];
+  /** Polygons. Those with the same name are one region. Moving windows see across its border. */
+  regions?: RegionFile | string;
+  /** The field that names a region; by default "name". */
+  region_field?: string;
+  /** Takes points in place of polygons, and makes a region of the cells within each of these distances of each point: 500m,1km. */
+  radii?: string[];
+  /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
+  grid?: number | string;
 }
 
 export interface FocalRequest {
   kind: "focal";
-  /** The metric to map, such as pland, shdi or ed. It cannot need patches. Required. */
-  metric: "ca" | "ta" | "pland" | "pr" | "prd" | "rpr" | "shdi" | "shei" | "sidi" | "siei" | "msidi" | "msiei" | "te" | "ed" | "lsi" | "nlsi" | "pladj" | "ai" | "clumpy" | "cwed" | "teci" | "iji" | "contag" | "ent" | "joinent" | "condent" | "mutinf" | "relmutinf";
+  /** The metric to map, such as pland, shdi, ed or mesh. Required. */
+  metric: "ca" | "ta" | "pland" | "pr" | "prd" | "rpr" | "shdi" | "shei" | "sidi" | "siei" | "msidi" | "msiei" | "te" | "ed" | "lsi" | "nlsi" | "pladj" | "ai" | "clumpy" | "cwed" | "teci" | "iji" | "contag" | "ent" | "joinent" | "condent" | "mutinf" | "relmutinf" | "np" | "pd" | "lpi" | "mesh" | "division" | "split" | "cohesion" | "area_mn" | "area_am" | "area_sd" | "area_cv" | "area_ra" | "area_md";
   /** The class whose metric it is. Without one, it is the landscape's. */
   of_class?: number;
   /** The side of the square moving window, as an odd number of cells. */
   side?: number;
   /** The radius of a round moving window, in cells or with a unit: 500m. */
   radius?: number | string;
+  /** Takes a window only at every so many cells, for a coarser map that is quicker to make. */
+  stride?: number;
   /** The map of the metric. */
   focal?: boolean;
   /** Regroups the classes, once: 10=1,20..40=2,80=nodata. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
@@ -99,6 +109,8 @@ export interface FocalRequest {
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
   bbox?: [number, number, number, number];
+  /** With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8. */
+  connectivity?: 4 | 8;
   /** Counts no-data and the map's edge in te and ed. */
   count_boundary?: boolean;
   /** Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1. */
@@ -108,3 +120,5 @@ export interface FocalRequest {
   /** Whose definition holds where the two programs differ; by default FRAGSTATS's. */
   convention?: "fragstats" | "landscapemetrics";
 }
+
+export const CHOICES = {"census": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"], "labels": ["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", true, false]}, "density": {"measure": ["fad", "fac"]}, "focal": {"metric": ["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf", "np", "pd", "lpi", "mesh", "division", "split", "cohesion", "area_mn", "area_am", "area_sd", "area_cv", "area_ra", "area_md"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}} as const;

@@ -13,7 +13,7 @@ function flattened({ metrics, ...rest }: Row): Row {
   return { ...rest, ...(metrics as Row) };
 }
 
-function Table({ rows }: { rows: Row[] }) {
+export function Table({ rows }: { rows: Row[] }) {
   const columns = Object.keys(rows[0]);
   return (
     <table>

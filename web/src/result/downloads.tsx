@@ -19,7 +19,7 @@ function save(name: string, content: Blob) {
   setTimeout(() => URL.revokeObjectURL(link.href), 60_000);
 }
 
-function tidyRows({ classes, landscape }: Census, ending = ""): string {
+function tidyRows({ classes = [], landscape }: Census, ending = ""): string {
   const rows = (level: string, code: number | "NA", metrics: object) =>
     Object.entries(metrics).map(
       ([name, value]) => `1,${level},${code},NA,${name},${value ?? "NA"}${ending}\n`,
@@ -56,6 +56,7 @@ async function largeFile(id: string, output: string, extension: string): Promise
 
 export function Downloads({ job, result }: { job: Job; result: Result }) {
   const action = useAction();
+  const raster = hasOwnMap(job) ? job.kind : job.request.labels && "labels";
   const button = (text: string, ending: string, content: () => Promise<Blob>) => (
     <button
       disabled={action.busy}
@@ -69,7 +70,8 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
   return (
     <Section title="Downloads">
       <p class="actions">
-        {job.kind === "census" && button("Metrics (CSV)", ".csv", async () => tidyTable(result))}
+        {(result.regions || result.landscape) &&
+          button("Metrics (CSV)", ".csv", async () => tidyTable(result))}
         {button("Everything (JSON)", ".json", async () =>
           (await send(`${jobPath(job.id)}/result`)).blob(),
         )}
@@ -83,6 +85,7 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
           button("Labelled map (GeoTIFF)", ".tif", () => largeFile(job.id, "labels", "tif"))}
         {hasOwnMap(job) &&
           button("Map (GeoTIFF)", ".tif", () => largeFile(job.id, job.kind, "tif"))}
+        {raster && button("Its style for QGIS", ".qml", () => largeFile(job.id, raster, "qml"))}
       </p>
       {job.kind === "census" && !job.request.patches && (
         <p class="meaning">

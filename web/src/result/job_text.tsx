@@ -23,6 +23,8 @@ export function requestWords({ kind, request }: Job): string[] {
     kind === "census" ? `${request.connectivity ?? 8}-way` : kind,
     "metric" in request && request.metric,
     "side" in request && `side of ${request.side}`,
+    "stride" in request && `stride of ${request.stride}`,
+    "of_class" in request && `class ${request.of_class}`,
     request.group &&
       groupsIn(request)
         .map(({ name }) => name)

@@ -6,7 +6,7 @@ import { useLoad } from "../ui/use_load";
 
 /** A region without forest has 0% forest. JSON leaves such rows out, and every table needs them. */
 function withAbsentClasses(result: Result): Result {
-  const regions = result.regions?.filter(({ classes }) => classes.length > 0) ?? [];
+  const regions = result.regions?.filter(({ classes }) => classes?.length > 0) ?? [];
   const codes = new Set(regions.flatMap(({ classes }) => classes.map((each) => each.class)));
   const absent = [...codes]
     .sort((a, b) => a - b)

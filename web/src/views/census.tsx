@@ -7,6 +7,7 @@ import { ClassEditor } from "../form/class_editor";
 import { MetricPicker } from "../form/metric_picker";
 import { Outputs, PatchRules } from "../form/options";
 import { RegionEditor } from "../form/region_editor";
+import { WindowMapEditor } from "../form/window_map_editor";
 import { Groups } from "../map/classes";
 import { MapView } from "../map/map_view";
 import { PartVeils, WindowFrame, WindowPen } from "../map/overlays";
@@ -151,6 +152,10 @@ function Workbench({ plane, first, catalogue }: WorkbenchProps) {
           onChange={(metrics) => change({ metrics })}
         />
         <Outputs request={request} change={change} />
+        <WindowMapEditor
+          key={groups.all.map(({ code }) => code).join()}
+          {...{ plane, request, groups, catalogue }}
+        />
       </div>
       <MapView plane={plane} groups={groups} focus={reading.code} start={first.window} inLink>
         {live.job?.parts && <PartVeils parts={live.job.parts} />}

@@ -1,12 +1,15 @@
 import type { Catalogue } from "../api/client";
 import type { Job, Result } from "../api/types";
-import { MapView } from "../map/map_view";
+import { JobRaster, strideOf } from "../map/job_raster";
+import { MapView, useSurface } from "../map/map_view";
 import { Legend, PartVeils, WindowFrame } from "../map/overlays";
-import { InSight } from "../map/region_layers";
-import { AnalysisResult } from "../result/analysis";
+import { InSight, RegionOutlines } from "../map/region_layers";
+import { AnalysisResult, hasOwnMap } from "../result/analysis";
+import { DensityResult } from "../result/density";
 import { Downloads } from "../result/downloads";
 import { JobSummary, Pending, RequestChips, StateBadge } from "../result/job_text";
 import { Findings, ReadingLayers, useReading, type Reading } from "../result/reading";
+import { useRegionShapes } from "../result/region_report";
 import { useJob, usePlaneOf } from "../result/use_job";
 import { href } from "../route";
 import { CopyLink } from "../ui/controls";
@@ -40,7 +43,24 @@ function Title({ job, result }: { job: Job; result?: Result }) {
   );
 }
 
-function JobMap({ job, reading, error }: { job: Job; reading: Reading; error?: Error }) {
+function AnalysisLayers({ job, result }: { job: Job; result: Result }) {
+  const shapes = useRegionShapes(job, result, useSurface().plane).value;
+  return (
+    <>
+      <JobRaster job={job} />
+      {shapes && <RegionOutlines shapes={shapes} />}
+    </>
+  );
+}
+
+interface JobMapProps {
+  job: Job;
+  result?: Result;
+  reading: Reading;
+  error?: Error;
+}
+
+function JobMap({ job, result, reading, error }: JobMapProps) {
   const { plane, groups, shapes } = reading;
   if (!plane) {
     return (
@@ -50,18 +70,22 @@ function JobMap({ job, reading, error }: { job: Job; reading: Reading; error?: E
     );
   }
   const { window } = job.request;
+  // With a stride, a job's parts are rectangles of its own raster.
+  const parts = strideOf(job) === 1 ? job.parts : undefined;
   return (
     <MapView plane={plane} groups={groups} focus={reading.code} start={window} inLink>
       {job.state === "pending" && (
-        <PartVeils
-          parts={job.parts ?? [{ rect: window ?? plane.whole, done: job.progress ?? 0 }]}
-        />
+        <PartVeils parts={parts ?? [{ rect: window ?? plane.whole, done: job.progress ?? 0 }]} />
       )}
       {window && <WindowFrame rect={window} />}
       {shapes.value && !reading.region && <InSight shapes={shapes.value} />}
-      <ReadingLayers reading={reading} request={job.request} groups={groups}>
-        <Legend groups={groups} focus={reading.code} onFocus={reading.setCode} />
-      </ReadingLayers>
+      {result && hasOwnMap(job) ? (
+        <AnalysisLayers job={job} result={result} />
+      ) : (
+        <ReadingLayers reading={reading} request={job.request} groups={groups}>
+          <Legend groups={groups} focus={reading.code} onFocus={reading.setCode} />
+        </ReadingLayers>
+      )}
     </MapView>
   );
 }
@@ -82,6 +106,8 @@ export function JobView({ id, catalogue }: { id: string; catalogue: Catalogue })
           <>
             {job.kind === "census" ? (
               <Findings reading={reading} />
+            ) : job.kind === "density" ? (
+              <DensityResult result={result} />
             ) : (
               <AnalysisResult result={result} />
             )}
@@ -89,7 +115,7 @@ export function JobView({ id, catalogue }: { id: string; catalogue: Catalogue })
           </>
         )}
       </div>
-      <JobMap job={job} reading={reading} error={mapError} />
+      <JobMap job={job} result={result} reading={reading} error={mapError} />
     </div>
   );
 }

@@ -1,0 +1,172 @@
+// Starts a job that makes a map in a moving window, of the classes and the area that the form has.
+import { useState } from "preact/hooks";
+import { post, type Catalogue } from "../api/client";
+import { CHOICES, type DensityRequest, type FocalRequest } from "../api/requests";
+import type { CensusRequest, Job } from "../api/types";
+import type { Groups } from "../map/classes";
+import type { Plane } from "../map/plane";
+import { href } from "../route";
+import { Check, Entry, Menu, Section, Segments, Swatch } from "../ui/controls";
+import { capital } from "../ui/format";
+import { Problem } from "../ui/notice";
+import { useAction } from "../ui/use_action";
+
+type Question = DensityRequest | FocalRequest;
+
+const FIRST_QUESTIONS = {
+  density: { kind: "density", forest: [], side: 27, density: true },
+  focal: { kind: "focal", metric: "shdi", side: 51 },
+} satisfies Record<string, Question>;
+
+// The page has no fields for what these need.
+const NOT_OFFERED = ["rpr", "cwed", "teci"];
+
+interface FieldsProps<Asked> {
+  asked: Asked;
+  onChange: (asked: Asked) => void;
+  groups: Groups;
+}
+
+function NumberField(props: { label: string; value?: number; onChange: (value: number) => void }) {
+  return (
+    <label class="field">
+      {props.label}
+      <Entry
+        type="number"
+        min={1}
+        value={props.value ?? 1}
+        onEnter={(text) => props.onChange(Number(text))}
+      />
+    </label>
+  );
+}
+
+function DensityFields({ asked, onChange, groups }: FieldsProps<DensityRequest>) {
+  const mark = (code: number, isForest: boolean) => {
+    const others = asked.forest.filter((each) => each !== code);
+    onChange({ ...asked, forest: isForest ? [...others, code] : others });
+  };
+  return (
+    <div class="forest-classes" role="group" aria-label="The classes that are forest">
+      {groups.all.map(({ code, name, colour }) => (
+        <Check checked={asked.forest.includes(code)} onChange={(checked) => mark(code, checked)}>
+          <Swatch colour={colour} /> {name}
+        </Check>
+      ))}
+    </div>
+  );
+}
+
+function FocalFields({
+  asked,
+  onChange,
+  groups,
+  catalogue,
+}: FieldsProps<FocalRequest> & { catalogue: Catalogue }) {
+  const metricsOf = (code?: number) =>
+    CHOICES.focal.metric.filter(
+      (name) =>
+        !NOT_OFFERED.includes(name) &&
+        catalogue.get(name)!.level.includes(code === undefined ? "landscape" : "class"),
+    );
+  const setClass = (code?: number) => {
+    const usual = code === undefined ? "shdi" : "pland";
+    const metric = metricsOf(code).includes(asked.metric) ? asked.metric : usual;
+    onChange({ ...asked, of_class: code, metric });
+  };
+  return (
+    <>
+      <Menu<number | undefined>
+        label="Whose metric"
+        value={asked.of_class}
+        options={[
+          [undefined, "All classes together"],
+          ...groups.all.map(({ code, name }): [number, string] => [code, name]),
+        ]}
+        onChange={setClass}
+      />
+      <Menu
+        label="Metric to map"
+        value={asked.metric}
+        options={metricsOf(asked.of_class).map((name) => [
+          name,
+          `${capital(catalogue.get(name)!.title)} (${name})`,
+        ])}
+        onChange={(metric) => onChange({ ...asked, metric })}
+      />
+      <NumberField
+        label="Stride: a window at every so many cells"
+        value={asked.stride}
+        onChange={(stride) => onChange({ ...asked, stride })}
+      />
+    </>
+  );
+}
+
+/** With those options of the census's form that this kind of job has too. */
+function requestOf(asked: Question, census: CensusRequest): Question {
+  const { reclass, group, window, bbox, regions, region_field, radii, grid } = census;
+  const shared = { reclass, group, window, bbox };
+  if (asked.kind === "density") return { ...asked, ...shared, regions, region_field, radii, grid };
+  return {
+    ...asked,
+    ...shared,
+    connectivity: census.connectivity,
+    count_boundary: census.count_boundary,
+  };
+}
+
+interface WindowMapEditorProps {
+  plane: Plane;
+  request: CensusRequest;
+  groups: Groups;
+  catalogue: Catalogue;
+}
+
+/** Requires: a new `key` whenever the classes get other codes. */
+export function WindowMapEditor({ plane, request, groups, catalogue }: WindowMapEditorProps) {
+  const [asked, setAsked] = useState<Question>();
+  const action = useAction();
+  const start = async (question: Question) => {
+    const job = await post<Job>("/v1/jobs", {
+      ...requestOf(question, request),
+      raster: plane.map.name,
+    });
+    location.hash = href("jobs", job.id);
+  };
+  const lacksForest = asked?.kind === "density" && asked.forest.length === 0;
+  return (
+    <Section title="A map in a moving window">
+      <Segments<Question["kind"] | undefined>
+        label="Kind of map"
+        value={asked?.kind}
+        options={[
+          ["density", "Forest density"],
+          ["focal", "Any metric"],
+        ]}
+        onChange={(kind) => setAsked(kind === asked?.kind ? undefined : FIRST_QUESTIONS[kind!])}
+      />
+      {asked?.kind === "density" && <DensityFields {...{ asked, groups }} onChange={setAsked} />}
+      {asked?.kind === "focal" && (
+        <FocalFields {...{ asked, groups, catalogue }} onChange={setAsked} />
+      )}
+      {asked && (
+        <>
+          <NumberField
+            label="The window's side, an odd number of cells"
+            value={asked.side}
+            onChange={(side) => setAsked({ ...asked, side })}
+          />
+          <button
+            class="primary"
+            disabled={action.busy || lacksForest}
+            onClick={() => action.run(() => start(asked))}
+          >
+            {lacksForest ? "Mark the forest's classes first" : "Make the map"}
+          </button>
+          <Problem error={action.error} />
+        </>
+      )}
+    </Section>
+  );
+}
