@@ -36,7 +36,8 @@ def scratch(tmp_path):
 def start(patchcensus_path, scratch):
     def started(*words, browser="true"):
         return subprocess.Popen(
-            [patchcensus_path, "open", *words, "--threads", "2"],
+            # Signals that the suite ignores, as under nohup, would be ignored by the command too.
+            ["env", "--default-signal", patchcensus_path, "open", *words, "--threads", "2"],
             env=os.environ | {"TMPDIR": str(scratch), "BROWSER": str(browser)},
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,

@@ -2,6 +2,7 @@
 
 import os
 import resource
+from contextlib import suppress
 
 from local_cluster import eventually, is_alive
 
@@ -18,11 +19,13 @@ def test_a_job_that_crashes_its_drivers_fails_at_the_second_and_says_so(cluster)
 
     def restart_the_dead():
         for name in cluster.names("control"):
-            if not is_alive(cluster.pids(name)[0]):
+            # Starting one node clears the pids of any other that has died meanwhile.
+            if not any(is_alive(pid) for pid in cluster.pids(name)[:1]):
                 crashed.append(name)
                 assert len(crashed) <= 2, crashed
                 cluster.start(name)
-            resource.prlimit(cluster.pids(name)[0], resource.RLIMIT_AS, (1 << 39, 1 << 39))
+            with suppress(ProcessLookupError, IndexError):  # The next round counts this death.
+                resource.prlimit(cluster.pids(name)[0], resource.RLIMIT_AS, (1 << 39, 1 << 39))
 
     def has_crashed_twice():
         restart_the_dead()

@@ -50,8 +50,8 @@ BUGS = [
     ),
     Bug(
         "a result visible before its patch table",
-        "src/exec/table_writer.cpp",
-        {"return store.put(table.back().key, sealed);": "(void)store.put(table.back().key, sealed); return {};"},
+        "src/outputs/stored_output.cpp",
+        {"return store.put(key_of(part), sealed);": "(void)store.put(key_of(part), sealed); return {};"},
     ),
     Bug(
         "a map collected because its record is absent",
