@@ -23,6 +23,9 @@ The attack used GDAL 3.6. The new tests of sources were also run with the wheel'
 | `--bbox=-20,0,20,30` on a map from 0 to 360 | Half of the box | Refused, with advice to use regions |
 | An open rasterio dataset, after `chdir` or after its file was replaced | The other file was measured | The dataset is measured |
 | A piece of an uploaded GeoTIFF, sent again with other bytes | It replaced the piece | Its key holds its checksum, and two at one place fail the import |
+| A flipped bit in a zip archive | Other cells in 25 of 30 trials, since GDAL compares the checksum only at a member's end | Each member is first read to its end |
+| Negative bytes in a classic netCDF file from rioxarray | 256 too high | Signed, as netCDF defines them |
+| A misspelt `if_revision` in a query | The delete was unconditional | Refused |
 | A TIFF with several pages; JPEG; rioxarray without its file's mask | No word | Warnings |
 | CSV or FlatGeobuf with the wheel | GDAL's "not recognized" | The refusal names the missing driver |
 | Six imports with `overwrite` and the same `if_revision`, at once; a delete during one | Four succeeded; the name came back | [The revision must hold at the end](conditional-names.md#two-imports-of-one-name) |
@@ -53,10 +56,10 @@ The attack used GDAL 3.6. The new tests of sources were also run with the wheel'
 | Case | Why |
 |---|---|
 | A disk's error while HDF5 first reads a file's header: 10 of the first 215 accesses, in a run of 616 | HDF5 1.10 keeps the broken handle, and finds it again by the inode. The run fails, and is never wrong |
-| A flipped bit in a zip archive; a missing Zarr chunk | GDAL checks no checksum on random access, and Zarr allows the gap |
+| A missing Zarr chunk | Zarr allows the gap |
 | A shifted range through `/vsicurl/` | GDAL does not check it. Our own reader does |
 | Members of a VRT with different no-data values | The first one's value is left out of all, which is what the VRT says |
-| Negative bytes in a classic netCDF file from rioxarray | GDAL takes them as unsigned. The patches are right, and the codes 256 too high |
+| Negative bytes in a VRT of a classic netCDF file from rioxarray | GDAL takes them as unsigned. The patches are right, and the codes 256 too high |
 | A netCDF file with no coordinates and no geotransform | Its rows are reversed, as in QGIS, but not in xarray. Only windows and positions differ |
 | One row of a strided array; `array * 10` with a `_FillValue` | Nothing in the array shows that its height or its no-data value is out of date |
 | No warning of an absent class, with `import --reclass`, or with `*` on a file of more than a byte a cell | The numbers are right |

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "raster/advice.h"
+#include "raster/crs/coordinate_arrays.h"
 
 namespace patchcensus {
 namespace {
@@ -48,6 +49,16 @@ std::vector<double> numbers_in(GDALRasterBandH band, const char* attribute) {
     if (value && !std::isnan(*value)) numbers.push_back(*value);
   }
   return numbers;
+}
+
+// Classic netCDF has only signed bytes, unless an attribute says otherwise. GDAL takes a file with
+// a geotransform, as rioxarray writes it, for the work of an early GDAL, which left that unsaid.
+bool has_signed_netcdf_bytes(GDALRasterBandH band) {
+  GDALDatasetH dataset = GDAL(GDALGetBandDataset)(band);
+  if (GDAL(GDALGetRasterDataType)(band) != GDT_Byte || driver_of(dataset) != "netCDF") return false;
+  const auto is_beyond_signed = [](double end) { return end > INT8_MAX; };
+  return std::ranges::none_of(numbers_in(band, "valid_range"), is_beyond_signed) &&
+         is_stored_signed(dataset);
 }
 
 void warn_of_the_file(GDALDatasetH dataset, std::vector<std::string>& warnings) {
@@ -136,7 +147,10 @@ std::vector<double> nodata_values(GDALRasterBandH band, const RasterOptions& opt
   if (options.nodata == no_data) return {};
   if (options.nodata) return {*options.nodata};
   std::vector<double> values;
-  if (const auto declared = nodata_of(band)) values.push_back(*declared);
+  if (const auto declared = nodata_of(band)) {
+    values.push_back(*declared > INT8_MAX && has_signed_netcdf_bytes(band) ? *declared - 256
+                                                                           : *declared);
+  }
   // GDAL drops netCDF's second marker if there is a _FillValue too.
   for (const double value : numbers_in(band, "missing_value")) {
     if (std::ranges::count(values, value) == 0) values.push_back(value);
@@ -170,7 +184,8 @@ bool marks_gaps(GDALRasterBandH band) {
 bool is_signed(GDALRasterBandH band) {
   // Before version 3.7 GDAL has no type for signed bytes, only this note.
   return text_of(GDAL(GDALGetMetadataItem)(band, "PIXELTYPE", "IMAGE_STRUCTURE")) == "SIGNEDBYTE" ||
-         GDAL(GDALDataTypeIsSigned)(GDAL(GDALGetRasterDataType)(band)) != 0;
+         GDAL(GDALDataTypeIsSigned)(GDAL(GDALGetRasterDataType)(band)) != 0 ||
+         has_signed_netcdf_bytes(band);
 }
 
 void warn_of_ignored_properties(GDALRasterBandH band, const RasterOptions& options,

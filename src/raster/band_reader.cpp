@@ -9,7 +9,7 @@
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
 #include "raster/crs/coordinate_arrays.h"
-#include "raster/file_length.h"
+#include "raster/whole_file.h"
 
 namespace patchcensus {
 namespace {
@@ -45,7 +45,7 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   reader.dataset_ = with_known_row_order(std::move(reader.dataset_));
   if (!reader.dataset_) return unreadable(name, trap);
   TRY_ASSIGN(reader.band_, choose_band(reader.dataset(), options.band, name));
-  TRY(check_file_length(reader.dataset()));
+  TRY(check_file_is_whole(reader.dataset()));
   if (const auto value = stand_in_for_invalid(reader.band_)) {
     GDAL(GDALSetRasterNoDataValue)(reader.band_, *value);  // Only in memory: the file is read-only.
   }

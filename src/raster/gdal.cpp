@@ -123,12 +123,16 @@ std::string driver_of(GDALDatasetH dataset) {
   return text_of(GDAL(GDALGetDriverShortName)(GDAL(GDALGetDatasetDriver)(dataset)));
 }
 
+std::vector<std::string> files_of(GDALDatasetH dataset) {
+  char** list = GDAL(GDALGetFileList)(dataset);
+  std::vector<std::string> files(list, list + GDAL(CSLCount)(list));
+  GDAL(CSLDestroy)(list);
+  return files;
+}
+
 std::string main_file_of(GDALDatasetH dataset) {
-  char** files = GDAL(GDALGetFileList)(dataset);
-  std::string first =
-      files != nullptr && *files != nullptr ? *files : GDAL(GDALGetDescription)(dataset);
-  GDAL(CSLDestroy)(files);
-  return first;
+  const std::vector<std::string> files = files_of(dataset);
+  return files.empty() ? GDAL(GDALGetDescription)(dataset) : files.front();
 }
 
 std::string text_of(const char* text) {

@@ -8,6 +8,7 @@
 #include <gdal.h>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 
@@ -38,6 +39,8 @@ struct CloseDataset {
 using Dataset = std::unique_ptr<void, CloseDataset>;
 
 [[nodiscard]] std::string driver_of(GDALDatasetH dataset);
+
+[[nodiscard]] std::vector<std::string> files_of(GDALDatasetH dataset);
 
 // The file that holds the dataset, even if that was opened by the name of a subdataset.
 [[nodiscard]] std::string main_file_of(GDALDatasetH dataset);

@@ -2,6 +2,8 @@
 
 import json
 import os
+import zipfile
+from pathlib import Path
 
 import netCDF4
 import numpy as np
@@ -13,7 +15,7 @@ CELLS = land(60, 90, codes=(0, 1, 2, 3))
 X, Y = 4e6 + 15 + 30 * np.arange(90), 3e6 - 15 - 30 * np.arange(60)
 
 
-def netcdf(cells=CELLS, x=X, y=Y, order="yx", kind="NETCDF4", records=0, **attributes):
+def netcdf(cells=CELLS, x=X, y=Y, order="yx", kind="NETCDF4", records=0, stored_as=None, **attributes):
     """As rioxarray writes it, with the geotransform of the array before it was sliced or sorted."""
     with netCDF4.Dataset("map.nc", "w", format=kind) as file:
         place = file.createVariable("spatial_ref", "i4")
@@ -26,7 +28,8 @@ def netcdf(cells=CELLS, x=X, y=Y, order="yx", kind="NETCDF4", records=0, **attri
         if records:
             file.createDimension("time", None)
         dimensions = ("time", *order) if records else tuple(order)
-        cover = file.createVariable("cover", "u1" if kind == "NETCDF4" else "i2", dimensions)
+        stored_as = stored_as or ("u1" if kind == "NETCDF4" else "i2")
+        cover = file.createVariable("cover", stored_as, dimensions, fill_value=attributes.pop("_FillValue", None))
         stored = cells if order == "yx" else cells.T
         cover[:] = np.stack([stored] * records) if records else stored
         cover.setncatts({"grid_mapping": "spatial_ref", **attributes})
@@ -61,6 +64,33 @@ def test_an_envi_file_that_is_cut_short(cli):
     cut("map.bin", 2)
     for raster in rasters:
         assert "map.bin is cut short" in cli.refusal("run", raster)
+
+
+@pytest.mark.parametrize("driver, name", [("GTiff", "map.tif"), ("EHdr", "map.bil")])
+def test_a_flipped_bit_in_a_zip_archive(cli, driver, name):
+    gdal.Translate(name, save("source.tif", land(600, 900)), format=driver)
+    with zipfile.ZipFile("map.zip", "w", zipfile.ZIP_DEFLATED, compresslevel=0) as archive:  # The bit is then a cell's.
+        for path in sorted(Path().glob("map.*")):
+            if path.suffix != ".zip":
+                archive.write(path)
+    member = f"/vsizip/map.zip/{name}"
+    rasters = member, *vrts_of(member), *(["/vsizip/map.zip/"] if driver == "GTiff" else [])
+    assert cli.census(member)["digest"] == cli.census("source.tif")["digest"]
+    damaged = bytearray(Path("map.zip").read_bytes())
+    damaged[100_000] ^= 1
+    Path("map.zip").write_bytes(damaged)
+    for raster in rasters:
+        assert "does not match the checksum" in cli.refusal("run", raster, "--window", "0,0,100,100")
+
+
+@pytest.mark.parametrize(
+    "attributes, codes",
+    [({}, [-2, -1, 0, 1]), ({"_FillValue": -1}, [-2, 0, 1]), ({"_Unsigned": "true"}, [0, 1, 254, 255])],
+)
+@pytest.mark.parametrize("kind", ["NETCDF3_CLASSIC", "NETCDF4_CLASSIC"])
+def test_bytes_in_a_classic_netcdf_file_are_signed_unless_it_says_otherwise(cli, kind, attributes, codes):
+    name = netcdf(CELLS.astype("int8") - 2, kind=kind, stored_as="i1", **attributes)
+    assert [each["class"] for each in cli.census(name)["classes"]] == codes
 
 
 def test_a_window_of_a_wide_raw_file_that_is_cut_short(cli):

@@ -132,27 +132,42 @@ VariablePath path_of(GDALDatasetH dataset) {
                                      : text_of(name)};
 }
 
-// In the order in which the file stores the rows. Nothing if the variable cannot be found.
-std::optional<Coordinates> stored_coordinates(GDALDatasetH dataset) {
-  if (!has_coordinate_arrays(dataset)) return Coordinates{};
+// The variable that a dataset shows, and the open file that it needs.
+struct Variable {
+  Dataset file;
+  Array array{nullptr, nullptr};  // Null if it cannot be found.
+};
+
+Variable variable_of(GDALDatasetH dataset) {
   const std::string driver = driver_of(dataset);
   const VariablePath path = path_of(dataset);
   const char* const drivers[] = {driver.c_str(), nullptr};
-  const Dataset file(
-      GDAL(GDALOpenEx)(path.file.c_str(), GDAL_OF_MULTIDIM_RASTER, drivers, nullptr, nullptr));
-  if (!file) return std::nullopt;
-  const auto root = owned(GDAL(GDALDatasetGetRootGroup)(file.get()), GDAL(GDALGroupRelease));
-  const auto coordinates_for = [&](const char* name) {
-    const Array variable = owned(GDAL(GDALGroupResolveMDArray)(root.get(), name, "/", nullptr),
-                                 GDAL(GDALMDArrayRelease));
-    return variable ? std::optional(coordinates_of(variable)) : std::nullopt;
+  Variable variable{Dataset(
+      GDAL(GDALOpenEx)(path.file.c_str(), GDAL_OF_MULTIDIM_RASTER, drivers, nullptr, nullptr))};
+  if (!variable.file) return variable;
+  const auto root =
+      owned(GDAL(GDALDatasetGetRootGroup)(variable.file.get()), GDAL(GDALGroupRelease));
+  const auto array_named = [&](const char* name) {
+    return owned(GDAL(GDALGroupResolveMDArray)(root.get(), name, "/", nullptr),
+                 GDAL(GDALMDArrayRelease));
   };
-  if (!path.name.empty()) return coordinates_for(path.name.c_str());
-  const auto names = owned(GDAL(GDALGroupGetMDArrayNames)(root.get(), nullptr), GDAL(CSLDestroy));
-  for (char** name = names.get(); name != nullptr && *name != nullptr; ++name) {
-    if (auto found = coordinates_for(*name); found && !found->empty()) return found;
+  if (!path.name.empty()) {
+    variable.array = array_named(path.name.c_str());
+    return variable;
   }
-  return std::nullopt;
+  const auto names = owned(GDAL(GDALGroupGetMDArrayNames)(root.get(), nullptr), GDAL(CSLDestroy));
+  for (char** name = names.get(); name != nullptr && *name != nullptr && !variable.array; ++name) {
+    Array array = array_named(*name);
+    if (array && dimensions_of(array).size() >= 2) variable.array = std::move(array);
+  }
+  return variable;
+}
+
+// In the order in which the file stores the rows. Nothing if the variable cannot be found.
+std::optional<Coordinates> stored_coordinates(GDALDatasetH dataset) {
+  if (!has_coordinate_arrays(dataset)) return Coordinates{};
+  const Variable variable = variable_of(dataset);
+  return variable.array ? std::optional(coordinates_of(variable.array)) : std::nullopt;
 }
 
 bool reverses_rows(GDALDatasetH dataset, const Coordinates& stored) {
@@ -165,6 +180,14 @@ bool reverses_rows(GDALDatasetH dataset, const Coordinates& stored) {
 bool has_coordinate_arrays(GDALDatasetH dataset) {
   const std::string driver = driver_of(dataset);
   return (driver == "netCDF" || driver == "Zarr") && GDAL(GDALGetRasterCount)(dataset) > 0;
+}
+
+bool is_stored_signed(GDALDatasetH dataset) {
+  const Variable variable = variable_of(dataset);
+  if (!variable.array) return false;
+  const auto type =
+      owned(GDAL(GDALMDArrayGetDataType)(variable.array.get()), GDAL(GDALExtendedDataTypeRelease));
+  return GDAL(GDALDataTypeIsSigned)(GDAL(GDALExtendedDataTypeGetNumericDataType)(type.get())) != 0;
 }
 
 Result<Coordinates> read_coordinate_arrays(GDALDatasetH dataset) {

@@ -12,6 +12,9 @@ namespace patchcensus {
 // Whether it is a raster in one of those formats.
 [[nodiscard]] bool has_coordinate_arrays(GDALDatasetH dataset);
 
+// Whether the file gives the variable a signed type. Requires: has_coordinate_arrays(dataset).
+[[nodiscard]] bool is_stored_signed(GDALDatasetH dataset);
+
 // Empty for other formats. Requires: `dataset` has passed through with_known_row_order().
 [[nodiscard]] Result<Coordinates> read_coordinate_arrays(GDALDatasetH dataset);
 

@@ -90,6 +90,10 @@ bool is_in_cloud(std::string_view name) {
          std::ranges::any_of(cloud_prefixes, [&](auto prefix) { return name.starts_with(prefix); });
 }
 
+bool is_in_archive(std::string_view name) {
+  return name.find("/vsizip/") != name.npos || name.find("/vsigzip/") != name.npos;
+}
+
 std::string cloud_path_of(const std::string& name) {
   return name.starts_with(s3_scheme) ? "/vsis3/" + name.substr(s3_scheme.size()) : name;
 }

@@ -19,6 +19,9 @@ inline constexpr std::string_view upload_scheme = "upload://";
 // `name` may also be a path that holds a file's name, such as /vsizip//vsis3/bucket/maps.zip/a.tif.
 [[nodiscard]] std::string gdal_path_of(std::string name);
 
+// Whether it lies in a zip archive or a gzip file.
+[[nodiscard]] bool is_in_archive(std::string_view name);
+
 // Whether GDAL's own client fetches it.
 [[nodiscard]] bool is_in_cloud(std::string_view name);
 

@@ -54,6 +54,14 @@ std::vector<FileVersion> Snapshot::files() const {
   return found;
 }
 
+Result<> Snapshot::check_once(const std::string& path, const std::function<Result<>()>& check) {
+  if (const std::lock_guard lock(mutex_); checked_.contains(path)) return {};
+  TRY(check());
+  const std::lock_guard lock(mutex_);
+  checked_.insert(path);
+  return {};
+}
+
 std::vector<std::string> Snapshot::names_found() const {
   const std::lock_guard lock(mutex_);
   std::vector<std::string> names;

@@ -12,6 +12,7 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "raster/files/source_file.h"
@@ -76,6 +77,10 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   // the formats whose libraries read files for themselves, such as netCDF.
   [[nodiscard]] Result<> check_unchanged();
 
+  // Runs a costly check of the file at `path`, unless it has passed before.
+  [[nodiscard]] Result<> check_once(const std::string& path,
+                                    const std::function<Result<>()>& check);
+
   // Repeats `attempt` while it is Problem::unavailable and patience lasts.
   [[nodiscard]] Result<> patiently(const std::function<Result<>()>& attempt);
 
@@ -118,6 +123,7 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
 
   mutable std::mutex mutex_;
   std::map<std::string, Result<std::string>> pins_;  // By name: the version, or why it is absent.
+  std::set<std::string> checked_;
   Error last_failure_;
 };
 

@@ -2,9 +2,10 @@
 
 #include "raster/band_choice.h"
 #include "raster/crs/georeference.h"
-#include "raster/file_length.h"
+#include "raster/files/locations.h"
 #include "raster/open_dataset.h"
 #include "raster/vrt/mosaic.h"
+#include "raster/whole_file.h"
 
 namespace patchcensus {
 namespace {
@@ -33,7 +34,7 @@ struct Doubts {
 };
 
 Result<> check_source(GDALDatasetH source, const std::string& path, Doubts& doubts) {
-  TRY(check_file_length(source));
+  TRY(check_file_is_whole(source));
   TRY_ASSIGN(const GdalsPlacement placement, judge_gdals_placement(source));
   if (placement == GdalsPlacement::wrong) {
     return fail(Problem::bad_input,
@@ -73,7 +74,7 @@ Result<> check_beneath(GDALDatasetH dataset, int depth, Doubts& doubts) {
 std::set<std::string> sources_but_geotiffs(GDALDatasetH dataset, const Xml& vrt) {
   std::set<std::string> paths;
   collect(vrt.get(), folder_of(dataset), paths);
-  std::erase_if(paths, is_geotiff);
+  std::erase_if(paths, [](const auto& path) { return !is_in_archive(path) && is_geotiff(path); });
   return paths;
 }
 

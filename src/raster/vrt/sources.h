@@ -12,7 +12,8 @@
 namespace patchcensus {
 
 // Those that the VRT itself names, except GeoTIFFs. A mosaic may have thousands of those, so they
-// are not opened: a local one is known by its first bytes, and any other by its name.
+// are not opened: a local one is known by its first bytes, and any other by its name. Those in an
+// archive are listed all the same, since their checksums must be compared.
 [[nodiscard]] std::set<std::string> sources_but_geotiffs(GDALDatasetH dataset, const Xml& vrt);
 
 // At any depth. Does nothing unless `dataset` is a VRT.

@@ -1,4 +1,4 @@
-#include "raster/file_length.h"
+#include "raster/whole_file.h"
 
 #include <cpl_vsi.h>
 #include <algorithm>
@@ -7,9 +7,17 @@
 
 #include "base/text.h"
 #include "raster/blocks.h"
+#include "raster/files/locations.h"
+#include "raster/files/snapshot.h"
 
 namespace patchcensus {
 namespace {
+
+using File = std::unique_ptr<VSILFILE, int (*)(VSILFILE*)>;
+
+File open_file(const std::string& path) {
+  return {GDAL(VSIFOpenL)(path.c_str(), "rb"), GDAL(VSIFCloseL)};
+}
 
 uint64_t padded(uint64_t bytes) {
   return (bytes + 3) / 4 * 4;
@@ -19,8 +27,7 @@ uint64_t padded(uint64_t bytes) {
 // Past the end of the file every number is 0, which ends each list.
 class ClassicHeader {
  public:
-  explicit ClassicHeader(const std::string& path)
-      : file_(GDAL(VSIFOpenL)(path.c_str(), "rb"), GDAL(VSIFCloseL)) {}
+  explicit ClassicHeader(const std::string& path) : file_(open_file(path)) {}
 
   // Where the last value ends. 0 for netCDF-4, whose library checks that itself.
   [[nodiscard]] uint64_t length_bytes() {
@@ -111,7 +118,7 @@ class ClassicHeader {
     ended_ |= GDAL(VSIFSeekL)(file_.get(), padded(bytes), SEEK_CUR) != 0;
   }
 
-  std::unique_ptr<VSILFILE, int (*)(VSILFILE*)> file_;
+  File file_;
   uint64_t version_ = 1;
   bool ended_ = false;
 };
@@ -128,9 +135,7 @@ uint64_t length_of_envi(GDALDatasetH dataset) {
          rect_of(band).cell_count() * value_bytes_of(band) * GDAL(GDALGetRasterCount)(dataset);
 }
 
-}  // namespace
-
-Result<> check_file_length(GDALDatasetH dataset) {
+Result<> check_length(GDALDatasetH dataset) {
   const std::string driver = driver_of(dataset);
   if ((driver != "ENVI" && driver != "netCDF") || GDAL(GDALGetRasterCount)(dataset) == 0) return {};
   const std::string path = main_file_of(dataset);
@@ -143,6 +148,29 @@ Result<> check_file_length(GDALDatasetH dataset) {
   return fail(Problem::bad_input,
               "{} is cut short: it has {} of its {} bytes; fetch or export it again.",
               without_remote_prefix(path), facts.st_size, needed);
+}
+
+Result<> inflate_to_its_end(const std::string& member) {
+  const ErrorTrap trap;
+  const File file = open_file(member);
+  std::vector<char> bytes(1 << 20);
+  while (file && GDAL(VSIFReadL)(bytes.data(), 1, bytes.size(), file.get()) > 0) continue;
+  if (!trap.sprung()) return {};
+  return fail(Problem::bad_input, "{} does not match the checksum in its archive; fetch it again.",
+              without_remote_prefix(member));
+}
+
+}  // namespace
+
+Result<> check_file_is_whole(GDALDatasetH dataset) {
+  // Listing a dataset's files looks for side files, so only those in archives are asked. A VRT
+  // lists its members, and each of those is checked when it is opened.
+  if (is_in_archive(GDAL(GDALGetDescription)(dataset)) && driver_of(dataset) != "VRT") {
+    for (const std::string& path : files_of(dataset)) {
+      TRY(Snapshot::current()->check_once(path, [&] { return inflate_to_its_end(path); }));
+    }
+  }
+  return check_length(dataset);
 }
 
 }  // namespace patchcensus
