@@ -29,7 +29,6 @@ The attack used GDAL 3.6. The new tests of sources were also run with the wheel'
 | A TIFF with several pages; JPEG; rioxarray without its file's mask | No word | Warnings |
 | CSV or FlatGeobuf with the wheel | GDAL's "not recognized" | The refusal names the missing driver |
 | Six imports with `overwrite` and the same `if_revision`, at once; a delete during one | Four succeeded; the name came back | [The revision must hold at the end](conditional-names.md#two-imports-of-one-name) |
-| A misspelt `if_revision` in a query | The delete was unconditional | Refused |
 | A passing disk error under netCDF's library | The run failed | The file is awaited and the step repeated, except as below |
 
 ## What held
