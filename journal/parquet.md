@@ -2,7 +2,7 @@
 
 The patch table is now one Parquet file: each worker writes row groups, and the root adds the footer.
 Every control node serves any range of it, so clients download from all nodes at once and DuckDB filters it in place.
-It takes about 6 bytes a patch on a projected map, where the CSV took 28, but it costs the workers more than the old form did.
+It takes about 4 bytes a patch on a projected map, where the CSV took 28, but it costs the workers more than the old form did.
 
 All times are from a shared 32-core VM at a load average of about 100. Compare them only with each other.
 
@@ -79,8 +79,36 @@ The 3 G-cell map, 11 million patches, 6 workers and a folder as the store, all o
 - On one busy machine, CSV from `patchcensus patches` is slower than it was, since the client decodes Parquet first.
 - **A map in degrees misses the 10 bytes.** Each patch has its own true area and perimeter, and these are doubles whose digits
   must equal the CSV's. São Tomé's 12,921 patches took 20.7 bytes each in the first version, of which those two columns were 16.3.
-- The continent itself has not been timed again.
 - Tables that 0.1 stored are not read. That would have kept the whole old decoder, for tables that expire in 30 days.
 - A flipped bit in a downloaded file's pages fails zstd's checksum in any reader. Parquet has no checksum for the footer.
 - `patchcensus patches` resumes within one run, and leaves no partial file for a later run. `curl -C -` can do that.
 - The reader was fuzzed under ASan and UBSan with 2.3 million files and 1.4 million lists of pages, and nothing was found.
+
+## Ordering the rows by size
+
+On real machines the wait for the continent's table followed its bytes. Half of it went on writing them to the store, with the workers 7% busy,
+and half on the download, at the 290 MB a second that the client's link gave. And the table had grown to 7 bytes a patch, since a fold lists
+patches by their fate, where a graph had listed them by size.
+
+Four of the seven columns follow from a patch's size. So each page of 16,384 rows now goes through two counting sorts, by row and then by size.
+These are bytes a patch, for 2 million patches of `continent`:
+
+| Order within a page | `class` | `row` | `col` | The four of size | All |
+|---|--:|--:|--:|--:|--:|
+| As they come | 0.01 | 1.45 | 1.65 | 4.04 | 7.16 |
+| By class, then by size | 0.01 | 1.31 | 1.68 | 1.57 | 4.57 |
+| By size, but from 8 cells on only by its power of two | 0.22 | 0.72 | 1.67 | 1.90 | 4.52 |
+| **By area, and under 32 cells by perimeter too** | 0.22 | 1.18 | 1.68 | 1.22 | 4.30 |
+
+Ecuador went from 6.5 to 4.1, and Rhode Island from 5.9 to 3.7. São Tomé, in degrees, only went from 21.4 to 20.0. What is left is mostly
+each patch's place, which no order can remove. `run` does not sort what it writes as CSV or as points.
+
+The continent's table, of 520 to 620 million rows, on eight machines of 8 cores with a store of three small ones. The versions took turns, and
+pyarrow read every table and found the result's digest.
+
+| | Before | Ordered |
+|---|--:|--:|
+| GB | 3.7, 3.6, 4.2, 3.7 | 2.2, 2.4, 2.2 |
+| The job, s | 14.2, 13.9, 14.2, 12.6 | 8.6, 9.4, 9.8 |
+| Until the file is held, s | 28.5, 27.3, 29.0, 26.9 | 17.3, 18.0, 17.8 |
+| Core-seconds | 41, 42, 47, 42 | 49, 51, 51 |

@@ -1,5 +1,7 @@
 #include "analyses/inputs.h"
 
+#include "table/row_order.h"
+
 namespace patchcensus {
 
 int64_t Inputs::block_side() const {
@@ -26,8 +28,12 @@ TaskOutput::TaskOutput(const Inputs& inputs, LeafWatch& watch)
     return;
   }
   if (!outputs_.wants(patches_output)) return;
-  rows_.emplace(inputs.job.table_form(inputs.map->info()),
-                [this](const TableBatch& batch) { return outputs_.write(patches_output, batch); });
+  const TableForm form = inputs.job.table_form(inputs.map->info());
+  rows_.emplace(form, [this, is_parquet = !inputs.outputs.at(patches_output).rows,
+                       ordered = TableBatch(patch_schema(form))](const TableBatch& batch) mutable {
+    if (is_parquet) order_by_size(batch, ordered);
+    return outputs_.write(patches_output, is_parquet ? ordered : batch);
+  });
   hooks_.patches = [this](auto& region, auto patches) { return rows_->add(patches, region); };
   hooks_.batches = [this](auto& region, auto& batch) { return rows_->add(batch, region); };
 }

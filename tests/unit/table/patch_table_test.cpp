@@ -8,6 +8,7 @@
 #include "support/full_census.h"
 #include "support/parquet_file.h"
 #include "support/scratch_folder.h"
+#include "table/row_order.h"
 
 namespace patchcensus {
 namespace {
@@ -108,6 +109,27 @@ TEST(PatchTable, IsNeverReadWithOtherValuesAfterDamageToItsRowsOrACut) {
 std::multiset<std::string_view> lines_of(const std::string& csv) {
   const auto lines = split(csv, '\n');
   return {lines.begin(), lines.end()};
+}
+
+RC_GTEST_PROP(PatchTable, HasTheSameRowsWhenOrderedBySize, (uint64_t seed)) {
+  std::mt19937_64 dice(seed);
+  std::string expected;
+  std::string csv;
+  TableBatch ordered(patch_schema(widest));
+  PatchRows rows(widest, [&](const TableBatch& batch) -> Result<> {
+    order_by_size(batch, ordered);
+    append_csv(ordered, csv);
+    return {};
+  });
+  for (uint64_t left = dice() % 8; left > 0; --left) {
+    const std::string region(dice() % 3, 'a');
+    std::vector<Patch> patches(dice() % 20 == 0 ? max_batch_rows : dice() % 300);
+    const uint64_t bits = dice() % 62;
+    for (Patch& patch : patches) expected += widest_row(patch = random_patch(bits, dice), region);
+    RC_ASSERT(rows.add(patches, region).has_value());
+  }
+  RC_ASSERT(rows.flush().has_value());
+  RC_ASSERT(lines_of(csv) == lines_of(expected));
 }
 
 TEST(PatchTable, FromFoldsHoldsWhatThePlainLabelerFindsUnderAnyFilter) {
