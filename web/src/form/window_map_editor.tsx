@@ -48,9 +48,13 @@ function DensityFields({ asked, onChange, groups }: FieldsProps<DensityRequest>)
   };
   return (
     <div class="forest-classes" role="group" aria-label="The classes that are forest">
+      <p class="meaning">These count as forest:</p>
       {groups.all.map(({ code, name, colour }) => (
         <Check checked={asked.forest.includes(code)} onChange={(checked) => mark(code, checked)}>
-          <Swatch colour={colour} /> {name}
+          <span class="class-label">
+            <Swatch colour={colour} />
+            {name}
+          </span>
         </Check>
       ))}
     </div>
