@@ -5,7 +5,8 @@
     bench/moving_windows.py MAP.tif --forest 10,95 --python /tmp/peers/bin/python
 
 Both start from the same GeoTIFF on the same cores, and they take turns. We also write our map, and
-landschaft only holds its own in memory. The last column is the mean of each one's values.
+landschaft only holds its own in memory. Its time is also given without that of Python's imports.
+The last column is the mean of each one's values.
 """
 
 import argparse
@@ -20,7 +21,8 @@ from osgeo import gdal
 from peers import measure, spread
 
 LANDSCHAFT = """
-import sys, landschaft, numpy as np, rasterio
+import sys, time, landschaft, numpy as np, rasterio
+started = time.perf_counter()
 raster, metric, side, forest, cores = sys.argv[1:]
 if metric == "fad":
     file = rasterio.open(raster)
@@ -33,13 +35,13 @@ if metric == "fad":
 else:
     maps = landschaft.window_metrics(raster, int(side), what=[f"lsm_l_{metric}"], n_threads=int(cores))
     values = np.asarray(maps[metric])[::7, ::7]
-print(np.nanmean(values))
+print(np.nanmean(values), time.perf_counter() - started)
 """
 
-# The metric, the window's side, the map's side, and whether landschaft runs too.
+# The metric, the window's side, the map's side, and whether landschaft is quick enough to run always.
 RACES = [("fad", 27, 16_000, True), ("fad", 223, 16_000, True), ("shdi", 51, 2000, True),
-         ("ed", 51, 2000, True), ("mesh", 51, 2000, True), ("shdi", 51, 6000, False), ("ed", 51, 6000, False),
-         ("ed", 501, 6000, False)]
+         ("ed", 51, 2000, True), ("mesh", 51, 2000, True), ("shdi", 51, 6000, False),
+         ("ed", 51, 6000, False)]
 
 
 def our_mean(path, metric):
@@ -51,15 +53,17 @@ def race(raster, metric, side, with_peer, args):
     cores, out = sorted(os.sched_getaffinity(0))[-args.cores:], raster.with_name("out.tif")
     kind, *asked = ["density", "--forest", args.forest] if metric == "fad" else ["focal", "--metric", metric]
     commands = {"patchcensus": [PROGRAM, kind, raster, out, *asked, "--side", side, "--overwrite"]}
-    if with_peer and args.python:
+    if (with_peer or args.slow) and args.python:
         commands["landschaft"] = [args.python, "-c", LANDSCHAFT, raster, metric, side, args.forest, len(cores)]
     runs = {who: [] for who in commands}
     for _ in range(args.runs):
         for who, command in commands.items():
             runs[who].append(measure(command, cores))
     for who, taken in runs.items():
-        mean = our_mean(out, metric) if who == "patchcensus" else float(taken[0].output)
+        is_ours = who == "patchcensus"
+        mean = our_mean(out, metric) if is_ours else float(taken[0].output.split()[0])
         row = [metric, side, raster.stem, who, spread([run.seconds for run in taken]),
+               "" if is_ours else spread([float(run.output.split()[1]) for run in taken]),
                spread([run.cpu_seconds for run in taken]), round(max(run.peak_mb for run in taken)), f"{mean:.6g}"]
         print("|", " | ".join(map(str, row)), "|", flush=True)
 
@@ -73,8 +77,9 @@ def main():
     parser.add_argument("--python", help="an interpreter that has landschaft")
     parser.add_argument("--cores", type=int, default=16)
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--slow", action="store_true", help="run landschaft on 36 M cells too, for minutes")
     args = parser.parse_args()
-    print("| Metric | Side | Map | Program | Wall s | CPU s | Peak MB | Mean |\n" + "|---" * 8 + "|")
+    print("| Metric | Side | Map | Program | Wall s | Less imports | CPU s | Peak MB | Mean |\n" + "|---" * 9 + "|")
     with tempfile.TemporaryDirectory() as folder:
         for metric, side, map_side, with_peer in RACES:
             raster = Path(folder) / f"{map_side}.tif"

@@ -3,7 +3,14 @@
 #include "analyses/density/density.h"
 #include "analyses/moving_window.h"
 
-namespace patchcensus {
+// Compiled once for each instruction set, so that its plain loops use the widest vectors there are.
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "analyses/density/sliding.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace patchcensus::HWY_NAMESPACE {
 namespace {
 
 constexpr int data_bit = 0;
@@ -88,14 +95,7 @@ void paint_row(const uint8_t* __restrict percents, const uint8_t* __restrict bit
   }
 }
 
-}  // namespace
-
-DensityMaps slide_over(Cells near, const DensityQuestion& asked, const Rect& rect) {
-  const int64_t reach = asked.reach;
-  Cells bits = std::move(near);
-  replace_bytes(bits, [&](Code code) {
-    return code == no_data ? 0 : 1 << data_bit | asked.forest.count(code) << forest_bit;
-  });
+DensityMaps slide_on_target(const Cells& bits, int64_t reach, const Rect& rect) {
   const Rect& all = bits.rect();
   const std::vector<uint8_t> blank(all.cols);
   const auto line = [&](int64_t row) {
@@ -128,4 +128,23 @@ DensityMaps slide_over(Cells near, const DensityQuestion& asked, const Rect& rec
   return maps;
 }
 
+}  // namespace
+}  // namespace patchcensus::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace patchcensus {
+
+HWY_EXPORT(slide_on_target);  // NOLINT(readability-identifier-naming)
+
+DensityMaps slide_over(Cells near, const DensityQuestion& asked, const Rect& rect) {
+  using HWY_NAMESPACE::data_bit;
+  using HWY_NAMESPACE::forest_bit;
+  replace_bytes(near, [&](Code code) {
+    return code == no_data ? 0 : 1 << data_bit | asked.forest.count(code) << forest_bit;
+  });
+  return HWY_DYNAMIC_DISPATCH(slide_on_target)(near, asked.reach, rect);
+}
+
 }  // namespace patchcensus
+#endif

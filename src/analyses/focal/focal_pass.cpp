@@ -82,10 +82,12 @@ class FocalPass final : public TilePass<FocalTotals> {
  private:
   [[nodiscard]] Rect bounds() const override { return layout_.bounds; }
 
-  // The cells of the raster that stand for one usual tile of the map.
+  // The cells of the raster that are computed from one read of the map. A cell is slow, so unless
+  // the margin would outweigh it, that is a quarter of a usual tile. Threads then end together.
   [[nodiscard]] Shape piece_shape() const {
     const Shape usual = TilePass::tile_shape();
-    return asked_.windows_in({0, 0, usual.cols, usual.rows});
+    const int64_t parts = usual.cols == usual.rows && 8 * asked_.side() <= usual.cols ? 2 : 1;
+    return asked_.windows_in({0, 0, usual.cols / parts, usual.rows / parts});
   }
 
   [[nodiscard]] Shape tile_shape() const override {

@@ -76,7 +76,7 @@ class WindowPatches {
     PatchSums sums = west.others;
     sums += east.others;
     for (uint32_t run = count; run-- > 0;) {
-      Piece& patch = west.pivot[run].patch;
+      WindowPiece& patch = west.pivot[run].patch;
       patch += east.pivot[run].patch;
       if (sets_.parent(run) == run) {
         counter_.count(patch, sums);

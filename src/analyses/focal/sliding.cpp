@@ -14,7 +14,10 @@ namespace {
 class Surroundings {
  public:
   Surroundings(Cells cells, const MapInfo& map, Counts counts)
-      : cells_(std::move(cells)), has_faces_(counts >= Counts::edges), rows_(cells_.rect().rows) {
+      : cells_(std::move(cells)),
+        has_faces_(counts >= Counts::edges),
+        rows_differ_(map.ground != nullptr),
+        rows_(cells_.rect().rows) {
     const Frame frame{.ground = map.ground.get()};
     const Rect on_the_map = intersect(cells_.rect(), map.rect());
     for (int64_t row = on_the_map.row; row < on_the_map.end_row(); ++row) {
@@ -31,6 +34,11 @@ class Surroundings {
   [[nodiscard]] int64_t cols() const { return cells_.rect().cols; }
   [[nodiscard]] Rank at(int64_t col, int64_t row) const {
     return cells_.data()[row * cols() + col];
+  }
+
+  [[nodiscard]] bool has_faces() const { return has_faces_; }
+  [[nodiscard]] bool differs(int64_t col, int64_t row, int64_t other_row) const {
+    return rows_differ_ || at(col, row) != at(col, other_row);
   }
 
   template <int Sign>
@@ -62,6 +70,7 @@ class Surroundings {
 
   Cells cells_;
   bool has_faces_;
+  bool rows_differ_;  // In the size of their cells.
   std::vector<Row> rows_;
 };
 
@@ -110,9 +119,11 @@ class Square {
 
   void start_row(int64_t top, WindowTotals& window) {
     for (; end_row_ <= top + last_; ++end_row_) {
-      const int64_t leaving = end_row_ - last_ - 1;
-      if (leaving >= 0) change_row<-1>(leaving, leaving);
-      change_row<1>(end_row_, end_row_ - 1);
+      if (end_row_ > last_) {
+        move_down();
+      } else {
+        take_in_row();
+      }
     }
     for (int64_t col = 0; col <= last_; ++col) columns_[col].add_to<1>(window);
     for (int64_t col = 0; col < last_; ++col) seams_[col].add_to<1>(window);
@@ -126,13 +137,35 @@ class Square {
   }
 
  private:
-  // The faces that tie `row` to the window lie south of `upper`.
-  template <int Sign>
-  void change_row(int64_t row, int64_t upper) {
+  void take_in_row() {
     for (int64_t col = 0; col < land_.cols(); ++col) {
-      land_.cell<Sign>(col, row, columns_[col]);
-      if (upper >= 0) land_.south_face<Sign>(col, upper, columns_[col]);
-      if (col > 0) land_.east_face<Sign>(col - 1, row, seams_[col - 1]);
+      land_.cell<1>(col, end_row_, columns_[col]);
+      if (end_row_ > 0) land_.south_face<1>(col, end_row_ - 1, columns_[col]);
+      if (col > 0) land_.east_face<1>(col - 1, end_row_, seams_[col - 1]);
+    }
+  }
+
+  // Where the row that enters is like the one that leaves, as in most columns, nothing changes.
+  void move_down() {
+    const int64_t entering = end_row_;
+    const int64_t leaving = end_row_ - last_ - 1;
+    bool did_west_change = false;
+    for (int64_t col = 0; col < land_.cols(); ++col) {
+      const bool changes = land_.differs(col, leaving, entering);
+      if (changes) {
+        land_.cell<-1>(col, leaving, columns_[col]);
+        land_.cell<1>(col, entering, columns_[col]);
+      }
+      if (!land_.has_faces()) continue;
+      if (changes || land_.differs(col, leaving + 1, entering - 1)) {
+        land_.south_face<-1>(col, leaving, columns_[col]);
+        land_.south_face<1>(col, entering - 1, columns_[col]);
+      }
+      if (col > 0 && (changes || did_west_change)) {
+        land_.east_face<-1>(col - 1, leaving, seams_[col - 1]);
+        land_.east_face<1>(col - 1, entering, seams_[col - 1]);
+      }
+      did_west_change = changes;
     }
   }
 

@@ -31,7 +31,7 @@ void PatchSums::put_into(ClassTotals& totals) const {
   totals.faces_by_root_area = widened(faces_by_root_area);
 }
 
-void PatchCounter::count(const Piece& patch, PatchSums& sums) {
+void PatchCounter::count(const WindowPiece& patch, PatchSums& sums) {
   sums += {1, patch, patch.size, patch.size, Uint128{patch.size} * patch.size};
   if (needs_roots_) {
     const SizeValues values =
@@ -106,7 +106,7 @@ uint32_t Wing::label_of(const UprightRun& run, size_t& first_beside) {
   while (first_beside < end && last_column_[first_beside].run.end_row + slack_ <= run.row) {
     ++first_beside;
   }
-  Piece piece = runs_.piece(run.row, run.end_row);
+  WindowPiece piece = runs_.piece(run.row, run.end_row);
   const auto fresh = static_cast<uint32_t>(labels_.size());
   uint32_t own = fresh;
   for (size_t i = first_beside; i < end && last_column_[i].run.row < run.end_row + slack_; ++i) {

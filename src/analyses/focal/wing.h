@@ -9,12 +9,12 @@
 namespace patchcensus {
 
 // Some cells that belong together. A window has few enough of them for these types.
-struct Piece {
+struct WindowPiece {
   uint32_t cells = 0;
   uint32_t faces = 0;
   uint64_t size = 0;  // As Patch::size counts it.
 
-  void operator+=(const Piece& other) {
+  void operator+=(const WindowPiece& other) {
     cells += other.cells;
     faces += other.faces;
     size += other.size;
@@ -24,7 +24,7 @@ struct Piece {
 // As much of ClassTotals as the metrics of a window need.
 struct PatchSums {
   uint64_t patches = 0;
-  Piece all;
+  WindowPiece all;
   uint64_t least = UINT64_MAX;
   uint64_t most = 0;
   Uint128 squares = 0;
@@ -43,7 +43,7 @@ class PatchCounter {
         needs_roots_(metric.name == "cohesion"),
         needs_list_(metric.median_of.has_value()) {}
 
-  void count(const Piece& patch, PatchSums& sums);
+  void count(const WindowPiece& patch, PatchSums& sums);
 
   decltype(Subject::patch_values) listed;  // For a median: all since this was last cleared.
 
@@ -73,7 +73,7 @@ class UprightRuns {
   [[nodiscard]] bool is_labelled(Rank rank) const { return rank < labelled_ranks_; }
 
   // Of the cells of one column.
-  [[nodiscard]] Piece piece(int32_t row, int32_t end_row) const {
+  [[nodiscard]] WindowPiece piece(int32_t row, int32_t end_row) const {
     const auto cells = static_cast<uint32_t>(end_row - row);
     return {cells, 2 * cells + 2, size_above_[end_row] - size_above_[row]};
   }
@@ -90,12 +90,12 @@ class UprightRuns {
 struct WingSummary {
   struct PivotRun {
     uint32_t first = 0;  // The first of the pivot's runs that the wing joins it to.
-    Piece patch;         // Empty unless it is that first one.
+    WindowPiece patch;   // Empty unless it is that first one.
   };
 
   std::vector<PivotRun> pivot;
   PatchSums others;
-  Piece land;  // All the cells with data.
+  WindowPiece land;  // All the cells with data.
 };
 
 class Wing {
@@ -120,7 +120,7 @@ class Wing {
   struct Label {
     uint32_t parent = 0;     // A root is its set's lowest label, so the pivot's runs stay roots.
     uint32_t last_step = 0;  // In which the patch still grew.
-    Piece piece;
+    WindowPiece piece;
   };
 
   [[nodiscard]] uint32_t root_of(uint32_t label);
@@ -138,7 +138,7 @@ class Wing {
   std::vector<uint32_t> open_;  // The roots in the last column that are not the pivot's.
   std::vector<uint32_t> open_before_;
   PatchSums ended_;
-  Piece land_;
+  WindowPiece land_;
 };
 
 }  // namespace patchcensus
