@@ -47,14 +47,14 @@ class DensityReducer final : public Reducer<DensityAnswer> {
       if (!polygons.empty() || outputs_.wants(density_output)) TRY(visit(tile, polygons, open));
       watch_.add_progress(tile.cell_count());
     }
-    return without_finished(std::move(open));
+    return without_finished(open);
   }
 
   Result<OpenSums> join(OpenSums first, OpenSums second) override {
     first.rect.cols = second.rect.end_col() - first.rect.col;
     first.rect.rows = second.rect.end_row() - first.rect.row;
     for (const auto& [region, sums] : second.by_region) first.by_region[region].add(sums);
-    return without_finished(std::move(first));
+    return without_finished(first);
   }
 
   Result<> add(DensityAnswer other) override {
@@ -95,7 +95,7 @@ class DensityReducer final : public Reducer<DensityAnswer> {
     return tile.write(outputs_);
   }
 
-  Result<OpenSums> without_finished(OpenSums all) {
+  Result<OpenSums> without_finished(const OpenSums& all) {
     OpenSums open{all.rect};
     for (const auto& [region, sums] : all.by_region) {
       if (all.rect.contains(set_.box_of(region))) {
