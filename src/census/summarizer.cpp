@@ -97,8 +97,12 @@ std::optional<Code> Summarizer::uniform_code(const Rect& rect) const {
 
 Result<Summary> Summarizer::label_cells(const Rect& rect) {
   thread_local Cells cells;
-  TRY(read_with_margin(source_, rect, frame_, cells));
-  regroup(cells, job_.reclass);
+  if (index_ != nullptr) {  // Such a job has no margin.
+    TRY(index_->read_regrouped(rect, job_.reclass, cells));
+  } else {
+    TRY(read_with_margin(source_, rect, frame_, cells));
+    regroup(cells, job_.reclass);
+  }
   auto summary = index_ != nullptr ? label_tile(cells, rect, {}) : summarize(cells, rect);
   if (hooks_.progress) hooks_.progress(rect.cell_count());
   return summary;

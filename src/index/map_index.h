@@ -6,6 +6,7 @@
 #pragma once
 
 #include "grid/patch_batch.h"
+#include "grid/reclass.h"
 #include "grid/rect.h"
 
 namespace patchcensus {
@@ -22,6 +23,10 @@ class MapIndex {
   // False unless `rect` is a whole pack, and its fold is ready and intact.
   [[nodiscard]] virtual bool load_fold_of(const Rect& rect, const FoldQuery& query,
                                           LoadedFold& fold) const = 0;
+
+  // As CellSource::read and then regroup (label/regroup.h), but quicker.
+  [[nodiscard]] virtual Result<> read_regrouped(const Rect& rect, const Reclass& reclass,
+                                                Cells& cells) const = 0;
 
   // A first column and an end column, outside which `rect` is known to be no-data.
   // Requires: it is not known to be no-data throughout.

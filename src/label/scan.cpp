@@ -18,39 +18,53 @@ namespace {
 
 class Scanner {
  public:
-  Scanner(Scan& scan, size_t cols) : scan_(scan), cols_(cols) {}
+  explicit Scanner(Scan& scan) : scan_(scan) {}
 
   void scan_rows(const Cells& cells, const Rect& tile, Connectivity rule) {
     scan_.labels = 0;
-    scan_.first_run.assign(1, 0);
-    for (uint32_t y = 0; y < tile.rows; ++y) {
-      const uint8_t* const row = cells.at(tile.col, tile.row + y);
-      segments_.find(row, y == 0 ? row : cells.at(tile.col, tile.row + y - 1), cols_, rule);
-      const auto runs = static_cast<uint32_t>(segments_.run_starts.all().size() - 1);
-      make_room_for_row(scan_.first_run[y]);
-      uint32_t* const labels = &scan_.run_label[scan_.first_run[y]];
-      if (y == 0) {
-        for (size_t run = 0; run < runs; ++run) labels[run] = new_label(y, run);
-      } else {
-        const uint32_t* const labels_above = &scan_.run_label[scan_.first_run[y - 1]];
-        count_edges();
-        label_runs(y, labels_above, labels);
-        note_joins(labels_above, labels);
-      }
-      add_up_runs(labels, &scan_.run_col[scan_.first_run[y]]);
-      scan_.first_run.push_back(scan_.first_run[y] + runs);
+    scan_.first_run.assign(tile.rows + 1, 0);
+    for (uint32_t y = 0; y < tile.rows;) {
+      const uint32_t first_y = y;
+      segments_.clear();
+      do {
+        const uint8_t* const row = cells.at(tile.col, tile.row + y);
+        segments_.add_row(row, y == 0 ? row : row - cells.rect().cols, tile.cols);
+      } while (++y < tile.rows && first_y > 0 && !segments_.has_enough());
+      segments_.sort(rule);
+      label_rows(first_y);
     }
     scan_.patches.reset(scan_.labels);
     for (size_t i = 0; i < joins_; ++i) scan_.patches.unite(scan_.joins[i].a, scan_.joins[i].b);
   }
 
  private:
-  // Room for the worst that one row can do, so that the loops below check nothing.
-  void make_room_for_row(size_t runs) {
-    make_room(scan_.run_col, runs + cols_);
-    make_room(scan_.run_label, runs + cols_);
-    make_room(scan_.sums, scan_.labels + cols_);
-    make_room(scan_.joins, joins_ + 3 * cols_ + 1);
+  // Those of the segments, from row y on. The tile's first row comes alone.
+  void label_rows(uint32_t y) {
+    const uint32_t first_run = scan_.first_run[y];
+    const size_t runs = segments_.run_starts.all().size();
+    make_room_for(first_run, runs);
+    uint32_t* const labels = &scan_.run_label[first_run];
+    if (y == 0) {
+      for (size_t run = 0; run < runs; ++run) labels[run] = new_label(y, run);
+    } else {
+      const uint32_t* const labels_above = &scan_.run_label[scan_.first_run[y - 1]];
+      count_edges();
+      label_runs(y, labels_above, labels);
+      note_joins(labels_above, labels);
+    }
+    add_up_runs(labels, &scan_.run_col[first_run]);
+    for (const size_t i : segments_.row_starts.all()) {
+      scan_.first_run[y++] = first_run + segments_.run(i);
+    }
+    scan_.first_run[y] = first_run + runs;
+  }
+
+  // So that the loops below check nothing.
+  void make_room_for(size_t first_run, size_t runs) {
+    make_room(scan_.run_col, first_run + runs);
+    make_room(scan_.run_label, first_run + runs);
+    make_room(scan_.sums, scan_.labels + runs);
+    make_room(scan_.joins, joins_ + segments_.further_contacts.all().size() + 2 * runs);
   }
 
   void count_edges() {
@@ -63,23 +77,22 @@ class Scanner {
   HWY_INLINE uint32_t new_label(uint32_t y, size_t run) {
     const size_t i = segments_.run_starts.all()[run];
     const auto byte = static_cast<uint32_t>(segments_.byte(i));
-    scan_.sums[scan_.labels] = {.byte_and_first = byte << 24 | y << 12 | segments_.col(i)};
+    const auto row = static_cast<uint32_t>(y + segments_.row(i));
+    scan_.sums[scan_.labels] = {.byte_and_first = byte << 24 | row << 12 | segments_.col(i)};
     contact_faces_[run] = 0;
     return scan_.labels++;
   }
 
+  // A run above may be one of these runs, but it then has its label already.
   void label_runs(uint32_t y, const uint32_t* labels_above, uint32_t* labels) {
-    // Backwards, so that a run's first contact has the last word.
-    const auto contacts = segments_.contacts.all();
-    for (size_t left = contacts.size(); left > 0; --left) {
-      const size_t i = contacts[left - 1];
+    for (const size_t i : segments_.after_new_runs.all()) {
+      const size_t run = segments_.run(i - 1);
+      labels[run] = new_label(y, run);
+    }
+    for (const size_t i : segments_.first_contacts.all()) {
       const size_t run = segments_.run(i);
       labels[run] = labels_above[segments_.run_above(i)];
       contact_faces_[run] = segments_.faces(i);
-    }
-    for (const size_t i : segments_.after_new_runs.all()) {
-      const size_t run = segments_.run(i) - 1;
-      labels[run] = new_label(y, run);
     }
   }
 
@@ -101,36 +114,31 @@ class Scanner {
     joins_ = join - scan_.joins.data();
   }
 
-  // The first run seems to follow its own byte, which makes no edge.
   void add_up_runs(const uint32_t* labels, uint16_t* cols) {
     const auto starts = segments_.run_starts.all();
+    const auto ends = segments_.run_ends.all();
     uint32_t* const upright_faces = scan_.upright_faces.data();
     LabelSums* const sums = scan_.sums.data();
-    uint64_t col = 0;
-    size_t i = 0;
-    for (size_t run = 0; run + 1 < starts.size(); ++run) {
-      upright_faces[segments_.byte_and_last(i)] += 1;
+    for (size_t run = 0; run < starts.size(); ++run) {
+      upright_faces[segments_.byte_and_last(starts[run])] += 1;
+      const uint32_t col = segments_.col(starts[run]);
       cols[run] = static_cast<uint16_t>(col);
-      i = starts[run + 1];
-      const uint64_t end_col = segments_.col(i);
       LabelSums& own = sums[labels[run]];
       own.contact_faces += contact_faces_[run];
-      own.runs_and_cells += LabelSums::one_run + end_col - col;
-      col = end_col;
+      own.runs_and_cells += LabelSums::one_run + segments_.col(ends[run]) - col;
     }
   }
 
   Scan& scan_;
-  size_t cols_;
   size_t joins_ = 0;
   Segments segments_;
-  uint32_t contact_faces_[max_tile_side];  // Of each run of this row.
+  uint32_t contact_faces_[max_segments];  // Of each run of the segments.
 };
 
 }  // namespace
 
 void scan_on_target(const Cells& cells, const Rect& tile, Connectivity rule, Scan& scan) {
-  Scanner(scan, tile.cols).scan_rows(cells, tile, rule);
+  Scanner(scan).scan_rows(cells, tile, rule);
 }
 
 }  // namespace patchcensus::HWY_NAMESPACE

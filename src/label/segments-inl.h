@@ -1,4 +1,4 @@
-// How a row meets the row above.
+// How rows meet the rows above them.
 //
 //     above   a a a b b b a a       Between two starts of runs, in either row, lies a segment: a
 //     row     a a b b a a a a       contact if its bytes agree, and otherwise an edge.
@@ -6,6 +6,9 @@
 //
 // The segments are sorted into lists 64 at a time, with masks. The scan then runs one very short
 // loop over each list, where a single loop over all segments would do every kind of work for each.
+//
+// The end of each loop is a mispredicted branch, and a row of a reclassed map has only some tens of
+// segments. So the segments of many rows are listed together, with an empty one after each row.
 #if defined(PATCHCENSUS_LABEL_SEGMENTS_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef PATCHCENSUS_LABEL_SEGMENTS_INL_H
 #undef PATCHCENSUS_LABEL_SEGMENTS_INL_H
@@ -13,6 +16,7 @@
 #define PATCHCENSUS_LABEL_SEGMENTS_INL_H
 #endif
 
+#include <algorithm>
 #include <cstring>
 #include <span>
 
@@ -22,9 +26,11 @@
 HWY_BEFORE_NAMESPACE();
 namespace patchcensus::HWY_NAMESPACE {
 
-inline constexpr size_t max_segments = max_tile_side + 2 * spare_items;
+// The lists of this many segments fit in a core's first cache.
+inline constexpr size_t enough_segments = 1024;
+inline constexpr size_t max_segments = enough_segments + max_tile_side + 2 * spare_items;
 
-// Some of a row's segments, by their numbers.
+// Some of the segments, by their numbers.
 class SegmentList {
  public:
   HWY_INLINE void clear() { end_ = numbers_; }
@@ -39,10 +45,68 @@ class SegmentList {
 // It is large, and so is left uninitialized.
 class Segments {
  public:
+  HWY_INLINE void clear() {
+    count_ = 0;
+    std::ranges::fill(row_ends_, 0);
+  }
+  [[nodiscard]] HWY_INLINE bool has_enough() const { return count_ >= enough_segments; }
+
   // Requires: it gets a tile's rows in turn, and the first as its own row above.
-  HWY_INLINE void find(const uint8_t* cells, const uint8_t* above, size_t cols, Connectivity rule) {
-    cut(cells, above, cols);
-    sort(rule);
+  HWY_INLINE void add_row(const uint8_t* cells, const uint8_t* above, size_t cols) {
+    size_t count = count_;
+    byte_[count] = cells[0];
+    for (size_t base = 0; base < cols; base += 64) {
+      const uint64_t starts = ~equal_bits(cells + base, cells + base - 1) | uint64_t{base == 0};
+      uint64_t cuts = above == cells ? starts : starts | starts_above_[base / 64];
+      starts_above_[base / 64] = starts;
+      if (cols - base < 64) cuts &= (uint64_t{1} << (cols - base)) - 1;
+      count = append(cuts, base, cells, above, count);
+    }
+    col_[count] = static_cast<uint16_t>(cols);
+    row_ends_[count / 64] |= uint64_t{1} << count % 64;
+    count_ = count + 1;
+  }
+
+  // Makes the lists for the rows that were added.
+  HWY_INLINE void sort(Connectivity rule) {
+    for (SegmentList* list : {&row_starts, &run_starts, &run_ends, &edges, &first_contacts,
+                              &further_contacts, &after_new_runs, &falling_corners,
+                              &rising_corners}) {
+      list->clear();
+    }
+    size_t row = -1;  // Each is the number of the last one so far.
+    size_t run = -1;
+    size_t run_above = -1;
+    MarkMover from_contacts;
+    MarkMover from_starts;
+    for (size_t base = 0, count = count_; base < count; base += 64) {
+      const uint8_t* const here = &byte_[base + 1];
+      const uint8_t* const above = &byte_above_[base + 1];
+      const uint64_t ends = row_ends_[base / 64];
+      const uint64_t within = ~ends & (count - base < 64 ? (uint64_t{1} << (count - base)) - 1 : -1);
+      const uint64_t firsts = (ends << 1 | (base == 0 ? 1 : row_ends_[base / 64 - 1] >> 63)) & within;
+      const uint64_t starts = (~equal_bits(here, here - 1) | firsts) & within;
+      const uint64_t starts_above = (~equal_bits(above, above - 1) | firsts) & within;
+      const uint64_t alike = equal_bits(here, above) & within;
+      row = count_along(firsts, row, row_ + base);
+      run = count_along(starts, run, run_ + base);
+      run_above = count_along(starts_above, run_above, run_above_ + base);
+      row_starts.add(firsts, base);
+      run_starts.add(starts, base);
+      run_ends.add((starts & ~firsts) | ends, base);
+      edges.add(~alike & within, base);
+
+      // From a segment, the next that matters is a contact of the same run, or the run's end.
+      const uint64_t passed = ~alike & ~starts & ~ends;
+      const uint64_t further = from_contacts.move_on(alike, passed) & alike & ~starts;
+      first_contacts.add(alike & ~further, base);
+      further_contacts.add(further, base);
+      after_new_runs.add(from_starts.move_on(starts & ~alike, passed) & (starts | ends), base);
+      if (rule == Connectivity::four) continue;
+      const uint64_t corners = starts & starts_above & ~firsts;
+      falling_corners.add(corners & equal_bits(here, above - 1), base);
+      rising_corners.add(corners & equal_bits(here - 1, above), base);
+    }
   }
 
   [[nodiscard]] HWY_INLINE uint32_t col(size_t i) const { return col_[i]; }
@@ -55,15 +119,18 @@ class Segments {
     return both;
   }
 
-  // Counted within their rows.
+  // Counted from the first row that was added, or from the row above it.
+  [[nodiscard]] HWY_INLINE size_t row(size_t i) const { return row_[i]; }
   [[nodiscard]] HWY_INLINE size_t run(size_t i) const { return run_[i]; }
   [[nodiscard]] HWY_INLINE size_t run_above(size_t i) const { return run_above_[i]; }
 
-  SegmentList run_starts;  // And one more, at the row's end.
+  SegmentList row_starts;
+  SegmentList run_starts;
+  SegmentList run_ends;  // Each follows a run, perhaps at the row's end.
   SegmentList edges;
-  SegmentList contacts;
-  SegmentList further_contacts;  // All but the first of each run.
-  SegmentList after_new_runs;    // Each follows a run with no contact, perhaps at the row's end.
+  SegmentList first_contacts;  // Of each run that has any.
+  SegmentList further_contacts;
+  SegmentList after_new_runs;  // The ends of the runs that have none.
 
   // A corner joins something new only where both rows start a run in the same column.
   SegmentList falling_corners;  // Its run meets the one before its run above.
@@ -120,64 +187,15 @@ class Segments {
 
 #endif
 
-  HWY_INLINE void cut(const uint8_t* cells, const uint8_t* above, size_t cols) {
-    size_t count = 0;
-    for (size_t base = 0; base < cols; base += 64) {
-      const uint64_t starts = ~equal_bits(cells + base, cells + base - 1) | uint64_t{base == 0};
-      uint64_t cuts = above == cells ? starts : starts | starts_above_[base / 64];
-      starts_above_[base / 64] = starts;
-      if (cols - base < 64) cuts &= (uint64_t{1} << (cols - base)) - 1;
-      count = append(cuts, base, cells, above, count);
-    }
-    count_ = count;
-    col_[count] = static_cast<uint16_t>(cols);
-    byte_[0] = cells[0];
-    byte_above_[0] = above[0];
-    byte_[count + 1] = ~byte_[count];
-  }
-
-  HWY_INLINE void sort(Connectivity rule) {
-    for (SegmentList* list : {&run_starts, &edges, &contacts, &further_contacts, &after_new_runs,
-                              &falling_corners, &rising_corners}) {
-      list->clear();
-    }
-    size_t runs = 0;
-    size_t runs_above = 0;
-    MarkMover from_contacts;
-    MarkMover from_starts;
-    for (size_t base = 0, count = count_; base <= count; base += 64) {
-      const uint8_t* const here = &byte_[base + 1];
-      const uint8_t* const above = &byte_above_[base + 1];
-      const uint64_t end = count - base < 64 ? uint64_t{1} << (count - base) : 0;
-      const uint64_t within = end - 1;
-      const uint64_t starts = ~equal_bits(here, here - 1) & (within | end);
-      const uint64_t starts_above = ~equal_bits(above, above - 1) & within;
-      const uint64_t alike = equal_bits(here, above) & within;
-      runs = count_along(starts, runs, run_ + base);
-      runs_above = count_along(starts_above, runs_above, run_above_ + base);
-      const uint64_t starts_or_first = starts | uint64_t{base == 0};
-      run_starts.add(starts_or_first, base);
-      edges.add(~alike & within, base);
-      contacts.add(alike, base);
-
-      // From a segment, the next that matters is a contact of the same run, or another run's start.
-      const uint64_t passed = ~alike & ~starts_or_first;
-      further_contacts.add(from_contacts.move_on(alike, passed) & ~starts, base);
-      after_new_runs.add(from_starts.move_on(starts_or_first & ~alike, passed) & starts, base);
-      if (rule == Connectivity::four) continue;
-      falling_corners.add(starts & starts_above & equal_bits(here, above - 1), base);
-      rising_corners.add(starts & starts_above & equal_bits(here - 1, above), base);
-    }
-  }
-
   uint64_t starts_above_[max_tile_side / 64];  // A bit for each cell that starts a run.
+  uint64_t row_ends_[max_segments / 64];       // A bit for each segment that follows a row.
   size_t count_;
   uint16_t col_[max_segments];
+  uint16_t row_[max_segments];
   uint16_t run_[max_segments];
   uint16_t run_above_[max_segments];
 
-  // The first of each comes twice, so that the first runs are number 0. After the last comes
-  // another byte, as if a run started at the row's end.
+  // They begin at 1. A row's first byte also comes just before it, so its first run makes no edge.
   uint8_t byte_[max_segments];
   uint8_t byte_above_[max_segments];
 };

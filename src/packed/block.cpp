@@ -1,6 +1,8 @@
 // Highway compiles this file once for each instruction set, and picks one at run time.
 #include "packed/block.h"
 
+#include <span>
+
 #include "base/compression.h"
 #include "grid/grid_bytes.h"
 
@@ -14,7 +16,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace patchcensus::HWY_NAMESPACE {
 
-// Longer runs are cut up, so that decoding can write any run with one store and no branch.
+// Longer runs are cut up, so that decoding needs no branch on a run's length.
 constexpr size_t longest_run = 64;
 
 // Lists each run's byte and its length less one, and returns the number of runs.
@@ -56,13 +58,99 @@ size_t count_cells(const uint8_t* lengths, size_t runs) {
   return cells;
 }
 
-// Writes the first `wanted` cells, and up to 63 more. Requires: the runs have that many.
-void expand_runs(const uint8_t* classes, const uint8_t* lengths, const uint8_t* byte_of_class,
-                 size_t wanted, uint8_t* cells) {
-  const hn::CappedTag<uint8_t, longest_run> d;
-  for (size_t run = 0, at = 0; at < wanted; at += lengths[run++] % longest_run + 1) {
-    const auto many = hn::Set(d, byte_of_class[classes[run]]);
-    for (size_t i = 0; i < longest_run; i += hn::Lanes(d)) hn::StoreU(many, d, cells + at + i);
+// Turns runs into cells, a band of rows at a time.
+//
+// To write each run's cells would take a wide store that straddles two cache lines, and half of all
+// runs are shorter than five cells. So a run only marks by how much the byte changes where it
+// starts, and the marks are then added up, eight cells to a word. Exclusive or serves as the sum.
+class RunExpander {
+ public:
+  static constexpr size_t band_cells = 8192;  // It fits in a core's first cache.
+
+  RunExpander(const BlockRuns& runs, const uint8_t* byte_of_class)
+      : classes_(runs.classes.data()), lengths_(runs.lengths.data()), runs_(runs.count) {
+    for (size_t i = 0; i < runs.codes.size(); ++i) eight_of_class_[i] = byte_of_class[i] * ones;
+  }
+
+  // Requires: the runs have the cells from `first` to `end`, which follow those of the last call.
+  HWY_INLINE void mark(size_t first, size_t end) {
+    skip_to(first);
+    std::memset(changes_, 0, end - first + 8);
+    std::memcpy(before_word_, &eight_, 8);
+    uint64_t last = eight_;
+    size_t run = run_;
+    size_t at = at_ - first;
+    for (; at < end - first; at += lengths_[run++] % longest_run + 1) {
+      const uint64_t eight = eight_of_class_[classes_[run]];
+      changes_[at] = static_cast<uint8_t>(eight ^ last);
+      std::memcpy(&before_word_[at / 8 + 1], &eight, 8);
+      last = eight;
+    }
+    std::tie(run_, at_, eight_) = std::tuple(run, at + first, last);
+  }
+
+  // Writes so many words of eight cells, counting from the band's first.
+  HWY_INLINE void add_up(size_t first_word, size_t words, uint8_t* HWY_RESTRICT cells) const {
+    for (size_t i = 0; i < words; ++i) {
+      uint64_t word = 0;
+      std::memcpy(&word, &changes_[8 * (first_word + i)], 8);
+      word ^= before_word_[first_word + i];
+      word ^= word << 8;
+      word ^= word << 16;
+      word ^= word << 32;
+      std::memcpy(cells + 8 * i, &word, 8);
+    }
+  }
+
+ private:
+  static constexpr uint64_t ones = 0x0101010101010101;
+  static_assert(longest_run <= 8 * 8 && std::endian::native == std::endian::little);
+
+  HWY_INLINE void skip_to(size_t cell) {
+    constexpr size_t stride = 64;
+    for (; at_ < cell && run_ + stride <= runs_; run_ += stride) {
+      const size_t cells = count_cells(lengths_ + run_, stride);
+      if (at_ + cells >= cell) break;
+      at_ += cells;
+    }
+    for (; at_ < cell; at_ += lengths_[run_++] % longest_run + 1) {
+      eight_ = eight_of_class_[classes_[run_]];
+    }
+  }
+
+  const uint8_t* classes_;
+  const uint8_t* lengths_;
+  size_t runs_;
+  size_t run_ = 0;      // The next one,
+  size_t at_ = 0;       // and its first cell.
+  uint64_t eight_ = 0;  // Eight copies of the byte of the run before it.
+  std::array<uint64_t, 256> eight_of_class_{};
+  HWY_ALIGN uint8_t changes_[band_cells + 8];
+  uint8_t before_word_[band_cells / 8 + 16];  // The byte of the cell before each word.
+};
+
+// Writes the part of `block` that the target has.
+void expand_runs(const BlockRuns& runs, const uint8_t* byte_of_class, const Rect& block,
+                 Cells& target) {
+  constexpr int64_t band_rows = RunExpander::band_cells / block_side;
+  const Rect shared = intersect(block, target.rect());
+  const int64_t stride = target.rect().cols;
+  RunExpander expander(runs, byte_of_class);
+  for (int64_t row = shared.row; row < shared.end_row(); row += band_rows) {
+    const int64_t rows = std::min(band_rows, shared.end_row() - row);
+    expander.mark((row - block.row) * block.cols, (row + rows - block.row) * block.cols);
+    uint8_t* const corner = target.at(shared.col, row);
+    if (shared.cols == block_side) {
+      for (int64_t y = 0; y < rows; ++y) {
+        expander.add_up(y * block_side / 8, block_side / 8, corner + y * stride);
+      }
+      continue;
+    }
+    HWY_ALIGN uint8_t band[RunExpander::band_cells];
+    expander.add_up(0, divide_up(rows * block.cols, 8), band);
+    for (int64_t y = 0; y < rows; ++y) {
+      std::memcpy(corner + y * stride, band + y * block.cols + shared.col - block.col, shared.cols);
+    }
   }
 }
 
@@ -103,6 +191,17 @@ std::string_view compress(const std::vector<uint8_t>& list, size_t count) {
   return compressor.compress(list.data(), count);
 }
 
+bool decompress_runs(BlockRuns& runs, const Rect& block) {
+  if (runs.is_decompressed) return true;
+  runs.classes.resize(runs.count);
+  runs.lengths.resize(runs.count);
+  runs.is_decompressed =
+      decompress(runs.compressed[0], runs.classes.data(), runs.count) &&
+      decompress(runs.compressed[1], runs.lengths.data(), runs.count) &&
+      HWY_DYNAMIC_DISPATCH(count_cells)(runs.lengths.data(), runs.count) == block.cell_count();
+  return runs.is_decompressed;
+}
+
 }  // namespace
 
 EncodedBlock encode_block(const Cells& cells, const Rect& block) {
@@ -133,39 +232,36 @@ EncodedBlock encode_block(const Cells& cells, const Rect& block) {
           HWY_DYNAMIC_DISPATCH(estimate_patches)(own.data(), block.cols, lengths.data(), runs)};
 }
 
-bool decompress_block(std::string_view bytes, const Rect& block, BlockRuns& runs) {
+bool open_block(std::string_view bytes, const Rect& block, BlockRuns& runs) {
   Reader in(bytes);
+  runs.is_decompressed = false;
   runs.codes.resize(in.number_up_to(256));
   for (Code& code : runs.codes) code = read_code(in);
-  if (runs.codes.size() <= 1) return in.finished() && !runs.codes.empty();
-  const size_t count = in.number_up_to(block.cell_count());
-  for (auto* list : {&runs.classes, &runs.lengths}) {
-    list->resize(count);
-    in.require(decompress(in.text(), list->data(), count));
+  if (runs.codes.size() > 1) {
+    runs.count = in.number_up_to(block.cell_count());
+    for (std::string_view& list : runs.compressed) list = in.text();
   }
-  return in.finished() &&
-         HWY_DYNAMIC_DISPATCH(count_cells)(runs.lengths.data(), count) == block.cell_count();
+  return in.finished() && !runs.codes.empty();
 }
 
-BlockDecoder::BlockDecoder(const Rect& rect, Cells& target) : target_(target) {
+BlockDecoder::BlockDecoder(const Rect& rect, Cells& target, const Reclass& reclass)
+    : target_(target), reclass_(reclass) {
   target_.reset(rect);
   target_.palette.fill(no_data);
 }
 
-bool BlockDecoder::add(const BlockRuns& runs, const Rect& block) {
-  if (runs.codes.size() == 1) return fill(runs.codes.front(), block);
+bool BlockDecoder::add(BlockRuns& runs, const Rect& block) {
   std::array<uint8_t, 256> byte_of_class{};
   for (size_t i = 0; i < runs.codes.size(); ++i) {
     const size_t byte = byte_for(runs.codes[i]);
     if (byte >= 256) return false;
     byte_of_class[i] = static_cast<uint8_t>(byte);
   }
-  Cells& own = scratch_for(block).cells;
-  const Rect shared = intersect(block, target_.rect());
-  const size_t wanted = (shared.end_row() - block.row) * block.cols;
-  const auto expand = HWY_DYNAMIC_DISPATCH(expand_runs);
-  expand(runs.classes.data(), runs.lengths.data(), byte_of_class.data(), wanted, own.data());
-  copy_cells(own, shared, target_);
+  // A block that the reclass makes uniform is not even decompressed.
+  const auto bytes = std::span(byte_of_class).first(runs.codes.size());
+  if (std::ranges::min(bytes) == std::ranges::max(bytes)) return fill(runs.codes.front(), block);
+  if (!decompress_runs(runs, block)) return false;
+  HWY_DYNAMIC_DISPATCH(expand_runs)(runs, bytes.data(), block, target_);
   return true;
 }
 
@@ -176,6 +272,7 @@ bool BlockDecoder::fill(Code code, const Rect& rect) {
 }
 
 size_t BlockDecoder::byte_for(Code code) {
+  code = reclassed(reclass_, code);
   Code* const palette = target_.palette.data();
   const auto byte = static_cast<size_t>(std::find(palette, palette + codes_, code) - palette);
   if (byte == codes_ && byte < 256) palette[codes_++] = code;

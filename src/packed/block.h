@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "grid/cells.h"
+#include "grid/reclass.h"
 
 namespace patchcensus {
 
@@ -36,23 +37,29 @@ struct EncodedBlock {
 // Requires: `block` lies within `cells`.
 [[nodiscard]] EncodedBlock encode_block(const Cells& cells, const Rect& block);
 
-// A block after decompression.
+// A block whose runs are decompressed when they are first needed.
 struct BlockRuns {
   std::vector<Code> codes;
-  std::vector<uint8_t> classes;  // Indexes into `codes`. There are no runs if there is one code.
+  size_t count = 0;  // There are no runs if there is one code.
+  std::array<std::string_view, 2> compressed;
+  bool is_decompressed = false;
+  std::vector<uint8_t> classes;  // Indexes into `codes`.
   std::vector<uint8_t> lengths;  // Less one.
 };
 
-// False if `bytes` are not a block of that size.
-[[nodiscard]] bool decompress_block(std::string_view bytes, const Rect& block, BlockRuns& runs);
+// False if `bytes` are not a block of that size. Requires: they outlive the use of `runs`.
+[[nodiscard]] bool open_block(std::string_view bytes, const Rect& block, BlockRuns& runs);
 
-// Fills one rectangle of cells from blocks, and gives each code that it meets a byte of its own.
+// Fills one rectangle of cells from blocks, and gives each class that it meets a byte of its own.
+// It applies the reclass to runs, which is much quicker than a pass over the cells afterwards.
 class BlockDecoder {
  public:
-  BlockDecoder(const Rect& rect, Cells& target);
+  // Requires: `reclass` outlives the decoder.
+  BlockDecoder(const Rect& rect, Cells& target, const Reclass& reclass);
 
-  // Copies what `block` and the target share. False if the target then has too many codes.
-  [[nodiscard]] bool add(const BlockRuns& runs, const Rect& block);
+  // Copies what `block` and the target share. False if its runs are malformed, or if the target
+  // then has too many codes.
+  [[nodiscard]] bool add(BlockRuns& runs, const Rect& block);
 
   // The same for a rectangle that one code fills.
   [[nodiscard]] bool fill(Code code, const Rect& rect);
@@ -61,6 +68,7 @@ class BlockDecoder {
   [[nodiscard]] size_t byte_for(Code code);  // 256 if there is none left.
 
   Cells& target_;
+  const Reclass& reclass_;
   size_t codes_ = 0;
 };
 

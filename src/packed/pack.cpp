@@ -81,7 +81,7 @@ bool Pack::read(const Rect& part, BlockDecoder& into) const {
     const Rect block = intersect(tile_at(cut.col, cut.row, {block_side, block_side}), rect_);
     const size_t number = number_of_block(rect_, block);
     auto& [serial, runs] = recent_blocks[number];
-    if (serial != serial_) serial = decompress_block(blocks_[number], block, runs) ? serial_ : 0;
+    if (serial != serial_) serial = open_block(blocks_[number], block, runs) ? serial_ : 0;
     return serial == serial_ && into.add(runs, block);
   });
 }

@@ -64,8 +64,12 @@ std::optional<Code> PackedMap::uniform_code(const Rect& rect) const {
 }
 
 Result<> PackedMap::read(const Rect& rect, Cells& cells) const {
+  return read_regrouped(rect, {}, cells);
+}
+
+Result<> PackedMap::read_regrouped(const Rect& rect, const Reclass& reclass, Cells& cells) const {
   const PackGrid grid = manifest_.grid();
-  BlockDecoder decoder(rect, cells);
+  BlockDecoder decoder(rect, cells, reclass);
   for (const size_t number : grid.touching(rect)) {
     const Rect part = intersect(grid.rect_of(number), rect);
     if (const auto code = manifest_.packs[number].uniform) {

@@ -51,6 +51,8 @@ class PackedMap final : public CellSource, public MapIndex {
 
   [[nodiscard]] bool load_fold_of(const Rect& rect, const FoldQuery& query,
                                   LoadedFold& fold) const override;
+  [[nodiscard]] Result<> read_regrouped(const Rect& rect, const Reclass& reclass,
+                                        Cells& cells) const override;
 
   // How many packs are not uniform.
   [[nodiscard]] size_t stored_packs() const { return stored_packs_; }

@@ -45,10 +45,11 @@ class PackBlocks {
   // From the blocks as they are stored, so that no index can disagree with the cells.
   // Requires: they hold no more than max_classes classes.
   void decode(Cells& cells) const {
-    BlockDecoder decoder(pack_, cells);
+    const Reclass none;
+    BlockDecoder decoder(pack_, cells, none);
     BlockRuns runs;
     for (const Rect& block : blocks_of(pack_)) {
-      CHECK(decompress_block(blocks_[number_of_block(pack_, block)].bytes, block, runs) &&
+      CHECK(open_block(blocks_[number_of_block(pack_, block)].bytes, block, runs) &&
                 decoder.add(runs, block),
             "the block {} does not read back", to_string(block));
     }

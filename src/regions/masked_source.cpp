@@ -17,9 +17,20 @@ std::optional<Code> MaskedSource::uniform_code(const Rect& rect) const {
 }
 
 Result<> MaskedSource::read(const Rect& rect, Cells& cells) const {
+  TRY(map_.read(rect, cells));
+  return blank_the_outside(cells);
+}
+
+Result<> MaskedSource::read_regrouped(const Rect& rect, const Reclass& reclass,
+                                      Cells& cells) const {
+  TRY(map_.index()->read_regrouped(rect, reclass, cells));
+  return blank_the_outside(cells);
+}
+
+Result<> MaskedSource::blank_the_outside(Cells& cells) const {
+  const Rect rect = cells.rect();
   CHECK(mask_.rect().contains(rect), "{} was read through a mask of {}", to_string(rect),
         to_string(mask_.rect()));
-  TRY(map_.read(rect, cells));
   if (coverage_of(rect) == Coverage::all) return {};
   TRY_ASSIGN(const uint8_t blank, byte_for_no_data(cells));
   cells.palette[blank] = no_data;

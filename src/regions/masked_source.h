@@ -24,12 +24,15 @@ class MaskedSource final : public CellSource, public MapIndex {
                                   LoadedFold& fold) const override {
     return coverage_of(rect) == Coverage::all && map_.index()->load_fold_of(rect, query, fold);
   }
+  [[nodiscard]] Result<> read_regrouped(const Rect& rect, const Reclass& reclass,
+                                        Cells& cells) const override;
   [[nodiscard]] std::pair<int64_t, int64_t> columns_with_data(const Rect& rect) const override {
     return mask_.columns_in(rect);
   }
 
  private:
   [[nodiscard]] Coverage coverage_of(const Rect& rect) const;
+  [[nodiscard]] Result<> blank_the_outside(Cells& cells) const;
 
   const CellSource& map_;
   const Mask& mask_;

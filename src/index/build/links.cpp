@@ -77,7 +77,9 @@ void list_touches(const Labeler& labeler, const Cells& cells, const Ground* grou
   uint32_t* above = row + tile.cols;
   for (int64_t y = 0; y < tile.rows; ++y, std::swap(row, above)) {
     const uint8_t* const bytes = cells.at(tile.col, tile.row + y);
-    segments.find(bytes, y == 0 ? bytes : bytes - tile.cols, tile.cols, Connectivity::four);
+    segments.clear();
+    segments.add_row(bytes, y == 0 ? bytes : bytes - tile.cols, tile.cols);
+    segments.sort(Connectivity::four);
     const uint32_t first = labeler.scan().first_run[y];
     const uint32_t runs = labeler.scan().first_run[y + 1] - first;
     for (uint32_t run = 0; run < runs; ++run) row[run] = labeler.patch_of_run(first + run);
