@@ -23,9 +23,19 @@ void trace_rims(const Scan& scan, const PatchOfRun& patch_of_run, Summary& summa
   };
   trace_row(0, summary.rims[north]);
   trace_row(summary.rect.rows - 1, summary.rims[south]);
+  // Most rows begin and end with the same labels as the row above, which saves looking them up.
+  const auto trace_end = [&](size_t row, uint32_t run, uint32_t run_above, Rim& rim) {
+    if (row > 0 && scan.run_label[run] == scan.run_label[run_above]) {
+      ++rim.back().length_cells;
+    } else {
+      extend(rim, {1, patch_of_run(run)});
+    }
+  };
+  uint32_t first_above = 0;
   for (int64_t row = 0; row < summary.rect.rows; ++row) {
-    extend(summary.rims[west], {1, patch_of_run(scan.first_run[row])});
-    extend(summary.rims[east], {1, patch_of_run(scan.first_run[row + 1] - 1)});
+    const uint32_t first = scan.first_run[row];
+    trace_end(row, first, std::exchange(first_above, first), summary.rims[west]);
+    trace_end(row, scan.first_run[row + 1] - 1, first - 1, summary.rims[east]);
   }
 }
 

@@ -19,6 +19,7 @@
 #include <algorithm>
 #include <cstring>
 #include <span>
+#include <utility>
 
 #include "label/masks-inl.h"
 #include "label/scan.h"
@@ -53,15 +54,25 @@ class Segments {
 
   // Requires: it gets a tile's rows in turn, and the first as its own row above.
   HWY_INLINE void add_row(const uint8_t* cells, const uint8_t* above, size_t cols) {
+    // Most words of a reclassed map have no cut, and a branch on that would be mispredicted often.
+    size_t words = 0;
+    uint64_t cuts[max_tile_side / 64];
+    uint32_t bases[max_tile_side / 64];
+    if (above == cells) std::ranges::fill(starts_above_, 0);
+    const auto list_word = [&](size_t word, uint64_t first, uint64_t within) HWY_ATTR {
+      const uint64_t starts = ~equal_bits(cells + 64 * word, cells + 64 * word - 1);
+      cuts[words] = (starts | std::exchange(starts_above_[word], starts) | first) & within;
+      bases[words] = 64 * word;
+      words += cuts[words] != 0 ? 1 : 0;
+    };
+    const size_t last = (cols - 1) / 64;
+    if (last > 0) list_word(0, 1, UINT64_MAX);
+    for (size_t word = 1; word < last; ++word) list_word(word, 0, UINT64_MAX);
+    list_word(last, last == 0 ? 1 : 0, UINT64_MAX >> (63 - (cols - 1) % 64));
+
     size_t count = count_;
     byte_[count] = cells[0];
-    for (size_t base = 0; base < cols; base += 64) {
-      const uint64_t starts = ~equal_bits(cells + base, cells + base - 1) | uint64_t{base == 0};
-      uint64_t cuts = above == cells ? starts : starts | starts_above_[base / 64];
-      starts_above_[base / 64] = starts;
-      if (cols - base < 64) cuts &= (uint64_t{1} << (cols - base)) - 1;
-      count = append(cuts, base, cells, above, count);
-    }
+    for (size_t i = 0; i < words; ++i) count = append(cuts[i], bases[i], cells, above, count);
     col_[count] = static_cast<uint16_t>(cols);
     row_ends_[count / 64] |= uint64_t{1} << count % 64;
     count_ = count + 1;
@@ -153,7 +164,6 @@ class Segments {
   // The same, eight columns at a time: the places of a byte's bits are also a shuffle.
   HWY_INLINE size_t append(uint64_t cuts, size_t base, const uint8_t* cells, const uint8_t* above,
                            size_t count) {
-    if (cuts == 0) return count;
     const hn::CappedTag<uint8_t, 8> d;
     const hn::Rebind<uint16_t, decltype(d)> wide;
     auto first = hn::Set(wide, static_cast<uint16_t>(base));

@@ -16,7 +16,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace patchcensus::HWY_NAMESPACE {
 
-// Longer runs are cut up, so that decoding needs no branch on a run's length.
+// Longer runs are cut up, so that decoding can write any run with one store and no branch.
 constexpr size_t longest_run = 64;
 
 // Lists each run's byte and its length less one, and returns the number of runs.
@@ -58,98 +58,47 @@ size_t count_cells(const uint8_t* lengths, size_t runs) {
   return cells;
 }
 
-// Turns runs into cells, a band of rows at a time.
-//
-// To write each run's cells would take a wide store that straddles two cache lines, and half of all
-// runs are shorter than five cells. So a run only marks by how much the byte changes where it
-// starts, and the marks are then added up, eight cells to a word. Exclusive or serves as the sum.
-class RunExpander {
- public:
-  static constexpr size_t band_cells = 8192;  // It fits in a core's first cache.
-
-  RunExpander(const BlockRuns& runs, const uint8_t* byte_of_class)
-      : classes_(runs.classes.data()), lengths_(runs.lengths.data()), runs_(runs.count) {
-    for (size_t i = 0; i < runs.codes.size(); ++i) eight_of_class_[i] = byte_of_class[i] * ones;
-  }
-
-  // Requires: the runs have the cells from `first` to `end`, which follow those of the last call.
-  HWY_INLINE void mark(size_t first, size_t end) {
-    skip_to(first);
-    std::memset(changes_, 0, end - first + 8);
-    std::memcpy(before_word_, &eight_, 8);
-    uint64_t last = eight_;
-    size_t run = run_;
-    size_t at = at_ - first;
-    for (; at < end - first; at += lengths_[run++] % longest_run + 1) {
-      const uint64_t eight = eight_of_class_[classes_[run]];
-      changes_[at] = static_cast<uint8_t>(eight ^ last);
-      std::memcpy(&before_word_[at / 8 + 1], &eight, 8);
-      last = eight;
-    }
-    std::tie(run_, at_, eight_) = std::tuple(run, at + first, last);
-  }
-
-  // Writes so many words of eight cells, counting from the band's first.
-  HWY_INLINE void add_up(size_t first_word, size_t words, uint8_t* HWY_RESTRICT cells) const {
-    for (size_t i = 0; i < words; ++i) {
-      uint64_t word = 0;
-      std::memcpy(&word, &changes_[8 * (first_word + i)], 8);
-      word ^= before_word_[first_word + i];
-      word ^= word << 8;
-      word ^= word << 16;
-      word ^= word << 32;
-      std::memcpy(cells + 8 * i, &word, 8);
-    }
-  }
-
- private:
-  static constexpr uint64_t ones = 0x0101010101010101;
-  static_assert(longest_run <= 8 * 8 && std::endian::native == std::endian::little);
-
-  HWY_INLINE void skip_to(size_t cell) {
-    constexpr size_t stride = 64;
-    for (; at_ < cell && run_ + stride <= runs_; run_ += stride) {
-      const size_t cells = count_cells(lengths_ + run_, stride);
-      if (at_ + cells >= cell) break;
-      at_ += cells;
-    }
-    for (; at_ < cell; at_ += lengths_[run_++] % longest_run + 1) {
-      eight_ = eight_of_class_[classes_[run_]];
-    }
-  }
-
-  const uint8_t* classes_;
-  const uint8_t* lengths_;
-  size_t runs_;
-  size_t run_ = 0;      // The next one,
-  size_t at_ = 0;       // and its first cell.
-  uint64_t eight_ = 0;  // Eight copies of the byte of the run before it.
-  std::array<uint64_t, 256> eight_of_class_{};
-  HWY_ALIGN uint8_t changes_[band_cells + 8];
-  uint8_t before_word_[band_cells / 8 + 16];  // The byte of the cell before each word.
-};
-
-// Writes the part of `block` that the target has.
+// Writes the part of `block` that the target has. A run may go on into the next row, so the cells
+// are first laid out without gaps, a band of rows at a time, which stays in the core's first cache.
 void expand_runs(const BlockRuns& runs, const uint8_t* byte_of_class, const Rect& block,
                  Cells& target) {
-  constexpr int64_t band_rows = RunExpander::band_cells / block_side;
+  constexpr int64_t band_rows = 32;
+  constexpr size_t stride = 64;
+  const hn::CappedTag<uint8_t, longest_run> d;
+  const uint8_t* const classes = runs.classes.data();
+  const uint8_t* const lengths = runs.lengths.data();
   const Rect shared = intersect(block, target.rect());
-  const int64_t stride = target.rect().cols;
-  RunExpander expander(runs, byte_of_class);
+
+  // `at` is where the run starts, counted from the band's first cell.
+  size_t run = 0;
+  int64_t at = (block.row - shared.row) * block.cols;
+  for (; at < 0 && run + stride <= runs.count; run += stride) {
+    const auto cells = static_cast<int64_t>(count_cells(lengths + run, stride));
+    if (at + cells > 0) break;
+    at += cells;
+  }
+  const auto length_of = [=](size_t i) { return static_cast<int64_t>(lengths[i] % longest_run + 1); };
+  while (at + length_of(run) <= 0) at += length_of(run++);
+
+  HWY_ALIGN uint8_t room[band_rows * block_side + 2 * longest_run];
+  uint8_t* const band = room + longest_run;
   for (int64_t row = shared.row; row < shared.end_row(); row += band_rows) {
     const int64_t rows = std::min(band_rows, shared.end_row() - row);
-    expander.mark((row - block.row) * block.cols, (row + rows - block.row) * block.cols);
-    uint8_t* const corner = target.at(shared.col, row);
-    if (shared.cols == block_side) {
-      for (int64_t y = 0; y < rows; ++y) {
-        expander.add_up(y * block_side / 8, block_side / 8, corner + y * stride);
-      }
-      continue;
+    const int64_t end = rows * block.cols;
+    for (; at < end; at += length_of(run++)) {
+      const auto many = hn::Set(d, byte_of_class[classes[run]]);
+      for (size_t i = 0; i < longest_run; i += hn::Lanes(d)) hn::StoreU(many, d, band + at + i);
     }
-    HWY_ALIGN uint8_t band[RunExpander::band_cells];
-    expander.add_up(0, divide_up(rows * block.cols, 8), band);
-    for (int64_t y = 0; y < rows; ++y) {
-      std::memcpy(corner + y * stride, band + y * block.cols + shared.col - block.col, shared.cols);
+    at -= end + length_of(--run);  // The last run may reach into the next band.
+
+    const uint8_t* from = band + (shared.col - block.col);
+    uint8_t* to = target.at(shared.col, row);
+    for (int64_t y = 0; y < rows; ++y, from += block.cols, to += target.rect().cols) {
+      if (shared.cols < block_side) {
+        std::memcpy(to, from, shared.cols);
+        continue;
+      }
+      for (size_t i = 0; i < block_side; i += hn::Lanes(d)) hn::StoreU(hn::Load(d, from + i), d, to + i);
     }
   }
 }
