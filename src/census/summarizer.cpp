@@ -3,6 +3,7 @@
 #include "base/memory_meter.h"
 #include "census/halve.h"
 #include "grid/margin.h"
+#include "index/chips/label_chips.h"
 #include "index/label_fold.h"
 #include "label/label_tile.h"
 #include "label/regroup.h"
@@ -68,19 +69,31 @@ Summarizer::Summarizer(const CellSource& source, const Job& job, CensusHooks hoo
       measures_(job.measure_set(source.info())) {}
 
 Result<Summary> Summarizer::summarize(const Rect& rect) {
+  return summarize(rect, /*may_have_index=*/index_ != nullptr);
+}
+
+Result<Summary> Summarizer::summarize(const Rect& rect, bool may_have_index) {
   if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");
   if (const auto code = uniform_code(rect)) {
     if (hooks_.progress) hooks_.progress(rect.cell_count());
     return settled(label_uniform(reclassed(job_.reclass, *code), rect, frame_, findings_));
   }
-  thread_local LoadedFold fold;
-  if (index_ != nullptr && index_->load_fold_of(rect, fold_query(), fold)) {
-    return from_fold(rect, fold);
+  if (may_have_index && !halve(rect, {pack_side, pack_side})) {
+    thread_local LoadedFold fold;
+    if (index_->load_fold_of(rect, fold_query(), fold)) {
+      return from_index(rect, label_fold(fold, rect, frame_, findings_, batch_sink(),
+                                         std::bind_front(&Tally::absorb_sums, &tally_)));
+    }
+    if (const PackChips* chips = suits_chips(rect, frame_) ? index_->chips_of(rect) : nullptr) {
+      return from_index(rect, label_chips(*chips, index_->spans_of(rect), rect, frame_,
+                                          job_.reclass, findings_, batch_sink()));
+    }
+    may_have_index = false;
   }
   if (const auto halves = index_ != nullptr ? halve_into_strips(*index_, rect)
                                             : halve(rect, reading_shape(source_, frame_))) {
-    TRY_ASSIGN(const Summary first, summarize(halves->first));
-    TRY_ASSIGN(const Summary second, summarize(halves->second));
+    TRY_ASSIGN(const Summary first, summarize(halves->first, may_have_index));
+    TRY_ASSIGN(const Summary second, summarize(halves->second, may_have_index));
     return join(first, second);
   }
   return label_cells(rect);
@@ -113,9 +126,7 @@ FoldQuery Summarizer::fold_query() const {
   return {job_.reclass, frame_.rule, needs_each_patch ? nullptr : tally_.sums_for()};
 }
 
-Result<Summary> Summarizer::from_fold(const Rect& rect, const LoadedFold& fold) {
-  auto summary = label_fold(fold, rect, frame_, findings_, batch_sink(),
-                            std::bind_front(&Tally::absorb_sums, &tally_));
+Result<Summary> Summarizer::from_index(const Rect& rect, std::optional<Summary> summary) {
   if (!summary) {
     return fail(Problem::failed, "The index of {} is malformed; please report this as a bug.",
                 to_string(rect));

@@ -67,7 +67,8 @@ class Summarizer {
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const;
 
   [[nodiscard]] FoldQuery fold_query() const;
-  Result<Summary> from_fold(const Rect& rect, const LoadedFold& fold);
+  Result<Summary> summarize(const Rect& rect, bool may_have_index);
+  Result<Summary> from_index(const Rect& rect, std::optional<Summary> summary);
   BatchSink batch_sink();
   Result<> keep(PatchBatch batch);
   Result<> keep(const PatchList& patches);

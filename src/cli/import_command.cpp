@@ -12,6 +12,7 @@ struct ImportOptions : RasterToImport {
   std::string folder;
   MapTarget target;
   bool upload = false;
+  bool for_regions = false;
   int threads = 1;
 };
 
@@ -40,7 +41,8 @@ Result<> import_map(const ImportOptions& options) {
         "The workers import a URL as it is; to give it other classes or names, add --upload.");
   }
   TRY_ASSIGN(const auto source, options.open());
-  if (!to_cluster) return import_to_folder(*source, options.folder, options.threads);
+  if (!to_cluster)
+    return import_to_folder(*source, options.folder, options.threads, options.for_regions);
   TRY_ASSIGN(const auto client, connect_to_cluster());
   return import_by_upload(*client, *source, options.target, options.threads);
 }
@@ -53,6 +55,7 @@ void add_import_command(CLI::App& app) {
   options->add_to(command);
   command.add_option("--to", options->folder, "A new folder, which `run` can then read")
       ->type_name("FOLDER");
+  command.add_flag("--for-regions", options->for_regions, for_regions_help)->needs("--to");
   command.add_option("--name", options->target.name, "A name for it on the cluster")
       ->type_name("NAME");
   command.add_flag("--overwrite", options->target.overwrite,

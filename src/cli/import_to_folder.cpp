@@ -3,6 +3,8 @@
 #include <filesystem>
 #include <regex>
 
+#include "base/first_error.h"
+#include "base/in_parallel.h"
 #include "cli/command.h"
 #include "cli/progress_bar.h"
 #include "cli/table.h"
@@ -33,6 +35,19 @@ Result<> clear_leftovers(const fs::path& folder) {
   return {};
 }
 
+Result<> add_chips(const PackedMap& map, int threads) {
+  ProgressBar bar("Indexing", map.info().rect().cell_count());
+  const ProgressSink progress = bar.sink();
+  FirstError error;
+  in_parallel(threads, map.manifest().packs.size(), [&](const auto& next) {
+    for (auto pack = next(); pack && !error.failed(); pack = next()) {
+      error.note(map.add_to_cache(*pack, PackFile::chips));
+      if (progress) progress(map.manifest().grid().rect_of(*pack).cell_count());
+    }
+  });
+  return error.result();
+}
+
 Result<Manifest> write_into(const CellSource& source, const std::string& folder, int threads) {
   TRY(sync_folder(fs::absolute(folder) / ".."));
   TRY_ASSIGN(const auto store, open_store({.location = folder}));
@@ -43,7 +58,8 @@ Result<Manifest> write_into(const CellSource& source, const std::string& folder,
 
 }  // namespace
 
-Result<> import_to_folder(const CellSource& source, const std::string& folder, int threads) {
+Result<> import_to_folder(const CellSource& source, const std::string& folder, int threads,
+                          bool for_regions) {
   std::error_code error;
   const bool created = fs::create_directories(folder, error);
   if (error) return as_bad_input<void>(file_error("create", folder, error));
@@ -53,6 +69,11 @@ Result<> import_to_folder(const CellSource& source, const std::string& folder, i
   if (!manifest) {
     if (clear_leftovers(folder) && created) fs::remove(folder, error);
     return fail(manifest.error());
+  }
+  if (for_regions) {
+    TRY_ASSIGN(auto store, open_store({.location = folder}));
+    TRY_ASSIGN(const auto map, PackedMap::open(std::move(store), "", cache_of_folder(folder)));
+    TRY(add_chips(*map, threads));
   }
   print_warnings(source.info().warnings);
   fmt::print(stderr, "Imported {} cells in {} classes to {}, in {} MB and an index.\n",

@@ -9,6 +9,10 @@ namespace patchcensus {
 // What `import --to` and `synth --to` do. The folder must be new, empty, or left by an interrupted
 // import. An error leaves nothing behind, and a crash leaves a folder without a manifest.
 [[nodiscard]] Result<> import_to_folder(const CellSource& source, const std::string& folder,
-                                        int threads);
+                                        int threads, bool for_regions);
+
+// The help of the option `--for-regions`.
+inline constexpr const char* for_regions_help =
+    "With --to: a larger index, which makes regions, grids and windows about twice as fast";
 
 }  // namespace patchcensus

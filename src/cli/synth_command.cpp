@@ -21,6 +21,7 @@ struct SynthOptions {
   std::string size;
   SynthSpec spec;
   bool overwrite = false;
+  bool for_regions = false;
   int threads = 1;
 };
 
@@ -64,7 +65,7 @@ Result<> synthesize(SynthOptions options) {
     return import_by_workers(request_for(options.spec), {options.name, options.overwrite});
   }
   if (!options.folder.empty()) {
-    return import_to_folder(*source, options.folder, options.threads);
+    return import_to_folder(*source, options.folder, options.threads, options.for_regions);
   }
   ProgressBar bar("Synthesizing", source->info().rect().cell_count());
   if (!options.tiles_folder.empty()) {
@@ -97,6 +98,7 @@ void add_synth_command(CLI::App& app) {
       ->delimiter('/')
       ->needs("--tiles");
   command.add_option("--to", options->folder, "Write an imported map instead")->type_name("FOLDER");
+  command.add_flag("--for-regions", options->for_regions, for_regions_help)->needs("--to");
   command.add_option("--name", options->name, "Have a cluster's workers make it instead")
       ->type_name("NAME");
   command.add_option("--size", options->size, "In cells")->type_name("COLSxROWS")->required();

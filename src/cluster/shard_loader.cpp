@@ -118,11 +118,11 @@ ShardLoader::Work ShardLoader::missing_of(const WantedFiles& wanted) {
     const WantedFile& file = wanted.files()[place];
     if (!file.is_ours || wanted.map_of(file).has_cached(file.pack, file.kind)) continue;
     const std::pair pack(file.map, file.pack);
-    if (file.kind != PackFile::index) {
+    if (!is_built(file.kind)) {
       work.fetches.insert(place);
       fetch_of_pack[pack] = place;
     } else if (const auto fetch = fetch_of_pack.find(pack); fetch != fetch_of_pack.end()) {
-      work.build_after_fetch[fetch->second] = place;
+      work.build_after_fetch.emplace(fetch->second, place);
     } else {
       work.builds.insert(place);
     }
@@ -158,7 +158,7 @@ void ShardLoader::load_first_of(std::set<size_t>& places, size_t& running) {
                 const auto percent = static_cast<int64_t>(50 + dice_() % 100);
                 const Duration took = runtime_.loop.now() - began;
                 const Duration pause = timing::pause_after_read(took) * percent / 100;
-                runtime_.loop.after(file.kind == PackFile::index ? Duration{} : pause, [&] {
+                runtime_.loop.after(is_built(file.kind) ? Duration{} : pause, [&] {
                   --running;
                   carry_on();
                 });
@@ -176,8 +176,10 @@ void ShardLoader::on_loaded(size_t place, const Result<bool>& had_room) {
     work_.fetches.erase(work_.fetches.upper_bound(place), work_.fetches.end());
     work_.builds.erase(work_.builds.upper_bound(place), work_.builds.end());
     std::erase_if(work_.build_after_fetch, [&](const auto& both) { return both.second > place; });
-  } else if (const auto build = work_.build_after_fetch.extract(place)) {
-    work_.builds.insert(build.mapped());
+  } else {
+    while (const auto build = work_.build_after_fetch.extract(place)) {
+      work_.builds.insert(build.mapped());
+    }
   }
 }
 

@@ -51,7 +51,7 @@ class ShardLoader {
   struct Work {
     std::set<size_t> fetches;
     std::set<size_t> builds;
-    std::map<size_t, size_t> build_after_fetch;
+    std::multimap<size_t, size_t> build_after_fetch;
   };
   struct Survey {
     std::shared_ptr<const WantedFiles> wanted;

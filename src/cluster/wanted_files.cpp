@@ -48,6 +48,9 @@ WantedFiles::WantedFiles(std::vector<std::shared_ptr<const PackedMap>> maps,
     add(shard, shard.rect, PackFile::index);
     add_margin(shard, own_packs);
   }
+  for (const Shard& shard : shards_) {
+    if (maps_[shard.map]->wants_chips()) add(shard, shard.rect, PackFile::chips);
+  }
 
   // Neighbouring shards share margins, and shards that are cut finely share packs.
   std::set<std::tuple<uint32_t, uint32_t, PackFile, bool>> listed;
@@ -121,7 +124,7 @@ std::vector<MapWarmth> WantedFiles::count() const {
     counts.push_back({.map = checksum(map->folder()), .packs_of_map = map->stored_packs()});
   }
   for (const WantedFile& file : files_) {
-    if (!file.is_ours || file.kind == PackFile::border) continue;
+    if (!file.is_ours || file.kind == PackFile::border || file.kind == PackFile::chips) continue;
     MapWarmth& warmth = counts[file.map];
     if (!map_of(file).has_cached(file.pack, file.kind)) {
       ++warmth.missing_files;

@@ -1,18 +1,21 @@
 // The index of an imported map, as a census sees it: a fold (index/fold.h) for each pack.
 //
-// It is a cache, so any pack's fold may be missing, and a census then labels the cells instead. It
-// does the same where a window or a region cuts a pack, since a fold does not say where its
-// patches lie.
+// A fold does not say where its patches lie, so it is of no use where a window or a region cuts a
+// pack. A map that gets regions has chips (index/chips/chip.h) for that.
+//
+// Both are caches, so either may be missing for any pack, and a census then labels the cells.
 #pragma once
 
 #include "grid/patch_batch.h"
 #include "grid/reclass.h"
 #include "grid/rect.h"
+#include "grid/row_span.h"
 
 namespace patchcensus {
 
 struct FoldQuery;
 struct LoadedFold;
+class PackChips;
 
 inline constexpr int64_t pack_side = 1 << batch_side_bits;
 
@@ -23,6 +26,16 @@ class MapIndex {
   // False unless `rect` is a whole pack, and its fold is ready and intact.
   [[nodiscard]] virtual bool load_fold_of(const Rect& rect, const FoldQuery& query,
                                           LoadedFold& fold) const = 0;
+
+  // Null unless `rect` lies within one pack, and its chips are ready and intact. They last until
+  // this thread asks again.
+  [[nodiscard]] virtual const PackChips* chips_of(const Rect& rect) const = 0;
+
+  // Says that the map gets regions, so that it is worth building its chips.
+  virtual void want_chips() const {}
+
+  // The cells of `rect` that belong to the landscape, in row-major order.
+  [[nodiscard]] virtual std::vector<RowSpan> spans_of(const Rect& rect) const = 0;
 
   // As CellSource::read and then regroup (label/regroup.h), but quicker.
   [[nodiscard]] virtual Result<> read_regrouped(const Rect& rect, const Reclass& reclass,

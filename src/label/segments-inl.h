@@ -80,9 +80,9 @@ class Segments {
 
   // Makes the lists for the rows that were added.
   HWY_INLINE void sort(Connectivity rule) {
-    for (SegmentList* list : {&row_starts, &run_starts, &run_ends, &edges, &first_contacts,
-                              &further_contacts, &after_new_runs, &falling_corners,
-                              &rising_corners}) {
+    for (SegmentList* list :
+         {&row_starts, &run_starts, &run_ends, &edges, &first_contacts, &further_contacts,
+          &after_new_runs, &falling_corners, &rising_corners}) {
       list->clear();
     }
     size_t row = -1;  // Each is the number of the last one so far.
@@ -94,8 +94,10 @@ class Segments {
       const uint8_t* const here = &byte_[base + 1];
       const uint8_t* const above = &byte_above_[base + 1];
       const uint64_t ends = row_ends_[base / 64];
-      const uint64_t within = ~ends & (count - base < 64 ? (uint64_t{1} << (count - base)) - 1 : -1);
-      const uint64_t firsts = (ends << 1 | (base == 0 ? 1 : row_ends_[base / 64 - 1] >> 63)) & within;
+      const uint64_t within =
+          ~ends & (count - base < 64 ? (uint64_t{1} << (count - base)) - 1 : -1);
+      const uint64_t firsts =
+          (ends << 1 | (base == 0 ? 1 : row_ends_[base / 64 - 1] >> 63)) & within;
       const uint64_t starts = (~equal_bits(here, here - 1) | firsts) & within;
       const uint64_t starts_above = (~equal_bits(above, above - 1) | firsts) & within;
       const uint64_t alike = equal_bits(here, above) & within;

@@ -77,7 +77,9 @@ void expand_runs(const BlockRuns& runs, const uint8_t* byte_of_class, const Rect
     if (at + cells > 0) break;
     at += cells;
   }
-  const auto length_of = [=](size_t i) { return static_cast<int64_t>(lengths[i] % longest_run + 1); };
+  const auto length_of = [=](size_t i) {
+    return static_cast<int64_t>(lengths[i] % longest_run + 1);
+  };
   while (at + length_of(run) <= 0) at += length_of(run++);
 
   HWY_ALIGN uint8_t room[band_rows * block_side + 2 * longest_run];
@@ -98,7 +100,8 @@ void expand_runs(const BlockRuns& runs, const uint8_t* byte_of_class, const Rect
         std::memcpy(to, from, shared.cols);
         continue;
       }
-      for (size_t i = 0; i < block_side; i += hn::Lanes(d)) hn::StoreU(hn::Load(d, from + i), d, to + i);
+      for (size_t i = 0; i < block_side; i += hn::Lanes(d))
+        hn::StoreU(hn::Load(d, from + i), d, to + i);
     }
   }
 }

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "grid/grid_bytes.h"
+#include "index/chips/build_chips.h"
 #include "index/fold.h"
 
 namespace patchcensus {
@@ -124,6 +125,10 @@ std::string pack_name(size_t index, uint64_t checksum) {
 
 std::string index_name(size_t index, const PackEntry& entry) {
   return fmt::format("{}-{:016x}{}", index, entry.checksum, index_extension);
+}
+
+std::string chips_name(size_t index, const PackEntry& entry) {
+  return fmt::format("{}-{:016x}{}", index, entry.checksum, chips_extension);
 }
 
 uint64_t index_identity(const MapInfo& map, const Rect& pack, const PackEntry& entry) {

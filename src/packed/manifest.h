@@ -79,8 +79,9 @@ struct Manifest {
 // The objects that a census of this map may read, apart from the manifest.
 [[nodiscard]] std::vector<std::string> objects_of(const Manifest& manifest);
 
-// The name of a pack's index in a cache, and a checksum of all that the index depends on.
+// The names of a pack's fold and chips in a cache, and a checksum of all that they depend on.
 [[nodiscard]] std::string index_name(size_t index, const PackEntry& entry);
+[[nodiscard]] std::string chips_name(size_t index, const PackEntry& entry);
 [[nodiscard]] uint64_t index_identity(const MapInfo& map, const Rect& pack, const PackEntry& entry);
 
 void write(Writer& out, const PackList& list);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <list>
 
+#include "index/chips/build_chips.h"
+#include "index/chips/pack_chips.h"
 #include "index/fold.h"
 #include "index/load.h"
 #include "packed/pack.h"
@@ -24,9 +26,25 @@ struct HeldPack {
   Pack pack;
 };
 
+// Neighbouring regions read the same strips of chips.
+struct HeldChips {
+  PackId id;
+  std::optional<FileReader> file;
+  PackChips chips;
+};
+
 std::atomic<uint64_t> maps_opened = 0;
 thread_local BytesRead bytes_read;
 thread_local std::list<HeldPack> held_packs;  // The latest first.
+thread_local HeldChips held_chips;
+
+// Requires: `file` outlives it.
+ReadAt reader_of(const FileReader& file) {
+  return [&file](uint64_t offset, std::span<char> into) {
+    bytes_read.from_cache += into.size();
+    return file.read_at(offset, into);
+  };
+}
 
 }  // namespace
 
@@ -53,6 +71,7 @@ PackedMap::PackedMap(std::shared_ptr<Store> store, std::shared_ptr<DiskCache> ca
 std::string PackedMap::key_of(size_t pack, PackFile file) const {
   const PackEntry& entry = manifest_.packs[pack];
   if (file == PackFile::index) return folder_ + index_name(pack, entry);
+  if (file == PackFile::chips) return folder_ + chips_name(pack, entry);
   return folder_ + pack_name(pack, entry.checksum) + (file == PackFile::border ? ".border" : "");
 }
 
@@ -151,11 +170,8 @@ bool PackedMap::load_fold_of(const Rect& rect, const FoldQuery& query, LoadedFol
   }
   if (const std::string key = key_of(pack, PackFile::index); cache_->size_of(key)) {
     const FileReader file(cache_->path_of(key));
-    const auto read_at = [&](uint64_t offset, std::span<char> into) {
-      bytes_read.from_cache += into.size();
-      return file.read_at(offset, into);
-    };
-    const FoldState state = load_fold(read_at, index_identity(info(), rect, entry), query, fold);
+    const FoldState state =
+        load_fold(reader_of(file), index_identity(info(), rect, entry), query, fold);
     if (state != FoldState::damaged) return state == FoldState::loaded;
     cache_->remove(key);
   }
@@ -163,8 +179,43 @@ bool PackedMap::load_fold_of(const Rect& rect, const FoldQuery& query, LoadedFol
   return false;
 }
 
+const PackChips* PackedMap::chips_of(const Rect& rect) const {
+  const size_t pack = manifest_.grid().index_at(rect.col, rect.row);
+  const PackEntry& entry = manifest_.packs[pack];
+  const Rect whole = manifest_.grid().rect_of(pack);
+  if (!cache_ || !whole.contains(rect)) return nullptr;
+  auto& [id, file, chips] = held_chips;
+  const bool is_held = std::exchange(id, {}) == PackId{serial_, pack};
+  if (entry.uniform) {
+    chips.fill(whole, *entry.uniform);
+    return &chips;
+  }
+  const std::string key = key_of(pack, PackFile::chips);
+  if (const auto size_bytes = cache_->size_of(key)) {
+    if (!is_held) file.emplace(cache_->path_of(key));
+    const ReadAt read_at = reader_of(file.value());
+    if ((is_held ||
+         chips.open(read_at, *size_bytes, index_identity(info(), whole, entry), whole)) &&
+        chips.load_strips(read_at, rect)) {
+      id = {serial_, pack};
+      return chips.is_noise() ? nullptr : &chips;
+    }
+    cache_->remove(key);
+  }
+  bytes_read.cache_misses += wants_chips_ ? 1 : 0;
+  return nullptr;
+}
+
+std::vector<RowSpan> PackedMap::spans_of(const Rect& rect) const {
+  std::vector<RowSpan> spans;
+  for (auto row = static_cast<int32_t>(rect.row); row < rect.end_row(); ++row) {
+    spans.push_back({row, static_cast<int32_t>(rect.col), static_cast<int32_t>(rect.end_col())});
+  }
+  return spans;
+}
+
 bool PackedMap::needs_cached(size_t pack, PackFile file) const {
-  return !manifest_.packs[pack].uniform && (file == PackFile::index || store_->is_remote());
+  return !manifest_.packs[pack].uniform && (is_built(file) || store_->is_remote());
 }
 
 bool PackedMap::has_cached(size_t pack, PackFile file) const {
@@ -175,19 +226,18 @@ bool PackedMap::has_cached(size_t pack, PackFile file) const {
 Result<bool> PackedMap::add_to_cache(size_t pack, PackFile file) const {
   if (has_cached(pack, file)) return true;
   Pack fetched;
-  TRY(file == PackFile::index ? cache_index(pack)
-                              : read_pack(pack, file == PackFile::cells, fetched));
+  TRY(is_built(file) ? build_file(pack, file) : read_pack(pack, file == PackFile::cells, fetched));
   return has_cached(pack, file);
 }
 
-Result<> PackedMap::cache_index(size_t pack) const {
+Result<> PackedMap::build_file(size_t pack, PackFile file) const {
   const PackEntry& entry = manifest_.packs[pack];
   const Rect rect = manifest_.grid().rect_of(pack);
   Cells cells;
   TRY(read(rect, cells));
   if (std::ranges::count(cells.palette, no_data) == 0) return too_many_classes();
-  const std::string index = build_fold(cells, info(), index_identity(info(), rect, entry));
-  cache_->put(key_of(pack, PackFile::index), index);
+  const auto build = file == PackFile::index ? build_fold : build_chips;
+  cache_->put(key_of(pack, file), build(cells, info(), index_identity(info(), rect, entry)));
   return {};
 }
 

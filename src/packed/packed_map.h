@@ -29,7 +29,12 @@ struct WorkerCache {
 };
 
 // What a cache may hold of a pack. The border is the first part of the cells (pack.h).
-enum class PackFile : uint8_t { cells, border, index };
+enum class PackFile : uint8_t { cells, border, index, chips };
+
+// The others are fetched.
+[[nodiscard]] constexpr bool is_built(PackFile file) {
+  return file == PackFile::index || file == PackFile::chips;
+}
 
 // An object of the store that is damaged or missing is Problem::damaged, and the sentence names it.
 class PackedMap final : public CellSource, public MapIndex {
@@ -51,8 +56,14 @@ class PackedMap final : public CellSource, public MapIndex {
 
   [[nodiscard]] bool load_fold_of(const Rect& rect, const FoldQuery& query,
                                   LoadedFold& fold) const override;
+  [[nodiscard]] const PackChips* chips_of(const Rect& rect) const override;
+  void want_chips() const override { wants_chips_ = true; }
+  [[nodiscard]] std::vector<RowSpan> spans_of(const Rect& rect) const override;
   [[nodiscard]] Result<> read_regrouped(const Rect& rect, const Reclass& reclass,
                                         Cells& cells) const override;
+
+  // Whether a region has cut one of its packs since it was opened.
+  [[nodiscard]] bool wants_chips() const { return wants_chips_; }
 
   // How many packs are not uniform.
   [[nodiscard]] size_t stored_packs() const { return stored_packs_; }
@@ -71,7 +82,7 @@ class PackedMap final : public CellSource, public MapIndex {
   PackedMap(std::shared_ptr<Store> store, std::shared_ptr<DiskCache> cache, std::string folder,
             Manifest manifest, MissingIndex missing_index);
 
-  [[nodiscard]] Result<> cache_index(size_t pack) const;
+  [[nodiscard]] Result<> build_file(size_t pack, PackFile file) const;
 
   // It lasts until this thread asks again.
   [[nodiscard]] Result<const Pack*> held_pack(size_t pack, bool with_interior) const;
@@ -83,6 +94,7 @@ class PackedMap final : public CellSource, public MapIndex {
   Manifest manifest_;
   size_t stored_packs_;
   mutable std::atomic<MissingIndex> missing_index_;
+  mutable std::atomic<bool> wants_chips_ = false;
   uint64_t serial_;  // Unique in this process, for what threads hold of the map.
 };
 

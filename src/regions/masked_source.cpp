@@ -16,6 +16,23 @@ std::optional<Code> MaskedSource::uniform_code(const Rect& rect) const {
   return coverage == Coverage::all || code == no_data ? code : std::nullopt;
 }
 
+const PackChips* MaskedSource::chips_of(const Rect& rect) const {
+  map_.index()->want_chips();
+  return map_.index()->chips_of(rect);
+}
+
+std::vector<RowSpan> MaskedSource::spans_of(const Rect& rect) const {
+  const auto whole_rows = mask_.spans_of_rows(rect.row, rect.end_row());
+  std::vector<RowSpan> spans;
+  spans.reserve(whole_rows.size());
+  for (RowSpan span : whole_rows) {
+    span.col = std::max(span.col, static_cast<int32_t>(rect.col));
+    span.end_col = std::min(span.end_col, static_cast<int32_t>(rect.end_col()));
+    if (span.col < span.end_col) spans.push_back(span);
+  }
+  return spans;
+}
+
 Result<> MaskedSource::read(const Rect& rect, Cells& cells) const {
   TRY(map_.read(rect, cells));
   return blank_the_outside(cells);
@@ -37,10 +54,9 @@ Result<> MaskedSource::blank_the_outside(Cells& cells) const {
 
   // Rows follow one another in memory, so each gap between two spans is one stretch of bytes.
   uint8_t* gap = cells.data();
-  for (const RowSpan& span : mask_.spans_of_rows(rect.row, rect.end_row())) {
-    if (span.end_col <= rect.col || span.col >= rect.end_col()) continue;
-    std::fill(gap, cells.at(std::max<int64_t>(span.col, rect.col), span.row), blank);
-    gap = cells.at(std::min<int64_t>(span.end_col, rect.end_col()), span.row);
+  for (const RowSpan& span : spans_of(rect)) {
+    std::fill(gap, cells.at(span.col, span.row), blank);
+    gap = cells.at(span.end_col, span.row);
   }
   std::fill(gap, cells.data() + rect.cell_count(), blank);
   return {};

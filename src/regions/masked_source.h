@@ -24,6 +24,8 @@ class MaskedSource final : public CellSource, public MapIndex {
                                   LoadedFold& fold) const override {
     return coverage_of(rect) == Coverage::all && map_.index()->load_fold_of(rect, query, fold);
   }
+  [[nodiscard]] const PackChips* chips_of(const Rect& rect) const override;
+  [[nodiscard]] std::vector<RowSpan> spans_of(const Rect& rect) const override;
   [[nodiscard]] Result<> read_regrouped(const Rect& rect, const Reclass& reclass,
                                         Cells& cells) const override;
   [[nodiscard]] std::pair<int64_t, int64_t> columns_with_data(const Rect& rect) const override {

@@ -101,10 +101,13 @@ void rank_nodes(Graph& graph) {
 
 }  // namespace
 
+bool has_too_many_runs(const Cells& cells) {
+  return count_runs(cells) > most_runs(cells.rect());
+}
+
 std::optional<Graph> graph_of(const Cells& cells, const Ground* ground) {
-  const Rect& pack = cells.rect();
-  if (count_runs(cells) > most_runs(pack)) return std::nullopt;
-  Graph graph{pack};
+  if (has_too_many_runs(cells)) return std::nullopt;
+  Graph graph{cells.rect()};
   if (!find_nodes_and_links(cells, ground, graph)) return std::nullopt;
   list_arcs(graph);
   rank_nodes(graph);

@@ -63,6 +63,9 @@ struct Graph {
   Findings findings;        // The edges between classes, and the no-data.
 };
 
+// The quicker of the two signs of noise.
+[[nodiscard]] bool has_too_many_runs(const Cells& cells);
+
 // Nothing if the cells are close to noise.
 [[nodiscard]] std::optional<Graph> graph_of(const Cells& cells, const Ground* ground);
 
