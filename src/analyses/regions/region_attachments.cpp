@@ -1,6 +1,8 @@
 #include "analyses/regions/region_attachments.h"
 
 #include "base/bytes.h"
+#include "base/first_error.h"
+#include "base/in_parallel.h"
 #include "regions/region_subset.h"
 #include "store/promised.h"
 
@@ -12,6 +14,12 @@ constexpr FormatTag subset_tag = "PCsub001";
 // For one task, and for all the tasks on one level of a job's tree.
 constexpr size_t max_attached_bytes = 4 << 20;
 constexpr double bytes_per_level = 64 << 20;
+
+// A lead sends its polygons on to its own parts, so they would pass through the lane twice. Only a
+// few are quicker that way than a write and a read.
+constexpr size_t max_bytes_for_a_lead = 64 << 10;
+
+constexpr size_t writes_at_once = 16;
 
 // An attachment's first byte. The subset follows, or else the checksum of the object that holds it.
 constexpr char is_inline = 0;
@@ -32,6 +40,21 @@ Result<std::string> store_subset(std::string_view subset, Store& store, const st
   out.fixed(is_stored);
   out.fixed(seal_of(sealed));
   return out.take();
+}
+
+// Replaces each of those subsets with the attachment that names it.
+Result<> store_subsets(const std::vector<size_t>& which, std::vector<std::string>& subsets,
+                       Store& store, const std::string& folder) {
+  std::vector<Result<std::string>> names(which.size());
+  FirstError error;
+  in_parallel(writes_at_once, which.size(), [&](const auto& next) {
+    for (auto i = next(); i && !error.failed(); i = next()) {
+      error.note(names[*i] = store_subset(subsets[which[*i]], store, folder));
+    }
+  });
+  TRY(error.result());
+  for (size_t i = 0; i < which.size(); ++i) names[i].value().swap(subsets[which[i]]);
+  return {};
 }
 
 }  // namespace
@@ -56,18 +79,21 @@ Result<std::vector<std::string>> attach_regions(const RegionSet& set, const Fram
                                                 const std::vector<Part>& parts, size_t budget_bytes,
                                                 Store& store, const std::string& folder) {
   std::vector<std::string> attachments;
+  std::vector<size_t> to_store;
   for (const Part& part : parts) {
     const Rect rect = intersect(part.branch.rect, set.bounds());
     const Rect near = frame.neighbourhood_of(rect);
-    const std::string subset =
-        encode_subset(set, set.placed_polygons_for(rect, near, set.placed_polygons()), near);
-    if (subset.size() <= std::min(budget_bytes, max_attached_bytes)) {
+    std::string& subset = attachments.emplace_back(
+        encode_subset(set, set.placed_polygons_for(rect, near, set.placed_polygons()), near));
+    const size_t most_bytes = part.branch.is_leaf() ? max_attached_bytes : max_bytes_for_a_lead;
+    if (subset.size() <= std::min(budget_bytes, most_bytes)) {
       budget_bytes -= subset.size();
-      attachments.push_back(is_inline + subset);
+      subset.insert(0, 1, is_inline);
     } else {
-      TRY_ASSIGN(attachments.emplace_back(), store_subset(subset, store, folder));
+      to_store.push_back(attachments.size() - 1);
     }
   }
+  TRY(store_subsets(to_store, attachments, store, folder));
   return attachments;
 }
 

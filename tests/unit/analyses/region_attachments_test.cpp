@@ -62,5 +62,14 @@ TEST_F(RegionAttachments, WhatExceedsTheBudgetGoesThroughTheStore) {
   EXPECT_EQ(open(attachments[1]).error().problem, Problem::damaged);
 }
 
+TEST_F(RegionAttachments, ALeadReadsManyPolygonsFromTheStoreSoThatOnlyItsLeavesAreSentThem) {
+  const RegionSet many(std::vector(20, disc("wide", {500, 500}, 400)), window);
+  const std::vector<Part> parts{{{window, 0, 1}}, {{window, 1, 8}}, {{{0, 0, 9, 9}, 9, 8}}};
+  const auto attachments = attach_regions(many, {window}, parts, 8 << 20, store_, "job/").value();
+  EXPECT_EQ(store_.contents.size(), 1);
+  EXPECT_LT(attachments[1].size(), 10);
+  EXPECT_EQ(open(attachments[1]).value().regions(), open(attachments[0]).value().regions());
+}
+
 }  // namespace
 }  // namespace patchcensus
