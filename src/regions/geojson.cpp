@@ -17,7 +17,6 @@ constexpr size_t max_crs_bytes = 1 << 16;
 constexpr size_t fields_listed = 20;
 constexpr size_t longest_quotation = 60;
 constexpr size_t features_at_once = 4096;
-constexpr size_t usual_bytes_per_vertex = 40;
 
 Result<std::string> crs_named_in(JsonView crs) {
   const std::string name = crs["properties"]["name"].string();

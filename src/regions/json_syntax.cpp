@@ -6,6 +6,9 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+#include "base/in_parallel.h"
+#include "regions/threads_for_vertices.h"
+
 namespace patchcensus {
 namespace {
 
@@ -79,15 +82,21 @@ size_t string_length(std::string_view text) {
   return text.npos;
 }
 
+// In a job, a feature lies within the job, its regions, and their list of features.
+constexpr int feature_depth = 3;
+constexpr size_t least_bytes_put_off = 512;
+
 // Each method passes over what it is named for, and says whether that was there and well formed.
 // The rare hard cases (escapes, UTF-8, and numbers that may overflow) are left to the library.
 class Checker {
  public:
-  explicit Checker(std::string_view text) : text_(text) {}
+  // If `put_off` is set, it gets the large values at the depth of features, which stay unchecked.
+  explicit Checker(std::string_view text, std::vector<std::string_view>* put_off = nullptr)
+      : text_(text), put_off_(put_off) {}
 
-  JsonSyntax check() {
-    word("\xEF\xBB\xBF");  // A byte order mark.
-    if (value(0) && at_ == text_.size()) return JsonSyntax::valid;
+  JsonSyntax check(int depth = 0) {
+    if (depth == 0) word("\xEF\xBB\xBF");  // A byte order mark.
+    if (value(depth) && at_ == text_.size()) return JsonSyntax::valid;
     return is_too_deep_ ? JsonSyntax::too_deep : JsonSyntax::invalid;
   }
 
@@ -163,10 +172,19 @@ class Checker {
     return false;
   }
 
+  bool puts_off(int depth) {
+    if (put_off_ == nullptr || depth != feature_depth || (next() | 0x20) != '{') return false;
+    const size_t length = nested_length(text_.substr(at_));
+    if (length < least_bytes_put_off) return false;
+    put_off_->push_back(text_.substr(std::exchange(at_, at_ + length), length));
+    return true;
+  }
+
   // With the spaces around it.
   bool value(int depth) {
     spaces();
-    const bool is_valid = letter('[')     ? elements(']', depth + 1)
+    const bool is_valid = puts_off(depth) ? true
+                          : letter('[')   ? elements(']', depth + 1)
                           : next() == '"' ? string()
                           : next() <= '9' ? number()
                           : letter('{')   ? elements('}', depth + 1)
@@ -176,13 +194,27 @@ class Checker {
   }
 
   std::string_view text_;
+  std::vector<std::string_view>* put_off_;
   size_t at_ = 0;
   bool is_too_deep_ = false;
 };
 
 }  // namespace
 
+// Finding where a feature ends is much quicker than checking it, so threads share out the checks.
+// If any fails, one check of the whole text says what comes first.
 JsonSyntax check_json(std::string_view text) {
+  const size_t threads = threads_for_vertices(text.size() / usual_bytes_per_vertex);
+  std::vector<std::string_view> features;
+  if (threads > 1 && Checker(text, &features).check() == JsonSyntax::valid) {
+    std::atomic<bool> are_valid = true;
+    in_parallel(threads, features.size(), [&](const auto& next) {
+      while (const auto i = next()) {
+        if (Checker(features[*i]).check(feature_depth) != JsonSyntax::valid) are_valid = false;
+      }
+    });
+    if (are_valid) return JsonSyntax::valid;
+  }
   return Checker(text).check();
 }
 
@@ -198,7 +230,7 @@ size_t nested_length(std::string_view text) {
     for (; marks != 0; marks &= marks - 1) {
       const size_t i = at + std::countr_zero(marks);
       if (text[i] == '"') {
-        next = i + string_length(text.substr(i));
+        next = i + std::min(string_length(text.substr(i)), text.size() - i);
         break;
       }
       depth += (text[i] | 0x20) == '{' ? 1 : -1;

@@ -12,7 +12,8 @@ enum class JsonSyntax { valid, invalid, too_deep };
 // Accepts what nlohmann::json does, up to that depth, about ten times as fast.
 [[nodiscard]] JsonSyntax check_json(std::string_view text);
 
-// Of the string, array or object with which `text` begins. Requires: that value is valid.
+// Of the string, array or object with which `text` begins. If that array or object is not
+// valid, it is some length within the text.
 [[nodiscard]] size_t nested_length(std::string_view text);
 
 }  // namespace patchcensus

@@ -54,6 +54,24 @@ TEST(JsonSyntax, AgreesWithTheLibraryOnDamagedText) {
   }
 }
 
+TEST(GeoJson, FeaturesThatThreadsCheckAreHeldToTheSameSyntax) {
+  std::string feature = R"({"name": "a\"]", "ring": [[0.5, -1e3])";
+  while (feature.size() < 1'000) feature += ", [0.25, 17]";
+  std::string sound = R"({"regions": {"features": [[])";
+  while (sound.size() < 1'000'000) sound += "," + feature + "]}";
+  sound += "]}}";
+  ASSERT_EQ(check_json(sound), JsonSyntax::valid);
+  std::mt19937_64 dice(1);
+  for (int round = 0; round < 100; ++round) {
+    std::string text = sound;
+    const size_t at = text.find('{', dice() % (text.size() - 2'000)) + dice() % 40;
+    text[at] = "[]{}\",:\\ 1"[round % 10];
+    ASSERT_EQ(check_json(text) == JsonSyntax::valid, nlohmann::json::accept(text)) << at;
+  }
+  const std::string deep = std::string(300, '[') + std::string(300, ']');
+  EXPECT_EQ(check_json(sound.replace(sound.find("[]"), 2, deep)), JsonSyntax::too_deep);
+}
+
 TEST(GeoJson, BothFormsOfGeometryKeepEveryBit) {
   RegionLayer layer = triangles(5'000);
   layer.regions[7].is_merged = true;
