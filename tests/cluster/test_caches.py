@@ -119,6 +119,20 @@ def test_pools_own_their_shards_and_margins_for_every_kind_of_job(new_cluster, s
     assert list(copies().values()) == [3] * PACKS
 
 
+def test_a_map_gets_chips_once_it_has_had_regions(cluster):
+    def chips():
+        return {path.name for path in cluster.dir.glob("nodes/*/cache/*.chips?")}
+
+    import_map(cluster)
+    wait_until_warm(cluster, *cluster.names("worker"))
+    window = {**census(cluster, KINDS[1]), "run": None}
+    assert not chips()
+    grid = {**census(cluster, KINDS[2]), "run": None}
+    eventually(lambda: census(cluster, KINDS[2])["run"]["cache_misses"] == 0)
+    assert len(chips()) == PACKS
+    assert [{**census(cluster, job), "run": None} for job in KINDS[1:3]] == [window, grid]
+
+
 def test_neither_an_import_nor_a_job_waits_for_a_dead_pool(new_cluster, s3_server):
     cluster = cluster_on_s3(new_cluster, s3_server, workers=2, pools=2)
     cluster.kill("worker-1")  # Nobody knows that yet.
@@ -151,6 +165,6 @@ def test_on_one_machine_the_import_builds_one_index_for_all_and_the_store_has_on
     cluster = new_cluster(workers=6)
     import_map(cluster)
     assert len(list(cluster.dir.glob("cache/*.index?"))) == PACKS
-    assert census(cluster, {"grid": 1000})["run"]["cache_misses"] == 0
+    assert census(cluster, {})["run"]["cache_misses"] == 0
     kinds = {path.suffix or path.name for path in cluster.dir.glob("store/maps/*/*/*")}
     assert kinds == {".cells", ".view", "overview", "manifest"}

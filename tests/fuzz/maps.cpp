@@ -4,6 +4,7 @@
 #include "analyses/workloads.h"
 #include "base/check.h"
 #include "fuzz/target.h"
+#include "index/chips/build_chips.h"
 #include "packed/write_map.h"
 #include "raster/tiles/tile_grid.h"
 #include "store/memory_store.h"
@@ -55,10 +56,11 @@ struct Copy {
   }
 
   [[nodiscard]] std::shared_ptr<const Workload> census(size_t job) const {
-    const Order order{.kind = census_kind,
-                      .request = jobs[job % jobs.size()],
-                      .map_folders = {folder},
-                      .output_folder = "out/"};
+    return census_of(jobs[job % jobs.size()]);
+  }
+  [[nodiscard]] std::shared_ptr<const Workload> census_of(const char* job) const {
+    const Order order{
+        .kind = census_kind, .request = job, .map_folders = {folder}, .output_folder = "out/"};
     return Workloads(store, {cache}).open(order).value_or(nullptr);
   }
 
@@ -126,6 +128,39 @@ Seeds index_seeds() {
   Seeds seeds;
   for (size_t job = 0; job < jobs.size(); ++job) {
     seeds.push_back(static_cast<char>(job) + build_fold(cells, map->info(), 0));
+  }
+  return seeds;
+}
+
+// The same for its chips. A square of these grids holds one chip whole, and cuts the others.
+constexpr std::array grid_jobs{
+    R"({"grid": 66, "connectivity": 4, "metrics": ["np"], "patches": true})",
+    R"({"grid": 66, "reclass": {"10": 50, "30": 50, "40": null}})"};
+
+const StoredMap& chipped_map() {
+  static const StoredMap map(40, {80, 70});
+  return map;
+}
+
+void run_chips(std::string_view input) {
+  static const ScratchFolder folder;
+  static const Manifest manifest = decode_manifest(chipped_map().object(manifest_name)).value();
+  Reader in(input);
+  const size_t job = in.number();
+  Copy copy(chipped_map());
+  copy.cache = cache_of_folder(folder.path());
+  copy.cache->put(copy.folder + chips_name(0, manifest.packs[0]), in.rest());
+  const auto census = copy.census_of(grid_jobs[job % grid_jobs.size()]);
+  (void)conclude(*census, run_leaf(*census, manifest.info.rect()));
+}
+
+Seeds chips_seeds() {
+  const auto map = PackedMap::open(chipped_map().store, "").value();
+  Cells cells;
+  CHECK(map->read(map->info().rect(), cells), "a sound map cannot be read");
+  Seeds seeds;
+  for (size_t job = 0; job < grid_jobs.size(); ++job) {
+    seeds.push_back(static_cast<char>(job) + build_chips(cells, map->info(), 0));
   }
   return seeds;
 }
@@ -251,13 +286,10 @@ Seeds tile_seeds() {
 }  // namespace
 
 std::vector<Decoder> map_targets() {
-  return {{"answers", run_answers, answer_seeds},
-          {"index", run_index, index_seeds},
-          {"fold", run_fold, fold_seeds},
-          {"upload", run_upload, upload_seeds},
-          {"manifest", run_manifest, manifest_seeds},
-          {"tiles", run_tiles, tile_seeds},
-          {"pack_list", run_pack_list, pack_list_seeds}};
+  return {{"answers", run_answers, answer_seeds}, {"index", run_index, index_seeds},
+          {"chips", run_chips, chips_seeds},      {"fold", run_fold, fold_seeds},
+          {"upload", run_upload, upload_seeds},   {"manifest", run_manifest, manifest_seeds},
+          {"tiles", run_tiles, tile_seeds},       {"pack_list", run_pack_list, pack_list_seeds}};
 }
 
 }  // namespace patchcensus::fuzz

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <hwy/targets.h>
 #include <cmath>
+#include <fstream>
 
 #include "packed/packed_map.h"
 #include "packed/write_map.h"
@@ -85,8 +86,22 @@ class ImportedRegions : public testing::Test {
     return PackedMap::open(store, folder, cache).value();
   }
 
+  static void add_chips(const PackedMap& map) {
+    for (size_t pack = 0; pack < map.manifest().packs.size(); ++pack) {
+      EXPECT_TRUE(map.add_to_cache(pack, PackFile::chips).value());
+    }
+  }
+
+  // First from the cells, and then from the chips.
   void expect_right(const CellSource& source, std::mt19937_64& dice, int jobs) {
     const auto map = import(source);
+    expect_right(*map, source, dice, (jobs + 1) / 2);
+    add_chips(*map);
+    expect_right(*map, source, dice, jobs);
+  }
+
+  static void expect_right(const PackedMap& map, const CellSource& source, std::mt19937_64& dice,
+                           int jobs) {
     const MapInfo& info = source.info();
     for (int round = 0; round < jobs; ++round) {
       Job job = random_job(info.shape, dice);
@@ -95,7 +110,7 @@ class ImportedRegions : public testing::Test {
       const RegionSet set = RegionSet::place(regions, info, job.frame(info).bounds).value();
       const int threads = dice() % 2 == 0 ? 1 : 5;
       const RegionCensus fast =
-          collect_regions([&](auto& hooks) { return run_regions(*map, job, set, threads, hooks); });
+          collect_regions([&](auto& hooks) { return run_regions(map, job, set, threads, hooks); });
       const RegionCensus plain = collect_regions(
           [&](auto& hooks) { return run_regions_by_reference(source, job, regions, hooks); });
       ASSERT_EQ(fast.reports, plain.reports) << text_of(job);
@@ -151,6 +166,37 @@ TEST_F(ImportedRegions, ARegionMayCutAPackThatOneClassFills) {
   std::vector<Code> codes((pack_side + 70) * 140, 2);
   codes.back() = 1;
   expect_right(DrawnMap({pack_side + 70, 140}, codes), dice, 6);
+}
+
+TEST_F(ImportedRegions, ChipsNeedNoCellsAndDamagedOnesAreDropped) {
+  std::mt19937_64 dice(1);
+  const DrawnMap land = DrawnMap::blocky({200, 150}, 8, 50, awkward_codes, dice);
+  const auto map = import(land);
+  const auto census = [&](const Job& job) {
+    const auto opened = PackedMap::open(store, map->folder(), cache).value();
+    const RegionSet grid = RegionSet::grid(70, job.frame(land.info()).bounds);
+    return job.window ? run_census(*opened, job, 1).map([](auto totals) { return totals.digest; })
+                      : run_regions(*opened, job, grid, 1, {}).map([](auto result) {
+                          return checksum(result.regions.back());
+                        });
+  };
+  const std::array jobs{Job{}, Job{.window = Rect{3, 5, 150, 140}}};
+  const std::array right{census(jobs[0]).value(), census(jobs[1]).value()};
+  add_chips(*map);
+  auto cells = store->contents.extract(map->key_of(0));
+  for (const size_t i : {0, 1}) EXPECT_EQ(census(jobs[i]).value(), right[i]);
+  store->contents.insert(std::move(cells));
+
+  const std::string key = map->key_of(0, PackFile::chips);
+  const uint64_t size_bytes = cache->size_of(key).value();
+  for (const uint64_t at : {uint64_t{0}, uint64_t{12}, size_bytes / 2, size_bytes - 1}) {
+    std::fstream file(cache->path_of(key));
+    const int byte = file.seekg(static_cast<std::streamoff>(at)).peek();
+    file.seekp(static_cast<std::streamoff>(at)).put(static_cast<char>(byte ^ 1)).flush();
+    EXPECT_EQ(census(jobs[0]).value(), right[0]);
+    EXPECT_FALSE(map->has_cached(0, PackFile::chips));
+    add_chips(*map);
+  }
 }
 
 TEST_F(ImportedRegions, TheMostClassesFitOneBlock) {
