@@ -83,14 +83,15 @@ def core_seconds(raster, job, *more):
     return result, result["run"]["core_seconds"]
 
 
-def measure(source, side, folder, wanted):
+def measure(source, side, folder, wanted, import_options):
     imported, per_g = folder / "imported", 1e12 / side**2
     shutil.rmtree(imported, ignore_errors=True)
     before = children_seconds()
-    patchcensus("import", source, "--to", imported, "--threads", 8)
+    patchcensus("import", source, "--to", imported, "--threads", 8, *import_options)
     row = {"import": (children_seconds() - before) * per_g,
            "bytes": sum(file.stat().st_size for file in imported.glob("index/*")) / side**2}
-    shutil.rmtree(imported / "index")
+    for fold in imported.glob("index/*.index*"):
+        fold.unlink()
     plain, seconds = core_seconds(imported, {"connectivity": 8})
     row["build"] = seconds * per_g
     row["tiff"] = core_seconds(source, {"connectivity": 8})[1] * per_g
@@ -117,12 +118,14 @@ def main():
     parser.add_argument("folder", type=Path)
     parser.add_argument("maps", nargs="+", metavar="MAP[:degrees][@SIDE]")
     parser.add_argument("--kinds", default="habitat,plain,light,window,districts,grid")
+    parser.add_argument("--for-regions", action="store_true", help="import with chips")
     options = parser.parse_args()
     options.folder.mkdir(parents=True, exist_ok=True)
     for text in options.maps:
         name, _, side = text.partition("@")
         side = int(side or 32768)
-        row = measure(geotiff(name, side, options.folder), side, options.folder, options.kinds.split(","))
+        row = measure(geotiff(name, side, options.folder), side, options.folder, options.kinds.split(","),
+                      ["--for-regions"] * options.for_regions)
         print(Path(name).name, json.dumps({key: float(f"{value:.3g}") for key, value in row.items()}),
               flush=True)
 
