@@ -84,16 +84,9 @@ Result<Summary> Summarizer::summarize(const Rect& rect, bool may_have_index) {
       return from_index(rect, label_fold(fold, rect, frame_, findings_, batch_sink(),
                                          std::bind_front(&Tally::absorb_sums, &tally_)));
     }
-    if (const PackChips* chips = suits_chips(rect, frame_) && std::getenv("PATCHCENSUS_SMALL_FOLDS") == nullptr ? index_->chips_of(rect) : nullptr) {
+    if (const PackChips* chips = suits_chips(rect, frame_) ? index_->chips_of(rect) : nullptr) {
       return from_index(rect, label_chips(*chips, index_->spans_of(rect), rect, frame_,
                                           job_.reclass, findings_, batch_sink()));
-    }
-    static const char* const side = std::getenv("PATCHCENSUS_SMALL_FOLDS");
-    if (const auto halves =
-            side != nullptr ? halve(rect, {std::atoi(side), std::atoi(side)}) : std::nullopt) {
-      TRY_ASSIGN(const Summary first, summarize(halves->first, true));
-      TRY_ASSIGN(const Summary second, summarize(halves->second, true));
-      return join(first, second);
     }
     may_have_index = false;
   }

@@ -38,16 +38,6 @@ thread_local BytesRead bytes_read;
 thread_local std::list<HeldPack> held_packs;  // The latest first.
 thread_local HeldChips held_chips;
 
-// For the race in journal/cut-packs.md: a second level of folds, in place of chips.
-int64_t small_fold_side() {
-  static const char* const side = std::getenv("PATCHCENSUS_SMALL_FOLDS");
-  return side != nullptr ? std::atoi(side) : 0;
-}
-
-std::string small_fold_key(const std::string& pack_key, const Rect& block) {
-  return fmt::format("{}-{}-{}.small", pack_key, block.col, block.row);
-}
-
 // Requires: `file` outlives it.
 ReadAt reader_of(const FileReader& file) {
   return [&file](uint64_t offset, std::span<char> into) {
@@ -171,13 +161,7 @@ Result<> PackedMap::read_pack(size_t pack, bool with_interior, Pack& into) const
 bool PackedMap::load_fold_of(const Rect& rect, const FoldQuery& query, LoadedFold& fold) const {
   const size_t pack = manifest_.grid().index_at(rect.col, rect.row);
   const PackEntry& entry = manifest_.packs[pack];
-  if (!cache_ || entry.uniform) return false;
-  if (rect != manifest_.grid().rect_of(pack)) {
-    if (rect.cols != small_fold_side() || rect.rows != small_fold_side()) return false;
-    const FileReader file(cache_->path_of(small_fold_key(key_of(pack), rect)));
-    return load_fold(reader_of(file), index_identity(info(), rect, entry), query, fold) ==
-           FoldState::loaded;
-  }
+  if (!cache_ || entry.uniform || rect != manifest_.grid().rect_of(pack)) return false;
 
   // If it cannot be built, the census reads the cells and reports whatever is wrong with them.
   if (missing_index_ == MissingIndex::build &&
@@ -250,14 +234,6 @@ Result<> PackedMap::build_file(size_t pack, PackFile file) const {
   const PackEntry& entry = manifest_.packs[pack];
   const Rect rect = manifest_.grid().rect_of(pack);
   Cells cells;
-  if (const int64_t side = small_fold_side(); file == PackFile::chips && side > 0) {
-    for (const Rect& block : tiles_of(rect, {side, side})) {
-      TRY(read(block, cells));
-      cache_->put(small_fold_key(key_of(pack), block),
-                  build_fold(cells, info(), index_identity(info(), block, entry)));
-    }
-    return {};
-  }
   TRY(read(rect, cells));
   if (std::ranges::count(cells.palette, no_data) == 0) return too_many_classes();
   const auto build = file == PackFile::index ? build_fold : build_chips;
