@@ -212,9 +212,9 @@ def one_feature(name, rings, **more):
     return {"type": "FeatureCollection", "features": [feature]}
 
 
-def test_tasks_carry_their_polygons_unless_those_are_too_large_for_a_queue(cluster, tmp_path):
+def test_tasks_carry_their_polygons_unless_those_are_many(cluster, tmp_path):
     circles = [(60, 60, 40), (450, 350, 330)]
-    for vertices, is_carried in (5_000, True), (400_000, False):
+    for vertices, is_carried in (1_500, True), (400_000, False):
         turns = np.linspace(0, 2 * np.pi, vertices, endpoint=False)
         discs = [np.c_[x + r * np.cos(turns), y + r * np.sin(turns)] for x, y, r in circles]
         features = [(f"d{i}", polygon(cluster.map, disc.tolist())) for i, disc in enumerate(discs)]
