@@ -8,7 +8,7 @@
 //     2. their indexes; from then on jobs run at full speed
 //     3. the margins round them, which only core areas read
 //     4. its second copies, shard by shard; then its third, and so on
-//     5. the chips of all its copies, of those maps on which it has seen regions
+//     5. the chips of all its copies, of those maps on which it has run small regions
 //
 // A cache holds as much of the list as fits. So a map that is too large for three copies gets two,
 // or one, and referral.h takes each task to a worker that has its shard.

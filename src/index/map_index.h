@@ -1,7 +1,7 @@
 // The index of an imported map, as a census sees it: a fold (index/fold.h) for each pack.
 //
 // A fold does not say where its patches lie, so it is of no use where a window or a region cuts a
-// pack. A map that gets regions has chips (index/chips/chip.h) for that.
+// pack. A map that gets small regions has chips (index/chips/chip.h) for that.
 //
 // Both are caches, so either may be missing for any pack, and a census then labels the cells.
 #pragma once
@@ -31,8 +31,9 @@ class MapIndex {
   // this thread asks again.
   [[nodiscard]] virtual const PackChips* chips_of(const Rect& rect) const = 0;
 
-  // Says that the map gets regions, so that it is worth building its chips.
-  virtual void want_chips() const {}
+  // Says that a region covers some or all of `rect`, which lies within one pack. The map learns
+  // from this whether chips are worth building.
+  virtual void note_region_in(const Rect& /*rect*/, Coverage /*coverage*/) const {}
 
   // The cells of `rect` that belong to the landscape, in row-major order.
   [[nodiscard]] virtual std::vector<RowSpan> spans_of(const Rect& rect) const = 0;

@@ -202,8 +202,24 @@ const PackChips* PackedMap::chips_of(const Rect& rect) const {
     }
     cache_->remove(key);
   }
-  bytes_read.cache_misses += wants_chips_ ? 1 : 0;
+  bytes_read.cache_misses += wants_chips() ? 1 : 0;
   return nullptr;
+}
+
+// If two threads race, one note is lost, which does no harm.
+void PackedMap::note_region_in(const Rect& rect, Coverage coverage) const {
+  constexpr int64_t most_cells_remembered = 64 * pack_side * pack_side;
+  const size_t pack = manifest_.grid().index_at(rect.col, rect.row);
+  if (manifest_.packs[pack].uniform) return;
+  const bool is_whole = coverage == Coverage::all && rect == manifest_.grid().rect_of(pack);
+  const int64_t change = (is_whole ? -1 : 1) * rect.cols * rect.rows;
+  cut_less_whole_cells_ =
+      std::clamp(cut_less_whole_cells_ + change, -most_cells_remembered, most_cells_remembered);
+}
+
+// A few plots are no reason to index a whole map.
+bool PackedMap::wants_chips() const {
+  return cut_less_whole_cells_ > 2 * pack_side * pack_side;
 }
 
 std::vector<RowSpan> PackedMap::spans_of(const Rect& rect) const {

@@ -57,13 +57,14 @@ class PackedMap final : public CellSource, public MapIndex {
   [[nodiscard]] bool load_fold_of(const Rect& rect, const FoldQuery& query,
                                   LoadedFold& fold) const override;
   [[nodiscard]] const PackChips* chips_of(const Rect& rect) const override;
-  void want_chips() const override { wants_chips_ = true; }
+  void note_region_in(const Rect& rect, Coverage coverage) const override;
   [[nodiscard]] std::vector<RowSpan> spans_of(const Rect& rect) const override;
   [[nodiscard]] Result<> read_regrouped(const Rect& rect, const Reclass& reclass,
                                         Cells& cells) const override;
 
-  // Whether a region has cut one of its packs since it was opened.
-  [[nodiscard]] bool wants_chips() const { return wants_chips_; }
+  // Whether most of what regions have lately covered was in packs that they cut, as with districts
+  // and grids. For countries, chips would save too little to be worth their room.
+  [[nodiscard]] bool wants_chips() const;
 
   // How many packs are not uniform.
   [[nodiscard]] size_t stored_packs() const { return stored_packs_; }
@@ -94,7 +95,7 @@ class PackedMap final : public CellSource, public MapIndex {
   Manifest manifest_;
   size_t stored_packs_;
   mutable std::atomic<MissingIndex> missing_index_;
-  mutable std::atomic<bool> wants_chips_ = false;
+  mutable std::atomic<int64_t> cut_less_whole_cells_ = 0;  // Of the packs under regions.
   uint64_t serial_;  // Unique in this process, for what threads hold of the map.
 };
 

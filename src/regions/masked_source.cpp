@@ -16,9 +16,9 @@ std::optional<Code> MaskedSource::uniform_code(const Rect& rect) const {
   return coverage == Coverage::all || code == no_data ? code : std::nullopt;
 }
 
-const PackChips* MaskedSource::chips_of(const Rect& rect) const {
-  map_.index()->want_chips();
-  return map_.index()->chips_of(rect);
+bool MaskedSource::load_fold_of(const Rect& rect, const FoldQuery& query, LoadedFold& fold) const {
+  map_.index()->note_region_in(rect, coverage_of(rect));
+  return coverage_of(rect) == Coverage::all && map_.index()->load_fold_of(rect, query, fold);
 }
 
 std::vector<RowSpan> MaskedSource::spans_of(const Rect& rect) const {

@@ -21,10 +21,10 @@ class MaskedSource final : public CellSource, public MapIndex {
   [[nodiscard]] const MapIndex* index() const override { return map_.index() ? this : nullptr; }
 
   [[nodiscard]] bool load_fold_of(const Rect& rect, const FoldQuery& query,
-                                  LoadedFold& fold) const override {
-    return coverage_of(rect) == Coverage::all && map_.index()->load_fold_of(rect, query, fold);
+                                  LoadedFold& fold) const override;
+  [[nodiscard]] const PackChips* chips_of(const Rect& rect) const override {
+    return map_.index()->chips_of(rect);
   }
-  [[nodiscard]] const PackChips* chips_of(const Rect& rect) const override;
   [[nodiscard]] std::vector<RowSpan> spans_of(const Rect& rect) const override;
   [[nodiscard]] Result<> read_regrouped(const Rect& rect, const Reclass& reclass,
                                         Cells& cells) const override;

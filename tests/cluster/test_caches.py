@@ -119,17 +119,16 @@ def test_pools_own_their_shards_and_margins_for_every_kind_of_job(new_cluster, s
     assert list(copies().values()) == [3] * PACKS
 
 
-def test_a_map_gets_chips_once_it_has_had_regions(cluster):
+def test_a_map_gets_chips_once_it_has_had_small_regions(cluster):
     def chips():
         return {path.name for path in cluster.dir.glob("nodes/*/cache/*.chips?")}
 
     import_map(cluster)
     wait_until_warm(cluster, *cluster.names("worker"))
     window = {**census(cluster, KINDS[1]), "run": None}
-    assert not chips()
+    assert census(cluster, {"grid": 4096})["run"]["cache_misses"] == 0 and not chips()
     grid = {**census(cluster, KINDS[2]), "run": None}
-    eventually(lambda: census(cluster, KINDS[2])["run"]["cache_misses"] == 0)
-    assert len(chips()) == PACKS
+    eventually(lambda: census(cluster, KINDS[2])["run"]["cache_misses"] == 0 and len(chips()) == PACKS)
     assert [{**census(cluster, job), "run": None} for job in KINDS[1:3]] == [window, grid]
 
 

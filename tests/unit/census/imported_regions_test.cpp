@@ -199,6 +199,19 @@ TEST_F(ImportedRegions, ChipsNeedNoCellsAndDamagedOnesAreDropped) {
   }
 }
 
+TEST_F(ImportedRegions, ChipsAreWantedWhileRegionsMostlyCutPacks) {
+  std::mt19937_64 dice(1);
+  const auto map = import(DrawnMap::blocky({1024, 1024}, 64, 20'000, awkward_codes, dice));
+  const auto wants_after = [&](int packs, Coverage coverage) {
+    for (int i = 0; i < 16 * packs; ++i) map->note_region_in(map->info().rect(), coverage);
+    return map->wants_chips();
+  };
+  EXPECT_FALSE(wants_after(1, Coverage::some));
+  EXPECT_TRUE(wants_after(2, Coverage::some));
+  EXPECT_FALSE(wants_after(1000, Coverage::all));
+  EXPECT_TRUE(wants_after(70, Coverage::some));
+}
+
 TEST_F(ImportedRegions, TheMostClassesFitOneBlock) {
   std::mt19937_64 dice(1);
   std::vector<Code> codes(size_t{130} * 130);
