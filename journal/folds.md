@@ -77,7 +77,8 @@ CORINE. We left it. So this path stays at about twice the chips, and no small ch
 We did not race chips or a second level of folds again, because labeling is not what keeps these jobs from their target
 of a second. On 100 machines they run for 0.7 to 0.8 s in place of 0.6, and the control node takes as long again to receive
 the polygons or hand over the result ([the measurements](fewer-messages.md)). On a few cores the doubling shows in full, and
-there chips would be the remedy: a second level helps districts, but not a grid that is finer than it.
+there chips would be the remedy: a second level helps districts, but not a grid that is finer than it. We ran that race
+[later](cut-packs.md), and chips came back for the maps that need them.
 
 Shards serve both kinds of job, and the two disagree about what is dear. A desert, farmland and a city take 0.04, 0.3 and
 3.3 ms a pack from the fold, but 2.5, 6 and 11 ms from cells. The plan's cost mixes them.

@@ -78,6 +78,13 @@ One job of 100,000 circles of 64 vertices took 3.5 s to submit. The control node
 - Polygons in another CRS are still moved on one thread, which adds about 0.1 s for a million vertices.
 - `submit` reads a GeoJSON file through OGR, which is slow: converting these districts with `ogr2ogr` took 1.3 s. A GeoPackage is quick.
 - The result of a fine grid is large, 69 MB here, and takes 0.2 s or more to download.
-- The subsets pass through one lane, about 15 MB on each level of the tree. On real machines a lane has carried only about
-  45 MB/s, at which each level would take a third of a second. If that shows, the root's parts should read their ranges of
-  one stored object, and only the leaves be sent theirs.
+
+## Later: once through NATS, and a shared check
+
+The subsets passed through one lane twice, about 15 MB on each level of the tree, and on real machines a lane has carried only about 45 MB/s.
+A lead's subset now goes through the store if it has over 64 KiB, and the root writes sixteen at a time ("analyses: a lead reads its
+polygons from the store, so that they cross NATS once"). Those objects stay as long as the result does. Reading ranges of the job's own
+object would save that write. We did not build it, since the object would have to be sorted by place, with a checksum for each range.
+
+Checking the syntax was the longest step of a submission that ran on one thread: 65 ms of processor time for the districts. One thread now only finds where each
+feature ends, which takes about a fifth of that, and up to eight check the features ("regions: threads share the check of a large GeoJSON text").

@@ -63,6 +63,18 @@ On 48 countries, much of the extra time went on reporting: each outline was meas
 landscape, and then sorted. It is now measured once, and each median is selected. On 1.2 G cells and a busy machine, such a job's computing went
 from between 0.27 and 0.37 s to between 0.22 and 0.32 s, in eight jobs each, with the same result.
 
+We then measured what regions send, on 3 G cells with six workers and 64 tasks. Each figure is one job with all five patch medians, and in brackets one without.
+
+| | Largest answer, KB | Core-seconds |
+|---|--:|--:|
+| The whole map, by histograms: every class | 46 (16) | 1.3 (0.24) |
+| Two regions, by outlines: every class | 227 (21) | 3.4 (0.72) |
+| 48 countries: every class | 247 (36) | 4.6 (1.6) |
+| 48 countries: one habitat | 79 (13) | 2.3 (1.3) |
+
+We did not build the search for regions. Its second pass would label every cut pack again. Going by the first row, the countries would then take about 4.1 core-seconds
+in place of 4.6, and districts would take longer than now. It would pay only for a few very large regions, and in degrees, where it would lift the limit.
+
 ## A wrong guess
 
 We expected one pass with outlines to be the fastest way on one machine, and first used it for imports too. Keeping

@@ -13,6 +13,6 @@ namespace patchcensus {
 
 // The help of the option `--for-regions`.
 inline constexpr const char* for_regions_help =
-    "With --to: a larger index, which makes regions, grids and windows about twice as fast";
+    "With --to: a larger index, which makes districts, grids and windows faster";
 
 }  // namespace patchcensus

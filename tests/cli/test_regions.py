@@ -96,9 +96,11 @@ def test_the_patch_table_names_each_patchs_region(cli):
     )
 
 
-def test_regions_across_packs_are_the_same_from_cells_from_folds_and_from_the_reference(cli):
+def test_regions_across_packs_are_the_same_from_cells_folds_chips_and_the_reference(cli):
     cli("synth", "wide.tif", "--size", "9000x1300", "--preset", "typical")
     cli("import", "wide.tif", "--to", "imported")
+    cli("import", "wide.tif", "--to", "chips", "--for-regions")
+    assert [len(list(Path(name).glob("index/*.chips?"))) for name in ("imported", "chips")] == [0, 3]
     features = shuffled_regions("wide.tif", 12) + [
         ("all", polygon("wide.tif", box(-5, -5, 8500, 2000)))
     ]
@@ -110,7 +112,7 @@ def test_regions_across_packs_are_the_same_from_cells_from_folds_and_from_the_re
         "--medians",
     )
     expected = cli.census("wide.tif", *job, verb="verify")
-    for words in ("wide.tif",), ("imported", "--threads", 1), ("imported", "--tile", 300):
+    for words in ("wide.tif",), ("imported", "--threads", 1), ("imported", "--tile", 300), ("chips",):
         assert cli.census(*words, *job) == expected
 
 

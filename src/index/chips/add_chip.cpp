@@ -8,7 +8,7 @@ namespace {
 void add_nodes(const Chip& chip, const ClassNumbers& numbers, const ChipPlace place,
                Pieces& pieces) {
   const Unaligned<ChipNode> nodes = chip.nodes;
-  Piece* const sums = &pieces.sums[pieces.count];
+  ChipPiece* const sums = &pieces.sums[pieces.count];
   uint16_t* const class_number = &pieces.class_number[pieces.count];
   for (size_t i = 0; i < nodes.size(); ++i) {
     const auto word = nodes.read<uint64_t>(i);  // The compiler would copy a ChipNode to the stack.
@@ -37,7 +37,7 @@ void follow_links(const Chip& chip, size_t begin, size_t end, const StripGround*
   const Unaligned<ChipLink> links = chip.links;
   const auto base = static_cast<uint32_t>(pieces.count);
   const auto most = static_cast<uint32_t>(chip.nodes.size() - 1);
-  Piece* const sums = pieces.sums.data();
+  ChipPiece* const sums = pieces.sums.data();
   Pieces::Join* join = &pieces.joins[pieces.join_count];
   for (size_t i = begin; i < end; ++i) {
     const ChipLink link = links[i];

@@ -9,14 +9,20 @@
 namespace patchcensus {
 namespace {
 
-// What lies beyond the map is no-data.
-void copy_chip(const Cells& cells, const Rect& chip, const ClassNumbers& numbers, uint8_t* out) {
-  const Rect within = intersect(chip, cells.rect());
-  if (within != chip) std::fill_n(out, chip_cells, 0);
-  for (int64_t row = within.row; row < within.end_row(); ++row, out += chip_side) {
-    const uint8_t* const bytes = cells.at(within.col, row);
-    std::transform(bytes, bytes + within.cols, out, [&](uint8_t byte) { return numbers[byte]; });
+// The class numbers of a strip, chip after chip. What lies beyond the map is no-data. The cells are
+// read row by row, since the rows of one chip are 4 KiB apart, and compete for one set of the
+// cache.
+std::vector<uint8_t> cut_into_chips(const Cells& cells, int64_t row, const ClassNumbers& numbers) {
+  const Rect strip = intersect({cells.rect().col, row, cells.rect().cols, chip_side}, cells.rect());
+  std::vector<uint8_t> chips(divide_up(strip.cols, chip_side) * chip_cells);
+  for (int64_t y = 0; y < strip.rows; ++y) {
+    for (int64_t x = 0; x < strip.cols; x += chip_side) {
+      const uint8_t* const bytes = cells.at(strip.col + x, row + y);
+      std::transform(bytes, bytes + std::min<int64_t>(chip_side, strip.cols - x),
+                     &chips[(x + y) * chip_side], [&](uint8_t byte) { return numbers[byte]; });
+    }
   }
+  return chips;
 }
 
 // Chips that are alike and side by side, as in an ocean, are stored once.
@@ -28,16 +34,16 @@ std::string build_strip(const Cells& cells, int64_t row, const ClassNumbers& num
   PackChips::Offsets offsets{};
   std::string strip(sizeof offsets, '\0');
   std::string last;
-  size_t i = 0;
-  for (int64_t col = pack.col; col < pack.end_col(); col += chip_side) {
-    copy_chip(cells, {col, row, chip_side, chip_side}, numbers, drafter.cells());
+  const std::vector<uint8_t> chips = cut_into_chips(cells, row, numbers);
+  for (size_t i = 0; i < chips.size() / chip_cells; ++i) {
+    std::copy_n(&chips[i * chip_cells], chip_cells, drafter.cells());
     Writer out;
     write(out, drafter.draft(rows ? &*rows : nullptr));
     if (std::string bytes = out.take(); bytes != last) {
       last = std::move(bytes);
       strip += last;
     }
-    offsets[i++] = static_cast<uint32_t>(strip.size() - last.size());
+    offsets[i] = static_cast<uint32_t>(strip.size() - last.size());
   }
   std::memcpy(strip.data(), offsets.data(), sizeof offsets);
   return strip;

@@ -22,7 +22,7 @@ class Columns {
     std::vector<uint32_t> next = begin_;
     for (const uint32_t root : roots) {
       const uint32_t at = next[pieces.class_number[root]]++;
-      const Piece piece = pieces.sums[root];
+      const ChipPiece piece = pieces.sums[root];
       first_[at] = piece.first;
       cells_[at] = piece.cells;
       half_faces_[at] = piece.half_faces;

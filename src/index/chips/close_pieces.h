@@ -8,7 +8,7 @@ namespace patchcensus {
 
 // Makes the rims of `summary`, whose runs name pieces, name its open patches instead, and hands the
 // other patches to `enclosed`. `codes` are by class number, and `origin` is the cell from which
-// Piece::first counts. False if a patch has sums that no cells could give.
+// ChipPiece::first counts. False if a patch has sums that no cells could give.
 [[nodiscard]] bool close_pieces(Pieces& pieces, std::span<const Code> codes, Place origin,
                                 Summary& summary, Findings& findings, const BatchSink& enclosed);
 

@@ -9,13 +9,13 @@
 namespace patchcensus {
 namespace {
 
-std::array<uint8_t, 3> bytes_of(const Piece& piece, int shift) {
+std::array<uint8_t, 3> bytes_of(const ChipPiece& piece, int shift) {
   return {static_cast<uint8_t>(piece.cells >> shift),
           static_cast<uint8_t>(piece.half_faces >> shift),
           static_cast<uint8_t>(piece.half_upright_faces >> shift)};
 }
 
-bool is_large(const Piece& piece) {
+bool is_large(const ChipPiece& piece) {
   return std::max(piece.cells, piece.half_faces) > UINT8_MAX;
 }
 
@@ -69,7 +69,7 @@ bool ChipDrafter::draft_nodes(const StripGround* ground, ChipDraft& chip) {
   node_of_piece_.assign(pieces_.count, 0);
   chip.nodes.reserve(order.size());
   for (auto root = order.begin(); root != order.end(); ++root) {
-    const Piece& piece = pieces_.sums[*root];
+    const ChipPiece& piece = pieces_.sums[*root];
     node_of_piece_[*root] = static_cast<uint16_t>(chip.nodes.size());
     chip.nodes.push_back({static_cast<uint16_t>((piece.first >> batch_side_bits) * chip_side +
                                                 piece.first % chip_side),

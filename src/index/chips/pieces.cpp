@@ -6,12 +6,12 @@ namespace patchcensus {
 namespace {
 
 // As one vector: a load that spans several recent stores must wait for them all.
-void add_to(Piece& whole, const Piece& piece) {
-  using Lanes = uint32_t __attribute__((vector_size(sizeof(Piece))));
+void add_to(ChipPiece& whole, const ChipPiece& piece) {
+  using Lanes = uint32_t __attribute__((vector_size(sizeof(ChipPiece))));
   const auto a = std::bit_cast<Lanes>(whole);
   const auto b = std::bit_cast<Lanes>(piece);
   const Lanes greater_first = (a < b ? b : a) & Lanes{UINT32_MAX, 0, 0, 0};
-  whole = std::bit_cast<Piece>(a + b - greater_first);
+  whole = std::bit_cast<ChipPiece>(a + b - greater_first);
 }
 
 }  // namespace
@@ -60,7 +60,7 @@ std::span<const uint32_t> Pieces::add_up() {
   expect_chip();
   uint32_t* const list = roots.data();
   const uint32_t* const up = patches.parents();
-  Piece* const all = sums.data();
+  ChipPiece* const all = sums.data();
   GroundPiece* const on_the_ground = on_ground ? ground.data() : nullptr;
   const auto first_spare = static_cast<uint32_t>(count);
   size_t root_count = 0;

@@ -11,7 +11,7 @@ namespace patchcensus {
 
 // As in PatchBatch. Healed faces are taken from either piece, so one's sums may wrap around, but
 // those of its patch do not.
-struct Piece {
+struct ChipPiece {
   uint32_t first = 0;
   uint32_t cells = 0;
   uint32_t half_faces = 0;
@@ -38,7 +38,7 @@ struct StripGround {
   [[nodiscard]] uint64_t rough_length(uint64_t level_faces, uint64_t upright_faces) const {
     return level_faces * width[0] + upright_faces * height_above[1];
   }
-  [[nodiscard]] GroundPiece rough_size(const Piece& piece) const {
+  [[nodiscard]] GroundPiece rough_size(const ChipPiece& piece) const {
     return {piece.cells * area[0], 2 * rough_length(piece.half_faces - piece.half_upright_faces,
                                                     piece.half_upright_faces)};
   }
@@ -60,7 +60,7 @@ using ChipRims = std::array<ChipRim, 4>;  // By Side.
 
 // Where a chip lies.
 struct ChipPlace {
-  uint32_t origin = 0;  // Its first cell, as Piece::first counts.
+  uint32_t origin = 0;  // Its first cell, as ChipPiece::first counts.
   const StripGround* ground = nullptr;
 
   [[nodiscard]] uint32_t first_at(uint32_t cell) const {
@@ -93,7 +93,7 @@ struct Pieces {
   std::span<const uint32_t> add_up();
 
   size_t count = 0;
-  std::vector<Piece> sums;
+  std::vector<ChipPiece> sums;
   std::vector<uint16_t> class_number;
   std::vector<GroundPiece> ground;  // Only if `on_ground`.
   bool on_ground = false;

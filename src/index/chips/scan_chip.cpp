@@ -114,7 +114,7 @@ uint32_t label_runs(ChipScan& scan, Pieces& pieces) {
 // A run has one pair of upright faces, and a pair of level ones for each cell, less those in
 // contact.
 void add_pieces(const ChipScan& scan, uint32_t labels, const ChipPlace place, Pieces& pieces) {
-  Piece* const sums = &pieces.sums[pieces.count];
+  ChipPiece* const sums = &pieces.sums[pieces.count];
   uint16_t* const class_number = &pieces.class_number[pieces.count];
   for (size_t label = 0; label < labels; ++label) {
     const uint64_t counts = scan.label_sums[label];

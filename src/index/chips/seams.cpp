@@ -16,7 +16,7 @@ SeamEnd sew(const ChipRim& a, const ChipRim& b, SeamEnd before, Connectivity rul
   const size_t classes = pieces.classes;
   const bool on_ground = pieces.on_ground;
   const bool by_corners = rule == Connectivity::eight;
-  Piece* const sums = pieces.sums.data();
+  ChipPiece* const sums = pieces.sums.data();
   Pieces::Faces* const table = pieces.faces.data();
   Pieces::Join* join = &pieces.joins[pieces.join_count];
   const uint64_t a_starts = a.starts;
