@@ -72,7 +72,7 @@ We then measured what regions send, on 3 G cells with six workers and 64 tasks. 
 | 48 countries: every class | 247 (36) | 4.6 (1.6) |
 | 48 countries: one habitat | 79 (13) | 2.3 (1.3) |
 
-We did not build the search for regions. Its second pass would label every cut pack again. Going by the first row, the countries would then take about 4.1 core-seconds
+We did not build the search for regions. Its second pass would label every cut pack again. Going by the first row, the countries would then take about 4 core-seconds
 in place of 4.6, and districts would take longer than now. It would pay only for a few very large regions, and in degrees, where it would lift the limit.
 
 ## A wrong guess
