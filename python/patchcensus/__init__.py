@@ -6,15 +6,17 @@
 Both take the keywords of `JobOptions`.
 """
 
+from .changes import Change
 from .client import Client, Job
 from .errors import BadInput, Denied, Error, JobFailed, NotFound, Unavailable
-from .local import run
+from .local import change, run
 from .options import JobOptions
 from .result import MapWarning, Result
 from .text import to_csv
 
 __all__ = [
     "BadInput",
+    "Change",
     "Client",
     "Denied",
     "Error",
@@ -25,6 +27,7 @@ __all__ = [
     "NotFound",
     "Result",
     "Unavailable",
+    "change",
     "run",
     "to_csv",
 ]

@@ -8,11 +8,12 @@ import os
 import time
 import uuid
 from collections.abc import Iterator, Mapping, Sequence
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, cast
 from urllib.parse import quote
 
 import pandas as pd
 
+from .changes import Change
 from .connection import Connection
 from .errors import BadInput, Error, JobFailed, Unavailable
 from .options import FilePath, JobOptions, flags_of, regions_in, request_of
@@ -63,7 +64,7 @@ class Client:
 
     def run(
         self,
-        name: str,
+        name: str | Sequence[str],
         *,
         region_set: str | None = None,
         progress: bool | None = None,
@@ -78,9 +79,16 @@ class Client:
                 job.cancel()
             raise
 
+    def change(
+        self, before: str, after: str, *, progress: bool | None = None, **options: Unpack[JobOptions]
+    ) -> Change:
+        """Compares the maps of these names, as `patchcensus.change` does."""
+        options["kind"] = "change"
+        return cast(Change, self.run([before, after], progress=progress, **options))
+
     def submit(
         self,
-        name: str,
+        name: str | Sequence[str],
         *,
         region_set: str | None = None,
         key: str | None = None,
@@ -88,7 +96,8 @@ class Client:
     ) -> Job:
         """Returns once the job cannot be lost. `region_set` names regions that the cluster keeps.
 
-        One `key` makes one job, so a script that is run again can find its jobs again.
+        One `key` makes one job, so a script that is run again can find its jobs again. With
+        `kind="change"`, give two names.
         """
         request = request_of(options) | {"raster": name}
         if (regions := regions_in(options)) is not None:
@@ -178,7 +187,8 @@ class Job:
         stored = Regions.fetched_by(
             lambda: self._connection.ask("GET", self._path + "/regions", takes_seconds=20).json()
         )
-        return Result(answer.json(), self, self._regions or stored)
+        result_type = Change if status["kind"] == "change" else Result
+        return result_type(answer.json(), self, self._regions or stored)
 
     def cancel(self) -> None:
         self._connection.ask("POST", self._path + "/cancel")

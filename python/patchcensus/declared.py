@@ -15,7 +15,7 @@ FilePath = Union[str, "os.PathLike[str]"]
 class DeclaredOptions(TypedDict, total=False):
     """None means the default."""
 
-    kind: Literal["census", "density", "focal"] | None
+    kind: Literal["census", "change", "density", "focal"] | None
     """The analysis; by default a census."""
     connectivity: Literal[4, 8] | None
     """With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8."""
@@ -79,6 +79,9 @@ class DeclaredOptions(TypedDict, total=False):
     labels: Literal["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", True, False] | None
     """A map in which each cell holds its patch's id, or else its area, its cells or a patch
     metric."""
+    fates: bool | None
+    """A table of the patches of both maps, with each one's fate: lost, new, split, merged or
+    continued."""
     forest: Iterable[int] | None
     """The classes that count as forest, after any reclass. Required."""
     side: int | None
@@ -123,6 +126,7 @@ OPTION_TYPES = {
     "patch_classes": "classes",
     "geoparquet": "flag",
     "labels": "choice",
+    "fates": "flag",
     "forest": "classes",
     "side": "integer",
     "measure": "choice",
@@ -135,9 +139,10 @@ OPTION_TYPES = {
 OUTPUTS = {
     "patches": "table",
     "labels": "raster",
+    "fates": "table",
     "density": "raster",
     "focal": "raster",
 }
 
 # Those that each kind of job makes without being asked.
-DEFAULT_OUTPUTS: dict[str, list[str]] = {"census": [], "density": [], "focal": ["focal"]}
+DEFAULT_OUTPUTS: dict[str, list[str]] = {"census": [], "change": [], "density": [], "focal": ["focal"]}

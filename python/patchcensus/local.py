@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import json
 import os
 import re
@@ -9,12 +10,14 @@ import shutil
 import tempfile
 import weakref
 from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
 from .arrays import ArrayMap, CellSize
+from .changes import Change
 from .declared import DEFAULT_OUTPUTS, OUTPUTS
 from .errors import BadInput
 from .from_rasterio import file_behind, is_rasterio_dataset, read_dataset
@@ -27,6 +30,8 @@ from .result import Result
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
+
+    _Place = tuple[CellSize | None, tuple[float, float] | None, Any]  # cell_size, origin and crs.
 
 
 class Scratch:
@@ -67,37 +72,91 @@ def run(
     metres or else in the units of `crs`, and `origin` is its upper left corner. For the rest,
     see `JobOptions`.
     """
-    if is_rasterio_dataset(raster):
-        raster = file_behind(raster) or raster
+    maps = [_Map(raster, band, nodata)]
+    return Result(*_run(maps, (cell_size, origin, crs), threads, progress, options))
+
+
+def change(
+    before: Any,
+    after: Any,
+    *,
+    band: int | tuple[int, int] | None = None,
+    nodata: float | str | None = None,
+    cell_size: CellSize | None = None,
+    origin: tuple[float, float] | None = None,
+    crs: Any = None,
+    threads: int | None = None,
+    progress: bool | None = None,
+    **options: Unpack[JobOptions],
+) -> Change:
+    """Compares two maps on one grid. Each is anything that `run` takes, and so are the options.
+
+    `band` may be a pair, with one band for each map. `fates=True` also follows every patch.
+    """
+    bands = band if isinstance(band, (tuple, list)) else (band, band)
+    maps = [_Map(before, bands[0], nodata, "before_"), _Map(after, bands[1], nodata, "after_")]
+    options["kind"] = "change"
+    return Change(*_run(maps, (cell_size, origin, crs), threads, progress, options))
+
+
+@dataclass
+class _Map:
+    raster: Any
+    band: int | None
+    nodata: float | str | None
+    flag_prefix: str = ""
+
+    def as_file(self, folder: Path, place: _Place) -> tuple[str, dict[str, Any], list[str]]:
+        """Its path, its flags and its warnings. An array is written into a new `folder`."""
+        raster, prefix = self.raster, self.flag_prefix
+        if is_rasterio_dataset(raster):
+            raster = file_behind(raster) or raster
+        if isinstance(raster, (str, os.PathLike)):
+            if any(value is not None for value in place):
+                raise BadInput("A file says where it lies; leave out cell_size, origin and crs.")
+            flags = {f"{prefix}band": self.band, f"{prefix}nodata": _whole_if_possible(self.nodata)}
+            return os.fspath(raster), flags, []
+        in_memory = _array_map(raster, self.band, self.nodata)
+        in_memory.place(*place)
+        folder.mkdir()
+        path = str(in_memory.write(folder))
+        # So that the program does not ask what its zeros mean.
+        has_none = self.nodata == "none" and not np.ma.is_masked(in_memory.cells)
+        return path, {f"{prefix}nodata": "none" if has_none else None}, in_memory.warnings
+
+
+def _run(
+    maps: list[_Map],
+    place: _Place,
+    threads: int | None,
+    progress: bool | None,
+    options: JobOptions,
+) -> tuple[dict[str, Any], Scratch, Regions | None]:
     request = request_of(options)
     flags: dict[str, Any] = {"job": json.dumps(request, default=str), "threads": threads}
     kept = Scratch()
+    paths: list[str] = []
     warnings: list[str] = []
     for name in OUTPUTS.keys() & {*request, *DEFAULT_OUTPUTS.get(request.get("kind", "census"), [])}:
         extension = "tif" if OUTPUTS[name] == "raster" else "parquet" if has_pyarrow() else "csv"
         flags[name] = kept.folder / f"{name}.{extension}"
     with tempfile.TemporaryDirectory(prefix="patchcensus-") as inputs:
-        if isinstance(raster, (str, os.PathLike)):
-            if any(value is not None for value in (cell_size, origin, crs)):
-                raise BadInput("A file says where it lies; leave out cell_size, origin and crs.")
-            path = os.fspath(raster)
-            flags |= {"band": band, "nodata": _whole_if_possible(nodata)}
-        else:
-            in_memory = _array_map(raster, band, nodata)
-            in_memory.place(cell_size, origin, crs)
-            path, warnings = str(in_memory.write(Path(inputs))), in_memory.warnings
-            if nodata == "none" and not np.ma.is_masked(in_memory.cells):
-                flags["nodata"] = nodata  # So that the program does not ask what its zeros mean.
+        for number, each in enumerate(maps):
+            path, its_flags, its_warnings = each.as_file(Path(inputs, str(number)), place)
+            paths.append(path)
+            flags |= its_flags
+            warnings += [sentence for sentence in its_warnings if sentence not in warnings]
         if regions := Regions.of_job(options):
             flags["regions"] = regions.path or _regions_file(regions, Path(inputs))
             flags["region_layer"] = options.get("region_layer")
         try:
-            output = call_program(["run", "--format=json", *flags_of(flags), "--", path], progress)
+            output = call_program(["run", "--format=json", *flags_of(flags), "--", *paths], progress)
         except BadInput as error:
-            raise _about_the_array(error, path) if path.startswith(inputs) else error from None
+            arrays = [path for path in paths if path.startswith(inputs)]
+            raise functools.reduce(_about_the_array, arrays, error) from None
     document = json.loads(output)
     document["warnings"] += warnings
-    return Result(document, kept, None if "radii" in request else regions)
+    return document, kept, None if "radii" in request else regions
 
 
 def _whole_if_possible(nodata: float | str | None) -> float | str | None:

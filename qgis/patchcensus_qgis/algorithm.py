@@ -3,6 +3,7 @@
 from osgeo import gdal
 from qgis.core import (
     QgsCoordinateReferenceSystem,
+    QgsFeature,
     QgsField,
     QgsFields,
     QgsProcessingAlgorithm,
@@ -48,18 +49,34 @@ class Algorithm(QgsProcessingAlgorithm):
 
     def take_census(self, more_flags, parameters, context, feedback):
         flags = [flag for each in self.options for flag in flags_for(each, self, parameters, context)]
-        raster = self._raster_words(parameters, context)
+        raster = self.raster_words(parameters, context)
         result = run_program(["run", "--format=json", "--overwrite", *flags, *more_flags, *raster], feedback)
         for sentence in result["warnings"]:
             feedback.pushWarning(sentence)
         return result
 
-    def _raster_words(self, parameters, context):
-        """The program reads the file, so what was changed in the layer's properties must be passed on."""
-        layer = self.parameterAsRasterLayer(parameters, "INPUT", context)
+    def write_table(self, name, rows, parameters, context):
+        fields = fields_for(rows)
+        sink, destination = self.parameterAsSink(parameters, name, context, fields)
+        for row in rows:
+            feature = QgsFeature(fields)
+            feature.setAttributes([row[column] for column in fields.names()])
+            if not sink.addFeature(feature):
+                raise QgsProcessingException(self.writeFeatureError(sink, parameters, name))
+        return destination
+
+    def raster_words(self, parameters, context):
+        """The program's last words."""
+        flags, source = self.read_layer("INPUT", "BAND", "--", parameters, context)
+        return [*flags, "--", source]
+
+    def read_layer(self, name, band_name, flag_prefix, parameters, context):
+        """The flags and the file for a layer. The program reads the file, so what was changed in the
+        layer's properties must be passed on."""
+        layer = self.parameterAsRasterLayer(parameters, name, context)
         if layer is None or layer.providerType() != "gdal":
             raise QgsProcessingException("The map must be a raster file; export it as a GeoTIFF.")
-        chosen_band = self.parameterAsInt(parameters, "BAND", context)
+        chosen_band = self.parameterAsInt(parameters, band_name, context)
         band, file = max(chosen_band, 1), layer.dataProvider()
         if file.userNoDataValues(band):
             raise QgsProcessingException(
@@ -71,10 +88,10 @@ class Algorithm(QgsProcessingAlgorithm):
             source = QgsProcessingUtils.generateTempFilename("map.vrt")
             crs = layer.crs().toWkt(QgsCoordinateReferenceSystem.WKT_PREFERRED_GDAL)
             gdal.Translate(source, layer.source(), outputSRS=crs)
-        words = [f"--band={band}"] if chosen_band > 0 else []
+        words = [f"{flag_prefix}band={band}"] if chosen_band > 0 else []
         if file.sourceHasNoDataValue(band) and not file.useSourceNoDataValue(band):
-            words.append("--nodata=none")
-        return [*words, "--", source]
+            words.append(f"{flag_prefix}nodata=none")
+        return words, source
 
 
 def fields_for(rows):

@@ -1,12 +1,10 @@
 from qgis.core import (
-    QgsFeature,
     QgsProcessing,
-    QgsProcessingException,
     QgsProcessingParameterFeatureSink,
     QgsProcessingParameterVectorDestination,
 )
 
-from .algorithm import Algorithm, fields_for
+from .algorithm import Algorithm
 
 
 class Census(Algorithm):
@@ -35,17 +33,7 @@ class Census(Algorithm):
             for each in result["classes"]
         ]
         return {
-            "CLASSES": self._write("CLASSES", classes, parameters, context),
-            "LANDSCAPE": self._write("LANDSCAPE", [result["landscape"]["metrics"]], parameters, context),
+            "CLASSES": self.write_table("CLASSES", classes, parameters, context),
+            "LANDSCAPE": self.write_table("LANDSCAPE", [result["landscape"]["metrics"]], parameters, context),
             **({"PATCHES": patches} if patches else {}),
         }
-
-    def _write(self, name, rows, parameters, context):
-        fields = fields_for(rows)
-        sink, destination = self.parameterAsSink(parameters, name, context, fields)
-        for row in rows:
-            feature = QgsFeature(fields)
-            feature.setAttributes([row[column] for column in fields.names()])
-            if not sink.addFeature(feature):
-                raise QgsProcessingException(self.writeFeatureError(sink, parameters, name))
-        return destination

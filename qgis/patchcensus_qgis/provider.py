@@ -2,6 +2,7 @@ from processing.core.ProcessingConfig import ProcessingConfig, Setting
 from qgis.core import QgsApplication, QgsProcessingProvider
 
 from .census import Census
+from .change import Change
 from .metrics_by_polygon import MetricsByPolygon
 from .patch_map import PatchMap
 from .program import PROGRAM_SETTING
@@ -27,7 +28,7 @@ class Provider(QgsProcessingProvider):
         ProcessingConfig.removeSetting(PROGRAM_SETTING)
 
     def loadAlgorithms(self):
-        for algorithm in (Census, MetricsByPolygon, PatchMap, Density, Focal):
+        for algorithm in (Census, MetricsByPolygon, PatchMap, Density, Focal, Change):
             self.addAlgorithm(algorithm())
 
     def supportedOutputRasterLayerExtensions(self):

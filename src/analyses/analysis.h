@@ -38,6 +38,10 @@ struct Analysis {
   // The pass that follows the one which left `carried`. That is empty for the first pass.
   std::function<Result<PassPointer>(Inputs inputs, std::string_view carried)> open_pass;
 
+  // Which of `maps` that pass needs in a worker's cache, beginning with the one along whose shards
+  // it is cut. It may be null if there is only one map.
+  std::function<std::vector<size_t>(std::string_view carried)> maps_of_pass;
+
   // The same result by a slow and obvious method, which shares no pass with the other.
   std::function<Result<ResultDocument>(const Inputs& inputs, const PassListener& on_pass)> verify;
 };

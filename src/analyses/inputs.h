@@ -23,7 +23,7 @@ struct Inputs {
   std::shared_ptr<const CellSource> map;     // On a cluster, a PackedMap.
   std::shared_ptr<const RegionSet> regions;  // Null unless the job has some.
 
-  // What absent_from_map() gives. It is asked once the map has been read.
+  // What absent_from_map() gives for all the maps together. It is asked once they have been read.
   std::function<Result<std::set<Code>>()> absent_classes;
 
   // Of an analysis that reads several maps, those after the first. All lie on the same grid.

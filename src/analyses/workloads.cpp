@@ -8,6 +8,19 @@
 
 namespace patchcensus {
 
+std::vector<std::string> folders_of_pass(const Order& order) {
+  const auto analysis = std::ranges::find(all_analyses(), order.kind, &Analysis::name);
+  if (analysis == all_analyses().end() || !analysis->maps_of_pass ||
+      analysis->maps.size() != order.map_folders.size()) {
+    return order.map_folders;
+  }
+  std::vector<std::string> folders;
+  for (const size_t map : analysis->maps_of_pass(order.carried)) {
+    folders.push_back(order.map_folders[map]);
+  }
+  return folders;
+}
+
 Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
                                                         const PlanSettings& plan,
                                                         const TaskScope* scope) {
@@ -38,8 +51,12 @@ Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) 
   const auto& map = maps.front();
   inputs.map = map;
   inputs.further_maps.assign(maps.begin() + 1, maps.end());
-  inputs.absent_classes = [map, job = inputs.job] {
-    return absent_from_map(job, map->info(), map->manifest().classes);
+  inputs.absent_classes = [maps, job = inputs.job] {
+    std::vector<Code> classes;
+    for (const auto& each : maps) {
+      std::ranges::copy(each->manifest().classes, std::back_inserter(classes));
+    }
+    return absent_from_map(job, maps.front()->info(), classes);
   };
   if (inputs.job.has_regions()) {
     auto kept = scope != nullptr ? nullptr : kept_regions_.take(order.regions_key);

@@ -10,6 +10,9 @@ namespace patchcensus {
 // Such an order's request is what open_import_source reads. That of any other is for read_job.
 inline constexpr const char* import_kind = "import";
 
+// Those of the order's maps that its present pass needs, as in Analysis::maps_of_pass.
+[[nodiscard]] std::vector<std::string> folders_of_pass(const Order& order);
+
 // Opens workloads, and keeps the maps of the latest ones open. For many threads at once.
 class Workloads {
  public:

@@ -7,6 +7,7 @@
 #include "base/csv.h"
 #include "base/printable.h"
 #include "census/class_rows.h"
+#include "cli/change_tables.h"
 #include "cli/result_tables.h"
 #include "metrics/catalogue.h"
 
@@ -183,12 +184,16 @@ Result<> print_regions(const ResultDocument& result, const std::string& format) 
 // Of any analysis but the census. CSV is the tidy table if there are metrics, or else the first.
 std::string text_of_other_kind(const Json& result, const std::string& format) {
   std::string text;
+  const bool is_change = result.contains("transitions");
   if (format == "table") {
-    for (const auto& rows : tables_in(result, value_text)) text += format_table(rows, "") + '\n';
+    const auto tables =
+        is_change ? tables_of_change(result, value_text) : tables_in(result, value_text);
+    for (const auto& rows : tables) text += format_table(rows, "") + '\n';
     return text + fmt::format("In {:.2f} s\n", result.at("run").value("seconds", 0.0));
   }
   if (result.contains("landscape")) return fmt::format("{}\n{}", tidy_header, tidy_rows(result));
-  const auto tables = tables_in(result, [](const Json& value) {
+  const Json shown = is_change ? Json{{"transitions", result.at("transitions")}} : result;
+  const auto tables = tables_in(shown, [](const Json& value) {
     return value.is_null()     ? "NA"
            : value.is_string() ? csv_field(value.get<std::string>())
                                : value.dump();

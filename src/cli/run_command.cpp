@@ -1,5 +1,6 @@
 // patchcensus run and verify, and the command of each analysis but the census.
 #include <ctime>
+#include <deque>
 
 #include "analyses/run_locally.h"
 #include "census/absent_classes.h"
@@ -19,7 +20,8 @@ namespace {
 struct RunOptions {
   bool reference = false;
   RasterArgument raster;
-  std::vector<std::string> further_paths;  // They are read with the same --band and --nodata.
+  std::vector<std::string> further_paths;
+  std::map<size_t, RasterArgument> of_each_map;  // A band or a no-data value for that map alone.
   JobOptions job;
   std::string format;
   bool overwrite = false;
@@ -64,13 +66,26 @@ Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& ma
 
 using Maps = std::vector<std::shared_ptr<const CellSource>>;
 
-Result<ResultDocument> take_census(const RunOptions& options, const ClassWatcher& watcher,
-                                   const Job& job, const Maps& maps) {
-  const MapInfo& map = watcher.source().info();
+Result<std::set<Code>> absent_from_all(const std::deque<ClassWatcher>& watchers,
+                                       const RegionSet* regions) {
+  TRY_ASSIGN(auto absent, watchers.front().absent(regions));
+  for (size_t i = 1; i < watchers.size(); ++i) {
+    TRY_ASSIGN(const auto of_this_map, watchers[i].absent(regions));
+    std::erase_if(absent, [&](Code code) { return !of_this_map.contains(code); });
+  }
+  return absent;
+}
+
+Result<ResultDocument> take_census(const RunOptions& options, const Job& job, const Maps& maps) {
+  const MapInfo& map = maps.front()->info();
   TRY_ASSIGN(PlacedRegions placed, place_regions(options, map, job));
-  Inputs inputs{job, borrowed(watcher.source()), placed.set,
-                [&] { return watcher.absent(placed.set.get()); }};
-  inputs.further_maps.assign(maps.begin() + 1, maps.end());
+  std::deque<ClassWatcher> watchers;
+  for (const auto& each : maps) watchers.emplace_back(*each, job);
+  Inputs inputs{job, borrowed(watchers.front().source()), placed.set,
+                [&] { return absent_from_all(watchers, placed.set.get()); }};
+  for (size_t i = 1; i < maps.size(); ++i) {
+    inputs.further_maps.push_back(borrowed(watchers[i].source()));
+  }
   if (options.reference) inputs.polygons = job.grid ? placed.layer.regions : placed.regions;
   TRY(check_files_differ(options.job));
   OutputFiles files;
@@ -98,6 +113,10 @@ Result<Maps> open_maps(const RunOptions& options, Job& job) {
   for (size_t i = 0; i <= options.further_paths.size(); ++i) {
     RasterArgument raster = options.raster;
     if (i > 0) raster.path = options.further_paths[i - 1];
+    if (const auto own = options.of_each_map.find(i); own != options.of_each_map.end()) {
+      if (own->second.band) raster.band = own->second.band;
+      if (own->second.nodata) raster.nodata = own->second.nodata;
+    }
     TRY_ASSIGN(maps.emplace_back(), raster.open(job.reclass));
     is_applied |= was_read_with(job.reclass, *maps.back());
   }
@@ -117,8 +136,7 @@ Result<> run(const RunOptions& options) {
   std::vector<MapInfo> infos;
   for (const auto& map : maps) infos.push_back(map->info());
   TRY(fit_job(job, infos));
-  const ClassWatcher watcher(*maps.front(), job);
-  TRY_ASSIGN(ResultDocument result, take_census(options, watcher, job, maps));
+  TRY_ASSIGN(ResultDocument result, take_census(options, job, maps));
 
   Json& run = result.json["run"];
   run["seconds"] =
@@ -126,6 +144,21 @@ Result<> run(const RunOptions& options) {
   run["core_seconds"] = static_cast<double>(std::clock() - cpu_started) / CLOCKS_PER_SEC;
   run["threads"] = options.reference ? 1 : options.threads;
   return print_result(result, options.format);
+}
+
+// Such as --after-band.
+void add_options_of_each_map(CLI::App& command, const Analysis& analysis, const std::string& group,
+                             RunOptions& options) {
+  for (size_t i = 0; i < analysis.maps.size(); ++i) {
+    const std::string flag = flag_named(analysis.maps[i]);
+    RasterArgument& own = options.of_each_map[i];
+    command.add_option(flag + "-band", own.band, "As --band, for that map alone")
+        ->type_name("N")
+        ->group(group);
+    command.add_option(flag + "-nodata", own.nodata, "As --nodata, for that map alone")
+        ->type_name("VALUE|none")
+        ->group(group);
+  }
 }
 
 void add_command(CLI::App& command, bool reference, const Analysis* analysis = nullptr) {
@@ -140,6 +173,10 @@ void add_command(CLI::App& command, bool reference, const Analysis* analysis = n
     command.add_option_function<std::string>(analysis->maps[i], note, "A map on the same grid")
         ->type_name("RASTER")
         ->required();
+  }
+  for (const Analysis& each : all_analyses()) {
+    if (each.maps.size() == 1 || (analysis != nullptr && analysis != &each)) continue;
+    add_options_of_each_map(command, each, analysis ? "Options" : "", *options);
   }
   options->job.add_to(command, /*on_a_cluster=*/false, analysis);
   add_format_option(command, options->format);

@@ -13,17 +13,21 @@ constexpr uint64_t most_copies = 1000;
 
 // Zero if the cache has all that the task needs. A map that cannot be opened counts as cached, so
 // that the task runs and reports why.
-uint64_t shortfall_of(Workloads& workloads, const WantedFiles* wanted, const std::string& folder,
-                      const Rect& rect) {
-  const auto map =
-      unless_out_of_memory([&] { return workloads.open_map(folder); }).value_or(nullptr);
-  if (!map) return 0;
+uint64_t shortfall_of(Workloads& workloads, const WantedFiles* wanted,
+                      const std::vector<std::string>& folders, const Rect& rect) {
   uint64_t missing = 0;
-  for (const size_t pack : map->manifest().grid().touching(intersect(rect, map->info().rect()))) {
-    missing += map->has_cached(pack, PackFile::cells) ? 0 : fetch_over_labeling;
-    missing += map->has_cached(pack, PackFile::index) ? 0 : 1;
+  for (const std::string& folder : folders) {
+    const auto map =
+        unless_out_of_memory([&] { return workloads.open_map(folder); }).value_or(nullptr);
+    if (!map) return 0;
+    // The other maps' indexes lie with their own shards, in other pools.
+    const bool wants_index = folder == folders.front();
+    for (const size_t pack : map->manifest().grid().touching(intersect(rect, map->info().rect()))) {
+      missing += map->has_cached(pack, PackFile::cells) ? 0 : fetch_over_labeling;
+      missing += !wants_index || map->has_cached(pack, PackFile::index) ? 0 : 1;
+    }
   }
-  const auto copy = wanted != nullptr ? wanted->copy_at(folder, rect) : std::nullopt;
+  const auto copy = wanted != nullptr ? wanted->copy_at(folders.front(), rect) : std::nullopt;
   return missing == 0 ? 0 : missing * most_copies + copy.value_or(most_copies - 1);
 }
 
@@ -42,15 +46,16 @@ void Referrals::on_task(Lane lane, Queue queue, Task task) {
 }
 
 void Referrals::on_referral(Lane lane, Referral referral) {
-  const std::string folder = referral.task.order.map_folders.front();
+  const std::vector<std::string> folders = folders_of_pass(referral.task.order);
   if (!runtime_.workloads.cache().files) return pass_on(lane, std::move(referral), UINT64_MAX - 1);
-  if (referral.best_worker == runtime_.address || loader_.has_all_of(folder)) {
+  if (referral.best_worker == runtime_.address ||
+      (folders.size() == 1 && loader_.has_all_of(folders.front()))) {
     return take_(lane, referral.queue, std::move(referral.task));
   }
   const auto look = for_job(referral.task.order.job_id,
-                            [&workloads = runtime_.workloads, wanted = loader_.wanted(), folder,
+                            [&workloads = runtime_.workloads, wanted = loader_.wanted(), folders,
                              rect = referral.task.branch.rect] {
-                              return shortfall_of(workloads, wanted.get(), folder, rect);
+                              return shortfall_of(workloads, wanted.get(), folders, rect);
                             });
   const auto entry = waiting_.insert(waiting_.end(), {lane, std::move(referral)});
   offload_for(runtime_.loop, look, [this, entry](uint64_t shortfall) {

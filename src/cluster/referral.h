@@ -7,6 +7,9 @@
 // runs it. If there is none, the one that lacks least runs it, and of equals the one that keeps the
 // first copy. So a cold job reads each shard into the cache where it belongs.
 //
+// A pass that reads two maps is cut along the first one's shards. The second map's cells are then
+// fetched in the same way, once, and the next such job finds them.
+//
 // Nobody keeps a table of who has what. A task that is referred to a dead worker is lost, and its
 // lead replaces it like one that a lane has lost, with a copy that is never referred.
 #pragma once

@@ -40,7 +40,7 @@ void ShardLoader::on_leaves_running(size_t leaves) {
 // A survey under way will find what the task missed. In a full cache, misses are to be expected.
 void ShardLoader::on_use(const Order& order, bool has_missed_cache) {
   if (assignment_.share.pools == 0 || order.map_folders.empty() || order.urgent) return;
-  is_order_new_ |= put_first(order.map_folders.front());
+  is_order_new_ |= put_first(folders_of_pass(order).front());
   if (!has_missed_cache) return;
   const bool is_loading = is_surveying_ || !work_.fetches.empty() || !work_.builds.empty();
   const bool is_expected = !is_order_new_ && (is_full_ || is_loading);

@@ -111,6 +111,16 @@ def test_a_focal_map_is_the_programs():
     assert gdal.Open(path).ReadRaster() == gdal.Open("focal.tif").ReadRaster()
 
 
+def test_a_change_has_the_programs_tables():
+    gdal.Translate("later.tif", "clc.tif", scaleParams=[(0, 100, 0, 50)])
+    job = {"BEFORE": "clc.tif", "AFTER": "later.tif", "AFTER_BAND": 1, "METRICS": "np,ed", "FATES": "fates.gpkg"}
+    found = processing.run("patchcensus:change", job | {"TRANSITIONS": TEMPORARY, "DIFFERENCES": TEMPORARY})
+    expected = program("later.tif", "--kind=change", "--metrics=np,ed", "--fates=fates.csv")
+    for name in ("transitions", "differences"):
+        assert rows_of(found[name.upper()]) == expected[name]
+    assert len(rows_of(found["FATES"])) == sum(each["patches"] for each in expected["fates"])
+
+
 def test_what_was_changed_in_the_layers_properties_counts():
     layer = core.QgsRasterLayer("clc.tif")
     layer.setCrs(core.QgsCoordinateReferenceSystem("PROJ:+proj=laea +lat_0=52 +ellps=GRS80 +units=ft"))

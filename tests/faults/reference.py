@@ -1,7 +1,8 @@
 """The right answers, from `patchcensus verify` on a local copy of each map.
 
 A map's source is {"synth": {"preset", "size", "seed"}} or {"file": path}. With "degrees" beside
-"synth", the same cells are laid on longitude and latitude.
+"synth", the same cells are laid on longitude and latitude. A job on two maps has a list
+of sources.
 """
 
 import json
@@ -15,6 +16,9 @@ from faults.labelled_map import RASTERS, fingerprint
 
 # The fields of a request that cannot change a result.
 _NOT_ASKED = ("raster", "tile", "patches")
+
+# The outputs that are tables. A job asks for one at most.
+TABLES = ("patches", "fates")
 
 _BELOW_THE_POLE = """<VRTDataset rasterXSize="{}" rasterYSize="{}">
   <SRS>EPSG:4326</SRS><GeoTransform>0, 0.001, 0, 90, 0, -{step}</GeoTransform>
@@ -48,7 +52,7 @@ def _options(question, folder):
         flag = "--" + name.replace("_", "-")
         if name == "labels":
             yield from ("--label-with", value)
-        elif name in RASTERS:
+        elif name in (*RASTERS, *TABLES):
             continue
         elif name == "regions":
             yield from (flag, _regions_file(question, folder))
@@ -105,20 +109,22 @@ class Reference:
         labelled map's fingerprint."""
         key = self.key(source, request)
         if key not in self._answers:
-            self._answers[key] = self._verify(source, question_of(request), "patches" in request)
+            self._answers[key] = self._verify(source, question_of(request),
+                                              next(filter(request.get, TABLES), None))
         return self._answers[key]
 
-    def _verify(self, source, question, keeps_table):
+    def _verify(self, source, question, kept_table):
         with tempfile.TemporaryDirectory(dir=self._folder) as scratch:
             table = Path(scratch) / "patches.csv"
             raster = next(filter(question.get, RASTERS), None)
             labels = raster and Path(scratch) / "raster.tif"
-            result = json.loads(self._run("verify", self.local_copy(source), "--format", "json",
+            maps = map(self.local_copy, source if isinstance(source, list) else [source])
+            result = json.loads(self._run("verify", *maps, "--format", "json",
                                           *_options(question, scratch),
                                           *([f"--{raster}", labels] if labels else []),
-                                          *(["--patches", table] if keeps_table else [])))
+                                          *([f"--{kept_table}", table] if kept_table else [])))
             del result["run"]
-            return (result, sorted_table(table.read_text()) if keeps_table else None,
+            return (result, sorted_table(table.read_text()) if kept_table else None,
                     labels and fingerprint(labels.read_bytes()))
 
     def _run(self, *words):

@@ -36,3 +36,9 @@ test_that("a refusal is the cluster's own sentence, and the token is never print
   expect_error(census(cluster_map("r-test", ca_file = "")), "ca.pem")
   expect_false(grepl(remote$cluster$token, capture.output(print(remote)), fixed = TRUE))
 })
+
+test_that("a cluster compares two maps as this machine does", {
+  later <- terra::flip(land())
+  expect_identical(compare_maps(remote, import_map(later, "r-later", overwrite = TRUE), fates = TRUE),
+                   compare_maps(land(), later, fates = TRUE))
+})

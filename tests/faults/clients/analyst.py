@@ -7,6 +7,7 @@ from pathlib import Path
 
 from faults.clients.client import Client, OutOfTime
 from faults.labelled_map import RASTERS
+from faults.reference import TABLES
 
 
 class Analyst(Client):
@@ -71,9 +72,9 @@ class Analyst(Client):
 
     def download(self, job, once=False):
         get = self.call if once else self.insist
-        for word in [*filter(job["request"].get, (*RASTERS, "patches")), "result"]:
-            folder = "" if word in ("labels", "patches", "result") else "outputs/"
-            get("GET", f"/v1/jobs/{job['id']}/{folder}{word}")
+        for word in [*filter(job["request"].get, (*RASTERS, *TABLES)), "result"]:
+            path = f"outputs/{word}.csv" if word in TABLES else f"outputs/{word}"
+            get("GET", f"/v1/jobs/{job['id']}/{word if word in ('labels', 'patches', 'result') else path}")
 
     def follow(self, job):
         if self.random.random() < 0.2:

@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 
 from faults.history import Recorder, now
 from faults.labelled_map import RASTERS, fingerprint
-from faults.reference import sorted_table
+from faults.reference import TABLES, sorted_table
 
 # An impatient first try leaves requests in frozen nodes, which act on them when they wake.
 FIRST_TIMEOUT_SECONDS = 1.5
@@ -107,7 +107,7 @@ class Client:
             call["body"] = self.target.recorder.keep_body(fingerprint(content))
             return
         text = content.decode(errors="replace")
-        if response.status == 200 and call["path"].endswith("/patches"):
+        if response.status == 200 and call["path"].removesuffix(".csv").rsplit("/", 1)[-1] in TABLES:
             call["patch_count"] = response.getheader("Patch-Count")
             call["order"] = zlib.crc32(text.encode())
             call["body"] = self.target.recorder.keep_body(sorted_table(text))

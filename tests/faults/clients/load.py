@@ -9,7 +9,7 @@ from random import Random
 
 from faults.clients.analyst import Analyst
 from faults.clients.client import Client, OutOfTime
-from faults.clients.questions import Map
+from faults.clients.questions import CHANGES, Map
 from faults.clients.replacer import Replacer
 from faults.clients.sweeper import AimedStrip, Sweeper
 from faults.history import now
@@ -80,6 +80,7 @@ class Load:
         habits += [(Replacer(f"replaced-{self._run}").replace, self.analyst("curator"),
                     pause_seconds * 2)]
         habits.append((self._ask_for_moving_windows, self.analyst(USERS[0]), pause_seconds))
+        habits.append((self._ask_for_changes, self.analyst(USERS[1]), pause_seconds * 2))
         self._pool = ThreadPoolExecutor(len(habits))
         self._clients = [self._pool.submit(self._repeat, *habit) for habit in habits]
 
@@ -118,6 +119,13 @@ class Load:
 
     def _ask_for_moving_windows(self, analyst):
         job = analyst.submit(analyst.random.choice(self.maps).moving_window_request(analyst.random))
+        if job:
+            analyst.follow(job)
+
+    def _ask_for_changes(self, analyst):
+        """Between the two maps that are being replaced and deleted."""
+        names = [known.name for known in analyst.random.sample(self._changing, 2)]
+        job = analyst.submit({"raster": names, "kind": "change", **analyst.random.choice(CHANGES)})
         if job:
             analyst.follow(job)
 

@@ -30,6 +30,12 @@ MOVING_WINDOWS = (
     {"kind": "focal", "metric": "contag", "radius": 2, "focal": True},
 )
 
+CHANGES = (
+    {"metrics": ["np", "ed"]},
+    {"fates": True, "connectivity": 4, "window": [150, 100, 600, 500], "tile": 50},
+    {"fates": True, "reclass": {"20": 10, "80": None}, "metrics": ["np", "area_md"]},
+)
+
 # The first is the one that faults are aimed at.
 SMALL_MAPS = ("continent:2000x1500", "dense:900x700", "percolation:700x500", "ocean:2500x1300",
               "spiral:600x600", "checkerboard:300x280", "typical:1500x37", "typical:800x600:degrees")

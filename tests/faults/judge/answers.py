@@ -7,12 +7,13 @@ from collections import Counter
 from faults.judge.jobs import names_damage
 from faults.judge.record import describe, is_whole
 from faults.labelled_map import RASTERS
+from faults.reference import TABLES
 
 MASK = (1 << 64) - 1
 
 
-def _bodies(job, word):
-    return {call["body"] for call in job.calls[word] if "body" in call}
+def _bodies(job, *words):
+    return {call["body"] for word in words for call in job.calls[word] if "body" in call}
 
 
 def _first_difference(got, right, place="result"):
@@ -27,9 +28,9 @@ def _first_difference(got, right, place="result"):
 
 def answered(record):
     """The censuses that gave out anything, each with its map's source."""
-    return [(job, record.sources[job.facts["version"]]) for job in record.censuses
-            if job.facts["version"] in record.sources
-            and any(_bodies(job, word) for word in ("result", "patches", *RASTERS))]
+    found = [(job, [record.sources.get(each) for each in job.versions]) for job in record.censuses]
+    return [(job, sources if len(sources) > 1 else sources[0]) for job, sources in found
+            if all(sources) and _bodies(job, "result", *TABLES, *RASTERS)]
 
 
 def equals_the_reference(record, reference):
@@ -44,7 +45,7 @@ def equals_the_reference(record, reference):
 def every_patch_is_right(record, reference):
     for job, source in answered(record):
         right = reference.answer(source, job.request)[1] or ""
-        for body in _bodies(job, "patches"):
+        for body in _bodies(job, *TABLES):
             if record.bodies[body] != right:
                 got, rows = (Counter(text.split("\n")) for text in (record.bodies[body], right))
                 yield (f"{job.id} {job.request}: its table has {list(got - rows)[:3]}"
@@ -122,8 +123,8 @@ def each_cell_counts_once(record):
 def results_never_change(record):
     for job in record.acknowledged:
         runs = {json.dumps(call["run"]) for call in job.calls["result"] if "run" in call}
-        orders = {call["order"] for call in job.calls["patches"] if "order" in call}
-        if max(map(len, (runs, orders, _bodies(job, "result"), _bodies(job, "patches")))) > 1:
+        orders = {call["order"] for word in TABLES for call in job.calls[word] if "order" in call}
+        if max(map(len, (runs, orders, _bodies(job, "result"), _bodies(job, *TABLES)))) > 1:
             yield f"{job.id} gave out more than one result or table: {sorted(runs)}"
         if len({call["order"] for word in RASTERS for call in job.calls[word] if "order" in call}) > 1:
             yield f"{job.id} gave out more than one labelled map"
@@ -141,7 +142,7 @@ def _is_withheld(record, call):
 
 def nothing_partial_shows(record):
     for job in record.censuses:
-        for word in ["result", *filter(job.request.get, ("patches", *RASTERS))]:
+        for word in ["result", *filter(job.request.get, (*TABLES, *RASTERS))]:
             for call in job.calls[word]:
                 if call["status"] == 200 and job.state == "failed":
                     yield f"{job.id} failed, but {describe(call)}"

@@ -6,7 +6,7 @@ from collections import Counter
 from faults.judge.record import describe, is_whole
 from faults.labelled_map import RASTERS
 
-FIXED_FACTS = ("kind", "user", "raster", "version", "request", "submitted")
+FIXED_FACTS = ("kind", "user", "raster", "version", "further_rasters", "request", "submitted")
 ENDING_FACTS = ("state", "ended", "cause", "reason")
 
 

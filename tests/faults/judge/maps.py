@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from faults.judge.record import describe, is_submission, is_whole
+from faults.judge.record import describe, is_submission, is_whole, maps_named_in
 
 
 def _deletions(record):
@@ -29,8 +29,9 @@ def _done_imports(record):
 def bound_to_the_current_version(record):
     makers = {job.facts["version"]: job for job in record.imports}
     deletions, imports = _deletions(record), _done_imports(record)
-    for job in record.censuses:
-        name, version = job.request["raster"], job.facts["version"]
+    bindings = [(job, *bound) for job in record.censuses
+                for bound in zip(maps_named_in(job.request), job.versions, strict=True)]
+    for job, name, version in bindings:
         maker = makers.get(version)
         if not maker:
             if (name, version) not in {(m["name"], m["version"]) for m in record.events["map"]}:
@@ -50,15 +51,19 @@ def bound_to_the_current_version(record):
 def maps_stay(record):
     deletions, imports = _deletions(record), _done_imports(record)
     held = {known["name"] for known in record.events["map"]}
-    for call in record.calls:
-        if not (is_submission(call) and call["status"] == 404 and "raster" in call["request"]):
-            continue
-        name = call["request"]["raster"]
+
+    def must_exist(name, call):
         made = [job.first_sent for job in imports[name] if job.end_seen < call["sent"]]
         may_be_deleted = any(
             delete["sent"] < call["received"]
             and (delete["received"] > max(made, default=0) or not is_whole(delete)
                  or delete["status"] >= 500)
             for delete in deletions[name])
-        if (made or name in held) and not may_be_deleted:
-            yield f"{name} was imported and not deleted, but {describe(call)}"
+        return (made or name in held) and not may_be_deleted
+
+    for call in record.calls:
+        if not (is_submission(call) and call["status"] == 404 and "raster" in call["request"]):
+            continue
+        names = maps_named_in(call["request"])
+        if all(must_exist(name, call) for name in names):
+            yield f"{' and '.join(names)} was imported and not deleted, but {describe(call)}"

@@ -26,6 +26,11 @@ class Job:
         return self.sightings[0][1]
 
     @property
+    def versions(self):
+        """Of each map that it reads."""
+        return [each["version"] for each in (self.facts, *self.facts.get("further_rasters", []))]
+
+    @property
     def ending(self):
         """The first sighting of the job as ended, or None."""
         return next((seen for seen in self.sightings if seen[1]["state"] != "pending"), None)
@@ -51,6 +56,10 @@ class Job:
 
 def is_submission(call):
     return call["method"] == "POST" and call["path"] in SUBMIT_PATHS
+
+
+def maps_named_in(request):
+    return request["raster"] if isinstance(request["raster"], list) else [request["raster"]]
 
 
 def is_whole(call):

@@ -59,6 +59,44 @@ export interface CensusRequest {
   labels?: "id" | "area" | "cells" | "circle" | "contig" | "econ" | "enn" | "gyrate" | "prox" | "simi" | "connect" | "perim" | "para" | "shape" | "frac" | "core" | "ncore" | "cai" | true | false;
 }
 
+export interface ChangeRequest {
+  kind: "change";
+  /** With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8. */
+  connectivity?: 4 | 8;
+  /** Regroups the classes, once: 10=1,20..40=2,80=nodata. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
+  reclass?: Reclass;
+  /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
+  group?: { name: string; classes: (number | string)[] }[];
+  /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas. */
+  legend?: string | Record<string, { name?: string; colour?: string }>;
+  /** Treats this rectangle of cells as the whole landscape: column, row, columns, rows. */
+  window?: Rect;
+  /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
+  bbox?: [number, number, number, number];
+  /** Names, or the groups default, cores, measures and medians. The group all is the default ones with their medians, and everything is every metric. `patchcensus metrics` explains them. */
+  metrics?: string[];
+  /** Also reports exact medians. */
+  medians?: boolean;
+  /** Counts no-data and the map's edge in te and ed. */
+  count_boundary?: boolean;
+  /** Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1. */
+  contrast?: Record<string, number>;
+  /** How far prox, simi and connect look, in cells or with a unit: 10, 500m, 2km. */
+  radius?: number | string;
+  /** Weights of pairs of classes, for simi: 10:20=0.5. Other pairs weigh 0. */
+  similarity?: Record<string, number>;
+  /** The number of possible classes, for rpr. */
+  max_classes?: number;
+  /** Also reports core areas, which lie this far inside patches: up to 100 cells, or a length such as 100m. Naming a core metric implies 1. */
+  edge_depth?: number | string;
+  /** Whose definition holds where the two programs differ; by default FRAGSTATS's. */
+  convention?: "fragstats" | "landscapemetrics";
+  /** Labels the cells in tiles of at most this side. It never changes the answer. */
+  tile?: number;
+  /** A table of the patches of both maps, with each one's fate: lost, new, split, merged or continued. */
+  fates?: boolean;
+}
+
 export interface DensityRequest {
   kind: "density";
   /** The classes that count as forest, after any reclass. Required. */

@@ -93,6 +93,7 @@ export interface Job {
   user: string;
   raster: string;
   version: string;
+  further_rasters?: { raster: string; version: string }[];
   request: CensusRequest;
   request_omits?: (keyof CensusRequest)[];
   driver: string;

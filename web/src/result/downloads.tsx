@@ -81,6 +81,8 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
           )}
         {job.request.labels &&
           button("Labelled map (GeoTIFF)", ".tif", () => largeFile(job.id, "labels", "tif"))}
+        {"fates" in result &&
+          button("Every patch's fate (CSV)", "-fates.csv", () => largeFile(job.id, "fates", "csv"))}
         {hasOwnMap(job) &&
           button("Map (GeoTIFF)", ".tif", () => largeFile(job.id, job.kind, "tif"))}
       </p>

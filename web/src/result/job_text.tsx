@@ -6,6 +6,10 @@ import { count, duration, moment, number } from "../ui/format";
 import { Notice, Problem } from "../ui/notice";
 import { useAction } from "../ui/use_action";
 
+export function mapNames(job: Job): string {
+  return [job, ...(job.further_rasters ?? [])].map((each) => each.raster).join(" → ");
+}
+
 /** What was asked, in a few words each. */
 export function requestWords({ kind, request }: Job): string[] {
   if (kind === "import") return ["import"];

@@ -4,8 +4,9 @@ import { MapView } from "../map/map_view";
 import { Legend, PartVeils, WindowFrame } from "../map/overlays";
 import { InSight } from "../map/region_layers";
 import { AnalysisResult } from "../result/analysis";
+import { ChangeResult } from "../result/change";
 import { Downloads } from "../result/downloads";
-import { JobSummary, Pending, RequestChips, StateBadge } from "../result/job_text";
+import { JobSummary, mapNames, Pending, RequestChips, StateBadge } from "../result/job_text";
 import { Findings, ReadingLayers, useReading, type Reading } from "../result/reading";
 import { useJob, usePlaneOf } from "../result/use_job";
 import { href } from "../route";
@@ -18,7 +19,7 @@ function Title({ job, result }: { job: Job; result?: Result }) {
     <div class="job-title">
       <div class="heading">
         <h1>
-          {job.raster} <StateBadge job={job} />
+          {mapNames(job)} <StateBadge job={job} />
         </h1>
         <span class="actions">
           <CopyLink />
@@ -82,6 +83,8 @@ export function JobView({ id, catalogue }: { id: string; catalogue: Catalogue })
           <>
             {job.kind === "census" ? (
               <Findings reading={reading} />
+            ) : job.kind === "change" ? (
+              <ChangeResult result={result} catalogue={catalogue} groups={reading.groups} />
             ) : (
               <AnalysisResult result={result} />
             )}

@@ -1,7 +1,7 @@
 import { useState } from "preact/hooks";
 import { get } from "../api/client";
 import type { Job } from "../api/types";
-import { RequestChips, StateBadge } from "../result/job_text";
+import { mapNames, RequestChips, StateBadge } from "../result/job_text";
 import { href } from "../route";
 import { duration, moment } from "../ui/format";
 import { Awaiting, Notice, Problem } from "../ui/notice";
@@ -21,7 +21,7 @@ function JobRow({ job, ticked, onTick }: { job: Job; ticked: boolean; onTick: ()
         )}
       </td>
       <td>
-        <a href={href("jobs", job.id)}>{job.raster}</a>
+        <a href={href("jobs", job.id)}>{mapNames(job)}</a>
       </td>
       <td>
         <RequestChips job={job} />
