@@ -2,6 +2,15 @@
 
 namespace patchcensus {
 
+Shape Inputs::chunk_shape() const {
+  Shape shape = map->chunk_shape();
+  for (const auto& other : further_maps) {
+    shape = {std::max(shape.cols, other->chunk_shape().cols),
+             std::max(shape.rows, other->chunk_shape().rows)};
+  }
+  return shape;
+}
+
 int64_t Inputs::block_side() const {
   const int64_t fine = divide_up(grain_side, least_block_side) * least_block_side;
   return fine == 0 ? raster_block_side : std::min(raster_block_side, fine);

@@ -46,6 +46,10 @@ struct Inputs {
   }
   [[nodiscard]] MeasureSet measure_set() const { return job.measure_set(map->info()); }
 
+  // A shape that holds a chunk of each map. Beside a map in tiles, one in strips would otherwise be
+  // decoded again for each tile along a strip.
+  [[nodiscard]] Shape chunk_shape() const;
+
   // Of a raster's blocks. Only a cluster that is set to cut small maps finely has small ones.
   [[nodiscard]] int64_t block_side() const;
   [[nodiscard]] RasterLayout raster_layout(ValueType type, double no_value) const {

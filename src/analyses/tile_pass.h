@@ -106,7 +106,9 @@ class TilePass : public Pass<TileAnswer<Sums>> {
   };
 
   [[nodiscard]] Shape tile_shape() const {
-    return painting_chunk(*inputs_.map, {.block_side = inputs_.block_side()});
+    const Shape own = painting_chunk(*inputs_.map, {.block_side = inputs_.block_side()});
+    const Shape all = inputs_.chunk_shape();
+    return {divide_up(all.cols, own.cols) * own.cols, divide_up(all.rows, own.rows) * own.rows};
   }
 
   std::unique_ptr<Reducer<Answer>> make_reducer(LeafWatch& watch) const final {

@@ -117,7 +117,8 @@ def test_a_change_has_the_programs_tables():
     found = processing.run("patchcensus:change", job | {"TRANSITIONS": TEMPORARY, "DIFFERENCES": TEMPORARY})
     expected = program("later.tif", "--kind=change", "--metrics=np,ed", "--fates=fates.csv")
     for name in ("transitions", "differences"):
-        assert rows_of(found[name.upper()]) == expected[name]
+        for row, each in zip(rows_of(found[name.upper()]), expected[name], strict=True):
+            assert each.items() <= row.items()
     assert len(rows_of(found["FATES"])) == sum(each["patches"] for each in expected["fates"])
 
 

@@ -141,7 +141,7 @@ LocalCuts fate_cuts(const Inputs& inputs) {
   const Rect bounds = inputs.frame().bounds;
   return {
       .bounds = bounds,
-      .grain = inputs.map->chunk_shape(),
+      .grain = inputs.chunk_shape(),
       .leaf_cells = std::max<uint64_t>(pack_side * pack_side, bounds.cell_count() / local_leaves)};
 }
 

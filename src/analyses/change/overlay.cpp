@@ -59,12 +59,20 @@ void link_row(const ByDate<Labeler>& labelers, const Rect& tile, int64_t y, uint
   }
 }
 
+// What is read at once is decoded only once, and anything larger twice.
+Shape reading_shape(const Inputs& inputs) {
+  const Shape common = inputs.chunk_shape();
+  const Shape many = many_chunks(*inputs.map);
+  return many.cols >= common.cols && many.rows >= common.rows ? many : common;
+}
+
 class Overlay {
  public:
   Overlay(const Inputs& inputs, FateTable& table, LeafWatch& watch)
       : maps_{inputs.map.get(), inputs.further_maps.front().get()},
         job_(bare(inputs.job)),
         frame_(job_.frame(maps_[before]->info())),
+        chunk_(reading_shape(inputs)),
         tile_side_(std::min(inputs.job.tile.value_or(usual_tile_side), usual_tile_side)),
         summarizers_{Summarizer(*maps_[before], job_, hooks_for(watch)),
                      Summarizer(*maps_[after], job_, hooks_for(watch))},
@@ -93,7 +101,7 @@ class Overlay {
       return visit_uniform(rect, rims);
     }
     const Cutting cutting = cells == nullptr
-                                ? cut_for_descent(rect, many_chunks(*maps_[before]), {})
+                                ? cut_for_descent(rect, chunk_, {})
                                 : cut_for_descent(rect, {tile_side_, tile_side_}, rect);
     if (cutting.parts.size() > 1) {
       TRY_ASSIGN(auto of_parts, rims_of(cutting, cells, std::move(rims)));
@@ -170,6 +178,7 @@ class Overlay {
   ByDate<const CellSource*> maps_;
   Job job_;
   Frame frame_;  // Of the earlier map, whose cells' sizes stand for both.
+  Shape chunk_;
   int64_t tile_side_;
   ByDate<Summarizer> summarizers_;
   FateTable& table_;
