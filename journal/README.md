@@ -87,6 +87,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Buffers and borders](buffers-and-borders.md) | 300,000 discs without polygons, and mesh size from whole patches. |
 | [The antimeridian](antimeridian.md) | One last merge, for a map that goes round the Earth. |
 | [The labelled map](labelled-map.md) | The pass back down the tree. |
+| [Change between two dates](change.md) | Fates from the least and the greatest link, and a second map in the caches. |
 | [Drawing the map](drawing-the-map.md) | 120 billion cells in a browser. |
 | [The patch under a click](page-patch.md) | Traced in the browser, and measured by a census. |
 | [The wheel](the-wheel.md) | Which GDAL to ship, and how old a Linux it fits. |

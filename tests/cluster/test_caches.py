@@ -154,15 +154,3 @@ def test_on_one_machine_the_import_builds_one_index_for_all_and_the_store_has_on
     assert census(cluster, {"grid": 1000})["run"]["cache_misses"] == 0
     kinds = {path.suffix or path.name for path in cluster.dir.glob("store/maps/*/*/*")}
     assert kinds == {".cells", ".view", "overview", "manifest"}
-
-
-def test_a_change_fetches_its_second_map_only_once(new_cluster, s3_server):
-    """Its shards are those of the first map, whose pools do not keep the same part of the second."""
-    cluster = cluster_on_s3(new_cluster, s3_server, workers=4, pools=2)
-    import_map(cluster)
-    cluster.run("synth", "--name", "later", "--size", "{}x{}".format(*SIZE), "--preset", "typical")
-    for name in ("land", "later"):
-        eventually(lambda name=name: cluster.request("GET", f"/v1/maps/{name}").json()["copies"] == 2)
-    fetched = [census(cluster, {"raster": ["land", "later"], "kind": "change"})["run"]["store_bytes_read"]
-               for _ in range(4)]
-    assert fetched[1:] == [0, 0, 0]

@@ -169,6 +169,15 @@ void Stage::repeat(Duration period, const std::function<bool()>& action) {
 }
 
 Order Stage::order_for(const std::string& job_id, const Arguments& arguments) {
+  if (arguments.has("change")) {  // From the new map to the old one.
+    return {.job_id = job_id,
+            .kind = "change",
+            .request = R"({"kind": "change"})",
+            .map_folders = {"new/", "old/"},
+            .carried = arguments.has("matrix")   ? "t"
+                       : arguments.has("second") ? "a"
+                                                 : ""};
+  }
   return {.job_id = job_id,
           .urgent = arguments.has("urgent"),
           .kind = census_kind,
