@@ -23,6 +23,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | The census | |
 |---|---|
 | [One folded index](folds.md) | What can become of each small patch, worked out once. It replaced graphs and chips. |
+| [Packs that a border cuts](cut-packs.md) | Quicker cells, small folds and chips, raced. Chips came back, for the maps that get small regions. |
 | [The census from graphs](graph-census.md) | Exact sums in vectors, and links that do not wait for each other. |
 | [One index](one-index.md) | Chips against graphs of small blocks, and against no index. |
 | [Core areas, a bit for each cell](cores-by-bits.md) | Erosion on words of bits. |
@@ -87,6 +88,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Buffers and borders](buffers-and-borders.md) | 300,000 discs without polygons, and mesh size from whole patches. |
 | [The antimeridian](antimeridian.md) | One last merge, for a map that goes round the Earth. |
 | [The labelled map](labelled-map.md) | The pass back down the tree. |
+| [Change between two dates](change.md) | Fates from the least and the greatest link, and a second map in the caches. |
 | [Drawing the map](drawing-the-map.md) | 120 billion cells in a browser. |
 | [The patch under a click](page-patch.md) | Traced in the browser, and measured by a census. |
 | [The wheel](the-wheel.md) | Which GDAL to ship, and how old a Linux it fits. |

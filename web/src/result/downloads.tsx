@@ -70,7 +70,7 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
   return (
     <Section title="Downloads">
       <p class="actions">
-        {(result.regions || result.landscape) &&
+        {["census", "density"].includes(job.kind) &&
           button("Metrics (CSV)", ".csv", async () => tidyTable(result))}
         {button("Everything (JSON)", ".json", async () =>
           (await send(`${jobPath(job.id)}/result`)).blob(),
@@ -83,6 +83,8 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
           )}
         {job.request.labels &&
           button("Labelled map (GeoTIFF)", ".tif", () => largeFile(job.id, "labels", "tif"))}
+        {"fates" in result &&
+          button("Every patch's fate (CSV)", "-fates.csv", () => largeFile(job.id, "fates", "csv"))}
         {hasOwnMap(job) &&
           button("Map (GeoTIFF)", ".tif", () => largeFile(job.id, job.kind, "tif"))}
         {raster && button("Its style for QGIS", ".qml", () => largeFile(job.id, raster, "qml"))}

@@ -5,9 +5,10 @@ import { MapView, useSurface } from "../map/map_view";
 import { Legend, PartVeils, WindowFrame } from "../map/overlays";
 import { InSight, RegionOutlines } from "../map/region_layers";
 import { AnalysisResult, hasOwnMap } from "../result/analysis";
+import { ChangeResult } from "../result/change";
 import { DensityResult } from "../result/density";
 import { Downloads } from "../result/downloads";
-import { JobSummary, Pending, RequestChips, StateBadge } from "../result/job_text";
+import { JobSummary, mapNames, Pending, RequestChips, StateBadge } from "../result/job_text";
 import { Findings, ReadingLayers, useReading, type Reading } from "../result/reading";
 import { useRegionShapes } from "../result/region_report";
 import { useJob, usePlaneOf } from "../result/use_job";
@@ -21,7 +22,7 @@ function Title({ job, result }: { job: Job; result?: Result }) {
     <div class="job-title">
       <div class="heading">
         <h1>
-          {job.raster} <StateBadge job={job} />
+          {mapNames(job)} <StateBadge job={job} />
         </h1>
         <span class="actions">
           <CopyLink />
@@ -108,6 +109,8 @@ export function JobView({ id, catalogue }: { id: string; catalogue: Catalogue })
               <Findings reading={reading} />
             ) : job.kind === "density" ? (
               <DensityResult result={result} />
+            ) : job.kind === "change" ? (
+              <ChangeResult result={result} catalogue={catalogue} groups={reading.groups} />
             ) : (
               <AnalysisResult result={result} />
             )}
