@@ -37,6 +37,16 @@ class KeptTree {
                               const std::vector<ByRegion<Summary>>& summaries) const;
   [[nodiscard]] Result<std::vector<ByRegion<Summary>>> kept(const std::vector<Part>& parts) const;
 
+  // The same for summaries of another kind.
+  [[nodiscard]] Result<> keep_bytes(const std::vector<Part>& parts,
+                                    const std::function<void(Writer&)>& write_body) const {
+    return store(summaries_key(parts), write_body);
+  }
+  [[nodiscard]] Result<> read_kept_bytes(const std::vector<Part>& parts,
+                                         const std::function<void(Reader&)>& read_body) const {
+    return load(summaries_key(parts), read_body);
+  }
+
   // A lead's step. `facts_of_closed` is also told the frame of the landscape in hand.
   template <class Fact>
   [[nodiscard]] Result<> hand_down(

@@ -20,11 +20,55 @@ namespace patchcensus {
 // as it finishes them. This fails if the work has been called off.
 using TileProgress = std::function<Result<>(uint64_t cells)>;
 
+[[nodiscard]] inline tl::unexpected<Error> malformed_answer() {
+  return fail(Problem::failed, "A worker sent a malformed answer; please report this as a bug.");
+}
+
 template <class Sums>
 struct TileAnswer {
   std::monostate summary;  // Neighbours need nothing of each other.
   Sums sums;
   OutputParts outputs;
+
+  [[nodiscard]] std::string encode() const {
+    Writer out;
+    sums.write(out);
+    write(out, outputs);
+    return out.take();
+  }
+
+  [[nodiscard]] static Result<TileAnswer> decode(std::string_view bytes) {
+    Reader in(bytes);
+    TileAnswer answer{{}, Sums::read(in), read_output_parts(in)};
+    if (in.finished()) return answer;
+    return malformed_answer();
+  }
+};
+
+// All of a reducer of such answers, except for its leaves.
+template <class Sums>
+class SumsReducer : public Reducer<TileAnswer<Sums>> {
+ public:
+  explicit SumsReducer(const Inputs& inputs) : outputs_(inputs.outputs) {}
+
+  Result<std::monostate> join(std::monostate /*first*/, std::monostate /*second*/) final {
+    return {};
+  }
+
+  Result<> add(TileAnswer<Sums> other) final {
+    sums_.add(other.sums);
+    outputs_.add(std::move(other.outputs));
+    return {};
+  }
+
+  Result<TileAnswer<Sums>> take(std::monostate /*summary*/) final {
+    TRY_ASSIGN(OutputParts parts, outputs_.finish());
+    return TileAnswer<Sums>{{}, std::move(sums_), std::move(parts)};
+  }
+
+ protected:
+  Sums sums_{};
+  Outputs outputs_;
 };
 
 template <class Sums>
@@ -62,10 +106,10 @@ class TilePass : public Pass<TileAnswer<Sums>> {
   Inputs inputs_;
 
  private:
-  class TileReducer final : public Reducer<Answer> {
+  class TileReducer final : public SumsReducer<Sums> {
    public:
     TileReducer(const TilePass& pass, LeafWatch& watch)
-        : pass_(pass), watch_(watch), outputs_(pass.inputs_.outputs) {}
+        : SumsReducer<Sums>(pass.inputs_), pass_(pass), watch_(watch) {}
 
     Result<std::monostate> leaf(const Rect& rect) override {
       uint64_t cells_left = 0;  // Of the tile.
@@ -77,32 +121,15 @@ class TilePass : public Pass<TileAnswer<Sums>> {
       };
       for (const Rect& tile : tiles_from_corner(rect, pass_.tile_shape())) {
         cells_left = tile.cell_count();
-        TRY(pass_.visit(tile, sums_, outputs_, progress));
+        TRY(pass_.visit(tile, this->sums_, this->outputs_, progress));
         TRY(progress(cells_left));
       }
       return {};
     }
 
-    Result<std::monostate> join(std::monostate /*first*/, std::monostate /*second*/) override {
-      return {};
-    }
-
-    Result<> add(Answer other) override {
-      sums_.add(other.sums);
-      outputs_.add(std::move(other.outputs));
-      return {};
-    }
-
-    Result<Answer> take(std::monostate /*summary*/) override {
-      TRY_ASSIGN(OutputParts parts, outputs_.finish());
-      return Answer{{}, std::move(sums_), std::move(parts)};
-    }
-
    private:
     const TilePass& pass_;
     LeafWatch& watch_;
-    Sums sums_{};
-    Outputs outputs_;
   };
 
   [[nodiscard]] Shape tile_shape() const {
@@ -115,18 +142,9 @@ class TilePass : public Pass<TileAnswer<Sums>> {
 
   [[nodiscard]] bool stores_while_merging() const final { return false; }
 
-  [[nodiscard]] std::string encode(const Answer& answer) const final {
-    Writer out;
-    answer.sums.write(out);
-    write(out, answer.outputs);
-    return out.take();
-  }
-
+  [[nodiscard]] std::string encode(const Answer& answer) const final { return answer.encode(); }
   Result<Answer> decode(const Rect& /*rect*/, std::string_view bytes) const final {
-    Reader in(bytes);
-    Answer answer{{}, Sums::read(in), read_output_parts(in)};
-    if (in.finished()) return answer;
-    return fail(Problem::failed, "A worker sent a malformed answer; please report this as a bug.");
+    return Answer::decode(bytes);
   }
 
   Result<Outcome> finish(Answer whole) const final {

@@ -1,5 +1,6 @@
 // Forest area density and clustering, as a map and as a summary. density.h defines them.
 #include "analyses/density/density.h"
+#include "analyses/forest.h"
 #include "analyses/moving_window.h"
 #include "analyses/tile_pass.h"
 #include "raster/qgis_style.h"
@@ -18,10 +19,7 @@ std::string style_of_density(const Job& /*job*/, const MapInfo& /*map*/) {
   return style_of_bands(bands);
 }
 
-const Option forest{.name = "forest",
-                    .type = classes(),
-                    .help = "The classes that count as forest, after any reclass.",
-                    .is_required = true};
+const Option forest = forest_option();
 const Option side = side_option(/*is_required=*/true);
 const Option measure{.name = "measure",
                      .type = one_of({"fad", "fac"}),
@@ -71,10 +69,7 @@ Json result_of(const DensitySums& sums, const CellSize& cell) {
          {"area_ha", cell.gives_metres() ? Json(area_ha(cell, size)) : Json()},
          {"percent_of_forest", ratio(100 * size, all_forest.size)}});
   }
-  if (all_forest.cells == 0) {
-    result["warnings"] = {
-        "No cell is forest; check that the forest's classes are those after any reclass."};
-  }
+  if (all_forest.cells == 0) result["warnings"] = {no_forest_warning};
   return result;
 }
 
