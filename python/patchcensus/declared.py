@@ -15,7 +15,7 @@ FilePath = Union[str, "os.PathLike[str]"]
 class DeclaredOptions(TypedDict, total=False):
     """None means the default."""
 
-    kind: Literal["census", "density", "focal"] | None
+    kind: Literal["census", "density", "focal", "morphology"] | None
     """The analysis; by default a census."""
     connectivity: Literal[4, 8] | None
     """With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8."""
@@ -93,6 +93,12 @@ class DeclaredOptions(TypedDict, total=False):
     """The class whose metric it is. Without one, it is the landscape's."""
     focal: bool | None
     """The map of the metric."""
+    edge_width: int | str | None
+    """The width of edges and perforations: up to 100 cells, or a length such as 100m. Default:
+    1."""
+    morphology: bool | None
+    """A map of the classes: core 17, edge 3, perforation 5, islet 9, margin 1, core opening 100 and
+    background 0."""
 
 
 OPTION_TYPES = {
@@ -130,6 +136,8 @@ OPTION_TYPES = {
     "metric": "choice",
     "of_class": "integer",
     "focal": "flag",
+    "edge_width": "distance",
+    "morphology": "flag",
 }
 
 OUTPUTS = {
@@ -137,7 +145,8 @@ OUTPUTS = {
     "labels": "raster",
     "density": "raster",
     "focal": "raster",
+    "morphology": "raster",
 }
 
 # Those that each kind of job makes without being asked.
-DEFAULT_OUTPUTS: dict[str, list[str]] = {"census": [], "density": [], "focal": ["focal"]}
+DEFAULT_OUTPUTS: dict[str, list[str]] = {"census": [], "density": [], "focal": ["focal"], "morphology": []}

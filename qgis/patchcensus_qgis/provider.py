@@ -5,7 +5,7 @@ from .census import Census
 from .metrics_by_polygon import MetricsByPolygon
 from .patch_map import PatchMap
 from .program import PROGRAM_SETTING
-from .window_maps import Density, Focal
+from .window_maps import Density, Focal, Morphology
 
 
 class Provider(QgsProcessingProvider):
@@ -27,7 +27,7 @@ class Provider(QgsProcessingProvider):
         ProcessingConfig.removeSetting(PROGRAM_SETTING)
 
     def loadAlgorithms(self):
-        for algorithm in (Census, MetricsByPolygon, PatchMap, Density, Focal):
+        for algorithm in (Census, MetricsByPolygon, PatchMap, Density, Focal, Morphology):
             self.addAlgorithm(algorithm())
 
     def supportedOutputRasterLayerExtensions(self):

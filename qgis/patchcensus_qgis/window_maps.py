@@ -32,3 +32,9 @@ class Focal(WindowMap):
     of a square or the radius of a circle."""
 
     NAME, TITLE = "focal", "Moving-window metric"
+
+
+class Morphology(WindowMap):
+    """Makes a raster that divides the forest into core, edge, perforation, islet and margin."""
+
+    NAME, TITLE = "morphology", "Forest morphology"

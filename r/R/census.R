@@ -35,6 +35,13 @@ focal_map <- function(x, metric, filename = tempfile(fileext = ".tif"), overwrit
   map_from(x, options, "focal", metric, filename, overwrite)
 }
 
+morphology_map <- function(x, forest, edge_width = 1, filename = tempfile(fileext = ".tif"),
+                           overwrite = FALSE, ...) {
+  options <- list(..., kind = "morphology", forest = forest, edge_width = edge_width,
+                  morphology = TRUE)
+  map_from(x, options, "morphology", "morphology", filename, overwrite)
+}
+
 map_from <- function(x, options, output, layer_name, filename, overwrite) {
   need_package("terra")
   if (file.exists(filename) && !overwrite) {

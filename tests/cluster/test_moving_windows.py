@@ -1,4 +1,4 @@
-"""Moving windows on a cluster give what they give on one machine."""
+"""Moving windows and morphology on a cluster give what they give on one machine."""
 
 import numpy as np
 import pytest
@@ -13,6 +13,8 @@ JOBS = [
     ("density", "--forest", 10, "--side", 301, "--measure", "fac", "--window", "13,101,900,333"),
     ("focal", "--metric", "ed", "--side", 51),
     ("focal", "--metric", "iji", "--class", 10, "--radius", "50km", "--window", "0,101,900,333"),
+    ("morphology", "--forest", "10,20,30,40"),
+    ("morphology", "--forest", "10,30,80", "--edge-width", 3, "--connectivity", 4, "--window", "13,101,900,333"),
 ]
 
 

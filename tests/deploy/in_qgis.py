@@ -105,6 +105,14 @@ def test_a_density_map_opens_in_its_five_classes():
     assert "rare (0 to 9%)" in [label for label, _ in layer.renderer().legendSymbologyItems()]
 
 
+def test_a_morphology_map_opens_in_its_classes():
+    path = run("morphology", FOREST="23,24,25", EDGE_WIDTH="200m", OUTPUT=TEMPORARY)["OUTPUT"]
+    program("--kind=morphology", "--forest=23,24,25", "--edge-width=200m", "--morphology=classes.tif")
+    assert gdal.Open(path).ReadRaster() == gdal.Open("classes.tif").ReadRaster()
+    layer = core.QgsRasterLayer(path)
+    assert "perforation" in [label for label, _ in layer.renderer().legendSymbologyItems()]
+
+
 def test_a_focal_map_is_the_programs():
     path = run("focal", METRIC="pland", OF_CLASS=23, RADIUS="100m", OUTPUT=TEMPORARY)["OUTPUT"]
     program("--kind=focal", "--metric=pland", "--class=23", "--radius=100m", "--focal=focal.tif")

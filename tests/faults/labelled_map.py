@@ -5,7 +5,7 @@ import hashlib
 import struct
 
 # The outputs that are rasters. A job asks for one at most, and all are read as a labelled map is.
-RASTERS = ("labels", "density", "focal")
+RASTERS = ("labels", "density", "focal", "morphology")
 
 _FORMATS = {2: "B", 3: "H", 4: "I", 12: "d", 16: "Q"}
 _WIDTH, _HEIGHT, _BITS, _TILE_SIDE, _OFFSETS, _SIZES = 256, 257, 258, 322, 324, 325

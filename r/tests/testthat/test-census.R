@@ -92,6 +92,11 @@ test_that("the patches come as a table and as a map", {
   expect_error(patch_map(land(), filename = terra::sources(painted)), "overwrite")
 })
 
+test_that("a map of morphology has GuidosToolbox's values", {
+  classes <- morphology_map(draw("1112.", "11121"), forest = 1)
+  expect_equal(terra::values(classes)[1:10], c(17, 17, 3, 0, NA, 17, 17, 3, 0, 9))
+})
+
 test_that("the program's sentences become conditions", {
   expect_error(census(land() / 2), "0.5", class = "patchcensus_error")
   expect_error(census(land(), conectivity = 4), "conectivity", class = "patchcensus_error")

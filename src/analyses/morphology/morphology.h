@@ -8,7 +8,7 @@
 //     e C C C C C e . .     m  margin: the rest of the forest
 //     e e e e e e e . .
 //
-// A cell is within reach if its centre is less than the edge width plus one away. A gap is a
+// A cell is within reach if its centre is at most the edge width plus 0.98 away. A gap is a
 // connected set of cells that are not core, and a hole is a gap that does not touch the landscape's
 // edge. Where a hole has further cores inside it, their edges take precedence over its perforation.
 #pragma once
@@ -54,7 +54,8 @@ struct Question {
   int64_t edge_width = 1;  // In cells.
 
   [[nodiscard]] bool reaches(int64_t cols, int64_t rows) const {
-    return cols * cols + rows * rows < (edge_width + 1) * (edge_width + 1);
+    const int64_t hundredths = 100 * edge_width + 98;
+    return 100 * 100 * (cols * cols + rows * rows) <= hundredths * hundredths;
   }
   // What a cell is before its neighbours are known.
   [[nodiscard]] Class first_class_of(Code code) const {

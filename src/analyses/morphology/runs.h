@@ -1,6 +1,8 @@
 // One layer of a tile as runs of cells, each of which knows its piece.
 #pragma once
 
+#include <optional>
+
 #include "analyses/morphology/pieces.h"
 #include "label/erode.h"
 #include "label/scan.h"

@@ -28,6 +28,8 @@ MOVING_WINDOWS = (
     {"kind": "density", "forest": [10], "side": 7, "measure": "fac", "reclass": {"80": None}},
     {"kind": "focal", "metric": "ed", "side": 3, "focal": True},
     {"kind": "focal", "metric": "contag", "radius": 2, "focal": True},
+    {"kind": "morphology", "forest": [10, 30, 40], "morphology": True},
+    {"kind": "morphology", "forest": [10, 80], "edge_width": 3, "connectivity": 4, "tile": 50},
 )
 
 # The first is the one that faults are aimed at.

@@ -23,6 +23,7 @@ export function requestWords({ kind, request }: Job): string[] {
     kind === "census" ? `${request.connectivity ?? 8}-way` : kind,
     "metric" in request && request.metric,
     "side" in request && `side of ${request.side}`,
+    "edge_width" in request && `edge width ${request.edge_width}`,
     request.group &&
       groupsIn(request)
         .map(({ name }) => name)
