@@ -1,11 +1,12 @@
 #!/usr/bin/python3
-"""`density` and `focal` against landschaft, on a real map that is mirrored up to size.
+"""`density`, `focal` and `morphology` against landschaft, on a real map that is mirrored up to size.
 
     python3 -m venv /tmp/peers && /tmp/peers/bin/pip install landschaft==1.52.0
     bench/moving_windows.py MAP.tif --forest 10,95 --python /tmp/peers/bin/python
 
 Both start from the same GeoTIFF on the same cores, and they take turns. We also write our map, and
 landschaft only holds its own in memory. The last column is the mean of each one's values.
+For morphology, the side is the edge width, and that mean is the percentage of cells that are core.
 """
 
 import argparse
@@ -22,12 +23,18 @@ from peers import measure, spread
 LANDSCHAFT = """
 import sys, landschaft, numpy as np, rasterio
 raster, metric, side, forest, cores = sys.argv[1:]
-if metric == "fad":
+if metric in ("fad", "mspa", "spa"):
     file = rasterio.open(raster)
     kinds = np.ones(256, np.uint8)
     kinds[[int(code) for code in forest.split(",")]] = 2
     if file.nodata is not None:
         kinds[int(file.nodata)] = 0
+if metric == "mspa":
+    classes = landschaft.mspa(kinds[file.read(1)], edge_width=int(side), n_threads=int(cores))
+    values = 100 * np.isin(np.asarray(classes)[::7, ::7], (17, 117))
+elif metric == "spa":
+    values = 100 * (np.asarray(landschaft.spa(kinds[file.read(1)], 6, n_threads=int(cores)).map)[::7, ::7] == 17)
+elif metric == "fad":
     values = np.asarray(landschaft.fad(kinds[file.read(1)], int(side), n_threads=int(cores)).density)
     values = values[::7, ::7][values[::7, ::7] <= 100]
 else:
@@ -39,11 +46,13 @@ print(np.nanmean(values))
 # The metric, the window's side, the map's side, and whether landschaft runs too.
 RACES = [("fad", 27, 16_000, True), ("fad", 223, 16_000, True), ("shdi", 51, 2000, True),
          ("ed", 51, 2000, True), ("shdi", 51, 6000, False), ("ed", 51, 6000, False),
-         ("ed", 501, 6000, False)]
+         ("ed", 501, 6000, False), ("mspa", 1, 16_000, True), ("mspa", 10, 16_000, True), ("spa", 1, 16_000, True)]
 
 
 def our_mean(path, metric):
     values = gdal.Open(str(path)).ReadAsArray()[::7, ::7].astype(float)
+    if metric in ("mspa", "spa"):
+        return 100 * np.mean(values == 17)
     return np.nanmean(values[values <= 100] if metric == "fad" else values)
 
 
@@ -51,6 +60,9 @@ def race(raster, metric, side, with_peer, args):
     cores, out = sorted(os.sched_getaffinity(0))[-args.cores:], raster.with_name("out.tif")
     kind, *asked = ["density", "--forest", args.forest] if metric == "fad" else ["focal", "--metric", metric]
     commands = {"patchcensus": [PROGRAM, kind, raster, out, *asked, "--side", side, "--overwrite"]}
+    if metric in ("mspa", "spa"):
+        commands["patchcensus"] = [PROGRAM, "morphology", raster, out, "--forest", args.forest,
+                                   "--edge-width", side, "--overwrite"]
     if with_peer and args.python:
         commands["landschaft"] = [args.python, "-c", LANDSCHAFT, raster, metric, side, args.forest, len(cores)]
     runs = {who: [] for who in commands}
@@ -73,10 +85,13 @@ def main():
     parser.add_argument("--python", help="an interpreter that has landschaft")
     parser.add_argument("--cores", type=int, default=16)
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--only", nargs="+", metavar="METRIC", help="by default, every race is run")
     args = parser.parse_args()
     print("| Metric | Side | Map | Program | Wall s | CPU s | Peak MB | Mean |\n" + "|---" * 8 + "|")
     with tempfile.TemporaryDirectory() as folder:
         for metric, side, map_side, with_peer in RACES:
+            if args.only and metric not in args.only:
+                continue
             raster = Path(folder) / f"{map_side}.tif"
             if not raster.exists():
                 mirrored(args.raster, map_side, raster)

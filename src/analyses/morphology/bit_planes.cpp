@@ -75,13 +75,12 @@ HWY_EXPORT(count_on_target);
 HWY_EXPORT(dilate_on_target);
 // NOLINTEND(readability-identifier-naming)
 
-namespace {
-
 CellBits no_cells_of(const Rect& rect) {
-  return {rect, static_cast<size_t>(rect.cols / 64), std::vector<uint64_t>(rect.cell_count() / 64)};
+  CellBits bits{in_whole_words(rect)};
+  bits.words_per_row = bits.rect.cols / 64;
+  bits.words.resize(bits.words_per_row * rect.rows);
+  return bits;
 }
-
-}  // namespace
 
 CellBits bits_where(const Cells& cells, uint8_t byte) {
   CellBits bits = no_cells_of(cells.rect());

@@ -17,6 +17,14 @@ struct Run {
   bool is_in_set = false;
 };
 
+// Those of a run's cells that lie in the columns of `rect`. Requires: `cells` hold the run.
+[[nodiscard]] inline std::span<uint8_t> cells_of(const Run& run, int64_t row, const Rect& rect,
+                                                 Cells& cells) {
+  const int64_t begin = std::max(run.begin, rect.col);
+  const int64_t end = std::max(begin, std::min(run.end, rect.end_col()));
+  return {cells.at(begin, row), cells.at(end, row)};
+}
+
 // The key of a piece that has only these cells. On a globe, they may lie past the antimeridian.
 [[nodiscard]] Key key_of_run(int64_t row, int64_t begin, int64_t end, const Frame& frame);
 

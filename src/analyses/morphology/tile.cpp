@@ -1,6 +1,7 @@
 #include "analyses/morphology/tile.h"
 
 #include "analyses/morphology/bit_planes.h"
+#include "analyses/morphology/holes.h"
 
 namespace patchcensus::morphology {
 
@@ -31,9 +32,8 @@ Pieces Tile::label(const Cells& cells, const Rect& rect) {
 
 // Cells beyond the landscape are missing, so they neither wear away a core nor belong to one.
 void Tile::find_cores(const Cells& cells) {
-  Rect near = grown(rect_, overlap_.frame.margin());
+  const Rect near = in_whole_words(grown(rect_, overlap_.frame.margin()));
   const Rect known = intersect(near, cells.rect());
-  near.cols = divide_up(near.cols, 64) * 64;
   classes_.reset(near);
   classes_.fill(near, missing);
   std::array<uint8_t, 256> table{};
@@ -53,8 +53,7 @@ void Tile::classify(std::span<const Key> keys, Sums& sums) {
   std::ranges::transform(forest_.words, near.words, near.words.begin(), std::bit_and());
   add_where(near, edge - margin, classes_);
   add_where(cores_, core - edge, classes_);
-  paint_holes_and_islets(keys);
-  paint_edges_in_holes(keys);
+  classify_holes(core_runs_, keys, asked_, rect_, classes_);
 
   // A core or an islet is counted by the run that holds its first cell.
   const auto count_in = [&](const Runs& runs, int64_t row) {
@@ -65,76 +64,12 @@ void Tile::classify(std::span<const Key> keys, Sums& sums) {
     });
   };
   for (int64_t row = rect_.row; row < rect_.end_row(); ++row) {
-    sums.cores += count_in(core_runs_, row);
-    sums.islets += count_in(forest_runs_, row);
-  }
-}
-
-// Within the tile alone.
-void Tile::replace(int64_t row, int64_t begin, int64_t end, const auto& new_class) {
-  begin = std::max(begin, rect_.col);
-  end = std::min(end, rect_.end_col());
-  if (begin >= end) return;
-  for (uint8_t& cell : std::span(classes_.at(begin, row), end - begin)) cell = new_class(cell);
-}
-
-void Tile::paint_holes_and_islets(std::span<const Key> keys) {
-  for (int64_t row = rect_.row; row < rect_.end_row(); ++row) {
-    for (const Run& run : core_runs_.of_row(row)) {
-      if (run.is_in_set || keys[run.piece] == marked) continue;
-      replace(row, run.begin, run.end, [](uint8_t cell) -> uint8_t {
-        return cell == edge ? perforation : cell == background ? core_opening : Class{cell};
-      });
-    }
     for (const Run& run : forest_runs_.of_row(row)) {
       if (!run.is_in_set || keys[run.piece] == marked) continue;
-      replace(row, run.begin, run.end, [](uint8_t /*cell*/) { return islet; });
+      std::ranges::fill(cells_of(run, row, rect_, classes_), islet);
     }
-  }
-}
-
-// The core around a hole begins in an earlier row than the hole, and a core inside it begins in a
-// later one. So where the two meet, their keys tell which encloses the other.
-void Tile::paint_edges_in_holes(std::span<const Key> keys) {
-  const Rect with_band = grown(rect_, overlap_.band);
-  for (int64_t row = with_band.row + 1; row < with_band.end_row() - 1; ++row) {
-    const auto meet = [&](const Run& of_core, const Run& other, int64_t begin, int64_t end) {
-      const Key hole = keys[other.piece];
-      if (hole != marked && hole < keys[of_core.piece]) paint_edge(row, begin, end, hole, keys);
-    };
-    const std::span<const Run> runs = core_runs_.of_row(row);
-    std::array beside{core_runs_.of_row(row - 1).begin(), core_runs_.of_row(row + 1).begin()};
-    for (size_t i = runs[0].is_in_set ? 0 : 1; i < runs.size(); i += 2) {
-      const Run& run = runs[i];
-      if (i > 0) meet(run, runs[i - 1], run.begin, run.begin + 1);
-      if (i + 1 < runs.size()) meet(run, runs[i + 1], run.end - 1, run.end);
-      for (auto& other : beside) {
-        while (other->end <= run.begin) ++other;
-        for (;; ++other) {
-          meet(run, *other, std::max(run.begin, other->begin), std::min(run.end, other->end));
-          if (other->end >= run.end) break;
-        }
-      }
-    }
-  }
-}
-
-// Turns the hole's perforation into edge, within reach of these cells of a core.
-void Tile::paint_edge(int64_t row, int64_t begin, int64_t end, Key hole,
-                      std::span<const Key> keys) {
-  int64_t half_width = 0;
-  for (int64_t rows = asked_.edge_width; rows >= 0; --rows) {
-    while (asked_.reaches(half_width + 1, rows)) ++half_width;
-    for (const int64_t other_row : {row - rows, row + rows}) {
-      if (other_row < rect_.row || other_row >= rect_.end_row()) continue;
-      for (const Run& run : core_runs_.from(begin - half_width, other_row)) {
-        if (run.begin >= end + half_width) break;
-        if (keys[run.piece] != hole) continue;
-        replace(other_row, std::max(run.begin, begin - half_width),
-                std::min(run.end, end + half_width),
-                [](uint8_t cell) -> uint8_t { return cell == perforation ? edge : Class{cell}; });
-      }
-    }
+    sums.cores += count_in(core_runs_, row);
+    sums.islets += count_in(forest_runs_, row);
   }
 }
 

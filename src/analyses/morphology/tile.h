@@ -30,10 +30,6 @@ class Tile {
 
  private:
   void find_cores(const Cells& cells);
-  void replace(int64_t row, int64_t begin, int64_t end, const auto& new_class);
-  void paint_holes_and_islets(std::span<const Key> keys);
-  void paint_edges_in_holes(std::span<const Key> keys);
-  void paint_edge(int64_t row, int64_t begin, int64_t end, Key hole, std::span<const Key> keys);
 
   Question asked_;
   Overlap overlap_;
