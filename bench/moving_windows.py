@@ -46,7 +46,7 @@ print(np.nanmean(values))
 # The metric, the window's side, the map's side, and whether landschaft runs too.
 RACES = [("fad", 27, 16_000, True), ("fad", 223, 16_000, True), ("shdi", 51, 2000, True),
          ("ed", 51, 2000, True), ("shdi", 51, 6000, False), ("ed", 51, 6000, False),
-         ("ed", 501, 6000, False), ("mspa", 1, 16_000, True), ("mspa", 10, 16_000, True), ("spa", 1, 16_000, True)]
+         ("ed", 501, 6000, False), ("mspa", 1, 16_000, True), ("spa", 1, 16_000, True)]
 
 
 def our_mean(path, metric):
