@@ -160,7 +160,7 @@ class FallingPass final : public MorphologyPass<Classified> {
 
 // It reads cells where a census reads an index, and labels them several times.
 Cost cost_of(const Question& asked) {
-  return {.per_cell = 100 + 2 * static_cast<uint64_t>(asked.edge_width)};
+  return {.per_cell = 100 + static_cast<uint64_t>(asked.edge_width)};
 }
 
 PassPointer pass_after(std::string_view carried, Inputs inputs, Question asked) {
