@@ -37,10 +37,10 @@ const Option class_map{.name = map_output,
                        .style = style_of_classes};
 
 // It warns the job of a width that had to be rounded.
-Result<Question> question_of(Job& job, const MapInfo& map) {
+Result<MorphologyQuestion> question_of(Job& job, const MapInfo& map) {
   TRY_ASSIGN(const int64_t cells,
              cells_along(distance_from(job.get(edge_width)), "edge width", job, map));
-  if (cells <= max_edge_width) return Question{job.get<std::set<Code>>(forest), cells};
+  if (cells <= max_edge_width) return MorphologyQuestion{job.get<std::set<Code>>(forest), cells};
   return fail(Problem::bad_input,
               "The edge width comes to {} cells, and may be {} at most; choose a smaller one, or "
               "resample the map to larger cells.",
@@ -56,12 +56,12 @@ OutputForms outputs(const Inputs& inputs) {
 }
 
 Result<PassPointer> open_pass(Inputs inputs, std::string_view carried) {
-  TRY_ASSIGN(Question asked, question_of(inputs.job, inputs.map->info()));
+  TRY_ASSIGN(MorphologyQuestion asked, question_of(inputs.job, inputs.map->info()));
   return pass_after(carried, std::move(inputs), std::move(asked));
 }
 
 Result<ResultDocument> verify(Inputs inputs, const PassListener& /*on_pass*/) {
-  TRY_ASSIGN(const Question asked, question_of(inputs.job, inputs.map->info()));
+  TRY_ASSIGN(const MorphologyQuestion asked, question_of(inputs.job, inputs.map->info()));
   Sums sums;
   TRY_ASSIGN(const auto canvas, classify_plainly(inputs, asked, sums));
   Outputs files(inputs.outputs);

@@ -43,7 +43,8 @@ uint64_t count_on_target(const uint8_t* bytes, size_t count, uint8_t byte) {
 // A disc is a stack of rows that grow wider towards its middle. So the set is widened step by step,
 // and at each width is moved up and down to the disc's rows of that width. All rows count as one
 // long row here, so the end of one spreads into the start of the next.
-void dilate_on_target(const CellBits& bits, const morphology::Question& asked, uint64_t* out) {
+void dilate_on_target(const CellBits& bits, const morphology::MorphologyQuestion& asked,
+                      uint64_t* out) {
   const size_t words = bits.words.size();
   const size_t spare = (asked.edge_width + 1) * bits.words_per_row;
   std::vector<uint64_t> wide(words + 2 * spare);
@@ -92,7 +93,7 @@ void add_where(const CellBits& bits, uint8_t step, Cells& cells) {
   HWY_DYNAMIC_DISPATCH(add_on_target)(bits.words, step, cells.data());
 }
 
-CellBits within_reach_of(const CellBits& bits, const Question& asked) {
+CellBits within_reach_of(const CellBits& bits, const MorphologyQuestion& asked) {
   CellBits near = no_cells_of(bits.rect);
   HWY_DYNAMIC_DISPATCH(dilate_on_target)(bits, asked, near.words.data());
   return near;

@@ -31,7 +31,7 @@ void add_where(const CellBits& bits, uint8_t step, Cells& cells);
 // The cells that have one of `bits` within reach. It is right for cells that lie at least the edge
 // width from the western and eastern sides, and for all cells if all of `bits` lie so. Time follows
 // the edge width, not its square.
-[[nodiscard]] CellBits within_reach_of(const CellBits& bits, const Question& asked);
+[[nodiscard]] CellBits within_reach_of(const CellBits& bits, const MorphologyQuestion& asked);
 
 // How many of `count` bytes are `byte`. It may read 63 more.
 [[nodiscard]] uint64_t count_bytes(const uint8_t* bytes, size_t count, uint8_t byte);

@@ -98,7 +98,7 @@ class Holes {
 
 // A hole that has an edge holds a whole disc around a cell of background. So the wider the edge and
 // the dearer each hole, the fewer of them fit into a tile.
-void classify_holes(const Runs& runs, std::span<const Key> keys, const Question& asked,
+void classify_holes(const Runs& runs, std::span<const Key> keys, const MorphologyQuestion& asked,
                     const Rect& tile, Cells& classes) {
   Holes holes(runs, keys, tile, classes);
   for (const auto& [hole, rim] : holes.inner_rims(holes.fill(), asked.edge_width)) {

@@ -11,7 +11,7 @@ Shape chunk_shape(const Inputs& inputs) {
   return painting_chunk(*inputs.map, {.block_side = inputs.block_side()});
 }
 
-Leaf::Leaf(const Inputs& inputs, const Question& asked, LeafWatch& watch)
+Leaf::Leaf(const Inputs& inputs, const MorphologyQuestion& asked, LeafWatch& watch)
     : inputs_(inputs),
       asked_(asked),
       watch_(watch),

@@ -16,7 +16,7 @@ namespace patchcensus::morphology {
 class Leaf {
  public:
   // Requires: all three outlive it.
-  Leaf(const Inputs& inputs, const Question& asked, LeafWatch& watch);
+  Leaf(const Inputs& inputs, const MorphologyQuestion& asked, LeafWatch& watch);
 
   [[nodiscard]] Result<Pieces> summarize(const Rect& rect);
 
@@ -43,7 +43,7 @@ class Leaf {
   Result<> note_progress(uint64_t cells);
 
   const Inputs& inputs_;
-  const Question& asked_;
+  const MorphologyQuestion& asked_;
   LeafWatch& watch_;
   Overlap overlap_;
   Tile tile_;

@@ -49,7 +49,7 @@ inline constexpr std::array<ClassInfo, 7> all_classes{{{core, "core", "#2e9e4f"}
 
 inline constexpr const char* map_output = "morphology";
 
-struct Question {
+struct MorphologyQuestion {
   std::set<Code> forest;   // After the reclass.
   int64_t edge_width = 1;  // In cells.
 
@@ -85,11 +85,12 @@ struct Sums {
 [[nodiscard]] Json result_of(const Sums& sums, const Inputs& inputs);
 
 // The two passes (passes.cpp). `carried` is as in Analysis::open_pass.
-[[nodiscard]] PassPointer pass_after(std::string_view carried, Inputs inputs, Question asked);
-[[nodiscard]] Cost cost_of(const Question& asked);
+[[nodiscard]] PassPointer pass_after(std::string_view carried, Inputs inputs,
+                                     MorphologyQuestion asked);
+[[nodiscard]] Cost cost_of(const MorphologyQuestion& asked);
 
 // For `verify`. It holds the whole landscape, looks at each cell's surroundings, and floods.
-[[nodiscard]] Result<Canvas<uint8_t>> classify_plainly(const Inputs& inputs, const Question& asked,
-                                                       Sums& sums);
+[[nodiscard]] Result<Canvas<uint8_t>> classify_plainly(const Inputs& inputs,
+                                                       const MorphologyQuestion& asked, Sums& sums);
 
 }  // namespace patchcensus::morphology

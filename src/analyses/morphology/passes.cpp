@@ -16,7 +16,7 @@ constexpr uint64_t local_leaves = 256;
 template <class Answer>
 class MorphologyPass : public Pass<Answer> {
  public:
-  MorphologyPass(Inputs inputs, Question asked)
+  MorphologyPass(Inputs inputs, MorphologyQuestion asked)
       : inputs_(std::move(inputs)),
         asked_(std::move(asked)),
         overlap_(overlap_for(asked_, inputs_.frame())),
@@ -34,7 +34,7 @@ class MorphologyPass : public Pass<Answer> {
   [[nodiscard]] Rect bounds() const final { return overlap_.frame.bounds; }
 
   Inputs inputs_;
-  Question asked_;
+  MorphologyQuestion asked_;
   Overlap overlap_;
   KeptTree tree_;
 };
@@ -159,11 +159,11 @@ class FallingPass final : public MorphologyPass<Classified> {
 }  // namespace
 
 // It reads cells where a census reads an index, and labels them several times.
-Cost cost_of(const Question& asked) {
+Cost cost_of(const MorphologyQuestion& asked) {
   return {.per_cell = 100 + static_cast<uint64_t>(asked.edge_width)};
 }
 
-PassPointer pass_after(std::string_view carried, Inputs inputs, Question asked) {
+PassPointer pass_after(std::string_view carried, Inputs inputs, MorphologyQuestion asked) {
   if (carried.empty()) return std::make_shared<RisingPass>(std::move(inputs), std::move(asked));
   return std::make_shared<FallingPass>(std::move(inputs), std::move(asked));
 }

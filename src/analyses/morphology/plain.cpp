@@ -22,7 +22,7 @@ std::vector<Step> steps_of(Connectivity rule) {
 
 class PlainMap {
  public:
-  PlainMap(const Frame& frame, const Question& asked, std::vector<uint8_t>& classes)
+  PlainMap(const Frame& frame, const MorphologyQuestion& asked, std::vector<uint8_t>& classes)
       : frame_(frame), classes_(classes) {
     for (int64_t rows = -asked.edge_width; rows <= asked.edge_width; ++rows) {
       for (int64_t cols = -asked.edge_width; cols <= asked.edge_width; ++cols) {
@@ -124,7 +124,8 @@ class PlainMap {
 
 }  // namespace
 
-Result<Canvas<uint8_t>> classify_plainly(const Inputs& inputs, const Question& asked, Sums& sums) {
+Result<Canvas<uint8_t>> classify_plainly(const Inputs& inputs, const MorphologyQuestion& asked,
+                                         Sums& sums) {
   const Frame frame = inputs.frame();
   const Rect& bounds = frame.bounds;
   TRY_ASSIGN(const PlainRows rows, PlainRows::around(inputs, bounds, 0));

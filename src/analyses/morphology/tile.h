@@ -7,7 +7,7 @@
 namespace patchcensus::morphology {
 
 // The band holds every core cell that is within reach of the tile, and that cell's neighbours.
-[[nodiscard]] inline Overlap overlap_for(const Question& asked, Frame frame) {
+[[nodiscard]] inline Overlap overlap_for(const MorphologyQuestion& asked, Frame frame) {
   frame.measured_margin = 2 * asked.edge_width + 1;  // All that decides which of those are core.
   return {frame, asked.edge_width + 1};
 }
@@ -15,7 +15,8 @@ namespace patchcensus::morphology {
 // Keeps its memory from tile to tile. One for each thread.
 class Tile {
  public:
-  Tile(Question asked, const Overlap& overlap) : asked_(std::move(asked)), overlap_(overlap) {}
+  Tile(MorphologyQuestion asked, const Overlap& overlap)
+      : asked_(std::move(asked)), overlap_(overlap) {}
 
   // All pieces of the tile and its band. Requires: `cells` hold the landscape within the frame's
   // margin of `rect`, and their palette gives each byte's first class.
@@ -31,7 +32,7 @@ class Tile {
  private:
   void find_cores(const Cells& cells);
 
-  Question asked_;
+  MorphologyQuestion asked_;
   Overlap overlap_;
   Rect rect_;
   Cells classes_;
