@@ -1,5 +1,4 @@
-// Core, edge, perforation, islet and the rest, as a map and as a summary. morphology.h defines
-// them.
+// Core, edge, perforation and the rest, as a map and as a summary. morphology.h defines them.
 #include "analyses/forest.h"
 #include "analyses/morphology/morphology.h"
 #include "census/fit_to_map.h"

@@ -18,7 +18,7 @@ Leaf::Leaf(const Inputs& inputs, const MorphologyQuestion& asked, LeafWatch& wat
       overlap_(overlap_for(asked, inputs.frame())),
       tile_(asked, overlap_) {}
 
-Result<Pieces> Leaf::summarize(const Rect& rect) {
+Result<KeyedPieces> Leaf::summarize(const Rect& rect) {
   cells_left_ = rect.cell_count();
   visits_ = 1;
   return summarize(rect, /*is_read=*/false);
@@ -32,7 +32,7 @@ Result<> Leaf::classify(const Rect& rect, std::span<const Key> keys, Sums& sums,
   return {};
 }
 
-Result<Pieces> Leaf::summarize(const Rect& rect, bool is_read) {
+Result<KeyedPieces> Leaf::summarize(const Rect& rect, bool is_read) {
   if (!is_read && class_without_forest(rect)) {
     TRY(note_progress(rect.cell_count()));
     return overlap_.join({{one_gap(rect)}});
@@ -46,7 +46,7 @@ Result<Pieces> Leaf::summarize(const Rect& rect, bool is_read) {
     return summarize(rect, /*is_read=*/true);
   }
   TRY(note_progress(rect.cell_count()));
-  const Pieces pieces = tile_.label(chunk_, rect);
+  const KeyedPieces pieces = tile_.label(chunk_, rect);
   return overlap_.join({&pieces, 1});
 }
 
@@ -78,8 +78,8 @@ std::vector<Rect> Leaf::parts_of(const Rect& rect, bool is_read) const {
   return cut_for_descent(rect, {side, side}, rect).parts;
 }
 
-Result<std::vector<Pieces>> Leaf::summaries_of(const std::vector<Rect>& parts, bool is_read) {
-  std::vector<Pieces> summaries;
+Result<std::vector<KeyedPieces>> Leaf::summaries_of(const std::vector<Rect>& parts, bool is_read) {
+  std::vector<KeyedPieces> summaries;
   for (const Rect& part : parts) {
     TRY_ASSIGN(summaries.emplace_back(), summarize(part, is_read));
   }
@@ -97,7 +97,7 @@ Result<> Leaf::read_chunk(const Rect& rect) {
 Result<> Leaf::classify_tile(const Rect& rect, std::span<const Key> keys, Sums& sums,
                              bool has_map) {
   TRY(note_progress(rect.cell_count()));
-  const Pieces pieces = tile_.label(chunk_, rect);
+  const KeyedPieces pieces = tile_.label(chunk_, rect);
   TRY_ASSIGN(const auto final_keys, overlap_.hand_down(keys, {&pieces, 1}));
   tile_.classify(final_keys.front(), sums);
   for (int64_t row = rect.row; row < rect.end_row(); ++row) {
@@ -121,12 +121,12 @@ std::optional<Class> Leaf::class_without_forest(const Rect& rect) const {
   return first_class == margin ? std::nullopt : std::optional(first_class);
 }
 
-Pieces Leaf::one_gap(const Rect& rect) const {
+KeyedPieces Leaf::one_gap(const Rect& rect) const {
   const Rect all = grown(rect, overlap_.band);
   const auto key_of_row = [&](int64_t row) {
     return key_of_run(row, all.col, all.end_col(), overlap_.frame);
   };
-  Pieces pieces{rect, {std::min(key_of_row(all.row), key_of_row(all.end_row() - 1))}};
+  KeyedPieces pieces{rect, {std::min(key_of_row(all.row), key_of_row(all.end_row() - 1))}};
   for (const Line& line : overlap_.lines_of(rect)) {
     if (line.layer != cores_and_gaps) continue;
     pieces.lines[line] = {line.is_upright ? Span{all.row, all.end_row()}

@@ -18,7 +18,7 @@ class Leaf {
   // Requires: all three outlive it.
   Leaf(const Inputs& inputs, const MorphologyQuestion& asked, LeafWatch& watch);
 
-  [[nodiscard]] Result<Pieces> summarize(const Rect& rect);
+  [[nodiscard]] Result<KeyedPieces> summarize(const Rect& rect);
 
   // `keys` are the final ones of its summary's pieces.
   [[nodiscard]] Result<> classify(const Rect& rect, std::span<const Key> keys, Sums& sums,
@@ -26,17 +26,17 @@ class Leaf {
 
  private:
   // In these, `is_read` says that the rectangle lies within the chunk that was read last.
-  Result<Pieces> summarize(const Rect& rect, bool is_read);
+  Result<KeyedPieces> summarize(const Rect& rect, bool is_read);
   Result<> classify(const Rect& rect, bool is_read, std::span<const Key> keys, Sums& sums,
                     Outputs& outputs);
   [[nodiscard]] std::vector<Rect> parts_of(const Rect& rect, bool is_read) const;
-  Result<std::vector<Pieces>> summaries_of(const std::vector<Rect>& parts, bool is_read);
+  Result<std::vector<KeyedPieces>> summaries_of(const std::vector<Rect>& parts, bool is_read);
   Result<> read_chunk(const Rect& rect);
   Result<> classify_tile(const Rect& rect, std::span<const Key> keys, Sums& sums, bool has_map);
 
   // Much of a continent's map is sea, and need not be read.
   [[nodiscard]] std::optional<Class> class_without_forest(const Rect& rect) const;
-  [[nodiscard]] Pieces one_gap(const Rect& rect) const;
+  [[nodiscard]] KeyedPieces one_gap(const Rect& rect) const;
   Result<> classify_gap(const Rect& rect, Class first_class, std::span<const Key> keys, Sums& sums,
                         Outputs& outputs);
 

@@ -40,7 +40,7 @@ class MorphologyPass : public Pass<Answer> {
 };
 
 struct Summarized {
-  Pieces summary;
+  KeyedPieces summary;
 };
 
 class RisingPass final : public MorphologyPass<Summarized> {
@@ -55,12 +55,12 @@ class RisingPass final : public MorphologyPass<Summarized> {
     Joiner(const RisingPass& pass, LeafWatch& watch)
         : overlap_(pass.overlap_), leaf_(pass.inputs_, pass.asked_, watch) {}
 
-    Result<Pieces> leaf(const Rect& rect) override { return leaf_.summarize(rect); }
-    Result<Pieces> join(Pieces first, Pieces second) override {
+    Result<KeyedPieces> leaf(const Rect& rect) override { return leaf_.summarize(rect); }
+    Result<KeyedPieces> join(KeyedPieces first, KeyedPieces second) override {
       return overlap_.join(std::array{std::move(first), std::move(second)});
     }
     Result<> add(Summarized /*other*/) override { return {}; }
-    Result<Summarized> take(Pieces summary) override { return Summarized{std::move(summary)}; }
+    Result<Summarized> take(KeyedPieces summary) override { return Summarized{std::move(summary)}; }
 
    private:
     const Overlap& overlap_;
@@ -86,9 +86,9 @@ class RisingPass final : public MorphologyPass<Summarized> {
 
   [[nodiscard]] bool keeps_summaries() const override { return true; }
   Result<> keep(const std::vector<Part>& parts,
-                const std::vector<Pieces>& summaries) const override {
+                const std::vector<KeyedPieces>& summaries) const override {
     return tree_.keep_bytes(parts, [&](Writer& out) {
-      for (const Pieces& summary : summaries) overlap_.write(out, summary);
+      for (const KeyedPieces& summary : summaries) overlap_.write(out, summary);
     });
   }
 
@@ -107,7 +107,7 @@ class FallingPass final : public MorphologyPass<Classified> {
 
   Result<> prepare(const std::vector<Part>& parts) const override {
     if (parts.size() == 1) return {};
-    std::vector<Pieces> summaries;
+    std::vector<KeyedPieces> summaries;
     TRY(tree_.read_kept_bytes(parts, [&](Reader& in) {
       for (const Part& part : parts) summaries.push_back(overlap_.read(in, tree_.rect_of(part)));
     }));

@@ -33,9 +33,9 @@ int64_t start_of(const Line& line, const Rect& rect, int64_t band) {
 // The pieces of all parts are numbered in one sequence.
 class Union {
  public:
-  Union(std::span<const Pieces> parts, const Overlap& overlap) {
+  Union(std::span<const KeyedPieces> parts, const Overlap& overlap) {
     whole.rect = box_around(parts.front().rect, parts.back().rect);
-    for (const Pieces& part : parts) {
+    for (const KeyedPieces& part : parts) {
       for (const auto& [line, spans] : part.lines) add(spans, keys.size(), lines_[line]);
       keys.insert(keys.end(), part.keys.begin(), part.keys.end());
     }
@@ -51,7 +51,7 @@ class Union {
 
   DisjointSets sets;
   std::vector<Key> keys;  // A root has that of its set.
-  Pieces whole;
+  KeyedPieces whole;
   std::vector<uint32_t> roots;  // Of the whole's pieces.
 
  private:
@@ -114,25 +114,25 @@ std::set<Line> Overlap::lines_of(const Rect& rect) const {
   return lines;
 }
 
-Pieces Overlap::join(std::span<const Pieces> parts) const {
+KeyedPieces Overlap::join(std::span<const KeyedPieces> parts) const {
   return Union(parts, *this).whole;
 }
 
 Result<std::vector<std::vector<Key>>> Overlap::hand_down(std::span<const Key> keys,
-                                                         std::span<const Pieces> parts) const {
+                                                         std::span<const KeyedPieces> parts) const {
   Union all(parts, *this);
   if (keys.size() != all.roots.size()) return patches_changed(all.whole.rect);
   for (size_t i = 0; i < keys.size(); ++i) all.keys[all.roots[i]] = keys[i];
   std::vector<std::vector<Key>> of_parts;
   uint32_t piece = 0;
-  for (const Pieces& part : parts) {
+  for (const KeyedPieces& part : parts) {
     for (Key& key : of_parts.emplace_back(part.keys.size())) key = all.keys[all.sets.find(piece++)];
   }
   return of_parts;
 }
 
 // A span tells its piece by how far back that was new. A new piece's key follows it.
-void Overlap::write(Writer& out, const Pieces& summary) const {
+void Overlap::write(Writer& out, const KeyedPieces& summary) const {
   patchcensus::write(out, summary.rect);
   uint32_t met = 0;
   for (const auto& [line, spans] : summary.lines) {
@@ -148,8 +148,8 @@ void Overlap::write(Writer& out, const Pieces& summary) const {
   }
 }
 
-Pieces Overlap::read(Reader& in, const Rect& rect) const {
-  Pieces summary{.rect = rect};
+KeyedPieces Overlap::read(Reader& in, const Rect& rect) const {
+  KeyedPieces summary{.rect = rect};
   in.require(read_rect(in) == rect);
   for (const Line& line : lines_of_summary(rect, *this)) {
     int64_t along = start_of(line, rect, band);

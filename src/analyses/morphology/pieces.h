@@ -4,9 +4,8 @@
 // summary tells only of patches that touch the tile. So here each rectangle is labeled together
 // with a band of cells around it, and neighbours both label the band along their seam:
 //
-//     first    ------|-----:-----|           Each lists its pieces along the two outermost lines of
-//     second         |-----:-----|------     the common band. Pieces that hold the same cell are
-//     one.
+//     first    ------|-----:-----|           Each lists its pieces along the band's two outer
+//     second         |-----:-----|------     lines. Pieces that hold the same cell are one.
 //
 // All that we need to know of a whole core, gap or patch is the least key among its pieces.
 #pragma once
@@ -44,7 +43,7 @@ struct Span {
   uint32_t piece = 0;
 };
 
-struct Pieces {
+struct KeyedPieces {
   Rect rect;  // Without the band.
   std::vector<Key> keys;
   std::map<Line, std::vector<Span>> lines;
@@ -61,15 +60,15 @@ struct Overlap {
   // The summary of the rectangle that these parts make up: the pieces that reach its lines, in the
   // order in which the lines meet them. It is the same however the rectangle was cut. A single
   // part may have any further pieces. Time and memory follow the parts' rims.
-  [[nodiscard]] Pieces join(std::span<const Pieces> parts) const;
+  [[nodiscard]] KeyedPieces join(std::span<const KeyedPieces> parts) const;
 
   // From the final keys of that summary's pieces to those of each part's.
   [[nodiscard]] Result<std::vector<std::vector<Key>>> hand_down(
-      std::span<const Key> keys, std::span<const Pieces> parts) const;
+      std::span<const Key> keys, std::span<const KeyedPieces> parts) const;
 
   // For a summary. If `in` is still ok after reading, it is safe to join.
-  void write(Writer& out, const Pieces& summary) const;
-  [[nodiscard]] Pieces read(Reader& in, const Rect& rect) const;
+  void write(Writer& out, const KeyedPieces& summary) const;
+  [[nodiscard]] KeyedPieces read(Reader& in, const Rect& rect) const;
 };
 
 }  // namespace patchcensus::morphology

@@ -5,16 +5,17 @@
 
 namespace patchcensus::morphology {
 
-Pieces Tile::label(const Cells& cells, const Rect& rect) {
+KeyedPieces Tile::label(const Cells& cells, const Rect& rect) {
   rect_ = rect;
   find_cores(cells);
   const Rect with_band = grown(rect, overlap_.band);
   const Frame& frame = overlap_.frame;
-  Pieces pieces{.rect = rect};
+  KeyedPieces pieces{.rect = rect};
   core_runs_.label(cores_, with_band, frame, opposite_of(frame.rule), pieces.keys);
   const size_t first_patch = pieces.keys.size();
   forest_runs_.label(forest_, with_band, frame, std::nullopt, pieces.keys);
 
+  // One cell of each core marks the patch that it lies in.
   std::vector<bool> is_seen(first_patch);
   for (int64_t row = with_band.row; row < with_band.end_row(); ++row) {
     const std::span<const Run> runs = core_runs_.of_row(row);
@@ -51,6 +52,7 @@ void Tile::find_cores(const Cells& cells) {
 void Tile::classify(std::span<const Key> keys, Sums& sums) {
   CellBits near = within_reach_of(cores_, asked_);
   std::ranges::transform(forest_.words, near.words, near.words.begin(), std::bit_and());
+  // All forest is margin so far. Near a core it steps up to edge, and in one it steps on to core.
   add_where(near, edge - margin, classes_);
   add_where(cores_, core - edge, classes_);
   classify_holes(core_runs_, keys, asked_, rect_, classes_);
@@ -58,7 +60,8 @@ void Tile::classify(std::span<const Key> keys, Sums& sums) {
   // A core or an islet is counted by the run that holds its first cell.
   const auto count_in = [&](const Runs& runs, int64_t row) {
     return std::ranges::count_if(runs.of_row(row), [&](const Run& run) {
-      const Place first = run.is_in_set ? keys[run.piece] - 1 : UINT64_MAX;
+      if (!run.is_in_set || keys[run.piece] == marked) return false;
+      const Place first = keys[run.piece] - 1;
       return row_of(first) == row && col_of(first) >= std::max(run.begin, rect_.col) &&
              col_of(first) < std::min(run.end, rect_.end_col());
     });

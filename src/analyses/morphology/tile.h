@@ -20,7 +20,7 @@ class Tile {
 
   // All pieces of the tile and its band. Requires: `cells` hold the landscape within the frame's
   // margin of `rect`, and their palette gives each byte's first class.
-  [[nodiscard]] Pieces label(const Cells& cells, const Rect& rect);
+  [[nodiscard]] KeyedPieces label(const Cells& cells, const Rect& rect);
 
   // Classifies the tile that was labeled last, and counts the cores and islets that begin in it.
   // `keys` are the final ones of its pieces.
