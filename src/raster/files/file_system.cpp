@@ -11,6 +11,12 @@
 #include "raster/files/snapshot.h"
 #include "raster/gdal.h"
 
+// They are null unless the program has a sanitizer.
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" [[gnu::weak]] void __lsan_disable();
+extern "C" [[gnu::weak]] void __lsan_enable();
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+
 namespace patchcensus {
 namespace {
 
@@ -233,7 +239,10 @@ void install_file_system() {
   calls->rename = [](void*, const char* from, const char* to) { return std::rename(from, to); };
   calls->mkdir = [](void*, const char* name, long mode) { return mkdir(name, mode); };
   calls->rmdir = [](void*, const char* name) { return rmdir(name); };
+  // GDAL forgets the handler for plain paths that ours replaces, which is no leak worth a report.
+  if (__lsan_disable != nullptr) __lsan_disable();
   for (const char* prefix : {"", remote_prefix}) GDAL(VSIInstallPluginHandler)(prefix, calls);
+  if (__lsan_enable != nullptr) __lsan_enable();
   GDAL(VSIFreeFilesystemPluginCallbacksStruct)(calls);
 }
 
