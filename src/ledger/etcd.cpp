@@ -73,9 +73,9 @@ Result<Answer> Etcd::ask(size_t member, const Transaction& transaction) {
 
 void Etcd::Patience::learn(std::chrono::milliseconds took, bool answered) {
   if (answered) {
-    timeout_ = std::clamp(3 * took, least, most);
+    timeout_ = std::clamp(3 * took, least_, longest_timeout);
   } else {
-    timeout_ = std::clamp(3 * took / 2, get(), most);
+    timeout_ = std::clamp(3 * took / 2, get(), longest_timeout);
   }
 }
 

@@ -21,13 +21,20 @@ namespace patchcensus {
 
 class Etcd final : public KeyValue {
  public:
+  // The limits of how long to wait for an answer.
+  static constexpr std::chrono::milliseconds shortest_timeout{400};
+  static constexpr std::chrono::milliseconds longest_timeout{4'000};
+
   // `on_revision` learns each answer's revision early, while the answer is still being confirmed.
   Etcd(std::vector<EtcdGateway> members, size_t first_choice,
-       std::function<void(Revision)> on_revision = nullptr)
+       std::function<void(Revision)> on_revision = nullptr,
+       std::chrono::milliseconds least_timeout = shortest_timeout)
       : members_(std::move(members)),
         first_choice_(first_choice),
         on_revision_(std::move(on_revision)),
-        choice_(first_choice) {}
+        choice_(first_choice),
+        read_patience_(least_timeout),
+        write_patience_(least_timeout) {}
 
   [[nodiscard]] Result<Answer> transact(const Transaction& transaction) override;
 
@@ -39,13 +46,14 @@ class Etcd final : public KeyValue {
   // this starts short. It grows while calls time out, so that a slow disk still gets work done.
   class Patience {
    public:
+    explicit Patience(std::chrono::milliseconds least) : least_(least), timeout_(least) {}
+
     [[nodiscard]] std::chrono::milliseconds get() const { return timeout_; }
     void learn(std::chrono::milliseconds took, bool answered);
 
    private:
-    static constexpr std::chrono::milliseconds least{400};
-    static constexpr std::chrono::milliseconds most{4'000};
-    std::atomic<std::chrono::milliseconds> timeout_{least};
+    std::chrono::milliseconds least_;
+    std::atomic<std::chrono::milliseconds> timeout_;
   };
 
   [[nodiscard]] size_t first_alive_from(size_t member) const;

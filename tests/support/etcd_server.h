@@ -4,7 +4,7 @@
 #include <optional>
 #include <thread>
 
-#include "ledger/etcd_gateway.h"
+#include "ledger/etcd.h"
 #include "support/child_process.h"
 #include "support/loopback.h"
 #include "support/scratch_folder.h"
@@ -32,6 +32,12 @@ class EtcdServer {
   void thaw() { process_->signal(SIGCONT); }
 
   [[nodiscard]] EtcdGateway gateway() const { return {url_, {}, peer_url_}; }
+
+  // For tests that are not about timeouts. On a busy machine, a large write takes over a second.
+  [[nodiscard]] Etcd patient_client() const {
+    return {{gateway()}, 0, nullptr, Etcd::longest_timeout};
+  }
+
   [[nodiscard]] std::filesystem::path data_dir() const { return folder_.path(); }
 
  private:

@@ -158,7 +158,7 @@ class ControlTest : public testing::Test {
   bool stored(const std::string& folder) { return !store->list(folder).value().empty(); }
 
   EtcdServer server;
-  Etcd etcd{{server.gateway()}, 0};
+  Etcd etcd = server.patient_client();
   ScratchFolder store_folder;
   std::shared_ptr<Store> store = open_store({.location = store_folder.path()}).value();
   ControlSettings settings{.first_admin_token = "secret",

@@ -24,7 +24,7 @@ class DamageCheck : public testing::Test {
  protected:
   // Enough for a tree of two levels, with overwritten keys, removals and a value of several pages.
   void fill() {
-    Etcd etcd({server.gateway()}, 0);
+    Etcd etcd = server.patient_client();
     for (int number = 0; number < 60; ++number) {
       Transaction writing{.puts = {{key(number % 50), std::string(40, 'x')}}};
       if (number % 7 == 6) writing.removals.push_back(key(number - 3));

@@ -20,7 +20,7 @@ class EtcdTest : public testing::Test {
   Answer must(const Transaction& transaction) { return etcd.transact(transaction).value(); }
 
   EtcdServer server;
-  Etcd etcd{{server.gateway()}, 0};
+  Etcd etcd = server.patient_client();
 };
 
 TEST_F(EtcdTest, OnlyOneOfTwoWritersWhoSawTheSameRevisionWins) {

@@ -39,7 +39,7 @@ class MirrorTest : public testing::Test {
   }
 
   EtcdServer server;
-  Etcd etcd{{server.gateway()}, 0};
+  Etcd etcd = server.patient_client();
   Mirror mirror;
   int fresh_starts = 0;
 };

@@ -105,7 +105,7 @@ TEST_F(WitnessTest, ANodeStandsAsideUntilItsMarkRisesOrItStepsBackIn) {
 // One real member stands for the two that are up.
 TEST_F(WitnessTest, WithAMemberAwayAnAnswerComesOnlyAfterItsMark) {
   EtcdServer server;
-  Etcd etcd({server.gateway()}, 0);
+  Etcd etcd = server.patient_client();
   Witnessed witnessed(etcd, {server.gateway(), server.gateway(), {"http://127.0.0.1:1", {}}}, ann);
   for (int write = 0; write < 20; ++write) {
     witnessed.transact({.puts = {{"job", "pending"}}}).value();
@@ -117,7 +117,7 @@ TEST_F(WitnessTest, WithAMemberAwayAnAnswerComesOnlyAfterItsMark) {
 
 TEST_F(WitnessTest, WithoutTheStoreAWriteNeedsEveryMember) {
   EtcdServer server;
-  Etcd etcd({server.gateway()}, 0);
+  Etcd etcd = server.patient_client();
   std::filesystem::remove_all(folder.path());
   Witnessed whole(etcd, {server.gateway(), server.gateway(), server.gateway()}, ann);
   EXPECT_TRUE(whole.transact({.puts = {{"job", "pending"}}}).has_value());
