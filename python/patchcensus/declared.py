@@ -15,7 +15,7 @@ FilePath = Union[str, "os.PathLike[str]"]
 class DeclaredOptions(TypedDict, total=False):
     """None means the default."""
 
-    kind: Literal["census", "change", "density", "focal"] | None
+    kind: Literal["census", "change", "density", "focal", "morphology"] | None
     """The analysis; by default a census."""
     connectivity: Literal[4, 8] | None
     """With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8."""
@@ -96,6 +96,12 @@ class DeclaredOptions(TypedDict, total=False):
     """The class whose metric it is. Without one, it is the landscape's."""
     focal: bool | None
     """The map of the metric."""
+    edge_width: int | str | None
+    """The width of edges and perforations: up to 100 cells, or a length such as 100m. Default:
+    1."""
+    morphology: bool | None
+    """A map of the classes: core 17, edge 3, perforation 5, islet 9, margin 1, core opening 100 and
+    background 0."""
 
 
 OPTION_TYPES = {
@@ -134,6 +140,8 @@ OPTION_TYPES = {
     "metric": "choice",
     "of_class": "integer",
     "focal": "flag",
+    "edge_width": "distance",
+    "morphology": "flag",
 }
 
 OUTPUTS = {
@@ -142,7 +150,8 @@ OUTPUTS = {
     "fates": "table",
     "density": "raster",
     "focal": "raster",
+    "morphology": "raster",
 }
 
 # Those that each kind of job makes without being asked.
-DEFAULT_OUTPUTS: dict[str, list[str]] = {"census": [], "change": [], "density": [], "focal": ["focal"]}
+DEFAULT_OUTPUTS: dict[str, list[str]] = {"census": [], "change": [], "density": [], "focal": ["focal"], "morphology": []}
