@@ -61,5 +61,12 @@ refusal of different grids recommends it. Tiles now hold a chunk of each map, wh
 **The second map on a cluster.** Admission, the collector and the removal of dead maps from caches all went through every map of a job.
 But [referrals](wanted-files.md) and the loader looked only at the first. Shards follow a map's own costs, so the pools that own a part
 of the first map do not own the same part of the second. Its cells were fetched by whichever member of a pool pulled the task, job after job.
-Each pass now says which maps it reads, and a task goes to the member that has them. The first job on a pair of maps still fetches the second map
-from the store. Giving all maps on one grid the same shards would avoid that, but would unbalance every census for the sake of a rare job.
+Each pass now says which maps it reads, and a task goes to the member that has them. These are the megabytes that eight jobs in a row fetched
+from S3, with 12 workers in 4 pools and a second map of 56 MB. Each row is one run.
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Looking only at the first map | 41 | 22 | 19 | 8 | 6 | 5 | 7 | 5 |
+| Looking at the pass's maps | 15 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+
+The first job on a pair of maps still fetches from the store. Giving all maps on one grid the same shards would avoid that, but would unbalance every census for the sake of a rare job.

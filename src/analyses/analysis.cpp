@@ -40,10 +40,12 @@ const Analysis& analysis_of(const Job& job) {
 }
 
 tl::unexpected<Error> has_no_regions(const Analysis& analysis) {
-  return fail(Problem::bad_input,
-              "A {} job takes no regions; give it a window or a bbox, or summarise its map by "
-              "region in a GIS.",
-              analysis.name);
+  const bool makes_a_map =
+      std::ranges::count(analysis.options, OutputKind::raster, &Option::output) > 0;
+  return fail(
+      Problem::bad_input, "A {} job takes no regions; give it a window or a bbox, or {}.",
+      analysis.name,
+      makes_a_map ? "summarise its map by region in a GIS" : "take a census of each map by region");
 }
 
 Result<Job> read_job(Json request) {

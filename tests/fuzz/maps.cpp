@@ -76,28 +76,67 @@ Result<Outcome> conclude(const Workload& workload, const Result<Product>& produc
   return product.and_then([&](const Product& all) { return workload.conclude(all.bytes); });
 }
 
+const std::vector<Part> in_thirds{{{thirds[0]}}, {{thirds[1]}, 0, 1}, {{thirds[2]}, 0, 1}};
+
+void merge_and_report(const Workload& workload, Reader& in) {
+  std::vector<std::string> answers;
+  while (answers.size() < in_thirds.size()) answers.emplace_back(in.text());
+  (void)conclude(workload, workload.combine(in_thirds, answers));
+}
+
+std::string answers_of(const Workload& workload, size_t its_number) {
+  Writer out;
+  out.number(its_number);
+  for (const Rect& rect : thirds) out.text(run_leaf(workload, rect).value().bytes);
+  return out.take();
+}
+
 // The job, and then the answers for three regions, which are merged and reported.
 void run_answers(std::string_view input) {
   Reader in(input);
-  const auto census = Copy(sample_map()).census(in.number());
-  const std::vector<Part> parts{{{thirds[0]}}, {{thirds[1]}, 0, 1}, {{thirds[2]}, 0, 1}};
-  std::vector<std::string> answers;
-  while (answers.size() < parts.size()) answers.emplace_back(in.text());
-  (void)conclude(*census, census->combine(parts, answers));
+  merge_and_report(*Copy(sample_map()).census(in.number()), in);
 }
 
 Seeds answer_seeds() {
   Seeds seeds;
   for (const int seed : map_seeds) {
     for (size_t job = 0; job < jobs.size(); ++job) {
-      const auto census = Copy(StoredMap(seed)).census(job);
-      Writer out;
-      out.number(job);
-      for (const Rect& rect : thirds) out.text(run_leaf(*census, rect).value().bytes);
-      seeds.push_back(out.take());
+      seeds.push_back(answers_of(*Copy(StoredMap(seed)).census(job), job));
     }
   }
   return seeds;
+}
+
+// The passes of a change from the sample map to itself, each after those before it have run.
+const std::vector<std::shared_ptr<const Workload>>& change_passes() {
+  static const auto passes = [] {
+    const Copy copy(sample_map());
+    Order order{.kind = "change",
+                .request = R"({"kind": "change", "fates": true})",
+                .map_folders = {copy.folder, copy.folder},
+                .output_folder = "out/"};
+    std::vector<std::shared_ptr<const Workload>> all;
+    for (std::optional<std::string> next = ""; next;) {
+      order.carried = *next;
+      const Workload& pass = *all.emplace_back(Workloads(copy.store, {}).open(order).value());
+      CHECK(pass.prepare(in_thirds), "a sound change cannot be prepared");
+      std::vector<std::string> answers;
+      for (const Rect& rect : thirds) answers.push_back(run_leaf(pass, rect).value().bytes);
+      next = conclude(pass, pass.combine(in_thirds, answers)).value().next_pass;
+    }
+    return std::vector(all.end() - 2, all.end());  // The others are censuses.
+  }();
+  return passes;
+}
+
+// The fates' pass or the matrix's, and then the answers for three regions.
+void run_change(std::string_view input) {
+  Reader in(input);
+  merge_and_report(*change_passes()[in.number() % 2], in);
+}
+
+Seeds change_seeds() {
+  return {answers_of(*change_passes()[0], 0), answers_of(*change_passes()[1], 1)};
 }
 
 // Large enough for prepared sums.
@@ -251,13 +290,10 @@ Seeds tile_seeds() {
 }  // namespace
 
 std::vector<Decoder> map_targets() {
-  return {{"answers", run_answers, answer_seeds},
-          {"index", run_index, index_seeds},
-          {"fold", run_fold, fold_seeds},
-          {"upload", run_upload, upload_seeds},
-          {"manifest", run_manifest, manifest_seeds},
-          {"tiles", run_tiles, tile_seeds},
-          {"pack_list", run_pack_list, pack_list_seeds}};
+  return {{"answers", run_answers, answer_seeds}, {"change", run_change, change_seeds},
+          {"index", run_index, index_seeds},      {"fold", run_fold, fold_seeds},
+          {"upload", run_upload, upload_seeds},   {"manifest", run_manifest, manifest_seeds},
+          {"tiles", run_tiles, tile_seeds},       {"pack_list", run_pack_list, pack_list_seeds}};
 }
 
 }  // namespace patchcensus::fuzz

@@ -12,6 +12,12 @@ constexpr double fates_over_fold = 200;
 // One machine keeps two summaries of every leaf. Their rims then come to 32 times the map's own.
 constexpr uint64_t local_leaves = 256;
 
+bool is_possible(const LinkedPatch& patch, const Rect& bounds) {
+  const auto is_inside = [&](Place at) { return bounds.contains({col_of(at), row_of(at), 1, 1}); };
+  return patch.code >= min_code && patch.code <= max_code && is_inside(patch.first) &&
+         (patch.links() == 0 || is_inside(patch.least_link));
+}
+
 struct FateAnswer {
   UnfinishedPatches summary;
   FateTotals totals;
@@ -108,6 +114,7 @@ class FatePass final : public Pass<FateAnswer> {
       const auto date = static_cast<Date>(in.number_up_to(after));
       UnfinishedPatch patch;
       read_fields(in, patch);
+      in.require(is_possible(patch.seen, bounds()));
       answer.summary.patches[{date, patch.seen.first}] = patch;
     }
     answer.totals = FateTotals::read(in);
