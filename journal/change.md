@@ -33,8 +33,8 @@ matrix on Plum Island. With reading, it took 9.4 to 10.6 core-seconds and 970 MB
 ## Fates without pairs
 
 The first plan was to count the cells that each pair of patches shares, and to send a pair up the tree until one of its patches closes.
-But lay horizontal stripes over vertical ones. Every stripe is open, and each touches every stripe of the other date, so the
-pairs number a quarter of the cells. Memory would follow the area.
+But lay horizontal stripes over vertical ones. Every stripe is open, and each touches every stripe of its class at the other date, so the
+pairs number half of the cells. Memory would follow the area.
 
 A fate depends only on whether a patch has no link, one, or several. Once every piece knows its patch's final name, the least
 and the greatest linked name tell that, and they merge like any sum. The price is that we cannot say into how many parts a patch split.
@@ -47,7 +47,8 @@ by name, and a patch is finished where its pieces add up to that number. That ne
 | Pairs, in millions | 8 | 34 | 134 |
 | Peak memory | 95 MB | 121 MB | 173 MB |
 
-On four threads, fates took 360 MB for 256 million cells of land, and 410 MB for a continent of 2.3 billion.
+On four threads, fates from GeoTIFFs took 290 MB for 256 million cells of land, and 320 MB for a continent of 3.1 billion.
+From imported maps they took 360 MB, and 410 MB for 2.3 billion.
 
 We also thought of finding fates in the census's own pass, with no names. A closed patch that links two open ones must then wait until
 those are known to be one patch or two, and a map can be full of such patches.
