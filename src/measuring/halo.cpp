@@ -1,5 +1,7 @@
 #include "measuring/halo.h"
 
+#include <numeric>
+
 #include "measuring/run_sweep.h"
 
 namespace patchcensus {
@@ -23,11 +25,22 @@ void merge_into(LabelledRuns& runs, const LabelledRuns& more) {
                              [](const CellRun& run) { return std::pair{run.row, run.col}; });
 }
 
-// Paints the runs over each other, so that in each column the last one shows.
-LabelledRuns last_in_each_column(auto begin, auto end, const Rect& tile) {
+// In each column, the first of these runs that covers it.
+LabelledRuns first_in_each_column(auto begin, auto end, const Rect& tile) {
   std::vector<const LabelledRun*> shown(tile.cols);
+  // No column from x up to covered_until[x] is bare. So most runs are passed over at one look.
+  std::vector<int64_t> covered_until(tile.cols + 1);
+  std::iota(covered_until.begin(), covered_until.end(), 0);
   for (auto run = begin; run != end; ++run) {
-    std::fill_n(&shown[run->col - tile.col], run->length(), &*run);
+    const int64_t start = run->col - tile.col;
+    const int64_t stop = run->end_col - tile.col;
+    if (covered_until[start] >= stop) continue;
+    int64_t until = stop;
+    while (covered_until[until] != until) until = covered_until[until];
+    for (int64_t x = start; x < stop; ++x) {
+      if (shown[x] == nullptr) shown[x] = &*run;
+      covered_until[x] = until;
+    }
   }
   LabelledRuns visible;
   for (int32_t x = 0; x < tile.cols; ++x) {
@@ -41,8 +54,8 @@ LabelledRuns last_in_each_column(auto begin, auto end, const Rect& tile) {
 
 std::array<LabelledRuns, 4> outermost_of(const LabelledRuns& runs, const Rect& tile) {
   std::array<LabelledRuns, 4> sides;
-  sides[north] = last_in_each_column(runs.rbegin(), runs.rend(), tile);
-  sides[south] = last_in_each_column(runs.begin(), runs.end(), tile);
+  sides[north] = first_in_each_column(runs.begin(), runs.end(), tile);
+  sides[south] = first_in_each_column(runs.rbegin(), runs.rend(), tile);
   for (size_t i = 0; i < runs.size(); ++i) {
     const LabelledRun& run = runs[i];
     if (i == 0 || runs[i - 1].row != run.row) sides[west].emplace_back(run).end_col = run.col + 1;
@@ -176,7 +189,7 @@ Result<std::vector<PatchLink>> NeighbourSearch::search_across(const Halo& first,
 // Nearly all runs are of patches that have a neighbour within a few cells. A sweep settles those
 // far sooner than the tree would.
 void NeighbourSearch::improve_within(const LabelledRuns& runs) const {
-  constexpr int64_t few_cells = 4;
+  constexpr int64_t few_cells = 5;
   const Ruler& ruler = job_.ruler;
   const double close = ruler.rank(runs[0].row, runs[0].row + few_cells, 0);
   const auto compare = [&](const LabelledRun& a, const LabelledRun& b, int64_t cols) {
@@ -189,10 +202,16 @@ void NeighbourSearch::improve_within(const LabelledRuns& runs) const {
       of_b = std::min(of_b, {rank, a.patch, ruler.squared(a.row, b.row, cols)});
   };
   sweep_close_runs(runs, ruler, close, compare, [] { return true; });
-  LabelledRuns unsettled;
-  std::ranges::copy_if(runs, std::back_inserter(unsettled),
-                       [&](const LabelledRun& run) { return nearest_[run.entry].rank > close; });
-  improve(unsettled, runs);
+  const auto is_unsettled = [&](const LabelledRun& run) {
+    return nearest_[run.entry].rank > close;
+  };
+  if (std::ranges::none_of(runs, is_unsettled)) return;
+  // In this order, each search takes much the same way down the tree as the last.
+  const LabelledRuns ordered = in_hilbert_order(runs);
+  const RunTree tree(ordered, ruler);
+  for (const LabelledRun& run : ordered) {
+    if (is_unsettled(run)) tree.improve(run, nearest_[run.entry]);
+  }
 }
 
 void NeighbourSearch::improve(const LabelledRuns& from, const LabelledRuns& to) const {

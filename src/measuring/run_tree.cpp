@@ -1,49 +1,89 @@
 #include "measuring/run_tree.h"
 
+#include <bit>
+#include <numeric>
+
 namespace patchcensus {
 namespace {
 
-constexpr uint32_t runs_in_a_leaf = 16;
+constexpr uint32_t runs_in_a_leaf = 8;
+
+constexpr int curve_bits = 6;
+constexpr uint32_t curve_side = 1 << curve_bits;
+
+// For each square of a grid, in row-major order, how far along the Hilbert curve it lies.
+constexpr auto place_on_curve = [] {
+  std::array<uint16_t, size_t{curve_side} * curve_side> places{};
+  for (uint32_t square = 0; square < places.size(); ++square) {
+    uint32_t x = square % curve_side;
+    uint32_t y = square / curve_side;
+    for (uint32_t half = curve_side / 2; half > 0; half /= 2) {
+      const uint32_t is_east = x / half % 2;
+      const uint32_t is_south = y / half % 2;
+      places[square] += half * half * (3 * is_east ^ is_south);
+      if (is_south == 1) continue;
+      const uint32_t mirror = is_east * (curve_side - 1);
+      x = std::exchange(y, x ^ mirror) ^ mirror;
+    }
+  }
+  return places;
+}();
 
 }  // namespace
 
-RunTree::RunTree(LabelledRuns runs, const Ruler& ruler) : runs_(std::move(runs)), ruler_(ruler) {
+std::pair<int32_t, int32_t> first_columns_of(std::span<const LabelledRun> runs) {
+  std::pair range{runs[0].col, runs[0].col};
+  for (const CellRun& run : runs) {
+    range = {std::min(range.first, run.col), std::max(range.second, run.col)};
+  }
+  return range;
+}
+
+// A counting sort, by the square in which each run starts.
+LabelledRuns in_hilbert_order(const LabelledRuns& runs) {
+  if (runs.size() <= size_t{8} * runs_in_a_leaf) return runs;
+  const auto [west, east] = first_columns_of(runs);
+  const int32_t top = runs.front().row;
+  const auto extent = static_cast<uint32_t>(std::max(east - west, runs.back().row - top));
+  const auto shift = std::bit_width(extent / curve_side);
+  const auto place_of_run = [&, left = west](const CellRun& run) {
+    return place_on_curve[((run.row - top) >> shift) * curve_side + ((run.col - left) >> shift)];
+  };
+  std::vector<uint32_t> starts(place_on_curve.size() + 1);
+  for (const LabelledRun& run : runs) ++starts[place_of_run(run) + 1];
+  std::partial_sum(starts.begin(), starts.end(), starts.begin());
+  LabelledRuns ordered(runs.size());
+  for (const LabelledRun& run : runs) ordered[starts[place_of_run(run)]++] = run;
+  return ordered;
+}
+
+RunTree::RunTree(std::span<const LabelledRun> runs, const Ruler& ruler)
+    : runs_(runs), ruler_(ruler) {
   if (runs_.empty()) return;
-  nodes_.reserve(runs_.size() / 4 + 1);
+  nodes_.reserve(2 * divide_up(std::ssize(runs_), runs_in_a_leaf));
   nodes_.emplace_back();
   build(0, 0, runs_.size());
 }
 
-// Halves the runs' first cells along their longer side. Those all differ, so neither half is empty.
 void RunTree::build(size_t node, uint32_t begin, uint32_t end) {
-  const auto runs = std::span(runs_).subspan(begin, end - begin);
-  Node box{runs[0], runs[0].row, runs[0].patch, begin, end};
-  int32_t last_col = runs[0].col;
-  Place differences = 0;
-  for (const LabelledRun& run : runs) {
-    box.top = {std::min(box.top.row, run.row), std::min(box.top.col, run.col),
-               std::max(box.top.end_col, run.end_col)};
-    box.last_row = std::max(box.last_row, run.row);
-    last_col = std::max(last_col, run.col);
-    differences |= run.patch ^ box.patch;
-  }
-  if (differences != 0) box.patch = several_patches;
-  const int64_t rows = box.last_row - box.top.row;
-  const int64_t cols = int64_t{last_col} - box.top.col;
-  if (runs.size() > runs_in_a_leaf && rows + cols > 0) {
-    const auto axis = rows >= cols ? &CellRun::row : &CellRun::col;
-    const int64_t middle = box.top.*axis + std::max(rows, cols) / 2;
-    // Whether a run moves cannot be predicted, so it is swapped either way.
-    uint32_t low = 0;
-    for (LabelledRun& run : runs) {
-      const uint32_t is_low = run.*axis <= middle ? 1 : 0;
-      std::swap(run, runs[low]);
-      low += is_low;
-    }
+  Node box{runs_[begin], runs_[begin].row, runs_[begin].patch, begin, end};
+  const auto take_in = [&](const CellRun& top, int32_t last_row, Place patch) {
+    box.top = {std::min(box.top.row, top.row), std::min(box.top.col, top.col),
+               std::max(box.top.end_col, top.end_col)};
+    box.last_row = std::max(box.last_row, last_row);
+    box.patch |= patch == box.patch ? 0 : several_patches;
+  };
+  if (end - begin <= runs_in_a_leaf) {
+    for (uint32_t i = begin; i < end; ++i) take_in(runs_[i], runs_[i].row, runs_[i].patch);
+  } else {
+    const uint32_t middle = begin + divide_up(end - begin, 2 * runs_in_a_leaf) * runs_in_a_leaf;
     box.children = nodes_.size();
     nodes_.resize(nodes_.size() + 2);
-    build(box.children, begin, begin + low);
-    build(box.children + 1, begin + low, end);
+    build(box.children, begin, middle);
+    build(box.children + 1, middle, end);
+    for (const Node& child : std::span(nodes_).subspan(box.children, 2)) {
+      take_in(child.top, child.last_row, child.patch);
+    }
   }
   nodes_[node] = box;
 }

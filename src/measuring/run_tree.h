@@ -1,4 +1,4 @@
-// A k-d tree of runs, which finds the nearest one that belongs to another patch.
+// A packed R-tree of runs, which finds the nearest one that belongs to another patch.
 #pragma once
 
 #include "grid/summary.h"
@@ -18,10 +18,17 @@ using LabelledRuns = std::vector<LabelledRun>;
   return std::max({int64_t{0}, int64_t{a.col} - b.end_col + 1, int64_t{b.col} - a.end_col + 1});
 }
 
+// The least and the greatest. Requires: there are some runs.
+[[nodiscard]] std::pair<int32_t, int32_t> first_columns_of(std::span<const LabelledRun> runs);
+
+// Roughly along a Hilbert curve. Requires: there are some, in row-major order.
+[[nodiscard]] LabelledRuns in_hilbert_order(const LabelledRuns& runs);
+
 class RunTree {
  public:
-  // Requires: `ruler` outlives it.
-  RunTree(LabelledRuns runs, const Ruler& ruler);
+  // Each node is a stretch of `runs`. So it is fast if they follow a seam or a Hilbert curve.
+  // Requires: both outlive it.
+  RunTree(std::span<const LabelledRun> runs, const Ruler& ruler);
 
   // Replaces `nearest` if a run of another patch is nearer to `from`.
   void improve(const LabelledRun& from, Nearest& nearest) const;
@@ -42,7 +49,7 @@ class RunTree {
   [[nodiscard]] double least_rank(const Node& node, const LabelledRun& from) const;
   void search(const Node& node, const LabelledRun& from, Nearest& nearest) const;
 
-  LabelledRuns runs_;
+  std::span<const LabelledRun> runs_;
   const Ruler& ruler_;
   std::vector<Node> nodes_;
 };

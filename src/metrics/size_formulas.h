@@ -37,10 +37,12 @@ template <CellShape Cells>
       std::abs(ln_area_m2) < 1e-5 ? 1 : 2 * (ln_length + ln_quarter_length_unit_) / ln_area_m2;
 
   // FRAGSTATS compares the perimeter with the least that whole cells allow, and landscapemetrics
-  // with that of a true square.
+  // with that of a true square. A weight of 0 or 1 chooses, since GCC makes no vector code of a
+  // loop that tests the flag, and measuring then takes four times as long.
   const double root_area = std::sqrt(as_double(patch_size.area_cells));
   const double least_faces = as_double(least_perimeter(patch_size.area_cells));
-  const double compact_faces = follows_fragstats_ ? least_faces : 4 * root_area;
+  const auto weight = static_cast<double>(follows_fragstats_);
+  const double compact_faces = weight * least_faces + (1 - weight) * 4 * root_area;
 
   SizeValues measures;
   measures.values[area] =

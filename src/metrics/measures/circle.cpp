@@ -23,13 +23,15 @@ Int128 bend(Corner a, Corner b, Corner c) {
 }
 
 // Andrew's monotone chain. The hull starts at its least corner, and has none on a straight side.
-std::vector<Corner> hull_of(std::vector<Corner>& corners) {
-  std::ranges::sort(corners);
+// Requires: the corners are in order. `step` is 2 if they alternate between the west and the east,
+// since each half of the hull then needs only its own.
+std::vector<Corner> hull_of(std::vector<Corner>& corners, size_t step) {
   thread_local std::vector<Corner> hull;
   hull.clear();
   for (int half = 0; half < 2; ++half) {
     const size_t start = hull.size();
-    for (const Corner next : corners) {
+    for (size_t i = 0; i < corners.size() + step - 1; i += step) {
+      const Corner next = corners[std::min(i, corners.size() - 1)];
       while (hull.size() >= start + 2 && bend(hull.end()[-2], hull.back(), next) <= 0) {
         hull.pop_back();
       }
@@ -112,18 +114,22 @@ struct Circle {
     auto fields() { return std::tie(hull); }
   };
 
-  // Only the ends of each row can be on the hull.
+  // Only the two outermost corners on each line between rows can be on the hull.
   static State of(const PatchPiece& piece) {
     thread_local std::vector<Corner> corners;
-    corners.clear();
-    for (const CellRun& run : piece.runs) {
-      if (corners.empty() || corners.back().row != run.row + 1) {
-        corners.insert(corners.end(), {{run.row, run.col}, {run.row + 1, run.col}, {}, {}});
-      }
-      corners.end()[-2] = {run.row, run.end_col};
-      corners.back() = {run.row + 1, run.end_col};
+    const Rect& box = piece.box;
+    corners.resize(2 * (box.rows + 1));
+    for (int64_t line = 0; line <= box.rows; ++line) {
+      corners[2 * line] = {box.row + line, box.end_col()};
+      corners[2 * line + 1] = {box.row + line, box.col};
     }
-    return {hull_of(corners)};
+    for (const CellRun& run : piece.runs) {
+      for (const int64_t line : {run.row - box.row, run.row + 1 - box.row}) {
+        corners[2 * line].col = std::min<int64_t>(corners[2 * line].col, run.col);
+        corners[2 * line + 1].col = std::max<int64_t>(corners[2 * line + 1].col, run.end_col);
+      }
+    }
+    return {hull_of(corners, 2)};
   }
 
   // Gift wrapping, round every corner of every cell.
@@ -149,7 +155,8 @@ struct Circle {
 
   static void combine(State& state, const State& more) {
     state.hull.insert(state.hull.end(), more.hull.begin(), more.hull.end());
-    state.hull = hull_of(state.hull);
+    std::ranges::sort(state.hull);
+    state.hull = hull_of(state.hull, 1);
   }
 
   static void shift(State& state, int64_t cols) {

@@ -1,5 +1,6 @@
 // CONTIG: how many of the eight cells round each of a patch's cells are in the patch too. A face
-// counts twice and a corner once. The perimeter tells the faces, so only corners are counted here.
+// counts twice and a corner once. The perimeter tells the faces. Inside a run, a like cell above
+// adds as much to the corners as to the faces, so only the ends of each run are looked at here.
 //
 //     F .     Under 8-way connectivity, cells of one class that share a corner are in one patch.
 //     . F     Under 4-way, these two are only if they join somewhere else. So each notes that loose
@@ -13,10 +14,10 @@ struct Contiguity {
   const MeasureContext& job;
 
   struct State {
-    uint64_t corners = 0;
+    int64_t surplus = 0;       // Pairs that share a corner, less twice the pairs that share a face.
     std::vector<Place> loose;  // Ascending.
 
-    auto fields() { return std::tie(corners, loose); }
+    auto fields() { return std::tie(surplus, loose); }
   };
 
   // Both sides of the antimeridian give a corner the same name.
@@ -30,7 +31,7 @@ struct Contiguity {
     for (const Place corner : state.loose) {
       if (kept > 0 && state.loose[kept - 1] == corner) {
         --kept;
-        ++state.corners;
+        ++state.surplus;
       } else {
         state.loose[kept++] = corner;
       }
@@ -41,19 +42,21 @@ struct Contiguity {
   // A corner is counted by the lower of its two cells.
   [[nodiscard]] State of(const PatchPiece& piece) const {
     const uint8_t own = piece.byte();
-    const auto like_cells = [&](int64_t row, int64_t col, int64_t cols) {
-      return std::ranges::count(piece.bytes(row, col, col + cols), own);
+    const auto like = [&, known = piece.cells.rect()](int64_t row, int64_t col) -> int64_t {
+      return known.contains({col, row, 1, 1}) && *piece.cells.at(col, row) == own;
     };
     State state;
     const auto check_corner = [&](int64_t row, int64_t col, int64_t down, int64_t across) {
-      if (like_cells(row + down, col + across, 1) == 0) return;
-      if (like_cells(row + down, col, 1) + like_cells(row, col + across, 1) > 0) return;
+      if (like(row + down, col + across) == 0) return;
+      if (like(row + down, col) + like(row, col + across) > 0) return;
       state.loose.push_back(place_of(line_at(col + (across + 1) / 2), row + (down + 1) / 2));
-      if (down < 0) --state.corners;
+      if (down < 0) --state.surplus;
     };
     for (const CellRun& run : piece.runs) {
-      state.corners += like_cells(run.row - 1, run.col - 1, run.length()) +
-                       like_cells(run.row - 1, run.col + 1, run.length());
+      const int64_t above = run.row - 1;
+      state.surplus += like(above, run.col - 1) - like(above, run.col) + like(above, run.end_col) -
+                       like(above, run.end_col - 1);
+      state.surplus -= 2 * (run.length() - 1 + like(run.row, run.col - 1));
       if (job.frame.rule == Connectivity::eight) continue;
       for (const int64_t down : {-1, 1}) {
         check_corner(run.row, run.col, down, -1);
@@ -67,13 +70,16 @@ struct Contiguity {
   static State plainly(const PlainPatch& patch) {
     State state;
     for (const auto [col, row] : patch.cells) {
-      for (const int64_t across : {-1, 1}) state.corners += patch.holds(col + across, row - 1);
+      for (const int64_t across : {-1, 1}) state.surplus += patch.holds(col + across, row - 1);
+      for (const int64_t step : {-1, 1}) {
+        state.surplus -= patch.holds(col + step, row) + patch.holds(col, row + step);
+      }
     }
     return state;
   }
 
   static void combine(State& state, const State& more) {
-    state.corners += more.corners;
+    state.surplus += more.surplus;
     state.loose.insert(state.loose.end(), more.loose.begin(), more.loose.end());
     pair_up(state);
   }
@@ -88,7 +94,7 @@ struct Contiguity {
 
   static void finish(const State& state, const FinishedPatch& patch, std::span<double> values) {
     const uint64_t like_faces = 4 * patch.sums.area_cells - patch.sums.perimeter_faces;
-    values[0] = static_cast<double>(like_faces + state.corners) /
+    values[0] = static_cast<double>(2 * like_faces + state.surplus) /
                 static_cast<double>(6 * patch.sums.area_cells);
   }
 };

@@ -31,6 +31,19 @@ void tidy(Steps& steps) {
   steps.resize(kept);
 }
 
+// `changes` has an entry for each place from `first` on.
+Steps steps_of(const std::vector<Int128>& changes, int64_t first) {
+  Steps steps(changes.size());
+  size_t kept = 0;
+  for (int64_t at = first; const Int128 change : changes) {
+    steps[kept].at = at++;
+    steps[kept].change = change;
+    kept += change != 0 ? 1 : 0;
+  }
+  steps.resize(kept);
+  return steps;
+}
+
 // Calls visit(from, to, size of each column) for the stretches between the steps.
 void for_each_stretch(const Steps& steps, auto visit) {
   Int128 level = 0;
@@ -73,19 +86,19 @@ struct Centre {
 
   [[nodiscard]] State of(const PatchPiece& piece) const {
     const Rect& box = piece.box;
-    State state{Steps(box.cols + 1), Steps(box.rows + 1)};
-    for (int64_t i = 0; i <= box.cols; ++i) state.cols[i].at = box.col + i;
-    for (int64_t i = 0; i <= box.rows; ++i) state.rows[i].at = box.row + i;
+    thread_local std::vector<Int128> cols;
+    thread_local std::vector<Int128> rows;
+    cols.assign(box.cols + 1, 0);
+    rows.assign(box.rows + 1, 0);
     for (const CellRun& run : piece.runs) {
-      const Int128 size = job.size_of_cell(run.row);
-      state.cols[run.col - box.col].change += size;
-      state.cols[run.end_col - box.col].change -= size;
-      state.rows[run.row - box.row].change += size * run.length();
-      state.rows[run.row + 1 - box.row].change -= size * run.length();
+      const uint64_t size = job.size_of_cell(run.row);
+      const Uint128 run_size = Uint128{size} * static_cast<uint64_t>(run.length());
+      cols[run.col - box.col] += size;
+      cols[run.end_col - box.col] -= size;
+      rows[run.row - box.row] += run_size;
+      rows[run.row + 1 - box.row] -= run_size;
     }
-    tidy(state.cols);
-    tidy(state.rows);
-    return state;
+    return {steps_of(cols, box.col), steps_of(rows, box.row)};
   }
 
   [[nodiscard]] State plainly(const PlainPatch& patch) const {
