@@ -5,7 +5,7 @@
     bench/versions.py OLD NEW MAP.tif --degrees
 
 The land is a synthetic preset, or a real map that is mirrored until it has the size. Each version
-reads its own import. All results of one job must be the same, apart from "run" and warnings.
+reads its own import. Each digest and figure of a job must be the same in every result that has it.
 """
 
 import argparse
@@ -13,7 +13,6 @@ import json
 import math
 import os
 import random
-import re
 import shutil
 import statistics
 import subprocess
@@ -27,6 +26,7 @@ import day_jobs
 import harness
 import numpy as np
 import regions
+from folds import children_seconds
 from osgeo import gdal, gdal_array, osr
 
 FAILED = (math.nan,) * 3
@@ -84,25 +84,32 @@ def measure(command, folder):
     """The wait, core-seconds and peak MB, which are not numbers if the program fails."""
     # Without GNU time between us and the program, the peak would include this script's memory.
     command = ["time", "-f", "%M", "-o", folder / "peak", *command]
-    started, before = time.perf_counter(), os.times()
+    started, before = time.perf_counter(), children_seconds()
     with open(folder / "output", "w") as output:
         done = subprocess.run([*map(str, command)], stdout=output, stderr=subprocess.PIPE, text=True)
-    wait, after = time.perf_counter() - started, os.times()
+    wait, cores = time.perf_counter() - started, children_seconds() - before
     if done.returncode != 0:
         print(f"{command[5]} failed: {done.stderr.strip()[-200:]}")
         return FAILED
-    cores = after.children_user + after.children_system
-    cores -= before.children_user + before.children_system
     return wait, cores, int((folder / "peak").read_text()) / 1024
 
 
-def fingerprint(path):
-    """Hashes of a result's digests (there is one for each region), and of all its figures."""
-    result = json.loads(path.read_text(), object_hook=lambda part: part | {"warnings": None})
-    text = json.dumps(result | {"run": None}, sort_keys=True)
-    digests = re.findall(r'"digest": "(\w+)"', text)
-    assert digests
-    return hash(tuple(digests)), hash(text)
+def leaves_of(part, path=""):
+    """Each value of a result with its path, but for those that describe the run."""
+    if not isinstance(part, (dict, list)):
+        yield path, part
+        return
+    for key, child in part.items() if isinstance(part, dict) else enumerate(part):
+        if key not in ("run", "warnings"):
+            yield from leaves_of(child, f"{path}/{key}")
+
+
+def differences(path, known):
+    """Adds a result's values to those that are known, and returns the paths of any that differ."""
+    values = dict(leaves_of(json.loads(path.read_text())))
+    digests = [key for key in values if key.endswith("/digest")]
+    assert digests and (not known or all(key in known for key in digests))
+    return {key for key, value in values.items() if known.setdefault(key, value) != value}
 
 
 def print_table(figures):
@@ -111,7 +118,7 @@ def print_table(figures):
     for row, by_version in figures.items():
         waits, cores, peaks = zip(*(zip(*turns) for turns in by_version.values()))
         columns = [f"{statistics.median(each):.3f} ({max(each):.3f})" for each in waits]
-        columns += [f"{statistics.median(each):.2f}" for each in cores]
+        columns += [f"{statistics.median(each):.3f}" for each in cores]
         columns += [f"{statistics.median(each):.0f}" for each in peaks]
         print(row, *columns, sep=" | ")
 
@@ -119,7 +126,9 @@ def print_table(figures):
 def compare(args, folder):
     raster, programs = folder / "land.tif", {"old": args.old, "new": args.new}
     kinds = options_by_kind(args, make_land(args, raster), raster)
-    figures, answers = defaultdict(lambda: defaultdict(list)), defaultdict(set)
+    figures = defaultdict(lambda: defaultdict(list))
+    known, different = defaultdict(dict), defaultdict(set)
+    threads = ["--threads", args.threads] if args.threads else []
     for _ in range(args.turns):
         for version, program in programs.items():
             shutil.rmtree(folder / version, ignore_errors=True)
@@ -127,24 +136,23 @@ def compare(args, folder):
             figures["import"][version].append(measure(command, folder))
             os.sync()  # Or writing it to the disk would slow the next job.
     for source in ("file", "import"):
-        for kind, options in kinds.items():
+        for kind in args.kinds or kinds:
             for version, program in [*programs.items()] * args.turns:
                 land = raster if source == "file" else folder / version
-                command = [program, "run", land, "--format", "json", *options]
+                command = [program, "run", land, "--format", "json", *kinds[kind], *threads]
                 figures[f"{kind}, {source}"][version].append(found := measure(command, folder))
                 if found is not FAILED:
-                    answers[kind].add(fingerprint(folder / "output"))
+                    different[kind] |= differences(folder / "output", known[kind])
     print_table(figures)
     print(f"GeoTIFF: {raster.stat().st_size / 1e6:.0f} MB")
     for version in programs:
         stored = sum(path.stat().st_size for path in (folder / version).rglob("*") if path.is_file())
         print(f"The {version} import: {stored / 1e6:.0f} MB")
-    for kind, found in answers.items():
-        if len(found) > 1:
-            digests = len({digest for digest, _ in found})
-            print(f"DIFFERENT for {kind}: {len(found)} results, {digests} sets of digests")
+    for kind, paths in different.items():
+        if paths:
+            print(f"DIFFERENT for {kind}: {len(paths)} values, such as {min(paths)}")
     failed = any(FAILED in by_version["new"] for by_version in figures.values())
-    return not failed and all(len(found) == 1 for found in answers.values())
+    return not failed and not any(different.values())
 
 
 def main():
@@ -156,6 +164,8 @@ def main():
     parser.add_argument("land", help="a preset of `synth`, or a land-cover GeoTIFF")
     parser.add_argument("--size", default="36000x28000", type=lambda s: [*map(int, s.split("x"))])
     parser.add_argument("--degrees", action="store_true", help="put a real map on a lon/lat grid")
+    parser.add_argument("--kinds", nargs="+", help="only these jobs, such as plain habitat")
+    parser.add_argument("--threads", type=int, help="for the jobs; imports use every core")
     parser.add_argument("--turns", type=int, default=5)
     parser.add_argument("--seed", type=int, default=1, help="for the jobs")
     args = parser.parse_args()
