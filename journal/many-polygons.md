@@ -82,7 +82,7 @@ One job of 100,000 circles of 64 vertices took 3.5 s to submit. The control node
 ## Later: once through NATS, and a shared check
 
 The subsets passed through one lane twice, about 15 MB on each level of the tree, and on real machines a lane has carried only about 45 MB/s.
-A lead's subset now goes through the store if it has over 64 KiB, and the root writes sixteen at a time ("analyses: a lead reads its
+A lead's subset now goes through the store if it has over 64 KiB, and the root writes up to eight at a time ("analyses: a lead reads its
 polygons from the store, so that they cross NATS once"). Those objects stay as long as the result does. Reading ranges of the job's own
 object would save that write. We did not build it, since the object would have to be sorted by place, with a checksum for each range.
 

@@ -5,6 +5,8 @@
 #include <xxh_x86dispatch.h>  // The same checksum, from the widest vectors there are.
 #endif
 
+#include "base/seal_in_place.h"
+
 namespace patchcensus {
 
 uint64_t checksum(std::string_view bytes) {
@@ -15,9 +17,7 @@ std::string seal(FormatTag tag, std::string_view body) {
   std::string sealed;
   sealed.reserve(tag.size() + body.size() + sizeof(uint64_t));
   sealed.append(tag).append(body);
-  const uint64_t sum = checksum(sealed);
-  sealed.append(reinterpret_cast<const char*>(&sum), sizeof sum);
-  return sealed;
+  return seal_in_place(std::move(sealed));
 }
 
 bool is_intact(std::string_view sealed) {

@@ -1,6 +1,6 @@
 #include "regions/outlines.h"
 
-#include "base/bytes.h"
+#include "base/seal_in_place.h"
 #include "regions/discs.h"
 #include "regions/geojson.h"
 
@@ -13,10 +13,14 @@ constexpr size_t all_corners = 1'000'000;  // For the discs of one job.
 }  // namespace
 
 std::string encode_outlines(const RegionSet& set, const MapInfo& map) {
+  constexpr size_t bytes_around_the_set = 128;
+  const std::string encoded = encode(set);
   Writer out;
+  out.reserve(encoded.size() + bytes_around_the_set);
+  out.raw(outlines_tag);
   out.fixed(map.transform);
-  out.text(encode(set));
-  return seal(outlines_tag, out.take());
+  out.text(encoded);
+  return seal_in_place(out.take());
 }
 
 Result<std::string> outlines_as_geojson(std::string_view sealed) {

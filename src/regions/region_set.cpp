@@ -1,9 +1,11 @@
 #include "regions/region_set.h"
 
+#include <fmt/compile.h>
 #include <algorithm>
 #include <cmath>
 
 #include "base/fields.h"
+#include "base/seal_in_place.h"
 #include "regions/box.h"
 #include "regions/discs.h"
 #include "regions/off_the_map.h"
@@ -110,13 +112,21 @@ RegionSet RegionSet::grid(int64_t side_cells, const Rect& window, const Rect& pa
   Contents squares{static_cast<size_t>(in_a_row * divide_up(window.rows, side_cells)), window};
   const int64_t end_down = divide_up(part.end_row() - window.row, side_cells);
   const int64_t end_across = divide_up(part.end_col() - window.col, side_cells);
-  for (int64_t down = (part.row - window.row) / side_cells; down < end_down; ++down) {
-    for (int64_t across = (part.col - window.col) / side_cells; across < end_across; ++across) {
+  const int64_t first_down = (part.row - window.row) / side_cells;
+  const int64_t first_across = (part.col - window.col) / side_cells;
+  const int64_t count =
+      std::max<int64_t>(0, end_down - first_down) * std::max<int64_t>(0, end_across - first_across);
+  squares.numbers.reserve(count);
+  squares.regions.reserve(count);
+  squares.boxes.reserve(count);
+  squares.placed_polygons.reserve(count);
+  for (int64_t down = first_down; down < end_down; ++down) {
+    for (int64_t across = first_across; across < end_across; ++across) {
       const Rect square = intersect({window.col + across * side_cells,
                                      window.row + down * side_cells, side_cells, side_cells},
                                     window);
       squares.numbers.push_back(static_cast<uint32_t>(down * in_a_row + across));
-      squares.regions.push_back({fmt::format("r{}c{}", down, across)});
+      squares.regions.push_back({fmt::format(FMT_COMPILE("r{}c{}"), down, across)});
       squares.boxes.push_back(square);
       squares.placed_polygons.push_back({square, squares.numbers.back()});
     }
@@ -202,7 +212,9 @@ std::optional<Disc> read_disc(Reader& in) {
 std::string encode(const RegionSet& set) {
   constexpr size_t usual_bytes_per_region = 32;
   Writer out;
-  out.reserve(count_vertices(set.regions()) * sizeof(Vertex) + set.size() * usual_bytes_per_region);
+  out.reserve(count_vertices(set.regions()) * sizeof(Vertex) +
+              (set.size() + 1) * usual_bytes_per_region);
+  out.raw(set_tag);
   out.number(set.size());
   for (const Region& region : set.regions()) {
     out.text(region.name);
@@ -213,7 +225,7 @@ std::string encode(const RegionSet& set) {
     out.number(region.polygons.size());
     for (const Polygon& polygon : region.polygons) write_polygon(out, polygon);
   }
-  return seal(set_tag, out.take());
+  return seal_in_place(out.take());
 }
 
 Result<RegionSet> decode_region_set(std::string_view sealed, const Rect& window) {

@@ -4,6 +4,7 @@
 #include "base/first_error.h"
 #include "base/in_parallel.h"
 #include "regions/region_subset.h"
+#include "regions/threads_for_vertices.h"
 #include "store/promised.h"
 
 namespace patchcensus {
@@ -19,7 +20,12 @@ constexpr double bytes_per_level = 64 << 20;
 // few are quicker that way than a write and a read.
 constexpr size_t max_bytes_for_a_lead = 64 << 10;
 
-constexpr size_t writes_at_once = 16;
+// Each thread holds one subset, and long edges can make every subset as large as the whole set.
+size_t threads_for(const RegionSet& set) {
+  constexpr size_t most_bytes_held = 128 << 20;
+  return std::clamp<size_t>(most_bytes_held / (set.memory_bytes() + 1), 1,
+                            threads_for_vertices(count_vertices(set.regions())));
+}
 
 // An attachment's first byte. The subset follows, or else the checksum of the object that holds it.
 constexpr char is_inline = 0;
@@ -40,21 +46,6 @@ Result<std::string> store_subset(std::string_view subset, Store& store, const st
   out.fixed(is_stored);
   out.fixed(seal_of(sealed));
   return out.take();
-}
-
-// Replaces each of those subsets with the attachment that names it.
-Result<> store_subsets(const std::vector<size_t>& which, std::vector<std::string>& subsets,
-                       Store& store, const std::string& folder) {
-  std::vector<Result<std::string>> names(which.size());
-  FirstError error;
-  in_parallel(writes_at_once, which.size(), [&](const auto& next) {
-    for (auto i = next(); i && !error.failed(); i = next()) {
-      error.note(names[*i] = store_subset(subsets[which[*i]], store, folder));
-    }
-  });
-  TRY(error.result());
-  for (size_t i = 0; i < which.size(); ++i) names[i].value().swap(subsets[which[i]]);
-  return {};
 }
 
 }  // namespace
@@ -78,22 +69,32 @@ size_t attachment_budget(const RegionSet& set, const std::vector<Part>& parts) {
 Result<std::vector<std::string>> attach_regions(const RegionSet& set, const Frame& frame,
                                                 const std::vector<Part>& parts, size_t budget_bytes,
                                                 Store& store, const std::string& folder) {
-  std::vector<std::string> attachments;
-  std::vector<size_t> to_store;
-  for (const Part& part : parts) {
-    const Rect rect = intersect(part.branch.rect, set.bounds());
+  std::mutex mutex;
+  const auto fits_budget = [&](size_t bytes) {
+    const std::lock_guard lock(mutex);
+    if (bytes > budget_bytes) return false;
+    budget_bytes -= bytes;
+    return true;
+  };
+  const auto attach = [&](const Branch& branch) -> Result<std::string> {
+    const Rect rect = intersect(branch.rect, set.bounds());
     const Rect near = frame.neighbourhood_of(rect);
-    std::string& subset = attachments.emplace_back(
-        encode_subset(set, set.placed_polygons_for(rect, near, set.placed_polygons()), near));
-    const size_t most_bytes = part.branch.is_leaf() ? max_attached_bytes : max_bytes_for_a_lead;
-    if (subset.size() <= std::min(budget_bytes, most_bytes)) {
-      budget_bytes -= subset.size();
-      subset.insert(0, 1, is_inline);
-    } else {
-      to_store.push_back(attachments.size() - 1);
+    const std::string subset =
+        encode_subset(set, set.placed_polygons_for(rect, near, set.placed_polygons()), near);
+    const size_t most_bytes = branch.is_leaf() ? max_attached_bytes : max_bytes_for_a_lead;
+    if (subset.size() <= most_bytes && fits_budget(subset.size())) return is_inline + subset;
+    return store_subset(subset, store, folder);
+  };
+
+  std::vector<std::string> attachments(parts.size());
+  FirstError error;
+  in_parallel(threads_for(set), parts.size(), [&](const auto& next) {
+    for (auto i = next(); i && !error.failed(); i = next()) {
+      auto attachment = attach(parts[*i].branch);
+      if (error.note(attachment)) attachments[*i] = std::move(*attachment);
     }
-  }
-  TRY(store_subsets(to_store, attachments, store, folder));
+  });
+  TRY(error.result());
   return attachments;
 }
 

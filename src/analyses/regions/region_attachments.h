@@ -2,8 +2,8 @@
 //
 // Only the root holds all of a job's polygons. Each lead attaches to each of its parts the subset
 // that the part needs, so no worker reads the job's own object, and a vertex travels about once on
-// each level. The queues live in memory, so a subset that is too large for them goes to the store
-// instead, and the attachment names it.
+// each level. A subset goes to the store instead, and the attachment names it, if it is too large
+// for the queues, which live in memory, or if it is for a lead and not small.
 #pragma once
 
 #include "exec/plan.h"

@@ -120,7 +120,8 @@ class RegionCensus final : public Pass<RegionAnswer> {
 
   [[nodiscard]] std::function<Result<>()> step_beside_the_parts() const override {
     if (inputs_.job.grid || is_scouting()) return nullptr;
-    return [this] {
+    return [this]() -> Result<> {
+      TRY_ASSIGN(document_, document_without_regions(inputs_));
       return inputs_.store->put(inputs_.folder + outlines_name,
                                 encode_outlines(set_, inputs_.map->info()));
     };
@@ -171,12 +172,13 @@ class RegionCensus final : public Pass<RegionAnswer> {
       return regions_lost_or_repeated();
     Outcome outcome{.entries = std::move(all.entries)};
     TRY(inputs_.complete_table(all.outputs, outcome));
-    TRY_ASSIGN(outcome.document, document_without_regions(inputs_));
+    TRY_ASSIGN(outcome.document, document_ ? *document_ : document_without_regions(inputs_));
     return outcome;
   }
 
   Inputs inputs_;
   const RegionSet& set_;
+  mutable std::optional<Json> document_;  // A root makes it while the parts run.
 };
 
 // Each task makes its own squares of a grid, which is quicker than being sent them.
