@@ -15,7 +15,7 @@ FilePath = Union[str, "os.PathLike[str]"]
 class DeclaredOptions(TypedDict, total=False):
     """None means the default."""
 
-    kind: Literal["census", "change", "density", "focal"] | None
+    kind: Literal["census", "change", "density", "focal", "morphology"] | None
     """The analysis; by default a census."""
     connectivity: Literal[4, 8] | None
     """With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8."""
@@ -98,6 +98,12 @@ class DeclaredOptions(TypedDict, total=False):
     """Takes a window only at every so many cells, for a coarser map that is quicker to make."""
     focal: bool | None
     """The map of the metric."""
+    edge_width: int | str | None
+    """The width of edges and perforations: up to 100 cells, or a length such as 100m. Default:
+    1."""
+    morphology: bool | None
+    """A map of the classes: core 17, edge 3, perforation 5, islet 9, margin 1, core opening 100 and
+    background 0."""
 
 
 OPTION_TYPES = {
@@ -137,6 +143,8 @@ OPTION_TYPES = {
     "of_class": "integer",
     "stride": "integer",
     "focal": "flag",
+    "edge_width": "distance",
+    "morphology": "flag",
 }
 
 OUTPUTS = {
@@ -145,7 +153,8 @@ OUTPUTS = {
     "fates": "table",
     "density": "raster",
     "focal": "raster",
+    "morphology": "raster",
 }
 
 # Those that each kind of job makes without being asked.
-DEFAULT_OUTPUTS: dict[str, list[str]] = {"census": [], "change": [], "density": [], "focal": ["focal"]}
+DEFAULT_OUTPUTS: dict[str, list[str]] = {"census": [], "change": [], "density": [], "focal": ["focal"], "morphology": []}

@@ -1,4 +1,4 @@
-"""Moving windows on a cluster give what they give on one machine."""
+"""Moving windows and morphology on a cluster give what they give on one machine."""
 
 import numpy as np
 import pytest
@@ -16,6 +16,8 @@ JOBS = [
     ("focal", "--metric", "mesh", "--side", 21, "--stride", 4),
     ("density", "--forest", 10, "--side", 9, "--grid", 450),
     ("density", "--forest", "10,11", "--side", 9, "--regions", "regions.csv"),
+    ("morphology", "--forest", "10,20,30,40"),
+    ("morphology", "--forest", "10,30,80", "--edge-width", 3, "--connectivity", 4, "--window", "13,101,900,333"),
 ]
 
 REGIONS = """name,WKT

@@ -1,5 +1,6 @@
 // Forest area density and clustering, as a map and as a summary. density.h defines them.
 #include "analyses/density/density_tile.h"
+#include "analyses/forest.h"
 #include "analyses/moving_window.h"
 #include "analyses/tile_pass.h"
 #include "raster/qgis_style.h"
@@ -24,10 +25,7 @@ RasterLayout layout_of(const Inputs& inputs) {
   return layout;
 }
 
-const Option forest{.name = "forest",
-                    .type = classes(),
-                    .help = "The classes that count as forest, after any reclass.",
-                    .is_required = true};
+const Option forest = forest_option();
 const Option side = side_option(/*is_required=*/true);
 const Option measure{.name = "measure",
                      .type = one_of({"fad", "fac"}),

@@ -137,7 +137,8 @@ class DensityByRegion final : public Pass<DensityAnswer> {
   }
 
   [[nodiscard]] std::function<Result<>()> step_beside_the_parts() const override {
-    return storing_of_outlines(inputs_);
+    if (inputs_.job.grid) return nullptr;
+    return [this] { return store_outlines(inputs_); };
   }
 
  private:

@@ -116,7 +116,11 @@ class RegionCensus final : public Pass<RegionAnswer> {
   }
 
   [[nodiscard]] std::function<Result<>()> step_beside_the_parts() const override {
-    return is_scouting() ? nullptr : storing_of_outlines(inputs_);
+    if (inputs_.job.grid || is_scouting()) return nullptr;
+    return [this]() -> Result<> {
+      TRY_ASSIGN(document_, document_without_regions(inputs_));
+      return store_outlines(inputs_);
+    };
   }
 
   // A small map has too few packs to go round, so there threads share out the chunks.
@@ -164,12 +168,13 @@ class RegionCensus final : public Pass<RegionAnswer> {
       return regions_lost_or_repeated();
     Outcome outcome{.entries = std::move(all.entries)};
     TRY(inputs_.complete_table(all.outputs, outcome));
-    TRY_ASSIGN(outcome.document, document_without_regions(inputs_));
+    TRY_ASSIGN(outcome.document, document_ ? *document_ : document_without_regions(inputs_));
     return outcome;
   }
 
   Inputs inputs_;
   const RegionSet& set_;
+  mutable std::optional<Json> document_;  // A root makes it while the parts run.
 };
 
 // Each task makes its own squares of a grid, which is quicker than being sent them.
@@ -258,12 +263,9 @@ Result<std::vector<std::string>> polygons_for_parts(const Inputs& inputs,
                         attachment_budget(*inputs.regions, parts), *inputs.store, inputs.folder);
 }
 
-std::function<Result<>()> storing_of_outlines(const Inputs& inputs) {
-  if (inputs.job.grid) return nullptr;
-  return [&inputs] {
-    return inputs.store->put(inputs.folder + outlines_name,
-                             encode_outlines(*inputs.regions, inputs.map->info()));
-  };
+Result<> store_outlines(const Inputs& inputs) {
+  return inputs.store->put(inputs.folder + outlines_name,
+                           encode_outlines(*inputs.regions, inputs.map->info()));
 }
 
 Result<Json> document_without_regions(const Inputs& inputs) {

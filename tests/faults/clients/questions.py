@@ -32,6 +32,8 @@ MOVING_WINDOWS = (
     {"kind": "focal", "metric": "mesh", "side": 5, "stride": 2, "focal": True},
     {"kind": "focal", "metric": "np", "of_class": 10, "radius": 3, "stride": 5, "connectivity": 4,
      "focal": True},
+    {"kind": "morphology", "forest": [10, 30, 40], "morphology": True},
+    {"kind": "morphology", "forest": [10, 80], "edge_width": 3, "connectivity": 4, "tile": 50},
 )
 
 CHANGES = (

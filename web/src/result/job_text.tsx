@@ -29,6 +29,7 @@ export function requestWords({ kind, request }: Job): string[] {
     "side" in request && `side of ${request.side}`,
     "stride" in request && `stride of ${request.stride}`,
     "of_class" in request && `class ${request.of_class}`,
+    "edge_width" in request && `edge width ${request.edge_width}`,
     request.group &&
       groupsIn(request)
         .map(({ name }) => name)
