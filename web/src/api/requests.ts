@@ -159,4 +159,26 @@ export interface FocalRequest {
   convention?: "fragstats" | "landscapemetrics";
 }
 
-export const CHOICES = {"census": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"], "labels": ["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", true, false]}, "change": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "density": {"measure": ["fad", "fac"]}, "focal": {"metric": ["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf", "np", "pd", "lpi", "mesh", "division", "split", "cohesion", "area_mn", "area_am", "area_sd", "area_cv", "area_ra", "area_md"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}} as const;
+export interface MorphologyRequest {
+  kind: "morphology";
+  /** The classes that count as forest, after any reclass. Required. */
+  forest: number[];
+  /** The width of edges and perforations: up to 100 cells, or a length such as 100m. Default: 1. */
+  edge_width?: number | string;
+  /** A map of the classes: core 17, edge 3, perforation 5, islet 9, margin 1, core opening 100 and background 0. */
+  morphology?: boolean;
+  /** With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8. */
+  connectivity?: 4 | 8;
+  /** Regroups the classes, once: 10=1,20..40=2,80=nodata. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
+  reclass?: Reclass;
+  /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
+  group?: { name: string; classes: (number | string)[] }[];
+  /** Treats this rectangle of cells as the whole landscape: column, row, columns, rows. */
+  window?: Rect;
+  /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
+  bbox?: [number, number, number, number];
+  /** Labels the cells in tiles of at most this side. It never changes the answer. */
+  tile?: number;
+}
+
+export const CHOICES = {"census": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"], "labels": ["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", true, false]}, "change": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "density": {"measure": ["fad", "fac"]}, "focal": {"metric": ["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf", "np", "pd", "lpi", "mesh", "division", "split", "cohesion", "area_mn", "area_am", "area_sd", "area_cv", "area_ra", "area_md"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "morphology": {"connectivity": [4, 8]}} as const;
