@@ -10,7 +10,8 @@ namespace patchcensus {
 namespace {
 
 // Writing a pack takes longer than counting one. Only a map that is too small for even shards is
-// cut finer for that, since a larger one must be cut as its census will be.
+// cut finer for that. A larger one must be cut into the very leaves of its census: any member of a
+// pool may write a leaf, and the first job must find all of that leaf's packs in one cache.
 constexpr double writing_over_counting = 2;
 
 // The whole earth at 10 m has 550,000. The list of this many takes about 50 MB of memory.
@@ -68,8 +69,6 @@ class Import final : public Workload {
       area.cost_of = [even = area.cost_of](const Rect& rect) {
         return writing_over_counting * even(rect);
       };
-    } else {
-      area.weight = 40;  // The shards are a census's, but the leaves must be smaller.
     }
     return area;
   }

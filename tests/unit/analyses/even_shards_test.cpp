@@ -36,6 +36,7 @@ TEST(EvenShards, AVeryLargeMapIsImportedByThePoolsThatWillOwnIt) {
   for (uint32_t pool = 0; pool < settings.pools; ++pool) {
     EXPECT_EQ(Plan(written, settings).shards_of(pool), Plan(counted, settings).shards_of(pool));
   }
+  EXPECT_EQ(Plan(written, settings).root().leaves, Plan(counted, settings).root().leaves);
 }
 
 }  // namespace
