@@ -55,7 +55,7 @@ def local_result(command, raster, job, *more):
 def require_same(result, expected, job):
     """Everything outside "run" must be the same to the bit."""
     if {**result, "run": None} != {**expected, "run": None}:
-        sys.exit(f"WRONG ANSWER for {job}: {result['digest']} against {expected['digest']}")
+        sys.exit(f"WRONG ANSWER for {job}: {result.get('digest')} against {expected.get('digest')}")
 
 
 def percentile(values, share):

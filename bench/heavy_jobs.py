@@ -8,6 +8,7 @@ MAP is a synthetic continent. Each job has a new reclass, and its answer is chec
   table       Every patch, downloaded as Parquet. Its rows must give the result's digest. This
               needs numpy and pyarrow.
   density     The summary of forest density. Two windows that cut the map unevenly must add up to it.
+  change      The transitions from MAP to the map --after. They are checked in the same way.
   enn         Nearest neighbours. Other tiles must give the same result.
   metrics     Every metric but the medians, with a radius of 100 m. It is checked in the same way.
   everything  The same with the medians, which take several passes.
@@ -21,6 +22,7 @@ import random
 import sys
 import tempfile
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -81,21 +83,29 @@ def table(name, dice):
              checked=round(time.perf_counter() - started, 2))
 
 
-def density(name, dice):
-    def counts(result):
-        return [each["cells"] for each in result["density_classes"]]
-
+def time_and_add_up(name, job, counts):
+    """`counts` gives a Counter of a result, which must be the sum of those of two windows."""
     client = new_client()
-    job = {"kind": "density", "forest": dice.sample(LAND, 3), "side": 27}
     wait, result = client.timed(name, job)
-    about = client.call("GET", f"/v1/maps/{name}")
-    cols, rows = about["size"]
-    cut = dice.randrange(1, cols)
+    note(job["kind"], wait, result)
+    cols, rows = client.call("GET", f"/v1/maps/{name}")["size"]
+    cut = random.randrange(1, cols)
     west, east = (counts(client.timed(name, {**job, "window": window})[1])
                   for window in ([0, 0, cut, rows], [cut, 0, cols - cut, rows]))
-    if [a + b for a, b in zip(west, east)] != counts(result):
+    if west + east != counts(result):
         sys.exit(f"WRONG ANSWER for {job}: {west} and {east} against {counts(result)}")
-    note("density", wait, result)
+
+
+def density(name, dice):
+    job = {"kind": "density", "forest": dice.sample(LAND, 3), "side": 27}
+    time_and_add_up(name, job, lambda result: Counter(
+        {each["name"]: each["cells"] for each in result["density_classes"]}))
+
+
+def change(name, after, dice):
+    job = {"kind": "change", "raster": [name, after], **harness.fresh_job(dice)}
+    time_and_add_up(name, job, lambda result: Counter(
+        {(each["from"], each["to"]): each["cells"] for each in result["transitions"]}))
 
 
 def measured(kind, name, dice):
@@ -112,13 +122,16 @@ def main():
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
     parser.add_argument("map")
-    parser.add_argument("kinds", nargs="+", choices=["table", "density", *MEASURED])
+    parser.add_argument("kinds", nargs="+", choices=["table", "density", "change", *MEASURED])
+    parser.add_argument("--after", metavar="MAP")
     parser.add_argument("--seed", type=int)
     args = parser.parse_args()
     dice = random.Random(args.seed)
     for kind in args.kinds:
         if kind in MEASURED:
             measured(kind, args.map, dice)
+        elif kind == "change":
+            change(args.map, args.after, dice)
         else:
             {"table": table, "density": density}[kind](args.map, dice)
 

@@ -1,23 +1,27 @@
 #!/usr/bin/python3
 """The planet, on the cluster of PATCHCENSUS_SERVER and PATCHCENSUS_TOKEN, whose store is on S3.
 
-    bench/planet.py import warm jobs cells windows --store s3://BUCKET/PREFIX
+    bench/planet.py import warm jobs regions cells windows --store s3://BUCKET/PREFIX
     bench/planet.py tiles --tiles s3://maps/planet/ --size 966000x386400
 
 Steps:
   import   Synthesize the planet, and take its first answer.
-  warm     Run habitat jobs until the map is warm, or for --warm-for seconds.
-  jobs     Run --jobs habitat jobs, and a quarter as many by 200 countries.
-  cells    Run a habitat job from the index and from the cells, and compare.
+  warm     Wait until the map has --copies, or for --warm-for seconds, with a job now and then.
+  jobs     Run --jobs habitat jobs.
+  regions  Run a quarter as many by 200 countries.
+  cells    Run each of those questions from the cells, without the index.
   windows  Compare windows with `verify`, which reads their packs from --store. One goes round the
            Earth, and so crosses the antimeridian.
   tiles    Import --tiles, which `patchcensus synth --tiles` has written at this --size. Compare it
            with the same planet synthesized on the cluster, and a window with `verify` on the tiles.
 
-Each job has a new reclass. S3 is reached with GDAL's AWS_* variables. Prints lines of JSON.
+Labeling the planet's cells is dear, so the jobs take turns at a few questions. The cluster caches no
+result, and all answers to one question must be the same. S3 is reached with GDAL's AWS_* variables.
+Prints lines of JSON.
 """
 
 import argparse
+import itertools
 import json
 import os
 import random
@@ -35,7 +39,7 @@ from day_jobs import CELL_M, borders, habitat
 
 PACK_SIDE = 4096
 NORTH, SOUTH = 84, -60
-STEPS = ("import", "warm", "jobs", "cells", "windows", "tiles")
+STEPS = ("import", "warm", "jobs", "regions", "cells", "windows", "tiles")
 
 
 def parse_arguments():
@@ -50,6 +54,8 @@ def parse_arguments():
     add("--tiles", help="a folder on S3 that the cluster may import from")
     add("--jobs", type=int, default=20)
     add("--gap", type=float, default=1, help="seconds between jobs")
+    add("--questions", type=int, default=4, help="different reclasses")
+    add("--copies", type=float, default=1)
     add("--warm-for", type=float, default=300)
     args = parser.parse_args()
     args.size = [int(side) for side in args.size.split("x")]
@@ -84,6 +90,10 @@ def keys_in(bucket, prefix):
 class Planet:
     def __init__(self, args):
         self.args, self.dice, self.began = args, random.Random(), time.time()
+        self.habitats = [habitat(self.dice) for _ in range(args.questions)]
+        self.turns = itertools.cycle(self.habitats)
+        self.by_country = {**habitat(self.dice), "regions": countries(self.dice)}
+        self.answers = {}
 
     def note(self, what, **facts):
         facts = {"what": what, "at": time.time() - self.began, **facts}
@@ -106,6 +116,10 @@ class Planet:
         self.note(what, wait=wait, **run, store_gb=store_gb, warm=about["warm"], copies=about["copies"])
         return result
 
+    def ask(self, what, job, **how):
+        result = self.count(what, {**job, **how})
+        harness.require_same(result, self.answers.setdefault(id(job), result), job["reclass"])
+
     def import_map(self, name, source):
         """Later notes are timed from its end."""
         client, self.began = new_client(), time.time()
@@ -119,26 +133,34 @@ class Planet:
 
     def do_import(self):
         self.synthesize(self.args.name)
-        self.count("first", habitat(self.dice))
+        self.ask("first", next(self.turns))
 
     def do_warm(self):
-        until = time.time() + self.args.warm_for
-        while self.about()["warm"] < 1 and time.time() < until:
-            time.sleep(10 * self.args.gap)
-            self.count("warming", habitat(self.dice))
+        until, is_warm = time.time() + self.args.warm_for, False
+        for second in itertools.count(1):
+            about = self.about()
+            if about["warm"] == 1 and not is_warm:
+                is_warm = True
+                self.note("warm")
+            if (is_warm and about["copies"] >= self.args.copies) or time.time() > until:
+                return
+            if second % (10 if is_warm else 30) == 0:
+                self.ask("warming", next(self.turns))
+            time.sleep(1)
 
     def do_jobs(self):
         for _ in range(self.args.jobs):
             time.sleep(self.args.gap)
-            self.count("habitat", habitat(self.dice))
+            self.ask("habitat", next(self.turns))
+
+    def do_regions(self):
         for _ in range(self.args.jobs // 4):
-            self.count("countries", {**habitat(self.dice), "regions": countries(self.dice)})
+            time.sleep(self.args.gap)
+            self.ask("countries", self.by_country)
 
     def do_cells(self):
-        job = habitat(self.dice)
-        result = self.count("from the index", job)
-        harness.require_same(self.count("from cells", {**job, "tile": 1024}), result, job)
-        self.note("the same", digest=result["digest"])
+        for job in (*self.habitats, self.by_country):
+            self.ask("from cells", job, tile=1024)
 
     def windows(self):
         """Four whole packs and their rim on the land that lies across the antimeridian at 60 N."""
