@@ -1,6 +1,8 @@
 // Highway compiles this file once for each instruction set, and picks one at run time.
 #include "packed/block.h"
 
+#include <span>
+
 #include "base/compression.h"
 #include "grid/grid_bytes.h"
 
@@ -56,13 +58,51 @@ size_t count_cells(const uint8_t* lengths, size_t runs) {
   return cells;
 }
 
-// Writes the first `wanted` cells, and up to 63 more. Requires: the runs have that many.
-void expand_runs(const uint8_t* classes, const uint8_t* lengths, const uint8_t* byte_of_class,
-                 size_t wanted, uint8_t* cells) {
+// Writes the part of `block` that the target has. A run may go on into the next row, so the cells
+// are first laid out without gaps, a band of rows at a time, which stays in the core's first cache.
+void expand_runs(const BlockRuns& runs, const uint8_t* byte_of_class, const Rect& block,
+                 Cells& target) {
+  constexpr int64_t band_rows = 32;
+  constexpr size_t stride = 64;
   const hn::CappedTag<uint8_t, longest_run> d;
-  for (size_t run = 0, at = 0; at < wanted; at += lengths[run++] % longest_run + 1) {
-    const auto many = hn::Set(d, byte_of_class[classes[run]]);
-    for (size_t i = 0; i < longest_run; i += hn::Lanes(d)) hn::StoreU(many, d, cells + at + i);
+  const uint8_t* const classes = runs.classes.data();
+  const uint8_t* const lengths = runs.lengths.data();
+  const Rect shared = intersect(block, target.rect());
+
+  // `at` is where the run starts, counted from the band's first cell.
+  size_t run = 0;
+  int64_t at = (block.row - shared.row) * block.cols;
+  for (; at < 0 && run + stride <= runs.count; run += stride) {
+    const auto cells = static_cast<int64_t>(count_cells(lengths + run, stride));
+    if (at + cells > 0) break;
+    at += cells;
+  }
+  const auto length_of = [=](size_t i) {
+    return static_cast<int64_t>(lengths[i] % longest_run + 1);
+  };
+  while (at + length_of(run) <= 0) at += length_of(run++);
+
+  HWY_ALIGN uint8_t room[band_rows * block_side + 2 * longest_run];
+  uint8_t* const band = room + longest_run;
+  for (int64_t row = shared.row; row < shared.end_row(); row += band_rows) {
+    const int64_t rows = std::min(band_rows, shared.end_row() - row);
+    const int64_t end = rows * block.cols;
+    for (; at < end; at += length_of(run++)) {
+      const auto many = hn::Set(d, byte_of_class[classes[run]]);
+      for (size_t i = 0; i < longest_run; i += hn::Lanes(d)) hn::StoreU(many, d, band + at + i);
+    }
+    at -= end + length_of(--run);  // The last run may reach into the next band.
+
+    const uint8_t* from = band + (shared.col - block.col);
+    uint8_t* to = target.at(shared.col, row);
+    for (int64_t y = 0; y < rows; ++y, from += block.cols, to += target.rect().cols) {
+      if (shared.cols < block_side) {
+        std::memcpy(to, from, shared.cols);
+        continue;
+      }
+      for (size_t i = 0; i < block_side; i += hn::Lanes(d))
+        hn::StoreU(hn::Load(d, from + i), d, to + i);
+    }
   }
 }
 
@@ -103,6 +143,17 @@ std::string_view compress(const std::vector<uint8_t>& list, size_t count) {
   return compressor.compress(list.data(), count);
 }
 
+bool decompress_runs(BlockRuns& runs, const Rect& block) {
+  if (runs.is_decompressed) return true;
+  runs.classes.resize(runs.count);
+  runs.lengths.resize(runs.count);
+  runs.is_decompressed =
+      decompress(runs.compressed[0], runs.classes.data(), runs.count) &&
+      decompress(runs.compressed[1], runs.lengths.data(), runs.count) &&
+      HWY_DYNAMIC_DISPATCH(count_cells)(runs.lengths.data(), runs.count) == block.cell_count();
+  return runs.is_decompressed;
+}
+
 }  // namespace
 
 EncodedBlock encode_block(const Cells& cells, const Rect& block) {
@@ -133,39 +184,36 @@ EncodedBlock encode_block(const Cells& cells, const Rect& block) {
           HWY_DYNAMIC_DISPATCH(estimate_patches)(own.data(), block.cols, lengths.data(), runs)};
 }
 
-bool decompress_block(std::string_view bytes, const Rect& block, BlockRuns& runs) {
+bool open_block(std::string_view bytes, const Rect& block, BlockRuns& runs) {
   Reader in(bytes);
+  runs.is_decompressed = false;
   runs.codes.resize(in.number_up_to(256));
   for (Code& code : runs.codes) code = read_code(in);
-  if (runs.codes.size() <= 1) return in.finished() && !runs.codes.empty();
-  const size_t count = in.number_up_to(block.cell_count());
-  for (auto* list : {&runs.classes, &runs.lengths}) {
-    list->resize(count);
-    in.require(decompress(in.text(), list->data(), count));
+  if (runs.codes.size() > 1) {
+    runs.count = in.number_up_to(block.cell_count());
+    for (std::string_view& list : runs.compressed) list = in.text();
   }
-  return in.finished() &&
-         HWY_DYNAMIC_DISPATCH(count_cells)(runs.lengths.data(), count) == block.cell_count();
+  return in.finished() && !runs.codes.empty();
 }
 
-BlockDecoder::BlockDecoder(const Rect& rect, Cells& target) : target_(target) {
+BlockDecoder::BlockDecoder(const Rect& rect, Cells& target, const Reclass& reclass)
+    : target_(target), reclass_(reclass) {
   target_.reset(rect);
   target_.palette.fill(no_data);
 }
 
-bool BlockDecoder::add(const BlockRuns& runs, const Rect& block) {
-  if (runs.codes.size() == 1) return fill(runs.codes.front(), block);
+bool BlockDecoder::add(BlockRuns& runs, const Rect& block) {
   std::array<uint8_t, 256> byte_of_class{};
   for (size_t i = 0; i < runs.codes.size(); ++i) {
     const size_t byte = byte_for(runs.codes[i]);
     if (byte >= 256) return false;
     byte_of_class[i] = static_cast<uint8_t>(byte);
   }
-  Cells& own = scratch_for(block).cells;
-  const Rect shared = intersect(block, target_.rect());
-  const size_t wanted = (shared.end_row() - block.row) * block.cols;
-  const auto expand = HWY_DYNAMIC_DISPATCH(expand_runs);
-  expand(runs.classes.data(), runs.lengths.data(), byte_of_class.data(), wanted, own.data());
-  copy_cells(own, shared, target_);
+  // A block that the reclass makes uniform is not even decompressed.
+  const auto bytes = std::span(byte_of_class).first(runs.codes.size());
+  if (std::ranges::min(bytes) == std::ranges::max(bytes)) return fill(runs.codes.front(), block);
+  if (!decompress_runs(runs, block)) return false;
+  HWY_DYNAMIC_DISPATCH(expand_runs)(runs, bytes.data(), block, target_);
   return true;
 }
 
@@ -176,6 +224,7 @@ bool BlockDecoder::fill(Code code, const Rect& rect) {
 }
 
 size_t BlockDecoder::byte_for(Code code) {
+  code = reclassed(reclass_, code);
   Code* const palette = target_.palette.data();
   const auto byte = static_cast<size_t>(std::find(palette, palette + codes_, code) - palette);
   if (byte == codes_ && byte < 256) palette[codes_++] = code;
