@@ -54,3 +54,15 @@ talking, by rendezvous hashing, so a member that comes or goes moves only its ow
 area would unbalance the jobs. That holds for a continent, where a pool owns a few shards. On the planet it owns dozens, dealt out
 in turn from all over the map, and their differences cancel. So a map of over 16,384 packs is cut by area, in its import and in every job.
 For smaller maps the import's copy helps where there are few pools. Elsewhere a whole copy takes only seconds to fetch.
+
+**The first version of this kept the copy and hardly used it.** The import cut each shard into several leaves, to keep its tail short. Any member
+of the pool could take each, so a shard lay scattered over three or four caches, and the census's one task for it fetched most of it again. The
+unit test had compared the shards, and not the leaves. Now the import has exactly the census's leaves. On eight machines of 8 cores with a small store,
+for a planet of 520 G cells, once each:
+
+| The import's leaves | Import, s | First job, s | It read from the store, GB |
+|---|--:|--:|--:|
+| Several to a shard | 121 | 64 | 12.9 |
+| **The census's** | 139 | 17 | 0.5 |
+
+The store set the pace of both imports. Larger leaves may have lengthened the tail, but the first answer comes half a minute sooner in all.
