@@ -79,11 +79,7 @@ class TilePass : public Pass<TileAnswer<Sums>> {
   TilePass(Inputs inputs, Cost cost) : inputs_(std::move(inputs)), cost_(cost) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
-    const auto weight = static_cast<double>(cost_.per_cell);
-    if (!inputs_.outputs.empty()) return block_work_area(inputs_, plan, weight);
-    WorkArea shards = census_work_area(inputs_.map, bounds(), plan);
-    shards.weight = weight;
-    return shards;
+    return tile_work_area(inputs_, bounds(), plan, static_cast<double>(cost_.per_cell));
   }
 
   [[nodiscard]] LocalCuts local_cuts(int /*threads*/) const override {
@@ -101,7 +97,13 @@ class TilePass : public Pass<TileAnswer<Sums>> {
   // The result, from the sums of all tiles. The warnings and `run` are added to it.
   [[nodiscard]] virtual Result<Json> report(const Sums& sums) const = 0;
 
-  [[nodiscard]] Rect bounds() const final { return inputs_.frame().bounds; }
+  [[nodiscard]] Rect bounds() const override { return inputs_.frame().bounds; }
+
+  [[nodiscard]] virtual Shape tile_shape() const {
+    const Shape own = painting_chunk(*inputs_.map, {.block_side = inputs_.block_side()});
+    const Shape all = inputs_.chunk_shape();
+    return {divide_up(all.cols, own.cols) * own.cols, divide_up(all.rows, own.rows) * own.rows};
+  }
 
   Inputs inputs_;
 
@@ -131,12 +133,6 @@ class TilePass : public Pass<TileAnswer<Sums>> {
     const TilePass& pass_;
     LeafWatch& watch_;
   };
-
-  [[nodiscard]] Shape tile_shape() const {
-    const Shape own = painting_chunk(*inputs_.map, {.block_side = inputs_.block_side()});
-    const Shape all = inputs_.chunk_shape();
-    return {divide_up(all.cols, own.cols) * own.cols, divide_up(all.rows, own.rows) * own.rows};
-  }
 
   std::unique_ptr<Reducer<Answer>> make_reducer(LeafWatch& watch) const final {
     return std::make_unique<TileReducer>(*this, watch);

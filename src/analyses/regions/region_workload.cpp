@@ -112,18 +112,14 @@ class RegionCensus final : public Pass<RegionAnswer> {
   }
 
   Result<std::vector<std::string>> attachments(const std::vector<Part>& parts) const override {
-    if (inputs_.job.grid) return {};
-    const MapInfo& map = inputs_.map->info();
-    return attach_regions(set_, inputs_.job.frame(map, map.rect()), parts,
-                          attachment_budget(set_, parts), *inputs_.store, inputs_.folder);
+    return polygons_for_parts(inputs_, parts);
   }
 
   [[nodiscard]] std::function<Result<>()> step_beside_the_parts() const override {
     if (inputs_.job.grid || is_scouting()) return nullptr;
     return [this]() -> Result<> {
       TRY_ASSIGN(document_, document_without_regions(inputs_));
-      return inputs_.store->put(inputs_.folder + outlines_name,
-                                encode_outlines(set_, inputs_.map->info()));
+      return store_outlines(inputs_);
     };
   }
 
@@ -257,6 +253,19 @@ Result<std::shared_ptr<const RegionSet>> load_regions(const Order& order, const 
   TRY(scope != nullptr ? check_memory_limit()
                        : check_largest_result(*kept, job, map.manifest().classes));
   return kept;
+}
+
+Result<std::vector<std::string>> polygons_for_parts(const Inputs& inputs,
+                                                    const std::vector<Part>& parts) {
+  if (inputs.job.grid) return {};
+  const MapInfo& map = inputs.map->info();
+  return attach_regions(*inputs.regions, inputs.job.frame(map, map.rect()), parts,
+                        attachment_budget(*inputs.regions, parts), *inputs.store, inputs.folder);
+}
+
+Result<> store_outlines(const Inputs& inputs) {
+  return inputs.store->put(inputs.folder + outlines_name,
+                           encode_outlines(*inputs.regions, inputs.map->info()));
 }
 
 Result<Json> document_without_regions(const Inputs& inputs) {
