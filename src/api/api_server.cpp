@@ -76,7 +76,7 @@ void parse_and_handle(const ApiRoute& route, Call call, const std::string& text)
   } else {
     auto body = parse_body(text);
     if (!body) return call.refuse(body.error());
-    call.body = std::move(*body);
+    call.body = std::make_shared<const Json>(std::move(*body));
   }
   route.handle(call);
 }

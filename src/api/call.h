@@ -41,7 +41,7 @@ struct Call {
   Target target;
   std::vector<std::string> parts;  // What stands in the path for each {name}.
   Caller caller;
-  Json body;
+  std::shared_ptr<const Json> body;         // Shared, since each step of a request copies its Call.
   std::shared_ptr<const std::string> text;  // A small body that the route is to parse itself.
 
   [[nodiscard]] Control& control() const { return services.control; }

@@ -63,11 +63,11 @@ void remove_map(const Call& call) {
 void put_legend(const Call& call) {
   const auto change = call.name_change();
   if (!change) return call.refuse(change.error());
-  if (call.body.size() != 1 || !call.body.contains("legend")) {
+  if (call.body->size() != 1 || !call.body->contains("legend")) {
     return call.refuse({Problem::bad_input, R"(Send an object with one member, "legend".)"});
   }
   set_legend(
-      call.context(), *change, call.parts.front(), call.body["legend"],
+      call.context(), *change, call.parts.front(), call.body->at("legend"),
       call.replying([](Revision revision) { return json_response({{"revision", revision}}); }));
 }
 

@@ -20,7 +20,7 @@ void submit(const Call& call, bool is_import, const SharedGeoJson& geojson = nul
             const std::string& geojson_hash = "") {
   const auto key = call.idempotency_key();
   if (!key) return call.refuse(key.error());
-  const Submission submission{call.caller, *key, is_import, call.body, geojson_hash};
+  const Submission submission{call.caller, *key, is_import, *call.body, geojson_hash};
   const auto reply = [call](const Result<JobStatus>& status) {
     const int code = status ? 202 : status_of(status.error().problem);
     call.context().meters.accepted += code == 202 ? 1 : 0;
@@ -30,7 +30,7 @@ void submit(const Call& call, bool is_import, const SharedGeoJson& geojson = nul
     if (!caller) return call.exchange->respond(problem_response(401, caller.error().message));
     call.refuse(status.error());
   };
-  if (!is_import && (geojson || !call.body.value("regions", Json()).is_null())) {
+  if (!is_import && (geojson || !call.body->value("regions", Json()).is_null())) {
     return call.run_in_turn(call.services.region_throttle, [=] {
       call.control().region_admission.submit(submission, geojson, reply);
     });
@@ -67,7 +67,7 @@ void parse_and_submit(Call call, std::string text) {
   }
   const auto request = parse_body(rest);
   if (!request) return call.refuse(request.error());
-  call.body = *request;
+  call.body = std::make_shared<const Json>(*request);
   const size_t start = regions.empty() ? 0 : regions.data() - text.data();
   const auto geojson = regions.empty() ? nullptr : cut_down(std::move(text), start, regions.size());
   const bool may_repeat = geojson && call.exchange->head().idempotency_key;
@@ -78,7 +78,7 @@ void parse_and_submit(Call call, std::string text) {
 }  // namespace
 
 void submit_census(const Call& call) {
-  if (call.body.is_null()) return with_geojson_body(call, max_job_bytes, parse_and_submit);
+  if (!call.body) return with_geojson_body(call, max_job_bytes, parse_and_submit);
   submit(call, /*is_import=*/false);
 }
 

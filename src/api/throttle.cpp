@@ -7,10 +7,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A token bucket: each unit of processor time costs five of the clock's, and a user can save up
+// A token bucket: each unit of the loop's time costs five of the clock's, and a user can save up
 // for `most_saved`. That pays for a script that sends some hundreds of jobs at once.
-constexpr int clock_time_per_processor_time = 5;
+constexpr int clock_time_per_loop_time = 5;
 constexpr Duration most_saved = 2s;
+
+// On busy cores, work holds the loop for several times its processor time. Anything beyond this
+// was a pause of the whole process, which is not the user's doing.
+constexpr int most_loop_time_per_processor_time = 8;
 
 Duration processor_time_of_this_thread() {
   timespec time{};
@@ -35,17 +39,19 @@ void Throttle::post(const std::string& user, std::function<void(Turn)> work) {
 void Throttle::charge(const std::string& user, const std::function<void()>& work) {
   thread_local bool is_measuring = false;
   if (std::exchange(is_measuring, true)) return work();  // The outer call pays for this one.
+  const Instant began = loop_.now();
   const Duration before = processor_time_of_this_thread();
   work();
   is_measuring = false;
-  charge(user, processor_time_of_this_thread() - before);
+  const Duration computed = processor_time_of_this_thread() - before;
+  charge(user, std::min(loop_.now() - began, most_loop_time_per_processor_time * computed));
 }
 
 void Throttle::charge(const std::string& user, Duration estimate) {
   const std::lock_guard lock(mutex_);
   Instant& resume_at = users_[user].resume_at;
   resume_at = std::max(resume_at, loop_.now() - estimate - most_saved) +
-              clock_time_per_processor_time * estimate;
+              clock_time_per_loop_time * estimate;
 }
 
 // Requires: the mutex is held.

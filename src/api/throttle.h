@@ -28,7 +28,7 @@ class Throttle {
   // Runs `work` on the loop's thread when its turn comes, and charges its time to the user.
   void post(const std::string& user, std::function<void(Turn)> work);
 
-  // Runs `work` at once, and charges its processor time to the user.
+  // Runs `work` at once, and charges the time that it takes to the user.
   void charge(const std::string& user, const std::function<void()>& work);
 
   // The same for work that cannot be measured here, such as the ledger's.

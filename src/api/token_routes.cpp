@@ -17,8 +17,8 @@ void list_tokens(const Call& call) {
 }
 
 void create_token(const Call& call) {
-  const Json user = call.body.value("user", Json());
-  const Json role = call.body.value("role", Json("analyst"));
+  const Json user = call.body->value("user", Json());
+  const Json role = call.body->value("role", Json("analyst"));
   if (!user.is_string() || (role != "analyst" && role != "admin")) {
     return call.refuse(
         {Problem::bad_input, R"(A token needs a "user", and its "role" is "analyst" or "admin".)"});
