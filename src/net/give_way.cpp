@@ -3,12 +3,14 @@
 #include <unistd.h>
 #include <cerrno>
 #include <csignal>
+#include <ctime>
 
 namespace patchcensus {
 namespace {
 
 constexpr int niceness = 10;
 constinit thread_local volatile sig_atomic_t has_given_way = 0;
+constinit thread_local std::optional<timer_t> timer;
 
 // On Linux, each thread has a niceness of its own.
 void be_nice(int /*signal*/) {
@@ -28,18 +30,18 @@ GiveWay::GiveWay(Duration after) : after_(after) {
   sigaction(SIGVTALRM, &action, nullptr);
   sigevent event{.sigev_signo = SIGVTALRM, .sigev_notify = SIGEV_THREAD_ID};
   event._sigev_un._tid = gettid();
-  if (timer_create(CLOCK_THREAD_CPUTIME_ID, &event, &timer_) != 0) after_ = {};
+  if (timer_t made{}; timer_create(CLOCK_THREAD_CPUTIME_ID, &event, &made) == 0) timer = made;
 }
 
 GiveWay::~GiveWay() {
-  if (after_ != Duration()) timer_delete(timer_);
+  if (timer) timer_delete(*std::exchange(timer, {}));
 }
 
-void GiveWay::on_new_work() {
-  if (after_ == Duration()) return;
-  const int64_t microseconds = after_.count();
+void give_way_only_after(Duration processor_time) {
+  if (!timer) return;
+  const int64_t microseconds = processor_time.count();
   const itimerspec once{.it_value = {microseconds / 1'000'000, microseconds % 1'000'000 * 1'000}};
-  timer_settime(timer_, 0, &once, nullptr);
+  timer_settime(*timer, 0, &once, nullptr);
 }
 
 bool GiveWay::has_happened() {

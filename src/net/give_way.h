@@ -4,11 +4,12 @@
 // Only a privileged process can raise a priority again, so such a thread ends after that work.
 #pragma once
 
-#include <ctime>
-
 #include "base/loop.h"
 
 namespace patchcensus {
+
+// If this thread has a GiveWay, its present work gives way after this much more processor time.
+void give_way_only_after(Duration processor_time);
 
 // For the thread that made it.
 class GiveWay {
@@ -19,12 +20,11 @@ class GiveWay {
   GiveWay& operator=(const GiveWay&) = delete;
   ~GiveWay();
 
-  void on_new_work();
+  void on_new_work() const { give_way_only_after(after_); }
   [[nodiscard]] static bool has_happened();
 
  private:
   Duration after_;
-  timer_t timer_{};
 };
 
 }  // namespace patchcensus
