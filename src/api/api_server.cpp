@@ -10,6 +10,10 @@ namespace {
 // A list of empty objects grows 30 times when it is parsed, and a few copies are made of it.
 constexpr uint64_t memory_per_json_byte = 128;
 
+// A job is judged again after each answer of the ledger, outside its user's turn. That took 6 ms
+// for the longest requests, and as much of the loop's time as their turns did.
+constexpr std::chrono::nanoseconds later_work_per_json_byte(100);
+
 // Names the queue of the requests that have no valid token or no route.
 constexpr std::string_view refusals = "/refused";
 
@@ -77,6 +81,8 @@ void parse_and_handle(const ApiRoute& route, Call call, const std::string& text)
     auto body = parse_body(text);
     if (!body) return call.refuse(body.error());
     call.body = std::make_shared<const Json>(std::move(*body));
+    call.services.throttle.charge(
+        call.caller.user, std::chrono::ceil<Duration>(later_work_per_json_byte * std::ssize(text)));
   }
   route.handle(call);
 }
