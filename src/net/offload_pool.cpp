@@ -40,11 +40,16 @@ void OffloadPool::post(std::function<void()> work) {
     idle_.back()->wake.notify_one();
     return idle_.pop_back();
   }
+  add_hand(most_threads_);
+}
+
+// Requires: the mutex is held.
+void OffloadPool::add_hand(size_t most) {
   hands_.remove_if([](Hand& hand) {
     if (hand.has_ended) hand.thread.join();
     return hand.has_ended;
   });
-  if (hands_.size() == most_threads_) return;
+  if (hands_.size() >= most) return;
   Hand& hand = hands_.emplace_back();
   hand.thread = std::thread([this, &hand] { serve(hand); });
 }
@@ -55,9 +60,10 @@ void OffloadPool::serve(Hand& hand) {
   GiveWay give_way(give_way_after_);
   std::unique_lock lock(mutex_);
   while (!joining_) {
-    // In a full pool, no other thread is on its way to the waiting work.
-    const bool is_spent = GiveWay::has_happened() || is_retired;
-    if (is_spent && (waiting_.empty() || hands_.size() < most_threads_)) break;
+    if (GiveWay::has_happened() || is_retired) {
+      if (!waiting_.empty()) add_hand(most_threads_ + 1);  // It takes this thread's place.
+      break;
+    }
     if (!waiting_.empty()) {
       std::function<void()> work = std::move(waiting_.front());
       waiting_.pop_front();

@@ -43,6 +43,7 @@ class OffloadPool {
     bool has_ended = false;
   };
 
+  void add_hand(size_t most);
   void serve(Hand& hand);
 
   size_t most_threads_;

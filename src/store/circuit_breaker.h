@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "base/loop.h"
+#include "base/memory_ceiling.h"
 #include "base/result.h"
 
 namespace patchcensus {
@@ -32,6 +33,7 @@ class CircuitBreaker {
   // Makes the call in any case. An answer closes the breaker.
   template <class Call>
   auto probe(Call call) -> decltype(call()) {
+    const NoMemoryCeiling uninterrupted;
     on_call();
     auto outcome = call();
     const bool failed = !outcome && outcome.error().problem == Problem::unavailable;

@@ -1,0 +1,28 @@
+// Stops a task in the middle of a step, before the step takes its worker past its memory.
+//
+// Tasks ask their meters (memory_meter.h) only between steps, and one step on a hostile map can
+// take hundreds of MiB. So operator new refuses a large block that would take all tasks together
+// a quarter past their limit. It throws, which leaves the thread's scratch buffers in any state:
+// that thread must do no further work.
+#pragma once
+
+#include <functional>
+
+#include "base/result.h"
+
+namespace patchcensus {
+
+// Runs `work`, which this thread's meter counts. After a refusal, the error is as that of a check.
+[[nodiscard]] Result<> below_memory_ceiling(const std::function<void()>& work);
+
+// While it lives, its thread is refused nothing. For code that an exception must not pass through,
+// such as curl and GDAL.
+class NoMemoryCeiling {
+ public:
+  NoMemoryCeiling();
+  NoMemoryCeiling(const NoMemoryCeiling&) = delete;
+  NoMemoryCeiling& operator=(const NoMemoryCeiling&) = delete;
+  ~NoMemoryCeiling();
+};
+
+}  // namespace patchcensus
