@@ -5,7 +5,6 @@
 #include <atomic>
 #include <cstdlib>
 #include <new>
-#include <optional>
 #include <utility>
 
 #include "base/memory_ceiling.h"
@@ -23,12 +22,13 @@ std::atomic<uint64_t> holders = 0;
 std::atomic<MemoryMeter*> spared = nullptr;
 
 // So that a small task does not pay for another user's large ones.
-constexpr uint64_t never_refused_bytes = 16 << 20;
+constexpr int64_t never_refused_bytes = 16 << 20;
 
 struct Refused : std::bad_alloc {};
 constinit thread_local MemoryMeter* meter_below_ceiling = nullptr;
 constinit thread_local int exemptions = 0;
-constinit thread_local std::optional<uint64_t> refused_at_bytes;  // What the task would have held.
+constinit thread_local bool was_refused = false;
+constinit thread_local bool was_too_large = false;  // Even for a worker that runs nothing else.
 
 tl::unexpected<Error> too_large(uint64_t limit_bytes) {
   return fail(Problem::bad_input,
@@ -44,32 +44,50 @@ tl::unexpected<Error> short_of_room() {
               "goes on when they have room.");
 }
 
-// Without a limit of all, nothing is refused.
-[[maybe_unused]] void reserve_below_ceiling(MemoryMeter& meter, size_t bytes) {
-  const uint64_t limit_of_all = limit_of_all_bytes;
-  if (&meter != meter_below_ceiling || exemptions > 0 || limit_of_all == UINT64_MAX) return;
-  const uint64_t wanted =
-      std::max<int64_t>(meter.held_bytes, 0) + std::min(bytes, 2 * limit_of_all);
-  meter.part.set(static_cast<int64_t>(wanted));
-  if (wanted <= never_refused_bytes || held_by_all_bytes <= limit_of_all + limit_of_all / 4) return;
-  meter.part.set(meter.held_bytes);
-  refused_at_bytes = wanted;
-  throw Refused();
+bool may_be_refused(const MemoryMeter* meter) {
+  return meter != nullptr && meter == meter_below_ceiling && exemptions == 0 &&
+         limit_of_all_bytes != UINT64_MAX;
+}
+
+// Whether the task may have a block of that size too. If so, it counts for all tasks at once.
+bool reserve_below_ceiling(MemoryMeter& meter, size_t bytes) {
+  const uint64_t ceiling = limit_of_all_bytes + limit_of_all_bytes / 4;
+  const int64_t wanted = meter.held_bytes + static_cast<int64_t>(std::min(bytes, 2 * ceiling));
+  meter.part.set(wanted);
+  return wanted <= never_refused_bytes || held_by_all_bytes <= ceiling;
+}
+
+// The system may refuse a block below the ceiling, if it counts the gaps in the heap too.
+[[maybe_unused]] void* allocate(size_t bytes) {
+  MemoryMeter* const meter = current_meter;
+  const bool has_room =
+      bytes < step_bytes || !may_be_refused(meter) || reserve_below_ceiling(*meter, bytes);
+  void* const block = has_room ? std::malloc(bytes == 0 ? 1 : bytes) : nullptr;
+  if (block == nullptr) {
+    if (!may_be_refused(meter)) throw std::bad_alloc();
+    was_refused = true;
+    was_too_large |= bytes > limit_of_all_bytes ||
+                     std::cmp_greater(meter->held_bytes, limit_of_all_bytes - bytes);
+    throw Refused();
+  }
+  if (meter != nullptr) meter->held_bytes += static_cast<int64_t>(malloc_usable_size(block));
+  return block;
 }
 
 }  // namespace
 
 // A refusal counts even if something caught it, as the work may then have gone on with less.
 Result<> below_memory_ceiling(const std::function<void()>& work) {
-  MemoryMeter* const outer = std::exchange(meter_below_ceiling, current_meter);
+  meter_below_ceiling = current_meter;
+  was_refused = was_too_large = false;
   try {
     work();
-  } catch (const Refused&) {  // NOLINT(bugprone-empty-catch): refused_at_bytes tells of it.
+  } catch (const Refused&) {
+    was_refused = true;
   }
-  meter_below_ceiling = outer;
-  const auto wanted = std::exchange(refused_at_bytes, {});
-  if (!wanted) return {};
-  return *wanted > limit_of_all_bytes ? too_large(current_meter->limit_bytes) : short_of_room();
+  meter_below_ceiling = nullptr;
+  if (!was_refused) return {};
+  return was_too_large ? too_large(current_meter->limit_bytes) : short_of_room();
 }
 
 NoMemoryCeiling::NoMemoryCeiling() {
@@ -132,12 +150,7 @@ Result<> check_memory_limit() {
 
 // The forms for arrays and without exceptions call these.
 void* operator new(size_t bytes) {
-  auto* const meter = patchcensus::current_meter;
-  if (meter && bytes >= patchcensus::step_bytes) patchcensus::reserve_below_ceiling(*meter, bytes);
-  void* block = std::malloc(bytes == 0 ? 1 : bytes);
-  if (block == nullptr) throw std::bad_alloc();
-  if (meter) meter->held_bytes += static_cast<int64_t>(malloc_usable_size(block));
-  return block;
+  return patchcensus::allocate(bytes);
 }
 
 void operator delete(void* block) noexcept {

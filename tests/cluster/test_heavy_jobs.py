@@ -54,8 +54,13 @@ def test_a_task_that_outgrows_its_memory_fails_its_job_and_kills_nobody(cluster)
     assert cluster.peak_memory_bytes("worker-0") < WORKER_BYTES * 0.75
 
 
-def test_the_largest_tasks_of_four_users_at_once_kill_nobody(cluster):
-    job = {"raster": "many", "regions": bands(2_000, 16), "metrics": ["np"]}
+@pytest.mark.parametrize(
+    "asked",
+    [{"regions": bands(2_000, 16), "metrics": ["np"]}, {"metrics": ["enn_mn"]}],
+    ids=["growing slowly", "growing within one step"],
+)
+def test_the_largest_tasks_of_four_users_at_once_kill_nobody(cluster, asked):
+    job = {"raster": "many", **asked}
     users = [new_user(cluster, f"user-{number}") for number in range(4)]
     jobs = [accepted(cluster.request("POST", "/v1/jobs", json=job, headers=user)) for user in users]
     for job_id in jobs:

@@ -4,6 +4,8 @@
 #include <csignal>
 #include <thread>
 
+#include "net/offload_pool.h"
+
 namespace patchcensus {
 
 using namespace std::chrono_literals;
@@ -28,6 +30,23 @@ TEST(AsioLoop, WorkRunsElsewhereAndItsSequelHere) {
     EXPECT_EQ(std::this_thread::get_id(), here);
     loop.stop();
   });
+  loop.run();
+}
+
+TEST(AsioLoop, ARetiredThreadDoesNoMoreWorkEvenInAFullPool) {
+  AsioLoop loop(1);
+  const auto work = [] {
+    thread_local int earlier_work = 0;
+    retire_this_thread();
+    return earlier_work++;
+  };
+  int left = 20;
+  for (int i = left; i > 0; --i) {
+    offload_for(loop, work, [&](int earlier_work) {
+      EXPECT_EQ(earlier_work, 0);
+      if (--left == 0) loop.stop();
+    });
+  }
   loop.run();
 }
 
