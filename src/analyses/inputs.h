@@ -23,7 +23,7 @@ struct Inputs {
   std::shared_ptr<const CellSource> map;     // On a cluster, a PackedMap.
   std::shared_ptr<const RegionSet> regions;  // Null unless the job has some.
 
-  // What absent_from_map() gives. It is asked once the map has been read.
+  // What absent_from_map() gives for all the maps together. It is asked once they have been read.
   std::function<Result<std::set<Code>>()> absent_classes;
 
   // Of an analysis that reads several maps, those after the first. All lie on the same grid.
@@ -45,6 +45,10 @@ struct Inputs {
     return regions && !job.crosses_borders() ? regions->bounds() : frame().bounds;
   }
   [[nodiscard]] MeasureSet measure_set() const { return job.measure_set(map->info()); }
+
+  // A shape that holds a chunk of each map. Beside a map in tiles, one in strips would otherwise be
+  // decoded again for each tile along a strip.
+  [[nodiscard]] Shape chunk_shape() const;
 
   // Of a raster's blocks. Only a cluster that is set to cut small maps finely has small ones.
   [[nodiscard]] int64_t block_side() const;
