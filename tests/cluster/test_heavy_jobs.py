@@ -54,6 +54,12 @@ def test_a_task_that_outgrows_its_memory_fails_its_job_and_kills_nobody(cluster)
     assert cluster.peak_memory_bytes("worker-0") < WORKER_BYTES * 0.75
 
 
+def test_the_largest_tiles_of_noise_fit_a_worker(cluster):
+    job = {"raster": "many", "tile": 4096, "edge_depth": 1, "metrics": ["np"]}
+    assert cluster.wait(cluster.submit(job))["state"] == "done"
+    assert cluster.peak_memory_bytes("worker-0") < WORKER_BYTES * 0.75
+
+
 @pytest.mark.parametrize(
     "asked",
     [{"regions": bands(2_000, 16), "metrics": ["np"]}, {"metrics": ["enn_mn"]}],
@@ -75,12 +81,6 @@ def test_the_limit_does_not_depend_on_earlier_jobs(new_cluster):
     light = {"raster": "board", "window": [0, 0, 4096, 300], "tile": 64}
     states = [cluster.wait(cluster.submit(job))["state"] for job in [heavy, light] * 3]
     assert states == ["failed", "done"] * 3
-
-
-def test_the_largest_tiles_of_noise_fit_a_worker(cluster):
-    job = {"raster": "many", "tile": 4096, "edge_depth": 1, "metrics": ["np"]}
-    assert cluster.wait(cluster.submit(job))["state"] == "done"
-    assert cluster.peak_memory_bytes("worker-0") < WORKER_BYTES * 0.75
 
 
 def test_a_small_job_runs_beside_another_users_long_task(cluster):
