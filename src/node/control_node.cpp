@@ -62,8 +62,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   const std::jthread store_watch = watch_store(*store, config);
 
-  // Long merges and checks of polygons must not keep the API and the ledger from the cores.
-  AsioLoop loop(Control::offload_threads + driver_threads, std::nullopt, timing::give_way_after);
+  AsioLoop loop(Control::offload_threads + driver_threads);
   const bool was_stopped_cleanly = !take_note(config).empty();
   loop.on_stop_signal([&] {
     keep_note(config, "stopped\n");

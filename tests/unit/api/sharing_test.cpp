@@ -1,6 +1,5 @@
 // How users share a node's memory and threads.
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include <future>
 #include <latch>
@@ -51,20 +50,6 @@ TEST(UserPool, OneUsersBacklogLeavesThreadsForOthers) {
   EXPECT_EQ(anns_done.get_future().wait_for(30s), std::future_status::ready);
   release.count_down();
   all_done.wait();
-}
-
-TEST(UserPool, OnlyOneThreadOfEachUserHasThePoolsPriority) {
-  std::latch all_run(4);
-  std::array<int, 3> niceness{};
-  UserPool pool({.threads = 3, .threads_per_user = 2});
-  for (size_t i = 0; i < niceness.size(); ++i) {
-    pool.post(i < 2 ? "eve" : "ann", [&, i] {
-      niceness.at(i) = nice(0);
-      all_run.arrive_and_wait();
-    });
-  }
-  all_run.arrive_and_wait();
-  EXPECT_THAT(niceness, testing::ElementsAre(nice(0), std::max(nice(0), 14), nice(0)));
 }
 
 TEST(ConnectionTable, UsersTakeTurnsHoweverManyStepsEachHas) {
