@@ -2,6 +2,7 @@
 
 #include "analyses/census/census_workload.h"
 #include "analyses/change/overlay.h"
+#include "analyses/tile_pass.h"
 
 namespace patchcensus {
 namespace {
@@ -113,7 +114,7 @@ class FatePass final : public Pass<FateAnswer> {
     answer.totals = FateTotals::read(in);
     answer.outputs = read_output_parts(in);
     if (in.finished()) return answer;
-    return fail(Problem::failed, "A worker sent malformed fates; please report this as a bug.");
+    return malformed_answer();
   }
 
   Result<Outcome> finish(FateAnswer whole) const override {
