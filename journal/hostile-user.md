@@ -1,7 +1,7 @@
 # A hostile user, and the faults after the redesign
 
-One user who attacks the API, the ledger or the polygons' checks does the others little harm, and no job of theirs fails.
-One who submits long jobs makes them wait until he stops, and can run a worker out of memory.
+One user who attacks the API, the ledger and the workers makes no job of the others fail.
+One who submits long jobs once made them wait until he stopped, and could run a worker out of memory. Both are mended, but he still more than doubles their waits.
 All 120 kinds of fault broke no promise, but nineteen had stopped hitting their job and were mended.
 
 Someone who had not written the system did this work. The numbers are from a shared 32-core VM with a load average near 100.
@@ -47,6 +47,55 @@ One budget for the whole worker stopped the largest task first.
 No worker aborted in two runs. But the others' p99 was 10.2 s against 0.79 s in one run, for a cause that we did not find. In the other it was 116 s
 against 0.55 s, or 2.8 s without two jobs whose waits the judge may have timed wrongly. Its own test of three large tasks on one worker never passed,
 and it doubles the number of queues, whose cost we did not measure.
+
+## A second round: what the others wait for
+
+This was after [the workers were shared](sharing-workers.md), and by those who wrote the system. We split each wait into the acknowledgement, the run, the
+time until the client heard of the end, and the download. We also read from `schedstat` how long each thread had waited for a core.
+There were two causes, and both show only when cores are short.
+
+**The slowest jobs are single leaves of 1 to 3 core-seconds.** After 200 ms such a leaf gave way, just as his did, and the kernel then shared the core
+between threads. He has two threads on each core, and the analyst one in all. Now each user saves up an allowance on each worker, at a quarter of a core and up to
+5 s, and a leaf gives way only once it has spent that. We did not try to lower his leaves further, since an honest long job would then starve beside a burst.
+
+**The median job waits for the control node's loop.** He was charged the processor time of his turns, up to a fifth. But the loop had computed for 2.3 s of 14 and
+waited 8.3 s for a core. Half of his work also lay outside his turns, and most of it was copying JSON. He is now charged the time that passes, and in
+advance for a long request's later steps, and the steps share one copy of the body.
+
+Old and new ran in turns on four machines of eight cores. Each ran a whole cluster, its clients and the attacker, so a control node had under one core in place of four.
+A run had three pairs of periods, except those marked *, which were cut short. The new program still had the two changes that the next paragraph takes out.
+
+| Seconds | Quiet p99 | Hostile p99 | Hostile median | A long leaf's run, over its processor time |
+|---|--:|--:|--:|--:|
+| The kernel shares cores between threads: before | 3.1, 1.9, 2.1*, 1.4* | 13.9, 26.2, 15.6*, 6.0* | 0.34, 0.39, 0.49*, 0.42* | 9.5, 12, 15* |
+| After | 1.6, 1.4, 1.2* | 7.1, 7.4, 6.4* | 0.37, 0.33, 0.41* | 2.9, 3.0, 4.4* |
+| It shares them between nodes first (autogroups): before | 0.4, 2.7, 2.8, 1.9 | 4.2, 4.1, 4.8, 5.1 | 0.9, 1.5, 1.5, 1.6 | 4.0, 3.2, 3.9, 4.9 |
+| After | 1.1, 1.2, 2.2, 1.1 | 4.5, 4.2, 4.4, 7.1 | 1.1, 0.8, 1.3, 1.5 | 2.7, 2.1, 3.5, 3.3 |
+
+The quiet median was 0.03 to 0.13 s. So the promise is still missed, and where the kernel shares between nodes the p99 gained nothing. On a busy machine of 32 cores the median went
+from 1.08 and 1.09 s to 0.82, though not in turns, against 0.16 to 0.23 s when quiet. We have not measured nodes that have the cores that the manual recommends.
+
+**Taken out again.** "api, node: one user's work cannot keep a control node's loop from the cores" also let a control node's long steps give way, and ran all but one of a user's
+API threads at a low priority. Side by side on the busy machine, that took the median from 0.82 to 0.71 s. But in the first two rows above, the p99 of acknowledgements
+rose from 0.24 to 0.41 s to 0.72 to 0.96 s. We suspect an honest user's second request, which then had almost no share of a core.
+
+**The test's ratio has become a matter of chance.** The load now includes patch metrics, and the quiet p99 of some 350 jobs is that of the three or four costliest questions that were drawn.
+It ranged from 0.4 to 4.3 s for one program. The old program passed in three runs of five with autogroups, while its median wait in those was 5 to 17 times the quiet one. We left the
+test as it is. A better one would compare each question with itself.
+
+## Memory within one step
+
+The trial aborted no worker, but its attacks are older than the patch metrics. Four users who each asked for `enn_mn` on the map of noise aborted a worker in one second. So did four more
+of the nine jobs that we tried. One step allocated hundreds of MiB before its task next looked at its meter.
+
+| Option | Why, or why not |
+|---|---|
+| More checks inside each step | Every new analysis would have to remember them. |
+| Let one large task run at a time | One user's long task would block the others', and one step alone could still be too large. |
+| **Refuse a block of 1 MiB or more that takes all tasks a quarter past the budget** | Built. `operator new` throws, the task is tried again, and its thread ends, since its scratch buffers may be half written. Calls to the store and imports are exempt. |
+
+Two jobs still aborted the worker after that. `RLIMIT_DATA` counts the gaps in the heap, so the system refused a block when only 217 MiB were resident. A task now takes that
+as a refusal too. Then none did, and the most that was resident was 826 MiB. Four such jobs on one core stop each other for a while: two of the nine had not ended after 25 s.
 
 ## Tests that had become weaker
 

@@ -41,6 +41,7 @@ to 4.9. We kept its design, with one seat for four cores, since every pool costs
 3. Each user runs an ordinary and an urgent leaf on each core, and nobody holds more places than are left free. The same rule replaced the control
    node's spare slots.
 4. A timer on the thread's processor clock lowers its priority after 200 ms. The kernel does the sharing, so no leaf has to look up from its work.
+   A user who has asked little of that worker gets [up to 5 s](hostile-user.md#a-second-round-what-the-others-wait-for).
 5. A failure pauses only the queue that the task came from.
 
 With many jobs on one worker, a crash could no longer be blamed on "the only job computing". The crashed thread now names its job, as on a control node.
@@ -56,7 +57,7 @@ Four users' leaves on one core may each hold 384 MiB, and a core has 1 GB. The p
 |---|---|
 | Reserve the most that a leaf may need | Then only two leaves fit on a core, although nearly all need a tenth of that. |
 | Make a growing leaf wait | It keeps what it holds meanwhile, and a wait inside `operator new` can deadlock. |
-| Throw from `operator new` | It is the only exact bound, but the exception would pass through GDAL and curl. |
+| Throw from `operator new` | It is the only exact bound, but the exception would pass through GDAL and curl. [Added later](hostile-user.md#memory-within-one-step), with those two exempt. |
 | **Stop large leaves between two steps, once all together pass the budget** | Built. It uses the checks that each task's own limit already has. A step can overshoot, so the budget is half of the recommended memory. |
 
 Our first version stopped every task that held more than an equal part. Four users' largest tasks then stopped each other in turn, and after two minutes

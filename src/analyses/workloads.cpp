@@ -3,7 +3,6 @@
 #include "analyses/import/import_workload.h"
 #include "analyses/import/survey_workload.h"
 #include "analyses/regions/region_workload.h"
-#include "base/memory_ceiling.h"
 #include "census/absent_classes.h"
 #include "exec/within_memory.h"
 
@@ -83,8 +82,7 @@ Result<std::shared_ptr<const PackedMap>> Workloads::open_map(const std::string& 
 Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan,
                                     const TaskScope& leaf, LeafWatch& watch) {
   return within_memory(task_memory_bytes_, [&]() -> Result<Product> {
-    std::optional<NoMemoryCeiling> for_gdal;
-    if (order.map_folders.empty()) for_gdal.emplace();
+    const NoMemoryCeiling for_gdal(order.map_folders.empty());
     watch.cells_done = 0;
     TRY_ASSIGN(const auto workload, open(order, plan, &leaf));
     const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);

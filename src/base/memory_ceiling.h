@@ -19,10 +19,13 @@ namespace patchcensus {
 // such as curl and GDAL.
 class NoMemoryCeiling {
  public:
-  NoMemoryCeiling();
+  explicit NoMemoryCeiling(bool applies = true);
   NoMemoryCeiling(const NoMemoryCeiling&) = delete;
   NoMemoryCeiling& operator=(const NoMemoryCeiling&) = delete;
   ~NoMemoryCeiling();
+
+ private:
+  bool was_exempt_;
 };
 
 }  // namespace patchcensus

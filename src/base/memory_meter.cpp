@@ -26,7 +26,7 @@ constexpr int64_t never_refused_bytes = 16 << 20;
 
 struct Refused : std::bad_alloc {};
 constinit thread_local MemoryMeter* meter_below_ceiling = nullptr;
-constinit thread_local int exemptions = 0;
+constinit thread_local bool is_exempt = false;
 constinit thread_local bool was_refused = false;
 constinit thread_local bool was_too_large = false;  // Even for a worker that runs nothing else.
 
@@ -45,7 +45,7 @@ tl::unexpected<Error> short_of_room() {
 }
 
 bool may_be_refused(const MemoryMeter* meter) {
-  return meter != nullptr && meter == meter_below_ceiling && exemptions == 0 &&
+  return meter != nullptr && meter == meter_below_ceiling && !is_exempt &&
          limit_of_all_bytes != UINT64_MAX;
 }
 
@@ -90,12 +90,12 @@ Result<> below_memory_ceiling(const std::function<void()>& work) {
   return was_too_large ? too_large(current_meter->limit_bytes) : short_of_room();
 }
 
-NoMemoryCeiling::NoMemoryCeiling() {
-  ++exemptions;
+NoMemoryCeiling::NoMemoryCeiling(bool applies) : was_exempt_(is_exempt) {
+  is_exempt |= applies;
 }
 
 NoMemoryCeiling::~NoMemoryCeiling() {
-  --exemptions;
+  is_exempt = was_exempt_;
 }
 
 MeteredMemory::MeteredMemory(MemoryMeter& meter) : outer_(std::exchange(current_meter, &meter)) {}

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "cluster/working_for.h"
+#include "exec/within_memory.h"
 
 namespace patchcensus {
 namespace {
@@ -35,9 +36,10 @@ template <class Work, class Then>
 void Lead::compute(Work work, Then then) {
   computing_since_ = runtime_.loop.now();
   const auto step = runtime_.steps_begun.insert(*computing_since_);
-  const auto metered_work = [meter = meter_, work] {
+  const auto metered_work = [meter = meter_, work, is_import = order_.map_folders.empty()] {
     const MeteredMemory metered_memory(*meter);
-    return work();
+    const NoMemoryCeiling for_gdal(is_import);
+    return unless_refused_memory(work);
   };
   offload_for(runtime_.loop, for_job(order_.job_id, metered_work),
               [this, &runtime = runtime_, step, self = weak_from_this(), then](auto got) {

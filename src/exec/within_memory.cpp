@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <thread>
 
-#include "base/memory_ceiling.h"
 #include "base/memory_meter.h"
 #include "net/offload_pool.h"
 #include "net/signal_stack.h"
@@ -17,15 +16,10 @@ constexpr int64_t most_bytes_left_in_a_thread = 96 << 20;
 Result<Product> within_memory(uint64_t limit_bytes, const std::function<Result<Product>()>& task) {
   thread_local int64_t left_by_earlier_tasks_bytes = 0;
   MemoryMeter meter{limit_bytes};
-  Result<Product> product;
-  const Result<> had_room = [&] {
+  Result<Product> product = [&] {
     const MeteredMemory metered_memory(meter);
-    return below_memory_ceiling([&] { product = task(); });
+    return unless_refused_memory(task);
   }();
-  if (!had_room) {
-    retire_this_thread();
-    return fail(had_room.error());
-  }
   const int64_t most_bytes = meter.peak_bytes + left_by_earlier_tasks_bytes;
   const auto answer_bytes = static_cast<int64_t>(product ? product->bytes.capacity() : 0);
   left_by_earlier_tasks_bytes =

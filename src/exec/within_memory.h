@@ -6,9 +6,21 @@
 // uses.
 #pragma once
 
+#include "base/memory_ceiling.h"
 #include "exec/workload.h"
+#include "net/offload_pool.h"
 
 namespace patchcensus {
+
+// Returns the Result of `work`. If that is refused memory, its thread is not used again.
+template <class Work>
+[[nodiscard]] auto unless_refused_memory(const Work& work) -> decltype(work()) {
+  std::optional<decltype(work())> outcome;
+  const Result<> had_room = below_memory_ceiling([&] { outcome.emplace(work()); });
+  if (had_room) return std::move(outcome).value();
+  retire_this_thread();
+  return fail(had_room.error());
+}
 
 // `task` must call check_memory_limit between its steps, and may be called twice.
 [[nodiscard]] Result<Product> within_memory(uint64_t limit_bytes,
