@@ -33,8 +33,8 @@ matrix on Plum Island. With reading, it took 9.4 to 10.6 core-seconds and 970 MB
 ## Fates without pairs
 
 The first plan was to count the cells that each pair of patches shares, and to send a pair up the tree until one of its patches closes.
-But lay horizontal stripes over vertical ones. Every stripe is open, and each touches every stripe of the other date, so the
-pairs number a quarter of the cells. Memory would follow the area.
+But lay horizontal stripes over vertical ones. Every stripe is open, and each touches every stripe of its class at the other date, so the
+pairs number half of the cells. Memory would follow the area.
 
 A fate depends only on whether a patch has no link, one, or several. Once every piece knows its patch's final name, the least
 and the greatest linked name tell that, and they merge like any sum. The price is that we cannot say into how many parts a patch split.
@@ -47,7 +47,8 @@ by name, and a patch is finished where its pieces add up to that number. That ne
 | Pairs, in millions | 8 | 34 | 134 |
 | Peak memory | 95 MB | 121 MB | 173 MB |
 
-On four threads, fates took 360 MB for 256 million cells of land, and 410 MB for a continent of 2.3 billion.
+On four threads, fates from GeoTIFFs took 290 MB for 256 million cells of land, and 320 MB for a continent of 3.1 billion.
+From imported maps they took 360 MB, and 410 MB for 2.3 billion.
 
 We also thought of finding fates in the census's own pass, with no names. A closed patch that links two open ones must then wait until
 those are known to be one patch or two, and a map can be full of such patches.
@@ -61,5 +62,12 @@ refusal of different grids recommends it. Tiles now hold a chunk of each map, wh
 **The second map on a cluster.** Admission, the collector and the removal of dead maps from caches all went through every map of a job.
 But [referrals](wanted-files.md) and the loader looked only at the first. Shards follow a map's own costs, so the pools that own a part
 of the first map do not own the same part of the second. Its cells were fetched by whichever member of a pool pulled the task, job after job.
-Each pass now says which maps it reads, and a task goes to the member that has them. The first job on a pair of maps still fetches the second map
-from the store. Giving all maps on one grid the same shards would avoid that, but would unbalance every census for the sake of a rare job.
+Each pass now says which maps it reads, and a task goes to the member that has them. These are the megabytes that eight jobs in a row fetched
+from S3, with 12 workers in 4 pools and a second map of 56 MB. Each row is one run.
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Looking only at the first map | 41 | 22 | 19 | 8 | 6 | 5 | 7 | 5 |
+| Looking at the pass's maps | 15 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+
+The first job on a pair of maps still fetches from the store. Giving all maps on one grid the same shards would avoid that, but would unbalance every census for the sake of a rare job.
