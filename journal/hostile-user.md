@@ -95,7 +95,7 @@ of the nine jobs that we tried. One step allocated hundreds of MiB before its ta
 | **Refuse a block of 1 MiB or more that takes all tasks a quarter past the budget** | Built. `operator new` throws, the task is tried again, and its thread ends, since its scratch buffers may be half written. Calls to the store and imports are exempt. |
 
 Two jobs still aborted the worker after that. `RLIMIT_DATA` counts the gaps in the heap, so the system refused a block when only 217 MiB were resident. A task now takes that
-as a refusal too. Then none did, and the most that was resident was 826 MiB. Four such jobs on one core stop each other for a while: two of the nine had not ended after 25 s.
+as a refusal too. Then none did, and the most that was resident was 839 MiB. Four such jobs on one core stop each other for a while: two or three of the nine had not ended after 25 s.
 
 ## Tests that had become weaker
 
