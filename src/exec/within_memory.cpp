@@ -18,7 +18,7 @@ Result<Product> within_memory(uint64_t limit_bytes, const std::function<Result<P
   MemoryMeter meter{limit_bytes};
   Result<Product> product = [&] {
     const MeteredMemory metered_memory(meter);
-    return task();
+    return unless_refused_memory(task);
   }();
   const int64_t most_bytes = meter.peak_bytes + left_by_earlier_tasks_bytes;
   const auto answer_bytes = static_cast<int64_t>(product ? product->bytes.capacity() : 0);
