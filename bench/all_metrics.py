@@ -24,6 +24,8 @@ from peers import measure, spread
 
 PEERS = Path(__file__).with_name("peer_metrics.py")
 
+WEIGHTS = "--radius 100m --contrast 10:20=0.5 --similarity 10:20=0.5"
+
 # For each race, our options and the peer.
 RACES = {
     "landscapemetrics": (
@@ -34,7 +36,8 @@ RACES = {
     "shapes": ("--metrics np,ed,lpi,mesh,area_mn,frac_mn", "pylandstats"),
     "count": ("--metrics np,lpi", "connected-components-3d"),
     "enn": ("--metrics enn", None),
-    "everything": ("--radius 100m --contrast 10:20=0.5 --similarity 10:20=0.5 --metrics everything", None),
+    "measures": (f"{WEIGHTS} --metrics default,cores,measures", None),
+    "everything": (f"{WEIGHTS} --metrics everything", None),  # With the medians too.
 }
 
 # landscapemetrics has faults in these, which landschaft copies.

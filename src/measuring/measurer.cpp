@@ -41,7 +41,12 @@ std::vector<uint32_t> open_numbers(const TilePieces& pieces, const Summary& summ
 std::map<Code, LabelledRuns> runs_by_class(const TilePieces& pieces,
                                            const std::vector<uint32_t>& entry_of_piece,
                                            const MeasuredPart& part) {
+  std::map<Code, size_t> counts;
+  for (size_t piece = 0; piece < entry_of_piece.size(); ++piece) {
+    counts[pieces.facts()[piece].code] += pieces.runs_of(piece).size();
+  }
   std::map<Code, LabelledRuns> runs;
+  for (const auto& [code, count] : counts) runs[code].reserve(count);
   std::vector<std::pair<LabelledRuns*, Place>> homes;
   for (const uint32_t entry : entry_of_piece) {
     const PatchFacts& patch = part.entries[entry].facts;

@@ -1,54 +1,17 @@
-// The mean position of a patch's cells. On a longitude/latitude map, larger cells weigh more.
+// The mean position of a patch's cells.
 #include "metrics/measure_of.h"
+#include "metrics/position_sums.h"
 
 namespace patchcensus {
 namespace {
 
-struct Centroid {
-  const MeasureContext& job;
-
-  // Positions are doubled, so that the centre of a cell is a whole number.
-  struct State {
-    Uint128 size = 0;
-    Uint128 cols = 0;
-    Uint128 rows = 0;
-
-    auto fields() { return std::tie(size, cols, rows); }
-  };
-
-  [[nodiscard]] State of(const PatchPiece& piece) const {
-    State sums;
-    for (const CellRun& run : piece.runs) {
-      const Uint128 size = Uint128{job.size_of_cell(run.row)} * run.length();
-      combine(sums,
-              {size, size * (int64_t{run.col} + run.end_col), size * (2 * int64_t{run.row} + 1)});
-    }
-    return sums;
-  }
-
-  [[nodiscard]] State plainly(const PlainPatch& patch) const {
-    State sums;
-    for (const auto [col, row] : patch.cells) {
-      const Uint128 size = job.size_of_cell(row);
-      combine(sums, {size, size * (2 * col + 1), size * (2 * row + 1)});
-    }
-    return sums;
-  }
-
-  static void combine(State& sums, const State& more) {
-    sums = {sums.size + more.size, sums.cols + more.cols, sums.rows + more.rows};
-  }
-
-  static void shift(State& sums, int64_t cols) { sums.cols += 2 * sums.size * cols; }
-
+struct Centroid : PositionSums {
   void finish(const State& sums, const FinishedPatch& patch, std::span<double> values) const {
     if (job.circles_the_globe(patch.facts)) return;
     const Uint128 one_turn = 2 * sums.size * job.map.shape.cols;
-    const auto mean = [&](Uint128 sum) {
-      return static_cast<double>(sum) / static_cast<double>(2 * sums.size);
-    };
     const Uint128 cols = sums.cols < one_turn ? sums.cols : sums.cols - one_turn;
-    std::ranges::copy(transformed(job.map.transform, mean(cols), mean(sums.rows)), values.begin());
+    std::ranges::copy(transformed(job.map.transform, sums.mean(cols), sums.mean(sums.rows)),
+                      values.begin());
   }
 };
 

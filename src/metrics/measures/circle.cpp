@@ -80,16 +80,18 @@ Disc disc_through(Spot a, Spot b, Spot c) {
 Disc smallest_disc(const std::vector<Spot>& hull) {
   size_t stride = hull.size() * 5 / 8;
   while (std::gcd(stride, hull.size()) != 1) ++stride;
-  const auto spot = [&](size_t i) { return hull[i * stride % hull.size()]; };
-  Disc disc{spot(0)};
+  thread_local std::vector<Spot> spots;
+  spots.clear();
+  for (size_t i = 0; i < hull.size(); ++i) spots.push_back(hull[i * stride % hull.size()]);
+  Disc disc{spots[0]};
   for (size_t i = 1; i < hull.size(); ++i) {
-    if (disc.holds(spot(i))) continue;
-    disc = {spot(i)};
+    if (disc.holds(spots[i])) continue;
+    disc = {spots[i]};
     for (size_t j = 0; j < i; ++j) {
-      if (disc.holds(spot(j))) continue;
-      disc = disc_through(spot(i), spot(j));
+      if (disc.holds(spots[j])) continue;
+      disc = disc_through(spots[i], spots[j]);
       for (size_t k = 0; k < j; ++k) {
-        if (!disc.holds(spot(k))) disc = disc_through(spot(i), spot(j), spot(k));
+        if (!disc.holds(spots[k])) disc = disc_through(spots[i], spots[j], spots[k]);
       }
     }
   }

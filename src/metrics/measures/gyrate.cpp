@@ -4,6 +4,8 @@
 // every cell again. FRAGSTATS's centre is where the two lines that halve the area cross, although
 // its manual speaks of the centroid, which is what landscapemetrics uses.
 #include "metrics/measure_of.h"
+#include "metrics/position_sums.h"
+#include "metrics/sum_of_distances.h"
 
 namespace patchcensus {
 namespace {
@@ -44,37 +46,32 @@ Steps steps_of(const std::vector<Int128>& changes, int64_t first) {
   return steps;
 }
 
-// Calls visit(from, to, size of each column) for the stretches between the steps.
-void for_each_stretch(const Steps& steps, auto visit) {
-  Int128 level = 0;
-  for (size_t i = 0; i + 1 < steps.size(); ++i) {
-    level += steps[i].change;
-    visit(steps[i].at, steps[i + 1].at, static_cast<Uint128>(level));
-  }
+// A large patch takes in many small pieces, so only the steps among which `more` falls are merged.
+void add_steps(const Steps& more, Steps& steps) {
+  if (more.empty()) return;
+  const auto from = std::ranges::lower_bound(steps, more.front().at, {}, &Step::at);
+  const auto to = std::ranges::upper_bound(from, steps.end(), more.back().at, {}, &Step::at);
+  Steps both(to - from + more.size());
+  std::ranges::merge(from, to, more.begin(), more.end(), both.begin(), {}, &Step::at, &Step::at);
+  tidy(both);
+  const auto common = both.begin() + std::min(to - from, std::ssize(both));
+  steps.insert(steps.erase(std::copy(both.begin(), common, from), to), common, both.end());
 }
 
 double halving_line(const Steps& steps, Uint128 size) {
   double line = 0;
   Uint128 before = 0;
-  for_each_stretch(steps, [&](int64_t from, int64_t to, Uint128 level) {
-    if (2 * before < size) {
-      line = static_cast<double>(from) +
-             static_cast<double>(size - 2 * before) / static_cast<double>(2 * level);
-    }
-    before += level * (to - from);
-  });
+  Uint128 level = 0;
+  for (size_t i = 0; i + 1 < steps.size() && 2 * before < size; ++i) {
+    level += steps[i].change;
+    line = static_cast<double>(steps[i].at) +
+           static_cast<double>(size - 2 * before) / static_cast<double>(2 * level);
+    before += level * (steps[i + 1].at - steps[i].at);
+  }
   return line;
 }
 
-double mean_line(const Steps& steps, Uint128 size) {
-  Uint128 sum = 0;
-  for_each_stretch(steps, [&](int64_t from, int64_t to, Uint128 level) {
-    sum += level * (to - from) * (from + to);
-  });
-  return static_cast<double>(sum) / static_cast<double>(2 * size);
-}
-
-struct Centre {
+struct HalvingCentre {
   const MeasureContext& job;
 
   struct State {
@@ -118,12 +115,8 @@ struct Centre {
   }
 
   static void combine(State& state, const State& more) {
-    for (const auto axis : {&State::cols, &State::rows}) {
-      Steps both((state.*axis).size() + (more.*axis).size());
-      std::ranges::merge(state.*axis, more.*axis, both.begin(), {}, &Step::at, &Step::at);
-      tidy(both);
-      state.*axis = std::move(both);
-    }
+    add_steps(more.cols, state.cols);
+    add_steps(more.rows, state.rows);
   }
 
   static void shift(State& state, int64_t cols) {
@@ -132,11 +125,23 @@ struct Centre {
 
   void finish(const State& state, const FinishedPatch& patch, std::span<double> centre) const {
     if (job.circles_the_globe(patch.facts)) return;
-    const auto line = job.sizes.follows_fragstats() ? halving_line : mean_line;
-    centre[0] = line(state.cols, patch.facts.size);
-    centre[1] = line(state.rows, patch.facts.size);
+    centre[0] = halving_line(state.cols, patch.facts.size);
+    centre[1] = halving_line(state.rows, patch.facts.size);
   }
 };
+
+struct MeanCentre : PositionSums {
+  void finish(const State& sums, const FinishedPatch& patch, std::span<double> centre) const {
+    if (job.circles_the_globe(patch.facts)) return;
+    centre[0] = sums.mean(sums.cols);
+    centre[1] = sums.mean(sums.rows);
+  }
+};
+
+std::unique_ptr<Measure> make_centre_finder(const MeasureContext& job) {
+  return job.sizes.follows_fragstats() ? make_measure<HalvingCentre>(job)
+                                       : make_measure<MeanCentre>(job);
+}
 
 struct Gyration {
   const MeasureContext& job;
@@ -170,8 +175,16 @@ struct Gyration {
     State state;
     if (job.circles_the_globe(piece.patch)) return state;
     thread_local std::vector<double> alongs;
-    alongs.resize(piece.box.cols);
+    alongs.resize(piece.box.cols + slack_columns);
     for (int64_t i = 0; i < piece.box.cols; ++i) alongs[i] = along(piece.box.col + i, piece.patch);
+    if (!job.map.ground) {
+      thread_local std::vector<double> acrosses;
+      acrosses.resize(piece.box.rows);
+      for (int64_t row = piece.box.row; double& across : acrosses) {
+        across = rows_to_centre(row++, piece.patch).across;
+      }
+      return {WideSum::of(sum_of_distances(piece, acrosses, alongs, length_scale))};
+    }
     for (auto run = piece.runs.begin(); run != piece.runs.end();) {
       const int64_t row = run->row;
       const Ruler::Rows rows = rows_to_centre(row, piece.patch);
@@ -221,7 +234,7 @@ std::vector<MeasureKind> gyrate_measures() {
            .needs_metres = true,
            .needs = {.cells = true, .whole_patches = true},
            .make = make_measure<Gyration>,
-           .make_centre_finder = make_measure<Centre>}};
+           .make_centre_finder = make_centre_finder}};
 }
 
 }  // namespace patchcensus

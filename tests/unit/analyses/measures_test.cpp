@@ -1,5 +1,6 @@
 // Takes every declared measure through random maps and tilings, against its plain twin.
 #include <gmock/gmock.h>
+#include <hwy/targets.h>
 
 #include "support/full_census.h"
 #include "support/label_cells.h"
@@ -85,7 +86,8 @@ std::vector<Region> random_discs(const MapInfo& map, std::mt19937_64& dice) {
       .value();
 }
 
-TEST(Measures, AnyTilingMatchesThePlainTwins) {
+TEST(Measures, AnyTilingMatchesThePlainTwinsOnEverySimdTarget) {
+  const std::vector<int64_t> targets = hwy::SupportedAndGeneratedTargets();
   for (uint64_t seed = 0; seed < 1'500; ++seed) {
     std::mt19937_64 dice(seed);
     const DrawnMap map = random_map(dice);
@@ -93,7 +95,9 @@ TEST(Measures, AnyTilingMatchesThePlainTwins) {
     Rows fast(job, map.info());
     Inputs inputs = inputs_of(map, job);
     inputs.sinks.patches = fast.hooks().patches;
+    hwy::SetSupportedTargetsForTest(targets[seed % targets.size()]);
     const Json found = run_locally(inputs, 1 + static_cast<int>(seed % 3)).value().json;
+    hwy::SetSupportedTargetsForTest(0);
 
     Rows plain(job, map.info());
     const Totals totals = run_reference(map, job, plain.hooks().of_region("")).value();
