@@ -15,7 +15,7 @@ FilePath = Union[str, "os.PathLike[str]"]
 class DeclaredOptions(TypedDict, total=False):
     """None means the default."""
 
-    kind: Literal["census", "change", "density", "focal"] | None
+    kind: Literal["census", "change", "density", "focal", "morphology"] | None
     """The analysis; by default a census."""
     connectivity: Literal[4, 8] | None
     """With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8."""
@@ -90,12 +90,20 @@ class DeclaredOptions(TypedDict, total=False):
     """What the map and the five classes show: density or clustering. Default: fad."""
     density: bool | None
     """A map with the percentage at each forest cell, and 101 at other cells with data."""
-    metric: Literal["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf"] | None
-    """The metric to map, such as pland, shdi or ed. It cannot need patches. Required."""
+    metric: Literal["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf", "np", "pd", "lpi", "mesh", "division", "split", "cohesion", "area_mn", "area_am", "area_sd", "area_cv", "area_ra", "area_md"] | None
+    """The metric to map, such as pland, shdi, ed or mesh. Required."""
     of_class: int | None
     """The class whose metric it is. Without one, it is the landscape's."""
+    stride: int | None
+    """Takes a window only at every so many cells, for a coarser map that is quicker to make."""
     focal: bool | None
     """The map of the metric."""
+    edge_width: int | str | None
+    """The width of edges and perforations: up to 100 cells, or a length such as 100m. Default:
+    1."""
+    morphology: bool | None
+    """A map of the classes: core 17, edge 3, perforation 5, islet 9, margin 1, core opening 100 and
+    background 0."""
 
 
 OPTION_TYPES = {
@@ -133,7 +141,10 @@ OPTION_TYPES = {
     "density": "flag",
     "metric": "choice",
     "of_class": "integer",
+    "stride": "integer",
     "focal": "flag",
+    "edge_width": "distance",
+    "morphology": "flag",
 }
 
 OUTPUTS = {
@@ -142,7 +153,8 @@ OUTPUTS = {
     "fates": "table",
     "density": "raster",
     "focal": "raster",
+    "morphology": "raster",
 }
 
 # Those that each kind of job makes without being asked.
-DEFAULT_OUTPUTS: dict[str, list[str]] = {"census": [], "change": [], "density": [], "focal": ["focal"]}
+DEFAULT_OUTPUTS: dict[str, list[str]] = {"census": [], "change": [], "density": [], "focal": ["focal"], "morphology": []}

@@ -23,6 +23,7 @@ if TYPE_CHECKING:
     from geopandas import GeoDataFrame
 
 COUNTS = ["patches", "cells", "faces", "largest"]
+STYLE_SIGNATURE = b"<!-- Written by patchcensus. -->"
 
 
 class MapWarning(UserWarning):
@@ -116,13 +117,15 @@ class Result:
     @cached_property
     def landscape(self) -> pd.DataFrame:
         """One row, or one for each region."""
-        if self._kind:
-            return pd.DataFrame([_row(self.document.get("landscape", {"metrics": {}}))])
         names = [each.get("region") for each in self._landscapes]
-        return pd.DataFrame(
-            [_row(each["landscape"]) | {"left_out": each["left_out"]} for each in self._landscapes],
+        table = pd.DataFrame(
+            [_row(each.get("landscape", {"metrics": {}})) for each in self._landscapes],
             index=pd.Index(names, name="region") if self.has_regions else None,
-        ).astype({"left_out": float})
+        )
+        if self._kind:
+            return table
+        shares = [each["left_out"] for each in self._landscapes]
+        return table.assign(left_out=shares).astype({"left_out": float})
 
     @property
     def regions(self) -> "GeoDataFrame":
@@ -196,7 +199,7 @@ class Result:
     def save(self, name: str, path: FilePath, overwrite: bool = False) -> None:
         """Writes an output that the job kept, such as "patches" or "labels", whole or not at all.
 
-        A table becomes a Parquet file, and a raster a GeoTIFF.
+        A table becomes a Parquet file, and a raster a GeoTIFF with its QGIS style beside it.
         """
         if name not in OUTPUTS:
             raise BadInput(f"There is no output {name!r}; use one of {', '.join(OUTPUTS)}.")
@@ -210,6 +213,8 @@ class Result:
         try:
             with open(staged, "wb") as file:
                 file.writelines(self._files.read(name + suffixes[0]))
+            if OUTPUTS[name] == "raster":
+                _write_style(b"".join(self._files.read(f"{name}.qml")), target.with_suffix(".qml"))
             os.replace(staged, target)
         finally:
             staged.unlink(missing_ok=True)
@@ -244,6 +249,16 @@ class Result:
         if self.has_regions:
             return f"<Result: {patches:,} patches in {len(self._landscapes):,} regions>"
         return f"<Result: {patches:,} patches of {len(self.classes)} classes, {self.digest}>"
+
+
+def _write_style(style: bytes, path: Path) -> None:
+    """As the command line does: a user's own style stays, and an empty style removes ours."""
+    if os.path.lexists(path):
+        if not (path.is_file() and path.read_bytes().startswith(STYLE_SIGNATURE)):
+            return
+        path.unlink()
+    if style:
+        path.write_bytes(style)
 
 
 def _row(subject: dict[str, Any]) -> dict[str, Any]:

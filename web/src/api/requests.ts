@@ -115,18 +115,28 @@ export interface DensityRequest {
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
   bbox?: [number, number, number, number];
+  /** Polygons. Those with the same name are one region. Moving windows see across its border. */
+  regions?: RegionFile | string;
+  /** The field that names a region; by default "name". */
+  region_field?: string;
+  /** Takes points in place of polygons, and makes a region of the cells within each of these distances of each point: 500m,1km. */
+  radii?: string[];
+  /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
+  grid?: number | string;
 }
 
 export interface FocalRequest {
   kind: "focal";
-  /** The metric to map, such as pland, shdi or ed. It cannot need patches. Required. */
-  metric: "ca" | "ta" | "pland" | "pr" | "prd" | "rpr" | "shdi" | "shei" | "sidi" | "siei" | "msidi" | "msiei" | "te" | "ed" | "lsi" | "nlsi" | "pladj" | "ai" | "clumpy" | "cwed" | "teci" | "iji" | "contag" | "ent" | "joinent" | "condent" | "mutinf" | "relmutinf";
+  /** The metric to map, such as pland, shdi, ed or mesh. Required. */
+  metric: "ca" | "ta" | "pland" | "pr" | "prd" | "rpr" | "shdi" | "shei" | "sidi" | "siei" | "msidi" | "msiei" | "te" | "ed" | "lsi" | "nlsi" | "pladj" | "ai" | "clumpy" | "cwed" | "teci" | "iji" | "contag" | "ent" | "joinent" | "condent" | "mutinf" | "relmutinf" | "np" | "pd" | "lpi" | "mesh" | "division" | "split" | "cohesion" | "area_mn" | "area_am" | "area_sd" | "area_cv" | "area_ra" | "area_md";
   /** The class whose metric it is. Without one, it is the landscape's. */
   of_class?: number;
   /** The side of the square moving window, as an odd number of cells. */
   side?: number;
   /** The radius of a round moving window, in cells or with a unit: 500m. */
   radius?: number | string;
+  /** Takes a window only at every so many cells, for a coarser map that is quicker to make. */
+  stride?: number;
   /** The map of the metric. */
   focal?: boolean;
   /** Regroups the classes, once: 10=1,20..40=2,80=nodata. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
@@ -137,6 +147,8 @@ export interface FocalRequest {
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
   bbox?: [number, number, number, number];
+  /** With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8. */
+  connectivity?: 4 | 8;
   /** Counts no-data and the map's edge in te and ed. */
   count_boundary?: boolean;
   /** Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1. */
@@ -146,3 +158,27 @@ export interface FocalRequest {
   /** Whose definition holds where the two programs differ; by default FRAGSTATS's. */
   convention?: "fragstats" | "landscapemetrics";
 }
+
+export interface MorphologyRequest {
+  kind: "morphology";
+  /** The classes that count as forest, after any reclass. Required. */
+  forest: number[];
+  /** The width of edges and perforations: up to 100 cells, or a length such as 100m. Default: 1. */
+  edge_width?: number | string;
+  /** A map of the classes: core 17, edge 3, perforation 5, islet 9, margin 1, core opening 100 and background 0. */
+  morphology?: boolean;
+  /** With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8. */
+  connectivity?: 4 | 8;
+  /** Regroups the classes, once: 10=1,20..40=2,80=nodata. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
+  reclass?: Reclass;
+  /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
+  group?: { name: string; classes: (number | string)[] }[];
+  /** Treats this rectangle of cells as the whole landscape: column, row, columns, rows. */
+  window?: Rect;
+  /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
+  bbox?: [number, number, number, number];
+  /** Labels the cells in tiles of at most this side. It never changes the answer. */
+  tile?: number;
+}
+
+export const CHOICES = {"census": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"], "labels": ["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", true, false]}, "change": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "density": {"measure": ["fad", "fac"]}, "focal": {"metric": ["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf", "np", "pd", "lpi", "mesh", "division", "split", "cohesion", "area_mn", "area_am", "area_sd", "area_cv", "area_ra", "area_md"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "morphology": {"connectivity": [4, 8]}} as const;
