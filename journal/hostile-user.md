@@ -72,7 +72,8 @@ A run had three pairs of periods, except those marked *, which were cut short. T
 | It shares them between nodes first (autogroups): before | 0.4, 2.7, 2.8, 1.9 | 4.2, 4.1, 4.8, 5.1 | 0.9, 1.5, 1.5, 1.6 | 4.0, 3.2, 3.9, 4.9 |
 | After | 1.1, 1.2, 2.2, 1.1 | 4.5, 4.2, 4.4, 7.1 | 1.1, 0.8, 1.3, 1.5 | 2.7, 2.1, 3.5, 3.3 |
 
-The quiet median was 0.03 to 0.13 s. So the promise is still missed, and where the kernel shares between nodes the p99 gained nothing. On a busy machine of 32 cores the median went
+The quiet median was 0.03 to 0.13 s. The whole trial then gave 12.5 s against 1.6 s on the busy machine, where the three slowest jobs had 5 to 6 core-seconds of their own.
+So the promise is still missed, and where the kernel shares between nodes the p99 gained nothing. On a busy machine of 32 cores the median went
 from 1.08 and 1.09 s to 0.82, though not in turns, against 0.16 to 0.23 s when quiet. We have not measured nodes that have the cores that the manual recommends.
 
 **Taken out again.** "api, node: one user's work cannot keep a control node's loop from the cores" also let a control node's long steps give way, and ran all but one of a user's
@@ -95,7 +96,10 @@ of the nine jobs that we tried. One step allocated hundreds of MiB before its ta
 | **Refuse a block of 1 MiB or more that takes all tasks a quarter past the budget** | Built. `operator new` throws, the task is tried again, and its thread ends, since its scratch buffers may be half written. Calls to the store and imports are exempt. |
 
 Two jobs still aborted the worker after that. `RLIMIT_DATA` counts the gaps in the heap, so the system refused a block when only 217 MiB were resident. A task now takes that
-as a refusal too. Then none did, and the most that was resident was 839 MiB. Four such jobs on one core stop each other for a while: two or three of the nine had not ended after 25 s.
+as a refusal too. Then none did, and the most that was resident was 839 MiB.
+
+Stopped tasks used to start again at once, and took the core from the one that was spared: a task of 6 s took 30. They now wait in the worker until
+it ends. Side by side on the busy machine, four such jobs took 24 and 28 s in place of 82.
 
 ## Tests that had become weaker
 

@@ -15,6 +15,9 @@ namespace patchcensus {
 // Runs `work`, which this thread's meter counts. After a refusal, the error is as that of a check.
 [[nodiscard]] Result<> below_memory_ceiling(const std::function<void()>& work);
 
+// Whether large tasks have had to stop, and the one that was spared still runs.
+[[nodiscard]] bool is_sparing_a_task();
+
 // While it lives, its thread is refused nothing. For code that an exception must not pass through,
 // such as curl and GDAL.
 class NoMemoryCeiling {

@@ -90,6 +90,10 @@ Result<> below_memory_ceiling(const std::function<void()>& work) {
   return was_too_large ? too_large(current_meter->limit_bytes) : short_of_room();
 }
 
+bool is_sparing_a_task() {
+  return spared != nullptr;
+}
+
 NoMemoryCeiling::NoMemoryCeiling(bool applies) : was_exempt_(is_exempt) {
   is_exempt |= applies;
 }

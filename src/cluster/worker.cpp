@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/memory_ceiling.h"
 #include "cluster/pools.h"
 #include "cluster/working_for.h"
 #include "net/give_way.h"
@@ -288,9 +289,11 @@ void Worker::tick() {
 
 // Starts whatever can start, and asks for more.
 void Worker::carry_on() {
+  if (!is_sparing_a_task()) jobs_awaiting_memory_.clear();
   for (Held& held : held_) {
     if (held.watch || held.lead || !held.may_start) continue;
     if (held.task.branch.is_leaf()) {
+      if (jobs_awaiting_memory_.contains(held.task.order.job_id)) continue;
       if (has_turn(held.task.order, running_leaves_, settings_.cores)) run_leaf(held);
       continue;
     }
@@ -387,6 +390,7 @@ void Worker::run_leaf(Held& held) {
           carry_on_after(timing::pull_spare_queue_after);
         }
         running_leaves_.erase(running);
+        if (!outcome && is_outage(outcome.error())) jobs_awaiting_memory_.insert(task.order.job_id);
         leaves_advanced_ = runtime_.loop.now();
         loader_.on_use(task.order, outcome && outcome->effort.cache_misses > 0);
         const auto still_held = std::ranges::find(held_, watch, &Held::watch);

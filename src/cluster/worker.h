@@ -109,6 +109,11 @@ class Worker final : public EngineListener {
   std::list<Order> running_leaves_;  // Even those that have been called off.
   Instant leaves_advanced_;          // When one last made progress or ended, or the first began.
   std::set<std::string> jobs_computing_;
+
+  // Their leaves had to make room for a spared task. Started again before it ends, they would only
+  // take its processor time and be stopped once more.
+  std::set<std::string> jobs_awaiting_memory_;
+
   Instant tick_due_ = Instant::max();
   bool leaving_ = false;
   bool is_over_budget_ = false;  // Its memory, as of the last tick.
