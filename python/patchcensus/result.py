@@ -16,7 +16,7 @@ from .errors import BadInput
 from .options import FilePath
 from .patch_table import has_pyarrow, read_csv, read_parquet
 from .regions import Regions
-from .shapes import squares_of, with_points
+from .shapes import squares_of, with_lines, with_points
 from .text import printable
 
 if TYPE_CHECKING:
@@ -186,6 +186,20 @@ class Result:
             return rows
         run = self.document["run"]
         return (with_points(each, run) for each in rows) if chunksize else with_points(rows, run)
+
+    @overload
+    def links(self, *, geometry: Literal[False] = False) -> pd.DataFrame: ...
+
+    @overload
+    def links(self, *, geometry: Literal[True]) -> "GeoDataFrame": ...
+
+    def links(self, *, geometry: bool = False) -> Any:
+        """A row for each pair of patches within the radius, if the census had `links=True`.
+
+        With `geometry`, a GeoDataFrame with a line between the nearest cells of each pair.
+        """
+        rows = self.table("links")
+        return with_lines(rows, self.document["run"]) if geometry else rows
 
     def table(self, name: str, chunksize: int | None = None) -> Any:
         """Any table that the job kept, read as `patches` reads its own."""

@@ -1,4 +1,4 @@
-"""Gives a result's regions and patches their geometry. Only this needs geopandas."""
+"""Gives a result's regions, patches and links their geometry. Only this needs geopandas."""
 
 from typing import Any
 
@@ -45,9 +45,24 @@ def squares_of(run: dict[str, Any]) -> Any:
 def with_points(patches: pd.DataFrame, run: dict[str, Any]) -> Any:
     """At the centre of each patch's first cell, which unlike its centroid always lies inside it."""
     geopandas = import_geopandas()
-    centres = _place(run, np.asarray(patches["col"]) + 0.5, np.asarray(patches["row"]) + 0.5)
-    points = geopandas.points_from_xy(*centres, crs=run["map"]["crs"] or None)
+    points = geopandas.points_from_xy(*_centres(patches, run), crs=run["map"]["crs"] or None)
     return geopandas.GeoDataFrame(patches, geometry=points)
+
+
+def with_lines(links: pd.DataFrame, run: dict[str, Any]) -> Any:
+    """Between the patches' nearest cells, the short way round the Earth."""
+    geopandas = import_geopandas()
+    from shapely.geometry import LineString
+
+    starts, ends = (np.column_stack(_centres(links, run, end)) for end in ("from_", "to_"))
+    if run["map"]["unit"] == "degree":
+        ends[:, 0] -= 360 * np.round((ends[:, 0] - starts[:, 0]) / 360)
+    lines = [LineString(pair) for pair in zip(starts, ends)]
+    return geopandas.GeoDataFrame(links, geometry=lines, crs=run["map"]["crs"] or None)
+
+
+def _centres(table: pd.DataFrame, run: dict[str, Any], prefix: str = "") -> tuple[Any, Any]:
+    return _place(run, *(np.asarray(table[prefix + name]) + 0.5 for name in ("col", "row")))
 
 
 def _place(run: dict[str, Any], col: Any, row: Any) -> tuple[Any, Any]:

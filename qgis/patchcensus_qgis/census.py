@@ -8,10 +8,13 @@ from qgis.core import (
 
 from .algorithm import Algorithm, fields_for
 
+LAYERS = {"patches": QgsProcessing.TypeVectorPoint, "links": QgsProcessing.TypeVectorLine}
+
 
 class Census(Algorithm):
     """Labels every patch of a land-cover map, and reports the metrics of each class and of the whole
-    landscape. It can also list the patches, each as a point on its first cell."""
+    landscape. It can also list the patches, each as a point on its first cell, and the links between
+    the patches that lie within the radius of each other."""
 
     NAME, TITLE = "census", "Census"
 
@@ -20,15 +23,16 @@ class Census(Algorithm):
         self.add_options()
         for name, title in [("CLASSES", "Class metrics"), ("LANDSCAPE", "Landscape metrics")]:
             self.addParameter(QgsProcessingParameterFeatureSink(name, title, QgsProcessing.TypeVector))
-        self.addParameter(
-            QgsProcessingParameterVectorDestination(
-                "PATCHES", "Patches", QgsProcessing.TypeVectorPoint, optional=True, createByDefault=False
+        for name, shape in LAYERS.items():
+            self.addParameter(
+                QgsProcessingParameterVectorDestination(
+                    name.upper(), name.capitalize(), shape, optional=True, createByDefault=False
+                )
             )
-        )
 
     def processAlgorithm(self, parameters, context, feedback):
-        patches = self.parameterAsOutputLayer(parameters, "PATCHES", context)
-        flags = [f"--patches={patches}"] if patches else []
+        paths = {name: self.parameterAsOutputLayer(parameters, name.upper(), context) for name in LAYERS}
+        flags = [f"--{name}={path}" for name, path in paths.items() if path]
         result = self.take_census(flags, parameters, context, feedback)
         classes = [
             {"class": each["class"], "name": each.get("name", ""), **each["metrics"]}
@@ -37,7 +41,7 @@ class Census(Algorithm):
         return {
             "CLASSES": self._write("CLASSES", classes, parameters, context),
             "LANDSCAPE": self._write("LANDSCAPE", [result["landscape"]["metrics"]], parameters, context),
-            **({"PATCHES": patches} if patches else {}),
+            **{name.upper(): path for name, path in paths.items() if path},
         }
 
     def _write(self, name, rows, parameters, context):

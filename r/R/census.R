@@ -1,4 +1,4 @@
-# What a job can give: metrics, a table of patches, and maps.
+# What a job can give: metrics, tables of patches, and maps.
 
 census <- function(x, ...) {
   options <- list(...)
@@ -10,12 +10,20 @@ census <- function(x, ...) {
 }
 
 patch_table <- function(x, ...) {
-  options <- list(...)
+  table_from(x, list(...), "patches")
+}
+
+patch_links <- function(x, radius, ...) {
+  table_from(x, list(..., radius = radius), "links")
+}
+
+table_from <- function(x, options, output) {
+  options[[output]] <- TRUE
   by_layer(x, function(map) {
     file <- tempfile(fileext = ".csv")
     on.exit(unlink(file))
-    job <- run_job(map, c(options, patches = TRUE), files = c(patches = file))
-    with_region_values(read_patches(file), job$region_values)
+    job <- run_job(map, options, files = structure(file, names = output))
+    with_region_values(read_rows(file), job$region_values)
   })
 }
 

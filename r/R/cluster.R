@@ -38,7 +38,8 @@ run_on_cluster <- function(map, options, polygons, files) {
   )
   if (job$state == "failed") refuse(job$reason)
   for (name in names(files)) {
-    download(cluster, paste0(path, if (name == "patches") "/" else "/outputs/", name), files[[name]])
+    ending <- if (endsWith(files[[name]], ".csv")) ".csv"
+    download(cluster, paste0(path, "/outputs/", name, ending), files[[name]])
   }
   ask(cluster, paste0(path, "/result"))
 }

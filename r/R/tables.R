@@ -36,17 +36,17 @@ numbers <- function(values) {
   as.numeric(unlist(values, use.names = FALSE))
 }
 
-read_patches <- function(file) {
+read_rows <- function(file) {
   columns <- strsplit(readLines(file, 1), ",")[[1]]
   types <- ifelse(columns == "region", "character", "numeric")
-  types[columns %in% c("class", "row", "col")] <- "integer"
+  types[grepl("^(class|(from_|to_)?(row|col))$", columns)] <- "integer"
   # "NA" is Namibia, not a missing name.
   table <- utils::read.csv(file, colClasses = types, na.strings = "", encoding = "UTF-8")
   if ("region" %in% columns) {
     # The program guards spreadsheets with an apostrophe before what looks like a formula.
     table$region <- gsub("(^|;)'(['\" ]*[=+@-])", "\\1\\2", table$region)
   }
-  sort_by <- intersect(c("region", "class", "row", "col"), columns)
+  sort_by <- intersect(c("region", "class", "row", "col", "from_id", "to_id"), columns)
   tibble::as_tibble(table[do.call(order, table[sort_by]), ])
 }
 

@@ -15,6 +15,12 @@ Result<> Inputs::complete_output(const std::string& name, OutputParts& parts,
   return {};
 }
 
+Result<> Inputs::complete_tables(OutputParts& parts, Outcome& outcome) const {
+  if (has_listed_patches) return {};
+  for (const char* name : {patches_output, links_output}) TRY(complete_output(name, parts, outcome));
+  return {};
+}
+
 TaskOutput::TaskOutput(const Inputs& inputs, LeafWatch& watch)
     : outputs_(inputs.outputs),
       hooks_{inputs.sinks.patches, inputs.sinks.batches,
@@ -25,15 +31,24 @@ TaskOutput::TaskOutput(const Inputs& inputs, LeafWatch& watch)
     hooks_.batches = nullptr;
     return;
   }
-  if (!outputs_.wants(patches_output)) return;
-  rows_.emplace(inputs.job.table_form(inputs.map->info()),
-                [this](const TableBatch& batch) { return outputs_.write(patches_output, batch); });
-  hooks_.patches = [this](auto& region, auto patches) { return rows_->add(patches, region); };
-  hooks_.batches = [this](auto& region, auto& batch) { return rows_->add(batch, region); };
+  const auto open = [&](auto& rows, const char* name) {
+    if (!outputs_.wants(name)) return false;
+    rows.emplace(inputs.job.table_form(inputs.map->info()),
+                 [this, name](const TableBatch& batch) { return outputs_.write(name, batch); });
+    return true;
+  };
+  if (open(rows_, patches_output)) {
+    hooks_.patches = [this](auto& region, auto patches) { return rows_->add(patches, region); };
+    hooks_.batches = [this](auto& region, auto& batch) { return rows_->add(batch, region); };
+  }
+  if (open(links_, links_output)) {
+    hooks_.links = [this](auto& region, auto links) { return links_->add(links, region); };
+  }
 }
 
 Result<OutputParts> TaskOutput::finish() {
   if (rows_) TRY(rows_->flush());
+  if (links_) TRY(links_->flush());
   return outputs_.finish();
 }
 

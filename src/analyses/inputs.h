@@ -16,6 +16,7 @@ struct Sinks {
 };
 
 inline constexpr const char* patches_output = "patches";
+inline constexpr const char* links_output = "links";
 inline constexpr const char* labels_output = "labels";
 
 struct Inputs {
@@ -56,13 +57,11 @@ struct Inputs {
   [[nodiscard]] Result<> complete_output(const std::string& name, OutputParts& parts,
                                          Outcome& outcome) const;
 
-  // The same for the patch table, if this pass writes it.
-  [[nodiscard]] Result<> complete_table(OutputParts& parts, Outcome& outcome) const {
-    return has_listed_patches ? Result<>() : complete_output(patches_output, parts, outcome);
-  }
+  // The same for the tables of a census, if this pass writes them.
+  [[nodiscard]] Result<> complete_tables(OutputParts& parts, Outcome& outcome) const;
 };
 
-// Where one reducer of a census reports its progress and puts its patches.
+// Where one reducer of a census reports its progress and puts its tables.
 class TaskOutput {
  public:
   // Requires: both outlive it.
@@ -79,6 +78,7 @@ class TaskOutput {
  private:
   Outputs outputs_;
   std::optional<PatchRows> rows_;
+  std::optional<LinkRows> links_;
   RegionHooks hooks_;
 };
 

@@ -49,6 +49,18 @@ class Chooser {
     return {};
   }
 
+  // Requires: all measures have been added.
+  Result<> add_links() {
+    if (!job_.request.contains("radius")) {
+      return fail(Problem::bad_input,
+                  "Links join the patches within some distance; give it, as in --radius 500m.");
+    }
+    choice.lists_links = true;
+    choice.compares_only_kept = !choice.needs.compares_patches();
+    choice.needs |= {.cells = true, .whole_patches = true, .neighbours = true};
+    return {};
+  }
+
   MeasureChoice choice;
 
  private:
@@ -76,6 +88,7 @@ Result<MeasureChoice> choose_measures(const Job& job) {
     TRY(chooser.include(job.painted_measure, /*is_named=*/true));
     chooser.choice.needs |= {.cells = true, .whole_patches = true};  // Its values go down by name.
   }
+  if (job.request.contains("links")) TRY(chooser.add_links());
   return std::move(chooser.choice);
 }
 

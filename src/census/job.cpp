@@ -25,6 +25,16 @@ Result<> check_labels(const Job& job, const MapInfo& map) {
   return {};
 }
 
+// Listing all links takes ten times as long as listing the patches, and ten times the space.
+Result<> check_filtered(const Job& job, const MapInfo& map) {
+  constexpr uint64_t most_unfiltered_cells = 1'000'000'000;
+  const bool may_leave_out_most = !job.filter.keeps_all() || (job.has_regions() && !job.grid);
+  if (may_leave_out_most || job.frame(map).bounds.cell_count() <= most_unfiltered_cells) return {};
+  return fail(Problem::bad_input,
+              "The links of every patch in over a billion cells would cost too much; choose some "
+              "with --min-area, --min-cells or --patch-classes, or choose a window.");
+}
+
 // The time for each cell grows with the square of the radius, and each rim's halo with the radius.
 Result<> check_radius(const Job& job, const MapInfo& map) {
   const MetricOptions& options = job.metric_options;
@@ -58,17 +68,8 @@ Result<> check_radius(const Job& job, const MapInfo& map) {
 
 }  // namespace
 
-void PatchFilter::make_gaps(const PatchBatch& batch, const CellSize& cell,
-                            std::vector<uint32_t>& cells) const {
-  cells.assign(batch.size, 0);
-  if (!keeps_class(batch.code)) return;
-  for (size_t i = 0; i < batch.size; ++i) {
-    if (keeps_size(batch.at(i), cell)) cells[i] = batch.cells[i];
-  }
-}
-
 bool Job::has_ids() const {
-  return labels || std::ranges::any_of(measures.items, [](const MeasureChoice::Item& item) {
+  return labels || request.contains("radius") || std::ranges::any_of(measures.items, [](const MeasureChoice::Item& item) {
            return item.in_table && all_measures()[item.measure].needs.nearest;
          });
 }
@@ -119,6 +120,7 @@ Result<> check_job(const Job& job, const MapInfo& map) {
                 max_median_cells);
   }
   if (job.measures.needs.neighbours) TRY(check_radius(job, map));
+  if (job.measures.lists_links) TRY(check_filtered(job, map));
   TRY(check_region_options(job, map));
   return job.labels ? check_labels(job, map) : Result<>();
 }

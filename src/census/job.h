@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "census/option_types.h"
-#include "grid/patch_batch.h"
+#include "grid/patch_filter.h"
 #include "grid/reclass.h"
 #include "label/label_tile.h"
 #include "measuring/measure_set.h"
@@ -16,30 +16,6 @@
 #include "table/patch_columns.h"
 
 namespace patchcensus {
-
-// Which patches go into the patch table. The metrics always count all of them.
-struct PatchFilter {
-  double min_area_ha = 0;
-  uint64_t min_cells = 0;
-  std::set<Code> classes;  // After the reclass. Empty for all.
-
-  [[nodiscard]] bool keeps_all() const {
-    return min_area_ha == 0 && min_cells <= 1 && classes.empty();
-  }
-  [[nodiscard]] bool keeps_class(Code code) const {
-    return classes.empty() || classes.contains(code);
-  }
-  [[nodiscard]] bool keeps_size(const Patch& patch, const CellSize& cell) const {
-    return patch.area_cells >= min_cells &&
-           (min_area_ha == 0 || area_ha(cell, patch) >= min_area_ha);
-  }
-  [[nodiscard]] bool keeps(const Patch& patch, const CellSize& cell) const {
-    return keeps_size(patch, cell) && keeps_class(patch.code);
-  }
-
-  // Sets `cells` to the batch's own, but with gaps for the patches that it does not keep.
-  void make_gaps(const PatchBatch& batch, const CellSize& cell, std::vector<uint32_t>& cells) const;
-};
 
 // What each cell of a labelled map says of its patch.
 enum class LabelWith { id, area, cells, measure };
@@ -112,7 +88,7 @@ struct Job {
   }
   // Requires: the job and the map outlive it.
   [[nodiscard]] MeasureSet measure_set(const MapInfo& map, const Frame& of) const {
-    return {measures, {map, of, size_metrics(map), metric_options}};
+    return {measures, filter, {map, of, size_metrics(map), metric_options}};
   }
   [[nodiscard]] MeasureSet measure_set(const MapInfo& map) const {
     return measure_set(map, frame(map));

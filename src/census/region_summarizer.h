@@ -35,6 +35,7 @@ struct RegionHooks {
   std::function<Result<>(const std::string& region, const PatchBatch&)> batches;  // If set too.
   ProgressSink progress;            // If set. In cells of the set's bounds.
   std::function<bool()> abandoned;  // If set.
+  std::function<Result<>(const std::string& region, std::span<const LinkRow>)> links;  // If set.
 
   // For the census of one region. Requires: this and `region` outlive them.
   [[nodiscard]] CensusHooks of_region(const std::string& region) const;

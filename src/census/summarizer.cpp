@@ -223,6 +223,10 @@ Result<> Summarizer::settle(MeasuredRows& rows) {
     column += all_measures()[item.measure].columns.size();
   }
   TRY(keep(patches));
+  if (hooks_.links && !rows.links.empty()) {
+    std::ranges::sort(rows.links);  // Their ids then take few bits in a file.
+    TRY(hooks_.links(rows.links));
+  }
   rows.clear();
   return {};
 }

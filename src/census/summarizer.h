@@ -25,6 +25,8 @@ struct CensusHooks {
 
   // If set too, gets in place of `patches` those that come as columns.
   std::function<Result<>(const PatchBatch&)> batches;
+
+  std::function<Result<>(std::span<const LinkRow>)> links;  // If set.
 };
 
 // Up to four by four of the source's chunks, within the cells of a pack.

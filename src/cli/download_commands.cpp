@@ -6,7 +6,7 @@
 #include "cli/output_files.h"
 #include "cli/remote.h"
 #include "raster/table_metadata.h"
-#include "raster/vector/patch_point_writer.h"
+#include "raster/vector/layer_writer.h"
 #include "table/csv_rows.h"
 #include "table/row_group.h"
 
@@ -63,10 +63,10 @@ Result<> copy_as_csv(const RemoteTable& table, const ByteSink& write) {
 }
 
 // The table says where its map lay, as the map may have been replaced or deleted since.
-Result<> save_points(const RemoteTable& table, const std::string& path) {
+Result<> save_layer(const RemoteTable& table, const std::string& path) {
   const TableSchema& schema = table.footer().schema;
   TRY_ASSIGN(const MapInfo map, map_of_table(table.footer().metadata));
-  TRY_ASSIGN(const auto writer, as_bad_input(PatchPointWriter::create(path, map, schema)));
+  TRY_ASSIGN(const auto writer, as_bad_input(LayerWriter::create(path, map, schema)));
   const auto write = [&](const TableBatch& batch) { return as_bad_input(writer->write(batch)); };
   TRY(table.download({.take = [&](const RowGroupInfo& group, std::string_view bytes) {
     return read_row_group(schema, group, bytes, write);
@@ -83,7 +83,7 @@ Result<> save_table(ApiClient& client, const Options& options) {
   TRY_ASSIGN(const RemoteTable table, RemoteTable::open(client, options.id, options.output));
   if (to_stdout) return copy_as_csv(table, write_to_stdout);
   const TableFormat format = table_format_of(options.path);
-  if (format == TableFormat::points) return save_points(table, options.path);
+  if (format == TableFormat::layer) return save_layer(table, options.path);
   TRY_ASSIGN(auto file, OutputFile::staged_or_stream(options.path));
   const auto write = [&](std::string_view bytes) { return file.write(bytes); };
   TRY(format == TableFormat::csv ? copy_as_csv(table, write) : copy_parquet(table, write));
@@ -109,7 +109,7 @@ void add_download(CLI::App& command, const std::string& output = "") {
   command
       .add_option("file", options->path,
                   "It appears only when whole. For a raster, .tif. For a table, .parquet,\n"
-                  ".csv, points as .gpkg, .geojson, .shp and so on, or - for CSV on stdout")
+                  ".csv, a layer as .gpkg, .geojson, .shp and so on, or - for CSV on stdout")
       ->required();
   command.add_flag("--overwrite", options->overwrite, "Replace that file if it exists");
   command.add_flag("--wait", options->wait, "First wait for the job to end");

@@ -5,7 +5,7 @@
 
 #include "analyses/analysis.h"
 #include "raster/qgis_style.h"
-#include "raster/vector/patch_point_writer.h"
+#include "raster/vector/layer_writer.h"
 #include "table/csv_rows.h"
 
 namespace patchcensus {
@@ -33,7 +33,7 @@ TableFormat table_format_of(const std::string& path) {
   const std::string extension = extension_of(path);
   if (extension == ".parquet") return TableFormat::parquet;
   const bool is_csv = is_stream(path) || extension.empty() || extension == ".csv";
-  return is_csv ? TableFormat::csv : TableFormat::points;
+  return is_csv ? TableFormat::csv : TableFormat::layer;
 }
 
 Result<> check_raster_path(const std::string& path, bool overwrite) {
@@ -61,7 +61,7 @@ Result<Destination> OutputFiles::add(const std::string& path, const OutputForm& 
   TRY(schema ? check_not_overwriting(path, overwrite) : check_raster_path(path, overwrite));
   const TableFormat format = table_format_of(path);
   if (!schema || format == TableFormat::parquet) return add_in_parts(path, form, map);
-  return format == TableFormat::csv ? add_csv(path, *schema) : add_points(path, *schema, map);
+  return format == TableFormat::csv ? add_csv(path, *schema) : add_layer(path, *schema, map);
 }
 
 Result<Destination> OutputFiles::add_in_parts(const std::string& path, const OutputForm& form,
@@ -101,10 +101,10 @@ Result<Destination> OutputFiles::add_csv(const std::string& path, const TableSch
   return Destination{.form = schema, .rows = rows};
 }
 
-Result<Destination> OutputFiles::add_points(const std::string& path, const TableSchema& schema,
+Result<Destination> OutputFiles::add_layer(const std::string& path, const TableSchema& schema,
                                             const MapInfo& map) {
-  TRY_ASSIGN(const std::shared_ptr<PatchPointWriter> writer,
-             PatchPointWriter::create(path, map, schema));
+  TRY_ASSIGN(const std::shared_ptr<LayerWriter> writer,
+             LayerWriter::create(path, map, schema));
   finishers_.emplace_back([writer] { return writer->finish(); });
   const auto rows = [writer, mutex = std::make_shared<std::mutex>()](const TableBatch& batch) {
     const std::lock_guard lock(*mutex);

@@ -1,5 +1,5 @@
 // The files that take a job's outputs on this machine. A raster is a GeoTIFF. A table is CSV,
-// Parquet, or points in any OGR format, by its extension.
+// Parquet, or a layer in any OGR format, by its extension.
 #pragma once
 
 #include "census/job.h"
@@ -8,7 +8,7 @@
 
 namespace patchcensus {
 
-enum class TableFormat { csv, parquet, points };
+enum class TableFormat { csv, parquet, layer };
 
 // A pipe, a device or a name without an extension takes CSV, unless the name ends in .parquet.
 [[nodiscard]] TableFormat table_format_of(const std::string& path);
@@ -37,7 +37,7 @@ class OutputFiles {
   Result<Destination> add_in_parts(const std::string& path, const OutputForm& form,
                                    const MapInfo& map);
   Result<Destination> add_csv(const std::string& path, const TableSchema& schema);
-  Result<Destination> add_points(const std::string& path, const TableSchema& schema,
+  Result<Destination> add_layer(const std::string& path, const TableSchema& schema,
                                  const MapInfo& map);
 
   std::vector<std::function<Result<>()>> finishers_;

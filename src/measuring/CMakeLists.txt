@@ -1,1 +1,1 @@
-add_layer(measuring metrics label)
+add_layer(measuring metrics label table)

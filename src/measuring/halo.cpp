@@ -85,7 +85,7 @@ void Halo::renumber(std::span<const uint32_t> number_of_entry) {
     if (run.entry != no_patch) run.entry = number_of_entry[run.entry];
   });
   for (PatchLink& link : links)
-    link = {number_of_entry[link.low], number_of_entry[link.high], link.squared};
+    link = {number_of_entry[link.low], number_of_entry[link.high], link.squared, link.ends};
 }
 
 bool is_out_of_reach(const Rect& box, double squared, const Rect& rect, const MeasureContext& job) {
@@ -162,7 +162,7 @@ Result<std::vector<PatchLink>> NeighbourSearch::search_across(const Halo& first,
   };
   LinkSet links;
   for (const Halo* half : {&first, &second}) {
-    for (const PatchLink& link : half->links) links.add(link.low, link.high, link.squared);
+    for (const PatchLink& link : half->links) links.add(link);
   }
   for (const auto& [code, band] : first.bands) {
     if (!second.bands.contains(code)) continue;

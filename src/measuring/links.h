@@ -2,6 +2,7 @@
 #pragma once
 
 #include "measuring/run_tree.h"
+#include "table/link_columns.h"
 
 namespace patchcensus {
 
@@ -9,14 +10,15 @@ struct PatchLink {
   uint32_t low = 0;  // Two entries of a MeasuredPart.
   uint32_t high = 0;
   double squared = 0;  // The least distance between them that has been seen so far.
+  LinkEnds ends;
 
-  auto fields() { return std::tie(low, high, squared); }
+  auto fields() { return std::tie(low, high, squared, ends); }
 };
 
 // Keeps the shortest link between each two patches.
 class LinkSet {
  public:
-  void add(uint32_t a, uint32_t b, double squared);
+  void add(const PatchLink& link);
 
   // Adds those between these runs that are no longer than the job's radius. It fails if there are
   // too many to hold. Requires: the runs are in row-major order.
@@ -26,6 +28,9 @@ class LinkSet {
   [[nodiscard]] std::vector<PatchLink> take();
 
  private:
+  // A new link is infinitely long.
+  PatchLink& link_between(uint32_t low, uint32_t high);
+
   std::vector<PatchLink> slots_;  // A hash table with linear probing. A free slot has no `high`.
   size_t count_ = 0;
 };

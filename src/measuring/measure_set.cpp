@@ -21,8 +21,8 @@ std::vector<std::string> MeasureChoice::table_columns() const {
   return names;
 }
 
-MeasureSet::MeasureSet(const MeasureChoice& choice, const MeasureContext& context)
-    : choice_(choice), context_(context) {
+MeasureSet::MeasureSet(const MeasureChoice& choice, const PatchFilter& filter, const MeasureContext& context)
+    : choice_(choice), filter_(filter), context_(context) {
   for (const auto& item : choice.items) {
     measures_.push_back(all_measures()[item.measure].make(context_));
   }
@@ -50,6 +50,12 @@ std::array<double, 2> MeasureSet::centre_of(const PlainPatch& patch) const {
   const auto state = centre_finder_->blank_states(1);
   centre_finder_->add_plainly({*state}, patch);
   return centre_from(*centre_finder_, {*state}, patch.facts);
+}
+
+void MeasureSet::list_link(const PatchFacts& from, const PatchFacts& to, double squared, LinkEnds ends,
+                           MeasuredRows& rows) const {
+  if (!choice_.lists_links || from.code != to.code || !keeps(from) || !keeps(to)) return;
+  rows.links.push_back({from.code, from.first, to.first, context_.ruler.metres(squared), ends});
 }
 
 StateColumns MeasureSet::blank_states(size_t count) const {

@@ -1,7 +1,9 @@
 // The measures of one job, ready for use on one thread.
 #pragma once
 
+#include "grid/patch_filter.h"
 #include "metrics/measure.h"
+#include "table/link_columns.h"
 
 namespace patchcensus {
 
@@ -19,6 +21,8 @@ struct MeasureChoice {
   std::vector<std::string> warnings;  // Of measures that had to be left out.
   std::optional<size_t> centred;      // The measure that needs each patch's centre, if any.
   bool is_scouting = false;           // If so it has no items, and finds only PatchFacts.
+  bool lists_links = false;
+  bool compares_only_kept = false;  // Whether patches that fail the filter matter to no other.
 
   // The item for this measure, which it adds if there is none.
   Item& include(size_t measure, Connectivity rule);
@@ -40,25 +44,41 @@ struct MeasuredRows {
   std::vector<Patch> patches;
   std::vector<double> values;     // For each patch, the columns of each item in turn.
   std::vector<PatchFacts> facts;  // A scout gives only these.
+  std::vector<LinkRow> links;     // Between any patches, whether finished or not.
 
   void clear() {
     patches.clear();
     values.clear();
     facts.clear();
+    links.clear();
   }
 };
 
 class MeasureSet {
  public:
-  // Requires: `choice`, and what the context refers to, outlive it.
-  MeasureSet(const MeasureChoice& choice, const MeasureContext& context);
+  // Requires: `choice`, `filter` and what the context refers to outlive it.
+  MeasureSet(const MeasureChoice& choice, const PatchFilter& filter, const MeasureContext& context);
   MeasureSet(const MeasureSet&) = delete;
   MeasureSet& operator=(const MeasureSet&) = delete;
 
-  [[nodiscard]] bool empty() const { return measures_.empty() && !is_scouting(); }
+  [[nodiscard]] bool empty() const { return measures_.empty() && !needs().cells; }
   [[nodiscard]] bool is_scouting() const { return choice_.is_scouting; }
   [[nodiscard]] const MeasureContext& context() const { return context_; }
   [[nodiscard]] const MeasureNeeds& needs() const { return choice_.needs; }
+
+  // Whether the patch passes the job's filter.
+  [[nodiscard]] bool keeps(const PatchFacts& patch) const {
+    return filter_.keeps_class(patch.code) &&
+           filter_.keeps_size(patch.cells, patch.size, context_.map.cell);
+  }
+  // Whether the search for neighbours has to see it.
+  [[nodiscard]] bool compares(const PatchFacts& patch) const {
+    return !choice_.compares_only_kept || keeps(patch);
+  }
+
+  // Appends the link between two patches within the radius, if the job lists it.
+  void list_link(const PatchFacts& from, const PatchFacts& to, double squared, LinkEnds ends,
+                 MeasuredRows& rows) const;
 
   [[nodiscard]] StateColumns blank_states(size_t count) const;
 
@@ -83,6 +103,7 @@ class MeasureSet {
                                            const PatchFacts& patch);
 
   const MeasureChoice& choice_;
+  const PatchFilter& filter_;
   MeasureContext context_;
   std::vector<std::unique_ptr<Measure>> measures_;  // A scout has only the centre finder, if that.
   std::unique_ptr<Measure> centre_finder_;          // Unless it is a scout.

@@ -12,6 +12,7 @@ void add_facts(PatchFacts more, int64_t shift_cols, PatchFacts& facts) {
   more.box.col += shift_cols;
   facts.box = facts.size == 0 ? more.box : box_around(facts.box, more.box);
   facts.code = more.code;
+  facts.cells += more.cells;
   facts.size += more.size;
 }
 
@@ -40,15 +41,16 @@ std::vector<uint32_t> open_numbers(const TilePieces& pieces, const Summary& summ
 
 std::map<Code, LabelledRuns> runs_by_class(const TilePieces& pieces,
                                            const std::vector<uint32_t>& entry_of_piece,
-                                           const MeasuredPart& part) {
+                                           const MeasuredPart& part, const MeasureSet& measures) {
   std::map<Code, LabelledRuns> runs;
   std::vector<std::pair<LabelledRuns*, Place>> homes;
   for (const uint32_t entry : entry_of_piece) {
     const PatchFacts& patch = part.entries[entry].facts;
-    homes.emplace_back(&runs[patch.code], patch.first);
+    homes.emplace_back(measures.compares(patch) ? &runs[patch.code] : nullptr, patch.first);
   }
   pieces.for_each_run([&](const CellRun& run, uint32_t piece) {
-    homes[piece].first->push_back({run, entry_of_piece[piece], homes[piece].second});
+    const auto& [home, patch] = homes[piece];
+    if (home != nullptr) home->push_back({run, entry_of_piece[piece], patch});
   });
   return runs;
 }
@@ -92,7 +94,7 @@ Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const
   if (!measures_.is_scouting()) TRY(note_closed(tile.closed, part));
   if (needs_.compares_patches()) {
     TRY_ASSIGN(part.halo, NeighbourSearch(job_, needs_, part.nearest)
-                              .search_tile(runs_by_class(pieces, entry_of, part), summary.rect));
+                              .search_tile(runs_by_class(pieces, entry_of, part, measures_), summary.rect));
   }
   settle(std::move(part), /*is_last=*/false, summary);
   return {};
@@ -191,6 +193,7 @@ void Measurer::settle_links(MeasuredPart& part, const std::vector<bool>& has_all
     if (has_all_links[link.low] || has_all_links[link.high]) {
       meet(link.low, link.high, link.squared);
       meet(link.high, link.low, link.squared);
+      measures_.list_link(part.entries[link.low].facts, part.entries[link.high].facts, link.squared, link.ends, rows_);
     } else {
       waiting.push_back(link);
     }

@@ -24,6 +24,7 @@ class PlainLandscape {
     PatchFacts facts{
         patch.first,
         patch.code,
+        patch.area_cells,
         patch.size(),
         {west_end.col + shift, top.row, east_end.col + 1 - west_end.col, bottom.row + 1 - top.row}};
     facts.box = context_.box_of_whole(facts);
@@ -65,9 +66,9 @@ class PlainLandscape {
   }
 
   // It looks at every cell near the patch's edge, of whatever class.
-  [[nodiscard]] std::vector<Neighbour> neighbours_of(uint32_t number) const {
+  [[nodiscard]] std::vector<std::pair<Neighbour, LinkEnds>> neighbours_of(uint32_t number) const {
     const int64_t cols = context_.map.shape.cols;
-    std::map<uint32_t, double> distances;
+    std::map<uint32_t, std::pair<double, LinkEnds>> distances;
     for (const Cell cell : edge_of(number)) {
       const Rect reach = context_.ruler.reach({cell.col, cell.row, 1, 1}, context_.squared_radius);
       const Rect near = intersect(reach, {cell.col - cols, bounds_.row, 2 * cols, bounds_.rows});
@@ -77,15 +78,16 @@ class PlainLandscape {
           if (other == no_patch || other == number) continue;
           const double squared = context_.ruler.squared(cell.row, row, cols_between(cell.col, col));
           if (squared > context_.squared_radius) continue;
-          double& least = distances.try_emplace(other, squared).first->second;
-          least = std::min(least, squared);
+          const std::pair link{squared, LinkEnds{place_of(on_the_map(cell.col), cell.row), place_of(on_the_map(col), row)}};
+          auto& least = distances.try_emplace(other, link).first->second;
+          least = std::min(least, link);
         }
       }
     }
-    std::vector<Neighbour> neighbours;
+    std::vector<std::pair<Neighbour, LinkEnds>> neighbours;
     neighbours.reserve(distances.size());
-    for (const auto& [other, squared] : distances) {
-      neighbours.push_back({facts_[number].code, facts_[other], squared});
+    for (const auto& [other, link] : distances) {
+      neighbours.emplace_back(Neighbour{facts_[number].code, facts_[other], link.first}, link.second);
     }
     return neighbours;
   }
@@ -174,8 +176,14 @@ MeasuredRows measure_plainly(const MeasureSet& measures, const std::vector<Code>
   for (uint32_t number = 0; number < patches.size(); ++number) {
     const PlainPatch patch = land.patch(number);
     land.set_centre(number, measures.centre_of(patch));
-    const auto neighbours =
-        measures.needs().neighbours ? land.neighbours_of(number) : std::vector<Neighbour>();
+    std::vector<Neighbour> neighbours;
+    if (measures.needs().neighbours) {
+      for (const auto& [other, ends] : land.neighbours_of(number)) {
+        neighbours.push_back(other);
+        if (other.patch.first < patch.facts.first) continue;
+        measures.list_link(patch.facts, other.patch, other.squared, ends, rows);
+      }
+    }
     const Nearest nearest = measures.needs().nearest ? land.nearest_to(number) : Nearest();
     const StateColumns states = measures.blank_states(1);
     measures.for_each([&](const Measure& measure, size_t i) {

@@ -40,14 +40,16 @@ void TilePieces::sort_runs(const Cells& cells, const Rect& tile, const Scan& sca
   for (size_t piece = 0; piece < facts_.size(); ++piece) {
     const auto runs = runs_of(piece);
     CellRun span = runs.front();
+    uint64_t count = 0;
     uint64_t size = 0;
     for (const CellRun& run : runs) {
       span = {span.row, std::min(span.col, run.col), std::max(span.end_col, run.end_col)};
+      count += run.length();
       size += run.length() * cell_sizes[run.row - tile.row];
     }
     facts_[piece] = {place_of(runs.front().col, span.row),
                      facts_[piece].code,
-                     size,
+                     count, size,
                      {span.col, span.row, span.length(), runs.back().row + 1 - span.row}};
   }
 }

@@ -31,12 +31,13 @@ struct CellRun {
 struct PatchFacts {
   Place first = 0;
   Code code = 0;
+  uint64_t cells = 0;
   Uint128 size = 0;  // As Patch::size counts it.
   Rect box;          // If the patch crosses the antimeridian, this runs on past the eastern edge.
   std::array<double, 2> centre{};  // In columns and rows. Only in a second pass, if a measure asks.
 
   auto fields() {
-    return std::tie(first, code, size, box.col, box.row, box.cols, box.rows, centre[0], centre[1]);
+    return std::tie(first, code, cells, size, box.col, box.row, box.cols, box.rows, centre[0], centre[1]);
   }
 };
 

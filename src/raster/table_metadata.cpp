@@ -25,7 +25,7 @@ Result<Json> projjson_of(const std::string& wkt) {
 }  // namespace
 
 Result<TableMetadata> table_metadata(const TableSchema& schema, const MapInfo& map) {
-  const Json place = {{"transform", map.transform}, {"crs", valid_text(map.crs_wkt)}};
+  const Json place = {{"transform", map.transform}, {"crs", valid_text(map.crs_wkt)}, {"cols", map.shape.cols}, {"wraps", map.wraps}};
   TableMetadata metadata{{map_key, place.dump()}};
   if (std::ranges::count(schema, ColumnType::point, &TableColumn::type) == 0) return metadata;
   Json column = {{"encoding", "WKB"}, {"geometry_types", Json::array({"Point"})}};
@@ -39,11 +39,14 @@ Result<TableMetadata> table_metadata(const TableSchema& schema, const MapInfo& m
 Result<MapInfo> map_of_table(const TableMetadata& metadata) {
   try {
     const Json map = Json::parse(metadata.at(map_key));
-    return MapInfo{.transform = map.at("transform").get<Geotransform>(),
-                   .crs_wkt = map.at("crs").get<std::string>()};
+    MapInfo info{.transform = map.at("transform").get<Geotransform>(),
+                 .crs_wkt = map.at("crs").get<std::string>()};
+    info.shape.cols = map.value("cols", int64_t{0});
+    info.wraps = map.value("wraps", false);
+    return info;
   } catch (const std::exception&) {
     return fail(Problem::damaged,
-                "The patch table does not say where its map lies; fetch it again.");
+                "The table does not say where its map lies; fetch it again.");
   }
 }
 

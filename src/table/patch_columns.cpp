@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "base/valid_text.h"
-
 namespace patchcensus {
 namespace {
 
@@ -75,12 +73,6 @@ template <class Patches, class Value>
   for (size_t i = 0; i < patches.size(); ++i) out[i] = static_cast<Stored>(value(patches[i]));
 }
 
-void append_text(std::string text, size_t rows, ColumnValues& column) {
-  auto& runs = std::get<TextValues>(column);
-  if (runs.empty() || runs.back().text != text) runs.push_back({std::move(text)});
-  runs.back().rows += rows;
-}
-
 }  // namespace
 
 TableSchema patch_schema(const TableForm& form) {
@@ -103,7 +95,7 @@ Result<> PatchRows::add_rows(const Patches& patches, const std::string& region) 
     ColumnValues* column = batch_.columns.data();
     for_each_column(form_, [&](const char* /*name*/, ColumnType, ColumnEncoding, auto value) {
       if constexpr (std::is_same_v<decltype(value), RegionName>) {
-        append_text(valid_text(region), rows, *column++);  // Parquet requires valid UTF-8.
+        append_text(region, rows, *column++);
       } else if constexpr (std::is_same_v<decltype(value), MeasuredValue>) {
         auto& values = std::get<RealValues>(*column++);
         if constexpr (std::is_same_v<Patches, PatchList>) {
@@ -135,12 +127,6 @@ Result<> PatchRows::add(const PatchBatch& patches, const std::string& region) {
     }
     TRY(add_rows(KeptPatches{some, {kept_.data(), count}}, region));
   }
-  return {};
-}
-
-Result<> PatchRows::flush() {
-  if (batch_.rows > 0) TRY(sink_(batch_));
-  batch_.clear();
   return {};
 }
 

@@ -14,7 +14,7 @@ namespace patchcensus {
 struct TableForm {
   CellSize cell;
   bool cores = false;    // Whether it has columns for core areas.
-  int64_t map_cols = 0;  // Zero unless it has a column of ids, for a labelled map.
+  int64_t map_cols = 0;  // Zero unless it has a column of ids.
   bool regions = false;  // Whether a column names the region.
   bool points = false;   // Whether it has a geometry column, which makes it GeoParquet.
   Geotransform transform{0, 1, 0, 0, 0, 1};
@@ -36,7 +36,7 @@ class PatchRows {
   [[nodiscard]] Result<> add(const PatchBatch& patches, const std::string& region = "");
 
   // Passes on the rows that are still waiting, if there are any.
-  [[nodiscard]] Result<> flush();
+  [[nodiscard]] Result<> flush() { return batch_.flush_to(sink_); }
 
  private:
   template <class Patches>

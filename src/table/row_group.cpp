@@ -10,7 +10,7 @@ namespace patchcensus {
 namespace {
 
 tl::unexpected<Error> malformed() {
-  return fail(Problem::damaged, "A row group of the patch table is malformed; fetch it again.");
+  return fail(Problem::damaged, "A row group of the table is malformed; fetch it again.");
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "table/schema.h"
 
+#include "base/valid_text.h"
+
 namespace patchcensus {
 namespace {
 
@@ -12,6 +14,13 @@ ColumnValues no_values_of(ColumnType type) {
 
 }  // namespace
 
+void append_text(const std::string& text, size_t rows, ColumnValues& column) {
+  auto& runs = std::get<TextValues>(column);
+  std::string valid = valid_text(text);
+  if (runs.empty() || runs.back().text != valid) runs.push_back({std::move(valid)});
+  runs.back().rows += rows;
+}
+
 TableBatch::TableBatch(const TableSchema& schema) {
   columns.reserve(schema.size());
   for (const TableColumn& column : schema) columns.push_back(no_values_of(column.type));
@@ -20,6 +29,12 @@ TableBatch::TableBatch(const TableSchema& schema) {
 void TableBatch::clear() {
   rows = 0;
   for (ColumnValues& column : columns) std::visit([](auto& values) { values.clear(); }, column);
+}
+
+Result<> TableBatch::flush_to(const TableBatchSink& sink) {
+  if (rows > 0) TRY(sink(*this));
+  clear();
+  return {};
 }
 
 }  // namespace patchcensus

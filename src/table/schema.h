@@ -44,19 +44,26 @@ using TextValues = std::vector<TextRun>;
 using PointValues = std::vector<std::array<double, 2>>;
 using ColumnValues = std::variant<IntegerValues, RealValues, TextValues, PointValues>;
 
+// Gives that many more rows of a column this text, made valid UTF-8 as Parquet requires.
+void append_text(const std::string& text, size_t rows, ColumnValues& column);
+
 // A batch has at most this many rows, so that it stays in a core's cache. It becomes one Parquet
 // page in each column.
 inline constexpr size_t max_batch_rows = 1 << 14;
+
+struct TableBatch;
+using TableBatchSink = std::function<Result<>(const TableBatch&)>;
 
 struct TableBatch {
   // No rows, and the right kind of values for each column.
   explicit TableBatch(const TableSchema& schema);
   void clear();
 
+  // Passes on its rows, if it has any, and clears them.
+  [[nodiscard]] Result<> flush_to(const TableBatchSink& sink);
+
   size_t rows = 0;
   std::vector<ColumnValues> columns;
 };
-
-using TableBatchSink = std::function<Result<>(const TableBatch&)>;
 
 }  // namespace patchcensus

@@ -52,6 +52,12 @@ def test_a_census_has_the_programs_figures():
     assert min(row["area_ha"] for row in rows_of(found["PATCHES"])) >= 99.5
 
 
+def test_a_link_is_a_line_as_long_as_its_distance():
+    found = run("census", RADIUS="500m", PATCH_CLASSES="23", LINKS=TEMPORARY, **TABLES)
+    links = list(core.QgsVectorLayer(found["LINKS"]).getFeatures())
+    assert links and all(link.geometry().length() == pytest.approx(link["distance_m"]) for link in links)
+
+
 def test_polygons_keep_their_attributes_and_get_their_own_metrics():
     raster = core.QgsRasterLayer("clc.tif")
     middle = raster.extent().center()

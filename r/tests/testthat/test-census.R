@@ -99,3 +99,10 @@ test_that("the program's sentences become conditions", {
   expect_error(census(land(), regions = halves(id = 1:2), region_field = "x"), "one of: id")
   expect_warning(census(matrix(1, 2, 2)), "no CRS", class = "patchcensus_warning")
 })
+
+test_that("links join the patch table by id", {
+  row <- draw("1.1..1")
+  links <- patch_links(row, "250m")
+  expect_equal(unlist(links[c("from_id", "to_id", "distance_m")], use.names = FALSE), c(1, 3, 200))
+  expect_equal(patch_table(row, radius = "250m")$id, c(1, 3, 6))
+})

@@ -13,6 +13,7 @@ test_that("a cluster gives the same tables as this machine", {
                        suppressWarnings(do.call(job, c(list(land()), options))))
     }
   }
+  expect_identical(patch_links(remote, 2, connectivity = 4), patch_links(land(), 2, connectivity = 4))
   expect_identical(lsm_p_perim(remote), lsm_p_perim(land()))
   expect_identical(terra::values(patch_map(remote)), terra::values(patch_map(land())))
 })

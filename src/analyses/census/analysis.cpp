@@ -23,6 +23,7 @@ OutputForms outputs(const Inputs& inputs) {
   const Job& job = inputs.job;
   const MapInfo& map = inputs.map->info();
   return {{patches_output, patch_schema(job.table_form(map))},
+          {links_output, link_schema(job.table_form(map))},
           {labels_output, label_layout(job, map, inputs.block_side())}};
 }
 
@@ -67,7 +68,7 @@ Result<ResultDocument> label_plainly(const Inputs& inputs, const RegionHooks& ho
 Result<ResultDocument> verify(const Inputs& inputs, const PassListener& on_pass) {
   LeafWatch unwatched;
   TaskOutput output(inputs, unwatched);
-  TRY_ASSIGN(auto result, label_plainly(inputs, {.patches = output.hooks().patches}, on_pass));
+  TRY_ASSIGN(auto result, label_plainly(inputs, output.hooks(), on_pass));
   TRY(output.finish());
   return result;
 }

@@ -190,7 +190,7 @@ Result<Outcome> CensusPass::finish(CensusAnswer whole) const {
   if (inputs_.job.measures.is_scouting) return Outcome{.next_pass = after_scouting()};
   TRY_ASSIGN(CensusAnswer all, close_all(std::move(whole)));
   Outcome outcome;
-  TRY(inputs_.complete_table(all.outputs, outcome));
+  TRY(inputs_.complete_tables(all.outputs, outcome));
   Job job = inputs_.job;
   if (search_) {
     TRY_ASSIGN(MedianSearch next, narrow(*search_, all.totals));

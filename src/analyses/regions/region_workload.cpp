@@ -170,7 +170,7 @@ class RegionCensus final : public Pass<RegionAnswer> {
     if (!inputs_.sinks.entries && !all.entries.has_each_once(set_.size()))
       return regions_lost_or_repeated();
     Outcome outcome{.entries = std::move(all.entries)};
-    TRY(inputs_.complete_table(all.outputs, outcome));
+    TRY(inputs_.complete_tables(all.outputs, outcome));
     TRY_ASSIGN(outcome.document, document_without_regions(inputs_));
     return outcome;
   }

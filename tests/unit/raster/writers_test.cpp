@@ -2,7 +2,7 @@
 #include <sys/resource.h>
 #include <csignal>
 
-#include "raster/vector/patch_point_writer.h"
+#include "raster/vector/layer_writer.h"
 #include "raster/write_geotiff.h"
 #include "table/patch_columns.h"
 #include "unit/raster/sample_files.h"
@@ -32,7 +32,7 @@ class FileSizeLimit {
 
 Result<> write_points(const std::string& path, const MapInfo& map, size_t count) {
   const TableForm form{.cell = map.cell};
-  TRY_ASSIGN(const auto writer, PatchPointWriter::create(path, map, patch_schema(form)));
+  TRY_ASSIGN(const auto writer, LayerWriter::create(path, map, patch_schema(form)));
   TableBatch batch(patch_schema(form));
   batch.rows = count;
   const auto each = [&](int64_t value) { return IntegerValues(count, value); };
@@ -104,7 +104,7 @@ TEST_F(Points, EachFormatHoldsThePlaceAndTheSizes) {
 
 TEST_F(Points, FailureLeavesNothing) {
   EXPECT_THAT(write_points(path_of("p.what"), {}, 1).error(), IsError(Problem::bad_input, ".gpkg"));
-  EXPECT_TRUE(PatchPointWriter::create(path_of("never_finished.shp"), {}, patch_schema({})));
+  EXPECT_TRUE(LayerWriter::create(path_of("never_finished.shp"), {}, patch_schema({})));
   const FileSizeLimit full_disk(200'000);
   for (const std::string name : {"p.gpkg", "p.shp", "p.geojson", "p.geojsonl", "p.fgb", "p.gml"}) {
     EXPECT_FALSE(write_points(path_of(name), {}, 5000)) << name;

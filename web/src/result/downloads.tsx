@@ -79,6 +79,8 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
           button("Every patch (Parquet)", "-patches.parquet", () =>
             largeFile(job.id, "patches", "parquet"),
           )}
+        {job.request.links &&
+          button("Links (Parquet)", "-links.parquet", () => largeFile(job.id, "links", "parquet"))}
         {job.request.labels &&
           button("Labelled map (GeoTIFF)", ".tif", () => largeFile(job.id, "labels", "tif"))}
         {hasOwnMap(job) &&

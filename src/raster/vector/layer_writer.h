@@ -1,7 +1,5 @@
-// Streams patches as points to a GeoPackage, a shapefile or any other format that OGR writes.
-//
-// A patch's point is the centre of its first cell, which unlike its centroid always lies inside it.
-// The table's columns become the fields.
+// Streams a table to a GeoPackage, a shapefile or any other format that OGR writes. Its columns
+// become the fields, and row_geometry.h gives each row its geometry.
 #pragma once
 
 #include <memory>
@@ -14,13 +12,13 @@
 namespace patchcensus {
 
 // Nothing appears at the path until finish() succeeds, which replaces what was there.
-class PatchPointWriter {
+class LayerWriter {
  public:
-  // The path's extension picks the format. Of the map, only its transform and its CRS matter.
-  [[nodiscard]] static Result<std::unique_ptr<PatchPointWriter>> create(const std::string& path,
+  // The path's extension picks the format. Of the map, it uses only what map_of_table gives.
+  [[nodiscard]] static Result<std::unique_ptr<LayerWriter>> create(const std::string& path,
                                                                         const MapInfo& map,
                                                                         const TableSchema& schema);
-  ~PatchPointWriter();
+  ~LayerWriter();
 
   // From one thread at a time. Requires: the batch has the schema's columns.
   [[nodiscard]] Result<> write(const TableBatch& batch);
@@ -28,7 +26,7 @@ class PatchPointWriter {
 
  private:
   struct State;
-  explicit PatchPointWriter(std::unique_ptr<State> state);
+  explicit LayerWriter(std::unique_ptr<State> state);
 
   std::unique_ptr<State> state_;
 };

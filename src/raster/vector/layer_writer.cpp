@@ -1,4 +1,4 @@
-#include "raster/vector/patch_point_writer.h"
+#include "raster/vector/layer_writer.h"
 
 #include <ogr_api.h>
 #include <algorithm>
@@ -12,6 +12,7 @@
 #include "raster/staged_output.h"
 #include "raster/vector/drivers.h"
 #include "raster/vector/feature.h"
+#include "raster/vector/row_geometry.h"
 
 namespace patchcensus {
 namespace {
@@ -22,31 +23,21 @@ OGRFieldType field_type_of(ColumnType type) {
   return type == ColumnType::int32 ? OFTInteger : OFTInteger64;
 }
 
-// A table of patches begins with class, row and col.
-constexpr size_t row_column = 1;
-constexpr size_t col_column = 2;
-
-bool has_places(const TableSchema& schema) {
-  return schema.size() > col_column && schema[row_column].name == "row" &&
-         schema[col_column].name == "col" && schema[row_column].type == ColumnType::int32 &&
-         schema[col_column].type == ColumnType::int32;
-}
-
 Result<GDALDriverH> driver_for(const std::filesystem::path& path) {
   if (GDALDriverH driver = vector_driver_for(path, GDAL_DCAP_CREATE)) return driver;
   return fail(Problem::bad_input,
-              "{} cannot be written, because the GDAL in use has no driver for {} files of points; "
+              "{} cannot be written, because the GDAL in use has no driver for {} layers; "
               "end the name with .parquet, .csv, .gpkg, .geojson or .shp.",
               path.string(), path.has_extension() ? path.extension().string() : "such");
 }
 
 OGRLayerH create_layer(GDALDatasetH dataset, const std::string& name, const MapInfo& map,
-                       const TableSchema& schema) {
-  // FlatGeobuf builds its index from every point at once, in memory.
+                       const TableSchema& schema, OGRwkbGeometryType type) {
+  // FlatGeobuf builds its index from every feature at once, in memory.
   const char* options[] = {driver_of(dataset) == "FlatGeobuf" ? "SPATIAL_INDEX=NO" : nullptr,
                            nullptr};
   OGRLayerH layer = GDAL(GDALDatasetCreateLayer)(dataset, name.c_str(), crs_from(map.crs_wkt).get(),
-                                                 wkbPoint, const_cast<char**>(options));
+                                                 type, const_cast<char**>(options));
   for (const TableColumn& column : schema) {
     if (layer == nullptr || column.type == ColumnType::point) continue;
     if (!add_field(layer, column.name, field_type_of(column.type))) layer = nullptr;
@@ -87,14 +78,8 @@ std::vector<FieldSetter> setters_of(const TableBatch& batch, const std::string& 
   return setters;
 }
 
-void set_point(std::array<double, 2> place, OGRFeatureH feature) {
-  OGRGeometryH point = GDAL(OGR_G_CreateGeometry)(wkbPoint);
-  GDAL(OGR_G_SetPoint_2D)(point, 0, place[0], place[1]);
-  GDAL(OGR_F_SetGeometryDirectly)(feature, point);
-}
-
 // The text formats' drivers do not notice a full disk, so the only proof is to read the file back.
-bool holds_points(const std::string& path, int64_t count) {
+bool holds_features(const std::string& path, int64_t count) {
   const Dataset dataset(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_VECTOR, nullptr, nullptr, nullptr));
   OGRLayerH layer = dataset ? GDAL(GDALDatasetGetLayer)(dataset.get(), 0) : nullptr;
   return layer != nullptr && GDAL(OGR_L_GetFeatureCount)(layer, /*force=*/TRUE) == count;
@@ -102,8 +87,9 @@ bool holds_points(const std::string& path, int64_t count) {
 
 }  // namespace
 
-struct PatchPointWriter::State {
+struct LayerWriter::State {
   MapInfo map;
+  RowGeometry geometry;
   StagedOutput output;
   Dataset dataset;
   std::string driver;
@@ -112,41 +98,37 @@ struct PatchPointWriter::State {
   int64_t written = 0;
 };
 
-PatchPointWriter::PatchPointWriter(std::unique_ptr<State> state) : state_(std::move(state)) {}
-PatchPointWriter::~PatchPointWriter() = default;
+LayerWriter::LayerWriter(std::unique_ptr<State> state) : state_(std::move(state)) {}
+LayerWriter::~LayerWriter() = default;
 
-Result<std::unique_ptr<PatchPointWriter>> PatchPointWriter::create(const std::string& path,
+Result<std::unique_ptr<LayerWriter>> LayerWriter::create(const std::string& path,
                                                                    const MapInfo& map,
                                                                    const TableSchema& schema) {
-  if (!has_places(schema)) {
-    return fail(Problem::bad_input, "That table has no points; save it as .parquet or .csv.");
-  }
+  TRY_ASSIGN(RowGeometry geometry, row_geometry_of(schema));
   TRY(load_gdal());
   TRY_ASSIGN(GDALDriverH driver, driver_for(path));
   TRY_ASSIGN(StagedOutput output, StagedOutput::create(path));
-  auto state = std::make_unique<State>(State{map, std::move(output)});
+  auto state = std::make_unique<State>(State{map, std::move(geometry), std::move(output)});
   const ErrorTrap trap;
   state->dataset.reset(
       GDAL(GDALCreate)(driver, state->output.path().c_str(), 0, 0, 0, GDT_Unknown, nullptr));
   if (!state->dataset) return state->output.cannot_write(trap.reason());
   GDALDatasetH dataset = state->dataset.get();
   state->driver = driver_of(dataset);
-  state->layer = create_layer(dataset, std::filesystem::path(path).stem(), map, schema);
+  state->layer = create_layer(dataset, std::filesystem::path(path).stem(), map, schema, state->geometry.type);
   if (state->layer == nullptr) return state->output.cannot_write(trap.reason());
-  // Outside a transaction, a GeoPackage commits each point by itself.
+  // Outside a transaction, a GeoPackage commits each feature by itself.
   state->in_transaction =
       GDAL(GDALDatasetStartTransaction)(dataset, /*force=*/FALSE) == OGRERR_NONE;
-  return std::unique_ptr<PatchPointWriter>(new PatchPointWriter(std::move(state)));
+  return std::unique_ptr<LayerWriter>(new LayerWriter(std::move(state)));
 }
 
-Result<> PatchPointWriter::write(const TableBatch& batch) {
+Result<> LayerWriter::write(const TableBatch& batch) {
   const ErrorTrap trap;
-  const auto& rows = std::get<IntegerValues>(batch.columns[row_column]);
-  const auto& cols = std::get<IntegerValues>(batch.columns[col_column]);
   const auto setters = setters_of(batch, state_->driver);
   for (size_t i = 0; i < batch.rows; ++i, ++state_->written) {
     OGRFeatureH feature = GDAL(OGR_F_Create)(GDAL(OGR_L_GetLayerDefn)(state_->layer));
-    set_point(state_->map.centre_of(cols[i], rows[i]), feature);
+    GDAL(OGR_F_SetGeometryDirectly)(feature, state_->geometry.make(state_->map, batch, i));
     // Some formats have fields of their own, so ours are the last ones.
     int field = GDAL(OGR_F_GetFieldCount)(feature) - static_cast<int>(setters.size());
     for (const FieldSetter& set : setters) set(feature, field++, i);
@@ -157,17 +139,17 @@ Result<> PatchPointWriter::write(const TableBatch& batch) {
   return {};
 }
 
-Result<> PatchPointWriter::finish() {
+Result<> LayerWriter::finish() {
   GDALDriverH driver = GDAL(GDALGetDatasetDriver)(state_->dataset.get());
   const ErrorTrap trap;
-  if (state_->driver == "GPKG") {
-    embed_style(state_->dataset.get(), GDAL(OGR_L_GetName)(state_->layer), style_of_patch_points());
+  if (state_->driver == "GPKG" && !state_->geometry.style.empty()) {
+    embed_style(state_->dataset.get(), GDAL(OGR_L_GetName)(state_->layer), state_->geometry.style);
   }
   if (state_->in_transaction) GDAL(GDALDatasetCommitTransaction)(state_->dataset.get());
   state_->dataset.reset();
   if (trap.sprung()) return state_->output.cannot_write(trap.reason());
   if (state_->written > 0 && has_ability(driver, GDAL_DCAP_OPEN) &&
-      !holds_points(state_->output.path(), state_->written)) {
+      !holds_features(state_->output.path(), state_->written)) {
     return state_->output.cannot_write("it did not read back whole");
   }
   return state_->output.publish();
