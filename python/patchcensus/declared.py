@@ -52,7 +52,7 @@ class DeclaredOptions(TypedDict, total=False):
     contrast: Mapping[tuple[int, int], float] | None
     """Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1."""
     radius: int | str | None
-    """How far prox, simi and connect look, in cells or with a unit: 10, 500m, 2km."""
+    """How far prox, simi, connect and links look, in cells or with a unit: 10, 500m, 2km."""
     similarity: Mapping[tuple[int, int], float] | None
     """Weights of pairs of classes, for simi: 10:20=0.5. Other pairs weigh 0."""
     max_classes: int | None
@@ -66,14 +66,17 @@ class DeclaredOptions(TypedDict, total=False):
     """Labels the cells in tiles of at most this side. It never changes the answer."""
     patches: bool | None
     """A table of every patch."""
+    links: bool | None
+    """A table of the pairs of patches of one class that lie within the radius of each other, with
+    their distances."""
     patch_metrics: str | Iterable[str] | None
     """More columns for the patch table: names, or all."""
     min_area: float | None
-    """Leaves patches of fewer hectares out of the patch table. Metrics still count them."""
+    """Leaves patches of fewer hectares out of the tables. Metrics still count them."""
     min_cells: int | None
-    """Leaves patches of fewer cells out of the patch table."""
+    """Leaves patches of fewer cells out of the tables."""
     patch_classes: Iterable[int] | None
-    """Keeps only these classes in the patch table."""
+    """Keeps only these classes in the tables."""
     geoparquet: bool | None
     """Gives each patch a point in the table's Parquet file: the centre of its first cell."""
     labels: Literal["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", True, False] | None
@@ -117,6 +120,7 @@ OPTION_TYPES = {
     "convention": "choice",
     "tile": "integer",
     "patches": "flag",
+    "links": "flag",
     "patch_metrics": "names",
     "min_area": "number",
     "min_cells": "integer",
@@ -134,6 +138,7 @@ OPTION_TYPES = {
 
 OUTPUTS = {
     "patches": "table",
+    "links": "table",
     "labels": "raster",
     "density": "raster",
     "focal": "raster",

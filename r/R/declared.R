@@ -6,5 +6,5 @@ list_options <- c(
 )
 
 output_options <- c(
-  "patches", "labels", "density", "focal"
+  "patches", "links", "labels", "density", "focal"
 )

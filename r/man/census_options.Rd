@@ -22,17 +22,18 @@
   \item{\code{medians}}{Also reports exact medians.}
   \item{\code{count_boundary}}{Counts no-data and the map's edge in te and ed.}
   \item{\code{contrast}}{Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1.}
-  \item{\code{radius}}{How far prox, simi and connect look, in cells or with a unit: 10, 500m, 2km.}
+  \item{\code{radius}}{How far prox, simi, connect and links look, in cells or with a unit: 10, 500m, 2km.}
   \item{\code{similarity}}{Weights of pairs of classes, for simi: 10:20=0.5. Other pairs weigh 0.}
   \item{\code{max_classes}}{The number of possible classes, for rpr.}
   \item{\code{edge_depth}}{Also reports core areas, which lie this far inside patches: up to 100 cells, or a length such as 100m. Naming a core metric implies 1.}
   \item{\code{convention}}{Whose definition holds where the two programs differ; by default FRAGSTATS's.}
   \item{\code{tile}}{Labels the cells in tiles of at most this side. It never changes the answer.}
   \item{\code{patches}}{A table of every patch.}
+  \item{\code{links}}{A table of the pairs of patches of one class that lie within the radius of each other, with their distances.}
   \item{\code{patch_metrics}}{More columns for the patch table: names, or all.}
-  \item{\code{min_area}}{Leaves patches of fewer hectares out of the patch table. Metrics still count them.}
-  \item{\code{min_cells}}{Leaves patches of fewer cells out of the patch table.}
-  \item{\code{patch_classes}}{Keeps only these classes in the patch table.}
+  \item{\code{min_area}}{Leaves patches of fewer hectares out of the tables. Metrics still count them.}
+  \item{\code{min_cells}}{Leaves patches of fewer cells out of the tables.}
+  \item{\code{patch_classes}}{Keeps only these classes in the tables.}
   \item{\code{geoparquet}}{Gives each patch a point in the table's Parquet file: the centre of its first cell.}
   \item{\code{labels}}{A map in which each cell holds its patch's id, or else its area, its cells or a patch metric.}
 }}

@@ -31,7 +31,7 @@ export interface CensusRequest {
   count_boundary?: boolean;
   /** Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1. */
   contrast?: Record<string, number>;
-  /** How far prox, simi and connect look, in cells or with a unit: 10, 500m, 2km. */
+  /** How far prox, simi, connect and links look, in cells or with a unit: 10, 500m, 2km. */
   radius?: number | string;
   /** Weights of pairs of classes, for simi: 10:20=0.5. Other pairs weigh 0. */
   similarity?: Record<string, number>;
@@ -45,13 +45,15 @@ export interface CensusRequest {
   tile?: number;
   /** A table of every patch. */
   patches?: boolean;
+  /** A table of the pairs of patches of one class that lie within the radius of each other, with their distances. */
+  links?: boolean;
   /** More columns for the patch table: names, or all. */
   patch_metrics?: string[];
-  /** Leaves patches of fewer hectares out of the patch table. Metrics still count them. */
+  /** Leaves patches of fewer hectares out of the tables. Metrics still count them. */
   min_area?: number;
-  /** Leaves patches of fewer cells out of the patch table. */
+  /** Leaves patches of fewer cells out of the tables. */
   min_cells?: number;
-  /** Keeps only these classes in the patch table. */
+  /** Keeps only these classes in the tables. */
   patch_classes?: number[];
   /** Gives each patch a point in the table's Parquet file: the centre of its first cell. */
   geoparquet?: boolean;
