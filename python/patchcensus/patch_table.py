@@ -16,7 +16,9 @@ def has_pyarrow() -> bool:
     return importlib.util.find_spec("pyarrow") is not None
 
 
-def read_parquet(pieces: Iterator[bytes], name_type: type, chunksize: int | None) -> Any:
+def read_parquet(
+    pieces: Iterator[bytes], name_type: type, chunksize: int | None, keeps_geometry: bool = False
+) -> Any:
     import pyarrow.parquet
 
     file = tempfile.TemporaryFile(prefix="patchcensus-")
@@ -26,7 +28,7 @@ def read_parquet(pieces: Iterator[bytes], name_type: type, chunksize: int | None
     except BaseException:
         file.close()
         raise
-    columns = [name for name in table.schema_arrow.names if name != "geometry"]
+    columns = [name for name in table.schema_arrow.names if keeps_geometry or name != "geometry"]
     if chunksize is not None:
         return _chunks(file, table.iter_batches(chunksize, columns=columns), name_type)
     with file:

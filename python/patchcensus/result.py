@@ -16,7 +16,7 @@ from .errors import BadInput
 from .options import FilePath
 from .patch_table import has_pyarrow, read_csv, read_parquet
 from .regions import Regions
-from .shapes import squares_of, with_lines, with_points
+from .shapes import squares_of, with_lines, with_outlines, with_points
 from .text import printable
 
 if TYPE_CHECKING:
@@ -188,6 +188,19 @@ class Result:
         return (with_points(each, run) for each in rows) if chunksize else with_points(rows, run)
 
     @overload
+    def polygons(self) -> "GeoDataFrame": ...
+
+    @overload
+    def polygons(self, chunksize: int) -> Iterator["GeoDataFrame"]: ...
+
+    def polygons(self, chunksize: int | None = None) -> Any:
+        """As `patches`, with each patch's outline, if the census had `polygons=True`."""
+        rows, run = self.table("polygons", chunksize), self.document["run"]
+        if chunksize:
+            return (with_outlines(each, run) for each in rows)
+        return with_outlines(rows, run)
+
+    @overload
     def links(self, *, geometry: Literal[False] = False) -> pd.DataFrame: ...
 
     @overload
@@ -204,7 +217,8 @@ class Result:
     def table(self, name: str, chunksize: int | None = None) -> Any:
         """Any table that the job kept, read as `patches` reads its own."""
         if has_pyarrow():
-            return read_parquet(self._files.read(f"{name}.parquet"), self._name_type, chunksize)
+            pieces = self._files.read(f"{name}.parquet")
+            return read_parquet(pieces, self._name_type, chunksize, name == "polygons")
         return read_csv(self._files.read(f"{name}.csv"), self._name_type, chunksize)
 
     def save(self, name: str, path: FilePath, overwrite: bool = False) -> None:

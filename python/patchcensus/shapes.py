@@ -49,6 +49,15 @@ def with_points(patches: pd.DataFrame, run: dict[str, Any]) -> Any:
     return geopandas.GeoDataFrame(patches, geometry=points)
 
 
+def with_outlines(patches: pd.DataFrame, run: dict[str, Any]) -> Any:
+    """Parquet holds them as WKB, and CSV as WKT."""
+    geopandas = import_geopandas()
+    stored = patches["geometry"].astype(object)
+    is_text = len(stored) > 0 and isinstance(stored.iloc[0], str)
+    parse = geopandas.GeoSeries.from_wkt if is_text else geopandas.GeoSeries.from_wkb
+    return geopandas.GeoDataFrame(patches, geometry=parse(stored), crs=run["map"]["crs"] or None)
+
+
 def with_lines(links: pd.DataFrame, run: dict[str, Any]) -> Any:
     """Between the patches' nearest cells, the short way round the Earth."""
     geopandas = import_geopandas()

@@ -8,13 +8,17 @@ from qgis.core import (
 
 from .algorithm import Algorithm, fields_for
 
-LAYERS = {"patches": QgsProcessing.TypeVectorPoint, "links": QgsProcessing.TypeVectorLine}
+LAYERS = {
+    "patches": QgsProcessing.TypeVectorPoint,
+    "polygons": QgsProcessing.TypeVectorPolygon,
+    "links": QgsProcessing.TypeVectorLine,
+}
 
 
 class Census(Algorithm):
     """Labels every patch of a land-cover map, and reports the metrics of each class and of the whole
-    landscape. It can also list the patches, each as a point on its first cell, and the links between
-    the patches that lie within the radius of each other."""
+    landscape. It can also list the patches, each as a point on its first cell or as a polygon, and
+    the links between the patches that lie within the radius of each other."""
 
     NAME, TITLE = "census", "Census"
 

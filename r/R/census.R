@@ -13,6 +13,11 @@ patch_table <- function(x, ...) {
   table_from(x, list(...), "patches")
 }
 
+patch_polygons <- function(x, ...) {
+  need_package("sf")
+  table_from(x, list(...), "polygons")
+}
+
 patch_links <- function(x, radius, ...) {
   table_from(x, list(..., radius = radius), "links")
 }
@@ -23,7 +28,8 @@ table_from <- function(x, options, output) {
     file <- tempfile(fileext = ".csv")
     on.exit(unlink(file))
     job <- run_job(map, options, files = structure(file, names = output))
-    with_region_values(read_rows(file), job$region_values)
+    table <- with_region_values(read_rows(file), job$region_values)
+    if (output == "polygons") with_outlines(table, job$result$run$map$crs) else table
   })
 }
 

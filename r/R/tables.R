@@ -38,16 +38,23 @@ numbers <- function(values) {
 
 read_rows <- function(file) {
   columns <- strsplit(readLines(file, 1), ",")[[1]]
-  types <- ifelse(columns == "region", "character", "numeric")
+  types <- ifelse(columns %in% c("region", "geometry"), "character", "numeric")
   types[grepl("^(class|(from_|to_)?(row|col))$", columns)] <- "integer"
-  # "NA" is Namibia, not a missing name.
-  table <- utils::read.csv(file, colClasses = types, na.strings = "", encoding = "UTF-8")
+  # read.csv is very slow if one of the first lines is long. "NA" is Namibia, not a missing name.
+  table <- scan(file, structure(lapply(types, vector), names = columns), sep = ",", quote = "\"",
+                skip = 1, na.strings = "", quiet = TRUE, encoding = "UTF-8")
+  table <- tibble::as_tibble(table)
   if ("region" %in% columns) {
     # The program guards spreadsheets with an apostrophe before what looks like a formula.
     table$region <- gsub("(^|;)'(['\" ]*[=+@-])", "\\1\\2", table$region)
   }
   sort_by <- intersect(c("region", "class", "row", "col", "from_id", "to_id"), columns)
-  tibble::as_tibble(table[do.call(order, table[sort_by]), ])
+  table[do.call(order, table[sort_by]), ]
+}
+
+with_outlines <- function(table, crs) {
+  table$geometry <- sf::st_as_sfc(table$geometry, crs = if (nzchar(crs)) crs else sf::NA_crs_)
+  sf::st_as_sf(table)
 }
 
 # Names come back as text. Turning them into the user's own values lets the table join to theirs.

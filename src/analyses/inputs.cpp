@@ -17,7 +17,8 @@ Result<> Inputs::complete_output(const std::string& name, OutputParts& parts,
 
 Result<> Inputs::complete_tables(OutputParts& parts, Outcome& outcome) const {
   if (has_listed_patches) return {};
-  for (const char* name : {patches_output, links_output}) TRY(complete_output(name, parts, outcome));
+  for (const char* name : {patches_output, polygons_output, links_output})
+    TRY(complete_output(name, parts, outcome));
   return {};
 }
 
@@ -31,23 +32,29 @@ TaskOutput::TaskOutput(const Inputs& inputs, LeafWatch& watch)
     hooks_.batches = nullptr;
     return;
   }
-  const auto open = [&](auto& rows, const char* name) {
+  const auto open = [&](auto& rows, const char* name, auto form_of) {
     if (!outputs_.wants(name)) return false;
-    rows.emplace(inputs.job.table_form(inputs.map->info()),
+    rows.emplace(std::invoke(form_of, inputs.job, inputs.map->info()),
                  [this, name](const TableBatch& batch) { return outputs_.write(name, batch); });
     return true;
   };
-  if (open(rows_, patches_output)) {
+  if (open(rows_, patches_output, &Job::table_form)) {
     hooks_.patches = [this](auto& region, auto patches) { return rows_->add(patches, region); };
     hooks_.batches = [this](auto& region, auto& batch) { return rows_->add(batch, region); };
   }
-  if (open(links_, links_output)) {
+  if (open(polygons_, polygons_output, &Job::polygons_form)) {
+    hooks_.outlines = [this](auto& region, auto patches, auto outlines) {
+      return polygons_->add(patches, outlines, region);
+    };
+  }
+  if (open(links_, links_output, &Job::table_form)) {
     hooks_.links = [this](auto& region, auto links) { return links_->add(links, region); };
   }
 }
 
 Result<OutputParts> TaskOutput::finish() {
   if (rows_) TRY(rows_->flush());
+  if (polygons_) TRY(polygons_->flush());
   if (links_) TRY(links_->flush());
   return outputs_.finish();
 }

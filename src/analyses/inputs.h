@@ -16,6 +16,7 @@ struct Sinks {
 };
 
 inline constexpr const char* patches_output = "patches";
+inline constexpr const char* polygons_output = "polygons";
 inline constexpr const char* links_output = "links";
 inline constexpr const char* labels_output = "labels";
 
@@ -78,6 +79,7 @@ class TaskOutput {
  private:
   Outputs outputs_;
   std::optional<PatchRows> rows_;
+  std::optional<PatchRows> polygons_;
   std::optional<LinkRows> links_;
   RegionHooks hooks_;
 };

@@ -9,11 +9,14 @@
 namespace patchcensus {
 namespace {
 
-// About as much as a row's text takes at most.
-uint64_t csv_bytes_per_row(const TableSchema& schema) {
-  uint64_t bytes = 0;
-  for (const TableColumn& column : schema) {
-    bytes += column.type == ColumnType::text ? max_region_name_bytes : 10;
+// About as much as a row group and its text take at most.
+uint64_t memory_for_csv(const TableSchema& schema, const RowGroupInfo& group) {
+  constexpr uint64_t memory_per_wkb_byte = 5;  // For two decoded copies, and the text.
+  uint64_t bytes = group.size_bytes();
+  for (size_t i = 0; i < schema.size(); ++i) {
+    bytes += schema[i].type == ColumnType::polygons
+                 ? memory_per_wkb_byte * group.chunks[i].uncompressed_bytes
+                 : group.rows * (schema[i].type == ColumnType::text ? max_region_name_bytes : 10);
   }
   return bytes;
 }
@@ -122,8 +125,7 @@ void stream_as_csv(const Call& call, StoredOutput output,
                   csv_header(footer->schema)},
       .refuse = std::move(refuse)};
   for (const RowGroupInfo& group : footer->groups) {
-    stream.memory_bytes.push_back(group.size_bytes() +
-                                  group.rows * csv_bytes_per_row(footer->schema));
+    stream.memory_bytes.push_back(memory_for_csv(footer->schema, group));
   }
   stream.load = [&store, output = std::move(output), footer = std::move(*footer),
                  only_checking = call.target.query.contains("check")](size_t index) {

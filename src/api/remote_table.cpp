@@ -14,6 +14,9 @@ namespace {
 constexpr size_t connections_per_server = 4;
 constexpr size_t max_connections = 16;
 
+// Rows with polygons are large. Other requests have enough rows before they have this many bytes.
+constexpr uint64_t enough_request_bytes = 32 << 20;
+
 struct GroupRange {
   std::span<const RowGroupInfo> groups;
   ByteRange bytes;
@@ -25,6 +28,7 @@ std::vector<GroupRange> ranges_of(std::span<const RowGroupInfo> groups, uint64_t
     const uint64_t first = offset;
     size_t count = 0;
     for (uint64_t rows = 0; count < groups.size() && rows < least_rows; ++count) {
+      if (offset - first >= enough_request_bytes) break;
       rows += groups[count].rows;
       offset += groups[count].size_bytes();
     }

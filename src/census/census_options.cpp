@@ -113,7 +113,8 @@ std::vector<Option> metric_options() {
                    Job& job) { job.metric_options.contrast = pair_weights_from(v); }},
       {.name = "radius",
        .type = distance(),
-       .help = "How far prox, simi, connect and links look, in cells or with a unit: 10, 500m, 2km.",
+       .help =
+           "How far prox, simi, connect and links look, in cells or with a unit: 10, 500m, 2km.",
        .store =
            [](const Json& v, Job& job) {
              job.metric_options.radius_cells = distance_from(v).cells;
@@ -174,6 +175,10 @@ std::vector<Option> output_options() {
        .help = "A table of every patch.",
        .output = OutputKind::table,
        .store = [](const Json& v, Job& job) { job.patches = v; }},
+      {.name = "polygons",
+       .type = flag(),
+       .help = "The patch table with each patch's outline, as a multipolygon.",
+       .output = OutputKind::table},
       {.name = "links",
        .type = flag(),
        .help = "A table of the pairs of patches of one class that lie within the radius of each "
@@ -181,7 +186,7 @@ std::vector<Option> output_options() {
        .output = OutputKind::table},
       {.name = "patch_metrics",
        .type = names(),
-       .help = "More columns for the patch table: names, or all.",
+       .help = "More columns for the patch table and the polygons: names, or all.",
        .examples = measure_names},
       {.name = "min_area",
        .type = real_number(0, "HECTARES"),

@@ -70,7 +70,7 @@ class Chooser {
 }  // namespace
 
 Result<MeasureChoice> choose_measures(const Job& job) {
-  if (job.request.contains("patch_metrics") && !job.patches) {
+  if (job.request.contains("patch_metrics") && !job.patches && !job.request.contains("polygons")) {
     return fail(
         Problem::bad_input,
         "--patch-metrics adds columns to the patch table; ask for that with --patches FILE, "
@@ -89,6 +89,7 @@ Result<MeasureChoice> choose_measures(const Job& job) {
     chooser.choice.needs |= {.cells = true, .whole_patches = true};  // Its values go down by name.
   }
   if (job.request.contains("links")) TRY(chooser.add_links());
+  if (job.request.contains("polygons")) chooser.choice.needs |= {.cells = true, .outlines = true};
   return std::move(chooser.choice);
 }
 

@@ -25,14 +25,15 @@ Result<> check_labels(const Job& job, const MapInfo& map) {
   return {};
 }
 
-// Listing all links takes ten times as long as listing the patches, and ten times the space.
+// Outlines and links take many times the space of the patch table, and mostly for tiny patches.
 Result<> check_filtered(const Job& job, const MapInfo& map) {
   constexpr uint64_t most_unfiltered_cells = 1'000'000'000;
   const bool may_leave_out_most = !job.filter.keeps_all() || (job.has_regions() && !job.grid);
   if (may_leave_out_most || job.frame(map).bounds.cell_count() <= most_unfiltered_cells) return {};
   return fail(Problem::bad_input,
-              "The links of every patch in over a billion cells would cost too much; choose some "
-              "with --min-area, --min-cells or --patch-classes, or choose a window.");
+              "The {} of every patch in over a billion cells would cost too much; choose some "
+              "with --min-area, --min-cells or --patch-classes, or choose a window.",
+              job.measures.needs.outlines ? "outline" : "links");
 }
 
 // The time for each cell grows with the square of the radius, and each rim's halo with the radius.
@@ -69,7 +70,8 @@ Result<> check_radius(const Job& job, const MapInfo& map) {
 }  // namespace
 
 bool Job::has_ids() const {
-  return labels || request.contains("radius") || std::ranges::any_of(measures.items, [](const MeasureChoice::Item& item) {
+  return labels || measures.needs.outlines || request.contains("radius") ||
+         std::ranges::any_of(measures.items, [](const MeasureChoice::Item& item) {
            return item.in_table && all_measures()[item.measure].needs.nearest;
          });
 }
@@ -120,7 +122,7 @@ Result<> check_job(const Job& job, const MapInfo& map) {
                 max_median_cells);
   }
   if (job.measures.needs.neighbours) TRY(check_radius(job, map));
-  if (job.measures.lists_links) TRY(check_filtered(job, map));
+  if (job.measures.lists_links || job.measures.needs.outlines) TRY(check_filtered(job, map));
   TRY(check_region_options(job, map));
   return job.labels ? check_labels(job, map) : Result<>();
 }

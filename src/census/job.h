@@ -102,6 +102,15 @@ struct Job {
         map.cell,      edge_depth > 0, has_ids() ? map.shape.cols : 0, has_regions(), geoparquet,
         map.transform, map.crs_wkt,    measures.table_columns()};
   }
+  [[nodiscard]] TableForm polygons_form(const MapInfo& map) const {
+    TableForm form = table_form(map);
+    form.points = false;
+    form.outlines = true;
+    return form;
+  }
+  [[nodiscard]] bool has_tables() const {
+    return patches || measures.lists_links || measures.needs.outlines;
+  }
   [[nodiscard]] std::vector<size_t> median_variables() const;
 
   // Whether few patches share the values of which it wants medians.

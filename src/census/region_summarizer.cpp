@@ -16,6 +16,7 @@ CensusHooks RegionHooks::of_region(const std::string& region) const {
   if (patches) hooks.patches = [this, &region](auto closed) { return patches(region, closed); };
   if (batches) hooks.batches = [this, &region](auto& batch) { return batches(region, batch); };
   if (links) hooks.links = [this, &region](auto some) { return links(region, some); };
+  if (outlines) hooks.outlines = std::bind_front(std::cref(outlines), std::cref(region));
   return hooks;
 }
 

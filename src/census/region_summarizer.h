@@ -36,6 +36,8 @@ struct RegionHooks {
   ProgressSink progress;            // If set. In cells of the set's bounds.
   std::function<bool()> abandoned;  // If set.
   std::function<Result<>(const std::string& region, std::span<const LinkRow>)> links;  // If set.
+  std::function<Result<>(const std::string& region, PatchList, std::span<const std::string>)>
+      outlines;  // If set.
 
   // For the census of one region. Requires: this and `region` outlive them.
   [[nodiscard]] CensusHooks of_region(const std::string& region) const;

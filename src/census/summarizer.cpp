@@ -148,15 +148,18 @@ Result<> Summarizer::keep(PatchBatch batch) {
   return kept;
 }
 
-Result<> Summarizer::keep(const PatchList& patches) {
-  if (!hooks_.patches) return {};
+Result<> Summarizer::keep(const PatchList& patches, std::span<const std::string> outlines) {
+  if (!hooks_.patches && !hooks_.outlines) return {};
   kept_.clear();
   for (size_t i = 0; i < patches.size(); ++i) {
     if (!job_.filter.keeps(patches[i], source_.info().cell)) continue;
     kept_.patches.push_back(patches[i]);
     kept_.values.insert(kept_.values.end(), patches.row(i).begin(), patches.row(i).end());
   }
-  return kept_.patches.empty() ? Result<>() : hooks_.patches({kept_.patches, kept_.values});
+  if (kept_.patches.empty()) return {};
+  const PatchList kept(kept_.patches, kept_.values);
+  if (hooks_.outlines) TRY(hooks_.outlines(kept, outlines));
+  return hooks_.patches ? hooks_.patches(kept) : Result<>();
 }
 
 Result<Summary> Summarizer::summarize(const Cells& cells, const Rect& rect) {
@@ -222,7 +225,7 @@ Result<> Summarizer::settle(MeasuredRows& rows) {
     if (item.summarized) tally_.absorb(patches, column, item.measure, item.for_median);
     column += all_measures()[item.measure].columns.size();
   }
-  TRY(keep(patches));
+  TRY(keep(patches, rows.outlines));
   if (hooks_.links && !rows.links.empty()) {
     std::ranges::sort(rows.links);  // Their ids then take few bits in a file.
     TRY(hooks_.links(rows.links));

@@ -27,6 +27,9 @@ struct CensusHooks {
   std::function<Result<>(const PatchBatch&)> batches;
 
   std::function<Result<>(std::span<const LinkRow>)> links;  // If set.
+
+  // If set, gets the same patches as `patches` does, each with its outline as WKB.
+  std::function<Result<>(PatchList, std::span<const std::string>)> outlines;
 };
 
 // Up to four by four of the source's chunks, within the cells of a pack.
@@ -72,7 +75,7 @@ class Summarizer {
   Result<Summary> from_fold(const Rect& rect, const LoadedFold& fold);
   BatchSink batch_sink();
   Result<> keep(PatchBatch batch);
-  Result<> keep(const PatchList& patches);
+  Result<> keep(const PatchList& patches, std::span<const std::string> outlines = {});
   Result<Summary> label_cells(const Rect& rect);
   Result<Summary> label_tile(const Cells& cells, const Rect& tile, std::span<const PatchFacts> rim);
   Result<Summary> settled(Summary summary);

@@ -102,9 +102,8 @@ Result<Destination> OutputFiles::add_csv(const std::string& path, const TableSch
 }
 
 Result<Destination> OutputFiles::add_layer(const std::string& path, const TableSchema& schema,
-                                            const MapInfo& map) {
-  TRY_ASSIGN(const std::shared_ptr<LayerWriter> writer,
-             LayerWriter::create(path, map, schema));
+                                           const MapInfo& map) {
+  TRY_ASSIGN(const std::shared_ptr<LayerWriter> writer, LayerWriter::create(path, map, schema));
   finishers_.emplace_back([writer] { return writer->finish(); });
   const auto rows = [writer, mutex = std::make_shared<std::mutex>()](const TableBatch& batch) {
     const std::lock_guard lock(*mutex);

@@ -38,7 +38,7 @@ class OutputFiles {
                                    const MapInfo& map);
   Result<Destination> add_csv(const std::string& path, const TableSchema& schema);
   Result<Destination> add_layer(const std::string& path, const TableSchema& schema,
-                                 const MapInfo& map);
+                                const MapInfo& map);
 
   std::vector<std::function<Result<>()>> finishers_;
 };

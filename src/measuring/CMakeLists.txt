@@ -1,1 +1,1 @@
-add_layer(measuring metrics label table)
+add_layer(measuring outlines label table)

@@ -21,7 +21,8 @@ std::vector<std::string> MeasureChoice::table_columns() const {
   return names;
 }
 
-MeasureSet::MeasureSet(const MeasureChoice& choice, const PatchFilter& filter, const MeasureContext& context)
+MeasureSet::MeasureSet(const MeasureChoice& choice, const PatchFilter& filter,
+                       const MeasureContext& context)
     : choice_(choice), filter_(filter), context_(context) {
   for (const auto& item : choice.items) {
     measures_.push_back(all_measures()[item.measure].make(context_));
@@ -52,8 +53,8 @@ std::array<double, 2> MeasureSet::centre_of(const PlainPatch& patch) const {
   return centre_from(*centre_finder_, {*state}, patch.facts);
 }
 
-void MeasureSet::list_link(const PatchFacts& from, const PatchFacts& to, double squared, LinkEnds ends,
-                           MeasuredRows& rows) const {
+void MeasureSet::list_link(const PatchFacts& from, const PatchFacts& to, double squared,
+                           LinkEnds ends, MeasuredRows& rows) const {
   if (!choice_.lists_links || from.code != to.code || !keeps(from) || !keeps(to)) return;
   rows.links.push_back({from.code, from.first, to.first, context_.ruler.metres(squared), ends});
 }

@@ -42,15 +42,17 @@ using StateColumns = std::vector<std::unique_ptr<MeasureStates>>;
 // Patches whose values are final.
 struct MeasuredRows {
   std::vector<Patch> patches;
-  std::vector<double> values;     // For each patch, the columns of each item in turn.
-  std::vector<PatchFacts> facts;  // A scout gives only these.
-  std::vector<LinkRow> links;     // Between any patches, whether finished or not.
+  std::vector<double> values;         // For each patch, the columns of each item in turn.
+  std::vector<PatchFacts> facts;      // A scout gives only these.
+  std::vector<LinkRow> links;         // Between any patches, whether finished or not.
+  std::vector<std::string> outlines;  // As WKB, of those of `patches` that pass the job's filter.
 
   void clear() {
     patches.clear();
     values.clear();
     facts.clear();
     links.clear();
+    outlines.clear();
   }
 };
 
@@ -66,7 +68,7 @@ class MeasureSet {
   [[nodiscard]] const MeasureContext& context() const { return context_; }
   [[nodiscard]] const MeasureNeeds& needs() const { return choice_.needs; }
 
-  // Whether the patch passes the job's filter.
+  [[nodiscard]] const PatchFilter& filter() const { return filter_; }
   [[nodiscard]] bool keeps(const PatchFacts& patch) const {
     return filter_.keeps_class(patch.code) &&
            filter_.keeps_size(patch.cells, patch.size, context_.map.cell);

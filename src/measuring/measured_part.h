@@ -1,5 +1,6 @@
 // What a job's measures know of a rectangle's unfinished patches. It travels with the rectangle's
-// summary, and like that it follows the rim and not the area.
+// summary, and like that it follows the rim and not the area. Only outlines reach further in, as
+// far as the open patches do.
 #pragma once
 
 #include <optional>
@@ -7,6 +8,7 @@
 #include "grid/summary.h"
 #include "measuring/halo.h"
 #include "measuring/measure_set.h"
+#include "outlines/corners.h"
 
 namespace patchcensus {
 
@@ -19,6 +21,7 @@ struct MeasuredPart {
   std::vector<Entry> entries;    // By ascending first cell.
   StateColumns states;           // Each has a state for each entry.
   std::vector<Nearest> nearest;  // The best so far for each entry, if a measure needs that.
+  std::vector<Corners> corners;  // For each entry, if the job wants outlines.
   Halo halo;
 
   // The number of the entry with this first cell, or no_patch.

@@ -4,9 +4,14 @@
 
 #include "measuring/antimeridian.h"
 #include "measuring/tile_pieces.h"
+#include "outlines/trace.h"
 
 namespace patchcensus {
 namespace {
+
+// An outline is held whole, and becomes one value in one page of a Parquet file. This many vertices
+// take up to 116 MB there, which is already more than a GIS can handle well.
+constexpr uint64_t max_outline_vertices = 5'000'000;
 
 void add_facts(PatchFacts more, int64_t shift_cols, PatchFacts& facts) {
   more.box.col += shift_cols;
@@ -90,14 +95,19 @@ Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const
     measures_.for_each([&](const Measure& measure, size_t column) {
       measure.add({*part.states[column], entry_of[i]}, piece, placements[i].shift_cols);
     });
+    // A piece that is open may yet grow large enough.
+    if (needs_.outlines && (open[wanted[i]] != no_patch ? measures_.filter().keeps_class(own.code)
+                                                        : measures_.keeps(own))) {
+      add_corners(piece.runs, part.corners[entry_of[i]]);
+    }
   }
   if (!measures_.is_scouting()) TRY(note_closed(tile.closed, part));
   if (needs_.compares_patches()) {
-    TRY_ASSIGN(part.halo, NeighbourSearch(job_, needs_, part.nearest)
-                              .search_tile(runs_by_class(pieces, entry_of, part, measures_), summary.rect));
+    TRY_ASSIGN(part.halo,
+               NeighbourSearch(job_, needs_, part.nearest)
+                   .search_tile(runs_by_class(pieces, entry_of, part, measures_), summary.rect));
   }
-  settle(std::move(part), /*is_last=*/false, summary);
-  return {};
+  return settle(std::move(part), /*is_last=*/false, summary);
 }
 
 Result<> Measurer::merge(Halves halves, std::span<const Patch> closed, Joined& joined) const {
@@ -119,6 +129,10 @@ Result<> Measurer::merge(Halves halves, std::span<const Patch> closed, Joined& j
         add_facts(from.entries[old].facts, placements[at].shift_cols, part.entries[to].facts);
       }
       if (needs_.nearest) part.nearest[to] = std::min(part.nearest[to], from.nearest[old]);
+      // They are not shifted, so the antimeridian cuts an outline.
+      if (needs_.outlines)
+        part.corners[to].insert(part.corners[to].end(), from.corners[old].begin(),
+                                from.corners[old].end());
       measures_.for_each([&](const Measure& measure, size_t i) {
         measure.combine({*part.states[i], to}, {*from.states[i], old}, placements[at].shift_cols);
       });
@@ -132,8 +146,7 @@ Result<> Measurer::merge(Halves halves, std::span<const Patch> closed, Joined& j
                                   : search.search_seam(std::move(halos[0]), halos[1],
                                                        halves[0]->rect, joined.summary.rect));
   }
-  settle(std::move(part), is_last, joined.summary);
-  return {};
+  return settle(std::move(part), is_last, joined.summary);
 }
 
 // For the entries of each half in turn.
@@ -176,6 +189,7 @@ std::vector<uint32_t> Measurer::make_entries(const std::vector<Placement>& place
   }
   part.states = measures_.blank_states(part.entries.size());
   part.nearest.resize(needs_.nearest ? part.entries.size() : 0);
+  part.corners.resize(needs_.outlines ? part.entries.size() : 0);
   return entry_of;
 }
 
@@ -193,7 +207,8 @@ void Measurer::settle_links(MeasuredPart& part, const std::vector<bool>& has_all
     if (has_all_links[link.low] || has_all_links[link.high]) {
       meet(link.low, link.high, link.squared);
       meet(link.high, link.low, link.squared);
-      measures_.list_link(part.entries[link.low].facts, part.entries[link.high].facts, link.squared, link.ends, rows_);
+      measures_.list_link(part.entries[link.low].facts, part.entries[link.high].facts, link.squared,
+                          link.ends, rows_);
     } else {
       waiting.push_back(link);
     }
@@ -206,7 +221,34 @@ void Measurer::settle_links(MeasuredPart& part, const std::vector<bool>& has_all
   }
 }
 
-void Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) const {
+// Vertices inside the rectangle are final. So a patch fails early only if it would fail in the end,
+// whatever the tiling.
+Result<> Measurer::settle_outline(const PatchFacts& patch, bool is_finished, const Rect& rect,
+                                  Corners& corners) const {
+  if (is_finished || corners.size() > max_outline_vertices) {
+    simplify(corners);
+    if (vertices_inside(corners, is_finished ? grown(rect, 1) : rect) > max_outline_vertices) {
+      return fail(Problem::bad_input,
+                  "A patch of class {} near row {}, column {} has an outline of over 5 million "
+                  "vertices, which would cost too much; leave that class out with --patch-classes, "
+                  "or cut the patch with --grid or a window.",
+                  patch.code, row_of(patch.first), col_of(patch.first));
+    }
+  }
+  if (!is_finished || !measures_.keeps(patch)) return {};
+  const auto outline = trace_outline(corners);
+  if (!outline || cells_within(corners) != patch.cells) {
+    return fail(Problem::failed,
+                "The outline of the patch at row {}, column {} does not enclose its cells; please "
+                "report this as a bug.",
+                row_of(patch.first), col_of(patch.first));
+  }
+  corners = Corners();
+  rows_.outlines.push_back(wkb_of(*outline, job_.map.transform));
+  return {};
+}
+
+Result<> Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) const {
   const auto sees_all_within = [&](size_t entry, double squared) {
     return is_last || is_out_of_reach(part.entries[entry].facts.box, squared, summary.rect, job_);
   };
@@ -222,7 +264,10 @@ void Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) const {
   for (size_t i = 0; i < part.entries.size(); ++i) {
     auto& [facts, closed] = part.entries[i];
     const Nearest nearest = needs_.nearest ? part.nearest[i] : Nearest();
-    if (has_all_links[i] && (!needs_.nearest || sees_all_within(i, nearest.rank))) {
+    const bool is_finished =
+        has_all_links[i] && (!needs_.nearest || sees_all_within(i, nearest.rank));
+    if (needs_.outlines) TRY(settle_outline(facts, is_finished, summary.rect, part.corners[i]));
+    if (is_finished) {
       facts.box = job_.box_of_whole(facts);
       measures_.finish(part.states, i, {*closed, facts, nearest}, rows_);
       continue;
@@ -230,6 +275,7 @@ void Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) const {
     number[i] = rest.entries.size();
     rest.entries.push_back(part.entries[i]);
     if (needs_.nearest) rest.nearest.push_back(nearest);
+    if (needs_.outlines) rest.corners.push_back(std::move(part.corners[i]));
   }
   rest.halo.renumber(number);
   rest.states = measures_.blank_states(rest.entries.size());
@@ -241,6 +287,7 @@ void Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) const {
   });
   const bool is_empty = rest.entries.empty() && rest.halo.empty();
   summary.measured = is_empty ? nullptr : std::make_shared<const MeasuredPart>(std::move(rest));
+  return {};
 }
 
 Result<std::vector<PatchFacts>> scout_merge(const MeasureSet& scouts, Halves halves,

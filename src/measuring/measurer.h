@@ -49,7 +49,9 @@ class Measurer {
   std::vector<uint32_t> make_entries(const std::vector<Placement>& placements,
                                      MeasuredPart& part) const;
   void settle_links(MeasuredPart& part, const std::vector<bool>& has_all_links) const;
-  void settle(MeasuredPart part, bool is_last, Summary& summary) const;
+  Result<> settle_outline(const PatchFacts& patch, bool is_finished, const Rect& rect,
+                          Corners& corners) const;
+  Result<> settle(MeasuredPart part, bool is_last, Summary& summary) const;
 
   const MeasureSet& measures_;
   const MeasureNeeds& needs_;

@@ -1,6 +1,7 @@
 #include "measuring/plain_measurer.h"
 
 #include "grid/summary.h"
+#include "outlines/plain_outline.h"
 
 namespace patchcensus {
 namespace {
@@ -78,7 +79,8 @@ class PlainLandscape {
           if (other == no_patch || other == number) continue;
           const double squared = context_.ruler.squared(cell.row, row, cols_between(cell.col, col));
           if (squared > context_.squared_radius) continue;
-          const std::pair link{squared, LinkEnds{place_of(on_the_map(cell.col), cell.row), place_of(on_the_map(col), row)}};
+          const std::pair link{squared, LinkEnds{place_of(on_the_map(cell.col), cell.row),
+                                                 place_of(on_the_map(col), row)}};
           auto& least = distances.try_emplace(other, link).first->second;
           least = std::min(least, link);
         }
@@ -87,9 +89,17 @@ class PlainLandscape {
     std::vector<std::pair<Neighbour, LinkEnds>> neighbours;
     neighbours.reserve(distances.size());
     for (const auto& [other, link] : distances) {
-      neighbours.emplace_back(Neighbour{facts_[number].code, facts_[other], link.first}, link.second);
+      neighbours.emplace_back(Neighbour{facts_[number].code, facts_[other], link.first},
+                              link.second);
     }
     return neighbours;
+  }
+
+  [[nodiscard]] std::string outline_of(uint32_t number) const {
+    std::set<Place> places;
+    for (const Cell cell : cells_[number])
+      places.insert(place_of(within_one_turn(cell.col), cell.row));
+    return wkb_of(outline_plainly(std::move(places)), context_.map.transform);
   }
 
   [[nodiscard]] PlainPatch patch(uint32_t number) const {
@@ -191,6 +201,8 @@ MeasuredRows measure_plainly(const MeasureSet& measures, const std::vector<Code>
       for (const Neighbour& neighbour : neighbours) measure.meet({*states[i]}, neighbour);
     });
     measures.finish(states, 0, {patches[number], patch.facts, nearest}, rows);
+    if (measures.needs().outlines && measures.keeps(patch.facts))
+      rows.outlines.push_back(land.outline_of(number));
   }
   return rows;
 }

@@ -49,7 +49,8 @@ void TilePieces::sort_runs(const Cells& cells, const Rect& tile, const Scan& sca
     }
     facts_[piece] = {place_of(runs.front().col, span.row),
                      facts_[piece].code,
-                     count, size,
+                     count,
+                     size,
                      {span.col, span.row, span.length(), runs.back().row + 1 - span.row}};
   }
 }

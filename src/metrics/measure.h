@@ -37,7 +37,8 @@ struct PatchFacts {
   std::array<double, 2> centre{};  // In columns and rows. Only in a second pass, if a measure asks.
 
   auto fields() {
-    return std::tie(first, code, cells, size, box.col, box.row, box.cols, box.rows, centre[0], centre[1]);
+    return std::tie(first, code, cells, size, box.col, box.row, box.cols, box.rows, centre[0],
+                    centre[1]);
   }
 };
 
@@ -181,6 +182,8 @@ struct MeasureNeeds {
   bool neighbours = false;       // Those of its class within the job's radius.
   bool similar_classes = false;  // Also those of the classes that --similarity names.
 
+  bool outlines = false;  // The corners of the patches that pass the job's filter.
+
   [[nodiscard]] bool compares_patches() const { return nearest || neighbours; }
   void operator|=(const MeasureNeeds& other) {
     cores |= other.cores;
@@ -190,6 +193,7 @@ struct MeasureNeeds {
     nearest |= other.nearest;
     neighbours |= other.neighbours;
     similar_classes |= other.similar_classes;
+    outlines |= other.outlines;
   }
 };
 

@@ -130,6 +130,10 @@ std::string style_of_patch_points() {
   return graduated("cells", grades_of_size(1, "cells"), /*are_points=*/true);
 }
 
+std::string style_of_patch_polygons() {
+  return graduated("cells", grades_of_size(1, "cells"), /*are_points=*/false);
+}
+
 // QGIS cannot colour by a function of the value, and a continent has too many ids to list. So ids
 // share a colour in bands. Neighbours seldom begin in the same row, so on a small map they differ.
 std::string style_of_ids(double least, double largest) {

@@ -16,6 +16,9 @@ namespace patchcensus {
 // Points whose size and colour follow their field "cells".
 [[nodiscard]] std::string style_of_patch_points();
 
+// Polygons in the same colours.
+[[nodiscard]] std::string style_of_patch_polygons();
+
 // A raster of the ids of patches, which lie from `least` to `largest`.
 [[nodiscard]] std::string style_of_ids(double least, double largest);
 

@@ -25,10 +25,17 @@ Result<Json> projjson_of(const std::string& wkt) {
 }  // namespace
 
 Result<TableMetadata> table_metadata(const TableSchema& schema, const MapInfo& map) {
-  const Json place = {{"transform", map.transform}, {"crs", valid_text(map.crs_wkt)}, {"cols", map.shape.cols}, {"wraps", map.wraps}};
+  const Json place = {{"transform", map.transform},
+                      {"crs", valid_text(map.crs_wkt)},
+                      {"cols", map.shape.cols},
+                      {"wraps", map.wraps}};
   TableMetadata metadata{{map_key, place.dump()}};
-  if (std::ranges::count(schema, ColumnType::point, &TableColumn::type) == 0) return metadata;
-  Json column = {{"encoding", "WKB"}, {"geometry_types", Json::array({"Point"})}};
+  const ColumnType last = schema.back().type;
+  if (last != ColumnType::point && last != ColumnType::polygons) return metadata;
+  Json column = {
+      {"encoding", "WKB"},
+      {"geometry_types", Json::array({last == ColumnType::point ? "Point" : "MultiPolygon"})}};
+  if (last == ColumnType::polygons) column["orientation"] = "counterclockwise";
   TRY_ASSIGN(column["crs"], projjson_of(map.crs_wkt));
   const Json geo = {
       {"version", "1.1.0"}, {"primary_column", "geometry"}, {"columns", {{"geometry", column}}}};
@@ -45,8 +52,7 @@ Result<MapInfo> map_of_table(const TableMetadata& metadata) {
     info.wraps = map.value("wraps", false);
     return info;
   } catch (const std::exception&) {
-    return fail(Problem::damaged,
-                "The table does not say where its map lies; fetch it again.");
+    return fail(Problem::damaged, "The table does not say where its map lies; fetch it again.");
   }
 }
 

@@ -100,4 +100,9 @@ void ChunkReader::decode(const ParquetPage& page, Reader& body, PointValues& poi
   }
 }
 
+void ChunkReader::decode(const ParquetPage& page, Reader& body, PolygonValues& polygons) {
+  polygons.resize(page.values);
+  for (std::string& wkb : polygons) wkb = body.raw(body.fixed<uint32_t>());
+}
+
 }  // namespace patchcensus

@@ -22,6 +22,7 @@ class ChunkReader {
   void decode(const ParquetPage& page, Reader& body, RealValues& values);
   void decode(const ParquetPage& page, Reader& body, TextValues& runs);
   static void decode(const ParquetPage& page, Reader& body, PointValues& points);
+  static void decode(const ParquetPage& page, Reader& body, PolygonValues& polygons);
 
   template <class Number>
   void decode_numbers(PageEncoding encoding, Reader& body, Number* numbers, size_t count);

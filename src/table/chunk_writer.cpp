@@ -81,6 +81,14 @@ PageEncoding ChunkWriter::encode(const PointValues& points, Writer& body) {
   return PageEncoding::plain;
 }
 
+PageEncoding ChunkWriter::encode(const PolygonValues& polygons, Writer& body) {
+  for (const std::string& wkb : polygons) {
+    body.fixed(static_cast<uint32_t>(wkb.size()));
+    body.raw(wkb);
+  }
+  return PageEncoding::plain;
+}
+
 template <class Number>
 PageEncoding ChunkWriter::encode_numbers(std::span<const Number> numbers, Writer& body) {
   const size_t known = numbers_.words().size();

@@ -20,6 +20,8 @@ class ChunkWriter {
   // Requires: there is at least one row, and the values suit the column's type.
   void add_page(const ColumnValues& values, size_t rows);
 
+  [[nodiscard]] uint64_t uncompressed_bytes() const { return info_.uncompressed_bytes; }
+
   // Appends the chunk to `out`. The writer must not be used again.
   [[nodiscard]] ChunkInfo finish(Writer& out);
 
@@ -28,6 +30,7 @@ class ChunkWriter {
   PageEncoding encode(const RealValues& values, Writer& body);
   PageEncoding encode(const TextValues& runs, Writer& body);
   static PageEncoding encode(const PointValues& points, Writer& body);
+  static PageEncoding encode(const PolygonValues& polygons, Writer& body);
 
   template <class Number>
   PageEncoding encode_numbers(std::span<const Number> numbers, Writer& body);

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "base/bytes.h"
 #include "base/csv.h"
 
 namespace patchcensus {
@@ -97,6 +98,33 @@ class FieldWriter {
   size_t max_bytes_ = max_number_bytes;
 };
 
+// As well-known text, in quotes. Malformed bytes give malformed text.
+void append_wkt(std::string_view wkb, RecentDoubles& doubles, std::string& csv) {
+  constexpr size_t opening_bytes = 5;  // The byte order and the type.
+  Reader in(wkb);
+  const auto list = [&](auto append_item) {
+    csv += '(';
+    for (auto left = in.fixed<uint32_t>(); left > 0 && in.ok(); --left) {
+      append_item();
+      if (left > 1) csv += ',';
+    }
+    csv += ')';
+  };
+  const auto vertex = [&] {
+    std::array<char, 2 * max_number_bytes> text{};
+    char* end = doubles.write(text.data(), in.fixed<double>());
+    *end++ = ' ';
+    csv.append(text.data(), doubles.write(end, in.fixed<double>()));
+  };
+  csv += "\"MULTIPOLYGON ";
+  in.raw(opening_bytes);
+  list([&] {
+    in.raw(opening_bytes);
+    list([&] { list(vertex); });
+  });
+  csv += '"';
+}
+
 }  // namespace
 
 std::string csv_header(const TableSchema& schema) {
@@ -113,10 +141,13 @@ void append_csv(const TableBatch& batch, std::string& csv) {
   std::vector<FieldWriter> fields;
   size_t max_row_bytes = 0;
   for (const ColumnValues& column : batch.columns) {
-    if (std::holds_alternative<PointValues>(column)) continue;
+    if (std::holds_alternative<PointValues>(column) ||
+        std::holds_alternative<PolygonValues>(column))
+      continue;
     max_row_bytes += fields.emplace_back(column).max_bytes();
   }
-  if (fields.empty()) return;
+  const auto* polygons = std::get_if<PolygonValues>(&batch.columns.back());
+  if (fields.empty() && polygons == nullptr) return;
   thread_local RecentDoubles recent;
   RecentDoubles& doubles = recent;
   std::vector<char> text(bytes_at_a_time + max_row_bytes);
@@ -125,6 +156,12 @@ void append_csv(const TableBatch& batch, std::string& csv) {
     for (FieldWriter& field : fields) {
       end = field.write(end, row, doubles);
       *end++ = ',';
+    }
+    if (polygons != nullptr) {
+      csv.append(text.data(), std::exchange(end, text.data()));
+      append_wkt((*polygons)[row], doubles, csv);
+      csv += '\n';
+      continue;
     }
     end[-1] = '\n';
     if (end < text.data() + bytes_at_a_time) continue;

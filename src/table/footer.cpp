@@ -2,6 +2,7 @@
 // after the struct that it writes or reads.
 #include "table/footer.h"
 
+#include "base/json.h"
 #include "table/page.h"
 #include "table/thrift.h"
 
@@ -22,7 +23,7 @@ PhysicalType physical_type_of(ColumnType type) {
   return type == ColumnType::real ? PhysicalType::real : PhysicalType::byte_array;
 }
 
-// Bytes are points unless the schema goes on to say that they are text.
+// Bytes are points unless the footer goes on to say that they are text or polygons.
 ColumnType column_type_of(PhysicalType type) {
   if (type == PhysicalType::int32) return ColumnType::int32;
   if (type == PhysicalType::int64) return ColumnType::int64;
@@ -120,6 +121,7 @@ void read_schema_element(ThriftField& field, TableColumn& column) {
 void read_column_chunk(ThriftField& field, ChunkInfo& chunk) {
   if (field.id() != 3) return;
   field.structure([&](ThriftField& meta_data) {
+    if (meta_data.id() == 6) chunk.uncompressed_bytes = meta_data.count();
     if (meta_data.id() == 7) chunk.size_bytes = meta_data.count();
   });
 }
@@ -147,6 +149,15 @@ void read_file_meta_data(ThriftField& field, ParquetFooter& footer) {
                        if (inner.id() == 2) footer.metadata[key] = inner.binary();
                      });
   }
+}
+
+// Only GeoParquet's metadata says so.
+bool has_polygons(const ParquetFooter& footer) {
+  const auto geo = footer.metadata.find("geo");
+  if (geo == footer.metadata.end() || footer.schema.back().type != ColumnType::point) return false;
+  const Json json = Json::parse(geo->second, nullptr, false);
+  const Json::json_pointer type("/columns/geometry/geometry_types/0");
+  return json.contains(type) && json.at(type) == "MultiPolygon";
 }
 
 }  // namespace
@@ -184,8 +195,9 @@ Result<ParquetFooter> decode_footer(std::string_view bytes) {
     in.require(group.chunks.size() == footer.schema.size() && group.rows <= max_row_group_rows);
     for (const ChunkInfo& chunk : group.chunks) in.require(chunk.size_bytes <= INT32_MAX);
   }
-  if (in.finished()) return footer;
-  return fail(Problem::damaged, "has a malformed footer");
+  if (!in.finished()) return fail(Problem::damaged, "has a malformed footer");
+  if (has_polygons(footer)) footer.schema.back().type = ColumnType::polygons;
+  return footer;
 }
 
 }  // namespace patchcensus

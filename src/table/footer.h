@@ -23,6 +23,9 @@ inline constexpr size_t parquet_tail_bytes = 8;
 inline constexpr size_t usual_row_group_rows = 1 << 18;
 inline constexpr size_t max_row_group_rows = usual_row_group_rows + max_batch_rows;
 
+// One with polygons is also complete once those take this much before compression.
+inline constexpr size_t usual_polygon_bytes = 8 << 20;
+
 struct ChunkInfo {
   uint64_t size_bytes = 0;
   uint64_t uncompressed_bytes = 0;
@@ -54,7 +57,7 @@ struct ParquetFooter {
 // The errors of these two are Problem::damaged, with a phrase that can follow the file's name.
 [[nodiscard]] Result<uint64_t> footer_bytes(std::string_view tail);
 
-// Reads only what decoding the rows needs: of each chunk its size, and of no column its encoding.
+// Reads only what decoding the rows needs: of each chunk its sizes, and of no column its encoding.
 [[nodiscard]] Result<ParquetFooter> decode_footer(std::string_view bytes);
 
 }  // namespace patchcensus

@@ -3,10 +3,11 @@
 namespace patchcensus {
 
 TableSchema link_schema(const TableForm& form) {
-  TableSchema schema{{"class", ColumnType::int32},
-                     {"from_id", ColumnType::int64, ColumnEncoding::delta},
-                     {"to_id", ColumnType::int64, ColumnEncoding::delta},
-                     {form.cell.gives_metres() ? "distance_m" : "distance_cells", ColumnType::real}};
+  TableSchema schema{
+      {"class", ColumnType::int32},
+      {"from_id", ColumnType::int64, ColumnEncoding::delta},
+      {"to_id", ColumnType::int64, ColumnEncoding::delta},
+      {form.cell.gives_metres() ? "distance_m" : "distance_cells", ColumnType::real}};
   for (const char* name : {"from_row", "from_col", "to_row", "to_col"}) {
     schema.push_back({name, ColumnType::int32, ColumnEncoding::delta});
   }

@@ -6,7 +6,7 @@
 namespace patchcensus {
 namespace {
 
-// The largest page is a dictionary of region names: 100,000 of 200 bytes, some of them escaped.
+// The largest page holds one outline of 116 MB, after a megabyte of others.
 constexpr size_t max_page_bytes = 128 << 20;
 
 // The ids of PageHeader's fields. The two inner headers begin with the same two fields.

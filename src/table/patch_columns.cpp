@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/check.h"
+
 namespace patchcensus {
 namespace {
 
@@ -79,6 +81,7 @@ TableSchema patch_schema(const TableForm& form) {
   TableSchema schema;
   for_each_column(form, [&](const char* name, ColumnType type, ColumnEncoding encoding,
                             auto /*value*/) { schema.push_back({name, type, encoding}); });
+  if (form.outlines) schema.push_back({"geometry", ColumnType::polygons, ColumnEncoding::plain});
   return schema;
 }
 
@@ -114,6 +117,20 @@ Result<> PatchRows::add_rows(const Patches& patches, const std::string& region) 
 
 Result<> PatchRows::add(const PatchList& patches, const std::string& region) {
   return add_rows(patches, region);
+}
+
+Result<> PatchRows::add(const PatchList& patches, std::span<const std::string> outlines,
+                        const std::string& region) {
+  constexpr size_t enough_outline_bytes = 1 << 20;
+  CHECK(outlines.size() == patches.size(), "{} patches have {} outlines", patches.size(),
+        outlines.size());
+  for (size_t i = 0; i < patches.size(); ++i) {
+    std::get<PolygonValues>(batch_.columns.back()).push_back(outlines[i]);
+    outline_bytes_ += outlines[i].size();
+    TRY(add_rows(PatchList(patches.subspan(i, 1), patches.row(i)), region));
+    if (outline_bytes_ >= enough_outline_bytes) TRY(flush());
+  }
+  return {};
 }
 
 Result<> PatchRows::add(const PatchBatch& patches, const std::string& region) {

@@ -20,6 +20,7 @@ struct TableForm {
   Geotransform transform{0, 1, 0, 0, 0, 1};
   std::string crs_wkt;
   std::vector<std::string> measured;  // Names for the first values of each row of a PatchList.
+  bool outlines = false;  // Whether it has a geometry column of those, in place of points.
 };
 
 [[nodiscard]] TableSchema patch_schema(const TableForm& form);
@@ -34,9 +35,15 @@ class PatchRows {
   [[nodiscard]] Result<> add(const PatchList& patches, const std::string& region = "");
   // Requires: the form has no measured columns.
   [[nodiscard]] Result<> add(const PatchBatch& patches, const std::string& region = "");
+  // Requires: the form has outlines. Only this method may then be used.
+  [[nodiscard]] Result<> add(const PatchList& patches, std::span<const std::string> outlines,
+                             const std::string& region);
 
   // Passes on the rows that are still waiting, if there are any.
-  [[nodiscard]] Result<> flush() { return batch_.flush_to(sink_); }
+  [[nodiscard]] Result<> flush() {
+    outline_bytes_ = 0;
+    return batch_.flush_to(sink_);
+  }
 
  private:
   template <class Patches>
@@ -45,6 +52,7 @@ class PatchRows {
   TableForm form_;
   TableBatchSink sink_;
   TableBatch batch_;
+  size_t outline_bytes_ = 0;    // In the batch.
   std::vector<uint32_t> kept_;  // The entries of a PatchBatch that are not gaps.
 };
 

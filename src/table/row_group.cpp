@@ -19,7 +19,9 @@ Result<> RowGroupWriter::add(const TableBatch& batch) {
   if (rows_ == 0) chunks_ = std::vector<ChunkWriter>(schema_.begin(), schema_.end());
   for (size_t i = 0; i < chunks_.size(); ++i) chunks_[i].add_page(batch.columns[i], batch.rows);
   rows_ += batch.rows;
-  return rows_ >= usual_row_group_rows ? flush() : Result<>();
+  const bool is_heavy = schema_.back().type == ColumnType::polygons &&
+                        chunks_.back().uncompressed_bytes() >= usual_polygon_bytes;
+  return rows_ >= usual_row_group_rows || is_heavy ? flush() : Result<>();
 }
 
 Result<> RowGroupWriter::flush() {

@@ -9,6 +9,7 @@ ColumnValues no_values_of(ColumnType type) {
   if (type == ColumnType::real) return RealValues();
   if (type == ColumnType::text) return TextValues();
   if (type == ColumnType::point) return PointValues();
+  if (type == ColumnType::polygons) return PolygonValues();
   return IntegerValues();
 }
 

@@ -13,7 +13,7 @@
 
 namespace patchcensus {
 
-enum class ColumnType { int32, int64, real, text, point };
+enum class ColumnType { int32, int64, real, text, point, polygons };
 
 // How Parquet stores a column. The choice changes only the file's size.
 enum class ColumnEncoding {
@@ -42,7 +42,9 @@ using IntegerValues = std::vector<int64_t>;  // For both widths.
 using RealValues = std::vector<double>;      // NaN means null. No other type has nulls.
 using TextValues = std::vector<TextRun>;
 using PointValues = std::vector<std::array<double, 2>>;
-using ColumnValues = std::variant<IntegerValues, RealValues, TextValues, PointValues>;
+using PolygonValues = std::vector<std::string>;  // Multipolygons, as little-endian WKB.
+using ColumnValues =
+    std::variant<IntegerValues, RealValues, TextValues, PointValues, PolygonValues>;
 
 // Gives that many more rows of a column this text, made valid UTF-8 as Parquet requires.
 void append_text(const std::string& text, size_t rows, ColumnValues& column);

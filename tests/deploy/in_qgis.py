@@ -52,8 +52,13 @@ def test_a_census_has_the_programs_figures():
     assert min(row["area_ha"] for row in rows_of(found["PATCHES"])) >= 99.5
 
 
-def test_a_link_is_a_line_as_long_as_its_distance():
-    found = run("census", RADIUS="500m", PATCH_CLASSES="23", LINKS=TEMPORARY, **TABLES)
+def test_outlines_open_styled_and_links_are_as_long_as_their_distances():
+    found = run("census", RADIUS="500m", PATCH_CLASSES="23", LINKS=TEMPORARY, POLYGONS=TEMPORARY, **TABLES)
+    outlines = core.QgsVectorLayer(found["POLYGONS"])
+    assert outlines.featureCount() > 0 and outlines.renderer().type() == "graduatedSymbol"
+    for patch in outlines.getFeatures():
+        assert patch.geometry().isGeosValid()
+        assert patch.geometry().area() == pytest.approx(1e4 * patch["area_ha"])
     links = list(core.QgsVectorLayer(found["LINKS"]).getFeatures())
     assert links and all(link.geometry().length() == pytest.approx(link["distance_m"]) for link in links)
 

@@ -1,6 +1,7 @@
 // The Parquet reader, which a control node runs on the store's bytes and a client on a server's.
 #include "fuzz/target.h"
 #include "net/byte_range.h"
+#include "outlines/plain_outline.h"
 #include "support/parquet_file.h"
 #include "table/chunk_reader.h"
 
@@ -21,6 +22,11 @@ Seeds parquet_seeds() {
       CHECK(rows.add(few, "a") && rows.add(form.cores ? wide : few, "b,"), "no rows were added");
     }));
   }
+  const std::vector<std::string> outlines(
+      few.size(), wkb_of(outline_plainly({place_of(1, 2), place_of(2, 3)}), {0, 1, 0, 0, 0, -1}));
+  seeds.push_back(parquet_file_of({.outlines = true}, [&](PatchRows& rows) {
+    CHECK(rows.add(few, outlines, ""), "no rows were added");
+  }));
   return seeds;
 }
 
@@ -32,7 +38,8 @@ void run_parquet(std::string_view input) {
 // type, and then for each page its type, its encoding, its number of values and its body.
 void run_pages(std::string_view input) {
   Reader in(input);
-  const auto type = static_cast<ColumnType>(in.number_up_to(static_cast<int>(ColumnType::point)));
+  const auto type =
+      static_cast<ColumnType>(in.number_up_to(static_cast<int>(ColumnType::polygons)));
   Writer pages;
   while (!in.at_end()) {
     write_page(pages, {static_cast<PageType>(in.number_up_to(3)),

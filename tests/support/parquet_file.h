@@ -11,6 +11,9 @@ namespace patchcensus {
 std::string parquet_file_of(const TableForm& form, auto add_rows) {
   std::string file(parquet_magic);
   ParquetFooter footer{.schema = patch_schema(form), .metadata = {{"a key", "its value"}}};
+  if (form.outlines) {
+    footer.metadata["geo"] = R"({"columns": {"geometry": {"geometry_types": ["MultiPolygon"]}}})";
+  }
   RowGroupWriter groups(footer.schema, [&](RowGroup group) -> Result<> {
     file += group.bytes;
     footer.groups.push_back(std::move(group.info));

@@ -106,3 +106,12 @@ test_that("links join the patch table by id", {
   expect_equal(unlist(links[c("from_id", "to_id", "distance_m")], use.names = FALSE), c(1, 3, 200))
   expect_equal(patch_table(row, radius = "250m")$id, c(1, 3, 6))
 })
+
+test_that("polygons are valid, and have their patches' areas and the map's CRS", {
+  shapes <- patch_polygons(land(), patch_metrics = "shape")
+  expect_s3_class(shapes, "sf")
+  expect_true(all(sf::st_is_valid(shapes)) && sf::st_crs(shapes) == sf::st_crs(3035))
+  expect_equal(as.numeric(sf::st_area(shapes)), 1e4 * shapes$area_ha)
+  expect_equal(nrow(patch_polygons(list(land(), land()))), 2 * nrow(shapes))
+  expect_equal(nrow(patch_polygons(land(), min_cells = 99)), 0)
+})

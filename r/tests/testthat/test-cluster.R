@@ -8,7 +8,7 @@ test_that("a cluster gives the same tables as this machine", {
   plots <- sf::st_transform(halves(name = c("west", "\u00f6st")), 4326)
   for (options in list(list(), list(connectivity = 4, metrics = "np"), list(regions = plots),
                        list(regions = sf::st_set_crs(halves(id = 1:2), NA)), list(grid = 2))) {
-    for (job in list(census, patch_table)) {
+    for (job in list(census, patch_table, patch_polygons)) {
       expect_identical(suppressWarnings(do.call(job, c(list(remote), options))),
                        suppressWarnings(do.call(job, c(list(land()), options))))
     }

@@ -23,6 +23,7 @@ OutputForms outputs(const Inputs& inputs) {
   const Job& job = inputs.job;
   const MapInfo& map = inputs.map->info();
   return {{patches_output, patch_schema(job.table_form(map))},
+          {polygons_output, patch_schema(job.polygons_form(map))},
           {links_output, link_schema(job.table_form(map))},
           {labels_output, label_layout(job, map, inputs.block_side())}};
 }

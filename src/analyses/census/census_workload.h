@@ -52,7 +52,7 @@ class CensusPass : public Pass<CensusAnswer> {
   [[nodiscard]] Result<CensusAnswer> decode(const Rect& rect, std::string_view bytes) const final;
   [[nodiscard]] Result<Outcome> finish(CensusAnswer whole) const override;
   [[nodiscard]] bool stores_while_merging() const final {
-    return inputs_.job.patches || inputs_.job.measures.lists_links || keeps_summaries();
+    return inputs_.job.has_tables() || keeps_summaries();
   }
   [[nodiscard]] bool keeps_summaries() const override { return inputs_.job.measures.is_scouting; }
   [[nodiscard]] Result<> keep(const std::vector<Part>& parts,

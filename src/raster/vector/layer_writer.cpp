@@ -39,7 +39,8 @@ OGRLayerH create_layer(GDALDatasetH dataset, const std::string& name, const MapI
   OGRLayerH layer = GDAL(GDALDatasetCreateLayer)(dataset, name.c_str(), crs_from(map.crs_wkt).get(),
                                                  type, const_cast<char**>(options));
   for (const TableColumn& column : schema) {
-    if (layer == nullptr || column.type == ColumnType::point) continue;
+    if (layer == nullptr || column.type == ColumnType::point || column.type == ColumnType::polygons)
+      continue;
     if (!add_field(layer, column.name, field_type_of(column.type))) layer = nullptr;
   }
   return layer;
@@ -102,8 +103,8 @@ LayerWriter::LayerWriter(std::unique_ptr<State> state) : state_(std::move(state)
 LayerWriter::~LayerWriter() = default;
 
 Result<std::unique_ptr<LayerWriter>> LayerWriter::create(const std::string& path,
-                                                                   const MapInfo& map,
-                                                                   const TableSchema& schema) {
+                                                         const MapInfo& map,
+                                                         const TableSchema& schema) {
   TRY_ASSIGN(RowGeometry geometry, row_geometry_of(schema));
   TRY(load_gdal());
   TRY_ASSIGN(GDALDriverH driver, driver_for(path));
@@ -115,7 +116,8 @@ Result<std::unique_ptr<LayerWriter>> LayerWriter::create(const std::string& path
   if (!state->dataset) return state->output.cannot_write(trap.reason());
   GDALDatasetH dataset = state->dataset.get();
   state->driver = driver_of(dataset);
-  state->layer = create_layer(dataset, std::filesystem::path(path).stem(), map, schema, state->geometry.type);
+  state->layer =
+      create_layer(dataset, std::filesystem::path(path).stem(), map, schema, state->geometry.type);
   if (state->layer == nullptr) return state->output.cannot_write(trap.reason());
   // Outside a transaction, a GeoPackage commits each feature by itself.
   state->in_transaction =
@@ -127,8 +129,10 @@ Result<> LayerWriter::write(const TableBatch& batch) {
   const ErrorTrap trap;
   const auto setters = setters_of(batch, state_->driver);
   for (size_t i = 0; i < batch.rows; ++i, ++state_->written) {
+    OGRGeometryH geometry = state_->geometry.make(state_->map, batch, i);
+    if (geometry == nullptr) return state_->output.cannot_write("a polygon is malformed");
     OGRFeatureH feature = GDAL(OGR_F_Create)(GDAL(OGR_L_GetLayerDefn)(state_->layer));
-    GDAL(OGR_F_SetGeometryDirectly)(feature, state_->geometry.make(state_->map, batch, i));
+    GDAL(OGR_F_SetGeometryDirectly)(feature, geometry);
     // Some formats have fields of their own, so ours are the last ones.
     int field = GDAL(OGR_F_GetFieldCount)(feature) - static_cast<int>(setters.size());
     for (const FieldSetter& set : setters) set(feature, field++, i);

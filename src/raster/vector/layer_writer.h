@@ -16,8 +16,8 @@ class LayerWriter {
  public:
   // The path's extension picks the format. Of the map, it uses only what map_of_table gives.
   [[nodiscard]] static Result<std::unique_ptr<LayerWriter>> create(const std::string& path,
-                                                                        const MapInfo& map,
-                                                                        const TableSchema& schema);
+                                                                   const MapInfo& map,
+                                                                   const TableSchema& schema);
   ~LayerWriter();
 
   // From one thread at a time. Requires: the batch has the schema's columns.

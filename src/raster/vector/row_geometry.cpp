@@ -24,9 +24,12 @@ struct CellColumns {
 
 std::optional<CellColumns> find_cell_columns(const TableSchema& schema, const std::string& prefix) {
   const auto find = [&](const char* name) -> size_t {
-    return std::ranges::find_if(schema, [&](const TableColumn& column) {
-      return column.name == prefix + name && column.type == ColumnType::int32;
-    }) - schema.begin();
+    return std::ranges::find_if(schema,
+                                [&](const TableColumn& column) {
+                                  return column.name == prefix + name &&
+                                         column.type == ColumnType::int32;
+                                }) -
+           schema.begin();
   };
   const CellColumns found{find("row"), find("col")};
   return std::max(found.rows, found.cols) < schema.size() ? std::optional(found) : std::nullopt;
@@ -44,7 +47,8 @@ OGRGeometryH point_at(CellColumns cell, const MapInfo& map, const TableBatch& ba
 }
 
 // It takes the short way round the Earth, and so may end beyond the map's edge.
-OGRGeometryH line_between(CellColumns from, CellColumns to, const MapInfo& map, const TableBatch& batch, size_t i) {
+OGRGeometryH line_between(CellColumns from, CellColumns to, const MapInfo& map,
+                          const TableBatch& batch, size_t i) {
   const int64_t start = from.col(batch, i);
   int64_t end = to.col(batch, i);
   const int64_t turn = map.wraps ? map.shape.cols : 0;
@@ -55,9 +59,19 @@ OGRGeometryH line_between(CellColumns from, CellColumns to, const MapInfo& map, 
   return line;
 }
 
+OGRGeometryH outline_in(const MapInfo& /*map*/, const TableBatch& batch, size_t i) {
+  const std::string& wkb = std::get<PolygonValues>(batch.columns.back())[i];
+  OGRGeometryH outline = nullptr;
+  GDAL(OGR_G_CreateFromWkbEx)(wkb.data(), nullptr, &outline, wkb.size());
+  return outline;
+}
+
 }  // namespace
 
 Result<RowGeometry> row_geometry_of(const TableSchema& schema) {
+  if (schema.back().type == ColumnType::polygons) {
+    return RowGeometry{wkbMultiPolygon, style_of_patch_polygons(), outline_in};
+  }
   if (const auto first = find_cell_columns(schema, "")) {
     return RowGeometry{wkbPoint, style_of_patch_points(), std::bind_front(point_at, *first)};
   }

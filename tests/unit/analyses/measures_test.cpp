@@ -1,6 +1,7 @@
 // Takes every declared measure through random maps and tilings, against its plain twin.
 #include <gmock/gmock.h>
 
+#include "analyses/analysis.h"
 #include "support/full_census.h"
 #include "support/label_cells.h"
 #include "support/local_run.h"
@@ -119,6 +120,54 @@ TEST(Measures, EachRegionMatchesThePlainTwins) {
         run_regions_by_reference(map, job, regions, plain.hooks()).value().regions)
         << "seed " << seed << ": " << job.request;
     ASSERT_EQ(fast.lines, plain.lines) << "seed " << seed;
+  }
+}
+
+// The rows of all the job's tables, each after its table's name.
+std::multiset<std::string> tables_of(Inputs inputs, bool by_verify) {
+  std::multiset<std::string> lines;
+  std::mutex mutex;
+  for (const auto& entry : output_forms(inputs)) {
+    const auto take = [&, name = entry.first](const TableBatch& batch) -> Result<> {
+      std::string text;
+      append_csv(batch, text);
+      std::istringstream csv(text);
+      const std::lock_guard lock(mutex);
+      for (std::string line; std::getline(csv, line);) lines.insert(name + ": " + line);
+      return {};
+    };
+    inputs.outputs[entry.first] = {.form = entry.second, .rows = take};
+  }
+  const PassListener unwatched = [](const char*, uint64_t) { return ProgressSink(); };
+  const auto result =
+      by_verify ? analysis_of(inputs.job).verify(inputs, unwatched) : run_locally(inputs, 2);
+  EXPECT_TRUE(result) << result.error().message;
+  return lines;
+}
+
+// With or without other measures, a filter and regions.
+TEST(Measures, OutlinesAndLinksMatchThePlainTwins) {
+  for (uint64_t seed = 0; seed < 1'000; ++seed) {
+    std::mt19937_64 dice(seed);
+    DrawnMap map = random_map(dice);
+    map.about.transform = {0, 1, 0, 0, 0, 1};
+    const Job measuring = random_measuring_job(map.info(), dice);
+    Json request = measuring.request;
+    request.update({{"polygons", seed % 3 != 0}, {"links", seed % 3 != 1}, {"metrics", {"np"}}});
+    if (dice() % 4 != 0) request.erase("patch_metrics");
+    if (dice() % 4 == 0) request["min_cells"] = 2 + dice() % 4;
+    if (dice() % 4 == 0) request["patch_classes"] = {1, 300};
+    if (dice() % 2 == 0) request["reclass"] = {{"2", 1}};  // Its patches have many holes.
+    Inputs inputs = inputs_of(map, job_from_json(request).value());
+    inputs.job.window = measuring.window;
+    if (seed % 4 == 0) {
+      inputs.job.region_field = "name";
+      inputs.polygons = random_polygons(map.info().shape, dice);
+      inputs.regions = std::make_shared<RegionSet>(
+          RegionSet::place(inputs.polygons, map.info(), inputs.frame().bounds).value());
+    }
+    ASSERT_EQ(tables_of(inputs, false), tables_of(inputs, true))
+        << "seed " << seed << ": " << request;
   }
 }
 

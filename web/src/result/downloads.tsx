@@ -79,6 +79,10 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
           button("Every patch (Parquet)", "-patches.parquet", () =>
             largeFile(job.id, "patches", "parquet"),
           )}
+        {job.request.polygons &&
+          button("Outlines (GeoParquet)", "-polygons.parquet", () =>
+            largeFile(job.id, "polygons", "parquet"),
+          )}
         {job.request.links &&
           button("Links (Parquet)", "-links.parquet", () => largeFile(job.id, "links", "parquet"))}
         {job.request.labels &&
