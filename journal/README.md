@@ -84,6 +84,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [True areas and core areas](true-areas-and-cores.md) | More sums for each patch. |
 | [A measure is one file](measures.md) | States beside the summary, at no cost to other jobs. |
 | [Isolation](isolation.md) | Nearest neighbours at any distance, from the outermost cells alone. |
+| [Outlines and links](outlines.md) | Corners add up, so polygons need no stitching and no second pass. |
 | [Buffers and borders](buffers-and-borders.md) | 300,000 discs without polygons, and mesh size from whole patches. |
 | [The antimeridian](antimeridian.md) | One last merge, for a map that goes round the Earth. |
 | [The labelled map](labelled-map.md) | The pass back down the tree. |

@@ -66,11 +66,13 @@ class DeclaredOptions(TypedDict, total=False):
     """Labels the cells in tiles of at most this side. It never changes the answer."""
     patches: bool | None
     """A table of every patch."""
+    polygons: bool | None
+    """The patch table with each patch's outline, as a multipolygon."""
     links: bool | None
     """A table of the pairs of patches of one class that lie within the radius of each other, with
     their distances."""
     patch_metrics: str | Iterable[str] | None
-    """More columns for the patch table: names, or all."""
+    """More columns for the patch table and the polygons: names, or all."""
     min_area: float | None
     """Leaves patches of fewer hectares out of the tables. Metrics still count them."""
     min_cells: int | None
@@ -120,6 +122,7 @@ OPTION_TYPES = {
     "convention": "choice",
     "tile": "integer",
     "patches": "flag",
+    "polygons": "flag",
     "links": "flag",
     "patch_metrics": "names",
     "min_area": "number",
@@ -138,6 +141,7 @@ OPTION_TYPES = {
 
 OUTPUTS = {
     "patches": "table",
+    "polygons": "table",
     "links": "table",
     "labels": "raster",
     "density": "raster",

@@ -6,5 +6,5 @@ list_options <- c(
 )
 
 output_options <- c(
-  "patches", "links", "labels", "density", "focal"
+  "patches", "polygons", "links", "labels", "density", "focal"
 )

@@ -29,8 +29,9 @@
   \item{\code{convention}}{Whose definition holds where the two programs differ; by default FRAGSTATS's.}
   \item{\code{tile}}{Labels the cells in tiles of at most this side. It never changes the answer.}
   \item{\code{patches}}{A table of every patch.}
+  \item{\code{polygons}}{The patch table with each patch's outline, as a multipolygon.}
   \item{\code{links}}{A table of the pairs of patches of one class that lie within the radius of each other, with their distances.}
-  \item{\code{patch_metrics}}{More columns for the patch table: names, or all.}
+  \item{\code{patch_metrics}}{More columns for the patch table and the polygons: names, or all.}
   \item{\code{min_area}}{Leaves patches of fewer hectares out of the tables. Metrics still count them.}
   \item{\code{min_cells}}{Leaves patches of fewer cells out of the tables.}
   \item{\code{patch_classes}}{Keeps only these classes in the tables.}

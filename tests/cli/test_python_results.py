@@ -55,6 +55,18 @@ def test_an_absent_class_has_a_row(cli, parks):
         result.for_class(3)
 
 
+def test_outlines_and_links_lie_on_their_cells():
+    result = patchcensus.run([[1, 1, 0, 1]], polygons=True, links=True, radius=2, **PLACE)
+    outlines = result.polygons().set_index("id")
+    assert outlines.crs == 3035 and outlines.geometry[1].equals(box(4e6, 3e6 - 100, 4e6 + 200, 3e6))
+    assert [list(each.area) for each in result.polygons(chunksize=1)] == [[2e4], [1e4]]
+    (link,) = result.links(geometry=True).itertuples()
+    assert (link.from_id, link.to_id, link.distance_m, link.geometry.length) == (1, 4, 200, 200)
+    nothing = patchcensus.run(CELLS, polygons=True, links=True, radius=2, min_cells=99, **PLACE)
+    assert nothing.polygons().empty and nothing.polygons().crs == 3035
+    assert nothing.links(geometry=True).empty
+
+
 def test_squares_and_patches_lie_on_their_cells():
     result = patchcensus.run(CELLS, grid=4, patches=True, **PLACE)
     squares, points = result.regions, result.patches(geometry=True)

@@ -1,6 +1,7 @@
 """Runs in the virtual environment: shows a patch table to other people's Parquet readers.
 
     parquet_readers.py file TABLE.parquet TABLE.csv       prints the file's description as JSON
+    parquet_readers.py polygons TABLE.parquet TABLE.csv   the same for GeoParquet with outlines
     parquet_readers.py url URL TOKEN CONDITION            prints what DuckDB selects in place
     parquet_readers.py client URLS TOKEN JOB TABLE.csv    checks the Python client
     parquet_readers.py local RASTER TABLE.csv             checks patchcensus.run
@@ -23,8 +24,9 @@ def assert_same_rows(found, csv):
         csv, float_precision="round_trip", dtype={"region": str}, keep_default_na=False, na_values=[""]
     )
     found, expected = (
-        each.sort_values(["row", "col", *each.filter(["region"])], ignore_index=True)
-        for each in (found.drop(columns="geometry", errors="ignore"), expected)
+        each.drop(columns="geometry", errors="ignore")
+        .sort_values(["row", "col", *each.filter(["region"])], ignore_index=True)
+        for each in (found, expected)
     )
     pd.testing.assert_frame_equal(found, expected, check_dtype=False, check_exact=True)
 
@@ -58,6 +60,16 @@ def check_file(path, csv):
             if "geometry" in table
         ],
     }
+
+
+def check_polygons(path, csv):
+    import geopandas
+
+    polygons = geopandas.read_parquet(path).set_index("id").sort_index()
+    written = geopandas.GeoSeries.from_wkt(pd.read_csv(csv).set_index("id")["geometry"].sort_index())
+    assert list(polygons.geometry.to_wkb()) == list(written.to_wkb())
+    assert_same_rows(pd.read_parquet(path), csv)
+    return {"epsg": polygons.crs.to_epsg(), "rows": len(polygons)}
 
 
 def check_url(url, token, condition):

@@ -45,9 +45,11 @@ export interface CensusRequest {
   tile?: number;
   /** A table of every patch. */
   patches?: boolean;
+  /** The patch table with each patch's outline, as a multipolygon. */
+  polygons?: boolean;
   /** A table of the pairs of patches of one class that lie within the radius of each other, with their distances. */
   links?: boolean;
-  /** More columns for the patch table: names, or all. */
+  /** More columns for the patch table and the polygons: names, or all. */
   patch_metrics?: string[];
   /** Leaves patches of fewer hectares out of the tables. Metrics still count them. */
   min_area?: number;
