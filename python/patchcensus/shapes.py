@@ -66,7 +66,7 @@ def with_lines(links: pd.DataFrame, run: dict[str, Any]) -> Any:
     starts, ends = (np.column_stack(_centres(links, run, end)) for end in ("from_", "to_"))
     if run["map"]["unit"] == "degree":
         ends[:, 0] -= 360 * np.round((ends[:, 0] - starts[:, 0]) / 360)
-    lines = [LineString(pair) for pair in zip(starts, ends)]
+    lines = [LineString(pair) for pair in np.stack([starts, ends], axis=1)]
     return geopandas.GeoDataFrame(links, geometry=lines, crs=run["map"]["crs"] or None)
 
 

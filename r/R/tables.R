@@ -52,9 +52,10 @@ read_rows <- function(file) {
   table[do.call(order, table[sort_by]), ]
 }
 
+# sf warns that no rows have no bounding box.
 with_outlines <- function(table, crs) {
   table$geometry <- sf::st_as_sfc(table$geometry, crs = if (nzchar(crs)) crs else sf::NA_crs_)
-  sf::st_as_sf(table)
+  if (nrow(table) > 0) sf::st_as_sf(table) else suppressWarnings(sf::st_as_sf(table))
 }
 
 # Names come back as text. Turning them into the user's own values lets the table join to theirs.

@@ -55,9 +55,8 @@ class Chooser {
       return fail(Problem::bad_input,
                   "Links join the patches within some distance; give it, as in --radius 500m.");
     }
-    choice.lists_links = true;
     choice.compares_only_kept = !choice.needs.compares_patches();
-    choice.needs |= {.cells = true, .whole_patches = true, .neighbours = true};
+    choice.needs |= {.cells = true, .whole_patches = true, .neighbours = true, .links = true};
     return {};
   }
 

@@ -122,7 +122,7 @@ Result<> check_job(const Job& job, const MapInfo& map) {
                 max_median_cells);
   }
   if (job.measures.needs.neighbours) TRY(check_radius(job, map));
-  if (job.measures.lists_links || job.measures.needs.outlines) TRY(check_filtered(job, map));
+  if (job.measures.needs.links || job.measures.needs.outlines) TRY(check_filtered(job, map));
   TRY(check_region_options(job, map));
   return job.labels ? check_labels(job, map) : Result<>();
 }

@@ -109,7 +109,7 @@ struct Job {
     return form;
   }
   [[nodiscard]] bool has_tables() const {
-    return patches || measures.lists_links || measures.needs.outlines;
+    return patches || measures.needs.links || measures.needs.outlines;
   }
   [[nodiscard]] std::vector<size_t> median_variables() const;
 

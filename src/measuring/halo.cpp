@@ -111,9 +111,9 @@ Result<Halo> NeighbourSearch::search_tile(const std::map<Code, LabelledRuns>& ru
     if (needs_.neighbours)
       merge_into(halo.bands[is_compared_with_others(code) ? no_data : code], of_class);
   }
-  LinkSet links;
+  LinkSet links(needs_.links);
   for (const auto& [code, band] : halo.bands) TRY(links.add_between(band, job_));
-  halo.links = links.take();
+  halo.links = links.links();
   trim(halo, tile);
   return halo;
 }
@@ -160,7 +160,7 @@ Result<std::vector<PatchLink>> NeighbourSearch::search_across(const Halo& first,
     });
     return near;
   };
-  LinkSet links;
+  LinkSet links(needs_.links);
   for (const Halo* half : {&first, &second}) {
     for (const PatchLink& link : half->links) links.add(link);
   }
@@ -170,7 +170,7 @@ Result<std::vector<PatchLink>> NeighbourSearch::search_across(const Halo& first,
     merge_into(near, near_the_seam(second.bands.at(code)));
     TRY(links.add_between(near, job_));
   }
-  return links.take();
+  return links.links();
 }
 
 // Nearly all runs are of patches that have a neighbour within a few cells. A sweep settles those

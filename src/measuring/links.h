@@ -10,7 +10,7 @@ struct PatchLink {
   uint32_t low = 0;  // Two entries of a MeasuredPart.
   uint32_t high = 0;
   double squared = 0;  // The least distance between them that has been seen so far.
-  LinkEnds ends;
+  LinkEnds ends;       // Zeros, unless the job lists its links.
 
   auto fields() { return std::tie(low, high, squared, ends); }
 };
@@ -18,6 +18,8 @@ struct PatchLink {
 // Keeps the shortest link between each two patches.
 class LinkSet {
  public:
+  explicit LinkSet(bool keeps_ends) : keeps_ends_(keeps_ends) {}
+
   void add(const PatchLink& link);
 
   // Adds those between these runs that are no longer than the job's radius. It fails if there are
@@ -25,13 +27,21 @@ class LinkSet {
   [[nodiscard]] Result<> add_between(const LabelledRuns& runs, const MeasureContext& job);
 
   // In no particular order.
-  [[nodiscard]] std::vector<PatchLink> take();
+  [[nodiscard]] std::vector<PatchLink> links() const;
 
  private:
-  // A new link is infinitely long.
-  PatchLink& link_between(uint32_t low, uint32_t high);
+  struct Slot {
+    uint32_t low = 0;
+    uint32_t high = 0;  // Zero if the slot is free.
+    double squared = std::numeric_limits<double>::infinity();
+  };
 
-  std::vector<PatchLink> slots_;  // A hash table with linear probing. A free slot has no `high`.
+  void shorten(uint32_t low, uint32_t high, double squared, auto ends_of);
+  void grow();
+
+  bool keeps_ends_;
+  std::vector<Slot> slots_;     // A hash table with linear probing.
+  std::vector<LinkEnds> ends_;  // For each slot. They lie apart, as most jobs have no use for them.
   size_t count_ = 0;
 };
 

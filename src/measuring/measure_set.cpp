@@ -55,7 +55,7 @@ std::array<double, 2> MeasureSet::centre_of(const PlainPatch& patch) const {
 
 void MeasureSet::list_link(const PatchFacts& from, const PatchFacts& to, double squared,
                            LinkEnds ends, MeasuredRows& rows) const {
-  if (!choice_.lists_links || from.code != to.code || !keeps(from) || !keeps(to)) return;
+  if (!needs().links || from.code != to.code || !keeps(from) || !keeps(to)) return;
   rows.links.push_back({from.code, from.first, to.first, context_.ruler.metres(squared), ends});
 }
 

@@ -21,8 +21,7 @@ struct MeasureChoice {
   std::vector<std::string> warnings;  // Of measures that had to be left out.
   std::optional<size_t> centred;      // The measure that needs each patch's centre, if any.
   bool is_scouting = false;           // If so it has no items, and finds only PatchFacts.
-  bool lists_links = false;
-  bool compares_only_kept = false;  // Whether patches that fail the filter matter to no other.
+  bool compares_only_kept = false;    // Whether patches that fail the filter matter to no other.
 
   // The item for this measure, which it adds if there is none.
   Item& include(size_t measure, Connectivity rule);

@@ -182,6 +182,7 @@ struct MeasureNeeds {
   bool neighbours = false;       // Those of its class within the job's radius.
   bool similar_classes = false;  // Also those of the classes that --similarity names.
 
+  bool links = false;     // A list of the pairs of neighbours that pass the job's filter.
   bool outlines = false;  // The corners of the patches that pass the job's filter.
 
   [[nodiscard]] bool compares_patches() const { return nearest || neighbours; }
@@ -193,6 +194,7 @@ struct MeasureNeeds {
     nearest |= other.nearest;
     neighbours |= other.neighbours;
     similar_classes |= other.similar_classes;
+    links |= other.links;
     outlines |= other.outlines;
   }
 };

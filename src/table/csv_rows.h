@@ -1,4 +1,4 @@
-// Typed rows as CSV. A null is an empty field, and a column of points is left out.
+// Typed rows as CSV. A null is an empty field, polygons are WKT, and points are left out.
 #pragma once
 
 #include "table/schema.h"

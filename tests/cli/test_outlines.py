@@ -69,7 +69,7 @@ def test_the_antimeridian_cuts_an_outline_but_not_a_link(cli):
 
 def test_links_are_the_pairs_that_scipy_finds(cli):
     cells = land(70, 90)
-    job = "--radius", "200m", "--min-cells", 2, "--patch-classes", "7,20", "--tile", 16
+    job = "--radius", "420m", "--min-cells", 2, "--patch-classes", "7,20", "--tile", 16
     cli("run", save("map.tif", cells, 255), *job, "--links", "links.csv", "--patches", "patches.csv")
     expected, ids = {}, set()
     for code in 7, 20:
@@ -80,7 +80,7 @@ def test_links_are_the_pairs_that_scipy_finds(cli):
         for (one, of_one), (other, of_other) in combinations(patches.items(), 2):
             metres = 30 * spatial.distance.cdist(of_one, of_other)
             i, j = np.unravel_index(metres.argmin(), metres.shape)
-            if metres[i, j] <= 200:
+            if metres[i, j] <= 420:
                 expected[code, one, other, *of_one[i], *of_other[j]] = metres[i, j]
     links = pd.read_csv("links.csv")
     found = links.set_index(list(links.columns.drop("distance_m")))["distance_m"]
