@@ -1,5 +1,7 @@
 #include "analyses/inputs.h"
 
+#include "table/row_order.h"
+
 namespace patchcensus {
 
 int64_t Inputs::block_side() const {
@@ -17,8 +19,9 @@ Result<> Inputs::complete_output(const std::string& name, OutputParts& parts,
 
 Result<> Inputs::complete_tables(OutputParts& parts, Outcome& outcome) const {
   if (has_listed_patches) return {};
-  for (const char* name : {patches_output, polygons_output, links_output})
+  for (const char* name : {patches_output, polygons_output, links_output}) {
     TRY(complete_output(name, parts, outcome));
+  }
   return {};
 }
 
@@ -32,22 +35,29 @@ TaskOutput::TaskOutput(const Inputs& inputs, LeafWatch& watch)
     hooks_.batches = nullptr;
     return;
   }
-  const auto open = [&](auto& rows, const char* name, auto form_of) {
-    if (!outputs_.wants(name)) return false;
-    rows.emplace(std::invoke(form_of, inputs.job, inputs.map->info()),
-                 [this, name](const TableBatch& batch) { return outputs_.write(name, batch); });
-    return true;
-  };
-  if (open(rows_, patches_output, &Job::table_form)) {
+  const MapInfo& map = inputs.map->info();
+  if (outputs_.wants(patches_output)) {
+    const TableForm form = inputs.job.table_form(map);
+    rows_.emplace(form,
+                  [this, is_parquet = !inputs.outputs.at(patches_output).rows,
+                   ordered = TableBatch(patch_schema(form))](const TableBatch& batch) mutable {
+                    if (is_parquet) order_by_size(batch, ordered);
+                    return outputs_.write(patches_output, is_parquet ? ordered : batch);
+                  });
     hooks_.patches = [this](auto& region, auto patches) { return rows_->add(patches, region); };
     hooks_.batches = [this](auto& region, auto& batch) { return rows_->add(batch, region); };
   }
-  if (open(polygons_, polygons_output, &Job::polygons_form)) {
+  const auto into = [this](const char* name) {
+    return [this, name](const TableBatch& batch) { return outputs_.write(name, batch); };
+  };
+  if (outputs_.wants(polygons_output)) {
+    polygons_.emplace(inputs.job.polygons_form(map), into(polygons_output));
     hooks_.outlines = [this](auto& region, auto patches, auto outlines) {
       return polygons_->add(patches, outlines, region);
     };
   }
-  if (open(links_, links_output, &Job::table_form)) {
+  if (outputs_.wants(links_output)) {
+    links_.emplace(inputs.job.table_form(map), into(links_output));
     hooks_.links = [this](auto& region, auto links) { return links_->add(links, region); };
   }
 }

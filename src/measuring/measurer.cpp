@@ -129,10 +129,10 @@ Result<> Measurer::merge(Halves halves, std::span<const Patch> closed, Joined& j
         add_facts(from.entries[old].facts, placements[at].shift_cols, part.entries[to].facts);
       }
       if (needs_.nearest) part.nearest[to] = std::min(part.nearest[to], from.nearest[old]);
-      // They are not shifted, so the antimeridian cuts an outline.
-      if (needs_.outlines)
-        part.corners[to].insert(part.corners[to].end(), from.corners[old].begin(),
-                                from.corners[old].end());
+      if (needs_.outlines) {  // They are not shifted, so the antimeridian cuts an outline.
+        Corners& corners = part.corners[to];
+        corners.insert(corners.end(), from.corners[old].begin(), from.corners[old].end());
+      }
       measures_.for_each([&](const Measure& measure, size_t i) {
         measure.combine({*part.states[i], to}, {*from.states[i], old}, placements[at].shift_cols);
       });

@@ -97,8 +97,9 @@ class PlainLandscape {
 
   [[nodiscard]] std::string outline_of(uint32_t number) const {
     std::set<Place> places;
-    for (const Cell cell : cells_[number])
+    for (const Cell cell : cells_[number]) {
       places.insert(place_of(within_one_turn(cell.col), cell.row));
+    }
     return wkb_of(outline_plainly(std::move(places)), context_.map.transform);
   }
 
@@ -201,8 +202,9 @@ MeasuredRows measure_plainly(const MeasureSet& measures, const std::vector<Code>
       for (const Neighbour& neighbour : neighbours) measure.meet({*states[i]}, neighbour);
     });
     measures.finish(states, 0, {patches[number], patch.facts, nearest}, rows);
-    if (measures.needs().outlines && measures.keeps(patch.facts))
+    if (measures.needs().outlines && measures.keeps(patch.facts)) {
       rows.outlines.push_back(land.outline_of(number));
+    }
   }
   return rows;
 }

@@ -217,6 +217,8 @@ TEST(Measures, AMapIsPaintedWithAnyOfThemAsThePlainTwinsPaintIt) {
     request["metrics"] = {"np"};
     request["tile"] = 8 + dice() % 30;
     request.erase("patch_metrics");
+    if (seed % 5 == 0)
+      request.update({{"polygons", true}, {"links", true}, {"patch_classes", {1}}});
     Inputs inputs = inputs_of(map, job_from_json(request).value());
     inputs.grain_side = least_block_side;
     const RasterLayout layout = label_layout(inputs.job, map.info(), inputs.block_side());
