@@ -4,14 +4,10 @@
 
 #include "measuring/antimeridian.h"
 #include "measuring/tile_pieces.h"
-#include "outlines/trace.h"
+#include "outlines/finish.h"
 
 namespace patchcensus {
 namespace {
-
-// An outline is held whole, and becomes one value in one page of a Parquet file. This many vertices
-// take up to 116 MB there, which is already more than a GIS can handle well.
-constexpr uint64_t max_outline_vertices = 5'000'000;
 
 void add_facts(PatchFacts more, int64_t shift_cols, PatchFacts& facts) {
   more.box.col += shift_cols;
@@ -221,30 +217,11 @@ void Measurer::settle_links(MeasuredPart& part, const std::vector<bool>& has_all
   }
 }
 
-// Vertices inside the rectangle are final. So a patch fails early only if it would fail in the end,
-// whatever the tiling.
 Result<> Measurer::settle_outline(const PatchFacts& patch, bool is_finished, const Rect& rect,
                                   Corners& corners) const {
-  if (is_finished || corners.size() > max_outline_vertices) {
-    simplify(corners);
-    if (vertices_inside(corners, is_finished ? grown(rect, 1) : rect) > max_outline_vertices) {
-      return fail(Problem::bad_input,
-                  "A patch of class {} near row {}, column {} has an outline of over 5 million "
-                  "vertices, which would cost too much; leave that class out with --patch-classes, "
-                  "or cut the patch with --grid or a window.",
-                  patch.code, row_of(patch.first), col_of(patch.first));
-    }
-  }
-  if (!is_finished || !measures_.keeps(patch)) return {};
-  const auto outline = trace_outline(corners);
-  if (!outline || cells_within(corners) != patch.cells) {
-    return fail(Problem::failed,
-                "The outline of the patch at row {}, column {} does not enclose its cells; please "
-                "report this as a bug.",
-                row_of(patch.first), col_of(patch.first));
-  }
-  corners = Corners();
-  rows_.outlines.push_back(wkb_of(*outline, job_.map.transform));
+  if (!is_finished) return check_outline_so_far(patch, rect, corners);
+  if (!measures_.keeps(patch)) return {};
+  TRY_ASSIGN(rows_.outlines.emplace_back(), finish_outline(patch, std::move(corners), job_.map));
   return {};
 }
 
@@ -277,6 +254,7 @@ Result<> Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) con
     if (needs_.nearest) rest.nearest.push_back(nearest);
     if (needs_.outlines) rest.corners.push_back(std::move(part.corners[i]));
   }
+  TRY(check_unfinished_outlines(rest.corners, summary.rect));
   rest.halo.renumber(number);
   rest.states = measures_.blank_states(rest.entries.size());
   measures_.for_each([&](const Measure& measure, size_t column) {
