@@ -220,7 +220,8 @@ void Measurer::settle_links(MeasuredPart& part, const std::vector<bool>& has_all
 Result<> Measurer::settle_outline(const PatchFacts& patch, bool is_finished, const Rect& rect,
                                   Corners& corners) const {
   if (!is_finished) return check_outline_so_far(patch, rect, corners);
-  if (!measures_.keeps(patch)) return {};
+  // Another tiling might have found it too large before it failed the filter.
+  if (!measures_.keeps(patch)) return check_outline_so_far(patch, grown(rect, 1), corners);
   TRY_ASSIGN(rows_.outlines.emplace_back(), finish_outline(patch, std::move(corners), job_.map));
   return {};
 }

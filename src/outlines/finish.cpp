@@ -26,7 +26,7 @@ tl::unexpected<Error> too_many_vertices(const PatchFacts& patch) {
 
 // Vertices on the rim may yet cancel, but those inside are final.
 Result<> check_outline_so_far(const PatchFacts& patch, const Rect& rect, Corners& corners) {
-  if (corners.size() <= max_vertices) return {};
+  if (2 * corners.size() <= max_vertices) return {};  // A pinch is two vertices.
   simplify(corners);
   if (vertices_inside(corners, rect) > max_vertices) return too_many_vertices(patch);
   return {};
