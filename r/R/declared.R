@@ -6,5 +6,5 @@ list_options <- c(
 )
 
 output_options <- c(
-  "patches", "polygons", "links", "labels", "density", "focal"
+  "patches", "polygons", "links", "labels", "fates", "density", "focal"
 )

@@ -85,7 +85,7 @@ export interface ChangeRequest {
   count_boundary?: boolean;
   /** Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1. */
   contrast?: Record<string, number>;
-  /** How far prox, simi and connect look, in cells or with a unit: 10, 500m, 2km. */
+  /** How far prox, simi, connect and links look, in cells or with a unit: 10, 500m, 2km. */
   radius?: number | string;
   /** Weights of pairs of classes, for simi: 10:20=0.5. Other pairs weigh 0. */
   similarity?: Record<string, number>;
