@@ -86,7 +86,7 @@ by_layer <- function(x, table_of) {
   tables <- lapply(seq_along(layers), function(layer) {
     tibble::add_column(table_of(layers[[layer]]), layer = layer, .before = 1)
   })
-  do.call(rbind, tables)
+  if (length(tables) == 1) tables[[1]] else do.call(rbind, tables)
 }
 
 # The job's JSON, as a list. The program judges the names and the values.
