@@ -128,12 +128,12 @@ std::multiset<std::string> tables_of(Inputs inputs, bool by_verify) {
   std::multiset<std::string> lines;
   std::mutex mutex;
   for (const auto& entry : output_forms(inputs)) {
-    const auto take = [&, name = entry.first](const TableBatch& batch) -> Result<> {
+    const auto take = [&, name = entry.first + ": "](const TableBatch& batch) -> Result<> {
       std::string text;
       append_csv(batch, text);
       std::istringstream csv(text);
       const std::lock_guard lock(mutex);
-      for (std::string line; std::getline(csv, line);) lines.insert(name + ": " + line);
+      for (std::string line; std::getline(csv, line);) lines.insert(name + line);
       return {};
     };
     inputs.outputs[entry.first] = {.form = entry.second, .rows = take};
