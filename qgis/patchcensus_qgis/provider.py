@@ -6,7 +6,7 @@ from .change import Change
 from .metrics_by_polygon import MetricsByPolygon
 from .patch_map import PatchMap
 from .program import PROGRAM_SETTING
-from .window_maps import Density, Focal
+from .window_maps import Density, Focal, Morphology
 
 
 class Provider(QgsProcessingProvider):
@@ -28,7 +28,7 @@ class Provider(QgsProcessingProvider):
         ProcessingConfig.removeSetting(PROGRAM_SETTING)
 
     def loadAlgorithms(self):
-        for algorithm in (Census, MetricsByPolygon, PatchMap, Density, Focal, Change):
+        for algorithm in (Census, MetricsByPolygon, PatchMap, Density, Focal, Morphology, Change):
             self.addAlgorithm(algorithm())
 
     def supportedOutputRasterLayerExtensions(self):

@@ -1,5 +1,6 @@
 #include "analyses/inputs.h"
 
+#include "analyses/analysis.h"
 #include "table/row_order.h"
 
 namespace patchcensus {
@@ -23,7 +24,10 @@ Result<> Inputs::complete_output(const std::string& name, OutputParts& parts,
   const auto wanted = outputs.find(name);
   if (wanted == outputs.end() || !wanted->second.complete) return {};
   TRY_ASSIGN(outcome.outputs.emplace_back(), wanted->second.complete(std::move(parts[name])));
-  return {};
+  const std::string style = style_of_output(name, job, map->info(), outcome.document);
+  if (style.empty()) return {};
+  outcome.outputs.push_back({name + style_suffix, OutputKind::raster, folder});
+  return outcome.outputs.back().append_part(*store, style);
 }
 
 Result<> Inputs::complete_tables(OutputParts& parts, Outcome& outcome) const {

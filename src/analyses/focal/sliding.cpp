@@ -14,7 +14,10 @@ namespace {
 class Surroundings {
  public:
   Surroundings(Cells cells, const MapInfo& map, Counts counts)
-      : cells_(std::move(cells)), has_faces_(counts >= Counts::edges), rows_(cells_.rect().rows) {
+      : cells_(std::move(cells)),
+        has_faces_(counts >= Counts::edges),
+        rows_differ_(map.ground != nullptr),
+        rows_(cells_.rect().rows) {
     const Frame frame{.ground = map.ground.get()};
     const Rect on_the_map = intersect(cells_.rect(), map.rect());
     for (int64_t row = on_the_map.row; row < on_the_map.end_row(); ++row) {
@@ -31,6 +34,11 @@ class Surroundings {
   [[nodiscard]] int64_t cols() const { return cells_.rect().cols; }
   [[nodiscard]] Rank at(int64_t col, int64_t row) const {
     return cells_.data()[row * cols() + col];
+  }
+
+  [[nodiscard]] bool has_faces() const { return has_faces_; }
+  [[nodiscard]] bool differs(int64_t col, int64_t row, int64_t other_row) const {
+    return rows_differ_ || at(col, row) != at(col, other_row);
   }
 
   template <int Sign>
@@ -62,6 +70,7 @@ class Surroundings {
 
   Cells cells_;
   bool has_faces_;
+  bool rows_differ_;  // In the size of their cells.
   std::vector<Row> rows_;
 };
 
@@ -109,9 +118,12 @@ class Square {
       : land_(land), last_(2 * reach), columns_(land.cols()), seams_(land.cols() - 1) {}
 
   void start_row(int64_t top, WindowTotals& window) {
-    if (top > 0) change_row<-1>(top - 1, top - 1);
-    for (int64_t row = top > 0 ? top + last_ : 0; row <= top + last_; ++row) {
-      change_row<1>(row, row - 1);
+    for (; end_row_ <= top + last_; ++end_row_) {
+      if (end_row_ > last_) {
+        move_down();
+      } else {
+        take_in_row();
+      }
     }
     for (int64_t col = 0; col <= last_; ++col) columns_[col].add_to<1>(window);
     for (int64_t col = 0; col < last_; ++col) seams_[col].add_to<1>(window);
@@ -125,31 +137,49 @@ class Square {
   }
 
  private:
-  // The faces that tie `row` to the window lie south of `upper`.
-  template <int Sign>
-  void change_row(int64_t row, int64_t upper) {
+  void take_in_row() {
     for (int64_t col = 0; col < land_.cols(); ++col) {
-      land_.cell<Sign>(col, row, columns_[col]);
-      if (upper >= 0) land_.south_face<Sign>(col, upper, columns_[col]);
-      if (col > 0) land_.east_face<Sign>(col - 1, row, seams_[col - 1]);
+      land_.cell<1>(col, end_row_, columns_[col]);
+      if (end_row_ > 0) land_.south_face<1>(col, end_row_ - 1, columns_[col]);
+      if (col > 0) land_.east_face<1>(col - 1, end_row_, seams_[col - 1]);
+    }
+  }
+
+  // Where the row that enters is like the one that leaves, as in most columns, nothing changes.
+  void move_down() {
+    const int64_t entering = end_row_;
+    const int64_t leaving = end_row_ - last_ - 1;
+    bool did_west_change = false;
+    for (int64_t col = 0; col < land_.cols(); ++col) {
+      const bool changes = land_.differs(col, leaving, entering);
+      if (changes) {
+        land_.cell<-1>(col, leaving, columns_[col]);
+        land_.cell<1>(col, entering, columns_[col]);
+      }
+      if (!land_.has_faces()) continue;
+      if (changes || land_.differs(col, leaving + 1, entering - 1)) {
+        land_.south_face<-1>(col, leaving, columns_[col]);
+        land_.south_face<1>(col, entering - 1, columns_[col]);
+      }
+      if (col > 0 && (changes || did_west_change)) {
+        land_.east_face<-1>(col - 1, leaving, seams_[col - 1]);
+        land_.east_face<1>(col - 1, entering, seams_[col - 1]);
+      }
+      did_west_change = changes;
     }
   }
 
   const Surroundings& land_;
-  int64_t last_;  // The window's last column and row.
+  int64_t last_;         // The window's last column and row.
+  int64_t end_row_ = 0;  // The first row that the columns have not taken in yet.
   std::vector<Strip> columns_;
   std::vector<Strip> seams_;  // East of each column.
 };
 
 class Circle {
  public:
-  Circle(const Surroundings& land, const FocalQuestion& asked) : land_(land), reach_(asked.reach) {
-    for (int64_t rows = -reach_; rows <= reach_; ++rows) {
-      int64_t half = 0;
-      while (asked.holds(half + 1, rows)) ++half;
-      halves_.push_back(half);
-    }
-  }
+  Circle(const Surroundings& land, const FocalQuestion& asked)
+      : land_(land), reach_(asked.reach), halves_(asked.half_widths()) {}
 
   void start_row(int64_t top, WindowTotals& window) const {
     for (int64_t y = 0; y <= 2 * reach_; ++y) {
@@ -181,50 +211,37 @@ class Circle {
  private:
   const Surroundings& land_;
   int64_t reach_;
-  std::vector<int64_t> halves_;  // How far each of its rows reaches from the middle column.
+  std::vector<int64_t> halves_;
 };
 
-// Returns the code of each rank.
-Result<std::vector<Code>> turn_into_ranks(Cells& cells) {
-  const auto is_used = bytes_in_use(cells, cells.rect());
-  std::set<Code> codes;
-  for (size_t byte = 0; byte < is_used.size(); ++byte) {
-    if (is_used[byte] && cells.palette[byte] != no_data) codes.insert(cells.palette[byte]);
-  }
-  if (codes.size() > max_classes) return too_many_classes();
-  replace_bytes(cells, [&](Code code) {
-    return codes.contains(code) ? std::distance(codes.begin(), codes.find(code)) : no_rank;
-  });
-  return std::vector(codes.begin(), codes.end());
-}
-
-Result<Canvas<float>> sweep(auto shape, const Surroundings& land, WindowTotals& window,
-                            const FocalQuestion& asked, const Rect& rect,
-                            const TileProgress& progress) {
-  Canvas<float> canvas{rect, std::vector<float>(rect.cell_count(), undefined)};
-  for (int64_t top = 0; top < rect.rows; ++top) {
+Result<FocalValues> sweep(auto shape, const Surroundings& land, WindowTotals& window,
+                          const FocalQuestion& asked, const Rect& rect,
+                          const TileProgress& progress) {
+  const Shape windows = asked.windows_in(rect);
+  FocalValues values;
+  values.reserve(windows.cols * windows.rows);
+  for (int64_t top = 0; top < rect.rows; top += asked.stride) {
     window.clear();
     shape.start_row(top, window);
-    for (int64_t left = 0; left < rect.cols; ++left) {
-      if (left > 0) shape.step_to(left, top, window);
+    for (int64_t left = 0, reached = 0; left < rect.cols; left += asked.stride) {
+      while (reached < left) shape.step_to(++reached, top, window);
+      float& value = values.emplace_back(undefined);
       if (land.at(left + asked.reach, top + asked.reach) == no_rank) continue;
       const Landscape* landscape = window.landscape();
       if (landscape == nullptr) return too_many_classes_to_pair();
-      canvas.values[top * rect.cols + left] = asked.value_in(*landscape);
+      value = asked.value_in(*landscape);
     }
-    TRY(progress(rect.cols));
+    TRY(progress(windows.cols));
   }
-  return canvas;
+  return values;
 }
 
 }  // namespace
 
-Result<Canvas<float>> slide_over(const Inputs& inputs, const FocalQuestion& asked, const Rect& rect,
-                                 const TileProgress& progress) {
-  Cells cells;
-  TRY(read_surroundings(inputs, rect, asked.reach, cells));
-  TRY_ASSIGN(std::vector<Code> codes, turn_into_ranks(cells));
-  const Surroundings land(std::move(cells), inputs.map->info(), asked.counts);
+Result<FocalValues> slide_counts(const Inputs& inputs, const FocalQuestion& asked, const Rect& rect,
+                                 Cells near, const TileProgress& progress) {
+  TRY_ASSIGN(std::vector<Code> codes, turn_into_ranks(near));
+  const Surroundings land(std::move(near), inputs.map->info(), asked.counts);
   WindowTotals window(inputs, asked.counts, std::move(codes));
   return asked.is_circle ? sweep(Circle(land, asked), land, window, asked, rect, progress)
                          : sweep(Square(land, asked.reach), land, window, asked, rect, progress);
