@@ -6,5 +6,5 @@ list_options <- c(
 )
 
 output_options <- c(
-  "patches", "labels", "fates", "density", "focal", "morphology"
+  "patches", "polygons", "links", "labels", "fates", "density", "focal", "morphology"
 )
