@@ -72,4 +72,37 @@ Chips are twice as large as the fold, and their building is repaid only after so
 We considered building chips only for the packs that a worker has seen cut. But each member of a pool runs only some of a job's leaves, so the
 misses would have gone on for ten jobs or so.
 
-The first job by districts on a map still labels cells, so the worst of a few jobs gains only that tenth.
+## On a cluster
+
+`bench/day.py` on the default local cluster of a quiet VM with 32 cores, and a continent of 19 G cells. Each version ran three times in turns,
+with the same ten jobs, 2.5 s apart, beginning just after the import. These are medians, with the least and most. The chips' answers were the same in
+all three runs. We did not compare them with the old version's here, since results have gained fields.
+
+| | Wait, s | Of it, the acknowledgement | Core-seconds |
+|---|--:|--:|--:|
+| 3,000 districts, the last three jobs of each run: graphs and chips | 0.84 (0.79-0.99) | 0.28 (0.25-0.37) | 10.6 (10.2-11.1) |
+| Now | 0.85 (0.72-1.21) | 0.19 (0.18-0.25) | 11.6 (10.6-13.0) |
+| Now, the first such job, while chips are being built | 1.37 (1.32-1.56) | 0.42 (0.38-0.44) | 14.0 (13.7-14.9) |
+| A 10 km grid, the last three: graphs and chips | 0.54 (0.52-0.57) | | 11.0 (10.7-11.7) |
+| Now | 0.58 (0.53-0.73) | | 12.2 (11.6-13.9) |
+| Now, the first job, from cells | 0.96 (0.94-1.04) | | 20.4 (19.7-20.5) |
+
+So once the chips are there, these jobs are about as quick as before the fold, for a tenth more core-seconds. But the first ones on a map still label
+cells, and **the worst of a few jobs is still worse than before the fold**. The districts gave back in running what they gained in the acknowledgement.
+We suspect that the leads' [polygons](many-polygons.md), which are now synced to the store's folder, waited behind 4 GB of new chips. We did not trace it.
+
+## What is left
+
+A profile of the control node, for 3,000 districts and for a grid of 119,000 squares, shows these steps one after another:
+
+| | Districts, ms | Grid, ms |
+|---|--:|--:|
+| Receiving the request | 50 | |
+| Checking, parsing and placing it | 135 | |
+| Storing it | 70 | |
+| Preparing the parts, before "analyses, regions: a root prepares its polygons on several threads, in bounded memory and with fewer copies" | 40 | 55 |
+| The root's merge, on one thread: about 30 microseconds for each region on a seam | 80 | 140 |
+| Handing over the result | 45 | 150 |
+
+On real machines the grid's result took 0.7 s and the districts' acknowledgement 0.8 s. The difference from this table is about what their 58 and 55 MB take at a
+gigabit a second. If that is the cause, only fewer bytes will help: a compressed result, and polygons sent as WKB, as our own clients do. We did not build the first.

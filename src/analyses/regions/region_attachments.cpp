@@ -20,8 +20,16 @@ constexpr double bytes_per_level = 64 << 20;
 // few are quicker that way than a write and a read.
 constexpr size_t max_bytes_for_a_lead = 64 << 10;
 
-// Each thread holds one subset, and long edges can make every subset as large as the whole set.
-size_t threads_for(const RegionSet& set) {
+uint64_t cells_within_bounds(const RegionSet& set, const std::vector<Part>& parts) {
+  uint64_t cells = 0;
+  for (const Part& part : parts) cells += intersect(part.branch.rect, set.bounds()).cell_count();
+  return cells;
+}
+
+// Only the root uses several: on a worker, no memory meter would watch the others. Each holds one
+// subset, and long edges can make every subset as large as the whole set.
+size_t threads_for(const RegionSet& set, const std::vector<Part>& parts) {
+  if (cells_within_bounds(set, parts) < set.bounds().cell_count()) return 1;
   constexpr size_t most_bytes_held = 128 << 20;
   return std::clamp<size_t>(most_bytes_held / (set.memory_bytes() + 1), 1,
                             threads_for_vertices(count_vertices(set.regions())));
@@ -60,8 +68,7 @@ Result<RegionSet> fetch_region_set(Store& store, const std::string& key, const R
 
 // Polygons are seldom spread evenly, so every lead may attach as much as one task can carry.
 size_t attachment_budget(const RegionSet& set, const std::vector<Part>& parts) {
-  uint64_t cells = 0;
-  for (const Part& part : parts) cells += intersect(part.branch.rect, set.bounds()).cell_count();
+  const uint64_t cells = cells_within_bounds(set, parts);
   const double share = static_cast<double>(cells) / static_cast<double>(set.bounds().cell_count());
   return std::max(max_attached_bytes, static_cast<size_t>(share * bytes_per_level));
 }
@@ -88,7 +95,7 @@ Result<std::vector<std::string>> attach_regions(const RegionSet& set, const Fram
 
   std::vector<std::string> attachments(parts.size());
   FirstError error;
-  in_parallel(threads_for(set), parts.size(), [&](const auto& next) {
+  in_parallel(threads_for(set, parts), parts.size(), [&](const auto& next) {
     for (auto i = next(); i && !error.failed(); i = next()) {
       auto attachment = attach(parts[*i].branch);
       if (error.note(attachment)) attachments[*i] = std::move(*attachment);
