@@ -76,7 +76,7 @@ misses would have gone on for ten jobs or so.
 
 `bench/day.py` on the default local cluster of a quiet VM with 32 cores, and a continent of 19 G cells. Each version ran three times in turns,
 with the same ten jobs, 2.5 s apart, beginning just after the import. These are medians, with the least and most. The chips' answers were the same in
-all three runs. We did not compare them with the old version's here, since results have gained fields.
+all three runs. The old version's documents differ even for a job without regions, so here we did not compare with those.
 
 | | Wait, s | Of it, the acknowledgement | Core-seconds |
 |---|--:|--:|--:|
