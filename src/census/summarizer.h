@@ -25,6 +25,11 @@ struct CensusHooks {
 
   // If set too, gets in place of `patches` those that come as columns.
   std::function<Result<>(const PatchBatch&)> batches;
+
+  std::function<Result<>(std::span<const LinkRow>)> links;  // If set.
+
+  // If set, gets the same patches as `patches` does, each with its outline as WKB.
+  std::function<Result<>(PatchList, std::span<const std::string>)> outlines;
 };
 
 // Up to four by four of the source's chunks, within the cells of a pack.
@@ -71,7 +76,7 @@ class Summarizer {
   Result<Summary> from_index(const Rect& rect, std::optional<Summary> summary);
   BatchSink batch_sink();
   Result<> keep(PatchBatch batch);
-  Result<> keep(const PatchList& patches);
+  Result<> keep(const PatchList& patches, std::span<const std::string> outlines = {});
   Result<Summary> label_cells(const Rect& rect);
   Result<Summary> label_tile(const Cells& cells, const Rect& tile, std::span<const PatchFacts> rim);
   Result<Summary> settled(Summary summary);

@@ -98,7 +98,7 @@ void Halo::renumber(std::span<const uint32_t> number_of_entry) {
     if (run.entry != no_patch) run.entry = number_of_entry[run.entry];
   });
   for (PatchLink& link : links)
-    link = {number_of_entry[link.low], number_of_entry[link.high], link.squared};
+    link = {number_of_entry[link.low], number_of_entry[link.high], link.squared, link.ends};
 }
 
 bool is_out_of_reach(const Rect& box, double squared, const Rect& rect, const MeasureContext& job) {
@@ -124,9 +124,9 @@ Result<Halo> NeighbourSearch::search_tile(const std::map<Code, LabelledRuns>& ru
     if (needs_.neighbours)
       merge_into(halo.bands[is_compared_with_others(code) ? no_data : code], of_class);
   }
-  LinkSet links;
+  LinkSet links(needs_.links);
   for (const auto& [code, band] : halo.bands) TRY(links.add_between(band, job_));
-  halo.links = links.take();
+  halo.links = links.links();
   trim(halo, tile);
   return halo;
 }
@@ -173,9 +173,9 @@ Result<std::vector<PatchLink>> NeighbourSearch::search_across(const Halo& first,
     });
     return near;
   };
-  LinkSet links;
+  LinkSet links(needs_.links);
   for (const Halo* half : {&first, &second}) {
-    for (const PatchLink& link : half->links) links.add(link.low, link.high, link.squared);
+    for (const PatchLink& link : half->links) links.add(link);
   }
   for (const auto& [code, band] : first.bands) {
     if (!second.bands.contains(code)) continue;
@@ -183,7 +183,7 @@ Result<std::vector<PatchLink>> NeighbourSearch::search_across(const Halo& first,
     merge_into(near, near_the_seam(second.bands.at(code)));
     TRY(links.add_between(near, job_));
   }
-  return links.take();
+  return links.links();
 }
 
 // Nearly all runs are of patches that have a neighbour within a few cells. A sweep settles those

@@ -18,7 +18,7 @@ from faults.labelled_map import RASTERS, fingerprint
 _NOT_ASKED = ("raster", "tile", "patches")
 
 # The outputs that are tables. A job asks for one at most.
-TABLES = ("patches", "fates")
+TABLES = ("patches", "fates", "polygons", "links")
 
 _BELOW_THE_POLE = """<VRTDataset rasterXSize="{}" rasterYSize="{}">
   <SRS>EPSG:4326</SRS><GeoTransform>0, 0.001, 0, 90, 0, -{step}</GeoTransform>

@@ -1,0 +1,34 @@
+// Streams a table to a GeoPackage, a shapefile or any other format that OGR writes. Its columns
+// become the fields, and row_geometry.h gives each row its geometry.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "grid/map_info.h"
+#include "table/schema.h"
+
+namespace patchcensus {
+
+// Nothing appears at the path until finish() succeeds, which replaces what was there.
+class LayerWriter {
+ public:
+  // The path's extension picks the format. Of the map, it uses only what map_of_table gives.
+  [[nodiscard]] static Result<std::unique_ptr<LayerWriter>> create(const std::string& path,
+                                                                   const MapInfo& map,
+                                                                   const TableSchema& schema);
+  ~LayerWriter();
+
+  // From one thread at a time. Requires: the batch has the schema's columns.
+  [[nodiscard]] Result<> write(const TableBatch& batch);
+  [[nodiscard]] Result<> finish();
+
+ private:
+  struct State;
+  explicit LayerWriter(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace patchcensus
