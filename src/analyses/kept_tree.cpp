@@ -1,5 +1,8 @@
 #include "analyses/kept_tree.h"
 
+#include <malloc.h>
+
+#include "base/process_memory.h"
 #include "grid/grid_bytes.h"
 #include "store/promised.h"
 
@@ -29,6 +32,13 @@ std::vector<Node> nodes_of(const std::vector<Part>& parts) {
     }
   }
   return nodes;
+}
+
+// In `run`, the summaries of all leaves have just been freed, into heaps that the next step will
+// not use. Giving the pages back takes time, so a small job keeps them.
+void give_back_scouts_memory(const Inputs& inputs) {
+  constexpr uint64_t large_bytes = 700'000'000;
+  if (inputs.is_local && private_memory_bytes() > large_bytes) malloc_trim(0);
 }
 
 }  // namespace
@@ -146,11 +156,14 @@ KeptTree scouted_tree(Inputs inputs) {
 Result<> hand_down_scouted_facts(const Inputs& inputs, const std::vector<Part>& parts) {
   if (!inputs.job.measures.needs.whole_patches) return {};
   const Job job = inputs.job.for_scouting();
-  return scouted_tree(inputs).hand_down<PatchFacts>(parts, [&](const Frame& frame) {
+  give_back_scouts_memory(inputs);
+  TRY(scouted_tree(inputs).hand_down<PatchFacts>(parts, [&](const Frame& frame) {
     return [&job, &inputs, frame](Halves halves, std::span<const Patch> closed, Joined& joined) {
       return scout_merge(job.measure_set(inputs.map->info(), frame), halves, closed, joined);
     };
-  });
+  }));
+  give_back_scouts_memory(inputs);
+  return {};
 }
 
 Result<ByRegion<std::vector<PatchFacts>>> scouted_facts(const Inputs& inputs, const Rect& leaf) {

@@ -90,6 +90,8 @@ class Descent {
     if (cutting.parts.size() == 1) {
       if (cells != nullptr) return visit_tile(*cells, rect, rim);
       thread_local Cells chunk;
+      // A chunk at the map's edge lacks part of its margin. Growing later would hold two buffers.
+      chunk.reset(grown(rect, plan_.frame.margin()));
       TRY(read_with_margin(source_, rect, plan_.frame, chunk));
       regroup(chunk, plan_.job.reclass);
       return visit(rect, &chunk, std::move(rim));

@@ -46,8 +46,8 @@ const std::vector<Metric>& all_metrics() {
                                          "clumpy",   "iji",    "contag",    "ent",   "joinent",
                                          "condent",  "mutinf", "relmutinf", "shape", "contig"};
     const std::set<std::string> counts{"np", "pr", "ndca"};
-    const std::set<std::string> amounts{"ca", "pland", "np",  "pd",     "lpi",  "mesh", "te",
-                                        "ed", "cwed",  "tca", "cpland", "ndca", "dcad"};
+    const std::set<std::string> amounts{"ca", "pland", "np",   "pd",  "lpi",    "mesh", "mesh_cbc",
+                                        "te", "ed",    "cwed", "tca", "cpland", "ndca", "dcad"};
     std::vector<Metric> all;
     for (const auto& chapter :
          {patch_sum_metrics(), edge_metrics(), diversity_metrics(), patch_statistic_metrics(),
