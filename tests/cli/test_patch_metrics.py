@@ -116,5 +116,6 @@ def test_mesh_size_across_borders_counts_whole_patches(cli):
     west, east = cli.census(path, "--grid", 2, "--metrics", "mesh,mesh_cbc")["regions"]
     assert west["classes"][0]["metrics"] == {"mesh": 2 * 2 / 4, "mesh_cbc": 2 * 5 / 4}
     assert east["landscape"]["metrics"] == {"mesh": (3 * 3 + 1) / 4, "mesh_cbc": (3 * 5 + 1) / 4}
-    absent = cli.census(path, "--grid", 1, "--metrics", "mesh,mesh_cbc")["run"]["absent_class"]
-    assert absent["metrics"] == {"mesh": 0, "mesh_cbc": 0}
+    # A square of one cell: its own class, the absent class, and the landscape.
+    table = cli("run", path, "--grid", 1, "--metrics", "mesh_cbc", "--format", "csv")
+    assert [float(row.split(",")[-2]) for row in table.splitlines() if "r0c2" in row] == [5, 0, 5]
