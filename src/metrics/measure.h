@@ -31,12 +31,14 @@ struct CellRun {
 struct PatchFacts {
   Place first = 0;
   Code code = 0;
+  uint64_t cells = 0;
   Uint128 size = 0;  // As Patch::size counts it.
   Rect box;          // If the patch crosses the antimeridian, this runs on past the eastern edge.
   std::array<double, 2> centre{};  // In columns and rows. Only in a second pass, if a measure asks.
 
   auto fields() {
-    return std::tie(first, code, size, box.col, box.row, box.cols, box.rows, centre[0], centre[1]);
+    return std::tie(first, code, cells, size, box.col, box.row, box.cols, box.rows, centre[0],
+                    centre[1]);
   }
 };
 
@@ -180,6 +182,9 @@ struct MeasureNeeds {
   bool neighbours = false;       // Those of its class within the job's radius.
   bool similar_classes = false;  // Also those of the classes that --similarity names.
 
+  bool links = false;     // A list of the pairs of neighbours that pass the job's filter.
+  bool outlines = false;  // The corners of the patches that pass the job's filter.
+
   [[nodiscard]] bool compares_patches() const { return nearest || neighbours; }
   void operator|=(const MeasureNeeds& other) {
     cores |= other.cores;
@@ -189,6 +194,8 @@ struct MeasureNeeds {
     nearest |= other.nearest;
     neighbours |= other.neighbours;
     similar_classes |= other.similar_classes;
+    links |= other.links;
+    outlines |= other.outlines;
   }
 };
 
