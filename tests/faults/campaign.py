@@ -76,6 +76,8 @@ class Campaign:
     def run(self, faults, jobs, clusters, thousand):
         with ThreadPoolExecutor(clusters) as pool:
             lanes = [pool.submit(self._on_imports, number) for number in range(IMPORT_TRIALS)]
+            lanes += [pool.submit(self._drawn_trial, 950 + number, shape)
+                      for number, shape in enumerate(("analyses", "s3-analyses"))]
             for lane in lanes + [pool.submit(self._lane, faults, jobs) for _ in range(clusters)]:
                 lane.result()
         if thousand:
@@ -116,9 +118,12 @@ class Campaign:
         while (faults_that_hit(self._small) < faults
                or sum(verdict["counts"]["jobs"] for verdict in self._small) < jobs):
             number = next(self._numbers)
-            shape, seed = ROTATION[number % len(ROTATION)], self._seed * 1000 + number
-            self._trial(f"{number}-{shape}", shape, draw_kinds(shape, EPISODES, Random(seed)), seed,
-                        self._small)
+            self._drawn_trial(number, ROTATION[number % len(ROTATION)])
+
+    def _drawn_trial(self, number, shape):
+        seed = self._seed * 1000 + number
+        self._trial(f"{number}-{shape}", shape, draw_kinds(shape, EPISODES, Random(seed)), seed,
+                    self._small)
 
     def _trial(self, name, shape, kinds, seed, verdicts):
         verdict = run_trial(self._program, self._folder / name, shape, kinds, seed)

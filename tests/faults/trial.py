@@ -41,6 +41,7 @@ class Shape:
     elastic: bool = False  # The pools follow the number of workers, which faults change.
     shared_cache: bool = False
     hostile: bool = False  # Attacks take the place of faults, and memory is limited.
+    analyses: bool = False  # They are the targets. The first two maps must be of one size.
     maps: tuple = SMALL_MAPS
 
     @property
@@ -65,6 +66,7 @@ class Shape:
 
 
 PACKED_MAPS = ("continent:12400x8300", *SMALL_MAPS[1:])
+PAIRED_MAPS = ("continent:8400x400", "typical:8400x400", *SMALL_MAPS[1:])
 SHAPES = {"plain": Shape(), "wide": Shape(workers=24, grain_side=128, fan_in=8),
           "s3": Shape(s3=True), "clocks": Shape(clocks=True),
           # Whole packs, as in production: only these are counted from their indexes.
@@ -78,6 +80,9 @@ SHAPES = {"plain": Shape(), "wide": Shape(workers=24, grain_side=128, fan_in=8),
           # A worker of eight cores is in two pools.
           "s3-cores": Shape(workers=4, worker_cores=8, grain_side=0, maps=PACKED_MAPS, s3=True,
                             sweeps=True, elastic=True),
+          "analyses": Shape(maps=PAIRED_MAPS, analyses=True),
+          "s3-analyses": Shape(workers=5, worker_cores=2, grain_side=0, maps=PAIRED_MAPS, s3=True,
+                               analyses=True),
           "hostile": Shape(workers=6, grain_side=0, maps=PACKED_MAPS, hostile=True),
           "thousand": Shape(workers=1000, grain_side=48, fan_in=16, pause_seconds=1.0),
           "thousand-packs": Shape(workers=1000, grain_side=0, fan_in=16, pause_seconds=1.0,
@@ -123,7 +128,8 @@ def _run_load(rig, shape, kinds, seed, recorder, reference):
         load.import_map(synth_source(text, seed))
     load.ask_for_everything()
     # He uploads his maps before the load begins.
-    trouble = Hostile(rig, load) if shape.hostile else Injector(rig, load, Random(seed))
+    trouble = (Hostile(rig, load) if shape.hostile
+               else Injector(rig, load, Random(seed), shape.analyses))
     load.start(shape.analysts, shape.pause_seconds, shape.sweeps)
     try:
         trouble.run(kinds)

@@ -38,6 +38,17 @@ CHANGES = (
     {"fates": True, "reclass": {"20": 10, "80": None}, "metrics": ["np", "area_md"]},
 )
 
+# Of whole maps, and slow enough for a fault to land while they run.
+AIMED_ANALYSES = (
+    {"kind": "change", "fates": True, "tile": 3},
+    {"kind": "change", "fates": True, "connectivity": 4, "reclass": {"20": 10}, "tile": 3},
+    {"kind": "morphology", "forest": [10, 30, 40], "morphology": True, "tile": 8},
+    {"kind": "density", "forest": [10, 20], "side": 15, "density": True},
+    {"kind": "focal", "metric": "contag", "radius": 3, "focal": True},
+    {"polygons": True, "min_cells": 2, "tile": 2},
+    {"links": True, "radius": "50m", "tile": 4},
+)
+
 # The first is the one that faults are aimed at.
 SMALL_MAPS = ("continent:2000x1500", "dense:900x700", "percolation:700x500", "ocean:2500x1300",
               "spiral:600x600", "checkerboard:300x280", "typical:1500x37", "typical:800x600:degrees")

@@ -98,18 +98,34 @@ def _sums_of_result(result):
             if region is None or found != _sums_of_table("")}
 
 
+def _miscounts_of_an_analysis(record, job, source):
+    """The transitions of a change and the classes of a morphology each divide the whole window."""
+    member = {"change": "transitions", "morphology": "morphology_classes"}.get(job.request["kind"])
+    first = source[0] if isinstance(source, list) else source
+    if member and "synth" in first:
+        for body in _bodies(job, "result"):
+            cells = sum(entry["cells"] for entry in json.loads(record.bodies[body])[member])
+            if cells != _cells_asked_about(job, first):
+                yield f"{job.id}'s {member} hold {cells} of {_cells_asked_about(job, first)} cells"
+
+
+def _cells_asked_about(job, source):
+    return math.prod(job.request.get("window", [0, 0, *source["synth"]["size"]])[2:])
+
+
 def each_cell_counts_once(record):
     """By arithmetic alone, so it would hold even if the reference were wrong."""
     tables = {}
     for job, source in answered(record):
         if "kind" in job.request:  # Only a census has patches.
+            yield from _miscounts_of_an_analysis(record, job, source)
             continue
         for body in _bodies(job, "result"):
             sums = _sums_of_result(json.loads(record.bodies[body]))
             # Synthetic maps have no no-data of their own, and a grid leaves nothing out.
             if ("synth" in source and not {"regions", "bbox"} & job.request.keys()
                     and None not in job.request.get("reclass", {}).values()):
-                valid = math.prod(job.request.get("window", [0, 0, *source["synth"]["size"]])[2:])
+                valid = _cells_asked_about(job, source)
                 cells = sum(found["cells"] for found in sums.values())
                 if cells != valid:
                     yield f"{job.id} counts {cells} of {valid} cells"
@@ -151,6 +167,6 @@ def nothing_partial_shows(record):
                     yield f"{job.id} was done, but {describe(call)}"
             if job.state == "done" and not _bodies(job, word):
                 yield f"{job.id} is done, but its {word} could never be read"
-        for call in (call for call in job.calls["patches"] if "body" in call):
+        for call in (call for word in TABLES for call in job.calls[word] if "body" in call):
             if call["patch_count"] != str(record.bodies[call["body"]].count("\n")):
                 yield f"{job.id}'s table came as whole, without its {call['patch_count']} rows"

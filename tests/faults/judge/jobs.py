@@ -5,6 +5,7 @@ from collections import Counter
 
 from faults.judge.record import describe, is_whole
 from faults.labelled_map import RASTERS
+from faults.reference import TABLES
 
 FIXED_FACTS = ("kind", "user", "raster", "version", "further_rasters", "request", "submitted")
 ENDING_FACTS = ("state", "ended", "cause", "reason")
@@ -37,7 +38,7 @@ def never_moves_back(record):
                 if len(values) > 1:
                     yield f"{job.id} had more than one {name}: {sorted(values)}"
         # A result, or a refusal to cancel, tells of the end just as a status does.
-        proofs = [call["received"] for word in ("result", "patches", *RASTERS, "cancel")
+        proofs = [call["received"] for word in ("result", *TABLES, *RASTERS, "cancel")
                   for call in job.calls[word] if call["status"] == (409 if word == "cancel" else 200)]
         known_ended = min([job.end_seen, *proofs])
         yield from (f"{job.id} had ended by {known_ended:.3f}, but pending when {describe(call)}"

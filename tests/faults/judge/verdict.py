@@ -6,6 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from faults.judge import answers, jobs, maps, service, sharing
 from faults.judge.record import Record
+from faults.labelled_map import RASTERS
+from faults.reference import TABLES
 
 CHECKS = (jobs.never_lost, jobs.every_job_ends, jobs.never_moves_back, jobs.cancelling_holds,
           jobs.one_key_is_one_job, jobs.fails_only_for_a_true_reason,
@@ -43,8 +45,9 @@ def _counts(record):
     for job in record.acknowledged:
         cause = f" ({job.ending[1].get('cause')})" if job.state == "failed" else ""
         counts[job.state + cause] += 1
-        counts["tables"] += any("body" in call for call in job.calls["patches"])
-        counts["labelled maps"] += any("body" in call for call in job.calls["labels"])
+        for word in (*TABLES, *RASTERS):
+            name = {"patches": "tables", "labels": "labelled maps"}.get(word, f"outputs of {word}")
+            counts[name] += any("body" in call for call in job.calls[word])
         counts["repeated acknowledgements"] += len(job.acks) - 1
         counts["taken over"] += bool(job.sightings[-1][1].get("takeovers"))
         counts["with retried tasks"] += any((call.get("run") or {}).get("retries")

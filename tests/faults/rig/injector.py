@@ -3,6 +3,7 @@
 import time
 from datetime import datetime
 
+from faults.clients.questions import AIMED_ANALYSES
 from faults.history import now
 from faults.report import CALM
 from faults.rig import (disk_faults, import_faults, membership_faults,  # noqa: F401 (they fill FAULTS)
@@ -22,8 +23,9 @@ class Stalled(Exception):
 
 
 class Injector:
-    def __init__(self, rig, load, random):
+    def __init__(self, rig, load, random, aims_at_analyses):
         self._rig, self._load, self._random = rig, load, random
+        self._aims_at_analyses = aims_at_analyses
         self._analyst = load.analyst("aim")
         self._recorder = load.target.recorder
 
@@ -58,6 +60,14 @@ class Injector:
                 by_group.setdefault(FAULTS[name].group or name, name)
         return {name: FAULTS[name] for name in list(by_group.values())[:DRAWN[kind]]}
 
+    def _target_request(self):
+        first, second, *_ = self._load.maps
+        if not self._aims_at_analyses:
+            return first.request(self._random, TARGET_TILES, whole=True)
+        question = self._random.choice(AIMED_ANALYSES)
+        is_change = question.get("kind") == "change"
+        return {"raster": [first.name, second.name] if is_change else first.name, **question}
+
     def _aim(self, on_import):
         cluster = self._rig.cluster
         leader, term = cluster.ledger_leader()
@@ -65,8 +75,7 @@ class Injector:
         if on_import:
             job = self._load.aimed_strip.begin_import(self._analyst)
         else:
-            job = self._analyst.submit(
-                self._load.maps[0].request(self._random, TARGET_TILES, whole=True))
+            job = self._analyst.submit(self._target_request())
         job = self._analyst.wait_for_start(job)
         self._load.target.deadline = float("inf")
         if not job or "id" not in job:
