@@ -7,6 +7,8 @@
 #include <new>
 #include <utility>
 
+#include "base/memory_ceiling.h"
+
 namespace patchcensus {
 namespace {
 
@@ -19,7 +21,82 @@ std::atomic<uint64_t> held_by_all_bytes = 0;
 std::atomic<uint64_t> holders = 0;
 std::atomic<MemoryMeter*> spared = nullptr;
 
+// So that a small task does not pay for another user's large ones.
+constexpr int64_t never_refused_bytes = 16 << 20;
+
+struct Refused : std::bad_alloc {};
+constinit thread_local MemoryMeter* meter_below_ceiling = nullptr;
+constinit thread_local bool is_exempt = false;
+constinit thread_local bool was_refused = false;
+constinit thread_local bool was_too_large = false;  // Even for a worker that runs nothing else.
+
+tl::unexpected<Error> too_large(uint64_t limit_bytes) {
+  return fail(Problem::bad_input,
+              "One task of this job needs more than {} MiB of memory; use fewer regions, merge "
+              "classes with --reclass, leave out medians, choose a smaller --window, or ask an "
+              "admin to raise task_memory_bytes.",
+              limit_bytes >> 20);
+}
+
+tl::unexpected<Error> short_of_room() {
+  return fail(Problem::unavailable,
+              "The workers are short of memory for this job's tasks beside those of other jobs; it "
+              "goes on when they have room.");
+}
+
+bool may_be_refused(const MemoryMeter* meter) {
+  return meter != nullptr && meter == meter_below_ceiling && !is_exempt &&
+         limit_of_all_bytes != UINT64_MAX;
+}
+
+// Whether the task may have a block of that size too. If so, it counts for all tasks at once.
+bool reserve_below_ceiling(MemoryMeter& meter, size_t bytes) {
+  const uint64_t ceiling = limit_of_all_bytes + limit_of_all_bytes / 4;
+  const int64_t wanted = meter.held_bytes + static_cast<int64_t>(std::min(bytes, 2 * ceiling));
+  meter.part.set(wanted);
+  return wanted <= never_refused_bytes || held_by_all_bytes <= ceiling;
+}
+
+// The system may refuse a block below the ceiling, if it counts the gaps in the heap too.
+[[maybe_unused]] void* allocate(size_t bytes) {
+  MemoryMeter* const meter = current_meter;
+  const bool has_room =
+      bytes < step_bytes || !may_be_refused(meter) || reserve_below_ceiling(*meter, bytes);
+  void* const block = has_room ? std::malloc(bytes == 0 ? 1 : bytes) : nullptr;
+  if (block == nullptr) {
+    if (!may_be_refused(meter)) throw std::bad_alloc();
+    was_refused = true;
+    was_too_large |= bytes > limit_of_all_bytes ||
+                     std::cmp_greater(meter->held_bytes, limit_of_all_bytes - bytes);
+    throw Refused();
+  }
+  if (meter != nullptr) meter->held_bytes += static_cast<int64_t>(malloc_usable_size(block));
+  return block;
+}
+
 }  // namespace
+
+// A refusal counts even if something caught it, as the work may then have gone on with less.
+Result<> below_memory_ceiling(const std::function<void()>& work) {
+  meter_below_ceiling = current_meter;
+  was_refused = was_too_large = false;
+  try {
+    work();
+  } catch (const Refused&) {
+    was_refused = true;
+  }
+  meter_below_ceiling = nullptr;
+  if (!was_refused) return {};
+  return was_too_large ? too_large(current_meter->limit_bytes) : short_of_room();
+}
+
+NoMemoryCeiling::NoMemoryCeiling(bool applies) : was_exempt_(is_exempt) {
+  is_exempt |= applies;
+}
+
+NoMemoryCeiling::~NoMemoryCeiling() {
+  is_exempt = was_exempt_;
+}
 
 MeteredMemory::MeteredMemory(MemoryMeter& meter) : outer_(std::exchange(current_meter, &meter)) {}
 
@@ -38,13 +115,7 @@ void MemoryMeter::Part::set(int64_t bytes) {
 
 Result<> MemoryMeter::check() {
   peak_bytes = std::max(peak_bytes, held_bytes);
-  if (std::cmp_greater(held_bytes, limit_bytes)) {
-    return fail(Problem::bad_input,
-                "One task of this job needs more than {} MiB of memory; use fewer regions, merge "
-                "classes with --reclass, leave out medians, choose a smaller --window, or ask an "
-                "admin to raise task_memory_bytes.",
-                limit_bytes >> 20);
-  }
+  if (std::cmp_greater(held_bytes, limit_bytes)) return too_large(limit_bytes);
   if (limit_bytes == UINT64_MAX) return {};  // It only measures.
   part.set(held_bytes);
   const uint64_t limit_of_all = limit_of_all_bytes;
@@ -54,9 +125,7 @@ Result<> MemoryMeter::check() {
   if (std::cmp_less_equal(held_bytes, small_bytes) || spared == this) return {};
   MemoryMeter* nobody = nullptr;
   if (this == current_meter && spared.compare_exchange_strong(nobody, this)) return {};
-  return fail(Problem::unavailable,
-              "The workers are short of memory for this job's tasks beside those of other jobs; it "
-              "goes on when they have room.");
+  return short_of_room();
 }
 
 void limit_memory_of_all_tasks(uint64_t bytes) {
@@ -81,12 +150,7 @@ Result<> check_memory_limit() {
 
 // The forms for arrays and without exceptions call these.
 void* operator new(size_t bytes) {
-  void* block = std::malloc(bytes == 0 ? 1 : bytes);
-  if (block == nullptr) throw std::bad_alloc();
-  if (auto* meter = patchcensus::current_meter) {
-    meter->held_bytes += static_cast<int64_t>(malloc_usable_size(block));
-  }
-  return block;
+  return patchcensus::allocate(bytes);
 }
 
 void operator delete(void* block) noexcept {

@@ -11,14 +11,14 @@ namespace {
 // A tile is then read with a margin that doubles its area.
 constexpr int64_t max_edge_width = 100;
 
-std::string style_of_classes(const Job& /*job*/, const MapInfo& /*map*/) {
+std::vector<ColourBand> colour_bands() {
   std::vector<ColourBand> bands;
   bands.reserve(all_classes.size());
   for (const ClassInfo& each : all_classes) {
     bands.push_back({static_cast<double>(each.value), each.colour, each.name});
   }
   std::ranges::sort(bands, {}, &ColourBand::up_to);
-  return style_of_bands(bands);
+  return bands;
 }
 
 const Option forest = forest_option();
@@ -27,13 +27,14 @@ const Option edge_width{
     .type = distance(max_edge_width),
     .help = "The width of edges and perforations: up to 100 cells, or a length such as 100m.",
     .fallback = 1};
-const Option class_map{.name = map_output,
-                       .type = flag(),
-                       .help =
-                           "A map of the classes: core 17, edge 3, perforation 5, islet 9, "
-                           "margin 1, core opening 100 and background 0.",
-                       .output = OutputKind::raster,
-                       .style = style_of_classes};
+const Option class_map{
+    .name = map_output,
+    .type = flag(),
+    .help =
+        "A map of the classes: core 17, edge 3, perforation 5, islet 9, "
+        "margin 1, core opening 100 and background 0.",
+    .output = OutputKind::raster,
+    .style = [](const Job&, const MapInfo&) { return style_of_bands(colour_bands()); }};
 
 // It warns the job of a width that had to be rounded.
 Result<MorphologyQuestion> question_of(Job& job, const MapInfo& map) {
@@ -51,7 +52,9 @@ Result<Cost> check(Job job, std::span<const MapInfo> maps) {
 }
 
 OutputForms outputs(const Inputs& inputs) {
-  return {{map_output, inputs.raster_layout(ValueType::uint8, missing)}};
+  RasterLayout layout = inputs.raster_layout(ValueType::uint8, missing);
+  layout.colours = colours_of_bytes(colour_bands());
+  return {{map_output, layout}};
 }
 
 Result<PassPointer> open_pass(Inputs inputs, std::string_view carried) {
