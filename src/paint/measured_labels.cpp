@@ -6,6 +6,7 @@ MeasuredLabels::MeasuredLabels(Job job, std::vector<NamedLabel> known)
     : job_(std::move(job)), labels_(std::move(known)) {
   job_.filter = {};
   job_.metrics.clear();
+  job_.measures.needs.links = job_.measures.needs.outlines = false;
   for (MeasureChoice::Item& item : job_.measures.items) item.summarized = false;
 }
 
