@@ -127,6 +127,8 @@ TEST_F(TakeoverTest, AfterTwoDeathsJobsRunAloneAndOnlyOneThatExhaustsMemoryFails
 
 TEST_F(TakeoverTest, OtherNodesTakeTheQueueOfOneThatRunsASuspectAlone) {
   for (int death = 0; death < 3; ++death) kill_and_restart(1);
+  // While the suspect pauses, its node may still start other jobs itself.
+  run_until([&] { return first->runner.orders.contains(id); });
   const std::string waiting = submit_census(*first).value().job.id;
   EXPECT_EQ(finish(add_node(), waiting).state, JobState::done);
   EXPECT_EQ(finish(*first, id).state, JobState::done);
