@@ -19,6 +19,7 @@ class RegionOptions {
   [[nodiscard]] Result<> check_output(const Job& job, bool overwrite) const;
 
   [[nodiscard]] bool has_file() const { return !path_.empty(); }
+  [[nodiscard]] const std::string& path() const { return path_; }
   [[nodiscard]] bool has_output() const { return !output_path_.empty(); }
   [[nodiscard]] const std::string& output_path() const { return output_path_; }
 

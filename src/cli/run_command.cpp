@@ -29,10 +29,20 @@ struct RunOptions {
   int threads = 1;
 };
 
-Result<> check_files_differ(const JobOptions& job) {
+// Each output replaces a whole file, so none may be an input or another output.
+Result<> check_files_differ(const RunOptions& options) {
+  const JobOptions& job = options.job;
+  std::vector<std::string> inputs = options.further_paths;
+  inputs.push_back(options.raster.path);
+  if (job.regions.has_file()) inputs.push_back(job.regions.path());
   auto files = job.files();
   if (job.regions.has_output()) files["regions_out"] = job.regions.output_path();
   for (auto first = files.begin(); first != files.end(); ++first) {
+    if (std::ranges::any_of(inputs, std::bind_front(are_one_file, first->second))) {
+      return fail(Problem::bad_input,
+                  "The job reads {}, which an output would replace; give the output another name.",
+                  first->second);
+    }
     for (auto second = std::next(first); second != files.end(); ++second) {
       if (!are_one_file(first->second, second->second)) continue;
       return fail(Problem::bad_input,
@@ -88,7 +98,6 @@ Result<ResultDocument> take_census(const RunOptions& options, const Job& job, co
     inputs.further_maps.push_back(borrowed(watchers[i].source()));
   }
   if (options.reference) inputs.polygons = job.grid ? placed.layer.regions : placed.regions;
-  TRY(check_files_differ(options.job));
   OutputFiles files;
   for (const auto& [name, form] : output_forms(inputs)) {
     TRY_ASSIGN(inputs.outputs[name],
@@ -135,6 +144,7 @@ Result<> run(const RunOptions& options) {
   const auto started = std::chrono::steady_clock::now();
   const std::clock_t cpu_started = std::clock();
   TRY_ASSIGN(Job job, options.job.job());
+  TRY(check_files_differ(options));
   TRY(options.job.regions.check_output(job, options.overwrite));
   TRY_ASSIGN(const Maps maps, open_maps(options, job));
   std::vector<MapInfo> infos;

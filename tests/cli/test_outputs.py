@@ -111,3 +111,18 @@ def test_a_file_in_shared_memory_is_a_file_and_not_a_device(cli):
         result = cli.census(save("map.tif", land(9, 9)), "--patches", f"{folder}/patches.gpkg")
         points = ogr.Open(f"{folder}/patches.gpkg")
         assert points.GetLayer().GetFeatureCount() == result["landscape"]["patches"]
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        ("morphology", "map.tif", "link.tif", "--forest", 1),
+        ("run", "map.gpkg", "--polygons", "./map.gpkg"),
+        ("change", "map.tif", "map.gpkg", "--fates", "map.gpkg"),
+        ("run", "map.tif", "--regions", "map.gpkg", "--regions-out", "map.gpkg"),
+    ],
+)
+def test_an_output_never_replaces_an_input(cli, words):
+    gdal.Translate("map.gpkg", save("map.tif", land(20, 30)))
+    os.symlink("map.tif", "link.tif")
+    assert "give the output another name" in cli.refusal(*words, "--overwrite")
