@@ -26,7 +26,7 @@ void merge_into(LabelledRuns& runs, const LabelledRuns& more) {
 }
 
 // In each column, the first of these runs that covers it.
-LabelledRuns first_in_each_column(auto begin, auto end, const Rect& tile) {
+LabelledRuns first_in_each_column(const auto& begin, const auto& end, const Rect& tile) {
   std::vector<const LabelledRun*> shown(tile.cols);
   // No column from x up to covered_until[x] is bare. So most runs are passed over at one look.
   std::vector<int64_t> covered_until(tile.cols + 1);

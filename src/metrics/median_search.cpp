@@ -70,6 +70,7 @@ Result<> narrow_one(const MedianKey& key, const Population& all, MedianSearch& n
 
 Result<MedianSearch> narrow(const MedianSearch& search, const Totals& totals) {
   std::vector<MedianKey> keys;
+  keys.reserve(search.ranges.size());
   for (const auto& [key, range] : search.ranges) keys.push_back(key);
   for (const size_t variable : search.is_first_pass() ? search.variables : std::vector<size_t>()) {
     keys.emplace_back(no_data, variable);

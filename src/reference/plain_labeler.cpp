@@ -34,6 +34,7 @@ std::vector<Patch> PlainLabeler::finish() {
 
 std::vector<Edge> PlainLabeler::edges() const {
   std::vector<Edge> edges;
+  edges.reserve(edges_.size());
   for (const auto& [codes, edge] : edges_) edges.push_back(edge);
   return edges;
 }

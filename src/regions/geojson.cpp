@@ -19,7 +19,7 @@ constexpr size_t longest_quotation = 60;
 constexpr size_t features_at_once = 4096;
 
 Result<std::string> crs_named_in(JsonView crs) {
-  const std::string name = crs["properties"]["name"].string();
+  std::string name = crs["properties"]["name"].string();
   if (name == "map") return "";
   if (name.find('[') != name.npos && name.size() <= max_crs_bytes) return name;
   if (crs.is_null() || name.ends_with("CRS84")) return std::string(lon_lat_crs);

@@ -93,6 +93,7 @@ std::vector<Vertex> Lattice::moved_near_the_edge() const {
   }
   for (int round = 0; round < bisections && !found.empty(); ++round) {
     std::vector<Vertex> middles;
+    middles.reserve(found.size());
     for (size_t i = 0; i < found.size(); ++i)
       middles.push_back(Box{inside[i], outside[i]}.centre());
     std::vector<Vertex> moved = middles;

@@ -70,6 +70,7 @@ Route north_to_south(Shape map, int64_t index, int64_t count, Dice dice) {
 std::vector<Route> plan_routes(Shape map, Dice dice) {
   std::vector<Route> routes;
   const auto roads_across = [](int64_t cells) { return std::clamp<int64_t>(cells / 800, 1, 12); };
+  routes.reserve(roads_across(map.rows) + roads_across(map.cols));
   for (int64_t i = 0; i < roads_across(map.rows); ++i) {
     routes.push_back(west_to_east(map, i, roads_across(map.rows), dice[0][i]));
   }

@@ -214,7 +214,7 @@ class Circle {
   std::vector<int64_t> halves_;
 };
 
-Result<FocalValues> sweep(auto shape, const Surroundings& land, WindowTotals& window,
+Result<FocalValues> sweep(auto&& shape, const Surroundings& land, WindowTotals& window,
                           const FocalQuestion& asked, const Rect& rect,
                           const TileProgress& progress) {
   const Shape windows = asked.windows_in(rect);

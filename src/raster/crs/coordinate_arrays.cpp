@@ -24,8 +24,9 @@ std::vector<Owned<Object>> all_owned(Object** (*list)(GDALMDArrayH, size_t*), co
   size_t count = 0;
   Object** const handles = list(array.get(), &count);
   std::vector<Owned<Object>> all;
+  all.reserve(count);
   for (size_t i = 0; i < count; ++i) all.push_back(owned(handles[i], release));
-  GDAL(VSIFree)(handles);
+  GDAL(VSIFree)(static_cast<void*>(handles));
   return all;
 }
 

@@ -102,7 +102,7 @@ std::optional<std::string> code_of_crs(const std::string& wkt) {
   if (!crs) return std::nullopt;
   const std::string authority = text_of(GDAL(OSRGetAuthorityName)(crs.get(), nullptr));
   if (authority != "EPSG" && authority != "ESRI") return std::nullopt;
-  const std::string code = authority + ":" + text_of(GDAL(OSRGetAuthorityCode)(crs.get(), nullptr));
+  std::string code = authority + ":" + text_of(GDAL(OSRGetAuthorityCode)(crs.get(), nullptr));
   const Crs named = crs_from(code);
   if (named && GDAL(OSRIsSame)(crs.get(), named.get()) != 0) return code;
   return std::nullopt;
