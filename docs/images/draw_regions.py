@@ -39,7 +39,7 @@ def draw_map(panel, path):
 
 
 with tempfile.TemporaryDirectory() as scratch:
-    example = re.search(r"<<'END'\n(.*?)END", (HERE.parent / "regions.md").read_text(), re.S)[1]
+    example = re.search(r"<<'END'\n(.*?)END", (HERE.parent / "guide/regions.md").read_text(), re.S)[1]
     Path(scratch, "wards.csv").write_text(example)
     run(scratch, "synth", "land.tif", "--size", "1200x900", "--preset", "typical")
     run(
