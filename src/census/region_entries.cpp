@@ -90,12 +90,6 @@ size_t RegionEntries::count() const {
   return entries;
 }
 
-uint64_t RegionEntries::bytes_in_parts() const {
-  uint64_t bytes = 0;
-  for (const EntryPart& part : parts) bytes += compressed_bytes_of(part.blocks);
-  return bytes;
-}
-
 void write(Writer& out, const RegionEntries& entries) {
   out.number(entries.parts.size());
   for (const EntryPart& part : entries.parts) {

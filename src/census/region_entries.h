@@ -61,7 +61,6 @@ struct RegionEntries {
   // Whether there is exactly one entry for each of the regions 0 to `regions` - 1.
   [[nodiscard]] bool has_each_once(size_t regions) const;
   [[nodiscard]] size_t count() const;
-  [[nodiscard]] uint64_t bytes_in_parts() const;
 };
 
 void write(Writer& out, const RegionEntries& entries);
