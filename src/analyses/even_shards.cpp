@@ -5,7 +5,8 @@
 namespace patchcensus {
 namespace {
 
-// Twice that of typical land, which keeps a shard of cities from holding up a job for long.
+// Each pack is assumed to cost twice as much as typical land. That keeps the shards small enough
+// that one full of cities does not hold up a job for long.
 constexpr double cost_of_a_pack = 2;
 
 }  // namespace

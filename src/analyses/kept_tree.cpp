@@ -8,7 +8,8 @@ namespace {
 
 constexpr FormatTag kept_tag = "PCkep001";
 
-// The merges of a lead's parts. The parts come first, and the root last.
+// A node of the tree in which a lead's parts are merged. In a list of nodes the parts come first,
+// and the root last.
 struct Node {
   Rect rect;
   std::optional<std::pair<size_t, size_t>> halves;
@@ -67,7 +68,8 @@ Result<std::vector<ByRegion<Summary>>> KeptTree::kept(const std::vector<Part>& p
   return summaries;
 }
 
-// A part that lies between a region's polygons has never heard of it, and is no-data to it.
+// A part that lies between a region's polygons has no summary for that region. It counts as no-data
+// there.
 Result<ByRegion<KeptTree::KeptLandscape>> KeptTree::kept_by_region(
     const std::vector<Part>& parts) const {
   TRY_ASSIGN(auto summaries, kept(parts));

@@ -111,7 +111,8 @@ ClassWatcher::ClassWatcher(const CellSource& source, const Job& job) : source_(s
   is_watching_ = packed == nullptr && !unseen_.empty();
 }
 
-// Which cells a census of regions reads depends on its tiles, and the warning must not.
+// A census of regions is not watched. Which cells it reads depends on how it is tiled, and the
+// warning must be the same for every tiling.
 const CellSource& ClassWatcher::source() const {
   return is_watching_ && !job_.has_regions() ? *this : source_;
 }

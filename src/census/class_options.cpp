@@ -125,7 +125,8 @@ OptionType reclass_rules() {
       {{"type", {"object", "string"}}, {"additionalProperties", {{"type", {"integer", "null"}}}}},
       [](const Json& value) { return success_of(read_reclass(value)); },
       [](std::string_view text) {
-        // As an object, which is what clients expect to find in a job's request.
+        // Valid rules become an object, which clients expect to find in a job's request. Other text
+        // stays as it is, for the check to refuse.
         if (!parse_reclass(text)) return Json(text);
         Json rules = Json::object();
         for (const auto rule : split(text, ',')) {

@@ -5,7 +5,8 @@
 namespace patchcensus {
 
 Cutting cut_for_descent(const Rect& rect, Shape step, const Rect& anchor) {
-  constexpr int halvings = 8;  // The parts' rims then come to 16 times the rectangle's own.
+  // This makes up to 16 x 16 parts, whose rims are 16 times as long as the rectangle's own.
+  constexpr int halvings = 8;
   Cutting cutting;
   const std::function<void(const Rect&, int)> cut = [&](const Rect& part, int left) {
     if (const auto halves = left > 0 ? halve(part, step) : std::nullopt) {

@@ -7,7 +7,8 @@ namespace {
 
 struct Line {
   int64_t at = 0;
-  int64_t spacing = 0;  // Between the lines of its rank. Zero if there is no line.
+  // The side of the quadtree's squares that this line separates. Zero if there is no line.
+  int64_t spacing = 0;
 };
 
 Line coarsest_line(int64_t begin, int64_t end, int64_t step) {

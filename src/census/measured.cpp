@@ -31,8 +31,9 @@ double share_left_out(const Totals& totals, uint64_t cells) {
   return static_cast<double>(left_out) / static_cast<double>(cells);
 }
 
-// A true class has many small patches. The fill around a shape is a few large ones, and begins in
-// the first row. Where 0 is one of two classes, it is more likely the background of the other.
+// Warns if class 0 looks like undeclared no-data around a clipped map. Such a fill is a few large
+// patches and begins in the first row, whereas a true class has many small patches. A map of only
+// two classes gets no warning, since 0 is then more likely the background of the other class.
 std::vector<std::string> warnings_about_zeros(const Totals& totals, const Job& job,
                                               const MapInfo& map) {
   constexpr uint64_t least_cells = 1000;

@@ -26,7 +26,7 @@ void add_choices(CLI::App& command, ClusterChoices& choices) {
   command.add_option("--s3-ca-file", store.ca_file, "The authority that signed the endpoint");
   command.add_flag("--tls", choices.tls,
                    "Use TLS for the API and the engine too, as for the ledger");
-  // One at a time and verbatim, or a JSON list would be taken apart.
+  // Each --set takes exactly one value. Otherwise CLI11 would split a JSON list at its commas.
   command.add_option("--set", choices.settings, "NAME=VALUE of a setting; may be repeated")
       ->allow_extra_args(false);
 }

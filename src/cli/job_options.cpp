@@ -116,7 +116,8 @@ Result<> JobOptions::put_flags_into(Json& request, const Analysis& analysis) con
   }
   for (const Option& option : analysis.options) {
     const auto given = unused.extract(option.flag());
-    // --label-with asks for nothing by itself. On one machine, only a file does.
+    // A flag such as --label-with only chooses an output's content, and does not ask for the
+    // output. On one machine, the only way to ask for an output is to name its file.
     const bool is_asked_for = option.fallback == true || is_set(request, option.name);
     const bool is_lacking = option.output != OutputKind::none && !files_.contains(option.name);
     if (is_lacking && (given || (is_asked_for && !on_a_cluster_))) {

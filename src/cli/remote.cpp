@@ -15,7 +15,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A node that freezes under a long poll is noticed only when the poll is overdue, so they are
+// If a node freezes during a poll, the client notices only when the poll is overdue. So polls are
 // short while the job may end soon.
 constexpr std::chrono::milliseconds short_poll = 250ms;
 constexpr std::chrono::milliseconds long_poll = 2s;

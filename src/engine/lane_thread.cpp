@@ -159,7 +159,7 @@ Result<> LaneThread::serve(NatsConnection& connection, Session& session) {
   }
 }
 
-// Whether no more will come.
+// Returns true if the thread has been asked to stop, so that these were the last commands.
 bool LaneThread::obey_commands(Session& session, Instant now) {
   const bool stopping = stopping_;
   std::unique_lock lock(mutex_);

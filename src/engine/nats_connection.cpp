@@ -9,7 +9,8 @@
 namespace patchcensus {
 namespace {
 
-// libnats's buffer never shrinks and is shifted after each partial write, so we feed it in sips.
+// libnats's buffer never shrinks and is shifted after each partial write, so we give it only this
+// many bytes at a time.
 constexpr int sip_bytes = 64 << 10;
 constexpr int connect_timeout_ms = 2'000;
 

@@ -153,7 +153,7 @@ void Labeler::add_cores(const Cells& cells, const Frame& frame, Summary& summary
   summary.cores.push_back(std::move(cores));
 }
 
-// A label without sums is written too, and then written over.
+// To save a branch, a label without sums is written to the columns too, and then written over.
 void Labeler::hand_over_the_rest(const Palette& palette, const Rect& tile,
                                  const BatchSink& enclosed) {
   for (auto& column : columns_) make_room(column, scan_.labels);

@@ -7,7 +7,8 @@ namespace {
 
 static_assert(max_tile_side * max_tile_side <= most_narrow_cells);
 
-// No step branches on the cells. So no-data has sums too, and like faces have a length, unread.
+// To avoid branches on the cells, it also adds up sizes for no-data, and lengths for the faces
+// between cells of one class. Nothing reads those.
 class TrueSizePass {
  public:
   void measure(const ScannedTile& tile, const Ground& ground, std::vector<TrueSize>& sizes) {

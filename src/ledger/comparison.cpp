@@ -9,7 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Sound members differ too if a write ends an idle time in the middle of a comparison.
+// Undamaged members can differ once, if an idle ledger gets a write in the middle of a comparison.
+// So a difference must show this many times.
 constexpr int tries = 3;
 constexpr auto pause_between_tries = 50ms;
 

@@ -105,7 +105,8 @@ Result<RecordsHash> EtcdGateway::hash_records(Revision revision,
       const HttpResponse response,
       http_call(
           {.url = peer_url_ + "/members/hashkv", .body = body, .tls = tls_, .timeout = timeout}));
-  // An idle ledger may be compacted up to its newest revision. etcd calls that one zero.
+  // An idle ledger may be compacted up to its newest revision, and etcd then refuses that number.
+  // Revision zero asks for the newest.
   if (response.status == 400 && revision != absent) return hash_records(absent, timeout);
   const Json answer = Json::parse(response.body, nullptr, false);
   if (response.status != 200 || !answer.is_object()) {

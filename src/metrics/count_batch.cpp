@@ -17,8 +17,9 @@ namespace {
 constexpr size_t stride = 1024;  // Keeps the lists between the loops in the nearest cache.
 constexpr size_t most_lanes = 16;
 
-// The single cell, and the 4-way patches of two and of three. They are half of all and come in long
-// rows, where each count in memory would wait for the last.
+// The bins of the single cell, and of the 4-way patches of two and of three cells. These are half
+// of all patches and often follow one another, so each increment of a count in memory would wait
+// for the one before. They are therefore counted apart from the table.
 constexpr std::array<uint32_t, 3> common_bins{table_side + 2, 2 * table_side + 3,
                                               3 * table_side + 4};
 static_assert(common_bins.back() < least_table_rows * table_side);

@@ -183,7 +183,8 @@ void Tally::count_core_values() {
   }
 }
 
-// A few patch sizes wait for more, to be worth the vectors.
+// A short list is put aside until there are enough patch sizes to be worth measuring in vector
+// code.
 void Tally::add_patch_sizes(OfClass& tally, std::span<const RepeatedPatchSize> patch_sizes) {
   for (size_t i = 0; for_medians_ && i < patch_sizes.size(); ++i) {
     note_for_medians(tally, {patch_sizes[i].area_cells, patch_sizes[i].perimeter_faces},

@@ -108,7 +108,8 @@ Result<Command> LedgerMember::choose_command() {
   }
   if (vouched) return etcd_command(config_, node_);
   if (vouched.error().problem != Problem::damaged) return fail(vouched.error());
-  // Only a running member can act on this. Without one, these may not be the store's nodes at all.
+  // The note that we stand aside is of use only to a running member. If none runs, this node may
+  // not belong to the store's cluster at all, so it writes nothing there.
   if (other_running_member(config_, node_)) TRY(witness_.stand_aside(node_));
   return fail(Problem::unavailable,
               "{} It will not vote before it has caught up, and waits for the other control nodes; "

@@ -14,7 +14,7 @@ namespace fs = std::filesystem;
 
 namespace {
 
-// From DIR/config, so that DIR can be moved.
+// These paths are relative to DIR/config, so that DIR can be moved.
 constexpr const char* own_store = "../store";
 constexpr const char* own_cache = "../cache";
 constexpr const char* own_nodes = "../nodes";

@@ -73,7 +73,8 @@ Result<> run_worker_node(const Config& config) {
                  .memory = config.settings.memory,
                  .last_lifes_note = take_note(config),
                  .keep_note = [&config](const std::string& note) { keep_note(config, note); }});
-  worker.leave();  // Until it has seen the store's identity.
+  // The worker takes no work until the store has shown that it is this cluster's.
+  worker.leave();
   engine->start(worker);
   const std::jthread store_watch = watch_store(*store, config, [&](bool is_ours) {
     loop.after({}, [&worker, is_ours] { is_ours ? worker.come_back() : worker.leave(); });

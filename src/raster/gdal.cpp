@@ -46,8 +46,8 @@ constexpr std::pair<const char*, const char*> settings[] = {
     {"VRT_NUM_THREADS", "1"},
 };
 
-// The environment does not override these. Conda and QGIS set it for their own versions of GDAL
-// and PROJ, whose data and plug-ins do not fit ours.
+// Unlike the settings above, these override the environment. Conda and QGIS point its variables at
+// their own versions of GDAL and PROJ, whose data and plug-ins do not fit ours.
 void use_bundled_data() {
   if (const auto folder = bundled("gdal_data")) {
     GDAL(CPLSetConfigOption)("GDAL_DATA", folder->c_str());

@@ -77,7 +77,8 @@ class Spool final : public CellSource {
   [[nodiscard]] Result<> spool_next(Cells& scratch) const {
     if (failure_) return fail(*failure_);
     if (auto outcome = source_->read(rect_of(spooled_), scratch); !outcome) {
-      // Or each waiting thread would decode its way to it again. An outage may be over by then.
+      // Remember the failure, or each waiting thread would decode its way to it again. An outage is
+      // not remembered, since it may be over by the next read.
       if (outcome.error().problem != Problem::unavailable) failure_ = outcome.error();
       return outcome;
     }

@@ -34,7 +34,8 @@ Ring clip_at(const Ring& ring, Axis axis, double limit, double sign) {
   return kept;
 }
 
-// Then the ring encloses either all of the box or none of it.
+// Whether every edge of a clipped ring runs along a side of the box. If so, the ring encloses
+// either all of the box or none of it.
 bool keeps_to_the_sides(const Ring& ring, const Box& box) {
   const auto crosses_the_box = [&](Vertex a, Vertex b) {
     return !(a.x == b.x && (a.x == box.min.x || a.x == box.max.x)) &&

@@ -146,7 +146,8 @@ Result<std::string> ClusterStore::unless_unreadable(const std::string& key,
   return bytes;
 }
 
-// What is found needs no check: keys hold random ids, and readers verify checksums.
+// The store's identity is checked only if the object seems absent. An object that is found is the
+// right one, since keys hold random ids and readers verify checksums.
 Result<std::string> ClusterStore::get(const std::string& key) {
   auto bytes = unless_unreadable(key, breaker_.guard([&] { return store_->get(key); }));
   if (bytes || bytes.error().problem != Problem::not_found) return bytes;

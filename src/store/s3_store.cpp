@@ -15,7 +15,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Whoever needs the object tries again too, and can say meanwhile what it is waiting for.
+// Few attempts are made here. The caller tries again too, and can meanwhile tell the user what it
+// is waiting for.
 constexpr int most_attempts = 4;
 constexpr auto no_new_attempt_after = 5s;
 

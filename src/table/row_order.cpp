@@ -59,7 +59,7 @@ void copy_in_order(const std::vector<Value>& values, const Order& order, ColumnV
   for (size_t i = 0; i < order.size(); ++i) copy[i] = values[order[i]];
 }
 
-// Each run has kept its place.
+// Rows are sorted only within their region, so the runs of region names do not change.
 void copy_in_order(const TextValues& runs, const Order& /*order*/, ColumnValues& column) {
   column = runs;
 }

@@ -13,8 +13,9 @@ std::string census_key(const Inputs& of_date) {
   return of_date.folder + "census";
 }
 
-// For the fates, it is cut as their pass will be, and keeps its summaries. Otherwise it is cut
-// along the shards of its own map, and finds that map's indexes there.
+// The census of one date. If the job wants fates, it is cut into the same leaves as the pass that
+// finds them, and keeps its summaries for that pass. Otherwise it is cut along the shards of its
+// own map, whose indexes the workers have in their caches.
 class DateCensus final : public CensusPass {
  public:
   DateCensus(Inputs of_date, std::optional<MedianSearch> search, Inputs both, CensusStage stage)

@@ -18,7 +18,8 @@ inline constexpr ByDate<const char*> date_names{"before", "after"};
 
 struct CensusStage {
   Date date = before;
-  std::string name;  // A further pass of this census carries it, before what the census carries.
+  // If this census needs another pass, its Outcome::next_pass begins with this name.
+  std::string name;
   std::string next;  // The Outcome::next_pass of its last pass.
 };
 

@@ -10,7 +10,8 @@ namespace {
 // How many times as long as a plain census of an imported map it takes.
 constexpr double fates_over_fold = 200;
 
-// One machine keeps two summaries of every leaf. Their rims then come to 32 times the map's own.
+// `run` holds two summaries of every leaf in memory, so it limits the number of leaves. The rims of
+// 16 x 16 leaves, at two dates, are 32 times as long as the map's own rim.
 constexpr uint64_t local_leaves = 256;
 
 bool is_possible(const LinkedPatch& patch, const Rect& bounds) {

@@ -59,7 +59,7 @@ void link_row(const ByDate<Labeler>& labelers, const Rect& tile, int64_t y, uint
   }
 }
 
-// What is read at once is decoded only once, and anything larger twice.
+// A rectangle that fits this shape is decoded only once. A larger one is decoded twice.
 Shape reading_shape(const Inputs& inputs) {
   const Shape common = inputs.chunk_shape();
   const Shape many = many_chunks(*inputs.map);

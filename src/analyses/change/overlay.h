@@ -17,7 +17,7 @@ struct WholePatch {
   auto fields() { return std::tie(first, cells); }
 };
 
-// As FactsOfClosed.
+// What to hand down for each patch that a merge has closed (FactsOfClosed in merge/hand_down.h).
 [[nodiscard]] Result<std::vector<WholePatch>> as_whole(Halves halves, std::span<const Patch> closed,
                                                        Joined& joined);
 

@@ -17,7 +17,8 @@ namespace patchcensus::HWY_NAMESPACE {
 // zero, also adds that to sizes[p]. Requires: both maps' bytes have the slack that Cells gives.
 void count_pairs(const uint8_t* from, const uint8_t* to, size_t count, uint64_t cell_size,
                  uint32_t* cells, uint64_t* sizes) {
-  constexpr size_t step = 4096;  // The ends of so many cells' stretches stay in the nearest cache.
+  // So many cells are taken at a time, so that `lasts` fits in the first-level cache.
+  constexpr size_t step = 4096;
   std::array<uint16_t, step + spare_items> lasts;
   for (size_t start = 0; start < count; start += step, from += step, to += step) {
     const size_t length = std::min(step, count - start);
@@ -67,7 +68,8 @@ class PairCounter {
   }
 
  private:
-  // Leaves the tables all zeros. The bytes in use are mostly the low ones, so it stops early.
+  // Moves the tables' counts into `transitions`, which leaves the tables all zeros. It stops once
+  // it has found every counted cell, and that is early, since maps mostly use the low bytes.
   void collect(const ByDate<Cells>& maps, const Reclass& reclass, bool on_ground,
                Transitions& transitions) {
     for (size_t pair = 0; counted_ > 0; ++pair) {

@@ -31,7 +31,7 @@ struct Transitions {
   static Transitions read(Reader& in);
 };
 
-// Adds those of `rect`.
+// Adds the transitions of the cells of `rect`.
 [[nodiscard]] Result<> count_transitions(const Inputs& inputs, const Rect& rect,
                                          Transitions& transitions);
 

@@ -15,7 +15,8 @@ constexpr std::string_view time_to_paint = "paint";
 
 constexpr double painting_over_census = 100;
 
-// One machine keeps the summary of every leaf. Their rims then come to 16 times the map's own.
+// `run` holds the summary of every leaf in memory, so it limits the number of leaves. The rims of
+// 16 x 16 leaves are 16 times as long as the map's own rim.
 constexpr uint64_t local_leaves = 256;
 
 RasterLayout layout_of(const Inputs& inputs) {

@@ -19,7 +19,8 @@ class Holes {
   Holes(const Runs& runs, std::span<const Key> keys, const Rect& tile, Cells& classes)
       : runs_(runs), keys_(keys), tile_(tile), classes_(classes) {}
 
-  // It takes all edge in holes for perforation, and returns the holes that had any.
+  // Within holes, turns background into core opening and all edge into perforation. Returns the
+  // holes that had any edge, since restore_edge may have to turn some of it back.
   std::vector<Key> fill() {
     std::vector<bool> has_edge(keys_.size());
     for (int64_t row = tile_.row; row < tile_.end_row(); ++row) {
@@ -96,8 +97,8 @@ class Holes {
 
 }  // namespace
 
-// A hole that has an edge holds a whole disc around a cell of background. So the wider the edge and
-// the dearer each hole, the fewer of them fit into a tile.
+// The work for each hole grows with the edge width. But a hole that has an edge holds a whole disc
+// of that radius around a cell of background, so with a wider edge fewer holes fit into a tile.
 void classify_holes(const Runs& runs, std::span<const Key> keys, const MorphologyQuestion& asked,
                     const Rect& tile, Cells& classes) {
   Holes holes(runs, keys, tile, classes);

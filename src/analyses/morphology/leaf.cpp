@@ -26,7 +26,8 @@ Result<KeyedPieces> Leaf::summarize(const Rect& rect) {
 
 Result<> Leaf::classify(const Rect& rect, std::span<const Key> keys, Sums& sums, Outputs& outputs) {
   cells_left_ = rect.cell_count();
-  visits_ = 4;  // Twice above the chunks, and twice within one.
+  // A cell may be labeled twice on the way down to its chunk, and twice within the chunk.
+  visits_ = 4;
   TRY(classify(rect, /*is_read=*/false, keys, sums, outputs));
   watch_.add_progress(cells_left_);
   return {};

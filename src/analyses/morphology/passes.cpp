@@ -9,7 +9,8 @@ namespace {
 
 constexpr std::string_view time_to_classify = "classify";
 
-// One machine keeps the summary of every leaf. Their rims then come to 16 times the map's own.
+// `run` holds the summary of every leaf in memory, so it limits the number of leaves. The rims of
+// 16 x 16 leaves are 16 times as long as the map's own rim.
 constexpr uint64_t local_leaves = 256;
 
 // Both passes are cut alike.

@@ -20,7 +20,8 @@ bool circles_the_globe(const Rect& rect, const Frame& frame) {
   return frame.wraps && rect.cols == frame.bounds.cols;
 }
 
-// Such a rectangle has been joined to itself, so the antimeridian is no seam of its summary.
+// A rectangle that circles the globe has been joined to itself, so its summary has no lines along
+// the antimeridian.
 std::set<Line> lines_of_summary(const Rect& rect, Overlap overlap) {
   if (circles_the_globe(rect, overlap.frame)) overlap.frame.wraps = false;
   return overlap.lines_of(rect);
@@ -131,7 +132,8 @@ Result<std::vector<std::vector<Key>>> Overlap::hand_down(std::span<const Key> ke
   return of_parts;
 }
 
-// A span tells its piece by how far back that was new. A new piece's key follows it.
+// Pieces are numbered in the order in which the spans meet them. Each span stores how far back in
+// that order its piece lies, and the first span of a piece is followed by the piece's key.
 void Overlap::write(Writer& out, const KeyedPieces& summary) const {
   patchcensus::write(out, summary.rect);
   uint32_t met = 0;

@@ -77,7 +77,9 @@ class PlainMap {
     return any_step(cell, disc_, [&](Cell other) { return classes_[other] == value; });
   }
 
-  // Names each connected set by its first cell, and passes on its cells and all names so far.
+  // Finds the connected sets of cells whose class `belongs`, and returns for each cell the first
+  // cell of its set. It calls `use` with each set's cells, and with that list as far as it is
+  // known.
   std::vector<Cell> flood(Connectivity rule, const auto& belongs, const auto& use) const {
     const std::vector<Step> steps = steps_of(rule);
     std::vector<Cell> names(classes_.size(), beyond);

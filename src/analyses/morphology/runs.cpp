@@ -50,7 +50,7 @@ void Runs::number_pieces(const Scan& scan, bool of_set, const Frame& frame,
     }
   }
   for (int64_t y = 0; y < rect_.rows; ++y) {
-    // Runs in the set and outside it take turns.
+    // Along a row, runs in the set alternate with runs outside it, so every second one is wanted.
     const uint32_t first = first_run_[y] + (runs_[first_run_[y]].is_in_set == of_set ? 0 : 1);
     for (uint32_t i = first; i < first_run_[y + 1]; i += 2) {
       Run& run = runs_[i];

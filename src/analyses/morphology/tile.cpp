@@ -52,7 +52,8 @@ void Tile::find_cores(const Cells& cells) {
 void Tile::classify(std::span<const Key> keys, Sums& sums) {
   CellBits near = within_reach_of(cores_, asked_);
   std::ranges::transform(forest_.words, near.words, near.words.begin(), std::bit_and());
-  // All forest is margin so far. Near a core it steps up to edge, and in one it steps on to core.
+  // All forest has the class margin so far. Adding the differences between the classes' values
+  // turns it into edge near a core, and then into core within one.
   add_where(near, edge - margin, classes_);
   add_where(cores_, core - edge, classes_);
   classify_holes(core_runs_, keys, asked_, rect_, classes_);

@@ -38,7 +38,7 @@ class WholeAreas final : public CensusPass {
   }
   [[nodiscard]] double progress_at_end() const override { return progress_of_scouting; }
 
-  // A worker opens no task of a job with regions without them.
+  // This pass does not use the polygons, but a worker cannot open a task of the job without them.
   Result<std::vector<std::string>> attachments(const std::vector<Part>& parts) const override {
     return of_regions_->attachments(parts);
   }

@@ -3,7 +3,7 @@
 namespace patchcensus::fold {
 namespace {
 
-// For each mask, a bit for each mask that holds it.
+// Bit `other` of supersets[mask] is set if `other` has all the bits of `mask`.
 constexpr auto supersets = [] {
   std::array<Uint128, local_masks> table{};
   for (size_t mask = 0; mask < local_masks; ++mask) {
@@ -40,7 +40,8 @@ LocalMask FateFiler::classes_of(Bits hubs) const {
   return classes;
 }
 
-// Hubs that it meets only at a corner give it two conditions: 4-way, or 8-way and without them.
+// Files the piece as a closed patch. If it meets some hubs only at a corner, it is closed under two
+// conditions: in a 4-way job, or in an 8-way job that does not merge it with those hubs.
 void FateFiler::file_closed(const Piece& piece) {
   const auto file = [&](LocalMask in, LocalMask out) {
     records_.closed[{pocket_.mask_of(in), pocket_.mask_of(out)}].push_back(piece.sums);
@@ -76,7 +77,8 @@ void FateFiler::give_to_hubs(const Piece& piece) {
       subset = (subset - out) & out;  // The next subset of `out`, and at the end zero.
     } while (subset != 0);
 
-    // These stay true if the piece grows, so they need no `out`.
+    // A hub's new first cell and a link between hubs stay true if the piece gains more nodes, so
+    // their conditions need no `out`.
     if (piece.sums.key < hubs[hub].first && is_new(hub, hub, in)) {
       records_.add_first(pocket_.mask_of(in), {hubs[hub].rank, piece.sums.key});
     }

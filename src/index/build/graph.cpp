@@ -5,8 +5,9 @@
 namespace patchcensus::fold {
 namespace {
 
-// With more runs or nodes than this, the cells are quicker to label for a habitat job than a fold
-// is to read. A few thousand cost little either way.
+// A pack with more runs or nodes than these limits gets no fold. For a job that merges its classes
+// into one habitat, labeling such cells is quicker than reading their fold. The limits are at least
+// a few thousand, since so few cost little either way.
 uint64_t most_runs(const Rect& pack) {
   return std::max<uint64_t>(1 << 12, pack.cell_count() * 3 / 8);
 }
@@ -57,7 +58,8 @@ void number_classes(const Palette& palette, Graph& graph) {
   for (uint8_t& byte : graph.class_of) byte = class_of_byte[byte];
 }
 
-// False if there are too many nodes. A city's labels and patches take 100 MB, and end here.
+// False if there are too many nodes. This is a function of its own so that the labels and patches,
+// which take 100 MB for a city, are freed before the next step.
 bool find_nodes_and_links(const Cells& cells, const Ground* ground, Graph& graph) {
   Labeler labeler;
   const Frame frame{graph.pack, Connectivity::four, ground};

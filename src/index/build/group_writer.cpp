@@ -21,7 +21,7 @@ size_t move_to_front(std::span<Record> rows, auto passes) {
   return std::partition(rows.begin(), rows.end(), passes) - rows.begin();
 }
 
-// Enough for its true area and for its true length, as signed numbers.
+// How many bytes hold both the row's true area and its true length, as signed numbers.
 uint8_t ground_bytes_for(const Row& row) {
   const auto magnitude = [](uint64_t n) { return n ^ (0 - (n >> 63)); };
   return std::bit_width(magnitude(row.area) | magnitude(row.length)) / 8 + 1;

@@ -10,7 +10,7 @@ namespace {
 
 constexpr FormatTag chips_tag = "PCchi002";
 
-// Noise has no chips, and a pack of anything else takes far less.
+// A larger file counts as damaged. Noise gets no chips, and any other pack takes far less.
 constexpr uint64_t max_file_bytes = 256 << 20;
 
 }  // namespace

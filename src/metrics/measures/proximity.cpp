@@ -46,7 +46,7 @@ double one_if_alike(const MeasureContext& /*job*/, const Neighbour& neighbour) {
   return neighbour.patch.code == neighbour.own_code ? 1 : 0;
 }
 
-// Each pair is counted from both ends, above the line and below it.
+// Each pair is counted from both of its ends, in the numerator and in the denominator alike.
 double connectance(const Subject& subject, const Landscape& land) {
   const size_t measure = find_measure("connect").value();
   if (!subject.measured.contains(measure)) return undefined;

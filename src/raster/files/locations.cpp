@@ -22,7 +22,8 @@ bool is_url(std::string_view name) {
          name.starts_with(upload_scheme);
 }
 
-// With an ending added, a query would fetch the map itself, and a bare host would be another host.
+// A side file's name is the map's with an ending added. After a query, that URL would fetch the map
+// itself, and after a bare host name it would name another host.
 bool can_have_side_files(std::string_view name) {
   const size_t host = name.find("://");
   return host == name.npos || name.starts_with(upload_scheme) ||
