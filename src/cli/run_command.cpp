@@ -11,6 +11,7 @@
 #include "cli/print_result.h"
 #include "cli/progress_bar.h"
 #include "cli/reclassed_source.h"
+#include "raster/qgis_style.h"
 #include "raster/vector/check_polygons.h"
 #include "raster/vector/region_geometry.h"
 
@@ -101,7 +102,10 @@ Result<ResultDocument> take_census(const RunOptions& options, const Job& job, co
                                             : run_locally(inputs, options.threads, show));
   for (const auto& each : maps) TRY(each->check_unchanged());  // Before any output file appears.
   TRY(files.finish());
-  for (const auto& [name, path] : options.job.files()) write_style(job, map, name, path);
+  for (const auto& [name, kind] : outputs_asked_for(job)) {
+    if (kind != OutputKind::raster) continue;
+    write_style_beside(options.job.files().at(name), style_of_output(name, job, map, result.json));
+  }
   if (placed.set) TRY(options.job.regions.save(std::move(placed.layer), map, result));
   return result;
 }
@@ -180,6 +184,7 @@ void add_command(CLI::App& command, bool reference, const Analysis* analysis = n
   }
   options->job.add_to(command, /*on_a_cluster=*/false, analysis);
   add_format_option(command, options->format);
+  if (analysis) command.get_option("--format")->description("How to print the summary");
   command.add_flag("--overwrite", options->overwrite, "Replace output files if they exist");
   add_threads_option(command, options->threads);
   on_run(command, [options] { return as_bad_input(run(*options)); });
