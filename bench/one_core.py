@@ -21,8 +21,6 @@ from harness import PROGRAM
 from osgeo import gdal, gdal_array
 from skimage.measure import label
 
-ROOT = Path(__file__).resolve().parent.parent
-
 
 def with_scikit_image(cells, nodata, connectivity):
     """Seconds, and the answer: the patches, their cells, and the cells of the largest."""
@@ -101,8 +99,7 @@ def compare(args, raster, imported):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    ecuador = ROOT.parent / "shared" / "data" / "worldcover_ecuador_10m.tif"
-    parser.add_argument("raster", nargs="?", type=Path, default=ecuador)
+    parser.add_argument("raster", type=Path, help="a land-cover GeoTIFF")
     parser.add_argument("--connectivity", type=int, choices=(4, 8), default=4)
     parser.add_argument("--runs", type=int, default=5)
     parser.add_argument("--repeat", type=int, nargs="+", default=[1, 3], metavar="N")
