@@ -4,6 +4,7 @@
 
 #include "measuring/antimeridian.h"
 #include "measuring/tile_pieces.h"
+#include "outlines/finish.h"
 
 namespace patchcensus {
 namespace {
@@ -12,6 +13,7 @@ void add_facts(PatchFacts more, int64_t shift_cols, PatchFacts& facts) {
   more.box.col += shift_cols;
   facts.box = facts.size == 0 ? more.box : box_around(facts.box, more.box);
   facts.code = more.code;
+  facts.cells += more.cells;
   facts.size += more.size;
 }
 
@@ -40,7 +42,7 @@ std::vector<uint32_t> open_numbers(const TilePieces& pieces, const Summary& summ
 
 std::map<Code, LabelledRuns> runs_by_class(const TilePieces& pieces,
                                            const std::vector<uint32_t>& entry_of_piece,
-                                           const MeasuredPart& part) {
+                                           const MeasuredPart& part, const MeasureSet& measures) {
   std::map<Code, size_t> counts;
   for (size_t piece = 0; piece < entry_of_piece.size(); ++piece) {
     counts[pieces.facts()[piece].code] += pieces.runs_of(piece).size();
@@ -50,10 +52,11 @@ std::map<Code, LabelledRuns> runs_by_class(const TilePieces& pieces,
   std::vector<std::pair<LabelledRuns*, Place>> homes;
   for (const uint32_t entry : entry_of_piece) {
     const PatchFacts& patch = part.entries[entry].facts;
-    homes.emplace_back(&runs[patch.code], patch.first);
+    homes.emplace_back(measures.compares(patch) ? &runs[patch.code] : nullptr, patch.first);
   }
   pieces.for_each_run([&](const CellRun& run, uint32_t piece) {
-    homes[piece].first->push_back({run, entry_of_piece[piece], homes[piece].second});
+    const auto& [home, patch] = homes[piece];
+    if (home != nullptr) home->push_back({run, entry_of_piece[piece], patch});
   });
   return runs;
 }
@@ -93,14 +96,19 @@ Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const
     measures_.for_each([&](const Measure& measure, size_t column) {
       measure.add({*part.states[column], entry_of[i]}, piece, placements[i].shift_cols);
     });
+    // A piece that is open may yet grow large enough.
+    if (needs_.outlines && (open[wanted[i]] != no_patch ? measures_.filter().keeps_class(own.code)
+                                                        : measures_.keeps(own))) {
+      add_corners(piece.runs, part.corners[entry_of[i]]);
+    }
   }
   if (!measures_.is_scouting()) TRY(note_closed(tile.closed, part));
   if (needs_.compares_patches()) {
-    TRY_ASSIGN(part.halo, NeighbourSearch(job_, needs_, part.nearest)
-                              .search_tile(runs_by_class(pieces, entry_of, part), summary.rect));
+    TRY_ASSIGN(part.halo,
+               NeighbourSearch(job_, needs_, part.nearest)
+                   .search_tile(runs_by_class(pieces, entry_of, part, measures_), summary.rect));
   }
-  settle(std::move(part), /*is_last=*/false, summary);
-  return {};
+  return settle(std::move(part), /*is_last=*/false, summary);
 }
 
 Result<> Measurer::merge(Halves halves, std::span<const Patch> closed, Joined& joined) const {
@@ -122,6 +130,10 @@ Result<> Measurer::merge(Halves halves, std::span<const Patch> closed, Joined& j
         add_facts(from.entries[old].facts, placements[at].shift_cols, part.entries[to].facts);
       }
       if (needs_.nearest) part.nearest[to] = std::min(part.nearest[to], from.nearest[old]);
+      if (needs_.outlines) {  // They are not shifted, so the antimeridian cuts an outline.
+        Corners& corners = part.corners[to];
+        corners.insert(corners.end(), from.corners[old].begin(), from.corners[old].end());
+      }
       measures_.for_each([&](const Measure& measure, size_t i) {
         measure.combine({*part.states[i], to}, {*from.states[i], old}, placements[at].shift_cols);
       });
@@ -135,8 +147,7 @@ Result<> Measurer::merge(Halves halves, std::span<const Patch> closed, Joined& j
                                   : search.search_seam(std::move(halos[0]), halos[1],
                                                        halves[0]->rect, joined.summary.rect));
   }
-  settle(std::move(part), is_last, joined.summary);
-  return {};
+  return settle(std::move(part), is_last, joined.summary);
 }
 
 // For the entries of each half in turn.
@@ -179,6 +190,7 @@ std::vector<uint32_t> Measurer::make_entries(const std::vector<Placement>& place
   }
   part.states = measures_.blank_states(part.entries.size());
   part.nearest.resize(needs_.nearest ? part.entries.size() : 0);
+  part.corners.resize(needs_.outlines ? part.entries.size() : 0);
   return entry_of;
 }
 
@@ -196,6 +208,8 @@ void Measurer::settle_links(MeasuredPart& part, const std::vector<bool>& has_all
     if (has_all_links[link.low] || has_all_links[link.high]) {
       meet(link.low, link.high, link.squared);
       meet(link.high, link.low, link.squared);
+      measures_.list_link(part.entries[link.low].facts, part.entries[link.high].facts, link.squared,
+                          link.ends, rows_);
     } else {
       waiting.push_back(link);
     }
@@ -208,7 +222,16 @@ void Measurer::settle_links(MeasuredPart& part, const std::vector<bool>& has_all
   }
 }
 
-void Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) const {
+Result<> Measurer::settle_outline(const PatchFacts& patch, bool is_finished, const Rect& rect,
+                                  Corners& corners) const {
+  if (!is_finished) return check_outline_so_far(patch, rect, corners);
+  // Another tiling might have found it too large before it failed the filter.
+  if (!measures_.keeps(patch)) return check_outline_so_far(patch, grown(rect, 1), corners);
+  TRY_ASSIGN(rows_.outlines.emplace_back(), finish_outline(patch, std::move(corners), job_.map));
+  return {};
+}
+
+Result<> Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) const {
   const auto sees_all_within = [&](size_t entry, double squared) {
     return is_last || is_out_of_reach(part.entries[entry].facts.box, squared, summary.rect, job_);
   };
@@ -224,7 +247,10 @@ void Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) const {
   for (size_t i = 0; i < part.entries.size(); ++i) {
     auto& [facts, closed] = part.entries[i];
     const Nearest nearest = needs_.nearest ? part.nearest[i] : Nearest();
-    if (has_all_links[i] && (!needs_.nearest || sees_all_within(i, nearest.rank))) {
+    const bool is_finished =
+        has_all_links[i] && (!needs_.nearest || sees_all_within(i, nearest.rank));
+    if (needs_.outlines) TRY(settle_outline(facts, is_finished, summary.rect, part.corners[i]));
+    if (is_finished) {
       facts.box = job_.box_of_whole(facts);
       measures_.finish(part.states, i, {*closed, facts, nearest}, rows_);
       continue;
@@ -232,7 +258,9 @@ void Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) const {
     number[i] = rest.entries.size();
     rest.entries.push_back(part.entries[i]);
     if (needs_.nearest) rest.nearest.push_back(nearest);
+    if (needs_.outlines) rest.corners.push_back(std::move(part.corners[i]));
   }
+  TRY(check_unfinished_outlines(rest.corners, summary.rect));
   rest.halo.renumber(number);
   rest.states = measures_.blank_states(rest.entries.size());
   measures_.for_each([&](const Measure& measure, size_t column) {
@@ -243,6 +271,7 @@ void Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) const {
   });
   const bool is_empty = rest.entries.empty() && rest.halo.empty();
   summary.measured = is_empty ? nullptr : std::make_shared<const MeasuredPart>(std::move(rest));
+  return {};
 }
 
 Result<std::vector<PatchFacts>> scout_merge(const MeasureSet& scouts, Halves halves,

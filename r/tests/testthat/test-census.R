@@ -104,3 +104,19 @@ test_that("the program's sentences become conditions", {
   expect_error(census(land(), regions = halves(id = 1:2), region_field = "x"), "one of: id")
   expect_warning(census(matrix(1, 2, 2)), "no CRS", class = "patchcensus_warning")
 })
+
+test_that("links join the patch table by id", {
+  row <- draw("1.1..1")
+  links <- patch_links(row, "250m")
+  expect_equal(unlist(links[c("from_id", "to_id", "distance_m")], use.names = FALSE), c(1, 3, 200))
+  expect_equal(patch_table(row, radius = "250m")$id, c(1, 3, 6))
+})
+
+test_that("polygons are valid, and have their patches' areas and the map's CRS", {
+  shapes <- patch_polygons(land(), patch_metrics = "shape")
+  expect_s3_class(shapes, "sf")
+  expect_true(all(sf::st_is_valid(shapes)) && sf::st_crs(shapes) == sf::st_crs(3035))
+  expect_equal(as.numeric(sf::st_area(shapes)), 1e4 * shapes$area_ha)
+  expect_equal(nrow(patch_polygons(list(land(), land()))), 2 * nrow(shapes))
+  expect_equal(nrow(patch_polygons(land(), min_cells = 99)), 0)
+})

@@ -8,6 +8,7 @@ LARGEST_TABLE_CELLS = 8_000_000
 LARGEST_LABELLED_CELLS = 4_000_000
 LARGEST_MEASURED_CELLS = 4_000_000
 MOVING_WINDOWS_SIDE = 600
+OUTLINES_SIDE = 280
 
 MEASURES = (
     {"metrics": ["np", "measures"], "patches": True, "patch_metrics": ["all"], "radius": "30m",
@@ -36,10 +37,27 @@ MOVING_WINDOWS = (
     {"kind": "morphology", "forest": [10, 80], "edge_width": 3, "connectivity": 4, "tile": 50},
 )
 
+OUTLINES = (
+    {"polygons": True, "connectivity": 4, "min_cells": 2, "patch_metrics": ["shape"]},
+    {"polygons": True, "reclass": {"20": 10, "80": None}, "grid": 170, "tile": 40},
+    {"links": True, "radius": "50m", "tile": 70},
+)
+
 CHANGES = (
     {"metrics": ["np", "ed"]},
     {"fates": True, "connectivity": 4, "window": [150, 100, 600, 500], "tile": 50},
     {"fates": True, "reclass": {"20": 10, "80": None}, "metrics": ["np", "area_md"]},
+)
+
+# Of whole maps, and slow enough for a fault to land while they run.
+AIMED_ANALYSES = (
+    {"kind": "change", "fates": True, "tile": 3},
+    {"kind": "change", "fates": True, "connectivity": 4, "reclass": {"20": 10}, "tile": 3},
+    {"kind": "morphology", "forest": [10, 30, 40], "morphology": True, "tile": 8},
+    {"kind": "density", "forest": [10, 20], "side": 15, "density": True},
+    {"kind": "focal", "metric": "contag", "radius": 3, "focal": True},
+    {"polygons": True, "min_cells": 2, "tile": 2},
+    {"links": True, "radius": "50m", "tile": 4},
 )
 
 # The first is the one that faults are aimed at.
@@ -111,10 +129,16 @@ class Map:
         return request
 
     def moving_window_request(self, random):
-        """Of a window that is fixed for the map, and small enough for `verify`."""
-        cols, rows = (min(side, MOVING_WINDOWS_SIDE) for side in self.size)
+        return {**self._fixed_window(MOVING_WINDOWS_SIDE), **random.choice(MOVING_WINDOWS)}
+
+    def outlines_request(self, random):
+        return {**self._fixed_window(OUTLINES_SIDE), **random.choice(OUTLINES)}
+
+    def _fixed_window(self, most_side):
+        """It is the same each time for a map, and small enough for `verify`."""
+        cols, rows = (min(side, most_side) for side in self.size)
         window = [self.size[0] - cols, (self.size[1] - rows) // 2, cols, rows]
-        return {"raster": self.name, "window": window, **random.choice(MOVING_WINDOWS)}
+        return {"raster": self.name, "window": window}
 
 
 def regions_question(random, cols, rows):
