@@ -71,7 +71,8 @@ strictly inside a rectangle, which no later merge can cancel, so the verdict doe
 went through a cluster in 2.3 s, and was 110 MB as a GeoPackage.
 
 That does not bound memory: long ragged stripes could all be open at once. So the open patches of one rectangle may have 100 million corners together.
-This second limit does depend on where the seams lie, as the limit on PROX's pairs does.
+This second limit does depend on where the seams lie, as the limit on PROX's pairs does. Stripes made for the purpose, on 490 M cells,
+were refused after 14 s, but three threads had taken 9 GB by then: a merge holds both halves and their sum.
 
 ## Links
 

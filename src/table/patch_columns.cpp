@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "base/check.h"
-
 namespace patchcensus {
 namespace {
 
@@ -122,8 +120,10 @@ Result<> PatchRows::add(const PatchList& patches, const std::string& region) {
 Result<> PatchRows::add(const PatchList& patches, std::span<const std::string> outlines,
                         const std::string& region) {
   constexpr size_t enough_outline_bytes = 1 << 20;
-  CHECK(outlines.size() == patches.size(), "{} patches have {} outlines", patches.size(),
-        outlines.size());
+  if (outlines.size() != patches.size()) {  // Another node's answer may have been malformed.
+    return fail(Problem::failed, "{} patches have {} outlines; please report this as a bug.",
+                patches.size(), outlines.size());
+  }
   for (size_t i = 0; i < patches.size(); ++i) {
     std::get<PolygonValues>(batch_.columns.back()).push_back(outlines[i]);
     outline_bytes_ += outlines[i].size();

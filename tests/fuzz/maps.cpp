@@ -23,7 +23,9 @@ constexpr std::array map_seeds{1, 3, 20};  // Also the mean length of a run.
 constexpr std::array jobs{R"({"connectivity": 4, "patches": true})",
                           R"({"metrics": ["area_md", "frac_md"]})",
                           R"({"reclass": {"10": 50, "30": 50, "40": null}, "patches": true})",
-                          R"({"edge_depth": 1, "patches": true})", R"({"reclass": {"10": 30}})"};
+                          R"({"edge_depth": 1, "patches": true})",
+                          R"({"reclass": {"10": 30}})",
+                          R"({"polygons": true, "min_cells": 2})"};
 
 struct StoredMap {
   explicit StoredMap(int seed, Shape size = shape) {
