@@ -56,6 +56,14 @@ def test_every_cell_and_the_summary_under_any_tiling(cli, side):
     assert np.array_equal(read_cells("out.tif"), fac[11:1091, 37:1537])
 
 
+def test_a_tile_far_from_any_no_data(cli):
+    cells = np.where(land(1300, 1300) == 0, 0, 7).astype(np.uint8)
+    save("map.tif", cells, nodata=255)
+    for measure, expected in zip(("fad", "fac"), maps_of(cells, 9)):
+        density(cli, "map.tif", "out.tif", *FOREST, "--side", 9, "--measure", measure, "--window", "4,4,1296,1296")
+        assert np.array_equal(read_cells("out.tif"), expected[4:, 4:])
+
+
 @pytest.mark.parametrize("shape", [(1, 1), (1, 40), (40, 1), (60, 90)])
 @pytest.mark.parametrize("measure", ["fad", "fac"])
 def test_verify_agrees_even_if_the_window_is_larger_than_the_map(cli, shape, measure):

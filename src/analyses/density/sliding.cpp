@@ -1,5 +1,7 @@
 // Each column keeps its counts over the window's rows, and gains one row and loses one as the
 // window moves down. Along a row, a window's count is then the difference of two running totals.
+#include <cstring>
+
 #include "analyses/density/density.h"
 #include "analyses/moving_window.h"
 
@@ -107,12 +109,15 @@ DensityMaps slide_on_target(const Cells& bits, int64_t reach, const Rect& rect) 
   std::vector<uint8_t> percents(rect.cols);
   DensityMaps maps{{rect, std::vector<uint8_t>(rect.cell_count())},
                    {rect, std::vector<uint8_t>(rect.cell_count())}};
+  // Without no-data, all windows have as many cells as the first, which saves a third of the time.
+  const bool has_gaps = std::memchr(bits.data(), 0, all.cell_count()) != nullptr;
   for (int64_t row = all.row - reach; row < rect.end_row(); ++row) {
-    data.change<1>(line(row + reach), line(row + reach - 1));
+    const bool counts_data = has_gaps || row <= rect.row;
+    if (counts_data) data.change<1>(line(row + reach), line(row + reach - 1));
     forest.change<1>(line(row + reach), line(row + reach - 1));
     if (row < rect.row) continue;
 
-    data.sum_along_row();
+    if (counts_data) data.sum_along_row();
     forest.sum_along_row();
     const auto paint = [&](const auto& parts, const auto& wholes, Canvas<uint8_t>& map) {
       set_percents(parts, wholes, percents.data());
@@ -122,7 +127,7 @@ DensityMaps slide_on_target(const Cells& bits, int64_t reach, const Rect& rect) 
     paint(forest.cells, data.cells, maps.fad);
     paint(forest.pairs, data.pairs, maps.fac);
 
-    data.change<-1>(line(row - reach), line(row - reach + 1));
+    if (counts_data) data.change<-1>(line(row - reach), line(row - reach + 1));
     forest.change<-1>(line(row - reach), line(row - reach + 1));
   }
   return maps;
