@@ -1,4 +1,4 @@
-# What a job can give: metrics, a table of patches, and maps.
+# What a job can give: metrics, tables of patches, and maps.
 
 census <- function(x, ...) {
   options <- list(...)
@@ -10,12 +10,26 @@ census <- function(x, ...) {
 }
 
 patch_table <- function(x, ...) {
-  options <- list(...)
+  table_from(x, list(...), "patches")
+}
+
+patch_polygons <- function(x, ...) {
+  need_package("sf")
+  table_from(x, list(...), "polygons")
+}
+
+patch_links <- function(x, radius, ...) {
+  table_from(x, list(..., radius = radius), "links")
+}
+
+table_from <- function(x, options, output) {
+  options[[output]] <- TRUE
   by_layer(x, function(map) {
     file <- tempfile(fileext = ".csv")
     on.exit(unlink(file))
-    job <- run_job(map, c(options, patches = TRUE), files = c(patches = file))
-    with_region_values(read_patches(file), job$region_values)
+    job <- run_job(map, options, files = structure(file, names = output))
+    table <- with_region_values(read_rows(file), job$region_values)
+    if (output == "polygons") with_outlines(table, job$result$run$map$crs) else table
   })
 }
 
@@ -79,7 +93,7 @@ by_layer <- function(x, table_of) {
   tables <- lapply(seq_along(layers), function(layer) {
     tibble::add_column(table_of(layers[[layer]]), layer = layer, .before = 1)
   })
-  do.call(rbind, tables)
+  if (length(tables) == 1) tables[[1]] else do.call(rbind, tables)
 }
 
 # The job's JSON, as a list. The program judges the names and the values.

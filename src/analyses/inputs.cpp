@@ -30,6 +30,14 @@ Result<> Inputs::complete_output(const std::string& name, OutputParts& parts,
   return outcome.outputs.back().append_part(*store, style);
 }
 
+Result<> Inputs::complete_tables(OutputParts& parts, Outcome& outcome) const {
+  if (has_listed_patches) return {};
+  for (const char* name : {patches_output, polygons_output, links_output}) {
+    TRY(complete_output(name, parts, outcome));
+  }
+  return {};
+}
+
 TaskOutput::TaskOutput(const Inputs& inputs, LeafWatch& watch)
     : outputs_(inputs.outputs),
       hooks_{inputs.sinks.patches, inputs.sinks.batches,
@@ -40,19 +48,37 @@ TaskOutput::TaskOutput(const Inputs& inputs, LeafWatch& watch)
     hooks_.batches = nullptr;
     return;
   }
-  if (!outputs_.wants(patches_output)) return;
-  const TableForm form = inputs.job.table_form(inputs.map->info());
-  rows_.emplace(form, [this, is_parquet = !inputs.outputs.at(patches_output).rows,
-                       ordered = TableBatch(patch_schema(form))](const TableBatch& batch) mutable {
-    if (is_parquet) order_by_size(batch, ordered);
-    return outputs_.write(patches_output, is_parquet ? ordered : batch);
-  });
-  hooks_.patches = [this](auto& region, auto patches) { return rows_->add(patches, region); };
-  hooks_.batches = [this](auto& region, auto& batch) { return rows_->add(batch, region); };
+  const MapInfo& map = inputs.map->info();
+  if (outputs_.wants(patches_output)) {
+    const TableForm form = inputs.job.table_form(map);
+    rows_.emplace(form,
+                  [this, is_parquet = !inputs.outputs.at(patches_output).rows,
+                   ordered = TableBatch(patch_schema(form))](const TableBatch& batch) mutable {
+                    if (is_parquet) order_by_size(batch, ordered);
+                    return outputs_.write(patches_output, is_parquet ? ordered : batch);
+                  });
+    hooks_.patches = [this](auto& region, auto patches) { return rows_->add(patches, region); };
+    hooks_.batches = [this](auto& region, auto& batch) { return rows_->add(batch, region); };
+  }
+  const auto into = [this](const char* name) {
+    return [this, name](const TableBatch& batch) { return outputs_.write(name, batch); };
+  };
+  if (outputs_.wants(polygons_output)) {
+    polygons_.emplace(inputs.job.polygons_form(map), into(polygons_output));
+    hooks_.outlines = [this](auto& region, auto patches, auto outlines) {
+      return polygons_->add(patches, outlines, region);
+    };
+  }
+  if (outputs_.wants(links_output)) {
+    links_.emplace(inputs.job.table_form(map), into(links_output));
+    hooks_.links = [this](auto& region, auto links) { return links_->add(links, region); };
+  }
 }
 
 Result<OutputParts> TaskOutput::finish() {
   if (rows_) TRY(rows_->flush());
+  if (polygons_) TRY(polygons_->flush());
+  if (links_) TRY(links_->flush());
   return outputs_.finish();
 }
 

@@ -49,6 +49,17 @@ class Chooser {
     return {};
   }
 
+  // Requires: all measures have been added.
+  Result<> add_links() {
+    if (!job_.request.contains("radius")) {
+      return fail(Problem::bad_input,
+                  "Links join the patches within some distance; give it, as in --radius 500m.");
+    }
+    choice.compares_only_kept = !choice.needs.compares_patches();
+    choice.needs |= {.cells = true, .whole_patches = true, .neighbours = true, .links = true};
+    return {};
+  }
+
   MeasureChoice choice;
 
  private:
@@ -58,7 +69,7 @@ class Chooser {
 }  // namespace
 
 Result<MeasureChoice> choose_measures(const Job& job) {
-  if (job.request.contains("patch_metrics") && !job.patches) {
+  if (job.request.contains("patch_metrics") && !job.patches && !job.request.contains("polygons")) {
     return fail(
         Problem::bad_input,
         "--patch-metrics adds columns to the patch table; ask for that with --patches FILE, "
@@ -76,6 +87,8 @@ Result<MeasureChoice> choose_measures(const Job& job) {
     TRY(chooser.include(job.painted_measure, /*is_named=*/true));
     chooser.choice.needs |= {.cells = true, .whole_patches = true};  // Its values go down by name.
   }
+  if (job.request.contains("links")) TRY(chooser.add_links());
+  if (job.request.contains("polygons")) chooser.choice.needs |= {.cells = true, .outlines = true};
   return std::move(chooser.choice);
 }
 

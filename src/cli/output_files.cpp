@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "cli/spooled_parts.h"
-#include "raster/vector/patch_point_writer.h"
+#include "raster/vector/layer_writer.h"
 #include "table/csv_rows.h"
 
 namespace patchcensus {
@@ -31,7 +31,7 @@ TableFormat table_format_of(const std::string& path) {
   const std::string extension = extension_of(path);
   if (extension == ".parquet") return TableFormat::parquet;
   const bool is_csv = is_stream(path) || extension.empty() || extension == ".csv";
-  return is_csv ? TableFormat::csv : TableFormat::points;
+  return is_csv ? TableFormat::csv : TableFormat::layer;
 }
 
 Result<> check_raster_path(const std::string& path, bool overwrite) {
@@ -52,7 +52,7 @@ Result<Destination> OutputFiles::add(const std::string& path, const OutputForm& 
   if (!schema) return add_raster(path, std::get<RasterLayout>(form), map);
   const TableFormat format = table_format_of(path);
   if (format == TableFormat::parquet) return add_parquet(path, *schema, map);
-  return format == TableFormat::csv ? add_csv(path, *schema) : add_points(path, *schema, map);
+  return format == TableFormat::csv ? add_csv(path, *schema) : add_layer(path, *schema, map);
 }
 
 Result<Destination> OutputFiles::add_raster(const std::string& path, const RasterLayout& layout,
@@ -104,10 +104,9 @@ Result<Destination> OutputFiles::add_csv(const std::string& path, const TableSch
   return Destination{.form = schema, .rows = rows};
 }
 
-Result<Destination> OutputFiles::add_points(const std::string& path, const TableSchema& schema,
-                                            const MapInfo& map) {
-  TRY_ASSIGN(const std::shared_ptr<PatchPointWriter> writer,
-             PatchPointWriter::create(path, map, schema));
+Result<Destination> OutputFiles::add_layer(const std::string& path, const TableSchema& schema,
+                                           const MapInfo& map) {
+  TRY_ASSIGN(const std::shared_ptr<LayerWriter> writer, LayerWriter::create(path, map, schema));
   finishers_.emplace_back([writer] { return writer->finish(); });
   const auto rows = [writer, mutex = std::make_shared<std::mutex>()](const TableBatch& batch) {
     const std::lock_guard lock(*mutex);

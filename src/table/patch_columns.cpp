@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "base/valid_text.h"
+#include "base/check.h"
 
 namespace patchcensus {
 namespace {
@@ -75,18 +75,13 @@ template <class Patches, class Value>
   for (size_t i = 0; i < patches.size(); ++i) out[i] = static_cast<Stored>(value(patches[i]));
 }
 
-void append_text(std::string text, size_t rows, ColumnValues& column) {
-  auto& runs = std::get<TextValues>(column);
-  if (runs.empty() || runs.back().text != text) runs.push_back({std::move(text)});
-  runs.back().rows += rows;
-}
-
 }  // namespace
 
 TableSchema patch_schema(const TableForm& form) {
   TableSchema schema;
   for_each_column(form, [&](const char* name, ColumnType type, ColumnEncoding encoding,
                             auto /*value*/) { schema.push_back({name, type, encoding}); });
+  if (form.outlines) schema.push_back({"geometry", ColumnType::polygons, ColumnEncoding::plain});
   return schema;
 }
 
@@ -103,7 +98,7 @@ Result<> PatchRows::add_rows(const Patches& patches, const std::string& region) 
     ColumnValues* column = batch_.columns.data();
     for_each_column(form_, [&](const char* /*name*/, ColumnType, ColumnEncoding, auto value) {
       if constexpr (std::is_same_v<decltype(value), RegionName>) {
-        append_text(valid_text(region), rows, *column++);  // Parquet requires valid UTF-8.
+        append_text(region, rows, *column++);
       } else if constexpr (std::is_same_v<decltype(value), MeasuredValue>) {
         auto& values = std::get<RealValues>(*column++);
         if constexpr (std::is_same_v<Patches, PatchList>) {
@@ -124,6 +119,20 @@ Result<> PatchRows::add(const PatchList& patches, const std::string& region) {
   return add_rows(patches, region);
 }
 
+Result<> PatchRows::add(const PatchList& patches, std::span<const std::string> outlines,
+                        const std::string& region) {
+  constexpr size_t enough_outline_bytes = 1 << 20;
+  CHECK(outlines.size() == patches.size(), "{} patches have {} outlines", patches.size(),
+        outlines.size());
+  for (size_t i = 0; i < patches.size(); ++i) {
+    std::get<PolygonValues>(batch_.columns.back()).push_back(outlines[i]);
+    outline_bytes_ += outlines[i].size();
+    TRY(add_rows(PatchList(patches.subspan(i, 1), patches.row(i)), region));
+    if (outline_bytes_ >= enough_outline_bytes) TRY(flush());
+  }
+  return {};
+}
+
 Result<> PatchRows::add(const PatchBatch& patches, const std::string& region) {
   for (size_t at = 0; at < patches.size; at += max_batch_rows) {
     const PatchBatch some = patches.from(at, max_batch_rows);
@@ -135,12 +144,6 @@ Result<> PatchRows::add(const PatchBatch& patches, const std::string& region) {
     }
     TRY(add_rows(KeptPatches{some, {kept_.data(), count}}, region));
   }
-  return {};
-}
-
-Result<> PatchRows::flush() {
-  if (batch_.rows > 0) TRY(sink_(batch_));
-  batch_.clear();
   return {};
 }
 

@@ -81,6 +81,7 @@ class Load:
                     pause_seconds * 2)]
         habits.append((self._ask_for_moving_windows, self.analyst(USERS[0]), pause_seconds))
         habits.append((self._ask_for_changes, self.analyst(USERS[1]), pause_seconds * 2))
+        habits.append((self._ask_for_outlines, self.analyst(USERS[2]), pause_seconds * 2))
         self._pool = ThreadPoolExecutor(len(habits))
         self._clients = [self._pool.submit(self._repeat, *habit) for habit in habits]
 
@@ -119,6 +120,11 @@ class Load:
 
     def _ask_for_moving_windows(self, analyst):
         job = analyst.submit(analyst.random.choice(self.maps).moving_window_request(analyst.random))
+        if job:
+            analyst.follow(job)
+
+    def _ask_for_outlines(self, analyst):
+        job = analyst.submit(analyst.random.choice(self.maps).outlines_request(analyst.random))
         if job:
             analyst.follow(job)
 

@@ -8,6 +8,7 @@ LARGEST_TABLE_CELLS = 8_000_000
 LARGEST_LABELLED_CELLS = 4_000_000
 LARGEST_MEASURED_CELLS = 4_000_000
 MOVING_WINDOWS_SIDE = 600
+OUTLINES_SIDE = 280
 
 MEASURES = (
     {"metrics": ["np", "measures"], "patches": True, "patch_metrics": ["all"], "radius": "30m",
@@ -34,6 +35,12 @@ MOVING_WINDOWS = (
      "focal": True},
     {"kind": "morphology", "forest": [10, 30, 40], "morphology": True},
     {"kind": "morphology", "forest": [10, 80], "edge_width": 3, "connectivity": 4, "tile": 50},
+)
+
+OUTLINES = (
+    {"polygons": True, "connectivity": 4, "min_cells": 2, "patch_metrics": ["shape"]},
+    {"polygons": True, "reclass": {"20": 10, "80": None}, "grid": 170, "tile": 40},
+    {"links": True, "radius": "50m", "tile": 70},
 )
 
 CHANGES = (
@@ -111,10 +118,16 @@ class Map:
         return request
 
     def moving_window_request(self, random):
-        """Of a window that is fixed for the map, and small enough for `verify`."""
-        cols, rows = (min(side, MOVING_WINDOWS_SIDE) for side in self.size)
+        return {**self._fixed_window(MOVING_WINDOWS_SIDE), **random.choice(MOVING_WINDOWS)}
+
+    def outlines_request(self, random):
+        return {**self._fixed_window(OUTLINES_SIDE), **random.choice(OUTLINES)}
+
+    def _fixed_window(self, most_side):
+        """It is the same each time for a map, and small enough for `verify`."""
+        cols, rows = (min(side, most_side) for side in self.size)
         window = [self.size[0] - cols, (self.size[1] - rows) // 2, cols, rows]
-        return {"raster": self.name, "window": window, **random.choice(MOVING_WINDOWS)}
+        return {"raster": self.name, "window": window}
 
 
 def regions_question(random, cols, rows):
