@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import numpy as np
+import patchcensus
 import pytest
 from label_oracle import assert_is_cloud_optimised, read_cells
 from osgeo import gdal, ogr
@@ -147,6 +148,15 @@ def test_a_square_of_a_grid_is_that_window_of_the_whole_map(cli):
         entry["landscape"]["metrics"]["interior"] for entry in result["regions"]]
     assert "r1c1" in cli("density", "map.tif", *words, "--grid", 700)
     assert cli("density", "map.tif", *words, "--grid", 700, "--format", "csv").endswith(",r1c1\n")
+
+
+def test_python_has_a_row_for_each_region(cli, patchcensus_path, monkeypatch):
+    monkeypatch.setenv("PATCHCENSUS", str(patchcensus_path))
+    save("map.tif", land(40, 60), nodata=255)
+    result = patchcensus.run("map.tif", kind="density", forest=[0, 20], side=5, grid=30)
+    entries = density(cli, "map.tif", *FOREST, "--side", 5, "--grid", 30)["regions"]
+    assert result.regions["fad"].to_dict() == {
+        entry["region"]: entry["landscape"]["metrics"]["fad"] for entry in entries}
 
 
 @pytest.mark.parametrize("rows, more", [

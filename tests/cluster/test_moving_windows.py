@@ -53,7 +53,8 @@ def test_the_map_and_the_result_are_those_of_one_machine(cluster, globe, tmp_pat
     here, there = (read_cells(tmp_path / name) for name in ("local.tif", "cluster.tif"))
     assert np.array_equal(here, there, equal_nan=True)
     assert (tmp_path / "cluster.qml").read_text() == (tmp_path / "local.qml").read_text()
-    assert_is_cloud_optimised(tmp_path / "cluster.tif")
+    for name in ("local.tif", "cluster.tif"):
+        assert_is_cloud_optimised(tmp_path / name)
 
 
 @pytest.mark.parametrize("more, advice", [({"side": 4}, "choose 3 or 5"), ({"radii": ["1km"]}, "needs points")])

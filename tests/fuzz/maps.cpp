@@ -141,6 +141,32 @@ Seeds change_seeds() {
   return {answers_of(*change_passes()[0], 0), answers_of(*change_passes()[1], 1)};
 }
 
+constexpr std::array window_jobs{R"({"kind": "density", "forest": [10, 30], "side": 3})",
+                                 R"({"kind": "density", "forest": [10], "side": 3, "grid": 5})",
+                                 R"({"kind": "focal", "metric": "np", "of_class": 10, "side": 3})"};
+
+std::shared_ptr<const Workload> window_pass(size_t job) {
+  const Copy copy(sample_map());
+  const Order order{.request = window_jobs[job % window_jobs.size()],
+                    .map_folders = {copy.folder},
+                    .output_folder = "out/"};
+  return Workloads(copy.store, {}).open(order).value();
+}
+
+// A job in moving windows, and then the answers for three regions.
+void run_windows(std::string_view input) {
+  Reader in(input);
+  merge_and_report(*window_pass(in.number()), in);
+}
+
+Seeds window_seeds() {
+  Seeds seeds;
+  for (size_t job = 0; job < window_jobs.size(); ++job) {
+    seeds.push_back(answers_of(*window_pass(job), job));
+  }
+  return seeds;
+}
+
 // Large enough for prepared sums.
 const StoredMap& indexed_map() {
   static const StoredMap map(12, {200, 120});
@@ -329,7 +355,7 @@ std::vector<Decoder> map_targets() {
           {"chips", run_chips, chips_seeds},      {"fold", run_fold, fold_seeds},
           {"upload", run_upload, upload_seeds},   {"manifest", run_manifest, manifest_seeds},
           {"tiles", run_tiles, tile_seeds},       {"pack_list", run_pack_list, pack_list_seeds},
-          {"change", run_change, change_seeds}};
+          {"change", run_change, change_seeds},   {"windows", run_windows, window_seeds}};
 }
 
 }  // namespace patchcensus::fuzz
