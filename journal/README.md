@@ -27,6 +27,8 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The census from graphs](graph-census.md) | Exact sums in vectors, and links that do not wait for each other. |
 | [One index](one-index.md) | Chips against graphs of small blocks, and against no index. |
 | [Core areas, a bit for each cell](cores-by-bits.md) | Erosion on words of bits. |
+| [Moving windows](moving-windows.md) | Sliding counts, and patches from two wings that share a column. Beside landschaft. |
+| [Cloud-optimised maps](cloud-optimised.md) | The same tiles in another order, one style for every client, and the page as a reader. |
 | [Morphology](morphology.md) | Edge or perforation, exactly, from rectangles that overlap. |
 | [The patch table](patch-table.md) | Columns of packed bits, straight from the graphs. |
 | [The patch table as Parquet](parquet.md) | Row groups from the workers, served as one file by ranges. |

@@ -75,7 +75,7 @@ Workers link zstd already. It is 44% of the time of painting; labeling again is 
 
 A VRT would be thousands of files to download, with no one moment at which it is whole. TIFF tiles are
 compressed one by one and may lie in any order, so workers make the tiles and a download joins them
-without decompressing. The price is that the file is not a COG, whose directory must come first, and
+without decompressing. The price was that the file was not a COG, whose directory must come first ([it now is](cloud-optimised.md)), and
 that the tiles' grid starts at the window's corner. So a labelled job's tasks are cut from that corner
 too, and with a window they miss the pools' caches and many of the graphs.
 
