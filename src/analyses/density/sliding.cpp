@@ -109,7 +109,8 @@ DensityMaps slide_on_target(const Cells& bits, int64_t reach, const Rect& rect) 
   std::vector<uint8_t> percents(rect.cols);
   DensityMaps maps{{rect, std::vector<uint8_t>(rect.cell_count())},
                    {rect, std::vector<uint8_t>(rect.cell_count())}};
-  // Without no-data, all windows have as many cells as the first, which saves a third of the time.
+  // Without no-data, all windows have as many cells as the first, which saves a quarter of the
+  // time.
   const bool has_gaps = std::memchr(bits.data(), 0, all.cell_count()) != nullptr;
   for (int64_t row = all.row - reach; row < rect.end_row(); ++row) {
     const bool counts_data = has_gaps || row <= rect.row;
