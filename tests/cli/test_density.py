@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import numpy as np
+import patchcensus
 import pytest
 from label_oracle import assert_is_cloud_optimised, read_cells
 from osgeo import gdal, ogr
@@ -54,6 +55,14 @@ def test_every_cell_and_the_summary_under_any_tiling(cli, side):
     # Moving windows see past the job's window, whose corner also moves the tiles.
     density(cli, "tiled.tif", "out.tif", *words, "--measure", "fac", "--window", "37,11,1500,1080")
     assert np.array_equal(read_cells("out.tif"), fac[11:1091, 37:1537])
+
+
+def test_a_tile_far_from_any_no_data(cli):
+    cells = np.where(land(1300, 1300) == 0, 0, 7).astype(np.uint8)
+    save("map.tif", cells, nodata=255)
+    for measure, expected in zip(("fad", "fac"), maps_of(cells, 9)):
+        density(cli, "map.tif", "out.tif", *FOREST, "--side", 9, "--measure", measure, "--window", "4,4,1296,1296")
+        assert np.array_equal(read_cells("out.tif"), expected[4:, 4:])
 
 
 @pytest.mark.parametrize("shape", [(1, 1), (1, 40), (40, 1), (60, 90)])
@@ -139,6 +148,15 @@ def test_a_square_of_a_grid_is_that_window_of_the_whole_map(cli):
         entry["landscape"]["metrics"]["interior"] for entry in result["regions"]]
     assert "r1c1" in cli("density", "map.tif", *words, "--grid", 700)
     assert cli("density", "map.tif", *words, "--grid", 700, "--format", "csv").endswith(",r1c1\n")
+
+
+def test_python_has_a_row_for_each_region(cli, patchcensus_path, monkeypatch):
+    monkeypatch.setenv("PATCHCENSUS", str(patchcensus_path))
+    save("map.tif", land(40, 60), nodata=255)
+    result = patchcensus.run("map.tif", kind="density", forest=[0, 20], side=5, grid=30)
+    entries = density(cli, "map.tif", *FOREST, "--side", 5, "--grid", 30)["regions"]
+    assert result.regions["fad"].to_dict() == {
+        entry["region"]: entry["landscape"]["metrics"]["fad"] for entry in entries}
 
 
 @pytest.mark.parametrize("rows, more", [
