@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """The planet, on the cluster of PATCHCENSUS_SERVER and PATCHCENSUS_TOKEN, whose store is on S3.
 
-    bench/planet.py import warm jobs regions cells windows --store s3://BUCKET/PREFIX
+    bench/planet.py import warm cells jobs regions windows --store s3://BUCKET/PREFIX
     bench/planet.py tiles --tiles s3://maps/planet/ --size 966000x386400
 
 Steps:

@@ -51,7 +51,7 @@ pool. Half of a job's shards were done in 0.07 s and the last in 0.33 s, and tha
 ## The finished code, against the version before
 
 Another set of 100 machines ran "bench: the day's requests are prepared beforehand", then "tests: damage to caches counts as a hit only if it reached the target's own files"
-with 800 workers of one core, and then the new version again. All turns had the same jobs. [The manual](../docs/explanation/performance.md#on-a-cluster) has the rest.
+with 800 workers of one core, and then the new version again. All turns had the same jobs. [The manual](../docs/explanation/performance.md#on-a-cluster) has the rest, and later figures.
 
 | Seconds | New, first turn | Before | New, second turn | Target |
 |---|--:|--:|--:|--:|

@@ -290,6 +290,8 @@ The slowest jobs take 100 to 200 ms more, at any of these steps. It is not TCP's
 
 ## A cost model
 
+[A later one](planet.md#the-cost-model) has replaced this.
+
 For N G cells of `continent` on W workers with a core each and warm caches:
 
 ```
