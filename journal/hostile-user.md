@@ -96,7 +96,8 @@ of the nine jobs that we tried. One step allocated hundreds of MiB before its ta
 | **Refuse a block of 1 MiB or more that takes all tasks a quarter past the budget** | Built. `operator new` throws, the task is tried again, and its thread ends, since its scratch buffers may be half written. Calls to the store and imports are exempt. |
 
 Two jobs still aborted the worker after that. `RLIMIT_DATA` counts the gaps in the heap, so the system refused a block when only 217 MiB were resident. A task now takes that
-as a refusal too. Then none did, and the most that was resident was 839 MiB.
+as a refusal too, unless the limit is far below the recommended memory: a fault test showed that such a job must still crash and fail, not wait.
+Then none did, and the most that was resident was 839 MiB.
 
 Stopped tasks used to start again at once, and took the core from the one that was spared: a task of 6 s took 30. They now wait in the worker until
 it ends. Side by side on the busy machine, four such jobs took 24 and 28 s in place of 82.

@@ -1,6 +1,7 @@
 #include "base/memory_meter.h"
 
 #include <malloc.h>
+#include <sys/resource.h>
 #include <algorithm>
 #include <atomic>
 #include <cstdlib>
@@ -57,14 +58,22 @@ bool reserve_below_ceiling(MemoryMeter& meter, size_t bytes) {
   return wanted <= never_refused_bytes || held_by_all_bytes <= ceiling;
 }
 
-// The system may refuse a block below the ceiling, if it counts the gaps in the heap too.
+// RLIMIT_DATA counts the gaps in the heap too, so even an ample one can refuse a block below the
+// ceiling. Any other refusal means that the node has less memory than its settings say. Waiting
+// would not mend that, so it is a crash.
+bool has_ample_data_limit() {
+  rlimit data{};
+  return getrlimit(RLIMIT_DATA, &data) == 0 && data.rlim_cur != RLIM_INFINITY &&
+         data.rlim_cur >= limit_of_all_bytes + limit_of_all_bytes / 2;
+}
+
 [[maybe_unused]] void* allocate(size_t bytes) {
   MemoryMeter* const meter = current_meter;
   const bool has_room =
       bytes < step_bytes || !may_be_refused(meter) || reserve_below_ceiling(*meter, bytes);
   void* const block = has_room ? std::malloc(bytes == 0 ? 1 : bytes) : nullptr;
   if (block == nullptr) {
-    if (!may_be_refused(meter)) throw std::bad_alloc();
+    if (!may_be_refused(meter) || (has_room && !has_ample_data_limit())) throw std::bad_alloc();
     was_refused = true;
     was_too_large |= bytes > limit_of_all_bytes ||
                      std::cmp_greater(meter->held_bytes, limit_of_all_bytes - bytes);
