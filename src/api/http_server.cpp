@@ -85,7 +85,7 @@ class Listener final : public HttpServer {
     setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &max_unsent_bytes,
                sizeof max_unsent_bytes);
     boost::system::error_code ignored;
-    socket.set_option(tcp::no_delay(true), ignored);
+    socket.set_option(tcp::no_delay(true), ignored);  // NOLINT(bugprone-unused-return-value)
     serve_connection(site_, std::move(socket));
   }
 

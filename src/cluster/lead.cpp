@@ -33,7 +33,7 @@ Lead::Lead(Runtime& runtime, Lane lane, uint64_t id, Order order, PlanSettings p
 
 // `then` is not called if the lead has been called off meanwhile.
 template <class Work, class Then>
-void Lead::compute(Work work, Then then) {
+void Lead::compute(const Work& work, const Then& then) {
   computing_since_ = runtime_.loop.now();
   const auto step = runtime_.steps_begun.insert(*computing_since_);
   const auto metered_work = [meter = meter_, work, is_import = order_.map_folders.empty()] {
@@ -54,7 +54,8 @@ void Lead::compute(Work work, Then then) {
 // Runs a blocking step of the lead's own until it succeeds. The root waits out an
 // outage. Any other lead soon gives its branch back, as another worker may fare better.
 template <class Work, class Then>
-void Lead::persist(Work work, Then then, uint32_t tries, const FailureCount& failures) {
+void Lead::persist(const Work& work, const Then& then, uint32_t tries,
+                   const FailureCount& failures) {
   compute(work, [this, work, then, tries, failures](auto got) {
     own_wait_ = got ? "" : got.error().message;
     stuck_since_ = got ? std::nullopt : std::optional(stuck_since_.value_or(runtime_.loop.now()));

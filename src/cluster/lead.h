@@ -68,9 +68,10 @@ class Lead : public std::enable_shared_from_this<Lead> {
   };
 
   template <class Work, class Then>
-  void compute(Work work, Then then);
+  void compute(const Work& work, const Then& then);
   template <class Work, class Then>
-  void persist(Work work, Then then, uint32_t tries = 1, const FailureCount& failures = {});
+  void persist(const Work& work, const Then& then, uint32_t tries = 1,
+               const FailureCount& failures = {});
   void publish_parts(Layout layout);
   void tick();
   void review(uint32_t part);

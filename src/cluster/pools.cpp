@@ -94,6 +94,7 @@ class Pools::Seating {
 
   [[nodiscard]] std::vector<Move> moves() const {
     std::vector<Move> moves;
+    moves.reserve(moved_.size());
     for (const auto& [address, change] : moved_)
       moves.push_back({address, change.first, change.second->share});
     return moves;

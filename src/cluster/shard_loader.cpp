@@ -151,19 +151,20 @@ void ShardLoader::load_first_of(std::set<size_t>& places, size_t& running) {
     return unless_out_of_memory(
         [&] { return wanted->map_of(file).add_to_cache(file.pack, file.kind); });
   };
-  offload_for(runtime_.loop, load,
-              [=, this, &running, wanted = wanted_, began = runtime_.loop.now()](auto had_room) {
-                if (wanted == wanted_) on_loaded(place, had_room);
-                recount_later();
-                const auto percent = static_cast<int64_t>(50 + dice_() % 100);
-                const Duration took = runtime_.loop.now() - began;
-                const Duration pause = timing::pause_after_read(took) * percent / 100;
-                runtime_.loop.after(is_built(file.kind) ? Duration{} : pause, [&] {
-                  --running;
-                  carry_on();
-                });
-                carry_on();
-              });
+  offload_for(
+      runtime_.loop, load,
+      [=, this, &running, wanted = wanted_, began = runtime_.loop.now()](const auto& had_room) {
+        if (wanted == wanted_) on_loaded(place, had_room);
+        recount_later();
+        const auto percent = static_cast<int64_t>(50 + dice_() % 100);
+        const Duration took = runtime_.loop.now() - began;
+        const Duration pause = timing::pause_after_read(took) * percent / 100;
+        runtime_.loop.after(is_built(file.kind) ? Duration{} : pause, [&] {
+          --running;
+          carry_on();
+        });
+        carry_on();
+      });
 }
 
 void ShardLoader::on_loaded(size_t place, const Result<bool>& had_room) {

@@ -120,6 +120,7 @@ std::optional<uint32_t> WantedFiles::copy_at(const std::string& map_folder,
 
 std::vector<MapWarmth> WantedFiles::count() const {
   std::vector<MapWarmth> counts;
+  counts.reserve(maps_.size());
   for (const auto& map : maps_) {
     counts.push_back({.map = checksum(map->folder()), .packs_of_map = map->stored_packs()});
   }

@@ -17,10 +17,10 @@ class Gate {
   template <class Work, class Then>
   void offload(Work work, Then then) {
     waiting_.emplace_back([this, work = std::move(work), then = std::move(then)]() mutable {
-      offload_for(loop_, std::move(work), [this, then = std::move(then)](auto value) mutable {
+      offload_for(loop_, std::move(work), [this, then = std::move(then)](auto&& value) mutable {
         ++free_;
         let_in();
-        then(std::move(value));
+        then(std::forward<decltype(value)>(value));
       });
     });
     let_in();

@@ -49,7 +49,7 @@ void enter_upload(Context& context, const UploadRecord& upload, const Reply<std:
 
 Result<Stored<MapRecord>> map_to_change(const LiveRecords& live, const NameChange& change,
                                         const std::string& name, const char* verb) {
-  TRY_ASSIGN(const auto map, find_map(live, name));
+  TRY_ASSIGN(auto map, find_map(live, name));
   if (!change.caller.may_act_for(map.record.owner)) {
     return fail(Problem::denied, "The map {} belongs to {}; ask them or an admin to {} it.", name,
                 map.record.owner, verb);

@@ -81,7 +81,7 @@ namespace fs = std::filesystem;
 template <class T>
 Result<T> read_strictly(const Json& json, const std::string& source) {
   try {
-    const T value = json.get<T>();
+    T value = json.get<T>();
     for (const Json& change : Json::diff(json, value)) {
       if (change["op"] == "add") continue;
       return fail(Problem::bad_input, "{} has an unknown name or a wrong value at {}; correct it.",

@@ -92,7 +92,7 @@ Result<std::string> find_program(const std::string& name) {
       fmt::format("{}:/usr/bin:/usr/local/sbin:/usr/sbin", path == nullptr ? "" : path));
   for (std::string folder; std::getline(folders, folder, ':');) {
     if (folder.empty()) continue;
-    const std::string file = std::filesystem::path(folder) / name;
+    std::string file = std::filesystem::path(folder) / name;
     if (access(file.c_str(), X_OK) == 0) return file;
   }
   return fail(Problem::failed,

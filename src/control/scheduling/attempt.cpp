@@ -24,6 +24,7 @@ constexpr Duration ledger_retry_pause = 20ms;
 Result<> check_result_is_whole(Store& store, const JobRecord& job, const std::string& folder,
                                const Outcome& outcome) {
   std::vector<std::string> keys;
+  keys.reserve(outcome.entries.parts.size());
   for (const EntryPart& part : outcome.entries.parts) {
     keys.push_back(entry_part_key(folder, part.checksum));
   }

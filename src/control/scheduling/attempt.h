@@ -48,7 +48,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
 
   // A callback that does nothing once this attempt is gone.
   template <class Then>
-  auto while_alive(Then then) {
+  auto while_alive(const Then& then) {
     return [weak = weak_from_this(), then](auto&&... values) {
       if (const auto self = weak.lock()) then(std::forward<decltype(values)>(values)...);
     };
