@@ -41,7 +41,7 @@ bool is_imported(const std::string& path) {
   std::ifstream(manifest, std::ios::binary).read(tag.data(), std::ssize(tag));
   if (tag == ours) return true;
   const auto listing =
-      Snapshot::of(path + "/", {}).and_then([](auto folder) { return list_tiles(*folder); });
+      Snapshot::of(path + "/", {}).and_then([](const auto& folder) { return list_tiles(*folder); });
   return listing && listing->files.empty();
 }
 
