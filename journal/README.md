@@ -76,7 +76,9 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Simulation](simulation.md) | Seeds, fuzzers and planted bugs. |
 | [The whole suite in one run](one-run.md) | Six minutes, and what failed only on a busy machine. |
 | [Versions 0.1 and 0.2](two-versions.md) | Every benchmark and target, met or missed. |
+| [`run` against two earlier versions](release-timings.md) | Every kind of job on one machine, with one false alarm and one real regression. |
 | [Measuring the peers](peers.md) | scikit-image, GRASS and Dask, run by run. |
+| [Racing landschaft](racing-landschaft.md) | Where the time of every metric went, and what took a third of it away. |
 | [Reading it again](reading-it-again.md) | What a read of the whole tree found, with every test green. |
 
 | Further questions | |

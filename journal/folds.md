@@ -60,6 +60,8 @@ a graph did, and a plain census gains nothing. CORINE is the opposite: it has so
 about the time that starting and reporting take. We had no real map of 44 classes; random ones of 44 and 255 are tested
 only for their answers.
 
+Most of CORINE's loss in this table was [a regression outside the index](release-timings.md#one-false-alarm-and-one-regression), since mended.
+
 ## Packs that a border cuts
 
 Labeling them from cells spends 40% in the scan, 20% in zstd and 13% in turning runs back into cells.

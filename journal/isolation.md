@@ -49,6 +49,8 @@ These are core-seconds for `enn` on a busy machine, one run each.
 | Ecuador, mirrored to 256 M cells | 12.7 | 9.0 | 7.5 | 7.3 | 7.2 |
 | Rhode Island | 1.43 | 0.93 | 0.89 | 0.77 | 0.92 |
 
+[A later round](racing-landschaft.md) replaced both the tree and the sweep with quicker ones.
+
 ## On the ellipsoid
 
 The argument needs a distance that grows whenever the rectangle between two cells does. A chord does not quite: a step towards the pole shortens

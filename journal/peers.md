@@ -87,3 +87,15 @@ itself, or Dask's tasks and merge.
   within 15% in CPU time. It uses Dask's local scheduler, which costs less than the distributed one.
 - For GRASS, linking the file took a tenth less CPU time than importing it. We first counted the clumps
   with `r.stats`, which had not finished the mosaics after 200 CPU seconds; the pipe is its better case.
+
+## Again, for the release
+
+On "tests: mesh_cbc of an absent class", with three maps side by side on separate cores, and without GRASS. Waits are in seconds, and all agreed.
+
+| Map | patchcensus | Imported | scikit-image | Dask | The import's CPU s |
+|---|---|---|---|---|--:|
+| Ecuador, 4 x 4 | 0.59 (0.59-0.60) | 0.04 (0.04-0.04) | 8.71 (7.03-9.90) | 6.62 (6.59-7.69) | 3.6 |
+| Rhode Island, 4 x 4 | 0.67 (0.67-0.75) | 0.08 (0.08-0.09) | 4.75 (4.71-5.44) | 5.60 (5.54-6.12) | 17.7 |
+| `continent` | 0.51 (0.51-0.51) | 0.04 (0.04-0.04) | 9.29 (7.04-15.75) | 8.13 (8.09-9.96) | 3.1 |
+
+scikit-image was slower than before on two maps, perhaps because its neighbours also asked for gigabytes of fresh memory. So its ratios here flatter us.
