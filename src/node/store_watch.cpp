@@ -22,13 +22,17 @@ std::chrono::milliseconds look_period(bool is_control_node) {
 // a call is unanswered, a check tells a long call from a lost store. If the silence lasts, workers
 // check ever more seldom, or their checks alone would keep an overloaded bucket down. A worker that
 // has work loses little by that, since its own next call is a check too.
-bool is_check_due(const ClusterStore& store, bool is_control_node, uint64_t look) {
+//
+// Only a worker with tasks needs to know soon. If all check as often, an overloaded bucket answers
+// the checks, whose connections are open, and never accepts the calls that they are about.
+bool is_check_due(const ClusterStore& store, bool is_control_node, bool has_tasks, uint64_t look) {
   const auto is_time_for = [&](Duration period) {
     return look % (period / look_period(is_control_node)) == 0;
   };
   if (const Duration silence = store.silence(); silence >= look_period(is_control_node)) {
-    if (is_control_node || !store.is_remote() || silence < 2s) return true;
-    return is_time_for(silence < 10s ? 2s : 8s);
+    if (is_control_node || !store.is_remote()) return true;
+    if (!has_tasks && store.refusal().empty()) return is_time_for(8s);
+    return silence < 2s || is_time_for(silence < 10s ? 2s : 8s);
   }
   if (!store.is_remote() || !store.refusal().empty()) return is_time_for(500ms);
   return is_control_node && is_time_for(5s);
@@ -50,13 +54,15 @@ std::string read_refusal(const fs::path& node_dir) {
 }
 
 std::jthread watch_store(ClusterStore& store, const Config& config,
-                         const std::function<void(bool is_ours)>& on_change) {
+                         const std::function<void(bool is_ours)>& on_change,
+                         const std::function<bool()>& has_tasks) {
   const bool is_control_node = config.credentials.are_a_control_nodes();
   return std::jthread([=, &store, &config](const std::stop_token& stop) {
     std::optional<std::string> told;
     for (uint64_t look = 0; !stop.stop_requested();
          ++look, rest(stop, look_period(is_control_node))) {
-      if (is_check_due(store, is_control_node, look)) std::ignore = store.check();
+      if (is_check_due(store, is_control_node, has_tasks && has_tasks(), look))
+        std::ignore = store.check();
       const std::string refusal = store.refusal();
       if (refusal != told) {
         if (!refusal.empty()) spdlog::error("This node takes no work. {}", refusal);

@@ -11,9 +11,11 @@
 namespace patchcensus {
 
 // After the first check, and whenever the store's refusal() changes, it logs that, notes it in the
-// node's folder and calls `on_change`. Destroying the thread ends the watch.
+// node's folder and calls `on_change`. Destroying the thread ends the watch. Both functions
+// are called on that thread.
 [[nodiscard]] std::jthread watch_store(ClusterStore& store, const Config& config,
-                                       const std::function<void(bool is_ours)>& on_change = {});
+                                       const std::function<void(bool is_ours)>& on_change = {},
+                                       const std::function<bool()>& has_tasks = {});
 
 // Why the node that runs in this folder takes no work. Empty if it does, or if none runs.
 [[nodiscard]] std::string read_refusal(const std::filesystem::path& node_dir);
