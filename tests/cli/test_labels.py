@@ -99,7 +99,6 @@ def test_points_carry_the_id_of_the_cell_that_they_lie_on(cli):
 def test_what_cannot_be_done_is_refused_and_leaves_nothing(cli):
     save("map.tif", CELLS[:50, :50])
     assert "--overwrite" in cli.refusal("run", "map.tif", "--labels", save("other.tif", CELLS[:5, :5]))
-    os.remove("other.tif")
     assert ".tif" in cli.refusal("run", "map.tif", "--labels", "ids.png")
     assert "cannot be written" in cli.refusal("run", "map.tif", "--labels", "nowhere/ids.tif")
     assert "--labels" in cli.refusal("run", "map.tif", "--label-with", "area")
