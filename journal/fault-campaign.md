@@ -2,7 +2,7 @@
 
 We record everything that clients see while a real cluster's nodes, network, clocks and disks fail, and judge the record afterwards.
 The runs listed here struck thousands of faults, and found no wrong answer and no lost job.
-They did find stalls. This entry tells how each was traced and mended.
+They did find stalls. This entry tells how each was traced, and which [are not yet mended](#the-campaign-for-release-02).
 
 **The problem.** The unit tests and the simulator are written by people who know the code, and they
 run few real processes. We wanted a check that knows only what a user knows: the documents, the command
@@ -339,9 +339,100 @@ gives that step up after 15 s. Frozen workers can cost as much.
 
 ## A control node that stopped itself
 
-In the last campaign before release 0.2 (`tests/faults sweep --seed 3`), a control node ended in good order though nobody had signalled it. No job was lost.
+In an earlier sweep for release 0.2 (`tests/faults sweep --seed 3`), a control node ended in good order though nobody had signalled it. No job was lost.
 It had started etcd, which never served or logged a line, and the node shut down just as it sent that child SIGTERM.
 
 We did not reproduce it. Our reading is that the child hung between `fork` and `exec`, in a library's fork handler. It still had the node's signal
 handler, which writes to a pipe that the node reads. Children now start with `_Fork`, which runs no such handlers, and with default signal handlers.
 A unit test with a fork handler that hangs failed before the change, and passes now.
+
+## The campaign for release 0.2
+
+No answer was wrong, no job was lost, and no process ended unasked. **But no trial with 1,000 workers passed on the released code:**
+each broke the harness's limit of a minute. Their two causes are below.
+
+The trials ran on EPYC VMs of 8 cores: up to three small clusters on each, and the others alone. We began on ee1a06a, "Merge: an output
+never replaces an input, and Debian 13's lint passes". That led to one fix, "node: idle workers seldom check a silent bucket, so that their
+checks cannot keep it down". We then checked that fix, its merge (55ce24d), and the released code (655d894), which differs from
+the merge only in the command line. No failed trial was run again on the same code.
+
+| Code | Clusters | Seeds | Faults that hit | Jobs | Calls | Broke a promise |
+|---|---|---|--:|--:|--:|---|
+| ee1a06a | 31 small, of all 12 shapes | from 9131000 | 933 | 60,954 | 731,066 | 4, by slow targets |
+| ee1a06a | The suite's story `cores`, three times | 1 | 12 | 2,946 | 29,882 | none |
+| ee1a06a | The hostile user | 9131803 | | 2,478 | 23,945 | only goal 25 |
+| ee1a06a | 1,000 workers | 9131800 | 20 | 786 | 12,892 | a slow target |
+| ee1a06a | 1,000 workers on S3 | 7112000 | 1 | 76 | 4,094 | **stalled**; not audited |
+| The fix | 4 small, on S3 | from 9132001 | 90 | 4,689 | 64,197 | none |
+| The fix | 1,000 workers on S3, twice | 7112000, 9132802 | 5 | 583 | 8,132 | **both**, by workers slow to rejoin |
+| 55ce24d | 4 small | from 9133001 | 96 | 5,704 | 64,637 | none |
+| 55ce24d | 1,000 workers | 9133800 | 7 | 239 | 4,416 | two slow targets |
+| 655d894 | 6 small | from 9134001 | 120 | 7,097 | 81,717 | none |
+
+The 45 small clusters had 15,328 patch tables and 3,888 labelled maps compared with `verify`'s. So were 1,768 tables of fates, 2,951 of
+outlines and 1,548 of links, and 4,514 maps of density, focal metrics or morphology. 57 jobs failed naming an object that had been damaged, and
+no other failed unless it was cancelled. Until now faults had met the analyses only by chance, so two new shapes aim at them, and 238 such faults hit.
+
+Under the hostile user the others' p99 went from 0.82 to 3.33 s, and their median from 0.05 to 0.98 s. No worker had more than 596 MiB
+resident. The 21 tests of failing sources passed on ee1a06a with a new seed and five moments in place of two; none of those met netCDF's known lapse.
+
+### A thousand workers keep a small store down
+
+Seed 7112000 had stalled before, and a back-off was meant to have cured it. It had not. Before any fault, imports of under a million cells took
+85 and 126 s, and 19 jobs were pending when the harness gave up. The gateway's log showed 182,687 reads of the store's identity among 213,571
+requests. That is about 450 a second, and nearly all that the harness's proxy can pass.
+
+A worker whose call goes unanswered reads the identity, to tell a long call from a lost store. Each such check that succeeded began the
+back-off afresh. And they did succeed, since they had a connection open, while the calls that they were about waited to be accepted. Only a worker
+with tasks needs the answer, so the others now ask every 8 s. Setting up the trial then took half a minute in place of five, and every job ended.
+
+That uncovered the next limit. Every worker reads each new map's manifest, and the load imports about one map a second. Workers that had been
+killed could not get through to read the identity, and so took no work. A minute after the repair, 997 and 831 of 1,000 had rejoined,
+which breaks promise 17. The last came some 20 s later.
+
+The remedy is the one that fetches already have: a worker rests after a slow survey of its maps. With it both seeds held, through 25 faults
+that hit and 2,737 jobs. It came too late for the whole suite to be run, and it may delay the warming of very large maps, which we have not
+measured. So it is not released. It is on the branch `survey-pause`, as "cluster: a loader rests after a slow survey".
+
+### Slow targets
+
+A target has tiles of one cell, so that it lasts for a second or two. But one that draws patch metrics then costs about 90 core-seconds.
+Six such targets passed the minute on small clusters, which had a third of a machine each. The three that we traced advanced steadily, and took 69 to 99 s;
+the other three were at 68 to 75% when the minute ended. All six ended with the right answer.
+
+On 1,000 workers that share 8 cores, two such targets took 62 and 148 s, and one with every metric took 71 s in five passes. There the
+control nodes were starved too: NATS fell silent, the ledger missed requests, and the slowest job was taken over twice. We take that for
+a lack of processors, but did not show it, since we ran no such trial on more cores. The job of five passes showed a `progress` of 0 until its last.
+
+The suite's story `cores` draws a target of 40 core-seconds while four of its five workers are frozen. Alone on 8 cores it took 30, 31
+and 34 s of the 60 allowed, and it once took 62 s on an overloaded machine. We left the limit and the questions as they are.
+
+### On eight machines
+
+There were a Ceph store, three control nodes, three machines with three workers of one or two cores each, and the clients, which ran
+`tests/faults load --sweeps` three times side by side. Every history was audited in full, and every promise held.
+
+| Fault, from outside the machines | ee1a06a | The fix | 55ce24d |
+|---|--:|--:|--:|
+| Power lost on all control nodes, with unsynced writes dropped | 8 | 1 | 2 |
+| On one control node | 1 | | 2 |
+| On one machine of workers; on all three | 5; 3 | | 0; 1 |
+| On the store; on all seven machines at once | | 1; 1 | 1; 0 |
+| A control node cut off, one way; both ways | 4; 4 | | 1; 0 |
+| A control node and a third of the workers parted from the rest | 1 | | 1 |
+| The store cut off from all; from one machine | 5; 0 | 1; 1 | |
+| A bit flipped in half of all cached files, 136 files of chips among them | 2 | | 1 |
+| Jobs | 6,881 | 3,034 | 2,847 |
+| Calls | 67,384 | 33,648 | 28,703 |
+
+This was the first time that the store lost its power. No good disk was taken for an old one. The judge does not time these outside faults, so promise 16
+was checked only in the trials.
+
+### Beyond the harness
+
+- **An output could replace its input.** `run m.gpkg --polygons m.gpkg --overwrite` destroyed the map. It is now refused ("cli: an output never replaces an input").
+- **A 503 that was neither overload nor outage.** In a rehearsal, a job with polygons was refused for now because its map was replaced during the call, and the
+  next try was accepted. The manual now says so. The judge still blames the hostile user if that happens in one of his periods.
+- `change` gave the same result with its second map in nine other formats. It refused one that was shifted, flipped, cut short or in another CRS.
+- A job that kept four outputs while nodes were killed gave `verify`'s rows and cells, and the same Parquet bytes from each node. With a `grain_side` of 256,
+  a map's second overview is at 1:16 and not 1:32.
