@@ -348,8 +348,8 @@ A unit test with a fork handler that hangs failed before the change, and passes 
 
 ## The campaign for release 0.2
 
-No answer was wrong, no job was lost, and no process ended unasked. **But no trial with 1,000 workers passed on the released code:**
-each broke the harness's limit of a minute. Their two causes are below.
+No answer was wrong, no job was lost, and no process ended unasked. **But none of the five trials with 1,000 workers in the table passed:**
+each broke the harness's limit of a minute. One cause is mended, and two remain in the release.
 
 The trials ran on EPYC VMs of 8 cores: up to three small clusters on each, and the others alone. We began on ee1a06a, "Merge: an output
 never replaces an input, and Debian 13's lint passes". That led to one fix, "node: idle workers seldom check a silent bucket, so that their
