@@ -62,10 +62,11 @@ bool ShardLoader::put_first(const std::string& map) {
 }
 
 void ShardLoader::survey_after(Duration delay) {
-  const Instant due = runtime_.loop.now() + delay;
+  const Instant now = runtime_.loop.now();
+  const Instant due = std::max(now + delay, rests_until_);
   if (due >= survey_due_) return;
   survey_due_ = due;
-  runtime_.loop.after(delay, [this] { carry_on(); });
+  runtime_.loop.after(due - now, [this] { carry_on(); });
 }
 
 void ShardLoader::survey() {
@@ -78,8 +79,13 @@ void ShardLoader::survey() {
         return unless_out_of_memory(
             [&] { return Result<Survey>(look(maps, assignment, worker, workloads)); });
       },
-      [this](Result<Survey> found) {
+      [this, began = runtime_.loop.now()](Result<Survey> found) {
         is_surveying_ = false;
+        // Every worker reads each new map's manifest, which can saturate a store as fetches do.
+        const Instant now = runtime_.loop.now();
+        const auto percent = static_cast<int64_t>(200 + dice_() % 400);
+        rests_until_ = now + timing::pause_after_read(now - began) * percent / 100;
+        if (std::exchange(survey_due_, Instant::max()) != Instant::max()) survey_after({});
         if (found) {
           wanted_ = std::move(found->wanted);
           work_ = std::move(found->work);

@@ -91,6 +91,7 @@ class ShardLoader {
   size_t builds_running_ = 0;
   bool is_surveying_ = false;
   Instant survey_due_ = Instant::max();
+  Instant rests_until_;
   bool is_recount_due_ = false;
 };
 
