@@ -392,7 +392,7 @@ which breaks promise 17. The last came some 20 s later.
 
 The remedy is the one that fetches already have: a worker rests after a slow survey of its maps. With it both seeds held, through 25 faults
 that hit and 2,737 jobs. It came too late for the whole suite to be run, and it may delay the warming of very large maps, which we have not
-measured. So it is not released. It is on the branch `survey-pause`, as "cluster: a loader rests after a slow survey".
+measured. So it is not released. It is in the history, as "cluster: a loader rests after a slow survey".
 
 ### Slow targets
 
@@ -406,6 +406,8 @@ a lack of processors, but did not show it, since we ran no such trial on more co
 
 The suite's story `cores` draws a target of 40 core-seconds while four of its five workers are frozen. Alone on 8 cores it took 30, 31
 and 34 s of the 60 allowed, and it once took 62 s on an overloaded machine. We left the limit and the questions as they are.
+It also passed the minute in the suite, where eight stories and a compiler shared 32 cores. So `./dev test` now runs the stories in a stage of their own,
+with eight cores for each. That makes the suite longer than the 15 minutes that we wanted.
 
 ### On eight machines
 

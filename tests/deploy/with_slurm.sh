@@ -23,13 +23,13 @@ PartitionName=all Nodes=ALL Default=YES
 END
 if slurmd -V | grep -qv ' 22\.'; then echo CgroupPlugin=disabled >slurm/cgroup.conf; fi
 
-{ echo 127.0.0.1 localhost; echo 10.77.0.9 login; seq 4 | sed 's/.*/10.77.0.& node&/'; } >slurm/hosts
+{ echo 127.0.0.1 localhost; echo 192.0.2.9 login; seq 4 | sed 's/.*/192.0.2.& node&/'; } >slurm/hosts
 mount --bind slurm/hosts /etc/hosts
 mount -t tmpfs run /run
 hostname login
 ip link set lo up
 ip link add switch up type bridge
-ip address add 10.77.0.9/24 dev switch
+ip address add 192.0.2.9/24 dev switch
 
 mkdir /run/munge
 mungekey --keyfile=/run/munge.key
@@ -39,7 +39,7 @@ slurmctld -D &>slurm/login.log &
 for n in 1 2 3 4; do
   ip netns add "node$n"
   ip link add "port$n" up master switch type veth peer eth0 netns "node$n"
-  ip -n "node$n" address add "10.77.0.$n/24" dev eth0
+  ip -n "node$n" address add "192.0.2.$n/24" dev eth0
   ip -n "node$n" link set eth0 up
   ip -n "node$n" link set lo up
   nsenter --net="/run/netns/node$n" unshare --uts --mount --pid --kill-child --mount-proc \
