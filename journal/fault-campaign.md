@@ -407,7 +407,7 @@ a lack of processors, but did not show it, since we ran no such trial on more co
 The suite's story `cores` draws a target of 40 core-seconds while four of its five workers are frozen. Alone on 8 cores it took 30, 31
 and 34 s of the 60 allowed, and it once took 62 s on an overloaded machine. We left the limit and the questions as they are.
 It also passed the minute in the suite, where eight stories and a compiler shared 32 cores. So `./dev test` now runs the stories in a stage of their own,
-with eight cores for each. That makes the suite longer than the 15 minutes that we wanted.
+three at a time on 32 cores. With four at a time, that target took 39 s. That makes the suite longer than the 15 minutes that we wanted.
 
 ### On eight machines
 
