@@ -6,6 +6,8 @@
 
 Jobs come a few seconds apart, each from a new client, in random order of kind and map. Each has a
 new reclass and new polygons. Its wait runs from submitting to holding the result's last byte.
+As with `patchcensus submit`, polygons are sent as WKB, and a long result comes compressed. The wait
+includes decompressing it, but not making the request or parsing the result.
 
 Steps:
   import  Synthesize each map, and take its first answer. Then, for the last one, a minute of jobs.
@@ -38,7 +40,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import harness
-from day_jobs import KINDS, make_job
+from day_jobs import KINDS, as_clients_send, make_job
 from day_report import print_report
 
 STEPS = ("import", "warm", "day", "burst", "steady", "cold", "check", "report")
@@ -81,7 +83,7 @@ def new_client(token=None):
 
 
 def request_of(order, **more):
-    job = make_job(order["kind"], order["seed"], order["size"])
+    job = as_clients_send(make_job(order["kind"], order["seed"], order["size"]))
     return json.dumps({"raster": order["map"], **job, **more}, separators=(",", ":")).encode()
 
 

@@ -4,9 +4,12 @@ A job is a function of its kind, its seed and the map's size. So a log of seeds 
 same jobs again, on another version of the program or by another path.
 """
 
+import base64
 import functools
+import itertools
 import math
 import random
+import struct
 
 import harness
 
@@ -44,10 +47,7 @@ def wiggly_line(dice, start, end, steps):
 
 
 def borders(dice, size, across, down, vertices):
-    """GeoJSON in the map's own coordinates: a jittered lattice whose neighbours share each border.
-
-    The coordinates have all their digits, as they do when the command line or Python sends them.
-    """
+    """GeoJSON in the map's own coordinates: a jittered lattice whose neighbours share each border."""
     width_m, height_m = (CELL_M * cells for cells in size)
 
     @functools.cache
@@ -77,8 +77,24 @@ def borders(dice, size, across, down, vertices):
     }
 
 
+def as_clients_send(job):
+    """The command line, Python and R put each polygon into the GeoJSON as WKB."""
+
+    def in_wkb(feature):
+        (ring,) = feature["geometry"]["coordinates"]
+        little_endian, polygon, rings = 1, 3, 1
+        head = struct.pack("<BIII", little_endian, polygon, rings, len(ring))
+        wkb = head + struct.pack(f"<{2 * len(ring)}d", *itertools.chain(*ring))
+        return {**feature, "geometry": {"type": "WKB", "base64": base64.b64encode(wkb).decode()}}
+
+    if "regions" not in job:
+        return job
+    features = [in_wkb(feature) for feature in job["regions"]["features"]]
+    return {**job, "regions": {**job["regions"], "features": features}}
+
+
 # What each kind adds to a habitat reclass. The vertices are those of a general-purpose boundary
-# file: 96,000 for the countries, and 960,000 for the districts, which make 40 MB of GeoJSON.
+# file: 96,000 for the countries, and 960,000 for the districts, which make 21 MB as WKB.
 FIELDS = {
     "light": lambda dice, size: harness.fresh_job(dice),  # In place of the habitat reclass.
     "habitat": lambda dice, size: {},

@@ -4,6 +4,7 @@ It uses the standard library alone, so it runs on a bare machine.
 """
 
 import contextlib
+import ctypes
 import http.client
 import json
 import math
@@ -69,6 +70,19 @@ def spread(values):
     )
 
 
+def decoded(response):
+    """The body. Like the command line, a Client takes long results as zstd."""
+    body = response.read()
+    if response.getheader("Content-Encoding") != "zstd":
+        return body
+    text = bytearray(int(response.getheader("File-Bytes")))
+    decompress = ctypes.CDLL("libzstd.so.1").ZSTD_decompress
+    room = (ctypes.c_char * len(text)).from_buffer(text)
+    if decompress(room, ctypes.c_size_t(len(text)), body, ctypes.c_size_t(len(body))) != len(text):
+        sys.exit("A result cannot be decompressed.")
+    return text
+
+
 class Client:
     """One analyst, who keeps a connection open and turns to the next node if it fails."""
 
@@ -82,6 +96,7 @@ class Client:
     def fetch(self, method, path, body=None, headers=None):
         """The answer's bytes. `body` is JSON, which may be encoded already."""
         headers = {"Authorization": f"Bearer {self.token}", **(headers or {})}
+        headers["Accept-Encoding"] = "zstd"
         if body is not None:
             body = body if isinstance(body, bytes) else json.dumps(body)
             headers["Content-Type"] = "application/json"
@@ -92,7 +107,7 @@ class Client:
             with contextlib.suppress(OSError, http.client.HTTPException):
                 self.connection.request(method, path, body, headers)
                 response = self.connection.getresponse()
-                text = response.read()
+                text = decoded(response)
                 if response.status < 300:
                     return text
                 if response.status not in (429, 503):

@@ -35,7 +35,7 @@ from pathlib import Path
 
 import harness
 from day import new_client
-from day_jobs import CELL_M, borders, habitat
+from day_jobs import CELL_M, as_clients_send, borders, habitat
 
 PACK_SIDE = 4096
 NORTH, SOUTH = 84, -60
@@ -105,7 +105,7 @@ class Planet:
 
     def count(self, what, job, name=None):
         name = name or self.args.name
-        request = json.dumps({"raster": name, **job}).encode()
+        request = json.dumps({"raster": name, **as_clients_send(job)}).encode()
         client, started = new_client(), time.perf_counter()
         job_id = client.post("/v1/jobs", request)
         client.wait(job_id)

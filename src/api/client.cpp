@@ -135,6 +135,7 @@ Result<HttpResponse> ApiClient::download(const std::string& path,
     request.timeout = {};
     request.answer_timeout = patience;
     request.stall_timeout = std::chrono::ceil<std::chrono::seconds>(2 * patience);
+    request.accepts_compression = true;
     request.on_body = [&](std::string_view bytes) { return stream.receive(bytes); };
     stream.seen_bytes = 0;
     const uint64_t taken_before = stream.taken_bytes;

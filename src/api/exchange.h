@@ -17,8 +17,9 @@ struct RequestHead {
   std::string authorization;
   std::optional<std::string> idempotency_key;
   std::optional<uint64_t> content_bytes;  // Unknown if the body comes in chunks.
-  std::string range;                      // These two headers are empty if they were not sent.
+  std::string range;                      // These headers are empty if they were not sent.
   std::string if_range;
+  std::string accept_encoding;
 };
 
 struct Response {

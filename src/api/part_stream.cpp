@@ -68,6 +68,7 @@ class Sender : public std::enable_shared_from_this<Sender> {
       ++sent_;
       return;
     }
+    if (stream_.closing && sent_ + 1 == stream_.memory_bytes.size()) *bytes += stream_.closing();
     busy_ = true;
     const auto then = [self = shared_from_this()] { self->on_sent(); };
     if (std::exchange(begun_, true)) return call_.exchange->send_chunk(std::move(*bytes), then);

@@ -22,6 +22,9 @@ struct PartStream {
   std::function<void(const Error&)> refuse;
 
   size_t most_parts_in_memory = 7;  // Counting the one that is being sent.
+
+  // If set, gives the bytes that follow the last part, once all are loaded.
+  std::function<std::string()> closing;
 };
 
 // With `check` in the query, it loads every part, sends none, and answers 204 or the first error.

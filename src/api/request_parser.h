@@ -32,6 +32,7 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
     if (field == Field::authorization) head.authorization = std::string(value);
     if (field == Field::range) head.range = std::string(value);
     if (field == Field::if_range) head.if_range = std::string(value);
+    if (field == Field::accept_encoding) head.accept_encoding = std::string(value);
     if (field == Field::expect) expects_continue = iequals(value, "100-continue");
     if (iequals(name, "Idempotency-Key")) head.idempotency_key = std::string(value);
   }

@@ -134,6 +134,7 @@ void set_target(CURL* handle, const HttpRequest& request) {
   curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
   curl_easy_setopt(handle, CURLOPT_FOLLOWLOCATION, long{request.follows_redirects});
   curl_easy_setopt(handle, CURLOPT_MAXREDIRS, 10L);
+  if (request.accepts_compression) curl_easy_setopt(handle, CURLOPT_ACCEPT_ENCODING, "");
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
   if (const auto& range = request.range) {
     curl_easy_setopt(handle, CURLOPT_RANGE,

@@ -37,6 +37,7 @@ struct HttpRequest {
   bool gives_up_on_lost_packets = false;
 
   bool follows_redirects = false;
+  bool accepts_compression = false;  // The caller sees the body decompressed.
 
   // If set, the body of a 2xx answer goes here piece by piece. Returning false breaks off.
   std::function<bool(std::string_view)> on_body;
