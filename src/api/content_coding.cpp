@@ -22,11 +22,9 @@ constexpr auto gzip_header = "\x1f\x8b\x08\0\0\0\0\0\0\xff"sv;
 constexpr auto empty_final_block = "\x03\0"sv;
 
 bool is_accepted(Coding coding, std::string_view accept_encoding) {
-  std::string header(accept_encoding);
-  std::erase(header, ' ');
-  return std::ranges::any_of(split(header, ','), [&](std::string_view item) {
+  return std::ranges::any_of(split(accept_encoding, ','), [&](std::string_view item) {
     const auto words = split(item, ';');
-    if (words.empty() || words.front() != name_of(coding)) return false;
+    if (words.front() != name_of(coding)) return false;
     return !words.back().starts_with("q=") || parse_number<double>(words.back().substr(2)) > 0;
   });
 }
