@@ -7,7 +7,7 @@
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag outlines_tag = "PCout002";
+constexpr FormatTag outlines_tag = "PCout003";
 constexpr size_t all_corners = 1'000'000;  // For the discs of one job.
 
 }  // namespace

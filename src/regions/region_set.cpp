@@ -9,18 +9,12 @@
 #include "regions/box.h"
 #include "regions/discs.h"
 #include "regions/off_the_map.h"
+#include "regions/polygon_bytes.h"
 
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag set_tag = "PCreg004";
-
-// Further out, a double no longer places a crossing to a small part of a cell.
-constexpr double farthest_cells = 1e12;
-
-bool is_in_reach(Vertex v) {
-  return std::abs(v.x) <= farthest_cells && std::abs(v.y) <= farthest_cells;
-}
+constexpr FormatTag set_tag = "PCreg005";
 
 Rect around(const Rect& a, const Rect& b) {
   if (a.empty()) return b;
@@ -171,26 +165,6 @@ size_t RegionSet::memory_bytes() const {
   return bytes;
 }
 
-void write_polygon(Writer& out, const Polygon& polygon) {
-  out.number(polygon.size());
-  for (const Ring& ring : polygon) {
-    out.number(ring.size());
-    out.raw({reinterpret_cast<const char*>(ring.data()), ring.size() * sizeof(Vertex)});
-  }
-}
-
-Polygon read_polygon(Reader& in, size_t least_vertices) {
-  Polygon polygon;
-  for (size_t rings = in.count(); rings > 0 && in.ok(); --rings) {
-    const std::string_view bytes = in.raw(in.count() * sizeof(Vertex));
-    if (!in.require(bytes.size() >= least_vertices * sizeof(Vertex))) break;
-    Ring& ring = polygon.emplace_back(bytes.size() / sizeof(Vertex));
-    std::memcpy(ring.data(), bytes.data(), bytes.size());
-    in.require(ring.front() == ring.back() && std::ranges::all_of(ring, is_in_reach));
-  }
-  return polygon;
-}
-
 void write_disc(Writer& out, const std::optional<Disc>& disc) {
   out.number(disc ? 1 : 0);
   if (disc) write_fields(out, *disc);
@@ -211,8 +185,10 @@ std::optional<Disc> read_disc(Reader& in) {
 
 std::string encode(const RegionSet& set) {
   constexpr size_t usual_bytes_per_region = 32;
+  const size_t vertices = count_vertices(set.regions());
+  PolygonWriter polygons(vertices);
   Writer out;
-  out.reserve(count_vertices(set.regions()) * sizeof(Vertex) +
+  out.reserve(vertices * (1 + sizeof(Vertex)) +
               (set.size() + 1) * usual_bytes_per_region);
   out.raw(set_tag);
   out.number(set.size());
@@ -223,7 +199,7 @@ std::string encode(const RegionSet& set) {
     out.number(region.is_partly_off_the_map ? 1 : 0);
     write_disc(out, region.disc);
     out.number(region.polygons.size());
-    for (const Polygon& polygon : region.polygons) write_polygon(out, polygon);
+    for (const Polygon& polygon : region.polygons) polygons.write(out, polygon);
   }
   return seal_in_place(out.take());
 }
@@ -231,6 +207,7 @@ std::string encode(const RegionSet& set) {
 Result<RegionSet> decode_region_set(std::string_view sealed, const Rect& window) {
   TRY_ASSIGN(const std::string_view body, unseal(set_tag, sealed));
   Reader in(body);
+  PolygonReader reader;
   std::vector<Region> regions;
   for (size_t left = in.number_up_to(max_regions); left > 0 && in.ok(); --left) {
     Region& region = regions.emplace_back(Region{std::string(in.text())});
@@ -239,7 +216,7 @@ Result<RegionSet> decode_region_set(std::string_view sealed, const Rect& window)
     region.is_partly_off_the_map = in.number_up_to(1) == 1;
     region.disc = read_disc(in);
     for (size_t polygons = in.count(); polygons > 0 && in.ok(); --polygons) {
-      region.polygons.push_back(read_polygon(in, /*least_vertices=*/4));
+      region.polygons.push_back(reader.read(in, /*least_vertices=*/4));
       in.require(!region.polygons.back().empty());
     }
   }

@@ -94,10 +94,6 @@ class RegionSet {
   Contents held_;
 };
 
-// In cell coordinates. Each ring that is read must be closed, and have that many vertices.
-void write_polygon(Writer& out, const Polygon& polygon);
-[[nodiscard]] Polygon read_polygon(Reader& in, size_t least_vertices);
-
 void write_disc(Writer& out, const std::optional<Disc>& disc);
 [[nodiscard]] std::optional<Disc> read_disc(Reader& in);
 

@@ -4,6 +4,7 @@
 
 #include "grid/grid_bytes.h"
 #include "regions/box.h"
+#include "regions/polygon_bytes.h"
 
 namespace patchcensus {
 namespace {
@@ -41,7 +42,7 @@ Polygon trimmed(const Polygon& polygon, const Box& box) {
   return kept;
 }
 
-void read_region(Reader& in, RegionSet::Contents& subset) {
+void read_region(Reader& in, PolygonReader& polygons, RegionSet::Contents& subset) {
   const auto number = static_cast<uint32_t>(in.number());
   in.require(number < subset.size && (subset.numbers.empty() || subset.numbers.back() < number));
   subset.numbers.push_back(number);
@@ -54,7 +55,7 @@ void read_region(Reader& in, RegionSet::Contents& subset) {
     in.require(!placed_polygon.box.empty() && box.contains(placed_polygon.box));
     if (!region.disc) {
       placed_polygon.polygon = region.polygons.size();
-      region.polygons.push_back(read_polygon(in, /*least_vertices=*/3));
+      region.polygons.push_back(polygons.read(in, /*least_vertices=*/3));
     }
     subset.placed_polygons.push_back(placed_polygon);
   }
@@ -64,6 +65,9 @@ void read_region(Reader& in, RegionSet::Contents& subset) {
 
 std::string encode_subset(const RegionSet& set, std::span<const PlacedPolygon> placed_polygons,
                           const Rect& rect) {
+  // How many vertices will be left is not known yet. This suits a lead's share of a million.
+  constexpr size_t usual_vertices = 1 << 15;
+  PolygonWriter polygons(usual_vertices);
   Writer out;
   out.number(set.size());
   write(out, set.bounds());
@@ -80,7 +84,7 @@ std::string encode_subset(const RegionSet& set, std::span<const PlacedPolygon> p
     for (const PlacedPolygon& placed_polygon : own) {
       write(out, placed_polygon.box);
       if (placed_polygon.polygon)
-        write_polygon(out, trimmed(set.polygon_of(placed_polygon), box_of(rect)));
+        polygons.write(out, trimmed(set.polygon_of(placed_polygon), box_of(rect)));
     }
     placed_polygons = placed_polygons.subspan(own.size());
   }
@@ -91,7 +95,8 @@ Result<RegionSet> decode_subset(std::string_view bytes, const Rect& window) {
   Reader in(bytes);
   RegionSet::Contents subset{.size = in.number_up_to(max_regions), .bounds = read_rect(in)};
   in.require(subset.size > 0 && !subset.bounds.empty() && window.contains(subset.bounds));
-  while (!in.at_end()) read_region(in, subset);
+  PolygonReader polygons;
+  while (!in.at_end()) read_region(in, polygons, subset);
   if (in.finished()) return RegionSet(std::move(subset));
   return fail(Problem::damaged, "is not a well-formed subset of regions");
 }

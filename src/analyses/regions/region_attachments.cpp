@@ -10,7 +10,7 @@
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag subset_tag = "PCsub001";
+constexpr FormatTag subset_tag = "PCsub002";
 
 // For one task, and for all the tasks on one level of a job's tree.
 constexpr size_t max_attached_bytes = 4 << 20;
