@@ -392,7 +392,7 @@ which breaks promise 17. The last came some 20 s later.
 
 The remedy is the one that fetches already have: a worker rests after a slow survey of its maps. With it both seeds held, through 25 faults
 that hit and 2,737 jobs. It came too late for the whole suite to be run, and it may delay the warming of very large maps, which we have not
-measured. So it is not released. It is in the history, as "cluster: a loader rests after a slow survey".
+measured. It is in the history, as "cluster: a loader rests after a slow survey". The release has [another remedy](wanted-files.md#maps-of-which-a-worker-holds-nothing).
 
 ### Slow targets
 

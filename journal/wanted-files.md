@@ -29,6 +29,19 @@ The cache also leaves up to 2 GiB of its disk free, whatever `cache_bytes` says.
 Deleting is the one thing that does not wait for room to be needed. Control nodes send the checksums of the folders of all live maps. A
 worker removes the others once that list has stood for 5 s, since one control node may lag behind the ledger.
 
+## Maps of which a worker holds nothing
+
+Every worker used to read each new map's manifest, only to find that a small map has no shard in its pools. With 1,000 workers and an import a second,
+that [kept a small store saturated](fault-campaign.md#a-thousand-workers-keep-a-small-store-down), and restarted workers took 80 s to rejoin.
+
+| Option | Why, or why not |
+|---|---|
+| Rest after a slow survey ("cluster: a loader rests after a slow survey") | Both failing seeds passed with it. But it only spreads the same reads out. And any survey of 0.45 s, even one that was slow for the size of its map, puts the next off by 10 to 30 s, although the pools may have changed. |
+| Send the manifest with the assignment | The planet's has megabytes, and every change of partners would send it again. |
+| **Send the map's size** | Built. A map has at most one shard for two packs, and their pools follow from its name. So a worker knows without the store that a small map cannot reach it, and reads a manifest only if it is likely to fetch packs too. Nothing waits. |
+
+Workers that share a cache still open every map, because each must know all that the cache should keep.
+
 ## Fewer copies
 
 A pool's queue gives a task to any member. So with one copy in a pool of three, two tasks in three would fetch their shard.

@@ -46,6 +46,7 @@ auto fields_of(T& v) {
   }
   if constexpr (is_same_v<Plain, MapWarmth>)
     return std::tie(v.map, v.packs_of_map, v.first_indexes, v.further_indexes, v.missing_files);
+  if constexpr (is_same_v<Plain, NewMap>) return std::tie(v.folder, v.rect);
   if constexpr (is_same_v<Plain, LiveMaps>) return std::tie(v.is_known, v.newest, v.folders);
   if constexpr (is_same_v<Plain, Partner>) return std::tie(v.pool, v.name, v.address);
   if constexpr (is_same_v<Plain, Referral>)

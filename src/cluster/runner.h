@@ -39,10 +39,17 @@ struct PartRecord {
           {"retries", part.retries}};
 }
 
+struct NewMap {
+  std::string folder;
+  Rect rect;
+
+  bool operator==(const NewMap&) const = default;
+};
+
 // What the workers' caches should hold, and what they may hold.
 struct LiveMaps {
-  bool is_known = false;            // Not until the control node has read the ledger.
-  std::vector<std::string> newest;  // The folders of the maps to load unasked, newest first.
+  bool is_known = false;       // Not until the control node has read the ledger.
+  std::vector<NewMap> newest;  // The maps to load unasked, newest first.
 
   // The checksums of the folders of all maps that have a name, or that a pending job reads or
   // writes. Ascending.

@@ -7,14 +7,16 @@
 namespace patchcensus {
 
 void ShardLoader::on_assignment(const Assignment& assignment) {
-  if (!runtime_.workloads.cache().files) return;
-  const LiveMaps old = std::exchange(assignment_, assignment).maps;
-  const LiveMaps& maps = assignment.maps;
-  for (auto map = maps.newest.rbegin(); map != maps.newest.rend(); ++map) {
-    if (std::ranges::find(old.newest, *map) == old.newest.end()) put_first(*map);
+  const WorkerCache& cache = runtime_.workloads.cache();
+  if (!cache.files) return;
+  const Assignment old = std::exchange(assignment_, assignment);
+  const auto known = new_maps_to_load(old, cache.is_shared);
+  const auto newest = new_maps_to_load(assignment, cache.is_shared);
+  for (auto map = newest.rbegin(); map != newest.rend(); ++map) {
+    if (std::ranges::find(known, *map) == known.end()) put_first(*map);
   }
-  std::erase_if(maps_, [&](const std::string& map) { return maps.is_dead(map); });
-  if (maps != old) remove_dead_maps_later();
+  std::erase_if(maps_, [&](const std::string& map) { return assignment.maps.is_dead(map); });
+  if (assignment.maps != old.maps) remove_dead_maps_later();
   survey_after({});
 }
 

@@ -139,6 +139,10 @@ inline constexpr Duration ask_lead_every = 3s;
   return may_start ? 3 * ask_lead_every : ask_lead_every;
 }
 
+// A worker whose tasks fail at once seldom holds one, but still needs to know when its store is
+// back.
+inline constexpr Duration expect_more_tasks_for = 3s;
+
 // Well within the time that a crashed process has left to report (node/last_words.h).
 inline constexpr Duration look_for_a_crash_every = 100ms;
 

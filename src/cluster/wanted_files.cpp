@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analyses/census/census_workload.h"
+#include "analyses/even_shards.h"
 #include "grid/margin.h"
 #include "label/cores.h"
 #include "packed/pack.h"
@@ -22,6 +23,21 @@ uint32_t copy_kept_by(const std::string& worker, const std::vector<Partner>& par
 }
 
 }  // namespace
+
+std::vector<std::string> new_maps_to_load(const Assignment& assignment, bool is_cache_shared) {
+  const int64_t side = assignment.grain_side > 0 ? assignment.grain_side : pack_side;
+  std::vector<std::string> folders;
+  for (const NewMap& map : assignment.maps.newest) {
+    const WorkArea work_area = even_work_area(map.rect, {side, side}, map.folder, {});
+    const auto may_own = [&](uint32_t pool) {
+      return may_own_a_shard(pool, assignment.share.pools, work_area);
+    };
+    if (is_cache_shared || std::ranges::any_of(assignment.share.seats, may_own)) {
+      folders.push_back(map.folder);
+    }
+  }
+  return folders;
+}
 
 WantedFiles::WantedFiles(std::vector<std::shared_ptr<const PackedMap>> maps,
                          const Assignment& assignment, const std::string& worker,

@@ -27,6 +27,11 @@ struct WantedFile {
   bool is_ours = false;  // If not, another worker loads it into the cache that we share.
 };
 
+// The folders of those new maps that may have files on the list, newest first. Most pools own
+// nothing of a small map, so their workers need not even read its manifest.
+[[nodiscard]] std::vector<std::string> new_maps_to_load(const Assignment& assignment,
+                                                        bool is_cache_shared);
+
 class WantedFiles {
  public:
   // `worker` is our name. The maps that matter most come first.

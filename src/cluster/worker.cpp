@@ -289,6 +289,8 @@ void Worker::tick() {
 
 // Starts whatever can start, and asks for more.
 void Worker::carry_on() {
+  const Instant soon = runtime_.loop.now() + timing::expect_more_tasks_for;
+  has_tasks_until_ = held_.empty() ? std::min(has_tasks_until_.load(), soon) : Instant::max();
   if (!is_sparing_a_task()) jobs_awaiting_memory_.clear();
   for (Held& held : held_) {
     if (held.watch || held.lead || !held.may_start) continue;

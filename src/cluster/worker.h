@@ -2,6 +2,7 @@
 // leads any number of branches meanwhile. It keeps nothing that anyone would miss.
 #pragma once
 
+#include <atomic>
 #include <list>
 
 #include "cluster/death_note.h"
@@ -43,6 +44,9 @@ class Worker final : public EngineListener {
   // Hands back all that it holds, and takes no more unless it comes back.
   void leave();
   void come_back();
+
+  // Whether it holds a task, or did a moment ago. Any thread may ask.
+  [[nodiscard]] bool has_tasks() const { return runtime_.loop.now() < has_tasks_until_.load(); }
 
   void on_lane_up(Lane lane) override;
   void on_lane_down(Lane lane) override;
@@ -120,6 +124,7 @@ class Worker final : public EngineListener {
   std::string death_note_;
   std::vector<UnsentMessage> unsent_;  // From its last life, until their lanes are up.
   Instant idle_since_;
+  std::atomic<Instant> has_tasks_until_{Instant::min()};
   std::map<Queue, Instant> paused_until_;
 };
 

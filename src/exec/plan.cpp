@@ -17,7 +17,7 @@ constexpr double leaves_per_root_cost = 5;
 constexpr double max_leaf_cost = 128;
 // The same for any job, with its weight. That is about half a second.
 constexpr double max_leaf_work = 1024;
-constexpr double max_shards = 1 << 20;
+constexpr int64_t max_shards = 1 << 20;
 
 // With more, a leaf would be smaller than the margins that it reads.
 constexpr double max_leaves_per_shard = 32;
@@ -56,6 +56,10 @@ size_t slices_for(const std::vector<double>& costs, double goal) {
 int64_t grain_count(const Rect& rect, Shape grain) {
   const Shape count = grains_in(rect, grain);
   return count.cols * count.rows;
+}
+
+int64_t most_shards_of(const WorkArea& work_area) {
+  return std::min(max_shards, divide_up(grain_count(work_area.map, work_area.grain), 2));
 }
 
 // Requires: `branch` has at least two leaves, and no more leaves than grains.
@@ -111,6 +115,11 @@ double nearest_power_of_two(double value) {
 
 }  // namespace
 
+bool may_own_a_shard(uint32_t pool, uint32_t pools, const WorkArea& work_area) {
+  const uint32_t first_shard = (pool + pools - work_area.pool_offset % pools) % pools;
+  return first_shard < most_shards_of(work_area);
+}
+
 Plan::Plan(const WorkArea& work_area, const PlanSettings& settings)
     : work_area_(work_area), settings_(settings) {
   const auto costs = slice_costs(work_area.map, false, work_area);
@@ -128,9 +137,8 @@ Plan::Plan(const WorkArea& work_area, const PlanSettings& settings)
   const double shards = cuts_finely
                             ? std::max(wanted_leaves / 2, cost / max_leaf_cost)
                             : nearest_power_of_two(std::max(useful_shards, cost / max_leaf_cost));
-  const int64_t most_shards = divide_up(grain_count(work_area.map, work_area.grain), 2);
   shards_ = static_cast<uint32_t>(
-      std::clamp(shards, 1.0, std::min(max_shards, static_cast<double>(most_shards))));
+      std::clamp(shards, 1.0, static_cast<double>(most_shards_of(work_area))));
 
   const double quickest = nearest_power_of_two(worthwhile_leaves) * std::sqrt(work_area.weight);
   const double work = cost * work_area.weight;

@@ -70,6 +70,9 @@ struct Part {
   uint32_t pool = 0;  // Of a leaf: its shard's, or if that is empty, always the same other one.
 };
 
+// False if the map has too few grains for the pool to get a shard. It does not ask for any costs.
+[[nodiscard]] bool may_own_a_shard(uint32_t pool, uint32_t pools, const WorkArea& work_area);
+
 class Plan {
  public:
   // Requires: both outlive it.

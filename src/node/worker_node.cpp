@@ -4,8 +4,6 @@
 #include <tbb/info.h>
 #include <unistd.h>
 
-#include <atomic>
-
 #include "base/bytes.h"
 #include "base/memory_meter.h"
 #include "base/process_memory.h"
@@ -64,19 +62,11 @@ Result<> run_worker_node(const Config& config) {
   const NatsSettings settings = engine_settings(config);
   TRY_ASSIGN(auto engine, open_nats_engine(loop, settings));
   Runtime runtime{loop, *engine, workloads, settings.address};
-  // A worker asks about the store's silence with each task's heartbeat, at least every 2 s.
-  using Clock = std::chrono::steady_clock;
-  std::atomic<Clock::time_point> last_heartbeat;
-  const auto has_tasks = [&] { return Clock::now() - last_heartbeat.load() < 3s; };
-  const auto store_silence = [&] {
-    last_heartbeat = Clock::now();
-    return store->silence();
-  };
   Worker worker(runtime,
                 {.name = config.name,
                  .number = number_of(config),
                  .cores = cores,
-                 .store_silence = store_silence,
+                 .store_silence = [&] { return store->silence(); },
                  .is_crashing = is_crashing,
                  .job_that_crashed = job_that_crashed,
                  .memory_bytes = private_memory_bytes,
@@ -89,7 +79,8 @@ Result<> run_worker_node(const Config& config) {
   const auto on_change = [&](bool is_ours) {
     loop.after({}, [&worker, is_ours] { is_ours ? worker.come_back() : worker.leave(); });
   };
-  const std::jthread store_watch = watch_store(*store, config, on_change, has_tasks);
+  const std::jthread store_watch =
+      watch_store(*store, config, on_change, [&] { return worker.has_tasks(); });
   loop.on_stop_signal([&] {
     worker.leave();
     loop.stop();

@@ -43,7 +43,10 @@ LiveMaps live_maps(const LiveRecords& live) {
   std::ranges::partial_sort(maps, maps.begin() + static_cast<std::ptrdiff_t>(count), std::greater(),
                             &Stored<MapRecord>::revision);
   LiveMaps found{.is_known = true, .folders = {folders.begin(), folders.end()}};
-  for (size_t i = 0; i < count; ++i) found.newest.push_back(maps[i]->record.folder);
+  for (size_t i = 0; i < count; ++i) {
+    const MapRecord& map = maps[i]->record;
+    found.newest.push_back({map.folder, {0, 0, map.shape.cols, map.shape.rows}});
+  }
   return found;
 }
 

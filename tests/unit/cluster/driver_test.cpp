@@ -28,7 +28,11 @@ class DriverStage final : public Stage {
       });
     };
     commands["answer"] = [this](const Arguments& in) { answer(attempts_.at(in[0]), in); };
-    commands["maps"] = [this](const Arguments& in) { driver_.expect_jobs_on({true, in.words}); };
+    commands["maps"] = [this](const Arguments& in) {
+      LiveMaps maps{.is_known = true};
+      for (const std::string& folder : in.words) maps.newest.push_back({folder, {0, 0, 1, 1}});
+      driver_.expect_jobs_on(maps);
+    };
     commands["status"] = [this](const Arguments& in) {
       record(fmt::format("status {} alive, waiting for \"{}\"", driver_.live_workers().size(),
                          driver_.waiting_for(in[0])));

@@ -53,7 +53,7 @@ class WorkerStage final : public Stage {
     assignment.maps.is_known = true;
     for (const std::string& word : in.words) {
       if (word.find('=') != std::string::npos) continue;
-      assignment.maps.newest.push_back(word + "/");
+      assignment.maps.newest.push_back({word + "/", {0, 0, 2 * pack_side, 2}});
       assignment.maps.folders.push_back(checksum(word + "/"));
     }
     std::ranges::sort(assignment.maps.folders);

@@ -68,7 +68,10 @@ RC_GTEST_PROP(Plan, LeavesOfAnyJobCoverItsWindowOnceAndGoToTheOwnersOfTheirShard
   // A shard that is too large would contain its leaf as well.
   uint64_t cells = 0;
   for (uint32_t pool = 0; pool < idle.pools; ++pool) {
-    for (const Rect& shard : owners.shards_of(pool)) cells += shard.cell_count();
+    for (const Rect& shard : owners.shards_of(pool)) {
+      cells += shard.cell_count();
+      RC_ASSERT(may_own_a_shard(pool, idle.pools, whole));
+    }
   }
   RC_ASSERT(cells == map.cell_count());
 }
