@@ -30,6 +30,10 @@ using ByRegion = std::map<uint32_t, T>;
 // Every method blocks. An object that is missing or altered is Problem::damaged.
 class KeptTree {
  public:
+  // `run` holds the summary of every leaf in memory, so it limits the number of leaves. The rims of
+  // 16 x 16 leaves are 16 times as long as the map's own rim.
+  static constexpr uint64_t local_leaves = 256;
+
   // `inputs` are those of the pass that keeps the summaries. `name` tells a job's trees apart.
   KeptTree(Inputs inputs, const std::string& name);
 

@@ -10,10 +10,6 @@ namespace {
 // How many times as long as a plain census of an imported map it takes.
 constexpr double fates_over_fold = 200;
 
-// `run` holds two summaries of every leaf in memory, so it limits the number of leaves. The rims of
-// 16 x 16 leaves, at two dates, are 32 times as long as the map's own rim.
-constexpr uint64_t local_leaves = 256;
-
 bool is_possible(const LinkedPatch& patch, const Rect& bounds) {
   const auto is_inside = [&](Place at) { return bounds.contains({col_of(at), row_of(at), 1, 1}); };
   return patch.code >= min_code && patch.code <= max_code && is_inside(patch.first) &&
@@ -148,10 +144,10 @@ WorkArea fate_work_area(const Inputs& inputs, const PlanSettings& plan) {
 
 LocalCuts fate_cuts(const Inputs& inputs) {
   const Rect bounds = inputs.frame().bounds;
-  return {
-      .bounds = bounds,
-      .grain = inputs.chunk_shape(),
-      .leaf_cells = std::max<uint64_t>(pack_side * pack_side, bounds.cell_count() / local_leaves)};
+  return {.bounds = bounds,
+          .grain = inputs.chunk_shape(),
+          .leaf_cells = std::max<uint64_t>(pack_side * pack_side,
+                                           bounds.cell_count() / KeptTree::local_leaves)};
 }
 
 KeptTree tree_for_fates(Date date, const Inputs& inputs) {

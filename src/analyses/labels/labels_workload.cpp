@@ -15,10 +15,6 @@ constexpr std::string_view time_to_paint = "paint";
 
 constexpr double painting_over_census = 100;
 
-// `run` holds the summary of every leaf in memory, so it limits the number of leaves. The rims of
-// 16 x 16 leaves are 16 times as long as the map's own rim.
-constexpr uint64_t local_leaves = 256;
-
 RasterLayout layout_of(const Inputs& inputs) {
   return label_layout(inputs.job, inputs.map->info(), inputs.block_side());
 }
@@ -28,7 +24,7 @@ LocalCuts label_cuts(const Inputs& inputs) {
   return {.bounds = bounds,
           .grain = painting_chunk(*inputs.map, layout_of(inputs)),
           .from_corner = true,
-          .leaf_cells = bounds.cell_count() / local_leaves};
+          .leaf_cells = bounds.cell_count() / KeptTree::local_leaves};
 }
 
 bool is_measured(const Inputs& inputs) {

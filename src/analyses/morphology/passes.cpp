@@ -9,10 +9,6 @@ namespace {
 
 constexpr std::string_view time_to_classify = "classify";
 
-// `run` holds the summary of every leaf in memory, so it limits the number of leaves. The rims of
-// 16 x 16 leaves are 16 times as long as the map's own rim.
-constexpr uint64_t local_leaves = 256;
-
 // Both passes are cut alike.
 template <class Answer>
 class MorphologyPass : public Pass<Answer> {
@@ -28,7 +24,7 @@ class MorphologyPass : public Pass<Answer> {
   }
   [[nodiscard]] LocalCuts local_cuts(int /*threads*/) const final {
     return {bounds(), chunk_shape(inputs_), /*from_corner=*/true,
-            bounds().cell_count() / local_leaves};
+            bounds().cell_count() / KeptTree::local_leaves};
   }
 
  protected:
