@@ -64,7 +64,7 @@ Result<Json> send(ApiClient& client, const Options& options, const Job& job,
 
 Result<> submit(ApiClient& client, const Options& options) {
   TRY_ASSIGN(const Job job, options.job.job());
-  TRY(options.job.regions.check_output(job, options.overwrite));
+  TRY(options.job.check_outputs(job, options.overwrite));
   MapInfo map;
   RegionLayer layer;
   if (options.job.regions.has_output()) {

@@ -1,6 +1,8 @@
 #include "cli/job_options.h"
 
 #include "base/valid_text.h"
+#include "cli/output_file.h"
+#include "raster/staged_output.h"
 
 namespace patchcensus {
 namespace {
@@ -135,6 +137,29 @@ Result<> JobOptions::put_flags_into(Json& request, const Analysis& analysis) con
   if (unused.contains(regions_flag) || unused.contains("--grid")) return has_no_regions(analysis);
   return fail(Problem::bad_input, "A {} job has no option {}; leave it out.", analysis.name,
               unused.begin()->first);
+}
+
+std::vector<std::string> JobOptions::output_paths() const {
+  std::vector<std::string> paths;
+  for (const auto& [name, path] : files_) {
+    if (!on_a_cluster_) paths.push_back(path);
+  }
+  if (regions.has_output()) paths.push_back(regions.output_path());
+  return paths;
+}
+
+Result<> JobOptions::check_outputs(const Job& job, bool overwrite) const {
+  const std::vector<std::string> paths = output_paths();
+  for (auto path = paths.begin(); path != paths.end(); ++path) {
+    if (std::any_of(paths.begin(), path, std::bind_front(are_one_file, *path))) {
+      return fail(Problem::bad_input, "Two outputs are both {}; give them different names.", *path);
+    }
+  }
+  TRY(check_not_replaced(regions.path(), paths));
+  for (const auto& [flag, texts] : texts_) {
+    for (const std::string& text : texts) TRY(check_not_replaced(text, paths));
+  }
+  return regions.check_output(job, overwrite);
 }
 
 Result<Json> JobOptions::given_json() const {

@@ -23,6 +23,13 @@ class JobOptions {
   // On one machine, the file for each output that is wanted, by the output's name.
   [[nodiscard]] const std::map<std::string, std::string>& files() const { return files_; }
 
+  // Every file that the command is to write.
+  [[nodiscard]] std::vector<std::string> output_paths() const;
+
+  // Each output replaces a whole file, so none may be another output, or a file that an option
+  // names. The files of a map are known only to its reader, which is given output_paths().
+  [[nodiscard]] Result<> check_outputs(const Job& job, bool overwrite) const;
+
   RegionOptions regions;
 
  private:

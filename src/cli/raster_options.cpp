@@ -66,9 +66,10 @@ void RasterArgument::add_to(CLI::App& command) {
       ->type_name("VALUE|none");
 }
 
-Result<std::unique_ptr<CellSource>> RasterArgument::open(const Reclass& reclass) const {
+Result<std::unique_ptr<CellSource>> RasterArgument::open(
+    const Reclass& reclass, const std::vector<std::string>& outputs) const {
   if (!is_imported(path)) {
-    RasterOptions options{.band = band, .reclass = reclass};
+    RasterOptions options{.band = band, .reclass = reclass, .outputs = outputs};
     if (nodata) {
       TRY_ASSIGN(options.nodata, parse_nodata(*nodata));
     }

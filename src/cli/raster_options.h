@@ -17,9 +17,10 @@ struct RasterArgument {
 
   void add_to(CLI::App& command);
 
-  // A raster, a folder of tiles, or a folder that `import --to` wrote. The reclass is as in
+  // A raster, a folder of tiles, or a folder that `import --to` wrote. The arguments are as in
   // RasterOptions.
-  [[nodiscard]] Result<std::unique_ptr<CellSource>> open(const Reclass& reclass = {}) const;
+  [[nodiscard]] Result<std::unique_ptr<CellSource>> open(
+      const Reclass& reclass = {}, const std::vector<std::string>& outputs = {}) const;
 };
 
 // --threads, which starts out as the number of cores that this process may use.

@@ -29,30 +29,6 @@ struct RunOptions {
   int threads = 1;
 };
 
-// Each output replaces a whole file, so none may be an input or another output.
-Result<> check_files_differ(const RunOptions& options) {
-  const JobOptions& job = options.job;
-  std::vector<std::string> inputs = options.further_paths;
-  inputs.push_back(options.raster.path);
-  if (job.regions.has_file()) inputs.push_back(job.regions.path());
-  auto files = job.files();
-  if (job.regions.has_output()) files["regions_out"] = job.regions.output_path();
-  for (auto first = files.begin(); first != files.end(); ++first) {
-    if (std::ranges::any_of(inputs, std::bind_front(are_one_file, first->second))) {
-      return fail(Problem::bad_input,
-                  "The job reads {}, which an output would replace; give the output another name.",
-                  first->second);
-    }
-    for (auto second = std::next(first); second != files.end(); ++second) {
-      if (!are_one_file(first->second, second->second)) continue;
-      return fail(Problem::bad_input,
-                  "{} and {} each write a whole file; give them different names.",
-                  flag_named(first->first), flag_named(second->first));
-    }
-  }
-  return {};
-}
-
 struct PlacedRegions {
   RegionLayer layer;            // As they were given.
   std::vector<Region> regions;  // In the map's coordinates. A grid's layer is in those already.
@@ -130,7 +106,7 @@ Result<Maps> open_maps(const RunOptions& options, Job& job) {
       if (own->second.band) raster.band = own->second.band;
       if (own->second.nodata) raster.nodata = own->second.nodata;
     }
-    TRY_ASSIGN(maps.emplace_back(), raster.open(job.reclass));
+    TRY_ASSIGN(maps.emplace_back(), raster.open(job.reclass, options.job.output_paths()));
     is_applied |= was_read_with(job.reclass, *maps.back());
   }
   if (!is_applied) return maps;
@@ -144,8 +120,7 @@ Result<> run(const RunOptions& options) {
   const auto started = std::chrono::steady_clock::now();
   const std::clock_t cpu_started = std::clock();
   TRY_ASSIGN(Job job, options.job.job());
-  TRY(check_files_differ(options));
-  TRY(options.job.regions.check_output(job, options.overwrite));
+  TRY(options.job.check_outputs(job, options.overwrite));
   TRY_ASSIGN(const Maps maps, open_maps(options, job));
   std::vector<MapInfo> infos;
   for (const auto& map : maps) infos.push_back(map->info());

@@ -32,6 +32,9 @@ struct RasterOptions {
   // read.
   Reclass reclass;
 
+  // The files that the caller means to replace. A source that is made of one of them is refused.
+  std::vector<std::string> outputs;
+
   // The path is an http(s)://, s3:// or file:// URL that someone else chose. It is read only as a
   // GeoTIFF, with those side files that are safe, and through no redirect or symbolic link.
   bool untrusted = false;

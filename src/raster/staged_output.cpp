@@ -4,7 +4,6 @@
 #include <unistd.h>
 #include <algorithm>
 #include <cstring>
-#include <vector>
 
 #include "raster/unfinished_folders.h"
 
@@ -22,6 +21,16 @@ bool flush_to_disk(const fs::path& file) {
 }
 
 }  // namespace
+
+Result<> check_not_replaced(const std::string& input, const std::vector<std::string>& outputs) {
+  for (const std::string& output : outputs) {
+    if (std::error_code ignored; !fs::equivalent(input, output, ignored)) continue;
+    return fail(Problem::bad_input,
+                "The job reads {}, which an output would replace; give the output another name.",
+                output);
+  }
+  return {};
+}
 
 void remove_sidecars(const fs::path& file) {
   std::error_code ignored;

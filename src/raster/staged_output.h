@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 
@@ -34,6 +35,10 @@ class StagedOutput {
   std::filesystem::path destination_;
   std::unique_ptr<const std::filesystem::path, RemoveFolder> folder_;
 };
+
+// Fails if publishing one of `outputs` would replace the file `input`, however each is spelt.
+[[nodiscard]] Result<> check_not_replaced(const std::string& input,
+                                          const std::vector<std::string>& outputs);
 
 // Removes the statistics, overviews and mask that GDAL kept beside an old file of this name, and
 // would lay over a new one.

@@ -120,9 +120,21 @@ def test_a_file_in_shared_memory_is_a_file_and_not_a_device(cli):
         ("run", "map.gpkg", "--polygons", "./map.gpkg"),
         ("change", "map.tif", "map.gpkg", "--fates", "map.gpkg"),
         ("run", "map.tif", "--regions", "map.gpkg", "--regions-out", "map.gpkg"),
+        ("morphology", "map.vrt", "map.tif", "--forest", 1),
+        ("morphology", "map.vrt", "east.tif", "--forest", 1, "--window", "0,0,5,5"),
+        ("morphology", "warped.vrt", "map.tif", "--forest", 1),
+        ("morphology", "tiles", "tiles/map.tif", "--forest", 1),
+        ("run", "GPKG:map.gpkg:map", "--polygons", "map.gpkg"),
     ],
 )
 def test_an_output_never_replaces_an_input(cli, words):
     gdal.Translate("map.gpkg", save("map.tif", land(20, 30)))
     os.symlink("map.tif", "link.tif")
+    west, side, _, north, _, _ = gdal.Open("map.tif").GetGeoTransform()
+    bounds = [west + 30 * side, north, west + 60 * side, north - 20 * side]
+    gdal.Translate("east.tif", "map.tif", outputBounds=bounds)
+    gdal.BuildVRT("map.vrt", ["map.tif", "east.tif"])
+    gdal.Warp("warped.vrt", "map.tif", dstNodata=255)
+    os.mkdir("tiles")
+    gdal.Translate("tiles/map.tif", "map.tif")
     assert "give the output another name" in cli.refusal(*words, "--overwrite")

@@ -89,6 +89,13 @@ def test_submit_writes_the_same_geopackage_as_run(cluster, tmp_path):
         assert layers[0] == layers[1] != []
 
 
+def test_submit_never_replaces_its_polygons(cluster, tmp_path):
+    path = tmp_path / "regions.gpkg"
+    gdal.VectorTranslate(str(path), str(cluster.regions))
+    words = "--regions", path, "--regions-out", path, "--overwrite"
+    assert "another name" in cluster.run("submit", "land", "--wait", *words, check=False).stderr
+
+
 @pytest.mark.parametrize("crs", [None, "EPSG:4326"])
 def test_the_api_takes_geojson_in_the_request_or_by_name(cluster, crs):
     path, geojson = geojson_of(cluster, dstSRS=crs)

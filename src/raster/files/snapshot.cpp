@@ -6,6 +6,7 @@
 #include "base/in_parallel.h"
 #include "raster/files/locations.h"
 #include "raster/gdal.h"
+#include "raster/staged_output.h"
 
 namespace patchcensus {
 namespace {
@@ -131,6 +132,7 @@ OpenedFile Snapshot::open(const std::string& name) {
 }
 
 OpenedFile Snapshot::open_once(const std::string& name) {
+  TRY(check_not_replaced(name, options_.outputs));
   auto file = open_source_file(name, source_, options_).map_error([&](const Error& reason) {
     return explain(name, reason);
   });
