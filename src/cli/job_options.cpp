@@ -141,8 +141,8 @@ Result<> JobOptions::put_flags_into(Json& request, const Analysis& analysis) con
 
 std::vector<std::string> JobOptions::output_paths() const {
   std::vector<std::string> paths;
-  for (const auto& [name, path] : files_) {
-    if (!on_a_cluster_) paths.push_back(path);
+  if (!on_a_cluster_) {
+    for (const auto& [name, path] : files_) paths.push_back(path);
   }
   if (regions.has_output()) paths.push_back(regions.output_path());
   return paths;

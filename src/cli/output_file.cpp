@@ -3,8 +3,17 @@
 #include <cstring>
 
 namespace patchcensus {
+namespace {
 
 namespace fs = std::filesystem;
+
+fs::path resolved(const std::string& path) {
+  std::error_code cause;
+  const fs::path whole = fs::weakly_canonical(fs::absolute(path, cause), cause);
+  return cause ? fs::path(path) : whole;
+}
+
+}  // namespace
 
 Result<OutputFile> OutputFile::staged(const std::string& path) {
   TRY_ASSIGN(auto staged, StagedOutput::create(path));
@@ -53,12 +62,11 @@ Result<> check_not_overwriting(const std::string& path, bool overwrite) {
 }
 
 bool are_one_file(const std::string& first, const std::string& second) {
-  const auto resolved = [](const std::string& path) {
-    std::error_code cause;
-    const fs::path whole = fs::weakly_canonical(fs::absolute(path, cause), cause);
-    return cause ? fs::path(path) : whole;
-  };
   return resolved(first) == resolved(second);
+}
+
+bool lies_in(const std::string& path, const std::string& folder) {
+  return resolved(path).native().starts_with((resolved(folder) / "").native());
 }
 
 }  // namespace patchcensus

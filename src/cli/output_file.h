@@ -41,5 +41,6 @@ class OutputFile {
 
 // However each is spelt, and whether or not it exists yet.
 [[nodiscard]] bool are_one_file(const std::string& first, const std::string& second);
+[[nodiscard]] bool lies_in(const std::string& path, const std::string& folder);
 
 }  // namespace patchcensus

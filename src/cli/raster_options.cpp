@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "base/text.h"
+#include "cli/output_file.h"
 #include "packed/packed_map.h"
 #include "raster/tiles/tile_set.h"
 
@@ -81,6 +82,13 @@ Result<std::unique_ptr<CellSource>> RasterArgument::open(
                 "--band and --nodata were settled when {} was imported; to leave a class out, use "
                 "--reclass CODE=nodata.",
                 path);
+  }
+  for (const std::string& output : outputs) {
+    if (!lies_in(output, path)) continue;
+    return fail(
+        Problem::bad_input,
+        "The folder {} belongs to an imported map; give the output another name, outside it.",
+        path);
   }
   TRY_ASSIGN(auto store, open_store({.location = path}));
   return PackedMap::open(std::move(store), "", cache_of_folder(path), MissingIndex::build);

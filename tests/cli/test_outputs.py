@@ -125,6 +125,7 @@ def test_a_file_in_shared_memory_is_a_file_and_not_a_device(cli):
         ("morphology", "warped.vrt", "map.tif", "--forest", 1),
         ("morphology", "tiles", "tiles/map.tif", "--forest", 1),
         ("run", "GPKG:map.gpkg:map", "--polygons", "map.gpkg"),
+        ("run", "imported/", "--patches", "./imported/manifest"),
     ],
 )
 def test_an_output_never_replaces_an_input(cli, words):
@@ -137,4 +138,5 @@ def test_an_output_never_replaces_an_input(cli, words):
     gdal.Warp("warped.vrt", "map.tif", dstNodata=255)
     os.mkdir("tiles")
     gdal.Translate("tiles/map.tif", "map.tif")
+    cli("import", "map.tif", "--to", "imported")
     assert "give the output another name" in cli.refusal(*words, "--overwrite")
