@@ -71,7 +71,7 @@ Result<> submit(ApiClient& client, const Options& options) {
     TRY_ASSIGN(map, describe_map(client, options.map_names.front()));
   }
   if (options.job.regions.has_file()) {
-    TRY_ASSIGN(layer, as_bad_input(options.job.regions.load(job, map)));
+    TRY_ASSIGN(layer, as_bad_input(options.job.regions.load(job, map, options.job.output_paths())));
   }
   TRY_ASSIGN(Json status, send(client, options, job, layer));
   const std::string id = status.at("id");
@@ -82,7 +82,7 @@ Result<> submit(ApiClient& client, const Options& options) {
   TRY_ASSIGN(const ResultDocument result, result_of(client, status));
   if (job.grid && options.job.regions.has_output()) {
     TRY_ASSIGN(const Job in_cells, read_job(result.json.at("run").at("job")));
-    TRY_ASSIGN(layer, options.job.regions.load(in_cells, map));
+    TRY_ASSIGN(layer, options.job.regions.load(in_cells, map, {}));
   }
   TRY(options.job.regions.save(std::move(layer), map, result));
   TRY(print_result(result, options.format));

@@ -155,7 +155,6 @@ Result<> JobOptions::check_outputs(const Job& job, bool overwrite) const {
       return fail(Problem::bad_input, "Two outputs are both {}; give them different names.", *path);
     }
   }
-  TRY(check_not_replaced(regions.path(), paths));
   for (const auto& [flag, texts] : texts_) {
     for (const std::string& text : texts) TRY(check_not_replaced(text, paths));
   }

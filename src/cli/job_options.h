@@ -27,7 +27,7 @@ class JobOptions {
   [[nodiscard]] std::vector<std::string> output_paths() const;
 
   // Each output replaces a whole file, so none may be another output, or a file that an option
-  // names. The files of a map are known only to its reader, which is given output_paths().
+  // names. Only the readers of a map and of regions know all their files, so they do that check.
   [[nodiscard]] Result<> check_outputs(const Job& job, bool overwrite) const;
 
   RegionOptions regions;

@@ -47,8 +47,9 @@ Result<> RegionOptions::check_output(const Job& job, bool overwrite) const {
   return check_not_overwriting(output_path_, overwrite);
 }
 
-Result<RegionLayer> RegionOptions::load(const Job& job, const MapInfo& map) const {
-  if (has_file()) return read_regions(path_, job.region_field, layer_, job.features());
+Result<RegionLayer> RegionOptions::load(const Job& job, const MapInfo& map,
+                                        const std::vector<std::string>& outputs) const {
+  if (has_file()) return read_regions(path_, job.region_field, layer_, job.features(), outputs);
   if (!job.grid) return fail(Problem::bad_input, "Name a file of polygons with --regions.");
   TRY_ASSIGN(auto squares, grid_on_the_map(job, map));
   return RegionLayer{.regions = std::move(squares)};

@@ -19,12 +19,13 @@ class RegionOptions {
   [[nodiscard]] Result<> check_output(const Job& job, bool overwrite) const;
 
   [[nodiscard]] bool has_file() const { return !path_.empty(); }
-  [[nodiscard]] const std::string& path() const { return path_; }
   [[nodiscard]] bool has_output() const { return !output_path_.empty(); }
   [[nodiscard]] const std::string& output_path() const { return output_path_; }
 
-  // The file's regions as they were drawn, or else the squares of the job's grid.
-  [[nodiscard]] Result<RegionLayer> load(const Job& job, const MapInfo& map) const;
+  // The file's regions as they were drawn, or else the squares of the job's grid. The file may
+  // not be made of any of `outputs`.
+  [[nodiscard]] Result<RegionLayer> load(const Job& job, const MapInfo& map,
+                                         const std::vector<std::string>& outputs) const;
 
   // Does nothing unless a GeoPackage was asked for.
   [[nodiscard]] Result<> save(RegionLayer layer, const MapInfo& map,

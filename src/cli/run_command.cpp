@@ -38,7 +38,7 @@ struct PlacedRegions {
 Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& map, const Job& job) {
   PlacedRegions placed;
   if (!job.has_regions()) return placed;
-  TRY_ASSIGN(placed.layer, options.job.regions.load(job, map));
+  TRY_ASSIGN(placed.layer, options.job.regions.load(job, map, options.job.output_paths()));
   if (!job.grid) {
     TRY(check_polygons(placed.layer.regions));
     TRY_ASSIGN(placed.regions, regions_on_the_map(placed.layer, job, map));

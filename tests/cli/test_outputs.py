@@ -125,6 +125,7 @@ def test_a_file_in_shared_memory_is_a_file_and_not_a_device(cli):
         ("morphology", "warped.vrt", "map.tif", "--forest", 1),
         ("morphology", "tiles", "tiles/map.tif", "--forest", 1),
         ("run", "GPKG:map.gpkg:map", "--polygons", "map.gpkg"),
+        ("run", "map.tif", "--regions", "GPKG:map.gpkg", "--patches", "map.gpkg"),
         ("run", "imported/", "--patches", "./imported/manifest"),
     ],
 )

@@ -157,15 +157,17 @@ Result<std::string> visit_features(const std::string& path, const std::string& f
 
 // Without a snapshot, a disk's error in a CSV file would look like its end.
 Result<std::string> for_each_feature(const std::string& path, const std::string& field,
-                                     const std::string& layer_name, const FeatureVisitor& visit) {
-  TRY_ASSIGN(const auto files, Snapshot::of(path, {}));
+                                     const std::string& layer_name, const FeatureVisitor& visit,
+                                     const std::vector<std::string>& outputs = {}) {
+  TRY_ASSIGN(const auto files, Snapshot::of(path, {.outputs = outputs}));
   return files->run([&] { return visit_features(path, field, layer_name, visit); });
 }
 
 }  // namespace
 
 Result<RegionLayer> read_regions(const std::string& path, const std::string& field,
-                                 const std::string& layer_name, Features kind) {
+                                 const std::string& layer_name, Features kind,
+                                 const std::vector<std::string>& outputs) {
   RegionGatherer gatherer;
   const auto gather = [&](const std::string& name, OGRFeatureH feature) -> Result<> {
     if (kind == Features::points) {
@@ -176,7 +178,7 @@ Result<RegionLayer> read_regions(const std::string& path, const std::string& fie
     TRY(add_polygons(GDAL(OGR_F_GetGeometryRef)(feature), name, polygons));
     return gatherer.add(name, std::move(polygons));
   };
-  TRY_ASSIGN(std::string crs, for_each_feature(path, field, layer_name, gather));
+  TRY_ASSIGN(std::string crs, for_each_feature(path, field, layer_name, gather, outputs));
   TRY_ASSIGN(auto regions, gatherer.finish());
   return RegionLayer{std::move(crs), std::move(regions)};
 }

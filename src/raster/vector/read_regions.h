@@ -9,9 +9,11 @@
 namespace patchcensus {
 
 // `layer_name` may be empty if only one layer has geometries. Arcs become short straight edges.
+// `outputs` are as in RasterOptions.
 [[nodiscard]] Result<RegionLayer> read_regions(const std::string& path, const std::string& field,
                                                const std::string& layer_name,
-                                               Features kind = Features::polygons);
+                                               Features kind = Features::polygons,
+                                               const std::vector<std::string>& outputs = {});
 
 // The user's own columns in such a file.
 struct RegionAttributes {
