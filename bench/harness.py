@@ -70,16 +70,27 @@ def spread(values):
     )
 
 
+class ZstdBuffer(ctypes.Structure):
+    _fields_ = [("start", ctypes.c_void_p), ("size", ctypes.c_size_t), ("used", ctypes.c_size_t)]
+
+
 def decoded(response):
-    """The body. Like the command line, a Client takes long results as zstd."""
-    body = response.read()
+    """The body. Like the command line, a Client decompresses a long result as it arrives."""
     if response.getheader("Content-Encoding") != "zstd":
-        return body
+        return response.read()
+    zstd = ctypes.CDLL("libzstd.so.1")
+    zstd.ZSTD_createDCtx.restype = ctypes.c_void_p
+    context = ctypes.c_void_p(zstd.ZSTD_createDCtx())
     text = bytearray(int(response.getheader("File-Bytes")))
-    decompress = ctypes.CDLL("libzstd.so.1").ZSTD_decompress
-    room = (ctypes.c_char * len(text)).from_buffer(text)
-    if decompress(room, ctypes.c_size_t(len(text)), body, ctypes.c_size_t(len(body))) != len(text):
-        sys.exit("A result cannot be decompressed.")
+    room = ZstdBuffer(ctypes.addressof(ctypes.c_char.from_buffer(text)), len(text))
+    try:
+        while piece := response.read(1 << 18):
+            taken = ZstdBuffer(ctypes.cast(piece, ctypes.c_void_p), len(piece))
+            while taken.used < taken.size:
+                if zstd.ZSTD_decompressStream(context, ctypes.byref(room), ctypes.byref(taken)) < 0:
+                    sys.exit("A result cannot be decompressed.")
+    finally:
+        zstd.ZSTD_freeDCtx(context)
     return text
 
 

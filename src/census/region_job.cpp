@@ -126,7 +126,7 @@ Result<> check_largest_result(const RegionSet& set, const Job& job,
 
 std::vector<std::string> metrics_for_regions(const Job& job, size_t regions) {
   if (!job.metrics.empty() || regions <= most_regions_with_all_metrics) return job.metrics;
-  std::vector<std::string> names{"np", "ca", "ta", "pland", "area_mn", "ed", "lpi", "shdi"};
+  std::vector<std::string> names(few_metrics.begin(), few_metrics.end());
   if (job.edge_depth > 0) names.insert(names.end(), {"tca", "ndca"});
   return names;
 }

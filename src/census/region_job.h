@@ -33,8 +33,11 @@ namespace patchcensus {
 [[nodiscard]] Result<> check_largest_result(const RegionSet& set, const Job& job,
                                             std::span<const Code> map_classes);
 
+// Of the sums over patches, these need only those of areas and perimeters.
+inline constexpr std::array few_metrics{"np", "ca", "ta", "pland", "area_mn", "ed", "lpi", "shdi"};
+
 // Every metric for every class of 100,000 plots would be a gigabyte. So for that many regions, a
-// job that names no metrics gets a short list.
+// job that names no metrics gets `few_metrics`.
 [[nodiscard]] std::vector<std::string> metrics_for_regions(const Job& job, size_t regions);
 
 }  // namespace patchcensus

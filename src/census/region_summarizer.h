@@ -69,6 +69,11 @@ class RegionSummarizer {
   // Requires: `first` lies directly west or north of `second`.
   [[nodiscard]] Result<RegionSummary> join(RegionSummary first, RegionSummary second);
 
+  // Makes the summary smaller to send.
+  void drop_unreported(RegionSummary& summary) const {
+    for (OpenRegion& part : summary.open) reporter_.drop_unreported(part.totals);
+  }
+
   // Reports the regions that have no cell in the window, which no leaf comes across.
   [[nodiscard]] Result<> report_empty_regions() const;
 

@@ -221,6 +221,9 @@ RegionReporter::RegionReporter(Job job, const MapInfo& map, size_t regions)
   styles_ = styles_of(job_, map);
   const auto names = metrics_for_regions(job_, regions);
   metrics_ = select_metrics(names, job_.edge_depth > 0).value();
+  reports_shapes_ = !std::ranges::all_of(metrics_, [](const Metric* metric) {
+    return std::ranges::count(few_metrics, metric->name) > 0;
+  });
   has_fewer_metrics_ = names != job_.metrics;
 }
 
@@ -228,6 +231,19 @@ std::string RegionReporter::entry(const std::string& name, const Totals& totals,
                                   uint64_t cells) const {
   return landscape_text(fmt::format(R"({{"region":{},)", in_quotes(name)), totals, cells,
                         {job_, map_, styles_, metrics_, in_detail_});
+}
+
+// A grid's open squares are most of what its tasks send, and this takes two thirds off their totals.
+void RegionReporter::drop_unreported(Totals& totals) const {
+  if (in_detail_) return;
+  for (auto& [code, of_class] : totals.classes) {
+    of_class.histogram.clear();
+    of_class.largest.resize(std::min<size_t>(of_class.largest.size(), 1));
+    if (reports_shapes_) continue;
+    for (const PatchMetric metric : {para, shape, frac}) of_class.spreads[metric] = {.least = 0, .most = 0};
+    of_class.ln_area = of_class.ln_perimeter = 0;
+    of_class.faces_by_root_area = of_class.ln_perimeter_squares = of_class.ln_products = {};
+  }
 }
 
 Json RegionReporter::rest() const {

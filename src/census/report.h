@@ -30,6 +30,9 @@ class RegionReporter {
   [[nodiscard]] std::string entry(const std::string& name, const Totals& totals,
                                   uint64_t cells) const;
 
+  // Blanks what no entry will show, in the totals of any part of a region.
+  void drop_unreported(Totals& totals) const;
+
   // The document, less its "regions".
   [[nodiscard]] Json rest() const;
 
@@ -39,6 +42,7 @@ class RegionReporter {
   Legend styles_;
   std::vector<const Metric*> metrics_;
   bool in_detail_;
+  bool reports_shapes_ = true;
   bool has_fewer_metrics_ = false;
 };
 

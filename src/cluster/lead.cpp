@@ -230,8 +230,7 @@ void Lead::update_sibling_times() {
 void Lead::merge_arrivals() {
   if (is_computing() || arrivals_.empty()) return;
   const auto batch = std::make_shared<std::map<uint32_t, std::string>>();
-  for (const uint32_t part : std::exchange(arrivals_, {}))
-    (*batch)[part] = std::move(answers_[part]);
+  for (const uint32_t part : std::exchange(arrivals_, {})) (*batch)[part] = answers_[part];
   const bool is_last = run_times_.size() == slots_.size();
   // The workload is captured so that it outlives the merge, should we be called off meanwhile.
   const auto work = [workload = layout_.workload, early = layout_.early, batch, is_last] {
@@ -241,6 +240,10 @@ void Lead::merge_arrivals() {
     });
   };
   compute(work, [this, is_last](Result<Product> product) {
+    if (!product && is_outage(product.error())) {
+      layout_.early = nullptr;  // It cannot be resumed, but combine() can be tried again.
+      return merge_what_is_ready();
+    }
     if (!product) return finish(std::move(product));
     effort_ += product->effort;
     is_last ? finish(Product{std::move(product->bytes), effort_}) : merge_arrivals();

@@ -121,7 +121,8 @@ class Pass : public LocalWorkload {
   // From the answer for the whole of the bounds.
   [[nodiscard]] virtual Result<Outcome> finish(Answer whole) const = 0;
 
-  // If so, a lead merges its parts in a fixed order, so that every attempt stores the same objects.
+  // If so, a lead merges its parts in a fixed order, so that every attempt stores the same parts of
+  // the job's outputs.
   [[nodiscard]] virtual bool stores_while_merging() const { return true; }
 
   // For a pass that a later one retraces from the top down: each lead's parts, and their summaries.

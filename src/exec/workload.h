@@ -36,7 +36,7 @@ struct Product {
 };
 
 // Combines a lead's answers as they arrive, so that little is left to do after the last. It is used
-// by one thread at a time, and touches no store: what fails once would fail again.
+// by one thread at a time, and not again after an error.
 class EarlyMerge {
  public:
   virtual ~EarlyMerge() = default;

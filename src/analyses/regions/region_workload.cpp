@@ -71,6 +71,7 @@ class RegionReducer final : public Reducer<RegionAnswer> {
   Result<RegionAnswer> take(RegionSummary summary) override {
     const bool is_whole = summary.rect == inputs_.bounds();
     RegionAnswer answer{std::move(summary)};
+    summarizer_.drop_unreported(answer.summary);
     TRY_ASSIGN(answer.entries,
                entries_.finish(is_whole ? max_inline_head_bytes : max_inline_answer_bytes));
     TRY_ASSIGN(answer.outputs, output_.finish());
@@ -135,6 +136,11 @@ class RegionCensus final : public Pass<RegionAnswer> {
   [[nodiscard]] Rect bounds() const override { return inputs_.bounds(); }
   [[nodiscard]] bool is_scouting() const { return inputs_.job.measures.is_scouting; }
   [[nodiscard]] bool keeps_summaries() const override { return is_scouting(); }
+
+  // Entries are stored too, but their order is the index's business and never shows in the result.
+  [[nodiscard]] bool stores_while_merging() const override {
+    return inputs_.job.has_tables() || keeps_summaries();
+  }
 
   Result<> keep(const std::vector<Part>& parts,
                 const std::vector<RegionSummary>& summaries) const override {

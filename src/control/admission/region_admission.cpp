@@ -62,9 +62,16 @@ Result<RegionLayer> layer_for(Store& store, const Placing& placing) {
                               placing.job.features());
 }
 
-Result<Placed> place_and_store(Store& store, const Placing& placing, const std::string& upload_id) {
-  TRY_ASSIGN(const auto packed, PackedMap::open(borrowed(store), placing.map.folder));
-  const MapInfo& map = packed->info();
+Result<std::shared_ptr<const MapFacts>> read_facts(Store& store, const std::string& folder) {
+  TRY_ASSIGN(const auto map, PackedMap::open(borrowed(store), folder));
+  return std::make_shared<const MapFacts>(MapFacts{map->info(), map->manifest().classes});
+}
+
+Result<Placed> place_and_store(Store& store, Recent<MapFacts>& maps, const Placing& placing,
+                               const std::string& upload_id) {
+  const std::string& folder = placing.map.folder;
+  TRY_ASSIGN(const auto facts, maps.get(folder, [&] { return read_facts(store, folder); }));
+  const MapInfo& map = facts->info;
   Job job = placing.job;
   TRY(fit_to_map(job, map));
   TRY(check_job(job, map));
@@ -75,7 +82,7 @@ Result<Placed> place_and_store(Store& store, const Placing& placing, const std::
              regions_on_the_map(std::move(layer), job, map, TimeLimit(placing_seconds + for_size)));
   TRY_ASSIGN(RegionSet set, RegionSet::place(std::move(regions), map, job.frame(map).bounds));
   TRY(check_regions(set, job, map));
-  TRY(check_largest_result(set, job, packed->manifest().classes));
+  TRY(check_largest_result(set, job, facts->classes));
   const std::string bytes = encode(set);
   const std::string key = region_set_key(upload_folder(upload_id), seal_of(bytes));
   TRY(store.put(key, bytes));
@@ -119,7 +126,7 @@ void RegionAdmission::place(const Submission& submission, const SharedGeoJson& g
     };
     if (!upload) return go_on(fail(upload.error()));
     gate_.offload(
-        [=, &store = context_.store] { return place_and_store(store, *placing, *upload); }, go_on);
+        [=, &store = context_.store, maps = maps_] { return place_and_store(store, *maps, *placing, *upload); }, go_on);
   });
 }
 

@@ -6,6 +6,7 @@
 // whatever its own PROJ would have made of them.
 #pragma once
 
+#include "base/recent.h"
 #include "control/admission/admission.h"
 #include "regions/geojson.h"
 
@@ -14,6 +15,12 @@ namespace patchcensus {
 // A JSON object that has been checked. RegionAdmission empties the text once it is read, since
 // copies of the pointer outlive that step.
 using SharedGeoJson = std::shared_ptr<std::string>;
+
+// What placing needs of a map's manifest, which for the planet has megabytes.
+struct MapFacts {
+  MapInfo info;
+  std::vector<Code> classes;
+};
 
 class RegionAdmission {
  public:
@@ -33,6 +40,7 @@ class RegionAdmission {
   Context& context_;
   Admission& admission_;
   Gate gate_{context_.loop, offload_threads};
+  std::shared_ptr<Recent<MapFacts>> maps_ = std::make_shared<Recent<MapFacts>>(16, 32 << 20);
   size_t placing_ = 0;
 };
 
