@@ -1,6 +1,7 @@
 """Results by region that are too large to hold: they go round the control nodes, and are streamed."""
 
 import hashlib
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -21,6 +22,7 @@ def cluster(new_module_cluster):
     cluster.run("import", cluster.map, "--name", "many")
     cluster.job = cluster.run("submit", "many", *GRID).stdout.strip()
     assert cluster.wait(cluster.job)["state"] == "done"
+    cluster.expected = cluster.run("run", cluster.map, *GRID, "--format", "json").stdout.encode()
     return cluster
 
 
@@ -37,13 +39,29 @@ def download(cluster):
 
 
 def test_many_readers_get_the_bytes_of_run_and_cost_less_than_a_copy_each(cluster):
-    expected = cluster.run("run", cluster.map, *GRID, "--format", "json").stdout.encode()
+    expected = cluster.expected
     with ThreadPoolExecutor(4) as readers:
         digests = readers.map(lambda _: eventually(lambda: download(cluster)), range(4))
         assert set(digests) == {without_run(expected)}
     assert cluster.peak_memory_bytes("control-0") < 3 * len(expected)
     printed = cluster.run("result", cluster.job, "--format", "json").stdout.encode()
     assert without_run(printed) == without_run(expected)
+
+
+@pytest.mark.parametrize(
+    "accepted, coding",
+    [("gzip, zstd", "zstd"), ("zstd;q=0, gzip;q=0.5", "gzip"), ("br, xgzip", "")],
+)
+def test_curl_gets_the_same_text_in_each_coding(cluster, tmp_path, accepted, coding):
+    roster = cluster.roster
+    command = ["curl", "-sSf", "--noproxy", "*", "--compressed", "-o", tmp_path / "result"]
+    command += ["-H", f"Accept-Encoding: {accepted}", "--oauth2-bearer", roster["token"]]
+    command += ["-w", "%{size_download} %header{content-encoding}"]
+    command += [f"{roster['servers'][0]}/v1/jobs/{cluster.job}/result"]
+    sent, used = subprocess.check_output(command, text=True).split(" ")
+    text = (tmp_path / "result").read_bytes()
+    assert used == coding and (int(sent) < len(text) / 2) == bool(coding)
+    assert without_run(text) == without_run(cluster.expected)
 
 
 def test_a_result_that_lacks_a_part_is_never_taken_for_whole(cluster):
