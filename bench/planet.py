@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """The planet, on the cluster of PATCHCENSUS_SERVER and PATCHCENSUS_TOKEN, whose store is on S3.
 
-    bench/planet.py import warm cells jobs regions windows --store s3://BUCKET/PREFIX
-    bench/planet.py tiles --tiles s3://maps/planet/ --size 966000x386400
+    bench/planet.py import warm cells jobs regions windows --store s3://BUCKET/PREFIX --log FILE
+    bench/planet.py tiles --tiles s3://maps/planet/ --size 966000x386400 --log FILE
 
 Steps:
   import   Synthesize the planet, and take its first answer.
@@ -16,17 +16,21 @@ Steps:
            with the same planet synthesized on the cluster, and a window with `verify` on the tiles.
 
 Labeling the planet's cells is dear, so the jobs take turns at a few questions. The cluster caches no
-result, and all answers to one question must be the same. S3 is reached with GDAL's AWS_* variables.
-Prints lines of JSON.
+result, and all answers to one question must be the same. That includes those already in the log, so
+one run's step `cells` also checks later runs with the same --seed and --size.
+
+S3 is reached with GDAL's AWS_* variables. Prints lines of JSON.
 """
 
 import argparse
+import hashlib
 import itertools
 import json
 import os
 import random
 import re
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.parse
@@ -34,7 +38,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import harness
-from day import new_client
+from day import new_client, take
 from day_jobs import CELL_M, borders, habitat
 
 PACK_SIDE = 4096
@@ -55,6 +59,8 @@ def parse_arguments():
     add("--jobs", type=int, default=20)
     add("--gap", type=float, default=1, help="seconds between jobs")
     add("--questions", type=int, default=4, help="different reclasses")
+    add("--seed", type=int, default=random.randrange(10**9), help="of the questions")
+    add("--log", type=Path, required=True, help="gets a line of JSON for each job")
     add("--copies", type=float, default=1)
     add("--warm-for", type=float, default=300)
     args = parser.parse_args()
@@ -89,11 +95,13 @@ def keys_in(bucket, prefix):
 
 class Planet:
     def __init__(self, args):
-        self.args, self.dice, self.began = args, random.Random(), time.time()
+        self.args, self.dice, self.began = args, random.Random(args.seed), time.time()
         self.habitats = [habitat(self.dice) for _ in range(args.questions)]
         self.turns = itertools.cycle(self.habitats)
         self.by_country = {**habitat(self.dice), "regions": countries(self.dice)}
-        self.answers = {}
+        args.log.touch()
+        earlier = map(json.loads, args.log.read_text().splitlines())
+        self.answers = {record["question"]: record["answer"] for record in earlier}
 
     def note(self, what, **facts):
         facts = {"what": what, "at": time.time() - self.began, **facts}
@@ -103,22 +111,21 @@ class Planet:
     def about(self, name=None):
         return new_client().call("GET", f"/v1/maps/{name or self.args.name}")
 
-    def count(self, what, job, name=None):
+    def count(self, what, job, name=None, **how):
+        """Returns the digest. `how` holds options that must not change the answer."""
         name = name or self.args.name
-        request = json.dumps({"raster": name, **job}).encode()
-        client, started = new_client(), time.perf_counter()
-        job_id = client.post("/v1/jobs", request)
-        client.wait(job_id)
-        text = client.fetch("GET", f"/v1/jobs/{job_id}/result")
-        wait, result, about = time.perf_counter() - started, json.loads(text), self.about(name)
-        run = {key: result["run"][key] for key in ("core_seconds", "cache_misses", "tasks", "retries")}
-        store_gb = result["run"]["store_bytes_read"] / 1e9
-        self.note(what, wait=wait, **run, store_gb=store_gb, warm=about["warm"], copies=about["copies"])
-        return result
-
-    def ask(self, what, job, **how):
-        result = self.count(what, {**job, **how})
-        harness.require_same(result, self.answers.setdefault(id(job), result), job["reclass"])
+        question = hashlib.sha256(json.dumps([name, self.args.size, job]).encode()).hexdigest()
+        request = json.dumps({"raster": name, **job, **how}).encode()
+        record, about = take({"what": what, "question": question}, request), self.about(name)
+        if record["answer"] != self.answers.setdefault(question, record["answer"]):
+            sys.exit(f"WRONG ANSWER: job {record['id']} differs from an earlier one")
+        with self.args.log.open("a") as log:
+            print(json.dumps(record), file=log)
+        facts = {key: record[key] for key in ("id", "wait", "digest")}
+        facts |= {key: record["run"][key] for key in ("core_seconds", "cache_misses", "tasks", "retries")}
+        store_gb = record["run"]["store_bytes_read"] / 1e9
+        self.note(what, **facts, store_gb=store_gb, warm=about["warm"], copies=about["copies"])
+        return record["digest"]
 
     def import_map(self, name, source):
         """Later notes are timed from its end."""
@@ -133,7 +140,7 @@ class Planet:
 
     def do_import(self):
         self.synthesize(self.args.name)
-        self.ask("first", next(self.turns))
+        self.count("first", next(self.turns))
 
     def do_warm(self):
         until, is_warm = time.time() + self.args.warm_for, False
@@ -145,22 +152,22 @@ class Planet:
             if (is_warm and about["copies"] >= self.args.copies) or time.time() > until:
                 return
             if second % (10 if is_warm else 30) == 0:
-                self.ask("warming", next(self.turns))
+                self.count("warming", next(self.turns))
             time.sleep(1)
 
     def do_jobs(self):
         for _ in range(self.args.jobs):
             time.sleep(self.args.gap)
-            self.ask("habitat", next(self.turns))
+            self.count("habitat", next(self.turns))
 
     def do_regions(self):
         for _ in range(self.args.jobs // 4):
             time.sleep(self.args.gap)
-            self.ask("countries", self.by_country)
+            self.count("countries", self.by_country)
 
     def do_cells(self):
         for job in (*self.habitats, self.by_country):
-            self.ask("from cells", job, tile=1024)
+            self.count("from cells", job, tile=1024)
 
     def windows(self):
         """Four whole packs and their rim on the land that lies across the antimeridian at 60 N."""
@@ -172,10 +179,10 @@ class Planet:
 
     def verify(self, raster, window, name=None):
         job = {**habitat(self.dice), "window": window}
-        result = self.count("window", job, name)
+        digest = self.count("window", job, name)
         expected = harness.local_result("verify", raster, job)
-        harness.require_same({"digest": result["digest"]}, {"digest": expected["digest"]}, job)
-        self.note("verified", window=window, digest=result["digest"])
+        harness.require_same({"digest": digest}, {"digest": expected["digest"]}, job)
+        self.note("verified", window=window, digest=digest)
 
     def do_windows(self):
         bucket, _, prefix = self.args.store.removeprefix("s3://").partition("/")
@@ -198,12 +205,12 @@ class Planet:
     def do_tiles(self):
         job = habitat(self.dice)
         self.import_map("tiles", {"url": self.args.tiles})
-        result = self.count("first", job, "tiles")
+        digest = self.count("first", job, "tiles")
         self.verify(self.args.tiles, self.windows()[-1], "tiles")
         self.synthesize("twin")
         twin = self.count("first", job, "twin")
-        harness.require_same({"digest": result["digest"]}, {"digest": twin["digest"]}, job)
-        self.note("the same", digest=result["digest"])
+        harness.require_same({"digest": digest}, {"digest": twin}, job)
+        self.note("the same", digest=digest)
 
 
 if __name__ == "__main__":
