@@ -64,6 +64,21 @@ on an idle machine with 32 cores, with the slowest run in brackets.
 
 All sixteen together took 4.7% longer. The clear loss is in the last two rows, at 30 to 40 µs for each file.
 
+## Asking a server for the right ranges
+
+An import from tiles in S3 read four times their bytes. Each miss fetched 128 KB, and a pack needs only a few small blocks from each of nine rows.
+Now the reader of a GeoTIFF says which blocks it wants, and a miss fetches only those that lie next to each other (`src/raster/files/planned_reads.h`).
+The plan sets the length of a request and nothing else, so every answer's version is compared as before. Opening a file fetches 16 KB in place of 128.
+
+| Bytes fetched for each byte of the tiles, and requests | 54 tiles of the planet at a twentieth, in blocks of 512 | Six of them as COGs, in blocks of 1,024 |
+|---|--:|--:|
+| Before | 2.71 in 3,382 | 1.88 in 287 |
+| With a plan | 1.94 in 4,246 | |
+| And reading the blocks in the file's order | 1.22 in 3,190 | 1.47 in 361 |
+
+We had assumed that blocks lie row by row. Our own writer stores them in squares of four, so each request was cut short or fetched twice.
+What is left is mostly blocks that straddle two packs. These were counted by the tests' bucket on one machine, and the digests were the same.
+
 ## What the fault tests found
 
 `tests/faults/test_sources.py` strikes at a chosen read or request. All of its first 19 cases failed on the program as it was after the first fix.

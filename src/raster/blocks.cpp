@@ -1,9 +1,11 @@
 #include "raster/blocks.h"
 
+#include <algorithm>
 #include <cstring>
 #include <vector>
 
 #include "raster/deflate.h"
+#include "raster/tiff_blocks.h"
 
 namespace patchcensus {
 namespace {
@@ -26,16 +28,21 @@ bool read_block(GDALRasterBandH band, int64_t across, int64_t down, std::vector<
 bool read_blocks(GDALRasterBandH band, const Rect& rect, uint8_t* values, int64_t row_step) {
   const auto [cols, rows] = block_of(band);
   const int64_t size = value_bytes_of(band);
+  const std::vector<StoredBlock> blocks = blocks_in_file_order(band, rect);
+  std::vector<PlannedReads::Read> reads;
+  // A read within one row of blocks is usually followed by its neighbour, so it may read ahead.
+  if (rect.row % rows + rect.rows > rows) {
+    std::ranges::transform(blocks, std::back_inserter(reads), &StoredBlock::bytes);
+  }
+  const PlannedReads plan(std::move(reads));
   thread_local std::vector<uint8_t> decoded;
   decoded.resize(std::max<size_t>(decoded.size(), cols * rows * size));
-  for (int64_t down = rect.row / rows; down * rows < rect.end_row(); ++down) {
-    for (int64_t across = rect.col / cols; across * cols < rect.end_col(); ++across) {
-      if (!read_block(band, across, down, decoded)) return false;
-      const Rect part = intersect(rect, {across * cols, down * rows, cols, rows});
-      for (int64_t row = part.row; row < part.end_row(); ++row) {
-        std::memcpy(values + ((row - rect.row) * row_step + (part.col - rect.col)) * size,
-                    &decoded[(row % rows * cols + part.col % cols) * size], part.cols * size);
-      }
+  for (const StoredBlock& block : blocks) {
+    if (!read_block(band, block.across, block.down, decoded)) return false;
+    const Rect part = intersect(rect, {block.across * cols, block.down * rows, cols, rows});
+    for (int64_t row = part.row; row < part.end_row(); ++row) {
+      std::memcpy(values + ((row - rect.row) * row_step + (part.col - rect.col)) * size,
+                  &decoded[(row % rows * cols + part.col % cols) * size], part.cols * size);
     }
   }
   return true;

@@ -1,13 +1,11 @@
 #include "raster/deflate.h"
 
-#include <tiffio.h>
-
 #include "raster/blocks.h"
+#include "raster/tiff_blocks.h"
 
 namespace patchcensus {
 namespace {
 
-// libtiff comes with GDAL, so its functions are found in the same way.
 uint16_t tag_of(TIFF* tiff, uint32_t tag) {
   uint16_t value = 0;
   GDAL(TIFFGetFieldDefaulted)(tiff, tag, &value);
@@ -30,15 +28,12 @@ bool inflates_to_values(TIFF* tiff, int value_bytes) {
 
 Inflated inflate_block(GDALRasterBandH band, int64_t across, int64_t down,
                        std::vector<uint8_t>& bytes) {
-  GDALDatasetH dataset = GDAL(GDALGetBandDataset)(band);
-  auto* tiff = static_cast<TIFF*>(GDAL(GDALGetInternalHandle)(dataset, nullptr));
+  TIFF* tiff = tiff_of(band);
   if (tiff == nullptr || !is_deflated(tiff)) return Inflated::ask_gdal;
 
-  const auto [cols, rows] = block_of(band);
-  const int sample = GDAL(GDALGetBandNumber)(band) - 1;
+  const int64_t rows = block_of(band).rows;
   const bool tiled = GDAL(TIFFIsTiled)(tiff) != 0;
-  const uint32_t index = tiled ? GDAL(TIFFComputeTile)(tiff, across * cols, down * rows, 0, sample)
-                               : GDAL(TIFFComputeStrip)(tiff, down * rows, sample);
+  const uint32_t index = block_index(band, across, down);
   const uint64_t packed_bytes = GDAL(TIFFGetStrileByteCount)(tiff, index);
   const uint64_t full_bytes = (tiled ? GDAL(TIFFTileSize) : GDAL(TIFFStripSize))(tiff);
   const uint64_t row_bytes = (tiled ? GDAL(TIFFTileRowSize) : GDAL(TIFFScanlineSize))(tiff);

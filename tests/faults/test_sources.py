@@ -14,7 +14,9 @@ import tempfile
 from pathlib import Path
 from unittest import mock
 
+import numpy as np
 import pytest
+from osgeo import gdal, gdal_array
 
 from cluster.local_cluster import Cluster
 from faults.sources import faults, maps
@@ -127,6 +129,30 @@ def test_an_error_from_the_disk_loses_no_region(patchcensus_path, places, tmp_pa
     for moment in range(counter.accesses):
         assert attempt(faults.OneError(moment)) in (whole, b""), moment
     places.fault = faults.Fault()
+
+
+@pytest.mark.parametrize("order", ["rows", "columns"])
+def test_a_window_fetches_only_its_blocks_and_neighbours_together(patchcensus_path, places, order):
+    """The window covers 4 x 4 of 32 x 32 blocks."""
+    name = f"by-{order}.tif"
+    cells = np.random.default_rng(1).integers(1, 4, (2048, 2048), np.uint8)
+    options = ["TILED=YES", "BLOCKXSIZE=64", "BLOCKYSIZE=64", "COMPRESS=DEFLATE", "ZLEVEL=1"]
+    file = gdal.GetDriverByName("GTiff").Create(str(places.folder / name), 2048, 2048, options=options)
+    for a, b in itertools.product(range(0, 2048, 64), repeat=2):
+        row, col = (a, b) if order == "rows" else (b, a)
+        gdal_array.BandWriteArray(file.GetRasterBand(1), cells[row : row + 64, col : col + 64], col, row)
+        file.FlushCache()
+    del file
+
+    def digest(source):
+        words = [patchcensus_path, "run", source, "--window=512,512,256,256", "--threads=1", "--format=json"]
+        return measured(subprocess.run(words, capture_output=True, check=True, env=os.environ | places.environment()))
+
+    places.ranges_served.clear()
+    assert digest(places.url("http") + name) == digest(places.folder / name)
+    besides_headers = [size for size in places.ranges_served if size != 16 << 10]
+    assert len(besides_headers) == 4
+    assert sum(besides_headers) < 256 * 256
 
 
 @pytest.fixture(scope="module")

@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "raster/files/locations.h"
+#include "raster/files/planned_reads.h"
 #include "raster/files/snapshot.h"
 #include "raster/gdal.h"
 
@@ -51,8 +52,9 @@ class PinnedHandle final : public Handle {
       if (count >= file_->read_ahead_bytes()) {
         return snapshot_->read(name_, file_, position, {bytes, count}) ? count : 0;
       }
+      const uint64_t ahead = PlannedReads::bytes_to_fetch(position, file_->read_ahead_bytes());
       start_ = position;
-      buffer_.resize(std::min(file_->read_ahead_bytes(), size_bytes() - position));
+      buffer_.resize(std::clamp(ahead, count, size_bytes() - position));
       if (!snapshot_->read(name_, file_, position, buffer_)) {
         buffer_.clear();
         return 0;

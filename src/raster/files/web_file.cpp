@@ -73,7 +73,9 @@ class WebFile final : public SourceFile {
 
 OpenedFile open_web_file(HttpRequest request) {
   auto file = std::make_unique<WebFile>(std::move(request));
-  TRY_ASSIGN(file->facts, file->fetch(0, file->read_ahead_bytes()));
+  // A file is opened many times, often only for its size. This much holds most GeoTIFFs' headers.
+  constexpr uint64_t head_bytes = 16 << 10;
+  TRY_ASSIGN(file->facts, file->fetch(0, head_bytes));
   return file;
 }
 

@@ -24,6 +24,7 @@ class Places(contextlib.ExitStack):
         self.folder = scratch / BUCKET
         self.folder.mkdir()
         self.fault = Fault()
+        self.ranges_served = []  # The length of each.
         self._shim, self._socket = scratch / "failing_disk.so", scratch / "disk"
         subprocess.run(["g++", "-shared", "-fPIC", "-o", self._shim,
                         Path(__file__).with_name("failing_disk.cpp")], check=True)
@@ -122,6 +123,7 @@ class _Web(BaseHTTPRequestHandler):
             return self._refusal(416, "InvalidRange")
         part = part[: (len(part) + 1) // 2] if short else part
         headers["Content-Range"] = f"bytes {first}-{first + len(part) - 1}/{len(content)}"
+        self.server.places.ranges_served.append(len(part))
         return 206, headers, part
 
     def _listing(self, query):
