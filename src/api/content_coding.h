@@ -1,8 +1,8 @@
 // Compresses a long answer on its way to the client, as HTTP's Content-Encoding.
 //
 // The text is cut into pieces that are compressed side by side and sent one after another. For zstd
-// each piece is a frame. Several clients stop after a gzip stream's first member, so there all pieces
-// are blocks of one member, each ending on a whole byte (journal/regions-in-a-second.md).
+// each piece is a frame. Several clients stop after a gzip stream's first member, so there all
+// pieces are blocks of one member, each ending on a whole byte (journal/regions-in-a-second.md).
 #pragma once
 
 #include <cstdint>

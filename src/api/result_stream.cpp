@@ -52,7 +52,7 @@ void stream_result(const Call& call, ResultFile result, const std::string& folde
              .load = load,
              .refuse = refuse,
              .most_parts_in_memory = 2,
- .closing = [encoder] { return encoder->closing(); }});
+             .closing = [encoder] { return encoder->closing(); }});
 }
 
 }  // namespace patchcensus

@@ -2,8 +2,8 @@
 //
 // While the client takes one page, the parts of the next are fetched in parallel. A result of one
 // page is an ordinary answer, unless it is compressed. Any other is a chunked stream, which a part
-// that cannot be read ends without its last chunk; the client then learns the reason by asking again
-// with `check=1`.
+// that cannot be read ends without its last chunk; the client then learns the reason by asking
+// again with `check=1`.
 #pragma once
 
 #include "api/call.h"

@@ -233,14 +233,16 @@ std::string RegionReporter::entry(const std::string& name, const Totals& totals,
                         {job_, map_, styles_, metrics_, in_detail_});
 }
 
-// A grid's open squares are most of what its tasks send, and this takes two thirds off their totals.
+// A grid's open squares are most of what its tasks send, and this takes two thirds off their
+// totals.
 void RegionReporter::drop_unreported(Totals& totals) const {
   if (in_detail_) return;
   for (auto& [code, of_class] : totals.classes) {
     of_class.histogram.clear();
     of_class.largest.resize(std::min<size_t>(of_class.largest.size(), 1));
     if (reports_shapes_) continue;
-    for (const PatchMetric metric : {para, shape, frac}) of_class.spreads[metric] = {.least = 0, .most = 0};
+    for (const PatchMetric metric : {para, shape, frac})
+      of_class.spreads[metric] = {.least = 0, .most = 0};
     of_class.ln_area = of_class.ln_perimeter = 0;
     of_class.faces_by_root_area = of_class.ln_perimeter_squares = of_class.ln_products = {};
   }

@@ -5,11 +5,13 @@
 #include <cmath>
 
 #include "base/fields.h"
+#include "base/in_parallel.h"
 #include "base/seal_in_place.h"
 #include "regions/box.h"
 #include "regions/discs.h"
 #include "regions/off_the_map.h"
 #include "regions/polygon_bytes.h"
+#include "regions/threads_for_vertices.h"
 
 namespace patchcensus {
 namespace {
@@ -46,6 +48,60 @@ bool move_to_cells(Ring& ring, const Geotransform& to) {
   if (!is_clockwise(ring)) std::ranges::reverse(ring);
   transform_ring(to, ring);
   return std::ranges::all_of(ring, is_in_reach);
+}
+
+// Regions that follow one another, and may repeat each other's vertices. Threads share out the
+// groups, and the table of one group's vertices fits a core's cache.
+struct Group {
+  std::span<const Region> regions;
+  size_t vertices = 0;
+};
+
+std::vector<Group> groups_of(std::span<const Region> regions) {
+  constexpr size_t enough_vertices = 100'000;
+  std::vector<Group> groups;
+  for (const Region& region : regions) {
+    if (groups.empty() || groups.back().vertices >= enough_vertices)
+      groups.push_back({{&region, size_t{0}}});
+    Group& group = groups.back();
+    group.regions = {group.regions.data(), group.regions.size() + 1};
+    for (const Polygon& polygon : region.polygons) group.vertices += count_vertices(polygon);
+  }
+  return groups;
+}
+
+std::string encode_group(const Group& group) {
+  constexpr size_t usual_bytes_per_region = 32;
+  PolygonWriter polygons(group.vertices);
+  Writer out;
+  out.reserve(group.vertices * (1 + sizeof(Vertex)) +
+              group.regions.size() * usual_bytes_per_region);
+  out.number(group.regions.size());
+  for (const Region& region : group.regions) {
+    out.text(region.name);
+    out.number(region.is_merged ? 1 : 0);
+    out.number(region.goes_the_long_way ? 1 : 0);
+    out.number(region.is_partly_off_the_map ? 1 : 0);
+    write_disc(out, region.disc);
+    out.number(region.polygons.size());
+    for (const Polygon& polygon : region.polygons) polygons.write(out, polygon);
+  }
+  return out.take();
+}
+
+void read_group(Reader& in, std::vector<Region>& regions) {
+  PolygonReader reader;
+  for (size_t left = in.number_up_to(max_regions - regions.size()); left > 0 && in.ok(); --left) {
+    Region& region = regions.emplace_back(Region{std::string(in.text())});
+    region.is_merged = in.number_up_to(1) == 1;
+    region.goes_the_long_way = in.number_up_to(1) == 1;
+    region.is_partly_off_the_map = in.number_up_to(1) == 1;
+    region.disc = read_disc(in);
+    for (size_t polygons = in.count(); polygons > 0 && in.ok(); --polygons) {
+      region.polygons.push_back(reader.read(in, /*least_vertices=*/4));
+      in.require(!region.polygons.back().empty());
+    }
+  }
 }
 
 }  // namespace
@@ -184,42 +240,25 @@ std::optional<Disc> read_disc(Reader& in) {
 }
 
 std::string encode(const RegionSet& set) {
-  constexpr size_t usual_bytes_per_region = 32;
-  const size_t vertices = count_vertices(set.regions());
-  PolygonWriter polygons(vertices);
+  const auto groups = groups_of(set.regions());
+  std::vector<std::string> encoded(groups.size());
+  in_parallel(threads_for_vertices(count_vertices(set.regions())), groups.size(), [&](auto next) {
+    while (const auto i = next()) encoded[*i] = encode_group(groups[*i]);
+  });
+  size_t bytes = set_tag.size() + sizeof(uint64_t);
+  for (const std::string& group : encoded) bytes += group.size();
   Writer out;
-  out.reserve(vertices * (1 + sizeof(Vertex)) +
-              (set.size() + 1) * usual_bytes_per_region);
+  out.reserve(bytes);
   out.raw(set_tag);
-  out.number(set.size());
-  for (const Region& region : set.regions()) {
-    out.text(region.name);
-    out.number(region.is_merged ? 1 : 0);
-    out.number(region.goes_the_long_way ? 1 : 0);
-    out.number(region.is_partly_off_the_map ? 1 : 0);
-    write_disc(out, region.disc);
-    out.number(region.polygons.size());
-    for (const Polygon& polygon : region.polygons) polygons.write(out, polygon);
-  }
+  for (std::string& group : encoded) out.raw(std::exchange(group, {}));
   return seal_in_place(out.take());
 }
 
 Result<RegionSet> decode_region_set(std::string_view sealed, const Rect& window) {
   TRY_ASSIGN(const std::string_view body, unseal(set_tag, sealed));
   Reader in(body);
-  PolygonReader reader;
   std::vector<Region> regions;
-  for (size_t left = in.number_up_to(max_regions); left > 0 && in.ok(); --left) {
-    Region& region = regions.emplace_back(Region{std::string(in.text())});
-    region.is_merged = in.number_up_to(1) == 1;
-    region.goes_the_long_way = in.number_up_to(1) == 1;
-    region.is_partly_off_the_map = in.number_up_to(1) == 1;
-    region.disc = read_disc(in);
-    for (size_t polygons = in.count(); polygons > 0 && in.ok(); --polygons) {
-      region.polygons.push_back(reader.read(in, /*least_vertices=*/4));
-      in.require(!region.polygons.back().empty());
-    }
-  }
+  while (!in.at_end()) read_group(in, regions);
   in.require(!regions.empty());
   if (!in.finished()) return fail(Problem::damaged, "is not a well-formed set of regions");
   return RegionSet(std::move(regions), window);

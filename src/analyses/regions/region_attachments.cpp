@@ -39,17 +39,47 @@ size_t threads_for(const RegionSet& set, const std::vector<Part>& parts) {
 constexpr char is_inline = 0;
 constexpr char is_stored = 1;
 
+// The user waits while a job's polygons are stored, and S3 takes several small objects at once
+// sooner than one large one. So they are cut into slices, of which only the last is shorter.
+constexpr size_t slice_bytes = 1 << 20;
+constexpr size_t slices_at_once = 12;
+
+std::string region_set_key(const std::string& folder, uint64_t checksum) {
+  return fmt::format("{}{:016x}.regions", folder, checksum);
+}
+
+std::string key_of_slice(const std::string& key, size_t slice) {
+  return slice == 0 ? key : fmt::format("{}.{}", key, slice);
+}
+
 template <class Decode>
 Result<RegionSet> fetch(Store& store, const std::string& key, Decode decode) {
-  return read_promised(store, key, submit_again, [&](std::string_view bytes) -> Result<RegionSet> {
-    if (key.ends_with(region_set_key("", seal_of(bytes)))) return decode(bytes);
-    return fail(Problem::damaged, "does not match its checksum");
+  std::string bytes;
+  for (size_t slice = 0; bytes.size() == slice * slice_bytes; ++slice) {
+    TRY_ASSIGN(const auto more, get_promised(store, key_of_slice(key, slice), submit_again));
+    bytes += more;
+  }
+  auto set = key.ends_with(region_set_key("", seal_of(bytes)))
+                 ? decode(bytes)
+                 : fail(Problem::damaged, "does not match its checksum");
+  if (set) return set;
+  return damaged_object(key, set.error().message, submit_again);
+}
+
+Result<> store_sliced(Store& store, const std::string& key, std::string_view bytes,
+                      size_t threads) {
+  FirstError error;
+  in_parallel(threads, bytes.size() / slice_bytes + 1, [&](const auto& next) {
+    for (auto i = next(); i && !error.failed(); i = next()) {
+      error.note(store.put(key_of_slice(key, *i), bytes.substr(*i * slice_bytes, slice_bytes)));
+    }
   });
+  return error.result();
 }
 
 Result<std::string> store_subset(std::string_view subset, Store& store, const std::string& folder) {
   const std::string sealed = seal(subset_tag, subset);
-  TRY(store.put(region_set_key(folder, seal_of(sealed)), sealed));
+  TRY(store_sliced(store, region_set_key(folder, seal_of(sealed)), sealed, /*threads=*/1));
   Writer out;
   out.fixed(is_stored);
   out.fixed(seal_of(sealed));
@@ -58,8 +88,12 @@ Result<std::string> store_subset(std::string_view subset, Store& store, const st
 
 }  // namespace
 
-std::string region_set_key(const std::string& folder, uint64_t checksum) {
-  return fmt::format("{}{:016x}.regions", folder, checksum);
+Result<std::string> store_region_set(Store& store, const std::string& folder,
+                                     const RegionSet& set) {
+  const std::string sealed = encode(set);
+  std::string key = region_set_key(folder, seal_of(sealed));
+  TRY(store_sliced(store, key, sealed, slices_at_once));
+  return key;
 }
 
 Result<RegionSet> fetch_region_set(Store& store, const std::string& key, const Rect& window) {

@@ -13,8 +13,9 @@
 
 namespace patchcensus {
 
-// Where polygons lie in the store. The name holds the object's checksum.
-[[nodiscard]] std::string region_set_key(const std::string& folder, uint64_t checksum);
+// Returns their key, which holds their checksum.
+[[nodiscard]] Result<std::string> store_region_set(Store& store, const std::string& folder,
+                                                   const RegionSet& set);
 
 [[nodiscard]] Result<RegionSet> fetch_region_set(Store& store, const std::string& key,
                                                  const Rect& window);

@@ -83,10 +83,8 @@ Result<Placed> place_and_store(Store& store, Recent<MapFacts>& maps, const Placi
   TRY_ASSIGN(RegionSet set, RegionSet::place(std::move(regions), map, job.frame(map).bounds));
   TRY(check_regions(set, job, map));
   TRY(check_largest_result(set, job, facts->classes));
-  const std::string bytes = encode(set);
-  const std::string key = region_set_key(upload_folder(upload_id), seal_of(bytes));
-  TRY(store.put(key, bytes));
-  if (bytes.size() > bytes_worth_a_trim) malloc_trim(0);
+  TRY_ASSIGN(const std::string key, store_region_set(store, upload_folder(upload_id), set));
+  if (set.memory_bytes() > bytes_worth_a_trim) malloc_trim(0);
   StoredRegions stored{upload_id, key, placing.map.version,
                        static_cast<uint64_t>(set.covered_cells()), set.size()};
   return Placed{std::move(stored), std::make_shared<const RegionSet>(std::move(set))};
@@ -125,8 +123,9 @@ void RegionAdmission::place(const Submission& submission, const SharedGeoJson& g
       });
     };
     if (!upload) return go_on(fail(upload.error()));
-    gate_.offload(
-        [=, &store = context_.store, maps = maps_] { return place_and_store(store, *maps, *placing, *upload); }, go_on);
+    gate_.offload([=, &store = context_.store,
+                   maps = maps_] { return place_and_store(store, *maps, *placing, *upload); },
+                  go_on);
   });
 }
 
