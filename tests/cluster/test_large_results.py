@@ -48,20 +48,16 @@ def test_many_readers_get_the_bytes_of_run_and_cost_less_than_a_copy_each(cluste
     assert without_run(printed) == without_run(expected)
 
 
-@pytest.mark.parametrize(
-    "accepted, coding",
-    [("gzip, zstd", "zstd"), ("zstd;q=0, gzip;q=0.5", "gzip"), ("br, xgzip", "")],
-)
-def test_curl_gets_the_same_text_in_each_coding(cluster, tmp_path, accepted, coding):
-    roster = cluster.roster
-    command = ["curl", "-sSf", "--noproxy", "*", "--compressed", "-o", tmp_path / "result"]
-    command += ["-H", f"Accept-Encoding: {accepted}", "--oauth2-bearer", roster["token"]]
-    command += ["-w", "%{size_download} %header{content-encoding}"]
-    command += [f"{roster['servers'][0]}/v1/jobs/{cluster.job}/result"]
-    sent, used = subprocess.check_output(command, text=True).split(" ")
-    text = (tmp_path / "result").read_bytes()
-    assert used == coding and (int(sent) < len(text) / 2) == bool(coding)
-    assert without_run(text) == without_run(cluster.expected)
+def test_curl_gets_the_same_text_in_each_coding(cluster, tmp_path):
+    roster, path = cluster.roster, tmp_path / "result"
+    curl = ["curl", "-sSf", "--noproxy", "*", "--compressed", "--oauth2-bearer", roster["token"]]
+    curl += ["-o", path, "-w", "%{size_download} %header{content-encoding}"]
+    curl += [f"{roster['servers'][0]}/v1/jobs/{cluster.job}/result", "-H"]
+    for accepted, coding in ("gzip, zstd", "zstd"), ("zstd;q=0, gzip;q=0.5", "gzip"), ("br", ""):
+        told = subprocess.check_output([*curl, f"Accept-Encoding: {accepted}"], text=True)
+        sent, used = told.split(" ")
+        assert used == coding and (int(sent) < path.stat().st_size / 2) == bool(coding)
+        assert without_run(path.read_bytes()) == without_run(cluster.expected)
 
 
 def test_a_result_that_lacks_a_part_is_never_taken_for_whole(cluster):

@@ -22,6 +22,13 @@ Region disc(std::string name, Vertex centre, double radius) {
   return {std::move(name), {{ring}}};
 }
 
+RegionSet rings(int count) {
+  std::vector<Region> regions;
+  regions.reserve(count);
+  for (int i = 0; i < count; ++i) regions.push_back(disc("wide", {500, 500}, 400 - i));
+  return {std::move(regions), window};
+}
+
 class RegionAttachments : public testing::Test {
  protected:
   std::vector<std::string> attach(const std::vector<Rect>& rects, size_t budget_bytes) {
@@ -63,12 +70,21 @@ TEST_F(RegionAttachments, WhatExceedsTheBudgetGoesThroughTheStore) {
 }
 
 TEST_F(RegionAttachments, ALeadReadsManyPolygonsFromTheStoreSoThatOnlyItsLeavesAreSentThem) {
-  const RegionSet many(std::vector(20, disc("wide", {500, 500}, 400)), window);
+  const RegionSet many = rings(20);
   const std::vector<Part> parts{{{window, 0, 1}}, {{window, 1, 8}}, {{{0, 0, 9, 9}, 9, 8}}};
   const auto attachments = attach_regions(many, {window}, parts, 8 << 20, store_, "job/").value();
   EXPECT_EQ(store_.contents.size(), 1);
   EXPECT_LT(attachments[1].size(), 10);
   EXPECT_EQ(open(attachments[1]).value().regions(), open(attachments[0]).value().regions());
+}
+
+TEST_F(RegionAttachments, ALargeSetIsStoredInSlicesAndNeedsThemAll) {
+  const RegionSet many = rings(150);
+  const std::string key = store_region_set(store_, "upload/", many).value();
+  ASSERT_EQ(store_.contents.size(), 3);
+  EXPECT_EQ(fetch_region_set(store_, key, window).value().regions(), many.regions());
+  store_.contents.erase(key + ".2");
+  EXPECT_EQ(fetch_region_set(store_, key, window).error().problem, Problem::damaged);
 }
 
 }  // namespace
