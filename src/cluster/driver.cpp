@@ -134,10 +134,12 @@ PlanSettings Driver::plan_for(Drive& drive) const {
 void Driver::on_lane_up(Lane lane) {
   if (workers_.empty()) listening_since_ = runtime_.loop.now();
   workers_[lane] = {};
+  runtime_.lanes_up.insert(lane);
 }
 
 void Driver::on_lane_down(Lane lane) {
   workers_.erase(lane);
+  runtime_.lanes_up.erase(lane);
   for (const auto& [id, drive] : jobs_) {
     if (drive->lane == lane && !drive->concluding) drive->root.reset();
   }

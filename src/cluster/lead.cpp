@@ -153,13 +153,16 @@ void Lead::publish(uint32_t part, Slot::Publish where) {
                                  : "published again",
                 slot.retries());
   const bool is_copy = where != home || slot.retries() > 0;
-  std::string task = encode(Task{
-      runtime_.address, {id_, part}, order_, plan_, branch, is_copy, layout_.attachments[part]});
+  Task task{runtime_.address,         {id_, part}, order_, plan_, branch, is_copy,
+            layout_.attachments[part]};
+  // A referral or an answer may have been lost on its way, so what follows takes no such risk.
+  task.may_be_referred = where == home && slot.retries() <= 1;
+  if (!is_copy) task.reply_lanes.assign(runtime_.lanes_up.begin(), runtime_.lanes_up.end());
   const uint32_t pool = layout_.parts[part].pool;
   const Queue leaf_queue =
       order_.urgent ? urgent_queue(order_.flow) : queue_of_pool(pool, order_.flow);
   const Queue own_queue = branch.is_leaf() ? leaf_queue : open_queue;
-  runtime_.engine.enqueue(lane_, where == spare ? spare_queue : own_queue, std::move(task));
+  runtime_.engine.enqueue(lane_, where == spare ? spare_queue : own_queue, encode(task));
 }
 
 bool Lead::on_heartbeat(const Heartbeat& heartbeat) {

@@ -18,6 +18,8 @@ struct Runtime {
 
   // When each of its leads' unfinished steps was offloaded, even if that lead is gone.
   std::multiset<Instant> steps_begun;
+
+  std::set<Lane> lanes_up;
 };
 
 // Destroying it calls the branch off: its workers are told at their next heartbeat.

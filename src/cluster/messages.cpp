@@ -29,8 +29,10 @@ auto fields_of(T& v) {
     return std::tie(v.cpu_microseconds, v.store_bytes, v.cache_bytes, v.cache_misses, v.tiles,
                     v.tasks, v.retries, v.largest_answer_bytes);
   }
-  if constexpr (is_same_v<Plain, Task>)
-    return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.attachment);
+  if constexpr (is_same_v<Plain, Task>) {
+    return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.attachment,
+                    v.may_be_referred, v.reply_lanes);
+  }
   if constexpr (is_same_v<Plain, Heartbeat>)
     return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.asks, v.next_in_ms,
                     v.is_stalled, v.lacks_store, v.is_waiting);

@@ -17,7 +17,7 @@ namespace patchcensus {
 
 // Changes with any format that workers read or write, and with anything that changes an answer or
 // a plan. The engine keeps each version's queues apart.
-inline constexpr uint32_t format_version = 34;
+inline constexpr uint32_t format_version = 35;
 
 // Names one part of one lead, within the process that the lead runs in.
 struct Ticket {
@@ -34,7 +34,9 @@ struct Task {
   PlanSettings plan;
   Branch branch;
   bool is_copy = false;  // Of one published before. It may well be stale, so the worker asks first.
-  std::string attachment;  // From Workload::attachments.
+  std::string attachment;         // From Workload::attachments.
+  bool may_be_referred = true;    // See referral.h.
+  std::vector<Lane> reply_lanes;  // For a long answer. If empty, the lane that the task came on.
 };
 
 // From a worker to another of its pool: "do you have this task's shard?" See referral.h.

@@ -40,7 +40,7 @@ void Referrals::on_task(Lane lane, Queue queue, Task task) {
   }
   const WorkerCache& cache = runtime_.workloads.cache();
   if (partners.empty() || task.order.map_folders.empty() || !cache.files || cache.is_shared) {
-    return take_(lane, queue, std::move(task));
+    return worker_.take(lane, queue, std::move(task));
   }
   on_referral(lane, {.task = std::move(task), .queue = queue, .to_ask = std::move(partners)});
 }
@@ -48,9 +48,11 @@ void Referrals::on_task(Lane lane, Queue queue, Task task) {
 void Referrals::on_referral(Lane lane, Referral referral) {
   const std::vector<std::string> folders = folders_of_pass(referral.task.order);
   if (!runtime_.workloads.cache().files) return pass_on(lane, std::move(referral), UINT64_MAX - 1);
-  if (referral.best_worker == runtime_.address ||
-      (folders.size() == 1 && loader_.has_all_of(folders.front()))) {
-    return take_(lane, referral.queue, std::move(referral.task));
+  if (referral.best_worker == runtime_.address) {
+    return worker_.take(lane, referral.queue, std::move(referral.task));
+  }
+  if (folders.size() == 1 && loader_.has_all_of(folders.front())) {
+    return pass_on(lane, std::move(referral), 0);
   }
   const auto look = for_job(referral.task.order.job_id,
                             [&workloads = runtime_.workloads, wanted = loader_.wanted(), folders,
@@ -66,7 +68,15 @@ void Referrals::on_referral(Lane lane, Referral referral) {
   });
 }
 
+// Less than the shortfall of any missing file. A worker that pulled the task itself had room for
+// it.
+uint64_t Referrals::busyness_for(const Referral& referral) const {
+  if (worker_.holds(referral.task)) return most_copies - 1;
+  return referral.best_worker.empty() ? 0 : std::min<uint64_t>(worker_.backlog(), most_copies - 2);
+}
+
 void Referrals::pass_on(Lane lane, Referral referral, uint64_t shortfall) {
+  if (shortfall == 0) shortfall = busyness_for(referral);
   if (shortfall < referral.least_shortfall) {
     referral.least_shortfall = shortfall;
     referral.best_worker = runtime_.address;
@@ -76,9 +86,9 @@ void Referrals::pass_on(Lane lane, Referral referral, uint64_t shortfall) {
     next = std::move(referral.to_ask.back());
     referral.to_ask.pop_back();
   }
-  if (next == runtime_.address) return take_(lane, referral.queue, std::move(referral.task));
+  if (next == runtime_.address) return worker_.take(lane, referral.queue, std::move(referral.task));
   runtime_.engine.send(lane, next, encode(referral));
-  on_sent_();
+  worker_.on_sent();
 }
 
 }  // namespace patchcensus

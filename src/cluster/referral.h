@@ -4,14 +4,17 @@
 // as any other, and this file does nothing. But a shard may have only one copy: just after its
 // import, on a partner's new disk, or for good if the map is very large. A worker that lacks
 // anything then *refers* the task to its partners, one after another. The first that lacks nothing
-// runs it. If there is none, the one that lacks least runs it, and of equals the one that keeps the
-// first copy. So a cold job reads each shard into the cache where it belongs.
+// and has a free core runs it, or else the least busy of those that lack nothing. If there is none,
+// the one that lacks least runs it, and of equals the one that keeps the first copy. So a cold job
+// reads each shard into the cache where it belongs.
+//
+// A worker also refers the backup of a task that it holds itself.
 //
 // A pass that reads two maps is cut along the first one's shards. The second map's cells are then
 // fetched in the same way, once, and the next such job finds them.
 //
 // Nobody keeps a table of who has what. A task that is referred to a dead worker is lost, and its
-// lead replaces it like one that a lane has lost, with a copy that is never referred.
+// lead replaces it like one that a lane has lost, with a copy that is not referred.
 #pragma once
 
 #include <list>
@@ -22,15 +25,19 @@ namespace patchcensus {
 
 class Referrals {
  public:
-  using Take = std::function<void(Lane, Queue, Task)>;
+  struct Hooks {
+    std::function<void(Lane, Queue, Task)> take;  // For each task that stays here.
+    std::function<void()> on_sent;                // When one has gone.
+    std::function<bool(const Task&)> holds;
+    std::function<uint32_t()> backlog;  // How many more leaves the worker holds than it has cores.
+  };
   struct Waiting {
     Lane lane = 0;
     Referral referral;
   };
 
-  // `take` is called for each task that stays here, and `on_sent` when one has gone.
-  Referrals(Runtime& runtime, ShardLoader& loader, Take take, std::function<void()> on_sent)
-      : runtime_(runtime), loader_(loader), take_(std::move(take)), on_sent_(std::move(on_sent)) {}
+  Referrals(Runtime& runtime, ShardLoader& loader, Hooks worker)
+      : runtime_(runtime), loader_(loader), worker_(std::move(worker)) {}
 
   void set_partners(std::vector<Partner> partners) { partners_ = std::move(partners); }
 
@@ -42,12 +49,12 @@ class Referrals {
   [[nodiscard]] const std::list<Waiting>& waiting() const { return waiting_; }
 
  private:
+  [[nodiscard]] uint64_t busyness_for(const Referral& referral) const;
   void pass_on(Lane lane, Referral referral, uint64_t shortfall);
 
   Runtime& runtime_;
   ShardLoader& loader_;
-  Take take_;
-  std::function<void()> on_sent_;
+  Hooks worker_;
   std::vector<Partner> partners_;
   std::list<Waiting> waiting_;
 };

@@ -39,6 +39,13 @@ void ShardLoader::on_leaves_running(size_t leaves) {
   carry_on();
 }
 
+void ShardLoader::on_large_job(bool holds_a_task) {
+  const Instant now = runtime_.loop.now();
+  if (holds_a_task && now >= jobs_until_) jobs_since_ = now;
+  jobs_until_ =
+      holds_a_task ? Instant::max() : std::min(jobs_until_, now + timing::job_has_passed_after);
+}
+
 // A survey under way will find what the task missed. In a full cache, misses are to be expected.
 void ShardLoader::on_use(const Order& order, bool has_missed_cache) {
   if (assignment_.share.pools == 0 || order.map_folders.empty() || order.urgent) return;
@@ -136,12 +143,24 @@ ShardLoader::Work ShardLoader::missing_of(const WantedFiles& wanted) {
 void ShardLoader::carry_on() {
   if (is_surveying_) return;
   if (runtime_.loop.now() >= survey_due_) return survey();
-  while (!work_.fetches.empty() && leaves_running_ + fetches_running_ < cores_) {
+  while (may_load_first_of(work_.fetches, fetches_running_)) {
     load_first_of(work_.fetches, fetches_running_);
   }
-  while (!work_.builds.empty() && leaves_running_ + builds_running_ < cores_) {
+  while (may_load_first_of(work_.builds, builds_running_)) {
     load_first_of(work_.builds, builds_running_);
   }
+}
+
+bool ShardLoader::may_load_first_of(const std::set<size_t>& places, size_t running) {
+  if (places.empty() || leaves_running_ + running >= cores_) return false;
+  const Instant resume_at = std::min(jobs_until_, jobs_since_ + timing::longest_wait_for_jobs);
+  if (wanted_->files()[*places.begin()].copy == 0 || runtime_.loop.now() >= resume_at) return true;
+  if (std::exchange(is_waiting_for_jobs_, true)) return false;
+  runtime_.loop.after(timing::job_has_passed_after / 2, [this] {
+    is_waiting_for_jobs_ = false;
+    carry_on();
+  });
+  return false;
 }
 
 // The pause leaves the store free for jobs. Its length varies, so that loaders do not read in step.

@@ -5,6 +5,9 @@
 // it *surveys*: it makes the list anew, and looks which files are missing. Cells are then fetched
 // in the order of the list, until the cache has no more room. Meanwhile, indexes are built from
 // the cells that are there, so neither the store nor the processors wait for the other.
+//
+// A further copy makes no job cheaper, so none is begun while a large job passes. A core that looks
+// free then is only waiting for its next leaf, or shares its processor with one that has a leaf.
 #pragma once
 
 #include <new>
@@ -35,6 +38,7 @@ class ShardLoader {
 
   void on_assignment(const Assignment& assignment);
   void on_leaves_running(size_t leaves);
+  void on_large_job(bool holds_a_task);
 
   // A large job puts its map first.
   void on_use(const Order& order, bool has_missed_cache);
@@ -68,6 +72,7 @@ class ShardLoader {
                      const std::string& worker, Workloads& workloads);
   static Work missing_of(const WantedFiles& wanted);
   void carry_on();
+  [[nodiscard]] bool may_load_first_of(const std::set<size_t>& places, size_t running);
   void load_first_of(std::set<size_t>& places, size_t& running);
   void on_loaded(size_t place, const Result<bool>& had_room);
   void recount_later();
@@ -87,6 +92,9 @@ class ShardLoader {
   bool is_full_ = false;
 
   size_t leaves_running_ = 0;
+  Instant jobs_since_;  // The latest spell of large jobs. It has no end while one is held.
+  Instant jobs_until_;
+  bool is_waiting_for_jobs_ = false;
   size_t fetches_running_ = 0;  // With those that pause.
   size_t builds_running_ = 0;
   bool is_surveying_ = false;

@@ -129,6 +129,9 @@ inline constexpr Duration presence_every = 2s;
 // [sharing-workers].
 inline constexpr Duration give_way_after = 200ms;
 
+// A shorter answer stays on its job's lane, where the loss of another lane cannot touch it.
+inline constexpr size_t long_answer_bytes = 8 << 10;
+
 // After a leaf, the spare queue is pulled only once the worker's own pools have had time to answer.
 inline constexpr Duration pull_spare_queue_after = 10ms;
 
@@ -171,6 +174,11 @@ inline constexpr int jobs_of_a_busy_driver = 2;
 [[nodiscard]] constexpr Duration pause_after_read(Duration took) {
   return std::min<Duration>(took * took.count() / Duration(40ms).count(), 5s);
 }
+
+// Further copies wait until the worker has held no task of a large job for this long. If jobs never
+// pause, the copies go on after a while, on the cores that are free [planet].
+inline constexpr Duration job_has_passed_after = 100ms;
+inline constexpr Duration longest_wait_for_jobs = 5s;
 
 inline constexpr size_t most_preloaded_maps = 16;
 

@@ -98,6 +98,9 @@ void WantedFiles::add(const Shard& shard, const Rect& rect, PackFile kind) {
   const PackedMap& map = *maps_[shard.map];
   for (const size_t pack : map.manifest().grid().touching(rect)) {
     if (!map.needs_cached(pack, kind)) continue;
+    // Shards that are cut finely share a pack. None of them can use its fold, so one is enough.
+    const Rect whole = map.manifest().grid().rect_of(pack);
+    if (kind == PackFile::index && !rect.contains({whole.col, whole.row, 1, 1})) continue;
     files_.push_back({shard.map, static_cast<uint32_t>(pack), kind, shard.copy, shard.is_ours});
   }
 }

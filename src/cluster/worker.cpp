@@ -9,24 +9,19 @@
 #include "store/circuit_breaker.h"
 
 namespace patchcensus {
-namespace {
 
 using namespace std::chrono_literals;
-
-// A copy, or a task that the queue hands out again, may be stale. It waits until its lead says that
-// it is still wanted.
-bool may_start_at_once(const Task& task, const Delivery& delivery) {
-  return !task.is_copy && !delivery.is_repeat;
-}
-
-}  // namespace
 
 Worker::Worker(Runtime& runtime, WorkerSettings settings)
     : runtime_(runtime),
       settings_(std::move(settings)),
       leads_(runtime),
       loader_(runtime, settings_.name, settings_.cores),
-      referrals_(runtime, loader_, std::bind_front(&Worker::take, this), [this] { carry_on(); }),
+      referrals_(runtime, loader_,
+                 {.take = std::bind_front(&Worker::take, this),
+                  .on_sent = [this] { carry_on(); },
+                  .holds = [this](const Task& task) { return find(task) != nullptr; },
+                  .backlog = [this] { return backlog(); }}),
       unsent_(decode_death_note(settings_.last_lifes_note)) {
   announce();
 }
@@ -65,6 +60,7 @@ void Worker::come_back() {
 
 void Worker::on_lane_up(Lane lane) {
   pulls_[lane] = {};
+  runtime_.lanes_up.insert(lane);
   pull_what_we_can();
   send_presence(lane);
   std::erase_if(unsent_, [&](const UnsentMessage& message) {
@@ -77,6 +73,7 @@ void Worker::on_lane_up(Lane lane) {
 // silence and ask again.
 void Worker::on_lane_down(Lane lane) {
   pulls_.erase(lane);
+  runtime_.lanes_up.erase(lane);
   release_if([&](const Held& held) { return held.lane == lane; });
 }
 
@@ -143,12 +140,14 @@ void Worker::on_task(Lane lane, Delivery delivery) {
     return pause_pulling(delivery.queue);
   }
   if (leaving_) return;
-  if (task != nullptr && !is_held) {
+  if (task != nullptr) {
+    // A task that the queue hands out again may be stale, like a copy.
+    task->is_copy |= delivery.is_repeat;
     // The heartbeat goes out before the accept, so the queue or the lead always has the task,
     // unless it is being referred.
-    may_start_at_once(*task, delivery)
+    task->may_be_referred && !delivery.is_repeat
         ? referrals_.on_task(lane, delivery.queue, std::move(*task))
-        : hold(lane, delivery.queue, std::move(*task), /*may_start=*/false);
+        : take(lane, delivery.queue, std::move(*task));
   }
   runtime_.engine.accept(lane, delivery.receipt);
   carry_on();
@@ -160,9 +159,13 @@ void Worker::take(Lane lane, Queue queue, Task task) {
   if (!pulls_.contains(lane) || find(task) != nullptr) return carry_on_after({});
   if (leaving_ || seems_to_hang()) {
     task.is_copy = true;
+    task.may_be_referred = false;
     return runtime_.engine.enqueue(lane, queue, encode(task));
   }
-  hold(lane, queue, std::move(task), /*may_start=*/true);
+  const bool may_start =
+      !task.is_copy;  // A copy waits until its lead says that it is still wanted.
+  held_.push_back({lane, queue, std::move(task), runtime_.loop.now(), may_start});
+  send_heartbeat(held_.back());
   carry_on();
 }
 
@@ -172,9 +175,8 @@ Worker::Held* Worker::find(const Task& task) {
   return held == held_.end() ? nullptr : &*held;
 }
 
-void Worker::hold(Lane lane, Queue queue, Task task, bool may_start) {
-  held_.push_back({lane, queue, std::move(task), runtime_.loop.now(), may_start});
-  send_heartbeat(held_.back());
+uint32_t Worker::backlog() const {
+  return std::max(held_leaves().count(), settings_.cores) - settings_.cores;
 }
 
 // If this worker dies, a task is blamed only if its job was the only one computing here. Otherwise
@@ -291,6 +293,9 @@ void Worker::tick() {
 void Worker::carry_on() {
   const Instant soon = runtime_.loop.now() + timing::expect_more_tasks_for;
   has_tasks_until_ = held_.empty() ? std::min(has_tasks_until_.load(), soon) : Instant::max();
+  loader_.on_large_job(
+      !referrals_.waiting().empty() ||
+      std::ranges::any_of(held_, [](const Held& held) { return !held.task.order.urgent; }));
   if (!is_sparing_a_task()) jobs_awaiting_memory_.clear();
   for (Held& held : held_) {
     if (held.watch || held.lead || !held.may_start) continue;
@@ -402,13 +407,28 @@ void Worker::run_leaf(Held& held) {
       });
 }
 
+// The answers of one job can be more than a control node passes on in a second, so long ones take
+// turns at all the lanes. On a slower lane, an answer would come after the lead had given us up.
+Lane Worker::lane_for_answer(const Held& held, size_t size_bytes) const {
+  const std::vector<Lane>& lanes = held.task.reply_lanes;
+  // A cluster that is set to cut finely is a test, and should meet this with its tiny answers too.
+  const bool is_long = size_bytes >= timing::long_answer_bytes || held.task.plan.grain_side > 0;
+  if (lanes.empty() || !is_long) return held.lane;
+  const Lane lane = lanes[held.task.ticket.part % lanes.size()];
+  const bool is_fit =
+      pulls_.contains(lane) &&
+      runtime_.engine.lag(lane) <= runtime_.engine.lag(held.lane) + timing::young_heartbeat_every;
+  return is_fit ? lane : held.lane;
+}
+
 void Worker::report(const Held& held, Result<Product> outcome) {
   const Task& task = held.task;
   if (outcome) {
     spdlog::debug("job {}, leaves {}+{} from queue {}: done {} us after it came, in {} us of CPU",
                   task.order.job_id, task.branch.first_leaf, task.branch.leaves, held.queue,
                   (runtime_.loop.now() - held.came).count(), outcome->effort.cpu_microseconds);
-    return runtime_.engine.send(held.lane, task.reply_to,
+    const Lane lane = lane_for_answer(held, outcome->bytes.size());
+    return runtime_.engine.send(lane, task.reply_to,
                                 encode(PartAnswer{runtime_.address, task.ticket, outcome->effort,
                                                   std::move(outcome->bytes)}));
   }

@@ -76,7 +76,7 @@ class Worker final : public EngineListener {
   void send_presence(Lane lane);
   [[nodiscard]] Held* find(const Task& task);
   void take(Lane lane, Queue queue, Task task);
-  void hold(Lane lane, Queue queue, Task task, bool may_start);
+  [[nodiscard]] uint32_t backlog() const;
   void on_assignment(const Assignment& assignment);
   void on_decision(const Decision& decision);
   void send_heartbeat(Held& held);
@@ -97,6 +97,7 @@ class Worker final : public EngineListener {
   void pull_what_we_can();
   void pause_pulling(Queue queue);
   void run_leaf(Held& held);
+  [[nodiscard]] Lane lane_for_answer(const Held& held, size_t size_bytes) const;
   void report(const Held& held, Result<Product> outcome);
   void release_if(const std::function<bool(const Held&)>& condition);
 

@@ -3,8 +3,8 @@
 //
 //     join [pool=N pools=N partners=N] [MAP...]
 //                               Its lane comes up, and it is given a pool and these maps.
-//     task ID [job=N] [lead=N] [user=N] [flow=N] [map=new] [urgent] [copy] [repeat] [branch]
-//             [outside] [change [second|matrix]]
+//     task ID [job=N] [lead=N] [user=N] [flow=N] [map=new] [urgent] [copy] [backup] [repeat]
+//             [branch] [outside] [change [second|matrix]]
 //     referred ID [to-ask=N] [shortfall=N] [final]
 //                               A partner that lacks so much refers such a task to it.
 //     confirm ID, refuse ID     The task's lead says whether it is wanted.
@@ -82,7 +82,8 @@ class WorkerStage final : public Stage {
               .plan = {.grain_side = 512, .wanted_leaves = 2},
               .branch = {.rect = {0, in.has("outside") ? 100 : 0, pack_side, 2},
                          .leaves = in.has("branch") ? 2U : 1U},
-              .is_copy = in.has("copy")};
+              .is_copy = in.has("copy") || in.has("backup"),
+              .may_be_referred = !in.has("copy")};
     leads_[in.number(0)] = task.reply_to;
     return task;
   }
