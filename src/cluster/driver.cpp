@@ -28,6 +28,7 @@ Driver::Driver(Runtime& runtime, DriverSettings settings)
       settings_(std::move(settings)),
       leads_(runtime),
       pools_(settings_.plan.pools) {
+  runtime.members_of = [this](uint32_t pool) { return pools_.members_of(pool); };
   tick();
 }
 

@@ -159,6 +159,8 @@ void Lead::publish(uint32_t part, Slot::Publish where) {
   task.may_be_referred = where == home && slot.retries() <= 1;
   if (!is_copy) task.reply_lanes.assign(runtime_.lanes_up.begin(), runtime_.lanes_up.end());
   const uint32_t pool = layout_.parts[part].pool;
+  if (order_.urgent && layout_.needs_cache && !is_copy && runtime_.members_of)
+    task.owners = runtime_.members_of(pool);
   const Queue leaf_queue =
       order_.urgent ? urgent_queue(order_.flow) : queue_of_pool(pool, order_.flow);
   const Queue own_queue = branch.is_leaf() ? leaf_queue : open_queue;

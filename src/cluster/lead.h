@@ -20,6 +20,9 @@ struct Runtime {
   std::multiset<Instant> steps_begun;
 
   std::set<Lane> lanes_up;
+
+  // The addresses of a pool's workers. Only a driver knows them.
+  std::function<std::vector<std::string>(uint32_t pool)> members_of;
 };
 
 // Destroying it calls the branch off: its workers are told at their next heartbeat.

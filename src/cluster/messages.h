@@ -34,9 +34,10 @@ struct Task {
   PlanSettings plan;
   Branch branch;
   bool is_copy = false;  // Of one published before. It may well be stale, so the worker asks first.
-  std::string attachment;         // From Workload::attachments.
-  bool may_be_referred = true;    // See referral.h.
-  std::vector<Lane> reply_lanes;  // For a long answer. If empty, the lane that the task came on.
+  std::string attachment;           // From Workload::attachments.
+  bool may_be_referred = true;      // See referral.h.
+  std::vector<std::string> owners;  // Of an urgent leaf's shard, since its queue is no pool's.
+  std::vector<Lane> reply_lanes;    // For a long answer. If empty, the lane that the task came on.
 };
 
 // From a worker to another of its pool: "do you have this task's shard?" See referral.h.

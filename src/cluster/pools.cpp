@@ -176,6 +176,13 @@ uint32_t Pools::cores() const {
   return cores;
 }
 
+std::vector<std::string> Pools::members_of(uint32_t pool) const {
+  std::vector<std::string> addresses;
+  for (Partner& member : partners_of("", {count_, {pool}}))
+    addresses.push_back(std::move(member.address));
+  return addresses;
+}
+
 std::vector<Partner> Pools::partners_of(const std::string& address, const PoolShare& share) const {
   std::vector<Partner> partners;
   const std::set<uint32_t> pools = share.own_pools();

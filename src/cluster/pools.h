@@ -47,6 +47,9 @@ class Pools {
   [[nodiscard]] std::vector<uint32_t> empty_pools() const;
   [[nodiscard]] uint32_t cores() const;
 
+  // Their addresses.
+  [[nodiscard]] std::vector<std::string> members_of(uint32_t pool) const;
+
   // The other members of the pools in `share`, in the order of their names.
   [[nodiscard]] std::vector<Partner> partners_of(const std::string& address,
                                                  const PoolShare& share) const;

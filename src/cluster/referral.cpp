@@ -34,7 +34,11 @@ uint64_t shortfall_of(Workloads& workloads, const WantedFiles* wanted,
 }  // namespace
 
 void Referrals::on_task(Lane lane, Queue queue, Task task) {
-  std::vector<std::string> partners;
+  // Each worker begins with another owner, so that one of them does not get all the urgent leaves.
+  std::vector<std::string> partners = std::exchange(task.owners, {});
+  std::erase(partners, runtime_.address);
+  std::ranges::sort(partners, {},
+                    [&](const std::string& owner) { return checksum(runtime_.address + owner); });
   for (const Partner& partner : partners_) {
     if (queue == queue_of_pool(partner.pool, task.order.flow)) partners.push_back(partner.address);
   }
@@ -68,11 +72,12 @@ void Referrals::on_referral(Lane lane, Referral referral) {
   });
 }
 
-// Less than the shortfall of any missing file. A worker that pulled the task itself had room for
-// it.
+// Less than the shortfall of any missing file. An urgent leaf waits for no backlog, and a worker
+// that pulled the task itself had room for it.
 uint64_t Referrals::busyness_for(const Referral& referral) const {
   if (worker_.holds(referral.task)) return most_copies - 1;
-  return referral.best_worker.empty() ? 0 : std::min<uint64_t>(worker_.backlog(), most_copies - 2);
+  if (referral.best_worker.empty() || referral.task.order.urgent) return 0;
+  return std::min<uint64_t>(worker_.backlog(), most_copies - 2);
 }
 
 void Referrals::pass_on(Lane lane, Referral referral, uint64_t shortfall) {

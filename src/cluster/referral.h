@@ -8,7 +8,7 @@
 // the one that lacks least runs it, and of equals the one that keeps the first copy. So a cold job
 // reads each shard into the cache where it belongs.
 //
-// A worker also refers the backup of a task that it holds itself.
+// A worker also refers the backup of a task that it holds itself, and an urgent leaf of any pool.
 //
 // A pass that reads two maps is cut along the first one's shards. The second map's cells are then
 // fetched in the same way, once, and the next such job finds them.
