@@ -41,7 +41,11 @@ void ShardLoader::on_leaves_running(size_t leaves) {
 
 void ShardLoader::on_large_job(bool holds_a_task) {
   const Instant now = runtime_.loop.now();
-  if (holds_a_task && now >= jobs_until_) jobs_since_ = now;
+  if (holds_a_task && now >= jobs_until_) {
+    const Duration left = std::max(patience_ends_ - jobs_until_, Duration{});
+    const Duration earned = timing::wait_for_jobs_per_pause * (now - jobs_until_);
+    patience_ends_ = now + std::min(left + earned, timing::longest_wait_for_jobs);
+  }
   jobs_until_ =
       holds_a_task ? Instant::max() : std::min(jobs_until_, now + timing::job_has_passed_after);
 }
@@ -153,7 +157,7 @@ void ShardLoader::carry_on() {
 
 bool ShardLoader::may_load_first_of(const std::set<size_t>& places, size_t running) {
   if (places.empty() || leaves_running_ + running >= cores_) return false;
-  const Instant resume_at = std::min(jobs_until_, jobs_since_ + timing::longest_wait_for_jobs);
+  const Instant resume_at = std::min(jobs_until_, patience_ends_);
   if (wanted_->files()[*places.begin()].copy == 0 || runtime_.loop.now() >= resume_at) return true;
   if (std::exchange(is_waiting_for_jobs_, true)) return false;
   runtime_.loop.after(timing::job_has_passed_after / 2, [this] {

@@ -92,8 +92,8 @@ class ShardLoader {
   bool is_full_ = false;
 
   size_t leaves_running_ = 0;
-  Instant jobs_since_;  // The latest spell of large jobs. It has no end while one is held.
-  Instant jobs_until_;
+  Instant jobs_until_;  // The latest spell of large jobs. It has no end while one is held.
+  Instant patience_ends_ = runtime_.loop.now() + timing::longest_wait_for_jobs;  // For that spell.
   bool is_waiting_for_jobs_ = false;
   size_t fetches_running_ = 0;  // With those that pause.
   size_t builds_running_ = 0;

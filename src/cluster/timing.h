@@ -175,9 +175,11 @@ inline constexpr int jobs_of_a_busy_driver = 2;
   return std::min<Duration>(took * took.count() / Duration(40ms).count(), 5s);
 }
 
-// Further copies wait until the worker has held no task of a large job for this long. If jobs never
-// pause, the copies go on after a while, on the cores that are free [planet].
+// Further copies wait until the worker has held no task of a large job for this long. Each pause
+// between jobs earns some waiting. Once that is spent, the copies go on beside the jobs, on the
+// cores that are free, so they get at least a tenth of the time [planet].
 inline constexpr Duration job_has_passed_after = 100ms;
+inline constexpr int wait_for_jobs_per_pause = 9;
 inline constexpr Duration longest_wait_for_jobs = 5s;
 
 inline constexpr size_t most_preloaded_maps = 16;

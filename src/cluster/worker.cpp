@@ -294,7 +294,6 @@ void Worker::carry_on() {
   const Instant soon = runtime_.loop.now() + timing::expect_more_tasks_for;
   has_tasks_until_ = held_.empty() ? std::min(has_tasks_until_.load(), soon) : Instant::max();
   loader_.on_large_job(
-      !referrals_.waiting().empty() ||
       std::ranges::any_of(held_, [](const Held& held) { return !held.task.order.urgent; }));
   if (!is_sparing_a_task()) jobs_awaiting_memory_.clear();
   for (Held& held : held_) {

@@ -4,7 +4,7 @@
 //     join [pool=N pools=N partners=N] [MAP...]
 //                               Its lane comes up, and it is given a pool and these maps.
 //     task ID [job=N] [lead=N] [user=N] [flow=N] [map=new] [urgent] [copy] [backup] [repeat]
-//             [branch] [outside] [change [second|matrix]]
+//             [branch] [outside] [owners=N] [change [second|matrix]]
 //     referred ID [to-ask=N] [shortfall=N] [final]
 //                               A partner that lacks so much refers such a task to it.
 //     confirm ID, refuse ID     The task's lead says whether it is wanted.
@@ -84,6 +84,7 @@ class WorkerStage final : public Stage {
                          .leaves = in.has("branch") ? 2U : 1U},
               .is_copy = in.has("copy") || in.has("backup"),
               .may_be_referred = !in.has("copy")};
+    task.owners = partners(in.option("owners", 0));
     leads_[in.number(0)] = task.reply_to;
     return task;
   }
