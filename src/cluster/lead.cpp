@@ -164,7 +164,9 @@ void Lead::publish(uint32_t part, Slot::Publish where) {
   const Queue leaf_queue =
       order_.urgent ? urgent_queue(order_.flow) : queue_of_pool(pool, order_.flow);
   const Queue own_queue = branch.is_leaf() ? leaf_queue : open_queue;
-  runtime_.engine.enqueue(lane_, where == spare ? spare_queue : own_queue, encode(task));
+  // Every worker pulls the urgent queues, and a lost urgent leaf must not wait for an idle one.
+  runtime_.engine.enqueue(lane_, where == spare && !order_.urgent ? spare_queue : own_queue,
+                          encode(task));
 }
 
 bool Lead::on_heartbeat(const Heartbeat& heartbeat) {

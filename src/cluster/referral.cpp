@@ -55,7 +55,8 @@ void Referrals::on_referral(Lane lane, Referral referral) {
   if (referral.best_worker == runtime_.address) {
     return worker_.take(lane, referral.queue, std::move(referral.task));
   }
-  if (folders.size() == 1 && loader_.has_all_of(folders.front())) {
+  const bool is_our_shard = !referral.task.order.urgent && folders.size() == 1;
+  if (is_our_shard && loader_.has_all_of(folders.front())) {
     return pass_on(lane, std::move(referral), 0);
   }
   const auto look = for_job(referral.task.order.job_id,

@@ -162,8 +162,8 @@ void Worker::take(Lane lane, Queue queue, Task task) {
     task.may_be_referred = false;
     return runtime_.engine.enqueue(lane, queue, encode(task));
   }
-  const bool may_start =
-      !task.is_copy;  // A copy waits until its lead says that it is still wanted.
+  // A copy waits until its lead says that it is still wanted.
+  const bool may_start = !task.is_copy;
   held_.push_back({lane, queue, std::move(task), runtime_.loop.now(), may_start});
   send_heartbeat(held_.back());
   carry_on();

@@ -1,7 +1,7 @@
 // What the cluster's logic asks of the task engine: queues to pull from, and messages.
 //
 // Each control node runs a NATS server that knows nothing of the others: a *lane*. Every process
-// connects to every lane, and one attempt at a job stays on one lane. Lanes hold no election and
+// connects to every lane, and the tasks of one attempt stay on one lane. Lanes hold no election and
 // share no route, so a dead or frozen one cannot stall another. Nothing here is durable.
 //
 // An Engine and its listener are used from one thread, and no call blocks.
