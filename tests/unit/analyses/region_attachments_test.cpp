@@ -80,11 +80,13 @@ TEST_F(RegionAttachments, ALeadReadsManyPolygonsFromTheStoreSoThatOnlyItsLeavesA
 
 TEST_F(RegionAttachments, ALargeSetIsStoredInSlicesAndNeedsThemAll) {
   const RegionSet many = rings(150);
-  const std::string key = store_region_set(store_, "upload/", many).value();
-  ASSERT_EQ(store_.contents.size(), 3);
-  EXPECT_EQ(fetch_region_set(store_, key, window).value().regions(), many.regions());
-  store_.contents.erase(key + ".2");
-  EXPECT_EQ(fetch_region_set(store_, key, window).error().problem, Problem::damaged);
+  const ScratchFolder folder;
+  const auto store = open_store({folder.path()}).value();
+  const std::string key = store_region_set(*store, "upload/", many).value();
+  ASSERT_EQ(store->list("upload/").value().size(), 3);
+  EXPECT_EQ(fetch_region_set(*store, key, window).value().regions(), many.regions());
+  ASSERT_TRUE(store->remove(key + ".2"));
+  EXPECT_EQ(fetch_region_set(*store, key, window).error().problem, Problem::damaged);
 }
 
 }  // namespace
