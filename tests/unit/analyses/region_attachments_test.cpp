@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "store/memory_store.h"
+#include "support/scratch_folder.h"
 
 namespace patchcensus {
 namespace {
