@@ -26,15 +26,14 @@ Shape grains_in(const Rect& rect, Shape grain) {
   return {divide_up(rect.cols, grain.cols), divide_up(rect.rows, grain.rows)};
 }
 
-// The cost of each column of grains, or of each row.
-std::vector<double> slice_costs(const Rect& rect, bool columns, const WorkArea& work_area) {
-  const Shape grain = work_area.grain;
-  const Shape count = grains_in(rect, grain);
-  std::vector<double> costs(columns ? count.cols : count.rows);
-  for (int64_t y = 0; y < count.rows; ++y) {
-    for (int64_t x = 0; x < count.cols; ++x) {
-      const Rect cell{rect.col + x * grain.cols, rect.row + y * grain.rows, grain.cols, grain.rows};
-      costs[columns ? x : y] += work_area.cost_of(intersect(cell, rect));
+std::vector<double> grain_costs_of(const WorkArea& work_area) {
+  const auto& [map, grain] = std::tie(work_area.map, work_area.grain);
+  const Shape count = grains_in(map, grain);
+  std::vector<double> costs;
+  costs.reserve(count.cols * count.rows);
+  for (int64_t row = map.row; row < map.end_row(); row += grain.rows) {
+    for (int64_t col = map.col; col < map.end_col(); col += grain.cols) {
+      costs.push_back(work_area.cost_of(intersect({col, row, grain.cols, grain.rows}, map)));
     }
   }
   return costs;
@@ -62,51 +61,6 @@ int64_t most_shards_of(const WorkArea& work_area) {
   return std::min(max_shards, divide_up(grain_count(work_area.map, work_area.grain), 2));
 }
 
-// Requires: `branch` has at least two leaves, and no more leaves than grains.
-std::pair<Part, Part> cut_between(bool columns, const Branch& branch, const WorkArea& work_area) {
-  const Rect& rect = branch.rect;
-  const auto costs = slice_costs(rect, columns, work_area);
-  const double total = sum_of(costs, costs.size());
-  const int64_t leaves = branch.leaves;
-  const int64_t half = leaves / 2;
-  const size_t slices =
-      slices_for(costs, total * static_cast<double>(half) / static_cast<double>(leaves));
-
-  Rect first = rect;
-  Rect second = rect;
-  const int64_t cut =
-      static_cast<int64_t>(slices) * (columns ? work_area.grain.cols : work_area.grain.rows);
-  (columns ? first.cols : first.rows) = cut;
-  (columns ? second.col : second.row) += cut;
-  (columns ? second.cols : second.rows) -= cut;
-
-  const double first_cost = sum_of(costs, slices);
-  const auto first_leaves = static_cast<uint32_t>(
-      std::clamp<int64_t>(std::llround(static_cast<double>(leaves) * first_cost / total),
-                          std::max<int64_t>(1, leaves - grain_count(second, work_area.grain)),
-                          std::min(leaves - 1, grain_count(first, work_area.grain))));
-  return {{{first, branch.first_leaf, first_leaves}, first_cost},
-          {{second, branch.first_leaf + first_leaves, branch.leaves - first_leaves},
-           total - first_cost}};
-}
-
-// Cuts across the longer side, which keeps the rims short. But one row of grains is a large share
-// of a small branch. So if that is about square, it is cut whichever way comes out more even.
-std::pair<Part, Part> bisect_leaves(const Branch& branch, const WorkArea& work_area) {
-  constexpr int64_t small_side = 24;
-  const Shape count = grains_in(branch.rect, work_area.grain);
-  const auto [shorter, longer] = std::minmax(count.cols, count.rows);
-  const auto usual = cut_between(count.cols > count.rows, branch, work_area);
-  if (longer > small_side || longer > 2 * shorter || shorter == 1) return usual;
-  const auto costliest_leaf = [](const std::pair<Part, Part>& halves) {
-    return std::max(halves.first.cost / halves.first.branch.leaves,
-                    halves.second.cost / halves.second.branch.leaves);
-  };
-  return std::min(
-      usual, cut_between(count.cols <= count.rows, branch, work_area),
-      [&](const auto& a, const auto& b) { return costliest_leaf(a) < costliest_leaf(b); });
-}
-
 double nearest_power_of_two(double value) {
   const auto below =
       static_cast<double>(std::bit_floor(static_cast<uint64_t>(std::max(value, 1.0))));
@@ -121,8 +75,8 @@ bool may_own_a_shard(uint32_t pool, uint32_t pools, const WorkArea& work_area) {
 }
 
 Plan::Plan(const WorkArea& work_area, const PlanSettings& settings)
-    : work_area_(work_area), settings_(settings) {
-  const auto costs = slice_costs(work_area.map, false, work_area);
+    : work_area_(work_area), settings_(settings), grain_costs_(grain_costs_of(work_area)) {
+  const auto costs = slice_costs(work_area.map, false);
   const double cost = sum_of(costs, costs.size());
   const double worthwhile_leaves = leaves_per_root_cost * std::sqrt(cost);
   const double wanted_leaves = settings.wanted_leaves;
@@ -149,6 +103,66 @@ Plan::Plan(const WorkArea& work_area, const PlanSettings& settings)
       static_cast<uint32_t>(std::clamp(std::round(leaves / shards_), 1.0, max_leaves_per_shard));
 }
 
+// The cost of each column of grains, or of each row.
+std::vector<double> Plan::slice_costs(const Rect& rect, bool columns) const {
+  const auto& [map, grain] = std::tie(work_area_.map, work_area_.grain);
+  const Shape count = grains_in(rect, grain);
+  const int64_t across = grains_in(map, grain).cols;
+  const int64_t first =
+      (rect.row - map.row) / grain.rows * across + (rect.col - map.col) / grain.cols;
+  std::vector<double> costs(columns ? count.cols : count.rows);
+  for (int64_t y = 0; y < count.rows; ++y) {
+    for (int64_t x = 0; x < count.cols; ++x)
+      costs[columns ? x : y] += grain_costs_[first + y * across + x];
+  }
+  return costs;
+}
+
+// Requires: `branch` has at least two leaves, and no more leaves than grains.
+std::pair<Part, Part> Plan::cut_between(bool columns, const Branch& branch) const {
+  const Rect& rect = branch.rect;
+  const auto costs = slice_costs(rect, columns);
+  const double total = sum_of(costs, costs.size());
+  const int64_t leaves = branch.leaves;
+  const int64_t half = leaves / 2;
+  const size_t slices =
+      slices_for(costs, total * static_cast<double>(half) / static_cast<double>(leaves));
+
+  Rect first = rect;
+  Rect second = rect;
+  const int64_t cut =
+      static_cast<int64_t>(slices) * (columns ? work_area_.grain.cols : work_area_.grain.rows);
+  (columns ? first.cols : first.rows) = cut;
+  (columns ? second.col : second.row) += cut;
+  (columns ? second.cols : second.rows) -= cut;
+
+  const double first_cost = sum_of(costs, slices);
+  const auto first_leaves = static_cast<uint32_t>(
+      std::clamp<int64_t>(std::llround(static_cast<double>(leaves) * first_cost / total),
+                          std::max<int64_t>(1, leaves - grain_count(second, work_area_.grain)),
+                          std::min(leaves - 1, grain_count(first, work_area_.grain))));
+  return {{{first, branch.first_leaf, first_leaves}, first_cost},
+          {{second, branch.first_leaf + first_leaves, branch.leaves - first_leaves},
+           total - first_cost}};
+}
+
+// Cuts across the longer side, which keeps the rims short. But one row of grains is a large share
+// of a small branch. So if that is about square, it is cut whichever way comes out more even.
+std::pair<Part, Part> Plan::bisect_leaves(const Branch& branch) const {
+  constexpr int64_t small_side = 24;
+  const Shape count = grains_in(branch.rect, work_area_.grain);
+  const auto [shorter, longer] = std::minmax(count.cols, count.rows);
+  const auto usual = cut_between(count.cols > count.rows, branch);
+  if (longer > small_side || longer > 2 * shorter || shorter == 1) return usual;
+  const auto costliest_leaf = [](const std::pair<Part, Part>& halves) {
+    return std::max(halves.first.cost / halves.first.branch.leaves,
+                    halves.second.cost / halves.second.branch.leaves);
+  };
+  return std::min(
+      usual, cut_between(count.cols <= count.rows, branch),
+      [&](const auto& a, const auto& b) { return costliest_leaf(a) < costliest_leaf(b); });
+}
+
 Branch Plan::root() const {
   return counting_leaves({work_area_.map, 0, shards_});
 }
@@ -165,9 +179,8 @@ Branch Plan::counting_leaves(Branch shards) const {
 // The cuts between shards fall in the same places, however many leaves each will have.
 std::pair<Part, Part> Plan::bisect(const Branch& branch) const {
   const uint32_t each = leaves_per_shard_;
-  if (branch.leaves <= each) return bisect_leaves(branch, work_area_);
-  auto halves =
-      bisect_leaves({branch.rect, branch.first_leaf / each, branch.leaves / each}, work_area_);
+  if (branch.leaves <= each) return bisect_leaves(branch);
+  auto halves = bisect_leaves({branch.rect, branch.first_leaf / each, branch.leaves / each});
   for (Part* half : {&halves.first, &halves.second}) half->branch = counting_leaves(half->branch);
   return halves;
 }
@@ -235,7 +248,7 @@ std::vector<Rect> Plan::shards_of(uint32_t pool) const {
       shards.push_back(branch.rect);
       continue;
     }
-    const auto [first, second] = bisect_leaves(branch, work_area_);
+    const auto [first, second] = bisect_leaves(branch);
     stack.push_back(second.branch);
     stack.push_back(first.branch);
   }

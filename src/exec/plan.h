@@ -87,6 +87,9 @@ class Plan {
   [[nodiscard]] std::vector<Rect> shards_of(uint32_t pool) const;
 
  private:
+  [[nodiscard]] std::vector<double> slice_costs(const Rect& rect, bool columns) const;
+  [[nodiscard]] std::pair<Part, Part> cut_between(bool columns, const Branch& branch) const;
+  [[nodiscard]] std::pair<Part, Part> bisect_leaves(const Branch& branch) const;
   [[nodiscard]] Branch counting_leaves(Branch shards) const;
   [[nodiscard]] std::pair<Part, Part> bisect(const Branch& branch) const;
   void split(std::vector<Part>& parts, size_t at) const;
@@ -95,6 +98,7 @@ class Plan {
 
   const WorkArea& work_area_;
   const PlanSettings& settings_;
+  std::vector<double> grain_costs_;  // Row by row. Every level of cuts adds them all up again.
   uint32_t shards_ = 1;
   uint32_t leaves_per_shard_ = 1;
 };
