@@ -19,7 +19,7 @@ namespace patchcensus {
 // More seats would spread load further. But there would be more pools, and a job sends at least one
 // task to each.
 [[nodiscard]] constexpr uint32_t seats_for(uint32_t cores) {
-  return (cores + 3) / 4;
+  return std::max(cores / 2, 1U);
 }
 
 class Pools {

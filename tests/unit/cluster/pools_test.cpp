@@ -72,7 +72,7 @@ TEST_F(Fleet, WorkersNumberedByMachineShareNoPoolWithTheirNeighbours) {
 }
 
 TEST_F(Fleet, EachPoolIsOnThreeMachinesThatSeldomShareAnother) {
-  cores = 8;
+  cores = 4;
   start(0, 100);
   settle();
   EXPECT_EQ(pools.count(), 64);
@@ -88,8 +88,8 @@ TEST_F(Fleet, MachinesThatComeOneByOneNeverSitTwiceInOnePool) {
     start(number, number + 1);
     settle();
   }
-  EXPECT_THAT(sizes(), Each(AllOf(Ge(3), Le(4))));
-  for (const auto& [number, share] : workers) EXPECT_EQ(share.own_pools().size(), 2) << number;
+  EXPECT_THAT(sizes(), Each(AllOf(Ge(6), Le(7))));
+  for (const auto& [number, share] : workers) EXPECT_EQ(share.own_pools().size(), 4) << number;
 }
 
 TEST_F(Fleet, AfterARestartOfEverythingMachinesGetTheirPoolsBackInAnyOrder) {
@@ -107,7 +107,7 @@ TEST_F(Fleet, AfterARestartOfEverythingMachinesGetTheirPoolsBackInAnyOrder) {
 }
 
 TEST_F(Fleet, OneLargeMachineFillsEveryPool) {
-  cores = 64;
+  cores = 32;
   start(0, 1);
   settle();
   EXPECT_THAT(sizes(), testing::ElementsAre(1, 1, 1, 1));
