@@ -127,10 +127,11 @@ def _run_load(rig, shape, kinds, seed, recorder, reference):
     for text in shape.maps:
         load.import_map(synth_source(text, seed))
     load.ask_for_everything()
-    # He uploads his maps before the load begins.
-    trouble = (Hostile(rig, load) if shape.hostile
-               else Injector(rig, load, Random(seed), shape.analyses))
-    load.start(shape.analysts, shape.pause_seconds, shape.sweeps)
+    if shape.hostile:
+        trouble = Hostile(rig, load, shape)  # It starts the load anew for each period.
+    else:
+        trouble = Injector(rig, load, Random(seed), shape.analyses)
+        load.start(shape.analysts, shape.pause_seconds, shape.sweeps)
     try:
         trouble.run(kinds)
     except Stalled:

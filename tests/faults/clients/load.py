@@ -24,7 +24,7 @@ class Load:
         self.target = target
         self.maps = []
         self._reference = reference
-        self._random = Random(seed)
+        self._seed, self._random = seed, Random(seed)
         self._questions = questions
         # Names of this run's own, so that several runs can use one cluster.
         self._run = secrets.token_hex(3)
@@ -34,6 +34,7 @@ class Load:
         self._changing = [self._stocked(f"changing-{self._run}-{n}", CHANGING_SIZE, 4)
                           for n in range(2)]
         self.aimed_strip = AimedStrip(f"aimed-{self._run}", Random(seed))
+        self._replacer = Replacer(f"replaced-{self._run}")
         self._revoked = []
         self._stopping = threading.Event()
         self._pool = None
@@ -68,6 +69,23 @@ class Load:
             analyst.download(analyst.wait(analyst.submit({"raster": known.name})))
 
     def start(self, analysts, pause_seconds, sweeps=False):
+        habits = self._habits(analysts, pause_seconds, sweeps)
+        self._pool = ThreadPoolExecutor(len(habits))
+        self._clients = [self._pool.submit(self._repeat, *habit) for habit in habits]
+
+    def start_round(self, analysts, pause_seconds, number, seconds):
+        """The same load for a while. Rounds of one number ask the same questions at the same times,
+        and leave none out however slow the answers are. Returns a future for each client."""
+        habits, start = self._habits(analysts, pause_seconds, sweeps=False), now()
+        self._pool = ThreadPoolExecutor(len(habits))
+        self._clients = [
+            self._pool.submit(self._follow_script, Random(f"{self._seed} {number} {index}"),
+                              start, start + seconds, *habit)
+            for index, habit in enumerate(habits)]
+        return self._clients
+
+    def _habits(self, analysts, pause_seconds, sweeps):
+        """What each client does again and again, the client, and its mean pause."""
         habits = [(self._ask, self.analyst(USERS[n % 7 // 2]), pause_seconds * (1 + n % 3))
                   for n in range(analysts)]
         habits += [(self._flood, self.analyst("flood"), pause_seconds * 30),
@@ -77,13 +95,11 @@ class Load:
             sweeper = Sweeper(self.maps[0], f"strip-{self._run}", self._random)
             habits += [(sweeper.sweep, self.analyst("dee"), pause_seconds),
                        (sweeper.renew, self.analyst("curator"), pause_seconds * 2)]
-        habits += [(Replacer(f"replaced-{self._run}").replace, self.analyst("curator"),
-                    pause_seconds * 2)]
+        habits.append((self._replacer.replace, self.analyst("curator"), pause_seconds * 2))
         habits.append((self._ask_for_moving_windows, self.analyst(USERS[0]), pause_seconds))
         habits.append((self._ask_for_changes, self.analyst(USERS[1]), pause_seconds * 2))
         habits.append((self._ask_for_outlines, self.analyst(USERS[2]), pause_seconds * 2))
-        self._pool = ThreadPoolExecutor(len(habits))
-        self._clients = [self._pool.submit(self._repeat, *habit) for habit in habits]
+        return habits
 
     def finish(self, patience_seconds):
         """Call it when the faults are over. Waits for every job, then reads everything again."""
@@ -106,6 +122,14 @@ class Load:
     def _repeat(self, habit, client, pause_seconds):
         with contextlib.suppress(OutOfTime):
             while not self._stopping.wait(client.random.expovariate(1 / pause_seconds)):
+                habit(client)
+
+    def _follow_script(self, script, due, end, habit, client, pause_seconds):
+        with contextlib.suppress(OutOfTime):
+            while (due := due + script.expovariate(1 / pause_seconds)) < end:
+                self._stopping.wait(due - now())
+                # Afresh each time, because a longer wait takes more calls, and each draws a node.
+                client.random.seed(script.random())
                 habit(client)
 
     def _ask(self, analyst):

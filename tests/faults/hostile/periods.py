@@ -1,5 +1,6 @@
-"""Quiet and hostile periods in turn, so that whatever else the machine does slows both alike."""
+"""Pairs of periods, one quiet and one hostile, in which the other users ask the same questions."""
 
+import contextlib
 import itertools
 import json
 import os
@@ -19,19 +20,21 @@ from faults.history import Recorder, now
 from faults.hostile import payloads
 from faults.hostile.attacks import ATTACKS, MIB
 from faults.report import CALM
-from faults.rig.injector import PATIENCE_SECONDS, restart_the_dead, wait_for_health
+from faults.rig.injector import PATIENCE_SECONDS, Stalled, restart_the_dead, wait_for_health
 
 ALL_ATTACKS = "all-attacks"
 HOSTILE_KINDS = [ALL_ATTACKS, *ATTACKS]
 PERIOD_SECONDS = 12
-SECONDS_BETWEEN = 2  # Not counted: the jobs of one period end before the next begins.
+HEAD_START_SECONDS = 2  # So that a period's first jobs meet the whole attack.
+TIDYING_PAUSE_SECONDS = 2
 
 
 class Hostile:
     """The hostile user's own calls are not judged, so they go into a history of their own."""
 
-    def __init__(self, rig, load):
+    def __init__(self, rig, load, shape):
         self._cluster, self._recorder = rig.cluster, load.target.recorder
+        self._load, self._shape = load, shape
         self._folder = rig.folder / "maps" / "hostile"
         self._folder.mkdir()
         self._their_map = load.maps[0].name
@@ -46,15 +49,24 @@ class Hostile:
         self._prepare()
 
     def run(self, kinds):
-        for kind in kinds:
-            self._period(CALM, time.sleep)
-            self._period(kind, lambda seconds, kind=kind: self._attack(kind, seconds))
+        """The first period of a pair fills caches for the second, so each kind is first in turn."""
+        for pair, kind in enumerate(kinds):
+            for each in (CALM, kind) if pair % 2 else (kind, CALM):
+                self._period(each, pair)
 
-    def _period(self, kind, spend):
-        time.sleep(SECONDS_BETWEEN)
-        start = now()
-        tally = spend(PERIOD_SECONDS) or {}
-        self._recorder.write("period", kind=kind, start=start, end=start + PERIOD_SECONDS, **tally)
+    def _period(self, kind, pair):
+        with contextlib.nullcontext({}) if kind == CALM else self._attack(kind) as tally:
+            start = now()
+            clients = self._load.start_round(self._shape.analysts, self._shape.pause_seconds, pair,
+                                             PERIOD_SECONDS)
+            in_time = self._watch_nodes(PERIOD_SECONDS + PATIENCE_SECONDS,
+                                        lambda: all(client.done() for client in clients))
+        self._recorder.write("period", kind=kind, start=start, end=now(), **tally)
+        if not in_time:
+            self._recorder.write("stall", what=f"The clients were not served during {kind}.")
+            raise Stalled
+        for client in clients:
+            client.result()
         for node in self._cluster.nodes:
             self._recorder.write("memory", node=node.name, peak_bytes=node.peak_memory_bytes(),
                                  limit_bytes=node.recommended_memory_bytes)
@@ -62,20 +74,26 @@ class Hostile:
         if kind != CALM:
             self._tidy_up()
 
-    def _attack(self, kind, seconds):
-        plan = self._folder / "plan.json"
+    def _watch_nodes(self, most_seconds, is_over=lambda: False):
+        end = now() + most_seconds
+        while not is_over() and now() < end:
+            restart_the_dead(self._cluster, self._recorder, disk_full=False)
+            time.sleep(0.1)
+        return is_over()
+
+    @contextlib.contextmanager
+    def _attack(self, kind):
+        """Gives a tally, which is filled once the attack is over."""
+        plan, tally = self._folder / "plan.json", {}
         attacks = list(ATTACKS) if kind == ALL_ATTACKS else [kind]
         plan.write_text(json.dumps({**self._plan, "attacks": attacks}))
-        end = now() + seconds + SECONDS_BETWEEN  # So that the period's last jobs meet it too.
         with subprocess.Popen([sys.executable, Path(__file__).parent.parent, "attack", plan],
                               stdin=subprocess.PIPE, stdout=subprocess.PIPE) as attacker:
-            while now() < end:
-                restart_the_dead(self._cluster, self._recorder, disk_full=False)
-                time.sleep(0.1)
-            tally = json.loads(attacker.communicate()[0])
+            self._watch_nodes(HEAD_START_SECONDS)
+            yield tally
+            tally.update(json.loads(attacker.communicate()[0]))
         while self._breaches:
             tally["breaches"].append(self._breaches.pop())
-        return tally
 
     def _tidy_up(self):
         """He cancels and purges, so that the next quiet period is quiet and his quotas have room.
@@ -88,7 +106,7 @@ class Hostile:
             for job in jobs:
                 if job["state"] != "failed" and "patch_classes" not in json.dumps(job):
                     self._user.insist("DELETE", f"/v1/trash/{job['id']}")
-            time.sleep(SECONDS_BETWEEN)
+            time.sleep(TIDYING_PAUSE_SECONDS)
 
     def _new_jobs(self):
         jobs = list(itertools.takewhile(lambda job: job["id"] not in self._known_jobs,
