@@ -8,9 +8,9 @@
 #include "api/picture_cache.h"
 #include "api/request_text.h"
 #include "api/responses.h"
-#include "api/user_pool.h"
 #include "control/control.h"
 #include "control/name_change.h"
+#include "net/user_pool.h"
 
 namespace patchcensus {
 

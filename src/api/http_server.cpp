@@ -21,6 +21,8 @@ using asio::ip::tcp;
 // limits only the bytes that have not been sent, so it does not slow down a long or fast link.
 constexpr int max_unsent_bytes = 64 * 1024;
 
+constexpr int accepts_in_a_round = 64;
+
 size_t affordable_connections(size_t wanted) {
   rlimit files{};
   return getrlimit(RLIMIT_NOFILE, &files) == 0 ? std::min<size_t>(wanted, files.rlim_cur / 2)
@@ -66,6 +68,7 @@ class Listener final : public HttpServer {
     acceptor_.set_option(tcp::acceptor::reuse_address(true));
     acceptor_.bind(endpoint);
     acceptor_.listen();
+    acceptor_.non_blocking(true);
     port_ = acceptor_.local_endpoint().port();
   }
 
@@ -73,11 +76,21 @@ class Listener final : public HttpServer {
     acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
       if (!error) {
         admit(std::move(socket));
+        admit_those_waiting();
         return accept();
       }
       pause_.expires_after(std::chrono::milliseconds(50));  // Most likely out of files.
       pause_.async_wait([this](boost::system::error_code /*error*/) { accept(); });
     });
+  }
+
+  // The kernel's queue knows no users, so a newcomer waits there behind a whole flood. One round of
+  // this thread's other work for each of them took seconds.
+  void admit_those_waiting() {
+    boost::system::error_code error;
+    for (int count = 0; count < accepts_in_a_round && !error; ++count) {
+      if (tcp::socket socket = acceptor_.accept(error); !error) admit(std::move(socket));
+    }
   }
 
   void admit(tcp::socket socket) {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 #include <utility>
 
 namespace patchcensus {
@@ -26,14 +27,27 @@ class Loop {
   // Runs `work`, which may block or compute, on another thread, and then `then` on the logic's.
   // The simulator can crash a node between two offloads, so make each durable step its own.
   virtual void offload(std::function<void()> work, std::function<void()> then) = 0;
+
+  // The same for work that a user has caused. It is charged to them, and one user's work does not
+  // keep another's from a thread. An empty name stands for the process itself.
+  virtual void offload_as(const std::string& /*user*/, std::function<void()> work,
+                          std::function<void()> then) {
+    offload(std::move(work), std::move(then));
+  }
 };
 
-// Like Loop::offload, handing what `work` returns to `then`.
+// Like Loop::offload_as, handing what `work` returns to `then`.
+template <class Work, class Then>
+void offload_for(Loop& loop, const std::string& user, Work work, Then then) {
+  auto value = std::make_shared<std::optional<decltype(work())>>();
+  loop.offload_as(
+      user, [value, work = std::move(work)]() mutable { value->emplace(work()); },
+      [value, then = std::move(then)]() mutable { then(std::move(**value)); });
+}
+
 template <class Work, class Then>
 void offload_for(Loop& loop, Work work, Then then) {
-  auto value = std::make_shared<std::optional<decltype(work())>>();
-  loop.offload([value, work = std::move(work)]() mutable { value->emplace(work()); },
-               [value, then = std::move(then)]() mutable { then(std::move(**value)); });
+  offload_for(loop, "", std::move(work), std::move(then));
 }
 
 }  // namespace patchcensus

@@ -208,18 +208,19 @@ void Driver::conclude(const std::shared_ptr<Drive>& drive,
   const auto work = for_job(drive->order.job_id, [workload = drive->root->workload(), product] {
     return workload->conclude(product->bytes);
   });
-  offload_for(runtime_.loop, work, [this, weak = std::weak_ptr(drive), product](auto outcome) {
-    const auto same = weak.lock();
-    if (!same) return;
-    const auto stuck_since = std::exchange(same->stuck_since, {});
-    if (outcome) return end_pass(*same, std::move(*outcome), product->effort);
-    if (!is_outage(outcome.error())) return finish(*same, std::move(outcome));
-    same->stuck_since = stuck_since.value_or(runtime_.loop.now());
-    same->waiting_for = outcome.error().message;
-    runtime_.loop.after(timing::own_retry_after, [this, weak, product] {
-      if (const auto still = weak.lock()) conclude(still, product);
-    });
-  });
+  offload_for(runtime_.loop, drive->order.user, work,
+              [this, weak = std::weak_ptr(drive), product](auto outcome) {
+                const auto same = weak.lock();
+                if (!same) return;
+                const auto stuck_since = std::exchange(same->stuck_since, {});
+                if (outcome) return end_pass(*same, std::move(*outcome), product->effort);
+                if (!is_outage(outcome.error())) return finish(*same, std::move(outcome));
+                same->stuck_since = stuck_since.value_or(runtime_.loop.now());
+                same->waiting_for = outcome.error().message;
+                runtime_.loop.after(timing::own_retry_after, [this, weak, product] {
+                  if (const auto still = weak.lock()) conclude(still, product);
+                });
+              });
 }
 
 void Driver::end_pass(Drive& drive, Outcome outcome, const Effort& effort) {

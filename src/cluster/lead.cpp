@@ -41,7 +41,7 @@ void Lead::compute(const Work& work, const Then& then) {
     const NoMemoryCeiling for_gdal(is_import);
     return unless_refused_memory(work);
   };
-  offload_for(runtime_.loop, for_job(order_.job_id, metered_work),
+  offload_for(runtime_.loop, order_.user, for_job(order_.job_id, metered_work),
               [this, &runtime = runtime_, step, self = weak_from_this(), then](auto got) {
                 runtime.steps_begun.erase(step);
                 const auto alive = self.lock();

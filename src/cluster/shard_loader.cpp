@@ -5,6 +5,12 @@
 #include "cluster/failure_policy.h"
 
 namespace patchcensus {
+namespace {
+
+// The loader's time is counted as a user's is, so that building indexes does not slow down jobs.
+constexpr const char* loader_account = "/loader";
+
+}  // namespace
 
 void ShardLoader::on_assignment(const Assignment& assignment) {
   const WorkerCache& cache = runtime_.workloads.cache();
@@ -154,7 +160,7 @@ void ShardLoader::load_first_of(std::set<size_t>& places, size_t& running) {
         [&] { return wanted->map_of(file).add_to_cache(file.pack, file.kind); });
   };
   offload_for(
-      runtime_.loop, load,
+      runtime_.loop, loader_account, load,
       [=, this, &running, wanted = wanted_, began = runtime_.loop.now()](const auto& had_room) {
         if (wanted == wanted_) on_loaded(place, had_room);
         recount_later();

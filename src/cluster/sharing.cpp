@@ -3,13 +3,6 @@
 #include <algorithm>
 
 namespace patchcensus {
-namespace {
-
-// A token bucket. A user who takes less than a quarter of one core stays within it.
-constexpr Duration most_allowance = std::chrono::seconds(5);
-constexpr int time_per_allowance = 4;
-
-}  // namespace
 
 void HeldLeaves::add(Lane lane, const Order& order) {
   ++counts_[{lane, order.flow, order.urgent}];
@@ -22,18 +15,6 @@ bool HeldLeaves::has_room_for(Lane lane, uint32_t flow, bool urgent) const {
   const uint32_t enough = cores_ + cores_ / 4;
   const auto own = counts_.find({lane, flow, urgent});
   return own == counts_.end() || own->second * counts_.size() < enough || count_ < enough;
-}
-
-Duration Allowances::take(const std::string& user, Instant now) {
-  const Instant full_since = now - most_allowance * time_per_allowance;
-  std::erase_if(saving_since_, [&](const auto& each) { return each.second <= full_since; });
-  Instant& since = saving_since_.try_emplace(user, full_since).first->second;
-  return (now - std::exchange(since, now)) / time_per_allowance;
-}
-
-void Allowances::give_back(const std::string& user, Duration unused) {
-  if (const auto since = saving_since_.find(user); since != saving_since_.end())
-    since->second -= std::max(unused, Duration{}) * time_per_allowance;
 }
 
 // One user runs at most one ordinary and one urgent leaf on each core. No user holds more places

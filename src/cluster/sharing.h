@@ -5,8 +5,8 @@
 //     In the queue        Users have queues of their own (engine.h), and a worker pulls from each
 //                         until that user holds an equal part of it.
 //     For a thread        Other users' leaves start beside those that fill the cores.
-//     For the processor   A leaf that has computed for long gives way (net/give_way.h), but
-//                         later if its user has asked little of this worker.
+//     For the processor   A user who has lately computed much runs at a low priority
+//                         (net/time_account.h).
 #pragma once
 
 #include <list>
@@ -35,18 +35,6 @@ class HeldLeaves {
   uint32_t cores_;
   uint32_t count_ = 0;
   std::map<std::tuple<Lane, uint32_t, bool>, uint32_t> counts_;
-};
-
-// For how long each user's next leaf may compute before it gives way. Leaves that have given way
-// share the cores equally, so a user with one long leaf would get far less than a user with many.
-class Allowances {
- public:
-  // Takes all that the user has saved up, so leaves that start beside this one get the least.
-  [[nodiscard]] Duration take(const std::string& user, Instant now);
-  void give_back(const std::string& user, Duration unused);
-
- private:
-  std::map<std::string, Instant> saving_since_;  // Users who have saved the most are left out.
 };
 
 // Whether a leaf of this order may start beside those that run.

@@ -125,10 +125,6 @@ inline constexpr Duration own_retry_after = 250ms;
 
 inline constexpr Duration presence_every = 2s;
 
-// Work that has computed for this long gives way to younger work. A warm leaf takes about 20 ms
-// [sharing-workers].
-inline constexpr Duration give_way_after = 200ms;
-
 // After a leaf, the spare queue is pulled only once the worker's own pools have had time to answer.
 inline constexpr Duration pull_spare_queue_after = 10ms;
 

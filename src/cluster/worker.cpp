@@ -5,7 +5,6 @@
 #include "base/memory_ceiling.h"
 #include "cluster/pools.h"
 #include "cluster/working_for.h"
-#include "net/give_way.h"
 #include "store/circuit_breaker.h"
 
 namespace patchcensus {
@@ -372,34 +371,28 @@ void Worker::run_leaf(Held& held) {
   const auto running = running_leaves_.insert(running_leaves_.end(), held.task.order);
   loader_.on_leaves_running(running_leaves_.size());
   held.watch = std::make_shared<LeafWatch>();
-  const Duration allowance = allowances_.take(held.task.order.user, runtime_.loop.now());
-  const auto work = [&workloads = runtime_.workloads, task = held.task, watch = held.watch,
-                     allowance] {
-    give_way_only_after(std::max(allowance, timing::give_way_after));
+  const auto work = [&workloads = runtime_.workloads, task = held.task, watch = held.watch] {
     const WorkingFor working(task.order.job_id);
     return metered([&] {
       return workloads.run_leaf(task.order, task.plan, {task.branch.rect, task.attachment}, *watch);
     });
   };
-  offload_for(
-      runtime_.loop, work,
-      [this, running, task = held.task, watch = held.watch, allowance](Result<Product> outcome) {
-        if (outcome)
-          allowances_.give_back(task.order.user,
-                                allowance - Duration(outcome->effort.cpu_microseconds));
-        if (!is_mostly_idle(running_leaves_.size())) {
-          idle_since_ = runtime_.loop.now();
-          carry_on_after(timing::pull_spare_queue_after);
-        }
-        running_leaves_.erase(running);
-        if (!outcome && is_outage(outcome.error())) jobs_awaiting_memory_.insert(task.order.job_id);
-        leaves_advanced_ = runtime_.loop.now();
-        loader_.on_use(task.order, outcome && outcome->effort.cache_misses > 0);
-        const auto still_held = std::ranges::find(held_, watch, &Held::watch);
-        if (still_held != held_.end()) report(*still_held, std::move(outcome));
-        release_if([&](const Held& other) { return other.watch == watch; });
-        loader_.on_leaves_running(running_leaves_.size());
-      });
+  offload_for(runtime_.loop, held.task.order.user, work,
+              [this, running, task = held.task, watch = held.watch](Result<Product> outcome) {
+                if (!is_mostly_idle(running_leaves_.size())) {
+                  idle_since_ = runtime_.loop.now();
+                  carry_on_after(timing::pull_spare_queue_after);
+                }
+                running_leaves_.erase(running);
+                if (!outcome && is_outage(outcome.error()))
+                  jobs_awaiting_memory_.insert(task.order.job_id);
+                leaves_advanced_ = runtime_.loop.now();
+                loader_.on_use(task.order, outcome && outcome->effort.cache_misses > 0);
+                const auto still_held = std::ranges::find(held_, watch, &Held::watch);
+                if (still_held != held_.end()) report(*still_held, std::move(outcome));
+                release_if([&](const Held& other) { return other.watch == watch; });
+                loader_.on_leaves_running(running_leaves_.size());
+              });
 }
 
 void Worker::report(const Held& held, Result<Product> outcome) {

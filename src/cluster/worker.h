@@ -106,7 +106,6 @@ class Worker final : public EngineListener {
   ShardLoader loader_;
   Referrals referrals_;
   PoolShare share_;
-  Allowances allowances_;
   uint64_t news_checksum_ = 0;
   std::map<Lane, std::set<Queue>> pulls_;  // For each lane that is up, the pulls that stand.
   Holdings held_;

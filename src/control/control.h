@@ -17,7 +17,7 @@ namespace patchcensus {
 
 struct Control {
   // With this many threads for offloads, none of Control's ever waits for a thread.
-  static constexpr int offload_threads = 18 + LedgerSession::offload_threads +
+  static constexpr int offload_threads = 26 + LedgerSession::offload_threads +
                                          Admission::offload_threads +
                                          RegionAdmission::offload_threads;
 

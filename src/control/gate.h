@@ -2,8 +2,10 @@
 // and another for the ledger, a store that hangs cannot take the threads that the ledger needs.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
+#include <set>
 
 #include "base/loop.h"
 
@@ -11,33 +13,44 @@ namespace patchcensus {
 
 class Gate {
  public:
-  Gate(Loop& loop, size_t width) : loop_(loop), free_(width) {}
+  // One user's calls leave `spare` places to the others.
+  Gate(Loop& loop, size_t width, size_t spare = 0)
+      : loop_(loop), free_(width), most_per_user_(width - spare) {}
 
   // Like offload_for. Those that must wait go in the order of their coming.
   template <class Work, class Then>
-  void offload(Work work, Then then) {
-    waiting_.emplace_back([this, work = std::move(work), then = std::move(then)]() mutable {
-      offload_for(loop_, std::move(work), [this, then = std::move(then)](auto&& value) mutable {
-        ++free_;
-        let_in();
-        then(std::forward<decltype(value)>(value));
-      });
-    });
+  void offload(const std::string& user, Work work, Then then) {
+    waiting_.emplace_back(user,
+                          [this, user, work = std::move(work), then = std::move(then)]() mutable {
+                            offload_for(loop_, user, std::move(work),
+                                        [this, user, then = std::move(then)](auto&& value) mutable {
+                                          ++free_;
+                                          inside_.erase(inside_.find(user));
+                                          let_in();
+                                          then(std::forward<decltype(value)>(value));
+                                        });
+                          });
     let_in();
   }
 
  private:
   void let_in() {
-    if (free_ == 0 || waiting_.empty()) return;
+    if (free_ == 0) return;
+    const auto next = std::ranges::find_if(
+        waiting_, [this](const auto& call) { return inside_.count(call.first) < most_per_user_; });
+    if (next == waiting_.end()) return;
     --free_;
-    const auto begin = std::move(waiting_.front());
-    waiting_.pop_front();
+    inside_.insert(next->first);
+    const auto begin = std::move(next->second);
+    waiting_.erase(next);
     begin();
   }
 
   Loop& loop_;
   size_t free_;
-  std::deque<std::function<void()>> waiting_;
+  size_t most_per_user_;
+  std::multiset<std::string> inside_;  // The user of each call that is under way.
+  std::deque<std::pair<std::string, std::function<void()>>> waiting_;
 };
 
 }  // namespace patchcensus

@@ -95,8 +95,9 @@ void LedgerSession::poll_later() {
 
 Batcher::Send LedgerSession::sender_through(Gate& gate) {
   return [this, &gate](Transaction transaction, Reply<Answer> reply) {
-    gate.offload([this, sent = std::move(transaction)] { return key_value_.transact(sent); },
-                 std::move(reply));
+    gate.offload(
+        "", [this, sent = std::move(transaction)] { return key_value_.transact(sent); },
+        std::move(reply));
   };
 }
 

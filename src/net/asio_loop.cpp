@@ -9,7 +9,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <csignal>
 
-#include "net/offload_pool.h"
+#include "net/user_pool.h"
 
 namespace patchcensus {
 
@@ -28,17 +28,19 @@ void await_signals(asio::signal_set& signals, std::function<void()> then) {
 }  // namespace
 
 struct AsioLoop::Parts {
-  Parts(int offload_threads, std::optional<Duration> idle_limit, Duration give_way_after)
-      : pool(offload_threads, idle_limit, give_way_after) {}
+  Parts(size_t threads, std::optional<Duration> idle_limit)
+      : pool(
+            {.threads = threads, .threads_per_user = (threads + 1) / 2, .idle_limit = idle_limit}) {
+  }
 
   asio::io_context io;
   asio::executor_work_guard<asio::io_context::executor_type> stay_when_idle{io.get_executor()};
   asio::signal_set signals{io};
-  OffloadPool pool;
+  UserPool pool;
 };
 
-AsioLoop::AsioLoop(int offload_threads, std::optional<Duration> idle_limit, Duration give_way_after)
-    : parts_(std::make_unique<Parts>(offload_threads, idle_limit, give_way_after)) {}
+AsioLoop::AsioLoop(int offload_threads, std::optional<Duration> idle_limit)
+    : parts_(std::make_unique<Parts>(offload_threads, idle_limit)) {}
 
 AsioLoop::~AsioLoop() {
   join_offloads();
@@ -58,11 +60,17 @@ void AsioLoop::after(Duration delay, std::function<void()> then) {
 }
 
 void AsioLoop::offload(std::function<void()> work, std::function<void()> then) {
-  parts_->pool.post([&io = parts_->io, work = std::move(work), then = std::move(then)]() mutable {
-    work();
-    work = nullptr;  // What it holds is let go before the logic hears of it.
-    asio::post(io, std::move(then));
-  });
+  offload_as("", std::move(work), std::move(then));
+}
+
+void AsioLoop::offload_as(const std::string& user, std::function<void()> work,
+                          std::function<void()> then) {
+  parts_->pool.post(user,
+                    [&io = parts_->io, work = std::move(work), then = std::move(then)]() mutable {
+                      work();
+                      work = nullptr;  // What it holds is let go before the logic hears of it.
+                      asio::post(io, std::move(then));
+                    });
 }
 
 void AsioLoop::run() {

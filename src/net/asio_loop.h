@@ -1,5 +1,5 @@
 // The real Loop: the logic runs on the thread that calls run(), and offloaded work on a limited
-// number of other threads, in the order given.
+// number of other threads, of which one user gets half at most.
 #pragma once
 
 #include <functional>
@@ -15,14 +15,15 @@ namespace patchcensus {
 
 class AsioLoop final : public Loop {
  public:
-  // For the two durations, see offload_pool.h.
-  explicit AsioLoop(int offload_threads, std::optional<Duration> idle_limit = {},
-                    Duration give_way_after = {});
+  // For `idle_limit`, see offload_pool.h.
+  explicit AsioLoop(int offload_threads, std::optional<Duration> idle_limit = {});
   ~AsioLoop() override;
 
   [[nodiscard]] Instant now() const override;
   void after(Duration delay, std::function<void()> then) override;
   void offload(std::function<void()> work, std::function<void()> then) override;
+  void offload_as(const std::string& user, std::function<void()> work,
+                  std::function<void()> then) override;
 
   // Returns only after stop(), and may then be called again.
   void run();

@@ -1,10 +1,12 @@
 #include "net/offload_pool.h"
 
 #include <malloc.h>
+#include <algorithm>
+#include <future>
 #include <utility>
 
-#include "net/give_way.h"
 #include "net/signal_stack.h"
+#include "net/time_account.h"
 
 namespace patchcensus {
 namespace {
@@ -12,18 +14,42 @@ namespace {
 constinit thread_local bool is_retired = false;
 
 // The first of a thread's own objects, and so the last to go.
-struct TrimAtThreadEnd {
+class TrimAtThreadEnd {
+ public:
   // Where malloc is replaced, as by a sanitizer, the first trim is what sets up glibc's heap, and
   // it crashes if another thread trims meanwhile.
-  TrimAtThreadEnd() {
+  explicit TrimAtThreadEnd(std::atomic<bool>& has_ended) : has_ended_(has_ended) {
     static std::once_flag first;
     std::call_once(first, malloc_trim, 0);
   }
-  // A thread that ends only because it gave way leaves its memory to the one that replaces it.
   ~TrimAtThreadEnd() {
-    if (!GiveWay::has_happened() || is_retired) malloc_trim(0);
+    malloc_trim(0);
+    has_ended_ = true;  // Only now, so that nobody who joins the thread has to wait for the trim.
   }
+
+ private:
+  std::atomic<bool>& has_ended_;
 };
+
+// A thread inherits the priority of the one that starts it. So a thread whose priority has been
+// lowered has this one do that, which works for nobody. The first call must precede any lowering.
+OffloadPool& starter() {
+  static OffloadPool* const pool = [] {
+    auto* const made = new OffloadPool(1, std::nullopt);  // Other threads may outlive main.
+    made->post([] {});
+    return made;
+  }();
+  return *pool;
+}
+
+std::thread start_thread(const std::function<void()>& body) {
+  if (!has_low_priority()) return std::thread(body);
+  const auto start =
+      std::make_shared<std::packaged_task<std::thread()>>([&] { return std::thread(body); });
+  auto started = start->get_future();
+  starter().post([start] { (*start)(); });
+  return started.get();
+}
 
 }  // namespace
 
@@ -31,59 +57,74 @@ void retire_this_thread() {
   is_retired = true;
 }
 
-void OffloadPool::post(std::function<void()> work) {
+void OffloadPool::post(std::function<void()> work, TimeAccount* account) {
+  if (account != nullptr) starter();
   const std::lock_guard lock(mutex_);
   if (joining_) return;
-  waiting_.push_back(std::move(work));
-  if (!idle_.empty()) {
-    idle_.back()->is_idle = false;
-    idle_.back()->wake.notify_one();
-    return idle_.pop_back();
-  }
-  add_hand(most_threads_);
+  waiting_.push_back({std::move(work), account});
+  hand_out();
 }
 
-// Requires: the mutex is held.
-void OffloadPool::add_hand(size_t most) {
+// This and the next three require that the mutex is held.
+void OffloadPool::hand_out() {
+  for (; !joining_ && !waiting_.empty() && busy_ < most_threads_; waiting_.pop_front(), ++busy_) {
+    Hand& hand = hand_for(waiting_.front());
+    std::erase(idle_, &hand);
+    hand.next = std::move(waiting_.front());
+    hand.wake.notify_one();
+  }
+}
+
+OffloadPool::Hand& OffloadPool::hand_for(const Errand& errand) {
+  const bool may_be_low = errand.account != nullptr && errand.account->is_overdrawn();
+  const auto alike = std::ranges::find(idle_.rbegin(), idle_.rend(), may_be_low, &Hand::is_low);
+  if (alike != idle_.rend()) return **alike;
+  if (may_be_low && !idle_.empty()) return *idle_.back();
+  if (busy_ + idle_.size() == most_threads_) dismiss(*idle_.front());
+  return add_hand();
+}
+
+OffloadPool::Hand& OffloadPool::add_hand() {
   hands_.remove_if([](Hand& hand) {
-    if (hand.has_ended) hand.thread.join();
-    return hand.has_ended;
+    const bool has_ended = hand.has_ended;
+    if (has_ended) hand.thread.join();
+    return has_ended;
   });
-  if (hands_.size() >= most) return;
   Hand& hand = hands_.emplace_back();
-  hand.thread = std::thread([this, &hand] { serve(hand); });
+  hand.thread = start_thread([this, &hand] { serve(hand); });
+  return hand;
+}
+
+void OffloadPool::dismiss(Hand& hand) {
+  std::erase(idle_, &hand);
+  hand.is_dismissed = true;
+  hand.wake.notify_one();
 }
 
 void OffloadPool::serve(Hand& hand) {
-  thread_local const TrimAtThreadEnd trim;
+  thread_local const TrimAtThreadEnd trim(hand.has_ended);
   const SignalStack signal_stack;
-  GiveWay give_way(give_way_after_);
+  TimeSampler sampler;
   std::unique_lock lock(mutex_);
-  while (!joining_) {
-    if (GiveWay::has_happened() || is_retired) {
-      if (!waiting_.empty()) add_hand(most_threads_ + 1);  // It takes this thread's place.
-      break;
-    }
-    if (!waiting_.empty()) {
-      std::function<void()> work = std::move(waiting_.front());
-      waiting_.pop_front();
-      lock.unlock();
-      give_way.on_new_work();
-      std::exchange(work, nullptr)();
-      lock.lock();
-      continue;
-    }
-    hand.is_idle = true;
-    idle_.push_back(&hand);
-    const auto is_needed = [&] { return !hand.is_idle || joining_; };
+  const auto is_called = [&] { return hand.next || hand.is_dismissed || joining_; };
+  while (true) {
     if (!idle_limit_) {
-      hand.wake.wait(lock, is_needed);
-    } else if (!hand.wake.wait_for(lock, *idle_limit_, is_needed)) {
-      std::erase(idle_, &hand);
-      break;
+      hand.wake.wait(lock, is_called);
+    } else if (!hand.wake.wait_for(lock, *idle_limit_, is_called)) {
+      dismiss(hand);
     }
+    if (hand.is_dismissed || joining_) break;
+    Errand errand = *std::exchange(hand.next, {});
+    lock.unlock();
+    sampler.charge_to(errand.account);
+    std::exchange(errand.work, nullptr)();
+    sampler.charge_to(nullptr);
+    lock.lock();
+    --busy_;
+    hand.is_low = has_low_priority();
+    is_retired ? dismiss(hand) : idle_.push_back(&hand);
+    hand_out();
   }
-  hand.has_ended = true;
 }
 
 void OffloadPool::abandon() {
@@ -98,6 +139,7 @@ void OffloadPool::join() {
   for (Hand& hand : hands_) hand.wake.notify_one();
   lock.unlock();
   for (Hand& hand : hands_) hand.thread.join();
+  idle_.clear();
   hands_.clear();
   waiting_.clear();
 }

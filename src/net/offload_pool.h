@@ -1,8 +1,10 @@
 // Threads for work that blocks or computes, started as they are needed.
 //
 // The thread that finished last is woken first, as its caches, buffers and connections are warm.
+// One whose priority has been lowered (time_account.h) is kept for overdrawn accounts.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -15,19 +17,20 @@
 
 namespace patchcensus {
 
+class TimeAccount;
+
 // If this is a pool's thread, it ends after its present work, which frees its scratch buffers.
 void retire_this_thread();
 
 class OffloadPool {
  public:
   // A thread that is idle for `idle_limit` ends, which gives its working memory back to the system.
-  // For `give_way_after`, see give_way.h.
-  OffloadPool(size_t most_threads, std::optional<Duration> idle_limit, Duration give_way_after = {})
-      : most_threads_(most_threads), idle_limit_(idle_limit), give_way_after_(give_way_after) {}
+  OffloadPool(size_t most_threads, std::optional<Duration> idle_limit)
+      : most_threads_(most_threads), idle_limit_(idle_limit) {}
   ~OffloadPool() { join(); }
 
-  // Work begins in the order given.
-  void post(std::function<void()> work);
+  // Work gets a thread in the order given. Its processor time is charged to the account, if any.
+  void post(std::function<void()> work, TimeAccount* account = nullptr);
 
   // Drops the work that has not begun, waits for the rest, and takes no more.
   void join();
@@ -36,23 +39,33 @@ class OffloadPool {
   void abandon();
 
  private:
-  struct Hand {
-    std::thread thread;
-    std::condition_variable wake;
-    bool is_idle = false;
-    bool has_ended = false;
+  struct Errand {
+    std::function<void()> work;
+    TimeAccount* account = nullptr;
   };
 
-  void add_hand(size_t most);
+  struct Hand {
+    std::optional<Errand> next;
+    std::thread thread;
+    std::condition_variable wake;
+    bool is_low = false;
+    bool is_dismissed = false;
+    std::atomic<bool> has_ended = false;
+  };
+
+  void hand_out();
+  [[nodiscard]] Hand& hand_for(const Errand& errand);
+  [[nodiscard]] Hand& add_hand();
+  void dismiss(Hand& hand);
   void serve(Hand& hand);
 
   size_t most_threads_;
   std::optional<Duration> idle_limit_;
-  Duration give_way_after_;
   std::mutex mutex_;
-  std::deque<std::function<void()>> waiting_;
+  std::deque<Errand> waiting_;
   std::list<Hand> hands_;
   std::vector<Hand*> idle_;
+  size_t busy_ = 0;
   bool joining_ = false;
 };
 

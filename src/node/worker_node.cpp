@@ -57,8 +57,7 @@ Result<> run_worker_node(const Config& config) {
   const uint32_t cores = cores_of(config);
   mallopt(M_ARENA_MAX, static_cast<int>(cores));
   limit_memory_of_all_tasks(config.settings.memory.worker_bytes(cores));
-  AsioLoop loop(Worker::offload_threads_per_core * static_cast<int>(cores), 3s,
-                timing::give_way_after);
+  AsioLoop loop(Worker::offload_threads_per_core * static_cast<int>(cores), 3s);
   const NatsSettings settings = engine_settings(config);
   TRY_ASSIGN(auto engine, open_nats_engine(loop, settings));
   Runtime runtime{loop, *engine, workloads, settings.address};

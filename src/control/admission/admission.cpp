@@ -118,6 +118,7 @@ void Admission::store_request(const Shared& submission, const std::string& reque
       submission->reply(std::move(status));
     };
     store_gate_.offload(
+        submission->caller.user,
         [=, &store = context_.store] { return write_long_request(store, *upload, request); },
         [this, stored](const Result<>& written) {
           written ? judge(stored, false) : refuse_unless_repeated(stored, written.error());

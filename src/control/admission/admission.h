@@ -28,7 +28,7 @@ struct Submission {
 
 class Admission {
  public:
-  static constexpr size_t offload_threads = 2;
+  static constexpr size_t offload_threads = 3;
 
   Admission(Context& context, Jobs& jobs) : context_(context), jobs_(jobs) {}
 
@@ -53,7 +53,7 @@ class Admission {
 
   Context& context_;
   Jobs& jobs_;
-  Gate store_gate_{context_.loop, offload_threads};
+  Gate store_gate_{context_.loop, offload_threads, /*spare=*/1};
   std::map<std::string, JobRecord> committing_;  // On their way to the ledger.
 };
 

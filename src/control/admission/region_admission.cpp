@@ -119,6 +119,7 @@ void RegionAdmission::place(const Submission& submission, const SharedGeoJson& g
     };
     if (!upload) return go_on(fail(upload.error()));
     gate_.offload(
+        submission.caller.user,
         [=, &store = context_.store] { return place_and_store(store, *placing, *upload); }, go_on);
   });
 }

@@ -80,6 +80,7 @@ void Attempt::start() {
 void Attempt::load_request() {
   store_call_since_ = context_.loop.now();
   store_gate_.offload(
+      job_.record.user,
       [&store = context_.store, job = job_.record] { return read_long_request(store, job); },
       while_alive([this](const Result<std::string>& request) {
         if (retries(request, &Attempt::load_request)) return;
@@ -169,9 +170,12 @@ void Attempt::on_outcome(Result<Outcome> outcome) {
 
 void Attempt::save() {
   store_call_since_ = context_.loop.now();
-  store_gate_.offload([&store = context_.store, job = job_.record, name = name_,
-                       result = result_] { return make_durable(store, job, name, *result); },
-                      while_alive([this](const Result<Manifest>& saved) { on_saved(saved); }));
+  store_gate_.offload(
+      job_.record.user,
+      [&store = context_.store, job = job_.record, name = name_, result = result_] {
+        return make_durable(store, job, name, *result);
+      },
+      while_alive([this](const Result<Manifest>& saved) { on_saved(saved); }));
 }
 
 template <class T>

@@ -15,7 +15,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t store_calls_at_once = 8;
+constexpr size_t store_calls_at_once = 12;
+constexpr size_t spare_store_calls = 4;
 constexpr Duration store_patience = std::chrono::seconds(2);
 constexpr Duration defer_after_being_stuck = std::chrono::minutes(1);
 constexpr uint32_t most_patience = 50;
@@ -54,8 +55,8 @@ LiveMaps live_maps(const LiveRecords& live) {
 
 Scheduler::Scheduler(Context& context)
     : context_(context),
-      store_gate_(context.loop, store_calls_at_once),
-      small_jobs_store_gate_(context.loop, store_calls_at_once),
+      store_gate_(context.loop, store_calls_at_once, spare_store_calls),
+      small_jobs_store_gate_(context.loop, store_calls_at_once, spare_store_calls),
       silence_(context.settings.poll_every),
       setbacks_(context.settings, context.surroundings.was_stopped_cleanly) {}
 

@@ -7,8 +7,8 @@
 #include "api/connection_table.h"
 #include "api/quota.h"
 #include "api/throttle.h"
-#include "api/user_pool.h"
 #include "net/asio_loop.h"
+#include "net/user_pool.h"
 
 namespace patchcensus {
 namespace {

@@ -1,32 +1,39 @@
-#include "api/user_pool.h"
+#include "net/user_pool.h"
 
 #include <sys/resource.h>
 #include <unistd.h>
 #include <utility>
 
+#include "net/time_account.h"
+
 namespace patchcensus {
 
 UserPool::UserPool(const Settings& settings)
-    : settings_(settings), threads_(settings.threads, std::chrono::seconds(60)) {}
+    : settings_(settings), threads_(settings.threads, settings.idle_limit) {}
 
 void UserPool::post(const std::string& user, std::function<void()> work) {
+  if (user.empty()) return threads_.post(std::move(work));
   const std::lock_guard lock(mutex_);
-  users_[user].waiting.push_back(std::move(work));
-  start_next(users_[user]);
+  User& own = users_[user];
+  if (own.account == nullptr) own.account = &TimeAccount::of(user);
+  own.waiting.push_back(std::move(work));
+  start_next(own);
 }
 
 // Requires: the mutex is held.
 void UserPool::start_next(User& user) {
   if (user.waiting.empty() || user.running == settings_.threads_per_user) return;
   ++user.running;
-  threads_.post([this, &user, work = std::move(user.waiting.front())]() mutable {
-    if (settings_.niceness > 0) setpriority(PRIO_PROCESS, gettid(), settings_.niceness);
+  auto run = [this, &user, work = std::move(user.waiting.front())]() mutable {
+    if (settings_.niceness > 0 && !has_low_priority())
+      setpriority(PRIO_PROCESS, gettid(), settings_.niceness);
     std::exchange(work, nullptr)();
     const std::lock_guard lock(mutex_);
     --user.running;
     start_next(user);
-  });
+  };
   user.waiting.pop_front();
+  threads_.post(std::move(run), user.account);
 }
 
 }  // namespace patchcensus

@@ -1,0 +1,110 @@
+#include "net/time_account.h"
+
+#include <sys/syscall.h>
+#include <unistd.h>
+#include <algorithm>
+#include <cerrno>
+#include <csignal>
+#include <ctime>
+#include <map>
+#include <mutex>
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The costliest leaves of ordinary questions take about 3 s.
+constexpr Duration most_saved = 5s;
+constexpr int clock_time_per_processor_time = 4;
+
+// Time on cores that were idle hurt nobody, so an account is back in credit soon after its work
+// ends.
+constexpr Duration longest_debt = 2s;
+
+constexpr Duration sample_every = 20ms;
+constexpr int low_niceness = 10;
+
+constinit thread_local std::atomic<TimeAccount*> payer = nullptr;
+constinit thread_local std::atomic<bool> is_low = false;
+
+// By a system call, since a library that replaces the clock may take a lock.
+Instant now_in_any_context() {
+  timespec time{};
+  syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &time);
+  return Instant(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000));
+}
+
+// On Linux, each thread has a niceness of its own.
+void lower_priority_if_overdrawn(const TimeAccount& account) {
+  if (is_low || !account.is_overdrawn()) return;
+  is_low = true;
+  [[maybe_unused]] const int ignored = nice(low_niceness);
+}
+
+void take_sample(int /*signal*/) {
+  TimeAccount* const account = payer;
+  if (account == nullptr) return;
+  const int error = errno;
+  account->charge(sample_every, now_in_any_context());
+  lower_priority_if_overdrawn(*account);
+  errno = error;
+}
+
+// It counts this thread's processor time, so it is silent while the thread sleeps.
+std::optional<timer_t> start_timer() {
+  struct sigaction action{};
+  action.sa_handler = take_sample;
+  action.sa_flags = SA_RESTART;
+  sigaction(SIGVTALRM, &action, nullptr);
+  sigevent event{.sigev_signo = SIGVTALRM, .sigev_notify = SIGEV_THREAD_ID};
+  event._sigev_un._tid = gettid();
+  timer_t timer{};
+  if (timer_create(CLOCK_THREAD_CPUTIME_ID, &event, &timer) != 0) return std::nullopt;
+  const timespec period{.tv_nsec = sample_every / 1ns};
+  const itimerspec again_and_again{.it_interval = period, .it_value = period};
+  timer_settime(timer, 0, &again_and_again, nullptr);
+  return timer;
+}
+
+}  // namespace
+
+TimeAccount& TimeAccount::of(const std::string& user) {
+  static std::mutex mutex;
+  static auto* const accounts =
+      new std::map<std::string, TimeAccount>;  // Threads may outlive main.
+  const std::lock_guard lock(mutex);
+  return (*accounts)[user];
+}
+
+void TimeAccount::charge(Duration processor_time, Instant now) {
+  const auto later_than = [&](Instant paid_at) {
+    const Instant full_at = now - most_saved * clock_time_per_processor_time;
+    return std::min(std::max(paid_at, full_at) + processor_time * clock_time_per_processor_time,
+                    now + longest_debt);
+  };
+  Instant paid_at = paid_at_;
+  while (!paid_at_.compare_exchange_weak(paid_at, later_than(paid_at))) {
+  }
+}
+
+bool TimeAccount::is_overdrawn() const {
+  return is_overdrawn(now_in_any_context());
+}
+
+TimeSampler::~TimeSampler() {
+  if (timer_) timer_delete(*timer_);
+}
+
+void TimeSampler::charge_to(TimeAccount* account) {
+  payer = account;
+  if (account == nullptr) return;
+  if (!timer_) timer_ = start_timer();
+  lower_priority_if_overdrawn(*account);
+}
+
+bool has_low_priority() {
+  return is_low;
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,52 @@
+// Shares a node's cores between users, whatever kind of work they cause (journal/hostile-user.md).
+//
+// The kernel shares cores between threads, so a user with twenty would crowd out a user with one.
+// So each user has an account of processor time in each process. It fills at the rate of a quarter
+// of a core, up to five seconds. A thread that works for an overdrawn account runs at a low
+// priority: it still gets the idle cores, but any other thread gets ten times as much of a busy
+// one.
+//
+// Only a privileged process can raise a priority again, and new threads inherit it.
+#pragma once
+
+#include <atomic>
+#include <string>
+
+#include "base/loop.h"
+
+namespace patchcensus {
+
+// A token bucket. Any thread, and a signal handler, may use it.
+class TimeAccount {
+ public:
+  // It lasts as long as the process.
+  [[nodiscard]] static TimeAccount& of(const std::string& user);
+
+  void charge(Duration processor_time, Instant now);
+  [[nodiscard]] bool is_overdrawn(Instant now) const { return paid_at_.load() > now; }
+  [[nodiscard]] bool is_overdrawn() const;
+
+ private:
+  std::atomic<Instant> paid_at_{Instant::min()};  // When the balance was or will be zero.
+};
+
+// Charges the processor time of the thread that made it, by sampling as a profiler does. So work
+// need not look up to be charged, or to have its priority lowered.
+class TimeSampler {
+ public:
+  TimeSampler() = default;
+  TimeSampler(const TimeSampler&) = delete;
+  TimeSampler& operator=(const TimeSampler&) = delete;
+  ~TimeSampler();
+
+  // With null, nobody pays.
+  void charge_to(TimeAccount* account);
+
+ private:
+  std::optional<timer_t> timer_;
+};
+
+// Whether this thread has worked for an overdrawn account.
+[[nodiscard]] bool has_low_priority();
+
+}  // namespace patchcensus
