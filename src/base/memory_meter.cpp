@@ -8,6 +8,7 @@
 #include <new>
 #include <utility>
 
+#include "base/block_cache.h"
 #include "base/memory_ceiling.h"
 
 namespace patchcensus {
@@ -69,6 +70,10 @@ bool has_ample_data_limit() {
 
 [[maybe_unused]] void* allocate(size_t bytes) {
   MemoryMeter* const meter = current_meter;
+  if (const BlockCache::Block kept = BlockCache::take(bytes); kept.address != nullptr) {
+    if (meter != nullptr) meter->held_bytes += static_cast<int64_t>(kept.usable_bytes);
+    return kept.address;
+  }
   const bool has_room =
       bytes < step_bytes || !may_be_refused(meter) || reserve_below_ceiling(*meter, bytes);
   void* const block = has_room ? std::malloc(bytes == 0 ? 1 : bytes) : nullptr;
@@ -167,10 +172,9 @@ void* operator new(size_t bytes) {
 }
 
 void operator delete(void* block) noexcept {
-  if (auto* meter = patchcensus::current_meter) {
-    meter->held_bytes -= static_cast<int64_t>(malloc_usable_size(block));
-  }
-  std::free(block);
+  const size_t bytes = malloc_usable_size(block);
+  if (auto* meter = patchcensus::current_meter) meter->held_bytes -= static_cast<int64_t>(bytes);
+  if (!patchcensus::BlockCache::keep({block, bytes})) std::free(block);
 }
 
 void operator delete(void* block, size_t /*bytes*/) noexcept {

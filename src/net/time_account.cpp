@@ -23,7 +23,9 @@ constexpr int clock_time_per_processor_time = 4;
 constexpr Duration longest_debt = 2s;
 
 constexpr Duration sample_every = 20ms;
-constexpr int low_niceness = 10;
+constexpr int low_niceness = 15;  // The kernel gives such a thread 1/28 of an ordinary one's share.
+
+std::atomic<int> shared_cores = 1;
 
 constinit thread_local std::atomic<TimeAccount*> payer = nullptr;
 constinit thread_local std::atomic<bool> is_low = false;
@@ -77,11 +79,17 @@ TimeAccount& TimeAccount::of(const std::string& user) {
   return (*accounts)[user];
 }
 
+void TimeAccount::size_for_cores(int cores) {
+  shared_cores = cores;
+}
+
 void TimeAccount::charge(Duration processor_time, Instant now) {
+  const int cores = shared_cores;
+  const int crowding = std::max(1, threads_ / cores);
+  const Duration time_to_earn = processor_time * clock_time_per_processor_time * crowding / cores;
   const auto later_than = [&](Instant paid_at) {
     const Instant full_at = now - most_saved * clock_time_per_processor_time;
-    return std::min(std::max(paid_at, full_at) + processor_time * clock_time_per_processor_time,
-                    now + longest_debt);
+    return std::min(std::max(paid_at, full_at) + time_to_earn, now + longest_debt);
   };
   Instant paid_at = paid_at_;
   while (!paid_at_.compare_exchange_weak(paid_at, later_than(paid_at))) {
@@ -97,8 +105,9 @@ TimeSampler::~TimeSampler() {
 }
 
 void TimeSampler::charge_to(TimeAccount* account) {
-  payer = account;
+  if (TimeAccount* const former = payer.exchange(account)) former->count_threads(-1);
   if (account == nullptr) return;
+  account->count_threads(1);
   if (!timer_) timer_ = start_timer();
   lower_priority_if_overdrawn(*account);
 }

@@ -1,9 +1,9 @@
 // Shares a node's cores between users, whatever kind of work they cause (journal/hostile-user.md).
 //
 // The kernel shares cores between threads, so a user with twenty would crowd out a user with one.
-// So each user has an account of processor time in each process. It fills at the rate of a quarter
-// of a core, up to five seconds. A thread that works for an overdrawn account runs at a low
-// priority: it still gets the idle cores, but any other thread gets ten times as much of a busy
+// So each user has an account of processor time in each process. It grows by a quarter of the time
+// that passes, up to five seconds for each core. A thread that works for an overdrawn account runs
+// at a low priority: it still gets the idle cores, but any other thread gets nearly all of a busy
 // one.
 //
 // Only a privileged process can raise a priority again, and new threads inherit it.
@@ -22,11 +22,19 @@ class TimeAccount {
   // It lasts as long as the process.
   [[nodiscard]] static TimeAccount& of(const std::string& user);
 
+  // Accounts are sized for one core, unless this is called first.
+  static void size_for_cores(int cores);
+
+  // A user with more threads at work than there are cores crowds others out that many times as
+  // much, and pays that many times as much. So a flood is overdrawn at once.
+  void count_threads(int change) { threads_ += change; }
   void charge(Duration processor_time, Instant now);
+
   [[nodiscard]] bool is_overdrawn(Instant now) const { return paid_at_.load() > now; }
   [[nodiscard]] bool is_overdrawn() const;
 
  private:
+  std::atomic<int> threads_ = 0;
   std::atomic<Instant> paid_at_{Instant::min()};  // When the balance was or will be zero.
 };
 

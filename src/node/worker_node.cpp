@@ -11,6 +11,7 @@
 #include "cluster/worker.h"
 #include "control/store_layout.h"
 #include "net/asio_loop.h"
+#include "net/time_account.h"
 #include "node/last_words.h"
 #include "node/logging.h"
 #include "node/node_dir.h"
@@ -57,6 +58,7 @@ Result<> run_worker_node(const Config& config) {
   const uint32_t cores = cores_of(config);
   mallopt(M_ARENA_MAX, static_cast<int>(cores));
   limit_memory_of_all_tasks(config.settings.memory.worker_bytes(cores));
+  TimeAccount::size_for_cores(static_cast<int>(cores));
   AsioLoop loop(Worker::offload_threads_per_core * static_cast<int>(cores), 3s);
   const NatsSettings settings = engine_settings(config);
   TRY_ASSIGN(auto engine, open_nats_engine(loop, settings));

@@ -11,6 +11,7 @@ import sys
 import threading
 import time
 import urllib.request
+from concurrent import futures
 from pathlib import Path
 from random import Random
 
@@ -25,7 +26,6 @@ from faults.rig.injector import PATIENCE_SECONDS, Stalled, restart_the_dead, wai
 ALL_ATTACKS = "all-attacks"
 HOSTILE_KINDS = [ALL_ATTACKS, *ATTACKS]
 PERIOD_SECONDS = 12
-HEAD_START_SECONDS = 2  # So that a period's first jobs meet the whole attack.
 TIDYING_PAUSE_SECONDS = 2
 
 
@@ -59,8 +59,7 @@ class Hostile:
             start = now()
             clients = self._load.start_round(self._shape.analysts, self._shape.pause_seconds, pair,
                                              PERIOD_SECONDS)
-            in_time = self._watch_nodes(PERIOD_SECONDS + PATIENCE_SECONDS,
-                                        lambda: all(client.done() for client in clients))
+            in_time = self._await(clients)
         self._recorder.write("period", kind=kind, start=start, end=now(), **tally)
         if not in_time:
             self._recorder.write("stall", what=f"The clients were not served during {kind}.")
@@ -74,12 +73,13 @@ class Hostile:
         if kind != CALM:
             self._tidy_up()
 
-    def _watch_nodes(self, most_seconds, is_over=lambda: False):
-        end = now() + most_seconds
-        while not is_over() and now() < end:
+    def _await(self, clients):
+        end = now() + PERIOD_SECONDS + PATIENCE_SECONDS
+        while now() < end:
             restart_the_dead(self._cluster, self._recorder, disk_full=False)
-            time.sleep(0.1)
-        return is_over()
+            if not futures.wait(clients, timeout=0.1).not_done:
+                return True
+        return False
 
     @contextlib.contextmanager
     def _attack(self, kind):
@@ -89,7 +89,6 @@ class Hostile:
         plan.write_text(json.dumps({**self._plan, "attacks": attacks}))
         with subprocess.Popen([sys.executable, Path(__file__).parent.parent, "attack", plan],
                               stdin=subprocess.PIPE, stdout=subprocess.PIPE) as attacker:
-            self._watch_nodes(HEAD_START_SECONDS)
             yield tally
             tally.update(json.loads(attacker.communicate()[0]))
         while self._breaches:
