@@ -438,3 +438,16 @@ was checked only in the trials.
 - `change` gave the same result with its second map in nine other formats. It refused one that was shifted, flipped, cut short or in another CRS.
 - A job that kept four outputs while nodes were killed gave `verify`'s rows and cells, and the same Parquet bytes from each node. With a `grain_side` of 256,
   a map's second overview is at 1:16 and not 1:32.
+
+## A fork that the harness did not need
+
+The faults that damage caches did so in a child process, for fear that Python's lock would delay them until the target had ended.
+Since the target's own files go first, that is only about 25 files on a small cluster. We ran both forms with the same seeds, on 8 cores.
+
+| | Hits, with the fork | Without | Median time to strike, with the fork | Without |
+|---|--:|--:|--:|--:|
+| One small cluster, twice | 24 of 25 | 24 of 25 | 0.02 and 0.03 s | 0.01 and 0.01 s |
+| Four small clusters at once | 20 of 22 | 20 of 22 | 0.22 and 0.44 s | 0.03 and 0.06 s |
+| 1,000 workers | 10 of 10 | 10 of 11 | 0.33 s | 0.35 s |
+
+The fork itself was the slower part, most of all on a busy machine, so it is gone. The damage and the seeds' draws are the same.

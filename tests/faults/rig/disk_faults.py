@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import time
+from random import Random
 
 from faults.history import now
 from faults.rig.episode import ALONE, FAULTS, PATIENCE_SECONDS, fault
@@ -88,43 +89,32 @@ def _overwrite(file, content):
         opened.truncate()
 
 
-def _damage(episode, files, spoil):
+def _damage(files, spoil, random):
     """Returns how many. They are not read, since reading every cache would outlast the target."""
     count = 0
     for file in files:
         with contextlib.suppress(OSError):
             if size := file.stat().st_size:
-                spoil(file, size, episode.random)
+                spoil(file, size, random)
                 count += 1
     return count
 
 
 def _damage_caches(episode, spoil, of_target=True):
-    """In a process of its own. In ours, each system call then waits behind the clients' threads
-    for Python's lock, and the target would end before the last file was damaged."""
-    seed = episode.random.random()
-    reader, writer = os.pipe()
-    if (child := os.fork()) == 0:
-        try:
-            episode.random.seed(seed)
-            files = [file for file in _cached_files(episode)
-                     if (episode.job["version"] in file.name) == of_target]
-            os.write(writer, b"%d" % _damage(episode, files, spoil))
-        finally:
-            os._exit(0)
-    os.close(writer)
-    with open(reader, "rb") as count:
-        damaged = int(count.read())
+    # What is cached varies from run to run, and must not change which faults a seed draws next.
+    random = Random(episode.random.random())
+    files = [file for file in _cached_files(episode)
+             if (episode.job["version"] in file.name) == of_target]
+    damaged = _damage(files, spoil, random)
     if of_target:
         episode.note("cached_files", damaged)
-    os.waitpid(child, 0)
 
 
 def _damage_store(episode, files, spoil):
     for file in list(files):
         with contextlib.suppress(OSError):
             content = file.read_bytes()
-            if _damage(episode, [file], spoil):
+            if _damage([file], spoil, episode.random):
                 episode.note("damaged", str(file.relative_to(episode.rig.store)))
                 episode.repairs.callback(_overwrite, file, content)
 
