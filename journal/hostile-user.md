@@ -1,7 +1,7 @@
 # A hostile user, and the faults after the redesign
 
 One user who attacks the API, the ledger and the workers makes no job of the others fail.
-One who submits long jobs once made them wait until he stopped, and could run a worker out of memory. Both are mended, but he still more than doubles their waits.
+One who submits long jobs once made them wait until he stopped, and could run a worker out of memory. Both are mended. He then still more than doubled their waits, which [a third round](processor-accounts.md) took up.
 All 120 kinds of fault broke no promise, but nineteen had stopped hitting their job and were mended.
 
 Someone who had not written the system did this work. The numbers are from a shared 32-core VM with a load average near 100.

@@ -41,7 +41,7 @@ to 4.9. We kept its design, with one seat for four cores, since every pool costs
 3. Each user runs an ordinary and an urgent leaf on each core, and nobody holds more places than are left free. The same rule replaced the control
    node's spare slots.
 4. A timer on the thread's processor clock lowers its priority after 200 ms. The kernel does the sharing, so no leaf has to look up from its work.
-   A user who has asked little of that worker gets [up to 5 s](hostile-user.md#a-second-round-what-the-others-wait-for).
+   [Accounts for each user](processor-accounts.md) later took the place of those 200 ms.
 5. A failure pauses only the queue that the task came from.
 
 With many jobs on one worker, a crash could no longer be blamed on "the only job computing". The crashed thread now names its job, as on a control node.

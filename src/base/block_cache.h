@@ -22,11 +22,11 @@ class BlockCache {
     size_t usable_bytes = 0;
   };
 
-  BlockCache() { current = this; }
+  BlockCache() : outer_(std::exchange(current, this)) {}
   BlockCache(const BlockCache&) = delete;
   BlockCache& operator=(const BlockCache&) = delete;
   ~BlockCache() {
-    current = nullptr;
+    current = outer_;
     for (Kept* first : lists_) {
       while (first != nullptr) std::free(std::exchange(first, first->next));
     }
@@ -69,6 +69,7 @@ class BlockCache {
   static constexpr size_t list_of(size_t bytes) { return (bytes - 8) / step_bytes; }
 
   static inline constinit thread_local BlockCache* current = nullptr;
+  BlockCache* outer_;
   std::array<Kept*, largest_bytes / step_bytes + 1> lists_{};
   size_t kept_bytes_ = 0;
 };

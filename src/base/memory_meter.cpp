@@ -70,8 +70,9 @@ bool has_ample_data_limit() {
 
 [[maybe_unused]] void* allocate(size_t bytes) {
   MemoryMeter* const meter = current_meter;
-  if (const BlockCache::Block kept = BlockCache::take(bytes); kept.address != nullptr) {
-    if (meter != nullptr) meter->held_bytes += static_cast<int64_t>(kept.usable_bytes);
+  const BlockCache::Block kept = meter != nullptr ? BlockCache::take(bytes) : BlockCache::Block{};
+  if (kept.address != nullptr) {
+    meter->held_bytes += static_cast<int64_t>(kept.usable_bytes);
     return kept.address;
   }
   const bool has_room =
@@ -95,6 +96,7 @@ Result<> below_memory_ceiling(const std::function<void()>& work) {
   meter_below_ceiling = current_meter;
   was_refused = was_too_large = false;
   try {
+    BlockCache for_this_work;  // Blocks kept for longer would cut the free memory into pieces.
     work();
   } catch (const Refused&) {
     was_refused = true;
@@ -172,8 +174,10 @@ void* operator new(size_t bytes) {
 }
 
 void operator delete(void* block) noexcept {
+  auto* const meter = patchcensus::current_meter;
+  if (meter == nullptr) return std::free(block);
   const size_t bytes = malloc_usable_size(block);
-  if (auto* meter = patchcensus::current_meter) meter->held_bytes -= static_cast<int64_t>(bytes);
+  meter->held_bytes -= static_cast<int64_t>(bytes);
   if (!patchcensus::BlockCache::keep({block, bytes})) std::free(block);
 }
 

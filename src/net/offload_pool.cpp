@@ -5,7 +5,6 @@
 #include <future>
 #include <utility>
 
-#include "base/block_cache.h"
 #include "net/signal_stack.h"
 #include "net/time_account.h"
 
@@ -105,7 +104,6 @@ void OffloadPool::dismiss(Hand& hand) {
 void OffloadPool::serve(Hand& hand) {
   thread_local const TrimAtThreadEnd trim(hand.has_ended);
   const SignalStack signal_stack;
-  BlockCache block_cache;
   TimeSampler sampler;
   std::unique_lock lock(mutex_);
   const auto is_called = [&] { return hand.next || hand.is_dismissed || joining_; };

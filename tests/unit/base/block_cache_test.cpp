@@ -13,7 +13,7 @@ BlockCache::Block from_malloc(size_t bytes) {
 
 TEST(BlockCache, NeverGivesABlockThatIsTooSmall) {
   for (size_t kept_bytes = 1; kept_bytes < 4200; kept_bytes += 7) {
-    const BlockCache cache;
+    BlockCache cache;
     const BlockCache::Block kept = from_malloc(kept_bytes);
     if (!BlockCache::keep(kept)) std::free(kept.address);
     for (size_t wanted = kept.usable_bytes + 1; wanted < kept.usable_bytes + 40; ++wanted) {
@@ -23,7 +23,7 @@ TEST(BlockCache, NeverGivesABlockThatIsTooSmall) {
 }
 
 TEST(BlockCache, KeepsTwoMebibytesAndGivesThemBack) {
-  const BlockCache cache;
+  BlockCache cache;
   size_t kept = 0;
   BlockCache::Block block = from_malloc(1000);
   for (; BlockCache::keep(block); block = from_malloc(1000)) ++kept;
