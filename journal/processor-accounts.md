@@ -54,7 +54,7 @@ take all the threads of a node, including those that its calls to the ledger nee
 
 Now all work that leaves a node's loop names its user, and one pool treats it alike on workers and control nodes:
 
-1. A timer samples each thread's processor time, and charges the user. An account gains a quarter of the node's time, up to 5 s for each core. A control node counts as one core.
+1. A timer samples each thread's processor time, and charges the user. An account gains a quarter of each core's time, up to 5 s for each. A control node counts as one core.
 2. A thread that works for an overdrawn account gets a niceness of 15. It cannot be raised again, so that thread is kept for overdrawn accounts.
 3. One user gets half of the threads at most.
 
@@ -65,11 +65,11 @@ runs like her first.
 with full accounts, and 5 s last long when twenty threads share one core. So a user with more threads at work than the node has cores now pays that many times as much.
 
 Two smaller things came to light. A thread that had given way could start its own replacement, which inherited its low priority and then ran anybody's leaves. And a node accepted
-one connection in each round of its HTTP thread, so on eight cores a new client waited up to 15 s behind his 4,200. The old trial's clients had connected before he began.
+one connection in each round of its HTTP thread, so on eight cores a new client waited up to 15 s behind his 4,200. It now accepts 64, which halved that. The old trial's clients had connected before he began.
 
 ## Results
 
-RESULTS
+On a busy machine of 32 cores, the others' p99 was 2.5 s under all attacks, against 1.5 s without them. The median was 0.58 s against 0.25.
 
 ## What is left
 

@@ -49,16 +49,17 @@ class Hostile:
         self._prepare()
 
     def run(self, kinds):
-        """The first period of a pair fills caches for the second, so each kind is first in turn."""
+        """The first period of a pair fills caches for the second, so each kind is first in turn.
+        All kinds of attack meet the same rounds of questions."""
         for pair, kind in enumerate(kinds):
             for each in (CALM, kind) if pair % 2 else (kind, CALM):
-                self._period(each, pair)
+                self._period(each, kinds[:pair].count(kind))
 
-    def _period(self, kind, pair):
+    def _period(self, kind, round_number):
         with contextlib.nullcontext({}) if kind == CALM else self._attack(kind) as tally:
             start = now()
-            clients = self._load.start_round(self._shape.analysts, self._shape.pause_seconds, pair,
-                                             PERIOD_SECONDS)
+            clients = self._load.start_round(self._shape.analysts, self._shape.pause_seconds,
+                                             round_number, PERIOD_SECONDS)
             in_time = self._await(clients)
         self._recorder.write("period", kind=kind, start=start, end=now(), **tally)
         if not in_time:
