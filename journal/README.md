@@ -37,7 +37,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Declared once](declared-once.md) | Options and outputs are declared by their analysis, and all else follows. |
 | [One description](one-description.md) | `run` and the cluster execute the same passes. |
 | [One union-find, two seam walks](one-union-find.md) | Which copies paid for themselves. |
-| [Medians](medians.md) | Exact, from small histograms in several passes. |
+| [Medians](medians.md) | Exact, from bounded histograms, mostly in one pass and also by region. |
 | [Reading rasters](reading-rasters.md) | Where GDAL is trusted, and where it is not. |
 | [One version, or an error](one-version.md) | A file system beneath GDAL, so that no outage or replaced file becomes a number. |
 | [A second attack](second-attack.md) | New wrong answers of the old classes, what held, and what is left. |

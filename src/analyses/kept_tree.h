@@ -124,10 +124,8 @@ class KeptTree {
   Rect bounds_;
 };
 
-// What a scouting pass leaves as its Outcome::next_pass: a search for medians that has not begun.
-[[nodiscard]] inline std::string after_scouting() {
-  return encode(MedianSearch());
-}
+// What a scouting pass leaves as its Outcome::next_pass.
+inline constexpr const char* after_scouting = "scouted";
 
 // The tree of a job whose measures need whole patches. `inputs` are those of either pass.
 [[nodiscard]] KeptTree scouted_tree(Inputs inputs);

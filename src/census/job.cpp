@@ -8,10 +8,6 @@
 namespace patchcensus {
 namespace {
 
-// About two million patches, of which hardly two have the same value. Only a
-// census of regions keeps them all, since it finishes each region in one pass.
-constexpr uint64_t max_median_cells = 1 << 28;
-
 Result<> check_labels(const Job& job, const MapInfo& map) {
   if (job.labels == LabelWith::area && !map.cell.gives_metres()) {
     return fail(Problem::bad_input,
@@ -85,6 +81,21 @@ Job Job::for_scouting() const {
   return job;
 }
 
+Job Job::for_medians_of(std::span<const size_t> variables) const {
+  Job job = bare(*this);
+  job.patches = false;
+  job.tile = tile;
+  for (const size_t variable : variables) {
+    if (variable >= first_measure_variable) {
+      auto& item = job.measures.include(variable - first_measure_variable, connectivity);
+      item.summarized = item.for_median = true;
+    } else if (variable >= patch_metric_count) {
+      job.edge_depth = edge_depth;
+    }
+  }
+  return job;
+}
+
 std::vector<size_t> Job::median_variables() const {
   std::vector<size_t> numbers;
   // Each region asks this, and searching the catalogue took a twelfth of a job with a fine grid.
@@ -112,14 +123,6 @@ Result<> check_job(const Job& job, const MapInfo& map) {
     return fail(Problem::bad_input,
                 "This map's cells cannot be measured, so its patches have no area in hectares; use "
                 "--min-cells instead of --min-area.");
-  }
-  if (job.has_regions() && !job.median_variables().empty() && job.has_many_distinct_values(map) &&
-      job.frame(map).bounds.cell_count() > max_median_cells) {
-    return fail(Problem::bad_input,
-                "{}, exact medians by region need memory for every patch; leave them out, or "
-                "choose a window of at most {} cells.",
-                map.cell.varies_by_row() ? "On a longitude/latitude map" : "For these metrics",
-                max_median_cells);
   }
   if (job.measures.needs.neighbours) TRY(check_radius(job, map));
   if (job.measures.needs.links || job.measures.needs.outlines) TRY(check_filtered(job, map));

@@ -113,11 +113,8 @@ struct Job {
   }
   [[nodiscard]] std::vector<size_t> median_variables() const;
 
-  // Whether few patches share the values of which it wants medians.
-  [[nodiscard]] bool has_many_distinct_values(const MapInfo& map) const {
-    return map.cell.varies_by_row() ||
-           std::ranges::any_of(measures.items, &MeasureChoice::Item::for_median);
-  }
+  // A later pass, which only counts these variables. It reports nothing either.
+  [[nodiscard]] Job for_medians_of(std::span<const size_t> variables) const;
 };
 
 [[nodiscard]] const std::vector<Option>& census_options();

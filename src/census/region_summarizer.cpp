@@ -21,12 +21,14 @@ CensusHooks RegionHooks::of_region(const std::string& region) const {
 }
 
 RegionSummarizer::RegionSummarizer(const CellSource& source, const Job& job, const RegionSet& set,
-                                   EntrySink entries, RegionHooks hooks)
+                                   EntrySink entries, RegionHooks hooks,
+                                   const MedianSearches* medians)
     : set_(set),
       job_(job),
       reporter_(job, source.info(), set.size()),
       entries_(std::move(entries)),
       hooks_(std::move(hooks)),
+      medians_(medians),
       chunks_(source),
       source_(source.index() != nullptr ? source : chunks_),
       ruler_(source.info(), source.info().cell),
@@ -58,6 +60,7 @@ Result<RegionSummary> RegionSummarizer::summarize(
         std::ranges::upper_bound(begin, placed_polygons.end(), region, {}, &PlacedPolygon::region);
     const std::span own(std::exchange(begin, end), end);
     if (job_.measures.is_scouting && rect.contains(set_.box_of(region))) continue;
+    if (medians_ != nullptr && search_in(region) == nullptr) continue;
     TRY_ASSIGN(OpenRegion part, summarize_region(region, rect, own, std::move(rims[region])));
     TRY(file(std::move(part), all));
   }
@@ -67,7 +70,7 @@ Result<RegionSummary> RegionSummarizer::summarize(
 
 Summarizer RegionSummarizer::summarizer_for(uint32_t region, const CellSource& source) {
   job_.extent = set_.box_of(region);
-  return {source, job_, hooks_.of_region(set_.name_of(region))};
+  return {source, job_, hooks_.of_region(set_.name_of(region)), search_in(region)};
 }
 
 Result<OpenRegion> RegionSummarizer::summarize_region(
@@ -117,6 +120,7 @@ Result<OpenRegion> RegionSummarizer::join_region(OpenRegion first, OpenRegion se
   first.totals += second.totals;
   first.cells_inside += second.cells_inside;
   first.totals += summarizer.take_totals();
+  if (medians_ != nullptr) limit_memory(first.totals.values, *search_in(first.region));
   return first;
 }
 
@@ -137,10 +141,26 @@ Result<> RegionSummarizer::file(OpenRegion part, RegionSummary& into) {
                 "The cells or faces of the region '{}' do not add up; please report this as a bug.",
                 name);
   }
-  return entries_(part.region, reporter_.entry(name, part.totals, part.cells_inside));
+  return report(std::move(part));
 }
 
-Result<> RegionSummarizer::report_empty_regions() const {
+Result<> RegionSummarizer::report(OpenRegion whole) {
+  if (medians_ != nullptr) {
+    TRY(narrow(*search_in(whole.region), whole.totals));
+    if (!medians_->is_first_pass || !still_sought(whole.totals.medians).empty()) {
+      unsettled_.push_back(
+          {whole.region, whole.summary.rect, std::move(whole.totals), whole.cells_inside});
+      return {};
+    }
+  }
+  return entries_(whole.region,
+                  reporter_.entry(set_.name_of(whole.region), whole.totals, whole.cells_inside));
+}
+
+Result<> RegionSummarizer::report_the_rest(std::span<const Unsettled> settled) const {
+  for (const auto& [region, box, totals, cells_inside] : settled) {
+    TRY(entries_(region, reporter_.entry(set_.name_of(region), totals, cells_inside)));
+  }
   for (uint32_t region = 0; region < set_.size(); ++region) {
     if (!set_.box_of(region).empty()) continue;
     TRY(entries_(region, reporter_.entry(set_.name_of(region), {}, 0)));

@@ -21,6 +21,14 @@ struct OpenRegion {
   uint64_t cells_inside = 0;  // Of the region's polygons, whether no-data or not.
 };
 
+// A landscape that is complete, but whose medians need another pass.
+struct Unsettled {
+  uint32_t region = 0;
+  Rect box;
+  Totals totals;
+  uint64_t cells_inside = 0;
+};
+
 struct RegionSummary {
   Rect rect;
   std::vector<OpenRegion> open;  // By ascending region.
@@ -50,9 +58,10 @@ struct RegionHooks {
 // For one thread.
 class RegionSummarizer {
  public:
-  // Requires: check_job has passed, and `source` and `set` outlive the summarizer.
+  // Requires: check_job has passed, and `source`, `set` and `medians` outlive the summarizer.
   RegionSummarizer(const CellSource& source, const Job& job, const RegionSet& set,
-                   EntrySink entries, RegionHooks hooks = {});
+                   EntrySink entries, RegionHooks hooks = {},
+                   const MedianSearches* medians = nullptr);
 
   // Those on which the census of `rect` depends: a core depends on the cells around it too.
   [[nodiscard]] std::vector<PlacedPolygon> placed_polygons_near(
@@ -69,13 +78,17 @@ class RegionSummarizer {
   // Requires: `first` lies directly west or north of `second`.
   [[nodiscard]] Result<RegionSummary> join(RegionSummary first, RegionSummary second);
 
+  // Reports these regions, whose medians later passes have found, and those that have no cell in
+  // the window, which no leaf comes across.
+  [[nodiscard]] Result<> report_the_rest(std::span<const Unsettled> settled = {}) const;
+
+  // The regions that it has finished but not reported. In a later pass for medians, that is all.
+  [[nodiscard]] std::vector<Unsettled> take_unsettled() { return std::move(unsettled_); }
+
   // Makes the summary smaller to send.
   void drop_unreported(RegionSummary& summary) const {
     for (OpenRegion& part : summary.open) reporter_.drop_unreported(part.totals);
   }
-
-  // Reports the regions that have no cell in the window, which no leaf comes across.
-  [[nodiscard]] Result<> report_empty_regions() const;
 
   [[nodiscard]] uint64_t tiles_labeled() const { return tiles_labeled_; }
 
@@ -86,6 +99,10 @@ class RegionSummarizer {
   Result<OpenRegion> join_region(OpenRegion first, OpenRegion second);
   Result<OpenRegion> take_side(RegionSummary& side, uint32_t region);
   Result<> file(OpenRegion part, RegionSummary& into);
+  Result<> report(OpenRegion whole);
+  [[nodiscard]] const MedianSearch* search_in(uint32_t region) const {
+    return medians_ != nullptr ? medians_->in(region) : nullptr;
+  }
   Summarizer summarizer_for(uint32_t region, const CellSource& source);
 
   const RegionSet& set_;
@@ -93,6 +110,8 @@ class RegionSummarizer {
   RegionReporter reporter_;
   EntrySink entries_;
   RegionHooks hooks_;
+  const MedianSearches* medians_;
+  std::vector<Unsettled> unsettled_;
   ChunkCache chunks_;
   const CellSource& source_;  // An imported map itself, or else the chunks of a file.
   Ruler ruler_;

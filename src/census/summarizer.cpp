@@ -65,7 +65,8 @@ Summarizer::Summarizer(const CellSource& source, const Job& job, CensusHooks hoo
       hooks_(std::move(hooks)),
       frame_(job.frame(source.info())),
       tile_(tile_shape(job)),
-      tally_(job.size_metrics(source.info()), !job.median_variables().empty(), search),
+      tally_(job.size_metrics(source.info()), search != nullptr || !job.median_variables().empty(),
+             search),
       measures_(job.measure_set(source.info())) {}
 
 Result<Summary> Summarizer::summarize(const Rect& rect) {

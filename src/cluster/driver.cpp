@@ -21,6 +21,13 @@ void add_effort(Json& run, const Effort& effort, const std::vector<PartRecord>& 
   for (const PartRecord& part : timeline) run["timeline"].push_back(to_json(part));
 }
 
+double progress_with(double of_earlier_passes, const Lead& root) {
+  if (root.cells_in_all() == 0) return of_earlier_passes;
+  const double done =
+      static_cast<double>(root.cells_done()) / static_cast<double>(root.cells_in_all());
+  return std::lerp(of_earlier_passes, 1.0, done * root.workload()->share_of_the_rest());
+}
+
 }  // namespace
 
 Driver::Driver(Runtime& runtime, DriverSettings settings)
@@ -232,7 +239,7 @@ void Driver::end_pass(Drive& drive, Outcome outcome, const Effort& effort) {
   drive.timeline = drive.root->timeline();
   if (drive.outcome.next_pass) {
     drive.order.carried = *drive.outcome.next_pass;
-    drive.progress = drive.root->workload()->progress_at_end();
+    drive.progress_of_earlier_passes = progress_with(drive.progress_of_earlier_passes, *drive.root);
     drive.is_later_pass = true;
     drive.cells_of_earlier_passes += drive.root->cells_in_all();
     drive.concluding = false;
@@ -255,10 +262,10 @@ double Driver::progress(const std::string& job_id) const {
   if (job == jobs_.end()) return 0;
   const Drive& drive = *job->second;
   const Lead* root = drive.root.get();
-  if (!root || root->cells_in_all() == 0) return drive.progress;
-  return std::lerp(
-      drive.progress, root->workload()->progress_at_end(),
-      static_cast<double>(root->cells_done()) / static_cast<double>(root->cells_in_all()));
+  const double earlier = drive.progress_of_earlier_passes;
+  drive.progress_shown =
+      std::max(drive.progress_shown, root ? progress_with(earlier, *root) : earlier);
+  return drive.progress_shown;
 }
 
 uint64_t Driver::work_done(const std::string& job_id) const {

@@ -59,7 +59,8 @@ class Driver final : public Runner, public EngineListener {
     std::optional<Instant> stuck_since;  // While concluding.
     Outcome outcome;                     // Of the passes so far.
     Effort effort;
-    double progress = 0;
+    double progress_of_earlier_passes = 0;
+    mutable double progress_shown = 0;  // It stands still while lost work is done again.
     uint64_t cells_of_earlier_passes = 0;
     std::vector<PartRecord> timeline;  // Of the last pass that computed something.
     bool is_later_pass = false;

@@ -83,8 +83,8 @@ class Workload {
   // From the answer for the whole of the bounds.
   [[nodiscard]] virtual Result<Outcome> conclude(const std::string& answer) const = 0;
 
-  // About how much of the job is done by then, from 0 to 1.
-  [[nodiscard]] virtual double progress_at_end() const { return 1; }
+  // About how much this pass does of what the job still has to do, from 0 to 1.
+  [[nodiscard]] virtual double share_of_the_rest() const { return 1; }
 };
 
 // Runs one step of a workload, and adds the processor time and the reads that it took.

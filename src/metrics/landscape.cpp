@@ -3,7 +3,7 @@
 namespace patchcensus {
 
 Landscape::Landscape(const Totals& totals, const SizeMetrics& measured_with, MetricOptions asked)
-    : size_metrics(measured_with), options(std::move(asked)) {
+    : size_metrics(measured_with), options(std::move(asked)), medians(totals.medians) {
   std::map<Code, size_t> index_of;
   for (const auto& [code, of_class] : totals.classes) {
     index_of[code] = classes.size();

@@ -15,7 +15,6 @@ struct MetricOptions {
   int64_t radius_cells = 0;                            // At most one of these two is set.
   double radius_m = 0;
   Convention convention = Convention::fragstats;
-  std::map<MedianKey, double> medians;  // What a MedianSearch found, in fixed point.
 
   [[nodiscard]] double radius_in_metres(const CellSize& cell) const {
     return radius_m + static_cast<double>(radius_cells) * cell.width_m;
@@ -47,6 +46,7 @@ struct Landscape {
 
   SizeMetrics size_metrics;
   MetricOptions options;
+  MedianRanges medians;          // Each is one value, if a MedianSearch has found them.
   std::vector<Subject> classes;  // By ascending code.
   Subject whole;
 

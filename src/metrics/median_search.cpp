@@ -1,143 +1,164 @@
 #include "metrics/median_search.h"
 
-#include <cmath>
-
-#include "merge/summary_bytes.h"
+#include <algorithm>
+#include <utility>
 
 namespace patchcensus {
 namespace {
 
-// All the values of one variable in a class or the landscape.
+// Sorting values into a histogram copies it, so at least as many wait as it has bounds.
+constexpr size_t least_values_waiting = 1024;
+constexpr size_t most_values_waiting = UINT16_MAX;
+
+// How many values one variable has in a class or the landscape.
 struct Population {
   uint64_t count = 0;
   uint64_t zeros = 0;  // Patches without a core, which are in no histogram.
-  ValueHistogram histogram;
 };
 
-Population population_of(const MedianKey& key, const Totals& totals, bool is_first_pass) {
+Population population_of(const MedianKey& key, const Totals& totals) {
   const auto [subject, variable] = key;
   Population all;
   for (const auto& [code, of_class] : totals.classes) {
     if (subject != no_data && subject != code) continue;
-    if (variable >= first_measure_variable) {
+    if (variable < patch_metric_count) {
+      all.count += of_class.patches;
+    } else if (variable >= first_measure_variable) {
       const auto measured = totals.measured.find({code, variable - first_measure_variable});
       all.count += measured == totals.measured.end() ? 0 : measured->second.patches;
-      continue;
-    }
-    const CoreTotals cores = totals.cores.contains(code) ? totals.cores.at(code) : CoreTotals();
-    const bool of_cores = variable == variable_of(disjunct_size);
-    all.count += of_cores ? cores.cores : of_class.patches;
-    if (variable >= patch_metric_count && !of_cores) all.zeros += of_class.patches - cores.patches;
-  }
-  for (const auto& [of, histogram] : totals.values) {
-    if (of == key || (is_first_pass && subject == no_data && of.second == variable)) {
-      all.histogram += histogram;
+    } else {
+      const auto cores = totals.cores.find(code);
+      const bool has_cores = cores != totals.cores.end();
+      const bool of_cores = variable == variable_of(disjunct_size);
+      all.count += !of_cores ? of_class.patches : has_cores ? cores->second.cores : 0;
+      if (!of_cores) all.zeros += of_class.patches - (has_cores ? cores->second.patches : 0);
     }
   }
   return all;
 }
 
-// Variables are in fixed point, so a bucket that spans one whole number holds only that.
-std::optional<double> only_value_in(const KeyRange& bucket) {
-  const double least = std::ceil(value_of_key(bucket.first));
-  return least == std::floor(value_of_key(bucket.last)) ? std::optional(least) : std::nullopt;
+Result<> narrow_one(const MedianKey& key, const ValueRange& range, Totals& totals) {
+  const Population all = population_of(key, totals);
+  ValueHistogram& histogram = totals.values[key];
+  if (all.zeros + histogram.count() != all.count) {
+    return fail(Problem::failed,
+                "The values counted for a median do not add up; please report this as a bug.");
+  }
+  if (all.count == 0) return {};
+  const auto range_of = [&](uint64_t rank) {
+    return rank < all.zeros ? ValueRange{0, 0} : histogram.range_of_rank(rank - all.zeros);
+  };
+  const ValueRange lower = range_of((all.count - 1) / 2);
+  const ValueRange upper = range_of(all.count / 2);
+  const double median = (lower.least + upper.least) / 2;
+  totals.medians[key] =
+      lower.is_one_value() && upper.is_one_value()
+          ? ValueRange{median, median}
+          : ValueRange{std::max(lower.least, range.least), std::min(upper.most, range.most)};
+  return {};
 }
 
-Result<> narrow_one(const MedianKey& key, const Population& all, MedianSearch& next) {
-  const auto bucket_of = [&](uint64_t rank) {
-    if (rank < all.zeros) return std::optional(KeyRange{sortable_key(0), sortable_key(0)});
-    return all.histogram.bucket_of_rank(rank - all.zeros);
-  };
-  if (all.count == 0) return {};
-  const auto lower = bucket_of((all.count - 1) / 2);
-  const auto upper = bucket_of(all.count / 2);
-  if (!lower || !upper || all.zeros + all.histogram.count() != all.count) {
-    return fail(Problem::failed,
-                "The values counted for a median do not add up. If the map did not change "
-                "meanwhile, please report this as a bug.");
-  }
-  const auto low = only_value_in(*lower);
-  const auto high = only_value_in(*upper);
-  if (low && high) {
-    next.found[key] = (*low + *high) / 2;
-  } else {
-    next.ranges[key] = {lower->first, upper->last};
-  }
-  return {};
+size_t bounds_in(const MedianHistograms& histograms) {
+  size_t bounds = 0;
+  for (const auto& [key, histogram] : histograms) bounds += histogram.size();
+  return bounds;
 }
 
 }  // namespace
 
-Result<MedianSearch> narrow(const MedianSearch& search, const Totals& totals) {
-  std::vector<MedianKey> keys;
-  keys.reserve(search.ranges.size());
-  for (const auto& [key, range] : search.ranges) keys.push_back(key);
-  for (const size_t variable : search.is_first_pass() ? search.variables : std::vector<size_t>()) {
-    keys.emplace_back(no_data, variable);
-    for (const auto& [code, of_class] : totals.classes) keys.emplace_back(code, variable);
+const MedianSearch* MedianSearches::in(uint32_t region) const {
+  if (is_first_pass) return &first;
+  const auto found = later.find(region);
+  return found == later.end() ? nullptr : &found->second;
+}
+
+void thin(MedianHistograms& histograms, size_t most_bounds) {
+  if (bounds_in(histograms) <= most_bounds) return;
+  std::vector<ValueHistogram*> by_size;
+  for (auto& [key, histogram] : histograms) by_size.push_back(&histogram);
+  std::ranges::stable_sort(by_size, {}, &ValueHistogram::size);
+  for (size_t left = by_size.size(); ValueHistogram * histogram : by_size) {
+    histogram->thin(most_bounds / left--);
+    most_bounds -= std::min(most_bounds, histogram->size());
   }
-  MedianSearch next = search;
-  next.ranges.clear();
-  for (const MedianKey& key : keys) {
-    TRY(narrow_one(key, population_of(key, totals, search.is_first_pass()), next));
-  }
-  return next;
 }
 
-std::string encode(const MedianSearch& search) {
-  Writer out;
-  const auto write_all = [&](const auto& entries) {
-    out.number(entries.size());
-    for (const auto& [key, value] : entries) {
-      write_code(out, key.first);
-      out.number(key.second);
-      out.fixed(value);
-    }
-  };
-  write_all(search.ranges);
-  write_all(search.found);
-  return out.take();
+void limit_memory(MedianHistograms& histograms, const MedianSearch& search) {
+  if (bounds_in(histograms) > 2 * search.bounds_held) thin(histograms, search.bounds_held);
 }
 
-Result<MedianSearch> decode_median_search(std::string_view bytes) {
-  Reader in(bytes);
-  const auto read_all = [&]<class Value>(std::map<MedianKey, Value>& entries) {
-    for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-      const MedianKey key{read_code(in), in.number_up_to(variable_count - 1)};
-      entries[key] = in.fixed<Value>();
-    }
-  };
-  MedianSearch search;
-  read_all(search.ranges);
-  read_all(search.found);
-  if (in.finished()) return search;
-  return fail(Problem::failed, "A task to find medians is malformed; please report this as a bug.");
-}
-
-ValueCounter::ValueCounter(const MedianSearch& search, Code code,
-                           std::map<MedianKey, ValueHistogram>& into) {
-  const auto aim = [&](const MedianKey& key, const KeyRange& range, size_t buckets) {
-    targets_.push_back({key.second, range, &into.try_emplace(key, buckets).first->second});
-  };
+Result<> narrow(const MedianSearch& search, Totals& totals) {
+  for (const auto& [key, range] : search.ranges) TRY(narrow_one(key, range, totals));
   for (const size_t variable : search.variables) {
-    if (search.is_first_pass()) aim({code, variable}, {}, search.first_buckets);
-    for (const Code subject : {code, no_data}) {
-      const auto open = search.ranges.find({subject, variable});
-      if (open != search.ranges.end()) aim(open->first, open->second, search.later_buckets);
+    if (!search.is_first_pass()) break;
+    for (const auto& [code, of_class] : totals.classes) {
+      TRY(narrow_one({code, variable}, {}, totals));
+      totals.values[{no_data, variable}] += totals.values[{code, variable}];
+    }
+    TRY(narrow_one({no_data, variable}, {}, totals));
+  }
+  totals.values.clear();
+  return {};
+}
+
+MedianRanges still_sought(MedianRanges medians) {
+  std::erase_if(medians, [](const auto& entry) { return entry.second.is_one_value(); });
+  return medians;
+}
+
+ValueCounter::Targets ValueCounter::targets_of(Code code) {
+  const auto target_for = [&](const MedianKey& key) -> Target* {
+    const auto sought = search_.ranges.find(key);
+    if (search_.is_first_pass() ? key.first == no_data : sought == search_.ranges.end()) {
+      return nullptr;
+    }
+    Target& target = targets_[key];
+    if (!search_.is_first_pass()) target.range = sought->second;
+    target.histogram = &histograms_[key];
+    return &target;
+  };
+  Targets targets;
+  for (const size_t variable : search_.variables) {
+    targets.resize(std::max(targets.size(), variable + 1));
+    targets[variable] = {target_for({code, variable}), target_for({no_data, variable})};
+  }
+  return targets;
+}
+
+void ValueCounter::add(const Targets& targets, size_t first_variable,
+                       std::span<const Int128> values, uint64_t times) {
+  for (size_t i = 0; i < values.size() && first_variable + i < targets.size(); ++i) {
+    // Both round alike, but the first is one instruction and the second a call.
+    const auto narrow = static_cast<int64_t>(values[i]);
+    const double value =
+        narrow == values[i] ? static_cast<double>(narrow) : static_cast<double>(values[i]);
+    for (Target* target : targets[first_variable + i]) {
+      if (target != nullptr) add(*target, value, times);
     }
   }
 }
 
-void ValueCounter::add(size_t first_variable, std::span<const Int128> values,
-                       uint64_t times) const {
-  for (const auto& [variable, range, histogram] : targets_) {
-    if (variable < first_variable || variable >= first_variable + values.size()) continue;
-    const Int128 value = values[variable - first_variable];
-    // Both round alike, but the first is one instruction and the second a call.
-    const auto narrow = static_cast<int64_t>(value);
-    const double real = narrow == value ? static_cast<double>(narrow) : static_cast<double>(value);
-    histogram->add(sortable_key(real), times, range);
+void ValueCounter::add(Target& target, double value, uint64_t times) {
+  value = std::min(std::max(value, target.range.least), target.range.most);
+  // Fibonacci hashing: the top bits of the product depend on all bits of the value.
+  uint16_t& place = target.recent[std::bit_cast<uint64_t>(value) * 0x9e3779b97f4a7c15 >> 56];
+  if (place < target.waiting.size() && target.waiting[place].value == value) {
+    target.waiting[place].times += times;
+    return;
   }
+  place = static_cast<uint16_t>(target.waiting.size());
+  target.waiting.push_back({value, times});
+  if (place < std::clamp(target.histogram->size(), least_values_waiting, most_values_waiting))
+    return;
+  target.histogram->add(target.waiting);
+  target.waiting.clear();
+  limit_memory(histograms_, search_);
+}
+
+MedianHistograms ValueCounter::take() {
+  for (auto& [key, target] : targets_) target.histogram->add(target.waiting);
+  targets_.clear();
+  return std::exchange(histograms_, {});
 }
 
 }  // namespace patchcensus

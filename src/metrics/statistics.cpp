@@ -84,9 +84,9 @@ void add_statistics(const Metric& variable, size_t number,
     metric.formula = [=](const Subject& subject, const Landscape& land) {
       Sample sample = sample_of(subject, land);
       sample.follows_fragstats = land.size_metrics.follows_fragstats();
-      const auto found = land.options.medians.find(
-          {subject.code.value_or(no_data), sample.stands_for.value_or(number)});
-      if (found != land.options.medians.end()) sample.median = found->second;
+      const auto found =
+          land.medians.find({subject.code.value_or(no_data), sample.stands_for.value_or(number)});
+      if (found != land.medians.end()) sample.median = found->second.least;
       return sample.count == 0 ? undefined : statistic.of(sample) * (relative ? 1 : sample.unit);
     };
     // A change of scale cancels in a ratio, unless the variable takes logarithms and has no unit.

@@ -35,15 +35,26 @@ size_t slot_of(std::pair<Code, Code> codes) {
 
 }  // namespace
 
+Tally::Tally(const SizeMetrics& size_metrics, bool for_medians, const MedianSearch* search)
+    : size_metrics_(size_metrics), for_size_medians_(for_medians), for_core_medians_(for_medians) {
+  if (search == nullptr) return;
+  values_.emplace(*search);
+  const auto seeks = [&](size_t first, size_t end) {
+    return std::ranges::any_of(search->variables, [&](size_t i) { return i >= first && i < end; });
+  };
+  for_size_medians_ = seeks(0, patch_metric_count);
+  for_core_medians_ = seeks(patch_metric_count, first_measure_variable);
+}
+
 void Tally::absorb(Findings& findings) {
   for (const Patch& patch : findings.closed) add_patch(patch);
   for (const Edge& edge : findings.edges) {
     edge_of({edge.low, edge.high}) += {edge.faces, edge.upright_faces, edge.ground_length};
   }
   for (const Patch& core : findings.closed_cores) {
-    rest_.cores[core.code].add_core(core, for_medians_);
+    rest_.cores[core.code].add_core(core, for_core_medians_);
   }
-  if (search_ != nullptr) count_core_values();
+  if (values_) count_core_values();
   rest_.no_data_cells += findings.no_data_cells;
   findings.clear();
 }
@@ -52,7 +63,7 @@ void Tally::absorb(const PatchBatch& batch) {
   if (size_metrics_.is_square()) return count_patch_sizes(batch);
   OfClass& tally = class_of(batch.code);
   rest_.digest += measure_batch(batch, size_metrics_, tally.totals);
-  for (size_t i = 0; for_medians_ && i < batch.size; ++i) {
+  for (size_t i = 0; for_size_medians_ && i < batch.size; ++i) {
     if (batch.cells[i] != 0) note_for_medians(tally, size_metrics_.patch_size_of(batch.at(i)), 1);
   }
 }
@@ -73,8 +84,8 @@ void Tally::absorb(const PatchList& patches, size_t column, size_t measure, bool
     totals.size += patches[i].size();
     totals.spread.add(value, 1, patches[i].size());
     if (!for_median) continue;
-    if (tally.values) {
-      tally.values->add(first_measure_variable + measure, {&value, 1}, 1);
+    if (values_) {
+      values_->add(tally.targets, first_measure_variable + measure, {&value, 1}, 1);
     } else {
       ++totals.counts[value];
     }
@@ -106,6 +117,7 @@ void Tally::count_patch_sizes(const PatchBatch& batch) {
 Totals Tally::take() {
   for (auto& [code, tally] : classes_) flush(tally);
   Totals totals = std::exchange(rest_, {});
+  if (values_) totals.values = values_->take();
   for (auto& [code, tally] : classes_) {
     known_classes_[code & 0xff] = {};
     for (size_t measure = 0; measure < tally.measured.size(); ++measure) {
@@ -123,8 +135,7 @@ Tally::OfClass& Tally::class_of(Code code) {
   KnownClass& known = known_classes_[code & 0xff];
   if (known.code == code) return *known.tally;
   known = {code, &classes_[code]};
-  if (search_ != nullptr && !known.tally->values)
-    known.tally->values.emplace(*search_, code, rest_.values);
+  if (values_ && known.tally->targets.empty()) known.tally->targets = values_->targets_of(code);
   return *known.tally;
 }
 
@@ -145,13 +156,13 @@ void Tally::expect_patches(OfClass& tally, size_t count) {
 void Tally::add_patch(const Patch& patch) {
   rest_.digest += digest_of(patch.first, patch.area_cells, patch.perimeter_faces, patch.code);
   OfClass& tally = class_of(patch.code);
-  if (patch.cores != 0) rest_.cores[patch.code].add_patch(patch, for_medians_);
+  if (patch.cores != 0) rest_.cores[patch.code].add_patch(patch, for_core_medians_);
   if (patch.size() >= tally.totals.size_to_rank()) tally.totals.consider_for_largest(patch);
 
   // The table knows nothing of upright faces, so it serves square cells alone.
   if (!size_metrics_.is_square()) {
     const PatchSize patch_size = size_metrics_.patch_size_of(patch);
-    if (for_medians_) note_for_medians(tally, patch_size, 1);
+    if (for_size_medians_) note_for_medians(tally, patch_size, 1);
     return tally.totals.add(patch_size, 1, size_metrics_);
   }
   expect_patches(tally, 1);
@@ -164,8 +175,8 @@ void Tally::add_patch(const Patch& patch) {
 }
 
 void Tally::note_for_medians(OfClass& tally, const PatchSize& patch_size, uint64_t times) {
-  if (tally.values) {
-    tally.values->add(0, size_metrics_.measure(patch_size).values, times);
+  if (values_) {
+    values_->add(tally.targets, 0, size_metrics_.measure(patch_size).values, times);
   } else {
     tally.totals.patch_sizes[patch_size] += times;
   }
@@ -176,8 +187,8 @@ void Tally::count_core_values() {
   for (auto& [code, cores] : rest_.cores) {
     for (size_t metric = 0; metric < core_metric_count; ++metric) {
       for (const auto& [value, times] : std::exchange(cores.counts[metric], {})) {
-        class_of(code).values->add(variable_of(CoreMetric(metric)), {{static_cast<Int128>(value)}},
-                                   times);
+        values_->add(class_of(code).targets, variable_of(CoreMetric(metric)),
+                     {{static_cast<Int128>(value)}}, times);
       }
     }
   }
@@ -186,7 +197,7 @@ void Tally::count_core_values() {
 // A short list is put aside until there are enough patch sizes to be worth measuring in vector
 // code.
 void Tally::add_patch_sizes(OfClass& tally, std::span<const RepeatedPatchSize> patch_sizes) {
-  for (size_t i = 0; for_medians_ && i < patch_sizes.size(); ++i) {
+  for (size_t i = 0; for_size_medians_ && i < patch_sizes.size(); ++i) {
     note_for_medians(tally, {patch_sizes[i].area_cells, patch_sizes[i].perimeter_faces},
                      patch_sizes[i].times);
   }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "grid/patch_batch.h"
 #include "metrics/median_search.h"
@@ -16,10 +17,9 @@ namespace patchcensus {
 
 class Tally {
  public:
-  // For medians, it fills the histograms of `search` if that is set, or else keeps every patch
-  // size.
-  Tally(const SizeMetrics& size_metrics, bool for_medians, const MedianSearch* search = nullptr)
-      : size_metrics_(size_metrics), for_medians_(for_medians), search_(search) {}
+  // For medians, it fills the histograms of `search` if that is set. `verify` has none, and has it
+  // list every value instead.
+  Tally(const SizeMetrics& size_metrics, bool for_medians, const MedianSearch* search = nullptr);
 
   // The short cuts point into this tally's own maps, so a copy would add to the original.
   Tally(const Tally&) = delete;
@@ -37,7 +37,7 @@ class Tally {
   }
   // Null if it takes no such sums.
   [[nodiscard]] const CellSize* sums_for() const {
-    const bool takes = !for_medians_ && search_ == nullptr && size_metrics_.follows_fragstats();
+    const bool takes = !for_size_medians_ && size_metrics_.follows_fragstats();
     return takes ? &size_metrics_.cell() : nullptr;
   }
 
@@ -55,7 +55,7 @@ class Tally {
     std::vector<uint32_t> repeats;  // By patch size. It gains rows as the class has more patches.
     std::vector<RepeatedPatchSize> waiting;  // To be measured together.
     uint64_t patches_seen = 0;               // Since the repeats were last emptied.
-    std::optional<ValueCounter> values;      // In a search.
+    ValueCounter::Targets targets;           // In a search.
     std::vector<MeasureTotals> measured;     // By measure.
   };
   struct KnownClass {
@@ -79,8 +79,9 @@ class Tally {
   void flush(OfClass& tally);
 
   SizeMetrics size_metrics_;
-  bool for_medians_;
-  const MedianSearch* search_;
+  bool for_size_medians_;
+  bool for_core_medians_;
+  std::optional<ValueCounter> values_;
   std::map<Code, OfClass> classes_;
   Totals rest_;  // All but the classes.
 

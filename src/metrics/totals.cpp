@@ -93,11 +93,7 @@ void ClassTotals::operator+=(const ClassTotals& other) {
     histogram[bin].cells += other.histogram[bin].cells;
   }
   for (const Patch& patch : other.largest) consider_for_largest(patch);
-  auto hint = patch_sizes.begin();  // Both are in order, so the next size mostly belongs here.
-  for (const auto& [patch_size, count] : other.patch_sizes) {
-    hint = patch_sizes.try_emplace(hint, patch_size);
-    (hint++)->second += count;
-  }
+  for (const auto& [patch_size, count] : other.patch_sizes) patch_sizes[patch_size] += count;
 }
 
 void MeasureTotals::operator+=(const MeasureTotals& other) {

@@ -34,9 +34,8 @@ struct ClassTotals {
   WideSum ln_perimeter_squares;
   WideSum ln_products;
   std::vector<SizeBin> histogram;
-  std::vector<Patch> largest;  // Largest first; among equals, the first on the map.
-  std::map<PatchSize, uint64_t>
-      patch_sizes;  // Patches of each patch size. Only for medians in one pass.
+  std::vector<Patch> largest;                 // Largest first; among equals, the first on the map.
+  std::map<PatchSize, uint64_t> patch_sizes;  // Only for the medians of `verify`, and never sent.
 
   // The sum of its patches' sizes.
   [[nodiscard]] Uint128 size() const { return static_cast<Uint128>(spreads[area].sum); }
@@ -77,7 +76,7 @@ struct MeasureTotals {
   uint64_t patches = 0;  // That have a value. The rest describes only those.
   Uint128 size = 0;
   Spread spread;
-  std::map<Int128, uint64_t> counts;  // Only for medians in one pass.
+  std::map<Int128, uint64_t> counts;  // Only for the medians of `verify`, and never sent.
 
   void operator+=(const MeasureTotals& other);
   bool operator==(const MeasureTotals&) const = default;
@@ -94,6 +93,8 @@ inline constexpr size_t variable_count = first_measure_variable + max_measures;
 
 // A class, or no_data for the landscape, and a variable.
 using MedianKey = std::pair<Code, size_t>;
+using MedianHistograms = std::map<MedianKey, ValueHistogram>;
+using MedianRanges = std::map<MedianKey, ValueRange>;  // Where each median lies, in fixed point.
 
 // For each class of a region: the size of each cell times that of its whole patch, added up.
 using SumsAcrossBorders = std::map<Code, WideSum>;
@@ -106,7 +107,8 @@ struct Totals {
   std::map<Code, CoreTotals> cores;
   std::map<std::pair<Code, size_t>, MeasureTotals> measured;  // By class, and as in Subject.
   SumsAcrossBorders across_borders;
-  std::map<MedianKey, ValueHistogram> values;  // Only in a MedianSearch.
+  MedianHistograms values;  // Only in a MedianSearch,
+  MedianRanges medians;     // which leaves these once the landscape is complete.
 
   void operator+=(const Totals& other);
   bool operator==(const Totals&) const = default;

@@ -48,7 +48,7 @@ void for_each_wide_sum(auto& totals, auto visit) {
   visit(totals.ln_products);
 }
 
-void write_class(Writer& out, const ClassTotals& totals, const Rect& within, bool by_row) {
+void write_class(Writer& out, const ClassTotals& totals, const Rect& within) {
   for (const uint64_t count : {totals.patches, totals.cells, totals.faces}) out.number(count);
   for_each_wide_sum(totals, [&](auto value) { write_wide(out, value); });
   out.number(totals.histogram.size());
@@ -58,20 +58,9 @@ void write_class(Writer& out, const ClassTotals& totals, const Rect& within, boo
   }
   out.number(totals.largest.size());
   for (const Patch& patch : totals.largest) write(out, patch, within);
-  out.number(totals.patch_sizes.size());
-  for (const auto& [patch_size, count] : totals.patch_sizes) {
-    out.number(patch_size.area_cells);
-    out.number(patch_size.perimeter_faces);
-    out.number(patch_size.upright_faces);
-    if (by_row) {
-      out.wide_number(patch_size.ground_area);
-      out.wide_number(patch_size.ground_length);
-    }
-    out.number(count);
-  }
 }
 
-ClassTotals read_class(Reader& in, const Rect& within, bool by_row) {
+ClassTotals read_class(Reader& in, const Rect& within) {
   ClassTotals totals;
   for (uint64_t* count : {&totals.patches, &totals.cells, &totals.faces}) *count = in.number();
   for_each_wide_sum(totals, [&](auto& value) { read_wide(in, value); });
@@ -80,14 +69,6 @@ ClassTotals read_class(Reader& in, const Rect& within, bool by_row) {
   totals.largest.resize(in.number_up_to(largest_patches_kept));
   for (Patch& patch : totals.largest) patch = read_patch(in, within);
   in.require(totals.patches > 0 && totals.patches <= totals.cells && !totals.largest.empty());
-  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-    const PatchSize patch_size{in.number_up_to(within.cell_count()), in.number(), in.number(),
-                               by_row ? in.wide_number() : 0, by_row ? in.wide_number() : 0};
-    in.require(patch_size.area_cells > 0 && patch_size.perimeter_faces >= 4 &&
-               patch_size.perimeter_faces <= 4 * patch_size.area_cells &&
-               patch_size.upright_faces <= patch_size.perimeter_faces);
-    totals.patch_sizes.emplace_hint(totals.patch_sizes.end(), patch_size, in.number());
-  }
   return totals;
 }
 
@@ -95,24 +76,11 @@ void write_cores(Writer& out, const CoreTotals& totals) {
   out.number(totals.patches);
   out.number(totals.cores);
   for_each_in_spreads(totals.spreads, [&](auto value) { write_wide(out, value); });
-  for (const auto& counts : totals.counts) {
-    out.number(counts.size());
-    for (const auto& [value, count] : counts) {
-      out.wide_number(value);
-      out.number(count);
-    }
-  }
 }
 
 CoreTotals read_cores(Reader& in) {
   CoreTotals totals{.patches = in.number(), .cores = in.number()};
   for_each_in_spreads(totals.spreads, [&](auto& value) { read_wide(in, value); });
-  for (auto& counts : totals.counts) {
-    for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-      const Uint128 value = in.wide_number();
-      counts.emplace_hint(counts.end(), value, in.number());
-    }
-  }
   return totals;
 }
 
@@ -122,22 +90,12 @@ void write_measured(Writer& out, const MeasureTotals& totals) {
   out.wide_number(totals.size);
   const std::span spread(&totals.spread, 1);
   for_each_in_spreads(spread, [&](auto value) { write_wide(out, value); });
-  out.number(totals.counts.size());
-  for (const auto& [value, count] : totals.counts) {
-    write_wide(out, value);
-    out.number(count);
-  }
 }
 
 MeasureTotals read_measured(Reader& in) {
   MeasureTotals totals{in.number(), in.number(), in.wide_number()};
   const std::span spread(&totals.spread, 1);
   for_each_in_spreads(spread, [&](auto& value) { read_wide(in, value); });
-  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-    Int128 value = 0;
-    read_wide(in, value);
-    totals.counts.emplace_hint(totals.counts.end(), value, in.number());
-  }
   return totals;
 }
 
@@ -147,7 +105,34 @@ bool has_ground(const Totals& totals) {
                              [](const auto& entry) { return entry.second.ground_length != 0; });
 }
 
+void write_key(Writer& out, const MedianKey& key) {
+  write_code(out, key.first);
+  out.number(key.second);
+}
+
+MedianKey read_key(Reader& in) {
+  return {read_code(in), in.number_up_to(variable_count - 1)};
+}
+
 }  // namespace
+
+void write(Writer& out, const MedianRanges& medians) {
+  out.number(medians.size());
+  for (const auto& [key, range] : medians) {
+    write_key(out, key);
+    out.fixed(range);
+  }
+}
+
+MedianRanges read_median_ranges(Reader& in) {
+  MedianRanges medians;
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    const MedianKey key = read_key(in);
+    const auto range = in.fixed<ValueRange>();
+    in.require(range.least <= range.most && medians.emplace(key, range).second);
+  }
+  return medians;
+}
 
 void write(Writer& out, const Totals& totals, const Rect& within) {
   out.fixed(totals.digest);
@@ -157,7 +142,7 @@ void write(Writer& out, const Totals& totals, const Rect& within) {
   out.number(totals.classes.size());
   for (const auto& [code, of_class] : totals.classes) {
     write_code(out, code);
-    write_class(out, of_class, within, by_row);
+    write_class(out, of_class, within);
   }
   out.number(totals.edges.size());
   for (const auto& [codes, edge] : totals.edges) {
@@ -185,10 +170,10 @@ void write(Writer& out, const Totals& totals, const Rect& within) {
   }
   out.number(totals.values.size());
   for (const auto& [key, histogram] : totals.values) {
-    write_code(out, key.first);
-    out.number(key.second);
+    write_key(out, key);
     write(out, histogram);
   }
+  write(out, totals.medians);
 }
 
 Totals read_totals(Reader& in, const Rect& within) {
@@ -196,8 +181,7 @@ Totals read_totals(Reader& in, const Rect& within) {
   const bool by_row = in.number_up_to(1) == 1;
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     const Code code = read_code(in);
-    in.require(code != no_data &&
-               totals.classes.emplace(code, read_class(in, within, by_row)).second);
+    in.require(code != no_data && totals.classes.emplace(code, read_class(in, within)).second);
   }
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     const Code low = read_code(in);
@@ -218,9 +202,10 @@ Totals read_totals(Reader& in, const Rect& within) {
     read_wide(in, totals.across_borders[read_code(in)]);
   }
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
-    const MedianKey key{read_code(in), in.number_up_to(variable_count - 1)};
+    const MedianKey key = read_key(in);
     in.require(totals.values.emplace(key, read_value_histogram(in)).second);
   }
+  totals.medians = read_median_ranges(in);
   return totals;
 }
 

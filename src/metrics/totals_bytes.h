@@ -10,4 +10,7 @@ namespace patchcensus {
 void write(Writer& out, const Totals& totals, const Rect& within);
 [[nodiscard]] Totals read_totals(Reader& in, const Rect& within);
 
+void write(Writer& out, const MedianRanges& medians);
+[[nodiscard]] MedianRanges read_median_ranges(Reader& in);
+
 }  // namespace patchcensus

@@ -1,78 +1,76 @@
-// Counts values in a bounded number of buckets, as finely as that number allows.
+// A histogram whose bounds are values that occur, so that it is exact until it is thinned.
 //
-// A value's key is its bits as a double, arranged to sort as the values do. A bucket holds the keys
-// that differ only in their last `shift` bits, and the shift is the least at which the occupied
-// buckets are few enough. That depends only on the set of values, so histograms can be added in any
-// order. With few distinct values the shift is zero, and the histogram is exact.
+//     values     1  1  1  2  2  3  5  8        To drop the bounds 3 and 5, their values are counted
+//     bounds     1        2           8        twice: rounded down to 2, and rounded up to 8. The
+//     down       3        4           1        value of any rank lies between that rank's value in
+//     up         3        2           3        these two lists. Here ranks 0 to 4 are still exact.
+//
+// This is the summary of Greenwald and Khanna (2001), and two of them add up without further loss.
 #pragma once
 
-#include <optional>
+#include <limits>
+#include <span>
 #include <vector>
 
 #include "base/bytes.h"
 
 namespace patchcensus {
 
-[[nodiscard]] inline uint64_t sortable_key(double value) {
-  const auto bits = std::bit_cast<uint64_t>(value);
-  return bits >> 63 != 0 ? ~bits : bits | uint64_t{1} << 63;
-}
-
-[[nodiscard]] inline double value_of_key(uint64_t key) {
-  return std::bit_cast<double>(key >> 63 != 0 ? key ^ uint64_t{1} << 63 : ~key);
-}
-
 // Both ends are included.
-struct KeyRange {
-  uint64_t first = 0;
-  uint64_t last = UINT64_MAX;
+struct ValueRange {
+  double least = std::numeric_limits<double>::lowest();
+  double most = std::numeric_limits<double>::max();
+
+  [[nodiscard]] bool is_one_value() const { return least == most; }
+  bool operator==(const ValueRange&) const = default;
+};
+
+struct CountedValue {
+  double value = 0;  // A whole number, as all variables are in fixed point.
+  uint64_t times = 0;
 };
 
 class ValueHistogram {
  public:
-  static constexpr size_t least_buckets = 4;  // Enough to split two buckets, and so make progress.
+  static constexpr size_t least_bounds = 16;
 
-  explicit ValueHistogram(size_t most_buckets = least_buckets) : most_buckets_(most_buckets) {}
-
-  // Of the keys outside `range`, it counts only how many lie on each side.
-  void add(uint64_t key, uint64_t times, const KeyRange& range) {
-    below_ += key < range.first ? times : 0;
-    above_ += key > range.last ? times : 0;
-    if (key >= range.first && key <= range.last) add_to_bucket(key >> shift_, times);
-  }
-
-  // Requires: both were filled with the same range.
+  // Sorts `values`. Requires: none is counted zero times.
+  void add(std::span<CountedValue> values);
   void operator+=(const ValueHistogram& other);
 
+  // Half of the bounds that it keeps are those next to its own median, as the median of a sum of
+  // histograms mostly lies among them too. The others part the values evenly, so any value that is
+  // frequent stays one. It keeps `least_bounds` in any case.
+  void thin(size_t most_bounds);
+
+  // Thins the least and the greatest sixth of the values, which have most of the distinct ones.
+  void thin_tails();
+
+  [[nodiscard]] size_t size() const { return bounds_.size(); }
   [[nodiscard]] uint64_t count() const;
 
-  // The bucket that holds the value of this rank, from 0. Nothing if it lay outside the range.
-  [[nodiscard]] std::optional<KeyRange> bucket_of_rank(uint64_t rank) const;
+  // Ranks count from 0. Requires: `rank` is less than count().
+  [[nodiscard]] ValueRange range_of_rank(uint64_t rank) const;
 
-  bool operator==(const ValueHistogram& other) const;
+  bool operator==(const ValueHistogram& other) const = default;
 
   friend void write(Writer& out, const ValueHistogram& histogram);
   friend ValueHistogram read_value_histogram(Reader& in);
 
  private:
-  struct Bucket {
-    uint64_t prefix = 0;  // Of its keys.
-    uint64_t count = 0;   // Zero in a free slot.
+  struct Bound {
+    double value = 0;
+    uint64_t down = 0;  // How many values come to this one when they are rounded down.
+    uint64_t up = 0;
 
-    auto operator<=>(const Bucket&) const = default;
+    bool operator==(const Bound&) const = default;
   };
 
-  void add_to_bucket(uint64_t prefix, uint64_t times);
-  void place(const Bucket& bucket);
-  void rebuild(int least_shift);
-  [[nodiscard]] std::vector<Bucket> sorted() const;
+  [[nodiscard]] size_t place_of_rank(uint64_t rank, uint64_t Bound::* rounded) const;
+  [[nodiscard]] std::vector<Bound> thinned(size_t first_kept, size_t last_kept,
+                                           uint64_t most_between) const;
 
-  size_t most_buckets_;
-  int shift_ = 0;
-  uint64_t below_ = 0;
-  uint64_t above_ = 0;
-  size_t occupied_ = 0;
-  std::vector<Bucket> slots_;  // A hash table with linear probing, at most half full.
+  std::vector<Bound> bounds_;  // Ascending.
 };
 
 [[nodiscard]] ValueHistogram read_value_histogram(Reader& in);

@@ -120,7 +120,6 @@ def test_a_sparse_global_mosaic_costs_what_it_holds(cli):
     whole = metrics_of(cli.census("world.vrt", "--edge-depth", 1))  # Of 7 trillion cells.
     for name in ("np", "ndca", "ta", "te", "tca"):
         assert whole[None, name] == pytest.approx(sum(each[None, name] for each in apart), rel=1e-6)
-    assert "by region" in cli.refusal("run", "world.vrt", "--medians", "--grid", 2_000_000)
     medians = metrics_of(cli.census("world.vrt", "--medians", "--patches", "patches.csv"))
     areas = np.genfromtxt("patches.csv", delimiter=",", names=True)["area_ha"]
     assert len(areas) == whole[None, "np"]

@@ -34,10 +34,10 @@ Result<PassPointer> open_pass(Inputs inputs, std::string_view carried) {
       (carried.empty() || carried == after_whole_areas)) {
     inputs.job = inputs.job.for_scouting();
   }
-  if (inputs.regions) return regions_pass(std::move(inputs));
   if (inputs.job.labels) return labels_pass(std::move(inputs), carried);
-  TRY_ASSIGN(auto search, median_search_for(inputs, carried));
-  return std::make_shared<CensusPass>(std::move(inputs), std::move(search));
+  TRY_ASSIGN(auto medians, MedianPass::open(inputs, carried));
+  if (inputs.regions) return regions_pass(std::move(inputs), std::move(medians));
+  return std::make_shared<CensusPass>(std::move(inputs), std::move(medians));
 }
 
 Result<ResultDocument> label_plainly(const Inputs& inputs, const RegionHooks& hooks,

@@ -44,10 +44,12 @@ tl::unexpected<Error> not_conserved(const Rect& rect) {
 
 class CensusReducer final : public Reducer<CensusAnswer> {
  public:
-  CensusReducer(const Inputs& inputs, const std::optional<MedianSearch>& search, LeafWatch& watch)
+  CensusReducer(const Inputs& inputs, const std::optional<MedianPass>& medians, LeafWatch& watch)
       : inputs_(inputs),
+        medians_(medians),
+        search_(medians ? medians->searches().in(0) : nullptr),
         output_(inputs, watch),
-        summarizer_(*inputs.map, inputs.job, hooks(), search ? &*search : nullptr) {}
+        summarizer_(*inputs.map, inputs.job, hooks(), search_) {}
 
   Result<Summary> leaf(const Rect& rect) override {
     TRY_ASSIGN(auto rim, scouted_facts(inputs_, rect));
@@ -59,13 +61,14 @@ class CensusReducer final : public Reducer<CensusAnswer> {
   Result<Summary> finish(const Summary& whole) { return summarizer_.finish(whole); }
 
   Result<> add(CensusAnswer other) override {
-    add_totals(std::move(other.totals));
+    add_totals(other.totals);
     output_.add(std::move(other.outputs));
     return {};
   }
 
   Result<CensusAnswer> take(Summary summary) override {
     add_totals(summarizer_.take_totals());
+    if (medians_) medians_->thin_answer(totals_);
     CensusAnswer answer{std::move(summary), std::move(totals_)};
     if (answer.totals.classes.size() > max_classes) return too_many_classes();
     TRY_ASSIGN(answer.outputs, output_.finish());
@@ -75,10 +78,9 @@ class CensusReducer final : public Reducer<CensusAnswer> {
   [[nodiscard]] uint64_t tiles_labeled() const override { return summarizer_.tiles_labeled(); }
 
  private:
-  // Totals that hold every outline take long to copy, so the first ones are moved.
-  void add_totals(Totals more) {
-    if (totals_.classes.empty()) std::swap(totals_, more);
+  void add_totals(const Totals& more) {
     totals_ += more;
+    if (search_ != nullptr) limit_memory(totals_.values, *search_);
   }
 
   [[nodiscard]] CensusHooks hooks() const {
@@ -89,6 +91,8 @@ class CensusReducer final : public Reducer<CensusAnswer> {
   }
 
   const Inputs& inputs_;
+  const std::optional<MedianPass>& medians_;
+  const MedianSearch* search_;
   TaskOutput output_;
   Summarizer summarizer_;
   Totals totals_;
@@ -96,32 +100,10 @@ class CensusReducer final : public Reducer<CensusAnswer> {
 
 }  // namespace
 
-// Patches repeat few outlines on a projected map, so one machine can keep them all. That costs less
-// than labeling the cells again, but more than reading an index again.
-Result<std::optional<MedianSearch>> median_search_for(const Inputs& inputs,
-                                                      std::string_view carried) {
-  std::vector<size_t> variables = inputs.job.median_variables();
-  const bool keeps_outlines = inputs.is_local && !has_index(inputs) &&
-                              !inputs.job.has_many_distinct_values(inputs.map->info());
-  if (variables.empty() || keeps_outlines) return std::nullopt;
-  TRY_ASSIGN(MedianSearch search, carried.empty() ? MedianSearch() : decode_median_search(carried));
-  search.variables = std::move(variables);
-  // A cluster that is set to cut small maps finely is a test, and should need several passes too.
-  if (inputs.grain_side > 0) search.first_buckets = search.later_buckets = 8;
-  return search;
-}
-
-CensusPass::CensusPass(Inputs inputs, std::optional<MedianSearch> search)
-    : inputs_(std::move(inputs)), frame_(inputs_.frame()), search_(std::move(search)) {
-  inputs_.has_listed_patches |= search_ && !search_->is_first_pass();
-}
-
-// Nobody knows how many passes a search will take.
-double CensusPass::progress_at_end() const {
-  if (inputs_.job.measures.is_scouting) return progress_of_scouting;
-  if (!search_) return 1;
-  return search_->is_first_pass() ? 0.5 : 0.95;
-}
+CensusPass::CensusPass(Inputs inputs, std::optional<MedianPass> medians)
+    : inputs_(medians ? medians->needed() : std::move(inputs)),
+      frame_(inputs_.frame()),
+      medians_(std::move(medians)) {}
 
 // Later passes for medians find the facts that the first has left.
 Result<> CensusPass::prepare(const std::vector<Part>& parts) const {
@@ -152,7 +134,7 @@ LocalCuts CensusPass::local_cuts(int /*threads*/) const {
 }
 
 std::unique_ptr<Reducer<CensusAnswer>> CensusPass::make_reducer(LeafWatch& watch) const {
-  return std::make_unique<CensusReducer>(inputs_, search_, watch);
+  return std::make_unique<CensusReducer>(inputs_, medians_, watch);
 }
 
 std::string CensusPass::encode(const CensusAnswer& answer) const {
@@ -176,7 +158,7 @@ Result<CensusAnswer> CensusPass::decode(const Rect& rect, std::string_view bytes
 
 Result<CensusAnswer> CensusPass::close_all(CensusAnswer whole) const {
   LeafWatch unwatched;
-  CensusReducer reducer(inputs_, search_, unwatched);
+  CensusReducer reducer(inputs_, medians_, unwatched);
   TRY_ASSIGN(Summary closed, reducer.finish(whole.summary));
   TRY(reducer.add(std::move(whole)));
   TRY_ASSIGN(CensusAnswer all, reducer.take(std::move(closed)));
@@ -187,19 +169,18 @@ Result<CensusAnswer> CensusPass::close_all(CensusAnswer whole) const {
 }
 
 Result<Outcome> CensusPass::finish(CensusAnswer whole) const {
-  if (inputs_.job.measures.is_scouting) return Outcome{.next_pass = after_scouting()};
+  if (inputs_.job.measures.is_scouting) return Outcome{.next_pass = after_scouting};
   TRY_ASSIGN(CensusAnswer all, close_all(std::move(whole)));
   Outcome outcome;
   TRY(inputs_.complete_tables(all.outputs, outcome));
-  Job job = inputs_.job;
-  if (search_) {
-    TRY_ASSIGN(MedianSearch next, narrow(*search_, all.totals));
-    if (!next.ranges.empty()) {
-      outcome.next_pass = patchcensus::encode(next);
-      return outcome;
-    }
-    job.metric_options.medians = std::move(next.found);
+  if (medians_) {
+    TRY(narrow(*medians_->searches().in(0), all.totals));
+    HeldBack held{{{.box = frame_.bounds, .totals = std::move(all.totals)}}};
+    TRY_ASSIGN(outcome.next_pass, medians_->conclude(held));
+    if (outcome.next_pass) return outcome;
+    all.totals = std::move(held.landscapes.front().totals);
   }
+  const Job& job = medians_ ? medians_->asked().job : inputs_.job;
   TRY_ASSIGN(const auto absent, inputs_.absent_classes());
   outcome.document = report(all.totals, job, inputs_.map->info(), absent);
   return outcome;

@@ -1,8 +1,8 @@
 // The census of one landscape. A task's answer is its region's summary, the totals of the patches
 // closed within it, and the names of the parts of the patch table that hold those patches.
-// A census with medians is repeated until its MedianSearch is over.
 #pragma once
 
+#include "analyses/census/median_pass.h"
 #include "analyses/inputs.h"
 #include "exec/pass.h"
 #include "packed/packed_map.h"
@@ -29,16 +29,20 @@ inline constexpr double regions_without_index_over_fold = 24;
 // How many times as long cells take if a measure reads them.
 inline constexpr double measures_over_cells = 8;
 
-// About how much of a job its scouting pass is.
-inline constexpr double progress_of_scouting = 0.1;
+// As in Workload. Nobody knows beforehand whether a pass finds all the medians, but most do.
+[[nodiscard]] inline double share_of_a_census(const Job& job, bool has_medians) {
+  return job.measures.is_scouting ? 0.1 : has_medians ? 0.75 : 1;
+}
 
 class CensusPass : public Pass<CensusAnswer> {
  public:
-  CensusPass(Inputs inputs, std::optional<MedianSearch> search);
+  CensusPass(Inputs inputs, std::optional<MedianPass> medians);
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override;
   [[nodiscard]] LocalCuts local_cuts(int threads) const override;
-  [[nodiscard]] double progress_at_end() const override;
+  [[nodiscard]] double share_of_the_rest() const override {
+    return share_of_a_census(inputs_.job, medians_.has_value());
+  }
   [[nodiscard]] const char* activity() const override { return census_activity(inputs_.job); }
   [[nodiscard]] Result<> prepare(const std::vector<Part>& parts) const final;
 
@@ -58,14 +62,13 @@ class CensusPass : public Pass<CensusAnswer> {
   [[nodiscard]] Result<> keep(const std::vector<Part>& parts,
                               const std::vector<Summary>& summaries) const override;
 
+  // Whether it only looks for medians, after a pass that has done all the rest.
+  [[nodiscard]] bool is_repeated() const { return medians_ && !medians_->is_first(); }
+
   Inputs inputs_;
   Frame frame_;
-  std::optional<MedianSearch> search_;
+  std::optional<MedianPass> medians_;
 };
-
-// Nothing if the job wants no medians, or if one pass that keeps every outline serves it better.
-[[nodiscard]] Result<std::optional<MedianSearch>> median_search_for(const Inputs& inputs,
-                                                                    std::string_view carried);
 
 // The costs depend on the map alone, so every job finds the same shards.
 // Requires: `map` is a PackedMap.

@@ -18,8 +18,8 @@ std::string census_key(const Inputs& of_date) {
 // own map, whose indexes the workers have in their caches.
 class DateCensus final : public CensusPass {
  public:
-  DateCensus(Inputs of_date, std::optional<MedianSearch> search, Inputs both, CensusStage stage)
-      : CensusPass(std::move(of_date), std::move(search)),
+  DateCensus(Inputs of_date, std::optional<MedianPass> medians, Inputs both, CensusStage stage)
+      : CensusPass(std::move(of_date), std::move(medians)),
         both_(std::move(both)),
         stage_(std::move(stage)),
         has_fates_(both_.job.request.contains(fates_output)) {}
@@ -30,14 +30,13 @@ class DateCensus final : public CensusPass {
   [[nodiscard]] LocalCuts local_cuts(int threads) const override {
     return has_fates_ ? fate_cuts(both_) : CensusPass::local_cuts(threads);
   }
-  [[nodiscard]] double progress_at_end() const override {
-    constexpr double share_of_a_census = 0.15;
-    return share_of_a_census * (static_cast<int>(stage_.date) + CensusPass::progress_at_end());
+  [[nodiscard]] double share_of_the_rest() const override {
+    return 0.15 * CensusPass::share_of_the_rest();
   }
 
  private:
   [[nodiscard]] bool keeps_summaries() const override {
-    return has_fates_ || CensusPass::keeps_summaries();
+    return (has_fates_ && !is_repeated()) || CensusPass::keeps_summaries();
   }
   Result<> keep(const std::vector<Part>& parts,
                 const std::vector<Summary>& summaries) const override {
@@ -78,8 +77,8 @@ Result<PassPointer> census_pass_of(const Inputs& inputs, const CensusStage& stag
   if (of_date.job.measures.needs.whole_patches && carried.empty()) {
     of_date.job = of_date.job.for_scouting();
   }
-  TRY_ASSIGN(auto search, median_search_for(of_date, carried));
-  return std::make_shared<DateCensus>(std::move(of_date), std::move(search), inputs, stage);
+  TRY_ASSIGN(auto medians, MedianPass::open(of_date, carried));
+  return std::make_shared<DateCensus>(std::move(of_date), std::move(medians), inputs, stage);
 }
 
 Result<Json> stored_census(Date date, const Inputs& inputs) {

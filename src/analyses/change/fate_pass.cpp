@@ -77,7 +77,7 @@ class FatePass final : public Pass<FateAnswer> {
   }
   [[nodiscard]] LocalCuts local_cuts(int /*threads*/) const override { return fate_cuts(inputs_); }
   [[nodiscard]] const char* activity() const override { return "Linking"; }
-  [[nodiscard]] double progress_at_end() const override { return 0.9; }
+  [[nodiscard]] double share_of_the_rest() const override { return 0.85; }
 
   Result<> prepare(const std::vector<Part>& parts) const override {
     for (const KeptTree& tree : trees_) {

@@ -57,7 +57,7 @@ class Survey final : public Workload {
     return Outcome{.next_pass = key};
   }
 
-  [[nodiscard]] double progress_at_end() const override { return 0.01; }
+  [[nodiscard]] double share_of_the_rest() const override { return 0.01; }
 
  private:
   [[nodiscard]] bool is_folder() const { return is_folder_url(source_.url); }

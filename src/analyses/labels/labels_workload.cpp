@@ -73,10 +73,13 @@ class RisingPass final : public CensusPass {
     return block_work_area(inputs_, plan, painting_over_census);
   }
   [[nodiscard]] LocalCuts local_cuts(int /*threads*/) const override { return label_cuts(inputs_); }
-  [[nodiscard]] double progress_at_end() const override { return 0; }  // Painting takes far longer.
+  // Painting takes far longer than reading an index, and about as long as a census of cells.
+  [[nodiscard]] double share_of_the_rest() const override {
+    return (inputs_.job.uses_index() ? 0.1 : 0.5) * CensusPass::share_of_the_rest();
+  }
 
  private:
-  [[nodiscard]] bool keeps_summaries() const override { return true; }
+  [[nodiscard]] bool keeps_summaries() const override { return !is_repeated(); }
   Result<> keep(const std::vector<Part>& parts,
                 const std::vector<Summary>& summaries) const override {
     if (inputs_.job.measures.is_scouting) return CensusPass::keep(parts, summaries);
@@ -206,8 +209,8 @@ class FallingPass final : public Pass<PaintAnswer> {
 
 Result<std::shared_ptr<const LocalWorkload>> labels_pass(Inputs inputs, std::string_view carried) {
   if (carried == time_to_paint) return std::make_shared<FallingPass>(std::move(inputs));
-  TRY_ASSIGN(auto search, median_search_for(inputs, carried));
-  return std::make_shared<RisingPass>(std::move(inputs), std::move(search));
+  TRY_ASSIGN(auto medians, MedianPass::open(inputs, carried));
+  return std::make_shared<RisingPass>(std::move(inputs), std::move(medians));
 }
 
 }  // namespace patchcensus

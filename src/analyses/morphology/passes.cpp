@@ -44,7 +44,7 @@ class RisingPass final : public MorphologyPass<Summarized> {
  public:
   using MorphologyPass::MorphologyPass;
 
-  [[nodiscard]] double progress_at_end() const override { return 0.25; }
+  [[nodiscard]] double share_of_the_rest() const override { return 0.25; }
 
  private:
   class Joiner final : public Reducer<Summarized> {

@@ -36,7 +36,7 @@ class WholeAreas final : public CensusPass {
   [[nodiscard]] LocalCuts local_cuts(int threads) const override {
     return of_regions_->local_cuts(threads);
   }
-  [[nodiscard]] double progress_at_end() const override { return progress_of_scouting; }
+  [[nodiscard]] double share_of_the_rest() const override { return 0.1; }
 
   // This pass does not use the polygons, but a worker cannot open a task of the job without them.
   Result<std::vector<std::string>> attachments(const std::vector<Part>& parts) const override {

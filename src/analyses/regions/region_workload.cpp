@@ -27,14 +27,16 @@ constexpr size_t max_inline_head_bytes = 1 << 20;
 // many cells.
 constexpr int64_t nearby_cells = 16 * pack_side;
 
-bool sums_across_borders(const Job& job) {
-  return job.crosses_borders() && !job.measures.is_scouting;
+bool sums_across_borders(const Inputs& inputs) {
+  return inputs.job.crosses_borders() && !inputs.job.measures.is_scouting &&
+         !inputs.has_listed_patches;
 }
 
 class RegionReducer final : public Reducer<RegionAnswer> {
  public:
-  RegionReducer(const Inputs& inputs, LeafWatch& watch)
+  RegionReducer(const Inputs& inputs, const std::optional<MedianPass>& medians, LeafWatch& watch)
       : inputs_(inputs),
+        medians_(medians),
         set_(*inputs.regions),
         output_(inputs, watch),
         entries_(*inputs.store, inputs.folder),
@@ -43,7 +45,7 @@ class RegionReducer final : public Reducer<RegionAnswer> {
                                          : EntrySink([this](auto region, auto entry) {
                                              return entries_.add(region, std::move(entry));
                                            }),
-                    output_.hooks()) {}
+                    output_.hooks(), medians ? &medians->searches() : nullptr) {}
 
   Result<RegionSummary> leaf(const Rect& rect) override {
     if (!block_.contains(rect)) {
@@ -51,7 +53,7 @@ class RegionReducer final : public Reducer<RegionAnswer> {
       in_block_ = summarizer_.placed_polygons_near(block_, set_.placed_polygons());
     }
     const auto near = summarizer_.placed_polygons_near(rect, in_block_);
-    if (sums_across_borders(inputs_.job)) {
+    if (sums_across_borders(inputs_)) {
       TRY_ASSIGN(auto sums, sum_across_borders(inputs_, rect, near, output_.hooks().abandoned));
       summarizer_.credit(std::move(sums));
     }
@@ -65,12 +67,17 @@ class RegionReducer final : public Reducer<RegionAnswer> {
 
   Result<> add(RegionAnswer other) override {
     output_.add(std::move(other.outputs));
+    std::ranges::move(other.unsettled, std::back_inserter(unsettled_));
     return entries_.add(std::move(other.entries));
   }
 
   Result<RegionAnswer> take(RegionSummary summary) override {
     const bool is_whole = summary.rect == inputs_.bounds();
-    RegionAnswer answer{std::move(summary)};
+    RegionAnswer answer{.summary = std::move(summary), .unsettled = std::move(unsettled_)};
+    std::ranges::move(summarizer_.take_unsettled(), std::back_inserter(answer.unsettled));
+    for (OpenRegion& part : answer.summary.open) {
+      if (medians_) medians_->thin_answer(part.totals);
+    }
     summarizer_.drop_unreported(answer.summary);
     TRY_ASSIGN(answer.entries,
                entries_.finish(is_whole ? max_inline_head_bytes : max_inline_answer_bytes));
@@ -79,21 +86,28 @@ class RegionReducer final : public Reducer<RegionAnswer> {
   }
 
   [[nodiscard]] uint64_t tiles_labeled() const override { return summarizer_.tiles_labeled(); }
-  Result<> report_empty_regions() { return summarizer_.report_empty_regions(); }
+  Result<> report_the_rest(const std::vector<Unsettled>& settled) {
+    return summarizer_.report_the_rest(settled);
+  }
 
  private:
   const Inputs& inputs_;
+  const std::optional<MedianPass>& medians_;
   const RegionSet& set_;
   TaskOutput output_;
   EntryWriter entries_;
   RegionSummarizer summarizer_;
+  std::vector<Unsettled> unsettled_;  // Of other reducers.
   Rect block_;
   std::vector<PlacedPolygon> in_block_;
 };
 
 class RegionCensus final : public Pass<RegionAnswer> {
  public:
-  explicit RegionCensus(Inputs inputs) : inputs_(std::move(inputs)), set_(*inputs_.regions) {}
+  RegionCensus(Inputs inputs, std::optional<MedianPass> medians)
+      : inputs_(medians ? medians->needed() : std::move(inputs)),
+        set_(*inputs_.regions),
+        medians_(std::move(medians)) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
     WorkArea work_area = census_work_area(inputs_.map, bounds(), plan);
@@ -104,11 +118,12 @@ class RegionCensus final : public Pass<RegionAnswer> {
   }
 
   [[nodiscard]] const char* activity() const override { return census_activity(inputs_.job); }
-  [[nodiscard]] double progress_at_end() const override {
-    return is_scouting() ? progress_of_scouting : 1;
+  [[nodiscard]] double share_of_the_rest() const override {
+    return share_of_a_census(inputs_.job, medians_.has_value());
   }
   Result<> prepare(const std::vector<Part>& parts) const override {
-    if (sums_across_borders(inputs_.job)) TRY(hand_down_whole_areas(inputs_, parts));
+    if (is_repeated()) return {};  // It finds the facts that the first pass has left.
+    if (sums_across_borders(inputs_)) TRY(hand_down_whole_areas(inputs_, parts));
     return hand_down_scouted_facts(inputs_, parts);
   }
 
@@ -117,7 +132,7 @@ class RegionCensus final : public Pass<RegionAnswer> {
   }
 
   [[nodiscard]] std::function<Result<>()> step_beside_the_parts() const override {
-    if (inputs_.job.grid || is_scouting()) return nullptr;
+    if (inputs_.job.grid || is_scouting() || is_repeated()) return nullptr;
     return [this]() -> Result<> {
       TRY_ASSIGN(document_, document_without_regions(inputs_));
       return store_outlines(inputs_);
@@ -135,6 +150,7 @@ class RegionCensus final : public Pass<RegionAnswer> {
  private:
   [[nodiscard]] Rect bounds() const override { return inputs_.bounds(); }
   [[nodiscard]] bool is_scouting() const { return inputs_.job.measures.is_scouting; }
+  [[nodiscard]] bool is_repeated() const { return medians_ && !medians_->is_first(); }
   [[nodiscard]] bool keeps_summaries() const override { return is_scouting(); }
 
   // Entries are stored too, but their order is the index's business and never shows in the result.
@@ -152,7 +168,7 @@ class RegionCensus final : public Pass<RegionAnswer> {
   }
 
   std::unique_ptr<Reducer<RegionAnswer>> make_reducer(LeafWatch& watch) const override {
-    return std::make_unique<RegionReducer>(inputs_, watch);
+    return std::make_unique<RegionReducer>(inputs_, medians_, watch);
   }
 
   [[nodiscard]] std::string encode(const RegionAnswer& answer) const override {
@@ -160,26 +176,39 @@ class RegionCensus final : public Pass<RegionAnswer> {
   }
 
   Result<RegionAnswer> decode(const Rect& rect, std::string_view bytes) const override {
-    return decode_region_answer(bytes, rect, set_, inputs_.measure_set());
+    TRY_ASSIGN(auto answer, decode_region_answer(bytes, rect, set_, inputs_.measure_set()));
+    for (const OpenRegion& part : answer.summary.open) {
+      if (medians_ && medians_->searches().in(part.region) == nullptr)
+        return regions_lost_or_repeated();
+    }
+    return answer;
   }
 
   Result<Outcome> finish(RegionAnswer whole) const override {
-    if (is_scouting()) return Outcome{.next_pass = after_scouting()};
+    if (is_scouting()) return Outcome{.next_pass = after_scouting};
+    Outcome outcome;
+    TRY(inputs_.complete_tables(whole.outputs, outcome));
+    HeldBack held{std::move(whole.unsettled), std::move(whole.entries)};
+    if (medians_) {
+      TRY_ASSIGN(outcome.next_pass, medians_->conclude(held));
+      if (outcome.next_pass) return outcome;
+    }
+    const Inputs& asked = medians_ ? medians_->asked() : inputs_;
     LeafWatch unwatched;
-    RegionReducer reducer(inputs_, unwatched);
-    TRY(reducer.add(std::move(whole)));
-    TRY(reducer.report_empty_regions());
+    RegionReducer reducer(asked, medians_, unwatched);
+    TRY(reducer.add({.entries = std::move(held.entries)}));
+    TRY(reducer.report_the_rest(held.landscapes));
     TRY_ASSIGN(RegionAnswer all, reducer.take({bounds()}));
     if (!inputs_.sinks.entries && !all.entries.has_each_once(set_.size()))
       return regions_lost_or_repeated();
-    Outcome outcome{.entries = std::move(all.entries)};
-    TRY(inputs_.complete_tables(all.outputs, outcome));
-    TRY_ASSIGN(outcome.document, document_ ? *document_ : document_without_regions(inputs_));
+    outcome.entries = std::move(all.entries);
+    TRY_ASSIGN(outcome.document, document_ ? *document_ : document_without_regions(asked));
     return outcome;
   }
 
   Inputs inputs_;
   const RegionSet& set_;
+  std::optional<MedianPass> medians_;
   mutable std::optional<Json> document_;  // A root makes it while the parts run.
 };
 
@@ -227,6 +256,7 @@ std::string encode(const RegionAnswer& answer, const MeasureSet& measures) {
   }
   write(out, answer.entries);
   write(out, answer.outputs);
+  write(out, answer.unsettled);
   return out.take();
 }
 
@@ -242,6 +272,11 @@ Result<RegionAnswer> decode_region_answer(std::string_view bytes, const Rect& re
                rect.contains(set.box_of(entry.region)));
   });
   answer.outputs = read_output_parts(in);
+  answer.unsettled = read_unsettled(in);
+  for (const Unsettled& each : answer.unsettled) {
+    in.require(set.holds(each.region) && set.box_of(each.region) == each.box &&
+               rect.contains(each.box));
+  }
   if (in.finished()) return answer;
   return fail(Problem::failed,
               "The regions in the rectangle {} do not add up; please report this as a bug.",
@@ -282,8 +317,9 @@ Result<Json> document_without_regions(const Inputs& inputs) {
   return document;
 }
 
-std::shared_ptr<const LocalWorkload> regions_pass(Inputs inputs) {
-  return std::make_shared<RegionCensus>(std::move(inputs));
+std::shared_ptr<const LocalWorkload> regions_pass(Inputs inputs,
+                                                  std::optional<MedianPass> medians) {
+  return std::make_shared<RegionCensus>(std::move(inputs), std::move(medians));
 }
 
 }  // namespace patchcensus

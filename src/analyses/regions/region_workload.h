@@ -3,6 +3,7 @@
 // finished within it.
 #pragma once
 
+#include "analyses/census/median_pass.h"
 #include "analyses/inputs.h"
 #include "exec/pass.h"
 #include "packed/packed_map.h"
@@ -13,6 +14,7 @@ struct RegionAnswer {
   RegionSummary summary;
   OutputParts outputs;
   RegionEntries entries;
+  std::vector<Unsettled> unsettled;
 };
 
 [[nodiscard]] std::string encode(const RegionAnswer& answer, const MeasureSet& measures);
@@ -38,6 +40,7 @@ struct RegionAnswer {
 // The result, less its "regions". Requires: the map has been read.
 [[nodiscard]] Result<Json> document_without_regions(const Inputs& inputs);
 
-[[nodiscard]] std::shared_ptr<const LocalWorkload> regions_pass(Inputs inputs);
+[[nodiscard]] std::shared_ptr<const LocalWorkload> regions_pass(
+    Inputs inputs, std::optional<MedianPass> medians = {});
 
 }  // namespace patchcensus

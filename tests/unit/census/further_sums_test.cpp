@@ -212,7 +212,8 @@ RC_GTEST_PROP(FurtherSums, SurviveTheWire, (uint64_t seed)) {
   std::mt19937_64 dice(seed);
   const DrawnMap map = blocky_map({60, 60}, dice);
   const Job job{.metrics = {"all"}, .edge_depth = static_cast<int64_t>(dice() % 3)};
-  Summarizer summarizer(map, job, {});
+  const MedianSearch search{job.median_variables()};
+  Summarizer summarizer(map, job, {}, &search);
   const Summary summary = summarizer.summarize({0, 10, 45, 40}).value();
   const Totals totals = summarizer.take_totals();
   RC_ASSERT(is_conserved(summary, totals));

@@ -50,7 +50,11 @@ TEST(LargeNumbers, AreasAndPerimetersPass32Bits) {
 TEST(LargeNumbers, PatchCountsPass32BitsAndSurviveTheWire) {
   const auto map = DrawnMap::draw({"1122",  //
                                    "2312"});
-  const Totals one = fast_census(map, {Connectivity::four, {}, {}, {"all"}}).totals;
+  const Job job{.connectivity = Connectivity::four, .metrics = {"all"}};
+  const MedianSearch search{job.median_variables()};
+  Summarizer summarizer(map, job, {}, &search);
+  ASSERT_TRUE(summarizer.summarize(map.info().rect()));
+  Totals one = summarizer.take_totals();
   Totals many = one;
   for (int i = 0; i < 34; ++i) many += Totals(many);
 
@@ -60,7 +64,7 @@ TEST(LargeNumbers, PatchCountsPass32BitsAndSurviveTheWire) {
   Reader in(bytes);
   EXPECT_EQ(read_totals(in, map.info().rect()), many);
 
-  const Job job{.metrics = {"all"}};
+  ASSERT_TRUE(narrow(search, one) && narrow(search, many));
   const Json few = report(one, job, map.info())["landscape"]["metrics"];
   const Json lots = report(many, job, map.info())["landscape"]["metrics"];
   EXPECT_EQ(lots["np"], uint64_t{5} << 34);

@@ -4,6 +4,8 @@
 //     workers LANE COUNT    From now on, the first COUNT workers announce themselves on that lane.
 //     submit JOB [urgent] [user=N]
 //     answer JOB [garbled]  Answers every task of the job's latest attempt.
+//     answer JOB first      Answers only its first task.
+//     progress JOB          Records how much of it is done.
 //     maps MAP...           The maps that workers should have ready.
 //     status JOB            Records how many workers are alive, and what the job waits for.
 #include "cluster/driver.h"
@@ -28,6 +30,9 @@ class DriverStage final : public Stage {
       });
     };
     commands["answer"] = [this](const Arguments& in) { answer(attempts_.at(in[0]), in); };
+    commands["progress"] = [this](const Arguments& in) {
+      record(fmt::format("progress {:.2f}", driver_.progress(in[0])));
+    };
     commands["maps"] = [this](const Arguments& in) {
       LiveMaps maps{.is_known = true};
       for (const std::string& folder : in.words) maps.newest.push_back({folder, {0, 0, 1, 1}});
@@ -65,6 +70,7 @@ class DriverStage final : public Stage {
     for (const auto& [part, task] : attempt.tasks) {
       const std::string bytes = in.has("garbled") ? "garbled" : answer_to(task);
       driver_.on_message(attempt.lane, encode(PartAnswer{"worker-0", task.ticket, {}, bytes}));
+      if (in.has("first")) return;
     }
   }
 

@@ -9,57 +9,72 @@ namespace patchcensus {
 namespace {
 
 // Of either sign, over many magnitudes or in a tight cluster, and with repeats.
-std::vector<uint64_t> random_keys(std::mt19937_64& dice) {
+std::vector<double> random_values(std::mt19937_64& dice) {
   const double centre = dice() % 2 == 0 ? 0 : 1e12;
   const uint64_t octaves = 1 + dice() % 90;
-  std::vector<uint64_t> keys(1 + dice() % 400);
-  for (uint64_t& key : keys) {
-    const double offset =
-        std::ldexp(static_cast<double>(dice() % 41) - 20, static_cast<int>(dice() % octaves));
-    key = sortable_key(centre + offset);
+  std::vector<double> values(1 + dice() % 600);
+  for (double& value : values) {
+    value = centre +
+            std::ldexp(static_cast<double>(dice() % 41) - 20, static_cast<int>(dice() % octaves));
   }
-  return keys;
+  return values;
 }
 
-TEST(ValueHistogram, AnyGroupingAndOrderGivesTheSameBuckets) {
-  for (uint64_t seed = 0; seed < 500; ++seed) {
+// As a chain of tasks would count them, each of which thins what it sends.
+ValueHistogram sent_by_tasks(std::span<const double> values, size_t each, size_t bounds) {
+  ValueHistogram sum;
+  for (size_t first = 0; first < values.size(); first += each) {
+    std::vector<CountedValue> own;
+    for (const double value : values.subspan(first, std::min(each, values.size() - first))) {
+      own.push_back({value, 1});
+    }
+    ValueHistogram part;
+    part.add(own);
+    part += sum;
+    if (bounds % 2 == 1) part.thin_tails();
+    part.thin(bounds);
+    Writer out;
+    write(out, part);
+    const std::string bytes = out.take();
+    Reader in(bytes);
+    sum = read_value_histogram(in);
+    EXPECT_TRUE(in.finished());
+    EXPECT_EQ(sum, part);
+  }
+  return sum;
+}
+
+TEST(ValueHistogram, EachRankLiesInItsRangeHoweverItWasThinned) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
     std::mt19937_64 dice(seed);
-    const size_t buckets = 4 + dice() % 60;
-    ValueHistogram whole(buckets);
-    std::vector<ValueHistogram> parts(1 + dice() % 6, whole);
-    for (const uint64_t key : random_keys(dice)) {
-      whole.add(key, 3, {});
-      parts[dice() % parts.size()].add(key, 3, {});
+    std::vector<double> values = random_values(dice);
+    if (seed % 3 == 0) std::ranges::sort(values);
+    const size_t bounds = ValueHistogram::least_bounds + dice() % 40;
+    const ValueHistogram histogram = sent_by_tasks(values, 1 + dice() % 200, bounds);
+    ASSERT_LE(histogram.size(), bounds);
+    ASSERT_EQ(histogram.count(), values.size());
+    std::ranges::sort(values);
+    for (size_t rank = 0; rank < values.size(); ++rank) {
+      const auto [least, most] = histogram.range_of_rank(rank);
+      ASSERT_TRUE(least <= values[rank] && values[rank] <= most) << "seed " << seed;
     }
-    ValueHistogram sum;
-    for (const ValueHistogram& part : parts) {
-      Writer out;
-      write(out, part);
-      const std::string bytes = out.take();
-      Reader in(bytes);
-      sum += read_value_histogram(in);
-      ASSERT_TRUE(in.finished());
-    }
-    ASSERT_TRUE(sum == whole) << "seed " << seed;
   }
 }
 
-TEST(ValueHistogram, LookingAgainWithinABucketFindsAnyRankExactly) {
-  for (uint64_t seed = 0; seed < 500; ++seed) {
+TEST(ValueHistogram, ThinningOnceKeepsTheMedianExact) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
     std::mt19937_64 dice(seed);
-    std::vector<uint64_t> keys = random_keys(dice);
-    const uint64_t rank = dice() % keys.size();
-    KeyRange range;
-    for (int pass = 0; range.first != range.last; ++pass) {
-      ASSERT_LT(pass, 64) << "seed " << seed;
-      ValueHistogram histogram(ValueHistogram::least_buckets);
-      for (const uint64_t key : keys) histogram.add(key, 1, range);
-      ASSERT_EQ(histogram.count(), keys.size());
-      range = histogram.bucket_of_rank(rank).value();
-    }
-    std::ranges::sort(keys, {}, value_of_key);
-    ASSERT_EQ(range.first, keys[rank]) << "seed " << seed;
+    const std::vector<double> values = random_values(dice);
+    const ValueHistogram histogram = sent_by_tasks(values, values.size(), 0);
+    EXPECT_TRUE(histogram.range_of_rank(values.size() / 2).is_one_value()) << "seed " << seed;
+    EXPECT_TRUE(histogram.range_of_rank((values.size() - 1) / 2).is_one_value()) << "seed " << seed;
   }
+}
+
+TEST(ValueHistogram, AFrequentValueStaysExactThoughEachTaskHasAnotherMedian) {
+  std::vector<double> values;
+  for (int i = 0; i < 10'000; ++i) values.push_back(i % 10 == 0 ? 5000 : i);
+  EXPECT_EQ(sent_by_tasks(values, 1000, 128).range_of_rank(5000), (ValueRange{5000, 5000}));
 }
 
 }  // namespace
