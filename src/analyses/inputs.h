@@ -34,8 +34,9 @@ struct Inputs {
   std::vector<Region> polygons;  // For `verify` alone: the regions, in the map's coordinates.
 
   std::shared_ptr<Store> store;
-  std::string folder;    // In the store.
-  Destinations outputs;  // Of those that the job wants.
+  std::string folder;       // In the store.
+  std::string regions_key;  // As in Order.
+  Destinations outputs;     // Of those that the job wants.
   Sinks sinks;
   uint32_t grain_side = 0;          // As in PlanSettings.
   bool is_local = false;            // If so, answers are never sent anywhere.

@@ -39,7 +39,7 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
 }
 
 Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) {
-  Inputs inputs{.store = store_, .folder = order.output_folder};
+  Inputs inputs{.store = store_, .folder = order.output_folder, .regions_key = order.regions_key};
   TRY_ASSIGN(inputs.job, read_job(Json::parse(order.request, nullptr, false)));
   std::vector<std::shared_ptr<const PackedMap>> maps;
   std::vector<MapInfo> infos;

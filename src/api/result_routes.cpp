@@ -1,4 +1,5 @@
 // What a job that is done has left in the store.
+#include "analyses/regions/region_attachments.h"
 #include "api/output_stream.h"
 #include "api/result_stream.h"
 #include "api/routes.h"
@@ -77,13 +78,24 @@ void send_output(const Call& call, const std::string& file) {
   });
 }
 
-Result<std::string> read_outlines(const Call& call, const std::string& folder) {
-  constexpr uint64_t memory_per_stored_byte = 6;  // For two decoded copies, and the text.
-  const std::string key = folder + outlines_name;
-  TRY_ASSIGN(const auto objects, call.context().store.list(folder));
-  const auto stored = std::ranges::find(objects, key, &ObjectInfo::key);
-  if (stored != objects.end()) TRY(call.reserve(memory_per_stored_byte * stored->size_bytes));
-  return read_promised(call.context().store, key, submit_again, outlines_as_geojson);
+// The job's map may be gone, but its result has the geotransform.
+Result<std::string> read_outlines(const Call& call, const JobRecord& job) {
+  // A stored byte may stand for a whole vertex, but no request holds more vertices than this.
+  constexpr uint64_t most_repeated_bytes = uint64_t{256} << 20;
+  constexpr uint64_t further_copies = 4;  // One of the vertices, and their longer text.
+  Store& store = call.context().store;
+  const std::string folder = result_folder(job.id, job.attempt);
+  const std::string key = key_of_copy(job.regions_key, folder);
+  TRY_ASSIGN(const auto objects, store.list(folder));
+  uint64_t bytes = 0;
+  for (const ObjectInfo& object : objects) {
+    if (object.key.starts_with(key)) bytes += object.size_bytes;
+  }
+  TRY(call.reserve(2 * bytes + std::min(sizeof(Vertex) * bytes, most_repeated_bytes)));
+  TRY_ASSIGN(const ResultFile result, read_result(store, folder));
+  TRY_ASSIGN(const RegionSet set, fetch_region_set(store, key, {0, 0, 1, 1}));
+  TRY(call.reserve(further_copies * set.memory_bytes()));
+  return outlines_as_geojson(set, Json::parse(result.document).at("run").at("map").at("transform"));
 }
 
 }  // namespace
@@ -114,8 +126,8 @@ void get_job_regions(const Call& call) {
     if (job.regions_key.empty()) {
       return call.refuse({Problem::not_found, "That job had no polygons; submit it with some."});
     }
-    call.run_bulk([call, folder = result_folder(job.id, job.attempt)] {
-      auto geojson = read_outlines(call, folder);
+    call.run_bulk([call, job] {
+      auto geojson = read_outlines(call, job);
       if (!geojson) return explain_unreadable(call, geojson.error());
       call.exchange->respond(
           {200, {{"Content-Type", "application/geo+json"}}, std::move(*geojson)});

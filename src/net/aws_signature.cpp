@@ -40,11 +40,18 @@ std::vector<std::string> aws_headers(const HttpRequest& request, std::time_t now
   const std::string day = time.substr(0, 8);
   const std::string body_hash = sha256_of(request.body);
 
-  constexpr std::string_view names = "host;x-amz-content-sha256;x-amz-date";
   std::vector<std::string> headers = {fmt::format("host:{}", host),
                                       "x-amz-content-sha256:" + body_hash, "x-amz-date:" + time};
+  std::vector<std::string> covered = headers;
+  std::ranges::copy_if(request.headers, std::back_inserter(covered),
+                       [](const std::string& header) { return header.starts_with("x-amz-"); });
+  std::ranges::sort(covered);
+  std::string names;
+  for (const std::string& header : covered) {
+    names += (names.empty() ? "" : ";") + header.substr(0, header.find(':'));
+  }
   const std::string canonical = fmt::format("{}\n/{}\n{}\n{}\n\n{}\n{}", request.method, path,
-                                            query, fmt::join(headers, "\n"), names, body_hash);
+                                            query, fmt::join(covered, "\n"), names, body_hash);
   Digest key = hmac("AWS4" + request.aws_secret_key, day);
   key = hmac(hmac(hmac(key, request.aws_region), "s3"), "aws4_request");
   const std::string scope = fmt::format("{}/{}/s3/aws4_request", day, request.aws_region);

@@ -11,7 +11,9 @@
 namespace patchcensus {
 
 // The headers to add. Requires: the URL is in canonical form, so all but letters, digits, "-._~"
-// and the path's slashes are percent-encoded, and the query's parameters are in order.
+// and the path's slashes are percent-encoded, and the query's parameters are in order. Those of the
+// request's own headers that begin with "x-amz-" must be in lower case, with no space after the
+// colon.
 [[nodiscard]] std::vector<std::string> aws_headers(const HttpRequest& request, std::time_t now);
 
 }  // namespace patchcensus

@@ -1,17 +1,11 @@
-// A job's polygons, kept beside its result so that the page can draw them and run them again. The
-// job's own copy goes when it ends, and its map may go too, so this holds the geotransform.
+// A job's polygons, as the page draws them and runs them again.
 #pragma once
 
 #include "regions/region_set.h"
 
 namespace patchcensus {
 
-inline constexpr const char* outlines_name = "outlines";
-
-[[nodiscard]] std::string encode_outlines(const RegionSet& set, const MapInfo& map);
-
-// In the map's own coordinates, each with a "name". An error's message is a phrase that can follow
-// the object's name.
-[[nodiscard]] Result<std::string> outlines_as_geojson(std::string_view sealed);
+// In the map's own coordinates, each with a "name".
+[[nodiscard]] std::string outlines_as_geojson(const RegionSet& set, const Geotransform& transform);
 
 }  // namespace patchcensus

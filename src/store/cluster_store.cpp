@@ -163,6 +163,11 @@ Result<std::string> ClusterStore::get_prefix(const std::string& key, uint64_t si
   return Store::get_prefix(key, size_bytes);
 }
 
+Result<> ClusterStore::copy(const std::string& from, const std::string& to) {
+  if (kind_ == Kind::folder) return Store::copy(from, to);  // Our get() knows an unreadable file.
+  return between_checks([&] { return store_->copy(from, to); });
+}
+
 Result<> ClusterStore::remove(const std::string& key) {
   return between_checks([&] { return store_->remove(key); });
 }

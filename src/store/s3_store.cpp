@@ -90,6 +90,17 @@ class S3Store final : public Store {
     return bytes;
   }
 
+  // S3 sends the status before it copies, so only the body tells whether that went well.
+  Result<> copy(const std::string& from, const std::string& to) override {
+    TRY(check_key(from));
+    TRY(check_key(to));
+    const std::string source = bucket_url_.substr(bucket_url_.rfind('/')) + path_of(from);
+    TRY_ASSIGN(const std::string xml, call("PUT", path_of(to), {}, "x-amz-copy-source:" + source));
+    if (xml.find("</CopyObjectResult>") != xml.npos) return {};
+    return fail(Problem::unavailable, "The store did not copy {} ({}); try again later.", source,
+                s3_error_code(xml));
+  }
+
   Result<> remove(const std::string& key) override {
     const auto outcome = call_on_object("DELETE", key);
     if (!outcome && outcome.error().problem != Problem::not_found) return fail(outcome.error());

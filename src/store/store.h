@@ -37,6 +37,11 @@ class Store {
     return get(key).map([&](const std::string& bytes) { return bytes.substr(0, size_bytes); });
   }
 
+  // As get() and then put(). On S3 the bytes do not pass through this machine.
+  [[nodiscard]] virtual Result<> copy(const std::string& from, const std::string& to) {
+    return get(from).and_then([&](const std::string& bytes) { return put(to, bytes); });
+  }
+
   // Where the object would be, if the store is a folder, for those who want only parts of it.
   // Whatever goes wrong with that file, get() has the last word.
   [[nodiscard]] virtual std::optional<std::filesystem::path> file_of(

@@ -228,8 +228,11 @@ def test_tasks_carry_their_polygons_unless_those_are_many(cluster, tmp_path):
         path = save_regions(tmp_path / f"{vertices}.gpkg", features, cluster.map)
         job_id = cluster.run("submit", "land", "--regions", path).stdout.strip()
         assert result_of(cluster, job_id) == census(cluster, "run", cluster.map, "--regions", path)
-        subsets = list((cluster.dir / "store" / "results" / job_id).rglob("*.regions"))
-        assert (not subsets) == is_carried
+        stored = (cluster.dir / "store" / "results" / job_id).rglob("*.regions")
+        assert any(file.read_bytes().startswith(b"PCsub") for file in stored) != is_carried
+        drawn = cluster.request("GET", f"/v1/jobs/{job_id}/regions").json()["features"]
+        for feature, (_, sent) in zip(drawn, features, strict=True):
+            assert shapely.geometry.shape(feature["geometry"]).area == pytest.approx(sent.GetArea())
 
 
 def test_polygons_that_take_quadratic_time_to_check_are_refused_in_seconds(cluster):

@@ -96,6 +96,23 @@ Result<std::string> store_region_set(Store& store, const std::string& folder,
   return key;
 }
 
+Result<> copy_region_set(Store& store, const std::string& key, const std::string& folder) {
+  TRY_ASSIGN(auto slices, store.list(key.substr(0, key.rfind('/') + 1)));
+  std::erase_if(slices, [&](const ObjectInfo& object) { return !object.key.starts_with(key); });
+  if (slices.empty()) return damaged_object(key, "is missing", submit_again);
+  FirstError error;
+  in_parallel(slices_at_once, slices.size(), [&](const auto& next) {
+    for (auto i = next(); i && !error.failed(); i = next()) {
+      error.note(store.copy(slices[*i].key, key_of_copy(slices[*i].key, folder)));
+    }
+  });
+  return error.result();
+}
+
+std::string key_of_copy(const std::string& key, const std::string& folder) {
+  return folder + key.substr(key.rfind('/') + 1);
+}
+
 Result<RegionSet> fetch_region_set(Store& store, const std::string& key, const Rect& window) {
   return fetch(store, key, [&](auto sealed) { return decode_region_set(sealed, window); });
 }

@@ -17,6 +17,11 @@ namespace patchcensus {
 [[nodiscard]] Result<std::string> store_region_set(Store& store, const std::string& folder,
                                                    const RegionSet& set);
 
+// A job's own polygons go when it ends, so its result's folder gets a copy under the same name.
+[[nodiscard]] Result<> copy_region_set(Store& store, const std::string& key,
+                                       const std::string& folder);
+[[nodiscard]] std::string key_of_copy(const std::string& key, const std::string& folder);
+
 [[nodiscard]] Result<RegionSet> fetch_region_set(Store& store, const std::string& key,
                                                  const Rect& window);
 

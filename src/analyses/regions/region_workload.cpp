@@ -10,7 +10,6 @@
 #include "grid/margin.h"
 #include "merge/summary_bytes.h"
 #include "metrics/totals_bytes.h"
-#include "regions/outlines.h"
 #include "regions/region_warnings.h"
 
 namespace patchcensus {
@@ -270,8 +269,7 @@ Result<std::vector<std::string>> polygons_for_parts(const Inputs& inputs,
 }
 
 Result<> store_outlines(const Inputs& inputs) {
-  return inputs.store->put(inputs.folder + outlines_name,
-                           encode_outlines(*inputs.regions, inputs.map->info()));
+  return copy_region_set(*inputs.store, inputs.regions_key, inputs.folder);
 }
 
 Result<Json> document_without_regions(const Inputs& inputs) {

@@ -87,6 +87,22 @@ TEST(ResultPages, OneTaskStoresItsEntriesAsItGoesInPartsOfBoundedSize) {
   EXPECT_TRUE(pages_in(store, max_result_bytes).value()[0] == to_text(document, entries) + '\n');
 }
 
+// Leads merge in the order of arrival, so two attempts at one task may gather different parts.
+TEST(ResultPages, ALateAttemptThatGatheredTheEntriesInAnotherOrderSpoilsNothing) {
+  std::mt19937 random(1);
+  const auto entries = random_entries(100, 30, random);
+  MemoryStore store;
+  store_result(store, entries, shuffled(entries.size(), random), 4, 0);
+  const auto before = store.contents;
+  EntryWriter late(store, folder);
+  for (uint32_t region = 0; region < entries.size(); ++region) {
+    ASSERT_TRUE(late.add(region, entries[region]));
+  }
+  ASSERT_TRUE(late.finish(0));
+  EXPECT_GT(store.contents.size(), before.size());
+  EXPECT_THAT(store.contents, testing::IsSupersetOf(before));
+}
+
 TEST(ResultPages, AFewEntriesNeedNoObjectButTheHead) {
   MemoryStore store;
   store_result(store, {"{}", "{}", "{}"}, {2, 0, 1}, 3, 1'000);

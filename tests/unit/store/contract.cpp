@@ -21,7 +21,10 @@ void bytes_come_back_as_they_were_put(Store& store) {
   for (const std::string& bytes : {large, std::string(), std::string("a\0b\r\n", 5)}) {
     ASSERT_TRUE(store.put("maps/1/cells", bytes));
     EXPECT_TRUE(store.get("maps/1/cells").value() == bytes);
+    ASSERT_TRUE(store.copy("maps/1/cells", "results/a+b/cells"));
+    EXPECT_TRUE(store.get("results/a+b/cells").value() == bytes);
   }
+  EXPECT_EQ(problem_of(store.copy("maps/2", "results/2")), Problem::not_found);
 }
 
 void what_is_absent_is_not_found_and_can_be_removed(Store& store) {
