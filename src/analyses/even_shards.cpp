@@ -5,8 +5,8 @@
 namespace patchcensus {
 namespace {
 
-// Each pack is assumed to cost twice as much as typical land. That keeps the shards small enough
-// that one full of cities does not hold up a job for long.
+// Each pack is assumed to cost twice as much as typical land. A shard that is full of cities
+// costs far more, so jobs cut it further (WorkArea::true_cost_of).
 constexpr double cost_of_a_pack = 2;
 
 }  // namespace

@@ -26,14 +26,14 @@ Shape grains_in(const Rect& rect, Shape grain) {
   return {divide_up(rect.cols, grain.cols), divide_up(rect.rows, grain.rows)};
 }
 
-std::vector<double> grain_costs_of(const WorkArea& work_area) {
-  const auto& [map, grain] = std::tie(work_area.map, work_area.grain);
-  const Shape count = grains_in(map, grain);
+std::vector<double> grain_costs_of(const Rect& rect, Shape grain,
+                                   const std::function<double(const Rect&)>& cost_of) {
+  const Shape count = grains_in(rect, grain);
   std::vector<double> costs;
   costs.reserve(count.cols * count.rows);
-  for (int64_t row = map.row; row < map.end_row(); row += grain.rows) {
-    for (int64_t col = map.col; col < map.end_col(); col += grain.cols) {
-      costs.push_back(work_area.cost_of(intersect({col, row, grain.cols, grain.rows}, map)));
+  for (int64_t row = rect.row; row < rect.end_row(); row += grain.rows) {
+    for (int64_t col = rect.col; col < rect.end_col(); col += grain.cols) {
+      costs.push_back(cost_of(intersect({col, row, grain.cols, grain.rows}, rect)));
     }
   }
   return costs;
@@ -75,7 +75,9 @@ bool may_own_a_shard(uint32_t pool, uint32_t pools, const WorkArea& work_area) {
 }
 
 Plan::Plan(const WorkArea& work_area, const PlanSettings& settings)
-    : work_area_(work_area), settings_(settings), grain_costs_(grain_costs_of(work_area)) {
+    : work_area_(work_area),
+      settings_(settings),
+      grain_costs_(grain_costs_of(work_area.map, work_area.grain, work_area.cost_of)) {
   const auto costs = slice_costs(work_area.map, false);
   const double cost = sum_of(costs, costs.size());
   const double worthwhile_leaves = leaves_per_root_cost * std::sqrt(cost);
@@ -101,6 +103,8 @@ Plan::Plan(const WorkArea& work_area, const PlanSettings& settings)
   leaves = std::max(leaves, work / max_leaf_work);
   leaves_per_shard_ =
       static_cast<uint32_t>(std::clamp(std::round(leaves / shards_), 1.0, max_leaves_per_shard));
+  numbers_per_shard_ =
+      work_area.true_cost_of ? static_cast<uint32_t>(max_leaves_per_shard) : leaves_per_shard_;
 }
 
 // The cost of each column of grains, or of each row.
@@ -167,19 +171,34 @@ Branch Plan::root() const {
   return counting_leaves({work_area_.map, 0, shards_});
 }
 
-// From a branch that counts shards. A single shard may have fewer grains than it should have
-// leaves.
+// From a branch that counts shards.
 Branch Plan::counting_leaves(Branch shards) const {
-  const int64_t grains = grain_count(shards.rect, work_area_.grain);
-  return {shards.rect, shards.first_leaf * leaves_per_shard_,
-          shards.leaves > 1 ? shards.leaves * leaves_per_shard_
-                            : static_cast<uint32_t>(std::min<int64_t>(leaves_per_shard_, grains))};
+  return {shards.rect, shards.first_leaf * numbers_per_shard_,
+          shards.leaves > 1 ? shards.leaves * numbers_per_shard_ : leaves_of_shard(shards.rect)};
+}
+
+// On the planet, three shards in a hundred have cities. Left whole, each took up to a second, while
+// nine tenths of the leaves were done in 0.4 s. A shard may have fewer grains than it should have
+// leaves.
+uint32_t Plan::leaves_of_shard(const Rect& shard) const {
+  double leaves = leaves_per_shard_;
+  if (work_area_.true_cost_of) {
+    const auto costs = grain_costs_of(shard, work_area_.grain, work_area_.true_cost_of);
+    leaves =
+        std::clamp(sum_of(costs, costs.size()) / (max_leaf_cost / 2), leaves, max_leaves_per_shard);
+  }
+  return static_cast<uint32_t>(
+      std::min(static_cast<int64_t>(leaves), grain_count(shard, work_area_.grain)));
 }
 
 // The cuts between shards fall in the same places, however many leaves each will have.
 std::pair<Part, Part> Plan::bisect(const Branch& branch) const {
-  const uint32_t each = leaves_per_shard_;
-  if (branch.leaves <= each) return bisect_leaves(branch);
+  const uint32_t each = numbers_per_shard_;
+  if (branch.leaves <= each) {
+    if (!work_area_.true_cost_of) return bisect_leaves(branch);
+    const WorkArea within{branch.rect, branch.rect, work_area_.grain, work_area_.true_cost_of};
+    return Plan(within, settings_).bisect_leaves(branch);
+  }
   auto halves = bisect_leaves({branch.rect, branch.first_leaf / each, branch.leaves / each});
   for (Part* half : {&halves.first, &halves.second}) half->branch = counting_leaves(half->branch);
   return halves;
@@ -204,8 +223,11 @@ std::vector<Part> Plan::parts_of(const Branch& branch) const {
   const auto leaves_of = [&](const Part& part) {
     const Rect& rect = part.branch.rect;
     if (part.branch.is_leaf()) return 0.0;
-    return part.branch.leaves *
-           static_cast<double>(intersect(rect, work_area_.bounds).cell_count()) /
+    // A costly shard counts as a usual one, so it gets a lead of its own if this one has no room.
+    const uint32_t leaves = part.branch.leaves > numbers_per_shard_
+                                ? part.branch.leaves / numbers_per_shard_ * leaves_per_shard_
+                                : std::min(part.branch.leaves, leaves_per_shard_);
+    return leaves * static_cast<double>(intersect(rect, work_area_.bounds).cell_count()) /
            static_cast<double>(rect.cell_count());
   };
   std::vector<Part> parts{{branch}};
@@ -228,7 +250,7 @@ uint32_t Plan::owner_of(uint32_t shard) const {
 
 uint32_t Plan::pool_for(const Branch& leaf) const {
   const std::vector<uint32_t>& empty = settings_.empty_pools;
-  const uint32_t shard = leaf.first_leaf / leaves_per_shard_;
+  const uint32_t shard = leaf.first_leaf / numbers_per_shard_;
   uint32_t pool = owner_of(shard);
   if (empty.size() >= settings_.pools || !std::ranges::binary_search(empty, pool)) return pool;
   pool = static_cast<uint32_t>(shard % (settings_.pools - empty.size()));

@@ -20,7 +20,7 @@
 
 namespace patchcensus {
 
-// A subtree: a rectangle of the map, and the numbers of the leaves that it is cut into.
+// A subtree: a rectangle of the map, and the numbers that its leaves may have.
 struct Branch {
   Rect rect;
   uint32_t first_leaf = 0;
@@ -60,6 +60,9 @@ struct WorkArea {
   uint32_t pool_offset = 0;
   // Whether only a shard's owners can run its leaves without fetching them first.
   bool needs_cache = false;
+  // Set if `cost_of` is only a guess, which must stay because the shards were cut by it. A shard
+  // that is far costlier than that then gets more leaves than the others.
+  std::function<double(const Rect&)> true_cost_of;
 };
 
 struct Part {
@@ -91,6 +94,7 @@ class Plan {
   [[nodiscard]] std::pair<Part, Part> cut_between(bool columns, const Branch& branch) const;
   [[nodiscard]] std::pair<Part, Part> bisect_leaves(const Branch& branch) const;
   [[nodiscard]] Branch counting_leaves(Branch shards) const;
+  [[nodiscard]] uint32_t leaves_of_shard(const Rect& shard) const;
   [[nodiscard]] std::pair<Part, Part> bisect(const Branch& branch) const;
   void split(std::vector<Part>& parts, size_t at) const;
   [[nodiscard]] uint32_t owner_of(uint32_t shard) const;
@@ -100,7 +104,8 @@ class Plan {
   const PlanSettings& settings_;
   std::vector<double> grain_costs_;  // Row by row. Every level of cuts adds them all up again.
   uint32_t shards_ = 1;
-  uint32_t leaves_per_shard_ = 1;
+  uint32_t leaves_per_shard_ = 1;   // Of a usual one.
+  uint32_t numbers_per_shard_ = 1;  // For its leaves. Some may go unused.
 };
 
 }  // namespace patchcensus

@@ -32,10 +32,11 @@ TEST(EvenShards, AVeryLargeMapIsImportedByThePoolsThatWillOwnIt) {
 
   const auto map = workloads.open_map("map/").value();
   ASSERT_GE(map->stored_packs(), least_packs_for_even_shards);
-  const WorkArea counted = census_work_area(map, written.map, settings);
+  WorkArea counted = census_work_area(map, written.map, settings);
   for (uint32_t pool = 0; pool < settings.pools; ++pool) {
     EXPECT_EQ(Plan(written, settings).shards_of(pool), Plan(counted, settings).shards_of(pool));
   }
+  counted.true_cost_of = nullptr;  // With it, a job cuts some of the import's leaves further.
   EXPECT_EQ(Plan(written, settings).root().leaves, Plan(counted, settings).root().leaves);
 }
 

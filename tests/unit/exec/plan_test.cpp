@@ -55,6 +55,8 @@ RC_GTEST_PROP(Plan, LeavesOfAnyJobCoverItsWindowOnceAndGoToTheOwnersOfTheirShard
 
   WorkArea job = whole;
   job.bounds = *rc::gen::element(map, window);
+  if (*rc::gen::arbitrary<bool>())
+    job.true_cost_of = [](const Rect& rect) { return 50 * city_in_a_desert(rect); };
   job.weight = static_cast<double>(up_to(100));
   const PlanSettings settings{.pools = idle.pools,
                               .fan_in = static_cast<uint32_t>(1 + up_to(40)),
@@ -77,6 +79,14 @@ RC_GTEST_PROP(Plan, LeavesOfAnyJobCoverItsWindowOnceAndGoToTheOwnersOfTheirShard
 }
 
 const WorkArea country{{0, 0, 1000, 1000}, {0, 0, 1000, 1000}, {5, 5}, city_in_a_desert};
+
+RC_GTEST_PROP(Plan, OnlyAShardThatIsCostlierThanWasGuessedGetsMoreLeaves, ()) {
+  WorkArea world{{0, 0, 512, 512}, {0, 0, 512, 512}, {4, 4}, [](const Rect&) { return 2; }};
+  const PlanSettings settings{.pools = 64, .is_busy = true};
+  RC_ASSERT(leaves_of(world, settings).size() == 256U);
+  world.true_cost_of = [](const Rect& rect) { return rect.col < 32 && rect.row < 32 ? 8 : 1; };
+  RC_ASSERT(leaves_of(world, settings).size() == 255U + 8);
+}
 
 RC_GTEST_PROP(Plan, OnlyTheLeavesOfEmptyPoolsMoveAndTheySpreadOut, ()) {
   const auto usual = leaves_of(country, {.pools = 4});
