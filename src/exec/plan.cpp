@@ -184,8 +184,7 @@ uint32_t Plan::leaves_of_shard(const Rect& shard) const {
   double leaves = leaves_per_shard_;
   if (work_area_.true_cost_of) {
     const auto costs = grain_costs_of(shard, work_area_.grain, work_area_.true_cost_of);
-    leaves =
-        std::clamp(sum_of(costs, costs.size()) / (max_leaf_cost / 2), leaves, max_leaves_per_shard);
+    leaves = std::clamp(sum_of(costs, costs.size()) / max_leaf_cost, leaves, max_leaves_per_shard);
   }
   return static_cast<uint32_t>(
       std::min(static_cast<int64_t>(leaves), grain_count(shard, work_area_.grain)));

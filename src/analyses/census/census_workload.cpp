@@ -17,13 +17,10 @@ constexpr uint64_t most_kept_leaves = 1024;
 // Labeling cells follows their bytes: a city takes twice as long as farmland, and a desert half as
 // long. A habitat job from the fold follows the patches, and more steeply where they are dense: a
 // city takes ten times as long, and a desert an eighth.
-//
-// `steep_up_to` is in units of 100,000 patches.
-double cost_of_pack(const PackEntry& pack, double steep_up_to) {
+double cost_of_pack(const PackEntry& pack) {
   if (pack.uniform) return 1e-3;
   const double megabytes = static_cast<double>(pack.size_bytes) / 1e6;
-  const double patches =
-      std::min(static_cast<double>(pack.estimated_patches) / 100'000, steep_up_to);
+  const double patches = std::min(static_cast<double>(pack.estimated_patches) / 100'000, 3.0);
   return 0.24 + 0.22 * megabytes + 1.45 * patches + patches * patches;
 }
 
@@ -201,16 +198,19 @@ WorkArea census_work_area(const std::shared_ptr<const CellSource>& source, const
       });
   area.bounds = bounds;
   area.needs_cache = map->is_remote();
-  const bool has_even_shards = map->stored_packs() >= least_packs_for_even_shards;
-  // A fold of solid city takes a hundred times as long as most. Shards must suit the jobs from
-  // cells too, but where only leaves are cut, too many cost less than too few.
-  const double steep_up_to = has_even_shards ? 8 : 3;
-  (has_even_shards ? area.true_cost_of : area.cost_of) = [map, grid,
-                                                          steep_up_to](const Rect& rect) {
+  const auto cost_of = [map, grid](const Rect& rect) {
     const size_t index = grid.index_at(rect.col, rect.row);
-    return cost_of_pack(map->manifest().packs[index], steep_up_to) *
-           static_cast<double>(rect.cell_count()) /
+    return cost_of_pack(map->manifest().packs[index]) * static_cast<double>(rect.cell_count()) /
            static_cast<double>(grid.rect_of(index).cell_count());
+  };
+  if (map->stored_packs() < least_packs_for_even_shards) {
+    area.cost_of = cost_of;
+    return area;
+  }
+  // In degrees, a habitat job takes 35 times as long in solid city as in farmland, and the mixed
+  // cost is 6.6 times. Leaves can follow the worst job, since a few more of them cost little.
+  area.true_cost_of = [cost_of](const Rect& rect) {
+    return cost_of(rect) * std::max(cost_of(rect), 1.0);
   };
   return area;
 }

@@ -84,7 +84,7 @@ RC_GTEST_PROP(Plan, OnlyAShardThatIsCostlierThanWasGuessedGetsMoreLeaves, ()) {
   WorkArea world{{0, 0, 512, 512}, {0, 0, 512, 512}, {4, 4}, [](const Rect&) { return 2; }};
   const PlanSettings settings{.pools = 64, .is_busy = true};
   RC_ASSERT(leaves_of(world, settings).size() == 256U);
-  world.true_cost_of = [](const Rect& rect) { return rect.col < 32 && rect.row < 32 ? 8 : 1; };
+  world.true_cost_of = [](const Rect& rect) { return rect.col < 32 && rect.row < 32 ? 16 : 1; };
   RC_ASSERT(leaves_of(world, settings).size() == 255U + 8);
 }
 
