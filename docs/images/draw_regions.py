@@ -40,18 +40,18 @@ def draw_map(panel, path):
 
 with tempfile.TemporaryDirectory() as scratch:
     example = re.search(r"<<'END'\n(.*?)END", (HERE.parent / "guide/regions.md").read_text(), re.S)[1]
-    Path(scratch, "wards.csv").write_text(example)
+    Path(scratch, "wards.geojson").write_text(example)
     run(scratch, "synth", "land.tif", "--size", "1200x900", "--preset", "typical")
     run(
         scratch,
         "run",
         "land.tif",
         "--regions",
-        "wards.csv",
+        "wards.geojson",
         "--region-field",
         "ward",
         "--reclass",
-        "20=10,40=30,50=30,60=30,70=30,90=80,100=30",
+        "20=10,40=30,50=30,60=30,90=80,100=30",
         "--regions-out",
         "wards.gpkg",
     )
@@ -88,7 +88,7 @@ with tempfile.TemporaryDirectory() as scratch:
         array=[fields["ed"] for fields, _ in squares],
     )
     figure.colorbar(right.add_collection(shades), label="edge density (m/ha)")
-    for panel, title in (left, "--regions wards.csv"), (right, "--grid 500m"):
+    for panel, title in (left, "--regions wards.geojson"), (right, "--grid 500m"):
         panel.axis(bounds)
         panel.set(title=title, xticks=[], yticks=[], aspect=1)
     figure.savefig(HERE / "regions.png", dpi=90)
