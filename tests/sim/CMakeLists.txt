@@ -4,9 +4,10 @@ target_include_directories(simulate PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(simulate PRIVATE control cluster CLI11::CLI11)
 
 if(PATCHCENSUS_SANITIZE)
-  add_test(NAME Simulation.KeepsEveryPromise COMMAND simulate --seeds 500)
+  set(seeds 500)
 else()
-  add_test(NAME Simulation.KeepsEveryPromise COMMAND simulate --seeds 10000)
+  set(seeds 10000)
 endif()
-# It takes every core, and would upset the tests that watch a real clock.
-set_tests_properties(Simulation.KeepsEveryPromise PROPERTIES RUN_SERIAL ON TIMEOUT 900)
+# On every core, it would upset the tests that watch a real clock. It is the longest, so it goes first.
+add_test(NAME Simulation.KeepsEveryPromise COMMAND simulate --seeds ${seeds} --threads 4)
+set_tests_properties(Simulation.KeepsEveryPromise PROPERTIES PROCESSORS 4 COST 1000 TIMEOUT 900)

@@ -1,0 +1,61 @@
+# How ./dev runs checks side by side. A stage that fails stops no other, but fails the whole run.
+
+logs=build/logs
+background=()
+
+step() {
+  printf '\n== %s (at %d s)\n' "$1" "$SECONDS" >&2
+}
+
+begin_stages() {
+  rm -rf $logs
+  mkdir -p $logs
+  touch $logs/outcomes
+  trap interrupt_background EXIT
+}
+
+# stage NAME COMMAND...: the output is shown in one piece at the end, and can be followed in its log.
+stage() {
+  local log=$logs/${1//[^[:alnum:]]/_}.log began=$SECONDS outcome=passed
+  step "$1: see $log"
+  # Within a condition, bash would let the command go on past its own failures.
+  set +e
+  (set -e; "${@:2}") &>"$log"
+  (($? == 0)) || outcome=FAILED
+  set -e
+  {
+    flock 3
+    step "$1: $outcome"
+    cat "$log"
+    printf '%s %5d s  %s\n' $outcome $((SECONDS - began)) "$1" >&3
+  } 3>>$logs/outcomes
+}
+
+# Each command gets a process group of its own, so that an interrupt reaches all of it.
+in_background() {
+  set -m
+  (trap 'exit 130' INT; "$@") </dev/null &
+  background+=($!)
+  set +m
+}
+
+# On SIGINT, unlike SIGTERM, the tests stop the clusters that they have started.
+interrupt_background() {
+  for group in "${background[@]}"; do
+    kill -INT -- "-$group" 2>/dev/null || true
+  done
+}
+
+wait_for_background() {
+  for group in "${background[@]}"; do
+    wait "$group"
+  done
+  background=()
+}
+
+end_stages() {
+  wait_for_background
+  step "Done"
+  awk '{ print; count[$1]++ }
+    END { printf "Stages: %d passed, %d failed\n", count["passed"], count["FAILED"]; exit count["FAILED"] > 0 }' $logs/outcomes
+}
