@@ -123,9 +123,12 @@ void RegionAdmission::place(const Submission& submission, const SharedGeoJson& g
       });
     };
     if (!upload) return go_on(fail(upload.error()));
-    gate_.offload([=, &store = context_.store,
-                   maps = maps_] { return place_and_store(store, *maps, *placing, *upload); },
-                  go_on);
+    gate_.offload(
+        submission.caller.user,
+        [=, &store = context_.store, maps = maps_] {
+          return place_and_store(store, *maps, *placing, *upload);
+        },
+        go_on);
   });
 }
 
