@@ -29,7 +29,7 @@ Seeds message_seeds() {
       encode(HandBack{"worker", {1, 2}}),
       encode(Decision{"lead", {1, 2}}),
       encode(Presence{"worker", true}),
-      encode(Assignment{{}, {2, {1}}, 0, {true, {"a/"}, {7}}, {{1, "w", "w.1"}}})};
+      encode(Assignment{{}, {2, {1}}, 0, {true, {{"a/", {0, 0, 8, 8}}}, {7}}, {{1, "w", "w.1"}}})};
 }
 
 // Keeps what is published, as one text after another.
