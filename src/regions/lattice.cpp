@@ -193,19 +193,21 @@ Ring Lattice::move_exactly(const Ring& ring) const {
 
 // PROJ may change its datum shift within an area that lies between the samples, so some vertices of
 // each ring are checked.
-Ring Lattice::move_quickly(const Ring& ring) const {
-  constexpr size_t check_every = 32;
-  Ring moved(ring.size());
-  std::ranges::transform(ring, moved.begin(), [&](Vertex v) { return interpolate(v); });
-  Ring checks;
-  for (size_t i = 0; i < ring.size(); i += check_every) checks.push_back(ring[i]);
-  checks = move_exactly(checks);
-  for (size_t i = 0; i < checks.size(); ++i) {
-    const Vertex v = moved[i * check_every];
-    const double miss = std::abs(v.x - checks[i].x) + std::abs(v.y - checks[i].y);
-    if (!(miss <= tolerance_ / 100)) return move_exactly(ring);
+Lattice::Estimate Lattice::estimate(const Ring& ring) const {
+  Estimate found{Ring(ring.size())};
+  std::ranges::transform(ring, found.moved.begin(), [&](Vertex v) { return interpolate(v); });
+  for (size_t i = 0; i < ring.size(); i += check_every) found.checks.push_back(ring[i]);
+  return found;
+}
+
+bool Lattice::confirms(const Estimate& estimate) const {
+  const Ring exact = move_exactly(estimate.checks);
+  for (size_t i = 0; i < exact.size(); ++i) {
+    const Vertex v = estimate.moved[i * check_every];
+    const double miss = std::abs(v.x - exact[i].x) + std::abs(v.y - exact[i].y);
+    if (!(miss <= tolerance_ / 100)) return false;
   }
-  return moved;
+  return true;
 }
 
 }  // namespace patchcensus

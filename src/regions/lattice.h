@@ -38,13 +38,23 @@ class Lattice {
   // the tolerance after they are moved. Requires: is_smooth().
   [[nodiscard]] double parts_of_edge(Vertex from, Vertex to) const;
 
-  // Both require is_smooth(), and that the ring lies in the box. The second interpolates between
-  // the samples wherever that is true to a hundredth of the tolerance.
+  // A ring that was moved by interpolating between the samples.
+  struct Estimate {
+    Ring moved;
+    Ring checks;  // Some of its vertices, before they were moved.
+  };
+
+  // Both require is_smooth(), and that the ring lies in the box. The second does not call the
+  // transform, so many threads may use it at once.
   [[nodiscard]] Ring move_exactly(const Ring& ring) const;
-  [[nodiscard]] Ring move_quickly(const Ring& ring) const;
+  [[nodiscard]] Estimate estimate(const Ring& ring) const;
+
+  // Whether its checks are true to a hundredth of the tolerance.
+  [[nodiscard]] bool confirms(const Estimate& estimate) const;
 
  private:
   static constexpr int side = 9;
+  static constexpr size_t check_every = 32;
 
   [[nodiscard]] Vertex sample(int col, int row) const;
   void unwrap();

@@ -1,5 +1,8 @@
 #include "regions/tile_projector.h"
 
+#include "base/in_parallel.h"
+#include "regions/threads_for_vertices.h"
+
 namespace patchcensus {
 namespace {
 
@@ -52,11 +55,28 @@ double vertices_when_densified(const Polygon& polygon, const Lattice& lattice) {
   return count;
 }
 
-std::optional<Polygon> moved(const Polygon& polygon, const Lattice& lattice, bool quickly) {
+using Estimates = std::vector<Lattice::Estimate>;  // For each ring of a polygon, or for none.
+
+std::vector<Estimates> estimates_for(std::span<const Fragment> fragments, const Lattice& lattice,
+                                     double vertices) {
+  std::vector<Estimates> all(fragments.size());
+  if (vertices <= many_vertices) return all;
+  in_parallel(threads_for_vertices(static_cast<size_t>(vertices)), all.size(), [&](auto next) {
+    while (const auto i = next()) {
+      for (const Ring& ring : *fragments[*i].rings) {
+        all[*i].push_back(lattice.estimate(densified(ring, lattice)));
+      }
+    }
+  });
+  return all;
+}
+
+std::optional<Polygon> moved(const Polygon& polygon, const Lattice& lattice, Estimates estimates) {
   Polygon result;
-  for (const Ring& ring : polygon) {
-    const Ring dense = densified(ring, lattice);
-    result.push_back(quickly ? lattice.move_quickly(dense) : lattice.move_exactly(dense));
+  for (size_t i = 0; i < polygon.size(); ++i) {
+    result.push_back(!estimates.empty() && lattice.confirms(estimates[i])
+                         ? std::move(estimates[i].moved)
+                         : lattice.move_exactly(densified(polygon[i], lattice)));
     if (!std::ranges::all_of(result.back(), has_place)) return std::nullopt;
   }
   return result;
@@ -160,10 +180,10 @@ bool TileProjector::move(std::span<const Fragment> fragments, const Lattice& to_
   for (const Fragment& fragment : fragments) {
     if (!spend(fragment, vertices_when_densified(*fragment.rings, to_map))) return true;
   }
-  const double vertices = vertices_left - limits_.vertices;
+  auto estimates = estimates_for(fragments, to_map, vertices_left - limits_.vertices);
   std::vector<Polygon> polygons;
-  for (const Fragment& fragment : fragments) {
-    auto polygon = moved(*fragment.rings, to_map, vertices > many_vertices);
+  for (size_t i = 0; i < fragments.size(); ++i) {
+    auto polygon = moved(*fragments[i].rings, to_map, std::move(estimates[i]));
     if (!polygon) return false;
     polygons.push_back(std::move(*polygon));
   }
