@@ -46,7 +46,8 @@ Result<RegionSummary> RegionSummarizer::summarize(
     std::map<uint32_t, std::vector<PatchFacts>> rims) {
   // Facts are handed down to the whole of a leaf, so a job of two passes does not halve it here.
   const bool has_one_pass = !job_.measures.has_two_passes();
-  if (const auto halves = halve(rect, step_); halves && has_one_pass && !placed_polygons.empty()) {
+  if (const auto halves = halve(rect, step_for(rect));
+      halves && has_one_pass && !placed_polygons.empty()) {
     TRY_ASSIGN(auto first,
                summarize(halves->first, placed_polygons_near(halves->first, placed_polygons)));
     TRY_ASSIGN(auto second,
@@ -68,6 +69,13 @@ Result<RegionSummary> RegionSummarizer::summarize(
   return all;
 }
 
+// Where the map is uniform, drawing the masks is all the work, and that follows their rows and not
+// their columns. Pack by pack, the planet's leaves of open sea took as long as its cities.
+Shape RegionSummarizer::step_for(const Rect& rect) const {
+  constexpr int64_t steps_in_a_band = 32;  // This bounds the memory of a mask.
+  return source_.uniform_code(rect) ? Shape{steps_in_a_band * step_.cols, step_.rows} : step_;
+}
+
 Summarizer RegionSummarizer::summarizer_for(uint32_t region, const CellSource& source) {
   job_.extent = set_.box_of(region);
   return {source, job_, hooks_.of_region(set_.name_of(region)), search_in(region)};
@@ -80,7 +88,9 @@ Result<OpenRegion> RegionSummarizer::summarize_region(
   const Mask mask(set_, own_placed_polygons,
                   job_.frame(source_.info(), set_.box_of(region)).neighbourhood_of(part), &ruler_);
   const MaskedSource masked(source_, mask);
-  Summarizer summarizer = summarizer_for(region, masked);
+  const auto code = source_.uniform_code(part);
+  const bool is_blank = code && reclassed(job_.reclass, *code) == no_data;
+  Summarizer summarizer = summarizer_for(region, is_blank ? source_ : masked);
   TRY_ASSIGN(Summary summary, summarizer.summarize_leaf(part, std::move(rim)));
   tiles_labeled_ += summarizer.tiles_labeled();
   Totals totals = summarizer.take_totals();

@@ -103,6 +103,7 @@ class RegionSummarizer {
   [[nodiscard]] const MedianSearch* search_in(uint32_t region) const {
     return medians_ != nullptr ? medians_->in(region) : nullptr;
   }
+  [[nodiscard]] Shape step_for(const Rect& rect) const;
   Summarizer summarizer_for(uint32_t region, const CellSource& source);
 
   const RegionSet& set_;
