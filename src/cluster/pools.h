@@ -1,6 +1,6 @@
 // Sorts the live workers into pools, whose members own the same shards (plan.h).
 //
-// A worker has one seat for every four cores, and a pool has about four seats. A worker's seats are
+// A worker has one seat for every two cores, and a pool has about four seats. A worker's seats are
 // in different pools, with different partners. So a pool that is slow, or has lost a machine, can
 // pass load on: its members take fewer leaves from their other pools.
 //
@@ -16,8 +16,8 @@
 
 namespace patchcensus {
 
-// More seats would spread load further. But there would be more pools, and a job sends at least one
-// task to each.
+// With half as many seats, a burst waited for the three machines that owned a city. More would mean
+// more pools, each of which costs every job a task, or else more copies (journal/slowest-part.md).
 [[nodiscard]] constexpr uint32_t seats_for(uint32_t cores) {
   return std::max(cores / 2, 1U);
 }
