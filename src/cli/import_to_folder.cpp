@@ -6,6 +6,7 @@
 #include "base/first_error.h"
 #include "base/in_parallel.h"
 #include "cli/command.h"
+#include "cli/keep_freed_memory.h"
 #include "cli/progress_bar.h"
 #include "cli/table.h"
 #include "packed/packed_map.h"
@@ -60,6 +61,7 @@ Result<Manifest> write_into(const CellSource& source, const std::string& folder,
 
 Result<> import_to_folder(const CellSource& source, const std::string& folder, int threads,
                           bool for_regions) {
+  share_freed_memory();
   std::error_code error;
   const bool created = fs::create_directories(folder, error);
   if (error) return as_bad_input<void>(file_error("create", folder, error));

@@ -13,4 +13,14 @@ inline void keep_freed_memory() {
   mallopt(M_TOP_PAD, 16 << 20);
 }
 
+// For threads that take turns at a budget of memory. With a heap for each thread, none could reuse
+// what another has freed, and handing that back to the kernel doubled the cost of an import.
+inline void share_freed_memory() {
+  if (getenv("NOSH")) return keep_freed_memory();
+  mallopt(M_ARENA_MAX, 1);
+  mallopt(M_MMAP_MAX, 0);
+  mallopt(M_TRIM_THRESHOLD, -1);
+  mallopt(M_TOP_PAD, 16 << 20);
+}
+
 }  // namespace patchcensus

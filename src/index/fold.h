@@ -40,6 +40,6 @@ inline constexpr std::string_view index_extension = ".index3";
 // no other can be taken for it.
 // Requires: `cells` are those of one pack of `map`, and their palette names each class once at
 // most.
-[[nodiscard]] std::string build_fold(const Cells& cells, const MapInfo& map, uint64_t identity);
+[[nodiscard]] std::string build_fold(Cells cells, const MapInfo& map, uint64_t identity);
 
 }  // namespace patchcensus

@@ -54,24 +54,38 @@ Summary Labeler::label_tile(const Cells& cells, const Rect& tile, const Frame& f
   return summary;
 }
 
-Summary Labeler::find_patches(const Cells& cells, const Rect& tile, const Frame& frame,
-                              Findings& findings) {
-  scan_and_add_up(cells, tile, frame, findings);
-  Summary summary{.rect = tile};
-  summary.open.reserve(scan_.labels);
-  for (uint32_t label = 0; label < scan_.labels; ++label) {
-    const Code code = cells.palette[scan_.sums[label].byte()];
+// Gives the summary its rims.
+void Labeler::number_patches(const Palette& palette, Summary& summary, const auto& take) {
+  for (uint32_t label = 0, patches = 0; label < scan_.labels; ++label) {
+    const Code code = palette[scan_.sums[label].byte()];
     if (code == no_data) {
       patch_of_label_[label] = no_patch;
     } else if (root_of_label_[label] != label) {
       patch_of_label_[label] = patch_of_label_[root_of_label_[label]];
     } else {
-      patch_of_label_[label] = static_cast<uint32_t>(summary.open.size());
-      summary.open.push_back(patch_of(label, code, tile));
+      patch_of_label_[label] = patches++;
+      take(patch_of(label, code, summary.rect));
     }
   }
   trace_rims(scan_, [&](uint32_t run) { return patch_of_run(run); }, summary);
+}
+
+Summary Labeler::find_patches(const Cells& cells, const Rect& tile, const Frame& frame,
+                              Findings& findings) {
+  scan_and_add_up(cells, tile, frame, findings);
+  Summary summary{.rect = tile};
+  summary.open.reserve(scan_.labels);
+  number_patches(cells.palette, summary, [&](const Patch& each) { summary.open.push_back(each); });
   return summary;
+}
+
+std::array<Rim, 4> Labeler::visit_patches(const Cells& cells, const Rect& tile, const Frame& frame,
+                                          Findings& findings,
+                                          const std::function<void(const Patch&)>& take) {
+  scan_and_add_up(cells, tile, frame, findings);
+  Summary summary{.rect = tile};
+  number_patches(cells.palette, summary, take);
+  return std::move(summary.rims);
 }
 
 // Leaves each patch's sums at its first label, and none at its others.

@@ -22,6 +22,12 @@ class Labeler {
   // patch has.
   [[nodiscard]] Summary find_patches(const Cells& cells, const Rect& tile, const Frame& frame,
                                      Findings& findings);
+
+  // The same, but the patches go to `take` one by one, as a list of a city's would take 50 MB.
+  [[nodiscard]] std::array<Rim, 4> visit_patches(const Cells& cells, const Rect& tile,
+                                                 const Frame& frame, Findings& findings,
+                                                 const std::function<void(const Patch&)>& take);
+
   [[nodiscard]] const Scan& scan() const { return scan_; }
   [[nodiscard]] uint32_t patch_of_run(size_t run) const {
     return patch_of_label_[scan_.run_label[run]];
@@ -30,6 +36,7 @@ class Labeler {
  private:
   void scan_and_add_up(const Cells& cells, const Rect& tile, const Frame& frame,
                        Findings& findings);
+  void number_patches(const Palette& palette, Summary& summary, const auto& take);
   void collect_edges(const Palette& palette, Findings& findings);
   [[nodiscard]] Patch patch_of(uint32_t root, Code code, const Rect& tile) const;
   uint32_t open_patch_of_run(uint32_t run, const Palette& palette, Summary& summary);

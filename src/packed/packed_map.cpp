@@ -252,8 +252,10 @@ Result<> PackedMap::build_file(size_t pack, PackFile file) const {
   Cells cells;
   TRY(read(rect, cells));
   if (std::ranges::count(cells.palette, no_data) == 0) return too_many_classes();
-  const auto build = file == PackFile::index ? build_fold : build_chips;
-  cache_->put(key_of(pack, file), build(cells, info(), index_identity(info(), rect, entry)));
+  const uint64_t identity = index_identity(info(), rect, entry);
+  cache_->put(key_of(pack, file), file == PackFile::index
+                                      ? build_fold(std::move(cells), info(), identity)
+                                      : build_chips(cells, info(), identity));
   return {};
 }
 

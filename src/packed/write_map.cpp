@@ -1,6 +1,5 @@
 #include "packed/write_map.h"
 
-#include <malloc.h>
 #include <tbb/parallel_for.h>
 #include <tbb/task_arena.h>
 
@@ -9,7 +8,6 @@
 #include "base/byte_budget.h"
 #include "base/check.h"
 #include "base/first_error.h"
-#include "base/process_memory.h"
 #include "grid/paste.h"
 #include "index/fold.h"
 #include "packed/overview.h"
@@ -67,21 +65,17 @@ Result<PackList> list_of(size_t index, const PackEntry& entry, std::set<Code> co
   return list;
 }
 
-// Building takes 60 MB for farmland and 330 MB for a city, so not every thread may do it at once.
+// Building takes 45 MB for farmland and 110 MB for a city, so not every thread may do it at once.
+// The estimate is fitted to four real maps and two synthetic ones. Denser packs get no fold.
 std::string fold_within_budget(const MapInfo& map, const PackBlocks& blocks,
                                const PackEntry& entry) {
-  constexpr uint64_t budget_bytes = 1'600'000'000;
-  static ByteBudget budget(budget_bytes);
-  const ByteBudget::Share share(
-      budget, 20'000'000 + 1600 * std::min<uint64_t>(entry.estimated_patches, 250'000));
+  static ByteBudget budget(1'600'000'000);
+  const uint64_t patches = std::min<uint64_t>(entry.estimated_patches, 800'000);
+  const ByteBudget::Share share(budget, 28'000'000 + patches * (map.ground ? 900 : 540));
   Cells cells;
   blocks.decode(cells);
-  std::string fold = build_fold(cells, map, index_identity(map, cells.rect(), entry));
-  cells = {};
-  // Each thread has a heap of its own, and cannot reuse what another has freed. But giving the
-  // pages back after every pack made an import take half as long again.
-  if (private_memory_bytes() > budget_bytes * 3 / 4) malloc_trim(0);
-  return fold;
+  const uint64_t identity = index_identity(map, cells.rect(), entry);
+  return build_fold(std::move(cells), map, identity);
 }
 
 Result<PackList> store_pack(const MapInfo& map, size_t index, const PackBlocks& blocks,

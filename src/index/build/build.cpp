@@ -7,8 +7,6 @@
 //     thin       Add up and drop the records that links between hubs make needless.
 //     write      Sort the records into groups, and prepare sums for the large ones.
 #include "index/build/fates.h"
-#include "index/build/sort_by_key.h"
-#include "index/build/thin.h"
 #include "index/build/write.h"
 #include "index/fold.h"
 
@@ -18,65 +16,60 @@ namespace {
 using namespace fold;
 
 // Filing and thinning take turns, which bounds the memory.
-constexpr size_t most_unthinned_records = 1 << 18;
+constexpr size_t most_unthinned_records = 1 << 17;
 
-// Files the links from `hub` to the hubs that are below `end`.
-void link_to_hubs(const Graph& graph, const std::vector<uint32_t>& pocket_of, uint32_t hub,
-                  uint32_t end, Records& records) {
-  for (const Graph::Arc& arc : graph.arcs_of(hub)) {
-    if (arc.to >= end || pocket_of[arc.to] != no_pocket) continue;
-    const Link& link = graph.links[arc.link];
+// Files the links from `hub` to the hubs among the nodes below `end`.
+void link_to_hubs(const Graph& graph, const Hubs& hubs, uint32_t hub, uint32_t end,
+                  HubRecords& records) {
+  const uint32_t rank = hubs.rank_of[hub];
+  for (const Arc& arc : graph.arcs_of(hub)) {
+    if (arc.to >= end || hubs.rank_of[arc.to] == Hubs::folded) continue;
     const Mask in = mask_of(graph.class_of[hub], graph.class_of[arc.to]);
-    records.add_link(link.faces > 0 ? in : in | corners,
-                     {graph.rank_of[hub], graph.rank_of[arc.to]});
-    if (link.faces == 0) continue;
-    Row term{graph.rank_of[hub]};
-    term.remove_faces_of(link);
-    records.add_term(in, term);
+    records.add_link(arc.faces > 0 ? in : in | corners, {rank, hubs.rank_of[arc.to]});
+    if (arc.faces > 0) records.add_term(in, graph.joining(arc).with_key(rank));
   }
 }
 
 // The nodes of a pocket with too many pieces become hubs after all. No other pocket touches them.
-Records file_records(const Graph& graph, std::vector<uint32_t>& pocket_of) {
-  Records records;
-  Thinner thinner(graph);
-  std::vector<uint32_t> folded;
-  for (uint32_t node = 0; node < pocket_of.size(); ++node) {
-    if (pocket_of[node] == no_pocket) {
-      link_to_hubs(graph, pocket_of, node, node, records);
-    } else {
-      folded.push_back(node);
-    }
-    if (records.unthinned > most_unthinned_records) thinner.thin(records);
+void file_records(const Graph& graph, Pockets& pockets, Thinner& thinner, ClosedPatches& closed) {
+  Hubs& hubs = pockets.hubs;
+  HubRecords records(graph.on_ground);
+  for (uint32_t node = 0; node < graph.size(); ++node) {
+    if (hubs.rank_of[node] == Hubs::folded) continue;
+    link_to_hubs(graph, hubs, node, node, records);
+    if (records.size() > most_unthinned_records) thinner.thin(records);
   }
-  const auto ends =
-      sort_by_key(folded, pocket_of.size(), [&](uint32_t node) { return pocket_of[node]; });
-  PocketPieces pocket(graph, pocket_of);
-  FateFiler filer(pocket, records);
-  for (size_t begin = 0; begin < folded.size(); begin = ends[folded[begin]]) {
-    const std::span nodes(&folded[begin], ends[folded[begin]] - begin);
+  PocketPieces pocket(graph, hubs);
+  FateFiler filer(pocket, records, closed);
+  for (const uint32_t* next = pockets.nodes.data(); const size_t size : pockets.sizes) {
+    const std::span nodes(std::exchange(next, next + size), size);
     if (pocket.list(nodes)) {
       filer.file();
     } else {
       for (const uint32_t node : nodes) {
-        pocket_of[node] = no_pocket;
-        link_to_hubs(graph, pocket_of, node, UINT32_MAX, records);
+        hubs.add(graph, node);
+        link_to_hubs(graph, hubs, node, UINT32_MAX, records);
       }
     }
-    if (records.unthinned > most_unthinned_records) thinner.thin(records);
+    if (records.size() > most_unthinned_records) thinner.thin(records);
   }
-  thinner.finish(records);
-  return records;
+  thinner.thin(records);
 }
 
 }  // namespace
 
-std::string build_fold(const Cells& cells, const MapInfo& map, uint64_t identity) {
-  const auto graph = graph_of(cells, map.ground.get());
+std::string build_fold(Cells cells, const MapInfo& map, uint64_t identity) {
+  auto graph = graph_of(std::move(cells), map.ground.get());
   if (!graph) return write_no_fold(identity);
-  std::vector<uint32_t> pocket_of = choose_pockets(*graph);
-  Records records = file_records(*graph, pocket_of);
-  return write_fold(*graph, pocket_of, std::move(records), map, identity);
+  Pockets pockets = choose_pockets(*graph);
+  Thinner thinner(pockets.hubs, graph->on_ground);
+  ClosedPatches closed(graph->on_ground);
+  file_records(*graph, pockets, thinner, closed);
+  FoldWriter writer(*graph, pockets.hubs, map);
+  graph.reset();
+  writer.write_records_of_hubs(std::move(thinner));
+  writer.write_closed(closed);
+  return writer.file(identity);
 }
 
 }  // namespace patchcensus

@@ -24,9 +24,9 @@ void FateFiler::file() {
     give_to_hubs(piece);
   }
   // A node and a hub whose classes are merged are one patch, whichever hub the node was given to.
-  pocket_.for_links_to_hubs([&](const auto& member, size_t hub, const Link& link) {
-    term(hub, member.class_bit | hubs[hub].class_bit).remove_faces_of(link);
-  });
+  for (const auto& link : pocket_.hub_links()) {
+    add_term(link.hub, link.classes, link.joining.with_key(1));
+  }
   for (const size_t slot : std::span(used_slots_).first(std::exchange(slots_used_, 0))) {
     Row row = std::exchange(terms_[slot], {});
     row.key = hubs[slot / local_masks].rank;
@@ -44,7 +44,7 @@ LocalMask FateFiler::classes_of(Bits hubs) const {
 // conditions: in a 4-way job, or in an 8-way job that does not merge it with those hubs.
 void FateFiler::file_closed(const Piece& piece) {
   const auto file = [&](LocalMask in, LocalMask out) {
-    records_.closed[{pocket_.mask_of(in), pocket_.mask_of(out)}].push_back(piece.sums);
+    closed_.add({pocket_.mask_of(in), pocket_.mask_of(out)}, piece.sums);
   };
   const LocalMask out = piece.out | classes_of(piece.near.hubs);
   if ((out & piece.in) != 0) return;
@@ -66,6 +66,7 @@ void FateFiler::give_to_hubs(const Piece& piece) {
   for_each_bit(piece.near.corner_hubs & ~piece.near.hubs, [&](uint8_t hub) {
     joins[count++] = {hub, static_cast<LocalMask>(hubs[hub].class_bit | local_corners)};
   });
+  const std::array signed_sums{piece.sums.with_key(1), piece.sums.with_key(1).negated()};
   LocalMask out = piece.out;  // It gains the classes of the hubs that came before.
   for (size_t i = 0; i < count; ++i) {
     const auto [hub, needs] = joins[i];
@@ -73,7 +74,7 @@ void FateFiler::give_to_hubs(const Piece& piece) {
     const LocalMask in = piece.in | needs;
     LocalMask subset = 0;
     do {
-      term(hub, in | subset).add(piece.sums, __builtin_parity(subset) != 0 ? -1 : 1);
+      add_term(hub, in | subset, signed_sums[__builtin_parity(subset)]);
       subset = (subset - out) & out;  // The next subset of `out`, and at the end zero.
     } while (subset != 0);
 
@@ -101,12 +102,12 @@ bool FateFiler::is_new(size_t hub, size_t other_hub, LocalMask in) {
   return (std::exchange(known, known | supersets[in]) >> in & 1) == 0;
 }
 
-// Until the term is filed, its key says whether its slot is among those used.
-Row& FateFiler::term(size_t hub, LocalMask in) {
+// Until a slot is filed, its key counts its terms. Requires: the key of `term` is 1.
+void FateFiler::add_term(size_t hub, LocalMask in, const Row& term) {
   const size_t slot = hub * local_masks + in;
   used_slots_[slots_used_] = static_cast<uint16_t>(slot);
-  slots_used_ += 1 - std::exchange(terms_[slot].key, 1);
-  return terms_[slot];
+  slots_used_ += terms_[slot].key == 0 ? 1 : 0;
+  terms_[slot].add(term);
 }
 
 }  // namespace patchcensus::fold

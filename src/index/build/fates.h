@@ -17,8 +17,9 @@ namespace patchcensus::fold {
 // Keeps its memory from pocket to pocket.
 class FateFiler {
  public:
-  // Requires: both outlive this.
-  FateFiler(const PocketPieces& pocket, Records& records) : pocket_(pocket), records_(records) {}
+  // Requires: all outlive this.
+  FateFiler(const PocketPieces& pocket, HubRecords& records, ClosedPatches& closed)
+      : pocket_(pocket), records_(records), closed_(closed) {}
 
   // For the pocket that has just been listed.
   void file();
@@ -30,10 +31,11 @@ class FateFiler {
   void file_closed(const Piece& piece);
   void give_to_hubs(const Piece& piece);
   [[nodiscard]] bool is_new(size_t hub, size_t other_hub, LocalMask in);
-  [[nodiscard]] Row& term(size_t hub, LocalMask in);
+  void add_term(size_t hub, LocalMask in, const Row& term);
 
   const PocketPieces& pocket_;
-  Records& records_;
+  HubRecords& records_;
+  ClosedPatches& closed_;
   std::vector<Uint128> linked_;  // For two hubs, a bit for each mask under which they are.
   std::vector<Row> terms_ = std::vector<Row>(term_slots);  // By hub and mask.
   std::array<uint16_t, term_slots + 1> used_slots_{};

@@ -1,6 +1,8 @@
 #include "index/build/graph.h"
 
-#include "index/build/sort_by_key.h"
+#include <numeric>
+
+#include "index/build/links.h"
 
 namespace patchcensus::fold {
 namespace {
@@ -27,20 +29,17 @@ uint64_t count_runs(const Cells& cells) {
   return runs;
 }
 
-// Leaves each node's byte as its class.
-void list_nodes(std::span<const Patch> patches, const Cells& cells, Graph& graph) {
-  graph.nodes.reserve(patches.size());
-  for (const Patch& patch : patches) {
-    const int64_t col = col_of(patch.first);
-    const int64_t row = row_of(patch.first);
-    const int64_t first = (row - cells.rect().row) << batch_side_bits | (col - cells.rect().col);
-    graph.nodes.push_back({static_cast<uint32_t>(first), static_cast<uint32_t>(patch.area_cells),
-                           static_cast<uint32_t>(patch.perimeter_faces / 2),
-                           static_cast<uint32_t>(patch.upright_faces / 2),
-                           static_cast<uint64_t>(patch.ground_area),
-                           static_cast<uint64_t>(patch.ground_length)});
-    graph.class_of.push_back(*cells.at(col, row));
-  }
+// Leaves the node's byte as its class.
+void add_node(const Patch& patch, const Cells& cells, Graph& graph) {
+  const int64_t col = col_of(patch.first);
+  const int64_t row = row_of(patch.first);
+  const int64_t first = (row - cells.rect().row) << batch_side_bits | (col - cells.rect().col);
+  graph.nodes.push_back({static_cast<uint32_t>(first), static_cast<uint32_t>(patch.area_cells),
+                         static_cast<uint32_t>(patch.perimeter_faces / 2),
+                         static_cast<uint32_t>(patch.upright_faces / 2),
+                         static_cast<uint64_t>(patch.ground_area),
+                         static_cast<uint64_t>(patch.ground_length)});
+  graph.class_of.push_back(*cells.at(col, row));
 }
 
 void number_classes(const Palette& palette, Graph& graph) {
@@ -58,47 +57,39 @@ void number_classes(const Palette& palette, Graph& graph) {
   for (uint8_t& byte : graph.class_of) byte = class_of_byte[byte];
 }
 
-// False if there are too many nodes. This is a function of its own so that the labels and patches,
-// which take 100 MB for a city, are freed before the next step.
-bool find_nodes_and_links(const Cells& cells, const Ground* ground, Graph& graph) {
+// Nothing if there are too many nodes. This is a function of its own so that the labels are freed
+// before the next step.
+std::optional<Links> find_nodes_and_links(const Cells& cells, const Ground* ground, Graph& graph) {
   Labeler labeler;
-  const Frame frame{graph.pack, Connectivity::four, ground};
-  Summary all = labeler.find_patches(cells, graph.pack, frame, graph.findings);
-  if (all.open.size() > most_nodes(graph.pack)) return false;
-  list_nodes(std::exchange(all.open, {}), cells, graph);
-  graph.rims = std::move(all.rims);
+  const uint64_t most = most_nodes(graph.pack);
+  graph.rims = labeler.visit_patches(cells, graph.pack, {graph.pack, Connectivity::four, ground},
+                                     graph.findings, [&](const Patch& patch) {
+                                       if (graph.size() <= most) add_node(patch, cells, graph);
+                                     });
+  if (graph.size() > most) return std::nullopt;
   number_classes(cells.palette, graph);
-  graph.links = find_links(labeler, cells, ground, graph.nodes.size());
-  return true;
+  return find_links(labeler, cells, ground);
 }
 
 // A counting sort. While it fills, `first_arc[node + 1]` is where the node's next arc goes.
-void list_arcs(Graph& graph) {
+void list_arcs(const Links& links, Graph& graph) {
   auto& first_arc = graph.first_arc;
-  first_arc.resize(graph.nodes.size() + 2);
-  for (const Link& link : graph.links) {
-    ++first_arc[link.a + 2];
-    ++first_arc[link.b + 2];
+  first_arc.resize(graph.size() + 2);
+  for (size_t i = 0; i < links.all.size(); ++i) {
+    ++first_arc[links.all[i].a + 2];
+    ++first_arc[links.all[i].b + 2];
   }
   std::partial_sum(first_arc.begin(), first_arc.end(), first_arc.begin());
-  graph.arcs.resize(2 * graph.links.size());
-  for (uint32_t i = 0; const Link& link : graph.links) {
-    graph.arcs[first_arc[link.a + 1]++] = {link.b, i};
-    graph.arcs[first_arc[link.b + 1]++] = {link.a, i++};
+  graph.arcs = std::make_unique_for_overwrite<Arc[]>(2 * links.all.size());
+  graph.lengths = std::make_unique_for_overwrite<uint64_t[]>(2 * links.lengths.size());
+  for (size_t i = 0; i < links.all.size(); ++i) {
+    const auto [a, b, faces, upright_faces] = links.all[i];
+    const uint32_t from_a = first_arc[a + 1]++;
+    const uint32_t from_b = first_arc[b + 1]++;
+    graph.arcs[from_a] = {b, faces, upright_faces};
+    graph.arcs[from_b] = {a, faces, upright_faces};
+    if (graph.on_ground) graph.lengths[from_a] = graph.lengths[from_b] = links.lengths[i];
   }
-}
-
-// Above 2,048 neighbours the order is only rough, which keeps the sort's keys few.
-void rank_nodes(Graph& graph) {
-  constexpr size_t keys = 4096;
-  graph.by_rank.resize(graph.nodes.size());
-  std::iota(graph.by_rank.begin(), graph.by_rank.end(), 0);
-  sort_by_key(graph.by_rank, keys, [&](uint32_t node) {
-    const size_t count = graph.arcs_of(node).size();
-    return std::min({count, keys / 2 + count / 32, keys - 1});
-  });
-  graph.rank_of.resize(graph.nodes.size());
-  for (uint32_t rank = 0; const uint32_t node : graph.by_rank) graph.rank_of[node] = rank++;
 }
 
 }  // namespace
@@ -107,12 +98,13 @@ bool has_too_many_runs(const Cells& cells) {
   return count_runs(cells) > most_runs(cells.rect());
 }
 
-std::optional<Graph> graph_of(const Cells& cells, const Ground* ground) {
+std::optional<Graph> graph_of(Cells cells, const Ground* ground) {
   if (has_too_many_runs(cells)) return std::nullopt;
-  Graph graph{cells.rect()};
-  if (!find_nodes_and_links(cells, ground, graph)) return std::nullopt;
-  list_arcs(graph);
-  rank_nodes(graph);
+  Graph graph{cells.rect(), ground != nullptr};
+  const auto links = find_nodes_and_links(cells, ground, graph);
+  if (!links) return std::nullopt;
+  cells = {};
+  list_arcs(*links, graph);
   return graph;
 }
 

@@ -1,7 +1,5 @@
 #include "index/build/links.h"
 
-#include "index/build/sort_by_key.h"
-
 // Highway compiles this file once for each instruction set, and picks one at run time.
 #define HWY_WANT_AVX3_DL  // As label/scan.cpp does.
 #undef HWY_TARGET_INCLUDE
@@ -22,8 +20,8 @@ class RecentTouches {
  public:
   static constexpr uint64_t one_upright_face = 1 + (uint64_t{1} << 32);
 
-  RecentTouches(uint64_t cols, std::vector<fold::Link>& links)
-      : bits_(std::bit_width(cols / 2) + 1),
+  RecentTouches(uint64_t cols, fold::Links& links)
+      : bits_(std::bit_width(cols) + 1),
         touches_(size_t{1} << bits_),
         lengths_(OnGround ? touches_.size() : 0),
         links_(links) {}
@@ -45,6 +43,8 @@ class RecentTouches {
   }
 
  private:
+  static constexpr uint32_t most_faces_each_way = UINT16_MAX / 2;
+
   struct Touch {
     uint64_t pair = 0;
     uint64_t faces = 0;
@@ -54,21 +54,30 @@ class RecentTouches {
     const auto [pair, faces] = touches_[at];
     const auto a = static_cast<uint32_t>(pair >> 32);
     const auto b = static_cast<uint32_t>(pair);
-    const uint64_t length = OnGround ? std::exchange(lengths_[at], 0) : 0;
+    uint64_t length = OnGround ? std::exchange(lengths_[at], 0) : 0;
     if (a == b || b == no_patch) return;
-    links_.push_back(
-        {a, b, static_cast<uint32_t>(faces), static_cast<uint32_t>(faces >> 32), length});
+    auto level_faces = static_cast<uint32_t>(faces - (faces >> 32));
+    auto upright_faces = static_cast<uint32_t>(faces >> 32);
+    do {  // A long border takes several links, of which the first has all its length.
+      const uint32_t level = std::min(level_faces, most_faces_each_way);
+      const uint32_t upright = std::min(upright_faces, most_faces_each_way);
+      links_.all.push_back(
+          {a, b, static_cast<uint16_t>(level + upright), static_cast<uint16_t>(upright)});
+      if constexpr (OnGround) links_.lengths.push_back(std::exchange(length, 0));
+      level_faces -= level;
+      upright_faces -= upright;
+    } while ((level_faces | upright_faces) != 0);
   }
 
   int bits_;
   std::vector<Touch> touches_;
   std::vector<uint64_t> lengths_;
-  std::vector<fold::Link>& links_;
+  fold::Links& links_;
 };
 
 template <bool OnGround>
 void list_touches(const Labeler& labeler, const Cells& cells, const Ground* ground,
-                  std::vector<fold::Link>& links) {
+                  fold::Links& links) {
   const Rect& tile = cells.rect();
   RecentTouches<OnGround> touches(tile.cols, links);
   Segments segments;
@@ -111,7 +120,7 @@ void list_touches(const Labeler& labeler, const Cells& cells, const Ground* grou
 }  // namespace
 
 void touches_on_target(const Labeler& labeler, const Cells& cells, const Ground* ground,
-                       std::vector<fold::Link>& links) {
+                       fold::Links& links) {
   (ground != nullptr ? list_touches<true> : list_touches<false>)(labeler, cells, ground, links);
 }
 
@@ -123,28 +132,9 @@ namespace patchcensus {
 
 HWY_EXPORT(touches_on_target);  // NOLINT(readability-identifier-naming)
 
-std::vector<fold::Link> fold::find_links(const Labeler& labeler, const Cells& cells,
-                                         const Ground* ground, size_t patches) {
-  std::vector<Link> links;
-  links.reserve(3 * patches);
+fold::Links fold::find_links(const Labeler& labeler, const Cells& cells, const Ground* ground) {
+  Links links;
   HWY_DYNAMIC_DISPATCH(touches_on_target)(labeler, cells, ground, links);
-
-  // Adds up the repeats that are left. With links sorted by `b`, a repeat is of the last link that
-  // had the same `a`.
-  sort_by_key(links, patches, [](const Link& link) { return link.b; });
-  std::vector<uint32_t> last_with(patches);
-  uint32_t distinct = 0;
-  for (const Link link : links) {
-    Link& known = links[last_with[link.a]];
-    if (distinct > 0 && known.a == link.a && known.b == link.b) {
-      known.faces += link.faces;
-      known.upright_faces += link.upright_faces;
-      known.ground_length += link.ground_length;
-    } else {
-      links[last_with[link.a] = distinct++] = link;
-    }
-  }
-  links.resize(distinct);
   return links;
 }
 

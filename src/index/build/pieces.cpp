@@ -6,13 +6,15 @@ constexpr size_t most_pieces_per_node = 8;
 
 bool PocketPieces::list(std::span<const uint32_t> nodes) {
   masks_ = 2;
-  list_hubs(nodes);
-  list_members(nodes);
+  sort_arcs(nodes);
+  list_hubs();
+  link_members();
+  for (const uint32_t node : nodes) place_[node] = no_place;  // They may yet become hubs.
   pieces_.clear();
   for (uint32_t place = 0; place < nodes.size(); ++place) {
-    Piece piece{.sums = {graph_.nodes[nodes[place]].key}, .in = members_[place].class_bit};
-    add_member(piece, place);
-    grow(piece, members_[place].alike, 0, (Bits{1} << place) - 1);
+    const Member& member = members_[place];
+    grow({member.sums.with_key(member.first), member.class_bit, 0, Bits{1} << place, member.near},
+         members_of_bit_[member.class_bit], 0, (Bits{1} << place) - 1);
     if (pieces_.size() > most_pieces_per_node * nodes.size()) return false;
   }
   return true;
@@ -31,52 +33,77 @@ LocalMask PocketPieces::class_bit_of(uint32_t node) {
   return bit;
 }
 
-void PocketPieces::list_hubs(std::span<const uint32_t> nodes) {
-  hubs_.clear();
-  for (const uint32_t node : nodes) {
-    for (const Graph::Arc& arc : graph_.arcs_of(node)) {
-      if (!is_hub(arc.to)) continue;
-      const uint32_t rank = graph_.rank_of[arc.to];
-      if (std::ranges::find(hubs_, rank, &Hub::rank) == hubs_.end()) hubs_.push_back({rank});
+// Lists the members, and parts the arcs that leave the pocket from those within it. Each arc is
+// written to both lists, which saves a branch.
+void PocketPieces::sort_arcs(std::span<const uint32_t> nodes) {
+  size_t outer = 0;
+  size_t inner = 0;
+  for (uint32_t place = 0; const uint32_t node : nodes) {
+    Member& member = members_[place];
+    const Row sums = graph_.nodes[node];
+    member.sums = sums.with_key(0);
+    member.first = sums.key;
+    member.class_bit = class_bit_of(node);
+    member.near = {};
+    members_of_bit_[member.class_bit] |= Bits{1} << place;
+    place_[node] = static_cast<uint8_t>(place);
+    for (const Arc& arc : graph_.arcs_of(node)) {
+      const size_t is_inner = all_hubs_.rank_of[arc.to] == Hubs::folded ? 1 : 0;
+      outer_arcs_[outer] = inner_arcs_[inner] = {&arc, place};
+      outer += 1 - is_inner;
+      inner += is_inner;
     }
+    ++place;
   }
-  std::ranges::sort(hubs_, std::greater(), &Hub::rank);
-  for (uint8_t place = 0; Hub & hub : hubs_) {
-    const uint32_t node = graph_.by_rank[hub.rank];
-    place_[node] = place++;
-    hub.first = graph_.nodes[node].key;
-    hub.class_bit = class_bit_of(node);
-  }
+  hub_link_count_ = outer;
+  inner_arc_count_ = inner;
 }
 
-void PocketPieces::list_members(std::span<const uint32_t> nodes) {
-  for (uint8_t place = 0; const uint32_t node : nodes) {
-    members_of_bit_[class_bit_of(node)] |= Bits{1} << place;
-    place_[node] = place++;
+void PocketPieces::list_hubs() {
+  const auto arcs = std::span(outer_arcs_).first(hub_link_count_);
+  std::array<uint32_t, most_pocket_links> ranks;
+  size_t count = 0;
+  for (const auto& [arc, from] : arcs) {
+    ranks[count] = all_hubs_.rank_of[arc->to];
+    count += std::exchange(place_[arc->to], 0) == no_place ? 1 : 0;
   }
-  members_.clear();
-  for (const uint32_t node : nodes) {
-    Neighbours near;
-    for (const Graph::Arc& arc : graph_.arcs_of(node)) {
-      Bits& by_face = is_hub(arc.to) ? near.hubs : near.nodes;
-      Bits& by_corner = is_hub(arc.to) ? near.corner_hubs : near.corner_nodes;
-      (graph_.links[arc.link].faces > 0 ? by_face : by_corner) |= Bits{1} << place_[arc.to];
-    }
-    const LocalMask bit = class_bit_of(node);
-    members_.push_back({node, bit, members_of_bit_[bit], near});
+  // A hub's place is the number of higher ones. For so few, counting is quicker than sorting.
+  for (const uint32_t rank : std::span(ranks).first(count)) {
+    uint8_t place = 0;
+    for (size_t i = 0; i < count; ++i) place += ranks[i] < rank ? 1 : 0;
+    const auto [node, first] = all_hubs_.by_rank[rank];
+    place_[node] = place;
+    hubs_[place] = {rank, first, class_bit_of(node)};
+  }
+  hub_count_ = count;
+  for (size_t i = 0; const auto& [arc, from] : arcs) {
+    const uint8_t hub = place_[arc->to];
+    Member& member = members_[from];
+    member.near.hubs |= Bits{arc->faces > 0} << hub;
+    member.near.corner_hubs |= Bits{arc->faces == 0} << hub;
+    hub_links_[i++] = {graph_.joining(*arc), hub,
+                       static_cast<LocalMask>(member.class_bit | hubs_[hub].class_bit)};
+  }
+  for (const auto& [arc, from] : arcs) place_[arc->to] = no_place;
+}
+
+void PocketPieces::link_members() {
+  const auto arcs = std::span(inner_arcs_).first(inner_arc_count_);
+  for (const auto& [arc, from] : arcs) members_[from].joining[place_[arc->to]] = {};
+  for (const auto& [arc, from] : arcs) {
+    const uint8_t other = place_[arc->to];
+    Member& member = members_[from];
+    member.near.nodes |= Bits{arc->faces > 0} << other;
+    member.near.corner_nodes |= Bits{arc->faces == 0} << other;
+    member.joining[other].add(graph_.joining(*arc));
   }
 }
 
 void PocketPieces::add_member(Piece& piece, uint32_t place) const {
   const Member& member = members_[place];
-  piece.sums.add(graph_.nodes[member.node]);
-  if ((member.near.nodes & piece.members) != 0) {
-    for (const Graph::Arc& arc : graph_.arcs_of(member.node)) {
-      if (!is_hub(arc.to) && (piece.members >> place_[arc.to] & 1) != 0) {
-        piece.sums.remove_faces_of(graph_.links[arc.link]);
-      }
-    }
-  }
+  piece.sums.add(member.sums);
+  for_each_bit(member.near.nodes & piece.members,
+               [&](uint32_t other) { piece.sums.add(member.joining[other]); });
   piece.members |= Bits{1} << place;
   piece.near.nodes |= member.near.nodes;
   piece.near.hubs |= member.near.hubs;
@@ -100,7 +127,7 @@ void PocketPieces::grow(Piece piece, Bits in_nodes, Bits out_nodes, Bits earlier
     Bits its_nodes = 0;
     if (const Bits next = within_reach()) {
       undecided = members_[std::countr_zero(next)].class_bit;
-      its_nodes = members_[std::countr_zero(next)].alike;
+      its_nodes = members_of_bit_[undecided];
     } else if ((piece.out & local_corners) != 0 ||
                (piece.near.corner_nodes & ~piece.members & ~out_nodes) == 0) {
       return pieces_.push_back(piece);

@@ -47,21 +47,21 @@ struct Piece {
 // One pocket after another, in numbers of its own.
 class PocketPieces {
  public:
-  struct Member {
-    uint32_t node;
-    LocalMask class_bit;
-    Bits alike;  // The members of its class.
-    Neighbours near;
-  };
   struct Hub {
     uint32_t rank;
-    uint32_t first = 0;
-    LocalMask class_bit = 0;
+    uint32_t first;
+    LocalMask class_bit;
+  };
+  // A link that leaves the pocket.
+  struct HubLink {
+    Row joining;
+    uint8_t hub;
+    LocalMask classes;  // Of both its ends.
   };
 
   // Requires: both outlive this.
-  PocketPieces(const Graph& graph, const std::vector<uint32_t>& pocket_of)
-      : graph_(graph), pocket_of_(pocket_of), place_(pocket_of.size()) {}
+  PocketPieces(const Graph& graph, const Hubs& all_hubs)
+      : graph_(graph), all_hubs_(all_hubs), place_(graph.size(), no_place) {}
 
   // False if the pocket has too many pieces to be worth folding. Requires: `nodes` ascend.
   [[nodiscard]] bool list(std::span<const uint32_t> nodes);
@@ -69,33 +69,48 @@ class PocketPieces {
   // In the order of their first cells.
   [[nodiscard]] std::span<const Piece> pieces() const { return pieces_; }
 
-  // By falling rank.
-  [[nodiscard]] std::span<const Hub> hubs() const { return hubs_; }
+  // From the highest rank down.
+  [[nodiscard]] std::span<const Hub> hubs() const { return {hubs_.data(), hub_count_}; }
+  [[nodiscard]] std::span<const HubLink> hub_links() const {
+    return {hub_links_.data(), hub_link_count_};
+  }
 
   [[nodiscard]] Mask mask_of(LocalMask mask) const { return mask_of_[mask]; }
 
-  // Calls `take(member, place of the hub, link)` for each link that leaves the pocket.
-  void for_links_to_hubs(auto take) const {
-    for (const Member& member : members_) {
-      for (const Graph::Arc& arc : graph_.arcs_of(member.node)) {
-        if (is_hub(arc.to)) take(member, place_[arc.to], graph_.links[arc.link]);
-      }
-    }
-  }
-
  private:
-  [[nodiscard]] bool is_hub(uint32_t node) const { return pocket_of_[node] == no_pocket; }
+  static constexpr uint8_t no_place = UINT8_MAX;
+
+  struct Member {
+    Row sums;  // Without a key.
+    uint32_t first;
+    LocalMask class_bit;
+    Neighbours near;
+    std::array<Row, most_pocket_nodes> joining;  // For each of `near.nodes`.
+  };
+
   LocalMask class_bit_of(uint32_t node);
-  void list_hubs(std::span<const uint32_t> nodes);
-  void list_members(std::span<const uint32_t> nodes);
+  void sort_arcs(std::span<const uint32_t> nodes);
+  void list_hubs();
+  void link_members();
   void add_member(Piece& piece, uint32_t place) const;
   void grow(Piece piece, Bits in_nodes, Bits out_nodes, Bits earlier);
 
+  struct OwnArc {
+    const Arc* arc;
+    uint32_t from;  // A member's place.
+  };
+
   const Graph& graph_;
-  const std::vector<uint32_t>& pocket_of_;
+  const Hubs& all_hubs_;
   std::vector<uint8_t> place_;  // Of a node among the members, or among the hubs.
-  std::vector<Member> members_;
-  std::vector<Hub> hubs_;
+  std::vector<Member> members_ = std::vector<Member>(most_pocket_nodes);
+  std::array<Hub, most_pocket_links> hubs_{};
+  size_t hub_count_ = 0;
+  std::array<OwnArc, most_pocket_links + 1> outer_arcs_{};
+  std::array<HubLink, most_pocket_links> hub_links_{};
+  size_t hub_link_count_ = 0;
+  std::vector<OwnArc> inner_arcs_ = std::vector<OwnArc>(most_pocket_nodes * most_arcs_of_folded);
+  size_t inner_arc_count_ = 0;
   std::vector<Piece> pieces_;
 
   size_t masks_ = 0;  // Those that the classes met so far can form.

@@ -14,10 +14,33 @@ namespace patchcensus::fold {
 inline constexpr size_t most_pocket_nodes = 64;
 inline constexpr size_t most_pocket_links = 64;  // To hubs.
 inline constexpr int most_pocket_classes = 6;    // Those of its hubs too.
+inline constexpr size_t most_arcs_of_folded = most_pocket_nodes + most_pocket_links;
 
-inline constexpr uint32_t no_pocket = UINT32_MAX;
+// A hub goes by its *rank*. The one with the most neighbours has rank 0, which is called the highest.
+struct Hubs {
+  static constexpr uint32_t folded = UINT32_MAX;
 
-// For each node, the lowest node of its pocket, or no_pocket for a hub. The rim has only hubs.
-[[nodiscard]] std::vector<uint32_t> choose_pockets(const Graph& graph);
+  struct Hub {
+    uint32_t node;
+    uint32_t first;  // Its first cell.
+  };
+
+  // It gets the lowest rank so far.
+  void add(const Graph& graph, uint32_t node) {
+    rank_of[node] = static_cast<uint32_t>(by_rank.size());
+    by_rank.push_back({node, graph.nodes[node].key});
+  }
+
+  std::vector<uint32_t> rank_of;  // By node, or `folded`.
+  std::vector<Hub> by_rank;
+};
+
+struct Pockets {
+  Hubs hubs;                    // The rim has only hubs.
+  std::vector<uint32_t> nodes;  // Pocket by pocket, and ascending in each.
+  std::vector<uint8_t> sizes;   // Of the pockets, in the order of their first cells.
+};
+
+[[nodiscard]] Pockets choose_pockets(const Graph& graph);
 
 }  // namespace patchcensus::fold

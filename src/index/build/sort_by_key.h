@@ -2,20 +2,29 @@
 
 #include <cstdint>
 #include <numeric>
+#include <span>
 #include <vector>
 
-namespace patchcensus {
+namespace patchcensus::fold {
 
-// A stable counting sort, for keys below `keys`. Returns where the items of each key end.
-template <class Item, class Key>
-std::vector<uint32_t> sort_by_key(std::vector<Item>& items, size_t keys, Key key_of) {
-  std::vector<uint32_t> ends(keys + 1);
-  for (const Item& item : items) ++ends[key_of(item) + 1];
-  std::partial_sum(ends.begin(), ends.end(), ends.begin());
-  std::vector<Item> sorted(items.size());
-  for (const Item& item : items) sorted[ends[key_of(item)]++] = item;
-  items = std::move(sorted);
-  return ends;
+// The numbers of some items, in the order of their keys.
+struct SortedByKey {
+  [[nodiscard]] std::span<const uint32_t> with_key(size_t key) const {
+    return {order.data() + begins[key], order.data() + begins[key + 1]};
+  }
+
+  std::vector<uint32_t> order;
+  std::vector<uint32_t> begins;
+};
+
+// A stable counting sort of the numbers below `count`, for keys below `keys`.
+SortedByKey sort_by_key(size_t count, size_t keys, auto key_of) {
+  SortedByKey sorted{std::vector<uint32_t>(count), std::vector<uint32_t>(keys + 2)};
+  auto& [order, begins] = sorted;
+  for (uint32_t i = 0; i < count; ++i) ++begins[key_of(i) + 2];
+  std::partial_sum(begins.begin(), begins.end(), begins.begin());
+  for (uint32_t i = 0; i < count; ++i) order[begins[key_of(i) + 1]++] = i;
+  return sorted;
 }
 
-}  // namespace patchcensus
+}  // namespace patchcensus::fold

@@ -1,8 +1,6 @@
 #include "index/build/write.h"
 
-#include "index/build/group_writer.h"
-#include "index/build/pockets.h"
-#include "index/build/sort_by_key.h"
+#include <map>
 
 namespace patchcensus::fold {
 namespace {
@@ -21,52 +19,6 @@ std::pair<int, uint64_t> place_in_file(JobCondition condition) {
   return {first_class_of(condition.in), digits};
 }
 
-// Class by class, and the wide ones first. Returns each hub's number, by its rank.
-std::vector<uint32_t> write_hubs(const Graph& graph, const std::vector<uint32_t>& pocket_of,
-                                 GroupWriter& out) {
-  std::vector<uint32_t> hubs;
-  for (uint32_t node = 0; node < pocket_of.size(); ++node) {
-    if (pocket_of[node] == no_pocket) hubs.push_back(node);
-  }
-  const auto ends = sort_by_key(hubs, 2 * graph.codes.size(), [&](uint32_t node) {
-    return 2 * graph.class_of[node] + (is_wide(graph.nodes[node], Kind::hubs) ? 0 : 1);
-  });
-  std::vector<uint32_t> number_of(pocket_of.size());
-  std::vector<Row> rows;
-  for (uint32_t own = 0, number = 0; own < graph.codes.size(); ++own) {
-    rows.clear();
-    for (; number < ends[2 * own + 1]; ++number) {
-      number_of[graph.rank_of[hubs[number]]] = number;
-      rows.push_back(graph.nodes[hubs[number]]);
-    }
-    out.write_rows({mask_of(own, own)}, Kind::hubs, rows);
-  }
-  return number_of;
-}
-
-void write_rim(const Graph& graph, const std::vector<uint32_t>& number_of, GroupWriter& out) {
-  std::vector<Pair> runs;
-  for (const Rim& side : graph.rims) {
-    for (const auto [length, node] : side) {
-      runs.push_back({length, node == no_patch ? 0 : number_of[graph.rank_of[node]] + 1});
-    }
-  }
-  out.write_pairs(0, Kind::rim, runs);
-}
-
-void write_records_of_hubs(ByCondition<HubRecords> records, const std::vector<uint32_t>& number_of,
-                           GroupWriter& out) {
-  for (auto* const entry : records.sorted_by(place_in_file)) {
-    auto& [terms, firsts, links] = entry->value;
-    for (Row& term : terms.records) term.key = number_of[term.key];
-    for (Pair& first : firsts.records) first.a = number_of[first.a];
-    for (Pair& link : links.records) link = {number_of[link.a], number_of[link.b]};
-    out.write_rows(entry->condition, Kind::terms, terms.records);
-    out.write_pairs(entry->condition.in, Kind::firsts, firsts.records);
-    out.write_pairs(entry->condition.in, Kind::links, links.records);
-  }
-}
-
 PreparedSums sums_of(std::span<const Row> rows, const MapInfo& map) {
   const auto column = [&]<class Number>(Number Row::* field) {
     std::vector<Number> numbers(rows.size());
@@ -78,35 +30,6 @@ PreparedSums sums_of(std::span<const Row> rows, const MapInfo& map) {
                        map.ground ? column(&Row::area).data() : nullptr,
                        map.ground ? column(&Row::length).data() : nullptr},
                       map.cell);
-}
-
-// The largest stay out of the sums, so that a job need not look among the rest for its own largest.
-void write_summed(JobCondition condition, std::span<Row> rows, const MapInfo& map,
-                  GroupWriter& out) {
-  std::ranges::partial_sort(rows, rows.begin() + largest_patches_kept, {}, [](const Row& row) {
-    return std::pair(~(row.area != 0 ? row.area : row.cells), row.key);
-  });
-  out.write_rows(condition, Kind::closed, rows.first(largest_patches_kept));
-  out.write_sums(condition, sums_of(rows.subspan(largest_patches_kept), map));
-  out.write_rows(condition, Kind::summed, rows.subspan(largest_patches_kept));
-}
-
-void write_closed(ByCondition<std::vector<Row>> closed, const MapInfo& map, GroupWriter& out) {
-  ByCondition<std::vector<LooseRow>> loose;
-  for (auto* const entry : closed.sorted_by(place_in_file)) {
-    auto& [condition, rows] = *entry;
-    if (rows.size() < least_patches_in_a_group) {
-      std::vector<LooseRow>& list = loose[{condition.in}];
-      for (const Row& row : rows) list.push_back({row, stored_out(condition.out)});
-    } else if (rows.size() < least_patches_summed || !can_prepare_sums(map.cell)) {
-      out.write_rows(condition, Kind::closed, rows);
-    } else {
-      write_summed(condition, rows, map, out);
-    }
-  }
-  for (auto* const entry : loose.sorted_by(place_in_file)) {
-    out.write_loose_rows(entry->condition.in, entry->value);
-  }
 }
 
 void write_classes_and_edges(const Graph& graph, Writer& out) {
@@ -133,39 +56,131 @@ void write_classes_and_edges(const Graph& graph, Writer& out) {
   }
 }
 
-std::string directory_of(const Graph& graph, const MapInfo& map, const GroupWriter& records) {
-  Writer out;
-  out.fixed(units_of(map.cell));
-  out.number(map.ground ? 1 : 0);
-  out.number(graph.findings.no_data_cells);
-  for (const Rim& side : graph.rims) out.number(side.size());
-  write_classes_and_edges(graph, out);
-  out.number(records.groups().size());
-  for (const Group& group : records.groups()) out.fixed(group);
-  for (size_t at = 0; at < records.bytes().size(); at += page_bytes) {
-    out.fixed(checksum(records.bytes().substr(at, page_bytes)));
-  }
-  return out.take();
-}
-
 std::string file_of(uint64_t identity, std::string_view directory, std::string_view records) {
   Writer header;
   header.fixed(Header{identity, directory.size(), checksum(directory)});
-  return seal(tag, header.take()).append(directory).append(records);
+  std::string file = seal(tag, header.take());
+  file.reserve(file.size() + directory.size() + records.size());
+  file.append(directory).append(records);
+  return file;
 }
 
 }  // namespace
 
-std::string write_fold(const Graph& graph, const std::vector<uint32_t>& pocket_of, Records records,
-                       const MapInfo& map, uint64_t identity) {
-  GroupWriter out(map.ground.get(), graph.pack);
-  const std::vector<uint32_t> number_of = write_hubs(graph, pocket_of, out);
-  write_rim(graph, number_of, out);
-  write_records_of_hubs(std::move(records.of_hubs), number_of, out);
-  write_closed(std::move(records.closed), map, out);
-  const std::string directory = directory_of(graph, map, out);
-  if (directory.size() + out.bytes().size() > most_bytes) return write_no_fold(identity);
-  return file_of(identity, directory, out.bytes());
+FoldWriter::FoldWriter(const Graph& graph, const Hubs& hubs, const MapInfo& map)
+    : map_(map), out_(map.ground.get(), graph.pack), number_of_(hubs.by_rank.size()) {
+  directory_.fixed(units_of(map.cell));
+  directory_.number(map.ground ? 1 : 0);
+  directory_.number(graph.findings.no_data_cells);
+  for (const Rim& side : graph.rims) directory_.number(side.size());
+  write_classes_and_edges(graph, directory_);
+  write_hubs(graph, hubs);
+  write_rim(graph, hubs);
+}
+
+// Class by class, and the wide ones first.
+void FoldWriter::write_hubs(const Graph& graph, const Hubs& hubs) {
+  std::vector<uint32_t> nodes;
+  for (uint32_t node = 0; node < graph.size(); ++node) {
+    if (hubs.rank_of[node] != Hubs::folded) nodes.push_back(node);
+  }
+  const SortedByKey sorted = sort_by_key(nodes.size(), 2 * graph.codes.size(), [&](uint32_t i) {
+    return 2 * graph.class_of[nodes[i]] + (is_wide(graph.nodes[nodes[i]], Kind::hubs) ? 0 : 1);
+  });
+  std::vector<Row> rows;
+  for (uint32_t own = 0, number = 0; own < graph.codes.size(); ++own) {
+    rows.clear();
+    for (; number < sorted.begins[2 * own + 2]; ++number) {
+      const uint32_t node = nodes[sorted.order[number]];
+      number_of_[hubs.rank_of[node]] = number;
+      rows.push_back(graph.nodes[node]);
+    }
+    out_.write_rows({mask_of(own, own)}, Kind::hubs, rows);
+  }
+}
+
+void FoldWriter::write_rim(const Graph& graph, const Hubs& hubs) {
+  std::vector<Pair> runs;
+  for (const Rim& side : graph.rims) {
+    for (const auto [length, node] : side) {
+      runs.push_back({length, node == no_patch ? 0 : number_of_[hubs.rank_of[node]] + 1});
+    }
+  }
+  out_.write_pairs(0, Kind::rim, runs);
+}
+
+void FoldWriter::write_records_of_hubs(Thinner thinner) {
+  const HubRecords& kept = thinner.kept();
+  const SortedByKey terms = kept.terms.sorted(kept.conditions);
+  const SortedByKey firsts = kept.firsts.sorted(kept.conditions);
+  const SortedByKey links = kept.links.sorted(kept.conditions);
+  std::vector<Pair> pairs;
+  for (const uint32_t own : kept.conditions.sorted_by(place_in_file)) {
+    const Mask in = kept.conditions[own].in;
+    const std::span<Row> rows = thinner.final_terms(in, terms.with_key(own));
+    for (Row& term : rows) term.key = number_of_[term.key];
+    out_.write_rows({in}, Kind::terms, rows);
+
+    gather(kept.firsts.records, firsts.with_key(own), pairs);
+    for (Pair& first : pairs) first.a = number_of_[first.a];
+    out_.write_pairs(in, Kind::firsts, pairs);
+
+    gather(kept.links.records, links.with_key(own), pairs);
+    for (Pair& link : pairs) link = {number_of_[link.a], number_of_[link.b]};
+    out_.write_pairs(in, Kind::links, pairs);
+  }
+}
+
+void FoldWriter::write_closed(const ClosedPatches& closed) {
+  const SortedByKey sorted = closed.patches.sorted(closed.conditions);
+  std::map<std::pair<int, uint64_t>, std::vector<uint32_t>> small_groups;  // By their `in`.
+  std::vector<Row> rows;
+  for (const uint32_t own : closed.conditions.sorted_by(place_in_file)) {
+    const JobCondition condition = closed.conditions[own];
+    if (sorted.with_key(own).size() < least_patches_in_a_group) {
+      small_groups[place_in_file({condition.in})].push_back(own);
+      continue;
+    }
+    gather(closed.patches.records, sorted.with_key(own), rows);
+    if (rows.size() < least_patches_summed || !can_prepare_sums(map_.cell)) {
+      out_.write_rows(condition, Kind::closed, rows);
+    } else {
+      write_summed(condition, rows);
+    }
+  }
+  std::vector<LooseRow> loose;
+  for (const auto& [place, groups] : small_groups) {
+    loose.clear();
+    for (const uint32_t own : groups) {
+      const Mask out = stored_out(closed.conditions[own].out);
+      for (const uint32_t i : sorted.with_key(own)) {
+        loose.push_back({closed.patches.records[i], out});
+      }
+    }
+    out_.write_loose_rows(closed.conditions[groups[0]].in, loose);
+  }
+}
+
+// The largest stay out of the sums, so that a job need not look among the rest for its own largest.
+void FoldWriter::write_summed(JobCondition condition, std::span<Row> rows) {
+  std::ranges::partial_sort(rows, rows.begin() + largest_patches_kept, {}, [](const Row& row) {
+    return std::pair(~(row.area != 0 ? row.area : row.cells), row.key);
+  });
+  out_.write_rows(condition, Kind::closed, rows.first(largest_patches_kept));
+  out_.write_sums(condition, sums_of(rows.subspan(largest_patches_kept), map_));
+  out_.write_rows(condition, Kind::summed, rows.subspan(largest_patches_kept));
+}
+
+std::string FoldWriter::file(uint64_t identity) {
+  const std::string_view records = out_.bytes();
+  directory_.number(out_.groups().size());
+  for (const Group& group : out_.groups()) directory_.fixed(group);
+  for (size_t at = 0; at < records.size(); at += page_bytes) {
+    directory_.fixed(checksum(records.substr(at, page_bytes)));
+  }
+  const std::string directory = directory_.take();
+  if (directory.size() + records.size() > most_bytes) return write_no_fold(identity);
+  return file_of(identity, directory, records);
 }
 
 std::string write_no_fold(uint64_t identity) {
