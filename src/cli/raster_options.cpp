@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "base/text.h"
+#include "cli/output_file.h"
 #include "packed/packed_map.h"
 #include "raster/tiles/tile_set.h"
 
@@ -66,9 +67,10 @@ void RasterArgument::add_to(CLI::App& command) {
       ->type_name("VALUE|none");
 }
 
-Result<std::unique_ptr<CellSource>> RasterArgument::open(const Reclass& reclass) const {
+Result<std::unique_ptr<CellSource>> RasterArgument::open(
+    const Reclass& reclass, const std::vector<std::string>& outputs) const {
   if (!is_imported(path)) {
-    RasterOptions options{.band = band, .reclass = reclass};
+    RasterOptions options{.band = band, .reclass = reclass, .outputs = outputs};
     if (nodata) {
       TRY_ASSIGN(options.nodata, parse_nodata(*nodata));
     }
@@ -80,6 +82,13 @@ Result<std::unique_ptr<CellSource>> RasterArgument::open(const Reclass& reclass)
                 "--band and --nodata were settled when {} was imported; to leave a class out, use "
                 "--reclass CODE=nodata.",
                 path);
+  }
+  for (const std::string& output : outputs) {
+    if (!lies_in(output, path)) continue;
+    return fail(
+        Problem::bad_input,
+        "The folder {} belongs to an imported map; give the output another name, outside it.",
+        path);
   }
   TRY_ASSIGN(auto store, open_store({.location = path}));
   return PackedMap::open(std::move(store), "", cache_of_folder(path), MissingIndex::build);
