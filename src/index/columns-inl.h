@@ -87,7 +87,7 @@ class RowColumns {
     using Byte = std::conditional_t<Signed, int8_t, uint8_t>;
     using Word = std::conditional_t<Signed, int32_t, uint32_t>;
     const size_t count = group.count;
-    make_room_for(count);
+    make_room_for(count, with_ground);
     if (group.is_wide) {
       for (auto* column : {&key, &cells, &half_faces, &half_upright_faces}) {
         in = widen<uint32_t>(in, count, &(*column)[size]);
@@ -121,7 +121,7 @@ class RowColumns {
 
   // Copies the rows that are no gaps. A gap is copied too, and then written over.
   void add_from(const RowColumns& from, size_t begin, size_t count, bool with_ground) {
-    make_room_for(count);
+    make_room_for(count, with_ground);
     size_t at = size;
     for (size_t i = begin; i < begin + count; ++i) {
       key[at] = from.key[i];
@@ -162,11 +162,11 @@ class RowColumns {
   }
 
  private:
-  void make_room_for(size_t count) {
-    if (size + count + records_at_a_time <= room_) return;
-    room_ = 2 * (size + count) + records_at_a_time;
-    for (auto* column : {&key, &cells, &half_faces, &half_upright_faces}) make_room(*column, room_);
-    for (auto* column : {&area, &length}) make_room(*column, room_);
+  HWY_INLINE void make_room_for(size_t count, bool with_ground) {
+    const size_t room = size + count + records_at_a_time;
+    if (room <= (with_ground ? area.size() : key.size())) return;
+    for (auto* column : {&key, &cells, &half_faces, &half_upright_faces}) make_room(*column, room);
+    for (auto* column : {&area, &length}) make_room(*column, with_ground ? room : 0);
   }
 
   template <class Stored>
@@ -189,8 +189,6 @@ class RowColumns {
       }
     }
   }
-
-  size_t room_ = 0;
 };
 
 }  // namespace patchcensus::HWY_NAMESPACE

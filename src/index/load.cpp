@@ -106,15 +106,22 @@ bool read_pages(const ReadAt& read_at, const StoredRecords& records, uint64_t be
 }
 
 // Reads the pages that the chosen groups touch, and points the groups at them. Neighbouring pages
-// become one read.
+// become one read. Room is made only for those, since a thread pays for each page that it touches.
 bool read_groups(const ReadAt& read_at, const StoredRecords& records, LoadedFold& fold) {
-  make_room(fold.bytes, records.size_bytes + 2 * LoadedFold::slack_bytes);
   uint64_t filled = LoadedFold::slack_bytes;
   uint64_t begin = 0;
   uint64_t end = 0;
+  if (const size_t most = records.size_bytes + 2 * filled; fold.bytes.capacity() < most) {
+    fold.bytes.clear();  // Or they would be copied.
+    fold.bytes.reserve(2 * most);
+  }
+  const auto read_stretch = [&] {
+    make_room(fold.bytes, filled + end - begin + LoadedFold::slack_bytes);
+    return read_pages(read_at, records, begin, end, &fold.bytes[filled]);
+  };
   for (auto& [group, offset] : fold.groups) {
     if (const uint64_t page = offset / page_bytes * page_bytes; page > end) {
-      if (!read_pages(read_at, records, begin, end, &fold.bytes[filled])) return false;
+      if (!read_stretch()) return false;
       filled += end - begin;
       begin = page;
     }
@@ -123,7 +130,7 @@ bool read_groups(const ReadAt& read_at, const StoredRecords& records, LoadedFold
     end = std::min<uint64_t>(records.size_bytes, divide_up(last, page_bytes) * page_bytes);
     offset = static_cast<uint32_t>(filled + offset - begin);
   }
-  return read_pages(read_at, records, begin, end, &fold.bytes[filled]);
+  return read_stretch();
 }
 
 std::optional<Header> read_header(const ReadAt& read_at) {
