@@ -1,6 +1,8 @@
 // How a pass is cut into leaves for the threads of one machine.
 #pragma once
 
+#include <functional>
+
 #include "exec/plan.h"
 
 namespace patchcensus {
@@ -10,6 +12,9 @@ struct LocalCuts {
   Shape grain;               // Cuts fall on multiples of this,
   bool from_corner = false;  // counted from the corner of the bounds and not from that of the map.
   uint64_t leaf_cells = 0;   // The usual size of a leaf.
+
+  // If set, says whether an index answers for just this rectangle. Its parts would each take longer.
+  std::function<bool(const Rect&)> is_indexed;
 };
 
 // In the order of a quadtree, so that threads which take them in turn sweep the map side by side.

@@ -19,18 +19,22 @@ namespace {
 
 using namespace fold;
 
+// So many unpacked records stay in a core's own cache.
+constexpr size_t batch_size = 4096;
+
 // The hubs of one pack under one job. Keeps its memory from pack to pack.
 class Hubs {
  public:
   // Leaves each patch's sums at its lowest hub, and makes gaps of the other hubs.
   [[nodiscard]] bool unite(const LoadedFold& fold, const std::optional<SizeEstimate>& estimate) {
-    if (!unpack(fold)) return false;
-    if (estimate) {
-      hubs_.add_estimates(*estimate, 0);
-      terms_.add_estimates(*estimate, 0, [&](uint32_t hub) { return hubs_.key[hub]; });
+    if (!unpack_hubs(fold)) return false;
+    if (estimate) hubs_.add_estimates(*estimate, 0);
+    patches_.reset(hubs_.size);
+    if (!in_batches(fold, Kind::links, links_, [&] { return follow_links(); }) ||
+        !in_batches(fold, Kind::terms, terms_, [&] { return add_terms(estimate); }) ||
+        !in_batches(fold, Kind::firsts, firsts_, [&] { return take_firsts(); })) {
+      return false;
     }
-    follow_links();
-    add_terms(fold.on_ground);
     add_up_patches(fold.on_ground);
     return hubs_.are_possible_patches();
   }
@@ -67,31 +71,44 @@ class Hubs {
   [[nodiscard]] const RowColumns& rows() const { return hubs_; }
 
  private:
-  bool unpack(const LoadedFold& fold) {
-    hubs_.size = terms_.size = firsts_.size = links_.size = rim_.size = 0;
+  bool unpack_hubs(const LoadedFold& fold) {
+    hubs_.size = rim_.size = 0;
     code_of_hub_.clear();
     for (const auto& [group, offset] : fold.groups) {
-      const char* const in = &fold.bytes[offset];
-      if (group.kind == Kind::hubs) {
-        hubs_.add(group, in, fold.on_ground);
-        code_of_hub_.resize(hubs_.size, fold.code_of_class[first_class_of(group.in)]);
-      } else if (group.kind == Kind::terms) {
-        terms_.add</*Signed=*/true>(group, in, fold.on_ground);
-      } else if (has_pairs(group.kind)) {
-        PairColumns& pairs = group.kind == Kind::links ? links_ : firsts_;
-        (group.kind == Kind::rim ? rim_ : pairs).add(group, in);
-      }
+      if (group.kind == Kind::rim) rim_.add(group, &fold.bytes[offset]);
+      if (group.kind != Kind::hubs) continue;
+      hubs_.add(group, &fold.bytes[offset], fold.on_ground);
+      code_of_hub_.resize(hubs_.size, fold.code_of_class[first_class_of(group.in)]);
     }
-    const auto hubs = static_cast<uint32_t>(hubs_.size);
-    return are_below(terms_.key, terms_.size, hubs) && are_below(firsts_.a, firsts_.size, hubs) &&
-           are_below(links_.a, links_.size, hubs) && are_below(links_.b, links_.size, hubs) &&
-           are_below(rim_.b, rim_.size, hubs + 1) &&
+    return are_below(rim_.b, rim_.size, hubs_.size + 1) &&
            rim_.size == std::reduce(fold.rim_runs.begin(), fold.rim_runs.end());
   }
 
+  // Unpacks the records of one kind, and calls `use` whenever `columns` hold enough of them.
+  template <class Columns>
+  bool in_batches(const LoadedFold& fold, Kind kind, Columns& columns, auto use) {
+    columns.size = 0;
+    for (const auto& [group, offset] : fold.groups) {
+      if (group.kind != kind) continue;
+      if constexpr (std::is_same_v<Columns, PairColumns>) {
+        columns.add(group, &fold.bytes[offset]);
+      } else {
+        columns.template add</*Signed=*/true>(group, &fold.bytes[offset], fold.on_ground);
+      }
+      if (columns.size < batch_size) continue;
+      if (!use()) return false;
+      columns.size = 0;
+    }
+    return use();
+  }
+
+  [[nodiscard]] bool are_hubs(const std::vector<uint32_t>& column, size_t count) const {
+    return are_below(column, count, hubs_.size);
+  }
+
   // Links from the four quarters of the list seldom meet, so they are looked up side by side.
-  void follow_links() {
-    patches_.reset(hubs_.size);
+  bool follow_links() {
+    if (!are_hubs(links_.a, links_.size) || !are_hubs(links_.b, links_.size)) return false;
     const uint32_t* const a = links_.a.data();
     const uint32_t* const b = links_.b.data();
     const auto look_up = [&](size_t i) { return patches_.look_up(a[i], b[i]); };
@@ -107,10 +124,13 @@ class Hubs {
       patches_.unite(fourth);
     }
     for (size_t i = 4 * quarter; i < links_.size; ++i) patches_.unite(look_up(i));
+    return true;
   }
 
-  void add_terms(bool on_ground) {
-    uint32_t* const first = hubs_.key.data();
+  // Requires: the hubs still have their own first cells, from which the estimates were made.
+  bool add_terms(const std::optional<SizeEstimate>& estimate) {
+    if (!are_hubs(terms_.key, terms_.size)) return false;
+    if (estimate) terms_.add_estimates(*estimate, 0, [&](uint32_t hub) { return hubs_.key[hub]; });
     uint32_t* const cells = hubs_.cells.data();
     uint32_t* const half_faces = hubs_.half_faces.data();
     uint32_t* const half_upright_faces = hubs_.half_upright_faces.data();
@@ -120,13 +140,20 @@ class Hubs {
       half_faces[hub] += terms_.half_faces[i];
       half_upright_faces[hub] += terms_.half_upright_faces[i];
     }
-    for (size_t i = 0, count = on_ground ? terms_.size : 0; i < count; ++i) {
+    for (size_t i = 0, count = estimate ? terms_.size : 0; i < count; ++i) {
       hubs_.area[terms_.key[i]] += terms_.area[i];
       hubs_.length[terms_.key[i]] += terms_.length[i];
     }
+    return true;
+  }
+
+  bool take_firsts() {
+    if (!are_hubs(firsts_.a, firsts_.size)) return false;
+    uint32_t* const first = hubs_.key.data();
     for (size_t i = 0, count = firsts_.size; i < count; ++i) {
       first[firsts_.a[i]] = std::min(first[firsts_.a[i]], firsts_.b[i]);
     }
+    return true;
   }
 
   // The hubs that are no roots are listed first, without a branch.
@@ -181,7 +208,6 @@ uint64_t sum_digests(const PatchBatch& whole) {
 bool hand_over(const LoadedFold& fold, const std::optional<SizeEstimate>& estimate,
                const RowColumns& hubs, Place origin, const BatchSink& enclosed,
                const SumsSink& take_sums) {
-  constexpr size_t batch_size = 4096;
   thread_local RowColumns closed;
   thread_local RowColumns summed;  // Only for the digest, which depends on the job's codes.
   closed.size = summed.size = 0;

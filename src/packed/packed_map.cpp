@@ -15,7 +15,7 @@ namespace patchcensus {
 namespace {
 
 // A thread reads many parts of one pack in turn, with margins from its eight neighbours.
-constexpr size_t packs_held = 9;
+constexpr size_t packs_held = 12;
 constexpr uint64_t most_bytes_held = 32 << 20;
 
 // A pack of an open map: the map's serial number, and the pack's.
@@ -23,6 +23,7 @@ using PackId = std::pair<uint64_t, size_t>;
 
 struct HeldPack {
   PackId id;
+  Rect rect;
   Pack pack;
 };
 
@@ -37,6 +38,13 @@ std::atomic<uint64_t> maps_opened = 0;
 thread_local BytesRead bytes_read;
 thread_local std::list<HeldPack> held_packs;  // The latest first.
 thread_local HeldChips held_chips;
+
+std::list<HeldPack>::iterator free_or_oldest_place() {
+  uint64_t held_bytes = 0;
+  for (const HeldPack& each : held_packs) held_bytes += each.pack.bytes.capacity();
+  if (held_packs.size() < packs_held && held_bytes < most_bytes_held) held_packs.emplace_back();
+  return std::prev(held_packs.end());
+}
 
 // Requires: `file` outlives it.
 ReadAt reader_of(const FileReader& file) {
@@ -103,19 +111,24 @@ Result<> PackedMap::read_regrouped(const Rect& rect, const Reclass& reclass, Cel
   return {};
 }
 
+// A thread pays for each page that it touches, so a pack takes the place of one that lies far away,
+// if there is one of about its size.
 Result<const Pack*> PackedMap::held_pack(size_t pack, bool with_interior) const {
   const PackId id{serial_, pack};
-  auto held = std::ranges::find(held_packs, id, &HeldPack::id);
+  auto held = std::ranges::find_if(held_packs, [&](const HeldPack& each) {
+    return each.id == id && (each.pack.has_interior() || !with_interior);
+  });
   if (held == held_packs.end()) {
-    uint64_t held_bytes = 0;
-    for (const HeldPack& each : held_packs) held_bytes += each.pack.bytes.capacity();
-    if (held_packs.size() < packs_held && held_bytes < most_bytes_held) held_packs.emplace_back();
-    held = std::prev(held_packs.end());
-  }
-  if (held->id != id || (with_interior && !held->pack.has_interior())) {
+    const Rect rect = manifest_.grid().rect_of(pack);
+    held = std::ranges::find_if(held_packs, [&](const HeldPack& each) {
+      return each.pack.has_interior() == with_interior &&
+             intersect(each.rect, grown(rect, with_interior ? 1 : 2 * pack_side)).empty();
+    });
+    if (held == held_packs.end()) held = free_or_oldest_place();
     held->id = {};
     TRY(read_pack(pack, with_interior, held->pack));
     held->id = id;
+    held->rect = rect;
   }
   held_packs.splice(held_packs.begin(), held_packs, held);
   return &held->pack;

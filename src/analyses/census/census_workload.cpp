@@ -28,14 +28,6 @@ bool has_index(const Inputs& inputs) {
   return inputs.job.uses_index() && inputs.map->index() != nullptr;
 }
 
-// Whether some pack has too many patches to get a fold. A city has a quarter as many.
-bool has_noise(const CellSource& source) {
-  const auto* const map = dynamic_cast<const PackedMap*>(&source);
-  return map != nullptr && std::ranges::any_of(map->manifest().packs, [](const PackEntry& pack) {
-           return pack.estimated_patches > pack_side * pack_side / 20;
-         });
-}
-
 tl::unexpected<Error> not_conserved(const Rect& rect) {
   return fail(Problem::failed,
               "The cells or faces of the region {} do not add up; please report this as a bug.",
@@ -140,15 +132,13 @@ WorkArea CensusPass::work_area(const PlanSettings& plan) const {
   return work_area;
 }
 
-// A thread takes a whole pack, so that two do not fetch the same. An index is fastest uncut, but
-// noise has none, and its last packs are worth sharing between the threads.
 LocalCuts CensusPass::local_cuts(int /*threads*/) const {
   const uint64_t least_cells =
       inputs_.job.measures.has_two_passes() ? frame_.bounds.cell_count() / most_kept_leaves : 0;
-  const bool keeps_packs_whole = has_index(inputs_) && !has_noise(*inputs_.map);
   return {.bounds = frame_.bounds,
-          .grain = keeps_packs_whole ? Shape{pack_side, pack_side} : inputs_.map->chunk_shape(),
-          .leaf_cells = std::max<uint64_t>(pack_side * pack_side, least_cells)};
+          .grain = inputs_.map->chunk_shape(),
+          .leaf_cells = std::max<uint64_t>(pack_side * pack_side, least_cells),
+          .is_indexed = [this](const Rect& rect) { return is_folded_pack(inputs_, rect); }};
 }
 
 std::unique_ptr<Reducer<CensusAnswer>> CensusPass::make_reducer(LeafWatch& watch) const {
@@ -203,6 +193,16 @@ Result<Outcome> CensusPass::finish(CensusAnswer whole) const {
   TRY_ASSIGN(const auto absent, inputs_.absent_classes());
   outcome.document = report(all.totals, job, inputs_.map->info(), absent);
   return outcome;
+}
+
+// Noise has too many patches to get a fold. A city has a quarter as many.
+bool is_folded_pack(const Inputs& inputs, const Rect& rect) {
+  const auto* const map = dynamic_cast<const PackedMap*>(inputs.map.get());
+  if (map == nullptr || !inputs.job.uses_index()) return false;
+  const PackGrid grid = map->manifest().grid();
+  const size_t pack = grid.index_at(rect.col, rect.row);
+  return rect == grid.rect_of(pack) &&
+         map->manifest().packs[pack].estimated_patches <= rect.cell_count() / 20;
 }
 
 WorkArea census_work_area(const std::shared_ptr<const CellSource>& source, const Rect& bounds,

@@ -67,6 +67,9 @@ class CensusPass : public Pass<CensusAnswer> {
 [[nodiscard]] Result<std::optional<MedianSearch>> median_search_for(const Inputs& inputs,
                                                                     std::string_view carried);
 
+// Whether `rect` is a whole pack that should have a fold which this job can use.
+[[nodiscard]] bool is_folded_pack(const Inputs& inputs, const Rect& rect);
+
 // The costs depend on the map alone, so every job finds the same shards.
 // Requires: `map` is a PackedMap.
 [[nodiscard]] WorkArea census_work_area(const std::shared_ptr<const CellSource>& map,

@@ -123,12 +123,20 @@ class RegionCensus final : public Pass<RegionAnswer> {
     };
   }
 
-  // A small map has too few packs to go round, so there threads share out the chunks.
-  [[nodiscard]] LocalCuts local_cuts(int threads) const override {
-    const Shape chunk = inputs_.map->chunk_shape();
-    const Shape step = region_step(chunk);
-    const auto steps = divide_up(bounds().cols, step.cols) * divide_up(bounds().rows, step.rows);
-    return {.bounds = bounds(), .grain = steps < threads ? chunk : step};
+  // A fold serves only a region that covers its pack. The boxes are a cheap guess at that.
+  [[nodiscard]] LocalCuts local_cuts(int /*threads*/) const override {
+    std::vector<Rect> large_boxes;
+    for (const PlacedPolygon& each : set_.placed_polygons()) {
+      if (std::max(each.box.cols, each.box.rows) >= pack_side) large_boxes.push_back(each.box);
+    }
+    const Shape step = region_step(inputs_.map->chunk_shape());
+    return {.bounds = bounds(),
+            .grain = inputs_.map->chunk_shape(),
+            .leaf_cells = static_cast<uint64_t>(step.cols * step.rows),
+            .is_indexed = [this, boxes = std::move(large_boxes)](const Rect& rect) {
+              const auto holds_it = [&](const Rect& box) { return box.contains(rect); };
+              return is_folded_pack(inputs_, rect) && std::ranges::any_of(boxes, holds_it);
+            }};
   }
 
  private:
