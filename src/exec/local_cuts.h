@@ -13,7 +13,8 @@ struct LocalCuts {
   bool from_corner = false;  // counted from the corner of the bounds and not from that of the map.
   uint64_t leaf_cells = 0;   // The usual size of a leaf.
 
-  // If set, says whether an index answers for just this rectangle. Its parts would each take longer.
+  // If set, says whether an index answers for just this rectangle. Its parts would each take
+  // longer.
   std::function<bool(const Rect&)> is_indexed;
 };
 

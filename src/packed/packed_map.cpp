@@ -41,7 +41,7 @@ thread_local HeldChips held_chips;
 
 std::list<HeldPack>::iterator free_or_oldest_place() {
   uint64_t held_bytes = 0;
-  for (const HeldPack& each : held_packs) held_bytes += each.pack.bytes.capacity();
+  for (const HeldPack& each : held_packs) held_bytes += each.pack.bytes.size();
   if (held_packs.size() < packs_held && held_bytes < most_bytes_held) held_packs.emplace_back();
   return std::prev(held_packs.end());
 }
@@ -140,6 +140,10 @@ Result<> PackedMap::read_pack(size_t pack, bool with_interior, Pack& into) const
   const Rect rect = manifest_.grid().rect_of(pack);
   const uint64_t size_bytes = with_interior ? entry.size_bytes : entry.border_bytes;
   const auto read_file = [&](const std::filesystem::path& path, uint64_t& count) {
+    if (into.bytes.capacity() < size_bytes) {  // The next pack should not move it again.
+      into.bytes.clear();
+      into.bytes.reserve(2 * size_bytes);
+    }
     into.bytes.resize(size_bytes);
     if (!FileReader(path).read_at(0, into.bytes) || !into.open(rect, entry)) return false;
     count += size_bytes;

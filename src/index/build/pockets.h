@@ -16,7 +16,8 @@ inline constexpr size_t most_pocket_links = 64;  // To hubs.
 inline constexpr int most_pocket_classes = 6;    // Those of its hubs too.
 inline constexpr size_t most_arcs_of_folded = most_pocket_nodes + most_pocket_links;
 
-// A hub goes by its *rank*. The one with the most neighbours has rank 0, which is called the highest.
+// A hub goes by its *rank*. The one with the most neighbours has rank 0, which is called the
+// highest.
 struct Hubs {
   static constexpr uint32_t folded = UINT32_MAX;
 
