@@ -8,9 +8,11 @@ namespace {
 constexpr FormatTag pack_tag = "PCcel002";
 
 // A block is read again for the margins of the tiles around it. So a thread keeps the last block
-// that it has decompressed in each place of a pack.
+// that it has decompressed in each place of a pack. Blocks of noise would take 30 MB, so they
+// share one more place.
+constexpr size_t most_bytes_of_a_kept_block = 12'000;
 struct RecentBlock {
-  uint64_t pack_serial = 0;
+  std::pair<uint64_t, size_t> id;  // The pack's serial, and the block's number.
   BlockRuns runs;
 };
 thread_local std::vector<RecentBlock> recent_blocks;
@@ -76,13 +78,16 @@ Result<> Pack::open(const Rect& rect, const PackEntry& entry) {
 }
 
 bool Pack::read(const Rect& part, BlockDecoder& into) const {
-  if (recent_blocks.size() < blocks_.size()) recent_blocks.resize(blocks_.size());
+  if (recent_blocks.size() <= blocks_.size()) recent_blocks.resize(blocks_.size() + 1);
   return std::ranges::all_of(blocks_of(part), [&](const Rect& cut) {
     const Rect block = intersect(tile_at(cut.col, cut.row, {block_side, block_side}), rect_);
     const size_t number = number_of_block(rect_, block);
-    auto& [serial, runs] = recent_blocks[number];
-    if (serial != serial_) serial = open_block(blocks_[number], block, runs) ? serial_ : 0;
-    return serial == serial_ && into.add(runs, block);
+    const bool is_kept = blocks_[number].size() <= most_bytes_of_a_kept_block;
+    auto& [id, runs] = is_kept ? recent_blocks[number] : recent_blocks.back();
+    if (id != std::pair(serial_, number)) {
+      id = {open_block(blocks_[number], block, runs) ? serial_ : 0, number};
+    }
+    return id.first == serial_ && into.add(runs, block);
   });
 }
 
