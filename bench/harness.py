@@ -4,6 +4,7 @@ It uses the standard library alone, so it runs on a bare machine.
 """
 
 import contextlib
+import ctypes
 import http.client
 import json
 import math
@@ -69,6 +70,30 @@ def spread(values):
     )
 
 
+class ZstdBuffer(ctypes.Structure):
+    _fields_ = [("start", ctypes.c_void_p), ("size", ctypes.c_size_t), ("used", ctypes.c_size_t)]
+
+
+def decoded(response):
+    """The body. Like the command line, a Client decompresses a long result as it arrives."""
+    if response.getheader("Content-Encoding") != "zstd":
+        return response.read()
+    zstd = ctypes.CDLL("libzstd.so.1")
+    zstd.ZSTD_createDCtx.restype = ctypes.c_void_p
+    context = ctypes.c_void_p(zstd.ZSTD_createDCtx())
+    text = bytearray(int(response.getheader("File-Bytes")))
+    room = ZstdBuffer(ctypes.addressof(ctypes.c_char.from_buffer(text)), len(text))
+    try:
+        while piece := response.read(1 << 18):
+            taken = ZstdBuffer(ctypes.cast(piece, ctypes.c_void_p), len(piece))
+            while taken.used < taken.size:
+                if zstd.ZSTD_decompressStream(context, ctypes.byref(room), ctypes.byref(taken)) < 0:
+                    sys.exit("A result cannot be decompressed.")
+    finally:
+        zstd.ZSTD_freeDCtx(context)
+    return text
+
+
 class Client:
     """One analyst, who keeps a connection open and turns to the next node if it fails."""
 
@@ -82,6 +107,7 @@ class Client:
     def fetch(self, method, path, body=None, headers=None):
         """The answer's bytes. `body` is JSON, which may be encoded already."""
         headers = {"Authorization": f"Bearer {self.token}", **(headers or {})}
+        headers["Accept-Encoding"] = "zstd"
         if body is not None:
             body = body if isinstance(body, bytes) else json.dumps(body)
             headers["Content-Type"] = "application/json"
@@ -92,7 +118,7 @@ class Client:
             with contextlib.suppress(OSError, http.client.HTTPException):
                 self.connection.request(method, path, body, headers)
                 response = self.connection.getresponse()
-                text = response.read()
+                text = decoded(response)
                 if response.status < 300:
                     return text
                 if response.status not in (429, 503):
