@@ -173,6 +173,7 @@ EncodedBlock encode_block(const Cells& cells, const Rect& block) {
   for (size_t run = 0; run < runs; ++run) classes[run] = class_of_byte[classes[run]];
 
   Writer out;
+  out.reserve(codes.size() > 1 ? runs : 0);  // Mostly enough, so it is allocated once.
   out.number(codes.size());
   for (const Code code : codes) write_code(out, code);
   if (codes.size() > 1) {
@@ -182,6 +183,12 @@ EncodedBlock encode_block(const Cells& cells, const Rect& block) {
   }
   return {out.take(), std::move(codes),
           HWY_DYNAMIC_DISPATCH(estimate_patches)(own.data(), block.cols, lengths.data(), runs)};
+}
+
+size_t runs_in_block(std::string_view bytes) {
+  Reader in(bytes);
+  for (size_t codes = in.number_up_to(256); codes > 0; --codes) (void)read_code(in);
+  return in.number();  // A block of one code ends before this, which reads as zero.
 }
 
 bool open_block(std::string_view bytes, const Rect& block, BlockRuns& runs) {

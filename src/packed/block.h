@@ -47,6 +47,9 @@ struct BlockRuns {
   std::vector<uint8_t> lengths;  // Less one.
 };
 
+// Any number if `bytes` are not a block.
+[[nodiscard]] size_t runs_in_block(std::string_view bytes);
+
 // False if `bytes` are not a block of that size. Requires: they outlive the use of `runs`.
 [[nodiscard]] bool open_block(std::string_view bytes, const Rect& block, BlockRuns& runs);
 

@@ -10,7 +10,7 @@ constexpr FormatTag pack_tag = "PCcel002";
 // A block is read again for the margins of the tiles around it. So a thread keeps the last block
 // that it has decompressed in each place of a pack. Blocks of noise would take 30 MB, so they
 // share one more place.
-constexpr size_t most_bytes_of_a_kept_block = 12'000;
+constexpr size_t most_runs_kept = block_side * block_side / 3;
 struct RecentBlock {
   std::pair<uint64_t, size_t> id;  // The pack's serial, and the block's number.
   BlockRuns runs;
@@ -82,7 +82,7 @@ bool Pack::read(const Rect& part, BlockDecoder& into) const {
   return std::ranges::all_of(blocks_of(part), [&](const Rect& cut) {
     const Rect block = intersect(tile_at(cut.col, cut.row, {block_side, block_side}), rect_);
     const size_t number = number_of_block(rect_, block);
-    const bool is_kept = blocks_[number].size() <= most_bytes_of_a_kept_block;
+    const bool is_kept = runs_in_block(blocks_[number]) <= most_runs_kept;
     auto& [id, runs] = is_kept ? recent_blocks[number] : recent_blocks.back();
     if (id != std::pair(serial_, number)) {
       id = {open_block(blocks_[number], block, runs) ? serial_ : 0, number};

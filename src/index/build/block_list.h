@@ -27,7 +27,7 @@ class BlockList {
   void clear() { size_ = 0; }
 
  private:
-  static constexpr size_t block_items = 1 << 12;
+  static constexpr size_t block_items = 1 << 15;
 
   [[gnu::noinline]] void add_block() {
     blocks_.push_back(std::make_unique_for_overwrite<Item[]>(block_items));

@@ -20,15 +20,18 @@ std::pair<int, uint64_t> place_in_file(JobCondition condition) {
 }
 
 PreparedSums sums_of(std::span<const Row> rows, const MapInfo& map) {
-  const auto column = [&]<class Number>(Number Row::* field) {
-    std::vector<Number> numbers(rows.size());
-    std::ranges::transform(rows, numbers.begin(), field);
+  std::vector<uint32_t> counts(4 * rows.size());
+  std::vector<uint64_t> sizes(map.ground ? 2 * rows.size() : 0);
+  const auto column = [&](auto& room, size_t place, auto field) {
+    auto* const numbers = &room[place * rows.size()];
+    std::ranges::transform(rows, numbers, field);
     return numbers;
   };
-  return prepare_sums({0, 0, rows.size(), column(&Row::key).data(), column(&Row::cells).data(),
-                       column(&Row::half_faces).data(), column(&Row::half_upright_faces).data(),
-                       map.ground ? column(&Row::area).data() : nullptr,
-                       map.ground ? column(&Row::length).data() : nullptr},
+  return prepare_sums({0, 0, rows.size(), column(counts, 0, &Row::key),
+                       column(counts, 1, &Row::cells), column(counts, 2, &Row::half_faces),
+                       column(counts, 3, &Row::half_upright_faces),
+                       map.ground ? column(sizes, 0, &Row::area) : nullptr,
+                       map.ground ? column(sizes, 1, &Row::length) : nullptr},
                       map.cell);
 }
 
@@ -133,12 +136,13 @@ void FoldWriter::write_records_of_hubs(Thinner thinner) {
 
 void FoldWriter::write_closed(const ClosedPatches& closed) {
   const SortedByKey sorted = closed.patches.sorted(closed.conditions);
-  std::map<std::pair<int, uint64_t>, std::vector<uint32_t>> small_groups;  // By their `in`.
+  Conditions loose_ins;
+  Filed<BlockList<uint32_t>> small_groups;
   std::vector<Row> rows;
   for (const uint32_t own : closed.conditions.sorted_by(place_in_file)) {
     const JobCondition condition = closed.conditions[own];
     if (sorted.with_key(own).size() < least_patches_in_a_group) {
-      small_groups[place_in_file({condition.in})].push_back(own);
+      small_groups.add(loose_ins.number_of({condition.in}), own);
       continue;
     }
     gather(closed.patches.records, sorted.with_key(own), rows);
@@ -149,15 +153,17 @@ void FoldWriter::write_closed(const ClosedPatches& closed) {
     }
   }
   std::vector<LooseRow> loose;
-  for (const auto& [place, groups] : small_groups) {
+  const SortedByKey groups = small_groups.sorted(loose_ins);
+  for (const uint32_t in : loose_ins.sorted_by(place_in_file)) {
     loose.clear();
-    for (const uint32_t own : groups) {
+    for (const uint32_t group : groups.with_key(in)) {
+      const uint32_t own = small_groups.records[group];
       const Mask out = stored_out(closed.conditions[own].out);
       for (const uint32_t i : sorted.with_key(own)) {
         loose.push_back({closed.patches.records[i], out});
       }
     }
-    out_.write_loose_rows(closed.conditions[groups[0]].in, loose);
+    out_.write_loose_rows(loose_ins[in].in, loose);
   }
 }
 
