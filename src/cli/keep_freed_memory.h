@@ -1,7 +1,6 @@
 #pragma once
 
 #include <malloc.h>
-#include <sys/mman.h>
 
 namespace patchcensus {
 
@@ -17,13 +16,10 @@ inline void keep_freed_memory() {
 // For threads that take turns at a budget of memory. With a heap for each thread, none could reuse
 // what another has freed, and handing that back to the kernel doubled the cost of an import.
 inline void share_freed_memory() {
-  if (getenv("NOSH")) return keep_freed_memory();
-  if (getenv("MMAP")) return (void)mallopt(M_MMAP_THRESHOLD, 128 << 10), (void)mallopt(M_TRIM_THRESHOLD, 2 << 20);
   mallopt(M_ARENA_MAX, 1);
   mallopt(M_MMAP_MAX, 0);
   mallopt(M_TRIM_THRESHOLD, -1);
-  mallopt(M_TOP_PAD, 256 << 20);
-  if (getenv("THP")) { char* volatile p = (char*)malloc(1900u << 20); madvise((char*)((uintptr_t)p & ~4095ul), 1900u << 20, MADV_HUGEPAGE); free(p); }
+  mallopt(M_TOP_PAD, 256 << 20);  // It grows under the lock that all threads need.
 }
 
 }  // namespace patchcensus

@@ -173,7 +173,7 @@ EncodedBlock encode_block(const Cells& cells, const Rect& block) {
   for (size_t run = 0; run < runs; ++run) classes[run] = class_of_byte[classes[run]];
 
   Writer out;
-  out.reserve(codes.size() > 1 ? runs : 0);  // Mostly enough, so it is allocated once.
+  out.reserve(std::min<size_t>(runs, 16 << 10));  // So that most blocks allocate once.
   out.number(codes.size());
   for (const Code code : codes) write_code(out, code);
   if (codes.size() > 1) {

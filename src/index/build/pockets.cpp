@@ -6,10 +6,9 @@
 namespace patchcensus::fold {
 namespace {
 
-// Nodes with few neighbours are folded first. That matters only among nodes that lie close
-// together. So the order is a wave that runs down the pack, in which each degree lags some rows
-// behind the one before. The wave stays in the cache, and takes half the time of a sweep for each
-// degree.
+// Nodes with few neighbours are folded first, but that matters only among nodes that lie close
+// together. So the order is a wave down the pack, in which each degree lags some rows behind the
+// one before. It stays in the cache, and takes half the time of one sweep for each degree.
 std::vector<uint32_t> nodes_in_folding_order(const Graph& graph) {
   constexpr uint32_t lag_nodes = 1024;
   const auto time_of = [&](uint32_t node) {
