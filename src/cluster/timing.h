@@ -125,10 +125,6 @@ inline constexpr Duration own_retry_after = 250ms;
 
 inline constexpr Duration presence_every = 2s;
 
-// Work that has computed for this long gives way to younger work. A warm leaf takes about 20 ms
-// [sharing-workers].
-inline constexpr Duration give_way_after = 200ms;
-
 // A shorter answer stays on its job's lane, where the loss of another lane cannot touch it.
 inline constexpr size_t long_answer_bytes = 8 << 10;
 

@@ -1,6 +1,8 @@
 // Packs records into groups. index/columns-inl.h unpacks them.
 #pragma once
 
+#include <optional>
+
 #include "index/build/records.h"
 #include "index/prepared_sums.h"
 #include "index/size_estimate.h"

@@ -27,12 +27,12 @@ PreparedSums sums_of(std::span<const Row> rows, const MapInfo& map) {
     std::ranges::transform(rows, numbers, field);
     return numbers;
   };
-  return prepare_sums({0, 0, rows.size(), column(counts, 0, &Row::key),
-                       column(counts, 1, &Row::cells), column(counts, 2, &Row::half_faces),
-                       column(counts, 3, &Row::half_upright_faces),
-                       map.ground ? column(sizes, 0, &Row::area) : nullptr,
-                       map.ground ? column(sizes, 1, &Row::length) : nullptr},
-                      map.cell);
+  return prepare_sums(
+      {0, 0, rows.size(), column(counts, 0, &Row::key), column(counts, 1, &Row::cells),
+       column(counts, 2, &Row::half_faces), column(counts, 3, &Row::half_upright_faces),
+       map.ground ? column(sizes, 0, &Row::area) : nullptr,
+       map.ground ? column(sizes, 1, &Row::length) : nullptr},
+      map.cell);
 }
 
 void write_classes_and_edges(const Graph& graph, Writer& out) {
