@@ -24,10 +24,6 @@ double cost_of_pack(const PackEntry& pack) {
   return 0.24 + 0.22 * megabytes + 1.45 * patches + patches * patches;
 }
 
-bool has_index(const Inputs& inputs) {
-  return inputs.job.uses_index() && inputs.map->index() != nullptr;
-}
-
 tl::unexpected<Error> not_conserved(const Rect& rect) {
   return fail(Problem::failed,
               "The cells or faces of the region {} do not add up; please report this as a bug.",
