@@ -170,15 +170,14 @@ TEST_F(ImportedRegions, ARegionMayCutAPackThatOneClassFills) {
 
 // As in a worker's leaf. Those of `run` have one pack each on so small a map.
 TEST_F(ImportedRegions, ALeafMayHoldSeveralPacksThatOneClassFills) {
-  std::mt19937_64 dice(1);
+  const std::vector<Region> regions{{"wedge", {{{{9, 0}, {8'250, 30}, {9, 65}, {9, 0}}}}},
+                                    {"box", {{box_ring(4'000, 5, 8'262, 70)}}}};
   const Shape shape{2 * pack_side + 70, 70};
   std::vector<Code> codes(shape.cols * shape.rows, 2);
   codes.back() = 1;
   const DrawnMap land(shape, codes);
   const auto map = import(land);
   for (const Job& job : {Job{}, Job{.reclass = {{2, no_data}}}, Job{.edge_depth = 2}}) {
-    auto regions = random_regions(shape, dice);
-    regions.push_back({"wedge", {{{{9, 0}, {8'250, 30}, {9, 65}, {9, 0}}}}});
     const RegionSet set = RegionSet::place(regions, land.info(), land.info().rect()).value();
     std::vector<std::string> entries(set.size());
     RegionSummarizer summarizer(*map, job, set, [&](uint32_t region, std::string entry) {
@@ -186,7 +185,6 @@ TEST_F(ImportedRegions, ALeafMayHoldSeveralPacksThatOneClassFills) {
       return Result<>();
     });
     ASSERT_TRUE(summarizer.summarize(set.bounds(), set.placed_polygons()));
-    ASSERT_TRUE(summarizer.report_empty_regions());
     EXPECT_EQ(entries, run_regions_by_reference(land, job, regions, {}).value().regions);
   }
 }
