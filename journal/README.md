@@ -89,6 +89,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Sets of tiles](tile-sets.md) | Thousands of GeoTIFFs as one map, with each header read once. |
 | [The round Earth](round-earth.md) | Polygons in any pair of CRSs, with no rule for any one projection. |
 | [A million vertices](many-polygons.md) | Reading polygons quickly, and sending each task only its own. |
+| [Regions in a second](regions-in-a-second.md) | The wait was bytes on one link: compressed results, shared vertices and early merges. |
 | [Chips](chips.md) | Small graphs for the inside of a region, and why districts still miss their target. |
 | [True areas and core areas](true-areas-and-cores.md) | More sums for each patch. |
 | [A measure is one file](measures.md) | States beside the summary, at no cost to other jobs. |

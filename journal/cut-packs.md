@@ -105,4 +105,4 @@ A profile of the control node, for 3,000 districts and for a grid of 119,000 squ
 | Handing over the result | 45 | 150 |
 
 On real machines the grid's result took 0.7 s and the districts' acknowledgement 0.8 s. The difference from this table is about what their 58 and 55 MB take at a
-gigabit a second. If that is the cause, only fewer bytes will help: a compressed result, and polygons sent as WKB, as our own clients do. We did not build the first.
+gigabit a second. If that is the cause, only fewer bytes will help: a compressed result, and polygons sent as WKB, as our own clients do. [Regions in a second](regions-in-a-second.md) took that up.

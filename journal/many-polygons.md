@@ -71,7 +71,9 @@ One job of 100,000 circles of 64 vertices took 3.5 s to submit. The control node
 - We expected tasks of a megabyte to pass, as NATS allows that. Our own engine allowed 512 KiB, and the first job stopped its control node.
   The limit is now 5 MiB, of which polygons may take 4.
 
-## What is left
+## What was left
+
+[Regions in a second](regions-in-a-second.md) has since traced and shortened most of these.
 
 - No one step holds up a submission of the districts. Of 0.3 s on a busy machine, receiving took up to 0.10, validating 0.05, finding the features 0.04,
   parsing 0.03, checking and placing 0.03, and storing 0.05. On real machines it has taken from 0.5 to 1.6 s, which we did not trace.

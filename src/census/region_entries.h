@@ -66,7 +66,7 @@ struct RegionEntries {
 void write(Writer& out, const RegionEntries& entries);
 [[nodiscard]] RegionEntries read_region_entries(Reader& in);
 
-// Gathers one task's entries in bounded memory. The same calls write the same objects, so attempts
+// Gathers one task's entries in bounded memory. Objects are named by their checksums, so attempts
 // cannot contradict each other. Every method may block on the store.
 class EntryWriter {
  public:
