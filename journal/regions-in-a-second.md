@@ -43,8 +43,8 @@ before they are sent. A grid's largest answer fell from 373 to 268 KB.
 | gzip, level 1 | 14.7 | 0.53 | 0.15 to 0.2 | 0.45 |
 | zstd, level 1 | 10.8 | 0.18 | 0.06 | 0.29 |
 
-We kept both. zstd is better in every column, and the command line takes it. But Python before 3.14 needs a further package for it, and browsers ask for it only over
-HTTPS, so those get gzip. On one machine, where the network costs nothing, compressing only adds these core-seconds.
+We kept both. zstd is better in every column, and the command line and R take it. But Python before 3.14 needs a further package for it, and browsers ask for it only over
+HTTPS, so those get gzip. We tried curl, Chromium, R and Python on a stream of each. On one machine, where the network costs nothing, compressing only adds these core-seconds.
 
 **Smaller steps.** Admission keeps what it needs of a map's manifest, and loads GDAL while the first job's polygons are still arriving. Polygons in another CRS are moved on several
 threads, which took 0.06 s off the acknowledgement of districts in degrees. Those still take about 0.1 s longer than districts in the map's own CRS, which are what the benchmark sends.
@@ -85,7 +85,7 @@ The other late leaves were cities, which are late in every job.
 
 - Our first writer of shared vertices had one table for a million of them, on one thread. It took 50 to 100 ms, which was all that the smaller object saved.
   Groups of 100,000 vertices, on several threads, take 15 ms.
-- We suspected the masks over the sea at the start, and dropped the idea when a profile of a small planet gave them 4%. Its seas are a few packs wide. Only the list of the real planet's last leaves showed it.
+- We suspected the masks over the sea at the start, and dropped the idea when a profile of a small planet gave them 4%. But that small share falls on very few leaves, as the sea counts for nothing in the plan. Only the list of the last leaves showed it.
 
 ## What is left
 

@@ -233,8 +233,7 @@ std::string RegionReporter::entry(const std::string& name, const Totals& totals,
                         {job_, map_, styles_, metrics_, in_detail_});
 }
 
-// A grid's open squares are most of what its tasks send, and this takes two thirds off their
-// totals.
+// A grid's open squares are most of what its tasks send, and much of their totals is never shown.
 void RegionReporter::drop_unreported(Totals& totals) const {
   if (in_detail_) return;
   for (auto& [code, of_class] : totals.classes) {
