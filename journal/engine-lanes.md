@@ -116,3 +116,14 @@ three lanes of 1,000 queues failed in 4 runs of 4 before the change.
   up only once it has seen the queues, and pulls expire after about a minute and are made again.
 - An acknowledgement names a task by its numbers, and a restarted server counts from 1 again. A
   receipt therefore names its connection, or an old one could take another's task off the queue.
+
+## A handshake that never ended
+
+A trial froze all control nodes for 6 s, and 1,000 workers then did nothing for 115 s. If a server greets a client but is late with its first answer, libnats 3.4 ignores its
+own timeout and spins until the socket closes. Those workers took the processors from the servers that they waited for. One such worker also ignored SIGTERM.
+
+| Option | Why, or why not |
+|---|---|
+| A much longer timeout | A connection that a partition has broken would then delay the recovery as long, and still spin at its end. |
+| Dial on a thread, and abandon it | A frozen server would collect a thread and a socket from each worker every two seconds. |
+| **Shut the socket down just before that timeout** | Built. libnats does not show the socket yet, so we find it by its port among the process's descriptors. |

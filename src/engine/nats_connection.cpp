@@ -6,6 +6,9 @@
 #include <cstdlib>
 #include <deque>
 
+#include "base/text.h"
+#include "engine/handshake_deadline.h"
+
 namespace patchcensus {
 namespace {
 
@@ -13,6 +16,7 @@ namespace {
 // many bytes at a time.
 constexpr int sip_bytes = 64 << 10;
 constexpr int connect_timeout_ms = 2'000;
+constexpr uint16_t usual_port = 4222;
 
 template <class T, void (*destroy)(T*)>
 using Owned = std::unique_ptr<T, std::integral_constant<void (*)(T*), destroy>>;
@@ -139,11 +143,15 @@ class Dialer final : public NatsDialer {
     natsOptions_SetSendAsap(options, true);  // Spares the flusher thread.
     natsOptions_SetUserInfo(options, settings.user.c_str(), settings.password.c_str());
     TRY(check(natsOptions_SetURL(options, url.c_str()), Problem::bad_input));
+    port_ = parse_number<uint16_t>(url.substr(url.rfind(':') + 1)).value_or(usual_port);
     return settings.tls.ca_file.empty() ? Result<>() : require_tls(settings.tls);
   }
 
   Result<std::unique_ptr<NatsConnection>> dial(const std::vector<std::string>& subjects) override {
     auto connection = std::make_unique<Connection>();
+    // A little sooner than libnats's own deadline, at which it may begin to spin.
+    const std::jthread deadline =
+        cut_handshakes_after(std::chrono::milliseconds(connect_timeout_ms - 50), port_);
     TRY(connection->open(options_.get(), subjects));
     return connection;
   }
@@ -161,6 +169,7 @@ class Dialer final : public NatsDialer {
   }
 
   Owned<natsOptions, natsOptions_Destroy> options_;
+  uint16_t port_ = 0;
 };
 
 }  // namespace

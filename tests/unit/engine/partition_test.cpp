@@ -1,5 +1,7 @@
+#include <future>
 #include <thread>
 
+#include "engine/nats_connection.h"
 #include "unit/engine/lanes_fixture.h"
 
 namespace patchcensus {
@@ -26,6 +28,19 @@ class Relay {
   std::jthread upwards_;
   std::jthread downwards_;
 };
+
+TEST(Dialer, GivesUpOnAServerThatGreetsAndThenFallsSilent) {
+  LoopbackSocket listener;
+  const auto dialer = make_nats_dialer({.address = "worker"},
+                                       fmt::format("nats://127.0.0.1:{}", listener.listen()));
+  std::future<bool> has_connected = std::async([&] { return (*dialer)->dial({}).has_value(); });
+  LoopbackSocket server = listener.accept();
+  server.write("INFO {}\r\n");
+  const auto status = has_connected.wait_for(std::chrono::seconds(30));
+  server.shut_down();
+  EXPECT_EQ(status, std::future_status::ready);
+  EXPECT_FALSE(has_connected.get());
+}
 
 TEST_F(Lanes, APullFromBeforeAPartitionSwallowsNoTask) {
   Peer& control = join("control-0");
