@@ -27,7 +27,8 @@ void cut_handshakes(uint16_t port) {
   for (std::filesystem::directory_iterator entry("/proc/self/fd", error); entry != end(entry);
        entry.increment(error)) {
     const auto descriptor = parse_number<int>(entry->path().filename().string());
-    if (!descriptor || fcntl(*descriptor, F_GETFD) != 0) continue;
+    if (!descriptor || peer_port_of(*descriptor) != port || fcntl(*descriptor, F_GETFD) != 0)
+      continue;
     // The number may be given to another socket at any moment, but a copy stays the same one.
     const int copy = fcntl(*descriptor, F_DUPFD_CLOEXEC, 0);
     if (copy < 0) continue;
