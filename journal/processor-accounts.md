@@ -2,7 +2,7 @@
 
 A hostile user made the others' slowest 1% wait five times as long, even on a machine with cores to spare.
 Most of that was one lock: a worker's threads shared an arena of malloc. The rest was threads that nobody was charged for.
-A task now keeps its small blocks, and every node lowers the priority of whoever has lately computed much.
+A task now keeps its small blocks, and every node lowers the priority of whoever has lately computed much. The factor is now 1.9 to 2.5.
 
 ## First, a test that can tell
 
@@ -69,7 +69,26 @@ one connection in each round of its HTTP thread, so on eight cores a new client 
 
 ## Results
 
-On a busy machine of 32 cores, the others' p99 was 2.5 s under all attacks, against 1.5 s without them. The median was 0.58 s against 0.25.
+All attacks at once, on a machine of 32 cores that ran nothing else unless it says so. These are all the runs of the old and the final program there.
+
+| Seconds | Pairs | Quiet p99 | Hostile p99 | Ratio | Quiet median | Hostile median |
+|---|--:|--:|--:|--:|--:|--:|
+| Before, with the head start | 2 | 1.69 | 8.18 | 4.8 | 0.075 | 0.21 |
+| Before | 2 | 1.09 | 6.13 | 5.6 | 0.064 | 0.17 |
+| **After** | 4 | 1.06 | 2.00 | 1.9 | 0.062 | 0.14 |
+| After, with other questions | 3 | 0.63 | 1.18 | 1.9 | 0.065 | 0.14 |
+| After, on a busy machine | 4 | 1.15 | 2.24 | 1.95 | 0.12 | 0.31 |
+| Each node held to its recommended cores: before, with the head start | 2 | 2.10 | 4.17 | 2.0 | 0.064 | 0.24 |
+| The same, after | 2 | 0.95 | 2.37 | 2.5 | 0.055 | 0.18 |
+
+The two runs of four pairs were the whole trial, and every promise held in them. The others were not judged for their answers.
+
+So the trial passes, but by too little to rely on, and it does not pass once each node has only its own cores. The median still more than doubles. **We therefore do not promise it.**
+What remains on the open machine is mostly that a leaf takes more processor time while every core is busy: 1.6 s against 1.0 at the p99. We did not separate the processors'
+shared caches from what is left of the lock. With nodes held to their cores, processor times hardly change, and a leaf of 0.7 s waited for its core until 2.2 s had passed.
+We suspect his first seconds, in which his two leaves are the equals of her one.
+
+A burst of 250 tiny jobs (`bench/burst.py`) took 0.32 to 0.57 s before and 0.31 to 0.62 s after, in two runs of each. We did not time the change on a large cluster.
 
 ## What is left
 
