@@ -80,7 +80,8 @@ These runs showed nothing, except where a figure is given.
 | Reports of one damaged object add up | lead: ReportsOfOneDamagedObject | [Seeds 5569 and 3288](simulation.md#what-it-found) |
 | The loader pauses after reads, and fetches cells first | shard_loader | [Caches](caches.md) and [shards](shards.md). Not tried here: simulated workers have no cache. |
 
-The rules for a worker that has lost the store were added at the same time, and have scripts too.
+The rules for a worker that has lost the store were added at the same time, and have scripts too. [Later rules](slowest-part.md) refer backups and urgent leaves, and make
+further copies wait; their scripts are in referral and shard_loader.
 
 ## Kept without a measurement
 

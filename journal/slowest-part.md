@@ -4,7 +4,7 @@ A habitat job on the planet took 1.5 to 7.6 s for 0.17 s of the cores' work, and
 We blamed the building of further copies. Traces showed cities: three leaves in a hundred took 30 times as long as the rest, and a burst waited for the three machines that owned one.
 Such shards are now cut further, and pools are twice as large. A burst now waits for the control nodes.
 
-The runs had 100 workers of 8 cores, whose speeds differ by a factor of two. One build had switches for the rival rules, so that they could take turns on one cluster.
+The large runs had 100 workers of 8 cores, whose speeds differ by a factor of two. One build had switches for the rival rules, so that they could take turns on one cluster.
 Each of its 31 answers on the planet equalled the one from the cells. [The planet](planet.md) has the figures of the finished code.
 
 ## The planet

@@ -38,7 +38,7 @@ that [kept a small store saturated](fault-campaign.md#a-thousand-workers-keep-a-
 |---|---|
 | Rest after a slow survey ("cluster: a loader rests after a slow survey") | Both failing seeds passed with it. But it only spreads the same reads out. And any survey of 0.45 s, even one that was slow for the size of its map, puts the next off by 10 to 30 s, although the pools may have changed. |
 | Send the manifest with the assignment | The planet's has megabytes, and every change of partners would send it again. |
-| **Send the map's size** | Built. A map has at most one shard for two packs, and their pools follow from its name. So a worker knows without the store that a small map cannot reach it, and reads a manifest only if it is likely to fetch packs too. Nothing waits. |
+| **Send the map's size** | Built. A map has at most one shard for two packs, and their pools follow from its name. So a worker knows without the store that a small map cannot reach it, and reads a manifest only if it is likely to fetch packs too. Nothing waits, and both seeds passed, in one run each. |
 
 Workers that share a cache still open every map, because each must know all that the cache should keep.
 
