@@ -61,6 +61,7 @@ void MeasureSet::list_link(const PatchFacts& from, const PatchFacts& to, double 
 
 StateColumns MeasureSet::blank_states(size_t count) const {
   StateColumns states;
+  states.reserve(measures_.size());
   for (const auto& measure : measures_) states.push_back(measure->blank_states(count));
   return states;
 }

@@ -159,6 +159,7 @@ std::vector<Measurer::Placement> Measurer::place_entries(Halves halves,
                           ? shifts_at_antimeridian(*halves[0], job_.frame)
                           : std::vector<int64_t>(joined.patch_of_piece.size());
   const std::vector<Patch>& open = joined.summary.open;
+  placements.reserve(shifts.size());
   size_t piece = 0;
   for (const Summary* half : halves) {
     if (!half->measured) continue;
@@ -242,7 +243,8 @@ Result<> Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) con
   }
   settle_links(part, has_all_links);
 
-  MeasuredPart rest{.halo = std::move(part.halo)};
+  thread_local std::vector<uint32_t> unfinished;
+  unfinished.clear();
   std::vector<uint32_t> number(part.entries.size(), no_patch);
   for (size_t i = 0; i < part.entries.size(); ++i) {
     auto& [facts, closed] = part.entries[i];
@@ -255,22 +257,19 @@ Result<> Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) con
       measures_.finish(part.states, i, {*closed, facts, nearest}, rows_);
       continue;
     }
-    number[i] = rest.entries.size();
-    rest.entries.push_back(part.entries[i]);
-    if (needs_.nearest) rest.nearest.push_back(nearest);
-    if (needs_.outlines) rest.corners.push_back(std::move(part.corners[i]));
+    number[i] = unfinished.size();
+    unfinished.push_back(i);
   }
-  TRY(check_unfinished_outlines(rest.corners, summary.rect));
-  rest.halo.renumber(number);
-  rest.states = measures_.blank_states(rest.entries.size());
+  keep_only(unfinished, part.entries);
+  if (needs_.nearest) keep_only(unfinished, part.nearest);
+  if (needs_.outlines) keep_only(unfinished, part.corners);
+  TRY(check_unfinished_outlines(part.corners, summary.rect));
+  part.halo.renumber(number);
   measures_.for_each([&](const Measure& measure, size_t column) {
-    for (size_t i = 0; i < number.size(); ++i) {
-      if (number[i] == no_patch) continue;
-      measure.keep({*rest.states[column], number[i]}, {*part.states[column], i}, summary.rect);
-    }
+    measure.keep(*part.states[column], unfinished, summary.rect);
   });
-  const bool is_empty = rest.entries.empty() && rest.halo.empty();
-  summary.measured = is_empty ? nullptr : std::make_shared<const MeasuredPart>(std::move(rest));
+  const bool is_empty = part.entries.empty() && part.halo.empty();
+  summary.measured = is_empty ? nullptr : std::make_shared<const MeasuredPart>(std::move(part));
   return {};
 }
 

@@ -133,6 +133,15 @@ struct MeasureContext {
   }
 };
 
+// Leaves only the items at these ascending places, and gives back the room if most are gone.
+void keep_only(std::span<const uint32_t> places, auto& items) {
+  for (size_t i = 0; i < places.size(); ++i) {
+    if (places[i] != i) items[i] = std::move(items[places[i]]);
+  }
+  items.resize(places.size());
+  if (items.capacity() > 2 * items.size() + 4) items.shrink_to_fit();
+}
+
 // One measure's states of many patches. Only that measure knows their type.
 class MeasureStates {
  public:
@@ -156,8 +165,9 @@ class Measure {
   virtual void add(At to, const PatchPiece& piece, int64_t shift_cols) const = 0;
   virtual void combine(At to, At from, int64_t shift_cols) const = 0;
 
-  // Moves a state that goes on with the summary of `rect`.
-  virtual void keep(At to, At from, const Rect& rect) const = 0;
+  // Leaves only the states at these ascending places, which go on with the summary of `rect`.
+  virtual void keep(MeasureStates& states, std::span<const uint32_t> places,
+                    const Rect& rect) const = 0;
 
   virtual void meet(At to, const Neighbour& neighbour) const = 0;
   virtual void add_plainly(At to, const PlainPatch& patch) const = 0;

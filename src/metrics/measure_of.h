@@ -21,6 +21,8 @@
 // `plainly`.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "base/fields.h"
 #include "metrics/measure.h"
 
@@ -43,9 +45,12 @@ class MeasureWithState final : public Measure {
   void add_plainly(At to, const PlainPatch& patch) const override {
     if constexpr (!sums_neighbours) state(to) = rules_.plainly(patch);
   }
-  void keep(At to, At from, const Rect& rect) const override {
-    if constexpr (requires { rules_.forget(state(from), rect); }) rules_.forget(state(from), rect);
-    absorb(to, std::move(state(from)), 0);
+  void keep(MeasureStates& states, std::span<const uint32_t> places,
+            const Rect& rect) const override {
+    keep_only(places, slots(states));
+    for (Slot& each : slots(states)) {
+      if constexpr (requires { rules_.forget(each.state, rect); }) rules_.forget(each.state, rect);
+    }
   }
   void meet(At to, const Neighbour& neighbour) const override {
     if constexpr (sums_neighbours) rules_.meet(state(to), neighbour);
@@ -54,31 +59,37 @@ class MeasureWithState final : public Measure {
     rules_.finish(state(at), patch, values);
   }
   void write(Writer& out, const MeasureStates& states) const override {
-    for (const State& each : static_cast<const States&>(states).all) write_fields(out, each);
+    for (const Slot& each : static_cast<const States&>(states).all) write_fields(out, each.state);
   }
   void read(Reader& in, MeasureStates& states) const override {
-    for (State& each : static_cast<States&>(states).all) read_fields(in, each);
+    for (Slot& each : slots(states)) read_fields(in, each.state);
   }
 
  private:
   using State = typename Rules::State;
   static constexpr bool sums_neighbours = requires { &Rules::meet; };
 
-  struct States final : MeasureStates {
-    explicit States(size_t count) : all(count), is_blank(count, true) {}
-
-    std::vector<State> all;
-    std::vector<bool> is_blank;
+  struct Slot {
+    State state{};
+    bool is_blank = true;
   };
 
-  static State& state(At at) { return static_cast<States&>(at.states).all[at.index]; }
+  // With small tiles most columns hold a few states, and allocating them took 40% of the time.
+  struct States final : MeasureStates {
+    explicit States(size_t count) : all(count) {}
+
+    boost::container::small_vector<Slot, 4> all;
+  };
+
+  static auto& slots(MeasureStates& states) { return static_cast<States&>(states).all; }
+  static State& state(At at) { return slots(at.states)[at.index].state; }
 
   // Most patches have one piece, which needs no combining.
   void absorb(At to, State more, int64_t shift_cols) const {
     if constexpr (requires { rules_.shift(more, shift_cols); }) {
       if (shift_cols != 0) rules_.shift(more, shift_cols);
     }
-    auto is_blank = static_cast<States&>(to.states).is_blank[to.index];
+    bool& is_blank = slots(to.states)[to.index].is_blank;
     if (is_blank) {
       state(to) = std::move(more);
     } else {
