@@ -91,6 +91,57 @@ LabelledRuns overlay(const LabelledRuns& front, const LabelledRuns& back, Side s
   return both;
 }
 
+// Whether `other` is nearer to each cell p of `run`, and to p's foot beyond the seam, than those
+// two are to each other. It then hides p from all cells beyond the seam that lie to its own side of
+// p.
+bool hides(const CellRun& other, const CellRun& run, int64_t other_depth, int64_t depth, Side side,
+           const Ruler& ruler) {
+  const int64_t along = is_upright(side)      ? other.row - run.row
+                        : other.col > run.col ? other.col - run.col
+                                              : run.end_col - other.end_col;
+  const auto squared = [&](int64_t along_seam, int64_t across) {
+    return is_upright(side) ? ruler.squared(0, along_seam, across)
+                            : ruler.squared(0, across, along_seam);
+  };
+  // It errs a little towards keeping a cell, so that no rounding can hide a tie.
+  return squared(along, std::max(other_depth, depth - other_depth)) <
+         squared(0, depth) * (1 - 1e-9);
+}
+
+// Drops the runs that are hidden from both sides. That leaves a fifth of the outermost cells.
+void drop_hidden(LabelledRuns& runs, Side side, const Rect& rect, const Ruler& ruler) {
+  constexpr size_t most_tried = 8;
+  const auto depth_of = [&](size_t i) -> int64_t {
+    const CellRun& run = runs[i];
+    if (is_upright(side)) return side == west ? run.col - rect.col + 1 : rect.end_col() - run.col;
+    return side == north ? run.row - rect.row + 1 : rect.end_row() - run.row;
+  };
+  std::vector<uint8_t> sides_hidden(runs.size());
+  std::vector<size_t> shallower;  // Than all the runs between each of them and the one in hand.
+  for (const bool forwards : {true, false}) {
+    shallower.clear();
+    for (size_t step = 0; step < runs.size(); ++step) {
+      const size_t i = forwards ? step : runs.size() - 1 - step;
+      const int64_t depth = depth_of(i);
+      while (!shallower.empty() && depth_of(shallower.back()) >= depth) shallower.pop_back();
+      const auto tried = std::span(shallower).last(std::min(shallower.size(), most_tried));
+      sides_hidden[i] +=
+          std::any_of(tried.rbegin(), tried.rend(),
+                      [&](size_t other) {
+                        return hides(runs[other], runs[i], depth_of(other), depth, side, ruler);
+                      })
+              ? 1
+              : 0;
+      shallower.push_back(i);
+    }
+  }
+  size_t kept = 0;
+  for (size_t i = 0; i < runs.size(); ++i) {
+    if (sides_hidden[i] < 2) runs[kept++] = runs[i];
+  }
+  runs.resize(kept);
+}
+
 }  // namespace
 
 void Halo::renumber(std::span<const uint32_t> number_of_entry) {
@@ -236,6 +287,8 @@ void NeighbourSearch::trim(Halo& halo, const Rect& rect) const {
   for (auto& [code, sides] : halo.outermost) {
     for (const Side side : all_sides) {
       if (!is_seam(side, rect, frame)) sides[side] = LabelledRuns();
+      if (job_.ruler.is_flat() && sides[side].size() > 2)
+        drop_hidden(sides[side], side, rect, job_.ruler);
     }
   }
   if (rect == frame.bounds && !frame.wraps) halo.outermost.clear();

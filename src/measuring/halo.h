@@ -7,6 +7,8 @@
 //
 // A hidden cell p never matters. For any q beyond the seam, the cell r that hides p is nearer to
 // both p and q than they are to each other. Whichever patch r is in, both then have a better pair.
+// On a flat map the same holds for most deep cells, which cells to both sides of them hide
+// together.
 #pragma once
 
 #include "measuring/links.h"

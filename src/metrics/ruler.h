@@ -46,6 +46,8 @@ class Ruler {
     return grid_ == nullptr ? flat(row - other_row, cols) : span(row, other_row, cols);
   }
 
+  [[nodiscard]] bool is_flat() const { return grid_ == nullptr; }
+
   // A rectangle that holds every cell within that distance of `box`. It may leave the map.
   [[nodiscard]] Rect reach(const Rect& box, double squared) const;
 
