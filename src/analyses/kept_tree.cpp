@@ -2,6 +2,8 @@
 
 #include <malloc.h>
 
+#include "base/first_error.h"
+#include "base/in_parallel.h"
 #include "base/process_memory.h"
 #include "grid/grid_bytes.h"
 #include "store/promised.h"
@@ -137,6 +139,18 @@ Result<> KeptTree::store(const std::string& key,
   out.text(key);  // So that another object cannot pass for this one.
   write_body(out);
   return inputs_.store->put(key, seal(kept_tag, out.take()));
+}
+
+// No part starts until all are stored, and a lead has some tens of them.
+Result<> KeptTree::store_each(const std::vector<Part>& parts,
+                              const std::function<void(size_t, Writer&)>& write_rim) const {
+  FirstError error;
+  in_parallel(inputs_.store->puts_at_once(), parts.size(), [&](const auto& next) {
+    for (auto part = next(); part && !error.failed(); part = next()) {
+      error.note(store(rim_key(rect_of(parts[*part])), std::bind_front(write_rim, *part)));
+    }
+  });
+  return error.result();
 }
 
 Result<> KeptTree::load(const std::string& key,

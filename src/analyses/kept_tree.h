@@ -67,8 +67,7 @@ class KeptTree {
                                               kept.merges_after, frame, facts_of_closed(frame)));
       for (size_t i = 0; i < facts.size(); ++i) rims[kept.parts[i]][region] = std::move(facts[i]);
     }
-    for (size_t i = 0; i < parts.size(); ++i) TRY(put_rim(rect_of(parts[i]), rims[i]));
-    return {};
+    return put_rims(parts, rims);
   }
 
   // What was handed down to a leaf or a lead.
@@ -82,11 +81,13 @@ class KeptTree {
     return facts;
   }
 
+  // `rims` has one for each part.
   template <class Fact>
-  [[nodiscard]] Result<> put_rim(const Rect& rect, const ByRegion<std::vector<Fact>>& facts) const {
-    return store(rim_key(rect), [&](Writer& out) {
-      out.number(facts.size());
-      for (const auto& [region, of_region] : facts) {
+  [[nodiscard]] Result<> put_rims(const std::vector<Part>& parts,
+                                  const std::vector<ByRegion<std::vector<Fact>>>& rims) const {
+    return store_each(parts, [&](size_t part, Writer& out) {
+      out.number(rims[part].size());
+      for (const auto& [region, of_region] : rims[part]) {
         out.number(region);
         write_fields(out, of_region);
       }
@@ -116,6 +117,8 @@ class KeptTree {
   [[nodiscard]] std::string summaries_key(const std::vector<Part>& parts) const;
   [[nodiscard]] Result<> store(const std::string& key,
                                const std::function<void(Writer&)>& write_body) const;
+  [[nodiscard]] Result<> store_each(const std::vector<Part>& parts,
+                                    const std::function<void(size_t, Writer&)>& write_rim) const;
   [[nodiscard]] Result<> load(const std::string& key,
                               const std::function<void(Reader&)>& read_body) const;
 

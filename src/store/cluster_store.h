@@ -52,6 +52,7 @@ class ClusterStore final : public Store {
       const std::string& key) const override {
     return store_->file_of(key);
   }
+  [[nodiscard]] size_t puts_at_once() const override { return store_->puts_at_once(); }
 
  private:
   struct FailedReads {

@@ -38,6 +38,8 @@ class FolderStore final : public Store {
   explicit FolderStore(const fs::path& root)
       : root_(fs::absolute(root)), identity_(identity_of(root)) {}
 
+  [[nodiscard]] size_t puts_at_once() const override { return 4; }  // Each waits for the disk.
+
   Result<> put(const std::string& key, std::string_view bytes) override {
     TRY(check_key(key));
     // A remove may take a new folder away before our file is in it, and then we begin again.

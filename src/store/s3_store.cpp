@@ -76,6 +76,8 @@ class S3Store final : public Store {
         bucket_url_(std::move(bucket_url)),
         prefix_(std::move(prefix)) {}
 
+  [[nodiscard]] size_t puts_at_once() const override { return 8; }
+
   Result<> put(const std::string& key, std::string_view bytes) override {
     TRY(call_on_object("PUT", key, bytes));
     return {};

@@ -46,6 +46,9 @@ class Store {
 
   [[nodiscard]] bool is_remote() const { return !file_of("any"); }
 
+  // How many threads are worth starting to put many small objects.
+  [[nodiscard]] virtual size_t puts_at_once() const { return 1; }
+
   // Removing what is not there succeeds.
   [[nodiscard]] virtual Result<> remove(const std::string& key) = 0;
 

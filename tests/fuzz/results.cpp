@@ -81,9 +81,9 @@ MemoryStore labelled_map() {
     summaries.push_back(label_uniform(1, half.branch.rect, around_labelled, findings));
   }
   const KeptTree tree = tree_in(store);
-  CHECK(
-      tree.put_rim<double>(labelled, {{0, {7}}}) && tree.keep(halves, as_one_landscape(summaries)),
-      "no labelled map was written");
+  CHECK(tree.put_rims<double>({Part{{labelled}}}, {ByRegion<std::vector<double>>{{0, {7}}}}) &&
+            tree.keep(halves, as_one_landscape(summaries)),
+        "no labelled map was written");
   return store;
 }
 

@@ -53,16 +53,16 @@ Result<> hand_down_values(const Inputs& inputs, const KeptTree& tree,
     TRY(merges.add(i, kept[i][0], std::bind_front(&Summarizer::join, &summarizer)));
   }
   if (tree.rect_of(parts) == inputs.frame().bounds) TRY(summarizer.finish(merges.take_whole()));
+  std::vector<ByRegion<std::vector<NamedLabel>>> rims(parts.size());
   for (size_t i = 0; i < parts.size(); ++i) {
-    std::vector<NamedLabel> rim;
+    std::vector<NamedLabel>& rim = rims[i][0];
     if (const auto& unfinished = kept[i][0].measured) {
       for (const auto& [facts, closed] : unfinished->entries) {
         rim.push_back({facts.first, labels.label_of(facts.first)});
       }
     }
-    TRY(tree.put_rim<NamedLabel>(tree.rect_of(parts[i]), {{0, std::move(rim)}}));
   }
-  return {};
+  return tree.put_rims(parts, rims);
 }
 
 class RisingPass final : public CensusPass {

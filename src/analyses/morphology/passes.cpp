@@ -110,10 +110,9 @@ class FallingPass final : public MorphologyPass<Classified> {
     }));
     TRY_ASSIGN(auto own, tree_.rim<Key>(tree_.rect_of(parts)));
     TRY_ASSIGN(auto keys, overlap_.hand_down(own[0], summaries));
-    for (size_t i = 0; i < parts.size(); ++i) {
-      TRY(tree_.put_rim<Key>(summaries[i].rect, {{0, std::move(keys[i])}}));
-    }
-    return {};
+    std::vector<ByRegion<std::vector<Key>>> rims(parts.size());
+    for (size_t i = 0; i < parts.size(); ++i) rims[i][0] = std::move(keys[i]);
+    return tree_.put_rims(parts, rims);
   }
 
  private:
