@@ -91,9 +91,9 @@ LabelledRuns overlay(const LabelledRuns& front, const LabelledRuns& back, Side s
   return both;
 }
 
-// Whether `other` is nearer to each cell p of `run`, and to p's foot beyond the seam, than those
-// two are to each other. It then hides p from all cells beyond the seam that lie to its own side of
-// p.
+// Take any cell p of `run`, and the cell q that faces it beyond the seam. This says whether `other`
+// is nearer to both than they are to each other. If so, that also holds for every cell beyond the
+// seam that lies to the same side of p as `other` does.
 bool hides(const CellRun& other, const CellRun& run, int64_t other_depth, int64_t depth, Side side,
            const Ruler& ruler) {
   const int64_t along = is_upright(side)      ? other.row - run.row
@@ -108,7 +108,7 @@ bool hides(const CellRun& other, const CellRun& run, int64_t other_depth, int64_
          squared(0, depth) * (1 - 1e-9);
 }
 
-// Drops the runs that are hidden from both sides. That leaves a fifth of the outermost cells.
+// Drops the runs that are hidden from both sides. Those are most of the outermost cells.
 void drop_hidden(LabelledRuns& runs, Side side, const Rect& rect, const Ruler& ruler) {
   constexpr size_t most_tried = 8;
   const auto depth_of = [&](size_t i) -> int64_t {
@@ -116,7 +116,7 @@ void drop_hidden(LabelledRuns& runs, Side side, const Rect& rect, const Ruler& r
     if (is_upright(side)) return side == west ? run.col - rect.col + 1 : rect.end_col() - run.col;
     return side == north ? run.row - rect.row + 1 : rect.end_row() - run.row;
   };
-  std::vector<uint8_t> sides_hidden(runs.size());
+  std::vector<bool> is_hidden(runs.size(), true);  // From each side so far.
   std::vector<size_t> shallower;  // Than all the runs between each of them and the one in hand.
   for (const bool forwards : {true, false}) {
     shallower.clear();
@@ -125,19 +125,15 @@ void drop_hidden(LabelledRuns& runs, Side side, const Rect& rect, const Ruler& r
       const int64_t depth = depth_of(i);
       while (!shallower.empty() && depth_of(shallower.back()) >= depth) shallower.pop_back();
       const auto tried = std::span(shallower).last(std::min(shallower.size(), most_tried));
-      sides_hidden[i] +=
-          std::any_of(tried.rbegin(), tried.rend(),
-                      [&](size_t other) {
-                        return hides(runs[other], runs[i], depth_of(other), depth, side, ruler);
-                      })
-              ? 1
-              : 0;
+      is_hidden[i] = is_hidden[i] && std::any_of(tried.rbegin(), tried.rend(), [&](size_t other) {
+                       return hides(runs[other], runs[i], depth_of(other), depth, side, ruler);
+                     });
       shallower.push_back(i);
     }
   }
   size_t kept = 0;
   for (size_t i = 0; i < runs.size(); ++i) {
-    if (sides_hidden[i] < 2) runs[kept++] = runs[i];
+    if (!is_hidden[i]) runs[kept++] = runs[i];
   }
   runs.resize(kept);
 }

@@ -107,6 +107,34 @@ TEST(Measures, AnyTilingMatchesThePlainTwinsOnEverySimdTarget) {
   }
 }
 
+// Most cells then lie deep within a tile, where others may hide them from a seam.
+TEST(Measures, ScatteredPatchesFindTheirNearestNeighboursAcrossSeams) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    std::mt19937_64 dice(seed);
+    constexpr int64_t side = 100;
+    std::vector<Code> codes(side * side, no_data);
+    for (size_t left = 2 + dice() % 150; left > 0; --left) {
+      const auto up_to = [&](int64_t most) { return static_cast<int64_t>(dice() % most); };
+      const Rect box{up_to(side), up_to(side), 1 + up_to(4), 1 + up_to(4)};
+      for (const Rect& cell : tiles_of(intersect(box, {0, 0, side, side}), {1, 1})) {
+        codes[cell.row * side + cell.col] = 1;
+      }
+    }
+    DrawnMap map({side, side}, codes);
+    map.about.cell = {30, seed % 2 == 0 ? 30.0 : 10.0 * static_cast<double>(1 + dice() % 9)};
+    const Job job =
+        job_from_json({{"tile", 5 + dice() % 50}, {"patches", true}, {"patch_metrics", {"enn"}}})
+            .value();
+    Rows fast(job, map.info());
+    Inputs inputs = inputs_of(map, job);
+    inputs.sinks.patches = fast.hooks().patches;
+    ASSERT_TRUE(run_locally(inputs, 1));
+    Rows plain(job, map.info());
+    ASSERT_TRUE(run_reference(map, job, plain.hooks().of_region("")));
+    ASSERT_EQ(fast.lines, plain.lines) << "seed " << seed;
+  }
+}
+
 TEST(Measures, EachRegionMatchesThePlainTwins) {
   for (uint64_t seed = 0; seed < 1'200; ++seed) {
     std::mt19937_64 dice(seed);
