@@ -15,13 +15,16 @@ constexpr std::string_view later_pass = "medians";  // How its Outcome::next_pas
 constexpr size_t most_bytes_carried = 16 << 10;
 
 // Each later pass may send this many times as much, so every search ends.
-constexpr size_t growth = 4;
+constexpr size_t growth = 8;
 
-// For all the histograms of one landscape in one answer. A bound takes about 6 bytes. With a
-// quarter as many, a census of a projected map mostly needed a second pass.
+// For all the histograms of one landscape in one answer. A bound takes about 6 bytes.
 size_t first_bounds_sent(const Inputs& inputs) {
   // A cluster that is set to cut small maps finely is a test, and should need later passes too.
-  return inputs.grain_side > 0 ? 2 << 10 : 32 << 10;
+  if (inputs.grain_side > 0) return 2 << 10;
+  // From folds alone, a second pass costs less than answers that are large enough to save it.
+  const bool reads_folds =
+      inputs.job.uses_index() && inputs.map->index() != nullptr && !inputs.regions;
+  return reads_folds ? 8 << 10 : 32 << 10;
 }
 
 std::string key_of(const Inputs& inputs, uint64_t checksum) {
