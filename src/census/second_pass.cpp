@@ -3,10 +3,22 @@
 
 namespace patchcensus {
 
+namespace {
+
+// The way down scouts the same cells again at each level, and small tiles make for many levels. It
+// wants only the summaries of the parts, which no tiling changes, so it uses the usual tiles.
+Job scouting_again(const Job& census) {
+  Job job = census.for_scouting();
+  job.tile.reset();
+  return job;
+}
+
+}  // namespace
+
 class Summarizer::SecondPass final : public Descent<PatchFacts> {
  public:
   explicit SecondPass(Summarizer& census)
-      : Descent(census.source_, {.job = census.job_.for_scouting(),
+      : Descent(census.source_, {.job = scouting_again(census.job_),
                                  .frame = census.frame_,
                                  .chunk = many_chunks(census.source_),
                                  .tile = census.tile_,
