@@ -72,6 +72,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Sharing workers](sharing-workers.md) | The machine is the worker, its pools overlap, and each user has queues of their own. |
 | [The planet](planet.md) | 3.4 trillion cells on 800 cores, a rule for the number of machines, and the cost model. |
 | [Fewer messages](fewer-messages.md) | In a burst a job is one task for each pool, and why merging on each machine lost. |
+| [The slowest part](slowest-part.md) | Cities, and not the building of copies, held up the planet and the bursts. |
 | [Accounts of processor time](processor-accounts.md) | Whoever has computed much runs at a low priority, on every node; and a lock in malloc. |
 | [A hostile user](hostile-user.md) | What one user can still do to the others, and fault tests that had stopped hitting. |
 | [Simulation](simulation.md) | Seeds, fuzzers and planted bugs. |
@@ -88,6 +89,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Sets of tiles](tile-sets.md) | Thousands of GeoTIFFs as one map, with each header read once. |
 | [The round Earth](round-earth.md) | Polygons in any pair of CRSs, with no rule for any one projection. |
 | [A million vertices](many-polygons.md) | Reading polygons quickly, and sending each task only its own. |
+| [Regions in a second](regions-in-a-second.md) | The wait was bytes on one link: compressed results, shared vertices and early merges. |
 | [Chips](chips.md) | Small graphs for the inside of a region, and why districts still miss their target. |
 | [True areas and core areas](true-areas-and-cores.md) | More sums for each patch. |
 | [A measure is one file](measures.md) | States beside the summary, at no cost to other jobs. |

@@ -194,11 +194,19 @@ WorkArea census_work_area(const std::shared_ptr<const CellSource>& source, const
       });
   area.bounds = bounds;
   area.needs_cache = map->is_remote();
-  if (map->stored_packs() >= least_packs_for_even_shards) return area;
-  area.cost_of = [map, grid](const Rect& rect) {
+  const auto cost_of = [map, grid](const Rect& rect) {
     const size_t index = grid.index_at(rect.col, rect.row);
     return cost_of_pack(map->manifest().packs[index]) * static_cast<double>(rect.cell_count()) /
            static_cast<double>(grid.rect_of(index).cell_count());
+  };
+  if (map->stored_packs() < least_packs_for_even_shards) {
+    area.cost_of = cost_of;
+    return area;
+  }
+  // In degrees, a habitat job takes 35 times as long in solid city as in farmland, and the mixed
+  // cost is 6.6 times. Leaves can follow the worst job, since a few more of them cost little.
+  area.true_cost_of = [cost_of](const Rect& rect) {
+    return cost_of(rect) * std::max(cost_of(rect), 1.0);
   };
   return area;
 }
