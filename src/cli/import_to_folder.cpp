@@ -61,7 +61,7 @@ Result<Manifest> write_into(const CellSource& source, const std::string& folder,
 
 Result<> import_to_folder(const CellSource& source, const std::string& folder, int threads,
                           bool for_regions) {
-  share_freed_memory();
+  share_freed_memory(1792 << 20);
   std::error_code error;
   const bool created = fs::create_directories(folder, error);
   if (error) return as_bad_input<void>(file_error("create", folder, error));

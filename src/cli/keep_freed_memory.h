@@ -1,6 +1,9 @@
 #pragma once
 
 #include <malloc.h>
+#include <sys/mman.h>
+#include <unistd.h>
+#include <cstdlib>
 
 namespace patchcensus {
 
@@ -15,11 +18,15 @@ inline void keep_freed_memory() {
 
 // For threads that take turns at a budget of memory. With a heap for each thread, none could reuse
 // what another has freed, and handing that back to the kernel doubled the cost of an import.
-inline void share_freed_memory() {
-  mallopt(M_ARENA_MAX, 1);
+inline void share_freed_memory(size_t expected_bytes) {
+  if (mallopt(M_ARENA_MAX, 1) == 0) return;  // The allocator is not glibc's.
   mallopt(M_MMAP_MAX, 0);
   mallopt(M_TRIM_THRESHOLD, -1);
-  mallopt(M_TOP_PAD, 256 << 20);  // It grows under the lock that all threads need.
+  // The heap grows now, while no thread waits for its lock. Only the pages that get used cost
+  // memory, and huge ones save a tenth of the wait. Both steps may fail without harm.
+  void* const room = std::aligned_alloc(getpagesize(), expected_bytes);
+  if (room != nullptr) madvise(room, expected_bytes, MADV_HUGEPAGE);
+  std::free(room);
 }
 
 }  // namespace patchcensus
