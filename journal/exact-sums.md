@@ -22,7 +22,7 @@ These were weighed on paper, from the sizes involved. Only the chosen one was bu
 | An exact accumulator for doubles | No rounding at all. | Hundreds of bytes for each of some twenty sums a class, and squares need twice the width. |
 | **Round each patch's measure once, to fixed point, and add integers** | A few hundred bytes a class, whatever the map. | Each measure needs a scale, and there are no medians. |
 
-Fixed point is the default. The table of counts is kept beside it only when medians are asked for.
+Fixed point is the default. [Medians](medians.md) have histograms beside it, and only `verify` keeps the table of counts.
 
 ## The scales
 

@@ -66,3 +66,29 @@ and so uses true distances throughout.
 We first let distances cross the antimeridian only if the landscape did. The test with random regions then disagreed with its twin, as the two
 drew different boxes round the same region. Both were wrong for a region of islands on either side of 180°. Now any landscape that spans over
 half of a world map is compared across that line.
+
+## The upper merges
+
+On 800 cores, ENN waited 6.5 s for 1.8 s of work. We profiled the root of such a job on 3 G cells. Over half of its time outside the kernel went on decoding, copying,
+overlaying and searching the outermost runs. There was one for each class and row, though most lay deep inside.
+
+The argument above holds for any cell r that is nearer to both p and q than they are to each other. Let q be the cell that faces p beyond the seam. If there is such an r
+to each side of p along the seam, then one of the two serves for every other q, and p can be forgotten. Two sweeps with a stack find them
+("measuring: drop the outermost cells that others hide from both sides"). It needs true Euclidean distances, so maps in degrees keep their whole halo.
+
+Each lead also stored its parts' rims one after another, before any part could start. It now stores eight at a time in S3.
+
+| ENN | Before | After |
+|---|--:|--:|
+| 3 G cells: samples of the root's profile, in the halo's code | about 1,450 | about 830 |
+| 30 G cells: the largest answer | 3.7 MB | 1.4 MB |
+| Its waits on six machines of 8 cores, in turns, s | 50.7, 26.1, 19.4 | 27.7, 18.7, 20.2 |
+
+**The waits show no gain that we would trust.** The work alone takes 14 s there, and three newly imported maps shared those machines. We did not time it on 800 cores.
+The root still scouts, hands down and merges on one thread, and a scouting pass merges only once all its parts have answered. Those are the next things to try.
+
+### Tiles of one cell
+
+The fault trials slow their targets with such tiles, and with every measure one cost 90 core-seconds. Two fifths of that was allocation: each merge made two columns of
+states for each measure, of three blocks each. Unfinished states now stay in place, and a short column is one block. The way down also scouted each cell again at every level, in the job's tiles.
+It needs only the parts' summaries, so it now uses the usual tiles. Together these took half a million cells on a cluster from 15.3 to 6.6 core-seconds, as medians of three turns. Jobs with the usual tiles did not change.

@@ -100,7 +100,7 @@ but true areas differ from row to row, so each patch needs its two logarithms.
 | from graphs, 256 patches at a time in vector code | 33 ms | 83 ms |
 
 The vector loop inlines the very function that measures one patch, and a test holds each instruction
-set to the plain labeler's bits. Exact medians lose the repeats too, hence their limit of 2²⁸ cells.
+set to the plain labeler's bits. Exact medians lose the repeats too, hence their limit of 2²⁸ cells, which [was lifted later](medians.md).
 
 ## Counting cores across seams
 
