@@ -75,7 +75,9 @@ def test_the_largest_tasks_of_four_users_at_once_kill_nobody(cluster, asked):
 
 
 def test_the_limit_does_not_depend_on_earlier_jobs(new_cluster):
-    cluster = new_cluster("--set", f"task_memory_bytes={128 << 20}", "--set", "cache_bytes=0", workers=1)
+    # The heavy job needs 112 to 120 MiB on a new thread, and 96 to 104 with the buffers that the
+    # light one leaves. The limit must lie between the two.
+    cluster = new_cluster("--set", f"task_memory_bytes={108 << 20}", "--set", "cache_bytes=0", workers=1)
     cluster.run("synth", "--name", "board", "--size", "4096x4096", "--preset", "checkerboard")
     heavy = {"raster": "board", "connectivity": 4}
     light = {"raster": "board", "window": [0, 0, 4096, 300], "tile": 64}
