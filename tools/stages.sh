@@ -34,14 +34,16 @@ stage() {
 # Each command gets a process group of its own, so that an interrupt reaches all of it.
 in_background() {
   set -m
-  (trap 'exit 130' INT; "$@") </dev/null &
+  "$@" </dev/null &
   background+=($!)
   set +m
 }
 
-# On SIGINT, unlike SIGTERM, the tests stop the clusters that they have started.
+# On SIGINT, unlike SIGTERM, the tests stop the clusters that they have started. The group's
+# shell may outlive SIGINT, and must not begin its next stage.
 interrupt_background() {
   for group in "${background[@]}"; do
+    kill -TERM "$group" 2>/dev/null || true
     kill -INT -- "-$group" 2>/dev/null || true
   done
 }
