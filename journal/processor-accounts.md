@@ -69,7 +69,7 @@ one connection in each round of its HTTP thread, so on eight cores a new client 
 
 ## Results
 
-All attacks at once, on a machine of 32 cores that ran nothing else unless it says so. These are all the runs of the old and the final program there.
+All attacks at once, on a machine of 32 cores that ran nothing else unless it says so. These are all such runs of the old and the final program.
 
 | Seconds | Pairs | Quiet p99 | Hostile p99 | Ratio | Quiet median | Hostile median |
 |---|--:|--:|--:|--:|--:|--:|
@@ -87,6 +87,17 @@ So the trial passes, but by too little to rely on, and it does not pass once eac
 What remains on the open machine is mostly that a leaf takes more processor time while every core is busy: 1.6 s against 1.0 at the p99. We did not separate the processors'
 shared caches from what is left of the lock. With nodes held to their cores, processor times hardly change, and a leaf of 0.7 s waited for its core until 2.2 s had passed.
 We suspect his first seconds, in which his two leaves are the equals of her one.
+
+No attack doubles a wait alone. Each ran for one period on the open machine, and these are its ratios to the quiet periods:
+
+| Attack | p99 | Median |
+|---|--:|--:|
+| Large downloads | 1.5 | 1.7 |
+| Jobs that need memory, take long, or pass for small | 1.3 to 1.5 | 1.2 to 1.3 |
+| Filling the ledger | 1.2 | 1.7 |
+| Imports, polygons, large bodies, costly JSON, anonymous connections, slow clients | 0.9 to 1.2 | 1.0 to 1.2 |
+
+The two attacks with harmful names were not run alone.
 
 A burst of 250 tiny jobs (`bench/burst.py`) took 0.32 to 0.57 s before and 0.31 to 0.62 s after, in two runs of each. We did not time the change on a large cluster.
 
