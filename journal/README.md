@@ -76,7 +76,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Accounts of processor time](processor-accounts.md) | Whoever has computed much runs at a low priority, on every node; and a lock in malloc. |
 | [A hostile user](hostile-user.md) | What one user can still do to the others, and fault tests that had stopped hitting. |
 | [Simulation](simulation.md) | Seeds, fuzzers and planted bugs. |
-| [The whole suite in one run](one-run.md) | Six minutes, and what failed only on a busy machine. |
+| [The whole suite in one run](one-run.md) | Stages side by side, and what failed only on a busy or a small machine. |
 | [Versions 0.1 and 0.2](two-versions.md) | Every benchmark and target, met or missed. |
 | [`run` against two earlier versions](release-timings.md) | Every kind of job on one machine, with one false alarm and one real regression. |
 | [Measuring the peers](peers.md) | scikit-image, GRASS and Dask, run by run. |

@@ -406,8 +406,8 @@ a lack of processors, but did not show it, since we ran no such trial on more co
 
 The suite's story `cores` draws a target of 40 core-seconds while four of its five workers are frozen. Alone on 8 cores it took 30, 31
 and 34 s of the 60 allowed, and it once took 62 s on an overloaded machine. We left the limit and the questions as they are.
-It also passed the minute in the suite, where eight stories and a compiler shared 32 cores. So `./dev test` now runs the stories in a stage of their own,
-three at a time on 32 cores. With four at a time, that target took 39 s. That makes the suite longer than the 15 minutes that we wanted.
+It also passed the minute in the suite, where eight stories and a compiler shared 32 cores. For a while the stories ran in a stage of their own, which made the suite
+longer than 15 minutes. [The target is cheaper now](one-run.md#stages-side-by-side), and they share the machine again.
 
 ### On eight machines
 

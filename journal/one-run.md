@@ -1,7 +1,7 @@
 # The whole suite in one run
 
 `./dev test` must pass at its first try, within 15 minutes, on a fresh Debian.
-It compiles with sanitizers while the tests wait, which brought it to six minutes when this was written.
+Release 0.1 took six minutes. By 0.2 it took 22, so the stages now run side by side.
 The first whole runs found a crash, a leaked thread, and tests that failed only on a busy machine.
 
 `./dev test` has to pass at its first try, within 15 minutes. All figures are from a shared 32-core Xeon VM.
@@ -54,6 +54,43 @@ examples wanted the same file names, so that a later one showed another's map. T
 
 `./dev plant` on b7ea3d3 caught all six bugs, but the part counted twice in only 1 of 2,000 seeds, where it
 had been 76. It now stops at a `CHECK`, which [ends the run](simulation.md#planted-bugs) at the first such seed.
+
+## Stages side by side
+
+With a warm compiler cache, 0.2's suite took 1,344 s on 32 cores: 527 s of end-to-end tests, 503 s of fault stories,
+and the rest in turn. But its work is only about 14,000 core-seconds, or 440 s of the machine. The stories take about 6,000 (scaled
+from two of them), the end-to-end tests 3,500, the unit tests 2,000 in both builds, and clang-tidy 1,400.
+
+| Change | Why |
+|---|---|
+| Four groups of stages run at once, each with a share of the cores. | A story keeps about four cores busy, and an end-to-end test less than one. Below 24 cores the stories still run alone. |
+| pytest hands out tests one by one, the longest first. Tests that share a cluster stay together. | By default it hands out long runs of neighbours. In one run of 680 s, a single process spent the last three minutes alone. |
+| The simulator takes four threads, and no longer the whole machine. | Its 10,000 seeds are about 300 core-seconds, yet everything waited 42 s for them. |
+| clang-tidy checks twelve files as one translation unit, and then alone those that it objects to. | A file took about 10 s, nearly all in library headers, and there are 481. All of them now take 1,380 core-seconds. A planted violation is still found. |
+
+In a rehearsal on 28 cores with a load of 70 to 178 from other work, the stories took 476 s and the end-to-end tests 483 s, at the same time.
+Every story passed, and no target took over 21 s of its 60. No limit, seed or load of a story has changed.
+
+We did not pin each group to cores of its own, which would leave them idle when a group ends. Nor do we keep clang-tidy's
+passes outside the checkout, which would do nothing for a first run. Two guesses at waste were wrong. OpenBLAS's threads cost
+nothing at start-up. And etcd, which takes a quarter of the stories' processor time, is answering 300 real requests a second.
+
+## On four cores
+
+A clone of 15934d7 in a minimal Debian 12, as a user with `sudo`, with a warm compiler cache and the stages still in turn.
+`./dev demo` took 287 s and 5 GB with its packages. The tests' packages took 297 s, the unit tests 161 s, the end-to-end tests 3,049 s
+and the page's 96 s, and all passed. The disk then held 18 GB: 6 of packages, 9 of builds and 3 of temporary files.
+
+**The story `workers` failed.** Its target, every patch's measures in tiles of one cell, was at 98% when its minute ended, and took 69 s.
+The job was made cheaper ("measuring: a cell that one side leaves in sight is not tried from the other", among others). It then took 42 s, and
+all 14 stories held, in 756 s. On so few cores each runs only its first three faults.
+
+**A test lost its premise.** `test_the_limit_does_not_depend_on_earlier_jobs` needs a job that passes its memory limit only on a new thread.
+That job's need fell from about 148 to 116 MiB, so it fitted the 128. The limit is now 108 MiB. With the second run in `within_memory`
+taken out, the test fails at 104, 108 and 112, but would pass at 96.
+
+In a minimal Debian 13, `./dev dist` made the three packages, and we ran every example of the manual with them. Two instructions
+failed: the first example of regions used CSV, which the wheel's GDAL lacks, and `R CMD INSTALL` had no library that a user may write to.
 
 ## A fault that found nothing to hit
 
