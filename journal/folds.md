@@ -94,10 +94,9 @@ job with a table would have had to label cells.
 
 ## Memory while importing
 
-A fold takes 60 MB to build for farmland and 330 MB for a city, and 32 threads came to 2.3 and 5.4 GB. Threads now wait for
-a share of 1.6 GB. That alone is not enough, since each thread's heap keeps what it has freed. Giving those pages back after
-every pack made an import take half as long again, so it is done only while the process is large. The peak is now 1.6 to
-1.7 GB. A map that is all city then builds only five folds at a time.
+A fold took 60 MB to build for farmland and 330 MB for a city, and 32 threads came to 2.3 and 5.4 GB. So threads wait for
+a share of 1.6 GB. At first we also gave freed pages back to the kernel, and a map that was all city built only five folds at a time.
+[Cheaper folds](cheap-folds.md) ended both.
 
 ## What reading the prototype found
 

@@ -2,7 +2,7 @@
 
 From a GeoTIFF, `run` costs at most 4% more than in ecae389, although it now has every measure. A reported loss of 40% was a false alarm.
 Looking for it found a real one: a flag had taken the formulas of patch sizes out of vector code.
-From an import, habitat jobs are cheaper. But imports wait longer on many cores, and so do windows, regions and cities.
+From an import, habitat jobs cost a third. But districts and grids cost more without chips, and a city's import waits a quarter longer.
 
 ## One false alarm and one regression
 
@@ -15,7 +15,7 @@ No test would notice this happening again; `objdump -d build/patchcensus | grep 
 
 ## The tables
 
-`bench/versions.py OLD NEW` ran on an otherwise idle AMD EPYC VM with 32 cores. The new code is "tests: mesh_cbc of an absent class", which is before `--for-regions` and outlines.
+`bench/versions.py OLD NEW` ran on an otherwise idle AMD EPYC VM with 32 cores. On one thread, the new code is "tests: mesh_cbc of an absent class". On 32, it is "import: the shared heap grows once, in huge pages".
 Waits are medians in seconds, with the worst turn in brackets, and the pairs are old and new. Every digest, and every figure that both versions report, was the same to the bit.
 Imports always use every core.
 
@@ -52,61 +52,53 @@ An earlier set of five turns gave +2, +1 and -2% for them, and nine on CORINE ga
 
 | Job | Old wait | New wait | Core-seconds | Peak MB |
 |---|--:|--:|--:|--:|
-| import | 2.105 (2.334) | 4.314 (4.431) | 43.1, 71.7 | 3,075; 1,457 |
-| plain, file | 0.319 (0.339) | 0.340 (0.366) | 6.21, 6.02 | 257; 260 |
-| habitat, file | 0.276 (0.284) | 0.246 (0.247) | 4.76, 4.51 | 159; 163 |
-| window, file | 0.224 (0.225) | 0.219 (0.227) | 3.69, 3.54 | 160; 162 |
-| districts, file | 0.612 (0.634) | 0.599 (0.612) | 8.84, 8.04 | 1,387; 1,389 |
-| grid, file | 0.501 (0.502) | 0.514 (0.528) | 7.51, 6.94 | 1,324; 1,327 |
-| medians, file | 0.529 (0.588) | 0.470 (0.476) | 5.33, 4.97 | 215; 232 |
-| cores, file | 0.584 (0.588) | 0.573 (0.611) | 11.7, 11.1 | 853; 843 |
-| plain, import | 0.043 (0.046) | 0.058 (0.059) | 0.385, 0.452 | 134; 231 |
-| habitat, import | 0.053 (0.063) | 0.055 (0.074) | 0.782, 0.445 | 271; 275 |
-| window, import | 0.065 (0.068) | 0.100 (0.142) | 0.914, 0.833 | 384; 286 |
-| districts, import | 0.340 (0.351) | 0.391 (0.393) | 2.86, 4.54 | 383; 499 |
-| grid, import | 0.176 (0.186) | 0.248 (0.252) | 2.17, 3.9 | 316; 422 |
-| medians, import | 0.087 (0.097) | 0.085 (0.089) | 1.54, 0.909 | 402; 449 |
-| cores, import | 0.353 (0.353) | 0.306 (0.335) | 6.75, 6.32 | 635; 637 |
+| import | 2.297 (2.973) | 2.065 (2.230) | 44.9, 36.5 | 3,181; 1,016 |
+| plain, file | 0.347 (0.375) | 0.316 (0.346) | 6.34, 6.14 | 258; 261 |
+| habitat, file | 0.256 (0.264) | 0.273 (0.293) | 4.92, 4.87 | 159; 162 |
+| window, file | 0.233 (0.248) | 0.246 (0.264) | 3.85, 3.83 | 159; 163 |
+| districts, file | 0.652 (0.664) | 0.675 (0.710) | 9.3, 8.91 | 1,387; 1,393 |
+| grid, file | 0.504 (0.561) | 0.483 (0.523) | 7.88, 7.5 | 1,326; 1,334 |
+| medians, file | 0.595 (0.681) | 0.335 (0.354) | 5.49, 5.2 | 215; 262 |
+| cores, file | 0.558 (0.570) | 0.544 (0.550) | 12.3, 12 | 838; 856 |
+| plain, import | 0.041 (0.043) | 0.054 (0.057) | 0.398, 0.36 | 139; 132 |
+| habitat, import | 0.061 (0.063) | 0.040 (0.046) | 0.856, 0.247 | 270; 106 |
+| window, import | 0.069 (0.073) | 0.067 (0.069) | 0.961, 0.686 | 395; 241 |
+| districts, import | 0.319 (0.373) | 0.401 (0.423) | 2.93, 4.87 | 381; 456 |
+| grid, import | 0.167 (0.190) | 0.249 (0.253) | 2.17, 4.04 | 311; 388 |
+| medians, import | 0.092 (0.121) | 0.098 (0.119) | 1.56, 0.434 | 409; 194 |
+| cores, import | 0.290 (0.297) | 0.261 (0.265) | 6.64, 6.05 | 635; 472 |
 
 Rhode Island, mirrored to 1 G cells:
 
 | Job | Old wait | New wait | Core-seconds | Peak MB |
 |---|--:|--:|--:|--:|
-| import | 3.933 (4.149) | 20.205 (20.479) | 66.4, 111 | 6,929; 1,690 |
-| plain, file | 0.283 (0.284) | 0.292 (0.296) | 4.81, 4.94 | 404; 411 |
-| habitat, file | 0.236 (0.252) | 0.253 (0.271) | 3.7, 3.78 | 253; 257 |
-| window, file | 0.218 (0.227) | 0.194 (0.235) | 2.52, 2.56 | 248; 252 |
-| districts, file | 0.510 (0.548) | 0.511 (0.546) | 5.68, 5.64 | 1,190; 1,197 |
-| grid, file | 0.398 (0.400) | 0.412 (0.444) | 5.09, 4.85 | 1,160; 1,163 |
-| medians, file | 0.267 (0.278) | 0.293 (0.306) | 3.8, 3.95 | 259; 265 |
-| cores, file | 0.353 (0.385) | 0.364 (0.420) | 6.67, 6.58 | 473; 478 |
-| plain, import | 0.066 (0.068) | 0.095 (0.099) | 0.839, 1.36 | 351; 829 |
-| habitat, import | 0.098 (0.106) | 0.115 (0.119) | 1.79, 1.8 | 594; 1,122 |
-| window, import | 0.273 (0.308) | 0.314 (0.328) | 1.95, 2.23 | 949; 965 |
-| districts, import | 0.512 (0.522) | 0.636 (0.662) | 3.92, 5.51 | 672; 599 |
-| grid, import | 0.247 (0.278) | 0.372 (0.380) | 2.86, 4.42 | 647; 588 |
-| medians, import | 0.304 (0.319) | 0.408 (0.447) | 3.59, 3.44 | 816; 1,451 |
-| cores, import | 0.503 (0.534) | 0.520 (0.528) | 6.58, 6.42 | 1,154; 1,120 |
+| import | 4.002 (4.577) | 5.083 (5.441) | 72.4, 62.8 | 7,062; 1,775 |
+| plain, file | 0.284 (0.285) | 0.287 (0.289) | 4.98, 4.94 | 405; 407 |
+| habitat, file | 0.235 (0.244) | 0.228 (0.237) | 3.68, 3.73 | 253; 257 |
+| window, file | 0.199 (0.200) | 0.206 (0.226) | 2.5, 2.54 | 249; 252 |
+| districts, file | 0.495 (0.500) | 0.510 (0.521) | 5.73, 5.75 | 1,191; 1,180 |
+| grid, file | 0.397 (0.405) | 0.352 (0.382) | 5.08, 5.11 | 1,159; 1,156 |
+| medians, file | 0.282 (0.283) | 0.236 (0.278) | 3.75, 3.76 | 259; 272 |
+| cores, file | 0.340 (0.340) | 0.335 (0.340) | 6.53, 6.52 | 474; 479 |
+| plain, import | 0.065 (0.072) | 0.066 (0.074) | 0.935, 0.765 | 351; 335 |
+| habitat, import | 0.109 (0.154) | 0.063 (0.067) | 2.23, 0.752 | 602; 324 |
+| window, import | 0.206 (0.231) | 0.085 (0.090) | 2.11, 1.44 | 956; 527 |
+| districts, import | 0.351 (0.373) | 0.411 (0.416) | 3.53, 5.27 | 692; 647 |
+| grid, import | 0.196 (0.197) | 0.237 (0.239) | 2.71, 4.44 | 651; 604 |
+| medians, import | 0.253 (0.256) | 0.066 (0.070) | 4.16, 0.87 | 801; 336 |
+| cores, import | 0.328 (0.348) | 0.300 (0.306) | 6.28, 5.7 | 1,173; 772 |
 
-Ecuador, mirrored to 1 G cells, with `--degrees`:
+Ecuador, mirrored to 1 G cells, with `--degrees --kinds plain habitat window`:
 
 | Job | Old wait | New wait | Core-seconds | Peak MB |
 |---|--:|--:|--:|--:|
-| import | 1.250 (1.316) | 1.281 (1.319) | 23.4, 24.4 | 2,631; 1,496 |
-| plain, file | 0.228 (0.235) | 0.233 (0.233) | 4.01, 4.11 | 238; 241 |
-| habitat, file | 0.212 (0.243) | 0.214 (0.222) | 3.27, 3.27 | 190; 192 |
-| window, file | 0.156 (0.182) | 0.156 (0.189) | 2.08, 2.11 | 190; 192 |
-| districts, file | 0.481 (0.485) | 0.494 (0.499) | 5.53, 5.44 | 1,179; 1,183 |
-| grid, file | 0.352 (0.369) | 0.349 (0.408) | 4.6, 4.54 | 1,127; 1,130 |
-| medians, file | 0.581 (0.611) | 0.589 (0.596) | 14.2, 14.4 | 254; 265 |
-| cores, file | 0.326 (0.328) | 0.310 (0.317) | 6.3, 6.26 | 427; 430 |
-| plain, import | 0.054 (0.054) | 0.044 (0.049) | 0.581, 0.256 | 146; 117 |
-| habitat, import | 0.049 (0.057) | 0.045 (0.056) | 0.66, 0.18 | 240; 93 |
-| window, import | 0.059 (0.069) | 0.102 (0.105) | 0.743, 0.87 | 383; 213 |
-| districts, import | 0.288 (0.374) | 0.369 (0.392) | 2.67, 4.23 | 350; 398 |
-| grid, import | 0.136 (0.152) | 0.207 (0.247) | 1.55, 3.52 | 275; 337 |
-| medians, import | 0.265 (0.267) | 0.190 (0.203) | 4.53, 3.45 | 481; 216 |
-| cores, import | 0.249 (0.254) | 0.243 (0.245) | 5.41, 5.14 | 610; 603 |
+| import | 1.253 (1.261) | 0.880 (0.927) | 24.8, 15.9 | 2,643; 1,344 |
+| plain, file | 0.250 (0.263) | 0.244 (0.270) | 4.28, 4.04 | 237; 242 |
+| habitat, file | 0.226 (0.233) | 0.220 (0.237) | 3.34, 3.37 | 190; 192 |
+| window, file | 0.148 (0.166) | 0.178 (0.180) | 2.22, 2.27 | 188; 192 |
+| plain, import | 0.051 (0.057) | 0.044 (0.048) | 0.614, 0.204 | 146; 74 |
+| habitat, import | 0.051 (0.053) | 0.035 (0.051) | 0.701, 0.134 | 240; 50 |
+| window, import | 0.065 (0.067) | 0.059 (0.060) | 0.774, 0.778 | 408; 232 |
 
 ### The baseline, 65ebaac, on 32 threads, three turns
 
@@ -114,21 +106,35 @@ Ecuador, mirrored to 1 G cells, with `--degrees`:
 
 | Job | Old wait | New wait | Core-seconds | Peak MB |
 |---|--:|--:|--:|--:|
-| import | 0.801 (0.811) | 5.276 (5.420) | 12.2, 83.3 | 384; 1,467 |
-| plain, file | 0.538 (0.600) | 0.384 (0.393) | 8.9, 6.39 | 319; 259 |
-| habitat, file | 0.395 (0.422) | 0.284 (0.318) | 6, 4.82 | 169; 162 |
-| window, file | 0.336 (0.342) | 0.223 (0.280) | 4.48, 3.63 | 165; 162 |
-| plain, import | 0.470 (0.489) | 0.057 (0.058) | 8.49, 0.439 | 367; 222 |
-| habitat, import | 0.314 (0.332) | 0.054 (0.057) | 5.4, 0.414 | 242; 270 |
-| window, import | 0.301 (0.302) | 0.087 (0.156) | 4.72, 0.902 | 281; 295 |
+| import | 0.625 (0.647) | 1.720 (1.797) | 11.4, 35.9 | 371; 1,063 |
+| plain, file | 0.470 (0.479) | 0.309 (0.317) | 8.41, 6.06 | 315; 263 |
+| habitat, file | 0.355 (0.376) | 0.261 (0.265) | 5.69, 4.93 | 170; 162 |
+| window, file | 0.320 (0.332) | 0.261 (0.288) | 4.44, 3.86 | 164; 164 |
+| plain, import | 0.448 (0.491) | 0.053 (0.055) | 8.52, 0.349 | 359; 124 |
+| habitat, import | 0.324 (0.329) | 0.044 (0.047) | 5.55, 0.224 | 246; 102 |
+| window, import | 0.312 (0.327) | 0.061 (0.065) | 4.95, 0.666 | 273; 235 |
 
-## What got worse than in ecae389
+### The index, on one thread
 
-We have not profiled these.
+`bench/folds.py` ran on ecae389 and on the same new code in three turns, with five maps side by side. These are medians in core-milliseconds for a G cells, old and new.
+Single turns differ by up to a quarter.
 
-- **`import --to` on 32 cores** waits twice as long for the continent, and five times for Rhode Island. It now keeps [within 2 GB](folds.md#memory-while-importing), where it took 3 and 7.
-  The continent's import takes 72 core-seconds here, but about 36 on eight threads, so giving memory back is the first suspect.
-- **A plain census of an import** takes 17% more core-seconds on the continent and 62% more on Rhode Island, with twice the memory. The target was "no more". On one thread, Ecuador meets it.
-- **"Never slower than from the GeoTIFF"** fails on Rhode Island for the window, districts, medians and core areas: 0.31, 0.64, 0.41 and 0.52 s against 0.19, 0.51, 0.29 and 0.36.
-  Their core-seconds are no higher than from the file, so the threads probably end unevenly on its 63 packs.
-- **Districts and grids** cost 1.4 to 2.3 times as much from an import without [chips](cut-packs.md).
+| Map | Bytes a cell | Build | Habitat | Plain | Light reclass |
+|---|--:|--:|--:|--:|--:|
+| Continent | 0.295, 0.092 | 9,090; 6,650 | 92, 32 | 55, 56 | 61, 54 |
+| In degrees | 0.486, 0.143 | 11,000; 8,500 | 212, 68 | 271, 141 | 258, 130 |
+| Ecuador | 0.389, 0.078 | 11,600; 6,960 | 101, 31 | 69, 55 | 80, 49 |
+| CORINE | 0.095, 0.012 | 5,220; 1,940 | 14, 11 | 21, 23 | 19, 18 |
+| Rhode Island, 16,384 cells across | 1.52, 0.715 | 36,400; 48,700 | 714, 250 | 271, 264 | 272, 220 |
+
+## Against our targets
+
+An earlier round of these tables showed imports that waited two and five times as long as ecae389's, a plain census that cost 17% and 62% more, and four kinds of job on
+cities that were slower from the import than from the GeoTIFF. [Cheaper folds](cheap-folds.md) tells what mended those. This is what remains:
+
+- **A habitat job** costs 0.31 to 0.35 of ecae389's core-seconds on one thread, and 0.19 to 0.34 on 32. The target was a quarter. CORINE's was always tiny, and gains little.
+- **A plain census** costs no more core-seconds, within the spread of the turns. But on 32 threads the continent's waits 13 ms longer, and we do not know why.
+- **A city's fold** takes a third longer to build than its graph and chips did. Its import waits 5.1 s against 4.0, in a quarter of the memory, since only 14 folds fit in that at once.
+- **White noise** waits 11 to 20% longer from an import than from the GeoTIFF, [on 32 threads](cheap-folds.md#jobs).
+- **Districts and grids** cost 1.5 to 1.9 times as much from an import without [chips](cut-packs.md).
+- A window of Ecuador's GeoTIFF waited 0.18 s against 0.15, for the same core-seconds. On the other two maps that loss was 4 to 6%.
