@@ -2,7 +2,7 @@
 
 A habitat job on the planet took 1.5 to 7.6 s for 0.17 s of the cores' work, and a burst left half of the cores idle.
 We blamed the building of further copies. Traces showed cities: three leaves in a hundred took 30 times as long as the rest, and a burst waited for the three machines that owned one.
-Such shards are now cut further, and pools are twice as large. A burst now waits for the control nodes.
+Such shards are now cut further, which took the planet to 0.8 to 2.2 s. Pools are twice as large too, which showed no gain at 800 cores and may have slowed cold jobs.
 
 The large runs had 100 workers of 8 cores, whose speeds differ by a factor of two. One build had switches for the rival rules, so that they could take turns on one cluster.
 Each of its 31 answers on the planet equalled the one from the cells. [The planet](planet.md) has the figures of the finished code.
@@ -75,6 +75,26 @@ The next thing to try is to check the token within the read of the record.
 
 Our first version of the referral did nothing. A worker that had all that it wanted of a map took any leaf of it without looking, which is right only for its own pools. We saw it because we timed it.
 
+## The finished code
+
+One more run, on other machines than either before. So a difference may be the machines', and we could not take turns.
+
+| On 800 cores, seconds | Before | Now | Target |
+|---|--:|--:|--:|
+| Planet, habitat: best, median and worst of 20, while copies are built | 1.5, 1.9, 7.6 | 0.76, 1.24, 2.24 | 1 |
+| Planet, 200 countries | 4.6 to 7.3 | 2.5 to 4.0 | 2 |
+| Planet, the first answer | 28.5 | **62.7** | 30 |
+| Continent, the first job on empty caches | 4.3, 5.9 | **8.1, 8.2** | 4 |
+| One habitat job: median, worst of 20 | 0.17, 0.23 | 0.19, **0.39** | 0.2 |
+| A burst of 250 | 2.05 to 2.10 | 2.07 to 2.26 | 2 |
+| The same on 200 cores | 4.9 to 6.1 | 4.5 | |
+| The slowest small window in a burst | 0.4 to 0.6 | **0.8 to 1.4** | 0.3 |
+| The p99 of a steady mix rises, when 10% of the machines die; when 5% freeze | 1.3 to 2.2 | 2.0; 1.9 | 1 |
+
+**The larger pools did not do what we kept them for,** and several figures got worse. The planet's first job read 44 GB from the store in place of 9, and retried 5,769 tasks in place of 2,550.
+We suspect its backups: only the first is referred, and a later one now finds a cold worker five times in six. We did not trace it. The next race should be the old seats against the new on one cluster,
+with a cold job among the turns.
+
 ## Control nodes that fail
 
 `bench/recovery.py` ran once on a quiet machine of 8 cores, with long answers on all lanes. These are the worst extra waits of 136 jobs, and every answer was right.
@@ -87,3 +107,7 @@ Our first version of the referral did nothing. A worker that had all that it wan
 | A whole pool of five workers loses only the store | 1.9, **2.4** |
 
 The last misses the target of 2 s, for [the known reason](recovery.md#what-still-misses-the-target): the first call fails only after 2.2 s, and the pool's other workers have taken the backups by then.
+
+**Under load on 800 cores the target is missed by far.** The steady mix's worst wait was 4.6 and 4.9 s without a fault. It was 6.7 s when a control node was killed, 11.7 s when one was cut off,
+9.9 s when one lost the store, and 5.6 s when 5% of the workers did. That is one run each, and we did not trace them. A job that is taken over starts again on a cluster that is already busy.
+Long answers on all lanes may add to it, since a lane that is cut off then swallows answers of the other nodes' jobs too.
