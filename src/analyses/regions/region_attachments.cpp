@@ -114,7 +114,7 @@ std::string key_of_copy(const std::string& key, const std::string& folder) {
 }
 
 Result<RegionSet> fetch_region_set(Store& store, const std::string& key, const Rect& window) {
-  return fetch(store, key, [&](auto sealed) { return decode_region_set(sealed, window); });
+  return fetch(store, key, [&](const auto& sealed) { return decode_region_set(sealed, window); });
 }
 
 // Polygons are seldom spread evenly, so every lead may attach as much as one task can carry.
