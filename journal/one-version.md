@@ -79,6 +79,9 @@ The plan sets the length of a request and nothing else, so every answer's versio
 We had assumed that blocks lie row by row. Our own writer stores them in squares of four, so each request was cut short or fetched twice.
 What is left is mostly blocks that straddle two packs. These were counted by the tests' bucket on one machine, and the digests were the same.
 
+From a real Ceph store of two cores, 16 cores imported 309 such tiles of 1.06 GB in 46 to 47 s, against 55 to 57 s before (three turns each). The store sent
+about 1.5 GB in place of 3.1. Its processors still set the pace, now by the number of requests.
+
 ## What the fault tests found
 
 `tests/faults/test_sources.py` strikes at a chosen read or request. All of its first 19 cases failed on the program as it was after the first fix.
