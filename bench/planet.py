@@ -39,7 +39,7 @@ from pathlib import Path
 
 import harness
 from day import new_client, take
-from day_jobs import CELL_M, borders, habitat
+from day_jobs import CELL_M, as_clients_send, borders, habitat
 
 PACK_SIDE = 4096
 NORTH, SOUTH = 84, -60
@@ -115,7 +115,7 @@ class Planet:
         """Returns the digest. `how` holds options that must not change the answer."""
         name = name or self.args.name
         question = hashlib.sha256(json.dumps([name, self.args.size, job]).encode()).hexdigest()
-        request = json.dumps({"raster": name, **job, **how}).encode()
+        request = json.dumps({"raster": name, **as_clients_send(job), **how}).encode()
         record, about = take({"what": what, "question": question}, request), self.about(name)
         if record["answer"] != self.answers.setdefault(question, record["answer"]):
             sys.exit(f"WRONG ANSWER: job {record['id']} differs from an earlier one")

@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "store/memory_store.h"
+#include "support/scratch_folder.h"
 
 namespace patchcensus {
 namespace {
@@ -20,6 +21,13 @@ Region disc(std::string name, Vertex centre, double radius) {
     ring.push_back({centre.x + radius * std::cos(angle), centre.y + radius * std::sin(angle)});
   }
   return {std::move(name), {{ring}}};
+}
+
+RegionSet rings(int count) {
+  std::vector<Region> regions;
+  regions.reserve(count);
+  for (int i = 0; i < count; ++i) regions.push_back(disc("wide", {500, 500}, 400 - i));
+  return {std::move(regions), window};
 }
 
 class RegionAttachments : public testing::Test {
@@ -63,12 +71,23 @@ TEST_F(RegionAttachments, WhatExceedsTheBudgetGoesThroughTheStore) {
 }
 
 TEST_F(RegionAttachments, ALeadReadsManyPolygonsFromTheStoreSoThatOnlyItsLeavesAreSentThem) {
-  const RegionSet many(std::vector(20, disc("wide", {500, 500}, 400)), window);
+  const RegionSet many = rings(20);
   const std::vector<Part> parts{{{window, 0, 1}}, {{window, 1, 8}}, {{{0, 0, 9, 9}, 9, 8}}};
   const auto attachments = attach_regions(many, {window}, parts, 8 << 20, store_, "job/").value();
   EXPECT_EQ(store_.contents.size(), 1);
   EXPECT_LT(attachments[1].size(), 10);
   EXPECT_EQ(open(attachments[1]).value().regions(), open(attachments[0]).value().regions());
+}
+
+TEST_F(RegionAttachments, ALargeSetIsStoredInSlicesAndNeedsThemAll) {
+  const RegionSet many = rings(150);
+  const ScratchFolder folder;
+  const auto store = open_store({folder.path()}).value();
+  const std::string key = store_region_set(*store, "upload/", many).value();
+  ASSERT_EQ(store->list("upload/").value().size(), 3);
+  EXPECT_EQ(fetch_region_set(*store, key, window).value().regions(), many.regions());
+  ASSERT_TRUE(store->remove(key + ".2"));
+  EXPECT_EQ(fetch_region_set(*store, key, window).error().problem, Problem::damaged);
 }
 
 }  // namespace
