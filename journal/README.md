@@ -37,7 +37,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Declared once](declared-once.md) | Options and outputs are declared by their analysis, and all else follows. |
 | [One description](one-description.md) | `run` and the cluster execute the same passes. |
 | [One union-find, two seam walks](one-union-find.md) | Which copies paid for themselves. |
-| [Medians](medians.md) | Exact, from small histograms in several passes. |
+| [Medians](medians.md) | Exact, from bounded histograms, mostly in one pass and also by region. |
 | [Reading rasters](reading-rasters.md) | Where GDAL is trusted, and where it is not. |
 | [One version, or an error](one-version.md) | A file system beneath GDAL, so that no outage or replaced file becomes a number. |
 | [A second attack](second-attack.md) | New wrong answers of the old classes, what held, and what is left. |
@@ -72,6 +72,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Sharing workers](sharing-workers.md) | The machine is the worker, its pools overlap, and each user has queues of their own. |
 | [The planet](planet.md) | 3.4 trillion cells on 800 cores, a rule for the number of machines, and the cost model. |
 | [Fewer messages](fewer-messages.md) | In a burst a job is one task for each pool, and why merging on each machine lost. |
+| [Accounts of processor time](processor-accounts.md) | Whoever has computed much runs at a low priority, on every node; and a lock in malloc. |
 | [A hostile user](hostile-user.md) | What one user can still do to the others, and fault tests that had stopped hitting. |
 | [Simulation](simulation.md) | Seeds, fuzzers and planted bugs. |
 | [The whole suite in one run](one-run.md) | Six minutes, and what failed only on a busy machine. |
