@@ -23,6 +23,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | The census | |
 |---|---|
 | [One folded index](folds.md) | What can become of each small patch, worked out once. It replaced graphs and chips. |
+| [Cheaper folds](cheap-folds.md) | Flat lists, one heap for an import, and jobs that touch fewer pages. Legends of 26 and 44 classes. |
 | [Packs that a border cuts](cut-packs.md) | Quicker cells, small folds and chips, raced. Chips came back, for the maps that get small regions. |
 | [The census from graphs](graph-census.md) | Exact sums in vectors, and links that do not wait for each other. |
 | [One index](one-index.md) | Chips against graphs of small blocks, and against no index. |
@@ -76,7 +77,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Accounts of processor time](processor-accounts.md) | Whoever has computed much runs at a low priority, on every node; and a lock in malloc. |
 | [A hostile user](hostile-user.md) | What one user can still do to the others, and fault tests that had stopped hitting. |
 | [Simulation](simulation.md) | Seeds, fuzzers and planted bugs. |
-| [The whole suite in one run](one-run.md) | Six minutes, and what failed only on a busy machine. |
+| [The whole suite in one run](one-run.md) | Stages side by side, and what failed only on a busy or a small machine. |
 | [Versions 0.1 and 0.2](two-versions.md) | Every benchmark and target, met or missed. |
 | [`run` against two earlier versions](release-timings.md) | Every kind of job on one machine, with one false alarm and one real regression. |
 | [Measuring the peers](peers.md) | scikit-image, GRASS and Dask, run by run. |
