@@ -71,7 +71,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | The proof | |
 |---|---|
 | [Sharing workers](sharing-workers.md) | The machine is the worker, its pools overlap, and each user has queues of their own. |
-| [The planet](planet.md) | 3.4 trillion cells on 800 cores, a rule for the number of machines, and the cost model. |
+| [The planet](planet.md) | Three runs on 800 cores, with 3.4 trillion cells and with the continent, a rule for the number of machines, and the cost model. |
 | [Fewer messages](fewer-messages.md) | In a burst a job is one task for each pool, and why merging on each machine lost. |
 | [The slowest part](slowest-part.md) | Cities, and not the building of copies, held up the planet and the bursts. |
 | [Accounts of processor time](processor-accounts.md) | Whoever has computed much runs at a low priority, on every node; and a lock in malloc. |
