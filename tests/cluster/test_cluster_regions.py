@@ -4,6 +4,7 @@ import fnmatch
 import itertools
 import json
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import geopandas
 import numpy as np
@@ -87,6 +88,23 @@ def test_submit_writes_the_same_geopackage_as_run(cluster, tmp_path):
             package = ogr.Open(str(tmp_path / "out.gpkg"))
             layers.append([feature.ExportToJson() for layer in package for feature in layer])
         assert layers[0] == layers[1] != []
+
+
+def test_a_job_is_not_refused_because_its_map_is_replaced_meanwhile(cluster):
+    """Checking so many vertices takes longer than replacing so small a map."""
+    replace = "synth", "--name", "replaced", "--size", "64x64", "--overwrite"
+    cluster.run(*replace)
+    circle = shapely.geometry.Point(900, -900).buffer(800, 50_000)
+    feature = {"type": "Feature", "properties": {"name": "disc"}, "geometry": shapely.geometry.mapping(circle)}
+    regions = {"type": "FeatureCollection", "crs": {"properties": {"name": "map"}}, "features": [feature]}
+    body = json.dumps({"raster": "replaced", "regions": regions, "metrics": ["np"]}).encode()
+    with ThreadPoolExecutor(4) as pool:
+        for _ in range(3):
+            answers = [pool.submit(cluster.request, "POST", "/v1/jobs", data=body) for _ in range(4)]
+            cluster.run(*replace)
+            cluster.run(*replace)
+            for answer in answers:
+                assert cluster.wait(accepted(answer.result()))["state"] == "done"
 
 
 def test_submit_never_replaces_its_polygons(cluster, tmp_path):

@@ -16,6 +16,7 @@ namespace patchcensus {
 namespace {
 
 constexpr size_t max_placing = 200;
+constexpr int most_tries = 5;
 
 // The processor time for one job's polygons. Checking takes about 0.2 s for a million vertices.
 // Placing the world's countries on a 250 m map in Goode's interrupted projection took 7 s.
@@ -56,10 +57,12 @@ bool is_outdated(const Placing& placing, const LiveRecords& live) {
 }
 
 Result<RegionLayer> layer_for(Store& store, const Placing& placing) {
-  TRY_ASSIGN(const std::string text, placing.geojson ? std::exchange(*placing.geojson, {})
-                                                     : read_region_set(store, placing.set));
-  return regions_from_geojson(JsonView::of_checked_object(text), placing.job.region_field,
-                              placing.job.features());
+  const auto parse = [&](const std::string& text) {
+    return regions_from_geojson(JsonView::of_checked_object(text), placing.job.region_field,
+                                placing.job.features());
+  };
+  return placing.geojson ? parse(*placing.geojson)
+                         : read_region_set(store, placing.set).and_then(parse);
 }
 
 Result<std::shared_ptr<const MapFacts>> read_facts(Store& store, const std::string& folder) {
@@ -99,7 +102,7 @@ void RegionAdmission::submit(Submission submission, const SharedGeoJson& geojson
   }
   context_.ledger.catch_up([=, this](const Result<>& caught_up) {
     if (!caught_up) return reply(fail(caught_up.error()));
-    if (placing_ < max_placing) return place(submission, geojson, reply);
+    if (placing_ < max_placing) return place(submission, geojson, most_tries, reply);
     admit(submission,
           fail(Problem::overloaded, "This node is reading as many regions as it can; try again."),
           reply);
@@ -107,7 +110,7 @@ void RegionAdmission::submit(Submission submission, const SharedGeoJson& geojson
 }
 
 void RegionAdmission::place(const Submission& submission, const SharedGeoJson& geojson,
-                            const Reply<JobStatus>& reply) {
+                            int tries_left, const Reply<JobStatus>& reply) {
   const auto placing = placing_for(context_.live(), submission.request, geojson);
   if (!placing) return admit(submission, fail(placing.error()), reply);
   ++placing_;
@@ -119,6 +122,9 @@ void RegionAdmission::place(const Submission& submission, const SharedGeoJson& g
       if (is_outdated(*placing, context_.live())) regions = outdated_regions();
       admit(submission, std::move(regions), [=, this](Result<JobStatus> status) {
         if (upload) abandon_if_open(context_, submission.caller, *upload);
+        if (!status && is_about_outdated_regions(status.error()) && tries_left > 1) {
+          return place(submission, geojson, tries_left - 1, reply);
+        }
         reply(std::move(status));
       });
     };

@@ -4,6 +4,8 @@
 // checked, moved into its map's cell coordinates, and stored as an upload that the job then takes
 // over. That is the only step that needs GDAL. Whoever drives the job later reads the same bytes,
 // whatever its own PROJ would have made of them.
+//
+// If the map or a named set is replaced meanwhile, the polygons are placed again.
 #pragma once
 
 #include "base/recent.h"
@@ -12,9 +14,8 @@
 
 namespace patchcensus {
 
-// A JSON object that has been checked. RegionAdmission empties the text once it is read, since
-// copies of the pointer outlive that step.
-using SharedGeoJson = std::shared_ptr<std::string>;
+// A JSON object that has been checked.
+using SharedGeoJson = std::shared_ptr<const std::string>;
 
 // What placing needs of a map's manifest, which for the planet has megabytes.
 struct MapFacts {
@@ -33,7 +34,7 @@ class RegionAdmission {
   void submit(Submission submission, const SharedGeoJson& geojson, const Reply<JobStatus>& reply);
 
  private:
-  void place(const Submission& submission, const SharedGeoJson& geojson,
+  void place(const Submission& submission, const SharedGeoJson& geojson, int tries_left,
              const Reply<JobStatus>& reply);
   void admit(Submission submission, Result<StoredRegions> regions, const Reply<JobStatus>& reply);
 

@@ -108,6 +108,10 @@ tl::unexpected<Error> outdated_regions() {
               "The map or the regions changed while they were read; send the job again.");
 }
 
+bool is_about_outdated_regions(const Error& refusal) {
+  return refusal.message == outdated_regions().value().message;
+}
+
 Result<std::string> take_map_name(Json& request, const std::string& field) {
   TRY_ASSIGN(std::string name,
              map_name_in(request.is_object() ? request.value(field, Json()) : Json(), field));

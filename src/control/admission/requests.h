@@ -24,6 +24,9 @@ struct StoredRegions {
 
 [[nodiscard]] tl::unexpected<Error> outdated_regions();
 
+// After that refusal, unlike others of its Problem, the job is known not to have been entered.
+[[nodiscard]] bool is_about_outdated_regions(const Error& refusal);
+
 // Removes the field, leaving what another reader is to judge.
 [[nodiscard]] Result<std::string> take_map_name(Json& request, const std::string& field);
 
