@@ -2,7 +2,7 @@
 
 We record everything that clients see while a real cluster's nodes, network, clocks and disks fail, and judge the record afterwards.
 The runs listed here struck thousands of faults, and found no wrong answer and no lost job.
-They did find stalls. This entry tells how each was traced, and which [are not yet mended](#the-campaign-for-release-02).
+They did find stalls. This entry tells how each was traced, and ends with [the check of the released code](#the-released-code).
 
 **The problem.** The unit tests and the simulator are written by people who know the code, and they
 run few real processes. We wanted a check that knows only what a user knows: the documents, the command
@@ -349,11 +349,11 @@ A unit test with a fork handler that hangs failed before the change, and passes 
 ## The campaign for release 0.2
 
 No answer was wrong, no job was lost, and no process ended unasked. **But none of the five trials with 1,000 workers in the table passed:**
-each broke the harness's limit of a minute. One cause is mended, and two remain in the release.
+each broke the harness's limit of a minute. One cause was mended then, and [the others later](#the-campaign-again-before-the-release).
 
 The trials ran on EPYC VMs of 8 cores: up to three small clusters on each, and the others alone. We began on ee1a06a, "Merge: an output
 never replaces an input, and Debian 13's lint passes". That led to one fix, "node: idle workers seldom check a silent bucket, so that their
-checks cannot keep it down". We then checked that fix, its merge (55ce24d), and the released code (655d894), which differs from
+checks cannot keep it down". We then checked that fix, its merge (55ce24d), and the code that we meant to release (655d894), which differs from
 the merge only in the command line. No failed trial was run again on the same code.
 
 | Code | Clusters | Seeds | Faults that hit | Jobs | Calls | Broke a promise |
@@ -434,7 +434,7 @@ was checked only in the trials.
 
 - **An output could replace its input.** `run m.gpkg --polygons m.gpkg --overwrite` destroyed the map. It is now refused ("cli: an output never replaces an input").
 - **A 503 that was neither overload nor outage.** In a rehearsal, a job with polygons was refused for now because its map was replaced during the call, and the
-  next try was accepted. The manual now says so. The judge still blames the hostile user if that happens in one of his periods.
+  next try was accepted. [The node now tries again itself](#the-released-code).
 - `change` gave the same result with its second map in nine other formats. It refused one that was shifted, flipped, cut short or in another CRS.
 - A job that kept four outputs while nodes were killed gave `verify`'s rows and cells, and the same Parquet bytes from each node. With a `grain_side` of 256,
   a map's second overview is at 1:16 and not 1:32.
@@ -451,3 +451,106 @@ Since the target's own files go first, that is only about 25 files on a small cl
 | 1,000 workers | 10 of 10 | 10 of 11 | 0.33 s | 0.35 s |
 
 The fork itself was the slower part, most of all on a busy machine, so it is gone. The damage and the seeds' draws are the same.
+
+## The campaign again, before the release
+
+We took up the failed seeds first, and asked whether they showed a fault of the system or only a lack of processors. It was mostly the system.
+
+### Where 8 cores went
+
+We ran seed 9133800 once more on the old code, only to profile it. It failed at the same two targets. One of them cost 95 core-seconds and took 104 s.
+The machine had 830 core-seconds in that time, but all the answers that were used add up to 116. Then we measured the parts alone, on 1,000 workers.
+
+| | Cost | Then |
+|---|---|---|
+| An idle cluster | 1.8 cores | Left |
+| Each import of a map of one pack | 8 core-seconds, because 648 workers each built the same index | Only the shard with the pack's corner wants it. |
+| The target's tiles of one cell | 41% of their time in `malloc` and `free` | [A task keeps its small blocks](processor-accounts.md#the-lock). The target now costs 40 to 60 core-seconds. |
+| The target, with no load and no fault | 31 s and 227 core-seconds, for 90 that were used. 3,769 leaves ran to their end, and 2,890 were needed. | Left. Where every core is busy, every part looks like a straggler and gets a copy. |
+
+We had guessed that medians made this target slow, but it has none.
+
+### A storm that the slow targets had hidden
+
+With those changes the same seed got past its slow targets, and failed at its nineteenth fault. All control nodes were frozen for 6 s, and the cluster then
+did nothing for 115 s. Workers used 7.5 cores, over half of that in the kernel. We first took it for a lack of back-off.
+
+That fault alone brought the storm back at the sixth try, and a profile showed workers that spun inside libnats while they connected.
+One worker and a listener that greets it and then falls silent were enough to show it: the worker used a whole core, grew by 0.7 MB a second, and ignored SIGTERM.
+[That is mended](engine-lanes.md#a-handshake-that-never-ended), also with TLS.
+
+### The runs that led there
+
+Each had an EPYC VM of 8 cores to itself. The table leaves out [the runs on the fork](#a-fork-that-the-harness-did-not-need), in which every promise held.
+
+| Code | Clusters | Seeds | Faults that hit | Jobs | Broke a promise |
+|---|---|---|--:|--:|---|
+| That of the first campaign | 1,000 workers | 9133800 | 7 | 324 | **two slow targets** |
+| | The hostile user, in the old trial and the new | 1 | | 2,076 | goal 25; in the new one, **17 too** |
+| With the remedy for manifests | 1,000 workers on S3, twice | 7112000, 9132802 | 25 | 1,572 | none |
+| | Eight machines, in a rehearsal | | 6 | 2,986 | none |
+| With most of the later changes | 4 small | from 9153201 | 127 | 7,534 | none |
+| | 1,000 workers, once on S3 | 9131800, 9132802 | 32 | 1,384 | none |
+| | 1,000 workers; then only freezes of the control nodes | 9133800 | 25 | 631 | **both**, by the storm |
+| | The hostile user | 9153503 | | 2,010 | goal 25; **24**, by [the known 503](#beyond-the-harness) |
+| With the handshake mended | Those two trials of the storm | 9133800 | 30 | 949 | none, but one target took 59.7 s |
+| | 1,000 workers on S3, with twelve other faults | 9154601 | 12 | 396 | none |
+
+### The released code
+
+We ran the whole campaign on 78fe6ab, "Merge: version 0.2.0, and a store that it wrote". It led to one fix, "control: polygons are placed again if their map is
+replaced meanwhile, where the job was refused", so we repeated a part on that (7faee24). The rows called "between" have one or two small changes more than 78fe6ab.
+**No answer was wrong, no job was lost, no process ended unasked, and every trial with 1,000 workers passed.** No failed trial was run again on the same code.
+
+| Code | Clusters, each on 8 cores unless it says so | Seeds | Faults that hit | Jobs | Broke a promise |
+|---|---|---|--:|--:|---|
+| 78fe6ab | 22 small, of all 12 shapes | from 9161001 | 627 | 35,204 | none |
+| | 6 of 1,000 workers, 3 of them on S3 | the four that had failed, 9161001, 9161002 | 95 | 4,714 | none |
+| | The hostile user | 9161003 | | 2,057 | goal 25; **24** |
+| | Eight machines | | 21 | 6,819 | none |
+| Between | 2 small; 1,000 workers on S3 | from 9163001 | 52 | 3,274 | none |
+| | 1,000 workers, on 32 cores | 9133800 | 20 | 406 | none |
+| | The hostile user, on 32 cores | 9162001 | | 2,052 | **24** |
+| 7faee24 | 5 small | from 9165001 | 101 | 4,344 | none |
+| | 2 of 1,000 workers, one on S3 | 9133800, 7112000 | 32 | 1,475 | none |
+| | The hostile user | 9161003 | | 2,061 | goal 25 |
+| | The hostile user, on 32 cores | 9162001 | | 2,053 | none |
+| | Eight machines | | 8 | 2,321 | none |
+
+The 22 small clusters met 134 kinds of fault, counting combinations. They had 6,993 patch tables, 1,712 labelled maps and 4,805 outputs of other analyses compared with `verify`'s.
+The 23 tests of failing sources passed on 78fe6ab, with a new seed and five moments. An earlier seed had met netCDF's known lapse once.
+
+**1,000 workers pass on 8 cores with little to spare.** One target took 58 s, and one of 4 core-seconds took 47 s with no fault of its own, just after a partition.
+We did not trace those. On 32 cores no target took over 9 s, and on the small clusters none took over 16 s outside the long outages.
+In six of the eight such trials on S3 with the usual list, `kill-warm-workers` came after its target's end in all four tries, and in one of them two other faults did too.
+
+**The hostile user.** Each of our three runs before the fix refused one analyst once: her polygons were being checked while the map was replaced. We had called that a false alarm, but
+his attack stretched one such call to 1.2 s, so he shared the blame. We left the judge as it was. After the fix, the others' p99 went from 0.84 to 1.40 s on 32 cores, and from 0.73 to 2.90 s on 8.
+
+**On eight machines,** laid out as before, every history was audited in full. No good disk was taken for an old one.
+
+| Fault, from outside the machines | 78fe6ab | 7faee24 |
+|---|--:|--:|
+| Power lost on all control nodes, with unsynced writes dropped; on one | 4; 2 | 2; 0 |
+| On one machine of workers; on all three | 1; 1 | 0; 1 |
+| On the store; on all seven machines | 1; 1 | 1; 0 |
+| A control node cut off, one way; both ways | 2; 1 | 1; 1 |
+| A control node and a third of the workers parted from the rest | 2 | 1 |
+| All control nodes parted from each other; all frozen | 1; 1 | |
+| The store cut off from all; from one machine | 1; 1 | 1; 0 |
+| A bit flipped in half of all cached files | 2 | |
+
+### Beyond the harness, again
+
+- **Outputs could still replace inputs.** Of 51 ways to name an input as an output, 23 destroyed it: members of VRTs, tiles, GDAL's prefixes such as `GPKG:`,
+  a shapefile's parts, a legend and an imported map's manifest. All are now refused.
+- **A changed format.** A store from before the shared vertices gave 500 for a job's polygons. The test of upgrades notices that too, and its sample of the unreleased 0.2 was written again.
+- 1,172 random questions had `verify`'s answers, on a cluster and from an import. Most had regions and medians, which NumPy confirmed for areas. The maps came from S3 as tiles in six
+  layouts of TIFF, and 468 nodes were killed meanwhile.
+- 260 hand-made TIFFs with shared, overlapping, missing or misplaced blocks gave the same answer or a refusal, from a disk and over HTTP alike.
+- Compressed results were the same for curl, Python and Node.js, and under 17 forms of `Accept-Encoding`. A damaged one never passed for whole.
+
+### Four checks that had become weaker
+
+Faults aim at an import's manifest, which is its last step. `no-answer` holds the import there until the store gives out no packs. `test_caches.py` covers a dead pool during an
+import and a job. The simulator still revives control nodes before it looks for garbage, but only after every job has ended, and only up to the two that the collector needs.
