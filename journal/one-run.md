@@ -89,6 +89,12 @@ all 14 stories held, in 756 s. On so few cores each runs only its first three fa
 That job's need fell from about 148 to 116 MiB, so it fitted the 128. The limit is now 108 MiB. With the second run in `within_memory`
 taken out, the test fails at 104, 108 and 112, but would pass at 96.
 
+With the stages side by side, the same four cores needed about 35 minutes for all but the stories. On 28 cores of a minimal Debian 13, a first run took 1,009 s,
+and the next 377 s. `./dev quick` takes 48 s on that many.
+
+**Two runs on one machine can upset each other.** `cluster up` knows a cluster's processes by their folder, so two roots that share a list of processes
+need different temporary folders. Each run also leaves some 3 GB there, and once we let those fill the disk.
+
 In a minimal Debian 13, `./dev dist` made the three packages, and we ran every example of the manual with them. Two instructions
 failed: the first example of regions used CSV, which the wheel's GDAL lacks, and `R CMD INSTALL` had no library that a user may write to.
 
