@@ -95,6 +95,12 @@ and the next 377 s. `./dev quick` takes 48 s on that many.
 **Two runs on one machine can upset each other.** `cluster up` knows a cluster's processes by their folder, so two roots that share a list of processes
 need different temporary folders. Each run also leaves some 3 GB there, and once we let those fill the disk.
 
+**A later run on Debian 13 failed three times,** in ways that the two before it had not:
+
+- A test built its VRT from a netCDF file of the wrong size, and the program rightly refused it. We infer that GDAL still had another test's `map.nc` open. The names are now absolute.
+- A control node that was started again found its port taken, and ended. Nothing holds a local node's ports while it is down, and other clusters were starting. Not mended.
+- ThreadSanitizer reported a race within OpenSSL, between two threads' first calls. We take it for synchronization that it cannot see, and have not shown that. Not mended.
+
 In a minimal Debian 13, `./dev dist` made the three packages, and we ran every example of the manual with them. Two instructions
 failed: the first example of regions used CSV, which the wheel's GDAL lacks, and `R CMD INSTALL` had no library that a user may write to.
 

@@ -37,9 +37,11 @@ def netcdf(cells=CELLS, x=X, y=Y, order="yx", kind="NETCDF4", records=0, stored_
 
 
 def vrts_of(name):
-    gdal.Translate("plain.vrt", name, format="VRT")
-    gdal.Translate("halved.vrt", "plain.vrt", format="VRT", widthPct=50, heightPct=50)
-    gdal.Warp("warped.vrt", name, format="VRT", dstNodata=99)
+    # GDAL knows open files by name, and an earlier test may have left another of this name open.
+    name, plain, halved, warped = map(os.path.abspath, (name, "plain.vrt", "halved.vrt", "warped.vrt"))
+    gdal.Translate(plain, name, format="VRT")
+    gdal.Translate(halved, plain, format="VRT", widthPct=50, heightPct=50)
+    gdal.Warp(warped, name, format="VRT", dstNodata=99)
     return "plain.vrt", "halved.vrt", "warped.vrt"
 
 
