@@ -18,6 +18,7 @@
 #include "node/node_dir.h"
 #include "node/restored_node.h"
 #include "node/store_watch.h"
+#include "raster/gdal.h"
 
 namespace patchcensus {
 namespace {
@@ -45,6 +46,7 @@ DriverSettings driver_settings(const Config& config, size_t node) {
 }  // namespace
 
 Result<> run_control_node(const Config& config, const std::filesystem::path& local_dir) {
+  confine_gdal();
   TRY_ASSIGN(const size_t node, control_node_number(config));
   TRY(check_listening(config));
   TRY(check_etcd_version(config.settings));

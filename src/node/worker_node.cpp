@@ -16,6 +16,7 @@
 #include "node/logging.h"
 #include "node/node_dir.h"
 #include "node/store_watch.h"
+#include "raster/gdal.h"
 
 namespace patchcensus {
 namespace {
@@ -44,6 +45,7 @@ WorkerCache cache_of(const Config& config) {
 }  // namespace
 
 Result<> run_worker_node(const Config& config) {
+  confine_gdal();
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
   start_logging(config.name, LogWriter::caller);
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));

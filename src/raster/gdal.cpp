@@ -1,10 +1,12 @@
 #include "raster/gdal.h"
 
+#include <cpl_http.h>
 #include <cpl_string.h>
 #include <dlfcn.h>
 #include <gdal_frmts.h>
 #include <ogr_srs_api.h>
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 
 #include "base/bundle.h"
@@ -27,6 +29,8 @@ const Library& library() {
   static const Library loaded;
   return loaded;
 }
+
+std::atomic<bool> is_confined = false;
 
 // The environment overrides each of these.
 constexpr std::pair<const char*, const char*> settings[] = {
@@ -71,6 +75,16 @@ void catch_tiff_errors() {
   }
 }
 
+CPLHTTPResult* refuse_to_fetch(const char* /*url*/, CSLConstList /*options*/,
+                               GDALProgressFunc /*progress*/, void* /*progress_data*/,
+                               CPLHTTPFetchWriteFunc /*write*/, void* /*write_data*/,
+                               void* /*user*/) {
+  auto* result = static_cast<CPLHTTPResult*>(GDAL(CPLCalloc)(1, sizeof(CPLHTTPResult)));
+  result->nStatus = 1;
+  result->pszErrBuf = GDAL(CPLStrdup)("a node lets GDAL contact no host");
+  return result;
+}
+
 void configure() {
   GDAL(CPLSetErrorHandler)(GDAL(CPLQuietErrorHandler));
   for (const auto& [name, value] : settings) {
@@ -78,7 +92,9 @@ void configure() {
   }
   // Ask for side files by name. A listing is slow, and a failed one would make them seem absent.
   GDAL(CPLSetConfigOption)("GDAL_DISABLE_READDIR_ON_OPEN", "TRUE");
-  install_file_system();
+  GDAL(CPLSetConfigOption)(look_up_authorities, "NO");
+  install_file_system(is_confined);
+  if (is_confined) GDAL(CPLHTTPSetFetchCallback)(refuse_to_fetch, nullptr);
   GDAL(CPLSetConfigOption)("SSL_CERT_FILE", system_ca_file());
   use_bundled_data();
   catch_tiff_errors();
@@ -98,6 +114,10 @@ Result<> load_gdal() {
   static std::once_flag once;
   std::call_once(once, configure);
   return {};
+}
+
+void confine_gdal() {
+  is_confined = true;
 }
 
 void register_all_drivers() {
@@ -142,6 +162,15 @@ std::string text_of(const char* text) {
   std::string copy = recoded;
   GDAL(VSIFree)(recoded);
   return copy;
+}
+
+ThreadSetting::ThreadSetting(const char* name, const std::string& value) : name_(name) {
+  if (const char* outer = GDAL(CPLGetThreadLocalConfigOption)(name, nullptr)) outer_ = outer;
+  GDAL(CPLSetThreadLocalConfigOption)(name, value.c_str());
+}
+
+ThreadSetting::~ThreadSetting() {
+  GDAL(CPLSetThreadLocalConfigOption)(name_, outer_ ? outer_->c_str() : nullptr);
 }
 
 ErrorTrap::ErrorTrap() {

@@ -7,6 +7,7 @@
 #include <cpl_conv.h>
 #include <gdal.h>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,15 @@ inline constexpr char remote_prefix[] = "/vsisource/";
 // Loads and configures the library once, with only the drivers that a GeoTIFF needs.
 [[nodiscard]] Result<> load_gdal();
 void register_all_drivers();
+
+// For a node, which holds secrets and handles strangers' bytes. GDAL can then contact no host, and
+// can open only what a Snapshot gives it and files in memory. Call it before load_gdal().
+void confine_gdal();
+
+// If this setting is on, GDAL looks up a CRS's authority and code before it transforms. It takes
+// the two for a URL or a file's name if they look like one, so the setting is off by default.
+inline constexpr char look_up_authorities[] = "OGR_CT_PREFER_OFFICIAL_SRS_DEF";
+
 [[nodiscard]] void* gdal_symbol(const char* name);
 
 struct CloseDataset {
@@ -51,15 +61,14 @@ using Dataset = std::unique_ptr<void, CloseDataset>;
 // Overrides one of GDAL's settings on this thread while it lives.
 class ThreadSetting {
  public:
-  ThreadSetting(const char* name, const std::string& value) : name_(name) {
-    GDAL(CPLSetThreadLocalConfigOption)(name, value.c_str());
-  }
-  ~ThreadSetting() { GDAL(CPLSetThreadLocalConfigOption)(name_, nullptr); }
+  ThreadSetting(const char* name, const std::string& value);
+  ~ThreadSetting();
   ThreadSetting(const ThreadSetting&) = delete;
   ThreadSetting& operator=(const ThreadSetting&) = delete;
 
  private:
   const char* name_;
+  std::optional<std::string> outer_;
 };
 
 // Catches the errors that GDAL raises on this thread while it lives. Return codes do not suffice:

@@ -1,5 +1,7 @@
 #include "raster/crs/crs_pair.h"
 
+#include <algorithm>
+#include <cctype>
 #include <numbers>
 
 namespace patchcensus {
@@ -29,9 +31,23 @@ Transform transform_with(OGRCoordinateTransformationH handle) {
   };
 }
 
-Transform transform_between(OGRSpatialReferenceH from, OGRSpatialReferenceH to) {
+// The official definition knows the CRS's area of use, which helps to choose a datum shift. But the
+// authority and code may be a stranger's, so they must be plain words that spell no path or URL.
+bool may_be_looked_up(OGRSpatialReferenceH crs) {
+  const std::string words = text_of(GDAL(OSRGetAuthorityName)(crs, nullptr)) +
+                            text_of(GDAL(OSRGetAuthorityCode)(crs, nullptr));
+  return std::ranges::all_of(words, [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '_' || c == '-' || c == '.' || c == ' ';
+  });
+}
+
+// Every transformation is made here.
+OGRCoordinateTransformationH new_transformation(OGRSpatialReferenceH from,
+                                                OGRSpatialReferenceH to) {
   if (from == nullptr || to == nullptr) return nullptr;
-  return transform_with(GDAL(OCTNewCoordinateTransformation)(from, to));
+  const ThreadSetting lookup(look_up_authorities,
+                             may_be_looked_up(from) && may_be_looked_up(to) ? "YES" : "NO");
+  return GDAL(OCTNewCoordinateTransformation)(from, to);
 }
 
 Crs lon_lat_of(OGRSpatialReferenceH crs) {
@@ -69,6 +85,10 @@ double period_of_projection(OGRSpatialReferenceH crs) {
 
 }  // namespace
 
+Transform transform_between(OGRSpatialReferenceH from, OGRSpatialReferenceH to) {
+  return transform_with(new_transformation(from, to));
+}
+
 Plane plane_of(OGRSpatialReferenceH crs) {
   if (GDAL(OSRIsGeographic)(crs) == 0) {
     return {.period = period_of_projection(crs),
@@ -79,7 +99,7 @@ Plane plane_of(OGRSpatialReferenceH crs) {
 }
 
 std::optional<CrsPair> crs_pair(OGRSpatialReferenceH drawn, OGRSpatialReferenceH map) {
-  OGRCoordinateTransformationH forward = GDAL(OCTNewCoordinateTransformation)(drawn, map);
+  OGRCoordinateTransformationH forward = new_transformation(drawn, map);
   if (forward == nullptr) return std::nullopt;
   CrsPair pair{plane_of(drawn), plane_of(map), transform_with(forward),
                transform_with(GDAL(OCTGetInverse)(forward))};

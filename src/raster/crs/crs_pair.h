@@ -11,6 +11,9 @@ namespace patchcensus {
 // Requires, for all of these: GDAL is loaded.
 [[nodiscard]] Plane plane_of(OGRSpatialReferenceH crs);
 
+// Null if PROJ knows no way. For one thread.
+[[nodiscard]] Transform transform_between(OGRSpatialReferenceH from, OGRSpatialReferenceH to);
+
 // Nothing if PROJ knows no way from one to the other and back. For one thread.
 [[nodiscard]] std::optional<CrsPair> crs_pair(OGRSpatialReferenceH drawn, OGRSpatialReferenceH map);
 

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <optional>
 
-#include "raster/crs/georeference.h"
+#include "raster/crs/crs_pair.h"
 
 namespace patchcensus {
 namespace {
@@ -12,7 +12,12 @@ constexpr int steps_per_side = 16;
 constexpr double square_side_m = 100;
 
 using Vector = std::array<double, 3>;
-using Transformation = std::unique_ptr<void, void (*)(OGRCoordinateTransformationH)>;
+
+std::optional<Vertex> moved(const Transform& transform, Vertex point) {
+  if (!transform) return std::nullopt;
+  transform({&point, 1});
+  return has_place(point) ? std::optional(point) : std::nullopt;
+}
 
 class Globe {
  public:
@@ -20,7 +25,7 @@ class Globe {
     const Crs lon_lat(GDAL(OSRCloneGeogCS)(projected));
     if (!lon_lat) return;
     GDAL(OSRSetAxisMappingStrategy)(lon_lat.get(), OAMS_TRADITIONAL_GIS_ORDER);
-    unproject_.reset(GDAL(OCTNewCoordinateTransformation)(projected, lon_lat.get()));
+    unproject_ = transform_between(projected, lon_lat.get());
     radians_per_unit_ = GDAL(OSRGetAngularUnits)(lon_lat.get(), nullptr);
     equator_m_ = GDAL(OSRGetSemiMajor)(lon_lat.get(), nullptr);
     squash_ = std::pow(GDAL(OSRGetSemiMinor)(lon_lat.get(), nullptr) / equator_m_, 2);
@@ -28,16 +33,17 @@ class Globe {
 
   // In metres from the globe's centre.
   [[nodiscard]] std::optional<Vector> point_at(double x, double y) const {
-    if (!unproject_ || GDAL(OCTTransform)(unproject_.get(), 1, &x, &y, nullptr) == 0) return {};
-    const double lon = x * radians_per_unit_;
-    const double lat = y * radians_per_unit_;
+    const auto place = moved(unproject_, {x, y});
+    if (!place) return {};
+    const double lon = place->x * radians_per_unit_;
+    const double lat = place->y * radians_per_unit_;
     const double normal_m = equator_m_ / std::sqrt(1 - (1 - squash_) * std::pow(std::sin(lat), 2));
     return Vector{normal_m * std::cos(lat) * std::cos(lon),
                   normal_m * std::cos(lat) * std::sin(lon), normal_m * squash_ * std::sin(lat)};
   }
 
  private:
-  Transformation unproject_{nullptr, GDAL(OCTDestroyCoordinateTransformation)};
+  Transform unproject_;
   double radians_per_unit_ = 0;
   double equator_m_ = 0;
   double squash_ = 1;  // The square of the polar radius over the equatorial one.
@@ -99,12 +105,10 @@ bool edges_meet(const MapInfo& map, OGRSpatialReferenceH crs) {
 
 std::optional<std::array<double, 2>> centre_on_globe(const MapInfo& map, OGRSpatialReferenceH crs) {
   const Crs lon_lat = crs_from("EPSG:4326");
-  const Transformation to_lon_lat(GDAL(OCTNewCoordinateTransformation)(crs, lon_lat.get()),
-                                  GDAL(OCTDestroyCoordinateTransformation));
-  auto [x, y] = map.centre_of(map.shape.cols / 2, map.shape.rows / 2);
-  if (!to_lon_lat || GDAL(OCTTransform)(to_lon_lat.get(), 1, &x, &y, nullptr) == 0) return {};
-  if (!(std::abs(x) <= 360 && std::abs(y) <= 90)) return {};
-  return std::array{x, y};
+  const auto [x, y] = map.centre_of(map.shape.cols / 2, map.shape.rows / 2);
+  const auto centre = moved(transform_between(crs, lon_lat.get()), {x, y});
+  if (!centre || std::abs(centre->x) > 360 || std::abs(centre->y) > 90) return {};
+  return std::array{centre->x, centre->y};
 }
 
 }  // namespace patchcensus

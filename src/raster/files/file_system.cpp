@@ -229,9 +229,43 @@ void set_calls_on_handles(VSIFilesystemPluginCallbacksStruct& calls) {
   calls.close = [](void* handle) { return std::unique_ptr<Handle>(&handle_of(handle))->flush(); };
 }
 
+// GDAL keeps the pointers to these.
+const std::vector<std::string>& prefixes_of_gdals_own_handlers() {
+  static const auto* const prefixes = [] {
+    char** list = GDAL(VSIGetFileSystemsPrefixes)();
+    auto* found = new std::vector<std::string>(list, list + GDAL(CSLCount)(list));
+    GDAL(CSLDestroy)(list);
+    found->emplace_back("/vsicurl?");  // The list leaves it out.
+    std::erase_if(*found, [](const std::string& prefix) {
+      return prefix.empty() || prefix == "/vsimem/" || prefix == remote_prefix;
+    });
+    return found;
+  }();
+  return *prefixes;
+}
+
+void confine(VSIFilesystemPluginCallbacksStruct& calls) {
+  calls.open = [](void* user, const char* name, const char* access) -> void* {
+    errno = EACCES;
+    return Snapshot::current() == nullptr ? nullptr : open_handle(user, name, access);
+  };
+  calls.stat = [](void* user, const char* name, VSIStatBufL* status, int flags) {
+    return Snapshot::current() == nullptr ? -1 : look_at(user, name, status, flags);
+  };
+  calls.read_dir = [](void*, const char*, int) -> char** { return nullptr; };
+
+  VSIFilesystemPluginCallbacksStruct* refusals = GDAL(VSIAllocFilesystemPluginCallbacksStruct)();
+  refusals->open = [](void*, const char*, const char*) -> void* { return nullptr; };
+  refusals->stat = [](void*, const char*, VSIStatBufL*, int) { return -1; };
+  for (const std::string& prefix : prefixes_of_gdals_own_handlers()) {
+    GDAL(VSIInstallPluginHandler)(prefix.c_str(), refusals);
+  }
+  GDAL(VSIFreeFilesystemPluginCallbacksStruct)(refusals);
+}
+
 }  // namespace
 
-void install_file_system() {
+void install_file_system(bool is_confined) {
   VSIFilesystemPluginCallbacksStruct* calls = GDAL(VSIAllocFilesystemPluginCallbacksStruct)();
   set_calls_on_handles(*calls);
   calls->open = open_handle;
@@ -241,8 +275,9 @@ void install_file_system() {
   calls->rename = [](void*, const char* from, const char* to) { return std::rename(from, to); };
   calls->mkdir = [](void*, const char* name, long mode) { return mkdir(name, mode); };
   calls->rmdir = [](void*, const char* name) { return rmdir(name); };
-  // GDAL forgets the handler for plain paths that ours replaces, which is no leak worth a report.
+  // GDAL forgets the handlers that ours replace, which is no leak worth a report.
   if (__lsan_disable != nullptr) __lsan_disable();
+  if (is_confined) confine(*calls);
   for (const char* prefix : {"", remote_prefix}) GDAL(VSIInstallPluginHandler)(prefix, calls);
   if (__lsan_enable != nullptr) __lsan_enable();
   GDAL(VSIFreeFilesystemPluginCallbacksStruct)(calls);

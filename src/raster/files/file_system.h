@@ -7,7 +7,8 @@
 
 namespace patchcensus {
 
-// Called once, by load_gdal().
-void install_file_system();
+// Called once, by load_gdal(). If `is_confined`, no path opens outside Snapshot::run, and GDAL's
+// own handlers for servers and archives are taken away. Files in memory remain.
+void install_file_system(bool is_confined);
 
 }  // namespace patchcensus

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "raster/files/source_file.h"
+#include "raster/gdal.h"
 #include "raster/open_raster.h"
 
 namespace patchcensus {
@@ -52,6 +53,8 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   template <class Step>
   [[nodiscard]] auto run(const Step& step) -> decltype(step()) {
     const Scope scope(this);
+    // The user's own warped VRT must give the cells that gdalwarp gives.
+    const ThreadSetting as_gdalwarp_does(look_up_authorities, options_.untrusted ? "NO" : "YES");
     const uint64_t failures_before = failures_;
     auto outcome = step();
     if (failures_ != failures_before) return fail(last_failure());

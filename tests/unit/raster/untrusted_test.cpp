@@ -1,5 +1,6 @@
 #include <utility>
 
+#include <cpl_vsi.h>
 #include <sys/inotify.h>
 #include <atomic>
 #include <boost/asio/ip/tcp.hpp>
@@ -201,6 +202,55 @@ TEST_F(Untrusted, NoCrsMakesProjOpenAFile) {
     EXPECT_FALSE(watch.was_opened()) << text;
   }
   EXPECT_TRUE(crs_from(with_extension("+proj=sinu +R=6371007.181 +nadgrids=@null +wktext")));
+}
+
+// GDAL joins an authority and its code with a colon, and takes that for a URL or a file's name.
+TEST_F(Untrusted, NoAuthorityOfACrsIsFetchedOrOpened) {
+  const std::string file = save_text("secret", "secret:1");
+  const OpenWatch watch(file);
+  WebServer server(save({}));
+  const std::string address = server.url().substr(5) + "/crs";
+  const Region square{"square", {{{{10, 50}, {11, 50}, {11, 51}, {10, 50}}}}};
+  for (const auto& [name, code] : {std::pair{std::string("http"), address},
+                                   {"/vsicurl/http", address},
+                                   {path_of("secret"), "1"}}) {
+    const std::string authority = fmt::format(R"(,AUTHORITY["{}","{}"])", name, code);
+    const auto mercator = [](const std::string& of_base, const std::string& own) {
+      return R"(PROJCS["x",GEOGCS["g",DATUM["WGS_1984",SPHEROID["WGS 84",6378137,298.257223563]],)"
+             R"(PRIMEM["Greenwich",0],UNIT["degree",0.0174532925199433])" +
+             of_base + R"(],PROJECTION["Mercator_1SP"],UNIT["metre",1])" + own + "]";
+    };
+    for (const std::string& text : {mercator(authority, ""), mercator("", authority)}) {
+      const MapInfo map = describe_grid({2, 2}, {1e6, 30, 0, 6e6, 0, -30}, text);
+      EXPECT_TRUE(map.cell.known);
+      EXPECT_TRUE(reproject({"EPSG:4326", {square}}, map));
+      EXPECT_TRUE(reproject({text, {square}}, {.shape = {2, 2}, .crs_wkt = "EPSG:4326"}));
+    }
+  }
+  EXPECT_THAT(server.requests(), testing::IsEmpty());
+  EXPECT_FALSE(watch.was_opened());
+}
+
+// This stands behind every check of a CRS's text, in case GDAL has another way to be led astray.
+TEST(ConfinedGdal, OpensNoFileAndContactsNoHost) {
+  const auto count_breaches = [] {
+    confine_gdal();
+    if (!load_gdal()) return 100;
+    const std::string file = "/proc/self/status";
+    WebServer server(file);
+    int breaches = 0;
+    for (const std::string& name :
+         {file, "/vsisubfile/0_9," + file, server.url(), "/vsicurl/" + server.url(),
+          "/vsicurl?url=" + server.url(), "/vsicurl_streaming/" + server.url()}) {
+      const Crs crs(GDAL(OSRNewSpatialReference)(nullptr));
+      GDAL(OSRSetFromUserInput)(crs.get(), name.c_str());
+      breaches += GDAL(VSIFOpenL)(name.c_str(), "rb") == nullptr ? 0 : 1;
+    }
+    return breaches + static_cast<int>(server.requests().size());
+  };
+  // GDAL is configured once, so this needs a fresh process.
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(std::_Exit(count_breaches()), testing::ExitedWithCode(0), "");
 }
 
 // Stores a classic TIFF's citations as 16-bit numbers, which libtiff turns back into the same text.
