@@ -143,6 +143,8 @@ Result<> LaneThread::serve(NatsConnection& connection, Session& session) {
   const Duration ping_period = vigilance_of(settings_.control).ping_period;
   Instant ping_at = next_beat(clock_now(), ping_period);
   lag_meter_.forget_pings();
+  bytes_before_pings_.clear();
+  echoed_bytes_ = 0;
   while (true) {
     const Instant now = clock_now();
     const bool was_last = obey_commands(session, now);
@@ -150,9 +152,11 @@ Result<> LaneThread::serve(NatsConnection& connection, Session& session) {
     if (now >= ping_at) {
       session.ping();
       lag_meter_.on_ping(ping_at, now);
+      bytes_before_pings_.push_back(connection.departed_bytes());
       ping_at = next_beat(now, ping_period);
     }
     const Instant due = std::min(session.advance(now), ping_at);
+    unechoed_bytes_ = connection.published_bytes() - echoed_bytes_;
     TRY(connection.write());
     if (wait(connection.socket(), connection.has_unwritten(), due))
       TRY(listen(connection, session));
@@ -173,7 +177,7 @@ Result<> LaneThread::listen(NatsConnection& connection, Session& session) {
   const Instant now = clock_now();
   std::vector<LaneEvent> events;
   Result<> outcome = connection.read([&](const Incoming& incoming) {
-    if (session.is_echo(incoming)) lag_meter_.on_echo(now);
+    if (session.is_echo(incoming)) on_echo(now);
     session.take(incoming, now, events);
   });
   ++signs_of_life_;
@@ -182,6 +186,13 @@ Result<> LaneThread::listen(NatsConnection& connection, Session& session) {
     report_(session_, std::move(events));
   }
   return outcome;
+}
+
+void LaneThread::on_echo(Instant now) {
+  lag_meter_.on_echo(now);
+  if (bytes_before_pings_.empty()) return;
+  echoed_bytes_ = bytes_before_pings_.front();
+  bytes_before_pings_.pop_front();
 }
 
 // Whether there is something to read, be it only the connection's end.

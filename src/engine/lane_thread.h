@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -39,6 +40,9 @@ class LaneThread {
 
   [[nodiscard]] Duration lag() const { return lag_meter_.lag(); }
 
+  // What we have published, and no echo has yet shown to be through the server.
+  [[nodiscard]] uint64_t unechoed_bytes() const { return unechoed_bytes_; }
+
   // Breaks the connection, wherever the thread is stuck, unless the count has grown past this.
   void cut(uint64_t signs_of_life);
 
@@ -51,6 +55,7 @@ class LaneThread {
   [[nodiscard]] Result<> serve(NatsConnection& connection, Session& session);
   [[nodiscard]] bool obey_commands(Session& session, Instant now);
   [[nodiscard]] Result<> listen(NatsConnection& connection, Session& session);
+  void on_echo(Instant now);
   [[nodiscard]] bool wait(int socket, bool to_write, Instant until);
   void set_socket(int socket);
 
@@ -60,6 +65,7 @@ class LaneThread {
   const std::unique_ptr<NatsDialer> dialer_;
   const int wake_descriptor_;
   std::atomic<uint64_t> signs_of_life_ = 0;
+  std::atomic<uint64_t> unechoed_bytes_ = 0;
   std::atomic<bool> stopping_ = false;
   Instant stop_deadline_;
   LagMeter lag_meter_;
@@ -76,6 +82,8 @@ class LaneThread {
   std::mt19937_64 random_;
   const uint64_t id_ = random_();  // The first word of each session's name.
   bool up_ = false;
+  std::deque<uint64_t> bytes_before_pings_;  // For each ping that is on its way.
+  uint64_t echoed_bytes_ = 0;
   std::thread thread_;
 };
 

@@ -70,13 +70,22 @@ class Connection final : public NatsConnection {
     return {};
   }
 
-  void publish(Outgoing message) override { waiting_.push_back(std::move(message)); }
-  void publish_first(Outgoing message) override { waiting_.push_front(std::move(message)); }
+  void publish(Outgoing message) override {
+    published_bytes_ += message.bytes.size();
+    waiting_.push_back(std::move(message));
+  }
+  void publish_first(Outgoing message) override {
+    published_bytes_ += message.bytes.size();
+    waiting_.push_front(std::move(message));
+  }
+  [[nodiscard]] uint64_t published_bytes() const override { return published_bytes_; }
+  [[nodiscard]] uint64_t departed_bytes() const override { return departed_bytes_; }
   [[nodiscard]] bool has_unwritten() const override { return !waiting_.empty() || buffered() > 0; }
   [[nodiscard]] int socket() const override { return socket_; }
 
   Result<> write() override {
     for (; !waiting_.empty() && buffered() < sip_bytes; waiting_.pop_front()) {
+      departed_bytes_ += waiting_.front().bytes.size();
       TRY(check(hand_over(waiting_.front()), Problem::unavailable));
     }
     if (buffered() > 0) natsConnection_ProcessWriteEvent(connection_.get());
@@ -126,6 +135,8 @@ class Connection final : public NatsConnection {
   Owned<natsConnection, natsConnection_Destroy> connection_;
   std::vector<Owned<natsSubscription, natsSubscription_Destroy>> subscriptions_;
   std::deque<Outgoing> waiting_;
+  uint64_t published_bytes_ = 0;
+  uint64_t departed_bytes_ = 0;
   int socket_ = -1;
 };
 

@@ -36,6 +36,10 @@ class NatsConnection {
   virtual void publish_first(Outgoing message) = 0;
   [[nodiscard]] virtual bool has_unwritten() const = 0;
 
+  // The payloads so far: all that were queued, and those that publish_first can no longer pass.
+  [[nodiscard]] virtual uint64_t published_bytes() const = 0;
+  [[nodiscard]] virtual uint64_t departed_bytes() const = 0;
+
   // These fail once the connection is broken. They return at once, except that with TLS libnats
   // waits for room to write and for the rest of a record, until the socket is shut down.
   [[nodiscard]] virtual Result<> write() = 0;

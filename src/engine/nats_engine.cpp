@@ -104,8 +104,8 @@ class ThreadedEngine final : public NatsEngine {
       for (LaneState& lane : lanes_) {
         const uint64_t signs = lane.thread->signs_of_life();
         const auto lag_ticks = static_cast<int>(lane.thread->lag() / tick);
-        if (lane.thread->connected() &&
-            lane.judge.tick(signs, loop_.now() > late_from, lag_ticks)) {
+        if (lane.thread->connected() && lane.judge.tick(signs, loop_.now() > late_from, lag_ticks,
+                                                        lane.thread->unechoed_bytes())) {
           lane.thread->cut(signs);
         }
       }

@@ -13,6 +13,11 @@ constexpr int usual_patience_ticks = 4;
 constexpr int greatest_patience_ticks = 24;
 constexpr int silences_for_each_lag = 8;
 
+// A ping cannot pass a task, which travels in one piece of up to 5 MiB. Without time for that, a
+// slow link or a starved server would lose every large task, however often it was sent.
+constexpr uint64_t bytes_for_each_tick = 512 << 10;
+constexpr uint64_t most_ticks_for_bytes = 10;
+
 // Threads that are ready to run, for each core, at this moment.
 int crowding() {
   std::ifstream file("/proc/loadavg");
@@ -33,11 +38,13 @@ Instant next_beat(Instant now, Duration period) {
   return now + period - now.time_since_epoch() % period;
 }
 
-bool SilenceJudge::tick(uint64_t signs_of_life, bool late, int lag_ticks) {
+bool SilenceJudge::tick(uint64_t signs_of_life, bool late, int lag_ticks, uint64_t unechoed_bytes) {
   silent_ticks_ = signs_of_life == signs_of_life_ ? silent_ticks_ + 1 : 0;
   signs_of_life_ = signs_of_life;
   // Dialling a server that is merely slow loses the work on its lane, and slows it further.
-  const int unexplained_ticks = silent_ticks_ - silences_for_each_lag * lag_ticks;
+  const auto sending_ticks =
+      static_cast<int>(std::min(unechoed_bytes / bytes_for_each_tick, most_ticks_for_bytes));
+  const int unexplained_ticks = silent_ticks_ - silences_for_each_lag * lag_ticks - sending_ticks;
   if (unexplained_ticks < usual_patience_ticks) return false;
   // On a crowded machine, our lane's thread and a server beside us wait long for their turns.
   const int extra_ticks = (late ? 2 : 0) + crowding() / 2;

@@ -28,8 +28,9 @@ class SilenceJudge {
  public:
   // Whether the server is down. `signs_of_life` is a count that grows whenever it is heard, and
   // `late` says that this tick came much later than planned, and `lag_ticks` how long its answers
-  // have been taking.
-  [[nodiscard]] bool tick(uint64_t signs_of_life, bool late, int lag_ticks);
+  // have been taking. Our pings wait behind `unechoed_bytes` of our own messages.
+  [[nodiscard]] bool tick(uint64_t signs_of_life, bool late, int lag_ticks,
+                          uint64_t unechoed_bytes);
 
  private:
   uint64_t signs_of_life_ = 0;

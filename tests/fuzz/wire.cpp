@@ -38,6 +38,8 @@ class Recorder final : public NatsConnection {
   void publish(Outgoing message) override { published.text(message.bytes); }
   void publish_first(Outgoing message) override { publish(message); }
   [[nodiscard]] bool has_unwritten() const override { return false; }
+  [[nodiscard]] uint64_t published_bytes() const override { return 0; }
+  [[nodiscard]] uint64_t departed_bytes() const override { return 0; }
   Result<> write() override { return {}; }
   Result<> read(const std::function<void(const Incoming&)>& /*take*/) override { return {}; }
   [[nodiscard]] int socket() const override { return -1; }

@@ -49,7 +49,7 @@ TEST(SilenceJudge, AServerThatHasBeenSlowIsGivenLonger) {
   const auto ticks_until_down = [](int lag_ticks) {
     SilenceJudge judge;
     int ticks = 1;
-    while (!judge.tick(0, false, lag_ticks)) ++ticks;
+    while (!judge.tick(0, false, lag_ticks, 0)) ++ticks;
     return ticks;
   };
   EXPECT_LE(ticks_until_down(0), 24);

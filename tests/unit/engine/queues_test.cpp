@@ -79,6 +79,18 @@ TEST_F(Queues, TheLargestTaskGetsThrough) {
   EXPECT_TRUE(control.tasks[0].task == noise(5 << 20));
 }
 
+// The pause stands for a slow link, on which the task holds up the pings for as long.
+TEST_F(Queues, ALargeTaskGetsTheTimeThatItTakesToSend) {
+  Peer& control = join("control-0");
+  servers[0].freeze();
+  control.engine->enqueue(0, open_queue, noise(5 << 20));
+  run_for(1s);
+  servers[0].thaw();
+  ASSERT_TRUE(control.up.contains(0));
+  control.engine->pull(0, open_queue);
+  EXPECT_TRUE(eventually([&] { return !control.tasks.empty() || control.downs > 0; }));
+}
+
 TEST_F(Queues, AnUnacceptedTaskGoesToAnotherWorker) {
   Peer& control = join("control-0");
   Peer& hesitant = join("hesitant");
