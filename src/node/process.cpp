@@ -30,6 +30,13 @@ std::vector<char*> pointers_to(std::vector<std::string>& texts) {
   return pointers;
 }
 
+// ThreadSanitizer does not notice _Fork, and would take the child's descriptors for the parent's of
+// the same numbers. It does not see bare system calls.
+bool open_as(int descriptor, const char* path, int flags) {
+  const long opened = syscall(SYS_openat, AT_FDCWD, path, flags, 0600);
+  return opened == descriptor || (opened >= 0 && syscall(SYS_dup3, opened, descriptor, 0) >= 0);
+}
+
 // Runs between fork and exec, where a program with threads may make system calls and no more.
 void prepare_child(const char* log_file, std::optional<pid_t> die_with) {
   // Our handlers write to a pipe that the parent reads, so a signal here would stop the parent.
@@ -47,12 +54,10 @@ void prepare_child(const char* log_file, std::optional<pid_t> die_with) {
   } else {
     setsid();
   }
-  dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
+  open_as(STDIN_FILENO, "/dev/null", O_RDONLY);
   if (*log_file != '\0') {
-    const int log = open(log_file, O_WRONLY | O_CREAT | O_APPEND, 0600);
-    if (log < 0) _exit(1);
-    dup2(log, STDOUT_FILENO);
-    dup2(log, STDERR_FILENO);
+    if (!open_as(STDOUT_FILENO, log_file, O_WRONLY | O_CREAT | O_APPEND)) _exit(1);
+    syscall(SYS_dup3, STDOUT_FILENO, STDERR_FILENO, 0);
   }
   closefrom(STDERR_FILENO + 1);
 }

@@ -9,6 +9,9 @@ from local_cluster import eventually, is_alive
 DEEP = ("--set", "grain_side=128", "--set", "fan_in=4", "--set", "pools=2")
 ANALYSTS = 6
 ROUNDS = 3
+# OpenSSL 3.5 publishes the names of its algorithms with atomics, which ThreadSanitizer cannot see in a
+# library that was built without it. This ignores the calls to libc that libcrypto itself makes, and none of ours.
+UNSEEN_ORDERING = "called_from_lib:libcrypto.so.3\n"
 
 
 def analyse(cluster, analyst, expected):
@@ -27,7 +30,8 @@ def analyse(cluster, analyst, expected):
 
 
 def test_a_busy_cluster_that_loses_nodes_has_no_races(new_cluster, monkeypatch, tmp_path):
-    monkeypatch.setenv("TSAN_OPTIONS", f"log_path={tmp_path}/race")
+    (tmp_path / "unseen").write_text(UNSEEN_ORDERING)
+    monkeypatch.setenv("TSAN_OPTIONS", f"log_path={tmp_path}/race suppressions={tmp_path}/unseen")
     cluster = new_cluster(*DEEP, workers=4)
     spec = ("--size", "700x500", "--preset", "dense")
     cluster.run("synth", "--name", "land", *spec)

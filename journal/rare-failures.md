@@ -1,0 +1,20 @@
+# Why the suite failed now and then
+
+A test that fails once in twenty runs hides real faults and blocks good work. These are the causes that we knew of in 0.2.0.
+Three were bugs of their own: C12, C13 and H4 each have a page. The others are below.
+
+## A lane gave up its server during a large task
+
+`Queues.TheLargestTaskGetsThrough` had timed out on an overloaded machine. On one core beside twelve busy loops it failed in 2 of 14 runs, and each log said "its server fell silent".
+A task travels in one piece, and pings wait behind it. So the sender took the time that its own 5 MiB needed for silence, cut the connection, and lost the task. A slow link would do the same at every try.
+
+`SilenceJudge` now allows one more tick for each 512 KiB of ours that no echo has yet followed, and ten at most. The unchanged test then passed 15 of 15 such runs.
+`Queues.ALargeTaskGetsTheTimeThatItTakesToSend` shows it with a pause of the server.
+
+**Cost:** a server that freezes just as a node sends it megabytes is given up as much as 1.5 s later by a control node, and 2.5 s later by a worker.
+
+## Two false reports of ThreadSanitizer
+
+- **Inside OpenSSL 3.5.** It publishes the names of its algorithms with atomics, which ThreadSanitizer cannot see in a library that was built without it. A reviewer showed that the report goes
+  when OpenSSL is instrumented too, and that `called_from_lib:libcrypto.so.3` ends it (4 of 4 runs, where 4 of 4 had failed). `test_threads.py` now has that one line. Debian 12's OpenSSL never gives the report.
+- **`open` in a new child.** ThreadSanitizer does not notice `_Fork`, and took the child's descriptor for the parent's of the same number, in 1 run of 19. The child now makes bare system calls, so nothing is suppressed.
