@@ -3,6 +3,7 @@
 import copy
 import json
 import math
+from datetime import datetime, timedelta
 
 from faults.history import read_events
 from faults.judge.record import Record
@@ -82,6 +83,14 @@ def leave_a_job_pending(forgery):
         shown["state"] = "pending"
 
 
+@caught_by("no_job_is_left_waiting")
+def take_25_minutes_with_no_fault_about(forgery):
+    for call, shown in forgery.job.sightings:
+        if shown["state"] == "done":
+            call["received"] += 1500
+            shown["ended"] = (datetime.fromisoformat(shown["ended"]) + timedelta(seconds=1500)).isoformat()
+
+
 @caught_by("never_moves_back")
 def show_a_done_job_as_pending(forgery):
     forgery.add_status(state="pending")
@@ -118,6 +127,13 @@ def name_the_wrong_damaged_object(forgery):
     forgery.all.append({"event": "fault", "kind": "damage", "start": 0, "end": 1e10,
                         "damaged": ["maps/a/manifest"]})
     forgery.fail_job("damaged", "maps/b/manifest is damaged.")
+
+
+@caught_by("fails_only_for_a_true_reason")
+def blame_a_short_outage(forgery):
+    sent = forgery.job.first_sent
+    forgery.all.append({"event": "fault", "kind": "store-down", "start": sent, "end": sent + 0.3, "store_out": ["down"]})
+    forgery.fail_job("other", "The store gave an error.")
 
 
 @caught_by("equals_the_reference")
@@ -171,6 +187,11 @@ def forget_a_map(forgery):
 
 
 @caught_by("maps_stay")
+def deny_a_map_to_whoever_looks_it_up(forgery):
+    forgery.add_error({**forgery.job.calls["status"][-1], "path": f"/v1/maps/{forgery.job.request['raster']}"}, 404)
+
+
+@caught_by("maps_stay")
 def let_a_late_delete_undo_an_import(forgery):
     delete = {**forgery.calls[0], "method": "DELETE", "status": 204, "answer": {},
               "path": f"/v1/maps/{forgery.job.request['raster']}?if_revision=1"}
@@ -185,9 +206,22 @@ def refuse_without_saying_how_long(forgery):
     forgery.add_error({**forgery.job.acks[0], "key": "new"}, 503)
 
 
+@caught_by("refusals_are_explicit")
+def find_a_conflict_in_a_good_census(forgery):
+    forgery.add_error({**forgery.job.acks[0], "key": "new"}, 409)
+
+
 @caught_by("tokens_hold")
 def forget_a_token(forgery):
     forgery.add_error(forgery.job.calls["status"][-1], 401)
+
+
+@caught_by("tokens_hold")
+def let_a_revoked_token_open_an_upload(forgery):
+    made = next(call for call in forgery.calls if call["path"] == "/v1/tokens" and "id" in call.get("answer", {}))
+    revoked = forgery.add(made, method="DELETE", path=f"/v1/tokens/{made['answer']['id']}", status=204, answer={})
+    forgery.add(made, user=made["answer"]["user"], path="/v1/uploads", answer={"id": "0123456789abcdef"},
+                sent=revoked["received"] + 1, received=revoked["received"] + 2)
 
 
 @caught_by("recovers_unaided")

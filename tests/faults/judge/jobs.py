@@ -9,6 +9,12 @@ from faults.reference import TABLES
 
 FIXED_FACTS = ("kind", "user", "raster", "version", "further_rasters", "request", "submitted")
 ENDING_FACTS = ("state", "ended", "cause", "reason")
+# Only an outage of the default job_stall_seconds may fail a job.
+STALL_SECONDS = 600
+# A minute for the cluster to heal, one for the long job that may be ahead, and one for the job itself.
+CALM_WAIT_SECONDS = 180
+# Somebody else's cluster may have maps of any size, for which the promise is twenty minutes.
+LONGEST_WAIT_SECONDS = 1200
 
 
 def never_lost(record):
@@ -26,6 +32,21 @@ def every_job_ends(record):
     for job in record.acknowledged:
         if not job.ending:
             yield f"{job.id} never ended; last seen as {job.sightings[-1][1]}"
+
+
+def _seconds_under(faults, start, end):
+    """The faults of one history do not overlap."""
+    return sum(max(0, min(end, fault["end"]) - max(start, fault["start"])) for fault in faults)
+
+
+def no_job_is_left_waiting(record):
+    """Every job is timed, and not only the target of a fault."""
+    limit = CALM_WAIT_SECONDS if record.faults_recorded else LONGEST_WAIT_SECONDS
+    for job in record.acknowledged:
+        start, end = job.acks[0]["received"], job.known_pending_until
+        calm_seconds = end - start - _seconds_under(record.faults, start, end)
+        if calm_seconds > limit:
+            yield f"{job.id} was pending for {end - start:.0f} s, and for {calm_seconds:.0f} s with no fault about"
 
 
 def never_moves_back(record):
@@ -81,8 +102,9 @@ def names_damage(sentence, faults):
     return any(name in sentence for fault in faults for name in fault.get("damaged", []))
 
 
-def _blames_an_outage(sentence, faults):
-    return (any("store_out" in fault for fault in faults)
+def _blames_a_long_outage(sentence, job, faults):
+    outages = [fault for fault in faults if "store_out" in fault]
+    return (_seconds_under(outages, job.first_sent, job.end_seen) >= STALL_SECONDS
             and re.search(r"store|space|s3://", sentence, re.IGNORECASE))
 
 
@@ -97,7 +119,7 @@ def fails_only_for_a_true_reason(record):
         elif cause == "damaged":
             true = names_damage(reason, faults)
         else:
-            true = cause == "other" and _blames_an_outage(reason, faults)
+            true = cause == "other" and _blames_a_long_outage(reason, job, faults)
         if not (true and reason):
             yield (f"{job.id} failed as {cause} ({reason}) at {job.end_seen:.3f},"
                    f" during {[fault['kind'] for fault in faults]}")

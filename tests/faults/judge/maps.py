@@ -1,5 +1,6 @@
 """Promises about maps. One client changes each name, but its abandoned requests may land late."""
 
+import re
 from collections import defaultdict
 
 from faults.judge.record import describe, is_submission, is_whole, maps_named_in
@@ -48,6 +49,13 @@ def bound_to_the_current_version(record):
             yield f"{job.id} reads the version {version} of {name}, which was gone by then"
 
 
+def _maps_asked_for(call):
+    if is_submission(call) and "raster" in call["request"]:
+        return maps_named_in(call["request"])
+    named = re.match(r"/v1/maps/([^/?]+)", call["path"])
+    return [named[1]] if named and call["method"] == "GET" else []
+
+
 def maps_stay(record):
     deletions, imports = _deletions(record), _done_imports(record)
     held = {known["name"] for known in record.events["map"]}
@@ -62,8 +70,6 @@ def maps_stay(record):
         return (made or name in held) and not may_be_deleted
 
     for call in record.calls:
-        if not (is_submission(call) and call["status"] == 404 and "raster" in call["request"]):
-            continue
-        names = maps_named_in(call["request"])
-        if all(must_exist(name, call) for name in names):
+        names = _maps_asked_for(call) if call["status"] == 404 else []
+        if names and all(must_exist(name, call) for name in names):
             yield f"{' and '.join(names)} was imported and not deleted, but {describe(call)}"

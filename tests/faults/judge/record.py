@@ -45,13 +45,23 @@ class Job:
 
     @property
     def end_time(self):
-        """The cluster's own stamp, if the calls bear it out: a client may have been stuck."""
+        return self._credible_stamp or self.end_seen
+
+    @property
+    def known_pending_until(self):
+        return self._credible_stamp or self._last_seen_pending
+
+    @property
+    def _last_seen_pending(self):
+        return max([self.first_sent, *(call["sent"] for call, job in self.sightings if job["state"] == "pending")])
+
+    @property
+    def _credible_stamp(self):
+        """The cluster's own stamp of the end, if the calls bear it out: a client may have been stuck."""
         if not self.ending:
-            return float("inf")
+            return None
         stamp = datetime.fromisoformat(self.ending[1]["ended"]).timestamp()
-        pending = [call["sent"] for call, job in self.sightings if job["state"] == "pending"]
-        is_credible = max([self.first_sent, *pending]) <= stamp <= self.end_seen
-        return stamp if is_credible else self.end_seen
+        return stamp if self._last_seen_pending <= stamp <= self.end_seen else None
 
 
 def is_submission(call):

@@ -3,7 +3,7 @@
 import math
 
 from faults.judge.jobs import names_damage
-from faults.judge.record import describe, is_whole
+from faults.judge.record import describe, is_submission, is_whole
 
 # The load sends no bad request, so nothing else has a reason. Other checks judge these.
 EXPECTED_STATUSES = (200, 201, 202, 204, 401, 404, 409, 410, 429, 503)
@@ -18,7 +18,8 @@ def refusals_are_explicit(record):
             yield f"No reason came when {describe(call)}"
         elif call["status"] in (429, 503) and "retry_after" not in call:
             yield f"No Retry-After came when {describe(call)}"
-        elif is_import and call["status"] in (404, 409, 410):
+        elif (is_import and call["status"] == 404
+              or (is_import or is_submission(call)) and call["status"] in (409, 410)):
             yield f"A good request was turned down: {describe(call)}"
         elif call["status"] not in EXPECTED_STATUSES and not names_damage(detail, faults):
             yield f"{describe(call)} during {[fault['kind'] for fault in faults]}"
@@ -36,7 +37,7 @@ def tokens_hold(record):
     for call in record.calls:
         if call["status"] == 401 and call["received"] < asked.get(call["user"], math.inf):
             yield f"{call['user']} has a good token, but {describe(call)}"
-        if call["status"] == 200 and call["sent"] > revoked.get(call["user"], math.inf):
+        if call["status"] not in (None, 401, 429, 503) and call["sent"] > revoked.get(call["user"], math.inf):
             yield f"{call['user']}'s token was revoked, but {describe(call)}"
 
 

@@ -9,8 +9,8 @@ from faults.judge.record import Record
 from faults.labelled_map import RASTERS
 from faults.reference import TABLES
 
-CHECKS = (jobs.never_lost, jobs.every_job_ends, jobs.never_moves_back, jobs.cancelling_holds,
-          jobs.one_key_is_one_job, jobs.fails_only_for_a_true_reason,
+CHECKS = (jobs.never_lost, jobs.every_job_ends, jobs.no_job_is_left_waiting, jobs.never_moves_back,
+          jobs.cancelling_holds, jobs.one_key_is_one_job, jobs.fails_only_for_a_true_reason,
           answers.each_cell_counts_once, answers.results_never_change,
           answers.nothing_partial_shows, maps.bound_to_the_current_version, maps.maps_stay,
           service.refusals_are_explicit, service.tokens_hold, service.recovers_unaided,
