@@ -18,7 +18,7 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 
 # The longest tests begin first, or the run would end with a few of them on idle cores.
 FIRST = ("test_examples.py", "[file-archive]", "test_r_package.py", "test_wheel.py", "test_openapi.py",
-         "[cores]", "tests/faults/", "tests/cluster/", "tests/deploy/", "test_python_current.py",
+         "[cores]", "tests/faults/", "tests/regressions/", "tests/cluster/", "tests/deploy/", "test_python_current.py",
          "test_outputs.py", "test_s3.py", "test_lon_lat.py", "test_tile_sets.py")
 
 

@@ -1,0 +1,138 @@
+"""What a revoked token or a stolen worker.json cannot do, and where a token must not show."""
+
+import contextlib
+import http.client
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+import time
+
+import requests
+from api_checks import bearer, new_user
+from local_cluster import eventually
+
+from .attacker import TRIANGLE, Thief, add_land, analyst, named_features, new_token, number, text
+from .busy_cluster import GIB, MIB
+from .operator_steps import A, address_of
+
+
+def test_s8_a_revoked_token_cannot_finish_a_put_of_regions(small):
+    cluster = small()
+    deputy = new_token(cluster, "deputy", "admin")
+    true, forged = (json.dumps(named_features([(name, TRIANGLE)])).encode() for name in ("true", "forged"))
+    assert cluster.request("PUT", "/v1/regions/districts", headers=analyst(cluster, "ann"), data=true).status_code == 200
+    with socket.create_connection(("127.0.0.1", int(cluster.roster["servers"][0].rpartition(":")[2])), timeout=20) as held:
+        held.sendall(f"PUT /v1/regions/districts?overwrite=true HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {deputy['token']}\r\n"
+                     f"Expect: 100-continue\r\nContent-Length: {len(forged)}\r\n\r\n".encode())  # fmt: skip
+        assert b" 100 " in held.recv(1000)
+        assert cluster.request("DELETE", f"/v1/tokens/{deputy['id']}").status_code == 204
+        assert cluster.request("GET", "/v1/me", headers={"Authorization": f"Bearer {deputy['token']}"}).status_code == 401
+        with contextlib.suppress(ConnectionError):
+            held.sendall(forged)
+            held.recv(1000)
+    assert cluster.request("GET", "/v1/regions/districts").content == true
+
+
+def polygons(name):
+    square = {"type": "Polygon", "coordinates": [[[-97, 22], [-95, 22], [-95, 24], [-97, 24], [-97, 22]]]}
+    feature = {"type": "Feature", "properties": {"name": name}, "geometry": square}
+    return {"type": "FeatureCollection", "features": [feature]}
+
+
+def test_c9_a_revoked_token_cannot_replace_a_set_of_regions(cluster):
+    assert cluster.request("PUT", "/v1/regions/wards", headers=new_user(cluster, "ann"), json=polygons("ann's")).ok
+    token = cluster.request("POST", "/v1/tokens", json={"user": "eve", "role": "admin"}).json()
+    body = json.dumps(polygons("eve's")).encode()
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", address_of(cluster, A)["api_port"])) as held:
+        held.putrequest("PUT", "/v1/regions/wards?overwrite=true")
+        for name, value in {**bearer(token["token"]), "Content-Length": len(body)}.items():
+            held.putheader(name, value)
+        held.endheaders(body[:1])
+        time.sleep(1)
+        cluster.run("tokens", "revoke", token["id"])
+        assert cluster.request("GET", "/v1/me", headers=bearer(token["token"])).status_code == 401
+        time.sleep(3)
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            held.send(body[1:])
+            held.getresponse().read()
+    assert cluster.request("GET", "/v1/regions/wards").json() == polygons("ann's")
+
+
+def test_s14_a_workers_password_cannot_delete_the_queues(small):
+    cluster = small()
+    add_land(cluster)
+    with contextlib.closing(Thief(cluster)) as thief:
+        assert thief.has_queue(0)
+        for queue in range(300):
+            stream = f"v{thief.format}q{queue}"
+            thief.publish(f"$JS.ACK.{stream}.workers.1.1.1.1.1", reply=f"$JS.API.STREAM.DELETE.{stream}")
+        time.sleep(2)
+    # The thief has left, so nothing delays this job any more.
+    assert cluster.wait(cluster.submit({"raster": "land"}), seconds=60)["state"] == "done"
+
+
+def test_s15_a_workers_long_excuse_does_not_cut_a_control_node_off_from_the_ledger(small):
+    cluster = small()
+    cluster.freeze("worker-0")  # The thief holds the job's only task in its place.
+    with contextlib.closing(Thief(cluster)) as thief:
+        presence = thief.message(6, text(b"w9") + bytes(1) + text(b"w9-1") + bytes([9, 0, 0, 0, 1, 0]))
+
+        def status_after(excuse):
+            failure = thief.message(3, text(b"w9-1") + bytes([1, 0, 5]) + text(excuse) + bytes(1))  # Lead 1, part 0, unavailable.
+            for _ in range(12):
+                thief.publish("to.control", presence)
+                thief.publish("to.control", failure)
+                time.sleep(0.5)
+            return cluster.request("GET", "/v1/maps").status_code
+
+        thief.publish("to.control", presence)
+        job = cluster.submit_synth()
+        assert status_after(b"a short excuse") == 200
+        assert "a short excuse" in cluster.request("GET", f"/v1/jobs/{job}").text
+        assert status_after(b"x" * 2_000_000) == 200
+
+
+def test_s16_a_workers_message_costs_a_control_node_little_more_than_its_size(small):
+    cluster = small()
+    with contextlib.closing(Thief(cluster)) as thief:
+        count = 32 * MIB
+        message = thief.message(7, bytes(8) + number(count) + bytes(count))  # An Assignment that claims so many partners.
+        for at in range(0, len(message), MIB):
+            thief.publish("to.control", number(len(message)) + number(at) + text(message[at : at + MIB]), "in.thief.part")
+        time.sleep(5)
+    assert cluster.request("GET", "/healthz").status_code == 200
+    assert cluster.peak_memory_bytes("control-0") < GIB
+
+
+def test_s18_open_puts_no_working_token_on_a_command_line(patchcensus_path, tmp_path):
+    browser, shown = tmp_path / "browser", tmp_path / "shown"
+    # Every user of the machine can read this file of /proc.
+    browser.write_text(f"#!/bin/sh\ntr '\\0' ' ' < /proc/$$/cmdline > '{shown}.new' && mv '{shown}.new' '{shown}'\n")
+    browser.chmod(0o700)
+    command = subprocess.Popen(
+        ["env", "--default-signal", patchcensus_path, "open", "--threads", "1"],
+        env=os.environ | {"TMPDIR": str(tmp_path), "BROWSER": str(browser)},
+        stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, start_new_session=True,
+    )  # fmt: skip
+    try:
+        server = re.match(r"https?://[^/]+", command.stdout.readline())[0]
+        eventually(shown.exists)
+        for word in re.findall(r"\w{16,}", shown.read_text()):
+            answer = requests.get(server + "/v1/me", headers={"Authorization": f"Bearer {word}"}, timeout=30)
+            assert answer.status_code == 401, f"A word on the browser's command line signs in as {answer.text}"
+    finally:
+        command.send_signal(signal.SIGINT)
+        command.communicate(timeout=60)
+
+
+def test_s19_the_lines_that_cluster_up_prints_quote_the_folders_name(new_cluster, tmp_path):
+    cluster = new_cluster(up=False)
+    cluster.dir = cluster.dir.with_name("ann'$(touch ran)'s")
+    lines = cluster.up("--control-nodes", 1, "--workers", 1).stdout
+    shell = subprocess.run(["bash", "-c", 'eval "$1"; echo "$PATCHCENSUS_TOKEN"', "-", lines], cwd=tmp_path, capture_output=True, text=True)
+    assert not (tmp_path / "ran").exists(), "A part of the folder's name was run as a command."
+    has_token = shell.stdout.strip() == cluster.roster["token"]
+    assert has_token, shell.stderr

@@ -1,0 +1,93 @@
+"""Legal jobs keep every node within its recommended memory."""
+
+import os
+import shutil
+import time
+
+import numpy as np
+from api_checks import accepted, new_user
+from local_cluster import eventually
+
+from .busy_cluster import GIB, NO_CACHES, has_begun, packs_of, rectangles, save_in_tiles, speckles
+
+OWN_CACHES = ("--set", "shared_cache=")  # As on real machines.
+
+
+def test_w1_indexing_an_imported_map_stays_within_the_recommended_memory(new_cluster, tmp_path):
+    cluster = new_cluster(*OWN_CACHES, workers=1)  # One core, so 1 GB is recommended.
+    path = save_in_tiles(tmp_path / "speckled.tif", speckles(30, 4, 2), "EPSG:4326", (10, 1e-4, 0, 60, 0, -1e-4))
+    cluster.run("import", path, "--name", "speckled")
+
+    # A new life with an empty cache, so that the import has no part in the peak.
+    cluster.kill("worker-0")
+    shutil.rmtree(cluster.dir / "nodes" / "worker-0" / "cache", ignore_errors=True)
+    cluster.start("worker-0")
+    assert cluster.wait(cluster.submit({"raster": "speckled"}))["state"] == "done"
+    give_up = time.monotonic() + 45
+    while time.monotonic() < give_up:
+        if list((cluster.dir / "nodes" / "worker-0" / "cache").glob("*.index*")):
+            break
+        time.sleep(0.1)
+    peak = cluster.peak_memory_bytes("worker-0")
+    assert peak < GIB, f"The worker took {peak >> 20} MiB for the index of one pack."
+
+
+def test_w6_legal_jobs_together_stay_within_a_control_nodes_recommended_memory(new_cluster, tmp_path):
+    """For as long as it fails, this test takes 11 GB of memory."""
+    cluster = new_cluster(*NO_CACHES, "--set", "pools=2", "--set", "worker_cores=2", workers=4)
+    cells = np.random.default_rng(1).integers(0, 250, (16, 4 * 4096), np.uint8)
+    cluster.run("import", save_in_tiles(tmp_path / "many.tif", cells), "--name", "many")
+    asked = {"raster": "many", "window": [4096, 0, 8192, 16], "regions": rectangles(85, 4 * 4096, 16),
+             "metrics": ["np"]}  # Two parts, in two pools.
+    assert cluster.wait(cluster.submit(asked))["state"] == "done"
+
+    # Reading one part is slow for a minute. Every root holds the other part meanwhile.
+    (pack,) = [file for file in packs_of(cluster) if file.name.startswith("2-")]
+    pack.unlink()
+    os.mkfifo(pack)
+    for name, count in ("ann", 16), ("bob", 8), ("cai", 4):
+        user = new_user(cluster, name)
+        for _ in range(count):
+            accepted(cluster.request("POST", "/v1/jobs", json=asked, headers=user))
+    give_up = time.monotonic() + 90
+    while time.monotonic() < give_up:
+        peak = cluster.peak_memory_bytes("control-0")
+        assert peak < 8 * GIB, f"control-0 holds {peak >> 20} MiB."
+        time.sleep(0.5)
+
+
+def test_w8_whether_a_job_fits_in_memory_does_not_depend_on_which_parts_are_late(new_cluster, tmp_path):
+    # One root has all 16 parts, and no other node begins the job afresh.
+    cluster = new_cluster(*NO_CACHES, "--set", "worker_cores=16", "--set", "fan_in=256",
+                          "--set", "take_over_after_ms=600000", workers=1)
+    cells = np.random.default_rng(1).integers(0, 250, (16, 16 * 4096), np.uint8)
+    cluster.run("import", save_in_tiles(tmp_path / "many.tif", cells), "--name", "many")
+    packs = {int(file.name.split("-")[0]): file for file in packs_of(cluster)}
+
+    def run(*batches):
+        """Each pack is one part. Reading it waits until its batch has its turn."""
+        for pack in packs.values():
+            pack.rename(pack.with_suffix(".kept"))
+            os.mkfifo(pack)
+        job = cluster.submit({"raster": "many", "regions": rectangles(40, 16 * 4096, 16), "metrics": ["np"]})
+        eventually(lambda: has_begun(cluster, job))
+        parts = cluster.request("GET", f"/v1/jobs/{job}?parts").json()["parts"]
+        assert len(parts) == 16, [part["rect"] for part in parts]
+
+        def have_answered(count):
+            status = cluster.request("GET", f"/v1/jobs/{job}?parts").json()
+            return status["state"] != "pending" or sum(part["done"] == 1 for part in status["parts"]) >= count
+
+        released = 0
+        for batch in batches:
+            for number in batch:
+                writer = os.open(packs[number], os.O_RDWR)
+                packs[number].with_suffix(".kept").rename(packs[number])
+                os.close(writer)
+            released += len(batch)
+            eventually(lambda: have_answered(released))
+        return cluster.wait(job)
+
+    west_to_east = run(*(range(first, first + 4) for first in range(0, 16, 4)))
+    odd_ones_late = run(range(0, 16, 2), range(1, 16, 2))
+    assert west_to_east["state"] == odd_ones_late["state"], odd_ones_late.get("reason")

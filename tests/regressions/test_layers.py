@@ -1,0 +1,83 @@
+"""A layer keeps its names and its place, and can be opened."""
+
+import json
+import os
+
+import numpy as np
+import pytest
+from osgeo import ogr, osr
+
+from .output_files import FAILED_OR_REFUSED, crs_of_layer, features, noise, write, write_bytes_map
+
+
+@pytest.mark.parametrize("output", ["--polygons", "--patches"])
+def test_a5_geojson_of_a_crs_without_a_code_lies_where_the_map_does(invoke, output):
+    def middle_in_degrees(path):
+        crs = crs_of_layer(path)
+        degrees = osr.SpatialReference()
+        degrees.ImportFromEPSG(4326)
+        for each in (crs, degrees):
+            each.SetAxisMappingStrategy(osr.OAMS_TRADITIONAL_GIS_ORDER)
+        point = ogr.CreateGeometryFromWkt(features(path)[0][1]).Centroid()
+        if crs.IsGeographic():
+            return point.GetX(), point.GetY()
+        return osr.CoordinateTransformation(crs, degrees).TransformPoint(point.GetX(), point.GetY())[:2]
+
+    nlcd = "+proj=aea +lat_0=23 +lon_0=-96 +lat_1=29.5 +lat_2=45.5 +datum=WGS84"
+    write_bytes_map("map.tif", np.ones((4, 4)), (1_258_665, 30, 0, 1_251_015, 0, -30), nlcd)
+    invoke("run", "map.tif", output, "control.gpkg", check=True)
+    if invoke("run", "map.tif", output, "out.geojson").returncode not in FAILED_OR_REFUSED:
+        assert middle_in_degrees("out.geojson") == pytest.approx(middle_in_degrees("control.gpkg"), abs=1e-4)
+
+
+def test_a6_a_shapefile_keeps_the_names_of_regions(invoke):
+    names = ["東京", "大阪", "Łódź"]
+    write_bytes_map("map.tif", noise(10, 15), (10, 0.01, 0, 50, 0, -0.01), "EPSG:4326")
+
+    def strip(i):
+        west, east = 10 + 0.05 * i, 10.05 + 0.05 * i
+        ring = [[west, 49.9], [east, 49.9], [east, 50], [west, 50], [west, 49.9]]
+        return {"type": "Feature", "properties": {"name": names[i]},
+                "geometry": {"type": "Polygon", "coordinates": [ring]}}
+
+    write("regions.geojson", json.dumps({"type": "FeatureCollection", "features": [strip(i) for i in range(3)]}))
+    job = ("run", "map.tif", "--regions", "regions.geojson", "--polygons")
+    invoke(*job, "control.gpkg", check=True)
+    assert {fields["region"] for fields, _ in features("control.gpkg")} == set(names)
+    if invoke(*job, "out.shp").returncode not in FAILED_OR_REFUSED:
+        assert {fields["region"] for fields, _ in features("out.shp")} == set(names)
+
+
+@pytest.mark.parametrize("new_size", ["900x900", "200x100"])
+def test_a11_regions_out_draws_the_squares_of_the_map_that_the_job_read(invoke, new_cluster, monkeypatch, new_size):
+    cluster = new_cluster("--control-nodes", 1, workers=1)
+    monkeypatch.setenv("PATCHCENSUS_SERVER", ",".join(cluster.roster["servers"]))
+    monkeypatch.setenv("PATCHCENSUS_TOKEN", cluster.roster["token"])
+    job = ("submit", "map", "--grid", 100, "--wait", "--idempotency-key", "k", "--regions-out")
+    invoke("synth", "--name", "map", "--size", "600x400", check=True)
+    invoke(*job, "first.gpkg", check=True)
+    invoke(*job, "control.gpkg", check=True)
+    assert features("control.gpkg") == features("first.gpkg")
+
+    invoke("synth", "--name", "map", "--size", new_size, "--overwrite", check=True)
+    done = invoke(*job, "again.gpkg")
+    assert done.returncode in (0, *FAILED_OR_REFUSED), done.stderr
+    if done.returncode == 0:
+        assert [square for _, square in features("again.gpkg")] == [square for _, square in features("first.gpkg")]
+
+
+def test_a14_a_flatgeobuf_without_rows_can_be_opened(invoke):
+    write_bytes_map("map.tif", noise(10, 10))
+    invoke("run", "map.tif", "--min-cells", 1000, "--polygons", "control.gpkg", check=True)
+    assert features("control.gpkg") == []
+    if invoke("run", "map.tif", "--min-cells", 1000, "--polygons", "out.fgb").returncode not in FAILED_OR_REFUSED:
+        assert os.path.getsize("out.fgb") > 0
+        assert features("out.fgb") == []
+
+
+def test_a17_a_long_outline_is_written_as_geojson_or_refused_for_the_true_reason(invoke):
+    invoke("synth", "map.tif", "--size", "1200x1200", "--preset", "percolation", check=True)
+    job = ("run", "map.tif", "--min-cells", 100_000, "--polygons")
+    invoke(*job, "control.gpkg", check=True)
+    done = invoke(*job, "out.geojson")
+    assert done.returncode == 0 or "has room" not in done.stderr, done.stderr
