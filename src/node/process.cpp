@@ -145,9 +145,11 @@ bool Child::was_killed() const {
 Result<std::string> output_of(Command command, std::chrono::milliseconds timeout) {
   const int memory = memfd_create("output", MFD_CLOEXEC);
   command.log_file = fmt::format("/proc/self/fd/{}", memory);
-  auto output = Child::start(command).and_then([&](Child child) {
-    if (!child.ends_within(timeout)) child.stop();
-    return read_file(command.log_file);
+  auto output = Child::start(command).and_then([&](Child child) -> Result<std::string> {
+    if (child.ends_within(timeout) && child.succeeded()) return read_file(command.log_file);
+    const std::string said = read_file(command.log_file).value_or("");
+    return fail(Problem::unavailable, "{} failed, hung or was killed, and said \"{}\"; check it.",
+                command.words.front(), said.substr(0, said.find('\n')));
   });
   close(memory);
   return output;

@@ -51,7 +51,7 @@ class Child {
   std::optional<int> status_;
 };
 
-// What the program has printed, to either stream, by the time it ends or is stopped.
+// What the program has printed, to either stream, if it ends well and in time.
 [[nodiscard]] Result<std::string> output_of(Command command, std::chrono::milliseconds timeout);
 
 // For this process and those that it starts. A lane has a connection to every worker.

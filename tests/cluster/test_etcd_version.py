@@ -18,3 +18,16 @@ def test_an_untested_etcd_is_refused_before_it_runs(new_cluster, tmp_path, said)
     ]:
         assert outcome.returncode == 2 and "only 3.4.23 and 3.5.16 are tested" in outcome.stderr
     assert set(calls.read_text().split()) == {"--version"}
+
+
+@pytest.mark.parametrize("mishap", ["kill -KILL $$", "printf 'etcd Version: 3.'; kill -KILL $$", "echo out of memory; exit 2"])
+def test_etcd_is_asked_again_if_it_dies_before_it_has_told_its_version(new_cluster, tmp_path, mishap):
+    etcd, trigger = tmp_path / "etcd", tmp_path / "die"
+    etcd.write_text(f'#!/bin/sh\nif rm {trigger} 2>/dev/null; then {mishap}; fi\nexec etcd "$@"\n')
+    etcd.chmod(0o755)
+    cluster = new_cluster("--control-nodes", 1, "--set", f"etcd_program={etcd}", workers=0)
+    cluster.kill("control-0")
+    trigger.touch()
+    cluster.start("control-0")
+    cluster.wait_until_all_vote()
+    assert not trigger.exists()
