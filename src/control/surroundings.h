@@ -12,12 +12,18 @@
 
 namespace patchcensus {
 
+// A thread of a control node has crashed in a job's work.
+struct Crash {
+  std::string job_id;
+  std::string id;  // No other crash has it.
+};
+
 struct Surroundings {
   std::function<int64_t()> wall_clock_ms;  // Since 1970. Only ever shown to people.
   std::function<uint64_t()> random;        // Secrets are made from it.
 
-  // Asked often. Once it names one, a thread has crashed in that job's work, and the process has a
-  // moment left.
+  // Asked often. Once it names one, a thread has crashed in that job's work, and the process ends
+  // soon after `on_crash_counted` is called.
   std::function<std::optional<std::string>()> job_that_crashed = [] { return std::nullopt; };
 
   std::function<uint64_t()> memory_bytes = [] { return 0; };  // What this process has in use.
@@ -35,6 +41,10 @@ struct Surroundings {
   std::function<Duration()> store_silence = [] { return Duration{}; };
 
   bool was_stopped_cleanly = false;  // This node, the last time that it ran.
+
+  std::string life_id;              // Of this process, and so of its crash.
+  std::optional<Crash> last_crash;  // Of an earlier process. The ledger may not have counted it.
+  std::function<void()> on_crash_counted = [] {};
 
   // Sixteen hexadecimal digits.
   [[nodiscard]] std::string random_id() const;

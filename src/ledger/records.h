@@ -59,7 +59,8 @@ struct JobRecord {
 
   std::string driver;  // The control node that is to run it.
   uint32_t takeovers = 0;
-  uint32_t crashes = 0;  // Of control nodes, in this job's own work.
+  uint32_t crashes = 0;                // Of control nodes, in this job's own work.
+  std::vector<std::string> crash_ids;  // Of those, so that none is counted twice.
 
   JobState state = JobState::pending;
   int64_t ended_ms = 0;

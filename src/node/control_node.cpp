@@ -28,8 +28,10 @@ using namespace std::chrono_literals;
 // Nothing depends on a tidy end, so a call to a silent store is not waited for longer than this.
 constexpr unsigned seconds_to_end = 5;
 
-// A poll and a write, even while the ledger is slow.
-constexpr auto time_to_report_a_crash = 1s;
+// The second is for a ledger that does not answer. The node is of no use meanwhile anyway, and if
+// it ended, the job would go on to another node with nothing against it.
+constexpr auto time_to_log_a_crash = 1s;
+constexpr auto time_to_report_a_crash = 20s;
 
 // For planning jobs and merging their roots.
 constexpr int driver_threads = 16;
@@ -41,6 +43,15 @@ DriverSettings driver_settings(const Config& config, size_t node) {
     settings.lane_of_node[config.control[lane].name] = lane;
   }
   return settings;
+}
+
+void report_crashes(const Config& config, Surroundings& surroundings) {
+  surroundings.life_id = surroundings.random_id();
+  surroundings.last_crash = keep_last_words_in(config.dir + "/crash", surroundings.life_id);
+  surroundings.job_that_crashed = job_that_crashed;
+  surroundings.on_crash_counted = last_words_are_heard;
+  hold_until_heard(time_to_report_a_crash);
+  allow_last_words_on_jobs(time_to_log_a_crash);
 }
 
 }  // namespace
@@ -65,7 +76,6 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   const std::jthread store_watch = watch_store(*store, config);
 
   AsioLoop loop(Control::offload_threads + driver_threads);
-  const bool was_stopped_cleanly = !take_note(config).empty();
   loop.on_stop_signal([&] {
     keep_note(config, "stopped\n");
     loop.stop();
@@ -81,10 +91,9 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   Driver driver(runtime, driver_settings(config, node));
   engine->start(driver);
 
-  allow_last_words_on_jobs(time_to_report_a_crash);
   Surroundings surroundings = real_surroundings();
-  surroundings.job_that_crashed = job_that_crashed;
-  surroundings.was_stopped_cleanly = was_stopped_cleanly;
+  report_crashes(config, surroundings);
+  surroundings.was_stopped_cleanly = !read_note(config).empty();
   surroundings.memory_bytes = private_memory_bytes;
   surroundings.store_refusal = [store] { return store->refusal(); };
   surroundings.ledger_space = [&servers] { return servers.ledger_space(); };
@@ -92,6 +101,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   Control control(loop, servers, *store, driver, control_settings(config), std::move(surroundings));
   control.context.meters.votes = [&state] { return state.waiting_for().empty(); };
   TRY_ASSIGN(const auto api, serve_api(api_settings(config, node), control));
+  keep_note(config, "");  // Only now, as a start that fails is no death.
   loop.run();
   alarm(seconds_to_end);
   loop.join_offloads();

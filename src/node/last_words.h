@@ -6,6 +6,8 @@
 #include <optional>
 #include <string>
 
+#include "control/surroundings.h"
+
 namespace patchcensus {
 
 // For any crash of this process.
@@ -14,6 +16,15 @@ void allow_last_words(std::chrono::milliseconds moment);
 
 // Only for the crash of a thread that is working for a job. Any other ends the process at once.
 void allow_last_words_on_jobs(std::chrono::milliseconds moment);
+
+// Holds the thread beyond that moment, until the second call or for `longest` in all.
+void hold_until_heard(std::chrono::milliseconds longest);
+void last_words_are_heard();
+
+// Has a crash written to `file` too, in case nobody hears of it. Returns the one that is there.
+// Requires: no thread works for a job yet.
+[[nodiscard]] std::optional<Crash> keep_last_words_in(const std::string& file,
+                                                      const std::string& life_id);
 
 [[nodiscard]] std::optional<std::string> job_that_crashed();
 

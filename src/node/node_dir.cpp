@@ -61,8 +61,12 @@ void keep_note(const Config& config, const std::string& note) {
   std::ofstream(config.dir + "/note", std::ios::binary) << note;
 }
 
+std::string read_note(const Config& config) {
+  return read_file(config.dir + "/note").value_or("");
+}
+
 std::string take_note(const Config& config) {
-  std::string note = read_file(config.dir + "/note").value_or("");
+  std::string note = read_note(config);
   keep_note(config, "");
   return note;
 }

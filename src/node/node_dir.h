@@ -2,6 +2,7 @@
 //
 //     lock       held by the one process that uses the folder
 //     note       how the last process ended, or how this one is about to
+//     crash      the job that last crashed a control node (last_words.h)
 //     tls/       the configuration's certificates, as the files that libraries want
 //     ledger/    etcd's data, on a control node
 //     restored/  a restored ledger, until it takes over the store (backup.h)
@@ -45,7 +46,8 @@ class FileLock {
 // ignored, because a note that is lost only makes a job's failure take longer to be seen.
 void keep_note(const Config& config, const std::string& note);
 
-// What the last process left, which is then removed. Empty if it left nothing.
+// What the last process left, or nothing. Taking it removes it.
+[[nodiscard]] std::string read_note(const Config& config);
 [[nodiscard]] std::string take_note(const Config& config);
 
 // Writes what tls_files names. Claiming the folder does this too.

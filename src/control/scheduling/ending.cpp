@@ -61,7 +61,9 @@ Transaction ending_as_cancelled(const Context& context, const Stored<JobRecord>&
                           {Problem::failed, fmt::format("The job was cancelled by {}.", by_user)});
 }
 
-Transaction counting_a_crash(const Context& context, Stored<JobRecord> job) {
+Transaction counting_a_crash(const Context& context, Stored<JobRecord> job,
+                             const std::string& crash_id) {
+  job.record.crash_ids.push_back(crash_id);
   if (++job.record.crashes < driver_crashes_to_give_up) {
     const std::string key = keys::pending + job.record.id;
     return {.conditions = {{key, job.revision}}, .puts = {{key, encode_record(job.record)}}};

@@ -14,7 +14,8 @@ namespace patchcensus {
                                               const std::string& by_user);
 
 // Counts a crash of this node against the job, which fails if it was not the first.
-[[nodiscard]] Transaction counting_a_crash(const Context& context, Stored<JobRecord> job);
+[[nodiscard]] Transaction counting_a_crash(const Context& context, Stored<JobRecord> job,
+                                           const std::string& crash_id);
 
 // Done, and the name now means `map`. Or failed, if the name no longer has the revision that the
 // import named, or has gone to a map that it may not replace. Even without a revision, an import

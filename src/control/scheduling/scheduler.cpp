@@ -58,7 +58,8 @@ Scheduler::Scheduler(Context& context)
       store_gate_(context.loop, store_calls_at_once, spare_store_calls),
       small_jobs_store_gate_(context.loop, store_calls_at_once, spare_store_calls),
       silence_(context.settings.poll_every),
-      setbacks_(context.settings, context.surroundings.was_stopped_cleanly) {}
+      setbacks_(context.settings, context.surroundings.was_stopped_cleanly),
+      uncounted_crash_(context.surroundings.last_crash) {}
 
 // A node that is cut off from the workers or the store stops its heartbeats, and so gives its jobs
 // to one that is not. It takes none either, so jobs do not circle while the fault is everybody's.
@@ -75,9 +76,10 @@ bool Scheduler::is_mine(const JobRecord& job) const {
 // A takeover starts the job afresh. So patience grows with each, or nodes that keep misjudging one
 // another would pass a job around for ever.
 bool Scheduler::is_orphan(const JobRecord& job) const {
-  const uint32_t patience = std::clamp(job.takeovers, 1U, most_patience);
+  // If the job has crashed one node, its driver may be silent because it is reporting the next.
+  const uint32_t patience = std::clamp(job.takeovers, 1U, most_patience) + job.crashes;
   // A node that dies takes its lane along. One missed heartbeat is then evidence enough.
-  if (job.takeovers == 0 && context_.runner.has_lost_lane_of(job.driver) &&
+  if (job.takeovers == 0 && job.crashes == 0 && context_.runner.has_lost_lane_of(job.driver) &&
       silence_.of(job.driver) >= context_.settings.poll_every * 3 / 2) {
     return true;
   }
@@ -137,6 +139,7 @@ bool Scheduler::suspect_has_taken_much_memory() {
 
 std::optional<Put> Scheduler::heartbeat() {
   const Instant now = context_.loop.now();
+  announced_ = 0;  // The last poll may have failed.
   const bool has_news = !attempts_.empty() || !isolating_.empty() || has_outdated_heartbeat();
   if (now < next_heartbeat_ || !has_news || !is_fit()) return std::nullopt;
   next_heartbeat_ = now + context_.settings.poll_every;
@@ -156,7 +159,10 @@ std::optional<Put> Scheduler::heartbeat() {
 }
 
 void Scheduler::on_poll() {
-  if (const auto job_id = context_.surroundings.job_that_crashed()) return report_crash(*job_id);
+  notice_crash();
+  drop_moot_attempts();
+  count_crash();
+  if (crashing_) return;
   workers_ = context_.runner.live_workers().size();
   start_announced_jobs();
   note_setbacks();
@@ -172,16 +178,28 @@ void Scheduler::on_poll() {
 }
 
 // Nothing that this process computes from now on is to be trusted.
-void Scheduler::report_crash(const std::string& job_id) {
-  if (std::exchange(crashing_, true)) return;
-  spdlog::error("Job {} has crashed this node.", job_id);
-  reconcile();
-  const auto plan = [this, job_id]() -> Result<Transaction> {
-    const auto* job = find_in(context_.live().pending, job_id);
-    if (!job) return fail(Problem::not_found, "The job is not pending.");
-    return counting_a_crash(context_, *job);
+void Scheduler::notice_crash() {
+  const auto job_id = context_.surroundings.job_that_crashed();
+  if (!job_id || std::exchange(crashing_, true)) return;
+  spdlog::error("Job {} has crashed this node.", *job_id);
+  uncounted_crash_ = Crash{*job_id, context_.surroundings.life_id};
+}
+
+// Tried after each poll until one shows it, whichever node has the job by then.
+void Scheduler::count_crash() {
+  if (!uncounted_crash_ || counting_crash_) return;
+  const auto plan = [this, crash = *uncounted_crash_]() -> Result<Transaction> {
+    const auto* job = find_in(context_.live().pending, crash.job_id);
+    if (!job || std::ranges::count(job->record.crash_ids, crash.id) > 0)
+      return fail(Problem::not_found, "Nothing is left to count.");
+    return counting_a_crash(context_, *job, crash.id);
   };
-  context_.ledger.update(plan, [](const Result<>& /*or_the_next_crash_counts*/) {});
+  if (plan()) {
+    counting_crash_ = true;
+    return context_.ledger.update(plan, [this](const Result<>&) { counting_crash_ = false; });
+  }
+  uncounted_crash_.reset();
+  if (crashing_) context_.surroundings.on_crash_counted();
 }
 
 void Scheduler::start_announced_jobs() {
@@ -264,14 +282,18 @@ void Scheduler::take(const Stored<JobRecord>& job) {
   is_mine(job.record) ? start(job) : claim(job);
 }
 
-void Scheduler::reconcile() {
+void Scheduler::drop_moot_attempts() {
   std::erase_if(attempts_, [this](const auto& entry) {
     const auto* job = find_in(context_.live().pending, entry.first);
     if (!crashing_ && job && job->revision == entry.second->fence()) return false;
     entry.second->stop();
     return true;
   });
-  if (crashing_ || !has_workers() || isolate_a_suspect()) return;
+}
+
+void Scheduler::reconcile() {
+  drop_moot_attempts();
+  if (crashing_ || uncounted_crash_ || !has_workers() || isolate_a_suspect()) return;
   fill_slots(JobKind::small_census, context_.settings.small_census_slots);
   fill_slots(JobKind::census, context_.settings.census_slots);
   fill_slots(JobKind::import, context_.settings.import_slots);
@@ -301,8 +323,10 @@ void Scheduler::start(const Stored<JobRecord>& job) {
   const auto attempt = std::make_shared<Attempt>(context_, gate, job);
   attempts_[job.record.id] = attempt;
   // A job that this node's last life left may have killed it sooner than a heartbeat could name
-  // the job. So this time the heartbeat goes first, and such a death is counted.
-  inherited_.erase(job.record.id) > 0 ? unannounced_.push_back(attempt) : attempt->start();
+  // the job. So this time the heartbeat goes first, and such a death is counted. It also
+  // keeps other nodes from claiming, at this very moment, a job that has crashed a node.
+  inherited_.erase(job.record.id) > 0 || job.record.crashes > 0 ? unannounced_.push_back(attempt)
+                                                                : attempt->start();
 }
 
 void Scheduler::claim(const Stored<JobRecord>& job) {
@@ -311,8 +335,15 @@ void Scheduler::claim(const Stored<JobRecord>& job) {
   claimed.driver = context_.settings.node_name;
   ++claimed.takeovers;
   claiming_.insert(id);
-  context_.ledger.transact({.conditions = {{keys::pending + id, job.revision}},
-                            .puts = {{keys::pending + id, encode_record(claimed)}}},
+  Transaction transaction{.conditions = {{keys::pending + id, job.revision}},
+                          .puts = {{keys::pending + id, encode_record(claimed)}}};
+  if (job.record.crashes > 0 && is_orphan(job.record)) {
+    // Its driver may be back, and have announced it. Running on both, it would crash both.
+    const auto* heartbeat = find_in(context_.live().heartbeats, job.record.driver);
+    transaction.conditions.push_back(
+        {keys::heartbeats + job.record.driver, heartbeat ? heartbeat->revision : absent});
+  }
+  context_.ledger.transact(std::move(transaction),
                            [this, id, from = job.record.driver](const Result<Answer>& /*answer*/) {
                              claiming_.erase(id);
                              const auto* now = find_in(context_.live().pending, id);

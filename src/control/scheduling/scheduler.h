@@ -6,8 +6,9 @@
 // it can start, which spreads a dead node's queue over the living.
 //
 // A job may be taken over any number of times, as a silent node is no evidence against it. Only a
-// node that crashes in the job's own work holds that against it, with its last write. setbacks.h is
-// about nodes that are killed, and jobs that get no further.
+// node that crashes in the job's own work holds that against it, with its last write or else with
+// the first of its next life. setbacks.h is about nodes that are killed, and jobs that get no
+// further.
 #pragma once
 
 #include <deque>
@@ -46,7 +47,9 @@ class Scheduler {
   [[nodiscard]] bool is_running(const JobRecord& job) const;
 
  private:
-  void report_crash(const std::string& job_id);
+  void notice_crash();
+  void count_crash();
+  void drop_moot_attempts();
   void reconcile();
   void start_announced_jobs();
   void note_setbacks();
@@ -83,6 +86,8 @@ class Scheduler {
   std::deque<std::weak_ptr<Attempt>> unannounced_;  // They start after a heartbeat has named them.
   size_t announced_ = 0;                            // How many of those the poll under way names.
   Setbacks setbacks_;
+  std::optional<Crash> uncounted_crash_;  // No job starts meanwhile.
+  bool counting_crash_ = false;
   std::string isolating_;  // The suspect that runs alone here, or will once the others have ended.
   std::string alone_with_little_memory_;  // The last suspect that was.
   std::set<std::string> failing_;

@@ -64,8 +64,12 @@ class ControlTest : public testing::Test {
     Node(ControlTest& test, const ControlSettings& own_settings)
         : line(test.etcd),
           control(test.loop, line, *test.store, runner, own_settings,
-                  {[this] { return wall_clock_ms; }, real_surroundings().random,
-                   [this] { return job_that_crashed; }, [this] { return memory_bytes; }}) {
+                  {.wall_clock_ms = [this] { return wall_clock_ms; },
+                   .random = real_surroundings().random,
+                   .job_that_crashed = [this] { return job_that_crashed; },
+                   .memory_bytes = [this] { return memory_bytes; },
+                   .life_id = real_surroundings().random_id(),
+                   .last_crash = test.last_crash}) {
       control.context.surroundings.store_silence = [this] { return store_silence; };
     }
 
@@ -168,6 +172,7 @@ class ControlTest : public testing::Test {
   std::vector<std::unique_ptr<Node>> nodes;
   Caller admin;
   bool makes_outputs = true;
+  std::optional<Crash> last_crash;  // What the next node finds on its disk.
 };
 
 }  // namespace patchcensus

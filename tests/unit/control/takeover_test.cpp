@@ -104,6 +104,31 @@ TEST_F(TakeoverTest, AJobFailsAtItsSecondCrashAndTheJobsBesideItGoOn) {
   EXPECT_EQ(finish(third, bystander).state, JobState::done);
 }
 
+TEST_F(TakeoverTest, ACrashIsCountedOnceThoughItsAnswersAreLostAndItsNodeRestarts) {
+  bool counted = false;
+  first->control.context.surroundings.on_crash_counted = [&] { counted = true; };
+  first->line.answers_to_lose = 5;
+  first->job_that_crashed = id;
+  run_until([&] { return counted; });
+  last_crash = Crash{id, first->control.context.surroundings.life_id};
+  const JobRecord ended = finish(add_node("control-0"), id);
+  EXPECT_EQ(ended.state, JobState::done);
+  EXPECT_EQ(ended.crashes, 1);
+}
+
+TEST_F(TakeoverTest, ACrashThatNobodyHeardOfIsCountedAtTheRestartThoughTheJobHasMovedOn) {
+  first->line.cut = true;
+  Node& heir = add_watchful_node();
+  run_until([&] { return heir.runner.orders.contains(id); });
+  heir.job_that_crashed = id;
+  run_until([&] { return look_up(heir, id).crashes == 1; });
+
+  last_crash = Crash{id, "unheard"};
+  Node& restarted = add_node("control-0");
+  EXPECT_THAT(end_of(restarted, id).error.message, testing::HasSubstr("2 times"));
+  EXPECT_TRUE(restarted.runner.orders.empty());
+}
+
 TEST_F(TakeoverTest, DriversThatOnlyFallSilentAreNotHeldAgainstAJob) {
   Node* driver = first;
   for (int lost = 0; lost < 4; ++lost) {
