@@ -3,12 +3,14 @@
 
 #include <algorithm>
 #include <set>
+#include <thread>
 
 #include "node/local_processes.h"
 #include "node/local_readiness.h"
 #include "node/node_dir.h"
 #include "node/node_state.h"
 #include "node/process.h"
+#include "node/store_watch.h"
 
 namespace patchcensus {
 
@@ -74,13 +76,42 @@ std::set<std::string> names_in(const Roster& roster, std::string_view role = {})
   return names;
 }
 
+// A node that has just been killed takes a moment to let go of its ports.
+bool keep_ports_of(ControlAddress address, PortReservation& ports) {
+  const auto give_up = std::chrono::steady_clock::now() + 3s;
+  for (const uint16_t* port : ports_of(address)) {
+    while (!ports.keep(*port)) {
+      if (std::chrono::steady_clock::now() > give_up) return false;
+      std::this_thread::sleep_for(20ms);
+    }
+  }
+  return true;
+}
+
+// Nodes read each other's addresses only when they start. So if one needs new ports, all restart.
+Result<bool> needs_restart(const Config& config, const RunningNodes& running,
+                           PortReservation& ports) {
+  for (const ControlAddress& address : config.control) {
+    if (running.contains(address.name) || keep_ports_of(address, ports)) continue;
+    TRY(check_store_of(config));  // Or they would not come back.
+    fmt::print(stderr, "A port of {} has been taken, so the cluster restarts with another.\n",
+               address.name);
+    return true;
+  }
+  return false;
+}
+
 // While a control node runs, the configuration stays as it is.
 Result<Config> settle_config(const fs::path& dir, const LocalChoices& choices,
                              PortReservation& ports) {
   auto config = load_config(config_file(dir, "control-0"));
   if (config) TRY(check_choices(*config, choices));
   const auto running = running_nodes(dir / "nodes");
-  if (running.empty() || !running.begin()->first.starts_with("control-")) {
+  bool from_down = running.empty() || !running.begin()->first.starts_with("control-");
+  if (!from_down && config) {
+    TRY_ASSIGN(from_down, needs_restart(*config, running, ports));
+  }
+  if (from_down) {
     TRY(end_nodes(dir / "nodes", [](const std::string&) { return true; }));
     return configure_local_cluster(dir, choices, ports);
   }

@@ -72,8 +72,8 @@ std::string node_badge(const fs::path& nodes_dir, const std::string& name) {
   return fmt::format("PATCHCENSUS_LOCAL_NODE={}/{}", nodes_dir.string(), name);
 }
 
-std::map<std::string, std::vector<pid_t>> running_nodes(const fs::path& nodes_dir) {
-  std::map<std::string, std::vector<pid_t>> nodes;
+RunningNodes running_nodes(const fs::path& nodes_dir) {
+  RunningNodes nodes;
   std::multimap<std::string, pid_t> children;
   for (const auto& [pid, node] : node_processes(nodes_dir)) {
     const std::string status = proc_file(pid, "status");

@@ -20,8 +20,8 @@ namespace patchcensus {
                                      const std::string& name);
 
 // By name, the nodes whose first process lives: that process, and then its children.
-[[nodiscard]] std::map<std::string, std::vector<pid_t>> running_nodes(
-    const std::filesystem::path& nodes_dir);
+using RunningNodes = std::map<std::string, std::vector<pid_t>>;
+[[nodiscard]] RunningNodes running_nodes(const std::filesystem::path& nodes_dir);
 
 [[nodiscard]] bool has_ended(pid_t pid);
 

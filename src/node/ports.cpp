@@ -1,7 +1,10 @@
 #include "node/ports.h"
 
+#include <fcntl.h>
 #include <netinet/in.h>
+#include <sys/file.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <unistd.h>
 #include <fstream>
 #include <random>
@@ -9,13 +12,47 @@
 namespace patchcensus {
 namespace {
 
-uint16_t random_port() {
+struct PortRange {
+  int first;
+  int count;
+};
+
+// Beside the range that the kernel gives to outgoing connections, if that leaves room.
+PortRange our_range() {
   constexpr int lowest = 10'000;
+  constexpr int highest = 65'535;
+  constexpr int least_count = 2'000;
   int first_ephemeral = 32'768;
-  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral;
-  std::random_device random;
-  return std::uniform_int_distribution(lowest,
-                                       std::max(first_ephemeral - 1, lowest + 2'000))(random);
+  int last_ephemeral = 60'999;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral >> last_ephemeral;
+  if (first_ephemeral - lowest >= least_count) return {lowest, first_ephemeral - lowest};
+  if (highest - last_ephemeral >= least_count)
+    return {last_ephemeral + 1, highest - last_ephemeral};
+  return {lowest, highest - lowest};
+}
+
+// One more than at the last call by any of this user's processes. Random if that cannot be known.
+// The folder is fixed, because commands with different TMPDIRs still share the ports.
+uint32_t next_turn() {
+  uint32_t turn = std::random_device()() / 2;
+  const std::string name = fmt::format("/tmp/patchcensus-ports-{}", getuid());
+  const int file = open(name.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600);
+  if (file < 0) return turn;
+  struct stat status{};
+  if (fstat(file, &status) == 0 && status.st_uid == getuid() && status.st_nlink == 1) {
+    // A holder that is frozen must not hold us up.
+    for (int tries = 0; tries < 200 && flock(file, LOCK_EX | LOCK_NB) != 0; ++tries) usleep(1'000);
+    std::ignore = pread(file, &turn, sizeof turn, 0);
+    ++turn;
+    std::ignore = pwrite(file, &turn, sizeof turn, 0);
+  }
+  close(file);
+  return turn;
+}
+
+uint16_t next_port() {
+  const PortRange range = our_range();
+  return range.first + next_turn() % range.count;
 }
 
 }  // namespace
@@ -24,10 +61,14 @@ PortReservation::~PortReservation() {
   for (const int socket : sockets_) close(socket);
 }
 
+bool PortReservation::keep(uint16_t port) {
+  return port != 0 && reserve(port, true);
+}
+
 Result<> PortReservation::keep_or_replace(uint16_t& port) {
-  if (port != 0 && reserve(port, true)) return {};
+  if (keep(port)) return {};
   for (int attempt = 0; attempt < 1'000; ++attempt) {
-    port = random_port();
+    port = next_port();
     if (reserve(port, false)) return {};
   }
   return fail(Problem::unavailable, "No loopback port is free; stop some other programs.");

@@ -1,4 +1,7 @@
 // Finds loopback ports for a local cluster.
+//
+// The ports of a node that is down look free. So new ones are handed out in turn, by a counter
+// that all of a user's clusters share, and none comes up again before some 20,000 others have.
 #pragma once
 
 #include <cstdint>
@@ -17,8 +20,11 @@ class PortReservation {
   PortReservation& operator=(const PortReservation&) = delete;
   ~PortReservation();
 
-  // Keeps `port` if a server could listen on it. If not, or if it is zero, picks one outside the
-  // range that the kernel gives to outgoing connections, which might take it between two runs.
+  // Holds `port` if a server could listen on it.
+  [[nodiscard]] bool keep(uint16_t port);
+
+  // If it cannot be kept, or is zero, picks one outside the range that the kernel gives to outgoing
+  // connections, which might take it between two runs.
   [[nodiscard]] Result<> keep_or_replace(uint16_t& port);
 
  private:

@@ -62,6 +62,18 @@ def test_up_resumes_with_other_workers_though_every_port_is_taken(cluster):
     assert cluster.wait(job, "control-2")["state"] == "done"
 
 
+@pytest.mark.parametrize("port", ["api_port", "engine_port", "ledger_port", "ledger_peer_port"])
+def test_up_gives_a_dead_node_another_port_while_the_others_run(cluster, port):
+    job = cluster.submit_synth()
+    cluster.kill("control-1")
+    taken, before = addresses(cluster)[1][port], ports(cluster)
+    with socket.create_server(("127.0.0.1", taken)):
+        cluster.up()
+        assert before - ports(cluster) == {taken}
+        cluster.kill("control-0")
+        assert cluster.wait(job, "control-1")["state"] == "done"
+
+
 def test_two_clusters_can_start_at_once(new_cluster):
     first, second = new_cluster(up=False), new_cluster(up=False)
     with ThreadPoolExecutor() as pool:

@@ -103,5 +103,15 @@ TEST(Ports, AreKeptWhileFreeAndReplacedOnceTaken) {
   EXPECT_EQ(port, chosen);
 }
 
+// Drawn at random, these would repeat in all but one run in a hundred.
+TEST(Ports, OfANodeThatIsDownAreNotGivenToTheNextClusters) {
+  std::set<uint16_t> given;
+  for (int i = 0; i < 500; ++i) {
+    uint16_t port = 0;
+    ASSERT_TRUE(PortReservation().keep_or_replace(port));
+    ASSERT_TRUE(given.insert(port).second) << port;
+  }
+}
+
 }  // namespace
 }  // namespace patchcensus
