@@ -11,7 +11,14 @@ A task travels in one piece, and pings wait behind it. So the sender took the ti
 `SilenceJudge` now allows one more tick for each 512 KiB of ours that no echo has yet followed, and ten at most. The unchanged test then passed 15 of 15 such runs.
 `Queues.ALargeTaskGetsTheTimeThatItTakesToSend` shows it with a pause of the server.
 
+`Messages.OfHundredsOfMegabytes...` had failed with the same line in the one such run that we made of it, and then passed 3 of 3. That is too few to be sure, and a node that only receives gets no more time.
+
 **Cost:** a server that freezes just as a node sends it megabytes is given up as much as 1.5 s later by a control node, and 2.5 s later by a worker.
+
+## A story's target took over its minute
+
+In `test_every_promise_holds[cores]`, one worker must finish a long job while the four others are frozen. It missed its minute only when other stages had the machine's cores.
+`./dev test` now runs the stories when all other stages have ended, on a machine of any size. Their limits, load and seeds are unchanged. **Cost:** a few minutes of the suite's time.
 
 ## Two false reports of ThreadSanitizer
 
