@@ -58,11 +58,6 @@ void turn_away(Services& services, const SharedExchange& exchange, Response resp
                      [exchange, response = std::move(response)] { exchange->respond(response); });
 }
 
-Response refusal_of_token(const Error& error) {
-  return error.problem == Problem::denied ? problem_response(401, error.message)
-                                          : problem_response(error);
-}
-
 // Each identification waits for a poll of the ledger. Those that may come in floods are batched.
 void identify(Control& control, Access access, const std::string& secret,
               const Reply<Caller>& reply) {
@@ -91,7 +86,7 @@ void parse_and_handle(const ApiRoute& route, Call call, const std::string& text)
 void handle_with_body(const ApiRoute& route, const Call& call, const std::string& text) {
   identify(call.control(), route.access, bearer_token(call.exchange->head().authorization),
            [&route, call, text](const Result<Caller>& caller) {
-             if (!caller) return call.exchange->respond(refusal_of_token(caller.error()));
+             if (!caller) return call.exchange->respond(problem_response(caller.error()));
              call.run_in_turn([&route, call, text] { parse_and_handle(route, call, text); });
            });
 }
@@ -123,7 +118,7 @@ void admit(Services& services, const Request& request, const Result<Caller>& cal
   if (!caller) {
     return answer_anonymously(services, request.exchange, refusals,
                               [exchange = request.exchange, caller] {
-                                exchange->respond(refusal_of_token(caller.error()));
+                                exchange->respond(problem_response(caller.error()));
                               });
   }
   const Call call = request.call_by(*caller, services);

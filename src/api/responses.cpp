@@ -3,6 +3,7 @@
 #include <boost/beast/http/status.hpp>
 
 #include "base/printable.h"
+#include "control/tokens.h"
 
 namespace patchcensus {
 
@@ -27,7 +28,8 @@ Response problem_response(int status, const std::string& sentence) {
 }
 
 Response problem_response(const Error& error) {
-  return problem_response(status_of(error.problem), error.message);
+  return problem_response(is_about_unknown_token(error) ? 401 : status_of(error.problem),
+                          error.message);
 }
 
 int status_of(Problem problem) {

@@ -113,7 +113,7 @@ void Jobs::cancel(const Caller& caller, const std::string& id, const Reply<JobSt
     }
     return ending_as_cancelled(context_, *job, caller.user);
   };
-  context_.ledger.update(plan, [this, id, reply](const Result<>& ended) {
+  update_for(context_, caller, plan, [this, id, reply](const Result<>& ended) {
     if (!ended && ended.error().problem != Problem::not_found) return reply(fail(ended.error()));
     status(id, reply);
   });

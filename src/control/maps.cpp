@@ -21,7 +21,8 @@ uint64_t charged_bytes(const MapRecord& map) {
   return std::max<uint64_t>(map.size_bytes, map.shape.cols * map.shape.rows / most_cells_per_byte);
 }
 
-void enter_upload(Context& context, const UploadRecord& upload, const Reply<std::string>& reply) {
+void enter_upload(Context& context, const Caller& caller, const UploadRecord& upload,
+                  const Reply<std::string>& reply) {
   const std::string id = context.surroundings.random_id();
   const auto plan = [&context, upload, id]() -> Result<Transaction> {
     const LiveRecords& live = context.live();
@@ -42,8 +43,8 @@ void enter_upload(Context& context, const UploadRecord& upload, const Reply<std:
   const auto answer = [id, reply](const Result<>& stored) {
     stored ? reply(id) : reply(fail(stored.error()));
   };
-  context.ledger_quota.prepare(upload.user, [&context, plan, answer](const Result<>& prepared) {
-    prepared ? context.ledger.update(plan, answer) : answer(prepared);
+  context.ledger_quota.prepare(upload.user, [=, &context](const Result<>& prepared) {
+    prepared ? update_for(context, caller, plan, answer) : answer(prepared);
   });
 }
 
@@ -56,6 +57,12 @@ Result<Stored<MapRecord>> map_to_change(const LiveRecords& live, const NameChang
   }
   TRY(check_revision(name, map.revision, change.if_revision));
   return map;
+}
+
+Result<Transaction> abandoning(const LiveRecords& live, const Caller& caller,
+                               const std::string& upload_id) {
+  TRY_ASSIGN(const auto upload, find_upload(live, caller, upload_id));
+  return closing_of_upload(live, upload_id, upload.revision);
 }
 
 }  // namespace
@@ -131,25 +138,24 @@ void set_legend(Context& context, const NameChange& change, const std::string& n
 }
 
 void begin_upload(Context& context, const Caller& caller, const Reply<std::string>& reply) {
-  enter_upload(context, {.user = caller.user}, reply);
+  enter_upload(context, caller, {.user = caller.user}, reply);
 }
 
 void begin_brief_upload(Context& context, const Caller& caller, const Reply<std::string>& reply) {
-  enter_upload(context, {.user = caller.user, .is_brief = true}, reply);
+  enter_upload(context, caller, {.user = caller.user, .is_brief = true}, reply);
 }
 
 void abandon_upload(Context& context, const Caller& caller, const std::string& upload_id,
                     const Reply<>& reply) {
-  const auto plan = [&context, caller, upload_id]() -> Result<Transaction> {
-    TRY_ASSIGN(const auto upload, find_upload(context.live(), caller, upload_id));
-    return closing_of_upload(context.live(), upload_id, upload.revision);
-  };
-  context.ledger.update(plan, reply);
+  update_for(
+      context, caller, [=, &context] { return abandoning(context.live(), caller, upload_id); },
+      reply);
 }
 
+// The node cleans up after a request, even if that failed because its token was revoked.
 void abandon_if_open(Context& context, const Caller& caller, const std::string& upload_id) {
-  if (!context.live().uploads.contains(upload_id)) return;
-  abandon_upload(context, caller, upload_id, [](const Result<>& /*or_it_expires*/) {});
+  context.ledger.update([=, &context] { return abandoning(context.live(), caller, upload_id); },
+                        [](const Result<>& /*or_it_expires*/) {});
 }
 
 Result<Stored<UploadRecord>> find_upload(const LiveRecords& live, const Caller& caller,

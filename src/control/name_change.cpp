@@ -26,7 +26,7 @@ Result<> check_revision(const std::string& name, Revision current, Revision if_r
 void commit_name_change(Context& context, const NameChange& change, const std::string& request,
                         const std::function<Result<Transaction>()>& plan,
                         const Reply<Revision>& reply) {
-  const Result<Transaction> planned = plan();
+  const Result<Transaction> planned = on_behalf_of(change.caller, context.live(), plan());
   const bool has_key = !change.idempotency_key.empty();
   const bool adds_receipt = planned && has_key;
   const std::string user = change.caller.user;

@@ -10,6 +10,7 @@ namespace patchcensus {
 namespace {
 
 constexpr size_t max_tokens = 10'000;
+constexpr char unknown_token[] = "The token is unknown or was revoked; ask an admin for a new one.";
 
 Result<> require_admin(const Caller& caller) {
   if (caller.is_admin()) return {};
@@ -47,7 +48,27 @@ Result<Caller> caller_with(const LiveRecords& live, const std::string& token_has
     return Caller{token->record.user, token->record.role, token_hash};
   }
   TRY(check_founded(live));
-  return fail(Problem::denied, "The token is unknown or was revoked; ask an admin for a new one.");
+  return fail(Error{Problem::denied, unknown_token});
+}
+
+bool is_about_unknown_token(const Error& error) {
+  return error.problem == Problem::denied && error.message == unknown_token;
+}
+
+Result<Transaction> on_behalf_of(const Caller& caller, const LiveRecords& live,
+                                 Result<Transaction> change) {
+  TRY(caller_with(live, caller.token_hash));
+  if (change) {
+    change->conditions.push_back(
+        {keys::tokens + caller.token_hash, live.tokens.at(caller.token_hash).revision});
+  }
+  return change;
+}
+
+void update_for(Context& context, const Caller& caller,
+                const std::function<Result<Transaction>()>& plan, const Reply<>& reply) {
+  context.ledger.update(
+      [&context, caller, plan] { return on_behalf_of(caller, context.live(), plan()); }, reply);
 }
 
 TokenRecord Tokens::record_for(const std::string& user, Role role) const {
@@ -99,7 +120,7 @@ void Tokens::create(const Caller& caller, const std::string& user, Role role,
     return Transaction{
         .puts = {{keys::tokens + sha256_of(token.secret), encode_record(token.record)}}};
   };
-  context_.ledger.update(plan, [token, reply](const Result<>& stored) {
+  update_for(context_, caller, plan, [token, reply](const Result<>& stored) {
     stored ? reply(token) : reply(fail(stored.error()));
   });
 }
@@ -109,7 +130,7 @@ void Tokens::revoke(const Caller& caller, const std::string& token_id, const Rep
     TRY(require_admin(caller));
     return revoking(context_.live(), token_id);
   };
-  context_.ledger.update(plan, reply);
+  update_for(context_, caller, plan, reply);
 }
 
 Result<std::vector<TokenRecord>> Tokens::list(const Caller& caller) const {

@@ -60,4 +60,16 @@ class Tokens {
 
 [[nodiscard]] Result<Caller> caller_with(const LiveRecords& live, const std::string& token_hash);
 
+// Whether the error is that of caller_with(), for a token that is unknown or was revoked.
+[[nodiscard]] bool is_about_unknown_token(const Error& error);
+
+// Makes a change conditional on the caller's token. Every change that a caller asks for goes
+// through this, because a request can be held open until long after its token was checked.
+[[nodiscard]] Result<Transaction> on_behalf_of(const Caller& caller, const LiveRecords& live,
+                                               Result<Transaction> change);
+
+// LedgerSession::update, on behalf of the caller.
+void update_for(Context& context, const Caller& caller,
+                const std::function<Result<Transaction>()>& plan, const Reply<>& reply);
+
 }  // namespace patchcensus

@@ -73,8 +73,8 @@ Result<Proposal> Admission::propose(const Case& submission, bool caught_up) cons
   if (!submission.request_upload.empty()) {
     TRY(hand_over_long_request(context_.live(), submission.request_upload, proposal));
   }
-  proposal.transaction.conditions.push_back(
-      {keys::tokens + caller.token_hash, context_.live().tokens.at(caller.token_hash).revision});
+  TRY_ASSIGN(proposal.transaction,
+             on_behalf_of(caller, context_.live(), std::move(proposal.transaction)));
   proposal.job.id = submission.job_id;
   proposal.job.user = caller.user;
   proposal.job.submitted_ms = context_.surroundings.wall_clock_ms();

@@ -29,24 +29,25 @@ Charges charges_in(const LiveRecords& live, const std::string& user) {
 
 void UploadQuota::charge(const Caller& caller, const std::string& upload_id, uint64_t file_bytes,
                          Reply<> reply) {
-  const auto [batch, is_first] = next_.try_emplace(upload_id);
+  const auto [batch, is_first] = next_.try_emplace({upload_id, caller.token_hash});
   batch->second.bytes += std::max(file_bytes, least_file_bytes);
   batch->second.replies.push_back(std::move(reply));
   if (is_first) send(caller, upload_id);
 }
 
 void UploadQuota::send(const Caller& caller, const std::string& upload_id) {
-  const Batch batch = std::exchange(next_.at(upload_id), {});
+  const Batch batch = std::exchange(next_.at({upload_id, caller.token_hash}), {});
   if (batch.replies.empty()) {
-    next_.erase(upload_id);
+    next_.erase({upload_id, caller.token_hash});
     return;
   }
-  context_.ledger.update([=, this] { return plan(caller, upload_id, batch.bytes); },
-                         [=, this](const Result<>& charged) {
-                           if (charged) context_.meters.uploaded_bytes += batch.bytes;
-                           for (const Reply<>& reply : batch.replies) reply(charged);
-                           send(caller, upload_id);
-                         });
+  update_for(
+      context_, caller, [=, this] { return plan(caller, upload_id, batch.bytes); },
+      [=, this](const Result<>& charged) {
+        if (charged) context_.meters.uploaded_bytes += batch.bytes;
+        for (const Reply<>& reply : batch.replies) reply(charged);
+        send(caller, upload_id);
+      });
 }
 
 Result<Transaction> UploadQuota::plan(const Caller& caller, const std::string& upload_id,

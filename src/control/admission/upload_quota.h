@@ -33,7 +33,9 @@ class UploadQuota {
                                          uint64_t bytes) const;
 
   Context& context_;
-  std::map<std::string, Batch> next_;  // For each upload that has a charge on its way.
+  // For each upload and token that have a charge on its way. A file must not pass under another
+  // token of its user's, since its own may have been revoked.
+  std::map<std::pair<std::string, std::string>, Batch> next_;
 };
 
 }  // namespace patchcensus

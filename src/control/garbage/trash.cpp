@@ -127,7 +127,8 @@ void change_result(Context& context, const Caller& caller, const std::string& id
   };
   const auto on_read = [=, &context](const Result<Answer>& answer) {
     if (!answer) return reply(fail(answer.error()));
-    const auto change = plan(context.live(), caller, id, answer->found.front());
+    const auto change = on_behalf_of(caller, context.live(),
+                                     plan(context.live(), caller, id, answer->found.front()));
     change ? context.ledger.transact(*change, on_written) : reply(fail(change.error()));
   };
   context.ledger.transact_patiently({.reads = {{.key = keys::ended + id}}}, on_read);
@@ -184,7 +185,7 @@ void purge_from_trash(Context& context, const Caller& caller, const std::string&
     return Transaction{.conditions = {{keys::trash + id, item.revision}},
                        .puts = {{keys::trash + id, encode_record(item.record)}}};
   };
-  context.ledger.update(plan, reply);
+  update_for(context, caller, plan, reply);
 }
 
 Result<> check_room_in_trash(const Context& context, const std::string& user) {
