@@ -29,6 +29,7 @@ struct Admission::Case : Submission {
   std::string retry_key;  // Empty without an idempotency key.
   std::string request_hash;
   std::string request_upload;  // Once a long request has been stored.
+  std::string stored_request;  // What that upload holds.
   Reply<JobStatus> reply;
 };
 
@@ -70,7 +71,9 @@ Result<Proposal> Admission::propose(const Case& submission, bool caught_up) cons
   }
   TRY(check_ceilings(caller.user, caught_up ? 0 : stale_margin_jobs));
   TRY(context_.ledger_quota.check(caller.user));
-  if (!submission.request_upload.empty()) {
+  // The request holds the map's legend, so newer records may give another than the one that was
+  // stored. That one is then stored in its turn, or is short enough for the ledger.
+  if (proposal.job.request == submission.stored_request) {
     TRY(hand_over_long_request(context_.live(), submission.request_upload, proposal));
   }
   TRY_ASSIGN(proposal.transaction,
@@ -109,10 +112,12 @@ Result<> Admission::check_ceilings(const std::string& user, uint32_t margin) con
 }
 
 void Admission::store_request(const Shared& submission, const std::string& request) {
+  abandon_if_open(context_, submission->caller, submission->request_upload);
   begin_brief_upload(context_, submission->caller, [=, this](const Result<std::string>& upload) {
     if (!upload) return refuse_unless_repeated(submission, upload.error());
     const auto stored = std::make_shared<Case>(*submission);
     stored->request_upload = *upload;
+    stored->stored_request = request;
     stored->reply = [=, this](Result<JobStatus> status) {
       abandon_if_open(context_, submission->caller, *upload);
       submission->reply(std::move(status));

@@ -179,5 +179,38 @@ TEST_F(AdmissionTest, OfTwoImportsToOneNameTheLaterFails) {
   EXPECT_EQ(find_map(second.control.context.live(), "land").value().record.version, winner);
 }
 
+TEST_F(AdmissionTest, AJobHasTheLegendOfTheRecordsThatItWasAcceptedOn) {
+  Node& first = add_node();
+  finish(first, submit_import(first));
+  Node& behind = add_node();
+  ASSERT_TRUE(submit_census(behind));
+  const auto name_classes = [&](const std::string& word, int classes) {
+    Json legend = Json::object();
+    for (int code = 0; code < classes; ++code)
+      legend[std::to_string(code)] = word + std::string(50, '.');
+    ASSERT_TRUE(await<Revision>(
+        [&](auto reply) { set_legend(first.control.context, {admin}, "land", legend, reply); }));
+  };
+  for (const int classes : {60, 1, 0}) {  // Too long for the ledger, short enough, and none.
+    name_classes("former", 60);
+    ASSERT_TRUE(await<void>([&](auto reply) { behind.control.context.ledger.catch_up(reply); }));
+    behind.line.polls_cut = true;
+    name_classes("latest", classes);
+    // The first job has had the node count its user's share, so this is judged on the old view.
+    const std::string id =
+        await<JobStatus>([&](auto reply) {
+          behind.control.admission.submit({admin, "", false, {{"raster", "land"}}}, reply);
+          behind.line.polls_cut = false;
+        })
+            .value()
+            .job.id;
+    run_until([&] { return behind.runner.orders.contains(id); });
+    const std::string& request = behind.runner.orders.at(id).order.request;
+    EXPECT_EQ(request.find("former"), std::string::npos);
+    EXPECT_EQ(request.find("latest") != std::string::npos, classes > 0);
+    run_until([&] { return behind.control.context.live().uploads.empty(); });
+  }
+}
+
 }  // namespace
 }  // namespace patchcensus
