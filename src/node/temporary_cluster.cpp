@@ -5,9 +5,11 @@
 #include <unistd.h>
 #include <csignal>
 #include <cstring>
+#include <fstream>
 
 #include "node/local_processes.h"
 #include "node/node_dir.h"
+#include "store/files.h"
 
 namespace patchcensus {
 namespace {
@@ -34,13 +36,16 @@ bool is_our_own_folder(const fs::path& path) {
   return lstat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode) && status.st_uid == getuid();
 }
 
-// A folder gets its "config" only after it is locked, so one that is just being made is left alone.
+// A user's own cluster may have such a name, and may even be a copy of a temporary one. So the lock
+// must hold the folder's name. That is written under the lock, so a folder that is just being made
+// is left alone too.
 void remove_abandoned_clusters(const fs::path& root) {
   std::error_code cause;
   for (fs::directory_iterator at(root, cause), end; !cause && at != end; at.increment(cause)) {
     const fs::path& dir = at->path();
     if (dir.filename().string().starts_with(dir_prefix) && is_our_own_folder(dir) &&
-        access((dir / "config").c_str(), F_OK) == 0 && FileLock::take(dir / keeper_lock, 0ms)) {
+        read_file(dir / keeper_lock) == dir.filename().string() &&
+        FileLock::take(dir / keeper_lock, 0ms)) {
       remove_cluster(dir);
     }
   }
@@ -70,6 +75,7 @@ Result<fs::path> make_temporary_cluster_dir() {
   }
   // The keeper inherits this lock, and holds it after we have let go.
   TRY_ASSIGN(const FileLock lock, FileLock::take(fs::path(dir) / keeper_lock, 0ms));
+  std::ofstream(fs::path(dir) / keeper_lock) << fs::path(dir).filename().string();
   std::array<int, 2> ends{};
   const pid_t keeper = pipe2(ends.data(), O_CLOEXEC) == 0 ? fork() : -1;
   if (keeper < 0) {

@@ -104,6 +104,7 @@ def test_what_a_power_failure_left_is_removed_but_not_what_is_in_use(start, scra
     in_use.stdout.readline()
     left = scratch / "patchcensus-open-abcdef"
     (left / "config").mkdir(parents=True)
+    (left / "keeper.lock").write_text(left.name)
     later = start()
     later.stdout.readline()
     assert not left.exists() and len(list(scratch.iterdir())) == 2
@@ -111,3 +112,14 @@ def test_what_a_power_failure_left_is_removed_but_not_what_is_in_use(start, scra
     in_use.communicate(timeout=60)
     later.terminate()
     assert_leaves_nothing(later, scratch)
+
+
+def test_a_folder_that_open_did_not_make_is_left_alone(start, scratch):
+    own, copy = scratch / "patchcensus-open-survey", scratch / "patchcensus-open-saved1"
+    for folder in own, copy:
+        (folder / "config").mkdir(parents=True)
+    (copy / "keeper.lock").write_text("patchcensus-open-abcdef")
+    command = start(__file__)
+    command.communicate(timeout=60)
+    assert sorted(scratch.iterdir()) == [copy, own]
+    assert [each.name for each in own.iterdir()] == ["config"]
