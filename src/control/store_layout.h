@@ -4,7 +4,8 @@
 //     results/<job id>/<attempt>/...    a job's result and patch table
 //     uploads/<upload id>/...           a map on its way in, a job's polygons, or a set of regions
 //     identity/<cluster id>             whose store it is (store/cluster_store.h)
-//     kept                              what was there when the ledger was last restored
+//     kept                              the maps and sets that were there at the last take-over
+//     held                              all that was there then (garbage/hold.h)
 //
 // Each attempt at a job has a random name of its own. A zombie can therefore only write where
 // nobody reads, and the ledger need only name the attempt that won.

@@ -25,6 +25,8 @@ inline const std::string ended = "ended/";      // + job id: a JobRecord.
 inline const std::string closed = "closed/";    // + upload id: a ClosedUploadRecord.
 inline const std::string garbage = "garbage/";  // + control node's name: a GarbageRecord.
 
+inline const std::string hold = "hold";  // A HoldRecord, if the ledger was ever restored.
+
 inline const std::string compacted = "compacted";  // Written only to make etcd commit.
 
 // + user + "/" + hash of an Idempotency-Key: a RetryRecord.

@@ -34,8 +34,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TokenRecord, id, user, role, cre
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UploadRecord, user, begun_clock_ms, is_brief,
                                                 upload_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TrashRecord, folder, due_clock_ms, deleted_ms, map,
-                                                region_set)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClosedUploadRecord, upload_id, due_clock_ms, user)
+                                                region_set, purged)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClosedUploadRecord, upload_id, due_clock_ms, user,
+                                                purged)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HoldRecord, take_over_id, until_clock_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GarbageRecord, node, folders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RetryRecord, job_id, request_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReceiptRecord, request_hash, made_clock_ms)
@@ -96,6 +98,7 @@ RECORD(TokenRecord)
 RECORD(UploadRecord)
 RECORD(TrashRecord)
 RECORD(ClosedUploadRecord)
+RECORD(HoldRecord)
 RECORD(GarbageRecord)
 RECORD(RetryRecord)
 RECORD(ReceiptRecord)

@@ -74,6 +74,9 @@ struct JobRecord {
   // If failed.
   Error error;
   bool cancelled = false;
+
+  // A purged result is due from the moment that its job ended.
+  [[nodiscard]] bool is_purged() const { return expired && due_clock_ms <= ended_clock_ms; }
 };
 
 struct MapRecord {
@@ -130,6 +133,7 @@ struct TrashRecord {
   int64_t deleted_ms = 0;
   MapRecord map;  // One of these two has a name.
   RegionSetRecord region_set;
+  bool purged = false;
 
   [[nodiscard]] bool is_map() const { return !map.name.empty(); }
   [[nodiscard]] const std::string& name() const { return is_map() ? map.name : region_set.name; }
@@ -143,6 +147,13 @@ struct ClosedUploadRecord {
   std::string upload_id;
   uint64_t due_clock_ms = 0;
   std::string user;  // Who is charged for it meanwhile. Empty if it was due at once.
+  bool purged = false;
+};
+
+// How long the folders that were in the store at a take-over stay. See control/garbage/hold.h.
+struct HoldRecord {
+  std::string take_over_id;
+  uint64_t until_clock_ms = 0;
 };
 
 // The folders that one control node has found dead, for a second node to confirm and remove.

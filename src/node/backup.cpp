@@ -1,6 +1,7 @@
 #include "node/backup.h"
 #include "node/etcd_version.h"
 
+#include "control/garbage/hold.h"
 #include "control/garbage/kept_folders.h"
 #include "ledger/comparison.h"
 #include "ledger/damage_check.h"
@@ -27,6 +28,17 @@ Result<> explain_damage(const std::string& place, const Result<>& checked) {
               place, checked.error().message);
 }
 
+// After a loss of power the name must mean this backup, and not the one that it replaced.
+Result<> publish_backup(const fs::path& checked, const fs::path& file) {
+  std::error_code cause;
+  fs::permissions(checked, fs::perms::owner_read | fs::perms::owner_write, cause);
+  if (cause) return file_error("protect", checked, cause);
+  TRY(sync_tree(checked));
+  fs::rename(checked, file, cause);
+  if (cause) return file_error("replace", file, cause);
+  return sync_folder(file.has_parent_path() ? file.parent_path() : ".");
+}
+
 // A member that a majority agrees with has applied every earlier write. The file is replaced only
 // by a copy that has passed the check.
 Result<> save_snapshot(const Config& config, const fs::path& file) {
@@ -40,11 +52,7 @@ Result<> save_snapshot(const Config& config, const fs::path& file) {
     if (!comparison.is_in_majority(member)) continue;
     const auto saved = explain_damage(members[member].url(),
                                       save_checked_copy(config, members[member], unchecked));
-    if (saved) {
-      std::error_code cause;
-      fs::rename(unchecked, file, cause);
-      return cause ? file_error("replace", file, cause) : Result<>();
-    }
+    if (saved) return publish_backup(unchecked, file);
     error = saved.error();
   }
   return fail(error);
@@ -81,13 +89,9 @@ Result<> back_up_ledger(const Config& config, const fs::path& file) {
   Config visitor = config;
   visitor.dir = fs::temp_directory_path() / ("patchcensus-" + random_hex(8));
   TRY(make_private_folder(visitor.dir));
-  const auto saved = save_snapshot(visitor, file);
+  auto saved = save_snapshot(visitor, file);
   TRY(remove_folder(visitor.dir));
-  TRY(saved);
-  std::error_code cause;
-  fs::permissions(file, fs::perms::owner_read | fs::perms::owner_write, cause);
-  if (cause) return file_error("protect", file, cause);
-  return {};
+  return saved;
 }
 
 Result<> restore_ledger(const Config& config, const std::optional<fs::path>& file) {
@@ -102,6 +106,7 @@ Result<> restore_ledger(const Config& config, const std::optional<fs::path>& fil
   TRY(file ? unpack_snapshot(unchecked, node, *file) : copy_folder(ledger_dir(config), data));
   TRY(explain_damage(file.value_or(ledger_dir(config)), check_member_files(data)));
   TRY(drop_other_members(unchecked, node, end_of_raft_log(data).term + 1));
+  TRY(sync_tree(unchecked.dir));
   return move_to(unchecked.dir, with_restored_ledger(config).dir);
 }
 
@@ -131,8 +136,10 @@ Result<> take_over_store(const Config& config) {
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   Witness witness(store, config.cluster_id, config.control.size());
   TRY(witness.refresh());
-  TRY(keep_present_folders(*store));
   TRY(refound_ledger(restored, node, witness));
+  // Only now can the former ledger confirm nothing that these two would miss.
+  TRY(keep_present_folders(*store));
+  TRY(hold_present_folders(*store, random_hex(8)));
   const fs::path data = ledger_dir(config);
   if (std::error_code ignored; fs::exists(data, ignored)) {
     TRY(move_to(data, data.string() + ".replaced"));

@@ -37,8 +37,16 @@ FileLock::~FileLock() {
 
 Result<> make_private_folder(const fs::path& folder) {
   std::error_code cause;
+  std::vector<fs::path> parents;  // Those that get a new entry.
+  for (fs::path at = fs::absolute(folder, cause); !cause && !fs::exists(at, cause);) {
+    at = parents.emplace_back(at.parent_path());
+  }
   if (fs::create_directories(folder, cause)) fs::permissions(folder, fs::perms::owner_all, cause);
   if (cause) return file_error("make", folder, cause);
+  for (const fs::path& parent : parents) {
+    // One that we may write but not read cannot be opened to be synced.
+    if (access(parent.c_str(), R_OK) == 0) TRY(sync_folder(parent));
+  }
   return {};
 }
 

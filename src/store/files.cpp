@@ -88,6 +88,21 @@ Result<> sync_folder(const fs::path& folder) {
   return {};
 }
 
+Result<> sync_tree(const fs::path& path) {
+  std::error_code cause;
+  if (fs::is_directory(path, cause)) {
+    for (fs::directory_iterator at(path, cause), end; !cause && at != end; at.increment(cause)) {
+      TRY(sync_tree(at->path()));
+    }
+  }
+  if (cause) return file_error("sync", path, cause);
+  const OpenFile file(path, O_RDONLY);
+  if (!file.is_open() || fsync(file.descriptor()) != 0) {
+    return file_error("sync", path, last_error());
+  }
+  return {};
+}
+
 tl::unexpected<Error> file_error(std::string_view verb, const fs::path& path,
                                  std::error_code cause) {
   const auto because = [&](Problem problem, std::string_view advice) {

@@ -24,6 +24,9 @@ namespace patchcensus {
 // Makes the names in a folder survive a loss of power.
 [[nodiscard]] Result<> sync_folder(const std::filesystem::path& folder);
 
+// The same for a file's bytes, or for a folder and all that lies below it.
+[[nodiscard]] Result<> sync_tree(const std::filesystem::path& path);
+
 // The error for a failed attempt to `verb` ("read", "remove") a path.
 [[nodiscard]] tl::unexpected<Error> file_error(std::string_view verb,
                                                const std::filesystem::path& path,

@@ -1,6 +1,7 @@
 """The procedures of docs/operations/recovery.md for a ledger that is lost."""
 
 import shutil
+import subprocess
 
 CONTROL = ("control-0", "control-1", "control-2")
 
@@ -73,3 +74,18 @@ def test_an_operator_can_settle_for_an_old_disk(cluster):
     ledger(cluster, "take-over")
     cluster.up()
     assert cluster.wait(kept)["state"] == "done"
+
+
+def test_a_backup_and_a_restored_ledger_are_synced_before_and_after_they_get_their_names(cluster, tmp_path):
+    def calls_round_the_rename(name, *words):
+        trace = tmp_path / "trace"
+        strace = ["strace", "-y", "-o", trace, "-e", "trace=/^(rename|fsync)"]
+        command = [cluster.program, "ledger", *words, "--config", cluster.config_file("control-1")]
+        subprocess.run(strace + command, check=True, cwd=tmp_path)
+        return trace.read_text().rsplit(f'{name}"', 1)
+
+    before, after = calls_round_the_rename("ledger.db", "backup", "ledger.db")
+    assert "ledger.db.unchecked>" in before and f"<{tmp_path}>" in after
+    cluster.kill("control-1")
+    before, after = calls_round_the_rename("restored", "restore", "--from-disk")
+    assert "snap/db>" in before and "member>" in before and "control-1>" in after

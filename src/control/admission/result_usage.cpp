@@ -17,11 +17,6 @@ bool may_be_large(const JobRecord& record) {
   return !record.outputs.empty() || request.contains("region_field") || request.contains("grid");
 }
 
-// Its user has purged it, so it counts for nothing though the collector has yet to remove it.
-bool is_given_up(const JobRecord& job) {
-  return job.expired && job.due_clock_ms <= job.ended_clock_ms;
-}
-
 struct Charge {
   std::string user;
   std::string folder;  // Empty if nothing is charged.
@@ -34,7 +29,7 @@ Result<Charge> charge_for(const Entry& entry) {
     return Charge{closed.record.user, upload_folder(closed.record.upload_id)};
   }
   TRY_ASSIGN(const auto job, decode_record<JobRecord>(entry));
-  if (job.record.state != JobState::done || is_given_up(job.record)) return Charge{};
+  if (job.record.state != JobState::done || job.record.is_purged()) return Charge{};
   return Charge{job.record.user, result_folder(job.record.id, job.record.attempt)};
 }
 
@@ -67,7 +62,7 @@ void ResultUsage::on_commit(const Transaction& transaction) {
     if (!put.key.starts_with(keys::ended)) continue;
     const auto job = decode_record<JobRecord>({put.key, put.value});
     if (!job) continue;
-    if (is_given_up(job->record)) {
+    if (job->record.is_purged()) {
       record(job->record.id, {job->record.user, 0});
     } else if (job->record.state == JobState::done && may_be_large(job->record)) {
       just_ended_.push_back({results_area, job->record.id});

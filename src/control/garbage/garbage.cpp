@@ -1,5 +1,6 @@
 #include "control/garbage/garbage.h"
 
+#include "control/garbage/hold.h"
 #include "control/garbage/kept_folders.h"
 #include "control/garbage/tombstones.h"
 #include "control/store_layout.h"
@@ -41,10 +42,9 @@ Result<> expire_if_old(Stored<JobRecord> job, uint64_t clock_ms, KeyValue& ledge
     return {};
   }
   // A long round's inventory may be hours old, and the time in the trash counts from now.
-  TRY_ASSIGN(const auto entry, ledger.get(keys::clock));
-  TRY_ASSIGN(const auto clock, decode_record<ClockRecord>(entry.value_or(Entry{keys::clock})));
+  TRY_ASSIGN(const uint64_t now_clock_ms, read_clock_ms(ledger));
   record.expired = true;
-  record.due_clock_ms = end_of_trash_time(settings, clock.record.clock_ms);
+  record.due_clock_ms = end_of_trash_time(settings, now_clock_ms);
   const std::string key = keys::ended + record.id;
   TRY(ledger.transact(
       {.conditions = {{key, job.revision}}, .puts = {{key, encode_record(record)}}}));
@@ -82,13 +82,19 @@ Result<> read_reports(KeyValue& ledger, const std::string& own_name, Inventory& 
   return {};
 }
 
+bool is_held(const Suspect& suspect, const Inventory& inventory) {
+  return inventory.held_folders.contains(suspect.area + suspect.id);
+}
+
 // A list of none or one.
-Result<std::vector<std::string>> closed_upload(const std::string& id, uint64_t clock_ms,
+Result<std::vector<std::string>> closed_upload(const Suspect& suspect, const Inventory& inventory,
                                                KeyValue& ledger) {
+  const std::string& id = suspect.id;
   TRY_ASSIGN(const auto entry, ledger.get(keys::closed + id));
   if (!entry) return {};
   TRY_ASSIGN(const auto closed, decode_record<ClosedUploadRecord>(*entry));
-  if (closed.record.upload_id != id || clock_ms < closed.record.due_clock_ms) return {};
+  if (closed.record.upload_id != id || inventory.clock_ms < closed.record.due_clock_ms) return {};
+  if (is_held(suspect, inventory) && !closed.record.purged) return {};
   return std::vector{upload_folder(id)};
 }
 
@@ -102,6 +108,7 @@ Result<std::vector<std::string>> dead_attempts(const Suspect& suspect, const Inv
   if (job.id != suspect.id || job.state == JobState::pending) return {};
   const bool is_result = suspect.area == results_area;
   if (is_result) TRY(expire_if_old(stored, inventory.clock_ms, ledger, settings));
+  if (is_held(suspect, inventory) && !job.is_purged()) return {};
   const bool winner_is_dead = is_result && job.expired && inventory.clock_ms >= job.due_clock_ms;
 
   const std::string folder = suspect.area + suspect.id + "/";
@@ -127,6 +134,7 @@ Result<Inventory> take_inventory(KeyValue& ledger, Store& store, const ControlSe
     for (const std::string& id : ids) found.suspects.push_back({area, id});
   }
   TRY_ASSIGN(found.kept_folders, read_kept_folders(store));
+  TRY_ASSIGN(found.held_folders, folders_on_hold(ledger, store, settings));
   TRY(read_reports(ledger, settings.node_name, found));
   TRY_ASSIGN(const LiveRecords live, read_live_records(ledger));
   found.clock_ms = live.clock.record.clock_ms;
@@ -143,11 +151,12 @@ Result<std::vector<std::string>> dead_folders_of(const Suspect& suspect, const I
                                                  KeyValue& ledger, Store& store,
                                                  const ControlSettings& settings) {
   TRY_ASSIGN(auto dead, suspect.area == uploads_area
-                            ? closed_upload(suspect.id, inventory.clock_ms, ledger)
+                            ? closed_upload(suspect, inventory, ledger)
                             : dead_attempts(suspect, inventory, ledger, store, settings));
   std::erase_if(dead, [&](const auto& folder) { return inventory.kept_folders.contains(folder); });
   const auto* item = find_in(inventory.due_trash, suspect.id);
-  if (item && item->record.folder.starts_with(suspect.area + suspect.id + "/")) {
+  if (item && item->record.folder.starts_with(suspect.area + suspect.id + "/") &&
+      (item->record.purged || !is_held(suspect, inventory))) {
     dead.push_back(item->record.folder);
   }
   std::erase_if(dead,

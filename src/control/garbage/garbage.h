@@ -34,6 +34,7 @@ struct Inventory {
   std::vector<Suspect> suspects;
   std::set<std::string> folders_in_use;  // Also those in the trash that are not yet due.
   std::set<std::string> kept_folders;    // See kept_folders.h.
+  std::set<std::string> held_folders;    // See hold.h.
   Table<TrashRecord> due_trash;
   uint64_t clock_ms = 0;
 

@@ -14,6 +14,12 @@ Put entry_in_trash(const Context& context, const std::string& id, TrashRecord tr
 
 }  // namespace
 
+Result<uint64_t> read_clock_ms(KeyValue& ledger) {
+  TRY_ASSIGN(const auto entry, ledger.get(keys::clock));
+  TRY_ASSIGN(const auto clock, decode_record<ClockRecord>(entry.value_or(Entry{keys::clock})));
+  return clock.record.clock_ms;
+}
+
 // The clock's last step may be a whole step ago, so one is added and nothing goes early.
 uint64_t end_of_trash_time(const ControlSettings& settings, uint64_t clock_ms) {
   return clock_ms + (settings.trash_expiry + settings.clock_step()) / std::chrono::milliseconds(1);

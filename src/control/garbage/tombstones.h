@@ -12,6 +12,9 @@
 
 namespace patchcensus {
 
+// From the ledger itself, and not from a mirror. It blocks.
+[[nodiscard]] Result<uint64_t> read_clock_ms(KeyValue& ledger);
+
 // The reading of the ledger's clock until which something that is deleted now can be restored.
 [[nodiscard]] uint64_t end_of_trash_time(const ControlSettings& settings, uint64_t clock_ms);
 

@@ -103,7 +103,9 @@ Result<Transaction> purging_result(const LiveRecords& live, const Caller& caller
   }
   Transaction purging{.conditions = {{keys::ended + id, stored.revision}}};
   for (const std::string& upload : uploads) {
-    purging.puts.push_back(tombstone_of_upload(upload, live.clock.record.clock_ms));
+    const ClosedUploadRecord closed{
+        .upload_id = upload, .due_clock_ms = live.clock.record.clock_ms, .purged = true};
+    purging.puts.push_back({keys::closed + upload, encode_record(closed)});
   }
   if (has_result) {
     job.expired = true;
@@ -182,6 +184,7 @@ void purge_from_trash(Context& context, const Caller& caller, const std::string&
   const auto plan = [&context, caller, id]() -> Result<Transaction> {
     TRY_ASSIGN(auto item, find_item(context.live(), caller, id));
     item.record.due_clock_ms = context.live().clock.record.clock_ms;
+    item.record.purged = true;
     return Transaction{.conditions = {{keys::trash + id, item.revision}},
                        .puts = {{keys::trash + id, encode_record(item.record)}}};
   };

@@ -9,6 +9,7 @@
 #include "control/admission/long_requests.h"
 #include "control/scheduling/ending.h"
 #include "control/store_layout.h"
+#include "control/whole.h"
 #include "store/circuit_breaker.h"
 #include "store/promised.h"
 
@@ -38,15 +39,6 @@ Result<> check_result_is_whole(Store& store, const JobRecord& job, const std::st
     for (const OutputPart& part : output.parts) keys.push_back(output.key_of(part));
   }
   return check_present(store, folder, keys);
-}
-
-Result<Manifest> read_whole_map(Store& store, const std::string& folder) {
-  TRY_ASSIGN(Manifest manifest,
-             read_promised(store, folder + manifest_name, import_again, decode_manifest));
-  std::vector<std::string> keys = objects_of(manifest);
-  for (std::string& key : keys) key.insert(0, folder);
-  TRY(check_present(store, folder, keys));
-  return manifest;
 }
 
 // After an import, also learns from the new map what the ledger is to say about it.

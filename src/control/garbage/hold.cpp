@@ -1,0 +1,77 @@
+#include "control/garbage/hold.h"
+
+#include <sstream>
+
+#include "base/bytes.h"
+#include "control/garbage/tombstones.h"
+#include "control/store_layout.h"
+#include "control/whole.h"
+#include "ledger/keys.h"
+#include "store/promised.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr FormatTag held_tag = "PChld001";
+constexpr const char* held_key = "held";
+
+Result<> review_trash(KeyValue& ledger, Store& store, uint64_t clock_ms, uint64_t until_clock_ms) {
+  TRY_ASSIGN(const auto entries, ledger.list(keys::trash));
+  for (const Entry& entry : entries) {
+    TRY_ASSIGN(auto stored, decode_record<TrashRecord>(entry));
+    TrashRecord& item = stored.record;
+    if (item.due_clock_ms <= clock_ms) continue;
+    Result<> whole = check_whole(store, item);
+    if (!whole && whole.error().problem != Problem::damaged) return whole;
+    item.due_clock_ms = whole ? std::max(item.due_clock_ms, until_clock_ms) : clock_ms;
+    TRY(ledger.transact(
+        {.conditions = {{entry.key, entry.revision}}, .puts = {{entry.key, encode_record(item)}}}));
+  }
+  return {};
+}
+
+Result<bool> is_in_force(const std::string& take_over_id, KeyValue& ledger, Store& store,
+                         const ControlSettings& settings) {
+  TRY_ASSIGN(const auto entry, ledger.get(keys::hold));
+  TRY_ASSIGN(const uint64_t clock_ms, read_clock_ms(ledger));
+  if (entry) {
+    const auto hold = decode_record<HoldRecord>(*entry);
+    if (hold && hold->record.take_over_id == take_over_id) {
+      return clock_ms < hold->record.until_clock_ms;
+    }
+  }
+  const HoldRecord hold{take_over_id, end_of_trash_time(settings, clock_ms)};
+  TRY(review_trash(ledger, store, clock_ms, hold.until_clock_ms));
+  TRY(ledger.transact({.conditions = {{keys::hold, entry ? entry->revision : absent}},
+                       .puts = {{keys::hold, encode_record(hold)}}}));
+  return true;
+}
+
+}  // namespace
+
+Result<> hold_present_folders(Store& store, const std::string& take_over_id) {
+  std::string lines = take_over_id + "\n";
+  for (const std::string& area : {results_area, uploads_area, maps_area}) {
+    TRY_ASSIGN(const auto ids, store.list_folders(area));
+    for (const std::string& id : ids) lines += area + id + "\n";
+  }
+  return store.put(held_key, seal(held_tag, lines));
+}
+
+Result<std::set<std::string>> folders_on_hold(KeyValue& ledger, Store& store,
+                                              const ControlSettings& settings) {
+  std::set<std::string> folders;
+  const auto bytes = store.get(held_key);
+  if (!bytes && bytes.error().problem == Problem::not_found) return folders;
+  TRY(bytes);
+  const auto body = unseal(held_tag, *bytes);
+  if (!body) return damaged_object(held_key, body.error().message, "restore or remove it");
+  std::istringstream lines{std::string(*body)};
+  std::string take_over_id;
+  std::getline(lines, take_over_id);
+  TRY_ASSIGN(const bool in_force, is_in_force(take_over_id, ledger, store, settings));
+  for (std::string line; in_force && std::getline(lines, line);) folders.insert(line);
+  return folders;
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,30 @@
+// What a restored ledger calls dead may be live in another history: in a newer backup, or in the
+// ledger that it replaced. There a pending job has ended with another attempt, an open upload has
+// become a job's input, and a map has come back from the trash.
+//
+// So a take-over puts all that is in the store on *hold*, for the time that the trash gives. Until
+// then the collector removes none of it, unless a user purges it. Whoever restored the wrong backup
+// has that long to restore the right one. These functions block.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "control/settings.h"
+#include "ledger/key_value.h"
+#include "store/store.h"
+
+namespace patchcensus {
+
+// Requires: no other take-over has this id.
+[[nodiscard]] Result<> hold_present_folders(Store& store, const std::string& take_over_id);
+
+// Those that are still on hold, each as an area and an id, such as "results/5f3a9c0e12b47d68".
+//
+// The first call after a take-over starts the hold's time on the ledger's clock. It also reviews
+// the trash, whose times went back with that clock: an item whose files have been collected since
+// leaves it, and any other stays for as long as the hold.
+[[nodiscard]] Result<std::set<std::string>> folders_on_hold(KeyValue& ledger, Store& store,
+                                                            const ControlSettings& settings);
+
+}  // namespace patchcensus

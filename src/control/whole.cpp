@@ -1,0 +1,25 @@
+#include "control/whole.h"
+
+#include "control/store_layout.h"
+#include "store/promised.h"
+
+namespace patchcensus {
+
+Result<Manifest> read_whole_map(Store& store, const std::string& folder) {
+  TRY_ASSIGN(Manifest manifest,
+             read_promised(store, folder + manifest_name, import_again, decode_manifest));
+  std::vector<std::string> keys = objects_of(manifest);
+  for (std::string& key : keys) key.insert(0, folder);
+  TRY(check_present(store, folder, keys));
+  return manifest;
+}
+
+Result<> check_whole(Store& store, const TrashRecord& item) {
+  if (!item.is_map()) {
+    return check_present(store, item.folder, {geojson_key(item.region_set.upload_id)});
+  }
+  TRY(read_whole_map(store, item.folder));
+  return {};
+}
+
+}  // namespace patchcensus
