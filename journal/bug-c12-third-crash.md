@@ -13,7 +13,7 @@ the ledger shows it, for at most 20 s. It also writes the job to the file `crash
 crash has an id in the job's record, so none counts twice. A job that has crashed a node is announced before each start, its driver is given more
 time to speak, and a claim on it fails if that driver has written a heartbeat since.
 
-**Tests.** The two `ACrash...` tests of `takeover_test.cpp`, and the cases of C12 and H7.
+**Tests.** The two `ACrash...` tests and `ARestartedNode...` in `takeover_test.cpp`, and the cases of C12 and H7.
 
 **Cost.** `JobRecord` has a new field, `crash_ids`. While the ledger is away, a crashed node is restarted up to 19 s later. After a job's first
 crash, each further takeover of it takes 0.6 s longer.

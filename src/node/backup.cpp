@@ -8,6 +8,7 @@
 #include "ledger/raft_log.h"
 #include "node/credentials.h"
 #include "node/etcd_command.h"
+#include "node/founding.h"
 #include "node/ledger_copy.h"
 #include "node/membership.h"
 #include "node/node_dir.h"
@@ -68,19 +69,6 @@ Result<> unpack_snapshot(const Config& config, size_t node, const fs::path& file
       1h);
 }
 
-Result<> copy_folder(const fs::path& from, const fs::path& to) {
-  std::error_code cause;
-  fs::copy(from, to, fs::copy_options::recursive, cause);
-  return cause ? file_error("copy", from, cause) : Result<>();
-}
-
-Result<> move_to(const fs::path& from, const fs::path& to) {
-  TRY(remove_folder(to));
-  std::error_code cause;
-  fs::rename(from, to, cause);
-  return cause ? file_error("replace", to, cause) : sync_folder(to.parent_path());
-}
-
 }  // namespace
 
 Result<> back_up_ledger(const Config& config, const fs::path& file) {
@@ -107,7 +95,7 @@ Result<> restore_ledger(const Config& config, const std::optional<fs::path>& fil
   TRY(explain_damage(file.value_or(ledger_dir(config)), check_member_files(data)));
   TRY(drop_other_members(unchecked, node, end_of_raft_log(data).term + 1));
   TRY(sync_tree(unchecked.dir));
-  return move_to(unchecked.dir, with_restored_ledger(config).dir);
+  return move_folder(unchecked.dir, with_restored_ledger(config).dir);
 }
 
 bool has_restored_ledger(const Config& config) {
@@ -142,9 +130,9 @@ Result<> take_over_store(const Config& config) {
   TRY(hold_present_folders(*store, random_hex(8)));
   const fs::path data = ledger_dir(config);
   if (std::error_code ignored; fs::exists(data, ignored)) {
-    TRY(move_to(data, data.string() + ".replaced"));
+    TRY(move_folder(data, data.string() + ".replaced"));
   }
-  TRY(move_to(ledger_dir(restored), data));
+  TRY(move_folder(ledger_dir(restored), data));
   return remove_folder(restored.dir);
 }
 

@@ -6,6 +6,7 @@
 #include "ledger/damage_check.h"
 #include "ledger/raft_log.h"
 #include "node/etcd_command.h"
+#include "node/founding.h"
 #include "node/membership.h"
 #include "node/node_dir.h"
 
@@ -125,6 +126,7 @@ Result<> LedgerMember::vouch_for_disk() {
     return fail(Problem::unavailable, "{} needs the store to know that its disk is current. {}",
                 config_.name, refreshed.error().message);
   }
+  TRY(finish_founding(config_, witness_));
   TRY(check_for_damage());
   const LogPosition end = end_of_raft_log(ledger_dir(config_));
   auto& mark = marks[node_];
@@ -141,7 +143,14 @@ Result<> LedgerMember::vouch_for_disk() {
                 "The store knows nothing of {}'s disk; check that it is this cluster's store.",
                 config_.name);
   }
-  if (end < *mark) {
+  if (generation_of(end) > generation_) {
+    // It does not stand aside, as that could let an older disk go on alone and replace this one.
+    return fail(Problem::conflict,
+                "{}'s disk is from a restore or a repair that the store knows nothing of; check "
+                "that the store is not an old copy. If it is meant to be, restore the ledger too.",
+                config_.name);
+  }
+  if (end < *mark || generation_of(end) < generation_) {
     return fail(Problem::damaged,
                 "{}'s disk is empty or old: its log ends at entry {} of term {}, short of entry {} "
                 "of term {}.",
@@ -215,10 +224,16 @@ bool LedgerMember::holds_every_mark() const {
 
 Result<> LedgerMember::carry_on_alone() {
   state_.set_ledger_pid(0);
-  TRY(witness_.refresh());
-  if (!others_stand_aside() || !holds_every_mark() || !check_for_damage()) return {};
+  const auto check_still_alone = [this]() -> Result<> {
+    TRY(witness_.refresh());
+    if (others_stand_aside() && holds_every_mark()) return {};
+    return fail(Problem::unavailable, "{}", why_no_quorum());
+  };
+  TRY(check_still_alone());
+  if (!check_for_damage()) return {};
   spdlog::warn("Every other control node has lost its disk. The ledger goes on from this one.");
-  return refound_ledger(config_, node_, witness_);
+  vouched_ = false;  // If this fails, only the store can tell how far it got.
+  return refound_from_disk(config_, node_, witness_, check_still_alone);
 }
 
 }  // namespace patchcensus

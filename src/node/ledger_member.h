@@ -4,6 +4,7 @@
 //     the files are sound, and the log reaches its mark    carry on, with or without a quorum
 //     otherwise, or the store cannot say, or etcd fails    rejoin through a quorum of the others
 //     ... and the others have no quorum                    stand aside, wait, and say what for
+//     the disk is of a founding that the store lacks       rejoin if that can be, or else wait
 //     all others stand aside, and we hold every mark       become the ledger; they rejoin
 //     a newer ledger has taken over the store              stop, as the disk is now old
 //

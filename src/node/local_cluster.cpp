@@ -40,7 +40,7 @@ void note_processes(const fs::path& dir, Roster& roster) {
 
 Result<> start_node(const fs::path& dir, RosterNode& node) {
   Command command{.words = {fs::read_symlink("/proc/self/exe"), node.role, "--config"},
-                  .environment = {node_badge(dir / "nodes", node.name)},
+                  .environment = node_badge(dir / "nodes", node.name),
                   .log_file = dir / "logs" / (node.name + ".log")};
   const std::vector<std::string> rest =
       node.role == "control"
@@ -76,6 +76,22 @@ std::set<std::string> names_in(const Roster& roster, std::string_view role = {})
   return names;
 }
 
+// Only these prove that no node runs. We do not see the processes of another container or user.
+Result<std::vector<FileLock>> lock_control_nodes(const fs::path& dir) {
+  std::vector<FileLock> locks;
+  std::error_code cause;
+  for (fs::directory_iterator at(dir / "nodes", cause), end; !cause && at != end;
+       at.increment(cause)) {
+    const fs::path file = at->path() / "lock";
+    if (std::error_code ignored;
+        !at->path().filename().string().starts_with("control-") || !fs::exists(file, ignored))
+      continue;
+    TRY_ASSIGN(FileLock lock, FileLock::take(file, 3s));
+    locks.push_back(std::move(lock));
+  }
+  return locks;
+}
+
 // A node that has just been killed takes a moment to let go of its ports.
 bool keep_ports_of(ControlAddress address, PortReservation& ports) {
   const auto give_up = std::chrono::steady_clock::now() + 3s;
@@ -89,11 +105,15 @@ bool keep_ports_of(ControlAddress address, PortReservation& ports) {
 }
 
 // Nodes read each other's addresses only when they start. So if one needs new ports, all restart.
-Result<bool> needs_restart(const Config& config, const RunningNodes& running,
+Result<bool> needs_restart(const fs::path& dir, const Config& config, const RunningNodes& running,
                            PortReservation& ports) {
   for (const ControlAddress& address : config.control) {
     if (running.contains(address.name) || keep_ports_of(address, ports)) continue;
-    TRY(check_store_of(config));  // Or they would not come back.
+    // Or they would be ended in vain.
+    if (std::error_code ignored; fs::exists(dir / "nodes" / address.name, ignored)) {
+      TRY(FileLock::take(dir / "nodes" / address.name / "lock", 0ms));
+    }
+    TRY(check_store_of(config));
     fmt::print(stderr, "A port of {} has been taken, so the cluster restarts with another.\n",
                address.name);
     return true;
@@ -107,12 +127,14 @@ Result<Config> settle_config(const fs::path& dir, const LocalChoices& choices,
   auto config = load_config(config_file(dir, "control-0"));
   if (config) TRY(check_choices(*config, choices));
   const auto running = running_nodes(dir / "nodes");
-  bool from_down = running.empty() || !running.begin()->first.starts_with("control-");
+  bool from_down = running.empty() || !running.begin()->first.starts_with("control-") ||
+                   has_moved_beneath_its_nodes(dir / "nodes");
   if (!from_down && config) {
-    TRY_ASSIGN(from_down, needs_restart(*config, running, ports));
+    TRY_ASSIGN(from_down, needs_restart(dir, *config, running, ports));
   }
   if (from_down) {
     TRY(end_nodes(dir / "nodes", [](const std::string&) { return true; }));
+    TRY_ASSIGN(const auto locks, lock_control_nodes(dir));
     return configure_local_cluster(dir, choices, ports);
   }
   if (config && changes_worker_cores(*config, choices)) {
@@ -193,6 +215,7 @@ Result<> bring_cluster_down(const fs::path& given_dir) {
   TRY_ASSIGN(const fs::path dir, existing_dir(given_dir));
   TRY_ASSIGN(const FileLock lock, wait_for_other_commands(dir));
   TRY(end_nodes(dir / "nodes", [](const std::string&) { return true; }));
+  TRY(lock_control_nodes(dir));
   TRY(cluster_status(dir));
   return {};
 }

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "ledger/damage_check.h"
 #include "ledger/raft_log.h"
 #include "node/etcd_command.h"
+#include "node/founding.h"
 #include "node/membership.h"
 #include "node/node_dir.h"
 #include "node/store_watch.h"
@@ -28,22 +30,27 @@ Result<Config> first_config(const fs::path& dir, const LocalChoices& choices) {
 }
 
 // Members can change their addresses only through a quorum, which needs the old ones to form. So
-// the ledger begins again from the disk that has all of it, and the others rejoin.
+// the ledger begins again from a sound disk that has all of it, and the others rejoin.
 Result<> move_ledger(const fs::path& dir, const Config& common) {
   TRY_ASSIGN(const auto store, open_cluster_store(common.store, common.cluster_id));
   Witness witness(store, common.cluster_id, common.control.size());
   TRY(witness.refresh());
-  std::vector<Config> configs;
-  std::vector<LogPosition> ends;
+  std::optional<Config> best;
+  LogPosition best_end;
   for (const ControlAddress& address : common.control) {
-    TRY_ASSIGN(configs.emplace_back(), load_config(config_file(dir, address.name)));
-    ends.push_back(end_of_raft_log(ledger_dir(configs.back())));
+    TRY_ASSIGN(const Config config, load_config(config_file(dir, address.name)));
+    TRY(finish_founding(config, witness));
+    const LogPosition end = end_of_raft_log(ledger_dir(config));
+    if (end > best_end && generation_of(end) == witness.generation() &&
+        check_member_files(ledger_dir(config))) {
+      best = config;
+      best_end = end;
+    }
   }
-  const size_t best = std::ranges::max_element(ends) - ends.begin();
   // If no disk will do, the nodes themselves will say so.
-  if (ends[best] == LogPosition{} || ends[best] < highest(witness.marks())) return {};
-  TRY(write_tls_files(configs[best]));
-  return refound_ledger(configs[best], best, witness);
+  if (!best || best_end < highest(witness.marks())) return {};
+  TRY_ASSIGN(const size_t node, control_node_number(*best));
+  return refound_from_disk(*best, node, witness);
 }
 
 }  // namespace

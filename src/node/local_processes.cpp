@@ -1,5 +1,7 @@
 #include "node/local_processes.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 #include <algorithm>
 #include <csignal>
@@ -23,7 +25,26 @@ constexpr auto time_to_be_reaped = 3s;
 struct NodeProcess {
   pid_t pid = 0;
   std::string node;
+  bool is_astray = false;
 };
+
+constexpr std::string_view node_variable = "PATCHCENSUS_LOCAL_NODE";
+constexpr std::string_view folder_variable = "PATCHCENSUS_LOCAL_FOLDER";
+
+// The same by whichever path the folder is reached, and after it has been renamed.
+std::string identity_of(const fs::path& folder) {
+  struct statx status{};
+  if (statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) return "";
+  return fmt::format("{}:{}:{}:{}.{}", status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
+                     status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+}
+
+// Requires: `environment` has a zero byte before each entry.
+std::string value_in(const std::string& environment, std::string_view name) {
+  const std::string start = fmt::format("{}{}=", '\0', name);
+  const size_t at = environment.find(start);
+  return at == std::string::npos ? "" : environment.c_str() + at + start.size();
+}
 
 std::string proc_file(pid_t pid, const char* name) {
   return read_file(fmt::format("/proc/{}/{}", pid, name)).value_or("");
@@ -43,16 +64,22 @@ bool is_doomed(const std::string& status) {
 }
 
 std::vector<NodeProcess> node_processes(const fs::path& nodes_dir) {
-  const std::string badge = '\0' + node_badge(nodes_dir, "");
+  const std::string ours = identity_of(nodes_dir.parent_path());
   std::vector<NodeProcess> processes;
   std::error_code cause;
   for (fs::directory_iterator at("/proc", cause), end; !cause && at != end; at.increment(cause)) {
     const pid_t pid = std::atoi(at->path().filename().c_str());
     if (pid == 0) continue;
     const std::string environment = '\0' + proc_file(pid, "environ");
-    if (const size_t start = environment.find(badge); start != std::string::npos) {
-      processes.push_back({pid, environment.c_str() + start + badge.size()});
-    }
+    const fs::path node_dir = value_in(environment, node_variable);
+    if (node_dir.empty()) continue;
+    const std::string began_in = value_in(environment, folder_variable);  // Version 0.2.0 has none.
+    const bool began_here = !ours.empty() && began_in == ours;
+    const bool writes_here =
+        node_dir.parent_path() == nodes_dir ||
+        (began_here && identity_of(node_dir.parent_path().parent_path()) == ours);
+    if (!began_here && !writes_here) continue;
+    processes.push_back({pid, node_dir.filename(), !began_in.empty() && began_here != writes_here});
   }
   return processes;
 }
@@ -68,14 +95,19 @@ void wait_until_gone(std::set<pid_t> pids) {
 
 }  // namespace
 
-std::string node_badge(const fs::path& nodes_dir, const std::string& name) {
-  return fmt::format("PATCHCENSUS_LOCAL_NODE={}/{}", nodes_dir.string(), name);
+std::vector<std::string> node_badge(const fs::path& nodes_dir, const std::string& name) {
+  return {fmt::format("{}={}", node_variable, (nodes_dir / name).string()),
+          fmt::format("{}={}", folder_variable, identity_of(nodes_dir.parent_path()))};
+}
+
+bool has_moved_beneath_its_nodes(const fs::path& nodes_dir) {
+  return std::ranges::any_of(node_processes(nodes_dir), &NodeProcess::is_astray);
 }
 
 RunningNodes running_nodes(const fs::path& nodes_dir) {
   RunningNodes nodes;
   std::multimap<std::string, pid_t> children;
-  for (const auto& [pid, node] : node_processes(nodes_dir)) {
+  for (const auto& [pid, node, is_astray] : node_processes(nodes_dir)) {
     const std::string status = proc_file(pid, "status");
     if (is_doomed(status)) continue;
     if (getsid(pid) == pid) {
@@ -106,7 +138,7 @@ Result<> end_nodes(const fs::path& nodes_dir,
       wait_until_gone(asked);
       return {};
     }
-    for (const auto& [pid, node] : left) {
+    for (const auto& [pid, node, is_astray] : left) {
       // A control node ends its own children, and would only replace those that we ended.
       if (asked.insert(pid).second && getsid(pid) == pid) kill(pid, SIGTERM);
       kill(pid, Clock::now() - start < time_to_leave ? SIGCONT : SIGKILL);

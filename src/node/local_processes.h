@@ -2,6 +2,7 @@
 //
 // Each carries its node's folder in its environment, and is known by that and not by a stored pid.
 // So a recycled pid is never signalled, and nothing is missed that an interrupted command started.
+// The cluster's folder is there by its path and by its inode, as it may be moved while they run.
 #pragma once
 
 #include <sys/types.h>
@@ -15,9 +16,13 @@
 
 namespace patchcensus {
 
-// The entry for the environment of a node's first process.
-[[nodiscard]] std::string node_badge(const std::filesystem::path& nodes_dir,
-                                     const std::string& name);
+// The entries for the environment of a node's first process.
+[[nodiscard]] std::vector<std::string> node_badge(const std::filesystem::path& nodes_dir,
+                                                  const std::string& name);
+
+// Whether some node was started in this folder under a path that now leads elsewhere, or in another
+// folder that had this path.
+[[nodiscard]] bool has_moved_beneath_its_nodes(const std::filesystem::path& nodes_dir);
 
 // By name, the nodes whose first process lives: that process, and then its children.
 using RunningNodes = std::map<std::string, std::vector<pid_t>>;

@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "ledger/comparison.h"
-#include "ledger/raft_log.h"
 #include "node/etcd_command.h"
 #include "node/node_dir.h"
 
@@ -58,7 +57,7 @@ Result<std::vector<Member>> rejoin_as_learner(const Config& config, size_t node,
   for (size_t other = 0; other < members.size(); ++other) {
     if (other == node || !members[other].reach_quorum()) continue;
     if (const auto status = members[other].status();
-        status && generation_of(status->applied) >= generation) {
+        status && generation_of(status->applied) == generation) {
       return rejoin_through(members[other], config, node);
     }
   }
@@ -71,27 +70,6 @@ std::optional<std::string> other_running_member(const Config& config, size_t nod
     if (other != node && members[other].is_running()) return config.control[other].name;
   }
   return std::nullopt;
-}
-
-Result<> drop_other_members(const Config& config, size_t node, uint64_t term) {
-  const auto data = ledger_dir(config);
-  TRY(commit_raft_log(data, term));
-  TRY_ASSIGN(Child etcd, Child::start(etcd_alone_command(config, node)));
-  // It has dropped the others by the time that it has elected itself and logged that.
-  while (end_of_raft_log(data).term <= term) {
-    if (etcd.ends_within(50ms)) {
-      return fail(Problem::damaged, "etcd cannot use the ledger in {}; restore a backup.",
-                  data.string());
-    }
-  }
-  return {};
-}
-
-Result<> refound_ledger(const Config& config, size_t node, Witness& witness) {
-  const auto data = ledger_dir(config);
-  const uint64_t newest = std::max(generation_of(end_of_raft_log(data)), witness.generation());
-  TRY(drop_other_members(config, node, (newest + 1) * terms_per_generation));
-  return witness.record(Marks(config.control.size(), end_of_raft_log(data)));
 }
 
 }  // namespace patchcensus

@@ -1,4 +1,4 @@
-// The two ways back into the ledger for a node that cannot simply carry on.
+// The way back into a running ledger for a node that cannot simply carry on.
 #pragma once
 
 #include <vector>
@@ -10,7 +10,7 @@ namespace patchcensus {
 
 // Has a quorum of the others drop this node's member and add a learner in its place, and only then
 // deletes the node's data. Returns the members, for etcd_joining_command. Fails while the others
-// hold different data, or are of an older generation than the one given.
+// hold different data, or are of another generation than the one given.
 //
 // The others need for that exactly the votes that they needed while this node was away, and a
 // learner counts for nothing, so a second fault midway costs no more than it would have anyway.
@@ -21,13 +21,5 @@ namespace patchcensus {
 
 // The name of another control node whose member runs, if there is one.
 [[nodiscard]] std::optional<std::string> other_running_member(const Config& config, size_t node);
-
-// Makes this node the only member that its own data knows of, in a term after `term`.
-[[nodiscard]] Result<> drop_other_members(const Config& config, size_t node, uint64_t term);
-
-// Makes this node's data the ledger that owns the store, with this node its only member. The marks
-// of all nodes move to a new generation, so the others can come back only as learners.
-// Requires: no member runs, and `witness` is fresh.
-[[nodiscard]] Result<> refound_ledger(const Config& config, size_t node, Witness& witness);
 
 }  // namespace patchcensus

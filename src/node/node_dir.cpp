@@ -57,6 +57,19 @@ Result<> remove_folder(const fs::path& folder) {
   return {};
 }
 
+Result<> copy_folder(const fs::path& from, const fs::path& to) {
+  std::error_code cause;
+  fs::copy(from, to, fs::copy_options::recursive, cause);
+  return cause ? file_error("copy", from, cause) : Result<>();
+}
+
+Result<> move_folder(const fs::path& from, const fs::path& to) {
+  TRY(remove_folder(to));
+  std::error_code cause;
+  fs::rename(from, to, cause);
+  return cause ? file_error("replace", to, cause) : sync_folder(to.parent_path());
+}
+
 Result<FileLock> claim_node_dir(const Config& config) {
   TRY(make_private_folder(config.dir));
   // A process that has just been killed takes a moment to let go.

@@ -6,6 +6,7 @@
 //     tls/       the configuration's certificates, as the files that libraries want
 //     ledger/    etcd's data, on a control node
 //     restored/  a restored ledger, until it takes over the store (backup.h)
+//     founding/  briefly, a copy from which the ledger is founded anew (founding.h)
 //     audit.db   briefly, a copy of a ledger that is being checked for damage
 //     engine/    the NATS server's, of which nothing needs keeping
 //     cache/     a worker's copies of stored objects
@@ -38,6 +39,12 @@ class FileLock {
 // With its parents. Only its owner may enter a folder that this makes.
 [[nodiscard]] Result<> make_private_folder(const std::filesystem::path& folder);
 [[nodiscard]] Result<> remove_folder(const std::filesystem::path& folder);
+[[nodiscard]] Result<> copy_folder(const std::filesystem::path& from,
+                                   const std::filesystem::path& to);
+
+// In place of whatever is there.
+[[nodiscard]] Result<> move_folder(const std::filesystem::path& from,
+                                   const std::filesystem::path& to);
 
 // Makes the folder ready, whatever it held, and keeps other processes out of it.
 [[nodiscard]] Result<FileLock> claim_node_dir(const Config& config);

@@ -74,6 +74,43 @@ def test_up_gives_a_dead_node_another_port_while_the_others_run(cluster, port):
         assert cluster.wait(job, "control-1")["state"] == "done"
 
 
+@pytest.mark.parametrize("link", [True, False], ids=["with a link", "without"])
+def test_a_folder_that_was_moved_while_it_ran_still_knows_its_nodes(cluster, link):
+    job = cluster.submit_synth()
+    before, old = cluster.pids(), cluster.dir
+    cluster.dir = old.rename(old.with_name("moved"))
+    if link:
+        old.symlink_to(cluster.dir)
+    try:
+        assert "2 of 2 workers" in cluster.status()
+        cluster.up()
+        assert list(filter(is_alive, before)) == (before if link else [])
+        assert cluster.wait(job)["state"] == "done"
+        cluster.down()
+        assert not any(map(is_alive, before))
+    finally:
+        for pid in filter(is_alive, before):
+            os.kill(pid, signal.SIGKILL)
+
+
+def test_up_and_down_leave_alone_a_node_that_they_cannot_see(new_cluster):
+    """As if it ran in another container."""
+    cluster = new_cluster("--control-nodes", 1, workers=1)
+    cluster.down()
+    before = ports(cluster)
+    node = subprocess.Popen([cluster.program, "control", "--config", cluster.config_file("control-0")])
+    try:
+        eventually(lambda: cluster.request("GET", "/readyz").ok)
+        for verb in ("down", "up"):
+            assert "Another process is using" in cluster.run("cluster", verb, "--dir", cluster.dir, check=False).stderr
+        job = cluster.submit_synth()
+    finally:
+        node.terminate()
+        node.wait()
+    cluster.up()
+    assert ports(cluster) == before and cluster.wait(job)["state"] == "done"
+
+
 def test_two_clusters_can_start_at_once(new_cluster):
     first, second = new_cluster(up=False), new_cluster(up=False)
     with ThreadPoolExecutor() as pool:

@@ -12,36 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-import requests
-from api_checks import stop_workers
 from local_cluster import eventually, is_alive
 
 from .operator_steps import A, B, C, CONTROL, within
-
-
-def test_c12_a_restarted_node_does_not_start_a_job_that_has_ended(cluster):
-    cluster.run("synth", "--name", "land", "--size", "64x64")
-    for _ in range(5):
-        stop_workers(cluster)
-        job = cluster.submit({"raster": "land"})
-        cluster.kill(A)
-        cluster.start(A)
-        starting = subprocess.Popen([cluster.program, "cluster", "start", "--dir", cluster.dir, "worker-0"])
-        # The node has chosen the job, and will start it after its next poll. /metrics causes no poll.
-        metrics, pid = cluster.roster["servers"][0] + "/metrics", cluster.pids(A)[0]
-        give_up = time.monotonic() + 10
-        while "patchcensus_jobs_running 1" not in requests.get(metrics).text and time.monotonic() < give_up:
-            pass
-        os.kill(pid, signal.SIGSTOP)
-        in_time = f"Job {job} starts" not in cluster.log(A)
-        cancelled = within(5, lambda: cluster.request("POST", f"/v1/jobs/{job}/cancel", B).ok)
-        os.kill(pid, signal.SIGCONT)
-        starting.wait()
-        time.sleep(1)
-        if in_time and cancelled:
-            assert f"Job {job} starts" not in cluster.log(A)
-            return
-    pytest.skip("The node was never paused in time, so this run shows nothing.")
 
 
 def test_c12_a_crash_counts_also_while_the_ledger_is_slow(cluster):

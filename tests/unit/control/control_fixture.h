@@ -23,6 +23,7 @@ class HeldOrders final : public Runner {
   };
 
   void start(const Order& order, std::function<void(Result<Outcome>)> done) override {
+    ++starts;
     orders[order.job_id] = {order, std::move(done)};
   }
   void stop(const std::string& job_id) override { orders.erase(job_id); }
@@ -33,6 +34,7 @@ class HeldOrders final : public Runner {
   std::vector<std::string> live_workers() const override { return workers; }
 
   std::map<std::string, Held> orders;
+  int starts = 0;
   std::vector<std::string> workers{"worker"};
   Duration step_time{};
 };

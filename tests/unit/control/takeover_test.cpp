@@ -129,6 +129,24 @@ TEST_F(TakeoverTest, ACrashThatNobodyHeardOfIsCountedAtTheRestartThoughTheJobHas
   EXPECT_TRUE(restarted.runner.orders.empty());
 }
 
+TEST_F(TakeoverTest, ARestartedNodeDoesNotStartAJobThatEndedWhileItAnnouncedIt) {
+  Node& other = add_node();
+  first->line.cut = true;
+  settings.node_name = "control-0";
+  Node& restarted = *nodes.emplace_back(std::make_unique<Node>(*this, settings));
+  // This is asked at each poll. The first poll chooses the job, and the second would start it.
+  bool has_polled = false;
+  restarted.control.context.surroundings.job_that_crashed = [&] {
+    if (!std::exchange(has_polled, true)) restarted.line.polls_cut = true;
+    return std::nullopt;
+  };
+  run_until([&] { return has_polled; });
+  ASSERT_TRUE(await<JobStatus>([&](auto reply) { other.control.jobs.cancel(admin, id, reply); }));
+  restarted.line.polls_cut = false;
+  run_until([&] { return restarted.control.context.live().pending.empty(); });
+  EXPECT_EQ(restarted.runner.starts, 0);
+}
+
 TEST_F(TakeoverTest, DriversThatOnlyFallSilentAreNotHeldAgainstAJob) {
   Node* driver = first;
   for (int lost = 0; lost < 4; ++lost) {
