@@ -32,7 +32,8 @@ class MetricsByPolygon(Algorithm):
 
     def processAlgorithm(self, parameters, context, feedback):
         source = self.parameterAsSource(parameters, "POLYGONS", context)
-        features = list(source.getFeatures())
+        # By their places, since the ids in a GeoJSON file or a virtual layer may repeat.
+        features = {f"feature {place}": each for place, each in enumerate(source.getFeatures(), 1)}
         file = _write_regions(features, source.sourceCrs(), context)
         result = self.take_census([f"--regions={file}"], parameters, context, feedback)
         regions = result["regions"]
@@ -50,16 +51,12 @@ class MetricsByPolygon(Algorithm):
             parameters, "OUTPUT", context, fields, source.wkbType(), source.sourceCrs(),
             QgsFeatureSink.RegeneratePrimaryKey,
         )
-        for feature in features:
-            row = rows.get(_name_of(feature), {})
+        for region, feature in features.items():
+            row = rows.get(region, {})
             feature.setAttributes(feature.attributes() + [row.get(name) for name in metrics.names()])
             if not sink.addFeature(feature):
                 raise QgsProcessingException(self.writeFeatureError(sink, parameters, "OUTPUT"))
         return {"OUTPUT": destination}
-
-
-def _name_of(feature):
-    return f"feature {feature.id()}"
 
 
 def _write_regions(features, crs, context):
@@ -68,10 +65,12 @@ def _write_regions(features, crs, context):
     options = QgsVectorFileWriter.SaveVectorOptions()
     options.driverName = "GPKG"
     file = QgsVectorFileWriter.create(path, fields, QgsWkbTypes.Unknown, crs, context.transformContext(), options)
-    for feature in filter(QgsFeature.hasGeometry, features):
+    for name, feature in features.items():
+        if not feature.hasGeometry():
+            continue
         region = QgsFeature(fields)
         region.setGeometry(feature.geometry())
-        region["name"] = _name_of(feature)
+        region["name"] = name
         if not file.addFeature(region):
             raise QgsProcessingException(f"Cannot write {path} ({file.errorMessage()}).")
     del file  # This is how it is closed.

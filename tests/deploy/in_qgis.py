@@ -88,6 +88,17 @@ def test_polygons_keep_their_attributes_and_get_their_own_metrics():
     assert [(row["pland"], row["area_mn"]) for row in rows[1:]] == [(0, None), (None, None), (None, None)]
 
 
+def test_polygons_that_share_an_id_stay_apart():
+    corner = core.QgsRasterLayer("clc.tif").extent().center()
+    x, y = (100 * round(each / 100) + 1 for each in corner)
+    rings = [[[x, y], [x + width, y], [x + width, y + 1000], [x, y + 1000], [x, y]] for width in (1000, 3000)]
+    features = [{"type": "Feature", "id": 7, "geometry": {"type": "Polygon", "coordinates": [ring]}} for ring in rings]
+    crs = {"type": "name", "properties": {"name": "EPSG:3035"}}
+    Path("merged.geojson").write_text(json.dumps({"type": "FeatureCollection", "crs": crs, "features": features}))
+    rows = rows_of(run("metricsbypolygon", POLYGONS="merged.geojson", METRICS="ta", OUTPUT=TEMPORARY)["OUTPUT"])
+    assert [row["ta"] for row in rows] == pytest.approx([100, 300])
+
+
 def test_a_circle_keeps_its_whole_area():
     raster = core.QgsRasterLayer("clc.tif")
     x, y = raster.extent().center()
