@@ -9,7 +9,7 @@
 #include "census/class_rows.h"
 #include "cli/change_tables.h"
 #include "cli/result_tables.h"
-#include "metrics/catalogue.h"
+#include "metrics/wording.h"
 
 namespace patchcensus {
 namespace {
@@ -56,14 +56,20 @@ std::vector<const Metric*> shown_metrics(const Json& result, bool by_class) {
       .value_or(std::vector<const Metric*>());
 }
 
+Convention convention_of(const Json& result) {
+  const Json named = result.value(Json::json_pointer("/run/job/convention"), Json());
+  return named == "landscapemetrics" ? Convention::landscapemetrics : Convention::fragstats;
+}
+
 // Two columns of labels, and then one for each metric.
 class MetricTable {
  public:
   MetricTable(const Json& result, const char* first_title, const char* second_title, bool by_class)
       : metrics_(shown_metrics(result, by_class)), rows_{{first_title, second_title}, {"", ""}} {
     for (const Metric* metric : metrics_) {
-      rows_[0].push_back(metric->title);
-      rows_[1].push_back(metric->name + (metric->unit.empty() ? "" : " (" + metric->unit + ")"));
+      const Wording words = wording_of(*metric, convention_of(result));
+      rows_[0].push_back(words.title);
+      rows_[1].push_back(metric->name + (words.unit.empty() ? "" : " (" + words.unit + ")"));
     }
   }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "metrics/measure.h"
+#include "metrics/wording.h"
 
 namespace patchcensus {
 namespace {
@@ -101,6 +102,10 @@ Json describe_metrics() {
                     {"needs_metres", m.needs_metres},
                     {"needs_cores", m.needs_cores},
                     {"counts_cells", m.counts_cells}});
+    const Wording theirs = wording_of(m, Convention::landscapemetrics);
+    if (theirs == wording_of(m, Convention::fragstats)) continue;
+    list.back()["landscapemetrics"] = {
+        {"unit", theirs.unit}, {"title", theirs.title}, {"definition", theirs.definition}};
   }
   return list;
 }

@@ -43,6 +43,10 @@ template <CellShape Cells>
   const double least_faces = as_double(least_perimeter(patch_size.area_cells));
   const auto weight = static_cast<double>(follows_fragstats_);
   const double compact_faces = weight * least_faces + (1 - weight) * 4 * root_area;
+  double boundary = faces;
+  if constexpr (Cells == CellShape::oblong) {  // That square is one on the ground.
+    boundary = weight * faces + (1 - weight) * length * length_unit_m_ / std::sqrt(area_unit_m2_);
+  }
 
   SizeValues measures;
   measures.values[area] =
@@ -50,7 +54,7 @@ template <CellShape Cells>
   measures.values[perim] =
       by_row ? static_cast<Int128>(patch_size.ground_length) : rounded(length * perimeter_scale_);
   measures.values[para] = rounded(length / size * ratio_scale_);
-  measures.values[shape] = rounded(faces / compact_faces * fraction_scale);
+  measures.values[shape] = rounded(boundary / compact_faces * fraction_scale);
   measures.values[frac] = rounded(dimension * fraction_scale);
   measures.ln_area = rounded(ln_size * fraction_scale);
   measures.ln_perimeter = rounded(ln_length * fraction_scale);

@@ -110,3 +110,13 @@ def test_the_patch_table_holds_every_patch_once(cli, verb):
     ]
     found = [tuple(map(float, row.values()))[:7] for row in rows]
     np.testing.assert_allclose(sorted(found), sorted(expected), rtol=1e-12)
+
+
+def test_a_table_has_the_units_and_titles_of_its_convention(cli, samples):
+    job = "run", samples / "clc.tif", "--metrics=para_mn,para_cv,dcore_mn"
+    for convention, title, heading in [
+        ("fragstats", "mean disjunct core area", "para_mn (m/ha) para_cv (%) dcore_mn (ha)"),
+        ("landscapemetrics", "mean cores in a patch", "para_mn (m/m²) para_cv (%) dcore_mn"),
+    ]:
+        titles, names = cli(*job, "--convention", convention).splitlines()[:2]
+        assert title in titles and names.split() == heading.split()
