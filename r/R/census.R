@@ -75,6 +75,9 @@ run_job <- function(map, options, files = character()) {
   if (sum(nzchar(names(options))) < length(options)) {
     refuse("Give each option by its name, as in connectivity = 4.")
   }
+  if (anyDuplicated(names(options))) {
+    refuse("The option ", names(options)[anyDuplicated(names(options))], " is given twice.")
+  }
   outputs <- setdiff(intersect(names(options), output_options), names(files))
   if (length(outputs) > 0) refuse("For the output `", outputs[1], "`, see ?patch_table.")
   regions <- named_polygons(options[["regions"]], options[["region_field"]])
@@ -84,8 +87,10 @@ run_job <- function(map, options, files = character()) {
   }
   run <- if (inherits(map, "cluster_map")) run_on_cluster else run_here
   result <- run(map, options, regions$polygons, files)
+  check_crs_of_bbox(options[["bbox"]], result$run$map$crs)
   warn_about(result)
-  list(result = result, region_values = regions$values)
+  # A buffer is named by its point and its radius, as in "A 500m".
+  list(result = result, region_values = if (is.null(options[["radii"]])) regions$values)
 }
 
 by_layer <- function(x, table_of) {
@@ -105,9 +110,36 @@ request_of <- function(options) {
     options[["legend"]] <- jsonlite::parse_json(call_program(words))
   }
   request <- Map(function(name, value) {
-    if (name %in% list_options) as.list(unname(value)) else json_value(value)
+    if (name %in% list_options) as.list(in_order(name, value)) else json_value(value)
   }, names(options), options)
   structure(request, names = as.character(names(request)))
+}
+
+# What the four numbers mean, in the order in which the program takes them.
+number_names <- list(bbox = c("xmin", "ymin", "xmax", "ymax"),
+                     window = c("col", "row", "cols", "rows"))
+
+# terra and sf give the sides of a rectangle in different orders, so names decide if there are any.
+in_order <- function(option, value) {
+  wanted <- number_names[[option]]
+  if (inherits(value, "SpatExtent") && option == "bbox") value <- as.vector(value)
+  if (is.null(wanted) || is.null(names(value))) return(unname(value))
+  if (length(value) != 4 || !setequal(names(value), wanted)) {
+    refuse("Name the numbers of a ", option, " ", toString(wanted), ", or give them in that order ",
+           "without names.")
+  }
+  unname(as.list(unclass(value))[wanted])
+}
+
+# sf's bbox has a CRS, which the program never sees.
+check_crs_of_bbox <- function(bbox, crs_of_map) {
+  if (!inherits(bbox, "bbox") || is.na(sf::st_crs(bbox)) || !isTRUE(nzchar(crs_of_map))) return()
+  corners <- matrix(unclass(bbox)[number_names$bbox], 2, byrow = TRUE)
+  moved <- sf::sf_project(sf::st_crs(bbox), sf::st_crs(crs_of_map), corners, keep = TRUE,
+                          warn = FALSE, authority_compliant = FALSE)
+  if (!isTRUE(all.equal(moved, corners, tolerance = 1e-7, check.attributes = FALSE))) {
+    refuse("The bbox is in another CRS than the map; transform it, or give it as regions.")
+  }
 }
 
 json_value <- function(value) {
@@ -123,7 +155,8 @@ json_value <- function(value) {
 }
 
 to_json <- function(value) {
-  jsonlite::toJSON(value, auto_unbox = TRUE, digits = NA, na = "null", null = "null")
+  jsonlite::toJSON(value, auto_unbox = TRUE, digits = NA, na = "null", null = "null",
+                   json_verbatim = TRUE)
 }
 
 refuse <- function(...) {

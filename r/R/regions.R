@@ -15,15 +15,34 @@ named_polygons <- function(regions, field) {
   }
   values <- if (is.null(field)) seq_len(nrow(regions)) else regions[[field]]
   shapes <- sf::st_zm(sf::st_geometry(regions))
-  list(polygons = sf::st_sf(name = enc2utf8(as.character(values)), geometry = shapes),
+  list(polygons = sf::st_sf(name = names_of(values), geometry = shapes),
        values = values)
+}
+
+# as.character keeps 15 digits, which would merge regions whose numbers differ only after those.
+names_of <- function(values) {
+  text <- as.character(values)
+  if (is.double(values) && !is.object(values)) {
+    exact <- which(values == round(values) | as.numeric(text) != values)
+    text[exact] <- sprintf("%.17g", values[exact])
+  }
+  if (length(unique(text)) < length(unique(values))) {
+    refuse("Some regions' names differ only in what R does not print; make them text.")
+  }
+  enc2utf8(text)
 }
 
 read_polygons <- function(file) {
   if (length(sf::st_layers(file)$name) > 1) {
     refuse(file, " has several layers; read one with sf::read_sf, and pass that.")
   }
-  sf::read_sf(file)
+  # Or GDAL would take a name such as 12-03-01 for a date.
+  options <- if (grepl("json$", file, ignore.case = TRUE)) "DATE_AS_STRING=YES" else character()
+  read <- function(...) sf::read_sf(file, options = options, ...)
+  table <- suppressWarnings(read())
+  # A double cannot hold every 64-bit id.
+  is_rounded <- function(column) is.double(column) && any(abs(unclass(column)) >= 2^53, na.rm = TRUE)
+  if (any(vapply(table, is_rounded, NA))) read(int64_as_string = TRUE) else table
 }
 
 write_polygons <- function(polygons, folder) {
@@ -32,13 +51,20 @@ write_polygons <- function(polygons, folder) {
   file
 }
 
-# Polygons travel as WKB, which is exact and quick to write.
+# Polygons travel as WKB, which is exact and quick to write. The API takes a point only as GeoJSON.
+geometry_json <- function(shape, wkb) {
+  if (inherits(shape, "POINT") && !anyNA(shape)) {
+    place <- sprintf("[%.17g,%.17g]", shape[1], shape[2])
+    return(list(type = "Point", coordinates = structure(place, class = "json")))
+  }
+  list(type = "WKB", base64 = gsub("\n", "", jsonlite::base64_enc(wkb), fixed = TRUE))
+}
+
 geojson_of <- function(polygons) {
-  features <- Map(function(name, wkb) {
-    text <- gsub("\n", "", jsonlite::base64_enc(wkb), fixed = TRUE)
-    list(type = "Feature", properties = list(name = name),
-         geometry = list(type = "WKB", base64 = text))
-  }, polygons$name, sf::st_as_binary(sf::st_geometry(polygons), endian = "little"))
+  shapes <- sf::st_geometry(polygons)
+  features <- Map(function(name, shape, wkb) {
+    list(type = "Feature", properties = list(name = name), geometry = geometry_json(shape, wkb))
+  }, polygons$name, shapes, sf::st_as_binary(shapes, endian = "little"))
   crs <- sf::st_crs(polygons)
   list(type = "FeatureCollection", features = unname(features),
        crs = list(type = "name", properties = list(name = if (is.na(crs)) "map" else crs$wkt)))

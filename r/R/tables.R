@@ -59,7 +59,7 @@ with_outlines <- function(table, crs) {
 
 # Names come back as text. Turning them into the user's own values lets the table join to theirs.
 with_region_values <- function(table, values) {
-  if (!is.null(values)) table$region <- values[match(table$region, as.character(values))]
+  if (!is.null(values)) table$region <- values[match(table$region, names_of(values))]
   table
 }
 

@@ -60,7 +60,9 @@ calculate_lsm(landscape, level = NULL, metric = NULL, what = NULL, directions = 
   The definitions are those of \pkg{landscapemetrics}, where \code{\link{census}} follows FRAGSTATS.
   Three figures can still differ: \code{circle}, since some of that package's circles do not enclose
   their patch; the landscape's \code{pladj} beside no-data; and \code{nlsi} of a class that covers
-  over half the landscape.
+  over half the landscape. On cells that are not square, that package also swaps a cell's width and
+  height in lengths. Ours are the true ones, so \code{perim}, \code{te}, \code{ed}, \code{para},
+  \code{shape}, \code{frac}, \code{pafrac} and \code{cohesion} differ there.
 
   Patches are numbered by class, and then by their first cell, row by row. A map in degrees gets true
   areas and lengths.

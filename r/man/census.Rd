@@ -15,6 +15,10 @@
 
   \code{regions} is an \code{sf} object, a \code{SpatVector} or a file, in any CRS. Regions are named
   by the column \code{region_field}, or else by the column \code{name}, or else by their row numbers.
+  With \code{radii} they are points, and each buffer is named like \code{"A 500m"}.
+
+  A \code{bbox} may be the extent of \pkg{terra} or the bounding box of \pkg{sf}. If its numbers or
+  those of a \code{window} have names, they are read by those names.
 
   On this machine there are three more options: \code{band} and \code{nodata} for a path, and
   \code{threads}. On a cluster, \code{region_set} names regions that the cluster keeps.

@@ -32,6 +32,11 @@ halves <- function(...) {
   sf::st_sf(..., geometry = c(box(0), box(200)), crs = 3035)
 }
 
+sites <- function() {
+  places <- data.frame(name = c("A", "B"), x = c(150, 250) + 4e6, y = 150 + 4e6)
+  sf::st_as_sf(places, coords = c("x", "y"), crs = 3035)
+}
+
 of_classes <- function(x, metric, ...) {
   table <- census(x, metrics = metric, ...)
   table$value[table$level == "class"]

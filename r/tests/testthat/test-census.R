@@ -120,3 +120,41 @@ test_that("polygons are valid, and have their patches' areas and the map's CRS",
   expect_equal(nrow(patch_polygons(list(land(), land()))), 2 * nrow(shapes))
   expect_equal(nrow(patch_polygons(land(), min_cells = 99)), 0)
 })
+
+test_that("a rectangle with names is read by them", {
+  west <- terra::ext(c(0, 200, 100, 300) + 4e6)
+  expected <- census(terra::crop(land(), west), metrics = "ca")
+  for (bbox in list(west, as.vector(west), as.list(rev(as.vector(west))), sf::st_bbox(west),
+                    sf::st_bbox(as.vector(west), crs = sf::st_crs(3035)))) {
+    expect_identical(census(land(), bbox = bbox, metrics = "ca"), expected)
+  }
+  expect_identical(census(land(), window = c(rows = 2, cols = 2, row = 0, col = 0), metrics = "ca"),
+                   expected)
+  expect_error(census(land(), window = c(x = 0, y = 0, w = 2, h = 2)), "col, row, cols, rows")
+  elsewhere <- sf::st_bbox(as.vector(west), crs = sf::st_crs(3857))
+  expect_error(census(land(), bbox = elsewhere), "another CRS")
+})
+
+test_that("buffers are named by their points and radii", {
+  names <- c("A 100m", "A 0.2km", "B 100m", "B 0.2km")
+  job <- list(land(), regions = sites(), radii = c("100m", "0.2km"))
+  for (table_of in list(census, patch_table, lsm_p_area, lsm_l_ta)) {
+    expect_setequal(suppressWarnings(do.call(table_of, job))$region, names)
+  }
+})
+
+test_that("regions keep names that R or GDAL would round or take for dates", {
+  regions_of <- function(regions) {
+    table <- census(land(), regions = regions, metrics = "ta")
+    table$region[table$level == "landscape"]
+  }
+  for (names in list(1e15 + 1:2, c(0.3, 0.1 + 0.2), as.Date("2020-01-01") + 0:1)) {
+    expect_identical(regions_of(halves(name = names)), names)
+  }
+  file <- tempfile(fileext = ".geojson")
+  sf::write_sf(halves(name = c("1-2-3", "01-02-03")), file)
+  expect_identical(regions_of(file), c("1-2-3", "01-02-03"))
+  writeLines(sub('"01-02-03"', "617700169958293504",
+                 sub('"1-2-3"', "617700169958293503", readLines(file))), file)
+  expect_identical(regions_of(file), c("617700169958293503", "617700169958293504"))
+})

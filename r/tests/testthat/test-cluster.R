@@ -21,6 +21,13 @@ test_that("a cluster gives the same tables as this machine", {
   expect_identical(styles[[1]], styles[[2]])
 })
 
+test_that("a cluster takes points with radii", {
+  tables <- lapply(list(remote, land()), function(map) {
+    suppressWarnings(census(map, regions = sites(), radii = c("100m", "1km"), metrics = "ta"))
+  })
+  expect_identical(tables[[1]], tables[[2]])
+})
+
 test_that("a control node that is down is passed over", {
   servers <- c("https://127.0.0.1:1", Sys.getenv("PATCHCENSUS_SERVER"))
   expect_equal(of_classes(cluster_map("r-test", servers), "ca"), c(4, 6))

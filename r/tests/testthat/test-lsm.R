@@ -21,3 +21,9 @@ test_that("what cannot be honoured is refused", {
   expect_error(calculate_lsm(land(), what = "lsm_c_shdi"), "has no lsm_c_shdi")
   expect_error(lsm_c_tca(land(), consider_boundary = TRUE), "consider_boundary")
 })
+
+test_that("on oblong cells, the shape index is that of the lengths on the ground", {
+  bar <- terra::rast(matrix(1, 1, 4), crs = "EPSG:3035", extent = terra::ext(c(0, 80, 0, 50) + 4e6))
+  expect_equal(lsm_p_shape(bar)$value, 0.25 * 260 / sqrt(80 * 50))
+  expect_equal(lsm_l_shape_mn(bar)$value, 0.25 * 260 / sqrt(80 * 50))
+})
