@@ -68,6 +68,11 @@ Result<Georeference> interpret(const Evidence& evidence) {
         "be in WGS 84.");
   }
   if (crs) map.crs_wkt = wkt_of(crs.get());
+  if (crs && map.crs_wkt.empty()) {  // What a VRT makes of a text that is no CRS.
+    return fail(Problem::bad_input,
+                "GDAL cannot read the CRS that the map was given; give a code such as EPSG:32632, "
+                "or WKT.");
+  }
   if (!grid && !evidence.transform) {
     measure_unplaced(map, evidence);
     return found;

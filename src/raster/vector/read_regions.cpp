@@ -2,6 +2,8 @@
 #include "raster/files/snapshot.h"
 
 #include <fmt/format.h>
+#include <algorithm>
+#include <array>
 #include <functional>
 #include <set>
 
@@ -49,9 +51,11 @@ Result<std::string> name_of(OGRFeatureH feature, OGRLayerH layer, size_t number,
   }
   const auto definition = [&](int i) { return GDAL(OGR_F_GetFieldDefnRef)(feature, i); };
   if (index >= 0 && GDAL(OGR_F_IsFieldSetAndNotNull)(feature, index) != 0) {
-    return GDAL(OGR_Fld_GetType)(definition(index)) == OFTReal
-               ? fmt::format("{}", GDAL(OGR_F_GetFieldAsDouble)(feature, index))
-               : text_of(GDAL(OGR_F_GetFieldAsString)(feature, index));
+    const OGRFieldType type = GDAL(OGR_Fld_GetType)(definition(index));
+    if (type == OFTReal) return fmt::format("{}", GDAL(OGR_F_GetFieldAsDouble)(feature, index));
+    std::string name = text_of(GDAL(OGR_F_GetFieldAsString)(feature, index));
+    if (type == OFTDate) std::ranges::replace(name, '/', '-');  // As every client writes a date.
+    return name;
   }
   std::vector<std::string> fields(GDAL(OGR_F_GetFieldCount)(feature));
   for (int i = 0; std::cmp_less(i, fields.size()); ++i) {
@@ -135,8 +139,10 @@ Result<std::string> visit_features(const std::string& path, const std::string& f
     return fail(Problem::bad_input, "{} cannot be read as regions ({}); check it with ogrinfo.",
                 path, trap.reason());
   };
+  // Or GeoJSON's driver takes a name such as 12-03-01 for a date. With the @, others do not object.
+  const std::array<const char*, 2> options{"@DATE_AS_STRING=YES", nullptr};
   const Dataset dataset(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_VECTOR | GDAL_OF_VERBOSE_ERROR,
-                                         nullptr, nullptr, nullptr));
+                                         nullptr, options.data(), nullptr));
   if (const std::filesystem::path file = path;
       !dataset && file.has_extension() && vector_driver_for(file, GDAL_DCAP_OPEN) == nullptr) {
     return fail(Problem::bad_input,
