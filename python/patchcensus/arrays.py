@@ -106,9 +106,7 @@ class ArrayMap:
         return folder / "cells.vrt"
 
     def _georeference(self) -> str:
-        crs = self.crs.to_wkt() if hasattr(self.crs, "to_wkt") else str(self.crs or "")
-        if crs.isdigit():
-            crs = f"EPSG:{crs}"
+        crs = _crs_text(self.crs)
         facts = {
             "coordinates": self.coordinates,
             "read_by_gdal_from": self.read_by_gdal_from,
@@ -121,6 +119,19 @@ class ArrayMap:
             + '<Metadata domain="patchcensus">'
             + f'<MDI key="array">{escape(json.dumps(facts))}</MDI></Metadata>'
         )
+
+
+def _crs_text(crs: Any) -> str:
+    """The program refuses a text that GDAL cannot read."""
+    if isinstance(crs, (dict, tuple, list)) and crs:
+        try:
+            import pyproj
+
+            crs = pyproj.CRS.from_user_input(crs)
+        except (ImportError, RuntimeError) as error:
+            raise BadInput(f'Give the crs as text, such as "EPSG:3035" ({error}).') from error
+    text = crs.to_wkt() if hasattr(crs, "to_wkt") else str(crs or "")
+    return f"EPSG:{text}" if text.isdigit() else text
 
 
 def _storable(values: Any) -> Any:

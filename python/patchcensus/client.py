@@ -16,7 +16,7 @@ import pandas as pd
 from .changes import Change
 from .connection import Connection
 from .errors import BadInput, Error, JobFailed, Unavailable
-from .options import FilePath, JobOptions, flags_of, regions_in, request_of
+from .options import FilePath, JobOptions, flags_of, request_of
 from .program import call_program
 from .progress import progress_bar
 from .ranges import download_by_ranges
@@ -100,12 +100,10 @@ class Client:
         `kind="change"`, give two names.
         """
         request = request_of(options) | {"raster": name}
-        if (regions := regions_in(options)) is not None:
+        if regions := Regions.of_job(options):
             if region_set:
                 raise BadInput("Give either regions or a region_set.")
-            request["regions"] = geojson_of(
-                regions, options.get("region_field"), options.get("region_layer")
-            )
+            request["regions"] = geojson_of(regions)
         elif region_set:
             request["regions"] = region_set
         status = self._connection.ask(
@@ -118,7 +116,7 @@ class Client:
         # A job runs on the node that accepted it, and the next node may have a free slot.
         if "queue_position" in status:
             self._connection.move_on()
-        shapes = None if "radii" in request else Regions.of_job(options)
+        shapes = None if "radii" in request else regions
         return Job(self._connection, status["id"], shapes)
 
     def job(self, job_id: str) -> Job:

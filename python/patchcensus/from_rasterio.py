@@ -1,13 +1,11 @@
 """A rasterio dataset as a map. The caller has rasterio, so this package does not depend on it."""
 
-import contextlib
-import glob
-import os
 from typing import Any
 
 import numpy as np
 
 from .arrays import ArrayMap
+from .dataset_files import windows_of
 from .errors import BadInput
 
 NO_MASK_OF_ITS_OWN = {"all_valid", "nodata", "alpha"}
@@ -17,46 +15,36 @@ def is_rasterio_dataset(raster: Any) -> bool:
     return hasattr(raster, "read_masks") and hasattr(raster, "transform")
 
 
-def file_behind(dataset: Any) -> str | None:
-    """The name of the file, if the program would find the same map there.
-
-    The map then need not fit in memory. A dataset may differ from its file: it may be warped, be
-    an overview, or have changes that are not saved yet. Its name may by now be another file's.
-    """
-    import rasterio
-
-    name = str(dataset.name)
-    if type(dataset) is not rasterio.DatasetReader:
+def alpha_band(dataset: Any, band: int, nodata: float | str | None) -> int | None:
+    """The band whose zeros hide cells of `band`, by the rule of src/raster/band_choice.cpp."""
+    if band == dataset.count or not _ends_in_alpha(dataset) or _has_mask_band(dataset, band - 1):
         return None
-    if dataset.driver in ("netCDF", "Zarr"):  # Their coordinates outrank the dataset's transform.
-        return name
-    if dataset.driver not in ("GTiff", "VRT"):
-        return None
-    if not (os.path.isfile(name) or name.startswith(("http://", "https://", "s3://"))):
-        return None
-    if dataset.driver == "GTiff" and os.path.isfile(name) and not _is_open(name):
-        return None
-    with rasterio.open(name) as plain:
-        same = (plain.shape, plain.transform) == (dataset.shape, dataset.transform)
-    return name if same else None
+    # GDAL marks the last of any four byte bands as alpha, even if they are four years.
+    if dataset.count != 4 or dataset.dtypes[-1] != "uint8":
+        return int(dataset.count)
+    if nodata is None and "alpha" in {flag.name for flag in dataset.mask_flag_enums[band - 1]}:
+        raise BadInput(
+            "The last of the four bands is marked as alpha, which many programs do unasked; if it "
+            'holds classes, pass a nodata value or nodata="none", and if it is a mask, pass the '
+            "cells as a masked array."
+        )
+    return None
 
 
-def _is_open(path: str) -> bool:
-    """Whether this process holds that very file open, as GDAL does a GeoTIFF."""
-    for descriptor in glob.glob("/proc/self/fd/*"):
-        with contextlib.suppress(OSError):
-            if os.path.samefile(descriptor, path):
-                return True
+def hides_data(dataset: Any, band: int, alpha: int | None) -> bool:
+    """Whether a mask band, or that alpha band, hides any cell that is not no-data anyway."""
+    if alpha is None and not _has_mask_band(dataset, band - 1):
+        return False
+    for window in windows_of(dataset):
+        read_shown = dataset.read if alpha else dataset.read_masks
+        hidden = dataset.read(band, window=window)[read_shown(alpha or band, window=window) == 0]
+        if np.any(~np.isnan(hidden) & (hidden != dataset.nodatavals[band - 1])):
+            return True
     return False
 
 
-def has_mask(path: str) -> bool:
-    """Whether the file has a mask band, which is apart from any no-data value."""
-    import rasterio
-
-    with contextlib.suppress(rasterio.RasterioIOError), rasterio.open(path) as dataset:
-        return _has_mask_band(dataset, 0)
-    return False
+def _ends_in_alpha(dataset: Any) -> bool:
+    return bool(dataset.count > 1 and dataset.colorinterp[-1].name == "alpha")
 
 
 def _has_mask_band(dataset: Any, index: int) -> bool:
@@ -66,16 +54,14 @@ def _has_mask_band(dataset: Any, index: int) -> bool:
 def read_dataset(dataset: Any, band: int | None, nodata: float | str | None) -> ArrayMap:
     if dataset.closed:
         raise BadInput(f"The dataset {dataset.name} is closed; take the census while it is open.")
-    # GDAL marks the last of any four byte bands as alpha, even if they are four years.
-    has_alpha = dataset.count not in (1, 4) and dataset.colorinterp[-1].name == "alpha"
-    if band is None and dataset.count - has_alpha == 1:
+    if band is None and dataset.count - _ends_in_alpha(dataset) == 1:
         band = 1
-    if band not in dataset.indexes:
+    if band is None or band not in dataset.indexes:
         raise BadInput(f"Set band to the band that holds the classes, from 1 to {dataset.count}.")
     index = dataset.indexes.index(band)
     cells = np.ma.asarray(dataset.read(band))
-    if has_alpha:
-        cells.mask = dataset.read(dataset.count) == 0
+    if alpha := alpha_band(dataset, band, nodata):
+        cells.mask = dataset.read(alpha) == 0
     elif _has_mask_band(dataset, index):
         cells.mask = dataset.read_masks(band) == 0
     elif hasattr(dataset, "src_dataset") and dataset.nodata is None and nodata not in (0, "none"):

@@ -1,12 +1,14 @@
 """An xarray DataArray as a map. This only collects what it says: the program interprets that."""
 
+import contextlib
+import warnings
 from typing import Any
 
 import numpy as np
 
 from .arrays import ArrayMap
 from .errors import BadInput
-from .from_rasterio import has_mask
+from .from_rasterio import alpha_band, hides_data
 
 # What `band=` may choose along. Any other dimension could be x or y.
 LAYER_DIMENSIONS = "band", "layer", "time", "year"
@@ -40,14 +42,38 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
     if nodata is None:
         _question_nodata(found, is_computed=not source)
         _warn_of_invalid_cells(found, array.attrs)
-    # rioxarray moves _FillValue to the encoding when it applies the file's mask.
-    is_unmasked = "rasterio_dtype" in array.encoding and "_FillValue" not in array.encoding
-    if source and is_unmasked and layer.dtype == array.encoding["rasterio_dtype"] and has_mask(source):
-        found.warnings.append(
-            "The array's file has a mask, which the array lacks, so masked cells are counted; open "
-            "it with masked=True, or give its path."
-        )
+    if source and "rasterio_dtype" in array.encoding:
+        with contextlib.suppress(OSError):  # The file may be gone.
+            found.cells = _with_the_files_mask(array, layer, source, nodata)
     return found
+
+
+def _with_the_files_mask(array: Any, layer: Any, source: str, nodata: float | str | None) -> Any:
+    """The cells of a layer that rioxarray has read. Unasked, it applies no mask and no alpha band."""
+    import rasterio
+
+    band = int(layer["band"]) if "band" in layer.coords and layer["band"].size == 1 else 1
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore", rasterio.errors.NotGeoreferencedWarning)
+        file = rasterio.open(source)
+    with file:
+        if band not in file.indexes:
+            return layer.values
+        alpha = alpha_band(file, band, nodata)
+        if alpha and "band" in array.dims and alpha in array["band"].values:
+            shown = _one_layer(array.sel(band=alpha), None).values
+            return np.ma.masked_where(~(shown > 0), layer.values)
+        # rioxarray moves _FillValue to the encoding when it applies the file's mask.
+        is_masked = "_FillValue" in array.encoding or layer.dtype != array.encoding["rasterio_dtype"]
+        # GDAL's own mask overlooks an alpha band where there is a no-data value too.
+        flags = {flag.name for flag in file.mask_flag_enums[band - 1]}
+        if (is_masked and (not alpha or "alpha" in flags)) or not hides_data(file, band, alpha):
+            return layer.values
+    way_on = "keep its alpha band and choose with band=" if alpha else "open it with masked=True"
+    raise BadInput(
+        f"The array's file has a mask, which the array lacks; {way_on}, or give the file's path. "
+        'To count the array as it is, delete its encoding["source"].'
+    )
 
 
 def _one_layer(array: Any, band: int | None) -> Any:

@@ -18,9 +18,10 @@ import numpy as np
 
 from .arrays import ArrayMap, CellSize
 from .changes import Change
+from .dataset_files import file_behind
 from .declared import DEFAULT_OUTPUTS, OUTPUTS
 from .errors import BadInput
-from .from_rasterio import file_behind, is_rasterio_dataset, read_dataset
+from .from_rasterio import is_rasterio_dataset, read_dataset
 from .from_xarray import is_data_array, read_data_array
 from .options import FilePath, JobOptions, flags_of, request_of
 from .patch_table import has_pyarrow
@@ -37,9 +38,15 @@ if TYPE_CHECKING:
 class Scratch:
     """A temporary folder that lasts as long as the result whose files it holds."""
 
-    def __init__(self) -> None:
+    def __init__(self, files: dict[str, bytes] | None = None) -> None:
         self.folder = Path(tempfile.mkdtemp(prefix="patchcensus-"))
-        weakref.finalize(self, shutil.rmtree, self.folder, ignore_errors=True)
+        weakref.finalize(self, _remove, self.folder, os.getpid())
+        for name, contents in (files or {}).items():
+            (self.folder / name).write_bytes(contents)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy or a pickle may outlive this folder, so it takes the files along."""
+        return Scratch, ({each.name: each.read_bytes() for each in self.folder.iterdir()},)
 
     def read(self, name: str) -> Iterator[bytes]:
         kind = Path(name).stem
@@ -53,6 +60,11 @@ class Scratch:
             raise BadInput("That job kept its table as CSV; install pyarrow and run it again.")
         with open(path, "rb") as file:
             yield from iter(lambda: file.read(1 << 20), b"")
+
+
+def _remove(folder: Path, owner: int) -> None:
+    if os.getpid() == owner:  # A forked process shares its parent's folder.
+        shutil.rmtree(folder, ignore_errors=True)
 
 
 def run(
@@ -151,7 +163,7 @@ def _run(
             warnings += [sentence for sentence in its_warnings if sentence not in warnings]
         if regions := Regions.of_job(options):
             flags["regions"] = regions.path or _regions_file(regions, Path(inputs))
-            flags["region_layer"] = options.get("region_layer")
+            flags["region_layer"] = options.get("region_layer") if regions.path else None
         try:
             output = call_program(["run", "--format=json", *flags_of(flags), "--", *paths], progress)
         except BadInput as error:

@@ -6,6 +6,8 @@ import os
 from collections.abc import Callable
 from typing import Any
 
+import pandas as pd
+
 from .errors import BadInput
 from .options import JobOptions, regions_in
 from .shapes import import_geopandas, one_row_each
@@ -15,12 +17,20 @@ class Regions:
     """A GeoDataFrame, a GeoSeries or a file; or else a function that fetches a GeoDataFrame."""
 
     def __init__(self, given: Any, field: str | None = None, layer: str | None = None) -> None:
-        self.path = os.fspath(given) if isinstance(given, (str, os.PathLike)) else None
-        if self.path and os.path.exists(self.path):
-            self.path = os.path.abspath(self.path)  # It may be read after a change of folder.
-        self._given = given.copy(deep=False) if hasattr(given, "geometry") else given
         self._field = field or "name"
-        self._layer = layer
+        self._given = given.copy() if hasattr(given, "geometry") else given
+        self._unreadable = ""
+        self.path: str | None = None
+        """Of a file in which the program finds the same names as this does."""
+        if isinstance(given, (str, os.PathLike)):
+            self.path = os.path.abspath(given) if os.path.exists(given) else os.fspath(given)
+            try:
+                # Now, because the file may be replaced before the result is joined to it.
+                self._given = _read(self.path, layer)
+                if not _is_plain(self._names()):
+                    self.path = None
+            except BadInput as error:  # The program reads some files without geopandas's help.
+                self._unreadable = str(error)
 
     @staticmethod
     def of_job(options: JobOptions) -> "Regions | None":
@@ -32,28 +42,37 @@ class Regions:
     def fetched_by(fetch_geojson: Callable[[], dict[str, Any]]) -> "Regions":
         return Regions(lambda: import_geopandas().GeoDataFrame.from_features(fetch_geojson()))
 
-    def named_polygons(self, rows: int | None = None) -> Any:
-        """Just the names and the shapes."""
-        table = self._features(rows)
-        return table[[self._field, table.geometry.name]].reset_index(drop=True)
+    def named_polygons(self) -> Any:
+        """Just the shapes and the names, which GDAL and JSON then have no cause to rewrite."""
+        table = self._features()
+        table = table[[self._field, table.geometry.name]].reset_index(drop=True)
+        return table.assign(**{self._field: _as_sent(table[self._field])})
 
     def name_type(self) -> type:
         """int, float or str. The program makes names text, and pandas joins only like types."""
-        try:
-            kind = "O" if callable(self._given) else self.named_polygons(1).dtypes.iloc[0].kind
-        except BadInput:  # The program reads some files without geopandas's help.
+        if callable(self._given) or self._unreadable:
             return str
-        return {"i": int, "u": int, "f": float}.get(kind, str)
+        return {"i": int, "u": int, "f": float}.get(self._names().dtype.kind, str)
 
-    def table(self, crs_of_map: str) -> Any:
-        """A row for each region, with its shape and the user's own columns."""
+    def table(self, crs_of_map: str, names: "pd.Index[Any]") -> Any:
+        """A row for each of a result's regions, with its shape and the user's own columns."""
         features = self._features()
-        table = one_row_each(features, features[self._field].map(self.name_type()))
-        return table.set_crs(crs_of_map) if table.crs is None and crs_of_map else table
+        own_names = _as_sent(features[self._field]).map(self.name_type())
+        table = one_row_each(features, own_names)
+        if len(unknown := names.difference(table.index)) > 0:
+            raise BadInput(
+                f"geopandas finds no region named {unknown[0]!r}; pass the regions as a GeoDataFrame."
+            )
+        table = table.set_crs(crs_of_map) if table.crs is None and crs_of_map else table
+        return table.reindex(names)
 
-    def _features(self, rows: int | None = None) -> Any:
-        table = _read(self.path, self._layer, rows) if self.path else self._given
-        table, field = table() if callable(table) else table, self._field
+    def _names(self) -> Any:
+        return _without_categories(self._features()[self._field])
+
+    def _features(self) -> Any:
+        if self._unreadable:
+            raise BadInput(self._unreadable)
+        table, field = self._given() if callable(self._given) else self._given, self._field
         if not hasattr(table, "geometry"):
             raise BadInput(
                 "regions must be a GeoDataFrame, a GeoSeries or a path, "
@@ -71,8 +90,27 @@ class Regions:
         return table
 
 
-def geojson_of(regions: Any, field: str | None, layer: str | None = None) -> dict[str, Any]:
-    table = Regions(regions, field, layer).named_polygons()
+def _without_categories(names: Any) -> Any:
+    is_categorical = isinstance(names.dtype, pd.CategoricalDtype)
+    return names.astype(object).infer_objects() if is_categorical else names
+
+
+def _is_plain(names: Any) -> bool:
+    """GDAL and pandas spell dates and booleans differently."""
+    return names.dtype.kind in "iuf" or all(isinstance(each, str) for each in names.dropna())
+
+
+def _as_sent(names: Any) -> Any:
+    """Fractions travel as doubles, and all else as text. A missing name stays missing."""
+    names = _without_categories(names)
+    if names.dtype.kind == "f":
+        return names.astype(float)
+    return names.astype(str).astype(object).where(names.notna(), None)
+
+
+def geojson_of(regions: Any, field: str | None = None, layer: str | None = None) -> dict[str, Any]:
+    given = regions if isinstance(regions, Regions) else Regions(regions, field, layer)
+    table = given.named_polygons()
     crs = "map" if table.crs is None else table.crs.to_wkt()
     # Polygons travel as WKB, since writing their coordinates as text takes seconds.
     shapes = table.geometry
@@ -86,14 +124,16 @@ def geojson_of(regions: Any, field: str | None, layer: str | None = None) -> dic
     return collection
 
 
-def _read(path: Any, layer: str | None, rows: int | None) -> Any:
+def _read(path: str, layer: str | None) -> Any:
     geopandas = import_geopandas()
+    # Or GDAL would take a name such as 12-03-01 for a date.
+    options = {"DATE_AS_STRING": "YES"} if path.lower().endswith("json") else {}
     try:
         layers = [layer] if layer else _layers_with_shapes(geopandas, path)
         if layers[:1] == ["regions"]:  # What --regions-out writes repeats them for each class.
             layers = [name for name in layers if not name.startswith("class_")]
         if len(layers) == 1:
-            return geopandas.read_file(path, layer=layers[0], rows=rows)
+            return geopandas.read_file(path, layer=layers[0], **options)
     except Exception as error:  # Each of geopandas's engines has exceptions of its own.
         raise BadInput(f"{path} cannot be read as polygons ({error}).") from error
     raise BadInput(f"Choose a layer of {path} with region_layer, among: {', '.join(layers)}.")

@@ -254,7 +254,7 @@ class Result:
             return squares_of(run)
         if not (self.has_regions and self._regions):
             raise BadInput("That census had no polygons; run it with regions or a grid.")
-        return self._regions.table(run["map"]["crs"]).reindex(self.landscape.index)
+        return self._regions.table(run["map"]["crs"], self.landscape.index)
 
     @cached_property
     def _absent_classes(self) -> dict[int, dict[str, Any]]:

@@ -1,6 +1,9 @@
 """Objects of rasterio, xarray and geopandas give what their files give."""
 
 import os
+import pickle
+import subprocess
+from pathlib import Path
 
 import geopandas
 import numpy as np
@@ -10,6 +13,7 @@ import pytest
 import rasterio
 import rioxarray
 import xarray
+from patchcensus import dataset_files
 from rasterio.vrt import WarpedVRT
 from shapely.geometry import box
 
@@ -147,10 +151,104 @@ def test_an_open_dataset_is_not_confused_with_the_file_that_now_has_its_name(how
         assert_same(patchcensus.run(dataset), expected)
 
 
+@pytest.mark.parametrize("few_cells", [0, dataset_files.FEW_CELLS], ids=["large", "small"])
+@pytest.mark.parametrize("how", ["replaced", "renamed", "left behind"])
+@pytest.mark.parametrize("name", ["map.tif", "map.vrt"])
+def test_two_open_datasets_of_one_name_stay_apart(name, how, few_cells, monkeypatch):
+    monkeypatch.setattr(dataset_files, "FEW_CELLS", few_cells)
+
+    def opened(cells, source):
+        with rasterio.open(save(name=source), "r+") as file:
+            file.write(cells, 1)
+        subprocess.run(["gdal_translate", "-q", source, "map.vrt"], check=True)
+        Path(source).rename("map.tif" if name == "map.tif" else source)
+        dataset = rasterio.open(name if how == "left behind" else os.path.abspath(name))
+        assert dataset.read(1).any() and dataset_files.file_behind(dataset)
+        return dataset
+
+    with opened(CELLS, "first.tif") as earlier:
+        expected = patchcensus.run(name)
+        if how == "left behind":
+            os.mkdir("other")
+            monkeypatch.chdir("other")
+        else:
+            os.remove(name) if how == "replaced" else os.rename(name, "old")
+        with opened(np.ones_like(CELLS), "second.tif") as later:
+            assert_same(patchcensus.run(earlier), expected)
+            assert list(patchcensus.run(later).classes.index) == [1]
+
+
+@pytest.mark.parametrize("bands, dtype, nodata", [(2, "uint8", None), (2, "uint8", 3), (4, "uint16", None)])
+def test_an_alpha_band_hides_cells_however_the_map_comes(bands, dtype, nodata):
+    crs, transform = PLACES["metres"]
+    profile = {"crs": crs, "transform": rasterio.Affine(*transform), "nodata": nodata, "alpha": "YES"}
+    profile |= {"photometric": "RGB"} if bands == 4 else {}
+    with rasterio.open("map.tif", "w", "GTiff", 60, 40, bands, dtype=dtype, **profile) as file:
+        file.write(np.stack([CELLS] * (bands - 1) + [255 * (CELLS != 4)]).astype(dtype))
+    expected = patchcensus.run("map.tif", band=1)
+    assert 4 not in expected.classes.index
+    with rasterio.MemoryFile(Path("map.tif").read_bytes()) as memory:
+        assert_same(patchcensus.run(memory.open(), band=1), expected)
+    for masked in False, True:
+        assert_same(patchcensus.run(rioxarray.open_rasterio("map.tif", masked=masked), band=1), expected)
+    with pytest.raises(patchcensus.BadInput, match="keep its alpha band"):
+        patchcensus.run(rioxarray.open_rasterio("map.tif")[0])
+
+
+def test_a_crs_is_used_or_refused():
+    def area(crs):
+        return patchcensus.run(CELLS, cell_size=100, origin=(1e6, 2e5), crs=crs).landscape["ta"].item()
+
+    assert area(("EPSG", 2263)) == area({"init": "epsg:2263"}) == pytest.approx(area("EPSG:2263"))
+    for wrong in "UTM 32N", {"proj": "none"}:
+        with pytest.raises(patchcensus.BadInput, match="EPSG:"):
+            area(wrong)
+
+
+def two_plots(names):
+    shapes = [box(4e6, 3e6 - 800, 4e6 + width, 3e6) for width in (300, 900)]
+    return geopandas.GeoDataFrame({"name": names}, geometry=shapes, crs="EPSG:3035")
+
+
+@pytest.mark.parametrize("file", [None, "plots.geojson", "plots.gpkg"])
+@pytest.mark.parametrize("names", [
+    [True, False],
+    pd.to_datetime(["2020-01-01", "2021-01-01"]),
+    ["1-2-3", "01-02-03"],
+    [617700169958293503, 617700169958293504],
+    np.array([0.1, 2], "float32"),
+], ids=["booleans", "dates", "like dates", "64 bits", "floats"])
+def test_metrics_are_joined_to_their_own_polygons(names, file):
+    plots = two_plots(names)
+    if file:
+        plots.to_file(file)
+    for regions in [file] if file else [plots, plots.astype({"name": "category"})]:
+        found = patchcensus.run(save(nodata=None), regions=regions).regions
+        assert list(found["ta"]) == pytest.approx(list(found.area / 1e4)) == [24, 72]
+
+
+def test_a_file_of_regions_may_be_replaced_once_the_census_is_taken():
+    two_plots(["a", "b"]).to_file("plots.gpkg")
+    result = patchcensus.run(save(nodata=None), regions="plots.gpkg")
+    os.remove("plots.gpkg")
+    two_plots(["b", "a"]).to_file("plots.gpkg")
+    assert list(result.regions["ta"]) == pytest.approx(list(result.regions.area / 1e4))
+
+
+def test_a_pickled_result_keeps_its_files():
+    result = patchcensus.run(save(), patches=True, labels="id")
+    expected, pickled = result.patches(), pickle.dumps(result)
+    del result
+    restored = pickle.loads(pickled)
+    pd.testing.assert_frame_equal(restored.patches(), expected)
+    restored.save("labels", "ids.tif")
+
+
 def test_an_array_is_not_measured_in_silence_without_the_mask_of_its_file():
     with rasterio.open(save(nodata=None), "r+") as file:
         file.write_mask(CELLS != 4)
-    assert "has a mask" in " ".join(patchcensus.run(rioxarray.open_rasterio("map.tif")).warnings)
+    with pytest.raises(patchcensus.BadInput, match="has a mask"):
+        patchcensus.run(rioxarray.open_rasterio("map.tif"))
     masked = patchcensus.run(rioxarray.open_rasterio("map.tif", masked=True))
     assert (masked.digest, masked.warnings) == (patchcensus.run("map.tif").digest, [])
 
