@@ -2,6 +2,7 @@
 
 #include "api/responses.h"
 #include "base/timestamp.h"
+#include "census/class_options.h"
 
 namespace patchcensus {
 namespace {
@@ -9,16 +10,6 @@ namespace {
 std::string_view name_of_state(JobState state) {
   if (state == JobState::pending) return "pending";
   return state == JobState::done ? "done" : "failed";
-}
-
-// Whoever has a job's id may see it, but a URL's query may hold a signature.
-Json request_of(const JobRecord& job) {
-  Json request = Json::parse(job.request, nullptr, false);
-  if (request.contains("url")) {
-    const std::string url = request["url"];
-    request["url"] = url.substr(0, url.find('?'));
-  }
-  return request;
 }
 
 void add_state(const JobStatus& status, Json& document) {
@@ -45,6 +36,16 @@ std::string_view name_of(Role role) {
   return role == Role::admin ? "admin" : "analyst";
 }
 
+// Whoever has a job's id may see it, but a URL's query may hold a signature.
+Json document_of_request(const std::string& text) {
+  Json request = with_groups_as_a_list(Json::parse(text, nullptr, false));
+  if (request.contains("url")) {
+    const std::string url = request["url"];
+    request["url"] = url.substr(0, url.find('?'));
+  }
+  return request;
+}
+
 Json document_of(const JobStatus& status) {
   const JobRecord& job = status.job;
   const bool is_import = job.kind == JobKind::import;
@@ -54,7 +55,7 @@ Json document_of(const JobStatus& status) {
                    {"user", job.user},
                    {"raster", job.map_name},
                    {"version", job.maps.empty() ? job.id : job.maps.front().version},
-                   {"request", request_of(job)},
+                   {"request", document_of_request(job.request)},
                    {"driver", job.driver},
                    {"takeovers", job.takeovers},
                    {"submitted", rfc3339(job.submitted_ms)}};

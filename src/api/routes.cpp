@@ -7,6 +7,7 @@ std::span<const ApiRoute> api_routes() {
       {"POST", "/v1/jobs", submit_census, Access::submission, Body::json_with_regions},
       {"GET", "/v1/jobs", list_jobs},
       {"GET", "/v1/jobs/{id}", get_job},
+      {"GET", "/v1/jobs/{id}/request", get_job_request},
       {"POST", "/v1/jobs/{id}/cancel", cancel_job},
       {"GET", "/v1/jobs/{id}/result", get_result},
       {"GET", "/v1/jobs/{id}/patches", get_patches},

@@ -38,6 +38,7 @@ void submit_import(const Call& call);
 // job_routes.cpp
 void list_jobs(const Call& call);
 void get_job(const Call& call);
+void get_job_request(const Call& call);
 void cancel_job(const Call& call);
 
 // result_routes.cpp

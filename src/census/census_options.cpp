@@ -264,7 +264,7 @@ Result<Job> job_from_json(const Json& json, std::span<const Option> options) {
 }
 
 Json as_run(const Job& job) {
-  Json json = job.request;
+  Json json = with_groups_as_a_list(job.request);
   if (!job.metrics.empty()) json["metrics"] = job.metrics;
   json.erase("medians");
   if (job.edge_depth > 0) json["edge_depth"] = job.edge_depth;

@@ -154,6 +154,17 @@ Groups groups_from(const Json& value) {
   return read_groups(value).value();
 }
 
+Json with_groups_as_a_list(Json request) {
+  const auto groups = request.find("group");
+  if (groups == request.end() || !groups->is_object()) return request;
+  Json list = Json::array();
+  for (const auto& [name, classes] : groups->items()) {
+    list.push_back({{"name", name}, {"classes", classes}});
+  }
+  *groups = std::move(list);
+  return request;
+}
+
 OptionType legend_of_classes() {
   return {"legend",
           "NAME|FILE",

@@ -18,6 +18,8 @@ struct Groups {
 // {"forest": [10, "20..40"]}, or [{"name": "forest", "classes": [10, "20..40"]}]
 [[nodiscard]] OptionType named_groups();
 [[nodiscard]] Groups groups_from(const Json& value);
+// For a client, whose parser may sort an object's keys. JavaScript does so if they are numbers.
+[[nodiscard]] Json with_groups_as_a_list(Json request);
 
 // A product's name, or {"10": {"name": "Forest", "colour": "#006400"}}. Only on the command line
 // may it name a file, which is read there.

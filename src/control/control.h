@@ -34,7 +34,7 @@ struct Control {
   Jobs jobs{context, scheduler};
   Admission admission{context, jobs};
   UploadQuota upload_quota{context};
-  RegionAdmission region_admission{context, admission};
+  RegionAdmission region_admission{context, jobs, admission};
   Collector collector{context};
 };
 

@@ -5,6 +5,7 @@
 #include "analyses/regions/region_attachments.h"
 #include "census/fit_to_map.h"
 #include "census/region_job.h"
+#include "control/admission/earlier_regions.h"
 #include "control/maps.h"
 #include "control/region_sets.h"
 #include "control/store_layout.h"
@@ -31,7 +32,8 @@ struct Placing {
   Job job;
   MapRecord map;
   SharedGeoJson geojson;
-  RegionSetRecord set;  // If there is no GeoJSON.
+  std::optional<JobRecord> earlier;
+  RegionSetRecord set;  // If there is neither.
 };
 
 struct Placed {
@@ -39,13 +41,14 @@ struct Placed {
   std::shared_ptr<const RegionSet> set;
 };
 
-Result<Placing> placing_for(const LiveRecords& live, Json request, const SharedGeoJson& geojson) {
+Result<Placing> placing_for(const LiveRecords& live, Json request, const SharedGeoJson& geojson,
+                            const std::optional<JobRecord>& earlier) {
   TRY_ASSIGN(JobOnMaps asked, job_on_maps(live, std::move(request)));
   Job& job = asked.job;
   const Stored<MapRecord>& map = asked.maps.front();
-  if (geojson) return Placing{std::move(job), map.record, geojson};
+  if (geojson || earlier) return Placing{std::move(job), map.record, geojson, earlier};
   TRY_ASSIGN(const auto set, find_region_set(live, job.region_set));
-  return Placing{std::move(job), map.record, nullptr, set.record};
+  return Placing{std::move(job), map.record, nullptr, std::nullopt, set.record};
 }
 
 // Then whatever went wrong in reading the map or the set may be no damage, but their removal.
@@ -53,7 +56,7 @@ bool is_outdated(const Placing& placing, const LiveRecords& live) {
   const auto* map = find_in(live.maps, placing.map.name);
   const auto* set = find_in(live.region_sets, placing.set.name);
   return !map || map->record.version != placing.map.version ||
-         (!placing.geojson && (!set || set->record.upload_id != placing.set.upload_id));
+         (!placing.set.name.empty() && (!set || set->record.upload_id != placing.set.upload_id));
 }
 
 Result<RegionLayer> layer_for(Store& store, const Placing& placing) {
@@ -63,6 +66,19 @@ Result<RegionLayer> layer_for(Store& store, const Placing& placing) {
   };
   return placing.geojson ? parse(*placing.geojson)
                          : read_region_set(store, placing.set).and_then(parse);
+}
+
+Result<RegionSet> set_for(Store& store, const Placing& placing, const Job& job,
+                          const MapInfo& map) {
+  if (placing.earlier) {
+    return read_earlier_regions(store, *placing.earlier, job, map, placing.map.version);
+  }
+  TRY_ASSIGN(RegionLayer layer, layer_for(store, placing));
+  const double for_size = seconds_per_vertex * static_cast<double>(count_vertices(layer.regions));
+  TRY(check_polygons(layer.regions, TimeLimit(checking_seconds + for_size)));
+  TRY_ASSIGN(auto regions,
+             regions_on_the_map(std::move(layer), job, map, TimeLimit(placing_seconds + for_size)));
+  return RegionSet::place(std::move(regions), map, job.frame(map).bounds);
 }
 
 Result<std::shared_ptr<const MapFacts>> read_facts(Store& store, const std::string& folder) {
@@ -78,12 +94,7 @@ Result<Placed> place_and_store(Store& store, Recent<MapFacts>& maps, const Placi
   Job job = placing.job;
   TRY(fit_to_map(job, map));
   TRY(check_job(job, map));
-  TRY_ASSIGN(RegionLayer layer, layer_for(store, placing));
-  const double for_size = seconds_per_vertex * static_cast<double>(count_vertices(layer.regions));
-  TRY(check_polygons(layer.regions, TimeLimit(checking_seconds + for_size)));
-  TRY_ASSIGN(auto regions,
-             regions_on_the_map(std::move(layer), job, map, TimeLimit(placing_seconds + for_size)));
-  TRY_ASSIGN(RegionSet set, RegionSet::place(std::move(regions), map, job.frame(map).bounds));
+  TRY_ASSIGN(RegionSet set, set_for(store, placing, job, map));
   TRY(check_regions(set, job, map));
   TRY(check_largest_result(set, job, facts->classes));
   TRY_ASSIGN(const std::string key, store_region_set(store, upload_folder(upload_id), set));
@@ -100,18 +111,26 @@ void RegionAdmission::submit(Submission submission, const SharedGeoJson& geojson
   if (submission.request["region_field"].is_null()) {
     submission.request["region_field"] = default_region_field;
   }
-  context_.ledger.catch_up([=, this](const Result<>& caught_up) {
-    if (!caught_up) return reply(fail(caught_up.error()));
-    if (placing_ < max_placing) return place(submission, geojson, most_tries, reply);
+  const auto begin = [=, this](const std::optional<JobRecord>& earlier) {
+    if (placing_ < max_placing) return place(submission, geojson, earlier, most_tries, reply);
     admit(submission,
           fail(Problem::overloaded, "This node is reading as many regions as it can; try again."),
           reply);
+  };
+  context_.ledger.catch_up([=, this](const Result<>& caught_up) {
+    if (!caught_up) return reply(fail(caught_up.error()));
+    const auto id = geojson ? std::nullopt : job_with_regions(submission.request);
+    if (!id) return begin(std::nullopt);
+    jobs_.status(*id, [=, this](const Result<JobStatus>& found) {
+      found ? begin(found->job) : admit(submission, fail(found.error()), reply);
+    });
   });
 }
 
 void RegionAdmission::place(const Submission& submission, const SharedGeoJson& geojson,
-                            int tries_left, const Reply<JobStatus>& reply) {
-  const auto placing = placing_for(context_.live(), submission.request, geojson);
+                            const std::optional<JobRecord>& earlier, int tries_left,
+                            const Reply<JobStatus>& reply) {
+  const auto placing = placing_for(context_.live(), submission.request, geojson, earlier);
   if (!placing) return admit(submission, fail(placing.error()), reply);
   ++placing_;
   begin_brief_upload(context_, submission.caller, [=, this](const Result<std::string>& upload) {
@@ -123,7 +142,7 @@ void RegionAdmission::place(const Submission& submission, const SharedGeoJson& g
       admit(submission, std::move(regions), [=, this](Result<JobStatus> status) {
         if (upload) abandon_if_open(context_, submission.caller, *upload);
         if (!status && is_about_outdated_regions(status.error()) && tries_left > 1) {
-          return place(submission, geojson, tries_left - 1, reply);
+          return place(submission, geojson, earlier, tries_left - 1, reply);
         }
         reply(std::move(status));
       });

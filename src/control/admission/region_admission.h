@@ -27,18 +27,21 @@ class RegionAdmission {
  public:
   static constexpr size_t offload_threads = 3;
 
-  RegionAdmission(Context& context, Admission& admission)
-      : context_(context), admission_(admission) {}
+  RegionAdmission(Context& context, Jobs& jobs, Admission& admission)
+      : context_(context), jobs_(jobs), admission_(admission) {}
 
-  // As Admission::submit. Without `geojson`, the request's "regions" names a set.
+  // As Admission::submit. Without `geojson`, the request's "regions" names a set or a job.
   void submit(Submission submission, const SharedGeoJson& geojson, const Reply<JobStatus>& reply);
 
  private:
-  void place(const Submission& submission, const SharedGeoJson& geojson, int tries_left,
+  // `earlier` is the job whose regions the request names, if it does.
+  void place(const Submission& submission, const SharedGeoJson& geojson,
+             const std::optional<JobRecord>& earlier, int tries_left,
              const Reply<JobStatus>& reply);
   void admit(Submission submission, Result<StoredRegions> regions, const Reply<JobStatus>& reply);
 
   Context& context_;
+  Jobs& jobs_;
   Admission& admission_;
   Gate gate_{context_.loop, offload_threads};
   std::shared_ptr<Recent<MapFacts>> maps_ = std::make_shared<Recent<MapFacts>>(16, 32 << 20);

@@ -1,0 +1,59 @@
+#include "control/admission/earlier_regions.h"
+
+#include "analyses/regions/region_attachments.h"
+#include "control/store_layout.h"
+#include "packed/packed_map.h"
+
+namespace patchcensus {
+namespace {
+
+// An ended job and a replaced map leave the store in time, so what is missing here is no damage.
+Error unless_passing(const Error& error, std::string sentence) {
+  const bool is_gone = error.problem == Problem::damaged || error.problem == Problem::not_found;
+  return is_gone ? Error{Problem::not_found, std::move(sentence)} : error;
+}
+
+Result<> check_same_grid(Store& store, const JobRecord& earlier, const MapInfo& map) {
+  const std::string sentence = fmt::format(
+      "The regions of job {} were placed on another map; send their file again.", earlier.id);
+  const auto theirs = PackedMap::open(borrowed(store), earlier.maps.front().folder);
+  if (!theirs) return fail(unless_passing(theirs.error(), sentence));
+  const MapInfo& info = (*theirs)->info();
+  if (info.rect() == map.rect() && info.transform == map.transform && info.crs_wkt == map.crs_wkt) {
+    return {};
+  }
+  return fail(Error{Problem::bad_input, sentence});
+}
+
+}  // namespace
+
+std::optional<std::string> job_with_regions(const Json& request) {
+  constexpr std::string_view prefix = "job:";
+  const auto regions = request.find("regions");
+  if (regions == request.end() || !regions->is_string()) return std::nullopt;
+  const auto& name = regions->get_ref<const std::string&>();
+  return name.starts_with(prefix) ? std::optional(name.substr(prefix.size())) : std::nullopt;
+}
+
+Result<RegionSet> read_earlier_regions(Store& store, const JobRecord& earlier, const Job& job,
+                                       const MapInfo& map, const std::string& version) {
+  if (earlier.regions_key.empty()) {
+    return fail(Problem::bad_input, "The job {} had no polygons; send some.", earlier.id);
+  }
+  if (!job.radii.empty()) {
+    return fail(Problem::bad_input,
+                "A job's regions are no longer points; leave out \"radii\", or send the points.");
+  }
+  if (earlier.maps.front().version != version) TRY(check_same_grid(store, earlier, map));
+  const std::string key =
+      earlier.state == JobState::done
+          ? key_of_copy(earlier.regions_key, result_folder(earlier.id, earlier.attempt))
+          : earlier.regions_key;
+  return fetch_region_set(store, key, job.frame(map).bounds).map_error([&](const Error& error) {
+    return unless_passing(
+        error, fmt::format("The regions of job {} are no longer kept; send their file again.",
+                           earlier.id));
+  });
+}
+
+}  // namespace patchcensus
