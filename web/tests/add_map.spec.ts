@@ -1,4 +1,5 @@
 import { expect } from "@playwright/test";
+import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { Cluster, sample, test } from "./cluster";
 
@@ -49,4 +50,13 @@ test("an upload shows its progress, and cancelling it leaves nothing", async ({
   expect((await abandoned).status()).toBe(204);
   await expect(page.getByText("Drop a GeoTIFF")).toBeVisible();
   await expect(page.getByRole("alert")).toBeHidden();
+});
+
+test("a map whose name has no Latin letters finds its world file", async ({ page, cluster }) => {
+  const stem = `${cluster.dir}/карта`;
+  const options = ["-q", "-co", "PROFILE=BASELINE", "-co", "TFW=YES"];
+  execFileSync("gdal_translate", [...options, sample("clc.tif"), `${stem}.tif`]);
+  await cluster.signIn(page);
+  await page.getByLabel("choose one").setInputFiles([`${stem}.tif`, `${stem}.tfw`]);
+  await expect(page.getByText("2,000 × 2,000 cells")).toHaveText("2,000 × 2,000 cells, 2,500 km²");
 });

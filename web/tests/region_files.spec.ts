@@ -109,3 +109,63 @@ test("points and radii make circles of the true size", async ({ page, cluster })
   await page.getByLabel("Radii").blur();
   await expect(page.getByRole("alert")).toContainText("write them with units");
 });
+
+test("every format keeps all the digits of an id", async ({ page, cluster }) => {
+  const ids = ["617700169958293503", "617700169958293504"];
+  convert(cluster, WOODS, "unused.gpkg");
+  const source = `${cluster.dir}/ids.json`;
+  const text = readFileSync(`${cluster.dir}/source.json`, "utf8");
+  let next = 0;
+  writeFileSync(
+    source,
+    text.replace(/"title":"[^"]*"/g, () => `"name":${ids[next++]}`),
+  );
+  for (const name of ["ids.gpkg", "ids.shp"]) {
+    execFileSync("ogr2ogr", [`${cluster.dir}/${name}`, source]);
+  }
+  const choose = await chooser(page, cluster);
+  for (const endings of [["json"], ["gpkg"], ["shp", "shx", "dbf", "prj"]]) {
+    await choose(endings.map((ending) => `${cluster.dir}/ids.${ending}`));
+    await expect(page.locator(".metrics tbody th")).toHaveText(ids);
+    await page.getByRole("button", { name: "None" }).click();
+    await expect(page.getByRole("row", { name: /Whole landscape/ })).toBeVisible();
+    await page.getByRole("button", { name: "Polygons or points" }).click();
+  }
+});
+
+test("a shapefile is read in the order of its index", async ({ page, cluster }) => {
+  const stem = convert(cluster, WOODS, "swapped.shp").slice(0, -4);
+  const index = readFileSync(`${stem}.shx`);
+  writeFileSync(
+    `${stem}.shx`,
+    Buffer.concat([index.subarray(0, 100), index.subarray(108), index.subarray(100, 108)]),
+  );
+  const words = ["--regions", `${stem}.shp`, "--region-field", "title"];
+  const choose = await chooser(page, cluster);
+  await choose(["shp", "shx", "dbf", "prj"].map((ending) => `${stem}.${ending}`));
+  await expect(page.locator(".metrics tbody th")).toHaveCount(2);
+  expect(await regionsShown(page)).toEqual(cluster.census("hanover", ...words).regions);
+});
+
+test("a GeoPackage's CRS is found if it is stored only as WKT 2", async ({ page, cluster }) => {
+  const local = "+proj=tmerc +lon_0=9.3 +x_0=70000 +ellps=GRS80";
+  const file = convert(
+    cluster,
+    WOODS,
+    "wkt2.gpkg",
+    "-t_srs",
+    local,
+    "-dsco",
+    "CRS_WKT_EXTENSION=YES",
+  );
+  const { regions } = cluster.census("hanover", "--regions", file, "--region-field", "title");
+  execFileSync("ogrinfo", [
+    file,
+    "-sql",
+    "UPDATE gpkg_spatial_ref_sys SET definition = 'undefined'",
+  ]);
+  const choose = await chooser(page, cluster);
+  await choose(file);
+  await expect(page.locator(".metrics tbody th")).toHaveCount(2);
+  expect(await regionsShown(page)).toEqual(regions);
+});

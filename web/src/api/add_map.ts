@@ -20,6 +20,11 @@ export function plainName(text: string): string {
   return text.replace(/[^\w.-]/g, "_").replace(/^[_.-]+/, "") || "map";
 }
 
+/** Side files are found by their endings, so those must survive a name without Latin letters. */
+function plainFileName(name: string): string {
+  return name.replace(/[^\w.-]/g, "_").replace(/^(?=[_.-])/, "map");
+}
+
 async function sendPieces(
   path: string,
   files: File[],
@@ -28,7 +33,7 @@ async function sendPieces(
 ) {
   const pieces = files.flatMap((file) =>
     Array.from({ length: Math.ceil(file.size / PIECE_BYTES) }, (_, i) => ({
-      path: `${path}/${plainName(file.name)}/${i}`,
+      path: `${path}/${plainFileName(file.name)}/${i}`,
       body: file.slice(i * PIECE_BYTES, (i + 1) * PIECE_BYTES),
     })),
   );
@@ -61,7 +66,7 @@ export async function addMap(
     addEventListener("pagehide", abandon);
     try {
       await sendPieces(path, files, signal, onProgress);
-      const listed = files.map(({ name, size }) => ({ name: plainName(name), bytes: size }));
+      const listed = files.map(({ name, size }) => ({ name: plainFileName(name), bytes: size }));
       return await start({ upload: id, files: listed });
     } catch (error) {
       abandon();

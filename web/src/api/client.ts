@@ -75,13 +75,13 @@ export function newKey() {
   return { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
 }
 
-export async function post<T>(path: string, document: object): Promise<T> {
+export async function post<T>(path: string, document: object, key = newKey()): Promise<T> {
   const body = JSON.stringify(document);
-  return (await send(path, { method: "POST", headers: newKey(), body })).json();
+  return (await send(path, { method: "POST", headers: key, body })).json();
 }
 
-export function submit(raster: string, request: CensusRequest): Promise<Job> {
-  return post("/v1/jobs", { ...request, raster });
+export function submit(raster: string, request: CensusRequest, key = newKey()): Promise<Job> {
+  return post("/v1/jobs", { ...request, raster }, key);
 }
 
 export function cancel(id: string): Promise<unknown> {
@@ -108,4 +108,15 @@ export type Catalogue = Map<string, Metric>;
 export async function getCatalogue(): Promise<Catalogue> {
   const { metrics } = await get<{ metrics: Metric[] }>("/v1/metrics");
   return new Map(metrics.map((metric) => [metric.name, metric]));
+}
+
+/** With the units and titles of the request's convention. */
+export function inConventionOf(
+  request: CensusRequest | undefined,
+  catalogue: Catalogue,
+): Catalogue {
+  if (request?.convention !== "landscapemetrics") return catalogue;
+  return new Map(
+    [...catalogue].map(([name, each]) => [name, { ...each, ...each.landscapemetrics }]),
+  );
 }

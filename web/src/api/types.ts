@@ -66,6 +66,8 @@ export interface Metric {
   /** Such as "default" and "all". */
   sets: string[];
   needs_cores: boolean;
+  /** What differs under that convention. */
+  landscapemetrics?: Pick<Metric, "unit" | "title" | "definition">;
 }
 
 /** GeoJSON. */

@@ -35,23 +35,27 @@ function WindowFields({ rect, onChange }: { rect: Rect; onChange: (rect: Rect) =
 interface AreaEditorProps {
   plane: Plane;
   rect?: Rect;
+  /** A job from another client may have this in place of a window. */
+  bbox?: number[];
   drawing: boolean;
   onDraw: () => void;
   onChange: (rect?: Rect) => void;
 }
 
-export function AreaEditor({ plane, rect, drawing, onDraw, onChange }: AreaEditorProps) {
+export function AreaEditor({ plane, rect, bbox, drawing, onDraw, onChange }: AreaEditorProps) {
+  const size = bbox && !rect ? "" : sizeText(plane, rect ?? plane.whole);
   return (
-    <Section title="Area" tools={<span class="muted">{sizeText(plane, rect ?? plane.whole)}</span>}>
+    <Section title="Area" tools={<span class="muted">{size}</span>}>
       <Segments
         label="Area"
-        value={drawing || !!rect}
+        value={drawing || !!rect || !!bbox}
         options={[
           [false, "Whole map"],
           [true, "Draw a window"],
         ]}
         onChange={(draw) => (draw ? onDraw() : onChange(undefined))}
       />
+      {bbox && <p class="muted">In the map's coordinates: {bbox.join(", ")}</p>}
       {rect && <WindowFields rect={rect} onChange={onChange} />}
     </Section>
   );

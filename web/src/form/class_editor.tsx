@@ -81,7 +81,7 @@ function ClassList({ plane, request, regroup }: ClassEditorProps) {
               // The classes that were joined to it come along.
               const joined = !request.group && groups.ofClass[i];
               const members = codes.filter(
-                (each, j) => each === code || groups.ofClass[j] === joined,
+                (each, j) => each === code || (joined && groups.ofClass[j] === joined),
               );
               regroup(againstTheRest(name, members));
             }}

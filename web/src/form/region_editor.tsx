@@ -11,9 +11,15 @@ import { count } from "../ui/format";
 import { Problem } from "../ui/notice";
 import { useAction } from "../ui/use_action";
 import { useLoad } from "../ui/use_load";
+import { jobWithRegions } from "./link";
 import { distanceIn, type EditorProps } from "./options";
 
-const NO_REGIONS = { regions: undefined, region_field: undefined, grid: undefined };
+const NO_REGIONS = {
+  regions: undefined,
+  region_field: undefined,
+  radii: undefined,
+  grid: undefined,
+};
 
 /** A file that the reader has dropped, and what they have chosen in it. */
 interface Dropped {
@@ -83,7 +89,11 @@ function SavedSets({ request, change }: EditorProps) {
       Or a saved set
       <Menu
         label="Saved set"
-        value={typeof request.regions === "string" ? request.regions : undefined}
+        value={
+          typeof request.regions === "string" && !jobWithRegions(request)
+            ? request.regions
+            : undefined
+        }
         options={[
           [undefined, "None"],
           ...value.regions.map(({ name }): [string, string] => [name, name]),
@@ -118,6 +128,7 @@ function gridSideFor([, , cols, rows]: Rect): number {
 export function RegionEditor({ request, change, plane, file }: RegionEditorProps) {
   const [mode, setMode] = useState(request.grid ? "grid" : request.regions ? "file" : "none");
   const [dropped, setDropped] = useState<Dropped>();
+  const isOfAJob = !!jobWithRegions(request);
   const reading = useAction();
   const apply = async (next: Dropped) => {
     setMode("file");
@@ -174,7 +185,8 @@ export function RegionEditor({ request, change, plane, file }: RegionEditorProps
         </>
       )}
       {dropped && <FileChoices dropped={dropped} use={(next) => reading.run(() => apply(next))} />}
-      {file && !dropped && (
+      {isOfAJob && <p class="muted">These are the regions of an earlier job.</p>}
+      {file && !dropped && !isOfAJob && (
         <NameField
           file={file}
           field={request.region_field ?? "name"}

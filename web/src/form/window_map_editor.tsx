@@ -117,6 +117,7 @@ function requestOf(asked: Question, census: CensusRequest): Question {
     ...shared,
     connectivity: census.connectivity,
     count_boundary: census.count_boundary,
+    convention: census.convention,
   };
 }
 

@@ -5,8 +5,9 @@ export type NamedGroup = NonNullable<CensusRequest["group"]>[number];
 
 export const ALL_OTHERS = "*";
 
-/** The API takes groups in several forms. This gives a list, with one class or range in each place. */
+/** The API gives groups as a list, whatever it was sent. This has one class or range in each place. */
 export function groupsIn({ group = [] }: CensusRequest): NamedGroup[] {
+  // In a link that was written by hand.
   const listed = Array.isArray(group)
     ? group
     : Object.entries(group).map(([name, classes]) => ({ name, classes }));

@@ -34,7 +34,9 @@ const COLUMNS: [column: string, title: string, unit?: string][] = [
   ["cores", "Separate cores"],
 ];
 
-function Metrics({ row }: { row: PatchRow }) {
+function Metrics({ row, request }: { row: PatchRow; request: CensusRequest }) {
+  const units: Record<string, string> =
+    request.convention === "landscapemetrics" ? { para: "m/m²" } : {};
   return (
     <table>
       {COLUMNS.filter(([column]) => typeof row[column] === "number").map(
@@ -42,7 +44,7 @@ function Metrics({ row }: { row: PatchRow }) {
           <tr>
             <th scope="row">{title}</th>
             <td class="number" title={`${column}: ${row[column]}`}>
-              {number(row[column])} <small>{unit}</small>
+              {number(row[column])} <small>{units[column] ?? unit}</small>
             </td>
           </tr>
         ),
@@ -66,8 +68,9 @@ export function PickedPatch({ pick, request, groups, onClose }: PickedPatchProps
     trace: await Trace.from(pick.cell, { plane, groups, area, connectivity }, signal),
   }));
   const trace = traced.value?.trace;
-  const measured = useLoad(`${key} ${!!trace} ${request.edge_depth}`, async (signal) =>
-    trace ? { row: await measure(trace, plane, request, signal) } : undefined,
+  const measured = useLoad(
+    `${key} ${!!trace} ${request.edge_depth} ${request.convention}`,
+    async (signal) => (trace ? { row: await measure(trace, plane, request, signal) } : undefined),
   );
   const show = () =>
     trace && flyTo(plane.extentOf(trace.box), Math.min(CARD_PIXELS, map.getSize()![1] / 3));
@@ -88,7 +91,7 @@ export function PickedPatch({ pick, request, groups, onClose }: PickedPatchProps
             ✕
           </button>
         </div>
-        {row && <Metrics row={row} />}
+        {row && <Metrics row={row} request={request} />}
         {trace && !measured.value && !error && <p class="loading">Measuring…</p>}
         {trace && !trace.whole && (
           <p class="muted">

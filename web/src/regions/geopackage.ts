@@ -5,11 +5,18 @@ import proj4 from "proj4";
 import type { Database } from "sql.js";
 // The WebAssembly build would need a looser content security policy.
 import startSqlite from "sql.js/dist/sql-asm-memory-growth.js";
-import { layerOf, type Layer } from "./layer";
+import { exactly, layerOf, type Layer } from "./layer";
 
-const LAYERS = `
-  SELECT table_name, column_name, organization, organization_coordsys_id, definition
-  FROM gpkg_geometry_columns JOIN gpkg_spatial_ref_sys USING (srs_id) ORDER BY table_name`;
+/** A CRS that WKT 1 cannot express is only in a column that most files lack. */
+function layersQuery(database: Database): string {
+  const [columns] = database.exec("PRAGMA table_info(gpkg_spatial_ref_sys)");
+  const definition = columns?.values.some(([, name]) => name === "definition_12_063")
+    ? "CASE definition WHEN 'undefined' THEN definition_12_063 ELSE definition END"
+    : "definition";
+  return `
+    SELECT table_name, column_name, organization, organization_coordsys_id, ${definition}
+    FROM gpkg_geometry_columns JOIN gpkg_spatial_ref_sys USING (srs_id) ORDER BY table_name`;
+}
 
 // By bits 1 to 3 of a geometry's flags.
 const ENVELOPE_BYTES = [0, 32, 48, 48, 64];
@@ -25,9 +32,14 @@ function geometryOf(blob: Uint8Array): Geometry {
 }
 
 function featuresOf(database: Database, table: string, geometryColumn: string): Feature[] {
-  const [found] = database.exec(`SELECT * FROM "${table.replaceAll('"', '""')}"`);
+  const query = `SELECT * FROM "${table.replaceAll('"', '""')}"`;
+  // @ts-expect-error The library's types lack this setting.
+  const [found] = database.exec(query, [], { useBigInt: true });
   return (found?.values ?? []).map((values) => {
-    const cells = found.columns.map((column, i) => [column, values[i]] as const);
+    const cells = found.columns.map(
+      (column, i) =>
+        [column, typeof values[i] === "bigint" ? exactly(String(values[i])) : values[i]] as const,
+    );
     const blob = cells.find(
       ([column]) => column.toLowerCase() === geometryColumn.toLowerCase(),
     )![1];
@@ -54,7 +66,7 @@ function crsOf(organization: string, id: string, definition: string): string {
 export async function readGeoPackage(file: File): Promise<Layer[]> {
   const database = new (await startSqlite()).Database(new Uint8Array(await file.arrayBuffer()));
   try {
-    return (database.exec(LAYERS)[0]?.values ?? []).map((row) => {
+    return (database.exec(layersQuery(database))[0]?.values ?? []).map((row) => {
       const [table, column, organization, id, definition] = row.map(String);
       const features = featuresOf(database, table, column);
       return layerOf(table, features, crsOf(organization, id, definition));

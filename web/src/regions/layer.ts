@@ -16,6 +16,11 @@ export function layerOf(name: string, features: Feature[], crs?: string): Layer 
   return { name, file: { type: "FeatureCollection", ...named, features: numbered } };
 }
 
+/** A whole number stays text if a double would round it, as it would the id of an H3 cell. */
+export function exactly(digits: string): number | string {
+  return Number.isSafeInteger(Number(digits)) ? Number(digits) : digits;
+}
+
 export function holdsPoints({ features }: RegionFile): boolean {
   return features.every(({ geometry }) => geometry?.type === "Point");
 }

@@ -1,10 +1,18 @@
-import { holdsPoints, holdsPolygons, layerOf, type Layer } from "./layer";
+import { exactly, holdsPoints, holdsPolygons, layerOf, type Layer } from "./layer";
 import { readPointTable } from "./points";
 
-export const REGION_FILES = ".gpkg,.zip,.shp,.dbf,.prj,.cpg,.geojson,.json,.csv";
+export const REGION_FILES = ".gpkg,.zip,.shp,.shx,.dbf,.prj,.cpg,.geojson,.json,.csv";
+
+/** JSON.parse would round a long whole number, so such a member's value gets quotes. */
+function withLongNumbersAsText(json: string): string {
+  if (!/:\s*-?\d{16}/.test(json)) return json;
+  return json.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|:\s*(-?\d{16,})(?=\s*[,}])/g, (all, digits) =>
+    digits ? `:${JSON.stringify(exactly(digits))}` : all,
+  );
+}
 
 async function readGeoJson(file: File): Promise<Layer[]> {
-  const json = JSON.parse(await file.text());
+  const json = JSON.parse(withLongNumbersAsText(await file.text()));
   const features = json.type === "Feature" ? [json] : json.features;
   return [layerOf(file.name, features, json.crs?.properties?.name)];
 }

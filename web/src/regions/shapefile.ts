@@ -2,9 +2,11 @@ import { unzipSync } from "fflate";
 import type { Feature, Position } from "geojson";
 import { Polygon } from "ol/geom";
 import { read } from "shapefile";
-import { layerOf, type Layer } from "./layer";
+import { exactly, layerOf, type Layer } from "./layer";
 
-const PARTS = /^(?!__MACOSX).*\.(shp|dbf|prj|cpg)$/i;
+const PARTS = /^(?!__MACOSX).*\.(shp|shx|dbf|prj|cpg)$/i;
+
+const HEADER_BYTES = 100;
 
 const viewOf = (bytes: Uint8Array) => new DataView(bytes.buffer, bytes.byteOffset, bytes.length);
 const textOf = (bytes?: Uint8Array) => new TextDecoder().decode(bytes).trim();
@@ -32,12 +34,56 @@ function withoutDeleted(features: Feature[], dbf: Uint8Array): Feature[] {
   return features.filter((_, i) => dbf[start + i * step] !== "*".charCodeAt(0));
 }
 
+/** An editor may append a shape and leave the old one, so only the index says which ones count. */
+function inOrderOfIndex(shp: Uint8Array, shx: Uint8Array): Uint8Array {
+  if (2 * viewOf(shx).getInt32(24) > shx.length) throw new Error("its .shx file is cut short");
+  const records = [shp.subarray(0, HEADER_BYTES)];
+  let bytes = HEADER_BYTES;
+  for (let at = HEADER_BYTES; at < 2 * viewOf(shx).getInt32(24); at += 8) {
+    const start = 2 * viewOf(shx).getUint32(at);
+    const end = start + 8 + 2 * viewOf(shp).getUint32(start + 4);
+    bytes += end - start;
+    if (Math.max(end, bytes) > shp.length) throw new Error("its .shx file does not fit its shapes");
+    records.push(shp.subarray(start, end));
+  }
+  const packed = new Uint8Array(bytes);
+  let filled = 0;
+  for (const [number, record] of records.entries()) {
+    packed.set(record, filled);
+    if (number > 0) viewOf(packed).setInt32(filled, number);
+    filled += record.length;
+  }
+  return packed;
+}
+
+/** Marks the wide columns of whole numbers as text, which the library does not round. Gives their names. */
+function markLongNumbersAsText(dbf: Uint8Array, encoding = "windows-1252"): string[] {
+  const columns = [];
+  for (let at = 32; at < dbf.length && dbf[at] !== 0x0d; at += 32) {
+    const [type, width, decimals] = [dbf[at + 11], dbf[at + 16], dbf[at + 17]];
+    if (type !== "N".charCodeAt(0) || width < 16 || decimals > 0) continue;
+    dbf[at + 11] = "C".charCodeAt(0);
+    columns.push(new TextDecoder(encoding).decode(dbf.subarray(at, at + 11)).split("\0")[0]);
+  }
+  return columns;
+}
+
 async function readShapefile(name: string, part: (ending: string) => Uint8Array | undefined) {
-  const [shp, dbf] = [part("shp")!, part("dbf")];
+  const [shp, shx, dbf] = [part("shp")!, part("shx"), part("dbf")];
   if (2 * viewOf(shp).getInt32(24) > shp.length) throw new Error("it is cut short");
   const encoding = textOf(part("cpg")).replace(/^(ANSI )?(?=125\d$)/, "windows-") || undefined;
-  const { features } = await read(shp, dbf, { encoding });
-  for (const { geometry } of features) {
+  const longColumns = dbf ? markLongNumbersAsText(dbf, encoding) : [];
+  const { features } = await read(shx ? inOrderOfIndex(shp, shx) : shp, dbf, { encoding });
+  if (dbf && viewOf(dbf).getUint32(4, true) !== features.length) {
+    throw new Error(
+      `its shapes and its rows differ in number${shx ? "" : ", and it lacks its .shx file"}`,
+    );
+  }
+  for (const { geometry, properties } of features) {
+    for (const column of longColumns) {
+      const text = properties?.[column];
+      if (text) properties[column] = /^-?\d+$/.test(text) ? exactly(text) : Number(text) || null;
+    }
     if (geometry?.type === "MultiPolygon") {
       geometry.coordinates = withHolesInPlace(geometry.coordinates);
     }

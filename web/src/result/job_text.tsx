@@ -11,7 +11,7 @@ export function mapNames(job: Job): string {
 }
 
 /** What was asked, in a few words each. */
-export function requestWords({ kind, request }: Job): string[] {
+export function requestWords({ kind, request, request_omits = [] }: Job): string[] {
   if (kind === "import") return ["import"];
   const targets = rulesIn({ reclass: request.reclass }).map(([, to]) => to);
   const leftOut = targets.filter((target) => target === null).length;
@@ -40,6 +40,9 @@ export function requestWords({ kind, request }: Job): string[] {
     request.edge_depth && `edge depth ${request.edge_depth}`,
     request.min_cells && `patches of ${count(request.min_cells, "cell")} or more`,
     request.count_boundary && "boundary as edge",
+    request.radii && `radii of ${request.radii.join(", ")}`,
+    request.convention === "landscapemetrics" && "as landscapemetrics",
+    ...request_omits.map((name) => `a long ${name}`),
   ].filter((words) => typeof words === "string");
 }
 

@@ -2,7 +2,7 @@
 // is part of the page's address.
 import type { ComponentChildren } from "preact";
 import { useMemo, useState } from "preact/hooks";
-import type { Catalogue } from "../api/client";
+import { inConventionOf, type Catalogue } from "../api/client";
 import type { CensusRequest, Job, Result } from "../api/types";
 import { Groups } from "../map/classes";
 import type { Plane } from "../map/plane";
@@ -19,7 +19,8 @@ function pickInLink(): Pick | undefined {
   return cell && { cell: cell.map(Math.floor) as Cell };
 }
 
-export function useReading(catalogue: Catalogue, plane?: Plane, job?: Job, result?: Result) {
+export function useReading(metrics: Catalogue, plane?: Plane, job?: Job, result?: Result) {
+  const catalogue = inConventionOf(job?.request, metrics);
   const groups = new Groups(plane, job?.request);
   const shapes = useRegionShapes(job, result, plane);
   const measure = useRegionMeasure(result?.regions, catalogue);

@@ -1,5 +1,5 @@
 import { get, jobPath } from "../api/client";
-import type { Job, Result } from "../api/types";
+import type { CensusRequest, Job, Result } from "../api/types";
 import { Groups } from "../map/classes";
 import { Plane } from "../map/plane";
 import { useLoad } from "../ui/use_load";
@@ -23,6 +23,21 @@ function withAbsentClasses(result: Result): Result {
   return result;
 }
 
+/**
+ * A job's record may lack long options, and has its window in cells only if it was given so.
+ * `request_omits` keeps the options that neither the whole request nor the result gives back.
+ */
+function asItRan(job: Job, whole?: CensusRequest, asRun?: CensusRequest): Job {
+  const source = whole ?? asRun;
+  const omitted = (job.request_omits ?? []).map((name) => [name, source?.[name]]);
+  const request = {
+    ...Object.fromEntries(omitted),
+    ...job.request,
+    ...(asRun && { window: asRun.window, bbox: undefined }),
+  };
+  return { ...job, request, request_omits: source ? undefined : job.request_omits };
+}
+
 /** Follows a job to its end. Each long poll returns the moment that it ends. */
 export function useJob(id = "") {
   let wait = 0;
@@ -38,19 +53,14 @@ export function useJob(id = "") {
   const result = useLoad(`${id} ${done}`, async () =>
     done ? withAbsentClasses(await get(`${jobPath(id)}/result`)) : undefined,
   );
-  // A job's record may lack long options, and has its window in cells only if it was given so.
-  const asRun = result.value?.run.job;
-  const omitted = Object.fromEntries(
-    (job?.request_omits ?? []).map((name) => [name, asRun?.[name]]),
+  const isShortened = !!job?.request_omits;
+  const whole = useLoad(`${id} ${isShortened}`, async () =>
+    isShortened ? get<CensusRequest>(`${jobPath(id)}/request`) : undefined,
   );
-  const request = {
-    ...omitted,
-    ...job?.request,
-    ...(asRun && { window: asRun.window, bbox: undefined }),
-  };
+  const isKnown = !isShortened || !!(whole.value ?? whole.error);
   return {
-    job: job && { ...job, request },
-    result: result.value,
+    job: job && isKnown ? asItRan(job, whole.value, result.value?.run.job) : undefined,
+    result: isKnown ? result.value : undefined,
     error: status.error ?? result.error,
   };
 }

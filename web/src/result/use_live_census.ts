@@ -1,6 +1,6 @@
 // Runs the census that the form describes: by itself while that is quick, and else on request.
-import { useRef, useState } from "preact/hooks";
-import { cancel, pause, submit } from "../api/client";
+import { useMemo, useRef, useState } from "preact/hooks";
+import { cancel, newKey, pause, submit } from "../api/client";
 import type { CensusRequest, Job, Result } from "../api/types";
 import type { Plane } from "../map/plane";
 import { useLoad } from "../ui/use_load";
@@ -39,11 +39,13 @@ export function useLiveCensus(plane: Plane, request?: CensusRequest) {
   const quick = cols * rows <= quickCells.current && !request?.patches && !request?.labels;
   const automatic = asked.key !== key;
   const wanted = !!request && (quick || !automatic || doneJobs.current.has(key));
+  // While the cluster is out of reach, useLoad tries again, which must not make a second job.
+  const once = useMemo(newKey, [key, asked.times]);
   const started = useLoad(`${key} ${asked.times}`, async (signal) => {
     if (!wanted || doneJobs.current.has(key)) return doneJobs.current.get(key);
     if (automatic) await pause(PAUSE_BEFORE_RUNNING_MS);
     signal.throwIfAborted();
-    const job = await submit(plane.map.name, request);
+    const job = await submit(plane.map.name, request, once);
     plane.checkVersionOf(job);
     const { id } = job;
     // Nobody will read a job that started by itself, once the form has changed again.

@@ -1,11 +1,13 @@
 // A map, with the form of a census on one side and its result on the other.
 import { useMemo, useState } from "preact/hooks";
-import { get, jobPath, type Catalogue } from "../api/client";
-import type { CensusRequest, Job, Rect, RegionFile } from "../api/types";
+import { get, inConventionOf, jobPath, type Catalogue } from "../api/client";
+import type { CensusRequest, Rect, RegionFile } from "../api/types";
 import { AreaEditor } from "../form/area_editor";
 import { ClassEditor } from "../form/class_editor";
+import { formInLink, jobWithRegions, paramsOf, type OptionName, type Restored } from "../form/link";
 import { MetricPicker } from "../form/metric_picker";
 import { Outputs, PatchRules } from "../form/options";
+import { OtherOptions } from "../form/other_options";
 import { RegionEditor } from "../form/region_editor";
 import { WindowMapEditor } from "../form/window_map_editor";
 import { Groups } from "../map/classes";
@@ -18,42 +20,38 @@ import { Downloads } from "../result/downloads";
 import { JobSummary, Pending, RequestChips } from "../result/job_text";
 import { Findings, ReadingLayers, useReading, type Reading } from "../result/reading";
 import { useLiveCensus } from "../result/use_live_census";
-import { href, param, useParams, withParams } from "../route";
+import { useParams } from "../route";
 import { CopyLink } from "../ui/controls";
 import { Awaiting, Notice, Problem } from "../ui/notice";
 import { useLoad } from "../ui/use_load";
 
-/** Polygons do not fit in a link, so it names a finished job that has them. */
-function paramsOf({ regions, ...options }: CensusRequest, jobWithPolygons?: string) {
-  const saved = typeof regions === "string";
-  const text = JSON.stringify(saved ? { regions, ...options } : options);
-  return {
-    census: text === "{}" ? undefined : text,
-    polygons: options.region_field && !saved ? jobWithPolygons : undefined,
-  };
-}
-
-export function linkToFormOf({ raster, request, id, state }: Job): string {
-  return withParams(href("maps", raster), paramsOf(request, state === "done" ? id : undefined));
-}
-
-async function requestInLink(): Promise<CensusRequest> {
-  const request: CensusRequest = await new Response(param("census") ?? "{}").json().catch(() => {
-    throw new Error("This link is cut short or damaged; ask for it again.");
-  });
-  const job = param("polygons");
-  if (job)
-    return { ...request, regions: await get(`${jobPath(job)}/regions`), region_field: "name" };
-  return request.regions ? request : { ...request, region_field: undefined };
-}
-
 /** The polygons that a request holds or names. */
-function useRegionFile({ regions }: CensusRequest): RegionFile | undefined {
+function useRegionFile(request: CensusRequest): RegionFile | undefined {
+  const { regions } = request;
+  const job = jobWithRegions(request);
   const name = typeof regions === "string" ? regions : "";
-  const saved = useLoad(name, async () =>
-    name ? get<RegionFile>(`/v1/regions/${encodeURIComponent(name)}`) : undefined,
-  );
+  const path = job ? `${jobPath(job)}/regions` : `/v1/regions/${encodeURIComponent(name)}`;
+  const saved = useLoad(name, async () => (name ? get<RegionFile>(path) : undefined));
   return typeof regions === "string" ? saved.value : regions;
+}
+
+/** The last job that had the form's file of polygons, with the same names. */
+function useJobWithPolygons({ regions, region_field }: CensusRequest, currentJob?: string) {
+  const known = useMemo((): { id?: string } => ({}), [regions, region_field]);
+  if (typeof regions === "object") known.id = currentJob ?? known.id;
+  return known.id;
+}
+
+function LostOptions({ lost, onAccept }: { lost: OptionName[]; onAccept: () => void }) {
+  return (
+    <Notice kind="problem" title="The form is not as it was">
+      <p>
+        These options could not be restored: {lost.join(", ")}. Set them again, or go on without
+        them.
+      </p>
+      <button onClick={onAccept}>Go on without them</button>
+    </Notice>
+  );
 }
 
 function whatIsMissing(request: CensusRequest): string | undefined {
@@ -102,29 +100,34 @@ function Results({ live, reading, missing }: ResultsProps) {
 
 interface WorkbenchProps {
   plane: Plane;
-  first: CensusRequest;
+  first: Restored;
   catalogue: Catalogue;
 }
 
 function Workbench({ plane, first, catalogue }: WorkbenchProps) {
-  const [request, setRequest] = useState(first);
+  const [request, setRequest] = useState(first.request);
+  const [lost, setLost] = useState(first.lost);
   const [drawing, setDrawing] = useState(false);
-  const change = (fields: CensusRequest) => setRequest((old) => ({ ...old, ...fields }));
+  const change = (fields: CensusRequest) => {
+    setRequest((old) => ({ ...old, ...fields }));
+    setLost((old) => old.filter((name) => fields[name] === undefined));
+  };
   const setWindow = (window?: Rect) => {
     setDrawing(false);
-    change({ window });
+    change({ window, bbox: undefined });
   };
-  const missing = whatIsMissing(request);
+  const missing = lost.length > 0 ? "Settle the lost options first" : whatIsMissing(request);
   const live = useLiveCensus(plane, missing ? undefined : request);
   const reading = useReading(catalogue, plane, live.shown?.job, live.shown?.result);
   const regroup = (fields: CensusRequest) => {
     change(fields);
     reading.setCode(undefined);
   };
-  const samePolygons = live.current ? live.shown?.job.id : undefined;
-  useParams(
-    paramsOf(request, request.regions === first.regions ? param("polygons") : samePolygons),
-  );
+  const current = live.current ? live.shown?.job : undefined;
+  const params = paramsOf(request, lost, useJobWithPolygons(request, current?.id));
+  useParams({ ...params, polygons: undefined });
+  // Only the cluster turns a bbox into cells.
+  const window = request.bbox ? current?.request.window : request.window;
 
   const file = useRegionFile(request);
   const shapes = useMemo(() => file && shapesOf(file, plane), [file]);
@@ -133,12 +136,14 @@ function Workbench({ plane, first, catalogue }: WorkbenchProps) {
     <div class="workbench">
       <div class="panel scrolling form">
         <h1>{plane.map.name}</h1>
+        {lost.length > 0 && <LostOptions lost={lost} onAccept={() => setLost([])} />}
         {!live.shown &&
           plane.layout.warnings.map((warning) => <Notice kind="warning">{warning}</Notice>)}
         <ClassEditor {...{ plane, request, change, regroup }} />
         <AreaEditor
           plane={plane}
-          rect={request.window}
+          rect={window}
+          bbox={request.bbox}
           drawing={drawing}
           onDraw={() => setDrawing(true)}
           onChange={setWindow}
@@ -146,26 +151,33 @@ function Workbench({ plane, first, catalogue }: WorkbenchProps) {
         <RegionEditor {...{ request, change, plane, file }} />
         <PatchRules request={request} change={change} />
         <MetricPicker
-          catalogue={catalogue}
+          catalogue={inConventionOf(request, catalogue)}
           withCores={!!request.edge_depth}
           names={request.metrics}
           onChange={(metrics) => change({ metrics })}
         />
         <Outputs request={request} change={change} />
+        <OtherOptions request={request} change={change} />
         <WindowMapEditor
           key={groups.all.map(({ code }) => code).join()}
           {...{ plane, request, groups, catalogue }}
         />
       </div>
-      <MapView plane={plane} groups={groups} focus={reading.code} start={first.window} inLink>
+      <MapView
+        plane={plane}
+        groups={groups}
+        focus={reading.code}
+        start={first.request.window}
+        inLink
+      >
         {live.job?.parts && <PartVeils parts={live.job.parts} />}
-        {request.window && !drawing && <WindowFrame rect={request.window} />}
+        {window && !drawing && <WindowFrame rect={window} />}
         {shapes && !live.current && <RegionOutlines shapes={shapes} />}
         {shapes && !reading.region && <InSight key={shapes} shapes={shapes} />}
         {drawing ? (
           <WindowPen onDrawn={setWindow} />
         ) : (
-          <ReadingLayers {...{ reading, request, groups }} />
+          <ReadingLayers {...{ reading, groups }} request={{ ...request, window }} />
         )}
       </MapView>
       <Results {...{ live, reading, missing }} />
@@ -174,7 +186,7 @@ function Workbench({ plane, first, catalogue }: WorkbenchProps) {
 }
 
 export function CensusView({ name, catalogue }: { name: string; catalogue: Catalogue }) {
-  const { value, error } = useLoad(name, () => Promise.all([Plane.open(name), requestInLink()]));
+  const { value, error } = useLoad(name, () => Promise.all([Plane.open(name), formInLink()]));
   if (!value) return <Awaiting error={error} />;
   return <Workbench plane={value[0]} first={value[1]} catalogue={catalogue} />;
 }

@@ -1,7 +1,7 @@
 import type View from "ol/View";
 import type { ComponentChildren } from "preact";
 import { useMemo, useState } from "preact/hooks";
-import type { Catalogue } from "../api/client";
+import { inConventionOf, type Catalogue } from "../api/client";
 import type { Job, Result } from "../api/types";
 import type { Groups } from "../map/classes";
 import { MapView, viewOf } from "../map/map_view";
@@ -15,7 +15,7 @@ import { useJob, usePlaneOf } from "../result/use_job";
 import { href } from "../route";
 import { Menu, Section } from "../ui/controls";
 import { capital } from "../ui/format";
-import { Awaiting } from "../ui/notice";
+import { Awaiting, Notice } from "../ui/notice";
 
 const MAX_REGIONS_IN_MENU = 5000;
 
@@ -53,8 +53,12 @@ function SideMap({
   );
 }
 
-function Comparison({ sides, catalogue }: { sides: Side[]; catalogue: Catalogue }) {
+function Comparison({ sides, all }: { sides: Side[]; all: Catalogue }) {
   const [a, b] = sides;
+  const [ours, theirs] = sides.map(({ job }) => inConventionOf(job.request, all));
+  const catalogue = new Map(
+    [...ours].filter(([name, { unit }]) => unit === theirs.get(name)!.unit),
+  );
   const [regions, setRegions] = useState(sides.map((side) => side.result.regions?.[0].region));
   const censuses = sides.map(({ result }, i) =>
     result.regions ? result.regions.find((each) => each.region === regions[i])! : result,
@@ -86,6 +90,11 @@ function Comparison({ sides, catalogue }: { sides: Side[]; catalogue: Catalogue 
           <span class="muted">Their digests agree: they found the same patches.</span>
         )}
       </div>
+      {catalogue.size < all.size && (
+        <Notice kind="warning">
+          These jobs follow different conventions, so metrics whose units differ are left out.
+        </Notice>
+      )}
       <div class="halves">
         {sides.map((side, i) => (
           <SideMap side={side} letter={LETTERS[i]} view={shared}>
@@ -156,5 +165,5 @@ function useSide(id: string): { side?: Side; error?: Error } {
 export function CompareView({ ids, catalogue }: { ids: string[]; catalogue: Catalogue }) {
   const [a, b] = [useSide(ids[0]), useSide(ids[1])];
   if (!a.side || !b.side) return <Awaiting error={a.error ?? b.error} />;
-  return <Comparison key={ids.join()} sides={[a.side, b.side]} catalogue={catalogue} />;
+  return <Comparison key={ids.join()} sides={[a.side, b.side]} all={catalogue} />;
 }

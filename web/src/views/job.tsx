@@ -1,5 +1,6 @@
 import type { Catalogue } from "../api/client";
 import type { Job, Result } from "../api/types";
+import { linkToFormOf } from "../form/link";
 import { JobRaster, strideOf } from "../map/job_raster";
 import { MapView, useSurface } from "../map/map_view";
 import { Legend, PartVeils, WindowFrame } from "../map/overlays";
@@ -15,7 +16,6 @@ import { useJob, usePlaneOf } from "../result/use_job";
 import { href } from "../route";
 import { CopyLink } from "../ui/controls";
 import { Awaiting, Problem } from "../ui/notice";
-import { linkToFormOf } from "./census";
 
 function Title({ job, result }: { job: Job; result?: Result }) {
   return (
@@ -110,7 +110,7 @@ export function JobView({ id, catalogue }: { id: string; catalogue: Catalogue })
             ) : job.kind === "density" ? (
               <DensityResult result={result} />
             ) : job.kind === "change" ? (
-              <ChangeResult result={result} catalogue={catalogue} groups={reading.groups} />
+              <ChangeResult result={result} catalogue={reading.catalogue} groups={reading.groups} />
             ) : (
               <AnalysisResult result={result} />
             )}

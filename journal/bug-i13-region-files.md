@@ -1,0 +1,12 @@
+# I13: the page read other regions from a file than the command line
+
+**How it showed.** A shapefile that was edited in place gave its old shapes, and ids beyond 2⁵³ were rounded.
+
+**Cause.** The `.shx` was ignored, and whole numbers were read as doubles.
+
+**Fix.** Shapes are read in the order of the index, and a file whose shapes and rows differ in number is refused. Long whole numbers stay
+text in GeoPackage, `.dbf` and GeoJSON.
+
+**Tests.** The last three tests of `region_files.spec.ts`, and the cases of I13.
+
+**Cost.** The page holds a second copy of the `.shp` while it reads.

@@ -1,0 +1,48 @@
+// The form of a census as a link. Whatever a link cannot restore, it names.
+import type { CensusRequest, Job } from "../api/types";
+import { href, param, withParams } from "../route";
+
+export type OptionName = keyof CensusRequest;
+
+/** The job whose regions these are, unless they are a file or a saved set. */
+export function jobWithRegions({ regions }: CensusRequest): string | undefined {
+  return typeof regions === "string" ? /^job:(.*)/.exec(regions)?.[1] : undefined;
+}
+
+/** A job keeps its points as circles. */
+function withRegionsOf(job: string, request: CensusRequest): CensusRequest {
+  return { ...request, regions: `job:${job}`, radii: undefined };
+}
+
+/** Polygons do not fit in a link, so it names a job that has them. */
+export function paramsOf(request: CensusRequest, lost: OptionName[], jobWithPolygons?: string) {
+  const linked = jobWithPolygons ? withRegionsOf(jobWithPolygons, request) : { ...request };
+  if (typeof linked.regions === "object") linked.regions = undefined;
+  const text = JSON.stringify(linked);
+  return { census: text === "{}" ? undefined : text, lost: lost.join() || undefined };
+}
+
+export function linkToFormOf({ id, raster, request, request_omits = [] }: Job): string {
+  const hasOwnPolygons = request.region_field && (!request.regions || jobWithRegions(request));
+  const params = paramsOf(request, request_omits, hasOwnPolygons ? id : undefined);
+  return withParams(href("maps", raster), params);
+}
+
+export interface Restored {
+  request: CensusRequest;
+  lost: OptionName[];
+}
+
+export async function formInLink(): Promise<Restored> {
+  const request: CensusRequest = await new Response(param("census") ?? "{}").json().catch(() => {
+    throw new Error("This link is cut short or damaged; ask for it again.");
+  });
+  const lost = (param("lost")?.split(",") ?? []) as OptionName[];
+  const job = param("polygons"); // In the links of version 0.2.
+  if (job) return { request: withRegionsOf(job, request), lost };
+  if (request.regions || !request.region_field) return { request, lost };
+  return {
+    request: { ...request, region_field: undefined, radii: undefined },
+    lost: [...lost, "regions"],
+  };
+}

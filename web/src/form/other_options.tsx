@@ -1,0 +1,34 @@
+// A job from another client may have options for which the form has no field. They stay in force,
+// so the reader must see them and be able to remove them.
+import { Section } from "../ui/controls";
+import type { EditorProps } from "./options";
+
+const WITH_A_FIELD = new Set(
+  `kind reclass group legend window bbox regions region_field grid connectivity count_boundary
+   edge_depth metrics patches labels`.split(/\s+/),
+);
+
+export function OtherOptions({ request, change }: EditorProps) {
+  const others = Object.entries(request).filter(
+    ([name, value]) => value !== undefined && !WITH_A_FIELD.has(name),
+  );
+  if (others.length === 0) return null;
+  return (
+    <Section title="Other options">
+      {others.map(([name, value]) => (
+        <p class="heading">
+          <span title={JSON.stringify(value)}>
+            <code>{name}</code> {JSON.stringify(value).replaceAll('"', "").slice(0, 30)}
+          </span>
+          <button
+            class="plain"
+            aria-label={`Remove ${name}`}
+            onClick={() => change({ [name]: undefined })}
+          >
+            Remove
+          </button>
+        </p>
+      ))}
+    </Section>
+  );
+}
