@@ -149,21 +149,14 @@ test("a shapefile is read in the order of its index", async ({ page, cluster }) 
 
 test("a GeoPackage's CRS is found if it is stored only as WKT 2", async ({ page, cluster }) => {
   const local = "+proj=tmerc +lon_0=9.3 +x_0=70000 +ellps=GRS80";
-  const file = convert(
-    cluster,
-    WOODS,
-    "wkt2.gpkg",
-    "-t_srs",
-    local,
-    "-dsco",
-    "CRS_WKT_EXTENSION=YES",
-  );
+  const file = convert(cluster, WOODS, "wkt2.gpkg", "-t_srs", local);
   const { regions } = cluster.census("hanover", "--regions", file, "--region-field", "title");
-  execFileSync("ogrinfo", [
-    file,
-    "-sql",
-    "UPDATE gpkg_spatial_ref_sys SET definition = 'undefined'",
-  ]);
+  for (const change of [
+    "ALTER TABLE gpkg_spatial_ref_sys ADD COLUMN definition_12_063 TEXT",
+    "UPDATE gpkg_spatial_ref_sys SET definition_12_063 = definition, definition = 'undefined'",
+  ]) {
+    execFileSync("ogrinfo", [file, "-sql", change]);
+  }
   const choose = await chooser(page, cluster);
   await choose(file);
   await expect(page.locator(".metrics tbody th")).toHaveCount(2);
