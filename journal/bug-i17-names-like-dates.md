@@ -11,5 +11,6 @@ joined to the old metrics.
 **Tests.** `test_metrics_are_joined_to_their_own_polygons`, `test_a_file_of_regions_may_be_replaced_once_the_census_is_taken`, "regions keep
 names that R or GDAL would round or take for dates", and the cases of I17.
 
-**Cost.** With geopandas installed, Python reads a file of regions even if `.regions` is never used. `--regions-out` writes the dates of a
-GeoJSON file as text. A field of dates names regions like `2020-01-31`, where it was `2020/01/31`.
+**Cost.** With geopandas installed, Python reads a file of regions even if `.regions` is never used. `--regions-out` keeps a GeoJSON column as dates only if all are like 2020-01-31, and times as text. A field of dates names regions like `2020-01-31`, where it was `2020/01/31`.
+
+**What failed.** At first `--regions-out` wrote all of a GeoJSON file's dates as text, which `test_region_package.py` caught.

@@ -4,9 +4,11 @@
 #include <fmt/format.h>
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <functional>
 #include <set>
 
+#include "base/text.h"
 #include "raster/vector/drivers.h"
 #include "raster/vector/feature.h"
 #include "raster/vector/region_geometry.h"
@@ -128,6 +130,28 @@ RegionAttributes::Field field_of(OGRFeatureH feature, int index) {
   return {name, type, GDAL(OGR_Fld_GetSubType)(field)};
 }
 
+bool is_iso_date(const std::string& text) {
+  if (text.size() != 10 || text[4] != '-' || text[7] != '-') return false;
+  const auto part = [&](size_t at, size_t digits) {
+    return parse_number<uint16_t>(text.substr(at, digits)).value_or(0);
+  };
+  return part(0, 4) > 0 && (std::chrono::year(part(0, 4)) / part(5, 2) / part(8, 2)).ok();
+}
+
+// JSON has no type for dates, so a column counts as such if all its values are like 2020-01-31.
+void find_dates(RegionAttributes& all) {
+  for (size_t i = 0; i < all.fields.size(); ++i) {
+    size_t dates = 0;
+    size_t others = 0;
+    for (const auto& [name, values] : all.values) {
+      const Json& value = values.at(i);
+      if (value.is_null()) continue;
+      ++(value.is_string() && is_iso_date(value) ? dates : others);
+    }
+    if (dates > 0 && others == 0) all.fields[i].type = OFTDate;
+  }
+}
+
 using FeatureVisitor = std::function<Result<>(const std::string& name, OGRFeatureH)>;
 
 // Gives the layer's CRS.
@@ -207,6 +231,7 @@ Result<RegionAttributes> read_region_attributes(const std::string& path, const s
     return {};
   };
   TRY(for_each_feature(path, field, layer_name, gather));
+  if (path.ends_with("json")) find_dates(all);
   return all;
 }
 
