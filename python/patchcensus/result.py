@@ -1,7 +1,5 @@
 """A result document as pandas tables."""
 
-import os
-import uuid
 import warnings
 from collections.abc import Iterator
 from functools import cached_property
@@ -16,6 +14,7 @@ from .errors import BadInput
 from .options import FilePath
 from .patch_table import has_pyarrow, read_csv, read_parquet
 from .regions import Regions
+from .saving import save_output
 from .shapes import squares_of, with_lines, with_outlines, with_points
 from .text import printable
 
@@ -23,7 +22,6 @@ if TYPE_CHECKING:
     from geopandas import GeoDataFrame
 
 COUNTS = ["patches", "cells", "faces", "largest"]
-STYLE_SIGNATURE = b"<!-- Written by patchcensus. -->"
 
 
 class MapWarning(UserWarning):
@@ -234,18 +232,8 @@ class Result:
         suffixes = (".parquet",) if OUTPUTS[name] == "table" else (".tif", ".tiff")
         if Path(path).suffix.lower() not in suffixes:
             raise BadInput(f"That output is a {OUTPUTS[name]}; end the name with {suffixes[0]}.")
-        target = Path(path)
-        if target.exists() and not overwrite:
-            raise BadInput(f"{target} exists; choose another name, or pass overwrite=True.")
-        staged = target.with_name(f".{target.name}.{uuid.uuid4().hex}")
-        try:
-            with open(staged, "wb") as file:
-                file.writelines(self._files.read(name + suffixes[0]))
-            if OUTPUTS[name] == "raster":
-                _write_style(b"".join(self._files.read(f"{name}.qml")), target.with_suffix(".qml"))
-            os.replace(staged, target)
-        finally:
-            staged.unlink(missing_ok=True)
+        style = (lambda: b"".join(self._files.read(f"{name}.qml"))) if OUTPUTS[name] == "raster" else None
+        save_output(Path(path), lambda: self._files.read(name + suffixes[0]), style, overwrite)
 
     @cached_property
     def _shapes(self) -> Any:
@@ -277,16 +265,6 @@ class Result:
         if self.has_regions:
             return f"<Result: {patches:,} patches in {len(self._landscapes):,} regions>"
         return f"<Result: {patches:,} patches of {len(self.classes)} classes, {self.digest}>"
-
-
-def _write_style(style: bytes, path: Path) -> None:
-    """As the command line does: a user's own style stays, and an empty style removes ours."""
-    if os.path.lexists(path):
-        if not (path.is_file() and path.read_bytes().startswith(STYLE_SIGNATURE)):
-            return
-        path.unlink()
-    if style:
-        path.write_bytes(style)
 
 
 def _row(subject: dict[str, Any]) -> dict[str, Any]:

@@ -58,12 +58,13 @@ morphology_map <- function(x, forest, edge_width = 1, filename = tempfile(fileex
 
 map_from <- function(x, options, output, layer_name, filename, overwrite) {
   need_package("terra")
-  if (file.exists(filename) && !overwrite) {
-    refuse(filename, " exists; choose another name, or pass overwrite = TRUE.")
+  if (!grepl("[.]tiff?$", filename, ignore.case = TRUE)) {
+    refuse("That map is a GeoTIFF; end the name ", filename, " with .tif.")
   }
+  files_to_replace(path.expand(filename), overwrite)
   layers <- layers_of(x)
   if (length(layers) != 1) refuse("A map is made from one layer; choose one, as in x[[1]].")
-  run_job(layers[[1]], options, files = structure(path.expand(filename), names = output))
+  run_job(layers[[1]], options, files = structure(path.expand(filename), names = output), overwrite)
   painted <- terra::rast(filename)
   names(painted) <- layer_name
   painted
@@ -71,7 +72,7 @@ map_from <- function(x, options, output, layer_name, filename, overwrite) {
 
 # Returns the result as JSON has it, and the values that name the regions. `files` says where each
 # output goes.
-run_job <- function(map, options, files = character()) {
+run_job <- function(map, options, files = character(), overwrite = FALSE) {
   if (sum(nzchar(names(options))) < length(options)) {
     refuse("Give each option by its name, as in connectivity = 4.")
   }
@@ -86,7 +87,7 @@ run_job <- function(map, options, files = character()) {
     options[c("regions", "region_field")] <- NULL
   }
   run <- if (inherits(map, "cluster_map")) run_on_cluster else run_here
-  result <- run(map, options, regions$polygons, files)
+  result <- run(map, options, regions$polygons, files, overwrite)
   check_crs_of_bbox(options[["bbox"]], result$run$map$crs)
   warn_about(result)
   # A buffer is named by its point and its radius, as in "A 500m".

@@ -20,7 +20,7 @@ print.cluster_map <- function(x, ...) {
   invisible(x)
 }
 
-run_on_cluster <- function(map, options, polygons, files) {
+run_on_cluster <- function(map, options, polygons, files, overwrite) {
   cluster <- map$cluster
   names(options)[names(options) == "region_set"] <- "regions"
   request <- c(list(raster = map$name), request_of(options))
@@ -37,23 +37,16 @@ run_on_cluster <- function(map, options, polygons, files) {
     }
   )
   if (job$state == "failed") refuse(job$reason)
+  result <- ask(cluster, paste0(path, "/result"))
   for (name in names(files)) {
-    ending <- if (endsWith(files[[name]], ".csv")) ".csv"
-    download(cluster, paste0(path, "/outputs/", name, ending), files[[name]])
+    output <- paste0(path, "/outputs/", name)
     if (grepl("[.]tiff?$", files[[name]], ignore.case = TRUE)) {
-      download_style(cluster, paste0(path, "/outputs/", name, ".qml"), files[[name]])
+      download_map(cluster, output, files[[name]], overwrite)
+    } else {
+      download(cluster, paste0(output, if (endsWith(files[[name]], ".csv")) ".csv"), files[[name]])
     }
   }
-  ask(cluster, paste0(path, "/result"))
-}
-
-# As the command line does: a user's own style stays, and an empty style removes ours.
-download_style <- function(cluster, path, raster_file) {
-  file <- sub("[^.]+$", "qml", raster_file)
-  signature <- "<!-- Written by patchcensus. -->"
-  if (file.exists(file) && !identical(readLines(file, 1, warn = FALSE), signature)) return()
-  download(cluster, path, file)
-  if (file.size(file) == 0) unlink(file)
+  result
 }
 
 # Not from R's random numbers: after set.seed, two jobs would have the same key.

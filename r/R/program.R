@@ -8,13 +8,14 @@ find_program <- function() {
   c(unname(found[nzchar(found)]), "")[1]
 }
 
-run_here <- function(map, options, polygons, files) {
+run_here <- function(map, options, polygons, files, overwrite) {
   folder <- tempfile("patchcensus-")
   dir.create(folder)
   on.exit(unlink(folder, recursive = TRUE))
   of_program <- names(options) %in% c("band", "nodata", "threads")
   if (!is.null(polygons)) files["regions"] <- write_polygons(polygons, folder)
-  words <- c("run", "--format=json", "--overwrite", flags_of(c(options[of_program], files)),
+  words <- c("run", "--format=json", if (overwrite) "--overwrite",
+             flags_of(c(options[of_program], files)),
              "--job", to_json(request_of(options[!of_program])),
              if (inherits(map, "map_pair")) pair_words(map, folder) else raster_words(map, folder))
   jsonlite::parse_json(call_program(words))

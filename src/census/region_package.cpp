@@ -4,7 +4,6 @@
 
 #include "census/class_rows.h"
 #include "raster/qgis_style.h"
-#include "raster/staged_output.h"
 #include "raster/vector/feature.h"
 #include "raster/vector/region_geometry.h"
 
@@ -202,11 +201,14 @@ class PackageWriter {
 
 }  // namespace
 
-Result<> write_region_package(const std::string& path, const RegionLayer& layer,
+Result<> write_region_package(const StagedOutput& output, const RegionLayer& layer,
                               const RegionAttributes& attributes, const ResultDocument& result) {
+  if (layer.regions.size() != result.regions.size()) {
+    return fail(Problem::failed, "The result has {} regions where {} were sent; run the job again.",
+                result.regions.size(), layer.regions.size());
+  }
   TRY(load_gdal());
   register_all_drivers();
-  TRY_ASSIGN(const StagedOutput output, StagedOutput::create(path));
   const ErrorTrap trap;
   Dataset dataset(GDAL(GDALCreate)(GDAL(GDALGetDriverByName)("GPKG"), output.path().c_str(), 0, 0,
                                    0, GDT_Unknown, nullptr));
@@ -214,7 +216,7 @@ Result<> write_region_package(const std::string& path, const RegionLayer& layer,
       dataset && PackageWriter(dataset.get(), attributes, result).write(layer, trap);
   dataset.reset();
   if (!is_filled || trap.sprung()) return output.cannot_write(trap.reason());
-  return output.publish();
+  return {};
 }
 
 }  // namespace patchcensus

@@ -6,13 +6,13 @@
 #pragma once
 
 #include "census/result_text.h"
+#include "raster/publishing/staged_output.h"
 #include "raster/vector/read_regions.h"
 
 namespace patchcensus {
 
-// The result's regions are in the layer's order. The file appears whole or not at all, and replaces
-// any of that name.
-[[nodiscard]] Result<> write_region_package(const std::string& path, const RegionLayer& layer,
+// The result's regions are in the layer's order.
+[[nodiscard]] Result<> write_region_package(const StagedOutput& output, const RegionLayer& layer,
                                             const RegionAttributes& attributes,
                                             const ResultDocument& result);
 

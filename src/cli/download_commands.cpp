@@ -3,7 +3,6 @@
 #include "cli/keep_freed_memory.h"
 #include "cli/output_files.h"
 #include "cli/remote.h"
-#include "raster/qgis_style.h"
 #include "raster/table_metadata.h"
 #include "raster/vector/layer_writer.h"
 #include "table/csv_rows.h"
@@ -27,8 +26,9 @@ Result<> await_job(ApiClient& client, const Options& options, Json status) {
   return check_done(status);
 }
 
-Result<> save_raster(ApiClient& client, const Options& options) {
-  TRY_ASSIGN(auto file, OutputFile::staged(options.path));
+Result<> save_raster(ApiClient& client, const Options& options, const StagedOutput& output,
+                     Publication& publication) {
+  TRY_ASSIGN(auto file, OutputFile::staged(output));
   TRY(client.fetch_output(options.id, options.output,
                           [&](std::string_view bytes) { return file.write(bytes); }));
   std::string style;
@@ -36,9 +36,8 @@ Result<> save_raster(ApiClient& client, const Options& options) {
     style += bytes;
     return Result<>();
   }));
-  TRY(finish_raster(file));
-  write_style_beside(options.path, style);
-  return {};
+  publication.add_style(options.path, style);
+  return file.close();
 }
 
 using ByteSink = std::function<Result<>(std::string_view)>;
@@ -61,10 +60,10 @@ Result<> copy_as_csv(const RemoteTable& table, const ByteSink& write) {
 }
 
 // The table says where its map lay, as the map may have been replaced or deleted since.
-Result<> save_layer(const RemoteTable& table, const std::string& path) {
+Result<> save_layer(const RemoteTable& table, const StagedOutput& output) {
   const TableSchema& schema = table.footer().schema;
   TRY_ASSIGN(const MapInfo map, map_of_table(table.footer().metadata));
-  TRY_ASSIGN(const auto writer, as_bad_input(LayerWriter::create(path, map, schema)));
+  TRY_ASSIGN(const auto writer, as_bad_input(LayerWriter::create(output, map, schema)));
   const auto write = [&](const TableBatch& batch) { return as_bad_input(writer->write(batch)); };
   TRY(table.download({.take = [&](const RowGroupInfo& group, std::string_view bytes) {
     return read_row_group(schema, group, bytes, write);
@@ -72,20 +71,17 @@ Result<> save_layer(const RemoteTable& table, const std::string& path) {
   return as_bad_input(writer->finish());
 }
 
-Result<> save_table(ApiClient& client, const Options& options) {
+// `output` is null for a stream.
+Result<> save_table(ApiClient& client, const Options& options, const StagedOutput* output) {
   keep_freed_memory();
-  const bool to_stdout = options.path == "-";
-  if (!to_stdout && !is_stream(options.path)) {
-    TRY(check_not_overwriting(options.path, options.overwrite));
-  }
   TRY_ASSIGN(const RemoteTable table, RemoteTable::open(client, options.id, options.output));
-  if (to_stdout) return copy_as_csv(table, write_to_stdout);
+  if (options.path == "-") return copy_as_csv(table, write_to_stdout);
   const TableFormat format = table_format_of(options.path);
-  if (format == TableFormat::layer) return save_layer(table, options.path);
-  TRY_ASSIGN(auto file, OutputFile::staged_or_stream(options.path));
+  if (output && format == TableFormat::layer) return save_layer(table, *output);
+  TRY_ASSIGN(auto file, output ? OutputFile::staged(*output) : OutputFile::stream(options.path));
   const auto write = [&](std::string_view bytes) { return file.write(bytes); };
   TRY(format == TableFormat::csv ? copy_as_csv(table, write) : copy_parquet(table, write));
-  return file.finish();
+  return file.close();
 }
 
 // If the job has no such output, the server says how to ask for it.
@@ -93,9 +89,14 @@ Result<> download(ApiClient& client, const Options& options) {
   TRY_ASSIGN(const Json status, client.ask({.path = job_path(options.id)}));
   const bool is_raster =
       status.value("outputs", Json::object()).value(options.output, "") == "raster";
-  if (is_raster) TRY(check_raster_path(options.path, options.overwrite));
+  if (is_raster) TRY(check_raster_path(options.path));
+  Publication publication(options.overwrite);
+  const bool is_staged = is_raster || (options.path != "-" && !is_stream(options.path));
+  TRY_ASSIGN(const StagedOutput* output, is_staged ? publication.add(options.path) : nullptr);
   TRY(await_job(client, options, status));
-  return is_raster ? save_raster(client, options) : save_table(client, options);
+  TRY(is_raster ? save_raster(client, options, *output, publication)
+                : save_table(client, options, output));
+  return publication.publish();
 }
 
 void add_download(CLI::App& command, const std::string& output = "") {

@@ -6,8 +6,8 @@
 
 namespace patchcensus {
 
-// What `import --to` and `synth --to` do. The folder must be new, empty, or left by an interrupted
-// import. An error leaves nothing behind, and a crash leaves a folder without a manifest.
+// What `import --to` and `synth --to` do. The folder must be new, empty, or left by an import
+// that was killed. An error or an interrupt leaves nothing behind.
 [[nodiscard]] Result<> import_to_folder(const CellSource& source, const std::string& folder,
                                         int threads, bool for_regions);
 

@@ -1,5 +1,6 @@
 // patchcensus submit, status, result, cancel and jobs.
 #include "cli/job_options.h"
+#include "cli/output_files.h"
 #include "cli/print_result.h"
 #include "cli/remote.h"
 #include "net/url.h"
@@ -62,17 +63,23 @@ Result<Json> send(ApiClient& client, const Options& options, const Job& job,
   return submit_job(client, "/v1/jobs", request, options.idempotency_key, geojson);
 }
 
+// From the result alone, since the map's name may stand for another map by now.
+Result<RegionLayer> squares_of(const RegionOptions& regions, const Json& run) {
+  TRY_ASSIGN(Job job, read_job(run.at("job")));
+  const Json& window = run.at("grid").at("window");
+  job.window = Rect{window.at(0), window.at(1), window.at(2), window.at(3)};
+  return regions.load(job, {.transform = run.at("map").at("transform")}, {});
+}
+
 Result<> submit(ApiClient& client, const Options& options) {
   TRY_ASSIGN(const Job job, options.job.job());
-  TRY(options.job.check_outputs(job, options.overwrite));
-  MapInfo map;
+  TRY(options.job.check_outputs(job));
   RegionLayer layer;
-  if (options.job.regions.has_output()) {
-    TRY_ASSIGN(map, describe_map(client, options.map_names.front()));
-  }
   if (options.job.regions.has_file()) {
-    TRY_ASSIGN(layer, as_bad_input(options.job.regions.load(job, map, options.job.output_paths())));
+    TRY_ASSIGN(layer, as_bad_input(options.job.regions.load(job, {}, options.job.output_paths())));
   }
+  Publication publication(options.overwrite);
+  TRY_ASSIGN(const StagedOutput* package, options.job.regions.stage(publication));
   TRY_ASSIGN(Json status, send(client, options, job, layer));
   const std::string id = status.at("id");
   if (!options.wait) {
@@ -80,12 +87,12 @@ Result<> submit(ApiClient& client, const Options& options) {
   }
   TRY_ASSIGN(status, wait_for_job(client, status));
   TRY_ASSIGN(const ResultDocument result, result_of(client, status));
-  if (job.grid && options.job.regions.has_output()) {
-    TRY_ASSIGN(const Job in_cells, read_job(result.json.at("run").at("job")));
-    TRY_ASSIGN(layer, options.job.regions.load(in_cells, map, {}));
+  if (package && job.grid) {
+    TRY_ASSIGN(layer, squares_of(options.job.regions, result.json.at("run")));
   }
-  TRY(options.job.regions.save(std::move(layer), map, result));
-  TRY(print_result(result, options.format));
+  if (package) TRY(options.job.regions.save(*package, std::move(layer), result));
+  TRY(publication.publish());
+  TRY(print_after_outputs(result, options.format, options.job.output_paths()));
   for (const auto& [name, kind] : outputs_asked_for(job)) {
     fmt::print(stderr, "For its {}: patchcensus download {} {} FILE.{}\n", name_of(kind), id, name,
                kind == OutputKind::table ? "parquet" : "tif");

@@ -2,7 +2,7 @@
 
 #include "base/valid_text.h"
 #include "cli/output_file.h"
-#include "raster/staged_output.h"
+#include "raster/publishing/output_names.h"
 
 namespace patchcensus {
 namespace {
@@ -139,7 +139,7 @@ Result<> JobOptions::put_flags_into(Json& request, const Analysis& analysis) con
               unused.begin()->first);
 }
 
-std::vector<std::string> JobOptions::output_paths() const {
+std::vector<std::string> JobOptions::named_outputs() const {
   std::vector<std::string> paths;
   if (!on_a_cluster_) {
     for (const auto& [name, path] : files_) paths.push_back(path);
@@ -148,17 +148,32 @@ std::vector<std::string> JobOptions::output_paths() const {
   return paths;
 }
 
-Result<> JobOptions::check_outputs(const Job& job, bool overwrite) const {
-  const std::vector<std::string> paths = output_paths();
-  for (auto path = paths.begin(); path != paths.end(); ++path) {
-    if (std::any_of(paths.begin(), path, std::bind_front(are_one_file, *path))) {
-      return fail(Problem::bad_input, "Two outputs are both {}; give them different names.", *path);
+std::vector<std::string> JobOptions::output_paths() const {
+  std::vector<std::string> paths;
+  for (const std::string& output : named_outputs()) {
+    for (const auto& name : names_of_output(output)) {
+      // Each file that the job opens is compared with all of these, so the list is kept short.
+      if (std::error_code ignored; name == output || exists(name, ignored)) paths.push_back(name);
     }
   }
+  return paths;
+}
+
+Result<> JobOptions::check_outputs(const Job& job) const {
+  std::vector<std::string> taken;
+  for (const std::string& output : named_outputs()) {
+    const auto names = names_of_output(output);
+    for (const std::string name : names) {
+      if (std::ranges::none_of(taken, std::bind_front(are_one_file, name))) continue;
+      return fail(Problem::bad_input, "Two outputs are both {}; give them different names.", name);
+    }
+    taken.insert(taken.end(), names.begin(), names.end());
+  }
+  const std::vector<std::string> paths = output_paths();
   for (const auto& [flag, texts] : texts_) {
     for (const std::string& text : texts) TRY(check_not_replaced(text, paths));
   }
-  return regions.check_output(job, overwrite);
+  return regions.check_output(job);
 }
 
 Result<Json> JobOptions::given_json() const {

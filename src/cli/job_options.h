@@ -23,16 +23,17 @@ class JobOptions {
   // On one machine, the file for each output that is wanted, by the output's name.
   [[nodiscard]] const std::map<std::string, std::string>& files() const { return files_; }
 
-  // Every file that the command is to write.
+  // Each output that the command is to write, and the side files that it would replace or remove.
   [[nodiscard]] std::vector<std::string> output_paths() const;
 
   // Each output replaces a whole file, so none may be another output, or a file that an option
   // names. Only the readers of a map and of regions know all their files, so they do that check.
-  [[nodiscard]] Result<> check_outputs(const Job& job, bool overwrite) const;
+  [[nodiscard]] Result<> check_outputs(const Job& job) const;
 
   RegionOptions regions;
 
  private:
+  [[nodiscard]] std::vector<std::string> named_outputs() const;
   [[nodiscard]] Result<Json> given_json() const;
   void add_option(CLI::App& command, const Option& option, const std::string& group);
   void add_output(CLI::App& command, const Option& option, const std::string& group);

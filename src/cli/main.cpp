@@ -1,9 +1,9 @@
 #include <spdlog/cfg/env.h>
-#include <csignal>
 #include <cstdio>
 
 #include "base/printable.h"
 #include "cli/command.h"
+#include "cli/process_setup.h"
 
 namespace patchcensus {
 namespace {
@@ -73,8 +73,10 @@ int run_program(int argc, char** argv) {
 }  // namespace patchcensus
 
 int main(int argc, char** argv) {
-  // A file that outgrows its limit is then an error that we can explain, like a full disk.
-  std::signal(SIGXFSZ, SIG_IGN);
+  patchcensus::set_up_process();
+  // A node has no unfinished outputs, and reports a crash in its log.
+  const std::string_view command = argc > 1 ? argv[1] : "";
+  if (command != "control" && command != "worker") patchcensus::end_cleanly_without_memory();
   spdlog::cfg::load_env_levels();
   return patchcensus::run_program(argc, argv);
 }

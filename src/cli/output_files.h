@@ -2,6 +2,7 @@
 // Parquet, or a layer in any OGR format, by its extension.
 #pragma once
 
+#include "census/report.h"
 #include "cli/output_file.h"
 #include "outputs/outputs.h"
 
@@ -12,20 +13,25 @@ enum class TableFormat { csv, parquet, layer };
 // A pipe, a device or a name without an extension takes CSV, unless the name ends in .parquet.
 [[nodiscard]] TableFormat table_format_of(const std::string& path);
 
-// Fails unless `path` is fit for a GeoTIFF, and free or allowed to be replaced.
-[[nodiscard]] Result<> check_raster_path(const std::string& path, bool overwrite);
+// Fails unless `path` is fit for a GeoTIFF.
+[[nodiscard]] Result<> check_raster_path(const std::string& path);
 
-// Finishes a raster, without the statistics and overviews that a viewer kept of an old one.
-[[nodiscard]] Result<> finish_raster(OutputFile& file);
+// Prints the result of a command whose outputs have been published: to stderr, if one of them took
+// stdout. A failure is then no Problem::bad_input, which would mean that no file has changed.
+[[nodiscard]] Result<> print_after_outputs(const ResultDocument& result, const std::string& format,
+                                           const std::vector<std::string>& outputs);
 
-// Nothing appears at a path until finish() is called, unless it is a pipe or a device.
+// Nothing appears at a path before it is published, unless it is a stream.
 class OutputFiles {
  public:
+  // Requires: `publication` outlives this.
+  explicit OutputFiles(Publication& publication) : publication_(publication) {}
+
   // Requires: `map` outlives this.
   [[nodiscard]] Result<Destination> add(const std::string& path, const OutputForm& form,
-                                        const MapInfo& map, bool overwrite);
+                                        const MapInfo& map);
 
-  // Once all has been written.
+  // Once all has been written, this completes the files and closes them.
   [[nodiscard]] Result<> finish();
 
  private:
@@ -37,6 +43,7 @@ class OutputFiles {
   Result<Destination> add_layer(const std::string& path, const TableSchema& schema,
                                 const MapInfo& map);
 
+  Publication& publication_;
   std::vector<std::function<Result<>()>> finishers_;
 };
 

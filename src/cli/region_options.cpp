@@ -2,7 +2,6 @@
 
 #include "census/region_job.h"
 #include "census/region_package.h"
-#include "cli/output_file.h"
 #include "raster/vector/read_regions.h"
 
 namespace patchcensus {
@@ -32,7 +31,7 @@ Result<> RegionOptions::put_into(Json& request) const {
   return {};
 }
 
-Result<> RegionOptions::check_output(const Job& job, bool overwrite) const {
+Result<> RegionOptions::check_output(const Job& job) const {
   if (!has_output()) return {};
   if (!has_file() && !job.grid) {
     return fail(Problem::bad_input, "--regions-out needs --regions or --grid; add one of them.");
@@ -44,7 +43,11 @@ Result<> RegionOptions::check_output(const Job& job, bool overwrite) const {
   if (!output_path_.ends_with(".gpkg")) {
     return fail(Problem::bad_input, "--regions-out writes a GeoPackage; name a .gpkg file.");
   }
-  return check_not_overwriting(output_path_, overwrite);
+  return {};
+}
+
+Result<const StagedOutput*> RegionOptions::stage(Publication& publication) const {
+  return has_output() ? publication.add(output_path_) : nullptr;
 }
 
 Result<RegionLayer> RegionOptions::load(const Job& job, const MapInfo& map,
@@ -55,14 +58,13 @@ Result<RegionLayer> RegionOptions::load(const Job& job, const MapInfo& map,
   return RegionLayer{.regions = std::move(squares)};
 }
 
-Result<> RegionOptions::save(RegionLayer layer, const MapInfo& map,
+Result<> RegionOptions::save(const StagedOutput& output, RegionLayer layer,
                              const ResultDocument& result) const {
-  if (!has_output()) return {};
-  if (layer.crs.empty()) layer.crs = map.crs_wkt;
+  if (layer.crs.empty()) layer.crs = result.json.at("run").at("map").at("crs");
   const std::string field = result.json.at("run").at("job").value("region_field", "");
   TRY_ASSIGN(const RegionAttributes attributes,
              has_file() ? read_region_attributes(path_, field, layer_) : RegionAttributes());
-  return write_region_package(output_path_, layer, attributes, result);
+  return write_region_package(output, layer, attributes, result);
 }
 
 }  // namespace patchcensus

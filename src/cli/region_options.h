@@ -3,6 +3,7 @@
 
 #include "census/report.h"
 #include "cli/command.h"
+#include "raster/publishing/publication.h"
 #include "regions/layer.h"
 
 namespace patchcensus {
@@ -16,7 +17,10 @@ class RegionOptions {
   [[nodiscard]] Result<> put_into(Json& request) const;
 
   // Whether the GeoPackage, if one is wanted, can be written for this job.
-  [[nodiscard]] Result<> check_output(const Job& job, bool overwrite) const;
+  [[nodiscard]] Result<> check_output(const Job& job) const;
+
+  // Adds the GeoPackage to `publication`. Null if none is wanted.
+  [[nodiscard]] Result<const StagedOutput*> stage(Publication& publication) const;
 
   [[nodiscard]] bool has_file() const { return !path_.empty(); }
   [[nodiscard]] bool has_output() const { return !output_path_.empty(); }
@@ -27,8 +31,8 @@ class RegionOptions {
   [[nodiscard]] Result<RegionLayer> load(const Job& job, const MapInfo& map,
                                          const std::vector<std::string>& outputs) const;
 
-  // Does nothing unless a GeoPackage was asked for.
-  [[nodiscard]] Result<> save(RegionLayer layer, const MapInfo& map,
+  // Fills what stage() gave. The layer is the one that load() gave.
+  [[nodiscard]] Result<> save(const StagedOutput& output, RegionLayer layer,
                               const ResultDocument& result) const;
 
  private:

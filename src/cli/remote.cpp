@@ -123,20 +123,6 @@ std::chrono::milliseconds time_to_take_in(size_t bytes) {
   return 6s + 1ms * (bytes / 1'000);
 }
 
-Result<MapInfo> describe_map(ApiClient& client, const std::string& name) {
-  const std::string path = "/v1/maps/" + percent_encode(name);
-  TRY_ASSIGN(const Json map, client.ask({.path = path}));
-  TRY_ASSIGN(const Json layout,
-             client.ask({.path = fmt::format("{}/{}/layout", path,
-                                             map.at("version").get<std::string>())}));
-  const Json& cell = map.at("cell_size_m");
-  return MapInfo{
-      .shape = {map.at("size").at(0), map.at("size").at(1)},
-      .cell = cell.is_null() ? CellSize{.known = false} : CellSize{cell.at(0), cell.at(1)},
-      .transform = layout.at("transform"),
-      .crs_wkt = layout.at("crs")};
-}
-
 Result<Json> wait_for_job(ApiClient& client, Json status) {
   StatusLine line;
   while (status.value("state", "") == "pending") {

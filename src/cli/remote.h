@@ -37,9 +37,6 @@ void on_run_remote(CLI::App& command, std::function<Result<>(ApiClient&)> action
 // How long a healthy node may need to read, check and store so much GeoJSON.
 [[nodiscard]] std::chrono::milliseconds time_to_take_in(size_t bytes);
 
-// Its size, its place on the globe and the size of its cells.
-[[nodiscard]] Result<MapInfo> describe_map(ApiClient& client, const std::string& name);
-
 // Until the job whose status this is has ended. A terminal shows how it is getting on.
 [[nodiscard]] Result<Json> wait_for_job(ApiClient& client, Json status);
 

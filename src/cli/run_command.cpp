@@ -11,7 +11,6 @@
 #include "cli/print_result.h"
 #include "cli/progress_bar.h"
 #include "cli/reclassed_source.h"
-#include "raster/qgis_style.h"
 #include "raster/vector/check_polygons.h"
 #include "raster/vector/region_geometry.h"
 
@@ -74,10 +73,11 @@ Result<ResultDocument> take_census(const RunOptions& options, const Job& job, co
     inputs.further_maps.push_back(borrowed(watchers[i].source()));
   }
   if (options.reference) inputs.polygons = job.grid ? placed.layer.regions : placed.regions;
-  OutputFiles files;
+  Publication publication(options.overwrite);
+  TRY_ASSIGN(const StagedOutput* package, options.job.regions.stage(publication));
+  OutputFiles files(publication);
   for (const auto& [name, form] : output_forms(inputs)) {
-    TRY_ASSIGN(inputs.outputs[name],
-               files.add(options.job.files().at(name), form, map, options.overwrite));
+    TRY_ASSIGN(inputs.outputs[name], files.add(options.job.files().at(name), form, map));
   }
   std::optional<ProgressBar> bar;
   const PassListener show = [&](const char* activity, uint64_t cells) {
@@ -89,9 +89,11 @@ Result<ResultDocument> take_census(const RunOptions& options, const Job& job, co
   TRY(files.finish());
   for (const auto& [name, kind] : outputs_asked_for(job)) {
     if (kind != OutputKind::raster) continue;
-    write_style_beside(options.job.files().at(name), style_of_output(name, job, map, result.json));
+    publication.add_style(options.job.files().at(name),
+                          style_of_output(name, job, map, result.json));
   }
-  if (placed.set) TRY(options.job.regions.save(std::move(placed.layer), map, result));
+  if (package) TRY(options.job.regions.save(*package, std::move(placed.layer), result));
+  TRY(publication.publish());
   return result;
 }
 
@@ -115,12 +117,12 @@ Result<Maps> open_maps(const RunOptions& options, Job& job) {
   return maps;
 }
 
-Result<> run(const RunOptions& options) {
+Result<ResultDocument> result_of(const RunOptions& options) {
   keep_freed_memory();
   const auto started = std::chrono::steady_clock::now();
   const std::clock_t cpu_started = std::clock();
   TRY_ASSIGN(Job job, options.job.job());
-  TRY(options.job.check_outputs(job, options.overwrite));
+  TRY(options.job.check_outputs(job));
   TRY_ASSIGN(const Maps maps, open_maps(options, job));
   std::vector<MapInfo> infos;
   for (const auto& map : maps) infos.push_back(map->info());
@@ -132,7 +134,12 @@ Result<> run(const RunOptions& options) {
       std::chrono::duration<double>(std::chrono::steady_clock::now() - started).count();
   run["core_seconds"] = static_cast<double>(std::clock() - cpu_started) / CLOCKS_PER_SEC;
   run["threads"] = options.reference ? 1 : options.threads;
-  return print_result(result, options.format);
+  return result;
+}
+
+Result<> run(const RunOptions& options) {
+  TRY_ASSIGN(const ResultDocument result, as_bad_input(result_of(options)));
+  return print_after_outputs(result, options.format, options.job.output_paths());
 }
 
 // Such as --after-band.
@@ -172,7 +179,7 @@ void add_command(CLI::App& command, bool reference, const Analysis* analysis = n
   if (analysis) command.get_option("--format")->description("How to print the summary");
   command.add_flag("--overwrite", options->overwrite, "Replace output files if they exist");
   add_threads_option(command, options->threads);
-  on_run(command, [options] { return as_bad_input(run(*options)); });
+  on_run(command, [options] { return run(*options); });
 }
 
 }  // namespace

@@ -6,16 +6,15 @@
 
 namespace patchcensus {
 
-Result<std::shared_ptr<SpooledParts>> SpooledParts::beside(const std::string& path) {
-  TRY_ASSIGN(StagedOutput place, StagedOutput::create(path));
-  auto spool = std::make_shared<SpooledParts>(std::move(place));
-  if (spool->descriptor_ < 0) return spool->place_.cannot_write(std::strerror(errno));
+Result<std::shared_ptr<SpooledParts>> SpooledParts::beside(const StagedOutput& output) {
+  auto spool = std::make_shared<SpooledParts>(output);
+  if (spool->descriptor_ < 0) return output.cannot_write(std::strerror(errno));
   return spool;
 }
 
-SpooledParts::SpooledParts(StagedOutput place)
-    : place_(std::move(place)),
-      descriptor_(open(place_.path().c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {}
+SpooledParts::SpooledParts(const StagedOutput& output)
+    : output_(output),
+      descriptor_(open(output.scratch("parts").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {}
 
 SpooledParts::~SpooledParts() {
   if (descriptor_ >= 0) close(descriptor_);
@@ -27,7 +26,7 @@ Result<> SpooledParts::add(const OutputPart& part, std::string_view bytes) {
   offsets_.push_back(offsets_.back() + static_cast<off_t>(bytes.size()));
   while (!bytes.empty()) {
     const ssize_t written = ::write(descriptor_, bytes.data(), bytes.size());
-    if (written < 0) return place_.cannot_write(std::strerror(errno));
+    if (written < 0) return output_.cannot_write(std::strerror(errno));
     bytes.remove_prefix(written);
   }
   return {};
@@ -37,7 +36,7 @@ Result<> SpooledParts::move_to(OutputFile& file, size_t part) {
   const off_t size = offsets_[part + 1] - offsets_[part];
   buffer_.resize(size);
   if (pread(descriptor_, buffer_.data(), size, offsets_[part]) != size) {
-    return place_.cannot_write("what was written could not be read back");
+    return output_.cannot_write("what was written could not be read back");
   }
   fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offsets_[part], size);
   return file.write(buffer_);

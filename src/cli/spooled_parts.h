@@ -11,10 +11,10 @@ namespace patchcensus {
 
 class SpooledParts {
  public:
-  // In a hidden file, on the disk that is to hold `path`.
-  [[nodiscard]] static Result<std::shared_ptr<SpooledParts>> beside(const std::string& path);
+  // In the output's hidden folder. Requires: `output` outlives the parts.
+  [[nodiscard]] static Result<std::shared_ptr<SpooledParts>> beside(const StagedOutput& output);
 
-  explicit SpooledParts(StagedOutput place);
+  explicit SpooledParts(const StagedOutput& output);
   SpooledParts(const SpooledParts&) = delete;
   SpooledParts& operator=(const SpooledParts&) = delete;
   ~SpooledParts();
@@ -28,7 +28,7 @@ class SpooledParts {
   [[nodiscard]] Result<> move_to(OutputFile& file, size_t part);
 
  private:
-  StagedOutput place_;  // It is never published.
+  const StagedOutput& output_;
   int descriptor_;
   std::mutex mutex_;
   std::vector<OutputPart> parts_;

@@ -2,9 +2,9 @@
 #include "base/text.h"
 #include "cli/import_to_cluster.h"
 #include "cli/import_to_folder.h"
-#include "cli/output_file.h"
 #include "cli/progress_bar.h"
 #include "cli/raster_options.h"
+#include "raster/publishing/publication.h"
 #include "raster/tiles/write_tiles.h"
 #include "raster/write_geotiff.h"
 #include "synth/synth.h"
@@ -72,8 +72,10 @@ Result<> synthesize(SynthOptions options) {
     TRY_ASSIGN(const auto tiles, part_of(synthetic_tiles(options.spec), options.part));
     return write_tiles(*source, tiles, options.tiles_folder, options.threads, bar.sink());
   }
-  TRY(check_not_overwriting(options.path, options.overwrite));
-  return as_bad_input(write_geotiff(*source, options.path, options.threads, bar.sink()));
+  Publication publication(options.overwrite);
+  TRY_ASSIGN(const StagedOutput* output, publication.add(options.path));
+  TRY(as_bad_input(write_geotiff(*source, *output, output->path(), options.threads, bar.sink())));
+  return publication.publish();
 }
 
 std::string presets_help() {

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/printable.h"
+#include "cli/process_setup.h"
 
 namespace patchcensus {
 namespace {
@@ -55,6 +56,7 @@ Result<> write_to_stdout(std::string_view text) {
   if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0) {
     return {};
   }
+  end_if_pipe_is_broken(errno);
   return fail(Problem::bad_input, "The output cannot be written ({}); send it somewhere else.",
               std::strerror(errno));
 }

@@ -5,10 +5,9 @@
 #include <array>
 #include <charconv>
 #include <cmath>
-#include <filesystem>
-#include <fstream>
 
 #include "raster/vector/feature.h"
+#include "store/files.h"
 
 namespace patchcensus {
 namespace {
@@ -44,10 +43,17 @@ std::string shade_of(Colour colour, double strength) {
   return text_from(colour);
 }
 
-constexpr std::string_view signature = "<!-- Written by patchcensus. -->";
+// A style's first line holds a checksum of the rest, which shows whether the user has edited it.
+// The Python and R packages check it too, so it needs no library and fits in a double.
+std::string signed_style(std::string_view rest) {
+  constexpr uint64_t prime = (uint64_t{1} << 44) - 17;
+  uint64_t sum = 0;
+  for (const unsigned char byte : rest) sum = (sum * 257 + byte) % prime;
+  return fmt::format("<!-- Written by patchcensus, with the checksum {}. -->\n{}", sum, rest);
+}
 
 std::string document(std::string_view body) {
-  return fmt::format("{}\n<qgis version=\"3.22\">{}</qgis>\n", signature, body);
+  return signed_style(fmt::format("<qgis version=\"3.22\">{}</qgis>\n", body));
 }
 
 struct Grade {
@@ -189,16 +195,12 @@ std::vector<uint32_t> colours_of_bytes(const std::vector<ColourBand>& bands) {
   return colours;
 }
 
-void write_style_beside(const std::string& raster_path, const std::string& style) {
+bool is_unchanged_style_of_ours(const std::filesystem::path& file) {
   namespace fs = std::filesystem;
-  const fs::path path = fs::path(raster_path).replace_extension(".qml");
-  std::error_code ignored;
-  if (fs::exists(fs::symlink_status(path, ignored))) {
-    std::string first_line;
-    if (fs::is_regular_file(path, ignored)) std::getline(std::ifstream(path), first_line);
-    if (first_line != signature || !fs::remove(path, ignored)) return;
-  }
-  if (!style.empty() && !(std::ofstream(path) << style << std::flush)) fs::remove(path, ignored);
+  if (std::error_code ignored; !fs::is_regular_file(fs::symlink_status(file, ignored)))
+    return false;
+  const auto text = read_file(file);
+  return text && *text == signed_style(std::string_view(*text).substr(text->find('\n') + 1));
 }
 
 // The table is the one in which QGIS saves a style "in the database".

@@ -1,6 +1,7 @@
 // Styles in QGIS's format, QML, so that our files are readable as soon as they are opened.
 #pragma once
 
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -39,10 +40,8 @@ struct ColourBand {
 // The same for RasterLayout::colours. Requires: the bands end on bytes.
 [[nodiscard]] std::vector<uint32_t> colours_of_bytes(const std::vector<ColourBand>& bands);
 
-// QGIS reads no style from inside a GeoTIFF, so this writes NAME.qml beside NAME.tif. It replaces
-// only a style that it wrote itself, and an empty `style` removes that. The raster is whole without
-// it, so a failure is no error.
-void write_style_beside(const std::string& raster_path, const std::string& style);
+// Whether the file holds one of the styles above, exactly as it was written.
+[[nodiscard]] bool is_unchanged_style_of_ours(const std::filesystem::path& file);
 
 // Makes `style` the default of a GeoPackage's layer. A failure springs the caller's trap.
 void embed_style(GDALDatasetH package, const std::string& layer, const std::string& style);

@@ -7,7 +7,6 @@
 #include "raster/crs/georeference.h"
 #include "raster/gdal.h"
 #include "raster/legend.h"
-#include "raster/staged_output.h"
 
 namespace patchcensus {
 namespace {
@@ -119,18 +118,17 @@ Dataset create_geotiff(const std::string& path, const MapInfo& map, int threads)
 
 }  // namespace
 
-Result<> write_geotiff(const CellSource& source, const std::string& path, int threads,
-                       const ProgressSink& progress) {
+Result<> write_geotiff(const CellSource& source, const StagedOutput& output,
+                       const std::string& path, int threads, const ProgressSink& progress) {
   TRY(load_gdal());
-  TRY_ASSIGN(const StagedOutput output, StagedOutput::create(path));
   threads = std::max(threads, 1);
   const ErrorTrap trap;
-  Dataset dataset = create_geotiff(output.path(), source.info(), threads);
+  Dataset dataset = create_geotiff(path, source.info(), threads);
   if (!dataset || trap.sprung()) return output.cannot_write(trap.reason());
   TRY(copy_cells(source, GDAL(GDALGetRasterBand)(dataset.get(), 1), output, threads, progress));
   dataset.reset();
   if (trap.sprung()) return output.cannot_write(trap.reason());
-  return output.publish();
+  return output.check_writes();
 }
 
 }  // namespace patchcensus

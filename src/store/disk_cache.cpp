@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/memory_meter.h"
+#include "store/file_creation.h"
 
 namespace patchcensus {
 namespace {
@@ -54,6 +55,7 @@ void DiskCache::want(const std::vector<std::string>& keys) {
 }
 
 bool DiskCache::put(const std::string& key, std::string_view bytes) {
+  const FileCreation creation;
   std::error_code error;
   fs::create_directories(folder_, error);
   if (!make_room_for(key, bytes.size())) return false;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "store/file_creation.h"
 #include "store/files.h"
 #include "store/keys.h"
 
@@ -117,6 +118,7 @@ class FolderStore final : public Store {
   }
 
   Result<> try_put(const fs::path& key, std::string_view bytes) {
+    const FileCreation creation;
     fs::path folder = root_;
     for (const fs::path& name : key.parent_path()) {
       folder /= name;

@@ -37,10 +37,11 @@ def test_an_interrupted_import_does_not_look_whole_and_can_be_repeated(cli, how)
     write_mosaic(f"http://127.0.0.1:{silent.getsockname()[1]}/last.tif")
     with silent, subprocess.Popen(cli.command("import", "map.vrt", "--to", "imported")) as importing:
         deadline = time.monotonic() + 60
-        while len(files_in(".")) == 2 and time.monotonic() < deadline:
+        while not (packs := list(Path("imported").glob("*.cells"))) and time.monotonic() < deadline:
             time.sleep(0.01)
         importing.send_signal(how)
-    assert len(files_in(".")) > 2, "it was stopped before it had written anything"
+    assert packs, "it was stopped before it had written anything"
+    assert Path("imported").exists() == (how == signal.SIGKILL)
     cli.refusal("run", "imported")
 
     write_mosaic("first.tif")
@@ -97,3 +98,32 @@ def test_the_same_map_imports_to_the_same_bytes(cli):
         cli("import", path, "--to", threads, "--threads", threads)
     one, five = ({f.name: f.read_bytes() for f in files_in(folder)} for folder in ("1", "5"))
     assert one == five
+
+
+@pytest.mark.parametrize("name", ["2020-0123456789abcdef.tif", "0-0123456789abcdef.cells", "index/0-0123456789abcdef.index3"])
+def test_a_name_is_no_proof_that_an_import_wrote_a_file(cli, name):
+    Path("folder", name).parent.mkdir(parents=True)
+    Path("folder", name).write_text("the user's own")
+    assert "not empty" in cli.refusal("synth", "--size", "9x9", "--to", "folder")
+
+
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM])
+def test_an_unfinished_import_has_its_folder_to_itself_and_spares_what_the_user_adds(cli, how):
+    endless = "synth", "--size", "400000x400000", "--to", "new/folder", "--threads", 3
+    small = "synth", "--size", "9x9", "--to", "new/folder"
+    with subprocess.Popen(cli.command(*endless)) as importing:
+        try:
+            while not list(Path().glob("new/folder/index/*")):
+                assert importing.poll() is None
+                time.sleep(0.01)
+            assert "Another import" in cli.attempt(*small).stderr
+            Path("new/folder/index/notes.txt").write_text("the user's own")
+        finally:
+            importing.send_signal(how)
+    assert "not empty" in cli.refusal(*small)
+    assert how == signal.SIGKILL or files_in("new") == [Path("new/folder/index/notes.txt")]
+    Path("new/folder/index/notes.txt").unlink()
+    if how == signal.SIGTERM:
+        Path("new/folder/index").rmdir()
+    cli(*small)
+    assert cli.census("new/folder")["landscape"]["cells"] == 81

@@ -28,6 +28,24 @@ test_that("a cluster takes points with radii", {
   expect_identical(tables[[1]], tables[[2]])
 })
 
+test_that("a map replaces side files only if asked to, and never a style that was edited", {
+  for (map in list(remote, land())) {
+    file <- tempfile(fileext = ".tif")
+    side <- paste0(file, ".aux.xml")
+    style <- sub("tif$", "qml", file)
+    writeLines("<PAMDataset/>", side)
+    expect_error(patch_map(map, filename = file), "aux.xml exists")
+    patch_map(map, "cells", filename = file, overwrite = TRUE)
+    expect_false(file.exists(side))
+    patch_map(map, "area", filename = file, overwrite = TRUE)
+    edited <- sub("up to 10 ha", "small", readLines(style))
+    expect_match(edited[2], "small")
+    writeLines(edited, style)
+    patch_map(map, "cells", filename = file, overwrite = TRUE)
+    expect_identical(readLines(style), edited)
+  }
+})
+
 test_that("a control node that is down is passed over", {
   servers <- c("https://127.0.0.1:1", Sys.getenv("PATCHCENSUS_SERVER"))
   expect_equal(of_classes(cluster_map("r-test", servers), "ca"), c(4, 6))

@@ -11,6 +11,7 @@
 #include "raster/files/planned_reads.h"
 #include "raster/files/snapshot.h"
 #include "raster/gdal.h"
+#include "raster/publishing/staged_output.h"
 
 // They are null unless the program has a sanitizer.
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
@@ -98,8 +99,10 @@ class UnfailingHandle final : public Handle {
 
 class PlainHandle final : public Handle {
  public:
-  explicit PlainHandle(FILE* file) : file_(file) { position = next_ = std::max(ftello(file), 0L); }
-  ~PlainHandle() override { std::fclose(file_); }
+  PlainHandle(FILE* file, std::string name) : file_(file), name_(std::move(name)) {
+    position = next_ = std::max(ftello(file), 0L);
+  }
+  ~PlainHandle() override { watch(std::fclose(file_) == 0); }
 
   [[nodiscard]] size_t read(char* bytes, size_t count) override {
     count = prepare(false) ? std::fread(bytes, 1, count, file_) : 0;
@@ -107,32 +110,44 @@ class PlainHandle final : public Handle {
     return count;
   }
   [[nodiscard]] size_t write(const char* bytes, size_t count) override {
-    count = prepare(true) ? std::fwrite(bytes, 1, count, file_) : 0;
-    next_ += count;
-    return count;
+    const size_t done = prepare(true) ? std::fwrite(bytes, 1, count, file_) : 0;
+    has_written_ = true;
+    watch(done == count && std::ferror(file_) == 0);
+    next_ += done;
+    return done;
   }
   [[nodiscard]] uint64_t size_bytes() override {
-    if (fseeko(file_, 0, SEEK_END) == 0) next_ = ftello(file_);
+    if (watch(fseeko(file_, 0, SEEK_END) == 0)) next_ = ftello(file_);
     return next_;
   }
   [[nodiscard]] int truncate(uint64_t size_bytes) override {
-    return flush() == 0 ? ftruncate(fileno(file_), static_cast<off_t>(size_bytes)) : -1;
+    has_written_ = true;
+    if (flush() != 0) return -1;
+    return watch(ftruncate(fileno(file_), static_cast<off_t>(size_bytes)) == 0) ? 0 : -1;
   }
   [[nodiscard]] int flush() override {
-    return std::fflush(file_) == 0 && std::ferror(file_) == 0 ? 0 : -1;
+    return watch(std::fflush(file_) == 0 && std::ferror(file_) == 0) ? 0 : -1;
   }
 
  private:
+  // Writes are buffered, so a seek or the closing may be what meets the full disk.
+  bool watch(bool has_worked) const {
+    if (!has_worked && has_written_) note_failed_write(name_, errno);
+    return has_worked;
+  }
+
   // C also demands a seek between reading and writing.
   [[nodiscard]] bool prepare(bool writes) {
     if (writes == writes_ && position == next_) return true;
-    if (fseeko(file_, static_cast<off_t>(position), SEEK_SET) != 0) return false;
+    if (!watch(fseeko(file_, static_cast<off_t>(position), SEEK_SET) == 0)) return false;
     writes_ = writes;
     next_ = position;
     return true;
   }
 
   FILE* file_;
+  std::string name_;
+  bool has_written_ = false;
   uint64_t next_ = 0;  // Where `file_` stands.
   bool writes_ = false;
 };
@@ -153,7 +168,11 @@ void* open_handle(void* /*user*/, const char* name, const char* access) {
   const std::shared_ptr<Snapshot> snapshot = snapshot_for(name);
   Handle* handle = nullptr;
   if (snapshot == nullptr) {
-    if (FILE* file = std::fopen(name, access)) handle = new PlainHandle(file);
+    if (FILE* file = std::fopen(name, access)) {
+      handle = new PlainHandle(file, name);
+    } else if (errno == ENOSPC || errno == EDQUOT || errno == EIO || errno == EMFILE) {
+      note_failed_write(name, errno);  // A driver may go on without a side file.
+    }
   } else if (std::strpbrk(access, "wa+") != nullptr) {
     errno = EROFS;  // GDAL likes to leave notes beside a raster, which would change the source.
   } else if (auto file = snapshot->open(name); file && !(*file)->facts.is_folder) {

@@ -6,7 +6,7 @@
 #include "base/in_parallel.h"
 #include "raster/files/locations.h"
 #include "raster/gdal.h"
-#include "raster/staged_output.h"
+#include "raster/publishing/output_names.h"
 
 namespace patchcensus {
 namespace {

@@ -4,7 +4,7 @@
 #include <tbb/task_arena.h>
 
 #include "base/first_error.h"
-#include "raster/staged_output.h"
+#include "raster/publishing/publication.h"
 #include "raster/write_geotiff.h"
 
 namespace patchcensus {
@@ -51,21 +51,23 @@ Result<> write_tiles(const CellSource& source, const std::vector<Rect>& tiles,
   if (fs::exists(destination, cause)) {
     return fail(Problem::bad_input, "{} exists already; choose a new folder.", folder);
   }
-  TRY_ASSIGN(const StagedOutput output, StagedOutput::create(destination));
-  if (!fs::create_directory(output.path(), cause)) return output.cannot_write(cause.message());
+  Publication publication(/*overwrite=*/false);
+  TRY_ASSIGN(const StagedOutput* output, publication.add(destination));
+  if (!fs::create_directory(output->path(), cause)) return output->cannot_write(cause.message());
 
   FirstError error;
-  const auto threads_per_tile = static_cast<int>(divide_up(threads, std::ssize(tiles)));
+  const int64_t at_once = std::max<int64_t>(std::ssize(tiles), 1);  // A part may have no tile.
+  const auto threads_per_tile = static_cast<int>(divide_up(threads, at_once));
   tbb::task_arena(threads).execute([&] {
     tbb::parallel_for_each(tiles, [&](const Rect& tile) {
       if (error.failed()) return;
       if (source.is_gap(tile)) return progress(tile.cell_count());
-      const std::string path = fmt::format("{}/{}-{}.tif", output.path(), tile.row, tile.col);
-      error.note(write_geotiff(Cutout(source, tile), path, threads_per_tile, progress));
+      const std::string path = fmt::format("{}/{}-{}.tif", output->path(), tile.row, tile.col);
+      error.note(write_geotiff(Cutout(source, tile), *output, path, threads_per_tile, progress));
     });
   });
   TRY(error.result());
-  return output.publish();
+  return publication.publish();
 }
 
 }  // namespace patchcensus

@@ -9,9 +9,9 @@
 #include "base/printable.h"
 #include "raster/crs/georeference.h"
 #include "raster/qgis_style.h"
-#include "raster/staged_output.h"
 #include "raster/vector/drivers.h"
 #include "raster/vector/feature.h"
+#include "raster/vector/layer_formats.h"
 #include "raster/vector/row_geometry.h"
 
 namespace patchcensus {
@@ -31,13 +31,10 @@ Result<GDALDriverH> driver_for(const std::filesystem::path& path) {
               path.string(), path.has_extension() ? path.extension().string() : "such");
 }
 
-OGRLayerH create_layer(GDALDatasetH dataset, const std::string& name, const MapInfo& map,
-                       const TableSchema& schema, OGRwkbGeometryType type) {
-  // FlatGeobuf builds its index from every feature at once, in memory.
-  const char* options[] = {driver_of(dataset) == "FlatGeobuf" ? "SPATIAL_INDEX=NO" : nullptr,
-                           nullptr};
-  OGRLayerH layer = GDAL(GDALDatasetCreateLayer)(dataset, name.c_str(), crs_from(map.crs_wkt).get(),
-                                                 type, const_cast<char**>(options));
+OGRLayerH create_layer(GDALDatasetH dataset, const std::string& name, OGRSpatialReferenceH crs,
+                       const TableSchema& schema, OGRwkbGeometryType type, const LayerForm& form) {
+  OGRLayerH layer = GDAL(GDALDatasetCreateLayer)(dataset, name.c_str(), crs, type,
+                                                 const_cast<char**>(form.options.data()));
   for (const TableColumn& column : schema) {
     if (layer == nullptr || column.type == ColumnType::point || column.type == ColumnType::polygons)
       continue;
@@ -79,58 +76,90 @@ std::vector<FieldSetter> setters_of(const TableBatch& batch, const std::string& 
   return setters;
 }
 
-// The text formats' drivers do not notice a full disk, so the only proof is to read the file back.
-bool holds_features(const std::string& path, int64_t count) {
-  const Dataset dataset(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_VECTOR, nullptr, nullptr, nullptr));
-  OGRLayerH layer = dataset ? GDAL(GDALDatasetGetLayer)(dataset.get(), 0) : nullptr;
-  return layer != nullptr && GDAL(OGR_L_GetFeatureCount)(layer, /*force=*/TRUE) == count;
+// An edge that is straight on the map is a curve in another CRS. Without vertices along it, a long
+// one would stray across its neighbours.
+double longest_edge_to_transform(const MapInfo& map) {
+  constexpr double cells = 16;
+  const Geotransform& t = map.transform;
+  return cells * std::min(std::hypot(t[1], t[4]), std::hypot(t[2], t[5]));
 }
 
 }  // namespace
 
 struct LayerWriter::State {
+  const StagedOutput& output;
   MapInfo map;
+  TableSchema schema;
   RowGeometry geometry;
-  StagedOutput output;
+  GDALDriverH driver = nullptr;
+  Crs crs;
+  LayerForm form;
   Dataset dataset;
-  std::string driver;
   OGRLayerH layer = nullptr;
   bool in_transaction = false;
   int64_t written = 0;
+
+  // Null for a local CRS too.
+  [[nodiscard]] OGRSpatialReferenceH crs_on_earth() const {
+    return crs && GDAL(OSRIsLocal)(crs.get()) == 0 ? crs.get() : nullptr;
+  }
+
+  [[nodiscard]] Result<> open(bool is_empty) {
+    form = layer_form(driver, crs_on_earth(), is_empty);
+    const ErrorTrap trap;
+    dataset.reset(GDAL(GDALCreate)(driver, output.path().c_str(), 0, 0, 0, GDT_Unknown, nullptr));
+    if (!dataset) return failure(trap);
+    layer = create_layer(dataset.get(), output.destination().stem(), crs.get(), schema,
+                         geometry.type, form);
+    if (layer == nullptr) return failure(trap);
+    // Outside a transaction, a GeoPackage commits each feature by itself.
+    in_transaction =
+        GDAL(GDALDatasetStartTransaction)(dataset.get(), /*force=*/FALSE) == OGRERR_NONE;
+    return {};
+  }
+
+  [[nodiscard]] Result<> failure(const ErrorTrap& trap) const {
+    TRY(output.check_writes());
+    if (form.is_in_wgs84) {
+      return cannot_hold(fmt::format("this layer in longitude and latitude ({})", trap.reason()));
+    }
+    return output.cannot_write(trap.reason());
+  }
+
+  [[nodiscard]] Result<> cannot_hold(const std::string& what) const {
+    return fail(Problem::bad_input,
+                "{} cannot be written, because its format cannot hold {}; end the name with .gpkg "
+                "or .parquet.",
+                output.destination().string(), what);
+  }
 };
 
 LayerWriter::LayerWriter(std::unique_ptr<State> state) : state_(std::move(state)) {}
 LayerWriter::~LayerWriter() = default;
 
-Result<std::unique_ptr<LayerWriter>> LayerWriter::create(const std::string& path,
+Result<std::unique_ptr<LayerWriter>> LayerWriter::create(const StagedOutput& output,
                                                          const MapInfo& map,
                                                          const TableSchema& schema) {
   TRY_ASSIGN(RowGeometry geometry, row_geometry_of(schema));
   TRY(load_gdal());
-  TRY_ASSIGN(GDALDriverH driver, driver_for(path));
-  TRY_ASSIGN(StagedOutput output, StagedOutput::create(path));
-  auto state = std::make_unique<State>(State{map, std::move(geometry), std::move(output)});
-  const ErrorTrap trap;
-  state->dataset.reset(
-      GDAL(GDALCreate)(driver, state->output.path().c_str(), 0, 0, 0, GDT_Unknown, nullptr));
-  if (!state->dataset) return state->output.cannot_write(trap.reason());
-  GDALDatasetH dataset = state->dataset.get();
-  state->driver = driver_of(dataset);
-  state->layer =
-      create_layer(dataset, std::filesystem::path(path).stem(), map, schema, state->geometry.type);
-  if (state->layer == nullptr) return state->output.cannot_write(trap.reason());
-  // Outside a transaction, a GeoPackage commits each feature by itself.
-  state->in_transaction =
-      GDAL(GDALDatasetStartTransaction)(dataset, /*force=*/FALSE) == OGRERR_NONE;
+  TRY_ASSIGN(GDALDriverH driver, driver_for(output.destination()));
+  auto state = std::make_unique<State>(
+      State{output, map, schema, std::move(geometry), driver, crs_from(map.crs_wkt)});
+  TRY(state->open(/*is_empty=*/false));
   return std::unique_ptr<LayerWriter>(new LayerWriter(std::move(state)));
 }
 
 Result<> LayerWriter::write(const TableBatch& batch) {
   const ErrorTrap trap;
-  const auto setters = setters_of(batch, state_->driver);
+  const std::string driver = driver_of(state_->dataset.get());
+  const auto setters = setters_of(batch, driver);
   for (size_t i = 0; i < batch.rows; ++i, ++state_->written) {
     OGRGeometryH geometry = state_->geometry.make(state_->map, batch, i);
     if (geometry == nullptr) return state_->output.cannot_write("a polygon is malformed");
+    if (state_->form.is_in_wgs84 && state_->geometry.type == wkbMultiPolygon &&
+        GDAL(OSRIsGeographic)(state_->crs.get()) == 0) {
+      GDAL(OGR_G_Segmentize)(geometry, longest_edge_to_transform(state_->map));
+    }
     OGRFeatureH feature = GDAL(OGR_F_Create)(GDAL(OGR_L_GetLayerDefn)(state_->layer));
     GDAL(OGR_F_SetGeometryDirectly)(feature, geometry);
     // Some formats have fields of their own, so ours are the last ones.
@@ -138,25 +167,31 @@ Result<> LayerWriter::write(const TableBatch& batch) {
     for (const FieldSetter& set : setters) set(feature, field++, i);
     const OGRErr status = GDAL(OGR_L_CreateFeature)(state_->layer, feature);
     GDAL(OGR_F_Destroy)(feature);
-    if (status != OGRERR_NONE || trap.sprung()) return state_->output.cannot_write(trap.reason());
+    if (status != OGRERR_NONE || trap.sprung()) return state_->failure(trap);
   }
-  return {};
+  return state_->output.check_writes();
 }
 
 Result<> LayerWriter::finish() {
-  GDALDriverH driver = GDAL(GDALGetDatasetDriver)(state_->dataset.get());
+  State& state = *state_;
   const ErrorTrap trap;
-  if (state_->driver == "GPKG" && !state_->geometry.style.empty()) {
-    embed_style(state_->dataset.get(), GDAL(OGR_L_GetName)(state_->layer), state_->geometry.style);
+  const std::string driver = driver_of(state.dataset.get());
+  if (state.written == 0 && driver == "FlatGeobuf") {
+    state.dataset.reset();
+    std::error_code ignored;
+    std::filesystem::remove(state.output.path(), ignored);
+    TRY(state.open(/*is_empty=*/true));
   }
-  if (state_->in_transaction) GDAL(GDALDatasetCommitTransaction)(state_->dataset.get());
-  state_->dataset.reset();
-  if (trap.sprung()) return state_->output.cannot_write(trap.reason());
-  if (state_->written > 0 && has_ability(driver, GDAL_DCAP_OPEN) &&
-      !holds_features(state_->output.path(), state_->written)) {
-    return state_->output.cannot_write("it did not read back whole");
+  if (driver == "GPKG" && !state.geometry.style.empty()) {
+    embed_style(state.dataset.get(), GDAL(OGR_L_GetName)(state.layer), state.geometry.style);
   }
-  return state_->output.publish();
+  if (state.in_transaction) GDAL(GDALDatasetCommitTransaction)(state.dataset.get());
+  state.dataset.reset();
+  if (trap.sprung()) return state.failure(trap);
+  TRY(state.output.check_writes());
+  const std::string loss =
+      loss_in_layer(state.output.path(), state.driver, state.crs_on_earth(), state.written);
+  return loss.empty() ? Result<>() : state.cannot_hold(loss);
 }
 
 }  // namespace patchcensus

@@ -7,21 +7,25 @@
 
 #include "base/result.h"
 #include "grid/map_info.h"
+#include "raster/publishing/staged_output.h"
 #include "table/schema.h"
 
 namespace patchcensus {
 
-// Nothing appears at the path until finish() succeeds, which replaces what was there.
+// A layer that would lose its rows, its geometry or its CRS in the chosen format is an error.
 class LayerWriter {
  public:
-  // The path's extension picks the format. Of the map, it uses only what map_of_table gives.
-  [[nodiscard]] static Result<std::unique_ptr<LayerWriter>> create(const std::string& path,
+  // The output's extension picks the format. Of the map, it uses only what map_of_table gives.
+  // Requires: `output` outlives the writer.
+  [[nodiscard]] static Result<std::unique_ptr<LayerWriter>> create(const StagedOutput& output,
                                                                    const MapInfo& map,
                                                                    const TableSchema& schema);
   ~LayerWriter();
 
   // From one thread at a time. Requires: the batch has the schema's columns.
   [[nodiscard]] Result<> write(const TableBatch& batch);
+
+  // Completes the files and closes them.
   [[nodiscard]] Result<> finish();
 
  private:

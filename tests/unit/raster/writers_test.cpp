@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 #include <csignal>
 
+#include "raster/publishing/publication.h"
 #include "raster/vector/layer_writer.h"
 #include "raster/write_geotiff.h"
 #include "table/patch_columns.h"
@@ -30,9 +31,19 @@ class FileSizeLimit {
   rlimit before_{};
 };
 
+Result<> write_geotiff(const CellSource& source, const std::string& path, int threads,
+                       const ProgressSink& progress = {}) {
+  Publication publication(/*overwrite=*/true);
+  TRY_ASSIGN(const StagedOutput* output, publication.add(path));
+  TRY(write_geotiff(source, *output, output->path(), threads, progress));
+  return publication.publish();
+}
+
 Result<> write_points(const std::string& path, const MapInfo& map, size_t count) {
   const TableForm form{.cell = map.cell};
-  TRY_ASSIGN(const auto writer, LayerWriter::create(path, map, patch_schema(form)));
+  Publication publication(/*overwrite=*/true);
+  TRY_ASSIGN(const StagedOutput* output, publication.add(path));
+  TRY_ASSIGN(const auto writer, LayerWriter::create(*output, map, patch_schema(form)));
   TableBatch batch(patch_schema(form));
   batch.rows = count;
   const auto each = [&](int64_t value) { return IntegerValues(count, value); };
@@ -42,7 +53,8 @@ Result<> write_points(const std::string& path, const MapInfo& map, size_t count)
   batch.columns = {each(-7), each(2),       each(3),      each(5'000'000'000),
                    each(10), measured(1e8), measured(140)};
   TRY(writer->write(batch));
-  return writer->finish();
+  TRY(writer->finish());
+  return publication.publish();
 }
 
 // The first point's x and y, and then its fields that are not null.
@@ -104,7 +116,9 @@ TEST_F(Points, EachFormatHoldsThePlaceAndTheSizes) {
 
 TEST_F(Points, FailureLeavesNothing) {
   EXPECT_THAT(write_points(path_of("p.what"), {}, 1).error(), IsError(Problem::bad_input, ".gpkg"));
-  EXPECT_TRUE(LayerWriter::create(path_of("never_finished.shp"), {}, patch_schema({})));
+  EXPECT_TRUE(LayerWriter::create(
+      *Publication(/*overwrite=*/false).add(path_of("never_finished.shp")).value(), {},
+      patch_schema({})));
   const FileSizeLimit full_disk(200'000);
   for (const std::string name : {"p.gpkg", "p.shp", "p.geojson", "p.geojsonl", "p.fgb", "p.gml"}) {
     EXPECT_FALSE(write_points(path_of(name), {}, 5000)) << name;

@@ -1,0 +1,11 @@
+# A13: `synth --part` divided by zero
+
+**How it showed.** A part without a tile ended in SIGFPE.
+
+**Cause.** The threads were divided among no tiles.
+
+**Fix.** Such a part is an empty folder.
+
+**Tests.** `test_a13_*` in `tests/regressions`.
+
+**Cost.** None.

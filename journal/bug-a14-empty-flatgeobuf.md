@@ -1,0 +1,11 @@
+# A14: a `.fgb` without rows had no bytes
+
+**How it showed.** GDAL could not open it.
+
+**Cause.** Without a spatial index, GDAL 3.6 writes the header only with the first feature. Empty layers were not read back.
+
+**Fix.** An empty layer is made again with the index, and empty layers are opened once like the others.
+
+**Tests.** `test_a14_*` in `tests/regressions`, and `test_a_layer_without_rows_opens_and_has_its_crs` in `tests/cli/test_layer_formats.py`.
+
+**Cost.** None.

@@ -1,0 +1,12 @@
+# A16: a full or closed stderr aborted the program
+
+**How it showed.** With `2>/dev/full`, a warning or an error ended in SIGABRT.
+
+**Cause.** `fmt::print` throws when its stream fails.
+
+**Fix.** `set_up_process` replaces `stderr` by a stream that never fails, so no caller has to remember. It also fills closed standard descriptors, and
+keeps a broken pipe on stderr from ending the program.
+
+**Tests.** `test_a16_*` in `tests/regressions`, and `test_trouble_with_stderr_changes_no_outcome` in `tests/cli/test_publishing.py`.
+
+**Cost.** None.

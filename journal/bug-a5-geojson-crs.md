@@ -1,0 +1,13 @@
+# A5: GeoJSON held metres, but read as degrees
+
+**How it showed.** Patches of NLCD had no `crs` member, so every reader put them off the Earth.
+
+**Cause.** GDAL's driver drops a CRS that has no code. GML, JML and SQL did the same, and then had no CRS.
+
+**Fix.** An empty trial layer shows whether GeoJSON can name the CRS. If not, the layer is written in WGS 84, with a vertex every 16 cells so that
+long edges stay in place. Other formats are read back, and refused if they have lost the CRS or the geometry.
+
+**Tests.** `test_a5_*` in `tests/regressions`, and `tests/cli/test_layer_formats.py`.
+
+**Cost.** Such a file has more vertices. `.gml`, `.jml` and `.sql` are refused for such maps. A map with no CRS at all still gives its own
+coordinates.

@@ -1,0 +1,11 @@
+# A6: a shapefile turned names into question marks
+
+**How it showed.** The regions 東京 and 大阪 both became `??`.
+
+**Cause.** The driver's default encoding is Latin-1.
+
+**Fix.** Shapefiles are written in UTF-8. A region's name has at most 200 bytes and a field holds 254, so none is cut.
+
+**Tests.** `test_a6_*` in `tests/regressions`, and `test_a_regions_longest_name_is_kept` in `tests/cli/test_layer_formats.py`.
+
+**Cost.** One more side file, the `.cpg`.

@@ -1,0 +1,84 @@
+#include "raster/publishing/cleanup.h"
+
+#include <semaphore.h>
+#include <unistd.h>
+#include <atomic>
+#include <csignal>
+#include <set>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "store/file_creation.h"
+
+namespace patchcensus {
+namespace {
+
+struct Pending {
+  std::recursive_mutex mutex;  // A thread may run out of memory while it holds this.
+  std::set<const std::function<void()>*> actions;
+  std::vector<char> reserve;  // For the actions, when all other memory is gone.
+};
+
+Pending& pending() {
+  static auto* const all = new Pending;  // Never freed, since the thread below outlives main.
+  return *all;
+}
+
+// A signal handler may do little more than wake a thread.
+sem_t interrupted;
+std::atomic<int> caught_signal;
+
+void wake_cleaner(int number) {
+  caught_signal = number;
+  sem_post(&interrupted);
+}
+
+void start_cleaner() {
+  pending().reserve.reserve(4 << 20);
+  sem_init(&interrupted, 0, 0);
+  std::thread([] {
+    while (sem_wait(&interrupted) != 0) continue;
+    end_by_signal(caught_signal);
+  }).detach();
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
+    struct sigaction present{};
+    sigaction(number, nullptr, &present);
+    if (present.sa_handler == SIG_DFL) std::signal(number, wake_cleaner);
+  }
+}
+
+}  // namespace
+
+Cleanup::Cleanup(std::function<void()> action) : action_(std::move(action)) {
+  const auto lock = delay_interrupts();
+  pending().actions.insert(&action_);
+}
+
+Cleanup::~Cleanup() {
+  const std::lock_guard lock(pending().mutex);
+  action_();
+  pending().actions.erase(&action_);
+}
+
+std::unique_lock<std::recursive_mutex> delay_interrupts() {
+  static std::once_flag once;
+  std::call_once(once, start_cleaner);
+  return std::unique_lock(pending().mutex);
+}
+
+void clean_up_for_good() {
+  pending().mutex.lock();
+  if (!pending().actions.empty()) stop_file_creation();
+  pending().reserve = std::vector<char>();
+  for (const auto* action : std::exchange(pending().actions, {})) (*action)();
+}
+
+void end_by_signal(int number) {
+  clean_up_for_good();
+  std::signal(number, SIG_DFL);
+  kill(getpid(), number);
+  _exit(128 + number);  // The first process of a container survives that signal.
+}
+
+}  // namespace patchcensus

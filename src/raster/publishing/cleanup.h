@@ -1,0 +1,32 @@
+// What must be removed however the program ends. A half-written labelled map can take gigabytes, in
+// a hidden folder that nobody would think to look for.
+#pragma once
+
+#include <functional>
+#include <mutex>
+
+namespace patchcensus {
+
+// Runs `action` once: when it is destroyed, or on SIGINT, SIGTERM or SIGHUP, which then end the
+// program. A signal that is ignored or handled when the first of these is made is left alone.
+class Cleanup {
+ public:
+  explicit Cleanup(std::function<void()> action);
+  ~Cleanup();
+  Cleanup(const Cleanup&) = delete;
+  Cleanup& operator=(const Cleanup&) = delete;
+
+ private:
+  std::function<void()> action_;
+};
+
+// An interrupt waits for as long as this is held.
+[[nodiscard]] std::unique_lock<std::recursive_mutex> delay_interrupts();
+
+// Runs every action. The caller must then end the program, since other threads now wait for ever.
+void clean_up_for_good();
+
+// Does that, and ends the program as the signal would have.
+[[noreturn]] void end_by_signal(int number);
+
+}  // namespace patchcensus

@@ -1,0 +1,87 @@
+#include "raster/vector/layer_formats.h"
+
+#include <cpl_vsi.h>
+
+#include "raster/vector/drivers.h"
+#include "raster/vector/feature.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr const char* lost_crs = "the map's CRS";
+
+std::string name_of(GDALDriverH driver) {
+  return text_of(GDAL(GDALGetDriverShortName)(driver));
+}
+
+bool is_always_in_wgs84(const std::string& driver) {
+  return driver == "GeoJSONSeq" || driver == "KML" || driver == "LIBKML";
+}
+
+Dataset open_layers(const std::string& path) {
+  return Dataset(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_VECTOR, nullptr, nullptr, nullptr));
+}
+
+// GeoJSON names a CRS by its code, and a file that names none is in WGS 84. Which codes the driver
+// writes depends on its version, so we try it.
+bool geojson_can_name(GDALDriverH driver, OGRSpatialReferenceH crs) {
+  const ErrorTrap ignored;
+  const std::string path = fmt::format("/vsimem/{}.geojson", static_cast<const void*>(&ignored));
+  Dataset trial(GDAL(GDALCreate)(driver, path.c_str(), 0, 0, 0, GDT_Unknown, nullptr));
+  if (trial) GDAL(GDALDatasetCreateLayer)(trial.get(), "trial", crs, wkbPoint, nullptr);
+  trial.reset();
+  trial = open_layers(path);
+  OGRLayerH layer = trial ? GDAL(GDALDatasetGetLayer)(trial.get(), 0) : nullptr;
+  OGRSpatialReferenceH named = layer != nullptr ? GDAL(OGR_L_GetSpatialRef)(layer) : nullptr;
+  const char* const how[] = {"IGNORE_DATA_AXIS_TO_SRS_AXIS_MAPPING=YES", nullptr};
+  const bool is_same = named != nullptr && GDAL(OSRIsSameEx)(named, crs, how) != 0;
+  trial.reset();
+  GDAL(VSIUnlink)(path.c_str());
+  return is_same;
+}
+
+bool has_epsg_code(OGRSpatialReferenceH crs) {
+  return text_of(GDAL(OSRGetAuthorityName)(crs, nullptr)) == "EPSG";
+}
+
+}  // namespace
+
+LayerForm layer_form(GDALDriverH driver, OGRSpatialReferenceH crs, bool is_empty) {
+  const std::string name = name_of(driver);
+  LayerForm form{.is_in_wgs84 = crs != nullptr && is_always_in_wgs84(name)};
+  // FlatGeobuf builds its index from every feature at once, in memory. But without an index,
+  // GDAL 3.6 writes the header only with the first feature.
+  if (name == "FlatGeobuf" && !is_empty) form.options = {"SPATIAL_INDEX=NO"};
+  if (name == "ESRI Shapefile") form.options = {"ENCODING=UTF-8"};
+  if (name == "GeoJSON" && crs != nullptr && !geojson_can_name(driver, crs)) {
+    form = {.options = {"RFC7946=YES", "COORDINATE_PRECISION=11"}, .is_in_wgs84 = true};
+  }
+  form.options.push_back(nullptr);
+  return form;
+}
+
+std::string loss_in_layer(const std::string& path, GDALDriverH driver, OGRSpatialReferenceH crs,
+                          int64_t rows) {
+  const std::string name = name_of(driver);
+  // These hold whatever layer_form() gives them, and GDAL would need gigabytes to parse an outline.
+  if (name.starts_with("GeoJSON")) return "";
+  // That is a script for PostGIS, which knows a CRS only by its number.
+  if (!has_ability(driver, GDAL_DCAP_OPEN)) return crs && !has_epsg_code(crs) ? lost_crs : "";
+
+  const ErrorTrap ignored;
+  const Dataset dataset = open_layers(path);
+  OGRLayerH layer = dataset ? GDAL(GDALDatasetGetLayer)(dataset.get(), 0) : nullptr;
+  if (rows == 0) return dataset ? "" : "a layer without rows";
+  if (!layer || GDAL(OGR_L_GetFeatureCount)(layer, /*force=*/TRUE) != rows) return "all the rows";
+  if (GDAL(OGR_L_GetGeomType)(layer) == wkbNone) return "";  // A spreadsheet.
+  GDAL(OGR_L_ResetReading)(layer);
+  const Feature first(GDAL(OGR_L_GetNextFeature)(layer));
+  if (!first || GDAL(OGR_F_GetGeometryRef)(first.get()) == nullptr) return "the geometry";
+  if (crs == nullptr || is_always_in_wgs84(name)) return "";
+  // Formats spell one CRS in too many ways for a closer comparison.
+  OGRSpatialReferenceH kept = GDAL(OGR_L_GetSpatialRef)(layer);
+  const bool is_kept = kept && GDAL(OSRIsGeographic)(kept) == GDAL(OSRIsGeographic)(crs);
+  return is_kept ? "" : lost_crs;
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,25 @@
+// What each of GDAL's vector formats can hold. Most drivers drop the rest without an error.
+#pragma once
+
+#include <ogr_srs_api.h>
+#include <string>
+#include <vector>
+
+#include "raster/gdal.h"
+
+namespace patchcensus {
+
+struct LayerForm {
+  std::vector<const char*> options;  // For GDALDatasetCreateLayer, with a null at the end.
+  bool is_in_wgs84 = false;          // If so, the driver transforms each vertex.
+};
+
+// Here and below, `crs` is null if the map has no place on the Earth.
+[[nodiscard]] LayerForm layer_form(GDALDriverH driver, OGRSpatialReferenceH crs, bool is_empty);
+
+// Reads a finished layer back, and says what it has lost, such as "the map's CRS". Empty if
+// nothing.
+[[nodiscard]] std::string loss_in_layer(const std::string& path, GDALDriverH driver,
+                                        OGRSpatialReferenceH crs, int64_t rows);
+
+}  // namespace patchcensus
