@@ -11,6 +11,11 @@ std::string translate(std::string_view options, std::string_view input = "INPUT"
   return fmt::format("gdal_translate {} {} fixed.vrt", options, input);
 }
 
+// Without the alpha band, the cells around the reprojected map would be class 0.
+std::string warp(std::string_view crs, std::string_view input) {
+  return fmt::format("gdalwarp -r near -dstalpha -t_srs '{}' {} equal-area.vrt", crs, input);
+}
+
 }  // namespace
 
 std::string shell_word(std::string_view text) {
@@ -27,15 +32,37 @@ std::string declare_nodata_command(std::string_view path, std::string_view value
   return translate(fmt::format("-a_nodata {}", value), shell_word(path));
 }
 
+std::string declare_unit_command(std::string_view path, double unit_m, std::string_view corners) {
+  return translate(
+      fmt::format("-mo 'x#units={}m'{}{}", unit_m == 1 ? "" : fmt::format("{} ", unit_m),
+                  corners.empty() ? "" : " -a_ullr ", corners),
+      shell_word(path));
+}
+
 Remedies remedies_for_files() {
   return {.declare_crs = translate("-a_srs EPSG:CODE"),
           .declare_degrees = translate("-a_srs EPSG:4326"),
           .declare_metres = translate("-mo 'x#units=m'"),
           .declare_cell_size = translate("-a_ullr WEST NORTH EAST SOUTH"),
-          // Without the alpha band, the cells around the reprojected map would be class 0.
-          .reproject = [](std::string_view crs) {
-            return fmt::format("gdalwarp -r near -dstalpha -t_srs '{}' INPUT equal-area.vrt", crs);
-          }};
+          .reproject = [](std::string_view crs) { return warp(crs, "INPUT"); }};
+}
+
+Remedies remedies_for_file_with_unit(std::string_view crs, std::string_view corners) {
+  Remedies remedies = remedies_for_files();
+  const std::string place =
+      corners.empty() ? "" : fmt::format("-a_srs '{}' -a_ullr {} ", crs, corners);
+  remedies.reproject = [place](std::string_view target) {
+    return fmt::format("gdal_translate -mo 'x#units=unknown' {}INPUT placed.vrt && {}", place,
+                       warp(target, "placed.vrt"));
+  };
+  return remedies;
+}
+
+Remedies remedies_for_bare_netcdf() {
+  Remedies remedies = remedies_for_files();
+  remedies.declare_cell_size = fmt::format(
+      "gdal_translate {} -a_ullr WEST NORTH EAST SOUTH INPUT fixed.tif", keep_netcdf_rows);
+  return remedies;
 }
 
 Remedies remedies_for_arrays() {

@@ -5,6 +5,7 @@
 // map and shown to other users, so its command says INPUT in place of the file's path.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -15,16 +16,30 @@ namespace patchcensus {
 
 [[nodiscard]] std::string declare_nodata_command(std::string_view path, std::string_view value);
 
+// Without this option, GDAL's tools reverse the rows of a netCDF file that has no coordinates.
+inline constexpr std::string_view keep_netcdf_rows = "--config GDAL_NETCDF_BOTTOMUP NO";
+
+// Gives the map at `path` that unit, and those corners unless they are empty.
+[[nodiscard]] std::string declare_unit_command(std::string_view path, double unit_m,
+                                               std::string_view corners = "");
+
 // How the user can supply each fact about a map's place that is missing.
 struct Remedies {
   std::string declare_crs;
   std::string declare_degrees;
   std::string declare_metres;
   std::string declare_cell_size;
-  std::string (*reproject)(std::string_view proj_string) = nullptr;
+  std::function<std::string(std::string_view proj_string)> reproject;
 };
 
 [[nodiscard]] Remedies remedies_for_files();
 [[nodiscard]] Remedies remedies_for_arrays();  // These are Python, not commands.
+
+// For a file whose coordinates have a unit of their own, which a warp would pass on. Unless
+// `corners` is empty, the file is first given those, and `crs`, which is a PROJ string.
+[[nodiscard]] Remedies remedies_for_file_with_unit(std::string_view crs, std::string_view corners);
+
+// For a netCDF file that a VRT would turn upside down. So these write a GeoTIFF.
+[[nodiscard]] Remedies remedies_for_bare_netcdf();
 
 }  // namespace patchcensus

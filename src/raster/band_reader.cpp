@@ -74,19 +74,24 @@ NoDataRule BandReader::no_data_rule() const {
   return rule;
 }
 
-Result<> BandReader::read(const MosaicView& view, Cells& cells) {
+Result<> BandReader::read(const MosaicView& view, Cells& cells, const ReadChecks& checks) {
   const Rect& rect = view.rect;
   cells.reset(rect);
   if (rect.empty()) return {};
   TRY(members_.check(view, checks_sizes_));
   const ErrorTrap trap;
-  if (!read_validity(rect, view.gaps)) return fail(blame(view, trap));
+  TRY_ASSIGN(bool done, checks.watch(band_, [&] { return read_validity(rect, view.gaps); }));
+  if (!done) return fail(blame(view, trap));
 
   const bool ready_as_stored = value_bytes_of(band_) == 1 && validity.empty();
   if (!ready_as_stored) stored_values.resize(rect.cell_count() * value_bytes_of(band_));
   uint8_t* values = ready_as_stored ? cells.data() : stored_values.data();
-  TRY_ASSIGN(bool done, members_.read(view, GDAL(GDALGetRasterDataType)(band_), values));
-  if (!done) done = read_values(band_, rect, values, rect.cols);
+  TRY_ASSIGN(done, members_.read(view, band_, values, checks));
+  if (!done) {
+    for (const MosaicMember* member : view.members) TRY(checks.check_file(member->path));
+    TRY_ASSIGN(done,
+               checks.watch(band_, [&] { return read_values(band_, rect, values, rect.cols); }));
+  }
   if (!done || trap.sprung()) return fail(blame(view, trap));
   if (!ready_as_stored) return encode(cells);
   name_bytes(cells.palette);

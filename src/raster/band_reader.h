@@ -25,7 +25,7 @@ class BandReader {
   [[nodiscard]] NoDataRule no_data_rule() const;
 
   // The view's gaps become no-data. A raster that is no mosaic has neither gaps nor members.
-  [[nodiscard]] Result<> read(const MosaicView& view, Cells& cells);
+  [[nodiscard]] Result<> read(const MosaicView& view, Cells& cells, const ReadChecks& checks = {});
 
  private:
   [[nodiscard]] Error blame(const MosaicView& view, const ErrorTrap& trap) const;

@@ -48,6 +48,12 @@ bool read_blocks(GDALRasterBandH band, const Rect& rect, uint8_t* values, int64_
   return true;
 }
 
+bool check_blocks(GDALRasterBandH band, const Rect& rect) {
+  return std::ranges::all_of(blocks_in_file_order(band, rect), [&](const StoredBlock& block) {
+    return check_in_pieces(band, block.across, block.down);
+  });
+}
+
 // In slabs, because a VRT works on a copy of all that is asked for, at four bytes a cell.
 bool read_through_cache(GDALRasterBandH band, const Rect& rect, uint8_t* values, int64_t row_step) {
   constexpr int64_t slab_cells = 1 << 20;
@@ -88,13 +94,14 @@ bool has_huge_blocks(GDALRasterBandH band) {
 }
 
 bool read_values(GDALRasterBandH band, const Rect& rect, uint8_t* values, int64_t row_step) {
-  return is_geotiff(band) && !has_huge_blocks(band)
-             ? read_blocks(band, rect, values, row_step)
-             : read_through_cache(band, rect, values, row_step);
+  if (!is_geotiff(band)) return read_through_cache(band, rect, values, row_step);
+  if (!has_huge_blocks(band)) return read_blocks(band, rect, values, row_step);
+  return check_blocks(band, rect) && read_through_cache(band, rect, values, row_step);
 }
 
 bool read_mask(GDALRasterBandH mask, const Rect& rect, uint8_t* bytes) {
   if (value_bytes_of(mask) == 1) return read_values(mask, rect, bytes, rect.cols);
+  if (is_geotiff(mask) && !check_blocks(mask, rect)) return false;
   return GDAL(GDALRasterIO)(mask, GF_Read, rect.col, rect.row, rect.cols, rect.rows, bytes,
                             rect.cols, rect.rows, GDT_Byte, 0, 0) == CE_None;
 }

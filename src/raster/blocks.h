@@ -17,7 +17,8 @@ namespace patchcensus {
 
 // Fills `values` in the band's own type, with `row_step` values from one row to the next. A GeoTIFF
 // bypasses GDAL's block cache, which costs an allocation for each block and a lock shared by all
-// threads; so each call decodes every block that it touches. False if the read failed.
+// threads; so each call decodes every block that it touches. Its deflated blocks must pass their
+// checksums. False if the read failed.
 [[nodiscard]] bool read_values(GDALRasterBandH band, const Rect& rect, uint8_t* values,
                                int64_t row_step);
 

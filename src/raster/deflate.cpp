@@ -1,6 +1,8 @@
 #include "raster/deflate.h"
 
 #include "raster/blocks.h"
+#include "raster/deflated_blocks.h"
+#include "raster/files/snapshot.h"
 #include "raster/tiff_blocks.h"
 
 namespace patchcensus {
@@ -12,12 +14,6 @@ uint16_t tag_of(TIFF* tiff, uint32_t tag) {
   return value;
 }
 
-bool is_deflated(TIFF* tiff) {
-  const uint16_t compression = tag_of(tiff, TIFFTAG_COMPRESSION);
-  return (compression == COMPRESSION_ADOBE_DEFLATE || compression == COMPRESSION_DEFLATE) &&
-         tag_of(tiff, TIFFTAG_FILLORDER) == FILLORDER_MSB2LSB;
-}
-
 bool inflates_to_values(TIFF* tiff, int value_bytes) {
   return tag_of(tiff, TIFFTAG_SAMPLESPERPIXEL) == 1 &&
          tag_of(tiff, TIFFTAG_BITSPERSAMPLE) == 8 * value_bytes &&
@@ -25,6 +21,17 @@ bool inflates_to_values(TIFF* tiff, int value_bytes) {
 }
 
 }  // namespace
+
+bool check_in_pieces(GDALRasterBandH band, int64_t across, int64_t down) {
+  TIFF* tiff = tiff_of(band);
+  if (tiff == nullptr || !is_deflated(tiff)) return true;
+  const uint32_t index = block_index(band, across, down);
+  const std::string key = fmt::format("block {} of {}", GDAL(TIFFGetStrileOffset)(tiff, index),
+                                      GDAL(TIFFFileName)(tiff));
+  if (Snapshot::current()->check_once(key, [&] { return check_block(tiff, index); })) return true;
+  GDAL(CPLError)(CE_Failure, CPLE_FileIO, "block %u fails its checksum", index);
+  return false;
+}
 
 Inflated inflate_block(GDALRasterBandH band, int64_t across, int64_t down,
                        std::vector<uint8_t>& bytes) {
@@ -37,11 +44,14 @@ Inflated inflate_block(GDALRasterBandH band, int64_t across, int64_t down,
   const uint64_t packed_bytes = GDAL(TIFFGetStrileByteCount)(tiff, index);
   const uint64_t full_bytes = (tiled ? GDAL(TIFFTileSize) : GDAL(TIFFStripSize))(tiff);
   const uint64_t row_bytes = (tiled ? GDAL(TIFFTileRowSize) : GDAL(TIFFScanlineSize))(tiff);
-  // Left out of a sparse file; or one tall strip, of which GDAL makes a block from each row.
-  if (packed_bytes == 0 || full_bytes > rows * row_bytes) return Inflated::ask_gdal;
+  if (packed_bytes == 0) return Inflated::ask_gdal;  // Left out of a sparse file.
+  if (full_bytes >
+      rows * row_bytes) {  // One tall strip, of which GDAL makes a block from each row.
+    return check_in_pieces(band, across, down) ? Inflated::ask_gdal : Inflated::damaged;
+  }
 
-  // Some writers pad the last strip. Deflate itself adds only a few bytes to what it cannot shrink.
-  const uint64_t room_bytes = 2 * full_bytes + 1024;
+  // Deflate itself adds only a few bytes to what it cannot shrink.
+  const uint64_t room_bytes = room_for_block_bytes(tiff);
   std::vector<uint8_t> packed(std::min(packed_bytes, room_bytes));
   bytes.resize(std::max<size_t>(bytes.size(), room_bytes));
   const auto read_raw = tiled ? GDAL(TIFFReadRawTile) : GDAL(TIFFReadRawStrip);

@@ -21,4 +21,8 @@ enum class Inflated {
 [[nodiscard]] Inflated inflate_block(GDALRasterBandH band, int64_t across, int64_t down,
                                      std::vector<uint8_t>& bytes);
 
+// For a block that is too large to inflate here. It is checked only once, however often it is
+// read. False if an error has been raised.
+[[nodiscard]] bool check_in_pieces(GDALRasterBandH band, int64_t across, int64_t down);
+
 }  // namespace patchcensus

@@ -5,6 +5,7 @@
 #include <dlfcn.h>
 #include <gdal_frmts.h>
 #include <ogr_srs_api.h>
+#include <tiffio.h>
 #include <algorithm>
 #include <atomic>
 #include <mutex>
@@ -50,6 +51,14 @@ constexpr std::pair<const char*, const char*> settings[] = {
     {"VRT_NUM_THREADS", "1"},
 };
 
+// With these words, a decoder only warns that it has made something up.
+constexpr const char* warnings_of_loss[] = {
+    "IO error",               // libtiff, of a tag that is cut off. That may be the no-data value.
+    "Premature EOF",          // libtiff, of a fax.
+    "Premature end of JPEG",  // libjpeg.
+    "Can't inflate page",     // MRF, which then takes the deflated bytes for cells.
+};
+
 // Unlike the settings above, these override the environment. Conda and QGIS point its variables at
 // their own versions of GDAL and PROJ, whose data and plug-ins do not fit ours.
 void use_bundled_data() {
@@ -73,6 +82,8 @@ void catch_tiff_errors() {
   if (void* set_handler = dlsym(library().handle, "TIFFSetErrorHandler")) {
     reinterpret_cast<Handler (*)(Handler)>(set_handler)(raise_tiff_error);
   }
+  // Nor are its warnings for the user, about a file that we open with libtiff ourselves.
+  GDAL(TIFFSetWarningHandler)(nullptr);
 }
 
 CPLHTTPResult* refuse_to_fetch(const char* /*url*/, CSLConstList /*options*/,
@@ -95,6 +106,8 @@ void configure() {
   GDAL(CPLSetConfigOption)(look_up_authorities, "NO");
   install_file_system(is_confined);
   if (is_confined) GDAL(CPLHTTPSetFetchCallback)(refuse_to_fetch, nullptr);
+  // Threads of GDAL's own would read cells that no ReadWatch sees.
+  GDAL(CPLSetConfigOption)("GDAL_NUM_THREADS", "1");
   GDAL(CPLSetConfigOption)("SSL_CERT_FILE", system_ca_file());
   use_bundled_data();
   catch_tiff_errors();
@@ -137,6 +150,10 @@ void* gdal_symbol(const char* name) {
   void* address = library().handle == nullptr ? nullptr : dlsym(library().handle, name);
   CHECK(address != nullptr, "{} was not found in {}", name, GDAL_SONAME);
   return address;
+}
+
+File open_file(const std::string& path) {
+  return File(GDAL(VSIFOpenL)(path.c_str(), "rb"));
 }
 
 std::string driver_of(GDALDatasetH dataset) {
@@ -184,9 +201,9 @@ ErrorTrap::~ErrorTrap() {
 void ErrorTrap::record(CPLErr level, CPLErrorNum /*number*/, const char* message) {
   auto& trap = *static_cast<ErrorTrap*>(GDAL(CPLGetErrorHandlerUserData)());
   std::string text = without_remote_prefix(text_of(message));
-  // libtiff only warns of a tag that is cut off, though that tag may be the no-data value.
-  const bool lost_a_tag = level == CE_Warning && text.find("IO error") != std::string::npos;
-  if (trap.sprung() || (level < CE_Failure && !lost_a_tag)) return;
+  const auto is_said = [&](const char* words) { return text.find(words) != text.npos; };
+  const bool is_loss = level == CE_Warning && std::ranges::any_of(warnings_of_loss, is_said);
+  if (trap.sprung() || (level < CE_Failure && !is_loss)) return;
   if (text.starts_with("<?xml")) text = "the server answered " + s3_error_code(text);
   std::ranges::replace(text, '\n', ' ');
   text.erase(text.find_last_not_of(". ") + 1);

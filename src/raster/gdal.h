@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cpl_conv.h>
+#include <cpl_vsi.h>
 #include <gdal.h>
 #include <memory>
 #include <optional>
@@ -47,6 +48,14 @@ struct CloseDataset {
 
 // Only one thread at a time may use a dataset or its bands.
 using Dataset = std::unique_ptr<void, CloseDataset>;
+
+struct CloseFile {
+  void operator()(VSILFILE* file) const { GDAL(VSIFCloseL)(file); }
+};
+using File = std::unique_ptr<VSILFILE, CloseFile>;
+
+// For reading, by a path of GDAL's. Null if that fails.
+[[nodiscard]] File open_file(const std::string& path);
 
 [[nodiscard]] std::string driver_of(GDALDatasetH dataset);
 

@@ -40,13 +40,13 @@ class Raster final : public CellSource {
     info_.has_wide_values = reader.has_wide_values();
     info_.legend = read_legend(reader.band());
     warn_of_ignored_properties(reader.band(), options_, info_.warnings);
-    TRY(check_sources(reader.dataset(), info_.warnings));
     parallel_ = allows_parallel_reading(reader.dataset());
     mosaic_ = read_mosaic(reader.band());
     if (!options_.says_what_zero_is()) {
       TRY(check_for_stray_zeros(reader.band(), mosaic_, files_->name()));
     }
-    if (const auto warp = read_warp(reader.band())) pin_member(warp->source.path);
+    checks_ = std::make_unique<ReadChecks>();
+    TRY(check_sources(reader.band(), mosaic_, *checks_, info_.warnings));
     layout_ = choose_layout(reader.band(), mosaic_);
     return {};
   }
@@ -59,7 +59,7 @@ class Raster final : public CellSource {
 
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
     return with_reader([&](BandReader& reader) {
-      return reader.read(mosaic_ ? view_of(rect, *mosaic_) : MosaicView{rect}, cells);
+      return reader.read(mosaic_ ? view_of(rect, *mosaic_) : MosaicView{rect}, cells, *checks_);
     });
   }
 
@@ -118,6 +118,7 @@ class Raster final : public CellSource {
   MapInfo info_;
   Layout layout_;
   MaybeMosaic mosaic_;
+  std::unique_ptr<ReadChecks> checks_;
   bool parallel_ = false;
   bool is_transposed_ = false;
   mutable std::mutex reading_mutex_;  // Held during each read, unless `parallel_`.

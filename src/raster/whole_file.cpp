@@ -1,176 +1,156 @@
 #include "raster/whole_file.h"
 
-#include <cpl_vsi.h>
 #include <algorithm>
-#include <array>
+#include <set>
 #include <vector>
 
-#include "base/text.h"
+#include "raster/archive_member.h"
 #include "raster/blocks.h"
 #include "raster/files/locations.h"
+#include "raster/files/read_watch.h"
 #include "raster/files/snapshot.h"
+#include "raster/read_checks.h"
+#include "raster/stated_length.h"
 
 namespace patchcensus {
 namespace {
 
-using File = std::unique_ptr<VSILFILE, int (*)(VSILFILE*)>;
-
-File open_file(const std::string& path) {
-  return {GDAL(VSIFOpenL)(path.c_str(), "rb"), GDAL(VSIFCloseL)};
+// A further handle, all of whose reads can be watched. Null if that fails.
+Dataset open_again(GDALDatasetH dataset) {
+  const ErrorTrap ignored;
+  std::string name = GDAL(GDALGetDescription)(dataset);
+  if (is_in_archive(name)) name.insert(start_of_archive(name), watched_prefix);
+  const std::string driver = driver_of(dataset);
+  const char* const drivers[] = {driver.c_str(), nullptr};
+  return Dataset(GDAL(GDALOpenEx)(name.c_str(), GDAL_OF_RASTER, drivers, nullptr, nullptr));
 }
 
-uint64_t padded(uint64_t bytes) {
-  return (bytes + 3) / 4 * 4;
+// These notice a missing end themselves, read for themselves, or have a stated length. To find
+// their last block, many would have to decode all the others.
+bool needs_no_probe(const std::string& driver) {
+  return driver.starts_with("HDF") ||
+         std::set<std::string_view>{"GTiff",      "VRT", "netCDF", "Zarr",    "PNG",
+                                    "JPEG",       "GIF", "BIGGIF", "GPKG",    "MBTiles",
+                                    "ENVI",       "XYZ", "GRIB",   "AAIGrid", "GRASSASCIIGrid",
+                                    "JP2OpenJPEG"}
+             .contains(driver);
 }
 
-// Reads the header of a classic netCDF file, as "NetCDF File Format Specifications" lays it out.
-// Past the end of the file every number is 0, which ends each list.
-class ClassicHeader {
+class EndWatch final : public ReadWatch {
  public:
-  explicit ClassicHeader(const std::string& path) : file_(open_file(path)) {}
+  explicit EndWatch(bool fills) : fills_(fills) {}
 
-  // Where the last value ends. 0 for netCDF-4, whose library checks that itself.
-  [[nodiscard]] uint64_t length_bytes() {
-    constexpr uint64_t letters_cdf = 0x434446;
-    if (!file_ || number(3) != letters_cdf) return 0;
-    version_ = number(1);
-    const uint64_t records = count();
-    std::vector<uint64_t> dimensions;
-    for (uint64_t left = list(); left > 0 && !ended_; --left) {
-      skip(count());  // Its name.
-      dimensions.push_back(count());
-    }
-    skip_attributes();
-    std::vector<Variable> in_records;
-    uint64_t end = 0;
-    for (uint64_t left = list(); left > 0 && !ended_; --left) {
-      const Variable each = variable(dimensions);
-      if (each.is_in_records) {
-        in_records.push_back(each);
-      } else {
-        end = std::max(end, each.start + each.bytes);
-      }
-    }
-    const bool is_streamed = records == UINT32_MAX || records == UINT64_MAX;
-    if (in_records.empty() || records == 0 || is_streamed) return end;
-    uint64_t record_bytes = 0;
-    for (const Variable& each : in_records) {
-      record_bytes += in_records.size() == 1 ? each.bytes : padded(each.bytes);
-    }
-    return in_records.back().start + (records - 1) * record_bytes + in_records.back().bytes;
+  void on_read(const std::string& path, uint64_t /*offset*/, std::string_view /*bytes*/) override {
+    last_path_ = path;
   }
+
+  [[nodiscard]] bool on_end(std::span<char> rest) override {
+    short_file = last_path_;
+    if (fills_) std::ranges::fill(rest, '\xff');
+    const bool has_filled = fills_;
+    fills_ &= ++fillings_ < most_fillings;
+    return has_filled;
+  }
+
+  std::string short_file;  // Empty unless a read ran past an end.
 
  private:
-  struct Variable {
-    uint64_t start = 0;
-    uint64_t bytes = 1;  // In one record, if it has records.
-    bool is_in_records = false;
-  };
+  static constexpr int most_fillings = 1000;  // For a driver that reads until it finds the end.
 
-  Variable variable(const std::vector<uint64_t>& dimensions) {
-    Variable found;
-    skip(count());
-    for (uint64_t left = count(); left > 0 && !ended_; --left) {
-      const uint64_t index = count();
-      const uint64_t size = index < dimensions.size() ? dimensions[index] : 1;
-      found.is_in_records |= size == 0;
-      found.bytes *= std::max<uint64_t>(size, 1);
-    }
-    skip_attributes();
-    found.bytes *= value_bytes();
-    count();  // Its size, which overflows at 4 GiB.
-    found.start = number(version_ == 1 ? 4 : 8);
-    return found;
-  }
-
-  void skip_attributes() {
-    for (uint64_t left = list(); left > 0 && !ended_; --left) {
-      skip(count());
-      const uint64_t each = value_bytes();
-      skip(each * count());
-    }
-  }
-
-  uint64_t value_bytes() {
-    constexpr std::array<uint64_t, 12> of_type{0, 1, 1, 2, 4, 4, 8, 1, 2, 4, 8, 8};
-    const uint64_t type = number(4);
-    return type < of_type.size() ? of_type[type] : 0;
-  }
-
-  // The number of items, which follows a tag.
-  uint64_t list() {
-    number(4);
-    return count();
-  }
-
-  uint64_t count() { return number(version_ == 5 ? 8 : 4); }
-
-  uint64_t number(int bytes) {
-    uint64_t value = 0;
-    for (uint8_t byte = 0; bytes > 0; --bytes) {
-      ended_ |= GDAL(VSIFReadL)(&byte, 1, 1, file_.get()) != 1;
-      value = value << 8 | byte;
-    }
-    return ended_ ? 0 : value;
-  }
-
-  void skip(uint64_t bytes) {
-    ended_ |= GDAL(VSIFSeekL)(file_.get(), padded(bytes), SEEK_CUR) != 0;
-  }
-
-  File file_;
-  uint64_t version_ = 1;
-  bool ended_ = false;
+  bool fills_;
+  int fillings_ = 0;
+  std::string last_path_;
 };
 
-// 0 for a compressed file.
-uint64_t length_of_envi(GDALDatasetH dataset) {
-  const auto number = [&](const char* key) {
-    return parse_number<uint64_t>(text_of(GDAL(GDALGetMetadataItem)(dataset, key, "ENVI")))
-        .value_or(0);
-  };
-  if (number("file_compression") != 0) return 0;
-  GDALRasterBandH band = GDAL(GDALGetRasterBand)(dataset, 1);
-  return number("header_offset") +
-         rect_of(band).cell_count() * value_bytes_of(band) * GDAL(GDALGetRasterCount)(dataset);
+// Some formats store the bottom row first, and some column by column. Empty after an error, which
+// GDAL will raise again when those cells are read.
+std::vector<uint8_t> cells_at_corners(GDALDatasetH dataset, EndWatch& watch) {
+  const Dataset again = open_again(dataset);
+  const ErrorTrap trap;
+  const ReadWatch::Scope scope(&watch);
+  std::vector<uint8_t> cells;
+  for (const int number : std::set{1, GDAL(GDALGetRasterCount)(dataset)}) {
+    GDALRasterBandH band = again ? GDAL(GDALGetRasterBand)(again.get(), number) : nullptr;
+    if (band == nullptr) return {};
+    const Rect whole = rect_of(band);
+    const auto [cols, rows] = block_of(band);
+    for (const int64_t row : {int64_t{0}, (whole.rows - 1) / rows * rows}) {
+      constexpr int64_t most_cells = 1 << 22;
+      Rect corner = intersect(whole, {(whole.cols - 1) / cols * cols, row, cols, rows});
+      const int64_t left_out =
+          std::max<int64_t>(0, corner.rows - divide_up(most_cells, corner.cols));
+      corner.row += row > 0 || rows >= whole.rows ? left_out : 0;
+      corner.rows -= left_out;
+      const size_t start = cells.size();
+      cells.resize(start + corner.cell_count() * value_bytes_of(band));
+      if (!read_values(band, corner, &cells[start], corner.cols) || trap.sprung()) return {};
+    }
+  }
+  return cells;
 }
 
-Result<> check_length(GDALDatasetH dataset) {
-  const std::string driver = driver_of(dataset);
-  if ((driver != "ENVI" && driver != "netCDF") || GDAL(GDALGetRasterCount)(dataset) == 0) return {};
-  const std::string path = main_file_of(dataset);
-  const uint64_t needed =
-      driver == "ENVI" ? length_of_envi(dataset) : ClassicHeader(path).length_bytes();
-  VSIStatBufL facts;
-  if (GDAL(VSIStatL)(path.c_str(), &facts) != 0 || std::cmp_greater_equal(facts.st_size, needed)) {
-    return {};
+Result<> check_no_cell_lies_past_an_end(GDALDatasetH dataset) {
+  if (needs_no_probe(driver_of(dataset)) || files_of(dataset).empty()) return {};
+  // The driver of PCIDSK fills no buffers, and it aborts if its table of tiles reads as zeros.
+  const bool is_pcidsk = driver_of(dataset) == "PCIDSK";
+  EndWatch plain(/*fills=*/is_pcidsk);
+  const std::vector<uint8_t> cells = cells_at_corners(dataset, plain);
+  if (plain.short_file.empty()) return {};
+  if (!is_pcidsk) {
+    EndWatch filling(/*fills=*/true);
+    const std::vector<uint8_t> others = cells_at_corners(dataset, filling);
+    if (cells.empty() || others.empty() || others == cells) return {};
   }
   return fail(Problem::bad_input,
-              "{} is cut short: it has {} of its {} bytes; fetch or export it again.",
-              without_remote_prefix(path), facts.st_size, needed);
-}
-
-Result<> inflate_to_its_end(const std::string& member) {
-  const ErrorTrap trap;
-  const File file = open_file(member);
-  std::vector<char> bytes(1 << 20);
-  while (file && GDAL(VSIFReadL)(bytes.data(), 1, bytes.size(), file.get()) > 0) continue;
-  if (!trap.sprung()) return {};
-  return fail(Problem::bad_input, "{} does not match the checksum in its archive; fetch it again.",
-              without_remote_prefix(member));
+              "{} is cut short: some of its cells lie past its end; fetch or export it again.",
+              without_remote_prefix(plain.short_file));
 }
 
 }  // namespace
 
 Result<> check_file_is_whole(GDALDatasetH dataset) {
-  // Listing a dataset's files looks for side files, so only those in archives are asked. A VRT
-  // lists its members, and each of those is checked when it is opened.
-  if (is_in_archive(GDAL(GDALGetDescription)(dataset)) && driver_of(dataset) != "VRT") {
-    for (const std::string& path : files_of(dataset)) {
-      TRY(Snapshot::current()->check_once(path, [&] { return inflate_to_its_end(path); }));
-    }
+  const std::string name = GDAL(GDALGetDescription)(dataset);
+  const std::string driver = driver_of(dataset);
+  // A VRT lists its members, and each of those is checked when it is opened.
+  if (driver == "VRT" || (driver == "GTiff" && !is_in_archive(name)) ||
+      GDAL(GDALGetRasterCount)(dataset) == 0) {
+    return {};
   }
-  return check_length(dataset);
+  return Snapshot::current()->check_once("whole " + name, [&]() -> Result<> {
+    // Listing a dataset's files looks for side files, so only those in archives are asked.
+    if (is_in_archive(name)) {
+      for (const std::string& path : files_of(dataset)) TRY(check_archive_member(path));
+    }
+    TRY(check_stated_length(dataset));
+    return check_no_cell_lies_past_an_end(dataset);
+  });
+}
+
+Result<> check_blocks_in_archive(GDALDatasetH dataset, bool needs_every_chunk) {
+  if (!is_in_archive(GDAL(GDALGetDescription)(dataset))) return {};
+  if (driver_of(dataset) == "GTiff") {
+    for (const std::string& path : files_of(dataset)) TRY(DeflatedBlocks(path).check_all());
+  }
+  const Dataset again = driver_of(dataset) == "Zarr" ? open_again(dataset) : nullptr;
+  if (!again) return {};
+  ReadChecks checks;
+  if (needs_every_chunk) checks.require_every_chunk();
+  checks.require_archives_checksums();
+  for (int number = 1; number <= GDAL(GDALGetRasterCount)(again.get()); ++number) {
+    GDALRasterBandH band = GDAL(GDALGetRasterBand)(again.get(), number);
+    TRY(checks.watch(band, [&] {
+      const auto [cols, rows] = block_of(band);
+      const ErrorTrap ignored;  // It will be raised again.
+      std::array<uint8_t, 16> value{};
+      for (int64_t row = 0; row < rect_of(band).rows; row += rows) {
+        for (int64_t col = 0; col < rect_of(band).cols; col += cols) {
+          std::ignore = read_values(band, {col, row, 1, 1}, value.data(), 1);
+        }
+      }
+      return true;
+    }));
+  }
+  return {};
 }
 
 }  // namespace patchcensus

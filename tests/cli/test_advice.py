@@ -6,9 +6,10 @@ import shlex
 import subprocess
 from pathlib import Path
 
+import netCDF4
 import numpy as np
 import pytest
-from osgeo import gdal
+from osgeo import gdal, gdal_array, osr
 from sample_maps import land, save
 
 CELLS = land(120, 150, codes=(1, 2, 3))
@@ -16,7 +17,7 @@ CELLS = land(120, 150, codes=(1, 2, 3))
 
 def follow(message, index=-1, **placeholders):
     """Runs a command of the message, and returns the name of the file that it wrote."""
-    command = re.findall(r"gdal(?:warp|_translate) .*?(?:fixed|equal-area)\.vrt", message)[index]
+    command = re.findall(r"gdal(?:warp|_translate) .*?(?:fixed|equal-area)\.(?:vrt|tif)", message)[index]
     for placeholder, value in placeholders.items():
         command = command.replace(placeholder, value)
     subprocess.run(command, shell=True, check=True, capture_output=True)
@@ -125,6 +126,66 @@ def test_marking_gaps(cli, tool):
     expected = areas(cli.census(save("map.tif", CELLS)))
     option = re.search(rf"{tool} (\S+) VALUE", cli.refusal("run", make("")))[1]
     assert areas(cli.census(make(f"{option} 255"))) == pytest.approx(expected)
+
+
+def in_kilometres(crs):
+    """A netCDF file of cells of 1 km in UTM zone 32, far enough east for a warning of distortion."""
+    with netCDF4.Dataset("map.nc", "w") as file:
+        for axis, values in ("y", 2000.5 - np.arange(120)), ("x", 1800.5 + np.arange(150)):
+            file.createDimension(axis, len(values))
+            file.createVariable(axis, "f8", axis)[:] = values
+            file[axis].setncatts({"units": "km", "standard_name": f"projection_{axis}_coordinate"})
+        file.createVariable("cover", "i2", ("y", "x"))[:] = CELLS
+        file["cover"].grid_mapping = "crs"
+        file.createVariable("crs", "i4").setncatts(
+            {"crs_wkt": osr.GetUserInputAsWKT("EPSG:32632")} if crs == "in metres" else
+            {"grid_mapping_name": "transverse_mercator", "longitude_of_central_meridian": 9.0, "false_easting": 0.0,
+             "scale_factor_at_central_meridian": 0.9996, "semi_major_axis": 6378137.0, "inverse_flattening": 298.25})
+    return "map.nc"
+
+
+@pytest.mark.parametrize("program", ["cli", "cli_of_wheel"])
+@pytest.mark.parametrize("crs", ["in metres", "by its parameters"])
+def test_reprojecting_a_map_in_kilometres(request, program, crs):
+    cli = request.getfixturevalue(program)
+    warning = cli.census(in_kilometres(crs))["warnings"][0]
+    found = cli.census(follow(warning, INPUT="map.nc"))
+    assert sum(areas(found).values()) == pytest.approx(CELLS.size * 100, rel=0.1)
+
+
+@pytest.mark.parametrize("epsg, crs_unit_m, stated, stated_m", [(3035, 1, "km", 1000), (2263, 0.3048006, "m", 1)])
+def test_settling_a_unit_that_is_not_that_of_the_crs(cli, epsg, crs_unit_m, stated, stated_m):
+    Path("tiles").mkdir()
+    plain = save("plain.tif", CELLS, cell=(2, 2), epsg=epsg, at=(4270, 3350))
+    gdal.Translate("tiles/a.tif", plain, options=f"-mo x#units={stated}")
+    subprocess.run("gdalbuildvrt -q built.vrt tiles/a.tif && gdalwarp -q -nomd -dstnodata 9 tiles/a.tif warped.vrt",
+                   shell=True, check=True)  # Neither of these keeps the unit.
+    for raster in "tiles/a.tif", "tiles", "built.vrt", "warped.vrt":
+        refusal = cli.refusal("run", raster)
+        for index, unit_m in enumerate([crs_unit_m, stated_m]):
+            found = cli.census(follow(refusal, index))
+            assert sum(areas(found).values()) == pytest.approx(CELLS.size * (2 * unit_m) ** 2 / 1e4)
+
+
+@pytest.mark.parametrize("is_numbered", [False, True])
+def test_a_netcdf_file_without_coordinates_keeps_its_rows(cli, is_numbered):
+    with netCDF4.Dataset("map.nc", "w") as file:
+        for axis, size in zip("yx", CELLS.shape):
+            file.createDimension(axis, size)
+            if is_numbered:
+                file.createVariable(axis, "i4", axis)[:] = np.arange(size)
+        file.createVariable("cover", "i2", ("y", "x"))[:] = CELLS
+    subprocess.run("gdal_translate -q map.nc map.vrt", shell=True, check=True)
+    corners = {"WEST": "0", "NORTH": "3600", "EAST": "4500", "SOUTH": "0"}
+    expected, found = cli.census(save("right.tif", CELLS))["digest"], cli.census("map.nc")
+    assert found["digest"] == expected
+    assert cli.census(follow(found["warnings"][0], INPUT="map.nc", **corners))["digest"] == expected
+    assert cli.census(follow(cli.refusal("run", "map.vrt")))["digest"] == expected
+
+
+def test_a_netcdf_file_that_gdal_wrote_without_coordinates_keeps_its_rows_too(cli):
+    gdal.Translate("map.nc", gdal_array.OpenArray(CELLS))
+    assert cli.census("map.nc")["digest"] == cli.census(save("right.tif", CELLS))["digest"]
 
 
 def test_naming_a_subdataset(cli):

@@ -171,9 +171,22 @@ std::optional<Coordinates> stored_coordinates(GDALDatasetH dataset) {
   return variable.array ? std::optional(coordinates_of(variable.array)) : std::nullopt;
 }
 
+// GDAL itself stores the last row first.
+bool was_written_by_gdal(GDALDatasetH dataset) {
+  return GDAL(GDALGetMetadataItem)(dataset, "NC_GLOBAL#GDAL", nullptr) != nullptr;
+}
+
 bool reverses_rows(GDALDatasetH dataset, const Coordinates& stored) {
   return driver_of(dataset) == "netCDF" && stored.size() >= 2 && !is_transposed(stored) &&
-         stored[0].has_values() && stored[1].has_values() && stored[1].down[0] < stored[1].last;
+         stored[0].has_values() && stored[1].has_values() && stored[1].down[0] < stored[1].last &&
+         (!is_an_index(stored[0]) || !is_an_index(stored[1]) || was_written_by_gdal(dataset));
+}
+
+// Nothing in it says which way is up.
+bool is_bare(const Coordinates& stored) {
+  return std::ranges::all_of(stored, [](const Coordinate& each) {
+    return each.is_of_bands || !each.has_values() || is_an_index(each);
+  });
 }
 
 }  // namespace
@@ -211,13 +224,26 @@ Result<Coordinates> read_coordinate_arrays(GDALDatasetH dataset) {
 Dataset with_known_row_order(Dataset dataset) {
   if (driver_of(dataset.get()) != "netCDF") return dataset;
   const Coordinates stored = stored_coordinates(dataset.get()).value_or(Coordinates{});
-  if (std::ranges::none_of(stored, &Coordinate::has_values)) return dataset;
+  if (std::ranges::none_of(stored, &Coordinate::has_values) && was_written_by_gdal(dataset.get())) {
+    return dataset;
+  }
   const char* const setting = "GDAL_NETCDF_BOTTOMUP";
   GDAL(CPLSetThreadLocalConfigOption)(setting, reverses_rows(dataset.get(), stored) ? "YES" : "NO");
   Dataset again(GDAL(GDALOpenEx)(GDAL(GDALGetDescription)(dataset.get()), GDAL_OF_RASTER, nullptr,
                                  nullptr, nullptr));
   GDAL(CPLSetThreadLocalConfigOption)(setting, nullptr);
   return again;
+}
+
+bool is_turned_over_by_gdal(GDALDatasetH dataset) {
+  // A geotransform beside the array makes GDAL take it for the work of an early GDAL, top row
+  // first.
+  const std::string mapping = text_of(
+      GDAL(GDALGetMetadataItem)(GDAL(GDALGetRasterBand)(dataset, 1), "grid_mapping", nullptr));
+  return driver_of(dataset) == "netCDF" && !was_written_by_gdal(dataset) &&
+         GDAL(GDALGetMetadataItem)(dataset, (mapping + "#GeoTransform").c_str(), nullptr) ==
+             nullptr &&
+         is_bare(stored_coordinates(dataset).value_or(Coordinates{}));
 }
 
 bool gdal_knows_row_order(GDALDatasetH dataset) {

@@ -19,8 +19,12 @@ namespace patchcensus {
 [[nodiscard]] Result<Coordinates> read_coordinate_arrays(GDALDatasetH dataset);
 
 // GDAL reverses the rows of some netCDF files to put north at the top, and does not say which. This
-// opens such a file again, and tells GDAL to reverse them exactly if y ascends. Null if that fails.
+// opens such a file again, and tells GDAL to reverse them exactly if y ascends. Without
+// coordinates, the rows stay as stored unless GDAL wrote them. Null if that fails.
 [[nodiscard]] Dataset with_known_row_order(Dataset dataset);
+
+// Whether it is a netCDF file without coordinates, whose rows GDAL alone would reverse.
+[[nodiscard]] bool is_turned_over_by_gdal(GDALDatasetH dataset);
 
 // Whether GDAL would put the rows in that order by itself. It looks at y only if that has a unit.
 [[nodiscard]] bool gdal_knows_row_order(GDALDatasetH dataset);

@@ -55,13 +55,6 @@ bool is_y(const Coordinate& coordinate) {
                    {"y", "yc", "northing", "rlat", "projection_y_coordinate", "grid_latitude"});
 }
 
-// Whether it only numbers the rows or the columns from 0.
-bool is_an_index(const Coordinate& coordinate) {
-  const size_t steps = coordinate.across.size() + coordinate.down.size() - 2;
-  return coordinate.units.empty() && !is_longitude(coordinate) && !is_latitude(coordinate) &&
-         coordinate.across[0] == 0 && coordinate.last == static_cast<double>(steps);
-}
-
 // The dimension's own coordinate if that has values, or else another of the same axis, or null.
 const Coordinate* with_values(const Coordinate& own, const Coordinates& all,
                               bool (*is_of_axis)(const Coordinate&)) {
@@ -127,6 +120,12 @@ AxisUnit AxisUnit::named(const std::string& name) {
   return {.name = name,
           .metres = factor && metres ? std::optional(*factor * *metres) : std::nullopt,
           .is_angle = text.find("deg") != text.npos || text.starts_with("rad")};
+}
+
+bool is_an_index(const Coordinate& coordinate) {
+  const size_t steps = coordinate.across.size() + coordinate.down.size() - 2;
+  return coordinate.units.empty() && !is_longitude(coordinate) && !is_latitude(coordinate) &&
+         coordinate.across[0] == 0 && coordinate.last == static_cast<double>(steps);
 }
 
 bool is_transposed(const Coordinates& coordinates) {

@@ -39,6 +39,9 @@ struct Coordinate {
   [[nodiscard]] bool has_values() const { return !across.empty() && !down.empty(); }
 };
 
+// Whether it only numbers the rows or the columns from 0. Requires: it has values.
+[[nodiscard]] bool is_an_index(const Coordinate& coordinate);
+
 // The first is that of the dimension along a row, and the second that of the dimension down a
 // column. Any others follow, such as the two-dimensional ones of a rotated grid.
 using Coordinates = std::vector<Coordinate>;

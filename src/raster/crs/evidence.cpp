@@ -35,6 +35,7 @@ Result<> add_facts_of_array(const char* text, Evidence& evidence) try {
   evidence.read_by_gdal_from = facts.at("read_by_gdal_from");
   evidence.lacks_origin = facts.at("lacks_origin");
   if (evidence.lacks_origin) evidence.inherited_unit = AxisUnit::named("m");
+  evidence.is_array = true;
   evidence.remedies = remedies_for_arrays();
   return {};
 } catch (const Json::exception&) {
@@ -53,6 +54,7 @@ Result<Evidence> gather_evidence(GDALDatasetH dataset) {
     evidence.transform = found;
   }
   TRY_ASSIGN(evidence.coordinates, read_coordinate_arrays(dataset));
+  if (is_turned_over_by_gdal(dataset)) evidence.remedies = remedies_for_bare_netcdf();
   // The facts may name a file, so they are never taken from a GeoTIFF, which may be a stranger's.
   if (driver_of(dataset) != "VRT") return evidence;
   if (const char* facts = GDAL(GDALGetMetadataItem)(dataset, "array", "patchcensus")) {

@@ -32,6 +32,7 @@ struct Evidence {
   // The user gave an array only its cell size, which is in metres unless there is a CRS.
   bool lacks_origin = false;
 
+  bool is_array = false;  // From Python.
   Remedies remedies = remedies_for_files();
 };
 

@@ -12,9 +12,6 @@
 namespace patchcensus {
 namespace {
 
-// Eastings that begin with the number of their zone come close to this.
-constexpr double farthest_coordinate_m = 7e7;
-
 bool is_code_of_crs(std::string_view text) {
   const bool has_authority = text.starts_with("EPSG:") || text.starts_with("ESRI:");
   return text == lon_lat_crs || (has_authority && parse_number<uint32_t>(text.substr(5)));
@@ -34,10 +31,9 @@ bool convert_to_unit_of(OGRSpatialReferenceH crs, const AxisUnit& unit, MapInfo&
   if (is_geographic(crs)) return !unit.metres && !unit.name.starts_with("rad");
   if (!is_projected(crs) || unit.name.empty()) return true;
   if (!unit.metres) return false;
-  const double ratio = *unit.metres / GDAL(OSRGetLinearUnits)(crs, nullptr);
-  if (std::abs(ratio - 1) < 1e-5) return true;  // So feet may be survey feet.
-  const auto [x, y] = map.centre_of(map.shape.cols / 2, map.shape.rows / 2);
-  if (*unit.metres < 1000 || std::hypot(x, y) * *unit.metres > farthest_coordinate_m) return false;
+  if (is_same_length(*unit.metres, unit_of_crs_m(crs))) return true;
+  if (*unit.metres < 1000 || !doubt_about(unit, crs, map.shape, map.transform)) return false;
+  const double ratio = *unit.metres / unit_of_crs_m(crs);
   for (double& term : map.transform) term *= ratio;
   return true;
 }
@@ -53,7 +49,7 @@ void measure_unplaced(MapInfo& map, const Evidence& evidence) {
       map.crs_wkt.empty() ? "CRS and no " : "", evidence.remedies.declare_cell_size));
 }
 
-Result<Georeference> interpret(const Evidence& evidence) {
+Result<Georeference> interpret(const Evidence& evidence, const std::string& path) {
   TRY_ASSIGN(const auto grid, fit_grid(evidence.coordinates, evidence.transform));
   Georeference found{.is_transposed = is_transposed(evidence.coordinates)};
   MapInfo& map = found.map;
@@ -96,6 +92,10 @@ Result<Georeference> interpret(const Evidence& evidence) {
 
   map.transform = grid ? grid->transform : *evidence.transform;
   Reference reference{crs.get(), grid ? grid->unit : evidence.inherited_unit, evidence.remedies};
+  if (!grid && !evidence.is_array && is_projected(crs.get())) {
+    const auto doubt = doubt_about(reference.unit, crs.get(), map.shape, map.transform);
+    if (doubt) return fail(refusal_of(*doubt, path));
+  }
   if (!convert_to_unit_of(crs.get(), reference.unit, map)) {
     if (grid) {
       return fail(Problem::bad_input,
@@ -104,6 +104,12 @@ Result<Georeference> interpret(const Evidence& evidence) {
                   reference.unit.name, text_of(GDAL(OSRGetName)(crs.get())));
     }
     reference.unit = {};  // It is left over from before the map was reprojected.
+  }
+  if (!evidence.is_array && !is_same_length(reference.unit.metres.value_or(1), 1)) {
+    // A warp would pass the unit on, and GDAL may not have converted the coordinates as we have.
+    const bool is_converted = !is_same_length(*reference.unit.metres, unit_of_crs_m(crs.get()));
+    reference.remedies = remedies_for_file_with_unit(
+        proj_string_of(map.crs_wkt), is_converted ? corners_of(map.shape, map.transform) : "");
   }
   measure_cells(map, reference);
   return found;
@@ -120,7 +126,7 @@ Result<> check_gdal_places(const std::string& path, MapInfo& map) {
     return {};
   }
   TRY_ASSIGN(const GdalsPlacement placement, judge_gdals_placement(file.get()));
-  if (placement == GdalsPlacement::right || placement == GdalsPlacement::unconfirmed) return {};
+  if (placement != GdalsPlacement::wrong && placement != GdalsPlacement::missing) return {};
   return fail(Problem::bad_input,
               "rasterio has put the array elsewhere than the coordinates in {} say; give that path "
               "in its place, or open it with xarray.open_dataarray.",
@@ -150,7 +156,8 @@ std::string proj_string_of(const std::string& crs_wkt) {
 
 Result<Georeference> read_georeference(GDALDatasetH dataset) {
   TRY_ASSIGN(const Evidence evidence, gather_evidence(dataset));
-  TRY_ASSIGN(Georeference found, interpret(evidence));
+  TRY_ASSIGN(Georeference found,
+             interpret(evidence, without_remote_prefix(GDAL(GDALGetDescription)(dataset))));
   const std::string& path = evidence.read_by_gdal_from;
   if (!path.empty()) TRY(check_gdal_places(path, found.map));
   return found;
@@ -163,11 +170,21 @@ Result<GdalsPlacement> judge_gdals_placement(GDALDatasetH dataset) {
   // A swath has no grid. It is for gdalwarp to place that by its arrays.
   if (!fitted && !evidence.transform) return GdalsPlacement::right;
   TRY_ASSIGN(const auto grid, fitted);
-  if (!grid) return GdalsPlacement::unconfirmed;
+  if (!grid) {
+    return is_turned_over_by_gdal(dataset) ? GdalsPlacement::upside_down
+                                           : GdalsPlacement::unconfirmed;
+  }
   if (is_transposed(evidence.coordinates) || !gdal_knows_row_order(dataset))
     return GdalsPlacement::wrong;
   if (!evidence.transform) return GdalsPlacement::missing;
-  const Geotransform to_cells = inverse_of(grid->transform);
+  // Some versions of GDAL convert kilometres to the unit of the CRS.
+  Geotransform expected = grid->transform;
+  const double ratio = grid->unit.metres.value_or(1) / unit_of_crs_m(evidence.crs);
+  if (grid->unit.metres && is_same_length((*evidence.transform)[1], expected[1] * ratio) &&
+      !is_same_length(ratio, 1)) {
+    for (double& term : expected) term *= ratio;
+  }
+  const Geotransform to_cells = inverse_of(expected);
   const auto agrees_at = [&](int64_t col, int64_t row) {
     const auto [x, y] =
         transformed(*evidence.transform, static_cast<double>(col), static_cast<double>(row));
@@ -177,6 +194,22 @@ Result<GdalsPlacement> judge_gdals_placement(GDALDatasetH dataset) {
   };
   const bool agrees = agrees_at(0, 0) && agrees_at(evidence.shape.cols, evidence.shape.rows);
   return agrees ? GdalsPlacement::right : GdalsPlacement::wrong;
+}
+
+Result<std::optional<UnitDoubt>> doubt_about_gdals_unit(GDALDatasetH dataset) {
+  if (!has_coordinate_arrays(dataset) &&
+      GDAL(GDALGetMetadataItem)(dataset, "x#units", nullptr) == nullptr) {
+    return std::nullopt;
+  }
+  const ErrorTrap ignored;  // A map whose CRS cannot be understood is read without one.
+  TRY_ASSIGN(const Evidence evidence, gather_evidence(dataset));
+  if (!evidence.transform) return std::nullopt;
+  const auto grid = fit_grid(evidence.coordinates, evidence.transform).value_or(std::nullopt);
+  if (grid && !is_same_length(grid->transform[1], (*evidence.transform)[1])) {
+    return std::nullopt;  // GDAL has converted them.
+  }
+  return doubt_about(grid ? grid->unit : evidence.inherited_unit, evidence.crs, evidence.shape,
+                     *evidence.transform);
 }
 
 MapInfo describe_grid(Shape shape, const Geotransform& transform, const std::string& crs_wkt) {

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "grid/map_info.h"
+#include "raster/crs/stated_unit.h"
 #include "raster/gdal.h"
 
 namespace patchcensus {
@@ -33,8 +34,13 @@ enum class GdalsPlacement : uint8_t {
   wrong,        // The array's coordinates say otherwise.
   missing,      // GDAL has not understood them.
   unconfirmed,  // There are none.
+  upside_down,  // There are none, and GDAL reverses the rows.
 };
 [[nodiscard]] Result<GdalsPlacement> judge_gdals_placement(GDALDatasetH dataset);
+
+// About the unit of the geotransform that GDAL gives the dataset, for a reader that takes only that
+// and the CRS: a VRT, or a folder of tiles.
+[[nodiscard]] Result<std::optional<UnitDoubt>> doubt_about_gdals_unit(GDALDatasetH dataset);
 
 // Like read_georeference, for a grid that no one file describes. `crs_wkt` may be empty.
 [[nodiscard]] MapInfo describe_grid(Shape shape, const Geotransform& transform,

@@ -9,6 +9,7 @@
 
 #include "raster/files/locations.h"
 #include "raster/files/planned_reads.h"
+#include "raster/files/read_watch.h"
 #include "raster/files/snapshot.h"
 #include "raster/gdal.h"
 #include "raster/publishing/staged_output.h"
@@ -34,6 +35,7 @@ class Handle {
   [[nodiscard]] virtual int truncate(uint64_t /*size_bytes*/) { return -1; }
   [[nodiscard]] virtual int flush() { return 0; }
 
+  std::string path;  // As GDAL calls the file.
   uint64_t position = 0;
   bool at_end = false;
 };
@@ -152,6 +154,43 @@ class PlainHandle final : public Handle {
   bool writes_ = false;
 };
 
+// Stands before a file of one of GDAL's own handlers: see watched_prefix.
+class PassingHandle final : public Handle {
+ public:
+  explicit PassingHandle(File file) : file_(std::move(file)) {}
+
+  [[nodiscard]] size_t read(char* bytes, size_t count) override {
+    if (GDAL(VSIFSeekL)(file_.get(), position, SEEK_SET) != 0) return 0;
+    return GDAL(VSIFReadL)(bytes, 1, count, file_.get());
+  }
+  [[nodiscard]] uint64_t size_bytes() override {
+    GDAL(VSIFSeekL)(file_.get(), 0, SEEK_END);
+    return GDAL(VSIFTellL)(file_.get());
+  }
+
+ private:
+  File file_;
+};
+
+size_t read_under_watch(Handle& file, char* bytes, size_t count) {
+  ReadWatch* watch = ReadWatch::current();
+  const ReadWatch::Scope unwatched(nullptr);
+  const size_t done = file.read(bytes, count);
+  if (watch == nullptr) return done;
+  watch->on_read(file.path, file.position, {bytes, done});
+  return done < count && watch->on_end({bytes + done, count - done}) ? count : done;
+}
+
+// Tells the watch if there is no file at `path`.
+void* opened(Handle* handle, std::string path) {
+  if (handle != nullptr) {
+    handle->path = std::move(path);
+  } else if (ReadWatch* watch = ReadWatch::current()) {
+    watch->on_absent(path);
+  }
+  return handle;
+}
+
 // To read netCDF from a server, GDAL starts a thread that opens the file once more. That thread is
 // in no Snapshot::run, so we remember who last asked for each remote file. Null outside a snapshot.
 std::shared_ptr<Snapshot> snapshot_for(const std::string& name) {
@@ -181,7 +220,7 @@ void* open_handle(void* /*user*/, const char* name, const char* access) {
     errno = file ? EISDIR : ENOENT;
   }
   if (snapshot != nullptr && Snapshot::current() == nullptr) handle = new UnfailingHandle(handle);
-  return handle;
+  return opened(handle, gdal_path_of(name));
 }
 
 int look_at(void* /*user*/, const char* name, VSIStatBufL* status, int /*flags*/) {
@@ -223,7 +262,7 @@ Handle& handle_of(void* handle) {
 void set_calls_on_handles(VSIFilesystemPluginCallbacksStruct& calls) {
   calls.read = [](void* handle, void* out, size_t size, size_t count) {
     Handle& file = handle_of(handle);
-    const size_t done = file.read(static_cast<char*>(out), size * count);
+    const size_t done = read_under_watch(file, static_cast<char*>(out), size * count);
     file.position += done;
     file.at_end = done < size * count;
     return size == 0 ? 0 : done / size;
@@ -282,6 +321,22 @@ void confine(VSIFilesystemPluginCallbacksStruct& calls) {
   GDAL(VSIFreeFilesystemPluginCallbacksStruct)(refusals);
 }
 
+void install_watched_prefix() {
+  VSIFilesystemPluginCallbacksStruct* calls = GDAL(VSIAllocFilesystemPluginCallbacksStruct)();
+  set_calls_on_handles(*calls);
+  calls->open = [](void*, const char* path, const char* access) -> void* {
+    if (std::strpbrk(access, "wa+") != nullptr) return nullptr;
+    File file = open_file(path);
+    return opened(file ? new PassingHandle(std::move(file)) : nullptr, path);
+  };
+  calls->stat = [](void*, const char* path, VSIStatBufL* status, int flags) {
+    return GDAL(VSIStatExL)(path, status, flags);
+  };
+  calls->read_dir = [](void*, const char* path, int) { return GDAL(VSIReadDir)(path); };
+  GDAL(VSIInstallPluginHandler)(watched_prefix, calls);
+  GDAL(VSIFreeFilesystemPluginCallbacksStruct)(calls);
+}
+
 }  // namespace
 
 void install_file_system(bool is_confined) {
@@ -300,6 +355,7 @@ void install_file_system(bool is_confined) {
   for (const char* prefix : {"", remote_prefix}) GDAL(VSIInstallPluginHandler)(prefix, calls);
   if (__lsan_enable != nullptr) __lsan_enable();
   GDAL(VSIFreeFilesystemPluginCallbacksStruct)(calls);
+  if (!is_confined) install_watched_prefix();
 }
 
 }  // namespace patchcensus

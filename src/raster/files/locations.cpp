@@ -13,6 +13,9 @@ constexpr std::string_view s3_scheme = "s3://";
 constexpr std::string_view cloud_prefixes[] = {"/vsis3/",   "/vsigs/",  "/vsiaz/",   "/vsiadls/",
                                                "/vsicurl/", "/vsioss/", "/vsiswift/"};
 
+constexpr std::string_view archive_prefixes[] = {"/vsizip/", "/vsigzip/", "/vsitar/",
+                                                 "/vsi7z/",  "/vsirar/",  "/vsisubfile/"};
+
 bool is_web_url(std::string_view name) {
   return name.starts_with("http://") || name.starts_with("https://");
 }
@@ -91,8 +94,14 @@ bool is_in_cloud(std::string_view name) {
          std::ranges::any_of(cloud_prefixes, [&](auto prefix) { return name.starts_with(prefix); });
 }
 
+size_t start_of_archive(std::string_view name) {
+  size_t start = name.npos;
+  for (const std::string_view prefix : archive_prefixes) start = std::min(start, name.find(prefix));
+  return start;
+}
+
 bool is_in_archive(std::string_view name) {
-  return name.find("/vsizip/") != name.npos || name.find("/vsigzip/") != name.npos;
+  return start_of_archive(name) != name.npos;
 }
 
 std::string cloud_path_of(const std::string& name) {

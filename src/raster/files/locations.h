@@ -19,8 +19,11 @@ inline constexpr std::string_view upload_scheme = "upload://";
 // `name` may also be a path that holds a file's name, such as /vsizip//vsis3/bucket/maps.zip/a.tif.
 [[nodiscard]] std::string gdal_path_of(std::string name);
 
-// Whether it lies in a zip archive or a gzip file.
+// Whether it lies within another file, such as a zip archive or a gzip file.
 [[nodiscard]] bool is_in_archive(std::string_view name);
+
+// Where the prefix that says so starts in `name`, or npos.
+[[nodiscard]] size_t start_of_archive(std::string_view name);
 
 // Whether GDAL's own client fetches it.
 [[nodiscard]] bool is_in_cloud(std::string_view name);

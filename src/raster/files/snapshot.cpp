@@ -55,11 +55,13 @@ std::vector<FileVersion> Snapshot::files() const {
   return found;
 }
 
-Result<> Snapshot::check_once(const std::string& path, const std::function<Result<>()>& check) {
-  if (const std::lock_guard lock(mutex_); checked_.contains(path)) return {};
-  TRY(check());
-  const std::lock_guard lock(mutex_);
-  checked_.insert(path);
+Result<> Snapshot::check_once(const std::string& key, const std::function<Result<>()>& check) {
+  std::unique_lock lock(mutex_);
+  Check& state = checks_[key];
+  lock.unlock();
+  const std::lock_guard turn(state.mutex);
+  if (!state.has_passed) TRY(run(check));
+  state.has_passed = true;
   return {};
 }
 

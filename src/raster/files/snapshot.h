@@ -80,9 +80,8 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   // the formats whose libraries read files for themselves, such as netCDF.
   [[nodiscard]] Result<> check_unchanged();
 
-  // Runs a costly check of the file at `path`, unless it has passed before.
-  [[nodiscard]] Result<> check_once(const std::string& path,
-                                    const std::function<Result<>()>& check);
+  // Runs a costly check, unless one with that key has passed. Other threads wait for its outcome.
+  [[nodiscard]] Result<> check_once(const std::string& key, const std::function<Result<>()>& check);
 
   // Repeats `attempt` while it is Problem::unavailable and patience lasts.
   [[nodiscard]] Result<> patiently(const std::function<Result<>()>& attempt);
@@ -108,6 +107,11 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   };
 
  private:
+  struct Check {
+    std::mutex mutex;
+    bool has_passed = false;
+  };
+
   Snapshot(std::string source, RasterOptions options);
 
   [[nodiscard]] std::vector<std::string> names_found() const;
@@ -126,7 +130,7 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
 
   mutable std::mutex mutex_;
   std::map<std::string, Result<std::string>> pins_;  // By name: the version, or why it is absent.
-  std::set<std::string> checked_;
+  std::map<std::string, Check> checks_;
   Error last_failure_;
 };
 

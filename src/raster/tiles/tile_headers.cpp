@@ -52,6 +52,8 @@ Result<TileHeaders> read_header(const Snapshot& folder, const FileVersion& tile)
         Problem::bad_input,
         "The tile {} has no geotransform, so its place is unknown; assign one or remove it.", name);
   }
+  TRY_ASSIGN(const auto doubt, doubt_about_gdals_unit(reader.dataset()));
+  if (doubt) return fail(refusal_of(*doubt, name));
   std::vector<std::string> warnings;
   warn_of_ignored_properties(reader.band(), options, warnings);
   return TileHeaders{.by_format = {{format_of(reader, options), {header}}},

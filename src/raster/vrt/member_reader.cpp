@@ -1,6 +1,7 @@
 #include "raster/vrt/member_reader.h"
 
 #include "raster/blocks.h"
+#include "raster/vrt/member_values.h"
 
 namespace patchcensus {
 namespace {
@@ -18,7 +19,8 @@ bool overlaps(const MosaicView& view) {
 
 }  // namespace
 
-Result<bool> MemberReader::read(const MosaicView& view, GDALDataType type, uint8_t* values) {
+Result<bool> MemberReader::read(const MosaicView& view, GDALRasterBandH mosaic, uint8_t* values,
+                                const ReadChecks& checks) {
   if (view.members.empty() || overlaps(view) ||
       !std::ranges::all_of(view.members, &MosaicMember::verbatim)) {
     return false;
@@ -29,15 +31,14 @@ Result<bool> MemberReader::read(const MosaicView& view, GDALDataType type, uint8
     GDALRasterBandH band = GDAL(GDALGetRasterBand)(source->dataset.get(), member->band);
     const Rect to = intersect(view.rect, member->rect);
     const Rect from{to.col + member->col_shift, to.row + member->row_shift, to.cols, to.rows};
-    if (band == nullptr || GDAL(GDALGetRasterDataType)(band) != type ||
-        !rect_of(band).contains(from)) {
+    if (band == nullptr || !have_same_type(band, mosaic) || !rect_of(band).contains(from)) {
       return false;
     }
     const int64_t first = (to.row - view.rect.row) * view.rect.cols + (to.col - view.rect.col);
-    if (!read_values(band, from, values + first * value_bytes_of(band), view.rect.cols) ||
-        trap.sprung()) {
-      return unreadable(member->path, trap);
-    }
+    TRY_ASSIGN(const bool done, checks.watch(band, [&] {
+      return read_values(band, from, values + first * value_bytes_of(band), view.rect.cols);
+    }));
+    if (!done || trap.sprung()) return unreadable(member->path, trap);
   }
   return true;
 }
@@ -51,6 +52,7 @@ Result<> MemberReader::check(const MosaicView& view, bool sizes) {
     if (!source) continue;  // Reading it will say why.
     if (sizes && !member->needed.empty()) TRY(check_size(*member, (*source)->dataset.get()));
     TRY(check_is_as_built(*member, (*source)->dataset.get()));
+    TRY(check_unit(*member, (*source)->dataset.get()));
   }
   return {};
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "raster/open_dataset.h"
+#include "raster/read_checks.h"
 #include "raster/vrt/mosaic.h"
 
 namespace patchcensus {
@@ -18,7 +19,8 @@ class MemberReader {
  public:
   // Like read_values(), but leaves the gaps unspecified. False if GDAL has to put `rect` together:
   // there members overlap, or are resampled, converted or otherwise changed.
-  [[nodiscard]] Result<bool> read(const MosaicView& view, GDALDataType type, uint8_t* values);
+  [[nodiscard]] Result<bool> read(const MosaicView& view, GDALRasterBandH mosaic, uint8_t* values,
+                                  const ReadChecks& checks);
 
   // Before a read. Pins each member's version, and refuses one that has been replaced by another
   // kind of file. With `sizes`, it also refuses one that lacks cells that the mosaic needs.

@@ -7,6 +7,7 @@
 
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
+#include "raster/crs/stated_unit.h"
 #include "raster/open_dataset.h"
 #include "raster/vrt/vrt_xml.h"
 
@@ -65,6 +66,50 @@ int band_at(const CPLXMLNode* node, const char* key) {
   return std::atoi(GDAL(CPLGetXMLValue)(node, key, "1"));
 }
 
+std::optional<double> number_at(const CPLXMLNode* node, const char* key) {
+  return has(node, key) ? std::optional(GDAL(CPLAtof)(text_at(node, key).data())) : std::nullopt;
+}
+
+Conversion conversion_into(GDALRasterBandH band) {
+  return {.type = GDAL(GDALGetRasterDataType)(band),
+          .is_signed = is_signed(band),
+          .nodata = nodata_of(band),
+          .cells = {0, 0, max_side_cells, max_side_cells}};
+}
+
+Conversion conversion_of(const CPLXMLNode* source, GDALRasterBandH mosaic) {
+  Conversion conversion = conversion_into(mosaic);
+  conversion.hidden = number_at(source, "NODATA");
+  conversion.uses_mask = has(source, "UseMaskBand");
+  if (has(source, "SrcRect.xSize")) conversion.cells = origin_of(source, rect_of(mosaic));
+  for (const char* key : {"ScaleRatio", "ScaleOffset", "Exponent", "LUT", "ColorTableComponent"}) {
+    if (has(source, key)) conversion.type = GDT_Unknown;
+  }
+  return conversion;
+}
+
+// gdalbuildvrt gives the band the no-data value of the first member that has one.
+void mark_foreign_nodata(std::vector<MosaicMember>& members) {
+  const auto shares_it = [](const MosaicMember& member) {
+    return member.conversion.hidden && member.conversion.hidden == member.conversion.nodata;
+  };
+  if (std::ranges::none_of(members, shares_it)) return;
+  for (MosaicMember& member : members) {
+    member.conversion.has_foreign_nodata = !shares_it(member);
+    member.verbatim &= shares_it(member);
+  }
+}
+
+void add_unit(GDALDatasetH vrt, std::vector<MosaicMember>& members) {
+  const ErrorTrap ignored;  // A map whose CRS cannot be understood is read without one.
+  const bool is_stated = GDAL(GDALGetMetadataItem)(vrt, "x#units", nullptr) != nullptr;
+  const double unit_m = unit_of_crs_m(GDAL(GDALGetSpatialRef)(vrt));
+  for (MosaicMember& member : members) {
+    member.has_stated_unit = is_stated;
+    member.crs_unit_m = unit_m;
+  }
+}
+
 // A member's no-data cells are left as the mosaic's no-data value, which may be the same.
 bool keeps_values(const CPLXMLNode* source, GDALRasterBandH mosaic) {
   const std::set<std::string_view> harmless{"SimpleSource",     "ComplexSource", "SourceFilename",
@@ -80,14 +125,6 @@ bool keeps_values(const CPLXMLNode* source, GDALRasterBandH mosaic) {
          (hidden == nullptr || (nodata && same(*nodata, GDAL(CPLAtof)(hidden))));
 }
 
-// Opening each of thousands of members would take seconds, or minutes over a network. So we look at
-// the start of a local file, as GDAL does, and believe the name of a remote TIFF.
-bool may_be_vrt(const std::string& path) {
-  if (const auto start = start_of_local_file(path))
-    return start->find("<VRTDataset") != start->npos;
-  return strcasestr(path.c_str(), ".tif") == nullptr || strcasestr(path.c_str(), "vrt") != nullptr;
-}
-
 std::vector<MosaicMember> members_within(const MosaicMember& member, int depth) {
   const Dataset dataset = depth < deepest_nesting ? open_if_vrt(member) : nullptr;
   if (!dataset) return {};
@@ -101,7 +138,8 @@ MosaicMember member_of(const CPLXMLNode* source, GDALRasterBandH mosaic,
                       .path = source_path(child_of(source, "SourceFilename"), folder),
                       .band = band_at(source, "SourceBand"),
                       .opaque = !has(source, "NODATA") && !has(source, "UseMaskBand"),
-                      .hides_zeros = is_zero(source, "NODATA")};
+                      .hides_zeros = is_zero(source, "NODATA"),
+                      .conversion = conversion_of(source, mosaic)};
   if (!marks_gaps(mosaic)) member.needed = origin_of(source, rect_of(mosaic));
   const auto from = box_of(source, "SrcRect");
   const auto to = box_of(source, "DstRect");
@@ -186,8 +224,13 @@ MaybeMosaic read_nested(GDALRasterBandH band, int depth) {
   if (members.empty()) return std::nullopt;
   add_what_was_built_from(band, members);
   if (computes_values(band, element)) {
-    for (MosaicMember& member : members) member.verbatim = false;
+    for (MosaicMember& member : members) {
+      member.verbatim = false;
+      member.conversion.type = GDT_Unknown;
+    }
   }
+  mark_foreign_nodata(members);
+  add_unit(GDAL(GDALGetBandDataset)(band), members);
   return members;
 }
 
@@ -214,11 +257,23 @@ std::optional<Warp> read_warp(GDALRasterBandH band) {
   while (mapping != nullptr && band_at(mapping, "dst") != GDAL(GDALGetBandNumber)(band)) {
     mapping = mapping->psNext;
   }
+  Conversion conversion = conversion_into(band);
+  conversion.hidden = number_at(mapping, "SrcNoDataReal");
+  conversion.uses_mask = true;
   return Warp{
       .source = {.path = source_path(child_of(options, "SourceDataset"), folder_of(dataset)),
                  .band = band_at(mapping, "src"),
-                 .hides_zeros = is_zero(mapping, "SrcNoDataReal")},
+                 .hides_zeros = is_zero(mapping, "SrcNoDataReal"),
+                 .conversion = conversion},
       .marks_gaps = has(options, "DstAlphaBand") || has(mapping, "DstNoDataReal")};
+}
+
+// Opening each of thousands of members would take seconds, or minutes over a network. So we look at
+// the start of a local file, as GDAL does, and believe the name of a remote TIFF.
+bool may_be_vrt(const std::string& path) {
+  if (const auto start = start_of_local_file(path))
+    return start->find("<VRTDataset") != start->npos;
+  return strcasestr(path.c_str(), ".tif") == nullptr || strcasestr(path.c_str(), "vrt") != nullptr;
 }
 
 Dataset open_if_vrt(const MosaicMember& member) {

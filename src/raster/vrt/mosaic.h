@@ -16,6 +16,17 @@ namespace patchcensus {
 // Of VRTs within VRTs, so that one that names itself comes to an end.
 inline constexpr int deepest_nesting = 4;
 
+// What GDAL does to the values of a member on their way into a VRT's band.
+struct Conversion {
+  GDALDataType type = GDT_Unknown;  // Of that band. Unknown if the VRT computes other values.
+  bool is_signed = false;
+  std::optional<double> nodata;  // Of that band.
+  std::optional<double> hidden;  // The value that the VRT takes for the member's no-data.
+  bool uses_mask = false;
+  bool has_foreign_nodata = false;  // `nodata` was taken over from another member.
+  Rect cells;                       // Those of the member that are used.
+};
+
 struct MosaicMember {
   Rect rect;  // Where it lies in the mosaic.
   std::string path;
@@ -25,6 +36,12 @@ struct MosaicMember {
 
   // The cells that it must have, or GDAL makes up zeros. Empty if the mosaic marks its gaps.
   Rect needed;
+
+  Conversion conversion;
+
+  // Whether the VRT says in what unit its coordinates are, apart from its CRS.
+  bool has_stated_unit = false;
+  std::optional<double> crs_unit_m;  // Of the VRT's CRS, unless the VRT is a warp.
 
   // Its columns, rows and type of cells when the VRT was built. Empty if the VRT does not say.
   std::string built_from;
@@ -60,6 +77,9 @@ struct MosaicView {
 [[nodiscard]] MaybeMosaic read_mosaic(GDALRasterBandH band);
 
 [[nodiscard]] std::optional<Warp> read_warp(GDALRasterBandH band);
+
+// Whether the file at `path` is opened to see if it is a VRT.
+[[nodiscard]] bool may_be_vrt(const std::string& path);
 
 // Null unless the member may be a VRT and has its band. If it cannot be opened, reading it will say
 // why.

@@ -1,20 +1,19 @@
 #include "raster/vrt/sources.h"
 
+#include "raster/advice.h"
 #include "raster/band_choice.h"
 #include "raster/crs/georeference.h"
 #include "raster/files/locations.h"
+#include "raster/files/snapshot.h"
 #include "raster/open_dataset.h"
-#include "raster/vrt/mosaic.h"
+#include "raster/vrt/member_values.h"
 #include "raster/whole_file.h"
 
 namespace patchcensus {
 namespace {
 
 bool is_geotiff(const std::string& path) {
-  if (const auto start = start_of_local_file(path)) {
-    using namespace std::string_view_literals;
-    return std::set{"II*\0"sv, "MM\0*"sv, "II+\0"sv, "MM\0+"sv}.contains(start->substr(0, 4));
-  }
+  if (const auto start = start_of_local_file(path)) return starts_as_tiff(*start);
   const std::filesystem::path name = path.substr(0, path.find('?'));
   return std::set<std::string_view>{".tif", ".tiff", ".TIF", ".TIFF"}.contains(
       name.extension().native());
@@ -42,6 +41,13 @@ Result<> check_source(GDALDatasetH source, const std::string& path, Doubts& doub
                 "file in place of the VRT, or export it as a GeoTIFF with rioxarray.",
                 path);
   }
+  if (placement == GdalsPlacement::upside_down) {
+    return fail(
+        Problem::bad_input,
+        "{0} has no coordinates, and GDAL turns it upside down in a VRT; name that file in "
+        "place of the VRT, or copy its rows as they are with: gdal_translate {1} {2} fixed.tif",
+        path, keep_netcdf_rows, shell_word(path));
+  }
   if (placement != GdalsPlacement::right && doubts.of_place.empty()) {
     doubts.of_place = fmt::format(
         "{} has no coordinates that GDAL understands, so nothing confirms its cell size or which "
@@ -57,17 +63,73 @@ Result<> check_source(GDALDatasetH source, const std::string& path, Doubts& doub
   return {};
 }
 
-Result<> check_beneath(GDALDatasetH dataset, int depth, Doubts& doubts) {
-  const Xml vrt = xml_of(dataset);
-  if (!vrt || depth > deepest_nesting) return {};
-  for (const std::string& path : sources_but_geotiffs(dataset, vrt)) {
-    const auto source = open_dataset(path);
-    if (!source || GDAL(GDALGetRasterCount)(source->get()) == 0) continue;  // Reading will say why.
-    TRY(check_source(source->get(), path, doubts));
-    TRY(check_beneath(source->get(), depth + 1, doubts));
+class SourceChecker {
+ public:
+  SourceChecker(ReadChecks& checks, bool knows_zero) : checks_(checks), knows_zero_(knows_zero) {}
+
+  // Of the files beneath any of the dataset's bands.
+  [[nodiscard]] Result<> check_files(GDALDatasetH dataset, int depth) {
+    const bool needs_every_chunk = !knows_zero_ && lacks_fill_value(dataset);
+    if (needs_every_chunk) checks_.require_every_chunk();
+    if (depth > 0 || driver_of(dataset) != "GTiff") {
+      TRY(check_blocks_in_archive(dataset, needs_every_chunk));
+    }
+    const Xml vrt = xml_of(dataset);
+    if (!vrt || depth > deepest_nesting) return {};
+    for (const std::string& path : sources_but_geotiffs(dataset, vrt)) {
+      opened_.insert(path);
+      const auto source = open_dataset(path);
+      // If it cannot be opened, reading will say why.
+      if (!source || GDAL(GDALGetRasterCount)(source->get()) == 0) continue;
+      TRY(check_source(source->get(), path, doubts));
+      TRY(check_files(source->get(), depth + 1));
+    }
+    return {};
   }
-  return {};
-}
+
+  // Of what becomes of the band's members. Requires: check_files has passed.
+  [[nodiscard]] Result<> check_members(GDALRasterBandH band, const MaybeMosaic& members,
+                                       int depth) {
+    if (depth > deepest_nesting) return {};
+    if (const auto warp = members ? std::nullopt : read_warp(band)) {
+      return check_member(warp->source, /*is_in_view=*/false, depth);
+    }
+    if (!members) return {};
+    for (const MosaicMember& member : *members) TRY(check_member(member, depth == 0, depth));
+    return {};
+  }
+
+  Doubts doubts;
+
+ private:
+  // We learn that a member is needed from the view that is read, or else from GDAL's reading of its
+  // file. The second is sure only for a GeoTIFF that comes through our file system.
+  [[nodiscard]] Result<> check_member(const MosaicMember& member, bool is_in_view, int depth) {
+    const bool is_opened = opened_.contains(member.path);
+    const bool can_wait = is_in_view || (!is_opened && gdal_path_of(member.path) == member.path);
+    const auto check = [member, can_wait]() -> Result<> {
+      pin_member(member.path);
+      const auto dataset = open_dataset(member.path);
+      if (!dataset) return can_wait ? fail(dataset.error()) : Result<>();  // It may not be needed.
+      TRY(check_is_as_built(member, dataset->get()));
+      TRY(check_unit(member, dataset->get()));
+      return check_values(member, dataset->get());
+    };
+    if (can_wait) {
+      checks_.put_off(member.path, check);
+    } else {
+      TRY(check());
+    }
+    const Dataset inner = is_opened ? open_if_vrt(member) : nullptr;
+    if (!inner) return {};
+    GDALRasterBandH band = GDAL(GDALGetRasterBand)(inner.get(), member.band);
+    return check_members(band, read_mosaic(band), depth + 1);
+  }
+
+  ReadChecks& checks_;
+  bool knows_zero_;
+  std::set<std::string> opened_;
+};
 
 }  // namespace
 
@@ -78,9 +140,13 @@ std::set<std::string> sources_but_geotiffs(GDALDatasetH dataset, const Xml& vrt)
   return paths;
 }
 
-Result<> check_sources(GDALDatasetH dataset, std::vector<std::string>& warnings) {
-  Doubts doubts;
-  TRY(check_beneath(dataset, 0, doubts));
+Result<> check_sources(GDALRasterBandH band, const MaybeMosaic& members, ReadChecks& checks,
+                       std::vector<std::string>& warnings) {
+  SourceChecker checker(checks,
+                        Snapshot::current()->options().says_what_zero_is() || nodata_of(band) == 0);
+  TRY(checker.check_files(GDAL(GDALGetBandDataset)(band), 0));
+  TRY(checker.check_members(band, members, 0));
+  const Doubts& doubts = checker.doubts;
   for (const std::string& doubt : {doubts.of_place, doubts.of_values}) {
     if (!doubt.empty()) warnings.push_back(doubt);
   }

@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "base/result.h"
+#include "raster/read_checks.h"
+#include "raster/vrt/mosaic.h"
 #include "raster/vrt/vrt_xml.h"
 
 namespace patchcensus {
@@ -16,7 +18,9 @@ namespace patchcensus {
 // archive are listed all the same, since their checksums must be compared.
 [[nodiscard]] std::set<std::string> sources_but_geotiffs(GDALDatasetH dataset, const Xml& vrt);
 
-// At any depth. Does nothing unless `dataset` is a VRT.
-[[nodiscard]] Result<> check_sources(GDALDatasetH dataset, std::vector<std::string>& warnings);
+// At any depth. What need not be checked before its cells are read is left to `checks`. `members`
+// are what read_mosaic gives for the band, which need not belong to a VRT.
+[[nodiscard]] Result<> check_sources(GDALRasterBandH band, const MaybeMosaic& members,
+                                     ReadChecks& checks, std::vector<std::string>& warnings);
 
 }  // namespace patchcensus

@@ -1,0 +1,13 @@
+# K3: a flipped bit in a deflated GeoTIFF gave another census
+
+**How it showed.** In one tall strip, in blocks of over 16 MB, and beneath a VRT that GDAL puts together, 8 to 30 of 30 flips were counted.
+
+**Cause.** There libtiff decodes the block, and it stops before the checksum once the block is full.
+
+**Fix.** Large blocks are first inflated in pieces, once each. Beneath a VRT we cannot know which blocks GDAL will want, so
+`raster/read_checks.cpp` watches its reads, and checks each block that they touch, in overviews and masks too. A TIFF in an archive beneath a VRT is checked whole.
+`GDAL_NUM_THREADS` is now always 1, since GDAL's own threads would not be watched. MRF's warning that it could not inflate a page is now an error.
+
+**Tests.** `test_a_deflated_block_that_fails_its_checksum` and its neighbours in `tests/cli/test_damaged_sources.py`.
+
+**Cost.** Those blocks are inflated twice. A window of a file that is one strip inflates the whole strip.

@@ -1,0 +1,11 @@
+# K8: damage in a stored zip member was counted
+
+**How it showed.** 4,096 zeroed bytes in a member without compression became class 0.
+
+**Cause.** GDAL compares a member's CRC only when it inflates.
+
+**Fix.** `raster/archive_member.cpp` adds up the CRC while it reads the member, and looks for it in the archive's directory. The chunks of a zipped Zarr array are checked too.
+
+**Tests.** `test_a_member_that_a_zip_archive_stores_as_it_is` in `tests/cli/test_damaged_sources.py`.
+
+**Cost.** The member was already read once for this. A Zarr array in an archive is now decoded twice.

@@ -1,0 +1,12 @@
+// The length that a file's header gives it, for the formats whose readers do not compare the two.
+#pragma once
+
+#include "base/result.h"
+#include "raster/gdal.h"
+
+namespace patchcensus {
+
+// Passes any other format than ENVI, classic netCDF, PCRaster, SQLite and the ASCII grids.
+[[nodiscard]] Result<> check_stated_length(GDALDatasetH dataset);
+
+}  // namespace patchcensus

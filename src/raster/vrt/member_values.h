@@ -1,0 +1,22 @@
+// Refuses a member that its VRT would show otherwise than it is.
+//
+// GDAL clamps a value to the type of the VRT's band, takes signed bytes for unsigned ones, and
+// hides a class that equals another member's no-data value. Each does harm only if the member holds
+// such a value, so a member that could is read once to see.
+#pragma once
+
+#include "base/result.h"
+#include "raster/vrt/mosaic.h"
+
+namespace patchcensus {
+
+// Whether the same bytes mean the same values in both. GDAL has two ways to say "signed byte".
+[[nodiscard]] bool have_same_type(GDALRasterBandH one, GDALRasterBandH other);
+
+// For a member that GDAL puts in its place. `dataset` is that member, here and below.
+[[nodiscard]] Result<> check_values(const MosaicMember& member, GDALDatasetH dataset);
+
+// Fails if the member's coordinates are in a unit of which the VRT knows nothing.
+[[nodiscard]] Result<> check_unit(const MosaicMember& member, GDALDatasetH dataset);
+
+}  // namespace patchcensus

@@ -1,0 +1,93 @@
+"""A VRT shows its members' values as they are, or it is refused."""
+
+import os
+from pathlib import Path
+
+import netCDF4
+import numpy as np
+import pytest
+from osgeo import gdal
+from sample_maps import land, save
+
+here = os.path.abspath  # GDAL knows open files by name, and other tests use the same names.
+WEST, EAST = land(60, 90, codes=(1, 2)), land(60, 90, codes=(0, 1, 2))
+SIGNED = land(60, 90, codes=(-128, -2, 0, 1), dtype=np.int8)
+
+
+def cells_of(result):
+    return {each["class"]: each["cells"] for each in result["classes"]}
+
+
+def counts_of(*arrays, but=None):
+    codes, counts = np.unique(np.concatenate([each.ravel() for each in arrays]), return_counts=True)
+    return {code: count for code, count in zip(codes.tolist(), counts.tolist()) if code != but}
+
+
+def mosaic(east, nodata, **options):
+    members = [save(here("west.tif"), WEST, 0), save(here("east.tif"), east, nodata, at=(4e6 + 2700, 3e6))]
+    gdal.BuildVRT(here("both.vrt"), members, **options)
+    gdal.BuildVRT(here("outer.vrt"), [here("both.vrt")])
+    Path("warped.vrt").unlink(missing_ok=True)
+    gdal.Warp(here("warped.vrt"), here("outer.vrt"), format="VRT")
+    return "both.vrt", "outer.vrt", "warped.vrt"
+
+
+@pytest.mark.parametrize("nodata", [255, None])
+def test_one_members_no_data_value_is_a_class_of_another(cli, nodata):
+    for vrt in mosaic(EAST, nodata):
+        assert "-vrtnodata VALUE" in cli.refusal("run", vrt)
+        assert cells_of(cli.census(vrt, "--nodata", 0)) == counts_of(WEST, EAST, but=0)
+    for vrt in mosaic(EAST, nodata, VRTNodata=99):
+        assert cells_of(cli.census(vrt)) == counts_of(WEST, EAST)
+
+
+def test_members_may_differ_in_their_no_data_values_if_no_class_is_lost(cli):
+    east = np.where(EAST == 0, 255, EAST).astype(np.uint8)
+    for vrt in mosaic(east, 255):
+        assert cells_of(cli.census(vrt)) == counts_of(WEST, east, but=255)
+
+
+@pytest.mark.parametrize("make", [gdal.Translate, gdal.Warp])
+def test_a_value_that_does_not_fit_the_type_of_the_vrt(cli, make):
+    options = {"format": "VRT", "outputType": gdal.GDT_Byte}
+    make(here("fits.vrt"), save(here("fits.tif"), WEST.astype("int16"), 99), **options)
+    assert cells_of(cli.census("fits.vrt")) == counts_of(WEST)
+    make(here("clamps.vrt"), save(here("clamps.tif"), WEST.astype("int16") * 200, 99), **options)
+    assert "the value 400, which GDAL turns into 255" in cli.refusal("run", "clamps.vrt")
+
+
+def test_negative_bytes_of_a_classic_netcdf_file(cli):
+    with netCDF4.Dataset("map.nc", "w", format="NETCDF3_CLASSIC") as file:
+        for axis, size in zip("yx", SIGNED.shape):
+            file.createDimension(axis, size)
+        file.createVariable("cover", "i1", ("y", "x"))[:] = SIGNED
+        file.createVariable("place", "i4").setncatts(
+            {"spatial_ref": gdal.Open(save(here("map.tif"), WEST)).GetProjection(), "GeoTransform": "4e6 30 0 3e6 0 -30"})
+        file["cover"].grid_mapping = "place"
+    gdal.Translate(here("map.vrt"), here("map.nc"))
+    assert "name that file" in cli.refusal("run", "map.vrt")
+    assert cells_of(cli.census("map.nc")) == counts_of(SIGNED)
+
+
+def signed_vrt(name, width):
+    """As gdal_translate writes it before GDAL 3.7."""
+    save("signed.tif", SIGNED.view(np.uint8), -128, options=["PIXELTYPE=SIGNEDBYTE"])
+    Path(name).write_text(f"""<VRTDataset rasterXSize="{width}" rasterYSize="60">
+      <VRTRasterBand dataType="Byte" band="1">
+        <Metadata domain="IMAGE_STRUCTURE"><MDI key="PIXELTYPE">SIGNEDBYTE</MDI></Metadata>
+        <NoDataValue>-128</NoDataValue>
+        <SimpleSource><SourceFilename relativeToVRT="1">signed.tif</SourceFilename><SourceBand>1</SourceBand>
+          <SrcRect xOff="0" yOff="0" xSize="90" ySize="60"/><DstRect xOff="0" yOff="0" xSize="{width}" ySize="60"/>
+        </SimpleSource></VRTRasterBand></VRTDataset>""")
+    return name
+
+
+def test_the_wheels_gdal_has_a_type_for_signed_bytes_that_older_vrts_lack(cli_of_wheel):
+    assert cells_of(cli_of_wheel.census(signed_vrt("same.vrt", 90))) == counts_of(SIGNED, but=-128)
+    assert "which GDAL turns into 0" in cli_of_wheel.refusal("run", signed_vrt("doubled.vrt", 180))
+
+
+def test_a_vrt_that_forgets_that_bytes_are_signed(cli):
+    vrt = Path(signed_vrt("map.vrt", 90))
+    vrt.write_text(vrt.read_text().replace("SIGNEDBYTE", ""))
+    assert "which GDAL turns into" in cli.refusal("run", vrt)
