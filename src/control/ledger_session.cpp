@@ -102,6 +102,10 @@ Batcher::Send LedgerSession::sender_through(Gate& gate) {
 }
 
 void LedgerSession::transact(Transaction transaction, Reply<Answer> reply) {
+  // One such record would stop the collection of garbage for everybody.
+  for (const Put& put : transaction.puts) {
+    if (const auto sound = check_reads_back(put); !sound) return reply(fail(sound.error()));
+  }
   auto on_answer = [this, transaction, reply = std::move(reply)](Result<Answer> answer) {
     if (answer && answer->held && !transaction.puts.empty()) {
       const bool was_at_rest = live().pending.empty();

@@ -69,6 +69,7 @@ Result<Transaction> abandoning(const LiveRecords& live, const Caller& caller,
 
 Result<Stored<MapRecord>> find_map(const LiveRecords& live, const std::string& name) {
   if (const auto* map = find_in(live.maps, name)) return *map;
+  TRY(live.check_readable(keys::maps + name));
   return fail(Problem::not_found, "There is no map named {}; `patchcensus maps` lists them.", name);
 }
 
@@ -105,6 +106,8 @@ Result<> check_room_for_map(const Context& context, const std::string& user,
 void delete_map(Context& context, const NameChange& change, const std::string& name,
                 const Reply<Revision>& reply) {
   const auto plan = [&context, change, name]() -> Result<Transaction> {
+    if (auto removal = removal_of_unreadable(context.live(), change, keys::maps + name))
+      return *removal;
     TRY_ASSIGN(const auto map, map_to_change(context.live(), change, name, "delete"));
     Transaction deleting = removal_of(keys::maps + name, map.revision);
     deleting.puts.push_back(tombstone_of(context, map.record));

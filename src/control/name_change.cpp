@@ -23,6 +23,17 @@ Result<> check_revision(const std::string& name, Revision current, Revision if_r
               name);
 }
 
+std::optional<Result<Transaction>> removal_of_unreadable(const LiveRecords& live,
+                                                         const NameChange& change,
+                                                         const std::string& key) {
+  const auto* damage = find_in(live.undecodable, key);
+  if (damage == nullptr) return std::nullopt;
+  // No listing shows the name, so a client takes it to be absent.
+  if (change.caller.is_admin() && change.if_revision <= absent)
+    return removal_of(key, damage->revision);
+  return fail(Error{Problem::conflict, damage->record.message});
+}
+
 void commit_name_change(Context& context, const NameChange& change, const std::string& request,
                         const std::function<Result<Transaction>()>& plan,
                         const Reply<Revision>& reply) {

@@ -29,6 +29,12 @@ struct NameChange {
 [[nodiscard]] Result<> check_revision(const std::string& name, Revision current,
                                       Revision if_revision);
 
+// Nothing unless the record at `key` cannot be read. Then only an admin may remove it. It does not
+// go to the trash, and its files stay in the store, since nobody knows which they are.
+[[nodiscard]] std::optional<Result<Transaction>> removal_of_unreadable(const LiveRecords& live,
+                                                                       const NameChange& change,
+                                                                       const std::string& key);
+
 // Commits what `plan` makes of the live records, at most once for each idempotency key, and replies
 // with the revision at which that happened. `request` tells this change from any other.
 void commit_name_change(Context& context, const NameChange& change, const std::string& request,

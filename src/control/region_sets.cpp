@@ -56,6 +56,7 @@ Result<> check_room(const LiveRecords& live, const Caller& caller, const std::st
 
 Result<> check_room_for_region_set(const LiveRecords& live, const Caller& caller,
                                    const RegionSetRecord& set, bool overwrite) {
+  TRY(live.check_readable(keys::region_sets + set.name));
   TRY(check_room(live, caller, set.name, overwrite));
   return check_quota(live, set);
 }
@@ -106,6 +107,8 @@ void enter_region_set(Context& context, const NameChange& change, const RegionSe
 void delete_region_set(Context& context, const NameChange& change, const std::string& name,
                        const Reply<Revision>& reply) {
   const auto plan = [&context, change, name]() -> Result<Transaction> {
+    if (auto removal = removal_of_unreadable(context.live(), change, keys::region_sets + name))
+      return *removal;
     TRY_ASSIGN(const auto set, find_region_set(context.live(), name));
     TRY(check_owner(change.caller, set.record));
     TRY(check_revision(name, set.revision, change.if_revision));

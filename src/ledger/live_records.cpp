@@ -36,7 +36,13 @@ bool decode_into(Stored<Record>& target, const Entry& entry, LiveRecords& live) 
     decoded = fail(Problem::damaged, "The ledger's key {} holds another's record.", entry.key);
   }
   if (!decoded) {
-    live.undecodable[entry.key] = decoded.error();
+    Error error = decoded.error();
+    if (std::is_same_v<Record, MapRecord> || std::is_same_v<Record, RegionSetRecord>) {
+      error.message += fmt::format(" Or an admin can give it up with `patchcensus {} delete {}`.",
+                                   std::is_same_v<Record, MapRecord> ? "maps" : "regions",
+                                   entry.key.substr(entry.key.rfind('/') + 1));
+    }
+    live.undecodable[entry.key] = {std::move(error), entry.revision};
     return false;
   }
   // A node's own write knows only its own revision.
@@ -48,6 +54,22 @@ bool decode_into(Stored<Record>& target, const Entry& entry, LiveRecords& live) 
 }
 
 }  // namespace
+
+Result<> check_reads_back(const Put& put) {
+  LiveRecords trial;
+  trial.put({put.key, put.value});
+  if (trial.undecodable.empty()) return {};
+  return fail(
+      Problem::failed,
+      "The record {} would not read back, so it was not written; please report this as a bug.",
+      put.key);
+}
+
+Result<> LiveRecords::check_readable(const std::string& key) const {
+  const auto* damage = find_in(undecodable, key);
+  if (damage == nullptr) return {};
+  return fail(Error{Problem::conflict, damage->record.message});
+}
 
 void LiveRecords::put(const Entry& entry) {
   undecodable.erase(entry.key);

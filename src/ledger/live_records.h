@@ -23,11 +23,17 @@ struct LiveRecords {
   Stored<ClockRecord> clock;
 
   // The tables lack these, so while there are any, absence from a table proves nothing.
-  std::map<std::string, Error> undecodable;
+  std::map<std::string, Stored<Error>> undecodable;
+
+  // Problem::conflict if the key is among those, and so neither free nor fit to be changed.
+  [[nodiscard]] Result<> check_readable(const std::string& key) const;
 
   void put(const Entry& entry);
   void erase(const std::string& key);
 };
+
+// Fails if the put would leave a live record that cannot be decoded.
+[[nodiscard]] Result<> check_reads_back(const Put& put);
 
 // Null if there is none.
 template <class Record>

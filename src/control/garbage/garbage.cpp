@@ -16,7 +16,7 @@ Result<LiveRecords> read_live_records(KeyValue& ledger) {
   TRY_ASSIGN(const auto entries, ledger.list(keys::live));
   LiveRecords live;
   for (const Entry& entry : entries) live.put(entry);
-  if (!live.undecodable.empty()) return fail(live.undecodable.begin()->second);
+  if (!live.undecodable.empty()) return fail(live.undecodable.begin()->second.record);
   return live;
 }
 

@@ -50,6 +50,7 @@ Result<Put> named_again(const Context& context, const Caller& caller, TrashRecor
                 name);
   }
   if (item.is_map()) {
+    TRY(live.check_readable(keys::maps + name));
     item.map.name = name;
     item.map.accepted = MapRecord().accepted;
     TRY(check_room_for_map(context, item.map.owner, name, 0));

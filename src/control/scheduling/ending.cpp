@@ -78,20 +78,26 @@ Transaction counting_a_crash(const Context& context, Stored<JobRecord> job,
 
 Transaction ending_of_import(const Context& context, const Stored<JobRecord>& job,
                              const std::string& attempt, MapRecord map) {
-  const auto* holder = find_in(context.live().maps, map.name);
-  const Result<> free = check_may_take_name(context.live(), job.record).and_then([&] {
+  const LiveRecords& live = context.live();
+  const auto* holder = find_in(live.maps, map.name);
+  map.accepted = job.created;
+  const Put naming{keys::maps + map.name, encode_record(map)};
+  const Result<> readable =
+      live.check_readable(naming.key).and_then([&] { return check_reads_back(naming); });
+  if (!readable) return ending_as_failed(context, job, readable.error());
+  const Result<> free = check_may_take_name(live, job.record).and_then([&] {
     return check_not_overtaken(holder, job);
   });
-  map.accepted = job.created;
   Transaction transaction =
       free ? ending_as_done(context, job, attempt) : ending_as_failed(context, job, free.error());
-  if (free) transaction.puts.push_back({keys::maps + map.name, encode_record(map)});
+  if (free) transaction.puts.push_back(naming);
   if (free && holder) transaction.puts.push_back(tombstone_of(context, holder->record));
-  transaction.conditions.push_back({keys::maps + map.name, holder ? holder->revision : absent});
+  transaction.conditions.push_back({naming.key, holder ? holder->revision : absent});
   return transaction;
 }
 
 Result<> check_may_take_name(const LiveRecords& live, const JobRecord& import) {
+  TRY(live.check_readable(keys::maps + import.map_name));
   const auto* holder = find_in(live.maps, import.map_name);
   TRY(check_revision(import.map_name, holder ? holder->revision : absent, import.if_revision));
   if (!holder || import.replaces == Replaces::any_map) return {};

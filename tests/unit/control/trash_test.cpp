@@ -3,6 +3,7 @@
 
 #include "control/garbage/kept_folders.h"
 #include "control/maps.h"
+#include "control/scheduling/ending.h"
 #include "ledger/keys.h"
 #include "unit/control/collector_fixture.h"
 
@@ -78,6 +79,43 @@ TEST_F(TrashTest, ARecordUnderAnotherKeyProvesNothing) {
   let_a_round_pass();
   EXPECT_TRUE(stored(map_folder("b", "any")));
   EXPECT_TRUE(stored(upload_folder("b")));
+}
+
+TEST_F(TrashTest, NoRecordIsCommittedThatDoesNotReadBack) {
+  Node& node = add_node();
+  const MapRecord map{.name = "land", .transform = {NAN, 1, 0, 0, 0, 1}};
+  EXPECT_FALSE(await<Answer>([&](auto reply) {
+    node.control.context.ledger.transact({.puts = {{keys::maps + "land", encode_record(map)}}},
+                                         reply);
+  }));
+  const std::string id = submit_import(node);
+  const Transaction ending = ending_of_import(
+      node.control.context, node.control.context.live().pending.at(id), "attempt", map);
+  ASSERT_TRUE(etcd.transact(ending).value().held);
+  EXPECT_EQ(end_of(node, id).state, JobState::failed);
+  EXPECT_FALSE(etcd.get(keys::maps + "land").value());
+}
+
+// Version 0.2.0 wrote such a record for a map whose corner was NaN.
+TEST_F(TrashTest, ANameWhoseRecordIsUnreadableRefusesChangesUntilAnAdminDeletesIt) {
+  Node& node = add_node();
+  const std::string pending = submit_import(node, true);
+  const MapRecord map{.name = "land", .owner = "ann", .transform = {NAN, 1, 0, 0, 0, 1}};
+  ASSERT_TRUE(etcd.transact({.puts = {{keys::maps + "land", encode_record(map)}}}));
+  EXPECT_NE(finish(node, pending).error.message.find("maps delete land"), std::string::npos);
+  const Json again =
+      Json::parse(R"({"name": "land", "synth": {"size": [1, 1]}, "if_revision": 0})");
+  EXPECT_EQ(submit(node, {admin, "", true, again}).error().problem, Problem::conflict);
+
+  const auto delete_as = [&](Role role) {
+    const NameChange change{{"ann", role, admin.token_hash}, "", absent};
+    return await<Revision>(
+        [&](auto reply) { delete_map(node.control.context, change, "land", reply); });
+  };
+  EXPECT_FALSE(delete_as(Role::analyst));
+  EXPECT_TRUE(delete_as(Role::admin));
+  let_a_round_pass();
+  EXPECT_EQ(finish(node, submit_import(node)).state, JobState::done);
 }
 
 TEST_F(TrashTest, OneNodesWordRemovesNothing) {
