@@ -4,10 +4,19 @@
 #include <cctype>
 #include <numbers>
 
+#include "raster/crs/crs_text.h"
+
 namespace patchcensus {
 namespace {
 
 constexpr double earth_radius_m = 6.371e6;
+
+// GDAL's short cut for Web Mercator takes one turn of the Earth off x at a time, and nothing can
+// interrupt it. The limit leaves room for a CRS in millimetres.
+bool is_within_reach(Vertex point) {
+  constexpr double farthest = 1e11;
+  return std::abs(point.x) <= farthest && std::abs(point.y) <= farthest;
+}
 
 // Takes `handle` over. Null if that is.
 Transform transform_with(OGRCoordinateTransformationH handle) {
@@ -19,13 +28,13 @@ Transform transform_with(OGRCoordinateTransformationH handle) {
     std::vector<int> moved(points.size());
     // GDAL passes over a point at infinity, but not one at NaN.
     for (size_t i = 0; i < points.size(); ++i) {
-      x[i] = has_place(points[i]) ? points[i].x : HUGE_VAL;
-      y[i] = has_place(points[i]) ? points[i].y : HUGE_VAL;
+      x[i] = is_within_reach(points[i]) ? points[i].x : HUGE_VAL;
+      y[i] = is_within_reach(points[i]) ? points[i].y : HUGE_VAL;
     }
     GDAL(OCTTransformEx)
     (owned.get(), static_cast<int>(points.size()), x.data(), y.data(), nullptr, moved.data());
     for (size_t i = 0; i < points.size(); ++i) {
-      const bool is_moved = moved[i] != 0 && has_place(points[i]) && has_place({x[i], y[i]});
+      const bool is_moved = moved[i] != 0 && is_within_reach(points[i]) && has_place({x[i], y[i]});
       points[i] = is_moved ? Vertex{x[i], y[i]} : Vertex{NAN, NAN};
     }
   };
@@ -41,13 +50,22 @@ bool may_be_looked_up(OGRSpatialReferenceH crs) {
   });
 }
 
+// A dataset's CRS has not passed through crs_from(), and may hold any area of use.
+Crs fit_for_proj(OGRSpatialReferenceH crs) {
+  if (crs == nullptr) return nullptr;
+  const std::string wkt = wkt_of(crs);
+  return with_sound_areas_of_use(wkt) == wkt ? Crs(GDAL(OSRClone)(crs)) : crs_from(wkt);
+}
+
 // Every transformation is made here.
 OGRCoordinateTransformationH new_transformation(OGRSpatialReferenceH from,
                                                 OGRSpatialReferenceH to) {
-  if (from == nullptr || to == nullptr) return nullptr;
-  const ThreadSetting lookup(look_up_authorities,
-                             may_be_looked_up(from) && may_be_looked_up(to) ? "YES" : "NO");
-  return GDAL(OCTNewCoordinateTransformation)(from, to);
+  const Crs source = fit_for_proj(from);
+  const Crs target = fit_for_proj(to);
+  if (!source || !target) return nullptr;
+  const bool is_safe = may_be_looked_up(source.get()) && may_be_looked_up(target.get());
+  const ThreadSetting lookup(look_up_authorities, is_safe ? "YES" : "NO");
+  return GDAL(OCTNewCoordinateTransformation)(source.get(), target.get());
 }
 
 Crs lon_lat_of(OGRSpatialReferenceH crs) {

@@ -1,7 +1,9 @@
 #include "raster/crs/crs_text.h"
 
 #include <algorithm>
-#include <string>
+#include <vector>
+
+#include "base/text.h"
 
 namespace patchcensus {
 namespace {
@@ -34,11 +36,51 @@ bool is_null_grid(std::string_view text) {
   return text.starts_with('+') || text.starts_with("\"]");
 }
 
+std::string in_lower_case(std::string_view text) {
+  std::string lower(text);
+  for (char& c : lower) c = c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c;
+  return lower;
+}
+
+constexpr std::string_view white_space = " \t\n\v\f\r";
+
+// From "south, west, north, east". The west may be the greater, for a box across the antimeridian.
+std::optional<bool> is_box_on_the_globe(std::string_view text) {
+  std::vector<double> sides;
+  for (std::string_view piece : split(text, ',')) {
+    piece.remove_prefix(std::min(piece.find_first_not_of(white_space), piece.size()));
+    const auto side =
+        parse_number<double>(piece.substr(0, piece.find_last_not_of(white_space) + 1));
+    if (!side) return std::nullopt;
+    sides.push_back(*side);
+  }
+  if (sides.size() != 4) return std::nullopt;
+  return sides[0] >= -90 && sides[0] <= sides[2] && sides[2] <= 90 && sides[1] >= -180 &&
+         sides[1] < 180 && sides[3] > -180 && sides[3] <= 180;
+}
+
 }  // namespace
 
+std::optional<std::string> with_sound_areas_of_use(const std::string& wkt) {
+  constexpr std::string_view keyword = "bbox";
+  const std::string lower = in_lower_case(wkt);
+  std::string sound;
+  size_t copied = 0;
+  for (size_t at = lower.find(keyword); at != lower.npos; at = lower.find(keyword, at + 1)) {
+    const size_t open = lower.find_first_not_of(white_space, at + keyword.size());
+    if (open == lower.npos || (lower[open] != '[' && lower[open] != '(')) continue;
+    const size_t close = std::min(lower.find_first_of("])", open), lower.size());
+    const auto is_sound = is_box_on_the_globe(lower.substr(open + 1, close - open - 1));
+    if (!is_sound) return std::nullopt;
+    if (*is_sound) continue;
+    sound += wkt.substr(copied, open + 1 - copied) + "-90,-180,90,180";
+    copied = close;
+  }
+  return sound + wkt.substr(copied);
+}
+
 bool crs_names_a_file(std::string_view wkt) {
-  std::string lower(wkt);
-  for (char& c : lower) c = c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c;
+  const std::string lower = in_lower_case(wkt);
   const std::string_view text = lower;
   for (const std::string_view word : file_parameters) {
     for (size_t at = text.find(word); at != text.npos; at = text.find(word, at + 1)) {

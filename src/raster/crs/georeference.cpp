@@ -1,5 +1,6 @@
 #include "raster/crs/georeference.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/text.h"
@@ -91,6 +92,7 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
   }
 
   map.transform = grid ? grid->transform : *evidence.transform;
+  TRY(check_transform(map.transform, "The map"));
   Reference reference{crs.get(), grid ? grid->unit : evidence.inherited_unit, evidence.remedies};
   if (!grid && !evidence.is_array && is_projected(crs.get())) {
     const auto doubt = doubt_about(reference.unit, crs.get(), map.shape, map.transform);
@@ -134,6 +136,20 @@ Result<> check_gdal_places(const std::string& path, MapInfo& map) {
 }
 
 }  // namespace
+
+Result<> check_transform(const Geotransform& transform, std::string_view subject) {
+  // Farther out, a double could not tell one cell from the next.
+  constexpr double farthest_corner = 1e15;
+  if (std::ranges::all_of(transform, [](double term) { return std::isfinite(term); }) &&
+      std::max(std::abs(transform[0]), std::abs(transform[3])) <= farthest_corner) {
+    return {};
+  }
+  return fail(Problem::bad_input,
+              "{} has its corner at {}, {} and cells of {} by {}, which is no place; assign its "
+              "corners with: {}",
+              subject, transform[0], transform[3], transform[1], transform[5],
+              remedies_for_files().declare_cell_size);
+}
 
 std::string wkt_of(OGRSpatialReferenceH crs) {
   const char* const options[] = {"FORMAT=WKT2_2019", "MULTILINE=NO", nullptr};
@@ -225,8 +241,9 @@ MapInfo describe_grid(Shape shape, const Geotransform& transform, const std::str
 }
 
 Crs crs_from(const std::string& text) {
-  if (crs_names_a_file(text)) return nullptr;
-  Crs crs(GDAL(OSRNewSpatialReference)(is_code_of_crs(text) ? nullptr : text.c_str()));
+  const auto wkt = with_sound_areas_of_use(text);
+  if (!wkt || crs_names_a_file(text)) return nullptr;
+  Crs crs(GDAL(OSRNewSpatialReference)(is_code_of_crs(text) ? nullptr : wkt->c_str()));
   if (!crs || text.empty()) return nullptr;
   if (is_code_of_crs(text) && GDAL(OSRSetFromUserInput)(crs.get(), text.c_str()) != OGRERR_NONE) {
     return nullptr;

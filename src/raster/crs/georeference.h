@@ -20,6 +20,9 @@ using Crs = std::unique_ptr<void, ReleaseCrs>;
 
 [[nodiscard]] std::string wkt_of(OGRSpatialReferenceH crs);
 
+// Refuses NaN and infinity, and a corner such as 3.4e38, which some programs write for "none".
+[[nodiscard]] Result<> check_transform(const Geotransform& transform, std::string_view subject);
+
 struct Georeference {
   MapInfo map;                 // Its shape and place, without anything about its classes.
   bool is_transposed = false;  // If so, the dataset's rows are the columns of `map`.

@@ -1,0 +1,18 @@
+# S3: a map whose corner is NaN poisoned the ledger
+
+**How it showed.** The import was `done`, but the map was not listed and could not be deleted. No garbage was collected from then on, and later imports to its name never ended.
+
+**Cause.** JSON has no NaN, so the record held `null` and did not read back. The mirror took the name for free while etcd did not, so changes to it were tried for ever.
+
+**Fix.**
+
+- A file, a tile or an uploaded manifest whose geotransform is not finite is refused, with the command that mends it.
+- `LedgerSession::transact` commits no live record that does not read back. An import whose map would not fails.
+- A change to a name whose record is unreadable is answered with 409, and an import that is pending on it fails. An admin removes the record with
+  `patchcensus maps delete` or `regions delete`, as the error and the collector's log say.
+
+**Tests.** `TrashTest.NoRecordIsCommittedThatDoesNotReadBack`, `TrashTest.ANameWhoseRecordIsUnreadableRefusesChangesUntilAnAdminDeletesIt`, and
+`test_a_map_or_a_tile_whose_corner_is_no_place_is_refused`.
+
+**Cost.** Each live record is decoded once more as it is written. The files of a record that was removed in this way stay in the store.
+`run` now refuses such a map too, where it gave a census.
