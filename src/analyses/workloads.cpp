@@ -25,9 +25,10 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
                                                         const PlanSettings& plan,
                                                         const TaskScope* scope) {
   if (order.kind == import_kind) {
-    if (auto survey = survey_workload(order, store_, s3_)) return survey;
-    TRY_ASSIGN(auto source, sources_.get("source of " + order.output_folder + order.carried,
-                                         [&] { return open_import_source(order, store_, s3_); }));
+    if (auto survey = survey_workload(order, store_, s3_, task_memory_bytes_)) return survey;
+    TRY_ASSIGN(auto source, sources_.get("source of " + order.output_folder + order.carried, [&] {
+      return open_import_source(order, store_, s3_, task_memory_bytes_);
+    }));
     return import_workload(order, std::move(source), store_, cache_);
   }
   TRY_ASSIGN(Inputs inputs, inputs_of(order, scope));

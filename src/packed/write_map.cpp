@@ -8,6 +8,7 @@
 #include "base/byte_budget.h"
 #include "base/check.h"
 #include "base/first_error.h"
+#include "base/memory_meter.h"
 #include "grid/paste.h"
 #include "index/fold.h"
 #include "packed/overview.h"
@@ -19,6 +20,10 @@ namespace {
 
 // Sources are read in squares of this side, or in rows of them.
 constexpr Shape chunk_shape{1024, 1024};
+
+// A file in strips is read this many columns at a time, so that its width does not decide the
+// memory that an import needs. Each strip of a wider one is decoded once for each such part.
+constexpr int64_t widest_grain_cols = 64 * pack_side;
 
 // One pack's blocks, in row-major order.
 class PackBlocks {
@@ -166,8 +171,11 @@ class Import {
     std::vector<PackBlocks> packs;
     packs.reserve(indexes.size());
     for (const size_t index : indexes) packs.emplace_back(grid_.rect_of(index));
-    for (const Rect& row : tiles_of(rect, {max_side_cells, chunk_shape.rows}))
+    const int64_t rows = rect.cols > widest_grain_cols / 4 ? block_side : chunk_shape.rows;
+    for (const Rect& row : tiles_of(rect, {max_side_cells, rows})) {
       encode_row(row, packs);
+      error_.note(check_memory_limit());  // Noise does not shrink.
+    }
     for_each(packs.size(),
              [&](size_t i) { return add(store_pack(source_.info(), indexes[i], packs[i], to_)); });
   }
@@ -207,7 +215,8 @@ Result<> check_importable(Shape shape) {
 }
 
 Shape import_grain(const CellSource& source) {
-  return {divide_up(source.chunk_shape().cols, pack_side) * pack_side, pack_side};
+  const int64_t cols = std::min(source.chunk_shape().cols, widest_grain_cols);
+  return {divide_up(cols, pack_side) * pack_side, pack_side};
 }
 
 Result<PackList> write_packs(const CellSource& source, const Rect& rect, const MapDestination& to,

@@ -9,6 +9,7 @@
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
 #include "raster/crs/coordinate_arrays.h"
+#include "raster/source_limits.h"
 #include "raster/whole_file.h"
 
 namespace patchcensus {
@@ -45,6 +46,7 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   reader.dataset_ = with_known_row_order(std::move(reader.dataset_));
   if (!reader.dataset_) return unreadable(name, trap);
   TRY_ASSIGN(reader.band_, choose_band(reader.dataset(), options.band, name));
+  TRY(check_block_sizes(reader.band_, options, name));
   TRY(check_file_is_whole(reader.dataset()));
   if (const auto value = stand_in_for_invalid(reader.band_)) {
     GDAL(GDALSetRasterNoDataValue)(reader.band_, *value);  // Only in memory: the file is read-only.
@@ -58,6 +60,7 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   reader.checks_sizes_ = !options.says_what_zero_is() && nodata_of(reader.band_) != 0;
   TRY(check_alpha(reader.band_, options, name));
   if (options.nodata != no_data) reader.mask_ = mask_of(reader.band_);
+  if (reader.masked()) TRY(check_block_sizes(reader.mask_, options, name));
   reader.nodata_ = nodata_values(reader.band_, options);
   if (trap.sprung()) return unreadable(name, trap);
   return reader;

@@ -10,15 +10,6 @@
 namespace patchcensus {
 namespace {
 
-// The mask inside a GeoTIFF is a dataset of its own, which has no driver. A mask that GDAL makes
-// up has no number.
-bool is_geotiff(GDALRasterBandH band) {
-  GDALDatasetH dataset = GDAL(GDALGetBandDataset)(band);
-  if (dataset == nullptr || GDAL(GDALGetBandNumber)(band) == 0) return false;
-  if (GDAL(GDALGetDatasetDriver)(dataset) != nullptr) return driver_of(dataset) == "GTiff";
-  return GDAL(GDALGetMetadataItem)(band, "IFD_OFFSET", "TIFF") != nullptr;
-}
-
 bool read_block(GDALRasterBandH band, int64_t across, int64_t down, std::vector<uint8_t>& bytes) {
   const Inflated outcome = inflate_block(band, across, down, bytes);
   if (outcome != Inflated::ask_gdal) return outcome == Inflated::values;
@@ -71,6 +62,15 @@ bool read_through_cache(GDALRasterBandH band, const Rect& rect, uint8_t* values,
 }
 
 }  // namespace
+
+// The mask inside a GeoTIFF is a dataset of its own, which has no driver. A mask that GDAL makes
+// up has no number.
+bool is_geotiff(GDALRasterBandH band) {
+  GDALDatasetH dataset = GDAL(GDALGetBandDataset)(band);
+  if (dataset == nullptr || GDAL(GDALGetBandNumber)(band) == 0) return false;
+  if (GDAL(GDALGetDatasetDriver)(dataset) != nullptr) return driver_of(dataset) == "GTiff";
+  return GDAL(GDALGetMetadataItem)(band, "IFD_OFFSET", "TIFF") != nullptr;
+}
 
 Rect rect_of(GDALRasterBandH band) {
   return {0, 0, GDAL(GDALGetRasterBandXSize)(band), GDAL(GDALGetRasterBandYSize)(band)};

@@ -8,6 +8,7 @@
 
 namespace patchcensus {
 
+[[nodiscard]] bool is_geotiff(GDALRasterBandH band);
 [[nodiscard]] Rect rect_of(GDALRasterBandH band);
 [[nodiscard]] Shape block_of(GDALRasterBandH band);
 [[nodiscard]] int value_bytes_of(GDALRasterBandH band);

@@ -6,6 +6,7 @@
 #include "raster/crs/crs_text.h"
 #include "raster/files/locations.h"
 #include "raster/files/snapshot.h"
+#include "raster/source_limits.h"
 
 namespace patchcensus {
 namespace {
@@ -65,6 +66,11 @@ tl::unexpected<Error> unopenable(const std::string& name, const std::string& rea
 
 Result<Dataset> open_dataset(const std::string& name) {
   const bool untrusted = Snapshot::current()->options().untrusted;
+  if (untrusted) {
+    const auto modest = Snapshot::current()->check_once(
+        "directories of " + name, [&] { return check_tiff_directories(gdal_path_of(name)); });
+    if (!modest) return unopenable(name, modest.error().message);
+  }
   {
     const ErrorTrap trap;
     const char* const geotiff[] = {"GTiff", nullptr};

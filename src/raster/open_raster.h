@@ -39,6 +39,9 @@ struct RasterOptions {
   // GeoTIFF, with those side files that are safe, and through no redirect or symbolic link.
   bool untrusted = false;
 
+  // The most that reading one block of an untrusted file may take.
+  uint64_t memory_bytes = UINT64_MAX;
+
   // The endpoint and keys for an untrusted s3:// URL. Others use GDAL's AWS_* variables.
   StoreSettings s3;
 

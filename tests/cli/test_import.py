@@ -127,3 +127,10 @@ def test_an_unfinished_import_has_its_folder_to_itself_and_spares_what_the_user_
         Path("new/folder/index").rmdir()
     cli(*small)
     assert cli.census("new/folder")["landscape"]["cells"] == 81
+
+
+def test_a_map_in_very_wide_strips_is_imported_in_parts_with_the_same_cells(cli):
+    cells = np.tile(land(300, 1_000), 270)
+    save("wide.tif", cells, options=["COMPRESS=DEFLATE", "BLOCKYSIZE=7"])
+    cli("import", "wide.tif", "--to", "wide", "--threads", 2)
+    assert cli.census("wide", "--threads", 2)["digest"] == cli.census("wide.tif", "--threads", 2)["digest"]

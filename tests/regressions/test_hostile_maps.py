@@ -12,7 +12,7 @@ import numpy as np
 from api_checks import new_user
 from local_cluster import eventually, is_alive
 
-from .attacker import add_land, analyst, ask_slowly, end_of, import_geotiff, number, placed_at, seal, text, tiff, upload
+from .attacker import add_land, analyst, ask_slowly, end_of, import_geotiff, number, placed_at, seal, text, tiff
 from .busy_cluster import GIB, MIB, processor_seconds
 from .servers import web_server
 from .small_maps import REFUSED, census_or_none, run_program, start_import, write_map
@@ -84,32 +84,12 @@ def slow_geotiff():
     return tiff(tags={42112: (2, f"<GDALMetadata>{items}</GDALMetadata>\0".encode())})
 
 
-def test_s9_an_import_that_is_slow_to_open_does_not_stop_the_takeover_of_other_jobs(new_cluster):
-    cluster = new_cluster(workers=1)
-    add_land(cluster)
-    eve, nodes = analyst(cluster), cluster.names("control")
-    bodies = [upload(cluster, eve, node, {"m.tif": slow_geotiff()}) for node in nodes]
-    with ThreadPoolExecutor(3) as pool:
-        list(pool.map(lambda node, body: cluster.request("POST", "/v1/maps", node, eve, json=body), nodes, bodies))
-    time.sleep(20)  # Until each node finds that a step "seems to hang".
-
-    cluster.freeze("worker-0")  # So that the job is still pending when its node dies.
-    job = cluster.submit({"raster": "land"}, via="control-1")
-    cluster.kill("control-1")
-    cluster.thaw("worker-0")
-    assert cluster.wait(job, seconds=60)["state"] == "done"  # Promise 16 allows a minute.
-
-
-def test_s9_a_cancelled_import_stops_using_the_control_node(small):
+def test_s9_a_geotiff_that_would_be_slow_to_open_is_refused_unopened(small):
+    """So no node is kept from taking over other jobs, and nothing is left for a cancel to stop."""
     cluster = small()
     answer = import_geotiff(cluster, analyst(cluster), "m", {"m.tif": slow_geotiff()})
-    time.sleep(2)
-    if answer.status_code == 202:
-        assert cluster.request("POST", f"/v1/jobs/{answer.json()['id']}/cancel").status_code in (200, 409)
-    time.sleep(20)
-    before = processor_seconds(cluster, "control-0")
-    time.sleep(5)
-    assert processor_seconds(cluster, "control-0") - before < 1
+    assert "too much metadata" in cluster.wait(answer.json()["id"], seconds=60)["reason"]
+    assert processor_seconds(cluster, "control-0") < 10
 
 
 def test_s11_a_tiny_geotiff_cannot_fill_a_workers_memory(small):

@@ -4,6 +4,7 @@
 #include "analyses/import/uploaded_geotiff.h"
 #include "analyses/import/url_source.h"
 #include "packed/write_map.h"
+#include "raster/crs/georeference.h"
 #include "synth/synth.h"
 
 namespace patchcensus {
@@ -20,8 +21,9 @@ constexpr size_t max_packs_on_a_cluster = 600'000;
 Result<std::shared_ptr<const CellSource>> open_source(const Json& source,
                                                       const std::string& survey_key,
                                                       const std::shared_ptr<Store>& store,
-                                                      const StoreSettings& s3) {
-  if (source.contains("files")) return open_uploaded_geotiff(source, store);
+                                                      const StoreSettings& s3,
+                                                      uint64_t memory_bytes) {
+  if (source.contains("files")) return open_uploaded_geotiff(source, store, memory_bytes);
   if (source.contains("upload")) return PackedMap::open(store, source.at("upload"));
   if (source.contains("synth")) {
     const Json& synth = source.at("synth");
@@ -30,7 +32,7 @@ Result<std::shared_ptr<const CellSource>> open_source(const Json& source,
     spec.seed = synth.value("seed", spec.seed);
     return open_synthetic(spec);
   }
-  TRY_ASSIGN(const UrlSource url, url_source_of(source, s3));
+  TRY_ASSIGN(const UrlSource url, url_source_of(source, s3, memory_bytes));
   return open_url_source(url, survey_key, *store);
 }
 
@@ -128,9 +130,10 @@ Result<> check_fits_a_cluster(Shape shape) {
 
 Result<std::shared_ptr<const CellSource>> open_import_source(const Order& order,
                                                              const std::shared_ptr<Store>& store,
-                                                             const StoreSettings& s3) {
+                                                             const StoreSettings& s3,
+                                                             uint64_t memory_bytes) {
   try {
-    return open_source(Json::parse(order.request), order.carried, store, s3);
+    return open_source(Json::parse(order.request), order.carried, store, s3, memory_bytes);
   } catch (const Json::exception& error) {
     return fail(Problem::bad_input, "The source of the import is malformed: {}.", error.what());
   }
@@ -141,6 +144,7 @@ Result<std::shared_ptr<const Workload>> import_workload(const Order& order,
                                                         std::shared_ptr<Store> store,
                                                         WorkerCache cache) {
   TRY(check_fits_a_cluster(source->info().shape));
+  TRY(check_transform(source->info().transform, "The map"));  // An uploaded manifest may hold any.
   return std::make_shared<Import>(order.output_folder, std::move(source), std::move(store),
                                   std::move(cache));
 }

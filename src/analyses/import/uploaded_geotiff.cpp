@@ -17,16 +17,16 @@ std::string place_of(const std::string& path, uint64_t number) {
   return fmt::format("{}.{}", path, number);
 }
 
-using KeysByPlace = std::map<std::string, std::string>;
+using PiecesByPlace = std::map<std::string, ObjectInfo>;
 
-Result<KeysByPlace> list_pieces(Store& store, const std::string& folder) {
+Result<PiecesByPlace> list_pieces(Store& store, const std::string& folder) {
   TRY_ASSIGN(const auto objects, store.list(folder));
-  KeysByPlace keys;
+  PiecesByPlace keys;
   for (const ObjectInfo& object : objects) {
     const std::string& key = object.key;
     if (!key.ends_with(piece_ending)) continue;
     const std::string place = key.substr(0, key.rfind('.', key.size() - piece_ending.size() - 1));
-    if (!keys.try_emplace(place, key).second) {
+    if (!keys.try_emplace(place, object).second) {
       return fail(Problem::bad_input,
                   "The piece {} was sent twice with different bytes; upload the file afresh.",
                   place.substr(folder.size()));
@@ -35,9 +35,24 @@ Result<KeysByPlace> list_pieces(Store& store, const std::string& folder) {
   return keys;
 }
 
+// libtiff trusts a file's size when it makes room for the lists in its header.
+Result<> check_is_whole(const PiecesByPlace& pieces, const std::string& folder,
+                        const std::string& name, uint64_t size_bytes) {
+  for (uint64_t number = 0, at = 0; at < size_bytes; ++number, at += upload_piece_bytes) {
+    const auto piece = pieces.find(place_of(folder + name, number));
+    if (piece == pieces.end() ||
+        piece->second.size_bytes < std::min(upload_piece_bytes, size_bytes - at)) {
+      return fail(Problem::bad_input,
+                  "{} could not be read (its piece {} is missing or damaged); upload it again.",
+                  name, number);
+    }
+  }
+  return {};
+}
+
 class UploadedFile final : public SourceFile {
  public:
-  UploadedFile(std::shared_ptr<Store> store, std::shared_ptr<const KeysByPlace> keys,
+  UploadedFile(std::shared_ptr<Store> store, std::shared_ptr<const PiecesByPlace> keys,
                std::string path, uint64_t size_bytes)
       : store_(std::move(store)), keys_(std::move(keys)), path_(std::move(path)) {
     facts = {.version = "uploaded", .size_bytes = size_bytes};
@@ -65,7 +80,7 @@ class UploadedFile final : public SourceFile {
     if (held_ == number) return {};
     const auto key = keys_->find(place_of(path_, number));
     if (key == keys_->end()) return missing(number);
-    const auto sealed = store_->get(key->second);
+    const auto sealed = store_->get(key->second.key);
     if (!sealed && sealed.error().problem != Problem::not_found) return fail(sealed.error());
     const auto body = sealed.and_then([](const auto& bytes) { return unseal(piece_tag, bytes); });
     const uint64_t size =
@@ -77,7 +92,7 @@ class UploadedFile final : public SourceFile {
   }
 
   std::shared_ptr<Store> store_;
-  std::shared_ptr<const KeysByPlace> keys_;
+  std::shared_ptr<const PiecesByPlace> keys_;
   std::string path_;
   std::optional<uint64_t> held_;
   std::string piece_;
@@ -92,14 +107,17 @@ Result<> put_upload_piece(Store& store, const std::string& folder, const std::st
       seal(piece_tag, bytes));
 }
 
-Result<std::shared_ptr<const CellSource>> open_uploaded_geotiff(
-    const Json& source, const std::shared_ptr<Store>& store) {
+Result<std::shared_ptr<const CellSource>> open_uploaded_geotiff(const Json& source,
+                                                                const std::shared_ptr<Store>& store,
+                                                                uint64_t memory_bytes) {
   std::map<std::string, uint64_t> sizes;
   for (const Json& file : source.at("files")) sizes[file.at("name")] = file.at("bytes");
   const std::string folder = source.at("upload");
-  TRY_ASSIGN(RasterOptions options, options_for_stranger(source));
-  TRY_ASSIGN(KeysByPlace listed, list_pieces(*store, folder));
-  const auto keys = std::make_shared<const KeysByPlace>(std::move(listed));
+  TRY_ASSIGN(RasterOptions options, options_for_stranger(source, memory_bytes));
+  TRY_ASSIGN(PiecesByPlace listed, list_pieces(*store, folder));
+  for (const auto& [name, size_bytes] : sizes)
+    TRY(check_is_whole(listed, folder, name, size_bytes));
+  const auto keys = std::make_shared<const PiecesByPlace>(std::move(listed));
   options.open_upload = [store, keys, folder, sizes](const std::string& name) -> OpenedFile {
     const auto size = sizes.find(name);
     if (size == sizes.end()) return fail(Problem::not_found, "it was not uploaded");

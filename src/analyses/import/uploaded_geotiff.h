@@ -20,6 +20,6 @@ inline constexpr uint64_t upload_piece_bytes = 4 << 20;
 // From {"upload": its folder, "files": [{"name", "bytes"}], "band", "nodata"}. The first file is
 // the GeoTIFF, and any others are its side files.
 [[nodiscard]] Result<std::shared_ptr<const CellSource>> open_uploaded_geotiff(
-    const Json& source, const std::shared_ptr<Store>& store);
+    const Json& source, const std::shared_ptr<Store>& store, uint64_t memory_bytes);
 
 }  // namespace patchcensus

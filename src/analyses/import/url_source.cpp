@@ -12,9 +12,11 @@ constexpr std::chrono::seconds patience{1};
 
 }  // namespace
 
-Result<RasterOptions> options_for_stranger(const Json& source) {
-  RasterOptions options{
-      .untrusted = true, .allowed_folder = source.value("within", ""), .patience = patience};
+Result<RasterOptions> options_for_stranger(const Json& source, uint64_t memory_bytes) {
+  RasterOptions options{.untrusted = true,
+                        .memory_bytes = memory_bytes,
+                        .allowed_folder = source.value("within", ""),
+                        .patience = patience};
   if (const Json band = source.value("band", Json()); !band.is_null()) options.band = band;
   if (const Json nodata = source.value("nodata", Json()); !nodata.is_null()) {
     TRY_ASSIGN(options.nodata, parse_nodata(nodata.get<std::string>()));
@@ -22,9 +24,10 @@ Result<RasterOptions> options_for_stranger(const Json& source) {
   return options;
 }
 
-Result<UrlSource> url_source_of(const Json& source, const StoreSettings& s3) try {
+Result<UrlSource> url_source_of(const Json& source, const StoreSettings& s3,
+                                uint64_t memory_bytes) try {
   if (!source.contains("url")) return fail(Problem::bad_input, "The import names no source.");
-  TRY_ASSIGN(RasterOptions options, options_for_stranger(source));
+  TRY_ASSIGN(RasterOptions options, options_for_stranger(source, memory_bytes));
   options.s3 = s3;
   return UrlSource{source.at("url"), options};
 } catch (const Json::exception& error) {

@@ -12,10 +12,11 @@ struct UrlSource {
 };
 
 // From an import's request. It throws if that is malformed.
-[[nodiscard]] Result<RasterOptions> options_for_stranger(const Json& source);
+[[nodiscard]] Result<RasterOptions> options_for_stranger(const Json& source, uint64_t memory_bytes);
 
 // From an import's request. Fails for any other kind of source.
-[[nodiscard]] Result<UrlSource> url_source_of(const Json& source, const StoreSettings& s3);
+[[nodiscard]] Result<UrlSource> url_source_of(const Json& source, const StoreSettings& s3,
+                                              uint64_t memory_bytes);
 
 // `survey_key` names the object that the import's first pass wrote.
 [[nodiscard]] Result<std::shared_ptr<const CellSource>> open_url_source(

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "raster/crs/crs_text.h"
+#include "raster/source_limits.h"
 #include "raster/vrt/vrt_xml.h"
 
 namespace patchcensus {
@@ -74,6 +75,7 @@ Result<> check_notes(SourceFile& file, bool untrusted) {
     return fail(Problem::bad_input, "it is larger than {} MiB", largest_notes_bytes >> 20);
   }
   if (file.facts.head.size() < file.facts.size_bytes) TRY(load_head(file, largest_notes_bytes));
+  if (untrusted) TRY(check_amount_of_metadata(file.facts.head));
   const ErrorTrap trap;
   const Xml xml(GDAL(CPLParseXMLString)(file.facts.head.c_str()));
   if (!xml || file.facts.head.find("<PAMDataset") == std::string::npos) {

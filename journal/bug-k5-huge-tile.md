@@ -1,0 +1,11 @@
+# K5: an upload of 1.5 MB took every worker to 1.6 GB
+
+**How it showed.** A GeoTIFF with one tile of 40,000 x 40,000 cells.
+
+**Cause.** GDAL allocates a whole block, outside the meter of a task's memory.
+
+**Fix.** `check_block_sizes` works out what reading one block of a stranger's file or of its mask takes, and refuses what exceeds `task_memory_bytes`.
+
+**Test.** `SourceLimits.AStrangersBlockMustFitATaskWithAllItsBands`.
+
+**Cost.** A file in one block of over 384 MiB must now be imported with the command line, or the setting raised. The error says so.

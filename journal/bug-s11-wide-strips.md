@@ -1,0 +1,12 @@
+# S11: a GeoTIFF of 646 bytes made a worker take 8 GB
+
+**How it showed.** 1,024 rows in empty strips took 1 GB for each million columns.
+
+**Cause.** An import of a file in strips held 1,024 whole rows.
+
+**Fix.** It now takes 262,144 columns at a time, and 256 rows if they are over 65,536 wide. That is 64 MiB of cells, whatever the width. The compressed blocks that
+it gathers are checked against `task_memory_bytes` after each such step.
+
+**Tests.** The case in `tests/regressions` shows the memory. `test_a_map_in_very_wide_strips_is_imported_in_parts_with_the_same_cells` guards the cells, and passed before too.
+
+**Cost.** A strip that is wider than 262,144 cells is decoded once for each such part.

@@ -1,0 +1,13 @@
+# S9: a GeoTIFF that was slow to open turned off takeovers, and a cancel did not stop it
+
+**How it showed.** A file of 6 MB with 150,000 domains of metadata kept a control node's thread busy for minutes. The node then held itself unfit, and took over no jobs.
+
+**Cause.** GDAL's time grows with the square of that number, and it cannot be interrupted.
+
+**Fix.** `check_tiff_directories` reads a stranger's directories before GDAL does. It bounds their number, the size of their tags, and the counts in their metadata.
+The same counts hold for an `.aux.xml`.
+
+**Tests.** `SourceLimits.AStrangersMetadataIsCountedInEveryKindOfTiff`. The two first tests in `tests/regressions` slept for 20 s each, and were replaced with one that wants the refusal.
+
+**Cost.** Each worker reads the directories of each file once more, which is at least one more request to a server.
+**Not done.** This bounds the slow paths that we know. GDAL still runs in the node's process, so one that we do not know could not be cancelled.
