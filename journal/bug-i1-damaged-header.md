@@ -1,5 +1,7 @@
 # I1: one upload of 16 kB killed every worker
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** One byte made a TIFF's header say 65,281 bands in place of 1. With a band chosen, the program asked for 2 TB and aborted.
 
 **Cause.** Our buffer for a block was sized from the header with all its bands, while the test for a huge block counted one band.

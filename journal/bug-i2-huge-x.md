@@ -1,5 +1,7 @@
 # I2: a huge x in Web Mercator hung `run` and a control node's thread
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A vertex or a map's corner with x = 3.4e38 in EPSG:3857: the program never ended, and a node's thread spun for good.
 
 **Cause.** GDAL's short cut for Web Mercator brings a longitude into range by taking off one turn at a time.

@@ -1,5 +1,7 @@
 # K5: an upload of 1.5 MB took every worker to 1.6 GB
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A GeoTIFF with one tile of 40,000 x 40,000 cells.
 
 **Cause.** GDAL allocates a whole block, outside the meter of a task's memory.

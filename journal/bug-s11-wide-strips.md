@@ -1,5 +1,7 @@
 # S11: a GeoTIFF of 646 bytes made a worker take 8 GB
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** 1,024 rows in empty strips took 1 GB for each million columns.
 
 **Cause.** An import of a file in strips held 1,024 whole rows.

@@ -1,5 +1,7 @@
 # S2: an area of use that begins at 180 degrees crashed a control node
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** Polygons, or a map, in a CRS with `BBOX[34,180,47,19]` ended the node with SIGSEGV, and the client then tried the next node.
 
 **Cause.** PROJ 9.1 recurses without end when it intersects such a box with another, while it chooses a transformation.

@@ -1,5 +1,7 @@
 # S3: a map whose corner is NaN poisoned the ledger
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** The import was `done`, but the map was not listed and could not be deleted. No garbage was collected from then on, and later imports to its name never ended.
 
 **Cause.** JSON has no NaN, so the record held `null` and did not read back. The mirror took the name for free while etcd did not, so changes to it were tried for ever.

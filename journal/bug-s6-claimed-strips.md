@@ -1,5 +1,7 @@
 # S6: an upload of 4 MiB made a control node fill 8 GB
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** The header claimed 2^29 strips, and the request claimed a large file, of which one piece was sent. An `.aux.xml` of 64 MiB of `<a/>` took 1.5 GB.
 
 **Cause.** libtiff keeps 16 bytes for each strip, and its only guard is the file's size, which was whatever the request said.

@@ -1,5 +1,7 @@
 # S8, C9: a revoked token could still replace a set of regions
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A `PUT /v1/regions/NAME?overwrite=true` sent its head. The token was revoked. Then the body came, and replaced another user's set.
 
 **Cause.** Only jobs were conditional on their token. Every other change trusted a check made when the request began, and the two

@@ -1,5 +1,7 @@
 # S9: a GeoTIFF that was slow to open turned off takeovers, and a cancel did not stop it
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A file of 6 MB with 150,000 domains of metadata kept a control node's thread busy for minutes. The node then held itself unfit, and took over no jobs.
 
 **Cause.** GDAL's time grows with the square of that number, and it cannot be interrupted.

@@ -11,8 +11,8 @@ namespace patchcensus {
 namespace {
 
 constexpr uint64_t largest_block_bytes = uint64_t{4} << 30;
-constexpr uint64_t longest_row_bytes = 256
-                                       << 20;  // A map of the world at 1 m has 40 million cells.
+// A row of a map of the world at 1 m has 40 million cells.
+constexpr uint64_t longest_row_bytes = 256 << 20;
 
 constexpr size_t most_directories = 4'096;
 constexpr uint64_t most_tag_bytes = 32 << 20;  // Of all directories, without their lists of blocks.
