@@ -13,6 +13,7 @@ struct Options {
   std::string local_cluster;
   std::string backup_file;
   bool overwrite = false;
+  bool rehearsal = false;
 };
 
 std::shared_ptr<Options> add_config_options(CLI::App& command) {
@@ -87,8 +88,15 @@ void add_control_commands(CLI::App& app) {
   auto& control = *app.add_subcommand("control", "Run a control node, with its etcd and NATS");
   const auto options = add_config_options(control);
   control.add_option("--local-cluster", options->local_cluster)->group("");  // For `cluster up`.
+  control.add_flag("--rehearsal", options->rehearsal,
+                   "Start only if `ledger restore` has filled the folder");
   on_run(control, [options]() -> Result<> {
     TRY_ASSIGN(const Config config, load_config(options->config_file, options->overrides));
+    if (options->rehearsal && !has_restored_ledger(config)) {
+      return fail(Problem::bad_input,
+                  "{} holds no restored ledger; run `patchcensus ledger restore` first.",
+                  config.dir);
+    }
     return run_control_node(config, options->local_cluster);
   });
 

@@ -13,6 +13,7 @@ namespace patchcensus {
 
 struct ControlSettings {
   std::string node_name;  // Unique among the control nodes, and the same after a restart.
+  std::string cluster_id;
   uint32_t control_nodes = 1;
   std::string first_admin_token;  // Entered in a new ledger, once.
   std::vector<std::string> import_url_prefixes;

@@ -76,16 +76,23 @@ TokenRecord Tokens::record_for(const std::string& user, Role role) const {
 }
 
 void Tokens::on_poll() {
-  if (founding_ || context_.live().clock.revision != absent) return;
+  const bool is_founded = context_.live().clock.revision != absent;
+  const std::string& cluster_id = context_.settings.cluster_id;
+  if (founding_ || (is_founded && (knows_cluster_ || cluster_id.empty()))) return;
   founding_ = true;
-  Transaction founding{.conditions = {{keys::clock, absent}},
-                       .puts = {{keys::clock, encode_record(ClockRecord{})}}};
-  if (const std::string& secret = context_.settings.first_admin_token; !secret.empty()) {
-    founding.puts.push_back(
-        {keys::tokens + sha256_of(secret), encode_record(record_for("admin", Role::admin))});
+  Transaction founding{.conditions = {{is_founded ? keys::cluster : keys::clock, absent}}};
+  if (!cluster_id.empty()) founding.puts.push_back({keys::cluster, cluster_id});
+  if (!is_founded) {
+    founding.puts.push_back({keys::clock, encode_record(ClockRecord{})});
+    if (const std::string& secret = context_.settings.first_admin_token; !secret.empty()) {
+      founding.puts.push_back(
+          {keys::tokens + sha256_of(secret), encode_record(record_for("admin", Role::admin))});
+    }
   }
-  context_.ledger.transact(founding,
-                           [this](const Result<Answer>& /*answer*/) { founding_ = false; });
+  context_.ledger.transact(founding, [this](const Result<Answer>& answer) {
+    founding_ = false;
+    knows_cluster_ = answer.has_value();
+  });
 }
 
 void Tokens::identify(const std::string& secret, const Reply<Caller>& reply) {

@@ -53,6 +53,7 @@ class Tokens {
 
   Context& context_;
   bool founding_ = false;
+  bool knows_cluster_ = false;  // A ledger that version 0.2.0 founded has yet to be told.
 };
 
 // Fails until the first admin token is in the ledger.

@@ -3,6 +3,7 @@
 #include <unordered_set>
 
 #include "ledger/bolt_file.h"
+#include "ledger/keys.h"
 #include "ledger/protobuf.h"
 #include "ledger/raft_log.h"
 #include "ledger/sealed_value.h"
@@ -34,7 +35,11 @@ class DatabaseCheck {
     return {};
   }
 
-  [[nodiscard]] Result<> finish() const {
+  [[nodiscard]] Result<> finish(const std::string& cluster_id) const {
+    if (!cluster_id.empty() && !cluster_.empty() && cluster_ != cluster_id) {
+      return fail(Problem::conflict, "it belongs to the cluster {}, and this is {}", cluster_,
+                  cluster_id);
+    }
     if (finished_ > compacted_)
       return fail(Problem::damaged, "it notes a compaction that never began");
     // A compaction under way may have dropped a key's last value, and not yet its removal.
@@ -56,15 +61,18 @@ class DatabaseCheck {
         record.numbers[revision_field] != revision || record.numbers[created_field] > revision) {
       return fail(Problem::damaged, "the record of revision {} is malformed", revision);
     }
-    if (record.bytes[value_field].empty() || !unseal_value(key, record.bytes[value_field])) {
+    const auto value = unseal_value(key, record.bytes[value_field]);
+    if (record.bytes[value_field].empty() || !value) {
       return fail(Problem::damaged, "the record of revision {} does not match its checksum",
                   revision);
     }
     keys_.insert(checksum(key));
+    if (key == keys::cluster) cluster_ = *value;
     return {};
   }
 
   std::unordered_set<uint64_t> keys_;  // Checksums of those that exist at this point.
+  std::string cluster_;
   uint64_t last_stray_removal_ = 0;
   uint64_t compacted_ = 0;  // The revision of the last compaction that was begun,
   uint64_t finished_ = 0;   // and of the last that was finished.
@@ -72,17 +80,17 @@ class DatabaseCheck {
 
 }  // namespace
 
-Result<> check_database(const std::filesystem::path& file) {
+Result<> check_database(const std::filesystem::path& file, const std::string& cluster_id) {
   DatabaseCheck check;
   TRY(read_bolt_file(file, std::bind_front(&DatabaseCheck::visit, &check)));
-  return check.finish();
+  return check.finish(cluster_id);
 }
 
-Result<> check_member_files(const std::filesystem::path& data_dir) {
+Result<> check_member_files(const std::filesystem::path& data_dir, const std::string& cluster_id) {
   TRY(check_raft_log(data_dir));
   // etcd creates its database before its log, and may have been killed while it did.
   if (end_of_raft_log(data_dir) == LogPosition{}) return {};
-  return check_database(data_dir / "member" / "snap" / "db");
+  return check_database(data_dir / "member" / "snap" / "db", cluster_id);
 }
 
 }  // namespace patchcensus

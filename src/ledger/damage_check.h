@@ -12,12 +12,15 @@
 
 namespace patchcensus {
 
-// Both fail with Problem::damaged, and a phrase that can follow "is damaged: ".
+// Both fail with Problem::damaged, and a phrase that can follow "is damaged: ". Given a cluster's
+// id, they fail with Problem::conflict if the ledger names another.
 
 // For a member's database file, or a snapshot or backup of it.
-[[nodiscard]] Result<> check_database(const std::filesystem::path& file);
+[[nodiscard]] Result<> check_database(const std::filesystem::path& file,
+                                      const std::string& cluster_id = "");
 
 // For all of a stopped member's files. A folder that is missing or empty is not damaged.
-[[nodiscard]] Result<> check_member_files(const std::filesystem::path& data_dir);
+[[nodiscard]] Result<> check_member_files(const std::filesystem::path& data_dir,
+                                          const std::string& cluster_id = "");
 
 }  // namespace patchcensus

@@ -27,6 +27,8 @@ inline const std::string garbage = "garbage/";  // + control node's name: a Garb
 
 inline const std::string hold = "hold";  // A HoldRecord, if the ledger was ever restored.
 
+inline const std::string cluster = "cluster";  // The id of the cluster. Version 0.2.0 wrote none.
+
 inline const std::string compacted = "compacted";  // Written only to make etcd commit.
 
 // + user + "/" + hash of an Idempotency-Key: a RetryRecord.

@@ -22,6 +22,11 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 Result<> explain_damage(const std::string& place, const Result<>& checked) {
+  if (!checked && checked.error().problem == Problem::conflict) {
+    return fail(Problem::conflict,
+                "The ledger at {} cannot be used here: {}; use a backup of this cluster.", place,
+                checked.error().message);
+  }
   if (checked || checked.error().problem != Problem::damaged) return checked;
   return fail(Problem::damaged,
               "The ledger at {} is damaged: {}; use another copy of it. If an earlier release "
@@ -92,7 +97,8 @@ Result<> restore_ledger(const Config& config, const std::optional<fs::path>& fil
   TRY(write_tls_files(unchecked));
   const fs::path data = ledger_dir(unchecked);
   TRY(file ? unpack_snapshot(unchecked, node, *file) : copy_folder(ledger_dir(config), data));
-  TRY(explain_damage(file.value_or(ledger_dir(config)), check_member_files(data)));
+  TRY(explain_damage(file.value_or(ledger_dir(config)),
+                     check_member_files(data, config.cluster_id)));
   TRY(drop_other_members(unchecked, node, end_of_raft_log(data).term + 1));
   TRY(sync_tree(unchecked.dir));
   return move_folder(unchecked.dir, with_restored_ledger(config).dir);
@@ -120,6 +126,7 @@ Result<> take_over_store(const Config& config) {
                 "{} holds no restored ledger; run `patchcensus ledger restore` first.", config.dir);
   }
   const Config restored = with_restored_ledger(config);
+  TRY(explain_damage(restored.dir, check_member_files(ledger_dir(restored), config.cluster_id)));
   TRY(write_tls_files(restored));
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   Witness witness(store, config.cluster_id, config.control.size());

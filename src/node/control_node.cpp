@@ -15,6 +15,7 @@
 #include "node/etcd_command.h"
 #include "node/last_words.h"
 #include "node/logging.h"
+#include "node/membership.h"
 #include "node/node_dir.h"
 #include "node/restored_node.h"
 #include "node/store_watch.h"
@@ -72,6 +73,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   NodeState state(config.name, local_dir);
   state.set_waiting_for(still_starting);
   if (has_restored_ledger(config)) return run_restored_node(config, node, state);
+  TRY(check_no_twin_runs(config, node));
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   const std::jthread store_watch = watch_store(*store, config);
 

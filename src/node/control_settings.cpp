@@ -7,6 +7,7 @@ namespace patchcensus {
 ControlSettings control_settings(const Config& config) {
   ControlSettings settings = static_cast<const ControlSettings&>(config.settings);
   settings.node_name = config.name;
+  settings.cluster_id = config.cluster_id;
   settings.control_nodes = static_cast<uint32_t>(config.control.size());
   settings.first_admin_token = config.credentials.first_admin_token;
   settings.min_workers = std::max(1U, settings.min_workers);

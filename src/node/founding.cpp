@@ -83,7 +83,7 @@ Result<> refound_from_disk(const Config& config, size_t node, Witness& witness,
   TRY(write_tls_files(copy));
   auto prepared = [&]() -> Result<> {
     TRY(copy_folder(ledger_dir(config), ledger_dir(copy)));
-    TRY(check_member_files(ledger_dir(copy)));
+    TRY(check_member_files(ledger_dir(copy), config.cluster_id));
     TRY(begin_generation(copy, node, witness));
     return last_check ? last_check() : Result<>();
   }();

@@ -16,7 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-// One failure may be a port that was slow to come free. Two are most likely the data's fault.
+// Of those that neither a port nor the machine explains. Their cause may have just passed, once.
 constexpr int failures_before_rejoining = 2;
 constexpr auto long_run = 10s;
 
@@ -27,6 +27,22 @@ constexpr auto quiet_time_of_learner = 10s;
 // A learner's etcd can stay alive and never serve. It holds no vote, so it is safe to begin again.
 // Each is given twice as long as the last, in case the ledger is just large.
 constexpr auto patience_for_a_learner = 20s;
+
+// So can a voter's. It is restarted, with the same doubling, and in the end it rejoins.
+constexpr auto patience_when_left_out = 20s;
+constexpr int restarts_before_rejoining = 3;
+
+// Each node waits a little longer than the one before, so that one is left to go on alone.
+constexpr auto patience_in_a_deadlock = 10s;
+constexpr auto more_for_each_node = 3s;
+constexpr auto time_to_make_way = 20s;
+
+constexpr auto look_around_every = 1s;
+constexpr auto pause_after_failing_alone = 5s;
+
+std::chrono::seconds doubled(std::chrono::seconds time, int times) {
+  return time * (1 << std::min(times, 8));
+}
 
 }  // namespace
 
@@ -41,7 +57,7 @@ LedgerMember::LedgerMember(const Config& config, size_t node, Witness& witness,
 
 void LedgerMember::supervise(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
-    if (const auto ran = run_etcd(stop); !ran) {
+    if (const auto ran = must_make_way() ? make_way(stop) : run_etcd(stop); !ran) {
       state_.set_waiting_for(ran.error().message);
       rest(stop, 200ms);
     }
@@ -50,48 +66,127 @@ void LedgerMember::supervise(const std::stop_token& stop) {
 
 Result<> LedgerMember::run_etcd(const std::stop_token& stop) {
   TRY(write_tls_files(config_));
+  TRY(check_no_twin_runs(config_, node_));
+  TRY(check_ports_are_free(config_, node_));
   TRY_ASSIGN(const Command command, choose_command());
   TRY_ASSIGN(Child etcd, Child::start(command));
   state_.set_ledger_pid(etcd.pid());
   const auto start = Clock::now();
+  const Ending ending = watch(etcd, stop);
+  etcd.stop();
+  if (stop.stop_requested()) return {};
+  state_.set_ledger_pid(0);
+  if (ending == Ending::to_go_on_alone) return carry_on_alone();
+  if (ending == Ending::by_us) return {};
+  spdlog::warn("etcd ended; starting it again.");
+  if (Clock::now() - start > long_run) failures_ = 0;
+  return etcd.was_killed() ? Result<>() : note_failure(stop);
+}
+
+LedgerMember::Ending LedgerMember::watch(Child& etcd, const std::stop_token& stop) {
+  const auto start = Clock::now();
   auto last_well = start;
   voting_ = false;
+  left_out_for_ = {};
   while (!etcd.ends_within(voting_ ? 200ms : 25ms)) {
-    if (stop.stop_requested()) return {};
-    const bool has_lost_store = witness_.generation() > generation_;
-    if (has_lost_store) spdlog::warn("A newer ledger has taken over the store; stopping this one.");
-    if (has_lost_store || audit_.damage_of(member_id_)) {
-      etcd.stop();
-      state_.set_ledger_pid(0);
-      return {};
+    if (stop.stop_requested() || audit_.damage_of(member_id_)) return Ending::by_us;
+    if (witness_.generation() != generation_) {
+      spdlog::warn("A newer ledger has taken over the store; stopping this one.");
+      return Ending::by_us;
     }
     if (attend()) last_well = Clock::now();
     if (Clock::now() - last_well < (learning_ ? quiet_time_of_learner : quiet_time)) continue;
     state_.set_waiting_for(why_no_quorum());
-    if (others_stand_aside() && holds_every_mark()) {
-      etcd.stop();
-      return carry_on_alone();
-    }
-    if (learning_ && Clock::now() - start > patience_for_a_learner * (1 << learners_given_up_)) {
-      etcd.stop();
-      give_up_on_learner();
-      return {};
-    }
+    if (may_go_on_alone()) return Ending::to_go_on_alone;
+    look_around(stop);
+    if (must_make_way() || gives_up_on_etcd(Clock::now() - start)) return Ending::by_us;
   }
-  state_.set_ledger_pid(0);
-  spdlog::warn("etcd ended; starting it again.");
-  if (Clock::now() - start > long_run) failures_ = 0;
-  if (etcd.was_killed()) return {};
-  ++failures_;
-  rest(stop, std::min(failures_ * 100ms, 2'000ms));
+  return Ending::by_itself;
+}
+
+bool LedgerMember::gives_up_on_etcd(std::chrono::nanoseconds ran_for) {
+  if (learning_ ? ran_for < doubled(patience_for_a_learner, times_given_up_)
+                : left_out_for_ < doubled(patience_when_left_out, times_given_up_)) {
+    return false;
+  }
+  ++times_given_up_;
+  if (learning_ || times_given_up_ >= restarts_before_rejoining) {
+    spdlog::warn("etcd has not caught up with the ledger; joining it afresh.");
+    failures_ = failures_before_rejoining;
+  } else {
+    spdlog::warn(
+        "The other control nodes have a quorum, but etcd does not join it; restarting it.");
+  }
+  return true;
+}
+
+Result<> LedgerMember::note_failure(const std::stop_token& stop) {
+  TRY(check_ports_are_free(config_, node_));
+  if (failures_ >= failures_before_rejoining || etcd_runs_without_data(config_, node_, stop)) {
+    ++failures_;
+  } else {
+    state_.set_waiting_for(fmt::format(
+        "etcd cannot run on {}, even without data; see that node's log.", config_.name));
+  }
+  look_around(stop, /*has_failed=*/true);
+  rest(stop, std::min((failures_ + 1) * 100ms, 2'000ms));
   return {};
 }
 
-void LedgerMember::give_up_on_learner() {
-  spdlog::warn("etcd has not caught up with the ledger; joining it afresh.");
-  state_.set_ledger_pid(0);
-  learners_given_up_ = std::min(learners_given_up_ + 1, 8);
-  failures_ = failures_before_rejoining;
+// The time adds up until the next vote, as on a busy machine a look may fail now and then.
+void LedgerMember::look_around(const std::stop_token& stop, bool has_failed) {
+  const Duration since = std::chrono::duration_cast<Duration>(Clock::now() - last_look_);
+  if (since < look_around_every) return;
+  last_look_ = Clock::now();
+  const Duration step = std::min<Duration>(since, 3 * look_around_every);
+  if (others_have_quorum(stop)) {
+    left_out_for_ += step;
+    deadlocked_for_ = {};
+    return;
+  }
+  bool some_node_is_unfit = has_failed;
+  for (size_t other = 0; other < members_.size(); ++other) {
+    if (other == node_) continue;
+    if (witness_.stands_aside(other)) {
+      some_node_is_unfit = true;
+    } else if (stop.stop_requested() || !members_[other].is_running()) {
+      return;  // We wait for that one.
+    }
+  }
+  if (some_node_is_unfit && members_.size() > 1) deadlocked_for_ += step;
+}
+
+bool LedgerMember::others_have_quorum(const std::stop_token& stop) const {
+  for (size_t other = 0; other < members_.size() && !stop.stop_requested(); ++other) {
+    if (other != node_ && members_[other].reach_quorum()) return true;
+  }
+  return false;
+}
+
+bool LedgerMember::must_make_way() const {
+  return deadlocked_for_ > patience_in_a_deadlock + static_cast<int>(node_) * more_for_each_node;
+}
+
+// We cannot tell whose vote is missing: a member without a quorum does not say whether it is a
+// learner, or has been removed. But any disk that holds every mark can go on alone.
+Result<> LedgerMember::make_way(const std::stop_token& stop) {
+  spdlog::warn(
+      "The control nodes that are left form no quorum. This one stands aside for a while.");
+  const auto until = Clock::now() + doubled(time_to_make_way, times_made_way_++);
+  deadlocked_for_ = {};
+  vouched_ = false;  // So that we look at the store before we step back in.
+  while (!stop.stop_requested() && Clock::now() < until && witness_.generation() == generation_ &&
+         !others_have_quorum(stop)) {
+    TRY(witness_.stand_aside(node_));
+    state_.set_waiting_for(why_no_quorum());
+    if (may_go_on_alone()) {
+      TRY(witness_.refresh());
+      TRY(witness_.step_back_in(node_));
+      return carry_on_alone();
+    }
+    rest(stop, 200ms);
+  }
+  return {};
 }
 
 Result<Command> LedgerMember::choose_command() {
@@ -104,6 +199,7 @@ Result<Command> LedgerMember::choose_command() {
                  vouched ? "etcd keeps failing on this node." : vouched.error().message);
     state_.set_waiting_for(still_starting);
     learning_ = true;
+    deadlocked_for_ = {};
     member_id_ = 0;
     return etcd_joining_command(config_, node_, *members);
   }
@@ -162,7 +258,7 @@ Result<> LedgerMember::vouch_for_disk() {
 Result<> LedgerMember::check_for_damage() const {
   auto damage = audit_.damage_of(member_id_);
   if (!damage) {
-    const auto checked = check_member_files(ledger_dir(config_));
+    const auto checked = check_member_files(ledger_dir(config_), config_.cluster_id);
     if (checked) return {};
     damage = checked.error().message;
   }
@@ -174,8 +270,10 @@ bool LedgerMember::attend() {
   if (!status || !status->has_leader) return false;
   member_id_ = status->id;
   if (!voting_ && !take_our_place(*status)) return false;
-  voting_ = true;
-  if (learners_given_up_ > 0) learners_given_up_ = failures_ = 0;
+  if (!std::exchange(voting_, true)) std::ignore = remove_former_data(config_);
+  if (std::exchange(times_given_up_, 0) > 0) failures_ = 0;
+  times_made_way_ = 0;
+  left_out_for_ = deadlocked_for_ = {};
   learning_ = false;
   state_.set_waiting_for("");
   return true;
@@ -202,8 +300,9 @@ std::string LedgerMember::why_no_quorum() const {
       "{} waits for a quorum of the ledger; start the control nodes that are down.", config_.name);
   for (size_t other = 0; other < members_.size(); ++other) {
     if (other == node_ || !witness_.stands_aside(other)) continue;
-    sentence += fmt::format(" {} cannot vote, for its disk is empty, old or damaged.",
-                            config_.control[other].name);
+    sentence += fmt::format(
+        " {} cannot vote, for its disk is empty, old or damaged, or it has found no quorum.",
+        config_.control[other].name);
   }
   if (others_stand_aside() && !holds_every_mark()) {
     sentence += " No disk holds all that was acknowledged; bring one back, or restore a backup.";
@@ -222,8 +321,12 @@ bool LedgerMember::holds_every_mark() const {
   return end_of_raft_log(ledger_dir(config_)) >= highest(witness_.marks());
 }
 
+// After a try that failed, another node gets the chance, or the store a rest.
+bool LedgerMember::may_go_on_alone() const {
+  return Clock::now() >= next_try_alone_ && others_stand_aside() && holds_every_mark();
+}
+
 Result<> LedgerMember::carry_on_alone() {
-  state_.set_ledger_pid(0);
   const auto check_still_alone = [this]() -> Result<> {
     TRY(witness_.refresh());
     if (others_stand_aside() && holds_every_mark()) return {};
@@ -233,7 +336,10 @@ Result<> LedgerMember::carry_on_alone() {
   if (!check_for_damage()) return {};
   spdlog::warn("Every other control node has lost its disk. The ledger goes on from this one.");
   vouched_ = false;  // If this fails, only the store can tell how far it got.
-  return refound_from_disk(config_, node_, witness_, check_still_alone);
+  auto founded = refound_from_disk(config_, node_, witness_, check_still_alone);
+  if (!founded) next_try_alone_ = Clock::now() + pause_after_failing_alone;
+  deadlocked_for_ = {};
+  return founded;
 }
 
 }  // namespace patchcensus

@@ -2,10 +2,13 @@
 // or is damaged.
 //
 //     the files are sound, and the log reaches its mark    carry on, with or without a quorum
-//     otherwise, or the store cannot say, or etcd fails    rejoin through a quorum of the others
+//     otherwise, or the store cannot say                   rejoin through a quorum of the others
 //     ... and the others have no quorum                    stand aside, wait, and say what for
 //     the disk is of a founding that the store lacks       rejoin if that can be, or else wait
 //     all others stand aside, and we hold every mark       become the ledger; they rejoin
+//     our port is taken, or etcd cannot run even empty     wait, and keep the disk
+//     etcd fails on our data, or does not join a quorum    restart it, and then rejoin
+//     every node runs or stands aside, and no quorum forms make way for one to go on alone
 //     a newer ledger has taken over the store              stop, as the disk is now old
 //
 // ledger/witness.h explains the marks. ledger/damage_check.h checks the files before each start,
@@ -34,8 +37,12 @@ class LedgerMember {
   void supervise(const std::stop_token& stop);
 
  private:
+  enum class Ending : uint8_t { by_itself, by_us, to_go_on_alone };
+
   Result<> run_etcd(const std::stop_token& stop);
-  void give_up_on_learner();
+  Ending watch(Child& etcd, const std::stop_token& stop);
+  [[nodiscard]] bool gives_up_on_etcd(std::chrono::nanoseconds ran_for);
+  Result<> note_failure(const std::stop_token& stop);
   Result<Command> choose_command();
   Result<> vouch_for_disk();
   [[nodiscard]] Result<> check_for_damage() const;
@@ -47,7 +54,14 @@ class LedgerMember {
 
   [[nodiscard]] bool others_stand_aside() const;
   [[nodiscard]] bool holds_every_mark() const;
+  [[nodiscard]] bool may_go_on_alone() const;
   Result<> carry_on_alone();
+
+  // Finds out, while we have no vote, what we are waiting for.
+  void look_around(const std::stop_token& stop, bool has_failed = false);
+  [[nodiscard]] bool others_have_quorum(const std::stop_token& stop) const;
+  [[nodiscard]] bool must_make_way() const;
+  Result<> make_way(const std::stop_token& stop);
 
   const Config& config_;
   const size_t node_;
@@ -61,8 +75,15 @@ class LedgerMember {
   bool vouched_ = false;     // For the disk, since this process began.
   bool learning_ = false;    // From a rejoin until the vote.
   bool voting_ = false;      // At some time since etcd last started.
-  int learners_given_up_ = 0;
-  int failures_ = 0;  // Times in a row that etcd has ended by itself.
+  int failures_ = 0;  // Times in a row that etcd has ended by itself, on data that may be to blame.
+  std::chrono::steady_clock::time_point last_look_;
+  std::chrono::steady_clock::time_point next_try_alone_;
+
+  // Since the last vote.
+  int times_given_up_ = 0;
+  int times_made_way_ = 0;
+  Duration left_out_for_{};    // Of a quorum that the others have.
+  Duration deadlocked_for_{};  // No node is missing, and still there is no quorum.
 };
 
 }  // namespace patchcensus

@@ -42,7 +42,7 @@ Result<> move_ledger(const fs::path& dir, const Config& common) {
     TRY(finish_founding(config, witness));
     const LogPosition end = end_of_raft_log(ledger_dir(config));
     if (end > best_end && generation_of(end) == witness.generation() &&
-        check_member_files(ledger_dir(config))) {
+        check_member_files(ledger_dir(config), config.cluster_id)) {
       best = config;
       best_end = end;
     }

@@ -4,12 +4,15 @@
 #include <thread>
 
 #include "ledger/comparison.h"
+#include "ledger/raft_log.h"
 #include "node/etcd_command.h"
 #include "node/node_dir.h"
+#include "node/ports.h"
 
 namespace patchcensus {
 namespace {
 
+namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 // A new member may be mute for 5.5 s, if its announcement of itself got lost in a snapshot.
@@ -30,6 +33,23 @@ Result<> wait_for_learner(const Config& config, const Member& learner, const Etc
   return quorum.remove(learner.id);
 }
 
+fs::path former_data_dir(const Config& config) {
+  return ledger_dir(config).string() + ".former";
+}
+
+// If some is aside already, what we have now is only an unfinished copy. The new copy needs about
+// as much room as the old data, and comes first.
+Result<> set_data_aside(const Config& config) {
+  constexpr uint64_t log_bytes = 256 << 20;
+  std::error_code cause;
+  const uint64_t database_bytes = fs::file_size(ledger_dir(config) / "member/snap/db", cause);
+  if (cause || fs::exists(former_data_dir(config), cause) ||
+      fs::space(config.dir, cause).available < 2 * database_bytes + log_bytes) {
+    return remove_folder(ledger_dir(config));
+  }
+  return move_folder(ledger_dir(config), former_data_dir(config));
+}
+
 Result<std::vector<Member>> rejoin_through(const EtcdGateway& quorum, const Config& config,
                                            size_t node) {
   const std::string url = peer_url(config.control[node]);
@@ -42,7 +62,7 @@ Result<std::vector<Member>> rejoin_through(const EtcdGateway& quorum, const Conf
     }
   }
   TRY_ASSIGN(std::vector<Member> after, quorum.add_learner(url));
-  TRY(remove_folder(ledger_dir(config)));
+  TRY(set_data_aside(config));
   return after;
 }
 
@@ -62,6 +82,49 @@ Result<std::vector<Member>> rejoin_as_learner(const Config& config, size_t node,
     }
   }
   return fail(Problem::not_found, "The other control nodes have no quorum.");
+}
+
+Result<> remove_former_data(const Config& config) {
+  return remove_folder(former_data_dir(config));
+}
+
+Result<> check_no_twin_runs(const Config& config, size_t node) {
+  if (!ledger_members(config)[node].is_running()) return {};
+  return fail(Problem::conflict,
+              "{} already runs at {}; stop one of the two. To rehearse a restore, run `patchcensus "
+              "ledger restore` first.",
+              config.name, peer_url(config.control[node]));
+}
+
+Result<> check_ports_are_free(const Config& config, size_t node) {
+  for (const uint16_t port :
+       {config.control[node].ledger_port, config.control[node].ledger_peer_port}) {
+    if (!is_listened_on(config.listen, port)) continue;
+    return fail(Problem::unavailable,
+                "{} waits for the port {}, which another program has taken; stop that one.",
+                config.name, port);
+  }
+  return {};
+}
+
+bool etcd_runs_without_data(const Config& config, size_t node, const std::stop_token& stop) {
+  constexpr uint64_t term_of_first_leader = 2;
+  Config trial = config;
+  trial.dir = fs::path(config.dir) / "trial";
+  const auto give_up = std::chrono::steady_clock::now() + 20s;
+  const auto has_led = [&] {
+    return end_of_raft_log(ledger_dir(trial)).term >= term_of_first_leader;
+  };
+  bool runs = false;
+  if (remove_folder(trial.dir) && write_tls_files(trial)) {
+    auto etcd = Child::start(etcd_alone_command(trial, node));
+    while (etcd && !runs && !stop.stop_requested() && !etcd->ends_within(100ms) &&
+           std::chrono::steady_clock::now() < give_up) {
+      runs = has_led();
+    }
+  }
+  std::ignore = remove_folder(trial.dir);
+  return runs;
 }
 
 std::optional<std::string> other_running_member(const Config& config, size_t node) {

@@ -5,6 +5,8 @@
 //     crash      the job that last crashed a control node (last_words.h)
 //     tls/       the configuration's certificates, as the files that libraries want
 //     ledger/    etcd's data, on a control node
+//     ledger.former/  the same from before a rejoin, until the node votes again
+//     trial/     briefly, an empty ledger that shows whether etcd can run at all
 //     restored/  a restored ledger, until it takes over the store (backup.h)
 //     founding/  briefly, a copy from which the ledger is founded anew (founding.h)
 //     audit.db   briefly, a copy of a ledger that is being checked for damage

@@ -1,6 +1,7 @@
 #include "node/ports.h"
 
 #include <fcntl.h>
+#include <netdb.h>
 #include <netinet/in.h>
 #include <sys/file.h>
 #include <sys/socket.h>
@@ -56,6 +57,19 @@ uint16_t next_port() {
 }
 
 }  // namespace
+
+bool is_listened_on(const std::string& host, uint16_t port) {
+  const addrinfo hints{.ai_flags = AI_PASSIVE, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &found) != 0) return false;
+  const int probe = socket(found->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  const int yes = 1;
+  setsockopt(probe, SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
+  const bool is_taken = bind(probe, found->ai_addr, found->ai_addrlen) != 0 && errno == EADDRINUSE;
+  close(probe);
+  freeaddrinfo(found);
+  return is_taken;
+}
 
 PortReservation::~PortReservation() {
   for (const int socket : sockets_) close(socket);

@@ -5,11 +5,15 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "base/result.h"
 
 namespace patchcensus {
+
+// Whether a server of ours would find the port in use.
+[[nodiscard]] bool is_listened_on(const std::string& host, uint16_t port);
 
 // Holds ports until it is destroyed, in a way that lets our servers listen on them meanwhile but
 // makes them look taken to anybody who is looking for free ones.

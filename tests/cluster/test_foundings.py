@@ -86,3 +86,23 @@ def test_a_founding_that_is_broken_off_once_the_store_has_it_is_finished_at_the_
     cluster.up()
     assert map_names(cluster, C) == {"kept"}
     assert not (disk / "founding").exists()
+
+
+def test_another_clusters_ledger_is_refused_as_a_backup_as_a_restored_folder_and_as_a_disk(new_cluster, tmp_path):
+    ours, other = (new_cluster("--control-nodes", 1, workers=1) for _ in range(2))
+    for _ in range(3):  # So that its log is the longer.
+        other.wait(other.submit_synth())
+    ledger(other, "backup", tmp_path / "other.db")
+    ours.down()
+    other.down()
+
+    def refusal(*words):
+        return ours.run("ledger", *words, "--config", ours.config_file(A), check=False).stderr
+
+    assert "belongs to the cluster" in refusal("restore", tmp_path / "other.db")
+    ledger(other, "restore", tmp_path / "other.db")
+    shutil.move(other.dir / "nodes" / A / "restored", ours.dir / "nodes" / A)
+    assert "belongs to the cluster" in refusal("take-over")
+    ours.replace_disk(A, other.dir / "nodes" / A)
+    ours.start(A)
+    eventually(lambda: "belongs to the cluster" in ours.status())
