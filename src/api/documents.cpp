@@ -74,7 +74,7 @@ Json document_of(const Stored<MapRecord>& stored, const Runner& runner) {
   const Warmth warmth = runner.warmth_of(map.folder);
   return {{"name", map.name},
           {"version", map.version},
-          {"revision", stored.revision},
+          {"revision", shown_revision(&stored)},
           {"owner", map.owner},
           {"size", {map.shape.cols, map.shape.rows}},
           {"cell_size_m", map.cell.known ? Json{map.cell.width_m, map.cell.height_m} : Json()},
@@ -87,7 +87,7 @@ Json document_of(const Stored<MapRecord>& stored, const Runner& runner) {
 
 Json document_of(const Stored<RegionSetRecord>& stored) {
   const RegionSetRecord& set = stored.record;
-  return {{"name", set.name},        {"revision", stored.revision},
+  return {{"name", set.name},        {"revision", shown_revision(&stored)},
           {"owner", set.owner},      {"features", set.features},
           {"bytes", set.size_bytes}, {"stored", rfc3339(set.stored_ms)}};
 }

@@ -88,7 +88,7 @@ void Batcher::hand_out(const std::vector<Member>& batch, const Result<Answer>& a
     } else if (!answer->held) {
       send_alone_(transaction, on_answer);
     } else {
-      Answer own{.held = true, .revision = answer->revision};
+      Answer own{.held = true, .revision = answer->revision, .generation = answer->generation};
       for (const size_t end = read + transaction.reads.size(); read < end; ++read) {
         own.found.push_back(answer->found[read]);
         own.counts.push_back(answer->counts[read]);

@@ -109,7 +109,7 @@ void LedgerSession::transact(Transaction transaction, Reply<Answer> reply) {
   auto on_answer = [this, transaction, reply = std::move(reply)](Result<Answer> answer) {
     if (answer && answer->held && !transaction.puts.empty()) {
       const bool was_at_rest = live().pending.empty();
-      mirror_.take_own_write(transaction, answer->revision);
+      mirror_.take_own_write(transaction, *answer);
       hooks_.on_commit(transaction);
       if (was_at_rest) reschedule_poll();
     }

@@ -55,7 +55,7 @@ Result<Stored<MapRecord>> map_to_change(const LiveRecords& live, const NameChang
     return fail(Problem::denied, "The map {} belongs to {}; ask them or an admin to {} it.", name,
                 map.record.owner, verb);
   }
-  TRY(check_revision(name, map.revision, change.if_revision));
+  TRY(check_revision(name, shown_revision(&map), change.if_revision));
   return map;
 }
 
@@ -131,6 +131,7 @@ void set_legend(Context& context, const NameChange& change, const std::string& n
     TRY(context.ledger_quota.check(change.caller.user));
     context.ledger_quota.add_rewrite(change.caller.user, text.size());
     map.record.legend = text;
+    map.record.generation = context.live().generation;
     return Transaction{.conditions = {{keys::maps + name, map.revision}},
                        .puts = {{keys::maps + name, encode_record(map.record)}}};
   };

@@ -8,7 +8,7 @@ namespace {
 
 Result<Revision> repeated_answer(const Entry& entry, const std::string& request_hash) {
   TRY_ASSIGN(const auto receipt, decode_record<ReceiptRecord>(entry));
-  if (receipt.record.request_hash == request_hash) return receipt.revision;
+  if (receipt.record.request_hash == request_hash) return shown_revision(&receipt);
   return fail(Problem::conflict,
               "That Idempotency-Key was used for a different change; use a new key.");
 }
@@ -42,7 +42,8 @@ void commit_name_change(Context& context, const NameChange& change, const std::s
   const bool adds_receipt = planned && has_key;
   const std::string user = change.caller.user;
   const std::string key = keys::receipts_of(user) + sha256_of(change.idempotency_key);
-  const ReceiptRecord receipt{sha256_of(request), context.live().clock.record.clock_ms};
+  const ReceiptRecord receipt{sha256_of(request), context.live().clock.record.clock_ms,
+                              context.live().generation};
 
   // A refusal looks for the receipt too, because the first copy's success may be its cause.
   Transaction transaction = planned.value_or(Transaction());
@@ -55,7 +56,8 @@ void commit_name_change(Context& context, const NameChange& change, const std::s
   context.ledger.transact(std::move(transaction), [=, &context](const Result<Answer>& answer) {
     if (adds_receipt) context.ledger_quota.end_record(user);
     if (!answer) return reply(fail(answer.error()));
-    if (answer->held) return planned ? reply(answer->revision) : reply(fail(planned.error()));
+    const Stored<ReceiptRecord> made{receipt, answer->revision};
+    if (answer->held) return planned ? reply(shown_revision(&made)) : reply(fail(planned.error()));
     const std::vector<Entry>& found = answer->found.front();
     if (!found.empty()) return reply(repeated_answer(found.front(), receipt.request_hash));
     context.ledger.catch_up([=, &context](const Result<>& caught_up) {

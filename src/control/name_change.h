@@ -25,7 +25,7 @@ struct NameChange {
   Revision if_revision = any_revision;  // `absent` if the name must be free.
 };
 
-// Requires: `current` is the revision of the name's record, or `absent`.
+// Requires: `current` is the shown_revision of the name's record.
 [[nodiscard]] Result<> check_revision(const std::string& name, Revision current,
                                       Revision if_revision);
 

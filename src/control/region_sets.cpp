@@ -91,12 +91,14 @@ void enter_region_set(Context& context, const NameChange& change, const RegionSe
     const bool is_same =
         old && old->record.checksum == set.checksum && old->record.owner == set.owner;
     TRY(check_room_for_region_set(context.live(), change.caller, set, overwrite || is_same));
-    TRY(check_revision(set.name, revision, change.if_revision));
+    TRY(check_revision(set.name, shown_revision(old), change.if_revision));
     TRY(check_room_in_trash(context, set.owner));
     TRY_ASSIGN(const auto upload, find_upload(context.live(), change.caller, set.upload_id));
     Transaction entering = removal_of(keys::uploads + set.upload_id, upload.revision);
     entering.conditions.push_back({key, revision});
-    entering.puts.push_back({key, encode_record(set)});
+    RegionSetRecord entered = set;
+    entered.generation = context.live().generation;
+    entering.puts.push_back({key, encode_record(entered)});
     if (old) entering.puts.push_back(tombstone_of(context, old->record));
     return entering;
   };
@@ -111,7 +113,7 @@ void delete_region_set(Context& context, const NameChange& change, const std::st
       return *removal;
     TRY_ASSIGN(const auto set, find_region_set(context.live(), name));
     TRY(check_owner(change.caller, set.record));
-    TRY(check_revision(name, set.revision, change.if_revision));
+    TRY(check_revision(name, shown_revision(&set), change.if_revision));
     Transaction deleting = removal_of(keys::region_sets + name, set.revision);
     deleting.puts.push_back(tombstone_of(context, set.record));
     return deleting;

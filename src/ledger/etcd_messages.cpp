@@ -4,6 +4,7 @@
 
 #include "ledger/etcd_gateway.h"
 #include "ledger/sealed_value.h"
+#include "ledger/witness.h"
 
 namespace patchcensus {
 namespace {
@@ -69,9 +70,10 @@ Json request_for(const Transaction& transaction, Revision as_of, bool unordered)
 }
 
 Result<Answer> answer_in(const Json& response, const Transaction& transaction) {
-  Answer answer{
-      .held = part_at(response, "succeeded") == true,
-      .revision = static_cast<Revision>(number_at(part_at(response, "header"), "revision"))};
+  const Json& header = part_at(response, "header");
+  Answer answer{.held = part_at(response, "succeeded") == true,
+                .revision = static_cast<Revision>(number_at(header, "revision")),
+                .generation = generation_of({.term = number_at(header, "raft_term")})};
   for (const Json& step : part_at(response, "responses")) {
     if (const Json& range = part_at(step, "response_range"); !range.is_null()) {
       TRY_ASSIGN(answer.found.emplace_back(), entries_in(range));

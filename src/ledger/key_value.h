@@ -71,6 +71,7 @@ struct Answer {
   Revision revision = absent;             // The ledger's afterwards, and so that of each put.
   std::vector<std::vector<Entry>> found;  // One list for each read of the branch taken.
   std::vector<uint64_t> counts;  // For each, its keys regardless of `limit` and `written_after`.
+  uint64_t generation = 0;       // Of the ledger (witness.h). Revisions count only within one.
 };
 
 // Blocks, for a bounded time. May be called from many threads at once.

@@ -30,9 +30,11 @@ Read Mirror::next_poll() const {
 }
 
 bool Mirror::take_poll(const Answer& answer) {
-  if (answer.revision < revision_) {  // The ledger was restored from a backup.
+  if (answer.generation != records_.generation || answer.revision < revision_) {
+    // The ledger was restored, so even a key at the revision that we know may be another.
+    if (!std::exchange(start_afresh_, true)) return false;
     *this = {};
-    return false;
+    records_.generation = answer.generation;
   }
   const std::vector<Entry>& changed = answer.found.front();
   if (start_afresh_) forget_all_but(changed, answer.revision);
@@ -57,8 +59,9 @@ bool Mirror::take_poll(const Answer& answer) {
   return !start_afresh_;
 }
 
-void Mirror::take_own_write(const Transaction& transaction, Revision revision) {
-  if (revision <= revision_) return;
+void Mirror::take_own_write(const Transaction& transaction, const Answer& answer) {
+  const Revision revision = answer.revision;
+  if (revision <= revision_ || answer.generation != records_.generation) return;
   for (const Put& put : transaction.puts) {
     if (!put.key.starts_with(keys::live) || written_here_after(put.key, revision)) continue;
     own_writes_[put.key] = revision;

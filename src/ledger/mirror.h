@@ -33,7 +33,7 @@ class Mirror {
   // this node. If false, poll again.
   [[nodiscard]] bool take_poll(const Answer& answer);
 
-  void take_own_write(const Transaction& transaction, Revision revision);
+  void take_own_write(const Transaction& transaction, const Answer& answer);
 
  private:
   void forget(const std::string& key, Revision as_of);

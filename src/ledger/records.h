@@ -96,6 +96,8 @@ struct MapRecord {
 
   // The revision at which the ledger accepted the import that gave it this name, if one did.
   Revision accepted = std::numeric_limits<Revision>::max();
+
+  uint64_t generation = 0;  // See shown_revision.
 };
 
 struct RegionSetRecord {
@@ -106,6 +108,7 @@ struct RegionSetRecord {
   uint64_t size_bytes = 0;
   uint64_t checksum = 0;
   int64_t stored_ms = 0;
+  uint64_t generation = 0;  // See shown_revision.
 };
 
 enum class Role { analyst, admin };
@@ -172,6 +175,7 @@ struct RetryRecord {
 struct ReceiptRecord {
   std::string request_hash;
   uint64_t made_clock_ms = 0;
+  uint64_t generation = 0;  // See shown_revision.
 };
 
 struct Activity {
@@ -211,6 +215,15 @@ struct Stored {
   Revision revision = absent;
   Revision created = absent;
 };
+
+// The revision that clients see, or `absent` if there is no record. A restored ledger gives out the
+// revisions since its backup a second time, so the generation that wrote the record is added. That
+// is a time in milliseconds (node/founding.cpp), and the sum still fits in a double.
+template <class Record>
+[[nodiscard]] Revision shown_revision(const Stored<Record>* stored) {
+  if (!stored) return absent;
+  return stored->revision + 1'000 * static_cast<Revision>(stored->record.generation);
+}
 
 // Sealed JSON. These exist for each record above.
 template <class Record>

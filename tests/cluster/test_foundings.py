@@ -106,3 +106,42 @@ def test_another_clusters_ledger_is_refused_as_a_backup_as_a_restored_folder_and
     ours.replace_disk(A, other.dir / "nodes" / A)
     ours.start(A)
     eventually(lambda: "belongs to the cluster" in ours.status())
+
+
+def test_after_a_restore_only_the_names_that_changed_have_other_revisions(new_cluster, tmp_path):
+    cluster = new_cluster("--control-nodes", 1, workers=1)
+    square = {"type": "Polygon", "coordinates": [[[0, 0], [1, 0], [1, 1], [0, 0]]]}
+    regions = {"type": "FeatureCollection", "features": [{"type": "Feature", "properties": {}, "geometry": square}]}
+
+    def revision(kind, name):
+        return next(each["revision"] for each in cluster.request("GET", f"/v1/{kind}").json()[kind] if each["name"] == name)
+
+    def change_everything():
+        """Returns the revisions, each of which must be the one that the next change has to name."""
+        seen = []
+        for _ in range(2):
+            body = {"name": "land", "synth": {"size": [8, 8]}, "overwrite": True, "if_revision": revision("maps", "land")}
+            version = cluster.wait(cluster.submit(body, "/v1/maps"))["id"]
+            seen.append(revision("maps", "land"))
+            path, key = f"/v1/maps/land/legend?if_revision={seen[-1]}", {"Idempotency-Key": version}
+            answers = [cluster.request("PUT", path, headers=key, json={"legend": {"10": "Forest"}}).json() for _ in range(2)]
+            seen.append(revision("maps", "land"))
+            assert answers == [{"revision": seen[-1]}] * 2
+            assert cluster.request("DELETE", f"/v1/maps/land?if_revision={seen[-1]}").ok
+            cluster.run("trash", "restore", version)
+            seen.append(revision("maps", "land"))
+            seen.append(cluster.request("PUT", "/v1/regions/plots", json=regions).json()["revision"])
+            assert seen[-1] == revision("regions", "plots")
+            cluster.run("regions", "delete", "plots")
+        return seen
+
+    cluster.wait(cluster.submit_synth("land"))
+    at_backup = revision("maps", "land")
+    ledger(cluster, "backup", tmp_path / "ledger.db")
+    before = change_everything()
+    cluster.down()
+    ledger(cluster, "restore", tmp_path / "ledger.db")
+    ledger(cluster, "take-over")
+    cluster.up()
+    assert revision("maps", "land") == at_backup
+    assert max(before) < min(change_everything()) < 2**53

@@ -61,7 +61,7 @@ Result<Replaces> take_overwrite(Json& request, const Caller& caller) {
   return caller.is_admin() ? Replaces::any_map : Replaces::own_map;
 }
 
-Result<> take_if_revision(Json& request, Proposal& proposal) {
+Result<> take_if_revision(const LiveRecords& live, Json& request, Proposal& proposal) {
   if (!request.contains("if_revision")) return {};
   const Json wanted = request["if_revision"];
   request.erase("if_revision");
@@ -70,7 +70,10 @@ Result<> take_if_revision(Json& request, Proposal& proposal) {
   }
   JobRecord& import = proposal.job;
   import.if_revision = wanted.get<Revision>();
-  proposal.transaction.conditions.push_back({keys::maps + import.map_name, import.if_revision});
+  // check_may_take_name compares it with this holder.
+  const auto* holder = find_in(live.maps, import.map_name);
+  proposal.transaction.conditions.push_back(
+      {keys::maps + import.map_name, holder ? holder->revision : absent});
   return {};
 }
 
@@ -182,7 +185,7 @@ Result<Proposal> propose_import(const Context& context, const Caller& caller, Js
   Proposal proposal{.job = {.user = caller.user, .kind = JobKind::import}};
   TRY_ASSIGN(proposal.job.map_name, take_map_name(request, "name"));
   TRY_ASSIGN(proposal.job.replaces, take_overwrite(request, caller));
-  TRY(take_if_revision(request, proposal));
+  TRY(take_if_revision(context.live(), request, proposal));
   TRY_ASSIGN(Json source, import_source_from(request, context.settings));
   TRY(check_may_take_name(context.live(), proposal.job));
   TRY(check_room_in_trash(context, caller.user));

@@ -49,6 +49,7 @@ Result<Put> named_again(const Context& context, const Caller& caller, TrashRecor
                 "The name {} is in use; delete what has it, or restore under another with --name.",
                 name);
   }
+  item.map.generation = item.region_set.generation = live.generation;
   if (item.is_map()) {
     TRY(live.check_readable(keys::maps + name));
     item.map.name = name;

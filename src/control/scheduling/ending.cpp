@@ -81,6 +81,7 @@ Transaction ending_of_import(const Context& context, const Stored<JobRecord>& jo
   const LiveRecords& live = context.live();
   const auto* holder = find_in(live.maps, map.name);
   map.accepted = job.created;
+  map.generation = live.generation;
   const Put naming{keys::maps + map.name, encode_record(map)};
   const Result<> readable =
       live.check_readable(naming.key).and_then([&] { return check_reads_back(naming); });
@@ -99,7 +100,7 @@ Transaction ending_of_import(const Context& context, const Stored<JobRecord>& jo
 Result<> check_may_take_name(const LiveRecords& live, const JobRecord& import) {
   TRY(live.check_readable(keys::maps + import.map_name));
   const auto* holder = find_in(live.maps, import.map_name);
-  TRY(check_revision(import.map_name, holder ? holder->revision : absent, import.if_revision));
+  TRY(check_revision(import.map_name, shown_revision(holder), import.if_revision));
   if (!holder || import.replaces == Replaces::any_map) return {};
   if (import.replaces == Replaces::nothing) {
     return fail(Problem::conflict,

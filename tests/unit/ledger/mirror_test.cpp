@@ -25,7 +25,7 @@ class MirrorTest : public testing::Test {
  protected:
   Answer commit(const Transaction& transaction) { return etcd.transact(transaction).value(); }
   void commit_here(const Transaction& transaction) {
-    mirror.take_own_write(transaction, commit(transaction).revision);
+    mirror.take_own_write(transaction, commit(transaction));
   }
   Answer ask() { return commit({.reads = {mirror.next_poll()}}); }
   void catch_up() {
@@ -75,6 +75,17 @@ TEST_F(MirrorTest, AnOlderPollDoesNotUndoOurOwnWrites) {
   commit_here(putting("submitted"));
   ASSERT_TRUE(mirror.take_poll(slow));
   EXPECT_EQ(owners(), (decltype(owners()){{"submitted", "ann"}}));
+}
+
+TEST_F(MirrorTest, NothingIsKeptOfAnotherGenerationThoughRevisionsAndCountsAgree) {
+  commit(putting("a"));
+  Answer former = ask();
+  former.generation = 7;
+  former.found.front().front().value = putting("a", "eve").puts.front().value;
+  ASSERT_TRUE(mirror.take_poll(former));
+  catch_up();
+  mirror.take_own_write(putting("late"), {.revision = former.revision + 1, .generation = 7});
+  EXPECT_EQ(owners(), (decltype(owners()){{"a", "ann"}}));
 }
 
 TEST_F(MirrorTest, ARecordThatCannotBeReadIsSetAsideByName) {
