@@ -99,3 +99,31 @@ def test_a_disk_is_lost_beside_a_good_one_whose_member_was_removed(cluster, vote
     cluster.replace_disk(B)
     cluster.start(voteless, B)
     assert cluster.wait(job, B)["state"] == "done"
+
+
+def leave_as_learner(cluster, node, tmp_path):
+    """It has the whole ledger and is down. Its etcd copied that while the node was held still, so no vote was asked for."""
+    cluster.kill(node)
+    cluster.replace_disk(node)
+    (tmp_path / "mishap").write_text('case "$*" in *existing*) kill -STOP $PPID;; esac')
+    process = subprocess.Popen([cluster.program, "control", "--config", cluster.config_file(node)])
+    try:
+        database = Path(cluster.node(node)["dir"]) / "ledger/member/snap/db"
+        eventually(lambda: database.exists() and b"live/maps/zebra" in database.read_bytes())
+        eventually(lambda: etcdctl(cluster, node, "endpoint", "status"))
+        cluster.kill(*(set(CONTROL) - {node}))
+    finally:
+        process.kill()
+        process.wait()
+    (tmp_path / "mishap").write_text("")
+
+
+@pytest.mark.parametrize("lost", [[B], [A, B]], ids=["one", "both others"])
+def test_disks_are_lost_beside_a_learner_that_has_everything(cluster, tmp_path, lost):
+    job = cluster.submit_synth("zebra")
+    cluster.wait(job)
+    leave_as_learner(cluster, C, tmp_path)
+    for node in lost:
+        cluster.replace_disk(node)
+    cluster.start(*CONTROL)
+    assert cluster.wait(job, C)["state"] == "done"
