@@ -17,6 +17,9 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   add_compile_options(-Wno-tsan)
 endif()
 
+# Finds bad memory accesses, undefined behaviour, leaks and races. Off because the program gets
+# slower, by how much was not measured. The presets asan, tsan and fuzz turn it on for tests. See
+# journal/simulation.md.
 set(PATCHCENSUS_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 if(PATCHCENSUS_SANITIZE)
   add_compile_options(-fsanitize=${PATCHCENSUS_SANITIZE} -fno-sanitize-recover=all

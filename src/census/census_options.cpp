@@ -93,6 +93,8 @@ std::vector<Option> metric_options() {
                "metrics` explains them.",
        .examples = metric_names,
        .store = [](const Json& v, Job& job) { job.metrics = v; }},
+      // Adds the medians. Off because they may take further passes: 6.2 s on a GeoTIFF whose one
+      // pass takes 4.4. Turn it on when they are wanted. See journal/medians.md.
       {.name = "medians",
        .type = flag(),
        .help = "Also reports exact medians.",
@@ -101,6 +103,9 @@ std::vector<Option> metric_options() {
              if (job.metrics.empty()) job.metrics = {"default"};
              job.metrics.emplace_back("medians");
            }},
+      // Another definition of edge, so there is no gain to measure. Off because the map's border is
+      // no edge between classes; turn it on to match a study that counts it. No journal entry
+      // covers it; see docs/reference/metrics.md.
       {.name = "count_boundary",
        .type = flag(),
        .help = "Counts no-data and the map's edge in te and ed.",
@@ -170,15 +175,21 @@ std::vector<Option> output_options() {
   }
   labels.insert(labels.end(), {true, false});
   return {
+      // Gives a row for each patch. Off because the table takes time and about 4 bytes a patch;
+      // turn it on to look at single patches. See journal/parquet.md.
       {.name = "patches",
        .type = flag(),
        .help = "A table of every patch.",
        .output = OutputKind::table,
        .store = [](const Json& v, Job& job) { job.patches = v; }},
+      // Gives shapes for a GIS. Off because it took 0.7 to 1.5 core-seconds where the census took
+      // 0.2; turn it on to draw or overlay patches. See journal/outlines.md.
       {.name = "polygons",
        .type = flag(),
        .help = "The patch table with each patch's outline, as a multipolygon.",
        .output = OutputKind::table},
+      // Gives the graph of neighbours. Off because it took 1.7 to 2.7 core-seconds where the census
+      // took 0.2; turn it on to study connectivity. See journal/outlines.md.
       {.name = "links",
        .type = flag(),
        .help = "A table of the pairs of patches of one class that lie within the radius of each "
@@ -200,6 +211,8 @@ std::vector<Option> output_options() {
        .type = classes(),
        .help = "Keeps only these classes in the tables.",
        .store = [](const Json& v, Job& job) { v.get_to(job.filter.classes); }},
+      // Lets a GIS place the table's rows. Off because it adds a column that plain tables do not
+      // need, whose cost was not measured; turn it on for a GIS. See journal/parquet.md.
       {.name = "geoparquet",
        .type = flag(),
        .help =

@@ -24,6 +24,7 @@ void add_choices(CLI::App& command, ClusterChoices& choices) {
   command.add_option("--s3-worker-secret-key", choices.worker_secret_key)
       ->envname("WORKER_AWS_SECRET_ACCESS_KEY");
   command.add_option("--s3-ca-file", store.ca_file, "The authority that signed the endpoint");
+  // Config::tls, in node/config.h, says why this is off and when to turn it on.
   command.add_flag("--tls", choices.tls,
                    "Use TLS for the API and the engine too, as for the ledger");
   // Each --set takes exactly one value. Otherwise CLI11 would split a JSON list at its commas.
@@ -84,6 +85,7 @@ void add_init(CLI::App& cluster) {
       ->delimiter(',');
   command.add_option("--listen", request->listen, "The IP address that control nodes listen on")
       ->capture_default_str();
+  // Config::allow_plain_text, in node/config.h, says why this is off and when to turn it on.
   command.add_flag("--allow-plain-text", request->allow_plain_text,
                    "Listen beyond loopback without --tls");
   command.add_option("--port", request->first_port, "The first of a control node's four ports")

@@ -28,6 +28,8 @@ void add_backup(CLI::App& ledger) {
   auto& command = *ledger.add_subcommand("backup", "Save the ledger of a running cluster");
   const auto options = add_config_options(command);
   command.add_option("FILE", options->backup_file, "Where to save it")->required();
+  // Saves removing an old backup first, which was not measured. Off so that a slip destroys
+  // nothing; turn it on to replace one. See journal/operations.md.
   command.add_flag("--overwrite", options->overwrite, "Replace FILE if it exists");
   on_run(command, [options]() -> Result<> {
     TRY_ASSIGN(const Config config, load_config(options->config_file, options->overrides));
@@ -45,6 +47,9 @@ void add_restore(CLI::App& ledger) {
       "restore", "Put a backup on a stopped control node, where it only reads until `take-over`");
   const auto options = add_config_options(command);
   auto* file = command.add_option("FILE", options->backup_file, "What `ledger backup` saved");
+  // Keeps what the ledger took after the last backup. Off because the disk may lack jobs that were
+  // acknowledged; turn it on when the ledger cannot heal and this disk is newer than every backup.
+  // It was tried once, and its gain was not measured. See journal/operations.md.
   auto* from_disk = command.add_flag("--from-disk")
                         ->description("Use this node's own disk instead, whatever it may lack");
   on_run(command, [options, file, from_disk]() -> Result<> {
@@ -88,6 +93,9 @@ void add_control_commands(CLI::App& app) {
   auto& control = *app.add_subcommand("control", "Run a control node, with its etcd and NATS");
   const auto options = add_config_options(control);
   control.add_option("--local-cluster", options->local_cluster)->group("");  // For `cluster up`.
+  // Keeps a rehearsal whose restore failed from starting as a real node. Off because a real node
+  // has no restored ledger; turn it on for every rehearsal. There is no gain to measure. See
+  // journal/bug-c6-rehearsal-as-a-twin.md.
   control.add_flag("--rehearsal", options->rehearsal,
                    "Start only if `ledger restore` has filled the folder");
   on_run(control, [options]() -> Result<> {

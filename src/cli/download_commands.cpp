@@ -110,7 +110,11 @@ void add_download(CLI::App& command, const std::string& output = "") {
                   "It appears only when whole. For a raster, .tif. For a table, .parquet,\n"
                   ".csv, a layer as .gpkg, .geojson, .shp and so on, or - for CSV on stdout")
       ->required();
+  // Saves removing an old file first, which was not measured. Off so that a slip destroys nothing;
+  // turn it on to replace one. See journal/bug-a3-old-side-files.md.
   command.add_flag("--overwrite", options->overwrite, "Replace that file if it exists");
+  // --wait saves polling. It is off so that the command returns at once; turn it on in a script
+  // that needs the job's end. Its gain was not measured, and no journal entry covers it.
   command.add_flag("--wait", options->wait, "First wait for the job to end");
   on_run_remote(command, [options](ApiClient& client) { return download(client, *options); });
 }

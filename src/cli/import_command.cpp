@@ -55,11 +55,19 @@ void add_import_command(CLI::App& app) {
   options->add_to(command);
   command.add_option("--to", options->folder, "A new folder, which `run` can then read")
       ->type_name("FOLDER");
+  // Builds chips, which make districts and grids about 1.6 times as fast. Off because they triple
+  // the index (0.092 to 0.29 bytes a cell) and are repaid only after some 25 jobs. Turn it on for a
+  // map that will get that many jobs with small regions. See journal/cut-packs.md.
   command.add_flag("--for-regions", options->for_regions, for_regions_help)->needs("--to");
   command.add_option("--name", options->target.name, "A name for it on the cluster")
       ->type_name("NAME");
+  // Saves removing the name's holder first, which was not measured. Off so that a slip destroys
+  // nothing; turn it on to replace it. See journal/conditional-names.md.
   command.add_flag("--overwrite", options->target.overwrite,
                    "Replace the cluster's map of that name");
+  // Imports a URL that the workers cannot or may not read. Off because the whole map then passes
+  // through this machine; turn it on for such a URL. It is not meant to gain time, and no gain was
+  // measured. See journal/tile-sets.md.
   command.add_flag("--upload", options->upload, "Read a URL on this machine, not on the workers");
   add_threads_option(command, options->threads);
   on_run(command, [options] { return import_map(*options); });

@@ -12,6 +12,8 @@ namespace {
 struct Options {
   std::string id;
   std::string format;
+  // --wait saves polling. It is off so that the command returns at once; turn it on in a script
+  // that needs the job's end. Its gain was not measured, and no journal entry covers it.
   bool wait = false;
 
   std::vector<std::string> map_names;
@@ -142,6 +144,8 @@ void add_submit(CLI::App& app) {
   command.get_option("--regions-out")
       ->needs(
           command.add_flag("--wait", options->wait, "Print the result instead of the job's id"));
+  // Saves removing an old file first, which was not measured. Off so that a slip destroys nothing;
+  // turn it on to replace one. See journal/bug-a3-old-side-files.md.
   command.add_flag("--overwrite", options->overwrite, "Replace the GeoPackage if it exists");
   command
       .add_option("--idempotency-key", options->idempotency_key,

@@ -80,6 +80,8 @@ void add_open_command(CLI::App& app) {
   const auto options = std::make_shared<OpenOptions>();
   options->add_to(command);
   command.get_option("raster")->required(false);
+  // Starts no browser. Off because most users want one; turn it on in a script or over ssh. There
+  // is no gain to measure, and no journal entry covers it.
   command.add_flag("--no-browser", options->no_browser, "Only print the page's address");
   command.add_option("--set", options->settings, "NAME=VALUE of a setting, such as basemap_url")
       ->allow_extra_args(false);

@@ -64,6 +64,8 @@ void add_regions_command(CLI::App& app) {
   add.add_option("--region-field", options->field, "The one field to keep; by default 'name'")
       ->type_name("NAME");
   add.add_option("--region-layer", options->layer, "If the file has several")->type_name("NAME");
+  // Saves removing the name's holder first, which was not measured. Off so that a slip destroys
+  // nothing; turn it on to replace it. See journal/conditional-names.md.
   add.add_flag("--overwrite", options->overwrite, "Replace a set of that name");
   on_run_remote(add, [options](ApiClient& client) { return add_set(client, *options); });
 

@@ -100,6 +100,8 @@ void add_synth_command(CLI::App& app) {
       ->delimiter('/')
       ->needs("--tiles");
   command.add_option("--to", options->folder, "Write an imported map instead")->type_name("FOLDER");
+  // As for `import`: districts and grids about 1.6 times as fast. Off because it triples the index;
+  // turn it on for some 25 such jobs or more. See journal/cut-packs.md.
   command.add_flag("--for-regions", options->for_regions, for_regions_help)->needs("--to");
   command.add_option("--name", options->name, "Have a cluster's workers make it instead")
       ->type_name("NAME");
@@ -107,6 +109,8 @@ void add_synth_command(CLI::App& app) {
   command.add_option("--preset", options->spec.preset, presets_help())->type_name("NAME");
   command.add_option("--seed", options->spec.seed, "The same seed gives the same map")
       ->type_name("N");
+  // Saves removing an old file first, which was not measured. Off so that a slip destroys nothing;
+  // turn it on to replace one. See journal/bug-a3-old-side-files.md.
   command.add_flag("--overwrite", options->overwrite,
                    "Replace the GeoTIFF or the named map if it exists");
   add_threads_option(command, options->threads);

@@ -16,10 +16,16 @@ struct ControlSettings {
   std::string cluster_id;
   uint32_t control_nodes = 1;
   std::string first_admin_token;  // Entered in a new ledger, once.
+  // Lets workers read these sources themselves, so that a map need not pass through the user's
+  // machine; no gain in time was measured. Off because every user can then read all that lies
+  // there, with the workers' rights. Name the places that all users may see. See
+  // journal/tile-sets.md and journal/reading-rasters.md.
   std::vector<std::string> import_url_prefixes;
   bool import_uploaded_geotiffs = true;
-  std::string
-      basemap_url;  // Of the tiles that the page shows beneath a map, with {z}, {x} and {y}.
+  // Of the tiles that the page shows beneath a map, with {z}, {x} and {y}. They help users to find
+  // their place, which was not measured. Off because the tiles' server learns where they look; turn
+  // it on with a server that you trust. No journal entry covers it; see docs/guide/page.md.
+  std::string basemap_url;
   std::string basemap_attribution;
 
   uint32_t max_pending_jobs = 4'000;

@@ -28,12 +28,18 @@ struct ControlAddress {
 // What an operator may tune, the same on every node. A member of this or of its base is a setting
 // if config.cpp names it.
 struct Settings : ControlSettings {
-  uint32_t pools = 0;         // Zero lets their number follow the number of workers.
-  uint32_t fan_in = 64;       // The most parts that one lead has.
+  uint32_t pools = 0;    // Zero lets their number follow the number of workers.
+  uint32_t fan_in = 64;  // The most parts that one lead has.
+  // `grain_side` gives even a small map many tasks, so that faults meet merges and later passes. No
+  // gain in speed was measured, and real maps have packs enough, so it is off. Turn it on in tests.
+  // See journal/medians.md and journal/fault-campaign.md.
   uint32_t grain_side = 0;    // Tasks are cut on multiples of this many cells; 0 for whole packs.
   uint32_t worker_cores = 0;  // Zero for all that the process may use.
   uint64_t cache_bytes = uint64_t{64} << 30;
   // If all workers run on one machine, a folder that they share in place of caches of their own.
+  // Each index is then built once, and not by each of a pool's four workers; the time saved was not
+  // measured. Off because workers on different machines have no local folder in common. `cluster
+  // up` turns it on. See journal/shards.md.
   std::string shared_cache;
 
   uint64_t max_ledger_bytes = default_ledger_bytes;
@@ -56,6 +62,9 @@ struct Credentials {
   std::string first_admin_token;  // Entered in a new ledger, once.
 
   // If there are any, the workers' file has these in place of the store's keys.
+  // They limit what a broken-into worker can do to the store, which is not a measured gain. Off
+  // because only the operator can make a second key; give one for any S3 store that has policies.
+  // No journal entry covers it; see SECURITY.md.
   std::string worker_access_key;
   std::string worker_secret_key;
 
@@ -68,7 +77,13 @@ struct Config {
   std::string dir;   // All that the node writes, apart from the store.
   std::vector<ControlAddress> control;
   std::string listen = "127.0.0.1";
-  bool tls = false;               // For the API and the engine. The ledger always has it.
+  // Hides tokens and passwords from the network. Off because nodes listen on loopback by default,
+  // and every client would need ca.pem. Turn it on whenever `listen` goes beyond loopback. Its cost
+  // in time was not measured. See journal/operations.md.
+  bool tls = false;  // For the API and the engine. The ledger always has it.
+  // Spares clients the certificate; no gain in time was measured. Off because tokens and passwords
+  // then cross the network readable. Turn it on only where the network itself is private and
+  // encrypted. No journal entry covers it; see SECURITY.md.
   bool allow_plain_text = false;  // To listen beyond loopback without `tls`.
   StoreSettings store;
   Settings settings;

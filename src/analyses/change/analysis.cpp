@@ -8,6 +8,8 @@
 namespace patchcensus {
 namespace {
 
+// Tells what became of each patch. Off because the summary needs no such table; turn it on to
+// follow single patches. It is an output, and no gain was measured. See journal/change.md.
 const Option fates{.name = fates_output,
                    .type = flag(),
                    .help =

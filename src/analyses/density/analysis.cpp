@@ -31,6 +31,8 @@ const Option measure{.name = "measure",
                      .type = one_of({"fad", "fac"}),
                      .help = "What the map and the five classes show: density or clustering.",
                      .fallback = "fad"};
+// Shows where the forest is dense. Off because the summary needs no map, which is as large as the
+// input; turn it on for a GIS. No gain was measured. See journal/moving-windows.md.
 const Option density{
     .name = density_output,
     .type = flag(),

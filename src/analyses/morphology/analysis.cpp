@@ -27,6 +27,8 @@ const Option edge_width{
     .type = distance(max_edge_width),
     .help = "The width of edges and perforations: up to 100 cells, or a length such as 100m.",
     .fallback = 1};
+// Shows where each class lies. Off because the summary needs no map, which is as large as the
+// input; turn it on for a GIS. No gain was measured. See journal/morphology.md.
 const Option class_map{
     .name = map_output,
     .type = flag(),
