@@ -1,7 +1,6 @@
 #include "ledger/raft_log.h"
 
 #include <algorithm>
-#include <array>
 #include <boost/crc.hpp>
 #include <vector>
 
@@ -14,7 +13,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t entry_record = 2;     // Its data: type, term, index, command.
+constexpr uint64_t member_record = 1;    // Its data: the ids of the member and its cluster.
+constexpr uint64_t entry_record = 2;     // Type, term, index, command.
 constexpr uint64_t state_record = 3;     // Term, vote, commit.
 constexpr uint64_t crc_record = 4;       // Starts a file with the CRC that the last one ended on.
 constexpr uint64_t snapshot_record = 5;  // Index, term.
@@ -31,6 +31,7 @@ uint32_t extend_crc(uint32_t crc, std::string_view bytes) {
 
 struct Segment {
   LogPosition end;
+  uint64_t member_id = 0;
   uint32_t crc = 0;
   size_t sound_bytes = 0;
   bool damaged = false;  // The record after those is not merely unfinished.
@@ -49,13 +50,13 @@ Segment scan(std::string_view bytes) {
   Segment segment;
   Reader reader(bytes);
   while (const auto length = reader.fixed<uint64_t>()) {
-    const std::string_view framed = reader.raw(length << 8 >> 8);
+    const std::string_view encoded = reader.raw(length << 8 >> 8);
     const size_t padding = reader.raw((length >> 56) & 7).size();
-    const Protobuf record = parse_protobuf(framed);
+    const Protobuf record = parse_protobuf(encoded);
     const uint64_t type = record.numbers[1];
     const auto crc = static_cast<uint32_t>(record.numbers[2]);
     const std::string_view data = record.bytes[3];
-    const size_t end = segment.sound_bytes + sizeof length + framed.size() + padding;
+    const size_t end = segment.sound_bytes + sizeof length + encoded.size() + padding;
     if (!reader.ok()) break;
     if (type == 0 || type > snapshot_record ||
         (type != crc_record && crc != extend_crc(segment.crc, data))) {
@@ -64,6 +65,7 @@ Segment scan(std::string_view bytes) {
     }
     segment.crc = crc;
     segment.sound_bytes = end;
+    if (type == member_record) segment.member_id = parse_protobuf(data).numbers[1];
     if (type != entry_record && type != snapshot_record) continue;
     // A later entry replaces any at or after its index; a snapshot may be of entries long past.
     const auto numbers = parse_protobuf(data).numbers;
@@ -84,23 +86,38 @@ std::vector<fs::path> files_newest_first(const fs::path& data_dir, const std::st
   return files;
 }
 
-std::string framed_state(uint64_t term, uint64_t commit, uint32_t crc) {
-  Writer state;
-  for (const uint64_t number : std::array<uint64_t, 6>{1 << 3, term, 2 << 3, 0, 3 << 3, commit}) {
-    state.number(number);
+// A protocol buffer whose fields are these numbers, and then the bytes if there are any.
+std::string protobuf_of(std::initializer_list<uint64_t> numbers, std::string_view bytes = "") {
+  Writer message;
+  uint64_t field = 0;
+  for (const uint64_t number : numbers) {
+    message.number(++field << 3);
+    message.number(number);
   }
-  const std::string data = state.take();
-  Writer record;
-  for (const uint64_t number :
-       std::array<uint64_t, 5>{1 << 3, state_record, 2 << 3, extend_crc(crc, data), 3 << 3 | 2}) {
-    record.number(number);
+  if (!bytes.empty()) {
+    message.number(++field << 3 | 2);
+    message.text(bytes);
   }
-  record.text(data);
+  return message.take();
+}
+
+std::string framed(uint64_t type, std::string_view data, uint32_t& crc) {
+  crc = extend_crc(crc, data);
+  const std::string record = protobuf_of({type, crc}, data);
   const uint64_t padding = (8 - record.size() % 8) % 8;
   Writer frame;
   frame.fixed<uint64_t>(record.size() | (padding == 0 ? 0 : (0x80 | padding) << 56));
-  frame.raw(record.take() + std::string(padding, '\0'));
+  frame.raw(record + std::string(padding, '\0'));
   return frame.take();
+}
+
+// The entry with which a leader gives a learner the vote. etcd passes over it for a voter.
+std::string promotion_of(uint64_t member_id, LogPosition at) {
+  constexpr uint64_t changes_members = 1;
+  constexpr uint64_t adds_voter = 0;
+  const std::string context = fmt::format(R"({{"id":{},"isPromote":true}})", member_id);
+  return protobuf_of({changes_members, at.term, at.index},
+                     protobuf_of({/*request=*/0, adds_voter, member_id}, context));
 }
 
 }  // namespace
@@ -145,7 +162,11 @@ Result<> commit_raft_log(const fs::path& data_dir, uint64_t term) {
   TRY_ASSIGN(std::string bytes, read_file(files.front()));
   const Segment segment = scan(bytes);
   bytes.resize(segment.sound_bytes);
-  bytes += framed_state(term, end_of_raft_log(data_dir).index, segment.crc);
+  LogPosition end = end_of_raft_log(data_dir);
+  ++end.index;
+  uint32_t crc = segment.crc;
+  bytes += framed(entry_record, promotion_of(segment.member_id, end), crc);
+  bytes += framed(state_record, protobuf_of({term, /*vote=*/0, end.index}), crc);
   return write_file(files.front(), bytes, 0600);
 }
 

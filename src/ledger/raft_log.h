@@ -19,7 +19,8 @@ namespace patchcensus {
 [[nodiscard]] Result<> check_raft_log(const std::filesystem::path& data_dir);
 
 // Declares the whole log committed, and moves the member to `term`. etcd notes its commits
-// lazily, and when forced to go on alone it drops whatever lies beyond the last note.
+// lazily, and when forced to go on alone it drops whatever lies beyond the last note. One entry is
+// added, which gives the member the vote: a learner that drops the others would leave no voter.
 [[nodiscard]] Result<> commit_raft_log(const std::filesystem::path& data_dir, uint64_t term);
 
 }  // namespace patchcensus
