@@ -1,7 +1,9 @@
 #include "api/api_server.h"
 
+#include "api/confirmed_exchange.h"
 #include "api/routes.h"
 #include "base/text.h"
+#include "control/proof/confirming.h"
 #include "net/sha256.h"
 
 namespace patchcensus {
@@ -101,6 +103,20 @@ void handle(const ApiRoute& route, const Call& call) {
   });
 }
 
+// A store that is only full gives no proof, and it takes a delete before a purge to empty it.
+void handle_unless_unprovable(const ApiRoute& route, const Call& call) {
+  const Proof& proof = call.context().proof();
+  const bool may_free_space = route.method == "DELETE" && proof.doubt().empty();
+  if (!route.is_change() || route.cannot_wait || proof.is_current() || may_free_space) {
+    return handle(route, call);
+  }
+  prove_for_a_client(call.context(), [&route, call](const Result<>& proven) {
+    if (proven) return handle(route, call);
+    call.context().meters.refused_for_now += route.access == Access::submission ? 1 : 0;
+    call.refuse(proven.error());
+  });
+}
+
 struct Request {
   const ApiRoute& route;
   SharedExchange exchange;
@@ -108,7 +124,10 @@ struct Request {
   std::vector<std::string> parts;
 
   [[nodiscard]] Call call_by(const Caller& caller, Services& services) const {
-    return {services, std::make_shared<MeteredExchange>(exchange, services.memory, caller.user),
+    const SharedExchange inner =
+        route.is_change() ? std::make_shared<ConfirmedExchange>(exchange, services.control.context)
+                          : exchange;
+    return {services, std::make_shared<MeteredExchange>(inner, services.memory, caller.user),
             target, parts, caller};
   }
 };
@@ -124,12 +143,12 @@ void admit(Services& services, const Request& request, const Result<Caller>& cal
   const Call call = request.call_by(*caller, services);
   call.exchange->count_for(caller->user);
   const auto reserved = call.reserve(MeteredExchange::base_bytes);
-  reserved ? handle(request.route, call) : call.refuse(reserved.error());
+  reserved ? handle_unless_unprovable(request.route, call) : call.refuse(reserved.error());
 }
 
 void follow(Services& services, const Request& request) {
   if (const auto& refusal = services.control.context.surroundings.refusal_of_changes;
-      refusal && request.route.method != "GET") {
+      refusal && request.route.is_change()) {
     return turn_away(services, request.exchange, problem_response(*refusal));
   }
   if (request.route.access == Access::open) {

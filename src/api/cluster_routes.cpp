@@ -52,6 +52,9 @@ void get_readiness(const Call& call) {
     if (const auto founded = check_founded(call.context().live()); !founded) {
       return call.refuse(founded.error());
     }
+    if (const Proof& proof = call.context().proof(); !proof.has_begun()) {
+      return call.refuse({Problem::unavailable, proof.doubt()});
+    }
     call.exchange->respond(
         json_response({{"ready", true},
                        {"workers", call.context().runner.live_workers().size()},

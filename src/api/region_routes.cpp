@@ -5,6 +5,7 @@
 #include "control/maps.h"
 #include "control/names.h"
 #include "control/region_sets.h"
+#include "control/store_layout.h"
 
 namespace patchcensus {
 namespace {
@@ -54,7 +55,11 @@ void enter_set(const Call& call, const Terms& terms, const std::string& upload_i
       })(entered);
     };
     if (!set) return reply(fail(set.error()));
-    enter_region_set(call.context(), terms.change, *set, terms.overwrite, reply);
+    call.control().admission.prove_upload(
+        call.caller, geojson_key(upload_id), [=](const Result<>& proven) {
+          if (!proven) return reply(fail(proven.error()));
+          enter_region_set(call.context(), terms.change, *set, terms.overwrite, reply);
+        });
   });
 }
 

@@ -1,6 +1,14 @@
 #include "api/routes.h"
 
 namespace patchcensus {
+namespace {
+
+ApiRoute at_once(ApiRoute route) {
+  route.cannot_wait = true;
+  return route;
+}
+
+}  // namespace
 
 std::span<const ApiRoute> api_routes() {
   static const std::vector<ApiRoute> all{
@@ -8,7 +16,7 @@ std::span<const ApiRoute> api_routes() {
       {"GET", "/v1/jobs", list_jobs},
       {"GET", "/v1/jobs/{id}", get_job},
       {"GET", "/v1/jobs/{id}/request", get_job_request},
-      {"POST", "/v1/jobs/{id}/cancel", cancel_job},
+      at_once({"POST", "/v1/jobs/{id}/cancel", cancel_job}),
       {"GET", "/v1/jobs/{id}/result", get_result},
       {"GET", "/v1/jobs/{id}/patches", get_patches},
       {"GET", "/v1/jobs/{id}/outputs/{output}", get_output},
@@ -29,7 +37,7 @@ std::span<const ApiRoute> api_routes() {
       {"DELETE", "/v1/regions/{name}", remove_region_set},
       {"GET", "/v1/trash", get_trash},
       {"POST", "/v1/trash/{id}/restore", restore_trash_item},
-      {"DELETE", "/v1/trash/{id}", purge_trash_item},
+      at_once({"DELETE", "/v1/trash/{id}", purge_trash_item}),
       {"POST", "/v1/uploads", open_upload},
       {"DELETE", "/v1/uploads/{id}", remove_upload},
       {"PUT", "/v1/uploads/{id}/{object}", put_upload_object},
@@ -38,7 +46,7 @@ std::span<const ApiRoute> api_routes() {
       {"GET", "/v1/page", get_page_settings},
       {"GET", "/v1/tokens", list_tokens},
       {"POST", "/v1/tokens", create_token, Access::token, Body::json},
-      {"DELETE", "/v1/tokens/{id}", revoke_token},
+      at_once({"DELETE", "/v1/tokens/{id}", revoke_token}),
       {"GET", "/v1/cluster", get_cluster},
       {"GET", "/v1/openapi.json", get_openapi, Access::open},
       {"GET", "/v1/metrics", list_metrics, Access::open},

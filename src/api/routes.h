@@ -27,6 +27,12 @@ struct ApiRoute {
   void (*handle)(const Call& call);
   Access access = Access::token;
   Body body = Body::unread;
+
+  // A change is refused while the node has no proof (control/proof/proof.h). One that stops or
+  // frees something is made all the same, and only its confirmation waits.
+  bool cannot_wait = false;
+
+  [[nodiscard]] bool is_change() const { return method != "GET" && method != "HEAD"; }
 };
 
 [[nodiscard]] std::span<const ApiRoute> api_routes();

@@ -164,6 +164,10 @@ void Driver::on_message(Lane lane, std::string bytes) {
 void Driver::on_presence(Lane lane, const Presence& worker) {
   if (worker.leaving) {
     workers_[lane].erase(worker.name);
+    // It may have left for the lack of a stamp that a restored store will never have.
+    if (std::string key = runtime_.newest_stamp(); !key.empty()) {
+      runtime_.engine.send(lane, worker.address, encode(NewestStamp{std::move(key)}));
+    }
     return;
   }
   workers_[lane][worker.name] = runtime_.loop.now();

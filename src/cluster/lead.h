@@ -23,6 +23,9 @@ struct Runtime {
 
   // The addresses of a pool's workers. Only a driver knows them.
   std::function<std::vector<std::string>(uint32_t pool)> members_of;
+
+  // The key of a control node's newest stamp in the store, or an empty string.
+  std::function<std::string()> newest_stamp = [] { return ""; };
 };
 
 // Destroying it calls the branch off: its workers are told at their next heartbeat.

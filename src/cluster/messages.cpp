@@ -22,7 +22,7 @@ auto fields_of(T& v) {
     return std::tie(v.pools, v.fan_in, v.grain_side, v.empty_pools, v.wanted_leaves, v.is_busy);
   if constexpr (is_same_v<Plain, Order>) {
     return std::tie(v.job_id, v.urgent, v.kind, v.request, v.map_folders, v.output_folder,
-                    v.regions_key, v.carried, v.user, v.flow);
+                    v.regions_key, v.carried, v.user, v.flow, v.stamp);
   }
   if constexpr (is_same_v<Plain, Error>) return std::tie(v.problem, v.message);
   if constexpr (is_same_v<Plain, Effort>) {
@@ -48,6 +48,7 @@ auto fields_of(T& v) {
   }
   if constexpr (is_same_v<Plain, MapWarmth>)
     return std::tie(v.map, v.packs_of_map, v.first_indexes, v.further_indexes, v.missing_files);
+  if constexpr (is_same_v<Plain, NewestStamp>) return std::tie(v.key);
   if constexpr (is_same_v<Plain, NewMap>) return std::tie(v.folder, v.rect);
   if constexpr (is_same_v<Plain, LiveMaps>) return std::tie(v.is_known, v.newest, v.folders);
   if constexpr (is_same_v<Plain, Partner>) return std::tie(v.pool, v.name, v.address);

@@ -17,7 +17,7 @@ namespace patchcensus {
 
 // Changes with any format that workers read or write, and with anything that changes an answer or
 // a plan. The engine keeps each version's queues apart.
-inline constexpr uint32_t format_version = 38;
+inline constexpr uint32_t format_version = 39;
 
 // Names one part of one lead, within the process that the lead runs in.
 struct Ticket {
@@ -140,12 +140,17 @@ struct Assignment {
   std::vector<Partner> partners;
 };
 
+// From a control node to a worker that takes no work. See store/stamps.h.
+struct NewestStamp {
+  std::string key;
+};
+
 // A driver combines these two for every presence, and the first seldom changes.
 [[nodiscard]] uint64_t checksum_of(const LiveMaps& maps);
 [[nodiscard]] uint64_t checksum_of(const std::vector<Partner>& partners);
 
 using Message = std::variant<Task, Heartbeat, PartAnswer, Failure, HandBack, Decision, Presence,
-                             Assignment, Referral>;
+                             Assignment, Referral, NewestStamp>;
 
 [[nodiscard]] std::string encode(const Message& message);
 

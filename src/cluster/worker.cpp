@@ -83,6 +83,9 @@ void Worker::on_message(Lane lane, std::string bytes) {
   if (const auto* assignment = std::get_if<Assignment>(&*message)) {
     return on_assignment(*assignment);
   }
+  if (const auto* stamp = std::get_if<NewestStamp>(&*message)) {
+    return settings_.expect_stamp(stamp->key, /*is_newest=*/true);
+  }
   if (auto* referral = std::get_if<Referral>(&*message)) {
     return referrals_.on_referral(lane, std::move(*referral));
   }
@@ -161,6 +164,7 @@ void Worker::take(Lane lane, Queue queue, Task task) {
     task.may_be_referred = false;
     return runtime_.engine.enqueue(lane, queue, encode(task));
   }
+  settings_.expect_stamp(task.order.stamp, /*is_newest=*/false);
   // A copy waits until its lead says that it is still wanted.
   const bool may_start = !task.is_copy;
   held_.push_back({lane, queue, std::move(task), runtime_.loop.now(), may_start});

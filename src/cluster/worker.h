@@ -21,6 +21,10 @@ struct WorkerSettings {
   // For how long the store has answered no call of this worker's.
   std::function<Duration()> store_silence = [] { return Duration{}; };
 
+  // Told each stamp that the store must have, from a task or as its control node's newest.
+  std::function<void(const std::string& key, bool is_newest)> expect_stamp =
+      [](const std::string& /*key*/, bool /*is_newest*/) {};
+
   // If set, asked often while there is work. Once it is true, the process has crashed
   // and has a moment left to tell its leads.
   std::function<bool()> is_crashing;

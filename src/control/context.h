@@ -26,6 +26,7 @@ struct Context {
   LedgerQuota ledger_quota{*this};
 
   [[nodiscard]] const LiveRecords& live() const { return ledger.live(); }
+  [[nodiscard]] Proof& proof() const { return *surroundings.proof; }
 };
 
 }  // namespace patchcensus

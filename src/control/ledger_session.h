@@ -12,13 +12,10 @@
 #include "base/loop.h"
 #include "control/batcher.h"
 #include "control/gate.h"
+#include "control/reply.h"
 #include "ledger/mirror.h"
 
 namespace patchcensus {
-
-// Called once, on the loop's thread, and perhaps before the function that took it returns.
-template <class T = void>
-using Reply = std::function<void(Result<T>)>;
 
 class LedgerSession {
  public:

@@ -8,11 +8,11 @@ namespace {
 
 constexpr FormatTag result_tag = "PCres004";
 
+}  // namespace
+
 std::string result_key(const std::string& folder) {
   return folder + "result";
 }
-
-}  // namespace
 
 Result<> write_result(Store& store, const std::string& folder, const ResultFile& result) {
   Writer out;

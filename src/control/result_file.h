@@ -19,6 +19,8 @@ struct ResultFile {
 };
 
 // These block. `folder` is the attempt's.
+[[nodiscard]] std::string result_key(const std::string& folder);
+
 [[nodiscard]] Result<> write_result(Store& store, const std::string& folder,
                                     const ResultFile& result);
 

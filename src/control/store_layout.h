@@ -4,6 +4,7 @@
 //     results/<job id>/<attempt>/...    a job's result and patch table
 //     uploads/<upload id>/...           a map on its way in, a job's polygons, or a set of regions
 //     identity/<cluster id>             whose store it is (store/cluster_store.h)
+//     ledger/...                        marks and stamps (ledger/witness.h, store/stamps.h)
 //     kept                              the maps and sets that were there at the last take-over
 //     held                              all that was there then (garbage/hold.h)
 //
@@ -34,6 +35,10 @@ inline const std::string uploads_area = "uploads/";
 
 [[nodiscard]] inline std::string geojson_key(const std::string& upload_id) {
   return upload_folder(upload_id) + "geojson";
+}
+
+[[nodiscard]] inline std::string request_key(const std::string& upload_id) {
+  return upload_folder(upload_id) + "request";
 }
 
 }  // namespace patchcensus

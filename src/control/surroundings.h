@@ -8,6 +8,7 @@
 
 #include "base/loop.h"
 #include "base/result.h"
+#include "control/proof/proof.h"
 #include "ledger/space.h"
 
 namespace patchcensus {
@@ -31,6 +32,8 @@ struct Surroundings {
   // Why the node must take no work, while its store is not the cluster's. It does not block, and is
   // asked from many threads.
   std::function<std::string()> store_refusal = [] { return ""; };
+
+  Proof* proof = &no_proof_needed();
 
   // Set on a node that only reads, because its ledger does not own the store.
   std::optional<Error> refusal_of_changes;

@@ -23,6 +23,7 @@ struct Order {
   std::string carried;  // The Outcome::next_pass of the pass before. Empty in the first.
   std::string user;
   uint32_t flow = 0;  // Which queues its leaves go to (engine/engine.h). The driver chooses it.
+  std::string stamp;  // A store without this (store/stamps.h) is a copy that may lack the inputs.
 };
 
 struct Outcome {

@@ -1,6 +1,7 @@
 #include "ledger/keys.h"
 
 #include <fmt/core.h>
+#include <algorithm>
 
 namespace patchcensus::keys {
 
@@ -15,6 +16,11 @@ std::string history_of(std::string_view user) {
 std::string history_entry(std::string_view user, int64_t submitted_ms, std::string_view job_id) {
   return fmt::format("{}{:016x}-{}", history_of(user), ~static_cast<uint64_t>(submitted_ms),
                      job_id);
+}
+
+bool writes_more_than_a_heartbeat(const Transaction& transaction) {
+  const auto is_heartbeat = [](const Put& put) { return put.key.starts_with(heartbeats); };
+  return !transaction.removals.empty() || !std::ranges::all_of(transaction.puts, is_heartbeat);
 }
 
 }  // namespace patchcensus::keys

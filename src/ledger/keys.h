@@ -8,6 +8,8 @@
 #include <string>
 #include <string_view>
 
+#include "ledger/key_value.h"
+
 namespace patchcensus::keys {
 
 inline const std::string live = "live/";
@@ -24,6 +26,7 @@ inline const std::string clock = "live/clock";        // A ClockRecord. The ledg
 inline const std::string ended = "ended/";      // + job id: a JobRecord.
 inline const std::string closed = "closed/";    // + upload id: a ClosedUploadRecord.
 inline const std::string garbage = "garbage/";  // + control node's name: a GarbageRecord.
+inline const std::string stamps = "stamps/";    // + control node's number: a StampRecord.
 
 inline const std::string hold = "hold";  // A HoldRecord, if the ledger was ever restored.
 
@@ -43,5 +46,7 @@ inline constexpr std::string_view everybody = "*";
 [[nodiscard]] std::string history_of(std::string_view user);
 [[nodiscard]] std::string history_entry(std::string_view user, int64_t submitted_ms,
                                         std::string_view job_id);
+
+[[nodiscard]] bool writes_more_than_a_heartbeat(const Transaction& transaction);
 
 }  // namespace patchcensus::keys

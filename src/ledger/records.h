@@ -165,6 +165,12 @@ struct GarbageRecord {
   std::set<std::string> folders;
 };
 
+// How far the store had come at a control node's last change. See control/proof/stamped_ledger.h.
+struct StampRecord {
+  std::string key;
+  uint64_t generation = 0;  // Of the ledger.
+};
+
 // Ties an Idempotency-Key to the one job that it made.
 struct RetryRecord {
   std::string job_id;

@@ -137,7 +137,7 @@ Result<> Witness::put(const std::string& name) {
   std::unique_lock lock(mutex_);
   if (contains(names_, name)) return {};
   lock.unlock();
-  TRY(store_->put(folder_ + name, "This name tells how far the control nodes' logs reached.\n"));
+  TRY(store_->put(folder_ + name, ""));  // Most stores take an empty object even when full.
   lock.lock();
   names_.push_back(name);
   return {};

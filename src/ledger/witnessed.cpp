@@ -12,14 +12,10 @@ using namespace std::chrono_literals;
 
 constexpr auto wait_for_everyone = 3ms;
 constexpr auto wait_for_witness = 5s;
+constexpr auto wait_for_members = 2s;
 constexpr auto idle_period = 1s;
 constexpr auto pause_after_failure = 50ms;
 constexpr auto longest_pause = 20ms;
-
-bool writes_more_than_a_heartbeat(const Transaction& transaction) {
-  const auto is_heartbeat = [](const Put& put) { return put.key.starts_with(keys::heartbeats); };
-  return !transaction.removals.empty() || !std::ranges::all_of(transaction.puts, is_heartbeat);
-}
 
 }  // namespace
 
@@ -40,8 +36,39 @@ Witnessed::~Witnessed() {
 
 Result<Answer> Witnessed::transact(const Transaction& transaction) {
   TRY_ASSIGN(Answer answer, inner_.transact(transaction));
-  TRY(wait_until_safe(answer.revision, answer.held && writes_more_than_a_heartbeat(transaction)));
+  TRY(wait_until_safe(answer.revision,
+                      answer.held && keys::writes_more_than_a_heartbeat(transaction)));
   return answer;
+}
+
+// Each answer that was given had been seen on a majority. A store that is only slow is waited for.
+Result<> Witnessed::wait_until_marked() {
+  std::unique_lock lock(mutex_);
+  const Revision revision = reached_by(majority(), &Progress::seen);
+  const auto is_marked = [&] { return reached_by(majority(), &Progress::confirmed) >= revision; };
+  to_see_ = std::max(to_see_, revision);
+  to_mark_ = std::max(to_mark_, revision);
+  changed_.notify_all();
+  const uint64_t generation = generation_;
+  while (!changed_.wait_for(lock, wait_for_members, is_marked)) {
+    if (!store_trouble_.empty()) return fail(Error{Problem::unavailable, store_trouble_});
+    if (is_marking_ && generation_ == generation) continue;
+    return fail(
+        Problem::unavailable,
+        "No majority of the ledger's members answers; start the control nodes that are down.");
+  }
+  return {};
+}
+
+Result<> Witnessed::check_ownership(uint64_t generation) {
+  TRY(witness_.refresh());
+  if (witness_.generation() == generation) return {};
+  if (witness_.generation() < generation) {
+    return fail(Problem::unavailable,
+                "This node's store is from before the ledger's last restore; mount the real one.");
+  }
+  return fail(Problem::unavailable,
+              "A newer ledger has taken over the store; use the control nodes that were restored.");
 }
 
 void Witnessed::look_for(Revision revision) {
@@ -90,14 +117,15 @@ void Witnessed::follow(size_t node) {
     lock.unlock();
     const auto status = members_[node].status();
     lock.lock();
-    if (status) {
+    if (status && is_of_our_generation(*status)) {
       // A member tells of a commit before its own copy is on disk, but applies it only afterwards.
       for (const MemberStatus& claim : {earlier, *status}) {
         if (status->applied.index < claim.committed_index) continue;
+        if (generation_of(claim.applied) != generation_) continue;
         progress.position = std::max(progress.position, std::optional(status->applied));
         progress.seen = std::max(progress.seen, claim.revision);
       }
-      if (status->revision >= marked) progress.confirmed = marked;
+      if (status->revision >= marked) progress.confirmed = std::min(marked, progress.marked);
       earlier = *status;
     }
     const bool moved = before != std::pair(progress.seen, progress.confirmed);
@@ -112,6 +140,25 @@ void Witnessed::follow(size_t node) {
   }
 }
 
+// The revisions of a restored ledger are not those of the former one, so we begin afresh with it.
+bool Witnessed::is_of_our_generation(const MemberStatus& status) {
+  if (generation_of(status.applied) > generation_) {
+    generation_ = generation_of(status.applied);
+    std::ranges::fill(progress_, Progress());
+    to_see_ = to_mark_ = status.revision;
+    changed_.notify_all();
+  }
+  return generation_of(status.applied) == generation_;
+}
+
+// Our marks in another ledger's store could take that store away from it.
+Result<> Witnessed::record_if_ours(const Marks& marks) {
+  const uint64_t generation = generation_of(highest(marks));
+  if (witness_.marks().empty() || witness_.generation() != generation)
+    TRY(check_ownership(generation));
+  return witness_.record(marks);
+}
+
 void Witnessed::keep_marking() {
   const auto due = [&] {
     const Revision marked = reached_by(majority(), &Progress::marked);
@@ -123,9 +170,12 @@ void Witnessed::keep_marking() {
     Marks marks;
     for (const Progress& progress : sighted) marks.push_back(progress.position);
     if (highest(marks) == LogPosition{}) continue;
+    is_marking_ = true;
     lock.unlock();
-    const auto recorded = witness_.record(marks);
+    const auto recorded = record_if_ours(marks);
     lock.lock();
+    is_marking_ = false;
+    if (generation_of(highest(marks)) != generation_) continue;
     store_trouble_ = recorded ? "" : recorded.error().message;
     if (recorded) {
       for (size_t node = 0; node < marks.size(); ++node)

@@ -7,26 +7,33 @@
 //     usual case, and costs one round trip. The witness is told at once, but we do not wait.
 //   - The witness has it in the marks of a majority, none of whom can then vote without it. This
 //     costs a put in the store, and is how we go on while a member is down or slow.
+//
+// The first is enough for reads and for the nodes' own writes, which so go on without the store.
+// A client's change is confirmed only after wait_until_marked(), which insists on the second.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
 #include <vector>
 
 #include "ledger/etcd_gateway.h"
-#include "ledger/key_value.h"
+#include "ledger/owning_ledger.h"
 #include "ledger/witness.h"
 
 namespace patchcensus {
 
-class Witnessed final : public KeyValue {
+class Witnessed final : public OwningLedger {
  public:
   // `members` are in the order of the witness's nodes.
   Witnessed(KeyValue& inner, std::vector<EtcdGateway> members, Witness& witness);
   ~Witnessed() override;
 
   [[nodiscard]] Result<Answer> transact(const Transaction& transaction) override;
+  [[nodiscard]] uint64_t generation() const override { return generation_; }
+  [[nodiscard]] Result<> wait_until_marked() override;
+  [[nodiscard]] Result<> check_ownership(uint64_t generation) override;
 
   // Starts to ask the members whether they have this revision, as an answer will soon need.
   void look_for(Revision revision);
@@ -48,6 +55,8 @@ class Witnessed final : public KeyValue {
   [[nodiscard]] size_t majority() const { return members_.size() / 2 + 1; }
 
   void follow(size_t node);
+  [[nodiscard]] bool is_of_our_generation(const MemberStatus& status);
+  Result<> record_if_ours(const Marks& marks);
   void keep_marking();
   void keep_tidy();
 
@@ -60,6 +69,8 @@ class Witnessed final : public KeyValue {
   std::vector<Progress> progress_;
   Revision to_see_ = absent;
   Revision to_mark_ = absent;
+  std::atomic<uint64_t> generation_ = 0;  // The newest that a member has shown.
+  bool is_marking_ = false;
   std::string store_trouble_;
   bool stopping_ = false;
 

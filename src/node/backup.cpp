@@ -1,6 +1,8 @@
 #include "node/backup.h"
 #include "node/etcd_version.h"
 
+#include <thread>
+
 #include "control/garbage/hold.h"
 #include "control/garbage/kept_folders.h"
 #include "ledger/comparison.h"
@@ -20,6 +22,10 @@ namespace {
 
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
+
+// A former owner reads the marks before each confirmation and each step of removals, so it begins
+// none once they have moved on. This is time for those that it had begun to end.
+constexpr auto former_owners_last_steps = 1s;
 
 Result<> explain_damage(const std::string& place, const Result<>& checked) {
   if (!checked && checked.error().problem == Problem::conflict) {
@@ -132,6 +138,7 @@ Result<> take_over_store(const Config& config) {
   Witness witness(store, config.cluster_id, config.control.size());
   TRY(witness.refresh());
   TRY(refound_ledger(restored, node, witness));
+  std::this_thread::sleep_for(former_owners_last_steps);
   // Only now can the former ledger confirm nothing that these two would miss.
   TRY(keep_present_folders(*store));
   TRY(hold_present_folders(*store, random_hex(8)));

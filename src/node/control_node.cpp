@@ -8,7 +8,9 @@
 #include "base/process_memory.h"
 #include "cluster/driver.h"
 #include "control/control.h"
+#include "control/proof/prover.h"
 #include "net/asio_loop.h"
+#include "net/sha256.h"
 #include "node/backup.h"
 #include "node/control_servers.h"
 #include "node/control_settings.h"
@@ -77,7 +79,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   const std::jthread store_watch = watch_store(*store, config);
 
-  AsioLoop loop(Control::offload_threads + driver_threads);
+  AsioLoop loop(Control::offload_threads + Prover::offload_threads + driver_threads);
   loop.on_stop_signal([&] {
     keep_note(config, "stopped\n");
     loop.stop();
@@ -91,16 +93,23 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   Workloads workloads(store, {}, config.store, config.settings.memory.root_bytes());
   Runtime runtime{loop, *engine, workloads, lanes.address};
   Driver driver(runtime, driver_settings(config, node));
-  engine->start(driver);
-
   Surroundings surroundings = real_surroundings();
+  Prover prover({loop, *engine, driver, *store, servers, surroundings.random},
+                {.node = static_cast<uint32_t>(node),
+                 .nodes = static_cast<uint32_t>(config.control.size()),
+                 .secret = sha256_of("proof " + config.credentials.key)});
+  runtime.newest_stamp = [&prover] { return prover.newest_stamp(); };
+  engine->start(prover);
+
+  surroundings.proof = &prover;
   report_crashes(config, surroundings);
   surroundings.was_stopped_cleanly = !read_note(config).empty();
   surroundings.memory_bytes = private_memory_bytes;
   surroundings.store_refusal = [store] { return store->refusal(); };
   surroundings.ledger_space = [&servers] { return servers.ledger_space(); };
   surroundings.store_silence = [store] { return store->silence(); };
-  Control control(loop, servers, *store, driver, control_settings(config), std::move(surroundings));
+  Control control(loop, prover.ledger(), *store, driver, control_settings(config),
+                  std::move(surroundings));
   control.context.meters.votes = [&state] { return state.waiting_for().empty(); };
   TRY_ASSIGN(const auto api, serve_api(api_settings(config, node), control));
   keep_note(config, "");  // Only now, as a start that fails is no death.

@@ -13,7 +13,7 @@
 namespace patchcensus {
 
 // Starts etcd and NATS, and keeps them running until it is destroyed.
-class ControlServers final : public KeyValue {
+class ControlServers final : public OwningLedger {
  public:
   ControlServers(const Config& config, size_t node, const std::shared_ptr<ClusterStore>& store,
                  NodeState& state);
@@ -21,6 +21,12 @@ class ControlServers final : public KeyValue {
 
   // Goes through any member, so it works while our own is away. An error tells what we wait for.
   [[nodiscard]] Result<Answer> transact(const Transaction& transaction) override;
+
+  [[nodiscard]] uint64_t generation() const override { return witnessed_.generation(); }
+  [[nodiscard]] Result<> wait_until_marked() override { return witnessed_.wait_until_marked(); }
+  [[nodiscard]] Result<> check_ownership(uint64_t generation) override {
+    return witnessed_.check_ownership(generation);
+  }
 
   [[nodiscard]] LedgerSpace ledger_space() const { return upkeep_.space(); }
 

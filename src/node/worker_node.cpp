@@ -70,6 +70,7 @@ Result<> run_worker_node(const Config& config) {
                  .number = number_of(config),
                  .cores = cores,
                  .store_silence = [&] { return store->silence(); },
+                 .expect_stamp = std::bind_front(&ClusterStore::expect_stamp, store),
                  .is_crashing = is_crashing,
                  .job_that_crashed = job_that_crashed,
                  .memory_bytes = private_memory_bytes,

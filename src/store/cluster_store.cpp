@@ -10,6 +10,8 @@ namespace {
 
 constexpr auto bucket_is_trusted_for = std::chrono::seconds(10);
 constexpr auto unreadable_is_damaged_after = std::chrono::seconds(20);
+constexpr auto silent_nodes_stamp_counts_for = std::chrono::seconds(10);
+constexpr uint32_t most_control_nodes = 64;
 constexpr std::string_view identity_text =
     "The name of this object says which patchcensus cluster owns this store. Keep it.\n";
 const std::string identity_folder = "identity/";
@@ -76,8 +78,9 @@ ClusterStore::ClusterStore(std::shared_ptr<Store> store, Kind kind, std::string 
       now_(std::move(now)) {}
 
 Result<> ClusterStore::check() {
-  const Result<> owned =
-      breaker_.probe([&] { return check_owner(*store_, location_, cluster_id_); });
+  const Result<> owned = breaker_.probe([&] {
+    return check_owner(*store_, location_, cluster_id_).and_then([&] { return check_stamps(); });
+  });
   const std::lock_guard lock(mutex_);
   if (owned) {
     refusal_.clear();
@@ -92,8 +95,69 @@ Result<> ClusterStore::check() {
   return fail(Error{is_wrong_ ? Problem::unavailable : problem, message});
 }
 
+std::vector<Stamp> ClusterStore::stamps_to_find() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Stamp> stamps;
+  for (const auto& [node, expected] : expected_) {
+    if (!expected.is_found) stamps.push_back(expected.stamp);
+  }
+  return stamps;
+}
+
+Result<> ClusterStore::check_stamps() {
+  for (const Stamp& stamp : stamps_to_find()) {
+    TRY_ASSIGN(const bool is_found, has_stamp_or_later(*store_, stamp));
+    if (!is_found) {
+      return fail(Problem::conflict,
+                  "The store {} lacks {}, which a control node has written; check that every node "
+                  "has the store itself and not a copy of it.",
+                  location_, stamp.key());
+    }
+    const std::lock_guard lock(mutex_);
+    const auto expected = expected_.find(stamp.node);
+    if (expected != expected_.end() && expected->second.stamp == stamp)
+      expected->second.is_found = true;
+  }
+  return {};
+}
+
+void ClusterStore::expect_stamp(const std::string& key, bool is_newest) {
+  const auto stamp = Stamp::from_key(key);
+  if (!stamp || stamp->node >= most_control_nodes) return;
+  const std::lock_guard lock(mutex_);
+  const Instant now = now_();
+  if (is_newest) {
+    std::erase_if(expected_, [&](const auto& each) {
+      return now - each.second.since > silent_nodes_stamp_counts_for;
+    });
+  }
+  // A stamp that was found says nothing more, and its number may be from before a restore.
+  Expected& expected = expected_[stamp->node];
+  if (expected.stamp == *stamp) {
+    expected.since = now;
+  } else if (is_newest || expected.is_found || stamp->number > expected.stamp.number) {
+    expected = {*stamp, now};
+  }
+}
+
+void ClusterStore::set_doubt(std::string reason) {
+  const std::lock_guard lock(mutex_);
+  doubt_ = std::move(reason);
+}
+
+void ClusterStore::set_copy_refusal(std::string reason) {
+  const std::lock_guard lock(mutex_);
+  copy_refusal_ = std::move(reason);
+}
+
+Result<> ClusterStore::check_no_doubt(const std::string& key) const {
+  const std::lock_guard lock(mutex_);
+  if (doubt_.empty() || key.starts_with("ledger/")) return {};
+  return fail(Error{Problem::unavailable, doubt_});
+}
+
 Result<> ClusterStore::check_unless_trusted() {
-  if (kind_ == Kind::bucket) {
+  if (kind_ == Kind::bucket && stamps_to_find().empty()) {
     const std::lock_guard lock(mutex_);
     if (refusal_.empty() && now_() < trusted_until_) return {};
   }
@@ -102,7 +166,7 @@ Result<> ClusterStore::check_unless_trusted() {
 
 std::string ClusterStore::refusal() const {
   const std::lock_guard lock(mutex_);
-  return refusal_;
+  return refusal_.empty() ? copy_refusal_ : refusal_;
 }
 
 bool ClusterStore::is_wrong() const {
@@ -122,6 +186,7 @@ auto ClusterStore::between_checks(Call call) -> decltype(call()) {
 }
 
 Result<> ClusterStore::put(const std::string& key, std::string_view bytes) {
+  TRY(check_no_doubt(key));
   return between_checks([&] { return store_->put(key, bytes); });
 }
 
@@ -152,6 +217,7 @@ Result<std::string> ClusterStore::get(const std::string& key) {
   auto bytes = unless_unreadable(key, breaker_.guard([&] { return store_->get(key); }));
   if (bytes || bytes.error().problem != Problem::not_found) return bytes;
   TRY(check());
+  TRY(check_no_doubt(key));
   return between_checks([&] { return store_->get(key); });
 }
 
@@ -165,10 +231,12 @@ Result<std::string> ClusterStore::get_prefix(const std::string& key, uint64_t si
 
 Result<> ClusterStore::copy(const std::string& from, const std::string& to) {
   if (kind_ == Kind::folder) return Store::copy(from, to);  // Our get() knows an unreadable file.
+  TRY(check_no_doubt(to));
   return between_checks([&] { return store_->copy(from, to); });
 }
 
 Result<> ClusterStore::remove(const std::string& key) {
+  TRY(check_no_doubt(key));
   return between_checks([&] { return store_->remove(key); });
 }
 

@@ -4,6 +4,10 @@
 // working stores. So a cluster's store holds the object "identity/<cluster id>", written once when
 // the cluster is made, and a node neither writes to a store without it nor believes what such a
 // store says is absent. The id is in the name, so the object's bytes cannot spoil it.
+//
+// A copy of the store has the identity too, and only stamps (stamps.h) tell it apart. A worker
+// looks for those that its tasks name, whenever it looks for the identity. A control node has a
+// Prover, which says here what it has found.
 #pragma once
 
 #include <map>
@@ -11,7 +15,7 @@
 
 #include "base/loop.h"
 #include "store/circuit_breaker.h"
-#include "store/store.h"
+#include "store/stamps.h"
 
 namespace patchcensus {
 
@@ -29,8 +33,19 @@ class ClusterStore final : public Store {
   ClusterStore(std::shared_ptr<Store> store, Kind kind, std::string location,
                std::string cluster_id, std::function<Instant()> now);
 
-  // Reads the identity now.
+  // Reads the identity now, and the expected stamps that it has not yet found.
   [[nodiscard]] Result<> check();
+
+  // From now on, a store without that stamp or a later one is a copy. A node's newest stamp
+  // replaces what was expected of it, since a restore may have taken the store back.
+  void expect_stamp(const std::string& key, bool is_newest);
+
+  // Until an empty reason is given, data is neither written, removed nor believed to be absent.
+  // What lies under ledger/ is exempt, since that is how a node finds out where it is.
+  void set_doubt(std::string reason);
+
+  // Until an empty reason is given, refusal() gives this one.
+  void set_copy_refusal(std::string reason);
 
   // Why the node must take no work, or an empty string. It does not block. A bucket that has shown
   // its identity and then stops answering is no reason: workers have their caches.
@@ -61,6 +76,15 @@ class ClusterStore final : public Store {
     Instant last;
   };
 
+  struct Expected {
+    Stamp stamp;
+    Instant since;
+    bool is_found = false;
+  };
+
+  [[nodiscard]] Result<> check_stamps();
+  [[nodiscard]] std::vector<Stamp> stamps_to_find() const;
+  [[nodiscard]] Result<> check_no_doubt(const std::string& key) const;
   [[nodiscard]] Result<std::string> unless_unreadable(const std::string& key,
                                                       Result<std::string> bytes);
   [[nodiscard]] Result<> check_unless_trusted();
@@ -80,6 +104,9 @@ class ClusterStore final : public Store {
   std::string refusal_ = "The node has not yet read its store's identity.";
   bool is_wrong_ = false;
   Instant trusted_until_;
+  std::map<uint32_t, Expected> expected_;  // By control node.
+  std::string doubt_;
+  std::string copy_refusal_;
 };
 
 // Fails only on unusable settings. The store need not be there yet.

@@ -16,12 +16,13 @@ ControlSettings settings_of(const Scenario& scenario, uint32_t number) {
 }
 
 Surroundings surroundings_of(World& world, const Process& process, const ClusterStore& store,
-                             bool was_stopped_cleanly) {
+                             Proof& proof, bool was_stopped_cleanly) {
   return {.wall_clock_ms =
               [&] { return process.wall_clock_offset_ms + world.now().time_since_epoch() / 1ms; },
           .random = [&] { return world.dice.next(); },
           .memory_bytes = [&] { return process.memory_bytes(); },
           .store_refusal = [&] { return store.refusal(); },
+          .proof = &proof,
           .store_silence = [&] { return store.silence(); },
           .was_stopped_cleanly = was_stopped_cleanly};
 }
@@ -57,6 +58,7 @@ WorkerNode::WorkerNode(Fleet& fleet, uint32_t number)
                        .number = number,
                        .cores = fleet.scenario.cores_of(number),
                        .store_silence = [this] { return store->silence(); },
+                       .expect_stamp = std::bind_front(&ClusterStore::expect_stamp, store),
                        .is_crashing = [this] { return process.is_crashing(); },
                        .job_that_crashed = [this] { return process.job_that_crashed(); },
                        .memory_bytes = [this] { return process.memory_bytes(); },
@@ -76,20 +78,26 @@ WorkerNode::WorkerNode(Fleet& fleet, uint32_t number)
 }
 
 ControlNode::ControlNode(Fleet& fleet, uint32_t number)
-    : Node(fleet, fmt::format("control-{}", number), Control::offload_threads + driver_threads,
+    : Node(fleet, fmt::format("control-{}", number),
+           Control::offload_threads + Prover::offload_threads + driver_threads,
            std::string(control_address)),
-      ledger(fleet.world, fleet.ledger, process),
+      ledger(fleet.world, fleet.ledger, *store, process),
       driver(runtime, {.own_lane = number,
                        .plan = fleet.scenario.plan,
                        .lane_of_node = {{"control-0", 0}, {"control-1", 1}, {"control-2", 2}}}),
-      control(process, ledger, *store, driver, settings_of(fleet.scenario, number),
-              surroundings_of(fleet.world, process, *store, !std::exchange(note, "").empty())) {
+      prover(
+          {process, engine, driver, *store, ledger, [&fleet] { return fleet.world.dice.next(); }},
+          {.node = number, .nodes = fleet.scenario.control_nodes, .secret = "secret"}),
+      control(
+          process, prover.ledger(), *store, driver, settings_of(fleet.scenario, number),
+          surroundings_of(fleet.world, process, *store, prover, !std::exchange(note, "").empty())) {
   process.on_stop = [this] { note = "stopped"; };
   link->before_put = [this, &fleet](const auto& key) {
     return fleet.before_driver_puts(process, key);
   };
   watch_store(*this, [](bool /*is_ours*/) {});
-  engine.start(driver);
+  runtime.newest_stamp = [this] { return prover.newest_stamp(); };
+  engine.start(prover);
 }
 
 Fleet::Fleet(World& in_world, const Scenario& of_scenario)

@@ -4,6 +4,7 @@
 #include "cluster/driver.h"
 #include "cluster/worker.h"
 #include "control/control.h"
+#include "control/proof/prover.h"
 #include "sim/lanes.h"
 #include "sim/ledger.h"
 #include "sim/scenario.h"
@@ -42,6 +43,7 @@ struct ControlNode : Node {
 
   LedgerLink ledger;
   Driver driver;
+  Prover prover;
   Control control;
   uint64_t unanswered_calls = 0;
 };
@@ -53,7 +55,8 @@ class Fleet {
   // Every process's connection to that lane.
   void cut_all(Lane lane, Duration notice);
 
-  // Until two work, as collecting garbage takes two. A real ledger has no quorum with fewer.
+  // Until two work, as a proof and collecting garbage take two. A real ledger has no quorum with
+  // fewer.
   void replace_control_nodes();
 
   World& world;

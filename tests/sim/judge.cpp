@@ -5,6 +5,8 @@
 #include "control/store_layout.h"
 #include "ledger/keys.h"
 #include "sim/answers.h"
+#include "sim/ledger.h"
+#include "store/stamps.h"
 
 namespace patchcensus::sim {
 namespace {
@@ -127,6 +129,7 @@ void Judge::on_pending(const JobRecord& job) {
                  "a job is bound to its map", "job {} is not on the current version", job.id);
   request.job_id = job.id;
   jobs_[job.id] = {.record = job, .request = &request, .accepted = commits_, .began = world_.now()};
+  jobs_[job.id].copies_before = store_copies_.size();
 }
 
 void Judge::on_ended(const JobRecord& job) {
@@ -176,6 +179,12 @@ bool Judge::names_a_difference_from_a_copy(const std::string& message) const {
   });
 }
 
+// A copy that is older than a job is found out before it does harm, and one that is younger costs
+// the job one more try.
+bool Judge::has_met_damage_twice(const Known& job) const {
+  return store_copies_.size() - job.copies_before + (damaged_keys_.empty() ? 0 : 1) >= 2;
+}
+
 bool Judge::is_true_reason(const Known& job) const {
   const Error& error = job.record.error;
   const auto mentions = [&](const std::string& words) {
@@ -184,7 +193,7 @@ bool Judge::is_true_reason(const Known& job) const {
   if (job.record.cancelled) return job.cancel_sent;
   if (error.problem == Problem::damaged)
     return std::ranges::any_of(damaged_keys_, mentions) ||
-           names_a_difference_from_a_copy(error.message);
+           (has_met_damage_twice(job) && names_a_difference_from_a_copy(error.message));
   if (error.problem == Problem::conflict) {
     return job.request->source && live_.maps.contains(map_name) &&
            (job.request->body["overwrite"] == false || named_by_ > job.accepted);
@@ -248,7 +257,7 @@ bool Judge::is_in_use(const std::string& key) const {
     return job.state == JobState::done && (!job.expired || is_restorable(job.due_clock_ms)) &&
            holds(result_folder(job.id, job.attempt));
   };
-  return holds("identity/") || std::ranges::any_of(jobs_, needs) ||
+  return holds("identity/") || holds("ledger/") || std::ranges::any_of(jobs_, needs) ||
          std::ranges::any_of(live_.trash, is_in_trash) ||
          std::ranges::any_of(live_.maps,
                              [&](auto& map) { return holds(map.second.record.folder); }) ||
@@ -256,7 +265,21 @@ bool Judge::is_in_use(const std::string& key) const {
                              [&](auto& open) { return holds(upload_folder(open.first)); });
 }
 
+// It runs every job again, in attempts of which the former ledger's records say that they lost.
+void Judge::let_a_successor_take_over() {
+  world_.note("fault: another ledger takes over");
+  objects_.contents[successors_folder + "marks"];
+  for (const auto& [id, job] : jobs_) {
+    const std::string key = result_folder(id, "successor") + "result";
+    objects_.contents[key];
+    successors_keys_.insert(key);
+  }
+}
+
 void Judge::on_remove(const std::string& key) {
+  if (Stamp::from_key(key)) return;
+  world_.require(!successors_keys_.contains(key), "one ledger owns the store",
+                 "{} was removed by a former ledger", key);
   ++world_.counts["objects collected"];
   removed_keys_.insert(key);
   world_.require(!is_in_use(key), "nothing live is collected", "{} was removed", key);

@@ -22,6 +22,7 @@ class Judge {
   Request& enter(Request request);
   void on_cancel_sent(const std::string& job_id) { jobs_.at(job_id).cancel_sent = true; }
   void on_damage(const std::string& key) { damaged_keys_.insert(key); }
+  void let_a_successor_take_over();
   void on_store_copied(Mount copy) { store_copies_.push_back(std::move(copy)); }
 
   // These strike at poisonous and unlucky jobs, and return whether the store takes the write.
@@ -56,6 +57,7 @@ class Judge {
     uint32_t strokes_of_bad_luck = 0;
     std::set<const Process*> swollen_workers;
     Instant began;
+    size_t copies_before = 0;  // Of the store.
   };
 
   [[nodiscard]] Known* job_that_writes(const std::string& key);
@@ -63,6 +65,7 @@ class Judge {
   void on_ended(const JobRecord& job);
   void on_named(const Put& put);
   void check_answer(const Known& job);
+  [[nodiscard]] bool has_met_damage_twice(const Known& job) const;
   [[nodiscard]] bool names_a_difference_from_a_copy(const std::string& message) const;
   [[nodiscard]] bool is_true_reason(const Known& job) const;
   [[nodiscard]] Request* request_of(const JobRecord& job);
@@ -77,6 +80,7 @@ class Judge {
   std::set<std::string> damaged_keys_;
   std::set<std::string> removed_keys_;
   std::vector<Mount> store_copies_;
+  std::set<std::string> successors_keys_;
   uint64_t ends_ = 0;
   uint64_t commits_ = 0;
   uint64_t named_by_ = 0;  // The commit that accepted the request which last gave the map its name.

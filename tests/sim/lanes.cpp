@@ -123,7 +123,7 @@ void Endpoint::receive(Connection& connection, std::function<void(EngineListener
 void Endpoint::send(Lane lane, std::string_view address, std::string message) {
   if (address != control_address) lanes_.last_work = world_.now();
   ++world_.counts["cost: messages sent"];
-  if (lanes_.garbling == Lanes::Garbling::next_answer) {
+  if (lanes_.garbling == Lanes::Garbling::next_answer && address != control_address) {
     Message decoded = decode_message(message).value();
     if (auto* answer = std::get_if<PartAnswer>(&decoded); answer && !answer->bytes.empty()) {
       answer->bytes.pop_back();

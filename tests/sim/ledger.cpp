@@ -84,4 +84,10 @@ Result<Answer> LedgerLink::transact(const Transaction& transaction) {
   return answer;
 }
 
+Result<> LedgerLink::check_ownership(uint64_t /*generation*/) {
+  TRY_ASSIGN(const auto marks, store_.list(successors_folder));
+  if (marks.empty()) return {};
+  return fail(Problem::unavailable, "A newer ledger has taken over the store.");
+}
+
 }  // namespace patchcensus::sim

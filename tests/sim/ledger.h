@@ -1,8 +1,9 @@
 // The ledger: one linearizable map, and each process's unreliable way to it.
 #pragma once
 
-#include "ledger/key_value.h"
+#include "ledger/owning_ledger.h"
 #include "sim/process.h"
+#include "store/store.h"
 
 namespace patchcensus::sim {
 
@@ -31,19 +32,28 @@ struct LedgerDamage {
   void apply_to(Answer& answer) const;
 };
 
+// Stands for the marks of a newer ledger that has taken over the store.
+inline const std::string successors_folder = "ledger/successor/";
+
 // After an error, the transaction has committed, will commit later, or never will.
-class LedgerLink final : public KeyValue {
+class LedgerLink final : public OwningLedger {
  public:
-  LedgerLink(World& world, Ledger& ledger, Process& process)
-      : world_(world), ledger_(ledger), process_(process) {}
+  LedgerLink(World& world, Ledger& ledger, Store& store, Process& process)
+      : world_(world), ledger_(ledger), store_(store), process_(process) {}
 
   Result<Answer> transact(const Transaction& transaction) override;
+
+  // This ledger has no disks that could go back, so there is nothing to mark.
+  [[nodiscard]] uint64_t generation() const override { return 0; }
+  Result<> wait_until_marked() override { return {}; }
+  Result<> check_ownership(uint64_t generation) override;
 
   LedgerDamage damage;
 
  private:
   World& world_;
   Ledger& ledger_;
+  Store& store_;
   Process& process_;
 };
 

@@ -37,8 +37,10 @@ class Run {
     }
     clients_.plan_errands();
     world_.run_for(scenario_.storm);
+    fleet_.replace_control_nodes();
     await_jobs();
     await_rest();
+    if (world_.dice.chance(0.2)) lose_the_store_to_a_successor();
     world_.note("runs", fmt::format("with {} workers left, and tasks of up to {} ms",
                                     workers_left(), scenario_.work_time / 1ms));
     world_.counts["events"] = world_.events();
@@ -94,6 +96,20 @@ class Run {
     const bool is_tidy = await([&] { return !judge_.any_garbage(); });
     world_.require(is_tidy, "garbage is collected", "{} is still there",
                    judge_.any_garbage().value_or(""));
+  }
+
+  void lose_the_store_to_a_successor() {
+    const Duration round = scenario_.control.clock_step();
+    world_.run_for(world_.dice.up_to(round));
+    judge_.let_a_successor_take_over();
+    for (ControlNode* node : fleet_.controls) {
+      node->process.after({}, [this, node] {
+        node->prover.prove([this](const Result<std::string>& proven) {
+          world_.require(!proven, "one ledger owns the store", "a former ledger got its proof");
+        });
+      });
+    }
+    world_.run_for(3 * round);
   }
 
   World world_;

@@ -114,11 +114,18 @@ class Faults {
     mount_wrong_store({{"identity/theirs", ""}, {"uploads/theirs/geojson", "{}"}});
   }
 
-  // It has the identity, so workers use it, and what they write there must never be confirmed.
+  // It has the identity and the newest stamps, and what is written there must never be confirmed.
   void give_workers_a_copy_of_the_store() {
-    const auto copy = std::make_shared<MemoryStore>();
-    copy->contents = fleet_.objects.contents;
-    judge_.on_store_copied(copy);
+    const Mount copy = copy_of_the_store();
+    for (WorkerNode* node : some_workers()) mount(*node, copy);
+  }
+
+  // For a lone control node, that would be the same as moving the store.
+  void give_a_control_node_a_copy_of_the_store() {
+    if (fleet_.controls.size() == 1) return;
+    const Mount copy = copy_of_the_store();
+    mount(control_, copy);
+    if (dice_.chance(0.5)) return;
     for (WorkerNode* node : some_workers()) mount(*node, copy);
   }
 
@@ -139,6 +146,13 @@ class Faults {
   }
 
  private:
+  Mount copy_of_the_store() {
+    auto copy = std::make_shared<MemoryStore>();
+    copy->contents = fleet_.objects.contents;
+    judge_.on_store_copied(copy);
+    return copy;
+  }
+
   void mount_wrong_store(const std::map<std::string, std::string>& contents) {
     const auto wrong = std::make_shared<MemoryStore>();
     wrong->contents = contents;
@@ -221,6 +235,7 @@ constexpr std::array kinds{KIND(kill_workers),
                            KIND(leave_a_mount_point_empty),
                            KIND(share_another_clusters_store),
                            KIND(give_workers_a_copy_of_the_store),
+                           KIND(give_a_control_node_a_copy_of_the_store),
                            KIND(damage_a_control_nodes_ledger)};
 
 // A fault that meets no job shows little, so it waits for one while the storm lasts.

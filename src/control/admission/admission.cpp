@@ -3,6 +3,8 @@
 #include "control/admission/long_requests.h"
 #include "control/garbage/tombstones.h"
 #include "control/maps.h"
+#include "control/proof/confirming.h"
+#include "control/store_layout.h"
 #include "ledger/keys.h"
 #include "net/sha256.h"
 
@@ -43,6 +45,19 @@ void Admission::submit(Submission submission, Reply<JobStatus> reply) {
   const auto shared = std::make_shared<const Case>(std::move(opened));
   context_.ledger_quota.prepare(shared->caller.user, [this, shared](const Result<>& prepared) {
     prepared ? judge(shared, false) : shared->reply(fail(prepared.error()));
+  });
+}
+
+// The object is looked for after the proof, since a mount can change at any time.
+void Admission::prove_upload(const Caller& caller, const std::string& key, const Reply<>& reply) {
+  const auto find = [&store = context_.store, key]() -> Result<> {
+    const auto found = store.get_prefix(key, 1);
+    if (found) return {};
+    return fail(Problem::unavailable, "{} was written, but cannot be read; try again. {}", key,
+                found.error().message);
+  };
+  prove_for_a_client(context_, [this, user = caller.user, find, reply](const Result<>& proven) {
+    proven ? store_gate_.offload(user, find, reply) : reply(proven);
   });
 }
 
@@ -126,7 +141,12 @@ void Admission::store_request(const Shared& submission, const std::string& reque
         submission->caller.user,
         [=, &store = context_.store] { return write_long_request(store, *upload, request); },
         [this, stored](const Result<>& written) {
-          written ? judge(stored, false) : refuse_unless_repeated(stored, written.error());
+          if (!written) return refuse_unless_repeated(stored, written.error());
+          prove_upload(stored->caller, request_key(stored->request_upload),
+                       [this, stored](const Result<>& proven) {
+                         proven ? judge(stored, false)
+                                : refuse_unless_repeated(stored, proven.error());
+                       });
         });
   });
 }

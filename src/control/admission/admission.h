@@ -36,6 +36,10 @@ class Admission {
   // may yet. After any other error it never will.
   void submit(Submission submission, Reply<JobStatus> reply);
 
+  // Sees that an object which this node has just written is in the live store. Call it before the
+  // ledger names that object.
+  void prove_upload(const Caller& caller, const std::string& key, const Reply<>& reply);
+
  private:
   struct Case;
   using Shared = std::shared_ptr<const Case>;

@@ -10,10 +10,6 @@ namespace {
 
 constexpr FormatTag request_tag = "PCreq001";
 
-std::string request_key(const std::string& upload_id) {
-  return upload_folder(upload_id) + "request";
-}
-
 std::string longest_member(const Json& object) {
   std::pair<size_t, std::string> longest;
   for (const auto& [name, value] : object.items()) {

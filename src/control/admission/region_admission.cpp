@@ -153,7 +153,12 @@ void RegionAdmission::place(const Submission& submission, const SharedGeoJson& g
         [=, &store = context_.store, maps = maps_] {
           return place_and_store(store, *maps, *placing, *upload);
         },
-        go_on);
+        [=, this](const Result<Placed>& placed) {
+          if (!placed) return go_on(placed);
+          admission_.prove_upload(
+              submission.caller, placed->stored.key,
+              [=](const Result<>& proven) { go_on(proven ? placed : fail(proven.error())); });
+        });
   });
 }
 

@@ -29,8 +29,9 @@ Result<std::vector<std::string>> keys_below(Store& store, const std::vector<std:
   return keys;
 }
 
-Result<> remove_all(Store& store, const std::vector<std::string>& keys) {
-  for (const std::string& key : keys) TRY(store.remove(key));
+Result<> remove_all(Context& context, uint64_t generation, const std::vector<std::string>& keys) {
+  TRY(context.proof().check_ownership(generation));
+  for (const std::string& key : keys) TRY(context.store.remove(key));
   return {};
 }
 
@@ -61,8 +62,17 @@ void Collector::advance_clock() {
                            [](const Result<Answer>& /*the_next_poll_tells*/) {});
 }
 
+// A store that is only full gives no proof, but is not in doubt.
 void Collector::begin_round() {
   collecting_ = true;
+  generation_ = context_.proof().generation();
+  context_.proof().prove([this](const Result<std::string>& proven) {
+    collecting_ = proven || context_.proof().doubt().empty();
+    collecting_ ? take_stock() : warn(proven.error());
+  });
+}
+
+void Collector::take_stock() {
   offload_for(
       context_.loop,
       [this] { return take_inventory(context_.key_value, context_.store, context_.settings); },
@@ -115,7 +125,8 @@ void Collector::remove(std::vector<std::string> keys) {
   std::vector<std::string> step(first, keys.end());
   keys.erase(first, keys.end());
   offload_for(
-      context_.loop, [this, step = std::move(step)] { return remove_all(context_.store, step); },
+      context_.loop,
+      [this, step = std::move(step)] { return remove_all(context_, generation_, step); },
       [this, keys = std::move(keys)](const Result<>& removed) mutable {
         removed ? remove(std::move(keys)) : skip_suspect(removed.error());
       });

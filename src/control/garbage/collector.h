@@ -4,6 +4,9 @@
 // makes a round when the clock moves. A node reads the ledger through one member, whose disk may be
 // damaged. So it removes a folder only if a second node has also found it dead (garbage.h). The
 // other dead folders it reports in the ledger, for a second node to confirm.
+//
+// What is dead in this ledger may be alive in one that has taken over the store. So each step of
+// removals first reads that we still own the store, after the listing that found those objects.
 #pragma once
 
 #include <memory>
@@ -22,6 +25,7 @@ class Collector {
  private:
   void advance_clock();
   void begin_round();
+  void take_stock();
   void next_suspect();
   void remove_if_confirmed(std::vector<std::string> dead_folders);
   void remove(std::vector<std::string> keys);
@@ -33,6 +37,7 @@ class Collector {
   Instant clock_seen_;
 
   bool collecting_ = false;
+  uint64_t generation_ = 0;  // Of the ledger, when the round began.
   std::shared_ptr<const Inventory> inventory_;
   size_t suspects_left_ = 0;
   std::set<std::string> unconfirmed_;

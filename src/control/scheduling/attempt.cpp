@@ -24,8 +24,7 @@ constexpr Duration ledger_retry_pause = 20ms;
 // The job has every output that it asked for, and the store has every part of those and its result.
 Result<> check_result_is_whole(Store& store, const JobRecord& job, const std::string& folder,
                                const Outcome& outcome) {
-  std::vector<std::string> keys;
-  keys.reserve(outcome.entries.parts.size());
+  std::vector<std::string> keys{result_key(folder)};
   for (const EntryPart& part : outcome.entries.parts) {
     keys.push_back(entry_part_key(folder, part.checksum));
   }
@@ -41,13 +40,18 @@ Result<> check_result_is_whole(Store& store, const JobRecord& job, const std::st
   return check_present(store, folder, keys);
 }
 
-// After an import, also learns from the new map what the ledger is to say about it.
-Result<Manifest> make_durable(Store& store, const JobRecord& job, const std::string& attempt,
-                              const Outcome& outcome) {
+Result<> store_result(Store& store, const JobRecord& job, const std::string& attempt,
+                      const Outcome& outcome) {
   const WorkingFor working(job.id);
   const ResultFile result{on_one_line(outcome.document), outcome.outputs, outcome.entries};
+  return write_result(store, result_folder(job.id, attempt), result);
+}
+
+// After an import, also learns from the new map what the ledger is to say about it.
+Result<Manifest> check_stored(Store& store, const JobRecord& job, const std::string& attempt,
+                              const Outcome& outcome) {
+  const WorkingFor working(job.id);
   TRY(check_result_is_whole(store, job, result_folder(job.id, attempt), outcome));
-  TRY(write_result(store, result_folder(job.id, attempt), result));
   if (job.kind != JobKind::import) return Manifest{};
   return read_whole_map(store, map_folder(job.id, attempt));
 }
@@ -65,8 +69,17 @@ void Attempt::start() {
   // A queue of jobs that were all accepted in time could otherwise pass the quota many times over.
   const auto room = context_.result_usage.check_room(job_.record.user, context_.settings);
   if (!room && job_.record.kind != JobKind::import) return end_as_failed(room.error());
-  job_.record.request_key.empty() ? compute() : load_request();
+  begin();
   context_.meters.on_start(job_.record, context_.surroundings.wall_clock_ms());
+}
+
+void Attempt::begin() {
+  store_call_since_ = context_.loop.now();
+  context_.proof().prove(while_alive([this](const Result<std::string>& stamp) {
+    if (retries(stamp, &Attempt::begin)) return;
+    stamp_ = *stamp;
+    job_.record.request_key.empty() ? compute() : load_request();
+  }));
 }
 
 void Attempt::load_request() {
@@ -76,7 +89,7 @@ void Attempt::load_request() {
       [&store = context_.store, job = job_.record] { return read_long_request(store, job); },
       while_alive([this](const Result<std::string>& request) {
         if (retries(request, &Attempt::load_request)) return;
-        if (!request) return end_as_failed(request.error());
+        if (!request) return on_failure(request.error());
         request_ = *request;
         compute();
       }));
@@ -101,7 +114,8 @@ Order Attempt::order() const {
             .kind = import_kind,
             .request = request_,
             .output_folder = map_folder(job.id, name_),
-            .user = job.user};
+            .user = job.user,
+            .stamp = stamp_};
   }
   Order order{.job_id = job.id,
               .urgent = job.kind == JobKind::small_census,
@@ -109,7 +123,8 @@ Order Attempt::order() const {
               .request = request_,
               .output_folder = result_folder(job.id, name_),
               .regions_key = job.regions_key,
-              .user = job.user};
+              .user = job.user,
+              .stamp = stamp_};
   for (const BoundMap& map : job.maps) order.map_folders.push_back(map.folder);
   return order;
 }
@@ -151,7 +166,7 @@ Duration Attempt::stuck_for() const {
 
 void Attempt::on_outcome(Result<Outcome> outcome) {
   computing_ = false;
-  if (!outcome) return end_as_failed(outcome.error());
+  if (!outcome) return on_failure(outcome.error());
   Json& document = outcome->document;
   document["run"]["seconds"] =
       std::chrono::duration<double>(context_.loop.now() - started_).count();
@@ -165,7 +180,29 @@ void Attempt::save() {
   store_gate_.offload(
       job_.record.user,
       [&store = context_.store, job = job_.record, name = name_, result = result_] {
-        return make_durable(store, job, name, *result);
+        return store_result(store, job, name, *result);
+      },
+      while_alive([this](const Result<>& written) {
+        if (written) return prove_saved();
+        if (!retries(written, &Attempt::save)) end_as_failed(written.error());
+      }));
+}
+
+void Attempt::prove_saved() {
+  store_call_since_ = context_.loop.now();
+  context_.proof().prove(while_alive([this](const Result<std::string>& stamp) {
+    if (retries(stamp, &Attempt::prove_saved)) return;
+    check_saved();
+  }));
+}
+
+// This comes after the proof, so that it looks at the store that was proven.
+void Attempt::check_saved() {
+  store_call_since_ = context_.loop.now();
+  store_gate_.offload(
+      job_.record.user,
+      [&store = context_.store, job = job_.record, name = name_, result = result_] {
+        return check_stored(store, job, name, *result);
       },
       while_alive([this](const Result<Manifest>& saved) { on_saved(saved); }));
 }
@@ -185,12 +222,13 @@ bool Attempt::retries(const Result<T>& outcome, void (Attempt::*step)()) {
 }
 
 void Attempt::on_saved(const Result<Manifest>& saved) {
-  if (retries(saved, &Attempt::save)) return;
-  // A worker may have written to a copy of the store. Other workers may get the tasks next time.
+  if (retries(saved, &Attempt::prove_saved)) return;
+  // A worker's store may have turned into a copy during the job. The next stamp will tell it so.
   if (!saved && saved.error().problem == Problem::damaged &&
       !incomplete_results_.add(saved.error())) {
     spdlog::warn("Job {} is computed again: {}", job_.record.id, saved.error().message);
-    return compute();
+    result_.reset();
+    return begin();
   }
   if (!saved) return end_as_failed(saved.error());
   if (job_.record.kind != JobKind::import) {
@@ -210,6 +248,16 @@ MapRecord Attempt::imported_map(const Manifest& manifest) const {
           .lon_lat = manifest.info.ground ? manifest.info.ground->grid() : LonLatGrid(),
           .size_bytes = manifest.size_bytes(),
           .imported_ms = context_.surroundings.wall_clock_ms()};
+}
+
+// An object also seems missing on a copy of the store that is younger than the job's stamp. So
+// damage must show a second time, after a fresh proof.
+void Attempt::on_failure(const Error& error) {
+  if (error.problem != Problem::damaged || std::exchange(has_met_damage_, true)) {
+    return end_as_failed(error);
+  }
+  spdlog::warn("Job {} is computed again: {}", job_.record.id, error.message);
+  begin();
 }
 
 void Attempt::end_as_failed(const Error& error) {

@@ -1,5 +1,6 @@
-// One go at one job on this node: compute, see that all of the output is in the store, and only
-// then end the job.
+// One go at one job on this node: compute, see that all of the output is in the live store, and
+// only then end the job. It needs proof (control/proof/proof.h) before it starts, and before it
+// ends.
 #pragma once
 
 #include <memory>
@@ -31,6 +32,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
 
  private:
   [[nodiscard]] Duration overdue_for() const;
+  void begin();
   void load_request();
   [[nodiscard]] Order order() const;
 
@@ -41,8 +43,11 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   void compute();
   void on_outcome(Result<Outcome> outcome);
   void save();
+  void prove_saved();
+  void check_saved();
   void on_saved(const Result<Manifest>& saved);
   [[nodiscard]] MapRecord imported_map(const Manifest& manifest) const;
+  void on_failure(const Error& error);
   void end_as_failed(const Error& error);
   void end(const std::function<Transaction()>& plan);
 
@@ -59,8 +64,10 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   Stored<JobRecord> job_;
   std::string request_;  // All of it, once a long one has been loaded.
   std::string name_;
+  std::string stamp_;  // From the last proof.
   Instant started_;
   bool computing_ = false;
+  bool has_met_damage_ = false;
   FailureCount incomplete_results_;
   std::shared_ptr<const Outcome> result_;
   std::optional<Instant> store_call_since_;

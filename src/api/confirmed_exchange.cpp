@@ -1,0 +1,32 @@
+#include "api/confirmed_exchange.h"
+
+#include "api/responses.h"
+#include "base/check.h"
+#include "control/proof/confirming.h"
+
+namespace patchcensus {
+
+void ConfirmedExchange::respond(Response response) {
+  // A client that repeats a DELETE takes 404 for its success.
+  const bool confirms =
+      response.status < 300 || (response.status == 404 && head().method == "DELETE");
+  if (!confirms) return inner_->respond(std::move(response));
+
+  const auto held = std::make_shared<Response>(std::move(response));
+  const auto answer = [inner = inner_, &context = context_, generation = generation_,
+                       held](const Result<>& proven) {
+    if (proven && context.proof().generation() == generation)
+      return inner->respond(std::move(*held));
+    inner->respond(problem_response(
+        503, fmt::format("The change is not confirmed, and may or may not take effect; send it "
+                         "again, with the same Idempotency-Key if it had one. {}",
+                         proven ? "The ledger was restored meanwhile." : proven.error().message)));
+  };
+  context_.loop.after({}, [&context = context_, answer] { prove_for_a_client(context, answer); });
+}
+
+void ConfirmedExchange::begin_stream(Response /*response*/, std::function<void()> /*then*/) {
+  CHECK(false, "the answer to a change cannot be a stream, since it would not wait for proof");
+}
+
+}  // namespace patchcensus

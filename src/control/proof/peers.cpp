@@ -1,0 +1,101 @@
+#include "control/proof/peers.h"
+
+#include "base/bytes.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr FormatTag question_tag = "PCask001";
+constexpr FormatTag answer_tag = "PCsaw001";
+
+// A question can pass the one before it on another lane. Ids start at random in each process, so
+// one that is a little lower than the last is from the same process, and is out of date.
+bool is_overtaken(uint64_t id, uint64_t latest) {
+  return id != latest && latest - id < 1'000'000;
+}
+
+Writer message_from(const PeerSettings& settings, uint64_t id) {
+  Writer out;
+  out.text(settings.secret);
+  out.number(settings.node);
+  out.number(id);
+  return out;
+}
+
+Result<bool> agrees_with(Store& store, const StoreQuestion& question) {
+  if (question.stamp) return has_stamp(store, *question.stamp);
+  return stamps_so_far(store).map([&](uint64_t ours) { return ours <= question.stamps_so_far; });
+}
+
+}  // namespace
+
+Peers::Peers(Loop& loop, Engine& engine, Store& store, PeerSettings settings, Hooks hooks)
+    : loop_(loop),
+      engine_(engine),
+      store_(store),
+      settings_(std::move(settings)),
+      hooks_(std::move(hooks)) {}
+
+void Peers::ask(const StoreQuestion& question) {
+  Writer out = message_from(settings_, question.id);
+  out.text(question.stamp ? question.stamp->key() : "");
+  out.number(question.stamps_so_far);
+  send_on_all_lanes(seal(question_tag, out.take()));
+}
+
+bool Peers::take(Lane lane, std::string_view message) {
+  const bool is_question = message.starts_with(question_tag);
+  if (!is_question && !message.starts_with(answer_tag)) return false;
+  Reader in(unseal(is_question ? question_tag : answer_tag, message).value_or(""));
+  in.require(in.text() == settings_.secret);
+  const auto sender = static_cast<uint32_t>(in.number_up_to(settings_.nodes - 1));
+  in.require(sender != settings_.node);
+  const uint64_t id = in.number();
+  if (is_question) {
+    const StoreQuestion question{id, Stamp::from_key(std::string(in.text())), in.number()};
+    if (in.finished()) on_question(lane, sender, question);
+  } else {
+    const uint64_t asker = in.number();
+    const bool agrees = in.number() == 1;
+    if (in.finished() && asker == settings_.node) hooks_.on_answer(sender, id, agrees);
+  }
+  return true;
+}
+
+void Peers::on_question(Lane lane, uint32_t asker, const StoreQuestion& question) {
+  Asked& asked = asked_[asker];
+  if (is_overtaken(question.id, asked.question.id)) return;
+  if (question.id != asked.question.id) asked = {question, std::nullopt, asked.is_looking};
+  if (asked.agrees) return engine_.send(lane, control_address, answer_for(asker));
+  if (!asked.is_looking) look(asker);
+}
+
+void Peers::look(uint32_t asker) {
+  const StoreQuestion question = asked_.at(asker).question;
+  asked_.at(asker).is_looking = true;
+  offload_for(
+      loop_, [&store = store_, question] { return agrees_with(store, question); },
+      [this, asker, question](const Result<bool>& agrees) {
+        Asked& asked = asked_.at(asker);
+        asked.is_looking = false;
+        if (asked.question.id != question.id) return look(asker);
+        if (!agrees) return;
+        asked.agrees = *agrees;
+        send_on_all_lanes(answer_for(asker));
+        if (!*agrees && question.stamp) hooks_.on_missing_stamp();
+      });
+}
+
+std::string Peers::answer_for(uint32_t asker) const {
+  const Asked& asked = asked_.at(asker);
+  Writer out = message_from(settings_, asked.question.id);
+  out.number(asker);
+  out.number(asked.agrees == true ? 1 : 0);
+  return seal(answer_tag, out.take());
+}
+
+void Peers::send_on_all_lanes(const std::string& message) {
+  for (Lane lane = 0; lane < settings_.nodes; ++lane) engine_.send(lane, control_address, message);
+}
+
+}  // namespace patchcensus

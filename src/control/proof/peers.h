@@ -1,0 +1,69 @@
+// Control nodes ask each other whether they have the same store.
+//
+// Questions and answers go to every control node on every lane, so any one lane is enough. They
+// have a format of their own, which lets nodes of two releases answer each other in an upgrade.
+// Workers may send to that address but not listen there, so a secret in each message keeps them
+// out.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "control/reply.h"
+#include "engine/engine.h"
+#include "store/stamps.h"
+
+namespace patchcensus {
+
+struct PeerSettings {
+  uint32_t node = 0;  // This one's place among the control nodes.
+  uint32_t nodes = 1;
+  std::string secret;  // The same on all of them.
+};
+
+// "Is this stamp in your store?" From a node that cannot write one: "Is yours no further than
+// mine?"
+struct StoreQuestion {
+  uint64_t id = 0;  // One more than that of the node's last question.
+  std::optional<Stamp> stamp;
+  uint64_t stamps_so_far = 0;
+};
+
+// Used from the loop's thread. A node whose store does not answer says nothing.
+class Peers {
+ public:
+  struct Hooks {
+    std::function<void(uint32_t node, uint64_t id, bool agrees)> on_answer;
+    std::function<void()> on_missing_stamp;  // Then either the asker or this node has a copy.
+  };
+
+  Peers(Loop& loop, Engine& engine, Store& store, PeerSettings settings, Hooks hooks);
+
+  // It may be lost, so ask again until the answers have come.
+  void ask(const StoreQuestion& question);
+
+  // Whether the message was one of ours.
+  [[nodiscard]] bool take(Lane lane, std::string_view message);
+
+ private:
+  // The latest question of one other node.
+  struct Asked {
+    StoreQuestion question;
+    std::optional<bool> agrees;
+    bool is_looking = false;
+  };
+
+  void on_question(Lane lane, uint32_t asker, const StoreQuestion& question);
+  void look(uint32_t asker);
+  [[nodiscard]] std::string answer_for(uint32_t asker) const;
+  void send_on_all_lanes(const std::string& message);
+
+  Loop& loop_;
+  Engine& engine_;
+  Store& store_;
+  const PeerSettings settings_;
+  const Hooks hooks_;
+  std::map<uint32_t, Asked> asked_;
+};
+
+}  // namespace patchcensus

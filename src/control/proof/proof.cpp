@@ -1,0 +1,23 @@
+#include "control/proof/proof.h"
+
+namespace patchcensus {
+namespace {
+
+class NoProofNeeded final : public Proof {
+ public:
+  void prove(Reply<std::string> reply) override { reply(std::string()); }
+  [[nodiscard]] bool is_current() const override { return true; }
+  [[nodiscard]] std::string doubt() const override { return ""; }
+  [[nodiscard]] bool has_begun() const override { return true; }
+  [[nodiscard]] uint64_t generation() const override { return 0; }
+  [[nodiscard]] Result<> check_ownership(uint64_t /*generation*/) override { return {}; }
+};
+
+}  // namespace
+
+Proof& no_proof_needed() {
+  static NoProofNeeded none;
+  return none;
+}
+
+}  // namespace patchcensus

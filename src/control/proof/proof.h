@@ -1,0 +1,48 @@
+// The one rule for writing data, confirming and deleting: a node needs proof that its store is the
+// live one, and that its ledger owns that store. prover.h says how it gets that.
+#pragma once
+
+#include <string>
+
+#include "control/reply.h"
+
+namespace patchcensus {
+
+// Used from the loop's thread, unless a method says otherwise.
+class Proof {
+ public:
+  virtual ~Proof() = default;
+
+  // Success means that all this was so at some time after the call:
+  //
+  //   - This node's store was the live one, and so holds what the node wrote before the call.
+  //   - The store's marks covered every answer that the ledger had given this node.
+  //   - No newer ledger had taken over the store.
+  //
+  // The value is the key of a stamp (store/stamps.h) that no older copy of the store has.
+  // Every error is Problem::unavailable. A silent store can hold the reply up for long.
+  virtual void prove(Reply<std::string> reply) = 0;
+
+  // Whether the last try at a proof succeeded, and the present one is not overdue.
+  [[nodiscard]] virtual bool is_current() const = 0;
+
+  // Why the node does not trust its store for now, or an empty string. A store that is only full
+  // gives no proof, but is trusted, so that it can be emptied.
+  [[nodiscard]] virtual std::string doubt() const = 0;
+
+  // Whether the node has trusted its store at any time since it started.
+  [[nodiscard]] virtual bool has_begun() const = 0;
+
+  // Of the ledger (ledger/witness.h). Note it before the work that is to be confirmed or acted on,
+  // since a node can sleep through a restore and wake up as a member of the new ledger.
+  [[nodiscard]] virtual uint64_t generation() const = 0;
+
+  // Reads from the store that the ledger of that generation still owns it. It blocks, and may be
+  // called from any thread.
+  [[nodiscard]] virtual Result<> check_ownership(uint64_t generation) = 0;
+};
+
+// For a node that changes nothing, as in the rehearsal of a restore.
+[[nodiscard]] Proof& no_proof_needed();
+
+}  // namespace patchcensus

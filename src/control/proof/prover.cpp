@@ -1,0 +1,234 @@
+#include "control/proof/prover.h"
+
+#include <algorithm>
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration ask_again_after = 100ms;
+constexpr Duration overdue_after = 5s;
+
+// Patience doubles while the others are too late, so that a slow store still gets work done.
+constexpr Duration least_patience = 1s;
+constexpr Duration most_patience = 16s;
+
+// After a round that failed. It doubles too.
+constexpr Duration shortest_pause = 20ms;
+constexpr Duration longest_pause = 500ms;
+
+// An old stamp stays this long, so that a listing cannot miss both it and its successor.
+constexpr Duration keep_old_stamps_for = 2s;
+constexpr Duration longest_step = 1s;
+
+}  // namespace
+
+Prover::Prover(Parts parts, const PeerSettings& settings)
+    : parts_(std::move(parts)),
+      node_(settings.node),
+      nodes_(settings.nodes),
+      peers_(parts_.loop, parts_.engine, parts_.store, settings,
+             {.on_answer = std::bind_front(&Prover::on_answer, this),
+              .on_missing_stamp = [this] { want_round(); }}),
+      question_id_(parts_.random()),
+      patience_(least_patience) {
+  set_doubt(fail(Problem::unavailable,
+                 "This node has not yet shown that its store is the live one; try again."));
+  want_round();
+}
+
+void Prover::prove(Reply<std::string> reply) {
+  waiting_.push_back(std::move(reply));
+  want_round();
+}
+
+bool Prover::is_current() const {
+  return has_proof_ && (!round_ || parts_.loop.now() - round_->began < overdue_after);
+}
+
+void Prover::on_lane_up(Lane lane) {
+  if (is_asking(question_id_)) peers_.ask(round_->prepared->question);
+  parts_.next.on_lane_up(lane);
+}
+
+void Prover::on_message(Lane lane, std::string message) {
+  if (!peers_.take(lane, message)) parts_.next.on_message(lane, std::move(message));
+}
+
+void Prover::want_round() {
+  is_round_wanted_ = true;
+  if (round_ || std::exchange(is_round_planned_, true)) return;
+  parts_.loop.after(pause_, [this] { begin_round(); });
+}
+
+void Prover::begin_round() {
+  is_round_wanted_ = is_round_planned_ = false;
+  round_ = Round{.began = parts_.loop.now(), .replies = std::exchange(waiting_, {})};
+  offload_for(
+      parts_.loop,
+      [this, id = ++question_id_, nonce = parts_.random(), is_in_doubt = !doubt_.empty()] {
+        return prepare(id, nonce, is_in_doubt);
+      },
+      [this](const Result<Prepared>& prepared) {
+        prepared ? on_prepared(*prepared) : end_round(fail(prepared.error()));
+      });
+}
+
+// A stamp that no majority found is removed, and its number is used again. Otherwise a node on a
+// copy would make that copy look ever newer to the workers that share it.
+Result<Prover::Prepared> Prover::prepare(uint64_t id, uint64_t nonce, bool is_in_doubt) {
+  Store& store = parts_.store;
+  if (last_written_ && last_written_ != last_proven_)
+    std::ignore = store.remove(last_written_->key());
+  last_written_.reset();
+  if (is_in_doubt) {
+    TRY(stamped_.check_recorded_stamps());
+    TRY(stamped_.check_own_stamp());
+  }
+  Prepared prepared{.question = {id}, .generation = generation()};
+  Stamp stamp{node_, 0, nonce};
+  if (const auto newest = stamped_.newest()) {
+    stamp.number = newest->number + 1;
+  } else {
+    TRY_ASSIGN(const auto stamps, list_stamps(store));
+    stamp.number = highest_number(stamps, node_) + 1;
+  }
+  last_written_ = stamp;
+  if (const auto written = store.put(stamp.key(), ""); written) {
+    prepared.question.stamp = stamp;
+  } else {
+    prepared.refusal = written.error();
+    const auto so_far = stamps_so_far(store);
+    if (!so_far) return fail(written.error());
+    prepared.question.stamps_so_far = *so_far;
+  }
+  return prepared;
+}
+
+Result<> Prover::check_own_side(const Prepared& prepared) {
+  TRY(stamped_.check_own_stamp());
+  if (prepared.question.stamp) TRY(parts_.ledger.wait_until_marked());
+  return parts_.ledger.check_ownership(prepared.generation);
+}
+
+void Prover::on_prepared(const Prepared& prepared) {
+  round_->prepared = prepared;
+  round_->asked = parts_.loop.now();
+  offload_for(
+      parts_.loop, [this, prepared] { return check_own_side(prepared); },
+      [this](Result<> checked) {
+        round_->own_checks = std::move(checked);
+        end_round_if_decided();
+      });
+  keep_asking(prepared.question.id);
+}
+
+bool Prover::is_asking(uint64_t id) const {
+  return round_ && round_->prepared && id == question_id_ && !verdict_of_peers();
+}
+
+void Prover::keep_asking(uint64_t id) {
+  if (!is_asking(id)) return;
+  if (parts_.loop.now() - round_->asked >= patience_) {
+    round_->has_waited_enough = true;
+    patience_ = std::min(2 * patience_, most_patience);
+    return end_round_if_decided();
+  }
+  peers_.ask(round_->prepared->question);
+  parts_.loop.after(ask_again_after, [this, id] { keep_asking(id); });
+}
+
+void Prover::on_answer(uint32_t node, uint64_t id, bool agrees) {
+  if (!is_asking(id)) return;
+  round_->answers[node] = agrees;
+  if (verdict_of_peers()) {
+    patience_ = std::clamp(3 * (parts_.loop.now() - round_->asked), least_patience, most_patience);
+  }
+  end_round_if_decided();
+}
+
+size_t Prover::answers_of(bool agrees) const {
+  return std::ranges::count_if(round_->answers, [&](auto& each) { return each.second == agrees; });
+}
+
+// Problem::conflict if no majority can have our store.
+std::optional<Result<>> Prover::verdict_of_peers() const {
+  const size_t majority = nodes_ / 2 + 1;
+  if (1 + answers_of(true) >= majority) return Result<>();
+  const bool is_outvoted = nodes_ - answers_of(false) < majority;
+  if (!is_outvoted && !round_->has_waited_enough) return std::nullopt;
+  if (round_->prepared->refusal)
+    return fail(Problem::unavailable, "{}", round_->prepared->refusal->message);
+  if (answers_of(false) > 0) {
+    return fail(is_outvoted ? Problem::conflict : Problem::unavailable,
+                "What this node writes to the store, {} of the other control nodes cannot find; "
+                "check that every node has the store itself and not a copy of it.",
+                answers_of(false));
+  }
+  return fail(Problem::unavailable,
+              "No majority of the control nodes has confirmed that this node's store is the live "
+              "one; check that they run, and that they reach the store and each other.");
+}
+
+void Prover::end_round_if_decided() {
+  if (!round_->own_checks) return;
+  const Result<> own = *round_->own_checks;
+  if (!own) return end_round(own);
+  if (const auto verdict = verdict_of_peers()) end_round(*verdict);
+}
+
+void Prover::end_round(const Result<>& trusted) {
+  const Round round = *std::exchange(round_, std::nullopt);
+  set_doubt(trusted);
+  has_proof_ = trusted && round.prepared->question.stamp;
+  Result<std::string> outcome;
+  if (has_proof_) {
+    last_proven_ = round.prepared->question.stamp;
+    stamped_.note_proven(*last_proven_, round.prepared->generation);
+    outcome = last_proven_->key();
+    plan_removals();
+  } else {
+    outcome =
+        fail(Error{Problem::unavailable, trusted ? round.prepared->refusal->message : doubt_});
+  }
+  pause_ = has_proof_ ? 0ms : std::clamp(2 * pause_, shortest_pause, longest_pause);
+  if (is_round_wanted_ || !trusted) want_round();
+  for (const auto& reply : round.replies) reply(outcome);
+}
+
+void Prover::set_doubt(const Result<>& trusted) {
+  doubt_ = trusted ? "" : trusted.error().message;
+  has_begun_ |= trusted.has_value();
+  parts_.store.set_doubt(doubt_);
+  if (trusted || trusted.error().problem == Problem::conflict)
+    parts_.store.set_copy_refusal(doubt_);
+}
+
+void Prover::plan_removals() {
+  if (std::exchange(is_removing_, true)) return;
+  parts_.loop.after(keep_old_stamps_for,
+                    [this, number = last_proven_->number] { remove_stamps_below(number); });
+}
+
+// In short steps, so that a store which is slow to delete does not hold up a node that is stopping.
+void Prover::remove_stamps_below(uint64_t number) {
+  const auto step = [this, number]() -> Result<bool> {
+    TRY_ASSIGN(auto old, list_stamps(parts_.store));
+    std::erase_if(old,
+                  [&](const Stamp& each) { return each.node != node_ || each.number >= number; });
+    const Instant give_up = parts_.loop.now() + longest_step;
+    for (const Stamp& stamp : old) {
+      TRY(parts_.store.remove(stamp.key()));
+      if (parts_.loop.now() > give_up) return false;
+    }
+    return true;
+  };
+  offload_for(parts_.loop, step, [this, number](const Result<bool>& is_done) {
+    if (is_done == false) return remove_stamps_below(number);
+    is_removing_ = false;
+    if (last_proven_->number != number) plan_removals();
+  });
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,66 @@
+#include "control/proof/stamped_ledger.h"
+
+#include "ledger/keys.h"
+#include "ledger/records.h"
+
+namespace patchcensus {
+namespace {
+
+Result<> require_found(const Result<bool>& found, const Stamp& stamp) {
+  TRY(found);
+  if (*found) return {};
+  return fail(
+      Problem::conflict,
+      "This node's store is an old copy of the cluster's, since it lacks {}; mount the real "
+      "one. If that is lost, restore the ledger and let it take over the copy.",
+      stamp.key());
+}
+
+}  // namespace
+
+Result<Answer> StampedLedger::transact(const Transaction& transaction) {
+  std::unique_lock lock(mutex_);
+  const std::optional<Stamp> stamp = newest_ == recorded_ ? std::nullopt : newest_;
+  const uint64_t generation = generation_;
+  lock.unlock();
+  if (!stamp || !keys::writes_more_than_a_heartbeat(transaction))
+    return ledger_.transact(transaction);
+
+  Transaction stamped = transaction;
+  stamped.puts.push_back({keys::stamps + std::to_string(stamp->node),
+                          encode_record(StampRecord{stamp->key(), generation})});
+  auto answer = ledger_.transact(stamped);
+  lock.lock();
+  if (answer && answer->held) recorded_ = stamp;
+  return answer;
+}
+
+void StampedLedger::note_proven(const Stamp& stamp, uint64_t generation) {
+  const std::lock_guard lock(mutex_);
+  newest_ = stamp;
+  generation_ = generation;
+}
+
+std::optional<Stamp> StampedLedger::newest() const {
+  const uint64_t generation = ledger_.generation();
+  const std::lock_guard lock(mutex_);
+  return generation_ == generation ? newest_ : std::nullopt;
+}
+
+Result<> StampedLedger::check_own_stamp() const {
+  const auto stamp = newest();
+  return stamp ? require_found(has_stamp(store_, *stamp), *stamp) : Result<>();
+}
+
+Result<> StampedLedger::check_recorded_stamps() const {
+  TRY_ASSIGN(const auto entries, ledger_.list(keys::stamps));
+  for (const Entry& entry : entries) {
+    const auto stored = decode_record<StampRecord>(entry);
+    if (!stored || stored->record.generation != ledger_.generation()) continue;
+    const auto stamp = Stamp::from_key(stored->record.key);
+    if (stamp) TRY(require_found(has_stamp_or_later(store_, *stamp), *stamp));
+  }
+  return {};
+}
+
+}  // namespace patchcensus

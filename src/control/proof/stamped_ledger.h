@@ -1,0 +1,43 @@
+// The ledger, which also remembers how far the store had come.
+//
+// If most control nodes, or the only one, are started on an old copy of the store, they agree with
+// each other. So each change to the ledger carries the newest stamp that its node had proven. Data
+// is proven before the ledger names it, so a store that has those stamps has all that is named. It
+// is the store itself, or a whole copy of it, as after a move. A restore makes the records void.
+#pragma once
+
+#include <mutex>
+
+#include "ledger/owning_ledger.h"
+#include "store/stamps.h"
+
+namespace patchcensus {
+
+// May be used from many threads.
+class StampedLedger final : public KeyValue {
+ public:
+  StampedLedger(OwningLedger& ledger, Store& store) : ledger_(ledger), store_(store) {}
+
+  [[nodiscard]] Result<Answer> transact(const Transaction& transaction) override;
+
+  void note_proven(const Stamp& stamp, uint64_t generation);
+
+  // The last one that was noted, unless the ledger has been founded anew since.
+  [[nodiscard]] std::optional<Stamp> newest() const;
+
+  // These two block, and give Problem::conflict if the store lacks a stamp: this node's newest, or
+  // any that the ledger holds.
+  [[nodiscard]] Result<> check_own_stamp() const;
+  [[nodiscard]] Result<> check_recorded_stamps() const;
+
+ private:
+  OwningLedger& ledger_;
+  Store& store_;
+
+  mutable std::mutex mutex_;
+  std::optional<Stamp> newest_;
+  uint64_t generation_ = 0;  // When that was proven.
+  std::optional<Stamp> recorded_;
+};
+
+}  // namespace patchcensus

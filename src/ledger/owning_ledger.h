@@ -1,0 +1,20 @@
+// A ledger, with what the store's witness (witness.h) says about it.
+#pragma once
+
+#include "ledger/key_value.h"
+
+namespace patchcensus {
+
+class OwningLedger : public KeyValue {
+ public:
+  // Of the members that this node reaches. It does not block.
+  [[nodiscard]] virtual uint64_t generation() const = 0;
+
+  // Returns once the store's marks cover every answer that transact() has given.
+  [[nodiscard]] virtual Result<> wait_until_marked() = 0;
+
+  // Reads the marks afresh, and fails unless the ledger of that generation still owns the store.
+  [[nodiscard]] virtual Result<> check_ownership(uint64_t generation) = 0;
+};
+
+}  // namespace patchcensus

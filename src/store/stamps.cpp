@@ -1,0 +1,68 @@
+#include "store/stamps.h"
+
+#include <algorithm>
+#include <cinttypes>
+#include <cstdio>
+#include <map>
+
+namespace patchcensus {
+namespace {
+
+const std::string stamps_folder = "ledger/stamps/";
+
+}  // namespace
+
+std::string Stamp::key() const {
+  return fmt::format("{}{}_{}_{:016x}", stamps_folder, node, number, nonce);
+}
+
+std::optional<Stamp> Stamp::from_key(const std::string& key) {
+  if (!key.starts_with(stamps_folder)) return std::nullopt;
+  Stamp stamp;
+  const int found =
+      std::sscanf(key.c_str() + stamps_folder.size(), "%" SCNu32 "_%" SCNu64 "_%" SCNx64,
+                  &stamp.node, &stamp.number, &stamp.nonce);
+  return found == 3 && stamp.key() == key ? std::optional(stamp) : std::nullopt;
+}
+
+Result<std::vector<Stamp>> list_stamps(Store& store) {
+  TRY_ASSIGN(const auto objects, store.list(stamps_folder));
+  std::vector<Stamp> stamps;
+  for (const ObjectInfo& object : objects) {
+    if (const auto stamp = Stamp::from_key(object.key)) stamps.push_back(*stamp);
+  }
+  return stamps;
+}
+
+Result<bool> has_stamp(Store& store, const Stamp& stamp) {
+  const auto found = store.get(stamp.key());
+  if (found || found.error().problem == Problem::not_found) return found.has_value();
+  return fail(found.error());
+}
+
+Result<bool> has_stamp_or_later(Store& store, const Stamp& stamp) {
+  TRY_ASSIGN(const bool has_it, has_stamp(store, stamp));
+  if (has_it) return true;
+  TRY_ASSIGN(const auto stamps, list_stamps(store));
+  return highest_number(stamps, stamp.node) > stamp.number;
+}
+
+uint64_t highest_number(const std::vector<Stamp>& stamps, uint32_t node) {
+  uint64_t highest = 0;
+  for (const Stamp& stamp : stamps) {
+    if (stamp.node == node) highest = std::max(highest, stamp.number);
+  }
+  return highest;
+}
+
+Result<uint64_t> stamps_so_far(Store& store) {
+  TRY_ASSIGN(const auto stamps, list_stamps(store));
+  std::map<uint32_t, uint64_t> highest;
+  for (const Stamp& stamp : stamps)
+    highest[stamp.node] = std::max(highest[stamp.node], stamp.number);
+  uint64_t sum = 0;
+  for (const auto& [node, number] : highest) sum += number;
+  return sum;
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,45 @@
+// Empty objects by which nodes tell the cluster's store from a copy of it.
+//
+//     ledger/stamps/2_417_5f3a9c0e12b47d68    control node 2, its 417th stamp, and a random number
+//
+// A copy has everything that the store had at some moment, and nothing that was put there later.
+// So whoever finds a stamp has the store that it was put in, or a copy of all that came before it.
+// control/proof/prover.h says when stamps are written. These functions block.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "store/store.h"
+
+namespace patchcensus {
+
+struct Stamp {
+  uint32_t node = 0;
+  uint64_t number = 0;  // Rises with each stamp of this node that a majority has found.
+  uint64_t nonce = 0;
+
+  [[nodiscard]] std::string key() const;
+
+  // Nothing if it is not a stamp's key.
+  [[nodiscard]] static std::optional<Stamp> from_key(const std::string& key);
+
+  bool operator==(const Stamp&) const = default;
+};
+
+[[nodiscard]] Result<std::vector<Stamp>> list_stamps(Store& store);
+
+// Whether this very stamp is there.
+[[nodiscard]] Result<bool> has_stamp(Store& store, const Stamp& stamp);
+
+// A node removes its old stamps, so a later one of the same node counts too.
+[[nodiscard]] Result<bool> has_stamp_or_later(Store& store, const Stamp& stamp);
+
+// Zero if that node has none.
+[[nodiscard]] uint64_t highest_number(const std::vector<Stamp>& stamps, uint32_t node);
+
+// The sum of each node's highest number. It is lower in a copy that has fallen behind.
+[[nodiscard]] Result<uint64_t> stamps_so_far(Store& store);
+
+}  // namespace patchcensus
