@@ -67,8 +67,7 @@ A checksummed tombstone alone seemed enough at first. It is not: a deleted map m
 Garbage stays for one more round of the collector, and every control node now makes the rounds, each at a third of the
 pace. An import, or a job with stored parts, ends with one listing. Deleted maps take their space for a week.
 
-- A node cannot tell a copy of its store from the store. If the driving control node and all of a job's workers have the
-  same copy, the map is confirmed there. The version that it replaced is then still in the trash.
+- A node could not tell a copy of its store from the store. [Now it can](bug-h1-copy-of-the-store.md).
 - A write that is under way as a folder is covered can land on the cover. It is reported as failed, and is sent again.
 - A store of 0.1 is recognised by its `ledger/CLUSTER/` folder. A control node of 0.1 that ran on an empty mount point may
   have left one there, so clear such mount points before upgrading.

@@ -43,6 +43,8 @@ a second look at the members; otherwise one could restart on an old disk while i
 
 ## Keeping the store off the job's path
 
+(Since [C11](bug-c11-unmarked-job.md), this holds only for reads. A client's change waits for the marks.)
+
 Waiting for a put before each answer would add the store's latency twice to every job, and refuse
 everything while the store is down. But a write that *all* members have survives any minority of old
 disks. So the usual answer waits only for a status call to each member, and the mark follows at once.
@@ -105,8 +107,6 @@ ended on the same revision.
 ## Limits
 
 - The store is trusted. If it goes back in time together with the disks, nothing can tell.
-- A write that all members had is lost if a *majority* of disks go back before its mark lands. That is
-  a few milliseconds, or as long as the store is down.
 - A copy that reaches its mark is accepted, though it may lack a vote, or an entry that no client has
   been told of. If that node then forms a quorum with a laggard, a third member that had applied the
   entry could differ from them. It takes a copy from the node's last moments; we have not seen it, and

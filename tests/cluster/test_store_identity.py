@@ -87,14 +87,19 @@ def test_what_a_worker_writes_to_a_copy_of_the_store_is_never_confirmed(cluster,
     subprocess.run(["cp", "-a", cluster.dir / "store", copy], check=False)
     version = cluster.request("GET", "/v1/maps/land").json()["version"]
     cluster.kill("worker-0")
-    with running_on(cluster, "worker-1", tmp_path, location=str(copy)):
+    before = contents(copy)
+    with running_on(cluster, "worker-1", tmp_path, location=str(copy)) as log:
         again = {"name": "land", "overwrite": True, "synth": {"size": [500, 500]}}
         jobs = [cluster.submit(again, "/v1/maps"), cluster.submit({"raster": "land", "patches": True}),
                 cluster.submit({"raster": "land", "labels": "id", "window": [0, 0, 99, 99]})]  # fmt: skip
-        for job in jobs:
-            assert "not a copy" in cluster.wait(job)["reason"]
-    cluster.start("worker-0")
-    assert cluster.request("GET", "/v1/maps/land").json()["version"] == version
+        eventually(lambda: "not a copy" in log.read_text() and workers_heard(cluster) == [])
+        assert [cluster.request("GET", f"/v1/jobs/{job}").json()["state"] for job in jobs] == ["pending"] * 3
+        assert cluster.request("GET", "/v1/maps/land").json()["version"] == version
+        assert contents(copy) == before
+        cluster.start("worker-0")
+        assert [cluster.wait(job)["state"] for job in jobs] == ["done"] * 3
+    assert cluster.request("GET", f"/v1/jobs/{jobs[1]}/patches").text.startswith("class,")
+    assert cluster.wait(cluster.submit({"raster": "land"}))["state"] == "done"
 
 
 def test_a_second_cluster_is_refused_the_store(cluster, new_cluster, tmp_path):

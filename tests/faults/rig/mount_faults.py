@@ -29,8 +29,15 @@ def _wrong_store(episode, *keys):
     return folder
 
 
-def _restart_some_on(episode, folder):
-    nodes = [episode.any_control(), *episode.share_of_workers(0.3)]
+def _copy_of_the_store(episode):
+    folder = episode.rig.folder / "copy-of-the-store"
+    subprocess.run(["cp", "-a", episode.rig.store, folder], capture_output=True)  # Files vanish meanwhile.
+    episode.repairs.callback(shutil.rmtree, folder)
+    return folder
+
+
+def _restart_some_on(episode, folder, nodes=None):
+    nodes = nodes or [episode.any_control(), *episode.share_of_workers(0.3)]
     kill(episode, nodes)
     for node in nodes:
         episode.repairs.callback(setattr, node, "command", node.command)
@@ -48,6 +55,22 @@ def start_nodes_before_their_mount(episode):
 @fault("another-clusters-store", needs="store disk", survivable=True, drawn=False)
 def start_nodes_on_the_wrong_mount(episode):
     _restart_some_on(episode, _wrong_store(episode, "identity/theirs", "uploads/theirs/geojson"))
+
+
+@fault("driver-on-a-copy", needs="store disk", survivable=True, drawn=False)
+def start_the_driver_on_a_copy_of_the_store(episode):
+    """It may write under ledger/, to find out where it is."""
+    folder = _copy_of_the_store(episode)
+    before = _contents(folder)
+    episode.repairs.callback(lambda: episode.note(
+        "trespass", *sorted(key for key in before ^ _contents(folder) if not key.startswith("ledger/"))[:5]))
+    _restart_some_on(episode, folder, [episode.driver])
+
+
+@fault("nodes-on-a-copy", needs="store disk", survivable=True, drawn=False)
+def start_nodes_on_a_copy_of_the_store(episode):
+    """A task that is older than the copy may write there, so only the clients' answers are judged."""
+    _restart_some_on(episode, _copy_of_the_store(episode))
 
 
 @fault("covered-store", needs="store disk", drawn=False)

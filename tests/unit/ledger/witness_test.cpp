@@ -126,5 +126,29 @@ TEST_F(WitnessTest, WithoutTheStoreAWriteNeedsEveryMember) {
   EXPECT_THAT(short_of_one.get("job").error().message, testing::HasSubstr("store"));
 }
 
+TEST_F(WitnessTest, AChangeIsMarkedBeforeItIsConfirmedThoughEveryMemberHasIt) {
+  EtcdServer server;
+  Etcd etcd = server.patient_client();
+  Witnessed whole(etcd, {server.gateway(), server.gateway(), server.gateway()}, ann);
+  whole.transact({.puts = {{"job", "pending"}}}).value();
+  ASSERT_TRUE(whole.wait_until_marked());
+  EXPECT_GE(std::ranges::count(marks_for_a_newcomer(), server.gateway().status()->applied), 2);
+
+  const std::filesystem::path away = folder.path() / "ledger";
+  std::filesystem::remove_all(away);
+  ASSERT_TRUE(store->put("ledger", "A file, so that nothing can be put below it."));
+  whole.transact({.puts = {{"job", "done"}}}).value();
+  EXPECT_FALSE(whole.wait_until_marked());
+}
+
+TEST_F(WitnessTest, ALedgerSeesAtOnceThatAnotherHasTakenOver) {
+  EtcdServer server;
+  Etcd etcd = server.patient_client();
+  Witnessed former(etcd, {server.gateway(), server.gateway(), server.gateway()}, ann);
+  EXPECT_TRUE(former.check_ownership(0));
+  ASSERT_TRUE(bob.record(Marks(3, LogPosition{terms_per_generation, 1})));
+  EXPECT_FALSE(former.check_ownership(0));
+}
+
 }  // namespace
 }  // namespace patchcensus
