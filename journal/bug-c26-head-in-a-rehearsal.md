@@ -1,0 +1,9 @@
+# C26: a restored node answered 409 to `HEAD`
+
+**How it showed.** In a rehearsal, a client that asked for a table's size first was told that the node only reads.
+
+**Cause.** Every method but `GET` was taken for a change.
+
+**Fix.** `ApiRoute::is_change` knows `HEAD` too. It also decides which answers wait for proof.
+
+**Test.** `test_c26_a_rehearsal_answers_head_for_a_table`. The fix cost nothing.

@@ -1,0 +1,40 @@
+# H1 and K1: a control node on a copy of the store confirmed what the real store never got
+
+**How it showed.** With one control node of three on a copy, jobs were `done` and sets of regions got 200. Back on the store, they gave 500, "is missing".
+With only workers on the copy, good jobs failed as damaged.
+
+**Cause.** A copy has the store's identity too. The check that a job's objects are there was made by the node that wrote them, in the same copy.
+
+**Fix.** One rule mends this, [C1](bug-c1-former-collector.md), [C2](bug-c2-former-ledger.md) and [C11](bug-c11-unmarked-job.md): a node writes data, confirms or deletes only on
+[proof](../docs/operations/recovery.md#proof-before-every-change) (`src/control/proof`).
+
+- In a round, a control node puts a new stamp in its store, and a majority must find it in theirs. It waits for the marks, and reads that its ledger still owns the store.
+  It needs a round before it answers any change, before a job starts, and between writing an object and naming it in the ledger.
+- A task names its job's stamp. A worker that lacks it writes nothing, reports nothing as missing, and leaves until it has the stamp.
+  A copy that is younger than the job can still make an object seem missing, so damage must show twice before a job fails.
+- Each change carries its node's newest stamp into the ledger. So a lone node, or a majority, refuses a copy that lacks confirmed data, and follows a store that was moved.
+
+These were weighed and not built:
+
+| Option | Why not |
+|---|---|
+| A lease, renewed each second | A copy may be younger than the lease. |
+| One chain of stamps in the ledger | A node on a fresh copy could extend it first, and make the store look like the copy. |
+| Looking for the others' stamps | A replica receives those too, but never passes on its own. |
+| Asking through the ledger | Three more writes for each change, and a wait for the others' polls. |
+
+**Tests.** `test_h1_`, `test_k1_`, and `tests/regressions/test_proof.py` for a copy that appears beneath a running node, a minority down, one control node, a full store and a move.
+The simulator gives a control node a copy, and no longer excuses a job that fails for one copy. The fault tests have the story `copies`.
+
+**Cost.** Medians of 150 small jobs, in turns with 0.2.0, with a folder as the store. The machine was very busy (a load of 89 on 32 cores).
+
+| Milliseconds | Acknowledged | Done |
+|---|---|---|
+| Three control nodes | 46, now 106 | 134, now 205 |
+| One of them down | 82, now 131 | 202, now 265 |
+
+A round takes a put, a delete, a listing and a read from each control node. Changes are refused, and jobs wait, unless most control nodes reach the store and a
+common NATS server. Before, one node with the store was enough. The workers' format is 39. A node of 0.2.0 answers no question, so in an upgrade the first
+new control node refuses changes until there is a second.
+
+**What failed.** Two of the simulator's control nodes of three could stay away for good, since its ledger needs no quorum. Jobs now need a majority, so it brings one back after the storm.
