@@ -1,6 +1,7 @@
 // Notices that this node has lost the store, and then fails calls at once instead of letting each
 // wait for its own timeout while it holds a thread.
 //
+// A store that denies a call counts as one that did not answer.
 // A store that is only slow never opens the breaker: that takes a call that has really failed, and
 // half a second in which no other call has been answered.
 #pragma once
@@ -36,6 +37,10 @@ class CircuitBreaker {
     const NoMemoryCeiling uninterrupted;
     on_call();
     auto outcome = call();
+    // A key that was withdrawn, or a changed policy, is this node's trouble and not a job's.
+    if (!outcome && outcome.error().problem == Problem::denied) {
+      outcome.error().problem = Problem::unavailable;
+    }
     const bool failed = !outcome && outcome.error().problem == Problem::unavailable;
     on_return(failed ? std::optional(outcome.error()) : std::nullopt);
     return outcome;

@@ -40,6 +40,8 @@ Result<std::string> body_of(const HttpRequest& request, HttpResponse response) {
     return fail(problem, "The store answered {} {} with {}{}{}; {}.", request.method, request.url,
                 response.status, code.empty() ? "" : " ", code, advice);
   };
+  // Our ranges begin at the first byte, so this one was asked of an empty object.
+  if (code == "InvalidRange") return std::string();
   if (code == "NoSuchKey") return because(Problem::not_found, "it has no such object");
   if (code == "QuotaExceeded") return because(Problem::unavailable, "free some space in it");
   if (code == "RequestTimeTooSkewed") {

@@ -21,6 +21,7 @@ void bytes_come_back_as_they_were_put(Store& store) {
   for (const std::string& bytes : {large, std::string(), std::string("a\0b\r\n", 5)}) {
     ASSERT_TRUE(store.put("maps/1/cells", bytes));
     EXPECT_TRUE(store.get("maps/1/cells").value() == bytes);
+    EXPECT_EQ(store.get_prefix("maps/1/cells", 8).value(), bytes.substr(0, 8));
     ASSERT_TRUE(store.copy("maps/1/cells", "results/a+b/cells"));
     EXPECT_TRUE(store.get("results/a+b/cells").value() == bytes);
   }

@@ -1,0 +1,12 @@
+# C8: one 403 from the store failed an acknowledged job
+
+**How it showed.** A single 403 on the put of a result failed the job as `bad_input`. A control node whose key was withdrawn failed every job that it accepted.
+
+**Cause.** Only `unavailable` counted as an outage, and a 403 or `EACCES` is `denied`.
+
+**Fix.** Every call to the cluster's own store passes its circuit breaker, which now turns `denied` into `unavailable`. So the job waits, the node
+counts as having lost the store, and the others take over. An import's source is another store, and its refusals still fail the import.
+
+**Tests.** The two `test_c8_`.
+
+**Cost.** If every node's rights are wrong, a job waits until its deadline and says why, where it used to fail at once.
