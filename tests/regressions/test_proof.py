@@ -126,7 +126,7 @@ def test_a_purge_frees_a_store_that_refuses_even_empty_objects(new_cluster, buck
     version = cluster.wait(cluster.submit_synth("land"))["id"]
 
     def is_full():
-        return any(name.startswith("maps/") for name in data_in(bucket))
+        return any(name.startswith(f"maps/{version}/") for name in data_in(bucket))
 
     bucket.fault = lambda method, *_: method == "PUT" and is_full() and (403, "QuotaExceeded")
     assert "free some space" in problem(cluster.request("POST", "/v1/uploads"), 503)
