@@ -1,5 +1,7 @@
 # C1: a former ledger deleted the maps and results of the ledger that took over
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A site lost the store, and a backup took over elsewhere and ran a pending import again. When the first site got the store back, its
 collector removed the new map as a losing attempt.
 

@@ -1,5 +1,7 @@
 # C11 and K2: a job that was acknowledged while the store was away was lost to two old disks
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** With the store down, a job got 202. Two control nodes then came back on disks from before it, and the job gave 404, though the third disk had it.
 
 **Cause.** A write that every member had was confirmed without waiting for its marks. While the store was away they never landed, so the old disks passed for current.

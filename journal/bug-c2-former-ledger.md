@@ -1,5 +1,7 @@
 # C2: a former ledger went on acknowledging jobs, and they were lost
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** After `take-over` had returned, the former ledger answered 202 to 54 more jobs. If it could not reach the store, it never stopped.
 
 **Cause.** An answer waited only for the ledger's members. Who owns the store was read once a second, and a failure to read it was ignored.

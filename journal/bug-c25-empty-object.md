@@ -1,5 +1,7 @@
 # C25: a pack that was cut to nothing in a bucket was taken for an outage
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A job that needed only that pack's border waited until its deadline, and then blamed the endpoint.
 
 **Cause.** S3 answers a range of an empty object with 416, and any unknown status counted as `unavailable`.

@@ -1,5 +1,7 @@
 # C26: a restored node answered 409 to `HEAD`
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** In a rehearsal, a client that asked for a table's size first was told that the node only reads.
 
 **Cause.** Every method but `GET` was taken for a change.

@@ -1,5 +1,7 @@
 # C8: one 403 from the store failed an acknowledged job
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A single 403 on the put of a result failed the job as `bad_input`. A control node whose key was withdrawn failed every job that it accepted.
 
 **Cause.** Only `unavailable` counted as an outage, and a 403 or `EACCES` is `denied`.

@@ -1,5 +1,7 @@
 # H1 and K1: a control node on a copy of the store confirmed what the real store never got
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** With one control node of three on a copy, jobs were `done` and sets of regions got 200. Back on the store, they gave 500, "is missing".
 With only workers on the copy, good jobs failed as damaged.
 
