@@ -1,5 +1,9 @@
 #include "census/measured.h"
 
+#include <algorithm>
+
+#include "grid/fill_of_zeros.h"
+
 namespace patchcensus {
 namespace {
 
@@ -31,15 +35,15 @@ double share_left_out(const Totals& totals, uint64_t cells) {
   return static_cast<double>(left_out) / static_cast<double>(cells);
 }
 
-// Warns if class 0 looks like undeclared no-data around a clipped map. Such a fill is a few large
-// patches and begins in the first row, whereas a true class has many small patches. A map of only
-// two classes gets no warning, since 0 is then more likely the background of the other class.
+// For a fill that the map's corners did not show, or a map that 0.2.0 imported. Such a fill is a
+// few large patches and begins in the first row, whereas a true class has many small patches.
 std::vector<std::string> warnings_about_zeros(const Totals& totals, const Job& job,
                                               const MapInfo& map) {
   constexpr uint64_t least_cells = 1000;
   const auto zeros = totals.classes.find(0);
   if (map.nodata != NoDataRule{} || zeros == totals.classes.end() || totals.classes.size() < 3 ||
-      job.window || !job.asked_reclass().empty() || zeros->second.cells < least_cells) {
+      std::ranges::count(map.warnings, warning_about_fill) > 0 || job.window ||
+      !job.asked_reclass().empty() || zeros->second.cells < least_cells) {
     return {};
   }
   uint64_t in_largest = 0;
@@ -49,9 +53,7 @@ std::vector<std::string> warnings_about_zeros(const Totals& totals, const Job& j
     reaches_the_top |= row_of(patch.first) == 0;
   }
   if (!reaches_the_top || in_largest < zeros->second.cells / 100 * 99) return {};
-  return {
-      "The map declares no no-data value, and class 0 looks like the fill around a clipped map; "
-      "if so, give --nodata 0, and if it is a class, give --nodata none."};
+  return {std::string(warning_about_fill)};
 }
 
 }  // namespace patchcensus

@@ -11,6 +11,7 @@
 #include "census/class_styles.h"
 #include "census/measured.h"
 #include "census/region_job.h"
+#include "grid/fill_of_zeros.h"
 
 namespace patchcensus {
 namespace {
@@ -193,7 +194,9 @@ void add_warnings(const std::vector<std::string>& sentences, Json& document) {
 
 void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
   if (!json.contains("warnings")) json["warnings"] = Json::array();
-  add_warnings(map.warnings, json);
+  std::vector<std::string> of_map = map.warnings;
+  if (reclassed(job.asked_reclass(), 0) == no_data) std::erase(of_map, warning_about_fill);
+  add_warnings(of_map, json);
   add_warnings(job.warnings, json);
   add_warnings(job.measures.warnings, json);
   json["run"] = {{"job", as_run(job)}, {"map", how_cells_were_read(map)}};

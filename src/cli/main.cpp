@@ -4,6 +4,8 @@
 #include "base/printable.h"
 #include "cli/command.h"
 #include "cli/process_setup.h"
+#include "cli/start_again.h"
+#include "raster/files/snapshot.h"
 
 namespace patchcensus {
 namespace {
@@ -64,6 +66,7 @@ int run_program(int argc, char** argv) {
     }
     return bad_input;
   } catch (const Error& error) {
+    if (may_work_in_a_new_process()) start_again(argv);
     fmt::print(stderr, "patchcensus: {}\n", printable(error.message));
     return exit_status_of(error.problem);
   }

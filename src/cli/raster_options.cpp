@@ -6,6 +6,8 @@
 
 #include "base/text.h"
 #include "cli/output_file.h"
+#include "cli/reclassed_source.h"
+#include "grid/fill_of_zeros.h"
 #include "packed/packed_map.h"
 #include "raster/tiles/tile_set.h"
 
@@ -30,6 +32,18 @@ Result<std::unique_ptr<CellSource>> open_files(const std::string& path,
   }
   TRY_ASSIGN(const TileHeaders headers, read_tile_headers(*folder, listing, listing.files));
   return open_tile_set(folder, headers);
+}
+
+Result<std::unique_ptr<CellSource>> open_and_judge_zeros(const std::string& path,
+                                                         RasterOptions options) {
+  TRY_ASSIGN(auto map, open_files(path, options));
+  if (map->info().nodata != NoDataRule{} || reclassed(options.reclass, 0) == no_data) return map;
+  std::unique_ptr<CellSource> as_stored;
+  if (was_read_with(std::exchange(options.reclass, {}), *map)) {
+    TRY_ASSIGN(as_stored, open_files(path, options));
+  }
+  TRY_ASSIGN(const bool is_filled, needs_warning_about_fill(as_stored ? *as_stored : *map));
+  return is_filled ? with_warning(std::move(map), warning_about_fill) : std::move(map);
 }
 
 // Tiles may come with a manifest of their own. Ours begins with the tag of its format, and even if
@@ -75,7 +89,7 @@ Result<std::unique_ptr<CellSource>> RasterArgument::open(
       TRY_ASSIGN(options.nodata, parse_nodata(*nodata));
     }
     TRY_ASSIGN(options.patience, patience_for_outages());
-    return open_files(path, options);
+    return open_and_judge_zeros(path, options);
   }
   if (band || nodata) {
     return fail(Problem::bad_input,

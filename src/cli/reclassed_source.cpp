@@ -5,10 +5,8 @@ namespace {
 
 class ReclassedSource final : public CellSource {
  public:
-  ReclassedSource(std::shared_ptr<const CellSource> source, Reclass reclass, Legend legend)
-      : source_(std::move(source)), reclass_(std::move(reclass)), info_(source_->info()) {
-    info_.legend = std::move(legend);
-  }
+  ReclassedSource(std::shared_ptr<const CellSource> source, Reclass reclass, MapInfo info)
+      : source_(std::move(source)), reclass_(std::move(reclass)), info_(std::move(info)) {}
 
   [[nodiscard]] const MapInfo& info() const override { return info_; }
   [[nodiscard]] Shape chunk_shape() const override { return source_->chunk_shape(); }
@@ -37,8 +35,17 @@ class ReclassedSource final : public CellSource {
 std::shared_ptr<const CellSource> reclassed_source(std::shared_ptr<const CellSource> source,
                                                    const Reclass& reclass, Legend legend) {
   Reclass remaining = was_read_with(reclass, *source) ? Reclass() : reclass;
+  MapInfo info = source->info();
+  info.legend = std::move(legend);
   return std::make_shared<ReclassedSource>(std::move(source), std::move(remaining),
-                                           std::move(legend));
+                                           std::move(info));
+}
+
+std::unique_ptr<CellSource> with_warning(std::shared_ptr<const CellSource> source,
+                                         std::string_view sentence) {
+  MapInfo info = source->info();
+  info.warnings.emplace_back(sentence);
+  return std::make_unique<ReclassedSource>(std::move(source), Reclass(), std::move(info));
 }
 
 }  // namespace patchcensus

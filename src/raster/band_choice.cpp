@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "raster/advice.h"
 #include "raster/crs/coordinate_arrays.h"
+#include "raster/vrt/vrt_xml.h"
 
 namespace patchcensus {
 namespace {
@@ -19,11 +20,13 @@ GDALRasterBandH alpha_of(GDALDatasetH dataset) {
   return GDAL(GDALGetRasterColorInterpretation)(last) == GCI_AlphaBand ? last : nullptr;
 }
 
-// Unless told otherwise, GDAL writes any four bands of bytes as red, green, blue and alpha.
+// Unless told otherwise, GDAL writes any four bands of bytes as red, green, blue and alpha. But a
+// warped VRT says if its alpha band is the warp's own.
 bool alpha_is_doubtful(GDALDatasetH dataset) {
   GDALRasterBandH alpha = alpha_of(dataset);
   return alpha != nullptr && GDAL(GDALGetRasterCount)(dataset) == 4 &&
-         GDAL(GDALGetRasterDataType)(alpha) == GDT_Byte;
+         GDAL(GDALGetRasterDataType)(alpha) == GDT_Byte &&
+         child_of(child_of(xml_of(dataset).get(), "GDALWarpOptions"), "DstAlphaBand") == nullptr;
 }
 
 // A netCDF or HDF file with several variables has no bands, and lists the variables as subdatasets.
@@ -158,6 +161,20 @@ std::vector<double> nodata_values(GDALRasterBandH band, const RasterOptions& opt
   return values;
 }
 
+std::vector<double> leftover_markers(GDALRasterBandH band, const RasterOptions& options) {
+  const std::string driver = driver_of(GDAL(GDALGetBandDataset)(band));
+  if (options.nodata || !nodata_of(band) || driver == "netCDF" || driver == "Zarr" ||
+      driver.starts_with("HDF")) {
+    return {};
+  }
+  std::vector<double> markers = numbers_in(band, "missing_value");
+  // Nobody numbers a class -9999.
+  std::erase_if(markers, [&](double value) {
+    return value == nodata_of(band) || value < 0 || value > UINT8_MAX;
+  });
+  return markers;
+}
+
 std::optional<double> stand_in_for_invalid(GDALRasterBandH band) {
   if (driver_of(GDAL(GDALGetBandDataset)(band)) != "netCDF" || nodata_of(band)) return std::nullopt;
   std::vector<double> ends;
@@ -207,6 +224,13 @@ void warn_of_ignored_properties(GDALRasterBandH band, const RasterOptions& optio
           "to leave out both, use --reclass {0}=nodata instead.",
           *options.nodata, own));
     }
+  }
+  if (options.nodata && !options.says_what_zero_is() &&
+      (GDAL(GDALGetMaskFlags)(band) & GMF_ALPHA) != 0 && mask_of(band) == nullptr) {
+    warnings.emplace_back(
+        "With --nodata, the last of four bands is taken to hold classes, though it is marked as "
+        "alpha; if it is a mask, as after gdalwarp -dstalpha, leave out --nodata to see how to go "
+        "on.");
   }
   if (options.nodata == no_data && mask_of(band) != nullptr) {
     warnings.emplace_back(

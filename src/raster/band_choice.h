@@ -27,6 +27,11 @@ namespace patchcensus {
 // All the values that mean no-data, given the options.
 [[nodiscard]] std::vector<double> nodata_values(GDALRasterBandH band, const RasterOptions& options);
 
+// GDAL copies netCDF's missing_value into the files that it makes, where it stays whatever is done
+// to the cells. These are such values, in a band that has another no-data value.
+[[nodiscard]] std::vector<double> leftover_markers(GDALRasterBandH band,
+                                                   const RasterOptions& options);
+
 // GDAL reads a cell outside netCDF's valid range as the no-data value, or as 0 if there is none.
 // For a band that has such a range and needs such a value, this is one outside the range.
 [[nodiscard]] std::optional<double> stand_in_for_invalid(GDALRasterBandH band);

@@ -62,6 +62,8 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   if (options.nodata != no_data) reader.mask_ = mask_of(reader.band_);
   if (reader.masked()) TRY(check_block_sizes(reader.mask_, options, name));
   reader.nodata_ = nodata_values(reader.band_, options);
+  if (reader.reclass_.empty()) reader.leftovers_ = leftover_markers(reader.band_, options);
+  for (const double value : reader.leftovers_) std::erase(reader.nodata_, value);
   if (trap.sprung()) return unreadable(name, trap);
   return reader;
 }
@@ -96,8 +98,27 @@ Result<> BandReader::read(const MosaicView& view, Cells& cells, const ReadChecks
                checks.watch(band_, [&] { return read_values(band_, rect, values, rect.cols); }));
   }
   if (!done || trap.sprung()) return fail(blame(view, trap));
-  if (!ready_as_stored) return encode(cells);
-  name_bytes(cells.palette);
+  if (ready_as_stored) {
+    name_bytes(cells.palette);
+  } else {
+    TRY(encode(cells));
+  }
+  return check_for_leftovers(cells);
+}
+
+Result<> BandReader::check_for_leftovers(const Cells& cells) const {
+  for (const double value : leftovers_) {
+    const auto byte = std::ranges::find(cells.palette, value) - cells.palette.begin();
+    if (byte == std::ssize(cells.palette) ||
+        std::memchr(cells.data(), static_cast<int>(byte), cells.rect().cell_count()) == nullptr) {
+      continue;
+    }
+    return fail(Problem::bad_input,
+                "{0} has the no-data value {1}, but also holds {2}, which its item missing_value "
+                "calls no-data; if {2} is a class, pass --nodata {1}, and if not, add --reclass "
+                "{2}=nodata to that.",
+                name_, nodata_of(band_).value_or(0), value);
+  }
   return {};
 }
 

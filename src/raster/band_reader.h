@@ -36,6 +36,7 @@ class BandReader {
   template <class Value>
   [[nodiscard]] Error not_a_class(Value value, const Rect& rect, size_t index) const;
   [[nodiscard]] bool is_undeclared_fill(double value) const;
+  [[nodiscard]] Result<> check_for_leftovers(const Cells& cells) const;
   void name_bytes(Palette& palette) const;
 
   std::string name_;
@@ -46,7 +47,8 @@ class BandReader {
   bool is_nodata_stated_ = false;
   bool checks_sizes_ = false;
   std::vector<double> nodata_;
-  Reclass reclass_;  // Empty unless it is applied here.
+  std::vector<double> leftovers_;  // Refused if a cell holds one.
+  Reclass reclass_;                // Empty unless it is applied here.
   MemberReader members_;
 };
 

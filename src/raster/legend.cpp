@@ -1,6 +1,8 @@
 #include "raster/legend.h"
 
 #include <strings.h>
+#include <algorithm>
+#include <array>
 #include <charconv>
 #include <vector>
 
@@ -70,14 +72,30 @@ bool has_rows_in_order(GDALRasterAttributeTableH table) {
   return GDAL(GDALRATGetLinearBinning)(table, &first, &step) != 0 && first == 0 && step == 1;
 }
 
+// Columns that number the rows, count cells or give a colour.
+bool is_bookkeeping(const char* title) {
+  return std::ranges::any_of(
+      std::array{"objectid", "oid", "oid_", "fid", "rowid", "count", "histogram", "area", "red",
+                 "green", "blue", "alpha", "opacity"},
+      [&](const char* known) { return strcasecmp(title, known) == 0; });
+}
+
 // The column that holds each row's class, or -1. terra and R's raster mark none, and put it first.
+// Behind a column that cannot be it, it must be the only one that can.
 int find_value_column(GDALRasterAttributeTableH table) {
   const int found = find_column(table, GFU_MinMax, "value");
-  if (found >= 0 || has_rows_in_order(table) || GDAL(GDALRATGetColumnCount)(table) == 0)
-    return found;
-  const bool is_plain_number = GDAL(GDALRATGetUsageOfCol)(table, 0) == GFU_Generic &&
-                               GDAL(GDALRATGetTypeOfCol)(table, 0) != GFT_String;
-  return is_plain_number ? 0 : -1;
+  if (found >= 0 || has_rows_in_order(table)) return found;
+  std::vector<int> candidates;
+  for (int col = 0; col < GDAL(GDALRATGetColumnCount)(table); ++col) {
+    if (GDAL(GDALRATGetUsageOfCol)(table, col) == GFU_Generic &&
+        GDAL(GDALRATGetTypeOfCol)(table, col) != GFT_String &&
+        !is_bookkeeping(GDAL(GDALRATGetNameOfCol)(table, col))) {
+      candidates.push_back(col);
+    }
+  }
+  if (candidates.empty() || candidates[0] == 0) return candidates.empty() ? -1 : 0;
+  const bool follows_bookkeeping = is_bookkeeping(GDAL(GDALRATGetNameOfCol)(table, 0));
+  return follows_bookkeeping && candidates.size() == 1 ? candidates[0] : -1;
 }
 
 void read_attribute_table(GDALRasterBandH band, Legend& legend) {

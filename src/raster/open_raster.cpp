@@ -48,6 +48,7 @@ class Raster final : public CellSource {
     checks_ = std::make_unique<ReadChecks>();
     TRY(check_sources(reader.band(), mosaic_, *checks_, info_.warnings));
     layout_ = choose_layout(reader.band(), mosaic_);
+    std::ranges::copy(files_->warnings(), std::back_inserter(info_.warnings));
     return {};
   }
 

@@ -5,6 +5,7 @@
 
 #include "raster/archive_member.h"
 #include "raster/band_choice.h"
+#include "raster/files/locations.h"
 #include "raster/files/read_watch.h"
 #include "raster/files/snapshot.h"
 
@@ -15,15 +16,6 @@ namespace {
 std::string key_of(const std::string& path) {
   std::error_code ignored;
   return std::filesystem::absolute(without_remote_prefix(path), ignored).lexically_normal();
-}
-
-// A chunk is named for its place, as in "cover/3.12", "cover/3/12" or "cover/c3/12".
-bool is_chunk(std::string_view path) {
-  constexpr std::string_view digits = "0123456789";
-  const size_t separator = path.find_last_not_of(digits);
-  return separator != path.npos && separator > 0 && separator + 1 < path.size() &&
-         (path[separator] == '.' || path[separator] == '/') &&
-         digits.find(path[separator - 1]) != digits.npos;
 }
 
 }  // namespace

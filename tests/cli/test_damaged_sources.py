@@ -4,11 +4,12 @@ import os
 import shutil
 import tarfile
 import zipfile
+import zlib
 from pathlib import Path
 
 import numpy as np
 import pytest
-from osgeo import gdal
+from osgeo import gdal, gdal_array
 from sample_maps import land, save
 
 CELLS = land(200, 300, codes=(1, 2, 3, 14))
@@ -81,7 +82,7 @@ def lengthen_first_block(name, band=lambda file: file.GetRasterBand(1)):
     cols, rows = band(file).GetBlockSize()
     cells = cols * (file.RasterYSize if rows == 1 else rows)
     del file
-    block = zipfile.zlib.compress(b"\7" * (cells + 100))[:-4] + b"bad!"
+    block = zlib.compress(b"\7" * (cells + 100))[:-4] + b"bad!"
     with open(name, "r+b") as opened:
         opened.seek(offset)
         opened.write(block.ljust(size, b"\0"))
@@ -162,3 +163,13 @@ def test_a_member_that_a_zip_archive_stores_as_it_is(cli, monkeypatch, driver, n
     Path("v1.0.zip").write_bytes(packed)
     for raster in rasters:
         assert "does not match the checksum" in cli.refusal("run", raster)
+
+
+@pytest.mark.parametrize("name, world", [("a.tif", "a.tfw"), ("a.png", "a.pgw"), ("a.png", "a.wld")])
+def test_a_world_file_needs_six_numbers(cli, name, world):
+    gdal.Translate(here(name), gdal_array.OpenArray(CELLS))
+    Path(world).write_bytes(b"30,0\r\n 0\r\n\r\n0\r\n-30\r\n500015\r\n5e6")
+    assert cli.census(name)["landscape"]["metrics"]["ta"] == pytest.approx(CELLS.size * 0.09)
+    for text in "", "30\n0\n0\n-30\n500015\n", "30\n0\n0\n-30\n500015\n\0\0\0", "0\n" * 6:
+        Path(world).write_text(text)
+        assert f"{world} could not be read (it is damaged" in cli.refusal("run", name)

@@ -74,3 +74,24 @@ def test_a_damaged_side_file_is_not_taken_for_absent(cli, ending, content):
     Path(f"map.tif.{ending}").write_text(content)
     Path(save("other.tif", CELLS)).rename("map.tif")
     assert f"map.tif.{ending} could not be read (it is damaged" in cli.refusal("run", "map.tif")
+
+
+@pytest.mark.parametrize("dtype", [np.uint8, np.int16])
+def test_a_leftover_missing_value_hides_no_class(cli, dtype):
+    def with_marker(marker):
+        file = gdal.Open(save("map.tif", CELLS.astype(dtype), 255), gdal.GA_Update)
+        file.GetRasterBand(1).SetMetadataItem("missing_value", str(marker))
+        return "map.tif"
+
+    assert cells_by_class(cli, with_marker(7)) == {1: 10, 2: 10, 3: 10}
+    assert "pass --nodata 255" in cli.refusal("run", with_marker(2))
+    assert cells_by_class(cli, "map.tif", "--nodata", 255) == {1: 10, 2: 10, 3: 10}
+    assert cells_by_class(cli, "map.tif", "--nodata", 255, "--reclass", "2=nodata") == {1: 10, 3: 10}
+
+
+def test_the_alpha_band_of_a_warp_of_three_bands_is_a_mask(cli):
+    source = save(str(Path("three.tif").resolve()), np.stack([CELLS] * 3))
+    for name in "warped.vrt", "warped.tif":
+        gdal.Warp(str(Path(name).resolve()), source, options="-dstalpha -te 3999940 2999700 4000120 3e6")
+    assert cells_by_class(cli, "warped.vrt", "--band", 1, "--nodata", 255) == {1: 10, 2: 10, 3: 10}
+    assert "marked as alpha" in cli.census("warped.tif", "--band", 1, "--nodata", 255)["warnings"][0]

@@ -160,3 +160,24 @@ def test_a_bbox_across_the_edge_of_a_world_map_is_not_halved(cli, west, box):
     assert "--regions" in cli.refusal("run", world, f"--bbox={box}")
     whole = json.loads(cli("run", world, "--bbox=-400,-90,400,90", "--format", "json"))
     assert whole["landscape"]["cells"] == CELLS.size
+
+
+@pytest.mark.parametrize("columns, names", [(["OBJECTID", "CODE"], ["wood", "crop"]), (["Count", "CODE", "YEAR"], [None] * 2)])
+def test_the_first_column_of_an_attribute_table_need_not_hold_the_classes(cli, columns, names):
+    table = gdal.RasterAttributeTable()
+    for title in columns:
+        table.CreateColumn(title, gdal.GFT_Integer, gdal.GFU_Generic)
+    table.CreateColumn("cover", gdal.GFT_String, gdal.GFU_Generic)
+    for row, name in enumerate(["crop", "wood"]):
+        table.SetValueAsInt(row, 0, 1 + row)
+        table.SetValueAsInt(row, 1, 2 - row)
+        table.SetValueAsString(row, len(columns), name)
+    file = gdal.Open(save("map.tif", CELLS % 2 + 1))
+    file.GetRasterBand(1).SetDefaultRAT(table)
+    del file
+    assert [each.get("name") or None for each in cli.census("map.tif")["classes"]] == names
+
+
+def test_one_row_takes_no_height_from_a_geotransform_that_is_out_of_date(cli):
+    assert cli.census(netcdf(CELLS[:1], y=Y[:1]))["landscape"]["metrics"]["ta"] == pytest.approx(8.1)
+    assert "give no cell size" in cli.refusal("run", netcdf(CELLS[:1, ::2], x=X[::2], y=Y[:1]))

@@ -5,6 +5,7 @@ import http.server
 import json
 import re
 import threading
+import zlib
 
 import pytest
 import requests
@@ -49,6 +50,7 @@ class RangeHandler(http.server.BaseHTTPRequestHandler):
         part = whole[first : last + 1]
         self.send_response(206)
         self.send_header("Content-Range", f"bytes {first}-{first + len(part) - 1}/{len(whole)}")
+        self.send_header("ETag", f'"{zlib.crc32(whole)}"')
         self.send_header("Content-Length", str(len(part)))
         self.end_headers()
         self.wfile.write(part)

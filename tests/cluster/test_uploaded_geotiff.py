@@ -3,8 +3,10 @@
 import json
 import subprocess
 
+import numpy as np
 import pytest
 from api_checks import accepted, problem
+from sample_maps import land, save
 
 PIECE = 4 << 20
 NODATA_12 = b'<PAMDataset><PAMRasterBand band="1"><NoDataValue>12</NoDataValue></PAMRasterBand></PAMDataset>'
@@ -48,6 +50,14 @@ def test_pieces_and_a_side_file_give_what_run_gives(cluster, patchcensus_path, s
     local = subprocess.check_output([patchcensus_path, "run", tiff, "--format", "json"])
     assert result["digest"] == json.loads(local)["digest"]
     assert 12 not in [each["class"] for each in result["classes"]]
+
+
+def test_zeros_round_a_clipped_map_are_questioned_in_a_window_too(cluster, tmp_path):
+    rows, cols = np.indices((100, 100)) - 49.5
+    save(str(tmp_path / "a.tif"), np.uint8(land(100, 100, codes=(1, 2, 3)) * (np.hypot(rows, cols) < 50)))
+    assert ending_of(cluster, "clipped", send(cluster, {"a.tif": (tmp_path / "a.tif").read_bytes()}))["state"] == "done"
+    result = cluster.run("submit", "clipped", "--window=0,50,50,50", "--wait", "--format=json")
+    assert "looks like the fill" in json.loads(result.stdout)["warnings"][0]
 
 
 def test_a_missing_piece_is_an_error_and_not_no_data(cluster, samples, tmp_path):

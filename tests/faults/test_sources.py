@@ -24,8 +24,7 @@ from faults.sources.places import Places
 
 MOMENTS = int(os.environ.get("SOURCE_FAULT_MOMENTS", 2))
 SEED = os.environ.get("SOURCE_FAULT_SEED", "1")
-DISK_ERRORS = [faults.OneError, faults.Outage, faults.CutAnswers]
-FAULTS = [*DISK_ERRORS, faults.ShortReads, faults.SlowReads,
+FAULTS = [faults.OneError, faults.Outage, faults.CutAnswers, faults.ShortReads, faults.SlowReads,
           faults.Replaced, faults.Overwritten, faults.SwappedAndBack]
 _numbers = itertools.count()
 
@@ -66,7 +65,7 @@ def check_reader(read, program, places, place, form, kinds, scratch):
         else:
             assert (outcome.returncode, outcome.stdout) == (2, ""), story
             if fault.survivable:
-                needless_errors.append((kind, story))
+                needless_errors.append(story)
         return fault
 
     accesses = attempt(faults.Fault, 0).accesses
@@ -76,11 +75,6 @@ def check_reader(read, program, places, place, form, kinds, scratch):
         moments = [dice.randrange(min(accesses, 12)),
                    *(int((part + dice.random()) / MOMENTS * accesses) for part in range(MOMENTS))]
         assert any([attempt(kind, moment).has_struck for moment in moments])
-    # If HDF5 meets an error in a file's first bytes, it keeps a broken handle and never opens that file again.
-    is_a_known_limit = (place, form) == ("file", maps.netcdf) and all(
-        kind in DISK_ERRORS and "not recognized as" in story for kind, story in needless_errors)
-    if needless_errors and is_a_known_limit:
-        pytest.xfail(f"No census was wrong, but HDF5 could not open the file again {len(needless_errors)} times.")
     assert not needless_errors
 
 

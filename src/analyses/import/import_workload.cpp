@@ -3,6 +3,7 @@
 #include "analyses/even_shards.h"
 #include "analyses/import/uploaded_geotiff.h"
 #include "analyses/import/url_source.h"
+#include "grid/fill_of_zeros.h"
 #include "packed/write_map.h"
 #include "raster/crs/georeference.h"
 #include "synth/synth.h"
@@ -42,16 +43,24 @@ bool is_gap(const std::shared_ptr<const CellSource>& source, const Rect& rect) {
   return is_upload ? source->uniform_code(rect).has_value() : source->is_gap(rect);
 }
 
-Result<PackList> decode_list(std::string_view bytes) {
+// The leaf with the map's first cell also looks for a fill of zeros, since only workers read cells.
+struct Answer {
+  PackList packs;
+  bool is_filled = false;
+};
+
+Result<Answer> decode_answer(std::string_view bytes) {
   Reader in(bytes);
-  PackList list = read_pack_list(in);
-  if (in.finished()) return list;
+  Answer answer{read_pack_list(in)};
+  answer.is_filled = !in.finished() && in.number() == 1;
+  if (in.finished()) return answer;
   return fail(Problem::failed, "A worker sent a malformed list of packs; please report this bug.");
 }
 
-Product product_of(const PackList& list) {
+Product product_of(const Answer& answer) {
   Writer out;
-  write(out, list);
+  write(out, answer.packs);
+  if (answer.is_filled) out.number(1);
   return {out.take()};
 }
 
@@ -78,28 +87,36 @@ class Import final : public Workload {
   Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const override {
     MapDestination to = destination();
     to.abandoned = &watch.abandoned;
-    return write_packs(*source_, rect, to, 1, [&](uint64_t cells) { watch.cells_done += cells; })
-        .map(product_of);
+    Answer answer;
+    TRY_ASSIGN(answer.packs, write_packs(*source_, rect, to, 1,
+                                         [&](uint64_t cells) { watch.cells_done += cells; }));
+    if (rect.col == 0 && rect.row == 0 && source_->index() == nullptr) {
+      TRY_ASSIGN(answer.is_filled, needs_warning_about_fill(*source_));
+    }
+    return product_of(answer);
   }
 
   Result<Product> combine(const std::vector<Part>& /*parts*/,
                           const std::vector<std::string>& answers) const override {
-    PackList all;
+    Answer all;
     for (const std::string& answer : answers) {
-      TRY_ASSIGN(const PackList list, decode_list(answer));
-      TRY(all.add(list));
+      TRY_ASSIGN(const Answer part, decode_answer(answer));
+      TRY(all.packs.add(part.packs));
+      all.is_filled |= part.is_filled;
     }
     return product_of(all);
   }
 
   Result<Outcome> conclude(const std::string& answer) const override {
-    TRY_ASSIGN(PackList packs, decode_list(answer));
+    TRY_ASSIGN(Answer all, decode_answer(answer));
     TRY(source_->check_unchanged());
     const PackGrid grid(source_->info().shape);
-    for (auto& [pack, entry] : packs.entries) {
+    for (auto& [pack, entry] : all.packs.entries) {
       entry.is_gap = entry.uniform && pack < grid.count() && is_gap(source_, grid.rect_of(pack));
     }
-    TRY_ASSIGN(const Manifest manifest, write_manifest(source_->info(), packs, destination()));
+    MapInfo info = source_->info();
+    if (all.is_filled) info.warnings.emplace_back(warning_about_fill);
+    TRY_ASSIGN(const Manifest manifest, write_manifest(info, all.packs, destination()));
     const Shape shape = manifest.info.shape;
     return Outcome{{{"size", {shape.cols, shape.rows}}, {"bytes", manifest.size_bytes()}}};
   }

@@ -23,7 +23,8 @@ class Survey final : public Workload {
     TRY_ASSIGN(const auto files, Snapshot::of(source_.url, source_.options));
     if (!is_folder()) {
       TRY(open_raster(files));
-      return Product{encode(TileHeaders{.other_files = files->files()})};
+      return Product{
+          encode(TileHeaders{.other_files = files->files(), .warnings = files->warnings()})};
     }
     TRY_ASSIGN(const Listing listing, list_tiles(*files));
     const auto start_of = [&](int64_t share) {

@@ -42,6 +42,7 @@ Result<std::shared_ptr<const CellSource>> open_url_source(const UrlSource& sourc
   TRY_ASSIGN(auto files, Snapshot::of(source.url, source.options));
   if (is_folder_url(source.url)) return open_tile_set(std::move(files), survey);
   files->pin_all(survey.files());
+  files->adopt_warnings(survey.warnings);
   return open_raster(files);
 }
 

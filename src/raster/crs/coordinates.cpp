@@ -163,10 +163,18 @@ Result<std::optional<CoordinateGrid>> fit_grid(Coordinates coordinates,
   const Geotransform hint = stored.value_or(Geotransform{});
   TRY_ASSIGN(const auto of_x, fit(*x, std::span(hint).first(3)));
   TRY_ASSIGN(const auto of_y, fit(*y, std::span(hint).last(3)));
-  if (of_x[1] * of_y[2] == of_x[2] * of_y[1]) {
+  // One row has no height but the stored one, and that is not to be trusted if the width is stale.
+  const bool is_one_row = y->down.size() == 1 && x->down.size() == 1;
+  const bool is_one_column = x->across.size() == 1 && y->across.size() == 1;
+  const auto differs = [](double step, double stored_step) {
+    return std::abs(std::abs(step / stored_step) - 1) > tolerance_cells;
+  };
+  const bool is_stale =
+      (is_one_row && differs(of_x[1], hint[1])) || (is_one_column && differs(of_y[2], hint[5]));
+  if (is_stale || of_x[1] * of_y[2] == of_x[2] * of_y[1]) {
     return fail(Problem::bad_input,
                 "The map's coordinates give no cell size, as when it has only one row or column; "
-                "give it a geotransform.");
+                "give it a geotransform that is up to date.");
   }
   return CoordinateGrid{.transform = {of_x[0], of_x[1], of_x[2], of_y[0], of_y[1], of_y[2]},
                         .unit = x_unit.name.empty() ? y_unit : x_unit,

@@ -1,6 +1,8 @@
 #include "raster/crs/measure_cells.h"
 
+#include <algorithm>
 #include <cmath>
+#include <cstring>
 #include <numbers>
 
 #include "raster/crs/distortion.h"
@@ -91,6 +93,22 @@ void measure_in_degrees(MapInfo& map, const Reference& reference) {
                    advice_to_reproject(map, reference));
 }
 
+bool counts_cells(const MapInfo& map) {
+  const auto& t = map.transform;
+  const double last_y = t[3] + t[5] * static_cast<double>(map.shape.rows);
+  return std::hypot(t[1], t[4]) == 1 && t[0] == 0 && (t[3] == 0 || last_y == 0);
+}
+
+// What formats such as ENVI and GeoPackage write when they are given no CRS.
+bool is_placeholder(OGRSpatialReferenceH local_crs) {
+  const std::string name = text_of(GDAL(OSRGetName)(local_crs));
+  return name.empty() ||
+         std::ranges::any_of(
+             std::array{"arbitrary", "undefined", "unknown", "unnamed", "metre", "nonearth",
+                        "not specified"},
+             [&](const char* word) { return strcasestr(name.c_str(), word) != nullptr; });
+}
+
 // Whether the map's extent and cell size would make sense as longitudes and latitudes.
 bool looks_like_degrees(const MapInfo& map) {
   const auto [cols, rows] = map.shape;
@@ -106,9 +124,7 @@ bool looks_like_degrees(const MapInfo& map) {
   if (side * static_cast<double>(cols) == 360) return true;
   // Small maps in metres fit the globe too. They have cells of 10 m or more, or else their
   // coordinates only count the cells from 0, 0, as those of simulated landscapes do.
-  const double last_y = t[3] + t[5] * static_cast<double>(rows);
-  const bool counts_cells = side == 1 && t[0] == 0 && (t[3] == 0 || last_y == 0);
-  return is_measurable(side) && side < 10 && !counts_cells;
+  return is_measurable(side) && side < 10 && !counts_cells(map);
 }
 
 void doubt_units(MapInfo& map, std::string_view because, const Remedies& remedies) {
@@ -137,7 +153,8 @@ void measure_unlocated(MapInfo& map, const Reference& reference) {
   const double metres =
       unit.metres.value_or(local_crs == nullptr ? 1 : GDAL(OSRGetLinearUnits)(local_crs, nullptr));
   measure_on_plane(map, {.remedies = remedies}, metres);
-  if (local_crs != nullptr || metres != 1) return;
+  if (metres != 1 || (local_crs != nullptr && !is_placeholder(local_crs) && !counts_cells(map)))
+    return;
   map.warnings.push_back(
       "The map has no CRS, so its units are taken as metres; if they are not, assign one with: " +
       remedies.declare_crs);

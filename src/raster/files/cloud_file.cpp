@@ -1,8 +1,12 @@
 #include <cpl_string.h>
 #include <cpl_vsi.h>
 #include <cpl_vsi_error.h>
+#include <algorithm>
+#include <array>
 #include <cstdio>
 
+#include "raster/files/gdal_http.h"
+#include "raster/files/side_files.h"
 #include "raster/files/snapshot.h"
 #include "raster/gdal.h"
 #include "store/s3_xml.h"
@@ -26,9 +30,11 @@ class OneAttempt {
     const std::string code = reason.starts_with("<?xml") ? s3_error_code(reason) : "";
     if (!code.empty()) reason = "the server answered " + code;
     // GDAL tells the kind of an error only if it comes with a message, which Ceph's do not.
-    if (kind == VSIE_AWSObjectNotFound || kind == VSIE_AWSAccessDenied || code == "NoSuchKey" ||
-        code == "AccessDenied") {
+    if (kind == VSIE_AWSObjectNotFound || code == "NoSuchKey") {
       return fail(Error{Problem::not_found, reason});
+    }
+    if (kind == VSIE_AWSAccessDenied || code == "AccessDenied") {
+      return fail(Error{Problem::denied, reason});
     }
     if (kind > VSIE_AWSError || code == "NoSuchBucket" || code == "InvalidAccessKeyId" ||
         code == "SignatureDoesNotMatch") {
@@ -75,22 +81,38 @@ class CloudFile final : public SourceFile {
 };
 
 // Unlike VSIStat, this asks the server each time.
-Result<std::string> version_on_server(const std::string& path) {
+Result<std::string> version_on_server(std::string path) {
+  constexpr std::string_view streaming = "_streaming";  // Such a client gives no headers.
+  if (const size_t at = path.find(streaming); at < path.find_first_of("/?", 1)) {
+    path.erase(at, streaming.size());
+  }
   const OneAttempt attempt;
   char** headers = GDAL(VSIGetFileMetadata)(path.c_str(), "HEADERS", nullptr);
   std::string version = text_of(GDAL(CSLFetchNameValue)(headers, "ETag")) + " " +
                         text_of(GDAL(CSLFetchNameValue)(headers, "Last-Modified"));
   GDAL(CSLDestroy)(headers);
   if (GDAL(VSIGetLastErrorNo)() != VSIE_None) return attempt.error(path);
-  return version;
+  if (version != " ") return version;
+  GDAL(VSICurlPartialClearCache)(path.c_str());  // Some protocols, such as FTP, have no headers.
+  VSIStatBufL facts{};
+  if (GDAL(VSIStatL)(path.c_str(), &facts) != 0) return fail(Problem::not_found, "it is not there");
+  if (facts.st_mtime == 0 && !VSI_ISDIR(facts.st_mode)) return no_version();
+  return fmt::format("{} {}", facts.st_size, facts.st_mtime);
 }
 
-// S3 refuses a request with this header once the object has changed. The user's own headers stay.
+// Azure's signature with an account's key must cover If-Match, and GDAL's does not.
+bool may_send_condition(const std::string& path) {
+  if (!path.starts_with("/vsiaz") && !path.starts_with("/vsiadls")) return true;
+  return std::ranges::any_of(
+      std::array{"AZURE_STORAGE_SAS_TOKEN", "AZURE_STORAGE_ACCESS_TOKEN", "AZURE_NO_SIGN_REQUEST"},
+      [](const char* name) { return GDAL(CPLGetConfigOption)(name, nullptr) != nullptr; });
+}
+
+// A server refuses a request with this header once the file has changed. The user's own headers
+// stay.
 std::string headers_for(const std::string& path, const std::string& version) {
-  std::string headers = text_of(GDAL(CPLGetConfigOption)("GDAL_HTTP_HEADERS", nullptr));
-  if (!headers.empty() || !path.starts_with("/vsis3/") || !version.starts_with('"')) return headers;
-  const std::string etag = version.substr(1, version.find('"', 1) - 1);
-  return fmt::format(R"("If-Match: \"{}\"")", etag);  // In the quotes that GDAL takes off.
+  if (!version.starts_with('"') || !may_send_condition(path)) return with_users_headers({});
+  return with_users_headers({"If-Match: " + version.substr(0, version.find('"', 1) + 1)});
 }
 
 // A bucket has no folders, but GDAL shows one where other keys begin with this name and a slash.
@@ -100,18 +122,23 @@ bool is_folder(const std::string& path) {
   return GDAL(VSIStatL)(path.c_str(), &facts) == 0 && VSI_ISDIR(facts.st_mode);
 }
 
+OpenedFile folder_or(const Error& error, const std::string& path) {
+  const bool is_no_file = error.problem == Problem::not_found || error.problem == Problem::denied;
+  if (!is_no_file || is_side_file(path) || !is_folder(path)) return fail(error);
+  auto folder = std::make_unique<CloudFile>(path, nullptr);
+  folder->facts = {.version = "a folder", .is_folder = true};
+  return folder;
+}
+
 }  // namespace
 
 OpenedFile open_cloud_file(const std::string& path) {
-  const auto version = version_on_server(path);
-  if (!version) {
-    if (version.error().problem != Problem::not_found || !is_folder(path)) {
-      return fail(version.error());
-    }
-    auto folder = std::make_unique<CloudFile>(path, nullptr);
-    folder->facts = {.version = "a folder", .is_folder = true};
-    return folder;
+  if (constexpr std::string_view curl = "/vsicurl/"; path.starts_with("/vsicurl/http")) {
+    auto file = open_web_file({.url = path.substr(curl.size())}, call_through_gdal);
+    return file ? std::move(file) : folder_or(file.error(), path);
   }
+  const auto version = version_on_server(path);
+  if (!version) return folder_or(version.error(), path);
   const OneAttempt attempt;
   VSILFILE* handle = GDAL(VSIFOpenExL)(path.c_str(), "rb", /*bSetError=*/1);
   auto file = std::make_unique<CloudFile>(path, handle, headers_for(path, *version));

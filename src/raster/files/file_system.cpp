@@ -77,6 +77,33 @@ class PinnedHandle final : public Handle {
   uint64_t start_ = 0;  // Of the buffer, within the file.
 };
 
+class TextHandle final : public Handle {
+ public:
+  explicit TextHandle(std::string text) : text_(std::move(text)) {}
+
+  [[nodiscard]] size_t read(char* bytes, size_t count) override {
+    return position < text_.size() ? text_.copy(bytes, count, position) : 0;
+  }
+  [[nodiscard]] uint64_t size_bytes() override { return text_.size(); }
+
+ private:
+  std::string text_;
+};
+
+// GDAL would fetch a VRT's remote members past the snapshot, so it is given a VRT that names them
+// with our prefix. Any other file is returned as it is.
+std::unique_ptr<Handle> with_members_pinned(std::unique_ptr<Handle> file) {
+  std::string text(1024, '\0');  // GDAL looks no further.
+  text.resize(file->read(text.data(), text.size()));
+  if (text.find('<') != text.find_first_not_of(" \t\r\n\xef\xbb\xbf") ||
+      text.find("<VRTDataset") == text.npos) {
+    return file;
+  }
+  text.resize(file->size_bytes());
+  text.resize(file->read(text.data(), text.size()));
+  return std::make_unique<TextHandle>(with_gdal_paths(text));
+}
+
 // For the thread with which GDAL reads netCDF from a server. If that could not open or read the
 // file, the caller would wait for it for ever. So it gets zeros, and Snapshot::run fails anyway.
 class UnfailingHandle final : public Handle {
@@ -215,7 +242,9 @@ void* open_handle(void* /*user*/, const char* name, const char* access) {
   } else if (std::strpbrk(access, "wa+") != nullptr) {
     errno = EROFS;  // GDAL likes to leave notes beside a raster, which would change the source.
   } else if (auto file = snapshot->open(name); file && !(*file)->facts.is_folder) {
-    handle = new PinnedHandle(*snapshot, name, std::move(*file));
+    auto pinned = std::make_unique<PinnedHandle>(*snapshot, name, std::move(*file));
+    handle = snapshot->options().untrusted ? pinned.release()
+                                           : with_members_pinned(std::move(pinned)).release();
   } else {
     errno = file ? EISDIR : ENOENT;
   }

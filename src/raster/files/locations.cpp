@@ -10,8 +10,21 @@ namespace {
 
 constexpr std::string_view s3_scheme = "s3://";
 
-constexpr std::string_view cloud_prefixes[] = {"/vsis3/",   "/vsigs/",  "/vsiaz/",   "/vsiadls/",
-                                               "/vsicurl/", "/vsioss/", "/vsiswift/"};
+constexpr std::string_view cloud_prefixes[] = {"/vsis3/",
+                                               "/vsigs/",
+                                               "/vsiaz/",
+                                               "/vsiadls/",
+                                               "/vsicurl/",
+                                               "/vsicurl?",
+                                               "/vsioss/",
+                                               "/vsiswift/",
+                                               "/vsiwebhdfs/",
+                                               "/vsis3_streaming/",
+                                               "/vsigs_streaming/",
+                                               "/vsiaz_streaming/",
+                                               "/vsicurl_streaming/",
+                                               "/vsioss_streaming/",
+                                               "/vsiswift_streaming/"};
 
 constexpr std::string_view archive_prefixes[] = {"/vsizip/", "/vsigzip/", "/vsitar/",
                                                  "/vsi7z/",  "/vsirar/",  "/vsisubfile/"};
@@ -89,6 +102,25 @@ std::string gdal_path_of(std::string name) {
   return start == name.npos ? name : name.insert(start, remote_prefix);
 }
 
+std::string with_gdal_paths(std::string_view vrt) {
+  std::string text;
+  size_t copied = 0;
+  for (size_t tag = 0; (tag = vrt.find("<Source", tag)) != vrt.npos; ++tag) {
+    if (!vrt.substr(tag).starts_with("<SourceFilename") &&
+        !vrt.substr(tag).starts_with("<SourceDataset")) {
+      continue;
+    }
+    const size_t end = vrt.find('<', tag + 1);
+    const size_t start = vrt.find('>', tag);
+    if (end == vrt.npos || start > end) continue;
+    const std::string name(vrt.substr(start + 1, end - start - 1));
+    if (name.starts_with("&lt;")) continue;  // It is a whole VRT or the like, and no name.
+    text.append(vrt.substr(copied, start + 1 - copied)).append(gdal_path_of(name));
+    copied = end;
+  }
+  return text.append(vrt.substr(copied));
+}
+
 bool is_in_cloud(std::string_view name) {
   return name.starts_with(s3_scheme) ||
          std::ranges::any_of(cloud_prefixes, [&](auto prefix) { return name.starts_with(prefix); });
@@ -104,8 +136,22 @@ bool is_in_archive(std::string_view name) {
   return start_of_archive(name) != name.npos;
 }
 
+bool is_chunk(std::string_view path) {
+  constexpr std::string_view digits = "0123456789";
+  const size_t separator = path.find_last_not_of(digits);
+  return separator != path.npos && separator > 0 && separator + 1 < path.size() &&
+         (path[separator] == '.' || path[separator] == '/') &&
+         digits.find(path[separator - 1]) != digits.npos;
+}
+
 std::string cloud_path_of(const std::string& name) {
   return name.starts_with(s3_scheme) ? "/vsis3/" + name.substr(s3_scheme.size()) : name;
+}
+
+bool may_be_part_of(const std::string& name, const std::string& source,
+                    const RasterOptions& options) {
+  if (options.untrusted) return is_shown_to_strangers(name, source, options);
+  return !is_side_file(name) || can_have_side_files(name);
 }
 
 OpenedFile open_source_file(const std::string& name, const std::string& source,
@@ -113,13 +159,12 @@ OpenedFile open_source_file(const std::string& name, const std::string& source,
   if (name == file_name_of(source, options)) {
     return options.untrusted ? open_for_stranger(source, options) : open_for_user(name);
   }
-  const bool is_side = is_side_file(name);
-  if (options.untrusted ? !is_shown_to_strangers(name, source, options)
-                        : is_side && !can_have_side_files(name)) {
+  if (!may_be_part_of(name, source, options)) {
     return fail(Problem::not_found, "it is not part of the source");
   }
   TRY_ASSIGN(auto file, options.untrusted ? open_for_stranger(name, options) : open_for_user(name));
-  if (is_side && !file->facts.is_folder) TRY(check_side_file(name, *file, options.untrusted));
+  if (is_side_file(name) && !file->facts.is_folder)
+    TRY(check_side_file(name, *file, options.untrusted));
   return file;
 }
 

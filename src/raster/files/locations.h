@@ -19,17 +19,28 @@ inline constexpr std::string_view upload_scheme = "upload://";
 // `name` may also be a path that holds a file's name, such as /vsizip//vsis3/bucket/maps.zip/a.tif.
 [[nodiscard]] std::string gdal_path_of(std::string name);
 
+// The text of a VRT, with gdal_path_of() applied to the name of each member.
+[[nodiscard]] std::string with_gdal_paths(std::string_view vrt);
+
 // Whether it lies within another file, such as a zip archive or a gzip file.
 [[nodiscard]] bool is_in_archive(std::string_view name);
 
 // Where the prefix that says so starts in `name`, or npos.
 [[nodiscard]] size_t start_of_archive(std::string_view name);
 
+// A chunk of a Zarr array is named for its place, as in "cover/3.12", "cover/3/12" or
+// "cover/c3/12".
+[[nodiscard]] bool is_chunk(std::string_view path);
+
 // Whether GDAL's own client fetches it.
 [[nodiscard]] bool is_in_cloud(std::string_view name);
 
 // What that client calls it.
 [[nodiscard]] std::string cloud_path_of(const std::string& name);
+
+// Whether a file of another name than the source's own is looked for at all.
+[[nodiscard]] bool may_be_part_of(const std::string& name, const std::string& source,
+                                  const RasterOptions& options);
 
 // Opens a file of `source`. For a stranger, no other file exists than the tiles and side files.
 [[nodiscard]] OpenedFile open_source_file(const std::string& name, const std::string& source,

@@ -3,6 +3,7 @@
 #include <strings.h>
 #include <algorithm>
 
+#include "base/text.h"
 #include "raster/crs/crs_text.h"
 #include "raster/source_limits.h"
 #include "raster/vrt/vrt_xml.h"
@@ -26,8 +27,11 @@ struct Ending {
 constexpr Ending endings[] = {
     {".aux.xml", Kind::notes}, {".msk", Kind::mask},    {".tfw", Kind::world},
     {".tifw", Kind::world},    {".tiffw", Kind::world}, {".wld", Kind::world},
-    {".aux", Kind::other},     {".tab", Kind::other},   {".ovr", Kind::unused},
-    {".rrd", Kind::unused},    {".xml", Kind::unused},
+    {".pgw", Kind::world},     {".pngw", Kind::world},  {".jgw", Kind::world},
+    {".jpgw", Kind::world},    {".j2w", Kind::world},   {".gfw", Kind::world},
+    {".bpw", Kind::world},     {".blw", Kind::world},   {".aux", Kind::other},
+    {".tab", Kind::other},     {".ovr", Kind::unused},  {".rrd", Kind::unused},
+    {".xml", Kind::unused},
 };
 
 constexpr uint64_t largest_notes_bytes = 64 << 20;
@@ -85,6 +89,26 @@ Result<> check_notes(SourceFile& file, bool untrusted) {
   return {};
 }
 
+// GDAL takes a number from each of the first six lines that are not blank.
+Result<> check_world(SourceFile& file) {
+  constexpr uint64_t enough_bytes = 16 << 10;
+  if (file.facts.head.size() < std::min(file.facts.size_bytes, enough_bytes))
+    TRY(load_head(file, enough_bytes));
+  std::string text = file.facts.head;
+  std::ranges::replace(text, '\r', '\n');
+  std::vector<double> terms;
+  for (const std::string_view line : split(text, '\n')) {
+    const size_t start = line.find_first_not_of(" \t");
+    if (start == line.npos) continue;
+    if (std::string_view("0123456789+-.,").find(line[start]) == line.npos) break;
+    terms.push_back(GDAL(CPLAtofM)(std::string(line).c_str()));
+  }
+  if (terms.size() >= 6 && (terms[0] != 0 || terms[2] != 0) && (terms[1] != 0 || terms[3] != 0)) {
+    return {};
+  }
+  return fail(Problem::bad_input, "it is damaged or cut short");
+}
+
 Result<> check_mask(SourceFile& file) {
   if (file.facts.head.empty()) TRY(load_head(file, 8));
   const std::string& head = file.facts.head;
@@ -113,8 +137,9 @@ bool is_mask(std::string_view name) {
 Result<> check_side_file(std::string_view name, SourceFile& file, bool untrusted) {
   const Kind kind = ending_of(name)->kind;
   if (kind == Kind::notes) return check_notes(file, untrusted);
+  if (kind == Kind::world) return check_world(file);
   // GDAL opens these with any of its drivers.
-  if (untrusted && kind != Kind::world) {
+  if (untrusted) {
     return fail(Problem::bad_input, "workers read no side file of this kind, but --upload does");
   }
   return kind == Kind::mask ? check_mask(file) : Result<>();

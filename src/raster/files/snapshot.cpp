@@ -5,6 +5,7 @@
 #include "base/first_error.h"
 #include "base/in_parallel.h"
 #include "raster/files/locations.h"
+#include "raster/files/side_files.h"
 #include "raster/gdal.h"
 #include "raster/publishing/output_names.h"
 
@@ -15,6 +16,8 @@ using namespace std::chrono_literals;
 
 // Until the source has answered once, silence is more often a wrong address than an outage.
 constexpr std::chrono::milliseconds patience_at_first = 10s;
+
+std::atomic<bool> library_may_be_stuck = false;
 
 thread_local Snapshot* current_snapshot = nullptr;
 
@@ -138,7 +141,11 @@ OpenedFile Snapshot::open_once(const std::string& name) {
   auto file = open_source_file(name, source_, options_).map_error([&](const Error& reason) {
     return explain(name, reason);
   });
-  if (!file && file.error().problem != Problem::not_found) return file;
+  if (!file) {
+    Problem& problem = file.error().problem;
+    if (problem != Problem::not_found && problem != Problem::denied) return file;
+    TRY(note_absence(name, std::exchange(problem, Problem::not_found) == Problem::denied));
+  }
   const auto seen = file.map([](const auto& found) { return found->facts.version; });
 
   const std::lock_guard lock(mutex_);
@@ -167,8 +174,37 @@ Result<> Snapshot::read(const std::string& name, std::unique_ptr<SourceFile>& fi
   return fail(note_failure(outcome.error()));
 }
 
+// To those who may not list a bucket, S3 answers 403 for a key that is not there. But a server that
+// says 404 for another file of that folder means its 403.
+Result<> Snapshot::note_absence(const std::string& name, bool is_denied) {
+  const bool matters =
+      is_side_file(name) ? side_file_matters(name) : is_chunk(name) || name.ends_with(".prj");
+  if (!matters || !may_be_part_of(name, source_, options_)) return {};
+  const std::lock_guard lock(mutex_);
+  Absences& seen = absences_[name.substr(0, name.rfind('/'))];
+  if (is_denied && seen.denied.empty()) {
+    seen.denied = name;
+    warnings_.insert(
+        "The server answers 403 for the map's side files, such as its .aux.xml, so they are taken "
+        "to be absent; if it has any, download them with the map and name that copy.");
+  }
+  seen.has_404 |= !is_denied;
+  if (seen.denied.empty() || !seen.has_404) return {};
+  return fail(Problem::bad_input,
+              "The server withholds {} (403), which may be part of the map; ask for the right to "
+              "read it, or download the map and name that copy.",
+              seen.denied);
+}
+
+std::set<std::string> Snapshot::warnings() const {
+  const std::lock_guard lock(mutex_);
+  return warnings_;
+}
+
 Error Snapshot::note_failure(Error error) {
-  if (error.problem == Problem::not_found) error.problem = Problem::bad_input;
+  if (error.problem == Problem::not_found || error.problem == Problem::denied) {
+    error.problem = Problem::bad_input;
+  }
   const std::lock_guard lock(mutex_);
   last_failure_ = error;
   ++failures_;
@@ -178,6 +214,14 @@ Error Snapshot::note_failure(Error error) {
 Error Snapshot::last_failure() const {
   const std::lock_guard lock(mutex_);
   return last_failure_;
+}
+
+void Snapshot::note_lasting_error(const Error& error) {
+  if (error.message.find("not recognized as") != std::string::npos) library_may_be_stuck = true;
+}
+
+bool may_work_in_a_new_process() {
+  return library_may_be_stuck;
 }
 
 Snapshot* Snapshot::current() {

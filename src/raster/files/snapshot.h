@@ -30,7 +30,11 @@ struct FileVersion {
 
 [[nodiscard]] tl::unexpected<Error> changed(const std::string& name);
 
-// All but pin_all() may be called from many threads at once.
+// If HDF5 meets a disk's error in a file's first bytes, it keeps a broken handle, and that process
+// never opens the file again. This says whether a file has failed in a way that looks like that.
+[[nodiscard]] bool may_work_in_a_new_process();
+
+// All but pin_all() and adopt_warnings() may be called from many threads at once.
 class Snapshot : public std::enable_shared_from_this<Snapshot> {
  public:
   // `source` is a raster as the user names it, or a folder that ends in a slash.
@@ -70,15 +74,22 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
     for (int attempt = 1;; ++attempt) {
       const uint64_t failures_before = failures_;
       auto outcome = run(step);
-      if (outcome || failures_ != failures_before || attempt == most_attempts) return outcome;
+      if (outcome || failures_ != failures_before) return outcome;
       TRY_ASSIGN(const bool has_any, await_files_that_libraries_read());
-      if (!has_any) return outcome;
+      if (has_any && attempt == most_attempts) note_lasting_error(outcome.error());
+      if (!has_any || attempt == most_attempts) return outcome;
     }
   }
 
   // Opens each file again. This shows that they all had their versions at one moment, and covers
   // the formats whose libraries read files for themselves, such as netCDF.
   [[nodiscard]] Result<> check_unchanged();
+
+  // About the files that have been looked for so far.
+  [[nodiscard]] std::set<std::string> warnings() const;
+
+  // Takes over those of the snapshot that found the files given to pin_all().
+  void adopt_warnings(std::set<std::string> warnings) { warnings_ = std::move(warnings); }
 
   // Runs a costly check, unless one with that key has passed. Other threads wait for its outcome.
   [[nodiscard]] Result<> check_once(const std::string& key, const std::function<Result<>()>& check);
@@ -112,11 +123,19 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
     bool has_passed = false;
   };
 
+  // Of the side files and chunks in one folder.
+  struct Absences {
+    std::string denied;  // The first for which the server said 403.
+    bool has_404 = false;
+  };
+
   Snapshot(std::string source, RasterOptions options);
 
   [[nodiscard]] std::vector<std::string> names_found() const;
   [[nodiscard]] Result<bool> await_files_that_libraries_read();  // Whether there are any.
   [[nodiscard]] OpenedFile open_once(const std::string& name);
+  [[nodiscard]] Result<> note_absence(const std::string& name, bool is_denied);
+  static void note_lasting_error(const Error& error);
   [[nodiscard]] Error note_failure(Error error);
   [[nodiscard]] Error last_failure() const;
 
@@ -131,6 +150,8 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   mutable std::mutex mutex_;
   std::map<std::string, Result<std::string>> pins_;  // By name: the version, or why it is absent.
   std::map<std::string, Check> checks_;
+  std::map<std::string, Absences> absences_;
+  std::set<std::string> warnings_;
   Error last_failure_;
 };
 

@@ -1,7 +1,8 @@
 // One open file of a source, which says with every read what version the bytes came from.
 //
 // An error's message here is only the reason, such as "the server answered 503". Problem::not_found
-// means that there is no such file, and Problem::unavailable that trying again may work.
+// means that there is no such file, Problem::denied that a server will not say, and
+// Problem::unavailable that trying again may work.
 #pragma once
 
 #include <sys/stat.h>
@@ -40,15 +41,19 @@ using OpenedFile = Result<std::unique_ptr<SourceFile>>;
 
 // Reads ranges of what `request` gets. GDAL's own /vsicurl/ would follow redirects to any host,
 // remember a 503 as "no such file", and not notice that the file has changed.
-[[nodiscard]] OpenedFile open_web_file(HttpRequest request);
+using HttpCaller = Result<HttpResponse> (*)(const HttpRequest&, uint64_t asked_bytes);
+[[nodiscard]] OpenedFile open_web_file(HttpRequest request, HttpCaller call = nullptr);
 
 // Through one of GDAL's clients, such as /vsis3/, which knows the user's credentials. These do not
-// show the version of each answer. S3 is asked to compare it, and elsewhere a change is noticed
-// only when the file is opened again.
+// show the version of each answer, so the server is asked to compare it. A /vsicurl/ file is read
+// as a web file.
 [[nodiscard]] OpenedFile open_cloud_file(const std::string& path);
 
 [[nodiscard]] std::string local_version(const struct stat& facts);
 [[nodiscard]] std::string web_version(uint64_t size_bytes, std::string_view etag);
+
+// For a server that gives a file no version, so that a change would go unnoticed.
+[[nodiscard]] tl::unexpected<Error> no_version();
 
 // For the `errno` of a failed call, and for a server's status other than a success.
 [[nodiscard]] tl::unexpected<Error> local_error(int number);

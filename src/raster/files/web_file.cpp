@@ -1,3 +1,4 @@
+#include <zlib.h>
 #include <cinttypes>
 #include <cstdio>
 #include <cstring>
@@ -9,7 +10,7 @@ namespace {
 
 class WebFile final : public SourceFile {
  public:
-  explicit WebFile(HttpRequest request) : request_(std::move(request)) {}
+  WebFile(HttpRequest request, HttpCaller call) : request_(std::move(request)), call_(call) {}
 
   // A server may send less than was asked for, and then we ask for the rest.
   [[nodiscard]] Result<std::string> read(uint64_t offset, std::span<char> bytes) override {
@@ -34,7 +35,7 @@ class WebFile final : public SourceFile {
     request.on_body = [&](std::string_view piece) {
       return found.head.append(piece).size() <= count;
     };
-    auto response = http_call(request);
+    auto response = call_ == nullptr ? http_call(request) : call_(request, count);
     if (found.head.size() > count) return no_ranges();
     if (!response) return fail(Problem::unavailable, "the server gave no whole answer");
     auto& headers = response->headers;
@@ -52,8 +53,13 @@ class WebFile final : public SourceFile {
       return no_ranges();
     }
     if (start != offset || found.head.size() > found.size_bytes) return no_ranges();
-    found.version =
-        web_version(found.size_bytes, headers[headers.contains("etag") ? "etag" : "last-modified"]);
+    std::string tag = headers["etag"].empty() ? headers["last-modified"] : headers["etag"];
+    if (tag.empty()) {
+      if (found.head.size() < found.size_bytes) return no_version();
+      tag = std::to_string(
+          crc32_z(0, reinterpret_cast<const Bytef*>(found.head.data()), found.head.size()));
+    }
+    found.version = web_version(found.size_bytes, tag);
     return found;
   }
 
@@ -67,12 +73,13 @@ class WebFile final : public SourceFile {
   }
 
   HttpRequest request_;
+  HttpCaller call_;
 };
 
 }  // namespace
 
-OpenedFile open_web_file(HttpRequest request) {
-  auto file = std::make_unique<WebFile>(std::move(request));
+OpenedFile open_web_file(HttpRequest request, HttpCaller call) {
+  auto file = std::make_unique<WebFile>(std::move(request), call);
   // A file is opened many times, often only for its size. This much holds most GeoTIFFs' headers.
   constexpr uint64_t head_bytes = 16 << 10;
   TRY_ASSIGN(file->facts, file->fetch(0, head_bytes));
@@ -85,11 +92,16 @@ std::string web_version(uint64_t size_bytes, std::string_view etag) {
   return version;
 }
 
+tl::unexpected<Error> no_version() {
+  return fail(Problem::bad_input,
+              "the server sends neither an ETag nor a time, so download the file and name that");
+}
+
 tl::unexpected<Error> web_error(int status) {
   if (status / 100 == 3) return fail(Problem::bad_input, "redirects are not followed");
   const bool may_pass = status >= 500 || status == 408 || status == 429;
-  // To those who may not list a bucket, S3 answers 403 for a key that is not there.
-  const bool is_absent = status == 403 || status == 404 || status == 410;
+  if (status == 403) return fail(Problem::denied, "the server answered 403");
+  const bool is_absent = status == 404 || status == 410;
   return fail(may_pass    ? Problem::unavailable
               : is_absent ? Problem::not_found
                           : Problem::bad_input,

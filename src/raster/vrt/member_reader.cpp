@@ -51,8 +51,7 @@ Result<> MemberReader::check(const MosaicView& view, bool sizes) {
     const auto source = open(member->path);
     if (!source) continue;  // Reading it will say why.
     if (sizes && !member->needed.empty()) TRY(check_size(*member, (*source)->dataset.get()));
-    TRY(check_is_as_built(*member, (*source)->dataset.get()));
-    TRY(check_unit(*member, (*source)->dataset.get()));
+    TRY(check_header(*member, (*source)->dataset.get()));
   }
   return {};
 }

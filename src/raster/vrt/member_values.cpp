@@ -10,6 +10,7 @@
 #include "raster/files/snapshot.h"
 #include "raster/layout.h"
 #include "raster/open_dataset.h"
+#include "raster/whole_file.h"
 
 namespace patchcensus {
 namespace {
@@ -133,7 +134,16 @@ Result<> check_values(const MosaicMember& member, GDALDatasetH dataset) {
   return {};
 }
 
-Result<> check_unit(const MosaicMember& member, GDALDatasetH dataset) {
+Result<> check_header(const MosaicMember& member, GDALDatasetH dataset) {
+  TRY(check_is_as_built(member, dataset));
+  // A remote file is taken for a GeoTIFF by its name, and so has not been looked into.
+  if (driver_of(dataset) == "VRT" && !may_be_vrt(member.path)) {
+    return fail(Problem::bad_input,
+                "{} is named like a GeoTIFF but is a VRT, so its gaps cannot be found; give it a "
+                "name that ends in .vrt.",
+                without_remote_prefix(member.path));
+  }
+  TRY(check_file_is_whole(dataset));
   if (member.has_stated_unit) return {};
   TRY_ASSIGN(const auto doubt, doubt_about_gdals_unit(dataset));
   if (!doubt || (member.crs_unit_m && is_same_length(doubt->stated_m, *member.crs_unit_m)))

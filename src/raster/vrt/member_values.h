@@ -16,7 +16,8 @@ namespace patchcensus {
 // For a member that GDAL puts in its place. `dataset` is that member, here and below.
 [[nodiscard]] Result<> check_values(const MosaicMember& member, GDALDatasetH dataset);
 
-// Fails if the member's coordinates are in a unit of which the VRT knows nothing.
-[[nodiscard]] Result<> check_unit(const MosaicMember& member, GDALDatasetH dataset);
+// For any member. Fails if it is not the file that the VRT takes it for, or if its coordinates are
+// in a unit of which the VRT knows nothing.
+[[nodiscard]] Result<> check_header(const MosaicMember& member, GDALDatasetH dataset);
 
 }  // namespace patchcensus

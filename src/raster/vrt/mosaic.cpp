@@ -291,7 +291,7 @@ Result<> check_size(const MosaicMember& member, GDALDatasetH dataset) {
   return fail(Problem::bad_input,
               "{} is smaller than its place in the mosaic, and the rest would count as class 0; "
               "build the VRT again.",
-              member.path);
+              without_remote_prefix(member.path));
 }
 
 Result<> check_is_as_built(const MosaicMember& member, GDALDatasetH dataset) {
@@ -305,8 +305,8 @@ Result<> check_is_as_built(const MosaicMember& member, GDALDatasetH dataset) {
                       GDAL(GDALGetDataTypeName)(GDAL(GDALGetRasterDataType)(band)));
   if (now == member.built_from) return {};
   return fail(Problem::bad_input,
-              "{} has {}, but had {} when its VRT was built; build the VRT again.", member.path,
-              now, member.built_from);
+              "{} has {}, but had {} when its VRT was built; build the VRT again.",
+              without_remote_prefix(member.path), now, member.built_from);
 }
 
 MosaicView view_of(const Rect& rect, const std::vector<MosaicMember>& members) {

@@ -111,8 +111,7 @@ class SourceChecker {
       pin_member(member.path);
       const auto dataset = open_dataset(member.path);
       if (!dataset) return can_wait ? fail(dataset.error()) : Result<>();  // It may not be needed.
-      TRY(check_is_as_built(member, dataset->get()));
-      TRY(check_unit(member, dataset->get()));
+      TRY(check_header(member, dataset->get()));
       return check_values(member, dataset->get());
     };
     if (can_wait) {

@@ -1,0 +1,11 @@
+# K12: a file that changed on a server without ETag or time gave a mixture
+
+**How it showed.** A census had two classes of the old file and two of the new.
+
+**Cause.** Without either header, the file's size was its version.
+
+**Fix.** Such a server is refused, with the advice to download the file. A file that comes whole in one answer is still read, with its checksum as its version.
+
+**Tests.** `test_a_server_must_say_which_version_it_sends` in `tests/cli/test_web_sources.py`. The server of `test_api_maps.py` now sends an ETag.
+
+**Cost.** A map on such a server must be downloaded first.

@@ -1,0 +1,18 @@
+# K14: answers through /vsicurl/ were not checked
+
+**How it showed.** Ranges that were shifted, and said so, gave 43,152 cells of class 0. Answers with another ETag gave a mixture.
+
+**Cause.** GDAL's client shows us nothing of each answer.
+
+**Fix.** A `/vsicurl/` file is now read as a plain URL is, but each request goes through `CPLHTTPFetchEx`, which has the user's `GDAL_HTTP_*` settings.
+GDAL is given each VRT with our prefix before the names of its remote members, so that holds at any depth. Requests for the other prefixes carry `If-Match`,
+beside the user's own headers.
+
+**What failed.** Headers that are separated by line ends broke the request in GDAL 3.6. They are now separated by commas.
+
+**Not done.** For `/vsis3/` and its kin we still cannot see an answer's range. Azure with an account's key gets no `If-Match`, since that header would have to be
+signed; that was not tried. There a change is noticed at the end, unless it has been undone by then.
+
+**Tests.** `test_answers_are_checked_beneath_a_warp` and `test_vsicurl_has_gdals_settings` in `tests/cli/test_web_sources.py`.
+
+**Cost.** A `/vsicurl/` file no longer shares GDAL's cache of ranges between threads, and a redirect is followed for each request.

@@ -1,0 +1,89 @@
+#include "raster/files/gdal_http.h"
+
+#include <cpl_http.h>
+#include <cpl_string.h>
+#include <fmt/format.h>
+#include <cstdio>
+#include <iomanip>
+#include <sstream>
+
+#include "raster/files/snapshot.h"
+#include "raster/gdal.h"
+
+namespace patchcensus {
+namespace {
+
+// GDAL keeps a connection open for as long as it has a name.
+class Connection {
+ public:
+  Connection() = default;
+  ~Connection() {
+    const std::string close = "CLOSE_" + option();
+    const char* const options[] = {close.c_str(), nullptr};
+    GDAL(CPLHTTPDestroyResult)(GDAL(CPLHTTPFetch)("", options));
+  }
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+
+  [[nodiscard]] std::string option() const { return fmt::format("PERSISTENT={}", fmt::ptr(this)); }
+};
+
+}  // namespace
+
+// The user's are separated by line ends or by commas, unless there is only one. Every version of
+// GDAL understands commas, with each header in quotes.
+std::string with_users_headers(const std::vector<std::string>& ours) {
+  std::string users = GDAL(CPLGetConfigOption)("GDAL_HTTP_HEADERS", "");
+  if (ours.empty()) return users;
+  const bool has_lines = users.find("\r\n") != users.npos;
+  const bool is_one = !users.starts_with('"') && users.find(':', users.find(',')) == users.npos;
+  char** parts = has_lines || is_one
+                     ? GDAL(CSLTokenizeString2)(users.c_str(), "\r\n", 0)
+                     : GDAL(CSLTokenizeString2)(users.c_str(), ",", CSLT_HONOURSTRINGS);
+  std::vector<std::string> headers(parts, parts + GDAL(CSLCount)(parts));
+  GDAL(CSLDestroy)(parts);
+  headers.insert(headers.end(), ours.begin(), ours.end());
+  std::ostringstream list;
+  for (const std::string& header : headers) {
+    list << (list.tellp() > 0 ? "," : "") << std::quoted(header);
+  }
+  return list.str();
+}
+
+Result<HttpResponse> call_through_gdal(const HttpRequest& request, uint64_t asked_bytes) {
+  thread_local const Connection connection;
+  const Snapshot::Scope outside(nullptr);  // For GDAL's own configuration files.
+  const ThreadSetting as_stored("CPL_CURL_GZIP", "NO");
+  const ErrorTrap ignored;
+  const std::string headers = "HEADERS=" + with_users_headers(request.headers);
+  const std::string persistent = connection.option();
+  const char* const options[] = {headers.c_str(), persistent.c_str(), "MAX_RETRY=0", nullptr};
+
+  // The status comes only at the end, so this also receives the text of an error.
+  const auto keep = [](void* bytes, size_t size, size_t count, void* body) -> size_t {
+    auto& [text, most_bytes] = *static_cast<std::pair<std::string, size_t>*>(body);
+    return text.append(static_cast<char*>(bytes), size * count).size() <= most_bytes ? count : 0;
+  };
+  constexpr size_t longest_error_bytes = 1 << 20;
+  std::pair<std::string, size_t> body{"", asked_bytes + longest_error_bytes};
+  const std::unique_ptr<CPLHTTPResult, void (*)(CPLHTTPResult*)> result(
+      GDAL(CPLHTTPFetchEx)(request.url.c_str(), options, nullptr, nullptr, keep, &body),
+      GDAL(CPLHTTPDestroyResult));
+  if (!result) return fail(Problem::unavailable, "GDAL made no request");
+
+  HttpResponse response;
+  const std::string error = text_of(result->pszErrBuf);
+  if (std::sscanf(error.c_str(), "HTTP error code : %d", &response.status) == 1) return response;
+  if (!request.on_body(body.first) || result->nStatus != 0) {
+    return fail(Error{Problem::unavailable, error});
+  }
+  for (const char* name : {"content-range", "content-type", "etag", "last-modified"}) {
+    std::string value = text_of(GDAL(CSLFetchNameValue)(result->papszHeaders, name));
+    value.erase(value.find_last_not_of(" \r\n") + 1);
+    response.headers[name] = value.erase(0, value.find_first_not_of(' '));
+  }
+  response.status = response.headers["content-range"].empty() ? 200 : 206;
+  return response;
+}
+
+}  // namespace patchcensus
