@@ -1,5 +1,7 @@
 # A1: `import --to` deleted the user's own files
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** `import map.tif --to project` removed `project/index/` with all that it held, even the map to import.
 
 **Cause.** A folder whose entries were named like an import's was taken for an unfinished import, and emptied.

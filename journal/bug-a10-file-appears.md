@@ -1,5 +1,7 @@
 # A10: a file that appeared during the job was replaced
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** Two jobs with one output both ended with 0, and one result was gone.
 
 **Cause.** The name was checked only at the start.

@@ -1,5 +1,7 @@
 # A11: `--regions-out` drew a grid on another map
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** After another map took the name, a repeated `submit` gave the old metrics new squares, or aborted.
 
 **Cause.** The command asked the cluster for the map by its name.

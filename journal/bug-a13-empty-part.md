@@ -1,5 +1,7 @@
 # A13: `synth --part` divided by zero
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A part without a tile ended in SIGFPE.
 
 **Cause.** The threads were divided among no tiles.

@@ -1,5 +1,7 @@
 # A14: a `.fgb` without rows had no bytes
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** GDAL could not open it.
 
 **Cause.** Without a spatial index, GDAL 3.6 writes the header only with the first feature. Empty layers were not read back.

@@ -1,5 +1,7 @@
 # A16: a full or closed stderr aborted the program
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** With `2>/dev/full`, a warning or an error ended in SIGABRT.
 
 **Cause.** `fmt::print` throws when its stream fails.

@@ -1,5 +1,7 @@
 # A17: a long outline could not be written as GeoJSON
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** The job failed after all its work, and blamed the disk.
 
 **Cause.** The file was whole, but GDAL has a limit on one feature when it reads GeoJSON back.

@@ -1,5 +1,7 @@
 # A19: a style that the user had edited was replaced
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A changed label in `out.qml` was gone after the next run.
 
 **Cause.** The first line alone marked a style as ours.

@@ -1,5 +1,7 @@
 # A2: side files replaced other files without `--overwrite`
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** `run land.asc --polygons land.shp` rewrote the map's `land.prj`. Two outputs could also share a `.dbf`.
 
 **Cause.** Only the name that was given was checked, but every file that the driver made was renamed.

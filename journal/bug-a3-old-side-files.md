@@ -1,5 +1,7 @@
 # A3: `--overwrite` kept the old output's side files
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** An old `-wal` corrupted the new GeoPackage, an old `.qix` hid most rows of a shapefile, and an old `.prj` or `.aux` gave the old
 CRS or cells.
 

@@ -1,5 +1,7 @@
 # A4: a layer that was cut short replaced the good one
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** On a full disk, `.fgb`, `.sql`, `.gml` and `.gmt` could end with status 0.
 
 **Cause.** Those drivers ignore a failed write. Reading the file back asked only for a count, which a header can give.

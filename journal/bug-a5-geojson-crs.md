@@ -1,5 +1,7 @@
 # A5: GeoJSON held metres, but read as degrees
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** Patches of NLCD had no `crs` member, so every reader put them off the Earth.
 
 **Cause.** GDAL's driver drops a CRS that has no code. GML, JML and SQL did the same, and then had no CRS.

@@ -1,5 +1,7 @@
 # A6: a shapefile turned names into question marks
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** The regions 東京 and 大阪 both became `??`.
 
 **Cause.** The driver's default encoding is Latin-1.

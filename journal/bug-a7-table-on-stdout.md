@@ -1,5 +1,7 @@
 # A7: a table on redirected stdout was damaged
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** With `--patches /dev/stdout > out.csv`, the summary overwrote the first rows. `>>` emptied the file.
 
 **Cause.** The name was opened anew, which truncates the file and gives a second offset.

@@ -1,5 +1,7 @@
 # A8: two imports into one folder destroyed each other
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** Both ended with 0, and the folder held one map, or parts of both.
 
 **Cause.** The second took the first one's packs for leftovers.

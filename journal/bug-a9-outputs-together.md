@@ -1,5 +1,7 @@
 # A9: a job that failed had already replaced some outputs
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A slip in `--regions-out` was noticed after the other files were in place. Ctrl-C left the folder of `import --to`.
 
 **Cause.** Each output was completed and renamed by itself, and an import was unknown to the handler of signals.

@@ -1,5 +1,7 @@
 # I10: the page swapped groups that were named by numbers
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** The areas of "2020" and "1990" showed the other way round.
 
 **Cause.** The API returned groups as the object that it was sent, and JavaScript sorts keys that are whole numbers.

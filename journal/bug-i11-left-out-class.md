@@ -1,5 +1,7 @@
 # I11: ◐ beside a left-out class took all the left-out classes
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** The group "Class 1" had the cells of classes 1 and 2.
 
 **Cause.** The group of a left-out class is undefined, which equals that of every other one.

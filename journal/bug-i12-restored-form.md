@@ -1,5 +1,7 @@
 # I12: the page's form dropped or hid options of the job that it restored
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A cancelled job ran again without its long reclass. A `bbox` stayed in force under "Whole map". A link could lose its
 polygons.
 

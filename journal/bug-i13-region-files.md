@@ -1,5 +1,7 @@
 # I13: the page read other regions from a file than the command line
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A shapefile that was edited in place gave its old shapes, and ids beyond 2⁵³ were rounded.
 
 **Cause.** The `.shx` was ignored, and whole numbers were read as doubles.

@@ -1,5 +1,7 @@
 # I14: tables gave FRAGSTATS's units under the convention of landscapemetrics
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** `para_mn (m/ha)` headed a value in m/m², and `dcore_mn (ha)` a count.
 
 **Cause.** The catalogue had one wording for each metric.

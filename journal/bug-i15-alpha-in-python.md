@@ -1,5 +1,7 @@
 # I15: Python counted the cells that an alpha band hides
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A file of 80,000 cells had 120,000 as a DataArray, or as a dataset in memory.
 
 **Cause.** Arrays were not checked for alpha, and datasets ignored the alpha of any four bands.

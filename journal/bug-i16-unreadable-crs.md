@@ -1,5 +1,7 @@
 # I16: Python ignored a `crs` that GDAL cannot parse
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** With `("EPSG", 2263)`, feet were taken for metres.
 
 **Cause.** A VRT turns such a text into an empty CRS, which was taken for a local one.

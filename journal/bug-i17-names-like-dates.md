@@ -1,5 +1,7 @@
 # I17: names that look like dates were rewritten, and Python lost their polygons
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** "12-03-01" became "2012/03/01". With dates or booleans as names, `.regions` had no polygons.
 
 **Cause.** GDAL guesses dates in GeoJSON, and spells dates and booleans differently from pandas.

@@ -1,5 +1,7 @@
 # I18: side files were replaced unasked or kept, also by Python and R
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** As A2 and A3. After `Result.save(..., overwrite=True)`, the old `.aux.xml` also gave the new map the old statistics.
 
 **Cause.** The clients renamed the one file that they knew. R always passed `--overwrite` to the program.

@@ -1,5 +1,7 @@
 # I19: a damaged world file was not an error
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** With a shortened `.tfw`, a map had 12 ha for 10,800.
 
 **Cause.** GDAL passes over a world file that it cannot understand, and we checked nothing of it.

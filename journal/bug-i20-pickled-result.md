@@ -1,5 +1,7 @@
 # I20: a result from another process had lost its tables and maps
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** `.patches()` said that the job kept none.
 
 **Cause.** Only the name of the result's folder was pickled, and the folder went with the original.

@@ -1,5 +1,7 @@
 # I21: on oblong cells, `lsm_p_shape` was not that package's
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A patch of 80 m by 50 m had 1.25 for 1.028.
 
 **Cause.** Under both conventions, the shape index counted faces.

@@ -1,5 +1,7 @@
 # I3: a file that was cut short was counted, with the rest as class 0
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** An Erdas map with half its `.ige` gave 199,840 cells of class 0. PCRaster and PCIDSK did the same.
 
 **Cause.** Those drivers fill a short read with zeros, and we knew the lengths of only ENVI and netCDF.

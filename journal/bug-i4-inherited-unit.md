@@ -1,5 +1,7 @@
 # I4: our own advice made a map's areas a million times too large
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** After the advised `gdalwarp`, a netCDF file in kilometres had 1,089,360,113,160 ha for 1,089,360. A GeoTIFF that really was in
 kilometres had 1 ha as a tile, and 1,000,000 alone.
 

@@ -1,5 +1,7 @@
 # I5: the wheel turned negative bytes into class 0, in a VRT from an older GDAL
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A map of signed bytes had 7,200 ha, and its VRT 10,800.
 
 **Cause.** Before 3.7, GDAL writes such a VRT as `Byte` with a note. The wheel's GDAL opens the member as `Int8`, and clamps it.

@@ -1,5 +1,7 @@
 # I6: Python counted another file than the rasterio dataset
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** After `os.chdir`, or a new file of the same name, `run(dataset)` reported the other file's classes.
 
 **Cause.** The name was passed on if any dataset of the process held that GeoTIFF open. VRT, netCDF and Zarr were not checked.

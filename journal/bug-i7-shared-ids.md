@@ -1,5 +1,7 @@
 # I7: in QGIS, polygons that shared an id got the metrics of their union
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** Three polygons of a merged GeoJSON file each got 1,620 ha.
 
 **Cause.** A region was named by `feature.id()`, which need not be unique.

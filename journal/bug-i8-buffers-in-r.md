@@ -1,5 +1,7 @@
 # I8: in R, buffers lost their names, and a cluster refused them
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** With `radii`, `region` was NA in every row.
 
 **Cause.** The names "A 500m" were looked up among the points' names. Points went to a cluster as WKB, which the API takes only for

@@ -1,5 +1,7 @@
 # I9: R ignored the names of a `bbox`
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** `as.vector(ext(x))` gave 3,600 ha for 900.
 
 **Cause.** `request_of` dropped the names, and terra orders the sides differently.

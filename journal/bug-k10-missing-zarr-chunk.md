@@ -1,5 +1,7 @@
 # K10: a missing Zarr chunk became class 0
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** With `fill_value: null`, a chunk that was not copied gave 65,536 cells of class 0.
 
 **Cause.** GDAL reads such a chunk as zeros.

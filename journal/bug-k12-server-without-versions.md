@@ -1,5 +1,7 @@
 # K12: a file that changed on a server without ETag or time gave a mixture
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A census had two classes of the old file and two of the new.
 
 **Cause.** Without either header, the file's size was its version.

@@ -1,5 +1,7 @@
 # K13: a remote member that changed beneath a warp gave a mixture
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A `/vsicurl/` member of a mosaic was replaced while a warp of that mosaic was read.
 
 **Cause.** Only the warp's own source had its version pinned.

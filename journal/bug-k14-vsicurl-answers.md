@@ -1,5 +1,7 @@
 # K14: answers through /vsicurl/ were not checked
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** Ranges that were shifted, and said so, gave 43,152 cells of class 0. Answers with another ETag gave a mixture.
 
 **Cause.** GDAL's client shows us nothing of each answer.

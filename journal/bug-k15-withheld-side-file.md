@@ -1,5 +1,7 @@
 # K15: a side file that the server refused with 403 counted as absent
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** The no-data value in an `.aux.xml` was lost, and 120,569 cells became a class.
 
 **Cause.** S3 answers 403 for a missing key to those who may not list the bucket, so we took every 403 for absence.

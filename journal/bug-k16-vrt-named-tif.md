@@ -1,5 +1,7 @@
 # K16: the gaps of a remote VRT that was named .tif became class 0
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** It gave 5,400 cells of class 0, and the same file named `.vrt` none.
 
 **Cause.** Opening thousands of remote members would take minutes, so we believe a name that ends in `.tif`.

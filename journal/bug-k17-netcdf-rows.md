@@ -1,5 +1,7 @@
 # K17: a netCDF file without coordinates was read upside down
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A window of the first 30 rows gave the last 30.
 
 **Cause.** GDAL reverses the rows of such a file, and we left that case to it.

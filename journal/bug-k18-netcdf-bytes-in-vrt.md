@@ -1,5 +1,7 @@
 # K18: negative bytes of a classic netCDF file were 256 too high beneath a VRT
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** Classes -2 and -1 were reported as 254 and 255.
 
 **Cause.** GDAL takes those bytes for unsigned, and so does the VRT that it writes.

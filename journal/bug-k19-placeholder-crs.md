@@ -1,5 +1,7 @@
 # K19: a map without a CRS got no warning in ENVI and GeoPackage
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** 90 x 60 cells of one degree came to 0.54 ha, without a word.
 
 **Cause.** Those formats write a local CRS when they are given none, and we took that for a statement of metres.

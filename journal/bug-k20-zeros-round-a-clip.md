@@ -1,5 +1,7 @@
 # K20: the warning about zeros round a clipped map was missing in most jobs
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A plain census warned. With a reclass, a window or a grid there was no warning, though half of the landscape was fill.
 
 **Cause.** The warning was drawn from the patches of class 0 in the whole map, which those jobs do not have.

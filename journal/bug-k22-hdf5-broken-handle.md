@@ -1,5 +1,7 @@
 # K22: one passing disk error made a sound netCDF-4 file "not recognized"
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** An error at 5 of the first 20 reads failed the run.
 
 **Cause.** HDF5 keeps the broken handle, so every further attempt in that process fails.

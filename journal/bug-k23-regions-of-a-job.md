@@ -1,5 +1,7 @@
 # K23: the page could not run a job again that had radii, or cut polygons
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** "With --radii each feature must be one point", and "The region 'Canada' has an invalid polygon".
 
 **Cause.** The page submitted the outlines that are made for drawing.

@@ -1,5 +1,7 @@
 # K3: a flipped bit in a deflated GeoTIFF gave another census
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** In one tall strip, in blocks of over 16 MB, and beneath a VRT that GDAL puts together, 8 to 30 of 30 flips were counted.
 
 **Cause.** There libtiff decodes the block, and it stops before the checksum once the block is full.

@@ -1,5 +1,7 @@
 # K8: damage in a stored zip member was counted
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** 4,096 zeroed bytes in a member without compression became class 0.
 
 **Cause.** GDAL compares a member's CRC only when it inflates.

@@ -1,5 +1,7 @@
 # K9: a VRT lost a class that was another member's no-data value
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** With no-data 0 in the west and 255 in the east, the east's class 0 was left out.
 
 **Cause.** `gdalbuildvrt` gives the band the first member's no-data value.

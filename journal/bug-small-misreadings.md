@@ -1,5 +1,7 @@
 # Four unlikely misreadings
 
+Found by an outside reviewer of 0.2.0.
+
 | How it showed | Cause | Fix | Test in `tests/cli` |
 |---|---|---|---|
 | A GeoTIFF with a leftover `missing_value=0` lost class 0. | GDAL copies that item from netCDF, and we always believed it. | If the band has another no-data value and a cell holds this one, the map is refused until `--nodata` settles it. | `test_a_leftover_missing_value_hides_no_class` |

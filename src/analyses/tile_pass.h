@@ -100,9 +100,7 @@ class TilePass : public Pass<TileAnswer<Sums>> {
   [[nodiscard]] Rect bounds() const override { return inputs_.frame().bounds; }
 
   [[nodiscard]] virtual Shape tile_shape() const {
-    const Shape own = painting_chunk(*inputs_.map, {.block_side = inputs_.block_side()});
-    const Shape all = inputs_.chunk_shape();
-    return {divide_up(all.cols, own.cols) * own.cols, divide_up(all.rows, own.rows) * own.rows};
+    return painting_chunk(inputs_.chunk_shape(), {.block_side = inputs_.block_side()});
   }
 
   Inputs inputs_;

@@ -20,11 +20,10 @@ std::optional<std::vector<RasterFragment::Tile>> tiles_in(const OutputPart& part
   for (uint64_t end = 0; !in.at_end();) {
     const uint64_t number = in.number_up_to(last_tile);
     const uint64_t offset = end + static_cast<uint64_t>(in.signed_number());
-    end = offset + in.number_up_to(part.size_bytes);
+    end = offset + in.number_up_to(UINT32_MAX);
     in.require(offset < end && end <= part.size_bytes);
     in.require(tiles.empty() || layout.level_of(number) == layout.level_of(tiles[0].number));
-    tiles.push_back({static_cast<uint32_t>(number), static_cast<uint32_t>(offset),
-                     static_cast<uint32_t>(end - offset)});
+    tiles.push_back({static_cast<uint32_t>(number), offset, static_cast<uint32_t>(end - offset)});
   }
   return in.ok() ? std::optional(std::move(tiles)) : std::nullopt;
 }
@@ -92,9 +91,10 @@ OutputPart part_of(const RasterFragment& fragment) {
   int64_t end = 0;
   for (const RasterFragment::Tile& tile : fragment.tiles) {
     index.number(tile.number);
-    index.signed_number(tile.offset_bytes - end);
+    const auto offset = static_cast<int64_t>(tile.offset_bytes);
+    index.signed_number(offset - end);
     index.number(tile.size_bytes);
-    end = int64_t{tile.offset_bytes} + tile.size_bytes;
+    end = offset + tile.size_bytes;
   }
   return {.size_bytes = fragment.data.size(), .count = fragment.blocks, .index = index.take()};
 }

@@ -13,8 +13,7 @@ namespace {
 void add_tile(RasterFragment& fragment, uint32_t number, std::span<const std::byte> cells) {
   thread_local Compressor compressor(/*level=*/1, {{ZSTD_c_checksumFlag, 1}});
   const std::string_view packed = compressor.compress(cells.data(), cells.size());
-  fragment.tiles.push_back(
-      {number, static_cast<uint32_t>(fragment.data.size()), static_cast<uint32_t>(packed.size())});
+  fragment.tiles.push_back({number, fragment.data.size(), static_cast<uint32_t>(packed.size())});
   fragment.data += packed;
 }
 
@@ -57,7 +56,7 @@ void for_each_block(const Rect& rect, int64_t side, const std::function<void(con
 
 void RasterFragment::append(const RasterFragment& other, const RasterLayout& layout, size_t level) {
   if (level == 0) blocks += other.blocks;
-  std::map<uint32_t, uint32_t> new_offsets;
+  std::map<uint64_t, uint64_t> new_offsets;
   for (const Tile& tile : other.tiles) {
     if (layout.level_of(tile.number) != level) continue;
     const auto [moved, is_new] = new_offsets.try_emplace(tile.offset_bytes, data.size());

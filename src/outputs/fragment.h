@@ -19,7 +19,7 @@ struct Canvas {
 struct RasterFragment {
   struct Tile {
     uint32_t number = 0;
-    uint32_t offset_bytes = 0;  // Into `data`. Tiles that are alike may share their bytes.
+    uint64_t offset_bytes = 0;  // Into `data`. Tiles that are alike may share their bytes.
     uint32_t size_bytes = 0;
   };
 

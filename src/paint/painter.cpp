@@ -80,10 +80,17 @@ std::vector<double> labels_of(std::span<const Patch> patches, const LabelOfPatch
   return labels;
 }
 
-Shape painting_chunk(const CellSource& source, const RasterLayout& layout) {
-  const Shape stored = source.chunk_shape();
+Shape painting_chunk(Shape stored, const RasterLayout& layout) {
+  // A thread holds up to three bytes for each cell of its chunk. So that memory does not follow the
+  // map's width, a longer strip is read in equal parts, and decoded again for each.
+  constexpr int64_t most_cols = 32'768;
+  const int64_t cols = divide_up(stored.cols, divide_up(stored.cols, most_cols));
   const int64_t side = canvas_side(layout);
-  return {divide_up(stored.cols, side) * side, divide_up(stored.rows, side) * side};
+  return {divide_up(cols, side) * side, divide_up(stored.rows, side) * side};
+}
+
+Shape painting_chunk(const CellSource& source, const RasterLayout& layout) {
+  return painting_chunk(source.chunk_shape(), layout);
 }
 
 Result<> paint_rect(const CellSource& source, const Job& job, const RasterLayout& layout,

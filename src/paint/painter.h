@@ -20,7 +20,9 @@ struct PaintHooks {
   std::function<bool()> abandoned;  // If set, asked between chunks whether to give up.
 };
 
-// What is read at once: one canvas, or a row of them from a file in strips.
+// What is read at once: one canvas, or a row of them from a file in strips. `stored` is the
+// source's own chunk.
+[[nodiscard]] Shape painting_chunk(Shape stored, const RasterLayout& layout);
 [[nodiscard]] Shape painting_chunk(const CellSource& source, const RasterLayout& layout);
 
 // It gives the same fragments in the same order each time.

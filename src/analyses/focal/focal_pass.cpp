@@ -43,6 +43,16 @@ struct FocalTotals {
   }
 };
 
+Cells cut_out(const Cells& cells, const Rect& rect) {
+  Cells part;
+  part.reset(rect);
+  part.palette = cells.palette;
+  for (int64_t row = rect.row; row < rect.end_row(); ++row) {
+    std::copy_n(cells.at(rect.col, row), rect.cols, part.at(rect.col, row));
+  }
+  return part;
+}
+
 std::set<Code> named_classes(const FocalQuestion& asked) {
   return asked.code ? std::set{*asked.code} : std::set<Code>();
 }
@@ -117,6 +127,7 @@ class FocalPass final : public TilePass<FocalTotals> {
     if (is_blank(cells_under(tile))) {
       return outputs.write(focal_output, compress_uniform(tile, undefined, layout_));
     }
+    if (asked_.stride == 1) return visit_each_cell(tile, totals, outputs, progress);
     Canvas<float> canvas{tile, FocalValues(tile.cell_count())};
     for (const Rect& piece : tiles_from_corner(tile, piece_shape())) {
       TRY_ASSIGN(const FocalValues values, values_of(cells_under(piece), totals.seen, progress));
@@ -129,6 +140,22 @@ class FocalPass final : public TilePass<FocalTotals> {
     return outputs.write(focal_output, canvas);
   }
 
+  // A tile of a file in strips is very wide. It is read once, but its values, which take four times
+  // the room, are computed and written a part at a time.
+  Result<> visit_each_cell(const Rect& tile, FocalTotals& totals, Outputs& outputs,
+                           const TileProgress& progress) const {
+    Cells near;
+    TRY(read_surroundings(inputs_, tile, asked_.reach, near));
+    totals.seen.look_for(named_classes(asked_), near, tile);
+    for (const Rect& part : tiles_from_corner(tile, {4 * layout_.block_side, tile.rows})) {
+      Canvas<float> canvas{part};
+      TRY_ASSIGN(canvas.values, slide(part, cut_out(near, grown(part, asked_.reach)), progress));
+      totals.add_values(canvas.values);
+      TRY(outputs.write(focal_output, canvas));
+    }
+    return {};
+  }
+
   Result<FocalValues> values_of(const Rect& rect, ClassesSeen& seen,
                                 const TileProgress& progress) const {
     const Rect middles = middles_in(rect, asked_.stride);
@@ -139,8 +166,12 @@ class FocalPass final : public TilePass<FocalTotals> {
     }
     TRY(read_surroundings(inputs_, middles, asked_.reach, near));
     seen.look_for(named_classes(asked_), near, middles);
-    const auto slide = asked_.counts == Counts::patches ? slide_patches : slide_counts;
-    return slide(inputs_, asked_, middles, std::move(near), progress);
+    return slide(middles, std::move(near), progress);
+  }
+
+  Result<FocalValues> slide(const Rect& middles, Cells near, const TileProgress& progress) const {
+    const auto method = asked_.counts == Counts::patches ? slide_patches : slide_counts;
+    return method(inputs_, asked_, middles, std::move(near), progress);
   }
 
   [[nodiscard]] Result<Json> report(const FocalTotals& totals) const override {

@@ -39,6 +39,19 @@ TEST(Outputs, CutsAHugeBatchIntoPartsThatANodeCanAffordToSend) {
   }
 }
 
+TEST(Outputs, ATileMayLieMoreThanFourGibibytesIntoItsPart) {
+  const RasterLayout layout{{0, 0, 16, 16}, least_block_side, ValueType::uint8, 255};
+  RasterFragment fragment{.blocks = 1, .tiles = {{.size_bytes = 9}}};
+  uint64_t far = (uint64_t{1} << 32) + 7;
+  fragment.tiles[0].offset_bytes = far;
+  OutputPart part = part_of(fragment);
+  part.size_bytes = far + 9;
+  const std::string opening = tiff_frame(layout, {}, {part}).value().opening;
+  Writer in_file;
+  in_file.fixed(opening.size() + far);
+  EXPECT_NE(opening.find(in_file.take()), std::string::npos);
+}
+
 TEST(Outputs, ARasterThatLacksABlockOrHasOneTwiceIsNeverCompleted) {
   const RasterLayout layout{{5, 5, 32, 16}, least_block_side, ValueType::uint8, 255};
   const OutputPart west = part_of(compress_uniform({5, 5, 16, 16}, 0, layout));
