@@ -1,6 +1,7 @@
 """Asks whichever control node answers. Only requests that may safely be repeated come here."""
 
 import itertools
+import os
 import random
 import time
 from collections.abc import Iterator, Sequence
@@ -24,9 +25,7 @@ class Connection:
         self._retry_seconds = retry_seconds
         self._favourite = 0
         self._stay_until = 0.0
-        self._session = requests.Session()
-        self._session.auth = self._sign  # As a mere header, the token would lose to ~/.netrc.
-        self._session.hooks["response"].append(_insist_on_length)
+        self._sessions: dict[int, requests.Session] = {}
 
     def ask(
         self,
@@ -108,7 +107,7 @@ class Connection:
     ) -> requests.Response:
         try:
             verify = self.ca_file or True
-            return self._session.request(method, url, timeout=timeout, verify=verify, **more)
+            return self._session().request(method, url, timeout=timeout, verify=verify, **more)
         except requests.exceptions.SSLError as error:
             if "CERTIFICATE_VERIFY_FAILED" not in str(error):
                 raise
@@ -118,6 +117,15 @@ class Connection:
             ) from error
         except ValueError as error:  # An address or a body that can never be sent.
             raise BadInput(f"The request to {url} cannot be made ({error}).") from error
+
+    def _session(self) -> requests.Session:
+        """One for each process. Forks that shared a socket would read each other's answers."""
+        if os.getpid() not in self._sessions:
+            session = requests.Session()
+            session.auth = self._sign  # As a mere header, the token would lose to ~/.netrc.
+            session.hooks["response"].append(_insist_on_length)
+            self._sessions[os.getpid()] = session
+        return self._sessions[os.getpid()]
 
     def _sign(self, request: requests.PreparedRequest) -> requests.PreparedRequest:
         request.headers["Authorization"] = f"Bearer {self.token}"

@@ -33,9 +33,12 @@ fetch <- function(cluster, path, file, takes_seconds = 0, retry_seconds = 30, ..
   }
 }
 
+# Each has a connection of its own. curl keeps one pool for the whole session, and processes that
+# were forked from it, as by mclapply, would share a socket and read each other's answers.
 new_request <- function(cluster, silent_seconds, body = NULL, key = NULL) {
   handle <- curl::new_handle(connecttimeout = silent_seconds, low_speed_time = silent_seconds,
-                             low_speed_limit = 1, followlocation = FALSE)
+                             low_speed_limit = 1, followlocation = FALSE,
+                             fresh_connect = TRUE, forbid_reuse = TRUE)
   if (nzchar(cluster$ca_file)) curl::handle_setopt(handle, cainfo = cluster$ca_file)
   if (!is.null(body)) curl::handle_setopt(handle, copypostfields = charToRaw(enc2utf8(body)))
   headers <- c(Authorization = paste("Bearer", cluster$token), "Idempotency-Key" = key,

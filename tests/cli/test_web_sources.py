@@ -62,7 +62,10 @@ def test_a_file_that_comes_in_one_answer_needs_no_version(cli, site):
         ({"GDAL_HTTP_HEADER_FILE": "headers"}, {"Key": "filed"}),
     ],
 )
-def test_vsicurl_has_gdals_settings(cli, site, settings, expected):
+@pytest.mark.parametrize("program", ["cli", "cli_of_wheel"])
+def test_vsicurl_has_gdals_settings(request, site, program, settings, expected):
+    cli = request.getfixturevalue(program)
+
     class Guarded(Ranges):
         def do_GET(self):
             return super().do_GET() if expected.items() <= dict(self.headers).items() else self.send_error(401)

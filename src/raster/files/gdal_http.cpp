@@ -55,9 +55,10 @@ Result<HttpResponse> call_through_gdal(const HttpRequest& request, uint64_t aske
   const Snapshot::Scope outside(nullptr);  // For GDAL's own configuration files.
   const ThreadSetting as_stored("CPL_CURL_GZIP", "NO");
   const ErrorTrap ignored;
-  const std::string headers = "HEADERS=" + with_users_headers(request.headers);
+  // The option HEADERS adds to the user's in some versions of GDAL, and replaces them in others.
+  const ThreadSetting headers("GDAL_HTTP_HEADERS", with_users_headers(request.headers));
   const std::string persistent = connection.option();
-  const char* const options[] = {headers.c_str(), persistent.c_str(), "MAX_RETRY=0", nullptr};
+  const char* const options[] = {persistent.c_str(), "MAX_RETRY=0", nullptr};
 
   // The status comes only at the end, so this also receives the text of an error.
   const auto keep = [](void* bytes, size_t size, size_t count, void* body) -> size_t {
