@@ -182,9 +182,7 @@ class Job:
         may_be_large = {"region_field", "grid"} & status["request"].keys()
         takes_seconds = 0.4 if may_be_large else 0  # For each piece of it, not for the whole.
         answer = self._connection.ask("GET", self._path + "/result", takes_seconds)
-        stored = Regions.fetched_by(
-            lambda: self._connection.ask("GET", self._path + "/regions", takes_seconds=20).json()
-        )
+        stored = Regions.fetched_by(self._fetch_regions)
         result_type = Change if status["kind"] == "change" else Result
         return result_type(answer.json(), self, self._regions or stored)
 
@@ -200,6 +198,9 @@ class Job:
 
     def __repr__(self) -> str:
         return f"<Job {self.id}>"
+
+    def _fetch_regions(self) -> dict[str, Any]:
+        return dict(self._connection.ask("GET", self._path + "/regions", takes_seconds=20).json())
 
     def _wait(self, give_up: float | None, progress: bool | None) -> dict[str, Any]:
         with progress_bar(self.id, progress) as bar:

@@ -115,7 +115,7 @@ class Connection:
                 f"The certificate of {url} is not trusted; give the cluster's ca.pem as ca_file, "
                 "and use the host's name as the cluster knows it."
             ) from error
-        except ValueError as error:  # An address or a body that can never be sent.
+        except (ValueError, requests.exceptions.InvalidJSONError) as error:  # It can never be sent.
             raise BadInput(f"The request to {url} cannot be made ({error}).") from error
 
     def _session(self) -> requests.Session:

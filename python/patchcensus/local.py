@@ -203,5 +203,7 @@ def _regions_file(regions: Regions, folder: Path) -> FilePath:
     path = folder / "regions.gpkg"
     if (polygons := regions.named_polygons()).empty:
         raise BadInput("The regions have no rows; give at least one polygon.")
-    polygons.to_file(path, driver="GPKG")
+    # A GeoPackage's own columns are "fid" and "geom", which may also be the name of the field.
+    field = polygons.columns[0]
+    polygons.to_file(path, driver="GPKG", FID=f"{field}_key", GEOMETRY_NAME=f"{field}_shape")
     return path

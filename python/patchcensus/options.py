@@ -78,10 +78,22 @@ def _plain(value: Any) -> Any:
     if isinstance(value, np.generic):
         return value.item()
     if hasattr(value, "items"):
-        return {_key(key): _plain(each) for key, each in value.items()}
+        return _plain_mapping(value)
     if isinstance(value, Iterable) and not isinstance(value, str):
         return [_plain(each) for each in value]
     return value
+
+
+def _plain_mapping(mapping: Any) -> dict[str, Any]:
+    """The index of a pandas Series may repeat a key."""
+    plain = {}
+    for key, value in mapping.items():
+        if _key(key) in plain:
+            raise BadInput(
+                f"{_key(key)} is given twice; give each rule once, and a group's classes as a list."
+            )
+        plain[_key(key)] = _plain(value)
+    return plain
 
 
 def _key(key: Any) -> str:

@@ -1,6 +1,7 @@
 """Polygons, on their way to the program or to a cluster, and back onto a result."""
 
 import base64
+import functools
 import json
 import os
 from collections.abc import Callable
@@ -40,7 +41,7 @@ class Regions:
 
     @staticmethod
     def fetched_by(fetch_geojson: Callable[[], dict[str, Any]]) -> "Regions":
-        return Regions(lambda: import_geopandas().GeoDataFrame.from_features(fetch_geojson()))
+        return Regions(functools.partial(_fetch, fetch_geojson))  # A lambda cannot be pickled.
 
     def named_polygons(self) -> Any:
         """Just the shapes and the names, which GDAL and JSON then have no cause to rewrite."""
@@ -88,6 +89,10 @@ class Regions:
                 f"The regions have no column {field}; set region_field to one of: {columns}."
             )
         return table
+
+
+def _fetch(fetch_geojson: Callable[[], dict[str, Any]]) -> Any:
+    return import_geopandas().GeoDataFrame.from_features(fetch_geojson())
 
 
 def _without_categories(names: Any) -> Any:

@@ -5,11 +5,13 @@ from pathlib import Path
 
 from qgis.core import (
     NULL,
+    QgsProcessingException,
     QgsProcessingParameterBoolean,
     QgsProcessingParameterDefinition,
     QgsProcessingParameterEnum,
     QgsProcessingParameterNumber,
     QgsProcessingParameterString,
+    QgsProperty,
 )
 
 DECLARED = json.loads(Path(__file__).with_name("declared.json").read_text())  # By kind of job.
@@ -47,7 +49,23 @@ def flags_for(option, algorithm, parameters, context):
         return [option["flag"]] if algorithm.parameterAsBool(parameters, name, context) else []
     if parameters.get(name) in (None, NULL) and algorithm.parameterDefinition(name).defaultValue() is None:
         return []
-    # As text, so that the program judges it. QGIS would turn a wrong choice into the default.
-    text = algorithm.parameterAsString(parameters, name, context).strip()
+    text = _text_of(option, algorithm, parameters, context)
     texts = text.split(";") if option.get("repeats") else [text]
     return [f"{option['flag']}={each.strip()}" for each in texts if each.strip()]
+
+
+def _text_of(option, algorithm, parameters, context):
+    """As text, so that the program judges it. QGIS would turn a wrong choice into the default."""
+    name = option["name"].upper()
+    value = parameters.get(name)
+    if isinstance(value, QgsProperty):
+        value = value.value(context.expressionContext())[0]
+    # QGIS makes an empty text of these and of any other object, as if nothing had been given.
+    if isinstance(value, (list, tuple)) and all(isinstance(each, (str, int, float)) for each in value):
+        return (";" if option.get("repeats") else ",").join(map(str, value))
+    text = algorithm.parameterAsString(parameters, name, context).strip()
+    if not text and not isinstance(value, str) and value is not None and not isinstance(value, type(NULL)):
+        raise QgsProcessingException(
+            f"{name} cannot be a {type(value).__name__}; give it as text, as for {option['flag']} on the command line."
+        )
+    return text

@@ -111,7 +111,7 @@ request_of <- function(options) {
     options[["legend"]] <- jsonlite::parse_json(call_program(words))
   }
   request <- Map(function(name, value) {
-    if (name %in% list_options) as.list(in_order(name, value)) else json_value(value)
+    if (name %in% list_options) as.list(in_order(name, value)) else json_value(name, value)
   }, names(options), options)
   structure(request, names = as.character(names(request)))
 }
@@ -143,9 +143,9 @@ check_crs_of_bbox <- function(bbox, crs_of_map) {
   }
 }
 
-json_value <- function(value) {
-  # terra::classify writes a reclass as two columns.
-  if (length(dim(value)) == 2 && ncol(value) == 2) {
+json_value <- function(option, value) {
+  # terra::classify writes a reclass as two columns. But each column of a table of groups is a group.
+  if (option != "group" && length(dim(value)) == 2 && ncol(value) == 2) {
     value <- as.matrix(value)
     value <- structure(value[, 2], names = format(value[, 1], scientific = FALSE, trim = TRUE))
   }

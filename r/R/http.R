@@ -48,6 +48,7 @@ new_request <- function(cluster, silent_seconds, body = NULL, key = NULL) {
 
 # NULL if the answer is in the file. If another try may help, a sentence and a pause in seconds.
 try_node <- function(url, handle, file) {
+  force(handle)  # An error in making the request is no outage.
   answer <- tryCatch(curl::curl_fetch_disk(url, file, handle), error = conditionMessage)
   if (is.character(answer)) {
     if (grepl("certificate", answer)) {

@@ -26,6 +26,9 @@ names_of <- function(values) {
     exact <- which(values == round(values) | as.numeric(text) != values)
     text[exact] <- sprintf("%.17g", values[exact])
   }
+  # As the program reads them, from a shapefile that does not state its encoding.
+  unlabelled <- !validUTF8(text) & (Encoding(text) == "UTF-8" | l10n_info()[["UTF-8"]])
+  text[unlabelled] <- iconv(text[unlabelled], "latin1", "UTF-8")
   if (length(unique(text)) < length(unique(values))) {
     refuse("Some regions' names differ only in what R does not print; make them text.")
   }

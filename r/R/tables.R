@@ -45,6 +45,7 @@ read_rows <- function(file) {
                 skip = 1, na.strings = "", quiet = TRUE, encoding = "UTF-8")
   table <- tibble::as_tibble(table)
   if ("region" %in% columns) {
+    table$region[is.na(table$region)] <- ""
     # The program guards spreadsheets with an apostrophe before what looks like a formula.
     table$region <- gsub("(^|;)'(['\" ]*[=+@-])", "\\1\\2", table$region)
   }
@@ -59,7 +60,13 @@ with_outlines <- function(table, crs) {
 
 # Names come back as text. Turning them into the user's own values lets the table join to theirs.
 with_region_values <- function(table, values) {
-  if (!is.null(values)) table$region <- values[match(table$region, names_of(values))]
+  if (is.null(values)) return(table)
+  rows <- match(table$region, names_of(values))
+  if (anyNA(rows)) {
+    refuse("The result's region '", table$region[is.na(rows)][1], "' is none of yours; ",
+           "name the regions by plain text or by numbers.")
+  }
+  table$region <- values[rows]
   table
 }
 

@@ -1,5 +1,6 @@
 #include "control/admission/admission.h"
 
+#include "census/class_options.h"
 #include "control/admission/long_requests.h"
 #include "control/garbage/tombstones.h"
 #include "control/maps.h"
@@ -18,10 +19,15 @@ constexpr uint32_t stale_margin_jobs = 100;
 constexpr uint32_t reserved_share = 10;
 constexpr uint64_t few_jobs = 10;
 
-// Neither the order of keys nor white space makes a request another one.
+// Neither the order of keys nor white space makes `request` another one.
+std::string hash_of(const Submission& submission, const Json& request) {
+  return sha256_of((submission.is_import ? "import" : "census") + nlohmann::json(request).dump() +
+                   submission.geojson_hash);
+}
+
+// The order of groups does count, since it numbers the classes.
 std::string hash_of_request(const Submission& submission) {
-  return sha256_of((submission.is_import ? "import" : "census") +
-                   nlohmann::json(submission.request).dump() + submission.geojson_hash);
+  return hash_of(submission, with_groups_as_a_list(submission.request));
 }
 
 }  // namespace
@@ -205,7 +211,9 @@ void Admission::refuse_unless_repeated(const Shared& submission, const Error& re
 void Admission::repeat_answer(const Shared& submission, const Entry& retry) {
   const auto first = decode_record<RetryRecord>(retry);
   if (!first) return submission->reply(fail(first.error()));
-  if (first->record.request_hash != submission->request_hash) {
+  // Version 0.2.0 hashed the request as it came.
+  if (first->record.request_hash != submission->request_hash &&
+      first->record.request_hash != hash_of(*submission, submission->request)) {
     return submission->reply(fail(Problem::conflict,
                                   "That Idempotency-Key made job {} from a different request; use "
                                   "a new key for a new job.",

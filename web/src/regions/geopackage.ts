@@ -64,7 +64,11 @@ function crsOf(organization: string, id: string, definition: string): string {
 }
 
 export async function readGeoPackage(file: File): Promise<Layer[]> {
-  const database = new (await startSqlite()).Database(new Uint8Array(await file.arrayBuffer()));
+  const bytes = new Uint8Array(await file.arrayBuffer());
+  // SQLite then keeps the latest edits in a second file, which the browser does not give us.
+  const usesLog = bytes[18] === 2;
+  if (usesLog) throw new Error("an editor may still have it open, with edits in its -wal file");
+  const database = new (await startSqlite()).Database(bytes);
   try {
     return (database.exec(layersQuery(database))[0]?.values ?? []).map((row) => {
       const [table, column, organization, id, definition] = row.map(String);

@@ -30,7 +30,10 @@ export function holdsPolygons({ features }: RegionFile): boolean {
 }
 
 /** The properties that could name the regions. The likeliest is first. */
-export function namingFields({ features }: RegionFile): string[] {
+export function namingFields(file: RegionFile): string[] {
+  const { features } = file;
+  // Polygons that share a name are one region, but each point needs its own.
+  const mayRepeat = !holdsPoints(file);
   const fields = new Set([
     ...Object.keys(features[0].properties ?? {}),
     ...("id" in features[0] ? ["id"] : []),
@@ -39,8 +42,9 @@ export function namingFields({ features }: RegionFile): string[] {
     const values = features.map(({ properties }) => properties?.[field]);
     if (values.some((value) => value === null || value === undefined))
       return field === "id" ? 1 : 0;
-    if (/name/i.test(field)) return 4;
-    if (new Set(values).size < values.length) return 0;
+    const repeats = new Set(values).size < values.length;
+    if (/name/i.test(field) && (mayRepeat || !repeats)) return 4;
+    if (repeats) return 0;
     return typeof values[0] === "string" ? 3 : Number.isInteger(values[0]) ? 2 : 0;
   };
   return [...fields]

@@ -5,6 +5,7 @@ import { containsCoordinate } from "ol/extent";
 import proj4 from "proj4";
 import type { RegionFile } from "../api/types";
 import type { Plane } from "../map/plane";
+import { textOfFile } from "./encodings";
 import { layerOf, type Layer } from "./layer";
 
 // The polygon then lies within 0.01% of the radius from the true circle.
@@ -12,7 +13,7 @@ const CORNERS = 256;
 
 /** Columns of longitude and latitude, or else of x and y in the map's own coordinates. */
 export async function readPointTable(file: File): Promise<Layer[]> {
-  const text = (await file.text()).trim();
+  const text = (await textOfFile(file)).trim();
   const [names, ...rows] = dsvFormat(/^.*;/.test(text) ? ";" : ",").parseRows(text);
   const find = (...patterns: RegExp[]) =>
     patterns.map((pattern) => names.findIndex((name) => pattern.test(name.trim())));
@@ -56,6 +57,14 @@ export function circlesAround(points: RegionFile, field: string, radii: string, 
       "None of these points lies on the map; check their CRS, and that longitude and latitude are not swapped.",
     );
   }
+  const nameOf = ({ id, properties }: Feature) => String(properties?.[field] ?? id);
+  const names = new Set<string>();
+  for (const name of points.features.map(nameOf)) {
+    if (names.has(name)) {
+      throw new Error(`Several points are named "${name}"; name them by another field.`);
+    }
+    names.add(name);
+  }
   const inDegrees = own.oProj?.names.includes("longlat");
   const lengths = radii.replaceAll(" ", "").split(",");
   const circles = points.features.flatMap((point) => {
@@ -78,7 +87,7 @@ export function circlesAround(points: RegionFile, field: string, radii: string, 
       });
       return {
         type: "Feature",
-        properties: { ...properties, name: `${properties?.[field] ?? id} ${radius}` },
+        properties: { ...properties, name: `${nameOf(point)} ${radius}` },
         geometry: { type: "Polygon", coordinates: [ring] },
       };
     });

@@ -1,3 +1,4 @@
+import { textOfFile } from "./encodings";
 import { exactly, holdsPoints, holdsPolygons, layerOf, type Layer } from "./layer";
 import { readPointTable } from "./points";
 
@@ -11,10 +12,20 @@ function withLongNumbersAsText(json: string): string {
   );
 }
 
+/** Of a CRS with heights, only the first part says where things lie. */
+function crsOf(crs?: { properties?: Record<string, unknown> }): string | undefined {
+  if (!crs) return undefined;
+  const { name, urn, code } = crs.properties ?? {};
+  const named = name ?? urn ?? (code && `EPSG:${code}`);
+  if (typeof named !== "string" || !named) throw new Error("its CRS has no name or code");
+  if (named.includes("[")) return named;
+  return named.replace(/^urn:ogc:def:crs,|^.*crs-compound\?1=/, "").split(/[,&+]/)[0];
+}
+
 async function readGeoJson(file: File): Promise<Layer[]> {
-  const json = JSON.parse(withLongNumbersAsText(await file.text()));
+  const json = JSON.parse(withLongNumbersAsText(await textOfFile(file)));
   const features = json.type === "Feature" ? [json] : json.features;
-  return [layerOf(file.name, features, json.crs?.properties?.name)];
+  return [layerOf(file.name, features, crsOf(json.crs))];
 }
 
 // The libraries for these formats are loaded only when they are needed.

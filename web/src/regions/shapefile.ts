@@ -2,14 +2,35 @@ import { unzipSync } from "fflate";
 import type { Feature, Position } from "geojson";
 import { Polygon } from "ol/geom";
 import { read } from "shapefile";
+import { decoderOfTable } from "./encodings";
 import { exactly, layerOf, type Layer } from "./layer";
 
 const PARTS = /^(?!__MACOSX).*\.(shp|shx|dbf|prj|cpg)$/i;
 
 const HEADER_BYTES = 100;
+const LANGUAGE_BYTE = 29;
 
 const viewOf = (bytes: Uint8Array) => new DataView(bytes.buffer, bytes.byteOffset, bytes.length);
 const textOf = (bytes?: Uint8Array) => new TextDecoder().decode(bytes).trim();
+
+// The library decodes a whole table in one way. This encoding keeps each byte, for us to decode.
+const RAW = "x-user-defined";
+const bytesOf = (raw: string) => Uint8Array.from(raw, (letter) => letter.charCodeAt(0) & 0xff);
+
+/** The library makes a date midnight in the browser's time zone, and a blank one the year 1899. */
+function textOfDate(date: Date): string | null {
+  const parts = [date.getFullYear(), date.getMonth() + 1, date.getDate()];
+  if (isNaN(date.getTime()) || parts.join() === "1899,11,30") return null;
+  return parts.map((part, i) => String(part).padStart(i === 0 ? 4 : 2, "0")).join("-");
+}
+
+function decoded(row: object, decode: (bytes: Uint8Array) => string) {
+  const plain = (value: unknown) => {
+    if (value instanceof Date) return textOfDate(value);
+    return typeof value === "string" ? decode(bytesOf(value)) : value;
+  };
+  return Object.fromEntries(Object.entries(row).map((cell) => cell.map(plain)));
+}
 
 /** The library gives a hole to the first ring around it, which is wrong for an island in a lake. */
 function withHolesInPlace(polygons: Position[][][]): Position[][][] {
@@ -57,13 +78,13 @@ function inOrderOfIndex(shp: Uint8Array, shx: Uint8Array): Uint8Array {
 }
 
 /** Marks the wide columns of whole numbers as text, which the library does not round. Gives their names. */
-function markLongNumbersAsText(dbf: Uint8Array, encoding = "windows-1252"): string[] {
+function markLongNumbersAsText(dbf: Uint8Array): string[] {
   const columns = [];
   for (let at = 32; at < dbf.length && dbf[at] !== 0x0d; at += 32) {
     const [type, width, decimals] = [dbf[at + 11], dbf[at + 16], dbf[at + 17]];
     if (type !== "N".charCodeAt(0) || width < 16 || decimals > 0) continue;
     dbf[at + 11] = "C".charCodeAt(0);
-    columns.push(new TextDecoder(encoding).decode(dbf.subarray(at, at + 11)).split("\0")[0]);
+    columns.push(new TextDecoder(RAW).decode(dbf.subarray(at, at + 11)).split("\0")[0]);
   }
   return columns;
 }
@@ -71,9 +92,8 @@ function markLongNumbersAsText(dbf: Uint8Array, encoding = "windows-1252"): stri
 async function readShapefile(name: string, part: (ending: string) => Uint8Array | undefined) {
   const [shp, shx, dbf] = [part("shp")!, part("shx"), part("dbf")];
   if (2 * viewOf(shp).getInt32(24) > shp.length) throw new Error("it is cut short");
-  const encoding = textOf(part("cpg")).replace(/^(ANSI )?(?=125\d$)/, "windows-") || undefined;
-  const longColumns = dbf ? markLongNumbersAsText(dbf, encoding) : [];
-  const { features } = await read(shx ? inOrderOfIndex(shp, shx) : shp, dbf, { encoding });
+  const longColumns = dbf ? markLongNumbersAsText(dbf) : [];
+  const { features } = await read(shx ? inOrderOfIndex(shp, shx) : shp, dbf, { encoding: RAW });
   if (dbf && viewOf(dbf).getUint32(4, true) !== features.length) {
     throw new Error(
       `its shapes and its rows differ in number${shx ? "" : ", and it lacks its .shx file"}`,
@@ -88,11 +108,12 @@ async function readShapefile(name: string, part: (ending: string) => Uint8Array 
       geometry.coordinates = withHolesInPlace(geometry.coordinates);
     }
   }
-  return layerOf(
-    name,
-    dbf ? withoutDeleted(features, dbf) : features,
-    textOf(part("prj")) || "map",
-  );
+  const decode = decoderOfTable(textOf(part("cpg")), dbf?.[LANGUAGE_BYTE] ?? 0);
+  const kept = (dbf ? withoutDeleted(features, dbf) : features).map((feature) => ({
+    ...feature,
+    properties: decoded(feature.properties ?? {}, decode),
+  }));
+  return layerOf(name, kept, textOf(part("prj")) || "map");
 }
 
 /** From a zip file, or from the parts of a shapefile that were dropped together. */
