@@ -10,7 +10,7 @@ Found by an outside reviewer of 0.2.0.
 GDAL is given each VRT with our prefix before the names of its remote members, so that holds at any depth. Requests for the other prefixes carry `If-Match`,
 beside the user's own headers.
 
-**What failed.** Headers that are separated by line ends broke the request in GDAL 3.6. They are now separated by commas.
+**What failed.** Headers that are separated by line ends broke the request in GDAL 3.6. They are now separated by commas. The option `HEADERS` takes no commas there, so they go in a setting of the thread.
 
 **Not done.** For `/vsis3/` and its kin we still cannot see an answer's range. Azure with an account's key gets no `If-Match`, since that header would have to be
 signed; that was not tried. There a change is noticed at the end, unless it has been undone by then.

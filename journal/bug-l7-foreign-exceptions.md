@@ -12,4 +12,4 @@ outages. The result held a lambda.
 
 **Tests.** `test_l7_*` in `tests/regressions/test_client_options.py`.
 
-**Cost.** None.
+**Cost.** A pickled result from a cluster holds the token, since it fetches its tables later. The guide says so.

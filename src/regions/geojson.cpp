@@ -18,23 +18,24 @@ constexpr size_t fields_listed = 20;
 constexpr size_t longest_quotation = 60;
 constexpr size_t features_at_once = 4096;
 
-// A CRS with heights names two, of which the first says where things lie. It is written as
-// "urn:ogc:def:crs,crs:EPSG::32632,crs:EPSG::5773", "EPSG:32632+5773" or ".../crs-compound?1=...&2=".
-std::string horizontal_part(std::string name) {
+// GDAL names a CRS with heights like urn:ogc:def:crs,crs:EPSG::32632,crs:EPSG::5773.
+std::string without_heights(const std::string& name) {
   constexpr std::string_view compound = "urn:ogc:def:crs,";
-  if (name.starts_with(compound)) name.erase(0, compound.size());
-  return name.substr(0, name.find_first_of(",&+"));
+  const size_t last = name.rfind(",crs:");
+  if (!name.starts_with(compound) || last == name.npos || last < compound.size()) return name;
+  return name.substr(compound.size(), last - compound.size());
 }
 
 Result<std::string> crs_named_in(JsonView crs) {
   std::string name = crs["properties"]["name"].string();
   if (name == "map") return "";
   if (name.find('[') != name.npos && name.size() <= max_crs_bytes) return name;
-  name = horizontal_part(std::move(name));
+  name = without_heights(name);
   if (crs.is_null() || name.ends_with("CRS84")) return std::string(lon_lat_crs);
   const auto code = parse_number<uint32_t>(name.substr(name.find_last_of(":/") + 1));
+  const bool is_one_code = name.find_first_of(",+&") == name.npos;
   for (const char* authority : {"EPSG", "ESRI"}) {
-    if (code && name.find(authority) != std::string::npos) {
+    if (code && is_one_code && name.find(authority) != std::string::npos) {
       return fmt::format("{}:{}", authority, *code);
     }
   }

@@ -93,3 +93,49 @@ def test_a_server_that_says_403_for_all_that_it_lacks_gets_a_warning(cli, site):
     found = cli.census(f"{site.url}/map.tif")
     assert found["digest"] == cli.census("map.tif")["digest"]
     assert "403" in found["warnings"][0]
+
+
+NO_DATA_1 = b'<PAMDataset><PAMRasterBand band="1"><NoDataValue>1</NoDataValue></PAMRasterBand></PAMDataset>'
+
+
+def answer_with_pages(site, is_page):
+    class Pages(Ranges):
+        def do_GET(self):
+            if not is_page(self.path.lstrip("/")):
+                return super().do_GET()
+            self.send_response_only(200)
+            self.send_header("Content-Type", "text/html")
+            self.send_header("Content-Length", 6)
+            self.end_headers()
+            self.wfile.write(b"<html>" if self.command == "GET" else b"")
+
+        do_HEAD = do_GET
+
+    site.RequestHandlerClass = Pages
+
+
+@pytest.mark.parametrize("prefix", ["", "/vsicurl/"])
+def test_a_server_may_have_a_page_for_every_name_that_it_lacks(cli, site, prefix):
+    answer_with_pages(site, lambda name: name not in site.files)
+    assert cli.census(f"{prefix}{site.url}/map.tif") == cli.census("map.tif")
+
+
+@pytest.mark.parametrize("has_404", [True, False])
+@pytest.mark.parametrize("pages", [1, 2, 3, 7])
+@pytest.mark.parametrize("first_of", ["map.tif.aux.xml", "the cells"])
+def test_a_notice_of_maintenance_is_an_outage(cli, site, first_of, pages, has_404):
+    site.files["map.tif.aux.xml"] = NO_DATA_1
+    Path("map.tif.aux.xml").write_bytes(NO_DATA_1)
+    has_begun, left = [], list(range(pages))
+    site.before = lambda name, first: first > 0 and has_begun.append(True)
+
+    def is_page(name):
+        if name == first_of:
+            has_begun.append(True)
+        if has_begun and left:
+            return left.pop() is not None
+        return not has_404 and name not in site.files
+
+    answer_with_pages(site, is_page)
+    assert cli.census(f"{site.url}/map.tif", "--threads", 1) == cli.census("map.tif")
+    assert not left

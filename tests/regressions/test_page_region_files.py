@@ -78,21 +78,28 @@ def test_l5_points_of_a_table_that_is_not_in_utf_8_stay_apart(shared_cluster, on
     assert len(result_of(shared_cluster, job)["regions"]) == 4  # Two radii.
 
 
-def test_l5_a_date_names_a_region_as_on_the_command_line(check):
-    write_plots("plots.shp", ["2020-01-01", "2021-12-31"], "-mapFieldType String=Date")
+def test_l5_a_shapefiles_dates_name_regions_as_on_the_command_line(shared_cluster, on_the_page):  # noqa: F811
+    write_plots("plots.shp", ["2020-01-01", "2020-01-31"])
     with zipfile.ZipFile("all.zip", "w") as archive:
         for part in Path().glob("plots.*"):
             archive.write(part)
-    check("plots.shp", "all.zip")
+    job = on_the_page("maps/land", 'return drop("all.zip");')
+    assert [each["region"] for each in result_of(shared_cluster, job)["regions"]] == ["2020-01-01", "2020-01-31"]
 
 
-def test_l5_points_are_not_named_by_a_column_that_repeats(shared_cluster, on_the_page):  # noqa: F811
-    Path("plots.csv").write_text("name,x,y\noak,503000,5795000\noak,508000,5795000\n")
-    assert len(result_of(shared_cluster, on_the_page("maps/land", 'return drop("plots.csv");'))["regions"]) == 4
+def test_l5_points_that_share_a_name_are_not_merged(shared_cluster, on_the_page):  # noqa: F811
+    Path("plots.csv").write_text("name,x,y\nwell,503000,5795000\nwell,508000,5795000\n")
+    job = on_the_page("maps/land", 'return drop("plots.csv");')
+    assert len(result_of(shared_cluster, job)["regions"]) == 4  # Two radii.
 
 
-@pytest.mark.parametrize("name", ["urn:ogc:def:crs,crs:EPSG::32632,crs:EPSG::5773", "EPSG:32632+5773"])
-def test_l4_the_api_takes_a_crs_with_heights(shared_cluster, name):
+@pytest.mark.parametrize("name, status", [
+    ("urn:ogc:def:crs,crs:EPSG::32632,crs:EPSG::5773", 202),
+    ("http://www.opengis.net/def/crs-compound?1=http://www.opengis.net/def/crs/EPSG/0/32632&2=http://www.opengis.net/def/crs/EPSG/0/5773", 400),
+])
+def test_l4_the_api_takes_no_crs_of_heights_for_that_of_the_plane(shared_cluster, name, status):
     regions = collection([("a", plot(0))]) | {"crs": {"type": "name", "properties": {"name": name}}}
-    result = result_of(shared_cluster, shared_cluster.submit({"raster": "land", "regions": regions}))
-    assert result["regions"][0]["landscape"]["cells"] == 10_000
+    answer = shared_cluster.request("POST", "/v1/jobs", json={"raster": "land", "regions": regions})
+    assert answer.status_code == status
+    if answer.ok:
+        assert result_of(shared_cluster, answer.json()["id"])["regions"][0]["landscape"]["cells"] == 10_000

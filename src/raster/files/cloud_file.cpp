@@ -126,7 +126,7 @@ OpenedFile folder_or(const Error& error, const std::string& path) {
   const bool is_no_file = error.problem == Problem::not_found || error.problem == Problem::denied;
   if (!is_no_file || is_side_file(path) || !is_folder(path)) return fail(error);
   auto folder = std::make_unique<CloudFile>(path, nullptr);
-  folder->facts = {.version = "a folder", .is_folder = true};
+  folder->facts = {.version = version_of_folders, .is_folder = true};
   return folder;
 }
 

@@ -45,7 +45,7 @@ OpenedFile open_local_file(const std::string& path) {
   struct stat facts{};
   if (fstat(descriptor, &facts) != 0) return local_error(errno);
   if (S_ISDIR(facts.st_mode)) {
-    file->facts = {.version = "a folder", .is_folder = true};
+    file->facts = {.version = version_of_folders, .is_folder = true};
   } else if (S_ISREG(facts.st_mode)) {
     file->facts = {local_version(facts), static_cast<uint64_t>(facts.st_size)};
   } else {

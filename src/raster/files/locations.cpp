@@ -168,6 +168,12 @@ OpenedFile open_source_file(const std::string& name, const std::string& source,
   return file;
 }
 
+bool has_page_for_any_name(const std::string& name, const RasterOptions& options) {
+  const std::string unused = name + ".no-such-file";
+  return is_web_page(options.untrusted ? open_for_stranger(unused, options)
+                                       : open_for_user(unused));
+}
+
 Error explain(const std::string& name, const Error& reason) {
   const char* advice = "check the file and the disk";
   if (name.starts_with(file_scheme)) {

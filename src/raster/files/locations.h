@@ -46,6 +46,9 @@ inline constexpr std::string_view upload_scheme = "upload://";
 [[nodiscard]] OpenedFile open_source_file(const std::string& name, const std::string& source,
                                           const RasterOptions& options);
 
+// Whether the server of that file answers with a web page even for a name that nobody would use.
+[[nodiscard]] bool has_page_for_any_name(const std::string& name, const RasterOptions& options);
+
 // Makes a sentence from the reason for which a file could not be opened or read.
 [[nodiscard]] Error explain(const std::string& name, const Error& reason);
 

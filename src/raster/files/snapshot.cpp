@@ -21,6 +21,12 @@ std::atomic<bool> library_may_be_stuck = false;
 
 thread_local Snapshot* current_snapshot = nullptr;
 
+// Without such a file, GDAL goes on with other cells, or puts them in another place.
+bool absence_matters(const std::string& name) {
+  if (is_side_file(name)) return side_file_matters(name);
+  return is_chunk(name) || name.ends_with(".prj") || name.ends_with("/.zattrs");
+}
+
 }  // namespace
 
 tl::unexpected<Error> changed(const std::string& name) {
@@ -136,11 +142,38 @@ OpenedFile Snapshot::open(const std::string& name) {
   return fail(error.problem == Problem::not_found ? error : note_failure(error));
 }
 
+// That file itself, or another of its server. Empty if none has been found yet.
+std::string Snapshot::file_found_near(const std::string& name) const {
+  const std::string server = name.substr(0, name.find('/', name.find("://") + 3) + 1);
+  const std::lock_guard lock(mutex_);
+  if (const auto own = pins_.find(name); own != pins_.end() && own->second) return name;
+  for (auto at = pins_.lower_bound(server); at != pins_.end() && at->first.starts_with(server);
+       ++at) {
+    if (at->second && *at->second != version_of_folders) return at->first;
+  }
+  return "";
+}
+
+// A web page means "not found" only from a server that has one for any name, while it serves its
+// files. Otherwise it is an outage, such as a notice of maintenance.
+OpenedFile Snapshot::look_for(const std::string& name) const {
+  const auto ask = [&](const std::string& each) {
+    return open_source_file(each, source_, options_);
+  };
+  OpenedFile file = ask(name);
+  if (!is_web_page(file)) return file;
+  const std::string found = file_found_near(name);
+  if (found != name) {
+    if (!absence_matters(name)) return file;
+    if (has_page_for_any_name(name, options_) && (found.empty() || ask(found))) return ask(name);
+  }
+  file.error().problem = Problem::unavailable;
+  return file;
+}
+
 OpenedFile Snapshot::open_once(const std::string& name) {
   TRY(check_not_replaced(name, options_.outputs));
-  auto file = open_source_file(name, source_, options_).map_error([&](const Error& reason) {
-    return explain(name, reason);
-  });
+  auto file = look_for(name).map_error([&](const Error& reason) { return explain(name, reason); });
   if (!file) {
     Problem& problem = file.error().problem;
     if (problem != Problem::not_found && problem != Problem::denied) return file;
@@ -177,9 +210,7 @@ Result<> Snapshot::read(const std::string& name, std::unique_ptr<SourceFile>& fi
 // To those who may not list a bucket, S3 answers 403 for a key that is not there. But a server that
 // says 404 for another file of that folder means its 403.
 Result<> Snapshot::note_absence(const std::string& name, bool is_denied) {
-  const bool matters =
-      is_side_file(name) ? side_file_matters(name) : is_chunk(name) || name.ends_with(".prj");
-  if (!matters || !may_be_part_of(name, source_, options_)) return {};
+  if (!absence_matters(name) || !may_be_part_of(name, source_, options_)) return {};
   const std::lock_guard lock(mutex_);
   Absences& seen = absences_[name.substr(0, name.rfind('/'))];
   if (is_denied && seen.denied.empty()) {

@@ -134,6 +134,8 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   [[nodiscard]] std::vector<std::string> names_found() const;
   [[nodiscard]] Result<bool> await_files_that_libraries_read();  // Whether there are any.
   [[nodiscard]] OpenedFile open_once(const std::string& name);
+  [[nodiscard]] OpenedFile look_for(const std::string& name) const;
+  [[nodiscard]] std::string file_found_near(const std::string& name) const;
   [[nodiscard]] Result<> note_absence(const std::string& name, bool is_denied);
   static void note_lasting_error(const Error& error);
   [[nodiscard]] Error note_failure(Error error);

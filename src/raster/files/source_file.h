@@ -52,6 +52,11 @@ using HttpCaller = Result<HttpResponse> (*)(const HttpRequest&, uint64_t asked_b
 [[nodiscard]] std::string local_version(const struct stat& facts);
 [[nodiscard]] std::string web_version(uint64_t size_bytes, std::string_view etag);
 
+inline constexpr const char* version_of_folders = "a folder";
+
+// Whether the server answered with a web page, which may mean "not found" or "come back later".
+[[nodiscard]] bool is_web_page(const OpenedFile& file);
+
 // For a server that gives a file no version, so that a change would go unnoticed.
 [[nodiscard]] tl::unexpected<Error> no_version();
 

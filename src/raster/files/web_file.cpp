@@ -8,6 +8,8 @@
 namespace patchcensus {
 namespace {
 
+constexpr const char* web_page = "the server answered with a web page";
+
 class WebFile final : public SourceFile {
  public:
   WebFile(HttpRequest request, HttpCaller call) : request_(std::move(request)), call_(call) {}
@@ -15,7 +17,11 @@ class WebFile final : public SourceFile {
   // A server may send less than was asked for, and then we ask for the rest.
   [[nodiscard]] Result<std::string> read(uint64_t offset, std::span<char> bytes) override {
     while (!bytes.empty()) {
-      TRY_ASSIGN(const Facts part, fetch(offset, bytes.size()));
+      auto answer = fetch(offset, bytes.size());
+      if (!answer && answer.error().message == web_page) {
+        answer.error().problem = Problem::unavailable;
+      }
+      TRY_ASSIGN(const Facts part, std::move(answer));
       if (part.version != facts.version) return part.version;
       if (part.head.empty()) return fail(Problem::unavailable, "the server sent nothing");
       std::memcpy(bytes.data(), part.head.data(), part.head.size());
@@ -43,7 +49,7 @@ class WebFile final : public SourceFile {
     if (response->status != 200 && response->status != 206) return web_error(response->status);
     // Some servers answer any name with a page that says "not found".
     if (headers["content-type"].starts_with("text/html") && looks_like_a_page(found.head)) {
-      return fail(Problem::not_found, "the server answered with a web page");
+      return fail(Error{Problem::not_found, web_page});
     }
     uint64_t start = 0;
     found.size_bytes = found.head.size();
@@ -84,6 +90,10 @@ OpenedFile open_web_file(HttpRequest request, HttpCaller call) {
   constexpr uint64_t head_bytes = 16 << 10;
   TRY_ASSIGN(file->facts, file->fetch(0, head_bytes));
   return file;
+}
+
+bool is_web_page(const OpenedFile& file) {
+  return !file && file.error().message == web_page;
 }
 
 std::string web_version(uint64_t size_bytes, std::string_view etag) {

@@ -18,8 +18,7 @@ function crsOf(crs?: { properties?: Record<string, unknown> }): string | undefin
   const { name, urn, code } = crs.properties ?? {};
   const named = name ?? urn ?? (code && `EPSG:${code}`);
   if (typeof named !== "string" || !named) throw new Error("its CRS has no name or code");
-  if (named.includes("[")) return named;
-  return named.replace(/^urn:ogc:def:crs,|^.*crs-compound\?1=/, "").split(/[,&+]/)[0];
+  return named.replace(/^urn:ogc:def:crs,crs:([^,]*),crs:[^,]*$/, "urn:ogc:def:crs:$1");
 }
 
 async function readGeoJson(file: File): Promise<Layer[]> {
