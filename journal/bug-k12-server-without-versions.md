@@ -8,6 +8,6 @@ Found by an outside reviewer of 0.2.0.
 
 **Fix.** Such a server is refused, with the advice to download the file. A file that comes whole in one answer is still read, with its checksum as its version.
 
-**Tests.** `test_a_server_must_say_which_version_it_sends` in `tests/cli/test_web_sources.py`. The server of `test_api_maps.py` now sends an ETag.
+**Tests.** `test_a_server_must_say_which_version_it_sends` in `tests/cli/test_web_sources.py`. The servers of `test_api_maps.py` and `untrusted_test.cpp` now send an ETag.
 
 **Cost.** A map on such a server must be downloaded first.

@@ -103,6 +103,9 @@ void configure() {
   }
   // Ask for side files by name. A listing is slow, and a failed one would make them seem absent.
   GDAL(CPLSetConfigOption)("GDAL_DISABLE_READDIR_ON_OPEN", "TRUE");
+  // Or a bucket's listing would lack its archived tiles, even those that have been restored.
+  GDAL(CPLSetConfigOption)("CPL_VSIL_CURL_IGNORE_STORAGE_CLASSES", "NONE");
+  GDAL(CPLSetConfigOption)("CPL_VSIL_CURL_IGNORE_GLACIER_STORAGE", "NO");
   GDAL(CPLSetConfigOption)(look_up_authorities, "NO");
   install_file_system(is_confined);
   if (is_confined) GDAL(CPLHTTPSetFetchCallback)(refuse_to_fetch, nullptr);

@@ -88,15 +88,28 @@ Result<Files> list_with_gdal(const std::string& folder, std::string path) {
   return fail(explain(folder, {Problem::bad_input, trap.reason()}));
 }
 
+// If a list of `count` files broke off, a server's page ended there, and that may be shorter than
+// we asked for. Pages of this length end earlier, and not there.
+size_t another_page_size(size_t count) {
+  if (count < 2) return 2;
+  size_t size = std::min<size_t>(count - 1, 997);
+  while (size > 1 && count % size == 0) --size;
+  return size;
+}
+
 // GDAL does not say why a bucket cannot be listed, and if a later page fails it just ends the list.
 // Two lists in pages of different lengths cannot both end early at the same place.
 Result<Files> list_in_cloud(const std::string& folder) {
   const Snapshot::Scope outside(nullptr);
-  const auto list = [&](const char* page_size) {
-    const ThreadSetting pages("AWS_MAX_KEYS", page_size);
+  const auto list = [&](size_t page_size) {
+    const std::string size = std::to_string(page_size);
+    const ThreadSetting of_s3("AWS_MAX_KEYS", size);
+    const ThreadSetting of_azure("AZURE_MAX_RESULTS", size);
+    const ThreadSetting of_swift("SWIFT_MAX_KEYS", size);
     return list_with_gdal(folder, cloud_path_of(folder));
   };
-  if (auto files = list("1000"); files && files.value() == list("997")) return files;
+  auto files = list(1000);
+  if (files && files.value() == list(another_page_size(files->size()))) return files;
   return fail(Problem::unavailable,
               "{} cannot be listed; check the address, the credentials and the server.", folder);
 }

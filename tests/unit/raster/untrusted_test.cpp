@@ -68,7 +68,7 @@ class WebServer {
     const std::string body = status == 206 ? bytes_.substr(first, last + 1 - first) : bytes_;
     return fmt::format(
         "HTTP/1.1 {} -\r\nConnection: close\r\nLocation: /elsewhere\r\nContent-Length: {}\r\n"
-        "Content-Range: bytes {}-{}/{}\r\n\r\n{}",
+        "ETag: \"only\"\r\nContent-Range: bytes {}-{}/{}\r\n\r\n{}",
         status.load(), body.size(), first, first + body.size() - 1, bytes_.size(), body);
   }
 
