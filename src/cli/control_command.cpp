@@ -14,6 +14,7 @@ struct Options {
   std::string backup_file;
   bool overwrite = false;
   bool rehearsal = false;
+  bool accepts_loss = false;
 };
 
 std::shared_ptr<Options> add_config_options(CLI::App& command) {
@@ -50,13 +51,19 @@ void add_restore(CLI::App& ledger) {
   // Keeps what the ledger took after the last backup. Off because the disk may lack jobs that were
   // acknowledged; turn it on when the ledger cannot heal and this disk is newer than every backup.
   // It was tried once, and its gain was not measured. See journal/operations.md.
-  auto* from_disk = command.add_flag("--from-disk")
-                        ->description("Use this node's own disk instead, whatever it may lack");
+  auto* from_disk =
+      command.add_flag("--from-disk")->description("Use this node's own disk instead");
+  // Lets a cluster go on whose best disks are gone. Off because the take-over then wipes any that
+  // are not; turn it on only when they are. There is no gain to measure. See
+  // journal/bug-o3-lagging-disk.md.
+  command.add_flag("--accept-loss", options->accepts_loss, "Even if another node's disk had more")
+      ->needs(from_disk);
   on_run(command, [options, file, from_disk]() -> Result<> {
     if (file->count() + from_disk->count() != 1) {
       return fail(Problem::bad_input, "Give either a backup's FILE or --from-disk.");
     }
     TRY_ASSIGN(const Config config, load_config(options->config_file, options->overrides));
+    if (!*file && !options->accepts_loss) TRY(check_no_disk_is_better(config));
     TRY(restore_ledger(config, *file ? std::optional(options->backup_file) : std::nullopt));
     fmt::print(stderr,
                "The ledger is restored on {}, where it only reads. Start that node to look at it. "

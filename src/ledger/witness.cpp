@@ -25,9 +25,10 @@ std::string name_of(const Marks& marks) {
   return name;
 }
 
-// Nothing if name_of did not make `name`.
+// Nothing if name_of did not make `name`. A cluster may be restored with another number of nodes.
+// The marks of the one then say nothing about a node of the other, except which ledger is newer.
 std::optional<Marks> marks_in(const std::string& name, size_t nodes) {
-  Marks marks(nodes);
+  Marks marks(std::ranges::count(name, '_'));
   std::istringstream words(name);
   std::string word;
   std::getline(words, word, '_');
@@ -38,7 +39,8 @@ std::optional<Marks> marks_in(const std::string& name, size_t nodes) {
       mark = position;
     }
   }
-  return name_of(marks) == name ? std::optional(marks) : std::nullopt;
+  if (marks.empty() || name_of(marks) != name) return std::nullopt;
+  return marks.size() == nodes ? marks : Marks(nodes, highest(marks));
 }
 
 Marks higher(Marks first, const Marks& second) {

@@ -14,6 +14,7 @@ constexpr auto wait_for_everyone = 3ms;
 constexpr auto wait_for_witness = 5s;
 constexpr auto wait_for_members = 2s;
 constexpr auto idle_period = 1s;
+constexpr auto time_to_forget = 5s;
 constexpr auto pause_after_failure = 50ms;
 constexpr auto longest_pause = 20ms;
 
@@ -141,14 +142,21 @@ void Witnessed::follow(size_t node) {
 }
 
 // The revisions of a restored ledger are not those of the former one, so we begin afresh with it.
+// But a newer one that has gone again, and that the store never knew, was a stranger at a member's
+// address.
 bool Witnessed::is_of_our_generation(const MemberStatus& status) {
-  if (generation_of(status.applied) > generation_) {
-    generation_ = generation_of(status.applied);
+  const uint64_t shown = generation_of(status.applied);
+  const auto now = std::chrono::steady_clock::now();
+  const bool was_a_stranger = shown < generation_ && now - last_shown_ > time_to_forget &&
+                              !witness_.marks().empty() && shown == witness_.generation();
+  if (shown > generation_ || was_a_stranger) {
+    generation_ = shown;
     std::ranges::fill(progress_, Progress());
     to_see_ = to_mark_ = status.revision;
     changed_.notify_all();
   }
-  return generation_of(status.applied) == generation_;
+  if (shown == generation_) last_shown_ = now;
+  return shown == generation_;
 }
 
 // Our marks in another ledger's store could take that store away from it.
@@ -191,7 +199,9 @@ void Witnessed::keep_tidy() {
   std::unique_lock lock(mutex_);
   while (!changed_.wait_for(lock, idle_period, [&] { return stopping_; })) {
     // A node that has reached no member may have a copy of another cluster's configuration.
-    const bool may_write = reached_by(1, &Progress::seen) != absent;
+    // And a former ledger cannot tell which names its successor needs.
+    const bool may_write =
+        reached_by(1, &Progress::seen) != absent && witness_.generation() == generation_;
     lock.unlock();
     // A failure leaves a few more objects for the next round. Rounds must stay short, since they
     // are also how this node learns that the others stand aside.

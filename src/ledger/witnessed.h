@@ -70,6 +70,7 @@ class Witnessed final : public OwningLedger {
   Revision to_see_ = absent;
   Revision to_mark_ = absent;
   std::atomic<uint64_t> generation_ = 0;  // The newest that a member has shown.
+  std::chrono::steady_clock::time_point last_shown_;
   bool is_marking_ = false;
   std::string store_trouble_;
   bool stopping_ = false;

@@ -80,6 +80,30 @@ Result<> unpack_snapshot(const Config& config, size_t node, const fs::path& file
       1h);
 }
 
+// A take-over replaces the marks. It leaves a copy under this name, in case the store is given
+// back.
+std::string name_of_former_marks(const Config& config, uint64_t generation) {
+  return fmt::format("{}.former-{}", config.cluster_id, generation);
+}
+
+Result<> check_against_marks(const Config& config, size_t node, const Witness& witness) {
+  const LogPosition end = end_of_raft_log(ledger_dir(config));
+  const Marks marks = witness.marks();
+  // Whatever was acknowledged is in the marks of a majority.
+  const auto is_ahead = [&](const auto& mark) { return mark > end; };
+  if (std::cmp_less_equal(std::ranges::count_if(marks, is_ahead), marks.size() / 2)) return {};
+  std::optional<size_t> best;
+  for (size_t other = 0; other < marks.size(); ++other) {
+    if (other == node || !is_ahead(marks[other]) || witness.stands_aside(other)) continue;
+    if (!best || marks[other] > marks[*best]) best = other;
+  }
+  if (!best) return {};
+  return fail(Problem::conflict,
+              "{}'s disk may lack what was acknowledged last; restore from the disk of {}, which "
+              "had more. If no better disk is left, add --accept-loss.",
+              config.name, config.control[*best].name);
+}
+
 }  // namespace
 
 Result<> back_up_ledger(const Config& config, const fs::path& file) {
@@ -91,6 +115,23 @@ Result<> back_up_ledger(const Config& config, const fs::path& file) {
   auto saved = save_snapshot(visitor, file);
   TRY(remove_folder(visitor.dir));
   return saved;
+}
+
+Result<> check_no_disk_is_better(const Config& config) {
+  TRY_ASSIGN(const size_t node, control_node_number(config));
+  TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
+  const uint64_t generation = generation_of(end_of_raft_log(ledger_dir(config)));
+  for (const std::string& name : {config.cluster_id, name_of_former_marks(config, generation)}) {
+    Witness witness(store, name, config.control.size());
+    if (const auto read = witness.refresh(); !read) {
+      return fail(Problem::unavailable,
+                  "Only the store can tell whether this disk is the best; bring it back, or add "
+                  "--accept-loss. {}",
+                  read.error().message);
+    }
+    if (witness.generation() == generation) return check_against_marks(config, node, witness);
+  }
+  return {};
 }
 
 Result<> restore_ledger(const Config& config, const std::optional<fs::path>& file) {
@@ -137,6 +178,8 @@ Result<> take_over_store(const Config& config) {
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   Witness witness(store, config.cluster_id, config.control.size());
   TRY(witness.refresh());
+  TRY(Witness(store, name_of_former_marks(config, witness.generation()), config.control.size())
+          .record(witness.marks()));
   TRY(refound_ledger(restored, node, witness));
   std::this_thread::sleep_for(former_owners_last_steps);
   // Only now can the former ledger confirm nothing that these two would miss.

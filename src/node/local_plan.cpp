@@ -31,7 +31,7 @@ Result<Config> first_config(const fs::path& dir, const LocalChoices& choices) {
 
 // Members can change their addresses only through a quorum, which needs the old ones to form. So
 // the ledger begins again from a sound disk that has all of it, and the others rejoin.
-Result<> move_ledger(const fs::path& dir, const Config& common) {
+Result<> move_ledger(const fs::path& dir, const Config& common, bool is_copy) {
   TRY_ASSIGN(const auto store, open_cluster_store(common.store, common.cluster_id));
   Witness witness(store, common.cluster_id, common.control.size());
   TRY(witness.refresh());
@@ -47,8 +47,13 @@ Result<> move_ledger(const fs::path& dir, const Config& common) {
       best_end = end;
     }
   }
-  // If no disk will do, the nodes themselves will say so.
-  if (!best || best_end < highest(witness.marks())) return {};
+  if (!best || best_end < highest(witness.marks())) {
+    if (!is_copy) return {};  // The nodes themselves will say so.
+    // Their members would call those of the original.
+    return fail(Problem::conflict,
+                "This is a copy of a running cluster, and no disk in it is whole; copy the folder "
+                "again while that cluster is down.");
+  }
   TRY_ASSIGN(const size_t node, control_node_number(*best));
   return refound_from_disk(*best, node, witness);
 }
@@ -71,23 +76,27 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
   if (changes_worker_cores(common, choices)) common.settings.worker_cores = 1;
   TRY(change_settings(common.settings, choices.cluster.settings));
   // DIR may be a copy of a running cluster's folder. It must not take that cluster's store.
-  if (resuming && common.store.location != dir / "store") {
-    TRY(write_tls_files(common));
-    if (other_running_member(common, 0)) {
-      return fail(
-          Problem::conflict,
-          "This cluster is running from another folder, on the store {}; stop it there first.",
-          common.store.location);
-    }
+  if (resuming) TRY(write_tls_files(common));
+  const bool is_copy =
+      resuming && std::ranges::any_of(ledger_members(common), &EtcdGateway::is_running);
+  if (is_copy && common.store.location != dir / "store") {
+    return fail(
+        Problem::conflict,
+        "This cluster is running from another folder, on the store {}; stop it there first.",
+        common.store.location);
   }
   bool peers_moved = false;
   for (ControlAddress& address : common.control) {
     const uint16_t peer_port = address.ledger_peer_port;
-    for (uint16_t* port : ports_of(address)) TRY(ports.keep_or_replace(*port));
+    for (uint16_t* port : ports_of(address)) {
+      // Not even those of a node that is down there, or that cluster's clients would reach us.
+      if (is_copy) *port = 0;
+      TRY(ports.keep_or_replace(*port));
+    }
     peers_moved |= address.ledger_peer_port != peer_port;
   }
   TRY(resuming ? check_store_of(common) : claim_store_of(common));
-  if (resuming && peers_moved) TRY(move_ledger(dir, common));
+  if (resuming && peers_moved) TRY(move_ledger(dir, common, is_copy));
   common.dir = own_nodes;
   if (common.store.location == dir / "store") common.store.location = own_store;
   TRY(write_configs(common, first.parent_path()));

@@ -163,7 +163,7 @@ def test_a_backup_is_taken_from_a_sound_member(cluster, job, tmp_path):
 def test_a_damaged_disk_cannot_be_restored_from(cluster, job):
     cluster.down()
     flip(path_of(cluster, A), PLACES["a map's key"])
-    refused = cluster.run("ledger", "restore", "--config", cluster.config_file(A), "--from-disk", check=False)
+    refused = cluster.run("ledger", "restore", "--config", cluster.config_file(A), "--from-disk", "--accept-loss", check=False)
     assert refused.returncode == 1 and "damaged" in refused.stderr
 
 

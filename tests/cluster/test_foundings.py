@@ -78,7 +78,7 @@ def test_a_founding_that_is_broken_off_once_the_store_has_it_is_finished_at_the_
     cluster.wait(cluster.submit_synth("kept"))
     cluster.down()
     disk = cluster.dir / "nodes" / A
-    ledger(cluster, "restore", "--from-disk")
+    ledger(cluster, "restore", "--from-disk", "--accept-loss")
     ledger(cluster, "take-over")
     (disk / "founding").mkdir()
     (disk / "ledger").rename(disk / "founding/ledger")

@@ -53,7 +53,7 @@ def test_a_damaged_backup_is_refused_and_harms_nothing(cluster, tmp_path):
 
 def test_a_node_with_a_restored_ledger_says_so_until_that_is_dropped(cluster):
     cluster.kill("control-1")
-    ledger(cluster, "restore", "--from-disk")
+    ledger(cluster, "restore", "--from-disk", "--accept-loss")
     cluster.start("control-1")
     assert "ledger take-over" in cluster.status()
     cluster.kill("control-1")
@@ -70,7 +70,7 @@ def test_an_operator_can_settle_for_an_old_disk(cluster):
     cluster.down()
     for node in CONTROL:
         cluster.replace_disk(node, copy if node == "control-1" else None)
-    ledger(cluster, "restore", "--from-disk")
+    ledger(cluster, "restore", "--from-disk", "--accept-loss")
     ledger(cluster, "take-over")
     cluster.up()
     assert cluster.wait(kept)["state"] == "done"
@@ -87,5 +87,5 @@ def test_a_backup_and_a_restored_ledger_are_synced_before_and_after_they_get_the
     before, after = calls_round_the_rename("ledger.db", "backup", "ledger.db")
     assert "ledger.db.unchecked>" in before and f"<{tmp_path}>" in after
     cluster.kill("control-1")
-    before, after = calls_round_the_rename("restored", "restore", "--from-disk")
+    before, after = calls_round_the_rename("restored", "restore", "--from-disk", "--accept-loss")
     assert "snap/db>" in before and "member>" in before and "control-1>" in after

@@ -1,0 +1,13 @@
+# O3: a restore from a disk that lagged destroyed acknowledged jobs
+
+Found by a tester of the operator's tools.
+
+**How it showed.** A node was down while a job was done. `restore --from-disk` and `take-over` on it said nothing, and the two disks that had the job were wiped.
+
+**Cause.** Nothing compared the disk with the store's marks, and an operator had no way to tell which disk was the best.
+
+**Fix.** The restore refuses a disk that is short of a majority's marks, and names the node whose mark is highest. A take-over leaves a copy of the former marks, so this also holds when a store is given back. That copy is from the start of the take-over, so it misses what a former ledger that still runs confirms during those seconds.
+
+**Tests.** `test_o3_...` in `tests/regressions/test_take_overs.py`. Older tests that mean to use any disk now say `--accept-loss`.
+
+**Cost.** One option, and one empty object in the store for each take-over. Without the store, the option is needed.
