@@ -206,11 +206,12 @@ class Job:
         with progress_bar(self.id, progress) as bar:
             poll_seconds = SHORT_POLL_SECONDS
             while True:
+                seconds_left = OUTAGE_SECONDS if give_up is None else give_up - time.monotonic()
                 status: dict[str, Any] = self._connection.ask(
                     "GET",
                     f"{self._path}?wait={poll_seconds}",
                     takes_seconds=poll_seconds,
-                    retry_seconds=OUTAGE_SECONDS if give_up is None else 0,
+                    retry_seconds=min(seconds_left, OUTAGE_SECONDS),
                 ).json()
                 if status["state"] != "pending":
                     return status

@@ -1,6 +1,8 @@
 """Asks whichever control node answers. Only requests that may safely be repeated come here."""
 
+import io
 import itertools
+import json
 import os
 import random
 import time
@@ -107,6 +109,12 @@ class Connection:
     ) -> requests.Response:
         try:
             verify = self.ca_file or True
+            if "json" in more:
+                # As a file, the body is timed piece by piece. Otherwise all of it would have to
+                # be sent within the time for connecting.
+                body = io.BytesIO(json.dumps(more["json"], allow_nan=False).encode())
+                headers = {"Content-Type": "application/json", **more.get("headers", {})}
+                more = more | {"json": None, "data": body, "headers": headers}
             return self._session().request(method, url, timeout=timeout, verify=verify, **more)
         except requests.exceptions.SSLError as error:
             if "CERTIFICATE_VERIFY_FAILED" not in str(error):
@@ -115,7 +123,7 @@ class Connection:
                 f"The certificate of {url} is not trusted; give the cluster's ca.pem as ca_file, "
                 "and use the host's name as the cluster knows it."
             ) from error
-        except (ValueError, requests.exceptions.InvalidJSONError) as error:  # It can never be sent.
+        except ValueError as error:  # It can never be sent.
             raise BadInput(f"The request to {url} cannot be made ({error}).") from error
 
     def _session(self) -> requests.Session:

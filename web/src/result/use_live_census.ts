@@ -1,5 +1,5 @@
 // Runs the census that the form describes: by itself while that is quick, and else on request.
-import { useMemo, useRef, useState } from "preact/hooks";
+import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { cancel, newKey, pause, submit } from "../api/client";
 import type { CensusRequest, Job, Result } from "../api/types";
 import type { Plane } from "../map/plane";
@@ -32,6 +32,9 @@ export function useLiveCensus(plane: Plane, request?: CensusRequest) {
   presentKey.current = key;
   const quickCells = useRef(QUICK_CELLS);
   const doneJobs = useRef(new Map<string, string>());
+  // A saved set may be replaced, so its job holds only until the form changes.
+  const namesASet = typeof request?.regions === "string";
+  useEffect(() => () => void (namesASet && doneJobs.current.delete(key)), [key]);
   const latest = useRef<{ job: Job; result: Result }>();
   const [asked, setAsked] = useState({ key: "", times: 0 });
 
