@@ -6,12 +6,15 @@
 #include <set>
 #include <vector>
 
+#include "raster/files/snapshot.h"
 #include "raster/gdal.h"
+#include "raster/tar_file.h"
 
 namespace patchcensus {
 namespace {
 
 constexpr std::string_view zip_prefix = "/vsizip/";
+constexpr std::string_view tar_prefix = "/vsitar/";
 
 // Zeros past the end of the file.
 std::string bytes_at(const File& file, uint64_t offset, size_t count) {
@@ -84,9 +87,22 @@ bool is_in_directory(const std::string& path, uint32_t checksum) {
   return !has_directory;
 }
 
+Result<> check_tar_around(const std::string& path) {
+  const size_t start = path.find(tar_prefix);
+  if (start == path.npos) return {};
+  for (const std::string& archive : archives_in(path.substr(start + tar_prefix.size()))) {
+    VSIStatBufL facts;
+    if (GDAL(VSIStatL)(archive.c_str(), &facts) != 0 || !VSI_ISREG(facts.st_mode)) continue;
+    return Snapshot::current()->check_once("tar " + archive,
+                                           [&] { return check_tar_file(archive); });
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> check_archive_member(const std::string& path) {
+  TRY(check_tar_around(path));
   const bool is_zipped = path.starts_with(zip_prefix);
   if (!is_zipped && path.find(zip_prefix) == path.npos && path.find("/vsigzip/") == path.npos) {
     return {};

@@ -10,7 +10,8 @@
 
 namespace patchcensus {
 
-// Reads the whole member. `path` is one of GDAL's, such as /vsizip/maps.zip/a.tif.
+// Reads the whole member, or the headers of the tar file that holds it. `path` is one of GDAL's,
+// such as /vsizip/maps.zip/a.tif.
 [[nodiscard]] Result<> check_archive_member(const std::string& path);
 
 }  // namespace patchcensus

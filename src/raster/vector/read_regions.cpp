@@ -9,6 +9,8 @@
 #include <set>
 
 #include "base/text.h"
+#include "raster/archive_member.h"
+#include "raster/files/locations.h"
 #include "raster/vector/drivers.h"
 #include "raster/vector/feature.h"
 #include "raster/vector/region_geometry.h"
@@ -175,6 +177,9 @@ Result<std::string> visit_features(const std::string& path, const std::string& f
                 path, file.extension().string());
   }
   if (!dataset) return unreadable();
+  if (is_in_archive(path)) {
+    for (const std::string& file : files_of(dataset.get())) TRY(check_archive_member(file));
+  }
   TRY_ASSIGN(OGRLayerH layer, choose_layer(dataset.get(), path, layer_name));
   size_t number = 0;
   while (const Feature feature{GDAL(OGR_L_GetNextFeature)(layer)}) {
