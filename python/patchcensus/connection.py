@@ -143,6 +143,11 @@ class Connection:
 def _insist_on_length(response: requests.Response, **_: Any) -> None:
     """Left alone, urllib3 1.x takes a body that a dying node cut short for the whole."""
     response.raw.enforce_content_length = True
+    # And Python takes the end of the stream for the end of the head. Our answers say their length.
+    headers = response.headers
+    says_length = headers.get("Content-Length", "").isdigit() or response.raw.chunked
+    if not says_length and response.status_code != 204 and not response.content:
+        raise requests.ConnectionError("the answer broke off")
 
 
 def _whole_stream(response: requests.Response) -> Iterator[bytes]:

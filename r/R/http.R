@@ -50,6 +50,10 @@ new_request <- function(cluster, silent_seconds, body = NULL, key = NULL) {
 try_node <- function(url, handle, file) {
   force(handle)  # An error in making the request is no outage.
   answer <- tryCatch(curl::curl_fetch_disk(url, file, handle), error = conditionMessage)
+  # curl takes the end of the stream for the end of the head.
+  if (is.list(answer) && !grepl("\n\r?\n", rawToChar(answer$headers), useBytes = TRUE)) {
+    answer <- "it broke off"
+  }
   if (is.character(answer)) {
     if (grepl("certificate", answer)) {
       refuse("The certificate of ", url, " is not trusted; give the cluster's ca.pem as ca_file, ",

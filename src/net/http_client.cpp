@@ -30,6 +30,7 @@ struct Exchange {
   HttpResponse response;
   std::chrono::steady_clock::time_point start = std::chrono::steady_clock::now();
   const char* why_given_up = nullptr;
+  bool has_whole_head = false;  // curl takes the end of the stream for the end of the head.
 };
 
 // A handle owns its open connections and keeps them when it is reset.
@@ -59,6 +60,8 @@ std::string_view trimmed(std::string_view text) {
 
 size_t take_header(char* bytes, size_t /*one*/, size_t size, Exchange* exchange) {
   const std::string_view line(bytes, size);
+  if (line.starts_with("HTTP/")) exchange->has_whole_head = false;
+  if (line.ends_with('\n') && trimmed(line).empty()) exchange->has_whole_head = true;
   if (line.starts_with("HTTP/") && exchange->request.follows_redirects) {
     exchange->response.headers.clear();  // They were those of a redirect.
   } else if (const size_t colon = line.find(':'); colon != std::string_view::npos) {
@@ -200,11 +203,12 @@ Result<HttpResponse> http_call(const HttpRequest& request) {
   const CURLcode outcome = curl_easy_perform(handle);
   exchange.response.status = status_of(handle);
   curl_easy_reset(handle);
-  if (request.range && exchange.response.status == 200) {
+  if (outcome == CURLE_OK && !exchange.has_whole_head) exchange.why_given_up = "it broke off";
+  if (request.range && exchange.response.status == 200 && exchange.has_whole_head) {
     return fail(Problem::failed,
                 "{} ignores the Range header; let any proxy in between pass it on.", request.url);
   }
-  if (outcome != CURLE_OK) {
+  if (outcome != CURLE_OK || !exchange.has_whole_head) {
     const char* reason = detail[0] != 0 ? detail.data() : curl_easy_strerror(outcome);
     return fail(Problem::unavailable, "{} gave no whole answer ({}); check that it can be reached.",
                 request.url, exchange.why_given_up != nullptr ? exchange.why_given_up : reason);

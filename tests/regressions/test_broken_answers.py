@@ -1,0 +1,74 @@
+"""An answer that breaks off never passes for whole."""
+
+import contextlib
+import select
+import socket
+from pathlib import Path
+
+import numpy as np
+import patchcensus
+import pytest
+
+from .servers import Link, serving
+from .small_maps import write_map
+from .test_r_and_qgis import in_r  # noqa: F401
+
+
+class BreakingLink(Link):
+    """Closes the connection after `cuts[0]` bytes of the first answer for an output, and so on."""
+
+    cuts = ()
+
+    def finish_request(self, near, _):
+        left = float("inf")
+        with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", self.port)) as far:
+            while True:
+                for side in select.select([near, far], [], [])[0]:
+                    if not (data := side.recv(1 << 16)):
+                        return
+                    if side is near:
+                        left = self.cuts.pop(0) if b"/outputs/" in data and self.cuts else float("inf")
+                        far.sendall(data)
+                    elif len(data) > left:
+                        return near.sendall(data[:left])
+                    else:
+                        left -= len(data)
+                        near.sendall(data)
+
+
+IN_THE_HEAD = len("HTTP/1.1 200 OK\r\n")
+
+
+@pytest.fixture
+def link(shared_cluster, monkeypatch):
+    with serving(BreakingLink(int(shared_cluster.roster["servers"][0].rpartition(":")[2]))) as made:
+        monkeypatch.setenv("PATCHCENSUS_SERVER", f"http://127.0.0.1:{made.server_address[1]}")
+        monkeypatch.setenv("PATCHCENSUS_TOKEN", shared_cluster.roster["token"])
+        yield made
+
+
+@pytest.mark.parametrize("cut", [pytest.param(5000, marks=pytest.mark.control), IN_THE_HEAD])
+def test_l15_python_resumes_a_table_whose_answer_ends_in_its_head(link, shared_cluster, cut):
+    noise = write_map("noise.tif", np.random.default_rng(1).integers(1, 6, (700, 700), np.uint8))
+    shared_cluster.run("import", noise, "--name", "noise", "--overwrite")
+    job = patchcensus.Client().submit("noise", patches=True)
+    job.result()
+    whole = b"".join(job.read("patches.csv"))
+    link.cuts = [1_500_000, cut]
+    size = sum(map(len, job.read("patches.csv")))
+    assert size == len(whole)
+
+
+@pytest.mark.parametrize("cut", [pytest.param(1000, marks=pytest.mark.control), IN_THE_HEAD])
+def test_l15_r_does_not_replace_a_map_by_an_answer_that_ends_in_its_head(link, in_r, cut):  # noqa: F811
+    write_map("areas.tif")
+    link.cuts = [cut]
+    in_r('patch_map(cluster_map("land"), "area", "areas.tif", overwrite = TRUE); answer <- 0')
+    assert Path("areas.tif").stat().st_size > 0
+
+
+@pytest.mark.parametrize("cut", [pytest.param(1000, marks=pytest.mark.control), IN_THE_HEAD])
+def test_l15_the_command_line_resumes_an_answer_that_ends_in_its_head(link, shared_cluster, cut):
+    job = shared_cluster.submit({"raster": "land", "labels": "area"})
+    link.cuts = [cut]
+    shared_cluster.run("labels", job, "areas.tif", "--wait", servers=[f"http://127.0.0.1:{link.server_address[1]}"])
