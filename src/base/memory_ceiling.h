@@ -6,6 +6,7 @@
 // that thread must do no further work.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 
 #include "base/result.h"
@@ -14,6 +15,10 @@ namespace patchcensus {
 
 // Runs `work`, which this thread's meter counts. After a refusal, the error is as that of a check.
 [[nodiscard]] Result<> below_memory_ceiling(const std::function<void()>& work);
+
+// The same for work that never asks its meter. It is refused any block, however small, that would
+// take it past `limit_bytes`. Requires: this thread has no meter.
+[[nodiscard]] Result<> within_hard_limit(uint64_t limit_bytes, const std::function<void()>& work);
 
 // Whether large tasks have had to stop, and the one that was spared still runs.
 [[nodiscard]] bool is_sparing_a_task();

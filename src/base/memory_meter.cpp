@@ -29,6 +29,7 @@ constexpr int64_t never_refused_bytes = 16 << 20;
 struct Refused : std::bad_alloc {};
 constinit thread_local MemoryMeter* meter_below_ceiling = nullptr;
 constinit thread_local bool is_exempt = false;
+constinit thread_local bool has_hard_limit = false;
 constinit thread_local bool was_refused = false;
 constinit thread_local bool was_too_large = false;  // Even for a worker that runs nothing else.
 
@@ -68,6 +69,15 @@ bool has_ample_data_limit() {
          data.rlim_cur >= limit_of_all_bytes + limit_of_all_bytes / 2;
 }
 
+void keep_to_hard_limit(MemoryMeter& meter, size_t bytes) {
+  was_too_large |=
+      bytes > meter.limit_bytes || std::cmp_greater(meter.held_bytes, meter.limit_bytes - bytes);
+  if (!was_too_large && (!may_be_refused(&meter) || reserve_below_ceiling(meter, bytes))) return;
+  was_refused = true;
+  has_hard_limit = false;  // Unwinding may allocate.
+  throw Refused();
+}
+
 [[maybe_unused]] void* allocate(size_t bytes) {
   MemoryMeter* const meter = current_meter;
   const BlockCache::Block kept = meter != nullptr ? BlockCache::take(bytes) : BlockCache::Block{};
@@ -75,6 +85,7 @@ bool has_ample_data_limit() {
     meter->held_bytes += static_cast<int64_t>(kept.usable_bytes);
     return kept.address;
   }
+  if (has_hard_limit && meter != nullptr) keep_to_hard_limit(*meter, bytes);
   const bool has_room =
       bytes < step_bytes || !may_be_refused(meter) || reserve_below_ceiling(*meter, bytes);
   void* const block = has_room ? std::malloc(bytes == 0 ? 1 : bytes) : nullptr;
@@ -102,8 +113,18 @@ Result<> below_memory_ceiling(const std::function<void()>& work) {
     was_refused = true;
   }
   meter_below_ceiling = nullptr;
+  has_hard_limit = false;
   if (!was_refused) return {};
   return was_too_large ? too_large(current_meter->limit_bytes) : short_of_room();
+}
+
+Result<> within_hard_limit(uint64_t limit_bytes, const std::function<void()>& work) {
+  MemoryMeter meter{std::min<uint64_t>(limit_bytes, limit_of_all_bytes)};
+  const MeteredMemory metered(meter);
+  return below_memory_ceiling([&] {
+    has_hard_limit = true;
+    work();
+  });
 }
 
 bool is_sparing_a_task() {

@@ -2,11 +2,10 @@
 
 #include <malloc.h>
 #include <algorithm>
-#include <thread>
 
 #include "base/memory_meter.h"
+#include "net/new_thread.h"
 #include "net/offload_pool.h"
-#include "net/signal_stack.h"
 
 namespace patchcensus {
 
@@ -29,10 +28,7 @@ Result<Product> within_memory(uint64_t limit_bytes, const std::function<Result<P
 
   product = {};
   malloc_trim(0);  // The new thread has a heap of its own, and cannot reuse what this one freed.
-  std::thread([&] {
-    const SignalStack signal_stack;
-    product = metered([&] { return within_memory(limit_bytes, task); });
-  }).join();
+  on_new_thread([&] { product = metered([&] { return within_memory(limit_bytes, task); }); });
   return product;
 }
 

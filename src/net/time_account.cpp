@@ -9,6 +9,8 @@
 #include <map>
 #include <mutex>
 
+#include "base/pulse.h"
+
 namespace patchcensus {
 namespace {
 
@@ -47,6 +49,7 @@ void lower_priority_if_overdrawn(const TimeAccount& account) {
 void take_sample(int /*signal*/) {
   TimeAccount* const account = payer;
   if (account == nullptr) return;
+  if (Pulse* const pulse = Pulse::of_this_thread()) pulse->on_processor_time(sample_every);
   const int error = errno;
   account->charge(sample_every, now_in_any_context());
   lower_priority_if_overdrawn(*account);
@@ -110,6 +113,10 @@ void TimeSampler::charge_to(TimeAccount* account) {
   account->count_threads(1);
   if (!timer_) timer_ = start_timer();
   lower_priority_if_overdrawn(*account);
+}
+
+TimeAccount* account_of_this_thread() {
+  return payer;
 }
 
 bool has_low_priority() {

@@ -39,7 +39,7 @@ class TimeAccount {
 };
 
 // Charges the processor time of the thread that made it, by sampling as a profiler does. So work
-// need not look up to be charged, or to have its priority lowered.
+// need not look up to be charged, to have its priority lowered, or to show life (base/pulse.h).
 class TimeSampler {
  public:
   TimeSampler() = default;
@@ -53,6 +53,9 @@ class TimeSampler {
  private:
   std::optional<timer_t> timer_;
 };
+
+// Null if nobody pays.
+[[nodiscard]] TimeAccount* account_of_this_thread();
 
 // Whether this thread has worked for an overdrawn account.
 [[nodiscard]] bool has_low_priority();

@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <list>
 
-#include "index/chips/build_chips.h"
 #include "index/chips/pack_chips.h"
-#include "index/fold.h"
 #include "index/load.h"
+#include "packed/build_index.h"
 #include "packed/pack.h"
 #include "store/file_reader.h"
 #include "store/promised.h"
@@ -270,9 +269,10 @@ Result<> PackedMap::build_file(size_t pack, PackFile file) const {
   TRY(read(rect, cells));
   if (std::ranges::count(cells.palette, no_data) == 0) return too_many_classes();
   const uint64_t identity = index_identity(info(), rect, entry);
-  cache_->put(key_of(pack, file), file == PackFile::index
-                                      ? build_fold(std::move(cells), info(), identity)
-                                      : build_chips(cells, info(), identity));
+  TRY_ASSIGN(const std::string bytes, file == PackFile::index
+                                          ? fold_within_limit(std::move(cells), info(), identity)
+                                          : chips_within_limit(cells, info(), identity));
+  cache_->put(key_of(pack, file), bytes);
   return {};
 }
 

@@ -10,7 +10,7 @@
 #include "base/first_error.h"
 #include "base/memory_meter.h"
 #include "grid/paste.h"
-#include "index/fold.h"
+#include "packed/build_index.h"
 #include "packed/overview.h"
 #include "packed/pack.h"
 #include "packed/shrink.h"
@@ -71,16 +71,17 @@ Result<PackList> list_of(size_t index, const PackEntry& entry, std::set<Code> co
 }
 
 // Building takes 45 MB for farmland and 110 MB for a city, so not every thread may do it at once.
-// The estimate is fitted to four real maps and two synthetic ones. Denser packs get no fold.
-std::string fold_within_budget(const MapInfo& map, const PackBlocks& blocks,
+// The estimate is fitted to four real maps and two synthetic ones. It only paces the builds.
+Result<std::string> fold_within_budget(const MapInfo& map, const PackBlocks& blocks,
                                const PackEntry& entry) {
   static ByteBudget budget(1'600'000'000);
-  const uint64_t patches = std::min<uint64_t>(entry.estimated_patches, 800'000);
-  const ByteBudget::Share share(budget, 28'000'000 + patches * (map.ground ? 900 : 540));
+  const uint64_t likely_bytes = uint64_t{entry.estimated_patches} * (map.ground ? 900 : 540);
+  const ByteBudget::Share share(budget,
+                                28'000'000 + std::min(likely_bytes, most_bytes_to_build_index));
   Cells cells;
   blocks.decode(cells);
   const uint64_t identity = index_identity(map, cells.rect(), entry);
-  return build_fold(std::move(cells), map, identity);
+  return fold_within_limit(std::move(cells), map, identity);
 }
 
 Result<PackList> store_pack(const MapInfo& map, size_t index, const PackBlocks& blocks,
@@ -93,7 +94,12 @@ Result<PackList> store_pack(const MapInfo& map, size_t index, const PackBlocks& 
   TRY(to.store.put(key, bytes));
   if (to.copies != nullptr) to.copies->put(key, bytes);
   if (to.cache != nullptr) {
-    to.cache->put(to.folder + index_name(index, entry), fold_within_budget(map, blocks, entry));
+    MemoryMeter apart;  // The build has a limit of its own, and frees on another thread.
+    const MeteredMemory not_the_imports(apart);
+    // If there is no room now, it is built later, like an index that was lost.
+    if (const auto fold = fold_within_budget(map, blocks, entry)) {
+      to.cache->put(to.folder + index_name(index, entry), *fold);
+    }
   }
   if (to.with_overviews) {
     thread_local Cells cells;
