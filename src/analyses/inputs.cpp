@@ -42,7 +42,7 @@ TaskOutput::TaskOutput(const Inputs& inputs, LeafWatch& watch)
     : outputs_(inputs.outputs),
       hooks_{inputs.sinks.patches, inputs.sinks.batches,
              [&watch](uint64_t cells) { watch.add_progress(cells); },
-             [&watch] { return watch.abandoned.load(); }} {
+             [&watch] { return watch.should_stop(); }} {
   if (inputs.has_listed_patches || inputs.job.measures.is_scouting) {
     hooks_.patches = nullptr;
     hooks_.batches = nullptr;

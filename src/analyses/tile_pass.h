@@ -114,7 +114,7 @@ class TilePass : public Pass<TileAnswer<Sums>> {
     Result<std::monostate> leaf(const Rect& rect) override {
       uint64_t cells_left = 0;  // Of the tile.
       const TileProgress progress = [&](uint64_t cells) -> Result<> {
-        if (watch_.abandoned) return fail(Problem::failed, "It was called off.");
+        if (watch_.should_stop()) return fail(Problem::failed, "It was called off.");
         watch_.add_progress(cells);
         cells_left -= cells;
         return {};

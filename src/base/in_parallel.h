@@ -7,6 +7,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/pulse.h"
+
 namespace patchcensus {
 
 // Runs `work` on that many threads, of which the caller's is one. It is given a function that
@@ -14,11 +16,17 @@ namespace patchcensus {
 void in_parallel(size_t threads, size_t count, const auto& work) {
   std::atomic<size_t> taken = 0;
   const auto next = [&] {
+    show_life();
     const size_t number = taken++;
     return number < count ? std::optional(number) : std::nullopt;
   };
   std::vector<std::jthread> others;
-  for (size_t i = 1; i < std::min(threads, count); ++i) others.emplace_back([&] { work(next); });
+  for (size_t i = 1; i < std::min(threads, count); ++i) {
+    others.emplace_back([&, pulse = Pulse::of_this_thread()] {
+      const Pulse::Scope same_pulse(pulse);
+      work(next);
+    });
+  }
   work(next);
 }
 

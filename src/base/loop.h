@@ -34,6 +34,10 @@ class Loop {
                           std::function<void()> then) {
     offload(std::move(work), std::move(then));
   }
+
+  // With 1, a thread that works for this user hangs, and must no longer count against any limit on
+  // threads. With -1, it has come back. See hang_watch.h.
+  virtual void count_lost_thread(const std::string& /*user*/, int /*change*/) {}
 };
 
 // Like Loop::offload_as, handing what `work` returns to `then`.

@@ -2,7 +2,8 @@
 //
 // The thread that does the work gives *signs of life*, and the logic watches them (hang_watch.h).
 // Each tile, merge and answered call is such a sign. So is processor time (net/time_account.h),
-// which covers the long loops between them, but only up to a limit: a loop that never ends hangs too.
+// which covers the long loops between them, but only up to a limit: a loop that never ends hangs
+// too.
 #pragma once
 
 #include <atomic>

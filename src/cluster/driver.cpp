@@ -67,6 +67,7 @@ bool Driver::is_busy() const {
 void Driver::tick() {
   forget_silent_workers();
   assign_pools();
+  give_up_hung_roots();
   place_jobs();
   runtime_.loop.after(timing::driver_review_every, [this] { tick(); });
 }
@@ -84,6 +85,17 @@ void Driver::forget_silent_workers() {
     return std::ranges::any_of(workers_,
                                [&](const auto& lane) { return lane.second.contains(name); });
   });
+}
+
+// Another control node usually takes the job over first, but there may be none.
+void Driver::give_up_hung_roots() {
+  for (const auto& [id, drive] : jobs_) {
+    if (silent_for(id) <= timing::begin_again_after(drive->hangs)) continue;
+    ++drive->hangs;
+    drive->root.reset();
+    drive->conclusion.reset();
+    drive->concluding = false;
+  }
 }
 
 size_t Driver::workers_on(Lane lane) const {
@@ -218,23 +230,24 @@ void Driver::on_root_failure(Drive& drive, const Error& error) {
 void Driver::conclude(const std::shared_ptr<Drive>& drive,
                       const std::shared_ptr<const Product>& product) {
   drive->concluding = true;
-  drive->concluding_since = runtime_.loop.now();
   const auto work = for_job(drive->order.job_id, [workload = drive->root->workload(), product] {
     return workload->conclude(product->bytes);
   });
-  offload_for(runtime_.loop, drive->order.user, work,
-              [this, weak = std::weak_ptr(drive), product](auto outcome) {
-                const auto same = weak.lock();
-                if (!same) return;
-                const auto stuck_since = std::exchange(same->stuck_since, {});
-                if (outcome) return end_pass(*same, std::move(*outcome), product->effort);
-                if (!is_outage(outcome.error())) return finish(*same, std::move(outcome));
-                same->stuck_since = stuck_since.value_or(runtime_.loop.now());
-                same->waiting_for = outcome.error().message;
-                runtime_.loop.after(timing::own_retry_after, [this, weak, product] {
-                  if (const auto still = weak.lock()) conclude(still, product);
-                });
-              });
+  drive->conclusion = runtime_.steps.offload(
+      drive->order.user, work,
+      [this, weak = std::weak_ptr(drive), hangs = drive->hangs, product](auto outcome) {
+        const auto same = weak.lock();
+        if (!same || same->hangs != hangs) return;
+        same->conclusion.reset();
+        const auto stuck_since = std::exchange(same->stuck_since, {});
+        if (outcome) return end_pass(*same, std::move(*outcome), product->effort);
+        if (!is_outage(outcome.error())) return finish(*same, std::move(outcome));
+        same->stuck_since = stuck_since.value_or(runtime_.loop.now());
+        same->waiting_for = outcome.error().message;
+        runtime_.loop.after(timing::own_retry_after, [this, weak, product] {
+          if (const auto still = weak.lock()) conclude(still, product);
+        });
+      });
 }
 
 void Driver::end_pass(Drive& drive, Outcome outcome, const Effort& effort) {
@@ -308,12 +321,11 @@ Duration Driver::stuck_for(const std::string& job_id) const {
   return since ? runtime_.loop.now() - *since : Duration{};
 }
 
-Duration Driver::computing_for(const std::string& job_id) const {
+Duration Driver::silent_for(const std::string& job_id) const {
   const auto job = jobs_.find(job_id);
   if (job == jobs_.end() || !job->second->root) return {};
   const Drive& drive = *job->second;
-  return drive.concluding ? runtime_.loop.now() - drive.concluding_since
-                          : drive.root->computing_for();
+  return drive.conclusion ? runtime_.steps.silence_of(*drive.conclusion) : drive.root->silence();
 }
 
 std::vector<std::string> Driver::live_workers() const {

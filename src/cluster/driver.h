@@ -26,7 +26,7 @@ class Driver final : public Runner, public EngineListener {
   [[nodiscard]] std::string waiting_for(const std::string& job_id) const override;
   [[nodiscard]] bool has_lost_lane_of(const std::string& node) const override;
   [[nodiscard]] Duration stuck_for(const std::string& job_id) const override;
-  [[nodiscard]] Duration computing_for(const std::string& job_id) const override;
+  [[nodiscard]] Duration silent_for(const std::string& job_id) const override;
   void expect_jobs_on(const LiveMaps& maps) override;
   [[nodiscard]] Warmth warmth_of(const std::string& map_folder) const override {
     return pools_.warmth_of(map_folder);
@@ -54,7 +54,8 @@ class Driver final : public Runner, public EngineListener {
     uint64_t attempts = 0;
     FailureCount failed_merges;
     bool concluding = false;
-    Instant concluding_since;
+    std::shared_ptr<HangWatch::Step> conclusion;  // While it is being computed.
+    uint32_t hangs = 0;
     std::string waiting_for;
     std::optional<Instant> stuck_since;  // While concluding.
     Outcome outcome;                     // Of the passes so far.
@@ -70,6 +71,7 @@ class Driver final : public Runner, public EngineListener {
   [[nodiscard]] uint32_t flow_for(const Order& order) const;
   void tick();
   void forget_silent_workers();
+  void give_up_hung_roots();
   void place_jobs();
   [[nodiscard]] bool must_move(const Drive& drive, Lane best) const;
   [[nodiscard]] bool is_busy() const;

@@ -34,21 +34,18 @@ Lead::Lead(Runtime& runtime, Lane lane, uint64_t id, Order order, PlanSettings p
 // `then` is not called if the lead has been called off meanwhile.
 template <class Work, class Then>
 void Lead::compute(const Work& work, const Then& then) {
-  computing_since_ = runtime_.loop.now();
-  const auto step = runtime_.steps_begun.insert(*computing_since_);
   const auto metered_work = [meter = meter_, work, is_import = order_.map_folders.empty()] {
     const MeteredMemory metered_memory(*meter);
     const NoMemoryCeiling for_gdal(is_import);
     return unless_refused_memory(work);
   };
-  offload_for(runtime_.loop, order_.user, for_job(order_.job_id, metered_work),
-              [this, &runtime = runtime_, step, self = weak_from_this(), then](auto got) {
-                runtime.steps_begun.erase(step);
-                const auto alive = self.lock();
-                if (!alive) return;
-                computing_since_.reset();
-                then(std::move(got));
-              });
+  step_ = runtime_.steps.offload(order_.user, for_job(order_.job_id, metered_work),
+                                 [this, self = weak_from_this(), then](auto got) {
+                                   const auto alive = self.lock();
+                                   if (!alive) return;
+                                   step_.reset();
+                                   then(std::move(got));
+                                 });
 }
 
 // Runs a blocking step of the lead's own until it succeeds. The root waits out an

@@ -16,8 +16,7 @@ struct Runtime {
   Workloads& workloads;
   std::string address;  // New each time the process starts, so nothing old can reach it.
 
-  // When each of its leads' unfinished steps was offloaded, even if that lead is gone.
-  std::multiset<Instant> steps_begun;
+  HangWatch steps{loop};  // All that may read the store is offloaded through this.
 
   std::set<Lane> lanes_up;
 
@@ -48,9 +47,11 @@ class Lead : public std::enable_shared_from_this<Lead> {
   [[nodiscard]] std::string waiting_for() const;
   [[nodiscard]] std::vector<PartRecord> timeline() const;
 
-  [[nodiscard]] bool is_computing() const { return computing_since_.has_value(); }
-  [[nodiscard]] Duration computing_for() const {
-    return computing_since_ ? runtime_.loop.now() - *computing_since_ : Duration{};
+  [[nodiscard]] bool is_computing() const { return step_ != nullptr; }
+
+  // For how long the step of its own that is under way has given no sign of life.
+  [[nodiscard]] Duration silence() const {
+    return step_ ? runtime_.steps.silence_of(*step_) : Duration{};
   }
 
   // Since when a step of its own has been failing, if one is.
@@ -111,7 +112,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   bool is_busy_meanwhile_ = false;      // With Workload::step_beside_the_parts.
   std::string own_wait_;
   std::optional<Instant> stuck_since_;
-  std::optional<Instant> computing_since_;
+  std::shared_ptr<HangWatch::Step> step_;
 
   Instant started_;
   Instant tick_due_;

@@ -35,7 +35,7 @@ auto fields_of(T& v) {
   }
   if constexpr (is_same_v<Plain, Heartbeat>)
     return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.asks, v.next_in_ms,
-                    v.is_stalled, v.lacks_store, v.is_waiting);
+                    v.is_stalled, v.lacks_store, v.is_waiting, v.shows_life);
   if constexpr (is_same_v<Plain, PartAnswer>)
     return std::tie(v.worker, v.ticket, v.effort, v.bytes);
   if constexpr (is_same_v<Plain, Failure>) return std::tie(v.worker, v.ticket, v.error, v.is_final);

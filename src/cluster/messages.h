@@ -60,6 +60,7 @@ struct Heartbeat {
   bool is_stalled = false;   // "This task seems to hang; ask another worker too."
   bool lacks_store = false;  // "The store does not answer me, and this task may need it."
   bool is_waiting = false;   // "It waits its turn here, behind leaves that make progress."
+  bool shows_life = false;   // "It has computed since my last heartbeat", if not a whole tile.
 };
 
 struct PartAnswer {

@@ -65,7 +65,8 @@ void Referrals::on_referral(Lane lane, Referral referral) {
                               return shortfall_of(workloads, wanted.get(), folders, rect);
                             });
   const auto entry = waiting_.insert(waiting_.end(), {lane, std::move(referral)});
-  offload_for(runtime_.loop, look, [this, entry](uint64_t shortfall) {
+  // If the manifest hangs, the task runs all the same, so that its job learns of that.
+  runtime_.steps.offload_or("", look, uint64_t{0}, [this, entry](uint64_t shortfall) {
     Waiting done = std::move(*entry);
     waiting_.erase(entry);
     loader_.on_use(done.referral.task.order, /*has_missed_cache=*/shortfall > 0);

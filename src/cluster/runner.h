@@ -96,9 +96,8 @@ class Runner {
   // For how long the store has been refusing this node itself what the job needs next.
   [[nodiscard]] virtual Duration stuck_for(const std::string& /*job_id*/) const { return {}; }
 
-  // For how long this node has been in one step of the job's own work, which may mean that it
-  // hangs.
-  [[nodiscard]] virtual Duration computing_for(const std::string& /*job_id*/) const { return {}; }
+  // For how long this node's own step of the job has given no sign of life (base/pulse.h).
+  [[nodiscard]] virtual Duration silent_for(const std::string& /*job_id*/) const { return {}; }
 
   // Whether the lane that this control node runs is out of reach, which hints that the node is
   // dead.

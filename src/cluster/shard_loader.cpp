@@ -10,6 +10,11 @@ namespace {
 // The loader's time is counted as a user's is, so that building indexes does not slow down jobs.
 constexpr const char* loader_account = "/loader";
 
+// It is no outage, which would have the loader lose another thread to the same file at once.
+tl::unexpected<Error> hung() {
+  return fail(Problem::failed, "A read of the store does not return.");
+}
+
 }  // namespace
 
 void ShardLoader::on_assignment(const Assignment& assignment) {
@@ -91,14 +96,22 @@ void ShardLoader::survey() {
   survey_due_ = Instant::max();
   is_order_new_ = false;
   is_surveying_ = true;
-  offload_for(
-      runtime_.loop,
-      [maps = maps_, assignment = assignment_, worker = worker_, &workloads = runtime_.workloads] {
+  const auto opened = std::make_shared<std::atomic<size_t>>();
+  runtime_.steps.offload_or(
+      "",
+      [maps = maps_, assignment = assignment_, worker = worker_, &workloads = runtime_.workloads,
+       opened] {
         return unless_out_of_memory(
-            [&] { return Result<Survey>(look(maps, assignment, worker, workloads)); });
+            [&] { return Result<Survey>(look(maps, assignment, worker, workloads, *opened)); });
       },
-      [this](Result<Survey> found) {
+      Result<Survey>(hung()),
+      [this, maps = maps_, opened](Result<Survey> found) {
         is_surveying_ = false;
+        // The map whose manifest hangs is left out until a job uses it.
+        if (const size_t next = *opened; !found && next < maps.size()) {
+          std::erase(maps_, maps[next]);
+          survey_after({});
+        }
         if (found) {
           wanted_ = std::move(found->wanted);
           work_ = std::move(found->work);
@@ -113,11 +126,12 @@ void ShardLoader::survey() {
 // A map that cannot be read is skipped. A job on it will report why.
 ShardLoader::Survey ShardLoader::look(const std::vector<std::string>& maps,
                                       const Assignment& assignment, const std::string& worker,
-                                      Workloads& workloads) {
+                                      Workloads& workloads, std::atomic<size_t>& opened) {
   Survey found;
   std::vector<std::shared_ptr<const PackedMap>> readable;
   for (const std::string& folder : maps) {
     const auto map = unless_out_of_memory([&] { return workloads.open_map(folder); });
+    ++opened;
     if (map) readable.push_back(*map);
     found.lacked_store |= !map && is_outage(map.error());
   }
@@ -182,8 +196,8 @@ void ShardLoader::load_first_of(std::set<size_t>& places, size_t& running) {
     return unless_out_of_memory(
         [&] { return wanted->map_of(file).add_to_cache(file.pack, file.kind); });
   };
-  offload_for(
-      runtime_.loop, loader_account, load,
+  runtime_.steps.offload_or(
+      loader_account, load, Result<bool>(hung()),
       [=, this, &running, wanted = wanted_, began = runtime_.loop.now()](const auto& had_room) {
         if (wanted == wanted_) on_loaded(place, had_room);
         recount_later();

@@ -69,7 +69,7 @@ class ShardLoader {
   void survey();
   void survey_after(Duration delay);
   static Survey look(const std::vector<std::string>& maps, const Assignment& assignment,
-                     const std::string& worker, Workloads& workloads);
+                     const std::string& worker, Workloads& workloads, std::atomic<size_t>& opened);
   static Work missing_of(const WantedFiles& wanted);
   void carry_on();
   [[nodiscard]] bool may_load_first_of(const std::set<size_t>& places, size_t running);

@@ -168,7 +168,7 @@ bool Slot::on_heartbeat(const Heartbeat& heartbeat, Instant now) {
   const bool has_advanced = heartbeat.cells_done > holder.latest.cells_done;
   holder.latest = heartbeat;
   pool_lacks_store_ |= heartbeat.lacks_store;
-  if (has_advanced || heartbeat.is_waiting) advanced_ = now;
+  if (has_advanced || heartbeat.shows_life || heartbeat.is_waiting) advanced_ = now;
   if (has_advanced || !is_leaf_) waiting_for_ = heartbeat.waiting_for;
   cells_done_ = std::max(cells_done_, heartbeat.cells_done);
   return true;

@@ -107,7 +107,7 @@ class Slot {
   uint32_t deaths_ = 0;  // Presumed. They slow the retries, and never end them.
 
   uint64_t cells_done_ = 0;
-  Instant advanced_;  // When any holder last did, or was only waiting its turn.
+  Instant advanced_;  // When any holder last did, showed life, or was only waiting its turn.
   bool seems_to_hang_ = false;
   std::string waiting_for_;
 

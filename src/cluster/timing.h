@@ -7,7 +7,7 @@
 
 #include <algorithm>
 
-#include "base/loop.h"
+#include "base/hang_watch.h"
 
 namespace patchcensus::timing {
 
@@ -87,9 +87,15 @@ inline constexpr Duration spare_copy_of_cached_leaf_after = 1500ms;
 // once waited 2.7 s behind long ones, while other workers were idle [sharing-workers].
 inline constexpr Duration longest_wait_in_worker = 250ms;
 
-// Work that shows no progress for this long is presumed to hang. At 3 s, 800 workers that shared
-// one store ran their leaves again and again, and the first cold job never ended [dispatch].
-inline constexpr Duration stuck_limit = 15s;
+// Work that gives no sign of life for this long is presumed to hang.
+inline constexpr Duration stuck_limit = hang_limit;
+
+// A read that hangs may never return, though the fault is mended, and there may be no other node.
+// So the process begins the work again on another thread: after 30 s, then 2 minutes, and so on,
+// so that a read which is only slow gets its time.
+[[nodiscard]] constexpr Duration begin_again_after(uint32_t times_before) {
+  return 2 * stuck_limit * (int64_t{1} << std::min(2 * times_before, 20U));
+}
 
 // The original and its backups.
 inline constexpr size_t most_workers_per_task = 3;

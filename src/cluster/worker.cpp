@@ -29,7 +29,6 @@ void Worker::announce() {
   for (const auto& [lane, pulls] : pulls_) {
     send_presence(lane);
   }
-  pull_what_we_can();  // In case a step that seemed to hang has ended.
   runtime_.loop.after(timing::presence_every, [this] { announce(); });
 }
 
@@ -133,10 +132,10 @@ void Worker::on_task(Lane lane, Delivery delivery) {
   pulls_[lane].erase(delivery.queue);
   auto message = decode_message(delivery.task);
   Task* const task = message ? std::get_if<Task>(&*message) : nullptr;
-  const bool is_held = task != nullptr && find(*task) != nullptr;
+  const Held* const held = task != nullptr ? find(*task) : nullptr;
 
-  // The pull was sent before a step began to hang, or this is the backup of a leaf that hangs here.
-  if (seems_to_hang() || (is_held && leaves_seem_to_hang())) {
+  // The backup of a task that hangs here is for another worker.
+  if (held != nullptr && (hangs(*held) || runtime_.steps.all_hang())) {
     runtime_.engine.enqueue(lane, delivery.queue, std::move(delivery.task));
     runtime_.engine.accept(lane, delivery.receipt);
     return pause_pulling(delivery.queue);
@@ -159,7 +158,7 @@ void Worker::on_task(Lane lane, Delivery delivery) {
 // again.
 void Worker::take(Lane lane, Queue queue, Task task) {
   if (!pulls_.contains(lane) || find(task) != nullptr) return carry_on_after({});
-  if (leaving_ || seems_to_hang()) {
+  if (leaving_) {
     task.is_copy = true;
     task.may_be_referred = false;
     return runtime_.engine.enqueue(lane, queue, encode(task));
@@ -240,15 +239,18 @@ void Worker::send_heartbeat(Held& held) {
   heartbeat.next_in_ms = static_cast<uint16_t>(period / 1ms);
   if (held.watch) {
     heartbeat.cells_done = held.watch->cells_done;
-    if (std::exchange(held.cells_reported, heartbeat.cells_done) < heartbeat.cells_done)
-      leaves_advanced_ = now;
+    const Instant life = runtime_.steps.last_life_of(*held.step);
+    heartbeat.shows_life = std::exchange(held.life_reported, life) < life;
   }
-  heartbeat.is_waiting = !held.watch && !held.lead && !leaves_seem_to_hang();
-  heartbeat.is_stalled = held.task.branch.is_leaf() && leaves_seem_to_hang();
+  // Perhaps only some reads hang, so we go on taking tasks. But until any work shows life, we ask
+  // for a backup of each, or every pass of a job would wait to find the same hang.
+  const bool all_hang = runtime_.steps.all_hang();
+  heartbeat.is_waiting = !held.watch && !held.lead && !all_hang;
+  heartbeat.is_stalled = held.task.branch.is_leaf() && all_hang;
   if (held.lead) {
     heartbeat.cells_done = held.lead->cells_done();
     heartbeat.waiting_for = held.lead->waiting_for();
-    heartbeat.is_stalled = held.lead->is_computing() && seems_to_hang();
+    heartbeat.is_stalled = held.lead->is_computing() && (hangs(held) || all_hang);
   }
   heartbeat.lacks_store =
       settings_.store_silence() >= store_silence_limit && (!held.lead || held.lead->is_computing());
@@ -289,6 +291,7 @@ void Worker::tick() {
   for (Held& held : held_) {
     if (held.heartbeat_due <= now) send_heartbeat(held);
   }
+  begin_hung_tasks_again();
   drop_tasks_of_dead_leads();
 }
 
@@ -312,7 +315,7 @@ void Worker::carry_on() {
           report(held, std::move(outcome));
           release_if([&](const Held& other) { return &other == &held; });
         },
-        std::exchange(held.task.attachment, {}));
+        held.task.attachment);
   }
   update_death_note();
   plan_tick();
@@ -323,25 +326,31 @@ void Worker::carry_on_after(Duration delay) {
   runtime_.loop.after(delay, [this] { carry_on(); });
 }
 
-// A worker whose threads hang would delay every task that it took.
-bool Worker::seems_to_hang() const {
-  const auto& steps = runtime_.steps_begun;
-  return !steps.empty() && runtime_.loop.now() - *steps.begin() > timing::stuck_limit;
+Duration Worker::silence_of(const Held& held) const {
+  if (held.lead) return held.lead->silence();
+  return held.step ? runtime_.steps.silence_of(*held.step) : Duration{};
 }
 
-// Perhaps only those leaves hang, so the worker goes on taking others. But until one of them makes
-// progress, it asks for a backup of each, or every pass of a job would wait to find the same hang.
-bool Worker::leaves_seem_to_hang() const {
-  return !running_leaves_.empty() && runtime_.loop.now() - leaves_advanced_ > timing::stuck_limit;
+void Worker::begin_hung_tasks_again() {
+  for (Held& held : held_) {
+    if (silence_of(held) <= timing::begin_again_after(held.hangs)) continue;
+    ++held.hangs;
+    if (held.watch) held.watch->abandoned = true;
+    held.watch.reset();
+    held.step.reset();
+    held.lead.reset();
+  }
 }
 
-// A task that its lead is slow to confirm may never start, so it does not make us busy.
+// A task that hangs does not make us busy. Nor does one that its lead is slow to confirm, as it may
+// never start.
 HeldLeaves Worker::held_leaves() const {
   const Instant now = runtime_.loop.now();
   HeldLeaves leaves(settings_.cores);
   for (const Held& held : held_) {
     const bool is_likely = held.may_start || now - held.came < timing::young_heartbeat_every;
-    if (is_likely && held.task.branch.is_leaf()) leaves.add(held.lane, held.task.order);
+    if (is_likely && held.task.branch.is_leaf() && !hangs(held))
+      leaves.add(held.lane, held.task.order);
   }
   for (const auto& [lane, referral] : referrals_.waiting()) leaves.add(lane, referral.task.order);
   return leaves;
@@ -362,7 +371,7 @@ std::vector<Queue> Worker::queues_to_pull(Lane lane, const HeldLeaves& leaves) c
 }
 
 void Worker::pull_what_we_can() {
-  if (leaving_ || seems_to_hang()) return;
+  if (leaving_) return;
   const Instant now = runtime_.loop.now();
   std::erase_if(paused_until_, [&](const auto& pause) { return pause.second <= now; });
   const HeldLeaves leaves = held_leaves();
@@ -375,7 +384,6 @@ void Worker::pull_what_we_can() {
 }
 
 void Worker::run_leaf(Held& held) {
-  if (running_leaves_.empty()) leaves_advanced_ = runtime_.loop.now();
   const auto running = running_leaves_.insert(running_leaves_.end(), held.task.order);
   loader_.on_leaves_running(running_leaves_.size());
   held.watch = std::make_shared<LeafWatch>();
@@ -385,22 +393,34 @@ void Worker::run_leaf(Held& held) {
       return workloads.run_leaf(task.order, task.plan, {task.branch.rect, task.attachment}, *watch);
     });
   };
-  offload_for(runtime_.loop, held.task.order.user, work,
-              [this, running, task = held.task, watch = held.watch](Result<Product> outcome) {
-                if (!is_mostly_idle(running_leaves_.size())) {
-                  idle_since_ = runtime_.loop.now();
-                  carry_on_after(timing::pull_spare_queue_after);
-                }
-                running_leaves_.erase(running);
-                if (!outcome && is_outage(outcome.error()))
-                  jobs_awaiting_memory_.insert(task.order.job_id);
-                leaves_advanced_ = runtime_.loop.now();
-                loader_.on_use(task.order, outcome && outcome->effort.cache_misses > 0);
-                const auto still_held = std::ranges::find(held_, watch, &Held::watch);
-                if (still_held != held_.end()) report(*still_held, std::move(outcome));
-                release_if([&](const Held& other) { return other.watch == watch; });
-                loader_.on_leaves_running(running_leaves_.size());
-              });
+  const auto has_hung = std::make_shared<bool>();
+  const auto on_end = [this, running, has_hung, task = held.task,
+                       watch = held.watch](Result<Product> outcome) {
+    if (!*has_hung) free_place_of(running);
+    if (!outcome && is_outage(outcome.error())) jobs_awaiting_memory_.insert(task.order.job_id);
+    loader_.on_use(task.order, outcome && outcome->effort.cache_misses > 0);
+    const auto still_held = std::ranges::find(held_, watch, &Held::watch);
+    if (still_held != held_.end()) report(*still_held, std::move(outcome));
+    release_if([&](const Held& other) { return other.watch == watch; });
+    loader_.on_leaves_running(running_leaves_.size());
+  };
+  const auto on_hang = [this, running, has_hung, rect = held.task.branch.rect] {
+    spdlog::warn("Job {}, region {}: The task seems to hang; check the store.", running->job_id,
+                 to_string(rect));
+    *has_hung = true;
+    free_place_of(running);
+    carry_on();
+    loader_.on_leaves_running(running_leaves_.size());
+  };
+  held.step = runtime_.steps.offload(held.task.order.user, work, on_end, on_hang);
+}
+
+void Worker::free_place_of(std::list<Order>::iterator leaf) {
+  if (!is_mostly_idle(running_leaves_.size())) {
+    idle_since_ = runtime_.loop.now();
+    carry_on_after(timing::pull_spare_queue_after);
+  }
+  running_leaves_.erase(leaf);
 }
 
 // The answers of one job can be more than a control node passes on in a second, so long ones take

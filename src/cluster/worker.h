@@ -66,9 +66,11 @@ class Worker final : public EngineListener {
     bool may_start = false;
     Instant confirmed = came;  // When its lead last said that it wants it.
     Instant heartbeat_due;
-    std::shared_ptr<LeafWatch> watch;  // For a leaf that has begun.
-    std::shared_ptr<Lead> lead;        // For a branch.
-    uint64_t cells_reported = 0;
+    std::shared_ptr<LeafWatch> watch;       // For a leaf that has begun.
+    std::shared_ptr<Lead> lead;             // For a branch.
+    std::shared_ptr<HangWatch::Step> step;  // That leaf's.
+    Instant life_reported = came;
+    uint32_t hangs = 0;  // How often it has been begun again here.
 
     [[nodiscard]] bool is_for(const std::string& lead_address, const Ticket& ticket) const {
       return task.reply_to == lead_address && task.ticket == ticket;
@@ -93,14 +95,18 @@ class Worker final : public EngineListener {
   void tick();
   void carry_on();
   void carry_on_after(Duration delay);
-  [[nodiscard]] bool seems_to_hang() const;
-  [[nodiscard]] bool leaves_seem_to_hang() const;
+  [[nodiscard]] Duration silence_of(const Held& held) const;
+  [[nodiscard]] bool hangs(const Held& held) const {
+    return silence_of(held) > timing::stuck_limit;
+  }
+  void begin_hung_tasks_again();
   [[nodiscard]] bool is_mostly_idle(size_t leaves) const { return 2 * leaves < settings_.cores; }
   [[nodiscard]] HeldLeaves held_leaves() const;
   [[nodiscard]] std::vector<Queue> queues_to_pull(Lane lane, const HeldLeaves& leaves) const;
   void pull_what_we_can();
   void pause_pulling(Queue queue);
   void run_leaf(Held& held);
+  void free_place_of(std::list<Order>::iterator leaf);
   [[nodiscard]] Lane lane_for_answer(const Held& held, size_t size_bytes) const;
   void report(const Held& held, Result<Product> outcome);
   void release_if(const std::function<bool(const Held&)>& condition);
@@ -114,8 +120,8 @@ class Worker final : public EngineListener {
   uint64_t news_checksum_ = 0;
   std::map<Lane, std::set<Queue>> pulls_;  // For each lane that is up, the pulls that stand.
   Holdings held_;
-  std::list<Order> running_leaves_;  // Even those that have been called off.
-  Instant leaves_advanced_;          // When one last made progress or ended, or the first began.
+  std::list<Order>
+      running_leaves_;  // Even those that have been called off, but none that has hung.
   std::set<std::string> jobs_computing_;
 
   // Their leaves had to make room for a spared task. Started again before it ends, they would only

@@ -7,7 +7,7 @@
 #include <functional>
 #include <set>
 
-#include "base/loop.h"
+#include "base/hang_watch.h"
 
 namespace patchcensus {
 
@@ -15,22 +15,38 @@ class Gate {
  public:
   // One user's calls leave `spare` places to the others.
   Gate(Loop& loop, size_t width, size_t spare = 0)
-      : loop_(loop), free_(width), most_per_user_(width - spare) {}
+      : watch_(loop), free_(width), most_per_user_(width - spare) {}
 
-  // Like offload_for. Those that must wait go in the order of their coming.
+  struct Call {
+    std::shared_ptr<HangWatch::Step> step;  // Null while it waits for a place.
+  };
+
+  // Like offload_for. Those that must wait go in the order of their coming. A call that hangs gives
+  // up its place.
   template <class Work, class Then>
-  void offload(const std::string& user, Work work, Then then) {
-    waiting_.emplace_back(user,
-                          [this, user, work = std::move(work), then = std::move(then)]() mutable {
-                            offload_for(loop_, user, std::move(work),
-                                        [this, user, then = std::move(then)](auto&& value) mutable {
-                                          ++free_;
-                                          inside_.erase(inside_.find(user));
-                                          let_in();
-                                          then(std::forward<decltype(value)>(value));
-                                        });
-                          });
+  std::shared_ptr<const Call> offload(const std::string& user, Work work, Then then) {
+    const auto leave = [this, user, has_left = std::make_shared<bool>()] {
+      if (std::exchange(*has_left, true)) return;
+      ++free_;
+      inside_.erase(inside_.find(user));
+      let_in();
+    };
+    auto end = [leave, then = std::move(then)](auto&& value) mutable {
+      leave();
+      then(std::forward<decltype(value)>(value));
+    };
+    const auto call = std::make_shared<Call>();
+    auto begin = [this, call, user, leave, work = std::move(work), end = std::move(end)]() mutable {
+      call->step = watch_.offload(user, std::move(work), std::move(end), leave);
+    };
+    waiting_.emplace_back(user, std::move(begin));
     let_in();
+    return call;
+  }
+
+  // For how long it has been under way with no sign of life.
+  [[nodiscard]] Duration silence_of(const Call& call) {
+    return call.step ? watch_.silence_of(*call.step) : Duration{};
   }
 
  private:
@@ -46,7 +62,7 @@ class Gate {
     begin();
   }
 
-  Loop& loop_;
+  HangWatch watch_;
   size_t free_;
   size_t most_per_user_;
   std::multiset<std::string> inside_;  // The user of each call that is under way.

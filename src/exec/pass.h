@@ -166,6 +166,7 @@ class Pass : public LocalWorkload {
         : pass_(pass), tree_(pass, parts), reducer_(pass.make_reducer(unwatched_)) {}
 
     Result<> add(size_t part, std::string_view bytes) override {
+      show_life();
       const Rect rect = intersect(tree_.parts[part].branch.rect, pass_.bounds());
       TRY_ASSIGN(Answer answer, pass_.decode(rect, bytes));
       Summary summary = std::exchange(answer.summary, {});

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <memory>
 
+#include "base/pulse.h"
 #include "exec/effort.h"
 #include "exec/order.h"
 #include "exec/plan.h"
@@ -18,7 +19,14 @@ struct LeafWatch {
   std::atomic<uint64_t> cells_done = 0;
   ProgressSink on_progress;  // If set.
 
+  // Every long loop asks this, and so shows that it is alive.
+  [[nodiscard]] bool should_stop() const {
+    show_life();
+    return abandoned;
+  }
+
   void add_progress(uint64_t cells) {
+    show_life();
     cells_done += cells;
     if (on_progress) on_progress(cells);
   }

@@ -37,6 +37,7 @@ struct AsioLoop::Parts {
   asio::executor_work_guard<asio::io_context::executor_type> stay_when_idle{io.get_executor()};
   asio::signal_set signals{io};
   UserPool pool;
+  int lost_threads = 0;
 };
 
 AsioLoop::AsioLoop(int offload_threads, std::optional<Duration> idle_limit)
@@ -71,6 +72,15 @@ void AsioLoop::offload_as(const std::string& user, std::function<void()> work,
                       work = nullptr;  // What it holds is let go before the logic hears of it.
                       asio::post(io, std::move(then));
                     });
+}
+
+void AsioLoop::count_lost_thread(const std::string& user, int change) {
+  parts_->lost_threads += change;
+  parts_->pool.count_lost_thread(user, change);
+}
+
+int AsioLoop::lost_threads() const {
+  return parts_->lost_threads;
 }
 
 void AsioLoop::run() {

@@ -24,6 +24,10 @@ class AsioLoop final : public Loop {
   void offload(std::function<void()> work, std::function<void()> then) override;
   void offload_as(const std::string& user, std::function<void()> work,
                   std::function<void()> then) override;
+  void count_lost_thread(const std::string& user, int change) override;
+
+  // On the logic's thread.
+  [[nodiscard]] int lost_threads() const;
 
   // Returns only after stop(), and may then be called again.
   void run();

@@ -65,6 +65,13 @@ void OffloadPool::post(std::function<void()> work, TimeAccount* account) {
   hand_out();
 }
 
+void OffloadPool::change_most_threads(int change) {
+  const std::lock_guard lock(mutex_);
+  most_threads_ += change;
+  while (!idle_.empty() && busy_ + idle_.size() > most_threads_) dismiss(*idle_.front());
+  hand_out();
+}
+
 // This and the next three require that the mutex is held.
 void OffloadPool::hand_out() {
   for (; !joining_ && !waiting_.empty() && busy_ < most_threads_; waiting_.pop_front(), ++busy_) {
@@ -80,7 +87,7 @@ OffloadPool::Hand& OffloadPool::hand_for(const Errand& errand) {
   const auto alike = std::ranges::find(idle_.rbegin(), idle_.rend(), may_be_low, &Hand::is_low);
   if (alike != idle_.rend()) return **alike;
   if (may_be_low && !idle_.empty()) return *idle_.back();
-  if (busy_ + idle_.size() == most_threads_) dismiss(*idle_.front());
+  if (busy_ + idle_.size() >= most_threads_) dismiss(*idle_.front());
   return add_hand();
 }
 

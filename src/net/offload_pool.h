@@ -32,6 +32,8 @@ class OffloadPool {
   // Work gets a thread in the order given. Its processor time is charged to the account, if any.
   void post(std::function<void()> work, TimeAccount* account = nullptr);
 
+  void change_most_threads(int change);
+
   // Drops the work that has not begun, waits for the rest, and takes no more.
   void join();
 

@@ -20,9 +20,19 @@ void UserPool::post(const std::string& user, std::function<void()> work) {
   start_next(own);
 }
 
+void UserPool::count_lost_thread(const std::string& user, int change) {
+  threads_.change_most_threads(change);
+  if (user.empty()) return;
+  const std::lock_guard lock(mutex_);
+  User& own = users_.at(user);
+  own.lost += change;
+  own.account->count_threads(-change);
+  start_next(own);
+}
+
 // Requires: the mutex is held.
 void UserPool::start_next(User& user) {
-  if (user.waiting.empty() || user.running == settings_.threads_per_user) return;
+  if (user.waiting.empty() || user.running >= settings_.threads_per_user + user.lost) return;
   ++user.running;
   auto run = [this, &user, work = std::move(user.waiting.front())]() mutable {
     if (settings_.niceness > 0 && !has_low_priority())

@@ -26,6 +26,9 @@ class UserPool {
   // limited nor charged.
   void post(const std::string& user, std::function<void()> work);
 
+  // As in Loop.
+  void count_lost_thread(const std::string& user, int change);
+
   // Drops the work that has not begun, and waits for the rest.
   void join() { threads_.join(); }
   void abandon() { threads_.abandon(); }
@@ -34,6 +37,7 @@ class UserPool {
   struct User {
     std::deque<std::function<void()>> waiting;
     size_t running = 0;
+    size_t lost = 0;  // Of those.
     TimeAccount* account = nullptr;
   };
 

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "api/api_server.h"
+#include "base/memory_ceiling.h"
 #include "base/process_memory.h"
 #include "cluster/driver.h"
 #include "control/control.h"
@@ -19,6 +20,7 @@
 #include "node/logging.h"
 #include "node/membership.h"
 #include "node/node_dir.h"
+#include "node/renewal.h"
 #include "node/restored_node.h"
 #include "node/store_watch.h"
 #include "raster/gdal.h"
@@ -35,6 +37,9 @@ constexpr unsigned seconds_to_end = 5;
 // it ended, the job would go on to another node with nothing against it.
 constexpr auto time_to_log_a_crash = 1s;
 constexpr auto time_to_report_a_crash = 20s;
+
+constexpr int most_lost_threads = 256;
+constexpr auto time_to_write_the_log = 100ms;
 
 // For planning jobs and merging their roots.
 constexpr int driver_threads = 16;
@@ -113,6 +118,12 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   control.context.meters.votes = [&state] { return state.waiting_for().empty(); };
   TRY_ASSIGN(const auto api, serve_api(api_settings(config, node), control));
   keep_note(config, "");  // Only now, as a start that fails is no death.
+  // Its servers end with the threads that started them, and its next life starts them again.
+  watch_lost_threads(loop, {most_lost_threads, is_sparing_a_task}, [&] {
+    keep_note(config, "stopped\n");
+    std::this_thread::sleep_for(time_to_write_the_log);
+    execute_anew();
+  });
   loop.run();
   alarm(seconds_to_end);
   loop.join_offloads();

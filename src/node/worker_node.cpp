@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/bytes.h"
+#include "base/memory_ceiling.h"
 #include "base/memory_meter.h"
 #include "base/process_memory.h"
 #include "base/text.h"
@@ -15,6 +16,7 @@
 #include "node/last_words.h"
 #include "node/logging.h"
 #include "node/node_dir.h"
+#include "node/renewal.h"
 #include "node/store_watch.h"
 #include "raster/gdal.h"
 
@@ -40,6 +42,14 @@ WorkerCache cache_of(const Config& config) {
   const bool is_shared = !config.settings.shared_cache.empty();
   const std::string folder = is_shared ? config.settings.shared_cache : config.dir + "/cache";
   return {std::make_shared<DiskCache>(folder, config.settings.cache_bytes, maps_area), is_shared};
+}
+
+// A job whose every read hangs costs each core a thread every 15 s, so this takes minutes.
+RenewalSettings renewal_settings(const Config& config) {
+  const uint32_t cores = cores_of(config);
+  const uint64_t much_bytes = config.settings.memory.worker_bytes(cores) / 2;
+  return {std::min(12 * static_cast<int>(cores), 1024),
+          [=] { return is_sparing_a_task() || private_memory_bytes() > much_bytes; }};
 }
 
 }  // namespace
@@ -85,15 +95,22 @@ Result<> run_worker_node(const Config& config) {
   };
   const std::jthread store_watch =
       watch_store(*store, config, on_change, [&] { return worker.has_tasks(); });
-  loop.on_stop_signal([&] {
+  const auto stop = [&] {
     worker.leave();
     loop.stop();
+  };
+  loop.on_stop_signal(stop);
+  bool must_renew = false;
+  watch_lost_threads(loop, renewal_settings(config), [&] {
+    must_renew = true;
+    stop();
   });
   loop.run();
 
   // Once the hand-backs are out, nothing here is worth waiting for.
   engine.reset();
   loop.abandon_offloads();
+  if (must_renew) execute_anew();
   _exit(0);
 }
 

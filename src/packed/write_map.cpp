@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/first_error.h"
 #include "base/memory_meter.h"
+#include "base/pulse.h"
 #include "grid/paste.h"
 #include "packed/build_index.h"
 #include "packed/overview.h"
@@ -73,7 +74,7 @@ Result<PackList> list_of(size_t index, const PackEntry& entry, std::set<Code> co
 // Building takes 45 MB for farmland and 110 MB for a city, so not every thread may do it at once.
 // The estimate is fitted to four real maps and two synthetic ones. It only paces the builds.
 Result<std::string> fold_within_budget(const MapInfo& map, const PackBlocks& blocks,
-                               const PackEntry& entry) {
+                                       const PackEntry& entry) {
   static ByteBudget budget(1'600'000'000);
   const uint64_t likely_bytes = uint64_t{entry.estimated_patches} * (map.ground ? 900 : 540);
   const ByteBudget::Share share(budget,
@@ -155,6 +156,7 @@ class Import {
         error_.note<void>(fail(Problem::failed, "The import was abandoned."));
       }
       if (!error_.failed()) error_.note(step(i));
+      show_life();
     });
   }
 

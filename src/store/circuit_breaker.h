@@ -12,6 +12,7 @@
 
 #include "base/loop.h"
 #include "base/memory_ceiling.h"
+#include "base/pulse.h"
 #include "base/result.h"
 
 namespace patchcensus {
@@ -42,6 +43,7 @@ class CircuitBreaker {
       outcome.error().problem = Problem::unavailable;
     }
     const bool failed = !outcome && outcome.error().problem == Problem::unavailable;
+    if (!failed) show_life();
     on_return(failed ? std::optional(outcome.error()) : std::nullopt);
     return outcome;
   }

@@ -68,6 +68,7 @@ class Fleet {
   std::map<uint32_t, LedgerDamage> damage_at_next_start;  // By the control node's number.
   Lanes lanes;
   uint64_t births = 0;
+  bool has_hung_a_read = false;
 
   // The latest life of each.
   std::vector<ControlNode*> controls;

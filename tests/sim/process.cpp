@@ -25,6 +25,11 @@ void Process::offload(std::function<void()> work, std::function<void()> then) {
   begin_offloads();
 }
 
+void Process::count_lost_thread(const std::string& /*user*/, int change) {
+  free_threads_ += change;
+  begin_offloads();
+}
+
 void Process::begin_offloads() {
   for (; free_threads_ > 0 && !offloads_.empty(); offloads_.pop_front()) {
     --free_threads_;
@@ -38,6 +43,7 @@ void Process::run_offload(Offload& offload) {
   offload.work();
   if (name_.starts_with("worker")) ++world_.counts["cost: steps that workers computed"];
   if (std::exchange(in_crashed_thread_, false)) return;
+  if (std::exchange(hangs_next_, false)) return;
   Dice& dice = world_.dice;
   Duration taken = dice.up_to(only_waiting_ ? 2ms : work_time_);
   if (dice.chance(world_.weather.lag)) taken += dice.any_scale(5s);

@@ -18,6 +18,7 @@ class Process final : public Loop {
   [[nodiscard]] Instant now() const override { return world_.now() + clock_origin_; }
   void after(Duration delay, std::function<void()> then) override;
   void offload(std::function<void()> work, std::function<void()> then) override;
+  void count_lost_thread(const std::string& user, int change) override;
 
   void kill();
   void stop();  // As by SIGTERM.
@@ -28,7 +29,10 @@ class Process final : public Loop {
   void crash_this_thread();
 
   // From now on no offload returns, as on a mount that hangs. The logic's thread runs on.
-  void hang_threads() { free_threads_ = INT32_MIN; }
+  void hang_threads() { free_threads_ = INT32_MIN / 2; }
+
+  // The next offload never returns, as if one file hung. Later ones are not affected.
+  void hang_next_offload() { hangs_next_ = true; }
 
   // The offload that is running takes memory until the process is killed for it.
   void exhaust_memory();
@@ -74,6 +78,7 @@ class Process final : public Loop {
   std::vector<std::function<void()>> backlog_;  // What came due during a pause.
   uint64_t memory_bytes_ = 0;
   int pauses_ = 0;
+  bool hangs_next_ = false;
   bool alive_ = true;
   bool crashing_ = false;
   std::optional<std::string> crashed_job_;

@@ -47,6 +47,11 @@ class Faults {
   void hang_a_workers_threads() {
     if (fleet_.workers.size() > 1) fleet_.workers.back()->process.hang_threads();
   }
+  // On any worker, even the only one. That takes half a minute to mend, so it happens once a run.
+  void hang_a_read() {
+    if (std::exchange(fleet_.has_hung_a_read, true)) return;
+    fleet_.workers[dice_.below(fleet_.workers.size())]->process.hang_next_offload();
+  }
   void garble_an_answer() {
     fleet_.lanes.garbling = std::max(fleet_.lanes.garbling, Lanes::Garbling::next_answer);
   }
@@ -216,6 +221,7 @@ constexpr std::array kinds{KIND(kill_workers),
                            KIND(cut_workers_from_a_lane),
                            KIND(cut_workers_from_the_store),
                            KIND(hang_a_workers_threads),
+                           KIND(hang_a_read),
                            KIND(garble_an_answer),
                            KIND(lose_workers),
                            KIND(lose_a_control_node),

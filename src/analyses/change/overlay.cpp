@@ -90,12 +90,12 @@ class Overlay {
 
  private:
   static CensusHooks hooks_for(LeafWatch& watch) {
-    return {.abandoned = [&watch] { return watch.abandoned.load(); }};
+    return {.abandoned = [&watch] { return watch.should_stop(); }};
   }
 
   // `cells` is null until the rectangle has been read.
   Result<> visit(const Rect& rect, const ByDate<Cells>* cells, Rims rims) {
-    if (watch_.abandoned) return fail(Problem::failed, "It was called off.");
+    if (watch_.should_stop()) return fail(Problem::failed, "It was called off.");
     const auto is_uniform = [&](const CellSource* map) { return map->uniform_code(rect); };
     if (cells == nullptr && is_uniform(maps_[before]) && is_uniform(maps_[after])) {
       return visit_uniform(rect, rims);

@@ -42,7 +42,7 @@ class DensityReducer final : public Reducer<DensityAnswer> {
     OpenSums open{rect};
     const auto near = set_.placed_polygons_for(rect, rect, set_.placed_polygons());
     for (const Rect& tile : tiles_from_corner(rect, tile_shape(inputs_))) {
-      if (watch_.abandoned) return fail(Problem::failed, "It was called off.");
+      if (watch_.should_stop()) return fail(Problem::failed, "It was called off.");
       const auto polygons = set_.placed_polygons_for(tile, tile, near);
       if (!polygons.empty() || outputs_.wants(density_output)) TRY(visit(tile, polygons, open));
       watch_.add_progress(tile.cell_count());

@@ -89,7 +89,7 @@ class Import final : public Workload {
     to.abandoned = &watch.abandoned;
     Answer answer;
     TRY_ASSIGN(answer.packs, write_packs(*source_, rect, to, 1,
-                                         [&](uint64_t cells) { watch.cells_done += cells; }));
+                                         [&](uint64_t cells) { watch.add_progress(cells); }));
     if (rect.col == 0 && rect.row == 0 && source_->index() == nullptr) {
       TRY_ASSIGN(answer.is_filled, needs_warning_about_fill(*source_));
     }

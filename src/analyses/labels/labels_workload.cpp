@@ -131,7 +131,7 @@ class PaintReducer final : public Reducer<PaintAnswer> {
         *inputs_.map, inputs_.job, layout_of(inputs_), rect, std::move(rim), label_of,
         {[&](const RasterFragment& some) { return outputs_.write(labels_output, some); },
          [&](uint64_t cells) { watch_.add_progress(cells); },
-         [&] { return watch_.abandoned.load(); }});
+         [&] { return watch_.should_stop(); }});
   }
 
   Result<> measure_and_paint(const Rect& rect) {
@@ -139,7 +139,7 @@ class PaintReducer final : public Reducer<PaintAnswer> {
     TRY_ASSIGN(auto facts, scouted_facts(inputs_, rect));
     MeasuredLabels labels(only_the_painted_measure(inputs_.job), std::move(known[0]));
     CensusHooks hooks = labels.hooks();
-    hooks.abandoned = [&] { return watch_.abandoned.load(); };
+    hooks.abandoned = [&] { return watch_.should_stop(); };
     Summarizer summarizer(*inputs_.map, labels.job(), hooks);
     TRY_ASSIGN(const auto summary, summarizer.summarize_leaf(rect, facts[0]));
     if (rect == inputs_.frame().bounds) TRY(summarizer.finish(summary));

@@ -152,7 +152,7 @@ Result<> Leaf::classify_gap(const Rect& rect, Class first_class, std::span<const
 
 // Work that shows no progress for some seconds is taken to hang, so every visit to a cell counts.
 Result<> Leaf::note_progress(uint64_t cells) {
-  if (watch_.abandoned) return fail(Problem::failed, "It was called off.");
+  if (watch_.should_stop()) return fail(Problem::failed, "It was called off.");
   const uint64_t share = std::min(cells_left_, (cells + visits_ - 1) / visits_);
   cells_left_ -= share;
   watch_.add_progress(share);

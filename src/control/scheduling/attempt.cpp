@@ -19,6 +19,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration store_retry_pause = 100ms;
+constexpr Duration hang_limit_after_takeover = 3s;
 constexpr Duration ledger_retry_pause = 20ms;
 
 // The job has every output that it asked for, and the store has every part of those and its result.
@@ -83,8 +84,7 @@ void Attempt::begin() {
 }
 
 void Attempt::load_request() {
-  store_call_since_ = context_.loop.now();
-  store_gate_.offload(
+  store_call_ = store_gate_.offload(
       job_.record.user,
       [&store = context_.store, job = job_.record] { return read_long_request(store, job); },
       while_alive([this](const Result<std::string>& request) {
@@ -134,7 +134,7 @@ Activity Attempt::activity() const {
   Activity activity = computing_
                           ? Activity{context_.runner.progress(id), context_.runner.waiting_for(id)}
                           : Activity{result_ ? 1.0 : 0.0, stuck_on_};
-  if (activity.waiting_for.empty() && overdue_for() > 0s) {
+  if (activity.waiting_for.empty() && seems_to_hang()) {
     activity.waiting_for = fmt::format("A step of this job on {} seems to hang; check the store.",
                                        context_.settings.node_name);
   }
@@ -145,12 +145,20 @@ uint64_t Attempt::work_done() const {
   return computing_ ? context_.runner.work_done(job_.record.id) : 0;
 }
 
-// Each takeover allows a step more time, so that one which is merely long ends on some node.
+Duration Attempt::silence() const {
+  if (computing_) return context_.runner.silent_for(job_.record.id);
+  return store_call_ ? store_gate_.silence_of(*store_call_) : Duration{};
+}
+
+// A job that has been taken over may have hung in this very step before. If each node took its time
+// to notice, most of the hang would show neither in the job's status nor against its deadline.
+bool Attempt::seems_to_hang() const {
+  return silence() > (job_.record.takeovers > 0 ? hang_limit_after_takeover : timing::stuck_limit);
+}
+
+// Each takeover allows a step more time, so that a read which is merely slow ends on some node.
 Duration Attempt::overdue_for() const {
-  const Instant now = context_.loop.now();
-  const Duration step_for = computing_ ? context_.runner.computing_for(job_.record.id)
-                                       : now - store_call_since_.value_or(now);
-  return step_for - timing::stuck_limit * (1 + job_.record.takeovers);
+  return silence() - timing::stuck_limit * (1 + job_.record.takeovers);
 }
 
 // While the store answers, an import can only be waiting for its source. That is no reason for this
@@ -176,8 +184,7 @@ void Attempt::on_outcome(Result<Outcome> outcome) {
 }
 
 void Attempt::save() {
-  store_call_since_ = context_.loop.now();
-  store_gate_.offload(
+  store_call_ = store_gate_.offload(
       job_.record.user,
       [&store = context_.store, job = job_.record, name = name_, result = result_] {
         return store_result(store, job, name, *result);
@@ -209,7 +216,7 @@ void Attempt::check_saved() {
 
 template <class T>
 bool Attempt::retries(const Result<T>& outcome, void (Attempt::*step)()) {
-  store_call_since_.reset();
+  store_call_.reset();
   if (outcome || !is_outage(outcome.error())) {
     stuck_since_.reset();
     stuck_on_.clear();

@@ -31,6 +31,8 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   [[nodiscard]] Duration stuck_for() const;
 
  private:
+  [[nodiscard]] Duration silence() const;
+  [[nodiscard]] bool seems_to_hang() const;
   [[nodiscard]] Duration overdue_for() const;
   void begin();
   void load_request();
@@ -70,7 +72,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   bool has_met_damage_ = false;
   FailureCount incomplete_results_;
   std::shared_ptr<const Outcome> result_;
-  std::optional<Instant> store_call_since_;
+  std::shared_ptr<const Gate::Call> store_call_;
   std::optional<Instant> stuck_since_;
   std::string stuck_on_;
 };

@@ -30,7 +30,7 @@ class HeldOrders final : public Runner {
   double progress(const std::string& /*job_id*/) const override { return 0.5; }
   std::vector<PartRecord> parts(const std::string& /*job_id*/) const override { return {}; }
   std::string waiting_for(const std::string& /*job_id*/) const override { return ""; }
-  Duration computing_for(const std::string& /*job_id*/) const override { return step_time; }
+  Duration silent_for(const std::string& /*job_id*/) const override { return step_time; }
   std::vector<std::string> live_workers() const override { return workers; }
 
   std::map<std::string, Held> orders;

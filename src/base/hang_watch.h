@@ -1,0 +1,90 @@
+// Offloads work as Loop does, and notices when it hangs, so that a hang costs one thread and no
+// more.
+//
+// Work *hangs* once it has given no sign of life (pulse.h) for `hang_limit`. Nothing can stop a
+// read that never returns. So its thread counts as *lost*, and the loop gets another in its place
+// until the work ends after all. Work that waits for a thread is alive as long as any other is.
+#pragma once
+
+#include <list>
+
+#include "base/loop.h"
+#include "base/pulse.h"
+
+namespace patchcensus {
+
+// At 3 s, 800 workers that shared one store ran their leaves again and again, and the first cold
+// job never ended (journal/dispatch.md).
+inline constexpr Duration hang_limit = std::chrono::seconds(15);
+
+// Used from the loop's thread.
+class HangWatch {
+ public:
+  // One piece of work.
+  class Step {
+    friend HangWatch;
+    Pulse pulse_;
+    std::string user_;
+    std::function<void()> on_hang_;
+    uint64_t signs_seen_ = 0;
+    bool was_seen_to_begin_ = false;
+    Instant last_life_;
+    bool is_lost_ = false;
+  };
+
+  explicit HangWatch(Loop& loop) : loop_(loop) {}
+
+  // Like offload_for. If the work hangs, `on_hang` is called once. `then` is still called if it
+  // ends.
+  template <class Work, class Then>
+  std::shared_ptr<Step> offload(const std::string& user, Work work, Then then,
+                                std::function<void()> on_hang = {}) {
+    const auto place = add(user, std::move(on_hang));
+    std::shared_ptr<Step> step = *place;
+    offload_for(
+        loop_, user,
+        [step, work = std::move(work)]() mutable {
+          const Pulse::Scope watched(&step->pulse_);
+          return work();
+        },
+        [this, place, then = std::move(then)](auto&& value) mutable {
+          remove(place);
+          then(std::forward<decltype(value)>(value));
+        });
+    return step;
+  }
+
+  // The same for work that nobody waits for once it hangs: `then` is given `otherwise` instead.
+  template <class Work, class Value, class Then>
+  void offload_or(const std::string& user, Work work, Value otherwise, Then then) {
+    const auto first = [then = std::move(then), is_over = std::make_shared<bool>()](Value value) {
+      if (!std::exchange(*is_over, true)) then(std::move(value));
+    };
+    offload(user, std::move(work), first, [first, otherwise] { first(otherwise); });
+  }
+
+  [[nodiscard]] Instant last_life_of(Step& step);
+  [[nodiscard]] Duration silence_of(Step& step) { return loop_.now() - last_life_of(step); }
+  [[nodiscard]] bool hangs(Step& step) { return silence_of(step) > hang_limit; }
+
+  // Whether there is work, and none has shown life or ended for `hang_limit`.
+  [[nodiscard]] bool all_hang() const {
+    return !steps_.empty() && loop_.now() - last_life_ > hang_limit;
+  }
+
+ private:
+  using Steps = std::list<std::shared_ptr<Step>>;
+
+  Steps::iterator add(const std::string& user, std::function<void()> on_hang);
+  void remove(Steps::iterator place);
+  void look_later();
+  void look();
+
+  Loop& loop_;
+  Steps steps_;
+  Instant last_life_;  // Of any step.
+  bool is_look_due_ = false;
+  std::shared_ptr<bool> exists_ = std::make_shared<bool>();  // The loop's timers may outlive us.
+};
+
+}  // namespace patchcensus

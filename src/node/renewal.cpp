@@ -1,0 +1,74 @@
+#include "node/renewal.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+#include <cstring>
+#include <filesystem>
+#include <sstream>
+#include <vector>
+
+#include "store/files.h"
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration look_every = 2s;
+
+// A read that is only slow should not cost the node all its other work.
+constexpr Duration lost_for_good_after = 45s;
+
+struct LossWatch {
+  AsioLoop& loop;
+  RenewalSettings settings;
+  std::function<void()> then;
+  int lost = 0;
+  Instant last_without_loss = loop.now();
+
+  void look() {
+    const int before = std::exchange(lost, loop.lost_threads());
+    if (lost == 0) last_without_loss = loop.now();
+    if (lost > before) {
+      spdlog::warn("{} of this node's threads hang, and others take their place; check the store.",
+                   lost);
+    }
+    const bool is_for_good = loop.now() - last_without_loss > lost_for_good_after;
+    if (lost <= settings.most_lost_threads && !(is_for_good && settings.is_short_of_memory())) {
+      return loop.after(look_every, [next = *this]() mutable { next.look(); });
+    }
+    spdlog::error("This node starts anew, to free the {} threads that hang.", lost);
+    then();
+  }
+};
+
+}  // namespace
+
+void watch_lost_threads(AsioLoop& loop, RenewalSettings settings, std::function<void()> then) {
+  LossWatch{loop, std::move(settings), std::move(then)}.look();
+}
+
+void execute_anew() {
+  std::vector<std::string> words;
+  std::istringstream line(read_file("/proc/self/cmdline").value_or(""));
+  for (std::string word; std::getline(line, word, '\0');) words.push_back(word);
+  std::vector<char*> pointers;
+  pointers.reserve(words.size() + 1);
+  for (std::string& word : words) pointers.push_back(word.data());
+  pointers.push_back(nullptr);
+
+  // Libraries leave descriptors open, and a socket that is inherited would keep its port.
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored)) {
+    const int descriptor = std::atoi(entry.path().filename().c_str());
+    if (descriptor > STDERR_FILENO) fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  }
+  // The path keeps the process's name. It is gone if a new package has replaced the program.
+  execv(std::filesystem::read_symlink("/proc/self/exe", ignored).c_str(), pointers.data());
+  execv("/proc/self/exe", pointers.data());
+  spdlog::error("This node cannot start anew ({}), and ends.", std::strerror(errno));
+  _exit(1);
+}
+
+}  // namespace patchcensus

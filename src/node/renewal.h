@@ -1,0 +1,28 @@
+// What a node does when it has lost too many threads to calls that never return
+// (base/hang_watch.h).
+//
+// Only the end of their process frees those threads and their memory. But the node must not exit,
+// since nothing may be there to start it again. So it executes its own program anew, and keeps its
+// process id.
+#pragma once
+
+#include <functional>
+
+#include "net/asio_loop.h"
+
+namespace patchcensus {
+
+struct RenewalSettings {
+  int most_lost_threads = 0;
+
+  // Then a single thread that stays lost is too many, as it may hold what the others lack.
+  std::function<bool()> is_short_of_memory;
+};
+
+// Logs each loss. Calls `then` once, on the loop's thread, when the node must be renewed.
+void watch_lost_threads(AsioLoop& loop, RenewalSettings settings, std::function<void()> then);
+
+// With the same arguments and environment. It destroys nothing first.
+[[noreturn]] void execute_anew();
+
+}  // namespace patchcensus
