@@ -67,6 +67,7 @@ bool Driver::is_busy() const {
 void Driver::tick() {
   forget_silent_workers();
   assign_pools();
+  tell_roots_of_pools();
   give_up_hung_roots();
   place_jobs();
   runtime_.loop.after(timing::driver_review_every, [this] { tick(); });
@@ -85,6 +86,14 @@ void Driver::forget_silent_workers() {
     return std::ranges::any_of(workers_,
                                [&](const auto& lane) { return lane.second.contains(name); });
   });
+}
+
+void Driver::tell_roots_of_pools() {
+  if (jobs_.empty() || !has_heard_everyone()) return;
+  const LivePools pools{pools_.count(), pools_.empty_pools()};
+  for (const auto& [id, drive] : jobs_) {
+    if (drive->root) drive->root->set_pools(pools);
+  }
 }
 
 // Another control node usually takes the job over first, but there may be none.

@@ -72,6 +72,7 @@ class Driver final : public Runner, public EngineListener {
   void tick();
   void forget_silent_workers();
   void give_up_hung_roots();
+  void tell_roots_of_pools();
   void place_jobs();
   [[nodiscard]] bool must_move(const Drive& drive, Lane best) const;
   [[nodiscard]] bool is_busy() const;

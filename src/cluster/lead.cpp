@@ -91,7 +91,8 @@ void Lead::publish_parts(Layout layout) {
   layout_ = std::move(layout);
   started_ = tick_due_ = runtime_.loop.now();
   answers_.resize(layout_.parts.size());
-  for (const Part& part : layout_.parts) {
+  for (Part& part : layout_.parts) {
+    part.pool = pools_.heir_of(part.pool);
     const bool is_leaf = part.branch.is_leaf();
     slots_.emplace_back(is_leaf, is_leaf && layout_.needs_cache && !order_.urgent,
                         checksum(order_.job_id), started_);
@@ -145,9 +146,9 @@ void Lead::publish(uint32_t part, Slot::Publish where) {
   const Branch& branch = layout_.parts[part].branch;
   spdlog::debug("job {}, leaves {}+{}: {}, retry {}", order_.job_id, branch.first_leaf,
                 branch.leaves,
-                where == home    ? "published"
-                : where == spare ? "published as spare"
-                                 : "published again",
+                where == home         ? "published"
+                : where == home_again ? "published again"
+                                      : "published as spare",
                 slot.retries());
   const bool is_copy = where != home || slot.retries() > 0;
   Task task{runtime_.address,         {id_, part}, order_, plan_, branch, is_copy,
@@ -158,12 +159,37 @@ void Lead::publish(uint32_t part, Slot::Publish where) {
   const uint32_t pool = layout_.parts[part].pool;
   if (order_.urgent && layout_.needs_cache && !is_copy && runtime_.members_of)
     task.owners = runtime_.members_of(pool);
-  const Queue leaf_queue =
-      order_.urgent ? urgent_queue(order_.flow) : queue_of_pool(pool, order_.flow);
-  const Queue own_queue = branch.is_leaf() ? leaf_queue : open_queue;
   // Every worker pulls the urgent queues, and a lost urgent leaf must not wait for an idle one.
-  runtime_.engine.enqueue(lane_, where == spare && !order_.urgent ? spare_queue : own_queue,
-                          encode(task));
+  const bool is_spare = (where == spare || where == spare_and_busy) && !order_.urgent;
+  runtime_.engine.enqueue(lane_, is_spare ? spare_queue : queue_of(part), encode(task));
+  if (is_spare && where == spare_and_busy) {
+    runtime_.engine.enqueue(lane_, queue_of(part, slot.pools_to_skip()), encode(task));
+  }
+}
+
+Queue Lead::queue_of(uint32_t part, uint32_t pools_to_skip) const {
+  if (!layout_.parts[part].branch.is_leaf()) return open_queue;
+  if (order_.urgent) return urgent_queue(order_.flow);
+  const uint32_t own = layout_.parts[part].pool;
+  const uint32_t count = pools_.count > 0 ? pools_.count : plan_.pools;
+  const uint32_t pool = pools_to_skip > 0 ? pools_.heir_of((own + pools_to_skip) % count) : own;
+  return queue_of_pool(pool, order_.flow);
+}
+
+void Lead::set_pools(LivePools pools) {
+  if (pools.count == 0 || !done_) return;
+  pools_ = std::move(pools);
+  for (uint32_t part = 0; part < slots_.size(); ++part) {
+    const Queue before = queue_of(part);
+    layout_.parts[part].pool = pools_.heir_of(layout_.parts[part].pool);
+    if (queue_of(part) != before && slots_[part].is_in_queue()) {
+      publish(part, Slot::Publish::home_again);
+    }
+  }
+}
+
+LivePools Lead::pools_for(uint32_t part) const {
+  return part < slots_.size() && !layout_.parts[part].branch.is_leaf() ? pools_ : LivePools{};
 }
 
 bool Lead::on_heartbeat(const Heartbeat& heartbeat) {
@@ -188,6 +214,8 @@ void Lead::on_report(Message& message) {
                   back->ticket.part);
     if (back->ticket.part < slots_.size())
       slots_[back->ticket.part].on_hand_back(back->worker, now);
+  } else if (const auto* referred = std::get_if<Referred>(&message)) {
+    if (referred->ticket.part < slots_.size()) slots_[referred->ticket.part].on_referred(now);
   }
 }
 
@@ -332,8 +360,9 @@ void Leads::deliver(Lane lane, Message& message) {
   if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
     const auto lead = lead_of(heartbeat->ticket);
     if (const bool wanted = lead && lead->on_heartbeat(*heartbeat); !wanted || heartbeat->asks) {
-      runtime_.engine.send(lane, heartbeat->worker,
-                           encode(Decision{runtime_.address, heartbeat->ticket, wanted}));
+      Decision decision{runtime_.address, heartbeat->ticket, wanted};
+      if (wanted) decision.pools = lead->pools_for(heartbeat->ticket.part);
+      runtime_.engine.send(lane, heartbeat->worker, encode(decision));
     }
     return;
   }

@@ -40,7 +40,11 @@ class Lead : public std::enable_shared_from_this<Lead> {
   void start(std::string attachment);
 
   [[nodiscard]] bool on_heartbeat(const Heartbeat& heartbeat);
-  void on_report(Message& message);  // A PartAnswer, a Failure or a HandBack.
+  void on_report(Message& message);  // A PartAnswer, a Failure, a HandBack or a Referred.
+
+  // Leaves that wait for a pool which is gone are published again, for its heir.
+  void set_pools(LivePools pools);
+  [[nodiscard]] LivePools pools_for(uint32_t part) const;
 
   [[nodiscard]] uint64_t cells_done() const;
   [[nodiscard]] uint64_t cells_in_all() const;
@@ -85,6 +89,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   void tick();
   void review(uint32_t part);
   void publish(uint32_t part, Slot::Publish where);
+  [[nodiscard]] Queue queue_of(uint32_t part, uint32_t pools_to_skip = 0) const;
   void on_answer(PartAnswer& answer);
   void update_sibling_times();
   void merge_what_is_ready();
@@ -101,6 +106,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   std::optional<Branch> branch_;
   Done done_;
 
+  LivePools pools_;
   Layout layout_;
   std::vector<Slot> slots_;
   std::vector<std::string> answers_;

@@ -40,7 +40,10 @@ auto fields_of(T& v) {
     return std::tie(v.worker, v.ticket, v.effort, v.bytes);
   if constexpr (is_same_v<Plain, Failure>) return std::tie(v.worker, v.ticket, v.error, v.is_final);
   if constexpr (is_same_v<Plain, HandBack>) return std::tie(v.worker, v.ticket);
-  if constexpr (is_same_v<Plain, Decision>) return std::tie(v.lead_address, v.ticket, v.is_wanted);
+  if constexpr (is_same_v<Plain, Decision>)
+    return std::tie(v.lead_address, v.ticket, v.is_wanted, v.pools);
+  if constexpr (is_same_v<Plain, LivePools>) return std::tie(v.count, v.empty);
+  if constexpr (is_same_v<Plain, Referred>) return std::tie(v.worker, v.ticket);
   if constexpr (is_same_v<Plain, PoolShare>) return std::tie(v.pools, v.seats);
   if constexpr (is_same_v<Plain, Presence>) {
     return std::tie(v.name, v.leaving, v.address, v.number, v.share, v.news_checksum, v.cores,

@@ -83,11 +83,34 @@ struct HandBack {
   Ticket ticket;
 };
 
+// "I have passed this task on to a partner", who may be dead. See referral.h.
+struct Referred {
+  std::string worker;
+  Ticket ticket;
+};
+
+// The pools whose queues workers pull now. A job's plan has those of when it began.
+struct LivePools {
+  uint32_t count = 0;           // Zero if it is not known.
+  std::vector<uint32_t> empty;  // Ascending.
+
+  // `pool` itself if it is alive. When the pools halve, its shards go to the one that this gives.
+  [[nodiscard]] uint32_t heir_of(uint32_t pool) const {
+    if (empty.size() >= count) return pool;
+    pool %= count;
+    if (!std::ranges::binary_search(empty, pool)) return pool;
+    pool %= static_cast<uint32_t>(count - empty.size());
+    for (const uint32_t skipped : empty) pool += skipped <= pool ? 1 : 0;
+    return pool;
+  }
+};
+
 // From a lead to a worker: "go ahead" if it asked, or "that is no longer needed."
 struct Decision {
   std::string lead_address;
   Ticket ticket;
   bool is_wanted = false;
+  LivePools pools;  // For a branch, whose lead has no other way to know.
 };
 
 // Which shards a worker owns: those of some pools out of so many. It starts with none.
@@ -151,7 +174,7 @@ struct NewestStamp {
 [[nodiscard]] uint64_t checksum_of(const std::vector<Partner>& partners);
 
 using Message = std::variant<Task, Heartbeat, PartAnswer, Failure, HandBack, Decision, Presence,
-                             Assignment, Referral, NewestStamp>;
+                             Assignment, Referral, NewestStamp, Referred>;
 
 [[nodiscard]] std::string encode(const Message& message);
 

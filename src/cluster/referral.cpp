@@ -83,6 +83,7 @@ uint64_t Referrals::busyness_for(const Referral& referral) const {
 }
 
 void Referrals::pass_on(Lane lane, Referral referral, uint64_t shortfall) {
+  const bool is_from_queue = referral.best_worker.empty();
   if (shortfall == 0) shortfall = busyness_for(referral);
   if (shortfall < referral.least_shortfall) {
     referral.least_shortfall = shortfall;
@@ -95,6 +96,10 @@ void Referrals::pass_on(Lane lane, Referral referral, uint64_t shortfall) {
   }
   if (next == runtime_.address) return worker_.take(lane, referral.queue, std::move(referral.task));
   runtime_.engine.send(lane, next, encode(referral));
+  // An urgent leaf has waited so little that its lead's next copy is near anyway.
+  if (const Task& task = referral.task; is_from_queue && !task.order.urgent) {
+    runtime_.engine.send(lane, task.reply_to, encode(Referred{runtime_.address, task.ticket}));
+  }
   worker_.on_sent();
 }
 

@@ -13,8 +13,9 @@
 // A pass that reads two maps is cut along the first one's shards. The second map's cells are then
 // fetched in the same way, once, and the next such job finds them.
 //
-// Nobody keeps a table of who has what. A task that is referred to a dead worker is lost, and its
-// lead replaces it like one that a lane has lost, with a copy that is not referred.
+// Nobody keeps a table of who has what. A task that is referred to a dead worker is lost. So its
+// lead is told of the referral, and if nobody takes the task soon, sends a copy that is not
+// referred.
 #pragma once
 
 #include <list>

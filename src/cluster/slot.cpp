@@ -20,6 +20,7 @@ Slot::Publish Slot::review(Instant now, const std::optional<SiblingTimes>& sibli
 // the spare queue first.
 Slot::Publish Slot::publish_attempt(Instant now) {
   publish_at_.reset();
+  referred_.reset();
   published_ = now;
   is_repeated_ = false;
   spare_copies_ = needs_cache_ && std::exchange(pool_lacks_store_, false) ? 1 : 0;
@@ -30,13 +31,17 @@ Slot::Publish Slot::publish_attempt(Instant now) {
 // queue, which only idle workers pull. But the queue may also have given a late leaf to a frozen
 // worker. One more copy in the same queue reaches another worker that has the leaf cached.
 Slot::Publish Slot::publish_copy_if_due(const Review& at) {
+  if (referred_ && at.now - *referred_ > timing::referral_timeout + at.slack) {
+    referred_.reset();
+    return Publish::home_again;
+  }
   if (needs_cache_ && is_late_in_queue(at) && !std::exchange(is_repeated_, true)) {
     return Publish::home_again;
   }
   if (!is_spare_copy_due(at)) return Publish::no;
   published_ = at.now;
-  ++spare_copies_;
-  return Publish::spare;
+  return ++spare_copies_ > timing::copies_for_idle_workers_only ? Publish::spare_and_busy
+                                                                : Publish::spare;
 }
 
 bool Slot::is_late_in_queue(const Review& at) const {

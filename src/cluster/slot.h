@@ -23,7 +23,7 @@ struct SiblingTimes {
 class Slot {
  public:
   // A task's home is its pool's queue, or one that all workers pull.
-  enum class Publish { no, home, home_again, spare };
+  enum class Publish { no, home, home_again, spare, spare_and_busy };
 
   Slot(bool is_leaf, bool needs_cache, uint64_t job_hash, Instant now)
       : is_leaf_(is_leaf), needs_cache_(needs_cache), job_hash_(job_hash), publish_at_(now) {}
@@ -35,6 +35,7 @@ class Slot {
   // Whether the worker should go on.
   [[nodiscard]] bool on_heartbeat(const Heartbeat& heartbeat, Instant now);
   void on_hand_back(const std::string& worker, Instant now);
+  void on_referred(Instant now) { referred_ = now; }
   void on_failure(const Failure& failure, Instant now);
 
   // Returns how long that worker held the task.
@@ -44,6 +45,16 @@ class Slot {
   void excuse_silence(Duration pause, Instant now);
 
   [[nodiscard]] bool is_filled() const { return filled_; }
+  [[nodiscard]] bool is_in_queue() const {
+    return !filled_ && !publish_at_ && holders_.size() < holders_wanted_;
+  }
+
+  // How many pools beyond its own the latest copy for busy workers goes. Its own may be the
+  // trouble.
+  [[nodiscard]] uint32_t pools_to_skip() const {
+    return spare_copies_ - timing::copies_for_idle_workers_only - (retries_ > 0 ? 0 : 1);
+  }
+
   [[nodiscard]] const std::optional<Error>& hopeless() const { return hopeless_; }
   [[nodiscard]] uint64_t cells_done() const { return cells_done_; }
   [[nodiscard]] Duration longest_gap() const { return longest_gap_; }
@@ -100,8 +111,9 @@ class Slot {
 
   std::optional<Instant> publish_at_;  // When the next attempt is due.
   Instant published_;
-  bool is_repeated_ = false;       // This attempt has gone to its home queue twice.
-  bool pool_lacks_store_ = false;  // One of its workers has said so.
+  std::optional<Instant> referred_;  // When this attempt left its queue for a partner.
+  bool is_repeated_ = false;         // This attempt has gone to its home queue twice.
+  bool pool_lacks_store_ = false;    // One of its workers has said so.
   uint32_t spare_copies_ = 0;
   uint32_t retries_ = 0;
   uint32_t deaths_ = 0;  // Presumed. They slow the retries, and never end them.

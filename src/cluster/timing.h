@@ -61,6 +61,13 @@ inline constexpr Duration spare_copy_of_cached_leaf_after = 1500ms;
   return std::min<Duration>(500ms * (int64_t{1} << std::min(2 * copies, 20U)), 20min);
 }
 
+// Only idle workers pull the spare queue, and a busy cluster has none. So from the third copy on,
+// about 11 s after the task, one also goes to a queue that busy workers pull.
+inline constexpr uint32_t copies_for_idle_workers_only = 2;
+
+// A referred task passes a few partners, each of whom looks into its cache.
+inline constexpr Duration referral_timeout = 2s;
+
 // A task that a worker holds (Slot)
 
 // A worker is presumed dead after this long without a heartbeat. The timeout grows with each retry,

@@ -123,6 +123,7 @@ void Worker::on_decision(const Decision& decision) {
   if (const auto held = std::ranges::find_if(held_, is_meant); held != held_.end()) {
     held->confirmed = runtime_.loop.now();
     held->may_start = true;
+    if (held->lead) held->lead->set_pools(decision.pools);
   }
   carry_on();
 }
