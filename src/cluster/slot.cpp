@@ -7,6 +7,7 @@ Slot::Publish Slot::review(Instant now, const std::optional<SiblingTimes>& sibli
   const Review at{now, siblings, timing::slack_for(lag)};
   replace_dead_holders(at);
   seems_to_hang_ = time_without_progress(now) > timing::stuck_limit;
+  fault_lasts_ = fault_lasts(now);
   if (holders_.size() >= holders_wanted_) {
     if (!needs_backup(at)) return Publish::no;
     ++holders_wanted_;
@@ -67,9 +68,10 @@ void Slot::replace_dead_holders(const Review& at) {
   holders_wanted_ -= std::min(lost, holders_wanted_ - 1);
   if (holders_.empty()) retry_at(at.now + timing::delay_after_deaths(job_hash_, deaths_));
   if (++deaths_ > 1) {
-    waiting_for_ =
+    note_fault(
         "The workers that take one task of this job die or fall silent; check whether they run "
-        "out of memory.";
+        "out of memory.",
+        at.now);
   }
 }
 
@@ -88,8 +90,20 @@ Duration Slot::time_without_progress(Instant now) const {
   return now - latest;
 }
 
+// Requires: the retry, if any, has been planned.
+void Slot::note_fault(std::string sentence, Instant now) {
+  fault_ = std::move(sentence);
+  fault_counts_until_ = std::max(publish_at_.value_or(now), now) + timing::fault_outlasts_retry;
+  fault_lasts_ = true;
+}
+
+// A retry that runs and shows no life is probably waiting for the same thing.
+bool Slot::fault_lasts(Instant now) const {
+  return now < fault_counts_until_ || time_without_progress(now) > timing::fault_outlasts_retry;
+}
+
 std::string Slot::waiting_for() const {
-  if (!seems_to_hang_) return waiting_for_;
+  if (!seems_to_hang_) return fault_lasts_ ? fault_ : "";
   return "The workers that have one task of this job seem to hang; check the store and their "
          "disks.";
 }
@@ -174,7 +188,7 @@ bool Slot::on_heartbeat(const Heartbeat& heartbeat, Instant now) {
   holder.latest = heartbeat;
   pool_lacks_store_ |= heartbeat.lacks_store;
   if (has_advanced || heartbeat.shows_life || heartbeat.is_waiting) advanced_ = now;
-  if (has_advanced || !is_leaf_) waiting_for_ = heartbeat.waiting_for;
+  if (has_advanced || !is_leaf_) note_fault(heartbeat.waiting_for, now);
   cells_done_ = std::max(cells_done_, heartbeat.cells_done);
   return true;
 }
@@ -188,7 +202,7 @@ void Slot::on_failure(const Failure& failure, Instant now) {
   holders_.erase(failure.worker);
   retry_at(now + timing::retry_delay(retries_));
   if (is_outage(failure.error)) {
-    waiting_for_ = failure.error.message;
+    note_fault(failure.error.message, now);
     pool_lacks_store_ = true;
     return;
   }
@@ -198,7 +212,7 @@ void Slot::on_failure(const Failure& failure, Instant now) {
 Duration Slot::fill(const std::string& worker, Instant now) {
   filled_ = true;
   seems_to_hang_ = false;
-  waiting_for_.clear();
+  fault_.clear();
   const auto holder = holders_.find(worker);
   if (holder == holders_.end()) return {};
   longest_gap_ = std::max(longest_gap_, now - holder->second.heard);

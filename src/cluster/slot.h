@@ -60,7 +60,8 @@ class Slot {
   [[nodiscard]] Duration longest_gap() const { return longest_gap_; }
   [[nodiscard]] uint64_t retries() const { return retries_; }
 
-  // What is wrong with the task, if anything. A wait in a queue is not.
+  // What is wrong with the task, if anything. A wait in a queue is not, nor is a fault that is
+  // over.
   [[nodiscard]] std::string waiting_for() const;
 
  private:
@@ -100,6 +101,8 @@ class Slot {
   [[nodiscard]] bool has_room_for(const std::string& worker) const;
   [[nodiscard]] bool drop_if_overtaken(const std::string& worker);
   void retry_at(Instant when);
+  void note_fault(std::string sentence, Instant now);
+  [[nodiscard]] bool fault_lasts(Instant now) const;
 
   bool is_leaf_;
   bool needs_cache_;
@@ -121,7 +124,9 @@ class Slot {
   uint64_t cells_done_ = 0;
   Instant advanced_;  // When any holder last did, showed life, or was only waiting its turn.
   bool seems_to_hang_ = false;
-  std::string waiting_for_;
+  std::string fault_;  // The latest.
+  Instant fault_counts_until_;
+  bool fault_lasts_ = false;
 
   FailureCount failures_;
   std::optional<Error> hopeless_;

@@ -131,6 +131,10 @@ inline constexpr size_t most_workers_per_task = 3;
   return deaths < 8 ? 0ms : jitter * (deaths < 25 ? 1 : std::min(3 * (deaths - 24), 30U));
 }
 
+// A fault counts against its job until the retry has had this long to meet it again. After that,
+// the retry is waiting in a queue or computing, and nothing shows that the fault still lasts.
+inline constexpr Duration fault_outlasts_retry = 3s;
+
 // Between two attempts at a step of a lead's or a driver's own, such as opening the map.
 inline constexpr Duration own_retry_after = 250ms;
 
