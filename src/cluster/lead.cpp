@@ -151,8 +151,15 @@ void Lead::publish(uint32_t part, Slot::Publish where) {
                                       : "published as spare",
                 slot.retries());
   const bool is_copy = where != home || slot.retries() > 0;
-  Task task{runtime_.address,         {id_, part}, order_, plan_, branch, is_copy,
-            layout_.attachments[part]};
+  Task task{runtime_.address, {id_, part}, order_, plan_, branch, is_copy};
+  const std::string& attachment = layout_.attachments[part];
+  task.lacks_body =
+      order_.request.size() + attachment.size() > timing::most_body_bytes_in_queue(is_copy);
+  if (task.lacks_body) {
+    task.order.request.clear();
+  } else {
+    task.attachment = attachment;
+  }
   // A referral or an answer may have been lost on its way, so what follows takes no such risk.
   task.may_be_referred = where == home && slot.retries() <= 1;
   if (!is_copy) task.reply_lanes.assign(runtime_.lanes_up.begin(), runtime_.lanes_up.end());
@@ -199,7 +206,17 @@ bool Lead::on_heartbeat(const Heartbeat& heartbeat) {
     records_[heartbeat.ticket.part].worker = name_in(heartbeat.worker);
     records_[heartbeat.ticket.part].start_seconds = Seconds(runtime_.loop.now() - started_).count();
   }
+  if (wanted && heartbeat.lacks_body) send_body(heartbeat.worker, heartbeat.ticket);
   return wanted;
+}
+
+void Lead::send_body(const std::string& worker, const Ticket& ticket) {
+  Engine& engine = runtime_.engine;
+  if (!slots_[ticket.part].take_wish_for_body(worker, runtime_.loop.now(), engine.lag(lane_)))
+    return;
+  engine.send(
+      lane_, worker,
+      encode(TaskBody{runtime_.address, ticket, order_.request, layout_.attachments[ticket.part]}));
 }
 
 void Lead::on_report(Message& message) {

@@ -90,6 +90,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   void review(uint32_t part);
   void publish(uint32_t part, Slot::Publish where);
   [[nodiscard]] Queue queue_of(uint32_t part, uint32_t pools_to_skip = 0) const;
+  void send_body(const std::string& worker, const Ticket& ticket);
   void on_answer(PartAnswer& answer);
   void update_sibling_times();
   void merge_what_is_ready();

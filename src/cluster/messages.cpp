@@ -31,17 +31,19 @@ auto fields_of(T& v) {
   }
   if constexpr (is_same_v<Plain, Task>) {
     return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.attachment,
-                    v.may_be_referred, v.owners, v.reply_lanes);
+                    v.may_be_referred, v.owners, v.reply_lanes, v.lacks_body);
   }
   if constexpr (is_same_v<Plain, Heartbeat>)
     return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.asks, v.next_in_ms,
-                    v.is_stalled, v.lacks_store, v.is_waiting, v.shows_life);
+                    v.is_stalled, v.lacks_store, v.is_waiting, v.shows_life, v.lacks_body);
   if constexpr (is_same_v<Plain, PartAnswer>)
     return std::tie(v.worker, v.ticket, v.effort, v.bytes);
   if constexpr (is_same_v<Plain, Failure>) return std::tie(v.worker, v.ticket, v.error, v.is_final);
   if constexpr (is_same_v<Plain, HandBack>) return std::tie(v.worker, v.ticket);
   if constexpr (is_same_v<Plain, Decision>)
     return std::tie(v.lead_address, v.ticket, v.is_wanted, v.pools);
+  if constexpr (is_same_v<Plain, TaskBody>)
+    return std::tie(v.lead_address, v.ticket, v.request, v.attachment);
   if constexpr (is_same_v<Plain, LivePools>) return std::tie(v.count, v.empty);
   if constexpr (is_same_v<Plain, Referred>) return std::tie(v.worker, v.ticket);
   if constexpr (is_same_v<Plain, PoolShare>) return std::tie(v.pools, v.seats);

@@ -38,6 +38,16 @@ struct Task {
   bool may_be_referred = true;      // See referral.h.
   std::vector<std::string> owners;  // Of an urgent leaf's shard, since its queue is no pool's.
   std::vector<Lane> reply_lanes;    // For a long answer. If empty, the lane that the task came on.
+  bool lacks_body = false;          // Its request and attachment are left out. See TaskBody.
+};
+
+// The parts of a task that a user can make large. All users' queues share one lane's memory, so
+// these do not wait there. The lead sends them straight to the worker that has taken the task.
+struct TaskBody {
+  std::string lead_address;
+  Ticket ticket;
+  std::string request;
+  std::string attachment;
 };
 
 // From a worker to another of its pool: "do you have this task's shard?" See referral.h.
@@ -61,6 +71,7 @@ struct Heartbeat {
   bool lacks_store = false;  // "The store does not answer me, and this task may need it."
   bool is_waiting = false;   // "It waits its turn here, behind leaves that make progress."
   bool shows_life = false;   // "It has computed since my last heartbeat", if not a whole tile.
+  bool lacks_body = false;   // "Send me its TaskBody."
 };
 
 struct PartAnswer {
@@ -174,7 +185,7 @@ struct NewestStamp {
 [[nodiscard]] uint64_t checksum_of(const std::vector<Partner>& partners);
 
 using Message = std::variant<Task, Heartbeat, PartAnswer, Failure, HandBack, Decision, Presence,
-                             Assignment, Referral, NewestStamp, Referred>;
+                             Assignment, Referral, NewestStamp, Referred, TaskBody>;
 
 [[nodiscard]] std::string encode(const Message& message);
 

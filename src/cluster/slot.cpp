@@ -193,6 +193,14 @@ bool Slot::on_heartbeat(const Heartbeat& heartbeat, Instant now) {
   return true;
 }
 
+bool Slot::take_wish_for_body(const std::string& worker, Instant now, Duration lag) {
+  Holder& holder = holders_.at(worker);
+  if (now < holder.body_due) return false;
+  holder.body_due =
+      now + timing::send_body_again_after * ++holder.bodies_sent + timing::slack_for(lag);
+  return true;
+}
+
 void Slot::on_hand_back(const std::string& worker, Instant now) {
   if (holders_.erase(worker) > 0) retry_at(now);
 }

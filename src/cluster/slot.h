@@ -34,6 +34,10 @@ class Slot {
 
   // Whether the worker should go on.
   [[nodiscard]] bool on_heartbeat(const Heartbeat& heartbeat, Instant now);
+
+  // Whether a worker that should go on, and asks for the task's body, is to be sent it now.
+  [[nodiscard]] bool take_wish_for_body(const std::string& worker, Instant now, Duration lag);
+
   void on_hand_back(const std::string& worker, Instant now);
   void on_referred(Instant now) { referred_ = now; }
   void on_failure(const Failure& failure, Instant now);
@@ -70,6 +74,8 @@ class Slot {
     Instant since;
     Instant heard;
     Heartbeat latest;
+    Instant body_due = since;
+    uint32_t bodies_sent = 0;
 
     [[nodiscard]] Duration announced_period() const {
       return std::chrono::milliseconds(latest.next_in_ms);

@@ -68,6 +68,15 @@ inline constexpr uint32_t copies_for_idle_workers_only = 2;
 // A referred task passes a few partners, each of whom looks into its cache.
 inline constexpr Duration referral_timeout = 2s;
 
+// A task's request and attachment wait in the queue only if they are this small together. A task
+// may get several copies, and a worker must ask the lead about each of those anyway.
+[[nodiscard]] constexpr size_t most_body_bytes_in_queue(bool is_copy) {
+  return is_copy ? 256 : 2048;
+}
+
+// A worker asks with every heartbeat, and a large body takes a while.
+inline constexpr Duration send_body_again_after = 1s;
+
 // A task that a worker holds (Slot)
 
 // A worker is presumed dead after this long without a heartbeat. The timeout grows with each retry,

@@ -79,6 +79,7 @@ void Worker::on_message(Lane lane, std::string bytes) {
   auto message = decode_message(bytes);
   if (!message) return;
   if (const auto* decision = std::get_if<Decision>(&*message)) return on_decision(*decision);
+  if (auto* body = std::get_if<TaskBody>(&*message)) return on_body(*body);
   if (const auto* assignment = std::get_if<Assignment>(&*message)) {
     return on_assignment(*assignment);
   }
@@ -126,6 +127,16 @@ void Worker::on_decision(const Decision& decision) {
     if (held->lead) held->lead->set_pools(decision.pools);
   }
   carry_on();
+}
+
+void Worker::on_body(TaskBody& body) {
+  for (Held& held : held_) {
+    if (!held.is_for(body.lead_address, body.ticket) || !held.task.lacks_body) continue;
+    held.task.order.request = std::move(body.request);
+    held.task.attachment = std::move(body.attachment);
+    held.task.lacks_body = false;
+    return carry_on();
+  }
 }
 
 void Worker::on_task(Lane lane, Delivery delivery) {
@@ -237,6 +248,7 @@ void Worker::send_heartbeat(Held& held) {
   held.heartbeat_due = now + period;
   Heartbeat heartbeat{runtime_.address, held.task.ticket};
   heartbeat.asks = !held.may_start || now - held.confirmed > timing::ask_lead_every;
+  heartbeat.lacks_body = held.task.lacks_body;
   heartbeat.next_in_ms = static_cast<uint16_t>(period / 1ms);
   if (held.watch) {
     heartbeat.cells_done = held.watch->cells_done;
@@ -304,7 +316,7 @@ void Worker::carry_on() {
       std::ranges::any_of(held_, [](const Held& held) { return !held.task.order.urgent; }));
   if (!is_sparing_a_task()) jobs_awaiting_memory_.clear();
   for (Held& held : held_) {
-    if (held.watch || held.lead || !held.may_start) continue;
+    if (held.watch || held.lead || !held.may_start || held.task.lacks_body) continue;
     if (held.task.branch.is_leaf()) {
       if (jobs_awaiting_memory_.contains(held.task.order.job_id)) continue;
       if (has_turn(held.task.order, running_leaves_, settings_.cores)) run_leaf(held);

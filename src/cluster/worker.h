@@ -85,6 +85,7 @@ class Worker final : public EngineListener {
   [[nodiscard]] uint32_t backlog() const;
   void on_assignment(const Assignment& assignment);
   void on_decision(const Decision& decision);
+  void on_body(TaskBody& body);
   void send_heartbeat(Held& held);
   [[nodiscard]] bool would_be_blamed(const Held& held) const;
   void note_jobs_computing();

@@ -3,7 +3,7 @@
 // Only the root holds all of a job's polygons. Each lead attaches to each of its parts the subset
 // that the part needs, so no worker reads the job's own object, and a vertex travels about once on
 // each level. A subset goes to the store instead, and the attachment names it, if it is too large
-// for the queues, which live in memory, or if it is for a lead and not small.
+// for its lead to hold and send, or if it is for a lead and not small.
 #pragma once
 
 #include "exec/plan.h"
@@ -25,7 +25,7 @@ namespace patchcensus {
 [[nodiscard]] Result<RegionSet> fetch_region_set(Store& store, const std::string& key,
                                                  const Rect& window);
 
-// How many bytes these parts may carry together, so that one job cannot fill a lane's queues.
+// How many bytes these parts may carry together, which their lead holds until they are done.
 [[nodiscard]] size_t attachment_budget(const RegionSet& set, const std::vector<Part>& parts);
 
 // One for each part. `frame` is the job's, over the whole map. Subsets that do not fit the budget
