@@ -90,7 +90,7 @@ void Lead::start(std::string attachment) {
 void Lead::publish_parts(Layout layout) {
   layout_ = std::move(layout);
   started_ = tick_due_ = runtime_.loop.now();
-  answers_.resize(layout_.parts.size());
+  answers_ = std::make_shared<std::vector<std::string>>(layout_.parts.size());
   for (Part& part : layout_.parts) {
     part.pool = pools_.heir_of(part.pool);
     const bool is_leaf = part.branch.is_leaf();
@@ -250,10 +250,9 @@ void Lead::on_answer(PartAnswer& answer) {
   record.retries = answer.effort.retries + slot.retries();
   effort_ += answer.effort;
   effort_ += {.tasks = 1, .retries = slot.retries(), .largest_answer_bytes = answer.bytes.size()};
-  answers_[answer.ticket.part] = std::move(answer.bytes);
+  (*answers_)[answer.ticket.part] = std::move(answer.bytes);
 
   update_sibling_times();
-  arrivals_.push_back(answer.ticket.part);
   merge_what_is_ready();
 }
 
@@ -276,21 +275,28 @@ void Lead::update_sibling_times() {
       .longest_gap = std::ranges::max_element(slots_, {}, &Slot::longest_gap)->longest_gap()};
 }
 
+// Answers are merged in the order of the parts, as combine() does it. Otherwise those that wait for
+// a neighbour would be held decoded, and their order would decide whether the job fits in memory.
 void Lead::merge_arrivals() {
-  if (is_computing() || arrivals_.empty()) return;
-  const auto batch = std::make_shared<std::map<uint32_t, std::string>>();
-  for (const uint32_t part : std::exchange(arrivals_, {})) (*batch)[part] = answers_[part];
-  const bool is_last = run_times_.size() == slots_.size();
+  if (is_computing()) return;
+  const size_t first = parts_merged_;
+  while (parts_merged_ < slots_.size() && slots_[parts_merged_].is_filled()) ++parts_merged_;
+  if (parts_merged_ == first) return;
+  if (first == 0) bytes_before_merging_ = meter_->held_bytes;
+  const bool is_last = parts_merged_ == slots_.size();
   // The workload is captured so that it outlives the merge, should we be called off meanwhile.
-  const auto work = [workload = layout_.workload, early = layout_.early, batch, is_last] {
+  const auto work = [workload = layout_.workload, early = layout_.early, answers = answers_, first,
+                     end = parts_merged_, is_last] {
     return metered([&]() -> Result<Product> {
-      for (const auto& [part, answer] : *batch) TRY(early->add(part, answer));
+      for (size_t part = first; part < end; ++part) TRY(early->add(part, (*answers)[part]));
       return is_last ? early->finish() : Product{};
     });
   };
   compute(work, [this, is_last](Result<Product> product) {
     if (!product && is_outage(product.error())) {
       layout_.early = nullptr;  // It cannot be resumed, but combine() can be tried again.
+      meter_->held_bytes = bytes_before_merging_;  // No meter counts what this thread frees.
+      meter_->part.set(bytes_before_merging_);
       return merge_what_is_ready();
     }
     if (!product) return finish(std::move(product));
@@ -300,13 +306,14 @@ void Lead::merge_arrivals() {
 }
 
 void Lead::combine() {
-  const auto answers = std::make_shared<const std::vector<std::string>>(std::move(answers_));
-  persist([workload = layout_.workload, parts = layout_.parts,
-           answers] { return metered([&] { return workload->combine(parts, *answers); }); },
-          [this](Product product) {
-            product.effort += effort_;
-            finish(std::move(product));
-          });
+  persist(
+      [workload = layout_.workload, parts = layout_.parts, answers = answers_] {
+        return metered([&] { return workload->combine(parts, *answers); });
+      },
+      [this](Product product) {
+        product.effort += effort_;
+        finish(std::move(product));
+      });
 }
 
 void Lead::finish(Result<Product> outcome) {

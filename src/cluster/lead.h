@@ -110,8 +110,9 @@ class Lead : public std::enable_shared_from_this<Lead> {
   LivePools pools_;
   Layout layout_;
   std::vector<Slot> slots_;
-  std::vector<std::string> answers_;
-  std::vector<uint32_t> arrivals_;  // Answered, and not yet given to the early merge.
+  std::shared_ptr<std::vector<std::string>> answers_;  // Steps read those that have come.
+  size_t parts_merged_ = 0;                            // By the early merge.
+  int64_t bytes_before_merging_ = 0;                   // On `meter_`.
   std::vector<PartRecord> records_;
   Effort effort_;
   MemoryMeter answers_meter_;

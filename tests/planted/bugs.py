@@ -19,7 +19,7 @@ BUGS = [
     Bug(
         "a part counted twice",
         "src/cluster/lead.cpp",
-        {"ticket.part];\n  if (!done_ || slot.is_filled())": "ticket.part];\n  if (!done_ || answers_.empty())"},
+        {"ticket.part];\n  if (!done_ || slot.is_filled())": "ticket.part];\n  if (!done_ || run_times_.size() == slots_.size())"},
     ),
     Bug(
         "a seam subtracted twice",
