@@ -41,12 +41,6 @@ tl::unexpected<Error> too_large(uint64_t limit_bytes) {
               limit_bytes >> 20);
 }
 
-tl::unexpected<Error> short_of_room() {
-  return fail(Problem::unavailable,
-              "The workers are short of memory for this job's tasks beside those of other jobs; it "
-              "goes on when they have room.");
-}
-
 bool may_be_refused(const MemoryMeter* meter) {
   return meter != nullptr && meter == meter_below_ceiling && !is_exempt &&
          limit_of_all_bytes != UINT64_MAX;
@@ -57,7 +51,7 @@ bool reserve_below_ceiling(MemoryMeter& meter, size_t bytes) {
   const uint64_t ceiling = limit_of_all_bytes + limit_of_all_bytes / 4;
   const int64_t wanted = meter.held_bytes + static_cast<int64_t>(std::min(bytes, 2 * ceiling));
   meter.part.set(wanted);
-  return wanted <= never_refused_bytes || held_by_all_bytes <= ceiling;
+  return wanted <= never_refused_bytes || meter.goes_first || held_by_all_bytes <= ceiling;
 }
 
 // RLIMIT_DATA counts the gaps in the heap too, so even an ample one can refuse a block below the
@@ -160,7 +154,7 @@ Result<> MemoryMeter::check() {
   if (limit_bytes == UINT64_MAX) return {};  // It only measures.
   part.set(held_bytes);
   const uint64_t limit_of_all = limit_of_all_bytes;
-  if (held_by_all_bytes <= limit_of_all) return {};
+  if (held_by_all_bytes <= limit_of_all || goes_first) return {};
   // Those that go on hold half of the limit at most, besides the one that is spared.
   const uint64_t small_bytes = limit_of_all / 2 / std::max<uint64_t>(holders, 1);
   if (std::cmp_less_equal(held_bytes, small_bytes) || spared == this) return {};
@@ -171,6 +165,20 @@ Result<> MemoryMeter::check() {
 
 void limit_memory_of_all_tasks(uint64_t bytes) {
   limit_of_all_bytes = bytes;
+}
+
+bool has_room_for_more_tasks() {
+  return held_by_all_bytes < limit_of_all_bytes / 2;
+}
+
+tl::unexpected<Error> short_of_room() {
+  return fail(Problem::unavailable,
+              "The workers are short of memory for this job's tasks beside those of other jobs; it "
+              "goes on when they have room.");
+}
+
+bool is_short_of_room(const Error& error) {
+  return error.message == short_of_room().value().message;
 }
 
 Result<> check_memory_limit() {

@@ -5,7 +5,7 @@
 // operator new and delete count for whichever meter their thread has, and long work asks between
 // its steps whether it may go on. Under a sanitizer, which has its own, nothing is counted.
 //
-// A worker's tasks also have one limit together. When they pass it, the large ones stop, to be
+// A process's tasks also have one limit together. When they pass it, the large ones stop, to be
 // tried again later or elsewhere. One of them is spared until it ends, or none might ever end.
 #pragma once
 
@@ -18,8 +18,9 @@ namespace patchcensus {
 // It may pass from thread to thread, but counts for one at a time.
 struct MemoryMeter {
   uint64_t limit_bytes = UINT64_MAX;
-  int64_t held_bytes = 0;  // Negative if the work has freed what others allocated.
-  int64_t peak_bytes = 0;  // The most that a check has seen.
+  int64_t held_bytes = 0;   // Negative if the work has freed what others allocated.
+  int64_t peak_bytes = 0;   // The most that a check has seen.
+  bool goes_first = false;  // Others make room for it. Only one piece of work may, at a time.
 
   // Its part of the process's total, as of the last check.
   class Part {
@@ -41,6 +42,13 @@ struct MemoryMeter {
 
 // For all the meters of this process together. There is no limit at first.
 void limit_memory_of_all_tasks(uint64_t bytes);
+
+// Whether they hold less than half of that.
+[[nodiscard]] bool has_room_for_more_tasks();
+
+// The error of work that has to make room.
+[[nodiscard]] tl::unexpected<Error> short_of_room();
+[[nodiscard]] bool is_short_of_room(const Error& error);
 
 // While it lives, its thread counts for `meter` and no other.
 class MeteredMemory {

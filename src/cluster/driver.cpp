@@ -1,5 +1,6 @@
 #include "cluster/driver.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <bit>
 #include <cmath>
@@ -69,6 +70,7 @@ void Driver::tick() {
   assign_pools();
   tell_roots_of_pools();
   give_up_hung_roots();
+  resume_jobs_that_await_memory();
   place_jobs();
   runtime_.loop.after(timing::driver_review_every, [this] { tick(); });
 }
@@ -107,6 +109,27 @@ void Driver::give_up_hung_roots() {
   }
 }
 
+// All roots together have one limit on memory. Of the jobs that had to make room, the oldest goes
+// first until it ends, so each ends in its turn. That wait is a queue, and no fault.
+void Driver::resume_jobs_that_await_memory() {
+  std::vector<Drive*> waiting;
+  for (const auto& [id, drive] : jobs_) {
+    if (drive->awaits_memory_since) waiting.push_back(drive.get());
+  }
+  std::ranges::stable_sort(waiting, {}, &Drive::started);
+  const bool is_first_place_free =
+      std::ranges::none_of(jobs_, [](const auto& job) { return job.second->goes_first; });
+  const auto next = std::ranges::find_if(waiting, [&](const Drive* drive) {
+    const Duration waited = runtime_.loop.now() - drive->awaits_memory_since.value();
+    return is_first_place_free ||
+           (has_room_for_more_tasks() &&
+            waited > timing::try_for_memory_after(drive->times_refused_memory));
+  });
+  if (next == waiting.end()) return;
+  (*next)->awaits_memory_since.reset();
+  (*next)->goes_first = is_first_place_free;
+}
+
 size_t Driver::workers_on(Lane lane) const {
   const auto heard = workers_.find(lane);
   return heard == workers_.end() ? 0 : heard->second.size();
@@ -130,15 +153,18 @@ void Driver::place_jobs() {
   const auto lane = best_lane();
   if (!lane) return;
   for (const auto& [id, drive] : jobs_) {
+    if (drive->awaits_memory_since) continue;
     if (drive->concluding || (drive->root && !must_move(*drive, *lane))) continue;
     if (++drive->attempts > 1) spdlog::info("Job {} starts again, on lane {}.", id, *lane);
     drive->lane = *lane;
-    drive->root = leads_.start(*lane, drive->order, plan_for(*drive), std::nullopt,
-                               [this, weak = std::weak_ptr(drive)](Result<Product> product) {
-                                 const auto same = weak.lock();
-                                 if (!product) return on_root_failure(*same, product.error());
-                                 conclude(same, std::make_shared<Product>(std::move(*product)));
-                               });
+    drive->root = leads_.start(
+        *lane, drive->order, plan_for(*drive), std::nullopt,
+        [this, weak = std::weak_ptr(drive)](Result<Product> product) {
+          const auto same = weak.lock();
+          if (!product) return on_root_failure(*same, product.error());
+          conclude(same, std::make_shared<Product>(std::move(*product)));
+        },
+        "", drive->goes_first);
   }
 }
 
@@ -228,6 +254,15 @@ void Driver::send_assignment(Lane lane, const std::string& address, const PoolSh
 // An answer that does not add up may come from one worker's bad memory. Lower in the tree, the
 // parent then asks for the whole branch again, and here the driver does the same.
 void Driver::on_root_failure(Drive& drive, const Error& error) {
+  if (is_short_of_room(error)) {
+    spdlog::info("Job {} makes room in memory for others, and starts again later.",
+                 drive.order.job_id);
+    ++drive.times_refused_memory;
+    drive.awaits_memory_since = runtime_.loop.now();
+    drive.root.reset();
+    // Each thread has a heap of its own, and the next root cannot use what is free in another's.
+    return runtime_.loop.offload([] { malloc_trim(0); }, [] {});
+  }
   const bool is_of_merge =
       error.problem == Problem::failed && drive.root->workload() && !drive.root->has_given_up();
   if (!is_of_merge || drive.failed_merges.add(error)) return finish(drive, fail(error));

@@ -56,6 +56,9 @@ class Driver final : public Runner, public EngineListener {
     bool concluding = false;
     std::shared_ptr<HangWatch::Step> conclusion;  // While it is being computed.
     uint32_t hangs = 0;
+    std::optional<Instant> awaits_memory_since;  // It has no root meanwhile.
+    uint32_t times_refused_memory = 0;
+    bool goes_first = false;  // In memory.
     std::string waiting_for;
     std::optional<Instant> stuck_since;  // While concluding.
     Outcome outcome;                     // Of the passes so far.
@@ -73,6 +76,7 @@ class Driver final : public Runner, public EngineListener {
   void forget_silent_workers();
   void give_up_hung_roots();
   void tell_roots_of_pools();
+  void resume_jobs_that_await_memory();
   void place_jobs();
   [[nodiscard]] bool must_move(const Drive& drive, Lane best) const;
   [[nodiscard]] bool is_busy() const;

@@ -44,6 +44,11 @@ void Lead::compute(const Work& work, const Then& then) {
                                    const auto alive = self.lock();
                                    if (!alive) return;
                                    step_.reset();
+                                   // A root waits for no memory while it holds some. Its driver
+                                   // starts it again later.
+                                   const Result<> fits = got ? Result<>() : fail(got.error());
+                                   if (!branch_ && must_make_room(fits))
+                                     return finish(short_of_room());
                                    then(std::move(got));
                                  });
 }
@@ -316,7 +321,20 @@ void Lead::combine() {
       });
 }
 
+// A step may be spared while it runs, but a root that then waits for answers must not keep that
+// memory.
+bool Lead::must_make_room(const Result<>& step) {
+  const bool has_all = !slots_.empty() && run_times_.size() == slots_.size();
+  const Result<> fits = step && !has_all ? meter_->check() : step;
+  return !fits && is_short_of_room(fits.error());
+}
+
 void Lead::finish(Result<Product> outcome) {
+  if (outcome && !branch_) {
+    // The driver now decodes the whole answer, which takes about as much as the merge did.
+    layout_.early = nullptr;
+    meter_->part.set(meter_->peak_bytes);
+  }
   if (const Done done = std::exchange(done_, {})) done(std::move(outcome));
 }
 
@@ -356,11 +374,12 @@ std::string Lead::waiting_for() const {
 
 std::shared_ptr<Lead> Leads::start(Lane lane, const Order& order, const PlanSettings& plan,
                                    const std::optional<Branch>& branch, Lead::Done done,
-                                   std::string attachment) {
+                                   std::string attachment, bool goes_first) {
   std::erase_if(leads_, [](const auto& entry) { return entry.second.expired(); });
   auto lead =
       std::make_shared<Lead>(runtime_, lane, next_id_, order, plan, branch, std::move(done));
   leads_[next_id_++] = lead;
+  if (goes_first) lead->go_first();
   lead->start(std::move(attachment));
   return lead;
 }

@@ -39,6 +39,9 @@ class Lead : public std::enable_shared_from_this<Lead> {
   // `done` is called once, later. The attachment is that of the branch's task.
   void start(std::string attachment);
 
+  // Others then make room for it in memory. Requires: it has not been started.
+  void go_first() { answers_meter_.goes_first = meter_->goes_first = true; }
+
   [[nodiscard]] bool on_heartbeat(const Heartbeat& heartbeat);
   void on_report(Message& message);  // A PartAnswer, a Failure, a HandBack or a Referred.
 
@@ -96,6 +99,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   void merge_what_is_ready();
   void combine();
   void merge_arrivals();
+  [[nodiscard]] bool must_make_room(const Result<>& step);
   void finish(Result<Product> outcome);
   [[nodiscard]] uint64_t cells_of(size_t part) const;
 
@@ -136,7 +140,7 @@ class Leads {
   // The lead lasts as long as the caller keeps it.
   [[nodiscard]] std::shared_ptr<Lead> start(Lane lane, const Order& order, const PlanSettings& plan,
                                             const std::optional<Branch>& branch, Lead::Done done,
-                                            std::string attachment = "");
+                                            std::string attachment = "", bool goes_first = false);
 
   // Passes on a message from a worker to its lead, and ignores any other.
   void deliver(Lane lane, Message& message);

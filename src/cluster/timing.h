@@ -188,6 +188,11 @@ inline constexpr Duration assign_new_workers_after = 10ms;
 // of 250 jobs from 7.0 s to 2.9 [fewer-messages].
 inline constexpr int jobs_of_a_busy_driver = 2;
 
+// A job that had to make room in memory, and whose turn to go first has not come, tries its luck.
+[[nodiscard]] constexpr Duration try_for_memory_after(uint32_t times_refused) {
+  return 2s * (int64_t{1} << std::min(times_refused, 6U));
+}
+
 // ShardLoader
 
 // The pause after a read is the square of its duration over 40 ms: next to nothing while the store

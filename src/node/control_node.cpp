@@ -6,6 +6,7 @@
 
 #include "api/api_server.h"
 #include "base/memory_ceiling.h"
+#include "base/memory_meter.h"
 #include "base/process_memory.h"
 #include "cluster/driver.h"
 #include "control/control.h"
@@ -96,6 +97,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   lanes.own_lanes = {static_cast<Lane>(node)};
   TRY_ASSIGN(const auto engine, open_nats_engine(loop, lanes));
   Workloads workloads(store, {}, config.store, config.settings.memory.root_bytes());
+  limit_memory_of_all_tasks(config.settings.memory.all_roots_bytes());
   Runtime runtime{loop, *engine, workloads, lanes.address};
   Driver driver(runtime, driver_settings(config, node));
   Surroundings surroundings = real_surroundings();
