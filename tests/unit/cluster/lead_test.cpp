@@ -1,12 +1,15 @@
 // Runs scripts/lead.txt and scripts/slot.txt against a real Lead and its slots.
 //
-//     start [leaves=N] [fan_in=N] [urgent] [branch]   With "branch", the lead is not a job's root.
+//     start [leaves=N] [fan_in=N] [pools=N] [urgent] [long] [branch]
+//                                             With "branch", the lead is not a job's root.
 //     take PART WORKER [every=MS] [FLAG...]   The worker sends heartbeats until it is turned away.
 //     silence WORKER                          It stops sending them.
 //     die PART COUNT                          So many workers in turn take the part and vanish.
 //     answer PART WORKER
 //     fail PART WORKER [unavailable|damaged] [final]
 //     hand-back PART WORKER
+//     referred PART WORKER                    It has passed the part on to a partner.
+//     pools COUNT [EMPTY...]                  The pools that there are now.
 //     status                                  What the lead is waiting for.
 #include "script.h"
 
@@ -35,6 +38,14 @@ class LeadStage final : public Stage {
     commands["status"] = [this](const Arguments&) {
       record(fmt::format("status \"{:.70}\"", lead_->waiting_for()));
     };
+    commands["referred"] = [this](const Arguments& in) {
+      report(in, Referred{in[1], ticket_of(in)});
+    };
+    commands["pools"] = [this](const Arguments& in) {
+      LivePools pools{in.number(0)};
+      for (size_t i = 1; i < in.words.size(); ++i) pools.empty.push_back(in.number(i));
+      lead_->set_pools(pools);
+    };
     commands["hand-back"] = [this](const Arguments& in) {
       report(in, HandBack{in[1], ticket_of(in)});
     };
@@ -42,7 +53,8 @@ class LeadStage final : public Stage {
 
  private:
   void start(const Arguments& in) {
-    const PlanSettings plan{.fan_in = in.option("fan_in", 40),
+    const PlanSettings plan{.pools = in.option("pools", 1),
+                            .fan_in = in.option("fan_in", 40),
                             .grain_side = 512,
                             .wanted_leaves = in.option("leaves", 2)};
     std::optional<Branch> branch;
@@ -63,7 +75,9 @@ class LeadStage final : public Stage {
             .next_in_ms = static_cast<uint16_t>(in.option("every", 25)),
             .is_stalled = in.has("stalled"),
             .lacks_store = in.has("no-store"),
-            .is_waiting = in.has("waiting")};
+            .is_waiting = in.has("waiting"),
+            .shows_life = in.has("computing"),
+            .lacks_body = in.has("no-body")};
   }
 
   void take(const Arguments& in) {
@@ -92,6 +106,9 @@ class LeadStage final : public Stage {
   void deliver(Message message) { leads_.deliver(0, message); }
 
   void on_sent(std::string_view address, const Message& message) override {
+    if (const auto* body = std::get_if<TaskBody>(&message)) {
+      return record(fmt::format("body of {} bytes to {}", body->request.size(), address));
+    }
     if (std::get<Decision>(message).is_wanted) return;
     record(fmt::format("refuse {}", address));
     holders_.erase(std::string(address));
@@ -99,8 +116,9 @@ class LeadStage final : public Stage {
 
   void on_queued(Lane /*lane*/, Queue queue, const Task& task) override {
     tasks_[task.ticket.part] = task;
-    record(fmt::format("queue part {} on {}{}", task.ticket.part, name_of(queue),
-                       task.is_copy ? ", as a copy" : ""));
+    record(fmt::format("queue part {} on {}{}{}", task.ticket.part, name_of(queue),
+                       task.is_copy ? ", as a copy" : "",
+                       task.order.request.empty() ? ", without its body" : ""));
   }
 
   Leads leads_{runtime};

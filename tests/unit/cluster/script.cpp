@@ -181,7 +181,7 @@ Order Stage::order_for(const std::string& job_id, const Arguments& arguments) {
   return {.job_id = job_id,
           .urgent = arguments.has("urgent"),
           .kind = census_kind,
-          .request = "{}",
+          .request = "{}" + std::string(arguments.has("long") ? 4096 : 0, ' '),
           .map_folders = {arguments.has("map=new") ? "new/" : "old/"},
           .user = fmt::format("user-{}", arguments.option("user", 0)),
           .flow = arguments.option("flow", 0)};

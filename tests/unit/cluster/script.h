@@ -51,6 +51,9 @@ class Stage : public Loop, public Engine {
   [[nodiscard]] Instant now() const override { return world_.now(); }
   void after(Duration delay, std::function<void()> then) override;
   void offload(std::function<void()> work, std::function<void()> then) override;
+  void count_lost_thread(const std::string& /*user*/, int change) override {
+    record(change > 0 ? "thread lost" : "thread back");
+  }
 
   void send(Lane lane, std::string_view address, std::string message) override;
   void enqueue(Lane lane, Queue queue, std::string task) override;
@@ -71,7 +74,7 @@ class Stage : public Loop, public Engine {
   // process, so it goes on while the component is frozen.
   void repeat(Duration period, const std::function<bool()>& action);
 
-  // A census. Options: map=new, user=N, flow=N and urgent.
+  // A census. Options: map=new, user=N, flow=N, urgent, and long for a request of 4 KiB.
   [[nodiscard]] static Order order_for(const std::string& job_id, const Arguments& arguments);
 
   // What a worker would answer.

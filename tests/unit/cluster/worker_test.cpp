@@ -8,6 +8,7 @@
 //     referred ID [to-ask=N] [shortfall=N] [final]
 //                               A partner that lacks so much refers such a task to it.
 //     confirm ID, refuse ID     The task's lead says whether it is wanted.
+//     body ID                   It sends what a task with the flag no-body lacks.
 //     leads-answer              From now on, every lead confirms whenever it is asked.
 //     crash [job=N], fill-memory, leave, lane-down
 //     store-silent-for TIME
@@ -28,6 +29,10 @@ class WorkerStage final : public Stage {
     commands["referred"] = [this](const Arguments& in) { refer_task(in); };
     commands["confirm"] = [this](const Arguments& in) { decide(in.number(0), true); };
     commands["refuse"] = [this](const Arguments& in) { decide(in.number(0), false); };
+    commands["body"] = [this](const Arguments& in) {
+      worker_.on_message(0,
+                         encode(TaskBody{leads_.at(in.number(0)), {.part = in.number(0)}, "{}"}));
+    };
     commands["leads-answer"] = [this](const Arguments&) { leads_answer_ = true; };
     commands["crash"] = [this](const Arguments& in) {
       is_crashing_ = true;
@@ -85,6 +90,8 @@ class WorkerStage final : public Stage {
               .is_copy = in.has("copy") || in.has("backup"),
               .may_be_referred = !in.has("copy")};
     task.owners = partners(in.option("owners", 0));
+    task.lacks_body = in.has("no-body");
+    if (task.lacks_body) task.order.request.clear();
     leads_[in.number(0)] = task.reply_to;
     return task;
   }
@@ -123,6 +130,7 @@ class WorkerStage final : public Stage {
     std::string flags = heartbeat.asks ? "asks" : "runs";
     if (heartbeat.is_waiting && !heartbeat.asks) flags = "waits";
     if (heartbeat.is_stalled) flags += " stalled";
+    if (heartbeat.lacks_body) flags += " no-body";
     if (heartbeat.lacks_store) flags += " no-store";
     record(fmt::format("heartbeat for task {}, the next in {} ms", id, heartbeat.next_in_ms));
     if (std::exchange(flags_[id], flags) != flags) {
@@ -143,6 +151,8 @@ class WorkerStage final : public Stage {
     } else if (const auto* referral = std::get_if<Referral>(&message)) {
       record(fmt::format("refer task {} to {}; the best so far is {}", referral->task.ticket.part,
                          address, referral->best_worker));
+    } else if (const auto* referred = std::get_if<Referred>(&message)) {
+      record(fmt::format("tell {} that task {} is referred", address, referred->ticket.part));
     } else if (const auto* presence = std::get_if<Presence>(&message)) {
       record(presence->leaving ? "leave" : "presence");
     }

@@ -45,6 +45,7 @@ class FaultyLine final : public KeyValue {
 
   Result<Answer> transact(const Transaction& transaction) override {
     const bool is_poll = transaction.conditions.empty() && !transaction.reads.empty();
+    if (is_poll && polls_cut) has_refused_a_poll = true;
     if (cut || (is_poll && polls_cut)) return fail(Problem::unavailable, "The line is cut.");
     auto answer = ledger_.transact(transaction);
     if (transaction.conditions.empty() || answers_to_lose == 0) return answer;
@@ -55,6 +56,7 @@ class FaultyLine final : public KeyValue {
   std::atomic<bool> cut = false;
   std::atomic<bool> polls_cut = false;   // The node then goes on with an old view.
   std::atomic<int> answers_to_lose = 0;  // Of conditional writes, after they took effect.
+  std::atomic<bool> has_refused_a_poll = false;
 
  private:
   KeyValue& ledger_;

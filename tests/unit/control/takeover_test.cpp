@@ -191,6 +191,8 @@ TEST_F(TakeoverTest, ADriverThatHangsInAStepGivesUpItsJobAndTheNextHasMoreTime) 
 TEST_F(TakeoverTest, ACancelledJobStaysFailedThoughItsDriverFinishes) {
   Node& other = add_node();
   first->line.polls_cut = true;
+  // A poll that is already under way might still see the cancel.
+  run_until([&] { return first->line.has_refused_a_poll.load(); });
   ASSERT_TRUE(await<JobStatus>([&](auto reply) { other.control.jobs.cancel(admin, id, reply); }));
   first->line.answers_to_lose = 1;
   compute(*first, id);
