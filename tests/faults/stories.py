@@ -18,6 +18,7 @@ STORIES = {
     # Workers cache indexes, which only tasks of whole packs read.
     "packs": ("packs", ["cache-bit-flips", "stored-map-bit-flips", "kill-busy-workers",
                         "cache-truncation", "full-worker-disks", "kill-driver"]),
+    "hangs": ("plain", ["reads-hang"]),
     "s3": ("s3", ["store-503", "store-down", "store-slow", "store-503-after-acting", "store-cut",
                   "store-silent"]),
     "caches": ("s3-packs", ["freeze-warm-workers", "cache-bit-flips", "kill-each-driver",

@@ -10,69 +10,71 @@ import pytest
 from api_checks import accepted, new_user, stored_files
 from local_cluster import eventually
 
-from .busy_cluster import NO_CACHES, has_begun, packs_of, processor_seconds, rectangles, save_in_tiles, speckles
+from .busy_cluster import MIB, NO_CACHES, has_begun, packs_of, rectangles, save_in_tiles, speckles
 
 
 def status_of(cluster, job):
     return cluster.request("GET", f"/v1/jobs/{job}").json()
 
 
-@pytest.mark.parametrize("fault", [pytest.param("none", marks=pytest.mark.control), "a short outage", "two deaths"])
-def test_w2_time_in_a_queue_does_not_count_against_a_job(new_cluster, fault):
-    cluster = new_cluster(*NO_CACHES, "--set", "job_stall_seconds=8", workers=1)
-    cluster.run("synth", "--name", "first", "--size", "4096x4096")
+@pytest.mark.parametrize("fault", ["a short outage", "two deaths"])
+def test_w2_time_in_a_queue_does_not_count_against_a_job(small, fault):
+    cluster = small(*NO_CACHES, "--set", "job_stall_seconds=10")
+    cluster.run("synth", "--name", "first", "--size", "2000x2000")
     (pack,) = packs_of(cluster)
-    cluster.run("synth", "--name", "second", "--size", "32768x32768")
-    long_job = {"raster": "second", "tile": 8}
-    one_leaf = {"raster": "first", "tile": 2}
+    cluster.run("synth", "--name", "second", "--size", "2000x2000", "--seed", 2)
+    (other_pack,) = set(packs_of(cluster)) - {pack}
+    kept = pack.rename(pack.with_suffix(".kept"))
+    other_pack.unlink()
+    os.mkfifo(other_pack)
+
+    def has_a_task():
+        return threads_in_open(cluster.pids("worker-0")[0])
+
+    def begin_another():
+        """The same user's next job. Each of its tasks holds the worker's one place for 15 s."""
+        other = cluster.submit({"raster": "second"})
+        eventually(lambda: cluster.request("GET", f"/v1/jobs/{other}?parts").json().get("parts"))
+        return other
 
     if fault == "a short outage":
-        kept = pack.rename(pack.with_suffix(".kept"))
         pack.symlink_to("/proc/self/mem")  # Reading it gives EIO.
-        job = cluster.submit(one_leaf)
+        job = cluster.submit({"raster": "first"})
         eventually(lambda: status_of(cluster, job).get("waiting_for"))
-        other = cluster.submit(long_job)
-        eventually(lambda: has_begun(cluster, other))
-        kept.rename(pack)
-    elif fault == "two deaths":
-        job = cluster.submit(one_leaf)
-        eventually(lambda: has_begun(cluster, job))
-        cluster.kill("worker-0")
-        cluster.start("worker-0")
-        began = processor_seconds(cluster, "worker-0")
-        eventually(lambda: processor_seconds(cluster, "worker-0") > began + 0.5)  # It has the task again.
-        other = cluster.submit(long_job)
-        eventually(lambda: cluster.request("GET", f"/v1/jobs/{other}?parts").json().get("parts"))
-        cluster.kill("worker-0")
-        eventually(lambda: status_of(cluster, job).get("waiting_for"))
-        cluster.start("worker-0")
+        other = begin_another()
     else:
-        other = cluster.submit(long_job)
-        eventually(lambda: has_begun(cluster, other))
-        job = cluster.submit(one_leaf)
+        os.mkfifo(pack)
+        job = cluster.submit({"raster": "first"})
+        eventually(has_a_task)
+        cluster.kill("worker-0")
+        cluster.start("worker-0")
+        eventually(has_a_task)
+        cluster.kill("worker-0")
+        other = begin_another()
+        eventually(lambda: status_of(cluster, job).get("waiting_for"))
+        kept.rename(pack)
+        cluster.start("worker-0")
+    eventually(has_a_task)
+    if kept.exists():
+        kept.rename(pack)
 
-    # Nothing is wrong any more. The job's one task only stands behind those of the other job.
-    give_up = time.monotonic() + 20
-    while time.monotonic() < give_up and status_of(cluster, job)["state"] == "pending":
-        time.sleep(0.2)
+    # Nothing is wrong with the job any more. Its one task only stands behind that of the other job.
     cluster.request("POST", f"/v1/jobs/{other}/cancel")
-    status = cluster.wait(job, seconds=60)
+    status = cluster.wait(job)
     assert status["state"] == "done", status["reason"]
 
 
-def test_w3_a_task_that_is_computing_is_not_taken_to_hang(new_cluster, tmp_path):
-    cluster = new_cluster("--set", "job_stall_seconds=3", workers=1)
+def test_w3_a_task_that_is_computing_is_not_taken_to_hang(small, tmp_path):
+    cluster = small("--set", "job_stall_seconds=3")
     cluster.run("import", save_in_tiles(tmp_path / "land.tif", speckles(4, 16, 16)), "--name", "land")
-
-    def run(regions):
-        began = time.monotonic()
-        job = {"raster": "land", "regions": rectangles(regions, 2048, 2048), "metrics": ["enn_mn"]}
-        return cluster.wait(cluster.submit(job), seconds=100), time.monotonic() - began
-
-    status, seconds = run(20)
-    assert status["state"] == "done"
-    status, _ = run(int(20 * 40 / seconds))  # The same work, for about 40 s.
-    assert status["state"] == "done", status["reason"]
+    # Minutes of work in one leaf, of which we watch for longer than a hang and the deadline take.
+    job = cluster.submit({"raster": "land", "regions": rectangles(5000, 2048, 2048), "metrics": ["enn_mn"]})
+    eventually(lambda: has_begun(cluster, job))
+    enough = time.monotonic() + 22
+    while time.monotonic() < enough:
+        status = status_of(cluster, job)
+        assert status["state"] == "pending" and "hang" not in status.get("waiting_for", ""), status
+        time.sleep(0.5)
 
 
 def test_w4_a_job_goes_on_when_workers_die_while_another_user_keeps_the_rest_busy(new_cluster):
@@ -175,9 +177,9 @@ def test_k7_a_job_whose_read_hangs_on_the_control_nodes_ends_near_its_deadline(n
         assert time.monotonic() < give_up, f"with a deadline of 10 s, after 75 s: {status}"
 
 
-@pytest.mark.parametrize("large_jobs", [pytest.param(1, marks=pytest.mark.control), 16])
-def test_w7_one_users_polygons_do_not_make_a_lane_drop_the_tasks_of_others(new_cluster, tmp_path, large_jobs):
-    cluster = new_cluster(*NO_CACHES, workers=1)
+def test_w7_one_users_polygons_do_not_make_a_lane_drop_the_tasks_of_others(small, tmp_path):
+    """Sixteen such jobs filled a lane's gigabyte. So two must leave it nearly empty."""
+    cluster = small(*NO_CACHES)
     cells = np.tile(speckles(2, 16, 2)[:20], 64)
     cluster.run("import", save_in_tiles(tmp_path / "wide.tif", cells), "--name", "wide")
     cluster.run("synth", "--name", "small", "--size", "64x64")
@@ -186,19 +188,16 @@ def test_w7_one_users_polygons_do_not_make_a_lane_drop_the_tasks_of_others(new_c
         feature["properties"]["name"] = f"{number:0200}"  # Cheaper than vertices, and as heavy in a task.
     assert cluster.request("PUT", "/v1/regions/strips", json=strips).ok
     neighbour = new_user(cluster, "neighbour")
+    (lane,) = [pid for pid in cluster.pids("control-0") if "nats" in Path(f"/proc/{pid}/comm").read_text()]
 
-    def refusals():
-        return cluster.log("control-0").count("resource limits exceeded")
+    def peak_bytes():
+        return 1024 * int(Path(f"/proc/{lane}/status").read_text().split("VmHWM:")[1].split()[0])
 
-    for _ in range(large_jobs):
-        cluster.submit({"raster": "wide", "regions": "strips", "metrics": ["np"], "tile": 20})
-    give_up = time.monotonic() + 15
-    while time.monotonic() < give_up and not refusals():
-        time.sleep(0.2)
-    for _ in range(3):
-        job = accepted(cluster.request("POST", "/v1/jobs", json={"raster": "small"}, headers=neighbour))
-        status = cluster.request("GET", f"/v1/jobs/{job}?wait=10").json()
-        assert status["state"] == "done", (
-            f"A job of 64 x 64 cells is {status['state']} after 10 s, and waits for {status.get('waiting_for')!r}. "
-            f"The lane has logged {refusals()} times that it is full.")
-        time.sleep(2)
+    before = peak_bytes()
+    for _ in range(2):
+        job = cluster.submit({"raster": "wide", "regions": "strips", "metrics": ["np"], "tile": 20})
+        eventually(lambda: cluster.request("GET", f"/v1/jobs/{job}?parts").json().get("parts"))
+    time.sleep(4)  # Each waiting task gets two copies meanwhile.
+    job = accepted(cluster.request("POST", "/v1/jobs", json={"raster": "small"}, headers=neighbour))
+    assert cluster.wait(job)["state"] == "done"
+    assert peak_bytes() - before < 100 * MIB

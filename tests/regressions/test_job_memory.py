@@ -8,7 +8,7 @@ import numpy as np
 from api_checks import accepted, new_user
 from local_cluster import eventually
 
-from .busy_cluster import GIB, NO_CACHES, has_begun, packs_of, rectangles, save_in_tiles, speckles
+from .busy_cluster import GIB, MIB, NO_CACHES, has_begun, packs_of, rectangles, save_in_tiles, speckles
 
 OWN_CACHES = ("--set", "shared_cache=")  # As on real machines.
 
@@ -33,27 +33,28 @@ def test_w1_indexing_an_imported_map_stays_within_the_recommended_memory(new_clu
 
 
 def test_w6_legal_jobs_together_stay_within_a_control_nodes_recommended_memory(new_cluster, tmp_path):
-    """For as long as it fails, this test takes 11 GB of memory."""
-    cluster = new_cluster(*NO_CACHES, "--set", "pools=2", "--set", "worker_cores=2", workers=4)
+    """At an eighth of the size: the jobs, task_memory_bytes, and the 4 GB that requests leave to the roots."""
+    cluster = new_cluster(*NO_CACHES, "--control-nodes", 1, "--set", "pools=2", "--set", "worker_cores=2",
+                          "--set", f"task_memory_bytes={48 * MIB}", workers=4)
     cells = np.random.default_rng(1).integers(0, 250, (16, 4 * 4096), np.uint8)
     cluster.run("import", save_in_tiles(tmp_path / "many.tif", cells), "--name", "many")
-    asked = {"raster": "many", "window": [4096, 0, 8192, 16], "regions": rectangles(85, 4 * 4096, 16),
+    asked = {"raster": "many", "window": [4096, 0, 8192, 16], "regions": rectangles(10, 4 * 4096, 16),
              "metrics": ["np"]}  # Two parts, in two pools.
-    assert cluster.wait(cluster.submit(asked))["state"] == "done"
+    before = cluster.peak_memory_bytes("control-0")
 
-    # Reading one part is slow for a minute. Every root holds the other part meanwhile.
+    # Reading the second part gives an error for a while. Every root holds the first meanwhile.
     (pack,) = [file for file in packs_of(cluster) if file.name.startswith("2-")]
-    pack.unlink()
-    os.mkfifo(pack)
-    for name, count in ("ann", 16), ("bob", 8), ("cai", 4):
-        user = new_user(cluster, name)
-        for _ in range(count):
-            accepted(cluster.request("POST", "/v1/jobs", json=asked, headers=user))
-    give_up = time.monotonic() + 90
-    while time.monotonic() < give_up:
-        peak = cluster.peak_memory_bytes("control-0")
-        assert peak < 8 * GIB, f"control-0 holds {peak >> 20} MiB."
-        time.sleep(0.5)
+    kept = pack.rename(pack.with_suffix(".kept"))
+    pack.symlink_to("/proc/self/mem")
+    users = {new_user(cluster, name)["Authorization"]: count for name, count in (("ann", 16), ("bob", 8), ("cai", 4))}
+    jobs = [accepted(cluster.request("POST", "/v1/jobs", json=asked, headers={"Authorization": user}))
+            for user, count in users.items() for _ in range(count)]
+    time.sleep(10)
+    kept.rename(pack)
+    for job in jobs:
+        status = cluster.wait(job)
+        assert status["state"] == "done", status["reason"]
+    assert cluster.peak_memory_bytes("control-0") - before < 4 * GIB / 8
 
 
 def test_w8_whether_a_job_fits_in_memory_does_not_depend_on_which_parts_are_late(new_cluster, tmp_path):

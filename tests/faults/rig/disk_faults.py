@@ -119,6 +119,20 @@ def _damage_store(episode, files, spoil):
                 episode.repairs.callback(_overwrite, file, content)
 
 
+@fault("reads-hang", needs="folder", drawn=False)
+def hang_the_reads_of_a_pack(episode):
+    """For a second the pack is a pipe, and whoever opens it then waits for good."""
+    pack = episode.random.choice(sorted((episode.rig.store / "maps" / episode.job["version"]).rglob("*.cells")))
+    kept, pipe = (episode.rig.store / name for name in ("kept", "pipe"))
+    os.link(pack, kept)
+    os.mkfifo(pipe)
+    pipe.rename(pack)
+    episode.struck = now()
+    episode.analyst.submit_and_forget({"raster": episode.job["raster"]})
+    time.sleep(1)
+    kept.rename(pack)
+
+
 def _ask_for_grids(episode):
     """The smaller squares cut every pack and so read cells. The larger ones read folds too."""
     for side in 3000, 5000:

@@ -2,8 +2,10 @@
 
 #include <gmock/gmock.h>
 #include <csignal>
+#include <latch>
 #include <thread>
 
+#include "base/pulse.h"
 #include "net/offload_pool.h"
 
 namespace patchcensus {
@@ -20,6 +22,32 @@ TEST(AsioLoop, CallsComeInOrderAndNeverEarly) {
   loop.run();
   EXPECT_EQ(calls, "ab");
   EXPECT_GE(loop.now() - begun, 20ms);
+}
+
+TEST(AsioLoop, ALostThreadIsReplaced) {
+  AsioLoop loop(1);
+  std::latch comes_back(1);
+  loop.offload_as("ann", [&] { comes_back.wait(); }, [&] { loop.stop(); });
+  loop.offload_as("ann", [] {}, [&] { comes_back.count_down(); });
+  loop.count_lost_thread("ann", 1);
+  loop.run();
+  EXPECT_EQ(loop.lost_threads(), 1);
+  loop.join_offloads();
+}
+
+TEST(AsioLoop, ProcessorTimeShowsLifeButNotForEver) {
+  AsioLoop loop(1);
+  Pulse pulse;
+  const auto compute = [&] {
+    const Pulse::Scope watched(&pulse);
+    while (pulse.signs() == 0) std::this_thread::yield();
+  };
+  loop.offload_as("ann", compute, [&] { loop.stop(); });
+  loop.run();
+
+  const uint64_t signs = pulse.signs();
+  pulse.on_processor_time(Pulse::longest_loop);
+  EXPECT_EQ(pulse.signs(), signs);
 }
 
 TEST(AsioLoop, WorkRunsElsewhereAndItsSequelHere) {
