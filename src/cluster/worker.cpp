@@ -135,6 +135,7 @@ void Worker::on_body(TaskBody& body) {
     held.task.order.request = std::move(body.request);
     held.task.attachment = std::move(body.attachment);
     held.task.lacks_body = false;
+    held.may_start = true;
     return carry_on();
   }
 }
@@ -176,8 +177,9 @@ void Worker::take(Lane lane, Queue queue, Task task) {
     return runtime_.engine.enqueue(lane, queue, encode(task));
   }
   settings_.expect_stamp(task.order.stamp, /*is_newest=*/false);
-  // A copy waits until its lead says that it is still wanted.
-  const bool may_start = !task.is_copy;
+  // A copy waits until its lead says that it is still wanted. So does a task without its body,
+  // which would otherwise hold a place here for long if its lead is dead.
+  const bool may_start = !task.is_copy && !task.lacks_body;
   held_.push_back({lane, queue, std::move(task), runtime_.loop.now(), may_start});
   send_heartbeat(held_.back());
   carry_on();

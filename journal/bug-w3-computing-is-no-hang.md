@@ -1,0 +1,13 @@
+# W3: a task that was computing was taken to hang
+
+**How it showed.** A job with thousands of regions in one pack failed after ten minutes of computing, and blamed the disks.
+
+**Cause.** The only sign of life was the count of cells done, which such a leaf raises once, at its end. A lead's or a root's own step had no sign at all, only its age.
+
+**Fix.** Work gives signs of life (`base/pulse.h`): whenever it asks whether it was called off, merges an answer or is answered by the store, and for every 20 ms of processor time.
+The last covers every long loop, in any analysis, but only for ten minutes after another sign, so that an endless loop still ends its job. Heartbeats carry this, and control nodes judge their own steps by it.
+
+**Tests.** `test_w3_` in `tests/regressions/test_hangs.py`, the script `ALeafThatComputes` in `slot.txt`, and `AsioLoop.ProcessorTimeShowsLifeButNotForEver`.
+The first used to time a job of 40 s. It now watches a longer one for 22 s, so that it does not depend on the machine's speed.
+
+**Cost.** The format of messages changed. An endless loop takes ten minutes to notice, where it took 15 s.

@@ -1,0 +1,11 @@
+# W8: the order of its answers decided whether a job fitted in memory
+
+**How it showed.** A job of 16 parts was done with its answers from west to east, and failed as too large with every second part late.
+
+**Cause.** A lead decoded each answer as it came, and held it until its neighbour was there: up to half of all parts.
+
+**Fix.** It merges only the answers up to the first that is missing, so every attempt does the same steps. The fallback from an early merge also takes that merge's bytes off the meter, and answers are no longer copied for each step.
+
+**Tests.** `test_w8_` in `tests/regressions/test_job_memory.py`.
+
+**Cost.** If an early part is the last to answer, the merges after it wait for it, where they used to overlap with it.
