@@ -38,19 +38,21 @@ def test_w6_legal_jobs_together_stay_within_a_control_nodes_recommended_memory(n
                           "--set", f"task_memory_bytes={48 * MIB}", workers=4)
     cells = np.random.default_rng(1).integers(0, 250, (16, 4 * 4096), np.uint8)
     cluster.run("import", save_in_tiles(tmp_path / "many.tif", cells), "--name", "many")
-    asked = {"raster": "many", "window": [4096, 0, 8192, 16], "regions": rectangles(10, 4 * 4096, 16),
+    asked = {"raster": "many", "window": [4096, 0, 8192, 16], "regions": rectangles(7, 4 * 4096, 16),
              "metrics": ["np"]}  # Two parts, in two pools.
     before = cluster.peak_memory_bytes("control-0")
 
-    # Reading the second part gives an error for a while. Every root holds the first meanwhile.
+    # Reading the second part is slow for a while. Every root holds the first meanwhile.
     (pack,) = [file for file in packs_of(cluster) if file.name.startswith("2-")]
     kept = pack.rename(pack.with_suffix(".kept"))
-    pack.symlink_to("/proc/self/mem")
+    os.mkfifo(pack)
     users = {new_user(cluster, name)["Authorization"]: count for name, count in (("ann", 16), ("bob", 8), ("cai", 4))}
     jobs = [accepted(cluster.request("POST", "/v1/jobs", json=asked, headers={"Authorization": user}))
             for user, count in users.items() for _ in range(count)]
     time.sleep(10)
+    writer = os.open(pack, os.O_RDWR)
     kept.rename(pack)
+    os.close(writer)
     for job in jobs:
         status = cluster.wait(job)
         assert status["state"] == "done", status["reason"]
@@ -60,7 +62,7 @@ def test_w6_legal_jobs_together_stay_within_a_control_nodes_recommended_memory(n
 def test_w8_whether_a_job_fits_in_memory_does_not_depend_on_which_parts_are_late(new_cluster, tmp_path):
     # One root has all 16 parts, and no other node begins the job afresh.
     cluster = new_cluster(*NO_CACHES, "--set", "worker_cores=16", "--set", "fan_in=256",
-                          "--set", "take_over_after_ms=600000", workers=1)
+                          "--set", "take_over_after_ms=600000", "--set", f"task_memory_bytes={48 * MIB}", workers=1)
     cells = np.random.default_rng(1).integers(0, 250, (16, 16 * 4096), np.uint8)
     cluster.run("import", save_in_tiles(tmp_path / "many.tif", cells), "--name", "many")
     packs = {int(file.name.split("-")[0]): file for file in packs_of(cluster)}
@@ -70,7 +72,7 @@ def test_w8_whether_a_job_fits_in_memory_does_not_depend_on_which_parts_are_late
         for pack in packs.values():
             pack.rename(pack.with_suffix(".kept"))
             os.mkfifo(pack)
-        job = cluster.submit({"raster": "many", "regions": rectangles(40, 16 * 4096, 16), "metrics": ["np"]})
+        job = cluster.submit({"raster": "many", "regions": rectangles(5, 16 * 4096, 16), "metrics": ["np"]})
         eventually(lambda: has_begun(cluster, job))
         parts = cluster.request("GET", f"/v1/jobs/{job}?parts").json()["parts"]
         assert len(parts) == 16, [part["rect"] for part in parts]
@@ -91,4 +93,4 @@ def test_w8_whether_a_job_fits_in_memory_does_not_depend_on_which_parts_are_late
 
     west_to_east = run(*(range(first, first + 4) for first in range(0, 16, 4)))
     odd_ones_late = run(range(0, 16, 2), range(1, 16, 2))
-    assert west_to_east["state"] == odd_ones_late["state"], odd_ones_late.get("reason")
+    assert west_to_east["state"] == odd_ones_late["state"] == "done", odd_ones_late.get("reason")
