@@ -1,5 +1,7 @@
 # K4: leaves that had hung kept all of their user's turns
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** One pack was a pipe, its job was cancelled, and the file was put back. That user's jobs on a sound map never ran again.
 
 **Cause.** A leaf counted as running until its thread returned, and a user may run one leaf on each core.

@@ -1,5 +1,7 @@
 # K7: a job whose read hung on the control nodes outlasted its deadline
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** With a manifest that was a pipe and a deadline of 10 s, the job failed after 160 s, and its status mostly gave no reason.
 
 **Cause.** A step counted as hung only after 15 s for each takeover so far, and 2 s later its node gave the job up. Only those 2 s of each round counted.

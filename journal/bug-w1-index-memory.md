@@ -1,5 +1,7 @@
 # W1: building one pack's index took up to 1.5 GB
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A map in degrees of 30 classes, in bricks of 4 x 2 cells, took a worker of one core to 1,200 MiB with no job running. It was killed again and again.
 
 **Cause.** Folds and chips were built under no meter. The tests limited memory by an rlimit, where a failed allocation was caught; a real machine kills instead.

@@ -1,5 +1,7 @@
 # W2: time in a queue counted against a job after a fault
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** After an outage of a second, or two deaths, a job's retry waited behind another job. It failed at its deadline, for a fault that was long over.
 
 **Cause.** A slot kept the sentence of its last fault until a worker reported progress, and all that time counted as a stall.

@@ -1,5 +1,7 @@
 # W3: a task that was computing was taken to hang
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A job with thousands of regions in one pack failed after ten minutes of computing, and blamed the disks.
 
 **Cause.** The only sign of life was the count of cells done, which such a leaf raises once, at its end. A lead's or a root's own step had no sign at all, only its age.

@@ -1,5 +1,7 @@
 # W4: a job stood still when a busy cluster shrank
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** Two of six workers died, which halved the number of pools. A running job stood at 60% for as long as another user kept the rest busy.
 
 **Cause.** Its leaves lay in a queue that nobody pulled any more. Copies of any lost task went only to the spare queue, which only idle workers pull.

@@ -1,5 +1,7 @@
 # W5: one read that hung in a lead's step stopped its whole worker
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A manifest was a pipe for one second. From 15 s later, no job of any user ran, and none said why.
 
 **Cause.** A worker refused all work while any step of a lead was over 15 s old, even if that lead was gone.

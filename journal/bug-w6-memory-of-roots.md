@@ -1,5 +1,7 @@
 # W6: the roots of a control node had no limit together
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** 28 legal jobs, each waiting for one slow pack, took a control node past 8 GiB.
 
 **Cause.** Each root had a limit of its own, but only workers had one for all tasks together.

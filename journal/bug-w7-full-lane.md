@@ -1,5 +1,7 @@
 # W7: one user's polygons filled a lane, which then dropped everybody's tasks
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** Sixteen jobs with 64 MiB of polygons each took NATS to its limit. Another user's job of 64 x 64 cells took 176 s.
 
 **Cause.** Each task, and each of its copies, carried its polygons and its request into queues that share 1 GiB.

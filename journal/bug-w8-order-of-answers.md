@@ -1,5 +1,7 @@
 # W8: the order of its answers decided whether a job fitted in memory
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A job of 16 parts was done with its answers from west to east, and failed as too large with every second part late.
 
 **Cause.** A lead decoded each answer as it came, and held it until its neighbour was there: up to half of all parts.

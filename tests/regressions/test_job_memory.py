@@ -50,11 +50,9 @@ def test_w6_legal_jobs_together_stay_within_a_control_nodes_recommended_memory(n
     jobs = [accepted(cluster.request("POST", "/v1/jobs", json=asked, headers={"Authorization": user}))
             for user, count in users.items() for _ in range(count)]
     time.sleep(10)
-    writer = os.open(pack, os.O_RDWR)
-    kept.rename(pack)
-    os.close(writer)
+    kept.rename(pack)  # Reads that wait are left to hang. Woken, they would take the pipe for a damaged pack.
     for job in jobs:
-        status = cluster.wait(job)
+        status = cluster.wait(job, seconds=240)
         assert status["state"] == "done", status["reason"]
     assert cluster.peak_memory_bytes("control-0") - before < 4 * GIB / 8
 

@@ -80,12 +80,12 @@ bool Scheduler::is_orphan(const JobRecord& job) const {
   const uint32_t patience = std::clamp(job.takeovers, 1U, most_patience) + job.crashes;
   // A node that dies takes its lane along. One missed heartbeat is then evidence enough.
   if (job.takeovers == 0 && job.crashes == 0 && context_.runner.has_lost_lane_of(job.driver) &&
-      silence_.of(job.driver) >= context_.settings.poll_every * 3 / 2) {
+      silence_.of(job) >= context_.settings.poll_every * 3 / 2) {
     return true;
   }
   // Two nodes without a store must not keep the job from a third that has one.
   const uint32_t deference = context_.loop.now() < defer_until_ ? 2 : 1;
-  return silence_.of(job.driver) >= deference * patience * context_.settings.take_over_after;
+  return silence_.of(job) >= deference * patience * context_.settings.take_over_after;
 }
 
 // A node that isolates a suspect starts nothing else, so its queue is for the others to take.

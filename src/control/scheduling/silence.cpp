@@ -6,26 +6,34 @@ namespace patchcensus {
 
 void Silence::observe(const LiveRecords& live, Instant now) {
   const Duration step = std::min(now - std::exchange(last_observed_, now), longest_step_);
-  std::map<std::string, Watched> drivers;
+  WatchList drivers;
+  WatchList jobs;
   for (const auto& [id, job] : live.pending) {
-    Revision& last_write = drivers[job.record.driver].last_write;
-    last_write = std::max(last_write, job.revision);
+    const auto* heartbeat = find_in(live.heartbeats, job.record.driver);
+    jobs[id].last_write = std::max(job.revision, heartbeat ? heartbeat->revision : absent);
+    Revision& of_driver = drivers[job.record.driver].last_write;
+    of_driver = std::max(of_driver, jobs[id].last_write);
   }
-  for (auto& [name, driver] : drivers) {
-    if (const auto* heartbeat = find_in(live.heartbeats, name)) {
-      driver.last_write = std::max(driver.last_write, heartbeat->revision);
+  const auto carry_over = [step](const WatchList& old, WatchList fresh) {
+    for (auto& [name, watched] : fresh) {
+      const auto before = old.find(name);
+      if (before != old.end() && watched.last_write <= before->second.last_write) {
+        watched = {before->second.last_write, before->second.silent_for + step};
+      }
     }
-    const auto before = drivers_.find(name);
-    if (before != drivers_.end() && driver.last_write <= before->second.last_write) {
-      driver = {before->second.last_write, before->second.silent_for + step};
-    }
-  }
-  drivers_ = std::move(drivers);
+    return fresh;
+  };
+  drivers_ = carry_over(drivers_, std::move(drivers));
+  jobs_ = carry_over(jobs_, std::move(jobs));
 }
 
-Duration Silence::of(const std::string& driver) const {
-  const auto found = drivers_.find(driver);
-  return found == drivers_.end() ? Duration{} : found->second.silent_for;
+Duration Silence::of(const JobRecord& job) const {
+  const auto silence_in = [](const WatchList& list, const std::string& name) {
+    const auto found = list.find(name);
+    return found == list.end() ? Duration{} : found->second.silent_for;
+  };
+  return std::max(silence_in(drivers_, job.driver),
+                  silence_in(jobs_, job.id) - longest_without_heartbeat);
 }
 
 }  // namespace patchcensus

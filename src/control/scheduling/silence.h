@@ -19,19 +19,29 @@ class Silence {
 
   // Call after each poll that succeeded.
   void observe(const LiveRecords& live, Instant now);
-  void forget() { drivers_.clear(); }
+  void forget() {
+    drivers_.clear();
+    jobs_.clear();
+  }
 
-  [[nodiscard]] Duration of(const std::string& driver) const;
+  // For how long this job's driver has not shown that it drives the job.
+  [[nodiscard]] Duration of(const JobRecord& job) const;
+
+  // A burst of new jobs can delay a node's heartbeats, so those jobs show that it is alive. But a
+  // node that can end no job still accepts them, so they stand in for a heartbeat only this long.
+  static constexpr Duration longest_without_heartbeat = std::chrono::seconds(3);
 
  private:
   struct Watched {
-    Revision last_write = absent;  // Its heartbeat, or a job that it accepted or claimed.
+    Revision last_write = absent;
     Duration silent_for{};
   };
+  using WatchList = std::map<std::string, Watched>;
 
   Duration longest_step_;
   Instant last_observed_;
-  std::map<std::string, Watched> drivers_;
+  WatchList drivers_;  // By their heartbeats, and any job that they accepted or claimed.
+  WatchList jobs_;     // By their drivers' heartbeats, and their own records.
 };
 
 }  // namespace patchcensus
