@@ -63,7 +63,8 @@ void Admission::prove_upload(const Caller& caller, const std::string& key, const
                 found.error().message);
   };
   prove_for_a_client(context_, [this, user = caller.user, find, reply](const Result<>& proven) {
-    proven ? store_gate_.offload(user, find, reply) : reply(proven);
+    if (!proven) return reply(proven);
+    store_gate_.offload(user, find, reply);
   });
 }
 
