@@ -75,7 +75,7 @@ void Attempt::start() {
 }
 
 void Attempt::begin() {
-  store_call_since_ = context_.loop.now();
+  proving_since_ = context_.loop.now();
   context_.proof().prove(while_alive([this](const Result<std::string>& stamp) {
     if (retries(stamp, &Attempt::begin)) return;
     stamp_ = *stamp;
@@ -147,6 +147,7 @@ uint64_t Attempt::work_done() const {
 
 Duration Attempt::silence() const {
   if (computing_) return context_.runner.silent_for(job_.record.id);
+  if (proving_since_) return context_.loop.now() - *proving_since_;
   return store_call_ ? store_gate_.silence_of(*store_call_) : Duration{};
 }
 
@@ -196,7 +197,7 @@ void Attempt::save() {
 }
 
 void Attempt::prove_saved() {
-  store_call_since_ = context_.loop.now();
+  proving_since_ = context_.loop.now();
   context_.proof().prove(while_alive([this](const Result<std::string>& stamp) {
     if (retries(stamp, &Attempt::prove_saved)) return;
     check_saved();
@@ -205,8 +206,7 @@ void Attempt::prove_saved() {
 
 // This comes after the proof, so that it looks at the store that was proven.
 void Attempt::check_saved() {
-  store_call_since_ = context_.loop.now();
-  store_gate_.offload(
+  store_call_ = store_gate_.offload(
       job_.record.user,
       [&store = context_.store, job = job_.record, name = name_, result = result_] {
         return check_stored(store, job, name, *result);
@@ -217,6 +217,7 @@ void Attempt::check_saved() {
 template <class T>
 bool Attempt::retries(const Result<T>& outcome, void (Attempt::*step)()) {
   store_call_.reset();
+  proving_since_.reset();
   if (outcome || !is_outage(outcome.error())) {
     stuck_since_.reset();
     stuck_on_.clear();

@@ -73,6 +73,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   FailureCount incomplete_results_;
   std::shared_ptr<const Outcome> result_;
   std::shared_ptr<const Gate::Call> store_call_;
+  std::optional<Instant> proving_since_;
   std::optional<Instant> stuck_since_;
   std::string stuck_on_;
 };
