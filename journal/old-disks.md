@@ -111,8 +111,8 @@ ended on the same revision.
   been told of. If that node then forms a quorum with a laggard, a third member that had applied the
   entry could differ from them. It takes a copy from the node's last moments; we have not seen it, and
   do not compare members' contents to find it.
-- If both other nodes get their good disks back in the very second in which the last node decides to
-  go on alone, two ledgers could run. The store offers no compare-and-swap to close this.
+- A node that dies just as it goes on alone must come back, though the two others may have their good disks again
+  ([why](bug-c27-two-ledgers.md)).
 - While the store and a control node are both down, the ledger refuses.
 - These tests simulate power loss by SIGKILL, which keeps unsynced writes. Real losses of power are in
   [the fault campaign](fault-campaign.md#on-real-machines).

@@ -4,6 +4,16 @@
 #include "base/text.h"
 
 namespace patchcensus {
+namespace {
+
+Result<Revision> revision_in(const Call& call, const std::string& parameter) {
+  if (!call.target.query.contains(parameter)) return any_revision;
+  const auto revision = parse_number<Revision>(call.target.text(parameter));
+  if (revision && *revision >= absent) return *revision;
+  return fail(Problem::bad_input, "{} must be a revision that a list has shown, or 0.", parameter);
+}
+
+}  // namespace
 
 Result<std::string> Call::idempotency_key() const {
   constexpr size_t max_key_bytes = 255;
@@ -16,15 +26,18 @@ Result<std::string> Call::idempotency_key() const {
 // A misspelt condition must not leave the change unconditional.
 Result<NameChange> Call::name_change() const {
   for (const auto& [name, value] : target.query) {
-    if (name == "if_revision" || name == "overwrite" || name == "name") continue;
+    if (name == "if_revision" || name == "free_since" || name == "overwrite" || name == "name")
+      continue;
     return fail(Problem::bad_input, "The query has the unknown parameter '{}'; check its spelling.",
                 printable(name.substr(0, 40)));
   }
   TRY_ASSIGN(const std::string key, idempotency_key());
-  if (!target.query.contains("if_revision")) return NameChange{caller, key};
-  const auto revision = parse_number<Revision>(target.text("if_revision"));
-  if (revision && *revision >= absent) return NameChange{caller, key, *revision};
-  return fail(Problem::bad_input, "if_revision must be the name's revision, or 0 for a free name.");
+  TRY_ASSIGN(const Revision if_revision, revision_in(*this, "if_revision"));
+  TRY_ASSIGN(const Revision free_since, revision_in(*this, "free_since"));
+  if (free_since == any_revision || if_revision == absent) {
+    return NameChange{caller, key, if_revision, free_since};
+  }
+  return fail(Problem::bad_input, "free_since is for a free name; send if_revision=0 with it.");
 }
 
 void Call::read_body(uint64_t most_bytes, uint64_t memory_per_byte,

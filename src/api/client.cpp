@@ -69,7 +69,8 @@ HttpRequest ApiClient::request_for(const Question& question, size_t server) cons
 }
 
 Result<HttpResponse> ApiClient::persist(const Question& question, const Try& try_once) {
-  const auto give_up = Clock::now() + question.persistence;
+  const auto give_up =
+      Clock::now() + std::max<milliseconds>(question.persistence, settings_.least_persistence);
   const size_t servers = settings_.servers.size();
   std::optional<Error> refusal;  // A node's own words say more than another's silence.
   size_t server = favourite_;

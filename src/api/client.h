@@ -20,6 +20,7 @@ struct ClientSettings {
   std::string token;
   std::string ca_file;                            // Empty for the system's authorities.
   std::chrono::seconds download_persistence{30};  // How long to go on while it gets no further.
+  std::chrono::seconds least_persistence{0};
 };
 
 // It may be sent several times.
@@ -36,6 +37,10 @@ struct Question {
 class ApiClient {
  public:
   explicit ApiClient(ClientSettings settings) : settings_(std::move(settings)) {}
+
+  // From now on, every question and download goes on for at least so long when no node answers.
+  // Requires: no other thread uses this client yet.
+  void persist_for(std::chrono::seconds time) { settings_.least_persistence = time; }
 
   // The document of a 2xx answer, which is null if there is none, or else the server's sentence.
   [[nodiscard]] Result<Json> ask(const Question& question);
@@ -69,7 +74,7 @@ class ApiClient {
   [[nodiscard]] Result<HttpResponse> download(
       const std::string& path, const std::function<Result<>(std::string_view)>& take);
 
-  const ClientSettings settings_;
+  ClientSettings settings_;
   std::atomic<size_t> favourite_ = 0;
 };
 

@@ -44,7 +44,8 @@ void list_maps(const Call& call) {
   for (const auto& [name, map] : call.context().live().maps) {
     maps.push_back(document_of(map, call.context().runner));
   }
-  call.exchange->respond(json_response({{"maps", maps}}));
+  call.exchange->respond(
+      json_response({{"maps", maps}, {"revision", call.context().ledger.revision()}}));
 }
 
 void get_map(const Call& call) {

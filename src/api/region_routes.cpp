@@ -25,7 +25,8 @@ Result<RegionSetRecord> record_for(const Call& call, const std::string& text) {
                          .owner = call.caller.user,
                          .features = count,
                          .size_bytes = text.size(),
-                         .checksum = checksum(text)};
+                         .checksum = checksum(text),
+                         .stored_ms = call.context().surroundings.wall_clock_ms()};
 }
 
 struct Terms {
@@ -40,19 +41,20 @@ Result<Terms> terms_of(const Call& call) {
   return Terms{change, overwrite};
 }
 
+Reply<Revision> replying_with(const Call& call, const RegionSetRecord& set) {
+  return call.replying([set](Revision revision) {
+    return json_response(document_of(Stored<RegionSetRecord>{set, revision}));
+  });
+}
+
 // From any thread.
 void enter_set(const Call& call, const Terms& terms, const std::string& upload_id,
                Result<RegionSetRecord> set) {
   call.context().loop.after({}, [call, terms, upload_id, set]() mutable {
-    if (set) {
-      set->upload_id = upload_id;
-      set->stored_ms = call.context().surroundings.wall_clock_ms();
-    }
+    if (set) set->upload_id = upload_id;
     const auto reply = [call, upload_id, set](const Result<Revision>& entered) {
       abandon_if_open(call.context(), call.caller, upload_id);
-      call.replying([&](Revision revision) {
-        return json_response(document_of(Stored<RegionSetRecord>{*set, revision}));
-      })(entered);
+      set ? replying_with(call, *set)(entered) : call.refuse(set.error());
     };
     if (!set) return reply(fail(set.error()));
     call.control().admission.prove_upload(
@@ -73,7 +75,10 @@ void put_region_set(const Call& call) {
     if (!set) return held.refuse(set.error());
     const auto text = std::make_shared<const std::string>(std::move(body));
     const auto store_in = [held, terms, set, text](const Result<std::string>& upload) {
-      if (!upload) return held.refuse(upload.error());
+      if (!upload) {
+        return refuse_region_set(held.context(), terms->change, *set, upload.error(),
+                                 replying_with(held, *set));
+      }
       held.run_bulk([=] {
         const auto written = write_region_set(held.context().store, *upload, *text);
         enter_set(held, *terms, *upload, written ? set : fail(written.error()));
@@ -88,7 +93,8 @@ void list_region_sets(const Call& call) {
   for (const auto& [name, set] : call.context().live().region_sets) {
     sets.push_back(document_of(set));
   }
-  call.exchange->respond(json_response({{"regions", sets}}));
+  call.exchange->respond(
+      json_response({{"regions", sets}, {"revision", call.context().ledger.revision()}}));
 }
 
 void get_region_set(const Call& call) {

@@ -27,6 +27,8 @@ void submit(const Call& call, bool is_import, const SharedGeoJson& geojson = nul
     call.context().meters.accepted += code == 202 ? 1 : 0;
     call.context().meters.refused_for_now += code == 429 || code == 503 ? 1 : 0;
     if (status) return call.exchange->respond(acknowledgement(*status));
+    // Only a 503 says that there may be a job, so nothing replaces it.
+    if (code == 503) return call.refuse(status.error());
     const auto caller = caller_with(call.context().live(), call.caller.token_hash);
     if (!caller) return call.exchange->respond(problem_response(401, caller.error().message));
     call.refuse(status.error());

@@ -2,13 +2,17 @@
 #include "api/routes.h"
 #include "base/timestamp.h"
 #include "control/garbage/trash.h"
+#include "store/circuit_breaker.h"
 
 namespace patchcensus {
+namespace {
 
-void get_trash(const Call& call) {
+void respond_with_trash(const Call& call) {
   Json items = Json::array();
-  for (const auto& [id, record, left_ms] : list_trash(call.context().live(), call.caller)) {
+  for (const auto& [id, record, left_ms, revision] :
+       list_trash(call.context().live(), call.caller)) {
     items.push_back({{"id", id},
+                     {"revision", revision},
                      {"kind", record.is_map() ? "map" : "regions"},
                      {"name", record.name()},
                      {"owner", record.owner()},
@@ -19,15 +23,32 @@ void get_trash(const Call& call) {
   call.exchange->respond(json_response({{"trash", items}}));
 }
 
+}  // namespace
+
+// Reads go on while the store is away. Nothing can be restored then.
+void get_trash(const Call& call) {
+  call.control().trash_review.wait([call](const Result<>& reviewed) {
+    const bool has_store = call.context().proof().doubt().empty() &&
+                           call.context().surroundings.store_silence() < store_silence_limit;
+    const bool must_wait = !reviewed && has_store && reviewed.error().problem != Problem::damaged;
+    must_wait ? call.refuse(reviewed.error()) : respond_with_trash(call);
+  });
+}
+
 void restore_trash_item(const Call& call) {
   const auto change = call.name_change();
   if (!change) return call.refuse(change.error());
-  restore_from_trash(call.context(), *change, call.parts.front(), call.target.text("name"),
-                     call.replying([] { return Response{204}; }));
+  call.control().trash_review.wait([call, change](const Result<>& reviewed) {
+    if (!reviewed) return call.refuse(reviewed.error());
+    restore_from_trash(call.context(), *change, call.parts.front(), call.target.text("name"),
+                       call.replying([] { return Response{204}; }));
+  });
 }
 
 void purge_trash_item(const Call& call) {
-  purge_from_trash(call.context(), call.caller, call.parts.front(),
+  const auto change = call.name_change();
+  if (!change) return call.refuse(change.error());
+  purge_from_trash(call.context(), *change, call.parts.front(),
                    call.replying([] { return Response{204}; }));
 }
 

@@ -86,6 +86,7 @@ Result<> save_table(ApiClient& client, const Options& options, const StagedOutpu
 
 // If the job has no such output, the server says how to ask for it.
 Result<> download(ApiClient& client, const Options& options) {
+  if (options.wait) client.persist_for(wait_through_outage);
   TRY_ASSIGN(const Json status, client.ask({.path = job_path(options.id)}));
   const bool is_raster =
       status.value("outputs", Json::object()).value(options.output, "") == "raster";

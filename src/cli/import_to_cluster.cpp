@@ -11,10 +11,11 @@ namespace patchcensus {
 namespace {
 
 Result<Json> submit_import(ApiClient& client, Json source, const MapTarget& target,
-                           int64_t revision) {
+                           const SeenName& seen) {
   source["name"] = target.name;
   source["overwrite"] = target.overwrite;
-  source["if_revision"] = revision;
+  source["if_revision"] = seen.revision;
+  if (seen.free_since) source["free_since"] = *seen.free_since;
   return submit_job(client, "/v1/maps", source);
 }
 
@@ -26,10 +27,10 @@ Result<> see_through(ApiClient& client, const Json& submitted, const MapTarget& 
 }
 
 // The cluster checks the name again. Refusing here spares a long upload that is bound to fail.
-Result<int64_t> revision_to_replace(ApiClient& client, const MapTarget& target) {
+Result<SeenName> name_to_take(ApiClient& client, const MapTarget& target) {
   TRY(check_name("map", target.name));
-  TRY_ASSIGN(const int64_t revision, revision_of(client, "maps", target.name));
-  if (revision == 0 || target.overwrite) return revision;
+  TRY_ASSIGN(const SeenName seen, look_up(client, "maps", target.name));
+  if (seen.revision == 0 || target.overwrite) return seen;
   return fail(Problem::conflict,
               "There is already a map named {}; choose another name, or pass --overwrite.",
               target.name);
@@ -46,18 +47,18 @@ Result<> upload(ApiClient& client, const CellSource& source, const std::string& 
 
 Result<> import_by_workers(const Json& source, const MapTarget& target) {
   TRY_ASSIGN(const auto client, connect_to_cluster());
-  TRY_ASSIGN(const int64_t revision, revision_to_replace(*client, target));
-  TRY_ASSIGN(const Json submitted, submit_import(*client, source, target, revision));
+  TRY_ASSIGN(const SeenName seen, name_to_take(*client, target));
+  TRY_ASSIGN(const Json submitted, submit_import(*client, source, target, seen));
   return see_through(*client, submitted, target);
 }
 
 Result<> import_by_upload(ApiClient& client, const CellSource& source, const MapTarget& target,
                           int threads) {
-  TRY_ASSIGN(const int64_t revision, revision_to_replace(client, target));
+  TRY_ASSIGN(const SeenName seen, name_to_take(client, target));
   TRY_ASSIGN(const Json opened, client.ask({.method = "POST", .path = "/v1/uploads"}));
   const std::string id = opened.value("id", "");
   const auto submitted = upload(client, source, id, threads).and_then([&] {
-    return submit_import(client, {{"upload", id}}, target, revision);
+    return submit_import(client, {{"upload", id}}, target, seen);
   });
   if (!submitted) {
     // If this fails too, the upload expires by itself.

@@ -39,6 +39,7 @@ Result<> print_status(const Json& status, const std::string& format) {
 }
 
 Result<Json> status_of(ApiClient& client, const Options& options) {
+  if (options.wait) client.persist_for(wait_through_outage);
   TRY_ASSIGN(const Json status, client.ask({.path = job_path(options.id)}));
   return options.wait ? wait_for_job(client, status) : status;
 }
@@ -87,6 +88,7 @@ Result<> submit(ApiClient& client, const Options& options) {
   if (!options.wait) {
     return options.format == "json" ? print_status(status, "json") : print_to_stdout(id + '\n');
   }
+  client.persist_for(wait_through_outage);
   TRY_ASSIGN(status, wait_for_job(client, status));
   TRY_ASSIGN(const ResultDocument result, result_of(client, status));
   if (package && job.grid) {

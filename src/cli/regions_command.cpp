@@ -33,16 +33,16 @@ Result<> list_sets(ApiClient& client, const Options& options) {
 }
 
 Result<> add_set(ApiClient& client, const Options& options) {
-  TRY_ASSIGN(const int64_t revision, revision_of(client, "regions", options.name));
+  TRY_ASSIGN(const SeenName seen, look_up(client, "regions", options.name));
   TRY_ASSIGN(RegionLayer layer, read_regions(options.path, options.field, options.layer));
   TRY(check_polygons(layer.regions));
   layer.crs = code_of_crs(layer.crs).value_or(layer.crs);  // The page knows CRSs by their codes.
   const std::string body = to_geojson(layer, options.field);
   TRY_ASSIGN(const Json set,
              ask_once(client, {.method = "PUT",
-                               .path = fmt::format("/v1/regions/{}?overwrite={}&if_revision={}",
+                               .path = fmt::format("/v1/regions/{}?overwrite={}&{}",
                                                    percent_encode(options.name), options.overwrite,
-                                                   revision),
+                                                   seen.as_query()),
                                .body = body,
                                .takes = time_to_take_in(body.size())}));
   return print_sets(set, Json::array({set}), options.format);

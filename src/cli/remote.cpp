@@ -21,9 +21,6 @@ constexpr std::chrono::milliseconds short_poll = 250ms;
 constexpr std::chrono::milliseconds long_poll = 2s;
 constexpr int near_the_front = 8;
 
-// An acknowledged job outlives a restart of the whole cluster, and so should the wait for it.
-constexpr std::chrono::milliseconds wait_through_outage = 5min;
-
 constexpr size_t usual_set_bytes = 10'000'000;
 
 std::string environment(const char* name) {
@@ -86,12 +83,19 @@ void on_run_remote(CLI::App& command, std::function<Result<>(ApiClient&)> action
   });
 }
 
-Result<int64_t> revision_of(ApiClient& client, const std::string& kind, const std::string& name) {
+std::string SeenName::as_query() const {
+  return fmt::format("if_revision={}", revision) +
+         (free_since ? fmt::format("&free_since={}", *free_since) : "");
+}
+
+Result<SeenName> look_up(ApiClient& client, const std::string& kind, const std::string& name) {
   TRY_ASSIGN(const Json listed, client.ask({.path = "/v1/" + kind}));
   for (const Json& named : listed.value(kind, Json::array())) {
-    if (named.value("name", "") == name) return named.value("revision", int64_t{0});
+    if (named.value(kind == "trash" ? "id" : "name", "") == name)
+      return SeenName{named.value("revision", int64_t{0})};
   }
-  return 0;
+  if (!listed.contains("revision")) return SeenName();
+  return SeenName{.free_since = listed.at("revision").get<int64_t>()};
 }
 
 Result<Json> ask_once(ApiClient& client, Question question) {
@@ -100,10 +104,10 @@ Result<Json> ask_once(ApiClient& client, Question question) {
 }
 
 Result<> delete_name(ApiClient& client, const std::string& kind, const std::string& name) {
-  TRY_ASSIGN(const int64_t revision, revision_of(client, kind, name));
+  TRY_ASSIGN(const SeenName seen, look_up(client, kind, name));
   TRY(ask_once(client, {.method = "DELETE",
                         .path = fmt::format("/v1/{}/{}?if_revision={}", kind, percent_encode(name),
-                                            revision)}));
+                                            seen.revision)}));
   return {};
 }
 

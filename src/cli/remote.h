@@ -10,16 +10,27 @@
 
 namespace patchcensus {
 
+// An acknowledged job outlives a restart of the whole cluster, and so should the wait for it.
+inline constexpr std::chrono::minutes wait_through_outage{5};
+
 // From PATCHCENSUS_SERVER, PATCHCENSUS_TOKEN and PATCHCENSUS_CA_FILE.
 [[nodiscard]] Result<std::unique_ptr<ApiClient>> connect_to_cluster();
 
 // Like on_run, with a client.
 void on_run_remote(CLI::App& command, std::function<Result<>(ApiClient&)> action);
 
-// The revision of a name among the cluster's "maps" or "regions", or 0 if the name is free. A
-// change sends it as `if_revision`, so that it cannot replace what a later request puts there.
-[[nodiscard]] Result<int64_t> revision_of(ApiClient& client, const std::string& kind,
-                                          const std::string& name);
+// A name as a list showed it. A change sends this along, so that it cannot undo what a later
+// request does to that name.
+struct SeenName {
+  int64_t revision = 0;               // Zero if it was free.
+  std::optional<int64_t> free_since;  // Then the list's own revision, which 0.2.0 does not give.
+
+  [[nodiscard]] std::string as_query() const;
+};
+
+// `kind` is "maps", "regions" or "trash". In the trash, an item's id stands for its name.
+[[nodiscard]] Result<SeenName> look_up(ApiClient& client, const std::string& kind,
+                                       const std::string& name);
 
 // Asks for a change, which is made at most once however often it has to be sent.
 [[nodiscard]] Result<Json> ask_once(ApiClient& client, Question question);

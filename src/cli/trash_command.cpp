@@ -35,7 +35,8 @@ void add_trash_command(CLI::App& app) {
   restore.add_option("id", *id, "From the list, or a job whose result has expired")->required();
   restore.add_option("--name", *name, "For a map or regions, if not the old name");
   on_run_remote(restore, [id, name](ApiClient& client) -> Result<> {
-    const std::string query = name->empty() ? "" : "?name=" + percent_encode(*name);
+    TRY_ASSIGN(const SeenName seen, look_up(client, "trash", *id));
+    const std::string query = fmt::format("?name={}&{}", percent_encode(*name), seen.as_query());
     TRY(ask_once(client, {.method = "POST",
                           .path = "/v1/trash/" + percent_encode(*id) + "/restore" + query}));
     return {};
@@ -43,8 +44,10 @@ void add_trash_command(CLI::App& app) {
 
   CLI::App& purge = *trash.add_subcommand("purge", "Give up an item or a job's result for good");
   purge.add_option("id", *id, "From the list")->required();
-  on_run_remote(
-      purge, [id](ApiClient& client) { return client.remove("/v1/trash/" + percent_encode(*id)); });
+  on_run_remote(purge, [id](ApiClient& client) -> Result<> {
+    TRY_ASSIGN(const SeenName seen, look_up(client, "trash", *id));
+    return client.remove(fmt::format("/v1/trash/{}?{}", percent_encode(*id), seen.as_query()));
+  });
 }
 
 }  // namespace patchcensus

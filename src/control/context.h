@@ -25,6 +25,9 @@ struct Context {
   ResultUsage result_usage{loop, key_value, store};
   LedgerQuota ledger_quota{*this};
 
+  static constexpr int trash_threads = 2;
+  Gate trash_gate{loop, trash_threads, /*spare=*/1};  // For looking at what is to be restored.
+
   [[nodiscard]] const LiveRecords& live() const { return ledger.live(); }
   [[nodiscard]] Proof& proof() const { return *surroundings.proof; }
 };

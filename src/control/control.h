@@ -8,6 +8,7 @@
 #include "control/admission/region_admission.h"
 #include "control/admission/upload_quota.h"
 #include "control/garbage/collector.h"
+#include "control/garbage/trash_review.h"
 #include "control/jobs.h"
 #include "control/ledger_while_fit.h"
 #include "control/scheduling/scheduler.h"
@@ -17,9 +18,9 @@ namespace patchcensus {
 
 struct Control {
   // With this many threads for offloads, none of Control's ever waits for a thread.
-  static constexpr int offload_threads = 26 + LedgerSession::offload_threads +
-                                         Admission::offload_threads +
-                                         RegionAdmission::offload_threads;
+  static constexpr int offload_threads =
+      26 + LedgerSession::offload_threads + Context::trash_threads + TrashReview::offload_threads +
+      Admission::offload_threads + RegionAdmission::offload_threads;
 
   // Begins when the loop runs.
   Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
@@ -36,6 +37,7 @@ struct Control {
   UploadQuota upload_quota{context};
   RegionAdmission region_admission{context, jobs, admission};
   Collector collector{context};
+  TrashReview trash_review{context};
 };
 
 }  // namespace patchcensus

@@ -125,6 +125,14 @@ void LedgerSession::transact_patiently(const Transaction& transaction, const Rep
   retry_until(loop_.now() + patience, transaction, reply);
 }
 
+void LedgerSession::get(const std::string& key, const Reply<std::optional<Entry>>& reply) {
+  transact_patiently({.reads = {{.key = key}}}, [reply](const Result<Answer>& answer) {
+    if (!answer) return reply(fail(answer.error()));
+    const std::vector<Entry>& found = answer->found.front();
+    reply(found.empty() ? std::nullopt : std::optional(found.front()));
+  });
+}
+
 void LedgerSession::retry_until(Instant deadline, const Transaction& transaction,
                                 const Reply<Answer>& reply) {
   transact(transaction, [=, this](Result<Answer> answer) {

@@ -35,6 +35,11 @@ class LedgerSession {
 
   [[nodiscard]] const LiveRecords& live() const { return mirror_.records(); }
 
+  // As clients see it (ledger/records.h). live() has every change up to it.
+  [[nodiscard]] Revision revision() const {
+    return shown_revision(mirror_.revision(), live().generation);
+  }
+
   // The polls have been failing for a while, so live() may be old.
   [[nodiscard]] bool is_lost() const { return lost_.has_value(); }
 
@@ -55,6 +60,9 @@ class LedgerSession {
 
   // For a transaction that may safely be sent twice: tries for as long as an election may take.
   void transact_patiently(const Transaction& transaction, const Reply<Answer>& reply);
+
+  // For a key that is not mirrored. It is as patient.
+  void get(const std::string& key, const Reply<std::optional<Entry>>& reply);
 
   // Commits what `plan` makes of live(), catching up and planning again while the conditions fail.
   void update(const std::function<Result<Transaction>()>& plan, const Reply<>& reply);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "census/class_options.h"
+#include "control/freed_names.h"
 #include "control/garbage/tombstones.h"
 #include "ledger/keys.h"
 
@@ -113,7 +114,7 @@ void delete_map(Context& context, const NameChange& change, const std::string& n
     deleting.puts.push_back(tombstone_of(context, map.record));
     return deleting;
   };
-  commit_name_change(context, change, "delete map " + name, plan, reply);
+  commit_delete(context, change, "delete map " + name, keys::maps + name, plan, reply);
 }
 
 void set_legend(Context& context, const NameChange& change, const std::string& name,

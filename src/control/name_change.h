@@ -6,7 +6,8 @@
 // - Its idempotency key. The change commits together with a *receipt*, so a second copy of the
 //   request finds the receipt, changes nothing, and is answered as the first was.
 // - The revision that it replaces. A revision never comes back, so a request that was never
-//   repeated cannot touch anything that its client had not seen.
+//   repeated cannot touch anything that its client had not seen. A free name has none, and
+//   freed_names.h says what stands in for it.
 //
 // An import is a job, so admission checks both as it accepts the job. The name changes only at the
 // job's end, where `ending_of_import` checks the revision again.
@@ -23,7 +24,10 @@ struct NameChange {
   Caller caller;
   std::string idempotency_key;          // May be empty.
   Revision if_revision = any_revision;  // `absent` if the name must be free.
+  Revision free_since = any_revision;   // And if it must have stayed so.
 };
+
+[[nodiscard]] tl::unexpected<Error> changed_meanwhile(const std::string& name);
 
 // Requires: `current` is the shown_revision of the name's record.
 [[nodiscard]] Result<> check_revision(const std::string& name, Revision current,
@@ -39,6 +43,13 @@ struct NameChange {
 // with the revision at which that happened. `request` tells this change from any other.
 void commit_name_change(Context& context, const NameChange& change, const std::string& request,
                         const std::function<Result<Transaction>()>& plan,
+                        const Reply<Revision>& reply);
+
+// The same for a plan that also depends on a key which is not mirrored. Each try reads that key
+// anew, and commits only if it has not changed.
+using PlanWithEntry = std::function<Result<Transaction>(const std::optional<Entry>&)>;
+void commit_name_change(Context& context, const NameChange& change, const std::string& request,
+                        const std::string& key_to_read, const PlanWithEntry& plan,
                         const Reply<Revision>& reply);
 
 }  // namespace patchcensus

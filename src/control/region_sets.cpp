@@ -1,6 +1,7 @@
 #include "control/region_sets.h"
 
 #include "base/bytes.h"
+#include "control/freed_names.h"
 #include "control/garbage/tombstones.h"
 #include "control/garbage/trash.h"
 #include "control/maps.h"
@@ -52,6 +53,10 @@ Result<> check_room(const LiveRecords& live, const Caller& caller, const std::st
   return fail(Problem::conflict, "There are {} sets of regions; delete some.", max_region_sets);
 }
 
+std::string request_to_put(const RegionSetRecord& set) {
+  return fmt::format("put regions {} {}", set.name, set.checksum);
+}
+
 }  // namespace
 
 Result<> check_room_for_region_set(const LiveRecords& live, const Caller& caller,
@@ -84,14 +89,15 @@ Result<std::string> read_region_set(Store& store, const RegionSetRecord& set) {
 // The same polygons need no `overwrite`, so a client without an idempotency key may retry too.
 void enter_region_set(Context& context, const NameChange& change, const RegionSetRecord& set,
                       bool overwrite, const Reply<Revision>& reply) {
-  const auto plan = [&context, change, set, overwrite]() -> Result<Transaction> {
+  const std::string key = keys::region_sets + set.name;
+  const auto plan = [=, &context](const std::optional<Entry>& freed) -> Result<Transaction> {
     const auto* old = find_in(context.live().region_sets, set.name);
-    const std::string key = keys::region_sets + set.name;
     const Revision revision = old ? old->revision : absent;
     const bool is_same =
         old && old->record.checksum == set.checksum && old->record.owner == set.owner;
     TRY(check_room_for_region_set(context.live(), change.caller, set, overwrite || is_same));
     TRY(check_revision(set.name, shown_revision(old), change.if_revision));
+    TRY(check_free_since(set.name, freed, change.free_since));
     TRY(check_room_in_trash(context, set.owner));
     TRY_ASSIGN(const auto upload, find_upload(context.live(), change.caller, set.upload_id));
     Transaction entering = removal_of(keys::uploads + set.upload_id, upload.revision);
@@ -102,8 +108,14 @@ void enter_region_set(Context& context, const NameChange& change, const RegionSe
     if (old) entering.puts.push_back(tombstone_of(context, old->record));
     return entering;
   };
-  commit_name_change(context, change, fmt::format("put regions {} {}", set.name, set.checksum),
-                     plan, reply);
+  commit_name_change(context, change, request_to_put(set), keys::freed + key, plan, reply);
+}
+
+void refuse_region_set(Context& context, const NameChange& change, const RegionSetRecord& set,
+                       const Error& refusal, const Reply<Revision>& reply) {
+  if (change.idempotency_key.empty()) return reply(fail(refusal));
+  const auto plan = [refusal]() -> Result<Transaction> { return fail(refusal); };
+  commit_name_change(context, change, request_to_put(set), plan, reply);
 }
 
 void delete_region_set(Context& context, const NameChange& change, const std::string& name,
@@ -118,7 +130,7 @@ void delete_region_set(Context& context, const NameChange& change, const std::st
     deleting.puts.push_back(tombstone_of(context, set.record));
     return deleting;
   };
-  commit_name_change(context, change, "delete regions " + name, plan, reply);
+  commit_delete(context, change, "delete regions " + name, keys::region_sets + name, plan, reply);
 }
 
 }  // namespace patchcensus

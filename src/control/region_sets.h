@@ -23,6 +23,10 @@ void enter_region_set(Context& context, const NameChange& change, const RegionSe
                       bool overwrite, const Reply<Revision>& reply);
 
 // Jobs keep the polygons that they were given.
+// Gives the refusal, unless this is the repeat of a request that succeeded.
+void refuse_region_set(Context& context, const NameChange& change, const RegionSetRecord& set,
+                       const Error& refusal, const Reply<Revision>& reply);
+
 void delete_region_set(Context& context, const NameChange& change, const std::string& name,
                        const Reply<Revision>& reply);
 

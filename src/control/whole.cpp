@@ -22,4 +22,14 @@ Result<> check_whole(Store& store, const TrashRecord& item) {
   return {};
 }
 
+Result<> check_whole(Store& store, const std::string& folder,
+                     const std::vector<StoredOutput>& outputs, const RegionEntries& entries) {
+  std::vector<std::string> keys{result_key(folder)};
+  for (const EntryPart& part : entries.parts) keys.push_back(entry_part_key(folder, part.checksum));
+  for (const StoredOutput& output : outputs) {
+    for (const OutputPart& part : output.parts) keys.push_back(output.key_of(part));
+  }
+  return check_present(store, folder, keys);
+}
+
 }  // namespace patchcensus

@@ -2,6 +2,7 @@
 // missing is Problem::damaged. These functions block.
 #pragma once
 
+#include "control/result_file.h"
 #include "ledger/records.h"
 #include "packed/manifest.h"
 #include "store/store.h"
@@ -11,5 +12,10 @@ namespace patchcensus {
 [[nodiscard]] Result<Manifest> read_whole_map(Store& store, const std::string& folder);
 
 [[nodiscard]] Result<> check_whole(Store& store, const TrashRecord& item);
+
+// A result's head, and the parts that it names.
+[[nodiscard]] Result<> check_whole(Store& store, const std::string& folder,
+                                   const std::vector<StoredOutput>& outputs,
+                                   const RegionEntries& entries);
 
 }  // namespace patchcensus

@@ -28,6 +28,8 @@ inline const std::string closed = "closed/";    // + upload id: a ClosedUploadRe
 inline const std::string garbage = "garbage/";  // + control node's name: a GarbageRecord.
 inline const std::string stamps = "stamps/";    // + control node's number: a StampRecord.
 
+inline const std::string freed = "freed/";  // + a deleted name's key: a FreedRecord.
+
 inline const std::string hold = "hold";  // A HoldRecord, if the ledger was ever restored.
 
 inline const std::string cluster = "cluster";  // The id of the cluster. Version 0.2.0 wrote none.

@@ -26,6 +26,9 @@ class Mirror {
  public:
   [[nodiscard]] const LiveRecords& records() const { return records_; }
 
+  // The records show every change up to this one.
+  [[nodiscard]] Revision revision() const { return revision_; }
+
   // Requires: one poll at a time, with this as its only read.
   [[nodiscard]] Read next_poll() const;
 

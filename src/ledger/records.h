@@ -56,6 +56,7 @@ struct JobRecord {
   std::string regions_key;      // A census's polygons, in an upload that is kept likewise.
   Replaces replaces = Replaces::nothing;
   Revision if_revision = any_revision;  // The one that an import's name must still have at its end.
+  Revision free_since = any_revision;   // If that is `absent`. See control/freed_names.h.
 
   std::string driver;  // The control node that is to run it.
   uint32_t takeovers = 0;
@@ -137,6 +138,7 @@ struct TrashRecord {
   MapRecord map;  // One of these two has a name.
   RegionSetRecord region_set;
   bool purged = false;
+  uint64_t generation = 0;  // See shown_revision.
 
   [[nodiscard]] bool is_map() const { return !map.name.empty(); }
   [[nodiscard]] const std::string& name() const { return is_map() ? map.name : region_set.name; }
@@ -184,6 +186,12 @@ struct ReceiptRecord {
   uint64_t generation = 0;  // See shown_revision.
 };
 
+// The last delete of a name. See control/freed_names.h.
+struct FreedRecord {
+  uint64_t made_clock_ms = 0;
+  uint64_t generation = 0;  // See shown_revision.
+};
+
 struct Activity {
   double progress = 0;
   std::string waiting_for;
@@ -225,10 +233,13 @@ struct Stored {
 // The revision that clients see, or `absent` if there is no record. A restored ledger gives out the
 // revisions since its backup a second time, so the generation that wrote the record is added. That
 // is a time in milliseconds (node/founding.cpp), and the sum still fits in a double.
+[[nodiscard]] inline Revision shown_revision(Revision revision, uint64_t generation) {
+  return revision + 1'000 * static_cast<Revision>(generation);
+}
+
 template <class Record>
 [[nodiscard]] Revision shown_revision(const Stored<Record>* stored) {
-  if (!stored) return absent;
-  return stored->revision + 1'000 * static_cast<Revision>(stored->record.generation);
+  return stored ? shown_revision(stored->revision, stored->record.generation) : absent;
 }
 
 // Sealed JSON. These exist for each record above.

@@ -60,12 +60,19 @@ Witness::Witness(std::shared_ptr<Store> store, const std::string& cluster_id, si
     : store_(std::move(store)), folder_(fmt::format("ledger/{}/", cluster_id)), marks_(nodes) {}
 
 Result<> Witness::refresh() {
+  std::unique_lock lock(mutex_);
+  const uint64_t listing = ++listings_begun_;
+  lock.unlock();
   TRY_ASSIGN(const auto objects, store_->list(folder_));
-  const std::lock_guard lock(mutex_);
-  names_.clear();
+  lock.lock();
+  std::vector<std::string> names;
   for (const ObjectInfo& object : objects) {
-    names_.push_back(object.key.substr(folder_.size()));
-    if (const auto marks = marks_in(names_.back(), marks_.size())) marks_ = higher(marks_, *marks);
+    names.push_back(object.key.substr(folder_.size()));
+    if (const auto marks = marks_in(names.back(), marks_.size())) marks_ = higher(marks_, *marks);
+  }
+  if (listing > listing_of_names_) {
+    listing_of_names_ = listing;
+    names_ = std::move(names);
   }
   refreshed_ = true;
   return {};
@@ -102,12 +109,36 @@ Result<> Witness::step_back_in(size_t node) {
   const std::string name = aside_name(node);
   if (!contains(names_, name)) return {};
   lock.unlock();
-  return store_->remove(folder_ + name);
+  TRY(store_->remove(folder_ + name));
+  return refresh();
 }
 
 bool Witness::stands_aside(size_t node) const {
   const std::lock_guard lock(mutex_);
   return contains(names_, aside_name(node));
+}
+
+Result<> Witness::announce_going_alone(size_t node, const std::string& attempt) {
+  std::unique_lock lock(mutex_);
+  const std::string name = alone_prefix(node) + attempt;
+  lock.unlock();
+  return put(name);
+}
+
+bool Witness::is_going_alone(size_t node) const {
+  const std::lock_guard lock(mutex_);
+  const std::string prefix = alone_prefix(node);
+  return std::ranges::any_of(names_, [&](const auto& name) { return name.starts_with(prefix); });
+}
+
+Result<> Witness::withdraw_going_alone(size_t node, const std::string& attempt) {
+  std::unique_lock lock(mutex_);
+  const std::string prefix = alone_prefix(node) + attempt;
+  std::vector<std::string> notes = names_;
+  lock.unlock();
+  std::erase_if(notes, [&](const auto& name) { return !name.starts_with(prefix); });
+  for (const std::string& name : notes) TRY(store_->remove(folder_ + name));
+  return notes.empty() ? Result<>() : refresh();
 }
 
 Result<> Witness::tidy(Duration budget) {
@@ -149,6 +180,10 @@ std::string Witness::aside_name(size_t node) const {
   return fmt::format("aside_{}_{}", node, text_of(marks_[node]));
 }
 
+std::string Witness::alone_prefix(size_t node) const {
+  return fmt::format("alone_{}_{}_", node, generation_of(highest(marks_)));
+}
+
 // A name is needed while it carries some node's present mark. What an interrupted put left goes
 // too, at worst making a slow put fail and be tried again.
 std::vector<std::string> Witness::outdated_names() const {
@@ -159,6 +194,7 @@ std::vector<std::string> Witness::outdated_names() const {
     if (marks && summed_up) return *marks == marks_;
     for (size_t node = 0; node < marks_.size(); ++node) {
       if (marks ? (*marks)[node] == marks_[node] : name == aside_name(node)) return true;
+      if (name.starts_with(alone_prefix(node)) && !name.ends_with(".tmp")) return true;
     }
     return false;
   });

@@ -9,6 +9,7 @@
 //
 //     ledger/<cluster>/held_4.210_4.210_3.198    term.index for each node, or x for none yet
 //     ledger/<cluster>/aside_2_3.198             node 2 found its log short of that mark
+//     ledger/<cluster>/alone_1_0_5f3a9c0e        node 1 may be ending generation 0, to go on alone
 //
 // The marks also say which ledger owns the store. A ledger that is founded anew from one disk or a
 // backup skips to the next *generation* of terms, and only members of the newest may run.
@@ -51,10 +52,19 @@ class Witness {
   [[nodiscard]] Result<> record(const Marks& marks);
 
   // A node that stands aside will not vote again before its mark has risen, or before it has
-  // stepped back in.
+  // stepped back in, which also refreshes.
   [[nodiscard]] Result<> stand_aside(size_t node);
   [[nodiscard]] Result<> step_back_in(size_t node);
   [[nodiscard]] bool stands_aside(size_t node) const;
+
+  // A node says that it goes on alone, and only then looks whether the others still stand aside. A
+  // node steps back in, and only then looks for that note. So one of the two sees the other.
+  // `attempt` is a random word. The note holds until it is withdrawn, or its generation ends.
+  [[nodiscard]] Result<> announce_going_alone(size_t node, const std::string& attempt);
+  [[nodiscard]] bool is_going_alone(size_t node) const;
+
+  // Without `attempt`, those of all attempts.
+  [[nodiscard]] Result<> withdraw_going_alone(size_t node, const std::string& attempt = "");
 
   // Refreshes, and removes the objects that said nothing new at the last call already. The delay
   // keeps a listing by another node from missing both an object and its successor.
@@ -65,6 +75,7 @@ class Witness {
   Result<> put(const std::string& name);
   Result<> remove_outdated(Duration budget);
   [[nodiscard]] std::string aside_name(size_t node) const;
+  [[nodiscard]] std::string alone_prefix(size_t node) const;
   [[nodiscard]] std::vector<std::string> outdated_names() const;
 
   const std::shared_ptr<Store> store_;
@@ -73,6 +84,8 @@ class Witness {
   mutable std::mutex mutex_;
   Marks marks_;
   bool refreshed_ = false;
+  uint64_t listings_begun_ = 0;
+  uint64_t listing_of_names_ = 0;   // A listing that began earlier may end later.
   std::vector<std::string> names_;  // In the last listing, or put since.
 
   std::vector<std::string> to_remove_;

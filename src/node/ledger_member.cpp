@@ -5,6 +5,7 @@
 
 #include "ledger/damage_check.h"
 #include "ledger/raft_log.h"
+#include "node/credentials.h"
 #include "node/etcd_command.h"
 #include "node/founding.h"
 #include "node/membership.h"
@@ -252,7 +253,19 @@ Result<> LedgerMember::vouch_for_disk() {
                 "of term {}.",
                 config_.name, end.index, end.term, mark->index, mark->term);
   }
-  return witness_.step_back_in(node_);
+  TRY(witness_.step_back_in(node_));
+  return check_nobody_goes_alone();
+}
+
+// Its new marks may already be on their way to the store, and would undo whatever we confirmed.
+Result<> LedgerMember::check_nobody_goes_alone() const {
+  for (size_t other = 0; other < members_.size(); ++other) {
+    if (other == node_ || !witness_.is_going_alone(other)) continue;
+    return fail(Problem::damaged, "{}'s disk came back too late: the ledger is going on from {}'s.",
+                config_.name, config_.control[other].name);
+  }
+  if (witness_.generation() == generation_) return {};
+  return fail(Problem::unavailable, "The ledger has just been founded anew.");
 }
 
 Result<> LedgerMember::check_for_damage() const {
@@ -271,6 +284,8 @@ bool LedgerMember::attend() {
   member_id_ = status->id;
   if (!voting_ && !take_our_place(*status)) return false;
   if (!std::exchange(voting_, true)) std::ignore = remove_former_data(config_);
+  // There is a quorum, so a try at going on alone was called off, and only its note is left.
+  std::ignore = witness_.withdraw_going_alone(node_);
   if (std::exchange(times_given_up_, 0) > 0) failures_ = 0;
   times_made_way_ = 0;
   left_out_for_ = deadlocked_for_ = {};
@@ -336,7 +351,14 @@ Result<> LedgerMember::carry_on_alone() {
   if (!check_for_damage()) return {};
   spdlog::warn("Every other control node has lost its disk. The ledger goes on from this one.");
   vouched_ = false;  // If this fails, only the store can tell how far it got.
-  auto founded = refound_from_disk(config_, node_, witness_, check_still_alone);
+  const auto announce = [&]() -> Result<> {
+    TRY(check_still_alone());
+    const std::string attempt = random_hex(4);
+    auto alone = witness_.announce_going_alone(node_, attempt).and_then(check_still_alone);
+    if (!alone) std::ignore = witness_.withdraw_going_alone(node_, attempt);
+    return alone;
+  };
+  auto founded = refound_from_disk(config_, node_, witness_, announce);
   if (!founded) next_try_alone_ = Clock::now() + pause_after_failing_alone;
   deadlocked_for_ = {};
   return founded;

@@ -6,6 +6,7 @@
 //     ... and the others have no quorum                    stand aside, wait, and say what for
 //     the disk is of a founding that the store lacks       rejoin if that can be, or else wait
 //     all others stand aside, and we hold every mark       become the ledger; they rejoin
+//     another node has said that it is doing so            stand aside, even with a good disk
 //     our port is taken, or etcd cannot run even empty     wait, and keep the disk
 //     etcd fails on our data, or does not join a quorum    restart it, and then rejoin
 //     every node runs or stands aside, and no quorum forms make way for one to go on alone
@@ -46,6 +47,7 @@ class LedgerMember {
   Result<Command> choose_command();
   Result<> vouch_for_disk();
   [[nodiscard]] Result<> check_for_damage() const;
+  [[nodiscard]] Result<> check_nobody_goes_alone() const;
 
   // Returns whether our member has a vote and a leader.
   bool attend();

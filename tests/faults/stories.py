@@ -33,6 +33,7 @@ STORIES = {
     "mounts": ("plain", ["empty-mount-point", "second-cluster-on-the-store", "covered-store",
                          "another-clusters-store"]),
     "copies": ("plain", ["driver-on-a-copy", "nodes-on-a-copy"]),
+    "restores": ("trash", ["two-ledgers", "restores-in-any-order"]),
     "regions": ("packs", ["cache-of-regions-bit-flips", "cache-of-regions-truncation",
                           "stored-cells-of-regions-bit-flips", "stored-cells-of-regions-truncation"]),
     "pools": ("elastic", ["workers-join", "caches-vanish", "workers-leave", "cache-bit-flips",

@@ -42,6 +42,7 @@ class Shape:
     shared_cache: bool = False
     hostile: bool = False  # Attacks take the place of faults, and memory is limited.
     analyses: bool = False  # They are the targets. The first two maps must be of one size.
+    trash_seconds: int = 0  # A backup is whole only for so long.
     maps: tuple = SMALL_MAPS
 
     @property
@@ -52,13 +53,14 @@ class Shape:
         pools = {} if self.elastic else {"pools": max(1, self.workers // 4)}
         return {"grain_side": self.grain_side, "fan_in": self.fan_in, **pools,
                 "worker_cores": self.worker_cores, "max_pending_jobs_per_user": 8,
-                "collect_every_seconds": 1, "trash_expiry_seconds": 0}
+                "collect_every_seconds": 1, "trash_expiry_seconds": self.trash_seconds}
 
     def kinds(self):
         """The faults that make sense on this shape. Those on imports have trials to themselves."""
         absent = {"folder", "store disk"} if self.s3 else {"s3"}
         absent |= set() if self.clocks else {"clocks"}
         absent |= set() if self.elastic else {"elastic"}
+        absent |= set() if self.trash_seconds else {"trash"}
         absent |= {"packs"} if self.grain_side or self.s3 else set()
         absent |= {"caches"} if self.grain_side or not self.s3 else set()
         return [kind for kind in KINDS if kind not in FAULTS
@@ -68,7 +70,7 @@ class Shape:
 PACKED_MAPS = ("continent:12400x8300", *SMALL_MAPS[1:])
 PAIRED_MAPS = ("continent:8400x400", "typical:8400x400", *SMALL_MAPS[1:])
 SHAPES = {"plain": Shape(), "wide": Shape(workers=24, grain_side=128, fan_in=8),
-          "s3": Shape(s3=True), "clocks": Shape(clocks=True),
+          "s3": Shape(s3=True), "clocks": Shape(clocks=True), "trash": Shape(trash_seconds=3600),
           # Whole packs, as in production: only these are counted from their indexes.
           "packs": Shape(grain_side=0, maps=PACKED_MAPS),
           # With S3 too, workers fetch their shards ahead of the jobs.

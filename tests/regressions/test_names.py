@@ -1,5 +1,6 @@
 """A plan that was made from old records does not undo or miss a newer change to a name."""
 
+import contextlib
 import json
 import socket
 from http.server import BaseHTTPRequestHandler
@@ -35,6 +36,29 @@ def test_c3_a_job_does_not_use_a_legend_that_was_replaced_before_it(cluster, cha
     assert not stale
 
 
+@contextlib.contextmanager
+def paused_node(cluster):
+    """It answers questions, but sits on changes. Yields its URL, and the changes that it was sent."""
+    late = []
+
+    class Node(BaseHTTPRequestHandler):
+        def do_GET(self):
+            got = cluster.request("GET", self.path)
+            self.send_response(got.status_code)
+            self.send_header("Content-Length", len(got.content))
+            self.end_headers()
+            self.wfile.write(got.content)
+
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            late.append((self.command, self.path, dict(self.headers), body))
+
+        do_PUT = do_DELETE = do_POST
+
+    with serving_page(Node) as url:
+        yield url, late
+
+
 def test_c22_an_import_for_a_free_name_does_not_undo_a_later_delete(cluster):
     version = cluster.wait(cluster.submit_synth("land"))["id"]
     cluster.run("maps", "delete", "land")
@@ -48,31 +72,16 @@ def test_c22_an_import_for_a_free_name_does_not_undo_a_later_delete(cluster):
 
 @pytest.mark.parametrize("at_first", [pytest.param("in use", marks=pytest.mark.control), "free"])
 def test_h3_a_late_request_does_not_undo_a_newer_delete(cluster, tmp_path, at_first):
-    late = []
-
-    class PausedNode(BaseHTTPRequestHandler):
-        """It answers questions, but sits on changes."""
-
-        def do_GET(self):
-            got = cluster.request("GET", self.path)
-            self.send_response(got.status_code)
-            self.send_header("Content-Length", len(got.content))
-            self.end_headers()
-            self.wfile.write(got.content)
-
-        def do_PUT(self):
-            late.append((self.path, dict(self.headers), self.rfile.read(int(self.headers["Content-Length"]))))
-
     file = tmp_path / "plots.geojson"
     file.write_text(json.dumps({name: SQUARE[name] for name in ("type", "features")}).replace("500", "5"))
     add = ["regions", "add", "plots", file, "--overwrite"]
     if at_first == "in use":
         cluster.run(*add)
-    with serving_page(PausedNode) as url:
+    with paused_node(cluster) as (url, late):
         assert cluster.run(*add, servers=[url], check=False).returncode == 3
     cluster.run(*add)
     cluster.run("regions", "delete", "plots")
-    path, headers, body = late[0]
+    _, path, headers, body = late[0]
     answer(cluster, "PUT", path, headers=headers, data=body)
     assert answer(cluster, "GET", "/v1/regions").json()["regions"] == [], path
 
@@ -91,6 +100,43 @@ def test_h3_only_the_first_of_the_imports_that_name_revision_0_succeeds(new_clus
         ended = cluster.wait(slow)
     assert (ended["state"], answer(cluster, "GET", "/v1/maps").json()["maps"]) == ("failed", [])
     assert "land" in ended["reason"]
+
+
+def test_h3_a_name_must_have_stayed_free_since_its_list(cluster):
+    def importing(name, since):
+        return answer(cluster, "POST", "/v1/maps", headers=key(),
+                      json={"name": name, "synth": {"size": [50, 50]}, "if_revision": 0, "free_since": since})
+
+    early = answer(cluster, "GET", "/v1/maps").json()["revision"]
+    cluster.wait(cluster.submit_synth("land"))
+    cluster.run("maps", "delete", "land")
+    cluster.run("trash", "purge", answer(cluster, "GET", "/v1/trash").json()["trash"][0]["id"])
+    assert importing("land", early).status_code == 409
+    assert cluster.wait(importing("sea", early).json()["id"])["state"] == "done"
+    late = answer(cluster, "GET", "/v1/maps", B).json()["revision"]
+    assert cluster.wait(importing("land", late).json()["id"])["state"] == "done"
+
+
+@pytest.mark.parametrize("verb", ["purge", "restore"])
+def test_c28_a_late_request_spares_an_item_that_was_deleted_again(cluster, verb):
+    version = cluster.wait(cluster.submit_synth("land"))["id"]
+    cluster.run("maps", "delete", "land")
+    with paused_node(cluster) as (url, late):
+        assert cluster.run("trash", verb, version, servers=[url], check=False).returncode == 3
+    cluster.run("trash", "restore", version)
+    cluster.run("maps", "delete", "land")
+    method, path, headers, body = late[0]
+    assert answer(cluster, method, path, headers=headers, data=body).status_code == 409
+    cluster.run("trash", verb, version)
+
+
+def test_c29_a_repeated_put_of_regions_succeeds_when_nothing_new_is_taken(new_cluster):
+    cluster = new_cluster("--set", "max_ledger_percent_per_user=1", "--set", f"max_ledger_bytes={64 << 20}", workers=1)
+    same = key()
+    first = answer(cluster, "PUT", "/v1/regions/plots", headers=same, json=SQUARE).json()
+    eventually(lambda: cluster.request("PUT", "/v1/regions/more", headers=key(), json=SQUARE).status_code == 429)
+    eventually(lambda: cluster.request("POST", "/v1/tokens", json={"user": "admin", "role": "analyst"}).status_code == 429)
+    assert answer(cluster, "PUT", "/v1/regions/plots", headers=same, json=SQUARE).json().get("revision") == first["revision"]
 
 
 def test_c23_a_repeated_restore_of_a_result_succeeds(new_cluster):

@@ -187,6 +187,56 @@ def test_c17_what_a_young_backup_shows_in_the_trash_is_whole(new_cluster, tmp_pa
         assert cluster.wait(cluster.submit({"raster": "land", "edge_depth": 1})).get("reason") is None
 
 
+@pytest.mark.parametrize("first", ["lists", "restores"])
+def test_c17_the_first_client_after_a_restore_is_offered_only_what_is_whole(new_cluster, bucket, tmp_path, first):
+    cluster = new_cluster(*bucket.options, "--control-nodes", 1, workers=1)
+    gone, whole = (cluster.wait(cluster.submit_synth(name))["id"] for name in ("land", "sea"))
+    for name in "land", "sea":
+        cluster.run("maps", "delete", name)
+    backup = back_up(cluster, tmp_path / "ledger.db")
+    del bucket.objects[next(name for name in bucket.objects.copy() if name.startswith(f"maps/{gone}/"))]
+    cluster.down()
+    ledger(cluster, "restore", backup)
+    ledger(cluster, "take-over")
+    bucket.fault = lambda method, name, _: time.sleep(2) if name in ("maps/", "results/") else None  # The collector is slow.
+    cluster.start(A)
+    if first == "restores":
+        assert answer(cluster, "POST", f"/v1/trash/{gone}/restore").status_code == 404
+    assert [item["id"] for item in answer(cluster, "GET", "/v1/trash").json()["trash"]] == [whole]
+    cluster.run("trash", "restore", whole)
+
+
+def test_c17_a_result_that_was_collected_after_the_backup_is_not_restored(new_cluster, tmp_path):
+    cluster = new_cluster(*QUICK_COLLECTOR, "--set", "result_expiry_seconds=3", workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    gone, whole = (cluster.submit({"raster": "land", "patches": True}) for _ in range(2))
+    eventually(lambda: cluster.wait(gone).get("expired") and cluster.wait(whole).get("expired"))
+    backup = back_up(cluster, tmp_path / "ledger.db")
+    cluster.run("trash", "purge", gone)
+    eventually(lambda: not stored_files(cluster, f"results/{gone}"))
+    restore(cluster, backup)
+    assert [answer(cluster, "POST", f"/v1/trash/{job}/restore").status_code for job in (gone, whole)] == [404, 204]
+
+
+def test_o1_a_deleted_map_keeps_its_time_in_the_trash_while_a_job_is_bound_to_it(new_cluster, tmp_path):
+    cluster = new_cluster(*QUICK_COLLECTOR, "--set", "trash_expiry_seconds=20", workers=1)
+    bound, idle = (cluster.wait(cluster.submit_synth(name))["id"] for name in ("land", "sea"))
+    stop_workers(cluster)
+    job = cluster.submit({"raster": "land", "edge_depth": 1})
+    for name in "land", "sea":
+        cluster.run("maps", "delete", name)
+    eventually(lambda: not stored_files(cluster, f"maps/{idle}"))
+    backup = back_up(cluster, tmp_path / "ledger.db")
+    start_workers(cluster)
+    assert cluster.wait(job)["state"] == "done"
+    let_the_collector_pass(cluster)
+
+    restore(cluster, backup)
+    assert cluster.wait(job).get("reason") is None
+    cluster.run("trash", "purge", bound)
+    eventually(lambda: not stored_files(cluster, f"maps/{bound}"))
+
+
 def test_c20_another_clusters_backup_does_not_take_the_store(new_cluster, tmp_path):
     ours, other = new_cluster(workers=1), new_cluster(workers=1)
     ours.wait(ours.submit_synth("ours"))

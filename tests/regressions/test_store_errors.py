@@ -4,7 +4,9 @@ import json
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from .operator_steps import A, B
+from api_checks import bearer
+
+from .operator_steps import A, B, answer
 from .servers import serving
 
 
@@ -31,6 +33,21 @@ def test_c8_a_control_node_whose_key_was_withdrawn_leaves_its_jobs_to_the_others
     answers = [cluster.request("POST", "/v1/jobs", A, json={"raster": "land"}) for _ in range(5)]
     reasons = [cluster.wait(answer.json()["id"], B).get("reason") for answer in answers if answer.ok]
     assert not any(reasons), reasons
+
+
+def test_c31_a_revocation_does_not_turn_a_503_into_a_final_refusal(new_cluster, bucket):
+    cluster = new_cluster(*bucket.options, "--control-nodes", 1, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    token = answer(cluster, "POST", "/v1/tokens", json={"user": "ann", "role": "analyst"}).json()
+
+    def revoke_and_fail(method, name, _):
+        if method == "PUT" and name.endswith("/request"):
+            cluster.request("DELETE", f"/v1/tokens/{token['id']}")
+            return 503, "ServiceUnavailable"
+
+    bucket.fault = revoke_and_fail
+    long_request = {"raster": "land", "reclass": {str(code): 1 for code in range(1000, 1400)}}
+    assert cluster.request("POST", "/v1/jobs", headers=bearer(token["token"]), json=long_request).status_code == 503
 
 
 def test_c25_an_empty_object_in_a_bucket_is_named_as_damaged(new_cluster, bucket):

@@ -2,9 +2,11 @@
 
 import contextlib
 import json
+import re
 import shutil
 import socket
 import subprocess
+import threading
 import time
 import uuid
 
@@ -246,3 +248,34 @@ def test_k2_a_job_acknowledged_while_the_store_is_down_survives_two_old_disks(ne
         cluster.start("control-2", "worker-0")  # Its disk is good, and has the job.
         if job is not None:
             assert cluster.wait(job, seconds=60)["state"] == "done"
+
+
+def test_c27_good_disks_that_return_as_the_last_node_goes_on_alone_lose_nothing(new_cluster, bucket):
+    cluster = new_cluster(*bucket.options, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    cluster.kill(A, B)
+    mislaid = {node: cluster.copy_disk(node) for node in (A, B)}
+    is_on_its_way, may_land = threading.Event(), threading.Event()
+
+    def delay_the_new_generation(method, name, _):
+        if method == "PUT" and re.search(r"/held_\d{7,}\.", name):
+            is_on_its_way.set()
+            may_land.wait()
+
+    bucket.fault = delay_the_new_generation
+    try:
+        for node in A, B:
+            cluster.replace_disk(node)
+        cluster.start(A, B)
+        assert is_on_its_way.wait(60)
+        cluster.kill(A, B)
+        for node, disk in mislaid.items():
+            cluster.replace_disk(node, disk)
+        cluster.start(A, B)
+        jobs = [id_if_accepted(cluster, "/v1/jobs", {"raster": "land"}, A, seconds=8)]
+    finally:
+        may_land.set()
+    eventually(lambda: any(re.search(r"/held_\d{7,}\.", name) for name in bucket.objects.copy()))
+    jobs.append(cluster.submit({"raster": "land"}, via=C))
+    assert {cluster.wait(job, C)["state"] for job in jobs if job} == {"done"}
+    cluster.wait_until_all_vote()

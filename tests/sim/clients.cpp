@@ -68,6 +68,7 @@ void Clients::run_errand() {
   if (dice_.chance(0.15)) return import_map();
   if (dice_.chance(0.05)) return delete_the_map();
   if (dice_.chance(0.05)) return delete_and_restore_the_map();
+  if (dice_.chance(0.04)) return import_while_the_name_comes_and_goes();
   if (dice_.chance(0.05)) return list_jobs();
   Request& request = judge_.enter(draw_census(++requests_, fleet_.scenario.map, dice_));
   if (fleet_.scenario.has_poison && dice_.chance(0.4)) {
@@ -84,8 +85,24 @@ void Clients::run_errand() {
   submit(request);
 }
 
-void Clients::import_map() {
+void Clients::import_while_the_name_comes_and_goes() {
+  delete_and_restore_the_map();
+  const auto soon = [this](const std::function<void()>& errand) {
+    ++open_errands_;
+    world_.after(dice_.any_scale(2s), [this, errand] {
+      --open_errands_;
+      errand();
+    });
+  };
+  for (int each = 0; each < 2; ++each) {
+    soon([this] { import_map(/*needs_a_free_name=*/true); });
+    soon([this] { delete_the_map(); });
+  }
+}
+
+void Clients::import_map(bool needs_a_free_name) {
   Request& request = judge_.enter(draw_import(++requests_, fleet_.scenario.map, dice_));
+  if (needs_a_free_name) request.body["if_revision"] = 0;
   if (request.body.contains("synth")) return submit(request);
   pursue([this, &request](const Try& call) {
     begin_upload(

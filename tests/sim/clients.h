@@ -12,7 +12,7 @@ class Clients {
   Clients(Fleet& fleet, Judge& judge)
       : fleet_(fleet), judge_(judge), world_(fleet.world), dice_(world_.dice) {}
 
-  void import_map();
+  void import_map(bool needs_a_free_name = false);
 
   // Spreads the scenario's errands over its storm.
   void plan_errands();
@@ -36,6 +36,7 @@ class Clients {
   void follow(const std::string& job_id);
   void cancel(const std::string& job_id);
   void list_jobs();
+  void import_while_the_name_comes_and_goes();
   void delete_the_map();
   void delete_and_restore_the_map();
   bool hear(const Result<JobStatus>& status, uint64_t asked);

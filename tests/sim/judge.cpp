@@ -96,7 +96,12 @@ void Judge::on_named(const Put& put) {
       live_.trash.contains(map.version) ? commits_ : jobs_.at(map.version).accepted;
   world_.require(!live_.maps.contains(map_name) || asked > named_by_,
                  "no old request undoes a newer one", "{} replaced a later map", map.version);
+  const bool needed_a_free_name =
+      asked != commits_ && jobs_.at(map.version).record.if_revision == absent;
+  world_.require(!needed_a_free_name || last_named_ < asked, "no old request undoes a newer one",
+                 "{} took a name that had not stayed free", map.version);
   named_by_ = asked;
+  last_named_ = commits_;
   const auto removed = removed_keys_.lower_bound(map.folder);
   world_.require(removed == removed_keys_.end() || !removed->starts_with(map.folder),
                  "nothing live is collected", "{} got a name after its collection began",
@@ -195,6 +200,7 @@ bool Judge::is_true_reason(const Known& job) const {
     return std::ranges::any_of(damaged_keys_, mentions) ||
            (has_met_damage_twice(job) && names_a_difference_from_a_copy(error.message));
   if (error.problem == Problem::conflict) {
+    if (job.record.if_revision == absent) return last_named_ > job.accepted;
     return job.request->source && live_.maps.contains(map_name) &&
            (job.request->body["overwrite"] == false || named_by_ > job.accepted);
   }

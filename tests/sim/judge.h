@@ -83,6 +83,7 @@ class Judge {
   std::set<std::string> successors_keys_;
   uint64_t ends_ = 0;
   uint64_t commits_ = 0;
+  uint64_t last_named_ = 0;  // The commit that last gave the map its name.
   uint64_t named_by_ = 0;  // The commit that accepted the request which last gave the map its name.
   std::set<std::string> receipts_;
 };

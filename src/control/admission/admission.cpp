@@ -2,6 +2,7 @@
 
 #include "census/class_options.h"
 #include "control/admission/long_requests.h"
+#include "control/freed_names.h"
 #include "control/garbage/tombstones.h"
 #include "control/maps.h"
 #include "control/proof/confirming.h"
@@ -72,6 +73,8 @@ void Admission::judge(const Shared& submission, bool caught_up) {
   const Result<Proposal> proposal = propose(*submission, caught_up);
   if (proposal && has_long_request(proposal->job))
     return store_request(submission, proposal->job.request);
+  if (proposal && proposal->job.free_since != any_revision)
+    return commit_if_still_free(submission, *proposal);
   if (proposal) return commit(submission, *proposal);
   caught_up ? refuse_unless_repeated(submission, proposal.error()) : judge_again(submission);
 }
@@ -158,6 +161,18 @@ void Admission::store_request(const Shared& submission, const std::string& reque
   });
 }
 
+// This only spares a late request its work. The import's end checks it again.
+void Admission::commit_if_still_free(const Shared& submission, const Proposal& proposal) {
+  const auto on_read = [=, this](const Result<std::optional<Entry>>& freed) {
+    if (!freed) return submission->reply(fail(freed.error()));
+    const auto free = check_free_since(proposal.job.map_name, *freed, proposal.job.free_since);
+    if (!free) return refuse_unless_repeated(submission, free.error());
+    const auto current = propose(*submission, /*caught_up=*/true);  // Others took room meanwhile.
+    current ? commit(submission, *current) : judge_again(submission);
+  };
+  context_.ledger.get(keys::freed + keys::maps + proposal.job.map_name, on_read);
+}
+
 // The job's entry in the history stays for months, so the condition that it is absent lets this
 // be sent again after an unknown outcome, even if the job has ended meanwhile.
 void Admission::commit(const Shared& submission, const Proposal& proposal) {
@@ -209,18 +224,26 @@ void Admission::refuse_unless_repeated(const Shared& submission, const Error& re
                                      });
 }
 
+// The token may have been revoked a moment ago, which only a fresh look shows.
 void Admission::repeat_answer(const Shared& submission, const Entry& retry) {
-  const auto first = decode_record<RetryRecord>(retry);
-  if (!first) return submission->reply(fail(first.error()));
+  context_.ledger.catch_up([=, this](const Result<>& caught_up) {
+    const auto job_id = caught_up.and_then([&] { return job_of_repeat(*submission, retry); });
+    job_id ? jobs_.status(*job_id, submission->reply) : submission->reply(fail(job_id.error()));
+  });
+}
+
+Result<std::string> Admission::job_of_repeat(const Case& submission, const Entry& retry) const {
+  TRY(caller_with(context_.live(), submission.caller.token_hash));
+  TRY_ASSIGN(const auto first, decode_record<RetryRecord>(retry));
   // Version 0.2.0 hashed the request as it came.
-  if (first->record.request_hash != submission->request_hash &&
-      first->record.request_hash != hash_of(*submission, submission->request)) {
-    return submission->reply(fail(Problem::conflict,
-                                  "That Idempotency-Key made job {} from a different request; use "
-                                  "a new key for a new job.",
-                                  first->record.job_id));
+  if (first.record.request_hash == submission.request_hash ||
+      first.record.request_hash == hash_of(submission, submission.request)) {
+    return first.record.job_id;
   }
-  answer_with(submission, first->record.job_id);
+  return fail(Problem::conflict,
+              "That Idempotency-Key made job {} from a different request; use a new key for a new "
+              "job.",
+              first.record.job_id);
 }
 
 void Admission::answer_with(const Shared& submission, const std::string& job_id) {

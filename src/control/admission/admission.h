@@ -49,10 +49,12 @@ class Admission {
   [[nodiscard]] Result<Proposal> propose(const Case& submission, bool caught_up) const;
   [[nodiscard]] Result<> check_ceilings(const std::string& user, uint32_t margin) const;
   void store_request(const Shared& submission, const std::string& request);
+  void commit_if_still_free(const Shared& submission, const Proposal& proposal);
   void commit(const Shared& submission, const Proposal& proposal);
   void on_answer(const Shared& submission, const Result<Answer>& answer);
   void refuse_unless_repeated(const Shared& submission, const Error& refusal);
   void repeat_answer(const Shared& submission, const Entry& retry);
+  [[nodiscard]] Result<std::string> job_of_repeat(const Case& submission, const Entry& retry) const;
   void answer_with(const Shared& submission, const std::string& job_id);
 
   Context& context_;

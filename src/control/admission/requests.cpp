@@ -61,6 +61,19 @@ Result<Replaces> take_overwrite(Json& request, const Caller& caller) {
   return caller.is_admin() ? Replaces::any_map : Replaces::own_map;
 }
 
+Result<> take_free_since(Json& request, JobRecord& import) {
+  if (!request.contains("free_since")) return {};
+  const Json since = request["free_since"];
+  request.erase("free_since");
+  if (!since.is_number_integer() || since.get<Revision>() < absent ||
+      import.if_revision != absent) {
+    return fail(Problem::bad_input,
+                "free_since must be the revision of the list of maps, and needs if_revision 0.");
+  }
+  import.free_since = since.get<Revision>();
+  return {};
+}
+
 Result<> take_if_revision(const LiveRecords& live, Json& request, Proposal& proposal) {
   if (!request.contains("if_revision")) return {};
   const Json wanted = request["if_revision"];
@@ -186,6 +199,7 @@ Result<Proposal> propose_import(const Context& context, const Caller& caller, Js
   TRY_ASSIGN(proposal.job.map_name, take_map_name(request, "name"));
   TRY_ASSIGN(proposal.job.replaces, take_overwrite(request, caller));
   TRY(take_if_revision(context.live(), request, proposal));
+  TRY(take_free_since(request, proposal.job));
   TRY_ASSIGN(Json source, import_source_from(request, context.settings));
   TRY(check_may_take_name(context.live(), proposal.job));
   TRY(check_room_in_trash(context, caller.user));

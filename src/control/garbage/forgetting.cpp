@@ -42,7 +42,9 @@ Result<> forget_where(KeyValue& ledger, const std::string& prefix, IsOld is_old)
     Transaction forgetting;
     for (const Entry& entry : entries) {
       const auto stored = decode_record<Record>(entry);
-      if (stored && is_old(stored->record)) forgetting.removals.push_back(entry.key);
+      if (!stored || !is_old(entry.key, stored->record)) continue;
+      forgetting.conditions.push_back({entry.key, entry.revision});
+      forgetting.removals.push_back(entry.key);
     }
     if (!forgetting.removals.empty()) TRY(ledger.transact(forgetting));
     if (entries.size() < page.limit) return {};
@@ -52,7 +54,7 @@ Result<> forget_where(KeyValue& ledger, const std::string& prefix, IsOld is_old)
 
 Result<> forget_closed_uploads(KeyValue& ledger, const Inventory& inventory) {
   const auto with_folders = ids_with_folders(inventory);
-  return forget_where<ClosedUploadRecord>(ledger, keys::closed, [&](const auto& closed) {
+  return forget_where<ClosedUploadRecord>(ledger, keys::closed, [&](auto& /*key*/, auto& closed) {
     return !with_folders.contains(closed.upload_id) &&
            has_passed(late_writes_end_after, closed.due_clock_ms, inventory.clock_ms);
   });
@@ -84,7 +86,11 @@ Result<int> forget_old_jobs(KeyValue& ledger, const Inventory& inventory, Ledger
 }
 
 Result<> forget_old_receipts(KeyValue& ledger, const Inventory& inventory, Duration expiry) {
-  return forget_where<ReceiptRecord>(ledger, keys::receipts, [&](const auto& receipt) {
+  TRY(forget_where<FreedRecord>(ledger, keys::freed, [&](auto& key, auto& freed) {
+    return has_passed(expiry, freed.made_clock_ms, inventory.clock_ms) &&
+           !inventory.keys_being_imported.contains(key.substr(keys::freed.size()));
+  }));
+  return forget_where<ReceiptRecord>(ledger, keys::receipts, [&](auto& /*key*/, auto& receipt) {
     return has_passed(expiry, receipt.made_clock_ms, inventory.clock_ms);
   });
 }

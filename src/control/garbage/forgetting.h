@@ -22,7 +22,8 @@ struct LedgerSlice {
 [[nodiscard]] Result<int> forget_old_jobs(KeyValue& ledger, const Inventory& inventory,
                                           LedgerSlice slice, Duration job_expiry);
 
-// Blocks. Removes the receipts for changes to names (name_change.h) that are older than `expiry`.
+// Blocks. Removes the receipts for changes to names (name_change.h), and the records of deletes
+// (freed_names.h), that are older than `expiry`.
 [[nodiscard]] Result<> forget_old_receipts(KeyValue& ledger, const Inventory& inventory,
                                            Duration expiry);
 

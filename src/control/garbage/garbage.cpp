@@ -51,6 +51,29 @@ Result<> expire_if_old(Stored<JobRecord> job, uint64_t clock_ms, KeyValue& ledge
   return {};
 }
 
+// A backup may show a job as pending, so a deleted map's time in the trash must not run while a job
+// is bound to it. The clock is a condition, since an item that has once been due must stay so.
+Result<> prolong_maps_in_use(KeyValue& ledger, const LiveRecords& live,
+                             const ControlSettings& settings) {
+  std::set<std::string> versions;
+  for (const auto& [id, job] : live.pending) {
+    for (const BoundMap& map : job.record.maps) versions.insert(map.version);
+  }
+  const uint64_t clock_ms = live.clock.record.clock_ms;
+  const uint64_t due_clock_ms = end_of_trash_time(settings, clock_ms);
+  for (const std::string& version : versions) {
+    const auto* item = find_in(live.trash, version);
+    if (!item || item->record.due_clock_ms <= clock_ms) continue;
+    if (item->record.due_clock_ms >= due_clock_ms) continue;
+    TrashRecord prolonged = item->record;
+    prolonged.due_clock_ms = due_clock_ms;
+    const std::string key = keys::trash + version;
+    TRY(ledger.transact({.conditions = {{key, item->revision}, {keys::clock, live.clock.revision}},
+                         .puts = {{key, encode_record(prolonged)}}}));
+  }
+  return {};
+}
+
 void note_uses(const LiveRecords& live, Inventory& inventory) {
   std::set<std::string>& in_use = inventory.folders_in_use;
   for (const auto& [name, map] : live.maps) in_use.insert(map.record.folder);
@@ -58,6 +81,8 @@ void note_uses(const LiveRecords& live, Inventory& inventory) {
     in_use.insert(upload_folder(set.record.upload_id));
   for (const auto& [id, upload] : live.uploads) in_use.insert(upload_folder(id));
   for (const auto& [id, job] : live.pending) {
+    if (job.record.kind == JobKind::import)
+      inventory.keys_being_imported.insert(keys::maps + job.record.map_name);
     for (const BoundMap& map : job.record.maps) in_use.insert(map.folder);
     for (const std::string& upload : uploads_of(job.record)) in_use.insert(upload_folder(upload));
   }
@@ -144,6 +169,7 @@ Result<Inventory> take_inventory(KeyValue& ledger, Store& store, const ControlSe
                                         : live.pending.contains(suspect.id);
   });
   TRY(close_old_uploads(ledger, live, settings));
+  TRY(prolong_maps_in_use(ledger, live, settings));
   return found;
 }
 

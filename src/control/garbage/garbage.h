@@ -32,9 +32,10 @@ struct Suspect {
 
 struct Inventory {
   std::vector<Suspect> suspects;
-  std::set<std::string> folders_in_use;  // Also those in the trash that are not yet due.
-  std::set<std::string> kept_folders;    // See kept_folders.h.
-  std::set<std::string> held_folders;    // See hold.h.
+  std::set<std::string> folders_in_use;       // Also those in the trash that are not yet due.
+  std::set<std::string> kept_folders;         // See kept_folders.h.
+  std::set<std::string> held_folders;         // See hold.h.
+  std::set<std::string> keys_being_imported;  // Of the maps that pending imports are to make.
   Table<TrashRecord> due_trash;
   uint64_t clock_ms = 0;
 
@@ -45,7 +46,8 @@ struct Inventory {
 
 [[nodiscard]] bool has_passed(Duration span, uint64_t since_clock_ms, uint64_t clock_ms);
 
-// Also closes the uploads that have been open for too long, for the next inventory to find.
+// Also closes the uploads that have been open for too long, for the next inventory to find, and
+// keeps the maps of pending jobs in the trash.
 [[nodiscard]] Result<Inventory> take_inventory(KeyValue& ledger, Store& store,
                                                const ControlSettings& settings);
 

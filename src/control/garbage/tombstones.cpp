@@ -9,6 +9,7 @@ namespace {
 Put entry_in_trash(const Context& context, const std::string& id, TrashRecord trash) {
   trash.due_clock_ms = end_of_trash_time(context.settings, context.live().clock.record.clock_ms);
   trash.deleted_ms = context.surroundings.wall_clock_ms();
+  trash.generation = context.live().generation;
   return {keys::trash + id, encode_record(trash)};
 }
 

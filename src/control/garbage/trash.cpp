@@ -6,6 +6,8 @@
 #include "control/maps.h"
 #include "control/names.h"
 #include "control/region_sets.h"
+#include "control/store_layout.h"
+#include "control/whole.h"
 #include "ledger/keys.h"
 
 namespace patchcensus {
@@ -32,11 +34,16 @@ tl::unexpected<Error> not_in_trash(const std::string& id) {
               id);
 }
 
+Revision revision_of(const Stored<TrashRecord>& item) {
+  return shown_revision(item.created, item.record.generation);
+}
+
 Result<Stored<TrashRecord>> find_item(const LiveRecords& live, const Caller& caller,
-                                      const std::string& id) {
+                                      const std::string& id, Revision if_revision) {
   const auto* item = find_in(live.trash, id);
   if (!item) return not_in_trash(id);
   TRY(check_restorable(live, caller, id, item->record.owner(), item->record.due_clock_ms));
+  TRY(check_revision(item->record.name(), revision_of(*item), if_revision));
   return *item;
 }
 
@@ -62,9 +69,11 @@ Result<Put> named_again(const Context& context, const Caller& caller, TrashRecor
   return Put{keys::region_sets + name, encode_record(item.region_set)};
 }
 
-Result<Transaction> restoring_item(const Context& context, const Caller& caller,
+Result<Transaction> restoring_item(const Context& context, const NameChange& change,
                                    const std::string& id, const std::string& name) {
-  TRY_ASSIGN(const auto item, find_item(context.live(), caller, id));
+  const Caller& caller = change.caller;
+  const Revision if_revision = change.if_revision == absent ? any_revision : change.if_revision;
+  TRY_ASSIGN(const auto item, find_item(context.live(), caller, id, if_revision));
   TRY_ASSIGN(const Put put,
              named_again(context, caller, item.record, name.empty() ? item.record.name() : name));
   Transaction restoring = removal_of(keys::trash + id, item.revision);
@@ -74,20 +83,56 @@ Result<Transaction> restoring_item(const Context& context, const Caller& caller,
   return restoring;
 }
 
-// The result's time begins again.
-Result<Transaction> restoring_result(const LiveRecords& live, const Caller& caller,
-                                     const std::string& id, const std::vector<Entry>& found) {
-  if (found.empty()) return not_in_trash(id);
-  TRY_ASSIGN(auto stored, decode_record<JobRecord>(found.front()));
-  JobRecord& job = stored.record;
+Result<JobRecord> job_to_restore(const LiveRecords& live, const Caller& caller,
+                                 const std::string& id, const std::optional<Entry>& ended) {
+  if (!ended) return not_in_trash(id);
+  TRY_ASSIGN(const auto stored, decode_record<JobRecord>(*ended));
+  const JobRecord& job = stored.record;
   // An import's id stands for its map, which restoring the import's report would not bring back.
   if (!job.expired || job.kind == JobKind::import) return not_in_trash(id);
   TRY(check_restorable(live, caller, id, job.user, job.due_clock_ms));
-  job.expired = false;
-  job.ended_clock_ms = live.clock.record.clock_ms;
-  return Transaction{
-      .conditions = {{keys::ended + id, stored.revision}, {keys::clock, live.clock.revision}},
-      .puts = {{keys::ended + id, encode_record(job)}}};
+  return job;
+}
+
+Result<> check_not_collected(Store& store, const JobRecord& job) {
+  const std::string folder = result_folder(job.id, job.attempt);
+  auto whole = read_result(store, folder).and_then([&](const ResultFile& result) {
+    return check_whole(store, folder, result.outputs, result.entries);
+  });
+  if (whole || whole.error().problem != Problem::damaged) return whole;
+  return fail(Problem::not_found, "The files of {} are gone, so it cannot be restored.", job.id);
+}
+
+// The result's time begins again.
+void commit_restoring(Context& context, const NameChange& change, const std::string& request,
+                      const std::string& id, const Result<>& whole, const Reply<Revision>& reply) {
+  const auto plan = [=, &context](const std::optional<Entry>& ended) -> Result<Transaction> {
+    const LiveRecords& live = context.live();
+    TRY_ASSIGN(JobRecord job, job_to_restore(live, change.caller, id, ended));
+    TRY(whole);
+    job.expired = false;
+    job.ended_clock_ms = live.clock.record.clock_ms;
+    return Transaction{.conditions = {{keys::clock, live.clock.revision}},
+                       .puts = {{keys::ended + id, encode_record(job)}}};
+  };
+  commit_name_change(context, change, request, keys::ended + id, plan, reply);
+}
+
+// A ledger that was restored from a backup may show time left for a result that has been collected.
+void restore_result(Context& context, const NameChange& change, const std::string& request,
+                    const std::string& id, const Reply<Revision>& reply) {
+  const auto commit = [=, &context](const Result<>& whole) {
+    commit_restoring(context, change, request, id, whole, reply);
+  };
+  if (context.proof().generation() == 0) return commit({});
+  context.ledger.get(keys::ended + id, [=, &context](const Result<std::optional<Entry>>& ended) {
+    if (!ended) return reply(fail(ended.error()));
+    const auto job = job_to_restore(context.live(), change.caller, id, *ended);
+    if (!job) return commit(fail(job.error()));
+    context.trash_gate.offload(
+        change.caller.user, [&context, job] { return check_not_collected(context.store, *job); },
+        commit);
+  });
 }
 
 // Gives up the job's uploads and its result. The result is due from the moment that it ended, which
@@ -117,22 +162,20 @@ Result<Transaction> purging_result(const LiveRecords& live, const Caller& caller
   return purging;
 }
 
-using ResultChange = decltype(&restoring_result);
-
 // Ended jobs are not in the mirror, so each try reads the job anew.
-void change_result(Context& context, const Caller& caller, const std::string& id, ResultChange plan,
-                   const Reply<>& reply) {
+void purge_result(Context& context, const Caller& caller, const std::string& id,
+                  const Reply<>& reply) {
   const auto on_written = [=, &context](const Result<Answer>& answer) {
     if (!answer) return reply(fail(answer.error()));
     if (answer->held) return reply({});
     context.ledger.catch_up([=, &context](const Result<>& caught_up) {
-      caught_up ? change_result(context, caller, id, plan, reply) : reply(caught_up);
+      caught_up ? purge_result(context, caller, id, reply) : reply(caught_up);
     });
   };
   const auto on_read = [=, &context](const Result<Answer>& answer) {
     if (!answer) return reply(fail(answer.error()));
-    const auto change = on_behalf_of(caller, context.live(),
-                                     plan(context.live(), caller, id, answer->found.front()));
+    const auto change = on_behalf_of(
+        caller, context.live(), purging_result(context.live(), caller, id, answer->found.front()));
     change ? context.ledger.transact(*change, on_written) : reply(fail(change.error()));
   };
   context.ledger.transact_patiently({.reads = {{.key = keys::ended + id}}}, on_read);
@@ -145,7 +188,7 @@ std::vector<TrashItem> list_trash(const LiveRecords& live, const Caller& caller)
   for (const auto& [id, item] : live.trash) {
     const uint64_t left_ms = time_left_ms(live, item.record.due_clock_ms);
     if (left_ms > 0 && caller.may_act_for(item.record.owner())) {
-      items.push_back({id, item.record, left_ms});
+      items.push_back({id, item.record, left_ms, revision_of(item)});
     }
   }
   std::ranges::stable_sort(items, std::greater(),
@@ -157,34 +200,35 @@ void restore_from_trash(Context& context, const NameChange& change, const std::s
                         const std::string& name, const Reply<>& reply) {
   const Caller caller = change.caller;
   const auto plan = [=, &context]() -> Result<Transaction> {
-    TRY_ASSIGN(Transaction restoring, restoring_item(context, caller, id, name));
+    TRY_ASSIGN(Transaction restoring, restoring_item(context, change, id, name));
     // Deleting is never refused, so this is what bounds the receipts of one who does both in turn.
     TRY(context.ledger_quota.check(caller.user));
     return restoring;
   };
+  const std::string request = fmt::format("restore {} {}", id, name);
+  const auto done = [reply](const Result<Revision>& restored) {
+    restored ? reply({}) : reply(fail(restored.error()));
+  };
   const auto or_else_a_result = [=, &context](const Result<Revision>& restored) {
-    if (restored) return reply({});
-    if (restored.error().problem != Problem::not_found) {
-      return reply(fail(restored.error()));
-    }
-    change_result(context, caller, id, restoring_result, reply);
+    if (restored || restored.error().problem != Problem::not_found) return done(restored);
+    restore_result(context, change, request, id, done);
   };
   context.ledger_quota.prepare(caller.user, [=, &context](const Result<>& prepared) {
-    if (!prepared) return reply(prepared);
-    commit_name_change(context, change, fmt::format("restore {} {}", id, name), plan,
-                       or_else_a_result);
+    prepared ? commit_name_change(context, change, request, plan, or_else_a_result)
+             : reply(prepared);
   });
 }
 
-void purge_from_trash(Context& context, const Caller& caller, const std::string& id,
+void purge_from_trash(Context& context, const NameChange& change, const std::string& id,
                       const Reply<>& reply) {
+  const Caller& caller = change.caller;
   // A map has the id of its import, whose upload may still be there once the map is gone.
   const auto* listed = find_in(context.live().trash, id);
   if (!listed || time_left_ms(context.live(), listed->record.due_clock_ms) == 0) {
-    return change_result(context, caller, id, purging_result, reply);
+    return purge_result(context, caller, id, reply);
   }
-  const auto plan = [&context, caller, id]() -> Result<Transaction> {
-    TRY_ASSIGN(auto item, find_item(context.live(), caller, id));
+  const auto plan = [&context, change, id]() -> Result<Transaction> {
+    TRY_ASSIGN(auto item, find_item(context.live(), change.caller, id, change.if_revision));
     item.record.due_clock_ms = context.live().clock.record.clock_ms;
     item.record.purged = true;
     return Transaction{.conditions = {{keys::trash + id, item.revision}},
@@ -206,7 +250,8 @@ Result<> check_room_in_trash(const Context& context, const std::string& user) {
   if (items < max_items_per_user && bytes <= most_bytes) return {};
   return fail(Problem::conflict,
               "Your trash holds {} items of {} bytes, and may hold {} of {}; make room with "
-              "`patchcensus trash purge ID`.",
+              "`patchcensus trash purge ID`. A purged item counts as one until its files are gone, "
+              "and for 15 minutes at least.",
               items, bytes, max_items_per_user, most_bytes);
 }
 

@@ -12,19 +12,21 @@ namespace patchcensus {
 struct TrashItem {
   std::string id;
   TrashRecord record;
-  uint64_t left_ms = 0;  // Of the cluster's running time.
+  uint64_t left_ms = 0;        // Of the cluster's running time.
+  Revision revision = absent;  // Of the delete. An item that is deleted again has another.
 };
 
 // What the caller can still restore, newest first. Expired results are not listed.
 [[nodiscard]] std::vector<TrashItem> list_trash(const LiveRecords& live, const Caller& caller);
 
 // `id` is an item's, or that of a job whose result has expired. An empty `name` means the old one.
-// The name must be free, so `if_revision` is not looked at.
+// The name must be free in any case, so `if_revision` is the item's, and 0 is not looked at.
 void restore_from_trash(Context& context, const NameChange& change, const std::string& id,
                         const std::string& name, const Reply<>& reply);
 
-// Gives up an item before its time, to make room.
-void purge_from_trash(Context& context, const Caller& caller, const std::string& id,
+// Gives up an item before its time, to make room. `if_revision` is the item's, or `absent` if the
+// id must not be that of an item.
+void purge_from_trash(Context& context, const NameChange& change, const std::string& id,
                       const Reply<>& reply);
 
 // Whether the user may store more. Deleting is never refused, so this is what bounds the trash.

@@ -10,6 +10,7 @@
 #include "control/scheduling/ending.h"
 #include "control/store_layout.h"
 #include "control/whole.h"
+#include "ledger/keys.h"
 #include "store/circuit_breaker.h"
 #include "store/promised.h"
 
@@ -25,20 +26,13 @@ constexpr Duration ledger_retry_pause = 20ms;
 // The job has every output that it asked for, and the store has every part of those and its result.
 Result<> check_result_is_whole(Store& store, const JobRecord& job, const std::string& folder,
                                const Outcome& outcome) {
-  std::vector<std::string> keys{result_key(folder)};
-  for (const EntryPart& part : outcome.entries.parts) {
-    keys.push_back(entry_part_key(folder, part.checksum));
-  }
   for (const auto& [name, kind] : job.outputs) {
     if (std::ranges::count(outcome.outputs, name, &StoredOutput::name) == 0) {
       return fail(Problem::failed, "The job made no output '{}'; please report this as a bug.",
                   name);
     }
   }
-  for (const StoredOutput& output : outcome.outputs) {
-    for (const OutputPart& part : output.parts) keys.push_back(output.key_of(part));
-  }
-  return check_present(store, folder, keys);
+  return check_whole(store, folder, outcome.outputs, outcome.entries);
 }
 
 Result<> store_result(Store& store, const JobRecord& job, const std::string& attempt,
@@ -242,7 +236,16 @@ void Attempt::on_saved(const Result<Manifest>& saved) {
   if (job_.record.kind != JobKind::import) {
     return end([this] { return ending_as_done(context_, job_, name_); });
   }
-  end([this, map = imported_map(*saved)] { return ending_of_import(context_, job_, name_, map); });
+  end_import(imported_map(*saved));
+}
+
+void Attempt::end_import(const MapRecord& map) {
+  const auto again = [this, map] { end_import(map); };
+  const auto on_read = [this, map, again](const Result<std::optional<Entry>>& freed) {
+    if (!freed) return context_.loop.after(ledger_retry_pause, while_alive(again));
+    try_to_end(ending_of_import(context_, job_, name_, map, *freed), again);
+  };
+  context_.ledger.get(keys::freed + keys::maps + map.name, while_alive(on_read));
 }
 
 MapRecord Attempt::imported_map(const Manifest& manifest) const {
@@ -272,14 +275,19 @@ void Attempt::end_as_failed(const Error& error) {
   end([this, error] { return ending_as_failed(context_, job_, error); });
 }
 
+void Attempt::end(const std::function<Transaction()>& plan) {
+  try_to_end(plan(), [this, plan] { end(plan); });
+}
+
 // The scheduler drops this attempt as soon as the job's record is gone or changed, whoever did it.
 // So whatever the answer, an attempt that is still alive after catching up must try again.
-void Attempt::end(const std::function<Transaction()>& plan) {
-  const auto again = while_alive([this, plan](const Result<>& /*caught_up*/) {
-    context_.loop.after(ledger_retry_pause, while_alive([this, plan] { end(plan); }));
+void Attempt::try_to_end(Transaction ending, const std::function<void()>& again) {
+  const auto later = while_alive([this, again](const Result<>& /*caught_up*/) {
+    context_.loop.after(ledger_retry_pause, while_alive(again));
   });
-  context_.ledger.transact(plan(), while_alive([this, again](const Result<Answer>& /*answer*/) {
-                             context_.ledger.catch_up(again);
+  context_.ledger.transact(std::move(ending),
+                           while_alive([this, later](const Result<Answer>& /*answer*/) {
+                             context_.ledger.catch_up(later);
                            }));
 }
 

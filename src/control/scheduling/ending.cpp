@@ -1,7 +1,7 @@
 #include "control/scheduling/ending.h"
 
+#include "control/freed_names.h"
 #include "control/garbage/tombstones.h"
-#include "control/name_change.h"
 #include "ledger/keys.h"
 
 namespace patchcensus {
@@ -24,12 +24,21 @@ Transaction ending(const Context& context, JobRecord ended, Revision fence) {
   return transaction;
 }
 
-Result<> check_not_overtaken(const Stored<MapRecord>* holder, const Stored<JobRecord>& import) {
-  if (!holder || std::min(holder->record.accepted, holder->revision) < import.created) return {};
+Result<> check_stayed_free(const Stored<JobRecord>& import, const std::optional<Entry>& freed) {
+  const JobRecord& job = import.record;
+  if (job.if_revision != absent) return {};
+  if (freed && freed->revision > import.created) return changed_meanwhile(job.map_name);
+  return check_free_since(job.map_name, freed, job.free_since);
+}
+
+// A restored map has no `accepted`. Its name was free until then, so its key is as old as that.
+Result<> check_not_overtaken(const Stored<MapRecord>& holder, const Stored<JobRecord>& import) {
+  const bool was_restored = holder.record.accepted == MapRecord().accepted;
+  if ((was_restored ? holder.created : holder.record.accepted) < import.created) return {};
   return fail(Problem::conflict,
               "A later request gave the name {} to the version {}, which stays; import again to "
               "replace it.",
-              holder->record.name, holder->record.version);
+              holder.record.name, holder.record.version);
 }
 
 }  // namespace
@@ -77,7 +86,8 @@ Transaction counting_a_crash(const Context& context, Stored<JobRecord> job,
 }
 
 Transaction ending_of_import(const Context& context, const Stored<JobRecord>& job,
-                             const std::string& attempt, MapRecord map) {
+                             const std::string& attempt, MapRecord map,
+                             const std::optional<Entry>& freed) {
   const LiveRecords& live = context.live();
   const auto* holder = find_in(live.maps, map.name);
   map.accepted = job.created;
@@ -87,13 +97,15 @@ Transaction ending_of_import(const Context& context, const Stored<JobRecord>& jo
       live.check_readable(naming.key).and_then([&] { return check_reads_back(naming); });
   if (!readable) return ending_as_failed(context, job, readable.error());
   const Result<> free = check_may_take_name(live, job.record).and_then([&] {
-    return check_not_overtaken(holder, job);
+    return holder ? check_not_overtaken(*holder, job) : check_stayed_free(job, freed);
   });
   Transaction transaction =
       free ? ending_as_done(context, job, attempt) : ending_as_failed(context, job, free.error());
   if (free) transaction.puts.push_back(naming);
   if (free && holder) transaction.puts.push_back(tombstone_of(context, holder->record));
   transaction.conditions.push_back({naming.key, holder ? holder->revision : absent});
+  transaction.conditions.push_back(
+      {keys::freed + keys::maps + map.name, freed ? freed->revision : absent});
   return transaction;
 }
 

@@ -20,8 +20,10 @@ namespace patchcensus {
 // Done, and the name now means `map`. Or failed, if the name no longer has the revision that the
 // import named, or has gone to a map that it may not replace. Even without a revision, an import
 // spares a map whose own import, or whose restoring, was accepted after it.
+// `freed` is the name's last delete (control/freed_names.h).
 [[nodiscard]] Transaction ending_of_import(const Context& context, const Stored<JobRecord>& job,
-                                           const std::string& attempt, MapRecord map);
+                                           const std::string& attempt, MapRecord map,
+                                           const std::optional<Entry>& freed);
 
 // Whether an import may take its name, as things stand.
 [[nodiscard]] Result<> check_may_take_name(const LiveRecords& live, const JobRecord& import);

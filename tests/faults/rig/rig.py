@@ -13,7 +13,8 @@ WHY_MISSING = {"network": "root, namespaces and nftables", "delay": "root, iptab
                "disks": "root and a mount namespace", "clocks": "root and libfaketime",
                "store disk": "root and a mount namespace", "s3": "Ceph's radosgw",
                "packs": "whole packs in a folder", "caches": "whole packs and Ceph's radosgw",
-               "elastic": "pools that follow the number of workers"}
+               "elastic": "pools that follow the number of workers",
+               "trash": "a folder as the store, and a trash that keeps things"}
 
 
 class Rig(contextlib.ExitStack):
@@ -38,6 +39,8 @@ class Rig(contextlib.ExitStack):
         self.callback(self.cluster.kill, self.cluster.nodes)
         if self._shape.grain_side == 0:
             self.has.add("packs" if "folder" in self.has else "caches")
+        if self._shape.trash_seconds and "folder" in self.has:
+            self.has.add("trash")
         if self._shape.elastic:
             self.has.add("elastic")
         if self._isolated:

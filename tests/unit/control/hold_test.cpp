@@ -91,7 +91,7 @@ TEST_F(HoldTest, APurgeStillFreesTheStore) {
   ASSERT_TRUE(await<Revision>([&](auto reply) { delete_map(context, {admin}, "land", reply); }));
   ASSERT_TRUE(hold_present_folders(*store, "first"));
   for (const std::string& id : {import.id, census.id}) {
-    ASSERT_TRUE(await<void>([&](auto reply) { purge_from_trash(context, admin, id, reply); }));
+    ASSERT_TRUE(await<void>([&](auto reply) { purge_from_trash(context, {admin}, id, reply); }));
   }
   EXPECT_EQ(dead_at(0h), (Folders{map_folder(import.id, import.attempt),
                                   result_folder(census.id, census.attempt),

@@ -34,7 +34,7 @@ TEST_F(CollectorTest, AUserWhoseResultsFillTheirRoomMustGiveOneUp) {
 
   const auto purge = [&](const Caller& caller) {
     return await<void>(
-        [&](auto reply) { purge_from_trash(node.control.context, caller, large, reply); });
+        [&](auto reply) { purge_from_trash(node.control.context, {caller}, large, reply); });
   };
   EXPECT_EQ(purge({.user = "ann"}).error().problem, Problem::denied);
   ASSERT_TRUE(purge(admin));

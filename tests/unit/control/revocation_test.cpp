@@ -59,8 +59,8 @@ TEST_F(RevocationTest, NoChangeCommitsAfterItsTokenIsRevoked) {
     restore_from_trash(context, {eve}, trashed, "former", reply);
   });
   for (const std::string& id : {trashed, done}) {
-    expect_refusal<void>(node,
-                         [&](auto eve, auto reply) { purge_from_trash(context, eve, id, reply); });
+    expect_refusal<void>(
+        node, [&](auto eve, auto reply) { purge_from_trash(context, {eve}, id, reply); });
   }
   expect_refusal<JobStatus>(
       node, [&](auto eve, auto reply) { node.control.jobs.cancel(eve, pending, reply); });
@@ -75,6 +75,18 @@ TEST_F(RevocationTest, NoChangeCommitsAfterItsTokenIsRevoked) {
   });
   expect_refusal<void>(
       node, [&](auto eve, auto reply) { node.control.tokens.revoke(eve, kept.record.id, reply); });
+}
+
+TEST_F(RevocationTest, ARepeatedKeyDoesNotShowItsJobToARevokedToken) {
+  Node& node = add_node();
+  finish(node, submit_import(node));
+  const Caller eve = identify(node, create_admin(node, "eve").secret).value();
+  const Submission submission{eve, "a key", false, {{"raster", "land"}}};
+  ASSERT_TRUE(submit(node, submission));
+  ASSERT_TRUE(etcd.transact({.removals = {keys::tokens + eve.token_hash}}));
+  const auto repeated = submit(node, submission);
+  ASSERT_FALSE(repeated);
+  EXPECT_EQ(repeated.error().problem, Problem::denied);
 }
 
 TEST_F(RevocationTest, AFileDoesNotPassUnderAnotherTokenOfItsUser) {

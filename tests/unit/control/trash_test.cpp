@@ -90,7 +90,7 @@ TEST_F(TrashTest, NoRecordIsCommittedThatDoesNotReadBack) {
   }));
   const std::string id = submit_import(node);
   const Transaction ending = ending_of_import(
-      node.control.context, node.control.context.live().pending.at(id), "attempt", map);
+      node.control.context, node.control.context.live().pending.at(id), "attempt", map, {});
   ASSERT_TRUE(etcd.transact(ending).value().held);
   EXPECT_EQ(end_of(node, id).state, JobState::failed);
   EXPECT_FALSE(etcd.get(keys::maps + "land").value());
@@ -178,7 +178,7 @@ TEST_F(TrashTest, AFullTrashStopsImportsUntilItIsPurged) {
   const Json again = Json::parse(R"({"name": "land", "synth": {"size": [9, 9]}})");
   EXPECT_EQ(submit(node, {admin, "", true, again}).error().problem, Problem::conflict);
   ASSERT_TRUE(await<void>(
-      [&](auto reply) { purge_from_trash(node.control.context, admin, import.id, reply); }));
+      [&](auto reply) { purge_from_trash(node.control.context, {admin}, import.id, reply); }));
   EXPECT_TRUE(submit(node, {admin, "", true, again}));
   run_until([&] { return !stored(map_folder(import.id, import.attempt)); });
 }

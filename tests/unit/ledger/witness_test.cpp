@@ -33,6 +33,17 @@ TEST_F(WitnessTest, EachNodesMarkIsTheHighestThatAnybodyRecorded) {
   EXPECT_THAT(marks_for_a_newcomer(), ElementsAre(LogPosition{3, 80}, LogPosition{2, 100}, none));
 }
 
+TEST_F(WitnessTest, ANodeThatStepsBackInSeesThatAnotherGoesOnAlone) {
+  ASSERT_TRUE(ann.record(Marks(3, LogPosition{2, 9})) && bob.refresh() && bob.stand_aside(1));
+  ASSERT_TRUE(ann.announce_going_alone(0, "first") && ann.announce_going_alone(0, "second"));
+  ASSERT_TRUE(ann.withdraw_going_alone(0, "second") && ann.tidy() && ann.tidy());
+  ASSERT_TRUE(bob.step_back_in(1));
+  EXPECT_TRUE(bob.is_going_alone(0));
+
+  ASSERT_TRUE(ann.record(Marks(3, LogPosition{terms_per_generation, 10})) && bob.refresh());
+  EXPECT_FALSE(bob.is_going_alone(0));
+}
+
 TEST_F(WitnessTest, TidyingLosesNoMark) {
   ASSERT_TRUE(store->put("ledger/cluster/held_9.9_9.9_9.9.0123.tmp", ""));
   for (uint64_t index = 1; index <= 20; ++index) {

@@ -1,5 +1,5 @@
 // Imports a map from the reader's files or from a URL. If that fails or is stopped, nothing remains.
-import { finished, newKey, post, Refusal, send } from "./client";
+import { finished, get, newKey, post, Refusal, send } from "./client";
 import type { Job } from "./types";
 
 const PIECE_BYTES = 4 << 20;
@@ -56,8 +56,10 @@ export async function addMap(
   signal: AbortSignal,
   onProgress: OnProgress,
 ) {
-  // The revision 0 says that the name must be free.
-  const start = (from: object) => post<Job>("/v1/maps", { ...options, ...from, if_revision: 0 });
+  // The name must be free, and stay so from now on.
+  const { revision } = await get<{ revision?: number }>("/v1/maps");
+  const start = (from: object) =>
+    post<Job>("/v1/maps", { ...options, ...from, if_revision: 0, free_since: revision });
   const upload = async (files: File[]) => {
     const { id } = await (await send("/v1/uploads", { method: "POST" })).json();
     const path = `/v1/uploads/${id}`;
