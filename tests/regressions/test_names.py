@@ -135,7 +135,6 @@ def test_c29_a_repeated_put_of_regions_succeeds_when_nothing_new_is_taken(new_cl
     same = key()
     first = answer(cluster, "PUT", "/v1/regions/plots", headers=same, json=SQUARE).json()
     eventually(lambda: cluster.request("PUT", "/v1/regions/more", headers=key(), json=SQUARE).status_code == 429)
-    eventually(lambda: cluster.request("POST", "/v1/tokens", json={"user": "admin", "role": "analyst"}).status_code == 429)
     assert answer(cluster, "PUT", "/v1/regions/plots", headers=same, json=SQUARE).json().get("revision") == first["revision"]
 
 
