@@ -8,6 +8,8 @@ Found by a tester of the clients.
 
 **Fix.** The program and R insist on the empty line that ends a head. Python cannot see that, so it rejects an empty answer that does not say its length. All then ask again.
 
+**What failed.** The tester tried the first fix again. Python still took a file's size from a head that broke off within that number, and saved a short GeoTIFF. It now believes the size only once the body has come.
+
 **Tests.** `tests/regressions/test_broken_answers.py`.
 
 **Cost.** None.

@@ -146,6 +146,8 @@ def _insist_on_length(response: requests.Response, **_: Any) -> None:
     # And Python takes the end of the stream for the end of the head. Our answers say their length.
     headers = response.headers
     says_length = headers.get("Content-Length", "").isdigit() or response.raw.chunked
+    if response.status_code == 206 and "/" not in headers.get("Content-Range", ""):
+        says_length = False
     if not says_length and response.status_code != 204 and not response.content:
         raise requests.ConnectionError("the answer broke off")
 

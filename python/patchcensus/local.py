@@ -9,7 +9,7 @@ import re
 import shutil
 import tempfile
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -38,7 +38,8 @@ if TYPE_CHECKING:
 class Scratch:
     """A temporary folder that lasts as long as the result whose files it holds."""
 
-    def __init__(self, files: dict[str, bytes] | None = None) -> None:
+    def __init__(self, files: dict[str, bytes] | None = None, inputs: Sequence[str] = ()) -> None:
+        self.inputs = list(inputs)
         self.folder = Path(tempfile.mkdtemp(prefix="patchcensus-"))
         weakref.finalize(self, _remove, self.folder, os.getpid())
         for name, contents in (files or {}).items():
@@ -46,7 +47,7 @@ class Scratch:
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy or a pickle may outlive this folder, so it takes the files along."""
-        return Scratch, ({each.name: each.read_bytes() for each in self.folder.iterdir()},)
+        return Scratch, ({each.name: each.read_bytes() for each in self.folder.iterdir()}, self.inputs)
 
     def read(self, name: str) -> Iterator[bytes]:
         kind = Path(name).stem
@@ -164,6 +165,7 @@ def _run(
         if regions := Regions.of_job(options):
             flags["regions"] = regions.path or _regions_file(regions, Path(inputs))
             flags["region_layer"] = options.get("region_layer") if regions.path else None
+        kept.inputs = [os.path.abspath(each) for each in [*paths, flags.get("regions")] if each]
         try:
             output = call_program(["run", "--format=json", *flags_of(flags), "--", *paths], progress)
         except BadInput as error:

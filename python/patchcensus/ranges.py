@@ -18,7 +18,8 @@ MOST_CONNECTIONS = 8
 
 def download_by_ranges(connection: Connection, path: str) -> Iterator[bytes]:
     """The file's bytes, in order. Only a few ranges are fetched ahead of the caller."""
-    with _ask_for_range(connection, path, 0, 1) as response:
+    # Only once its body has come do we know that the head is whole.
+    with _ask_for_range(connection, path, 0, 1, stream=False) as response:
         size = int(response.headers["File-Bytes"])
     count = min(CONNECTIONS_PER_SERVER * len(connection.servers), MOST_CONNECTIONS)
     numbers, own = itertools.count(), threading.local()
@@ -68,10 +69,12 @@ def _fetch_range(connection: Connection, path: str, first: int, end: int) -> lis
         connection = connection.starting_further(1)
 
 
-def _ask_for_range(connection: Connection, path: str, first: int, end: int) -> requests.Response:
+def _ask_for_range(
+    connection: Connection, path: str, first: int, end: int, stream: bool = True
+) -> requests.Response:
     wanted = f"{first}-{end - 1}"
     response = connection.ask(
-        "GET", path, takes_seconds=2, stream=True, headers={"Range": f"bytes={wanted}"}
+        "GET", path, takes_seconds=2, stream=stream, headers={"Range": f"bytes={wanted}"}
     )
     if not response.headers.get("Content-Range", "").startswith(f"bytes {wanted}/"):
         response.close()

@@ -1,10 +1,11 @@
 """Polygons, on their way to the program or to a cluster, and back onto a result."""
 
 import base64
+import contextlib
 import functools
 import json
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import pandas as pd
@@ -129,6 +130,21 @@ def geojson_of(regions: Any, field: str | None = None, layer: str | None = None)
     return collection
 
 
+@contextlib.contextmanager
+def _fine_arcs() -> Iterator[None]:
+    """Has GDAL follow arcs in the program's steps. Each engine has its own, but all read this."""
+    name = "OGR_ARC_STEPSIZE"
+    before = os.environ.get(name)
+    os.environ[name] = "0.1"
+    try:
+        yield
+    finally:
+        if before is None:
+            os.environ.pop(name, None)
+        else:
+            os.environ[name] = before
+
+
 def _read(path: str, layer: str | None) -> Any:
     geopandas = import_geopandas()
     # Or GDAL would take a name such as 12-03-01 for a date.
@@ -138,7 +154,8 @@ def _read(path: str, layer: str | None) -> Any:
         if layers[:1] == ["regions"]:  # What --regions-out writes repeats them for each class.
             layers = [name for name in layers if not name.startswith("class_")]
         if len(layers) == 1:
-            return geopandas.read_file(path, layer=layers[0], **options)
+            with _fine_arcs():
+                return geopandas.read_file(path, layer=layers[0], **options)
     except Exception as error:  # Each of geopandas's engines has exceptions of its own.
         raise BadInput(f"{path} cannot be read as polygons ({error}).") from error
     raise BadInput(f"Choose a layer of {path} with region_layer, among: {', '.join(layers)}.")

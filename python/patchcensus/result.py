@@ -14,7 +14,7 @@ from .errors import BadInput
 from .options import FilePath
 from .patch_table import has_pyarrow, read_csv, read_parquet
 from .regions import Regions
-from .saving import save_output
+from .saving import is_part_of, save_output
 from .shapes import squares_of, with_lines, with_outlines, with_points
 from .text import printable
 
@@ -233,6 +233,8 @@ class Result:
         if Path(path).suffix.lower() not in suffixes:
             raise BadInput(f"That output is a {OUTPUTS[name]}; end the name with {suffixes[0]}.")
         style = (lambda: b"".join(self._files.read(f"{name}.qml"))) if OUTPUTS[name] == "raster" else None
+        if any(is_part_of(Path(path), Path(each)) for each in getattr(self._files, "inputs", [])):
+            raise BadInput(f"{path} is an input of that job; choose another name.")
         save_output(Path(path), lambda: self._files.read(name + suffixes[0]), style, overwrite)
 
     @cached_property

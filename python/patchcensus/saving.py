@@ -8,12 +8,14 @@ import re
 import tempfile
 from collections.abc import Callable, Iterable
 from pathlib import Path
+from xml.etree import ElementTree
 
 from .errors import BadInput
 
 # What a GIS keeps beside a map, and would lay over a new one of that name.
 SIDE_ENDINGS = [".aux.xml", ".aux", ".ovr", ".ovr.aux.xml", ".msk", ".msk.ovr", ".vat.dbf", ".vat.cpg"]
 PYRAMID_SUFFIXES = [".aux", ".AUX", ".rrd", ".RRD"]
+MOST_NESTED_VRTS = 8
 
 
 def save_output(
@@ -57,6 +59,23 @@ def save_output(
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
+
+
+def is_part_of(file: Path, source: Path, depth: int = 0) -> bool:
+    """Whether it is that file, a tile in that folder, or a member of that VRT."""
+    if not (file.exists() and source.exists()) or depth > MOST_NESTED_VRTS:
+        return False
+    if source.is_dir():
+        return any(each.exists() and file.samefile(each) for each in source.rglob("*"))
+    if file.samefile(source):
+        return True
+    with contextlib.suppress(OSError, ElementTree.ParseError):
+        for tag in ElementTree.parse(source).iter():
+            if tag.tag in ("SourceFilename", "SourceDataset") and tag.text:
+                folder = source.parent if tag.get("relativeToVRT") == "1" else Path()
+                if is_part_of(file, folder / tag.text, depth + 1):
+                    return True
+    return False
 
 
 def _exists(path: Path) -> BadInput:

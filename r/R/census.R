@@ -64,6 +64,13 @@ map_from <- function(x, options, output, layer_name, filename, overwrite) {
   files_to_replace(path.expand(filename), overwrite)
   layers <- layers_of(x)
   if (length(layers) != 1) refuse("A map is made from one layer; choose one, as in x[[1]].")
+  check_not_a_source(filename, layers[[1]])
+  # Only a result tells the map's CRS, and this job's would come after its file.
+  if (inherits(options[["bbox"]], "bbox")) {
+    probe <- c(options[intersect(names(options), c("band", "nodata", "reclass", "group"))],
+               list(window = c(0, 0, 1, 1)))
+    check_crs_of_bbox(options[["bbox"]], suppressWarnings(run_job(layers[[1]], probe))$result$run$map$crs)
+  }
   run_job(layers[[1]], options, files = structure(path.expand(filename), names = output), overwrite)
   painted <- terra::rast(filename)
   names(painted) <- layer_name

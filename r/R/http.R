@@ -55,6 +55,7 @@ try_node <- function(url, handle, file) {
     answer <- "it broke off"
   }
   if (is.character(answer)) {
+    if (grepl("aborted by an application callback", answer)) interrupt_again()
     if (grepl("certificate", answer)) {
       refuse("The certificate of ", url, " is not trusted; give the cluster's ca.pem as ca_file, ",
              "and use the host's name as the cluster knows it.")
@@ -72,6 +73,12 @@ try_node <- function(url, handle, file) {
   if (!answer$status_code %in% c(429, 502:504)) refuse(sentence)
   pause <- suppressWarnings(as.numeric(headers[["retry-after"]]))
   list(sentence = sentence, pause = max(pause, 0.2, na.rm = TRUE))
+}
+
+# curl takes an interrupt for itself, and reports it as an error.
+interrupt_again <- function() {
+  signalCondition(structure(list(), class = c("interrupt", "condition")))
+  invokeRestart("abort")
 }
 
 # Behind a proxy, a stream that broke off may just end. Its headers say how long it is.

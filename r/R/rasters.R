@@ -25,6 +25,17 @@ raster_words <- function(map, folder) {
   c("--", file)
 }
 
+# A changed SpatRaster goes by a temporary file, so the program cannot protect those behind it.
+check_not_a_source <- function(file, map) {
+  if (!inherits(map, "SpatRaster") || !file.exists(file)) return()
+  sources <- Filter(nzchar, terra::sources(map))
+  described <- unlist(lapply(sources, function(each) tryCatch(terra::describe(each), error = function(...) NULL)))
+  files <- c(sources, sub("^(Files:)? +", "", described))  # With the members of a VRT.
+  if (normalizePath(file) %in% normalizePath(Filter(file.exists, files))) {
+    refuse(file, " is a file of the map; choose another name.")
+  }
+}
+
 # A SpatRaster can still name its file after its CRS, extent, window or no-data value was changed.
 is_as_stored <- function(map, file) {
   if (!nzchar(file) || terra::window(map) || !is.na(terra::NAflag(map))) return(FALSE)

@@ -60,11 +60,35 @@ geometry_json <- function(shape, wkb) {
     place <- sprintf("[%.17g,%.17g]", shape[1], shape[2])
     return(list(type = "Point", coordinates = structure(place, class = "json")))
   }
+  if (inherits(shape, "GEOMETRYCOLLECTION")) {
+    # Points and lines beside a polygon hold no cells.
+    parts <- Filter(function(part) identical(sf::st_dimension(part), 2L), shape)
+    if (length(parts) > 0) {
+      return(list(type = "GeometryCollection", geometries = lapply(parts, function(part) {
+        geometry_json(part, sf::st_as_binary(part, endian = "little"))
+      })))
+    }
+  }
   list(type = "WKB", base64 = gsub("\n", "", jsonlite::base64_enc(wkb), fixed = TRUE))
 }
 
+# The API takes no arcs, so GDAL follows them here, in the program's steps.
+without_arcs <- function(shapes) {
+  if (all(sf::st_is(shapes, c("POLYGON", "MULTIPOLYGON", "POINT")))) return(shapes)
+  files <- tempfile(fileext = c(".gpkg", ".gpkg"))
+  step <- Sys.getenv("OGR_ARC_STEPSIZE", NA)
+  on.exit({
+    unlink(files)
+    if (is.na(step)) Sys.unsetenv("OGR_ARC_STEPSIZE") else Sys.setenv(OGR_ARC_STEPSIZE = step)
+  })
+  Sys.setenv(OGR_ARC_STEPSIZE = "0.1")
+  suppressMessages(sf::st_write(shapes, files[1], quiet = TRUE))
+  sf::gdal_utils("vectortranslate", files[1], files[2], c("-f", "GPKG", "-nlt", "CONVERT_TO_LINEAR"))
+  sf::st_geometry(sf::read_sf(files[2]))
+}
+
 geojson_of <- function(polygons) {
-  shapes <- sf::st_geometry(polygons)
+  shapes <- without_arcs(sf::st_geometry(polygons))
   features <- Map(function(name, shape, wkb) {
     list(type = "Feature", properties = list(name = name), geometry = geometry_json(shape, wkb))
   }, polygons$name, shapes, sf::st_as_binary(shapes, endian = "little"))

@@ -82,6 +82,12 @@ std::vector<Option> landscape_options() {
   };
 }
 
+// `medians` adds the medians. It is off because they may take further passes: 6.2 s on a GeoTIFF
+// whose one pass takes 4.4. Turn it on when they are wanted. See journal/medians.md.
+//
+// `count_boundary` is another definition of edge, so there is no gain to measure. It is off because
+// the map's border is no edge between classes; turn it on to match a study that counts it. No
+// journal entry covers it; see docs/reference/metrics.md.
 std::vector<Option> metric_options() {
   std::vector<std::string> metric_names;
   for (const Metric& metric : all_metrics()) metric_names.push_back(metric.name);
@@ -93,8 +99,6 @@ std::vector<Option> metric_options() {
                "metrics` explains them.",
        .examples = metric_names,
        .store = [](const Json& v, Job& job) { job.metrics = v; }},
-      // Adds the medians. Off because they may take further passes: 6.2 s on a GeoTIFF whose one
-      // pass takes 4.4. Turn it on when they are wanted. See journal/medians.md.
       {.name = "medians",
        .type = flag(),
        .help = "Also reports exact medians.",
@@ -103,9 +107,6 @@ std::vector<Option> metric_options() {
              if (job.metrics.empty()) job.metrics = {"default"};
              job.metrics.emplace_back("medians");
            }},
-      // Another definition of edge, so there is no gain to measure. Off because the map's border is
-      // no edge between classes; turn it on to match a study that counts it. No journal entry
-      // covers it; see docs/reference/metrics.md.
       {.name = "count_boundary",
        .type = flag(),
        .help = "Counts no-data and the map's edge in te and ed.",

@@ -29,7 +29,10 @@ std::string without_heights(const std::string& name) {
 Result<std::string> crs_named_in(JsonView crs) {
   std::string name = crs["properties"]["name"].string();
   if (name == "map") return "";
-  if (name.find('[') != name.npos && name.size() <= max_crs_bytes) return name;
+  if (const size_t open = name.find('['); open != name.npos && name.size() <= max_crs_bytes) {
+    // That is how a GeoPackage says that it has none.
+    return name.substr(open).starts_with("[\"Undefined ") ? "" : name;
+  }
   name = without_heights(name);
   if (crs.is_null() || name.ends_with("CRS84")) return std::string(lon_lat_crs);
   const auto code = parse_number<uint32_t>(name.substr(name.find_last_of(":/") + 1));

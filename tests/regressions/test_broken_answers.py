@@ -72,3 +72,31 @@ def test_l15_the_command_line_resumes_an_answer_that_ends_in_its_head(link, shar
     job = shared_cluster.submit({"raster": "land", "labels": "area"})
     link.cuts = [cut]
     shared_cluster.run("labels", job, "areas.tif", "--wait", servers=[f"http://127.0.0.1:{link.server_address[1]}"])
+
+
+class CutAfter(Link):
+    """Closes the connection once, three bytes after `text`."""
+
+    text = None
+
+    def finish_request(self, near, _):
+        with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", self.port)) as far:
+            while True:
+                for side in select.select([near, far], [], [])[0]:
+                    if not (data := side.recv(1 << 16)):
+                        return
+                    if side is far and self.text and self.text in data:
+                        end, self.text = data.index(self.text) + len(self.text) + 3, None
+                        return near.sendall(data[:end])
+                    (far if side is near else near).sendall(data)
+
+
+@pytest.mark.parametrize("text", [pytest.param(b"HTTP/1.1 206", marks=pytest.mark.control), b"File-Bytes: ", b"ETag: ", b"Content-Range: "])
+def test_l15_python_takes_no_size_from_a_head_that_broke_off(shared_cluster, text):
+    roster = shared_cluster.roster
+    with serving(CutAfter(int(roster["servers"][0].rpartition(":")[2]))) as link:
+        job = patchcensus.Client(f"http://127.0.0.1:{link.server_address[1]}", roster["token"]).submit("land", labels="id")
+        job.result()
+        whole = sum(map(len, job.read("labels.tif")))
+        link.text = text
+        assert sum(map(len, job.read("labels.tif"))) == whole
