@@ -12,10 +12,19 @@ void for_each_run(Halo& halo, auto visit) {
   for (auto& [code, sides] : halo.outermost) {
     for (LabelledRuns& side : sides) std::ranges::for_each(side, visit);
   }
+  for (auto& [code, runs] : halo.hidden) std::ranges::for_each(runs, visit);
 }
 
-Rect rect_of(const CellRun& run) {
-  return {run.col, run.row, run.length(), 1};
+// A class's outermost and hidden runs, some of them more than once.
+LabelledRuns runs_of_class(const Halo& halo, Code code, auto is_wanted) {
+  LabelledRuns runs;
+  for (const LabelledRuns& side : halo.outermost.at(code)) {
+    std::ranges::copy_if(side, std::back_inserter(runs), is_wanted);
+  }
+  if (const auto hidden = halo.hidden.find(code); hidden != halo.hidden.end()) {
+    std::ranges::copy_if(hidden->second, std::back_inserter(runs), is_wanted);
+  }
+  return runs;
 }
 
 // Both are in row-major order, and stay so.
@@ -100,8 +109,8 @@ bool hides(const CellRun& other, const CellRun& run, int64_t other_depth, int64_
                         : other.col > run.col ? other.col - run.col
                                               : run.end_col - other.end_col;
   const auto squared = [&](int64_t along_seam, int64_t across) {
-    return is_upright(side) ? ruler.squared(0, along_seam, across)
-                            : ruler.squared(0, across, along_seam);
+    return is_upright(side) ? ruler.squared(0, along_seam, static_cast<double>(across))
+                            : ruler.squared(0, across, static_cast<double>(along_seam));
   };
   // It errs a little towards keeping a cell, so that no rounding can hide a tie.
   return squared(along, std::max(other_depth, depth - other_depth)) <
@@ -149,9 +158,7 @@ void Halo::renumber(std::span<const uint32_t> number_of_entry) {
 }
 
 bool is_out_of_reach(const Rect& box, double squared, const Rect& rect, const MeasureContext& job) {
-  const Rect reach = job.ruler.reach(box, squared);
-  const Rect within = intersect(reach, job.frame.bounds);
-  return rect.contains(within) && (!job.has_short_way_round() || within.cols == reach.cols);
+  return job.holds_all_of(rect, job.ruler.reach(box, squared));
 }
 
 Result<Halo> NeighbourSearch::search_tile(const std::map<Code, LabelledRuns>& runs,
@@ -165,8 +172,9 @@ Result<Halo> NeighbourSearch::search_tile(const std::map<Code, LabelledRuns>& ru
   Halo halo;
   for (const auto& [code, of_class] : runs) {
     if (needs_.nearest) {
-      improve_within(of_class);
+      improve_within(of_class, tile);
       halo.outermost[code] = outermost_of(of_class, tile);
+      if (!job_.ruler.is_flat()) halo.hidden[code] = hidden_in_tile(of_class, tile, job_);
     }
     if (needs_.neighbours)
       merge_into(halo.bands[is_compared_with_others(code) ? no_data : code], of_class);
@@ -181,11 +189,25 @@ Result<Halo> NeighbourSearch::search_tile(const std::map<Code, LabelledRuns>& ru
 Result<Halo> NeighbourSearch::search_seam(Halo first, const Halo& second, const Rect& first_rect,
                                           const Rect& rect) const {
   const bool beside = first_rect.cols < rect.cols;
-  TRY_ASSIGN(first.links, search_across(first, second, beside ? east : south,
-                                        beside ? first_rect.end_col() : first_rect.end_row()));
+  const Side seam = beside ? east : south;
+  TRY_ASSIGN(first.links,
+             link_across(first, second, seam, beside ? first_rect.end_col() : first_rect.end_row()));
+  if (job_.ruler.is_flat()) {
+    improve_across(first, second, seam);
+  } else {
+    const Rect second_rect = intersect(rect, {beside ? first_rect.end_col() : rect.col,
+                                              beside ? rect.row : first_rect.end_row(), rect.cols, rect.rows});
+    improve_from_all_sides(first, second, first_rect, second_rect);
+    improve_from_all_sides(second, first, second_rect, first_rect);
+  }
   for (const auto& [code, band] : second.bands) merge_into(first.bands[code], band);
   for (const auto& [code, others] : second.outermost) {
     auto& sides = first.outermost[code];
+    if (const auto more = second.hidden.find(code); more != second.hidden.end()) {
+      HiddenRuns& hidden = first.hidden[code];
+      hidden.insert(hidden.end(), more->second.begin(), more->second.end());
+      add_hidden_at_seam(sides[seam], others[beside ? west : north], seam, job_.ruler, hidden);
+    }
     for (const Side side : {north, west}) sides[side] = overlay(sides[side], others[side], side);
     for (const Side side : {south, east}) sides[side] = overlay(others[side], sides[side], side);
   }
@@ -194,23 +216,51 @@ Result<Halo> NeighbourSearch::search_seam(Halo first, const Halo& second, const 
 }
 
 Result<Halo> NeighbourSearch::search_antimeridian(const Halo& whole) const {
-  Halo turned = whole;
-  for_each_run(turned, [turn = static_cast<int32_t>(job_.map.shape.cols)](CellRun& run) {
-    run = {run.row, run.col - turn, run.end_col - turn};
-  });
-  TRY_ASSIGN(auto links, search_across(turned, whole, east, 0));
-  return Halo{.links = std::move(links)};
+  LinkSet links(needs_.links);
+  for (const PatchLink& link : whole.links) links.add(link);
+  if (job_.has_short_way_round()) {
+    improve_across(whole, whole, east);
+    for (const auto& [code, band] : whole.bands) TRY(links.add_across_antimeridian(band, job_));
+  }
+  return Halo{.links = links.links()};
 }
 
-// `side` is the first's, and lies on the line `seam`. It returns all links, old and new.
-Result<std::vector<PatchLink>> NeighbourSearch::search_across(const Halo& first, const Halo& second,
-                                                              Side side, int64_t seam) const {
+// `side` is the first's.
+void NeighbourSearch::improve_across(const Halo& first, const Halo& second, Side side) const {
   for (const auto& [code, sides] : first.outermost) {
     if (!second.outermost.contains(code)) continue;
     const LabelledRuns& facing = second.outermost.at(code)[side == east ? west : north];
     improve(sides[side], facing);
     improve(facing, sides[side]);
   }
+}
+
+// The short way may leave a rectangle by any side, and enter the other by any.
+void NeighbourSearch::improve_from_all_sides(const Halo& from, const Halo& to,
+                                             const Rect& from_rect, const Rect& to_rect) const {
+  const auto least_to = [&](const CellRun& run, const Rect& rect) {
+    const CellRun top{static_cast<int32_t>(rect.row), static_cast<int32_t>(rect.col),
+                      static_cast<int32_t>(rect.end_col())};
+    return least_squared(run, top, rect.end_row() - 1, job_.ruler);
+  };
+  for (const auto& [code, sides] : from.outermost) {
+    if (!to.outermost.contains(code)) continue;
+    const LabelledRuns asking = runs_of_class(from, code, [&](const LabelledRun& run) {
+      return run.entry != no_patch && least_to(run, to_rect) <= nearest_[run.entry].squared;
+    });
+    if (asking.empty()) continue;
+    double farthest = 0;
+    for (const LabelledRun& run : asking) farthest = std::max(farthest, nearest_[run.entry].squared);
+    LabelledRuns near = runs_of_class(
+        to, code, [&](const LabelledRun& run) { return least_to(run, from_rect) <= farthest; });
+    put_in_tree_order(near);
+    improve(asking, near);
+  }
+}
+
+// `side` is the first's, and lies on the line `seam`. It returns all links, old and new.
+Result<std::vector<PatchLink>> NeighbourSearch::link_across(const Halo& first, const Halo& second,
+                                                            Side side, int64_t seam) const {
   const auto near_the_seam = [&](const LabelledRuns& band) {
     LabelledRuns near;
     std::ranges::copy_if(band, std::back_inserter(near), [&](const LabelledRun& run) {
@@ -235,22 +285,23 @@ Result<std::vector<PatchLink>> NeighbourSearch::search_across(const Halo& first,
 
 // Nearly all runs are of patches that have a neighbour within a few cells. A sweep settles those
 // far sooner than the tree would.
-void NeighbourSearch::improve_within(const LabelledRuns& runs) const {
+void NeighbourSearch::improve_within(const LabelledRuns& runs, const Rect& tile) const {
   constexpr int64_t few_cells = 5;
   const Ruler& ruler = job_.ruler;
-  const double close = ruler.rank(runs[0].row, runs[0].row + few_cells, 0);
-  const auto compare = [&](const LabelledRun& a, const LabelledRun& b, int64_t cols) {
-    const double rank = ruler.rank(a.row, b.row, cols);
+  // The sweep does not look across the antimeridian.
+  const bool goes_round = static_cast<double>(2 * tile.cols) > ruler.turn_cols();
+  const double close = goes_round ? -1 : ruler.squared(runs[0].row, runs[0].row + few_cells, 0);
+  const auto compare = [&](const LabelledRun& a, const LabelledRun& b) {
     Nearest& of_a = nearest_[a.entry];
     Nearest& of_b = nearest_[b.entry];
-    if (rank <= of_a.rank)
-      of_a = std::min(of_a, {rank, b.patch, ruler.squared(a.row, b.row, cols)});
-    if (rank <= of_b.rank)
-      of_b = std::min(of_b, {rank, a.patch, ruler.squared(a.row, b.row, cols)});
+    const double squared = ruler.squared(a.row, b.row, cols_between(a, b, ruler),
+                                         std::max(of_a.squared, of_b.squared));
+    if (squared <= of_a.squared) of_a = std::min(of_a, {squared, b.patch});
+    if (squared <= of_b.squared) of_b = std::min(of_b, {squared, a.patch});
   };
-  sweep_close_runs(runs, ruler, close, compare, [] { return true; });
+  if (!goes_round) sweep_close_runs(runs, ruler, close, compare, [] { return true; });
   const auto is_unsettled = [&](const LabelledRun& run) {
-    return nearest_[run.entry].rank > close;
+    return nearest_[run.entry].squared > close;
   };
   if (std::ranges::none_of(runs, is_unsettled)) return;
   // In this order, each search takes much the same way down the tree as the last.
@@ -278,16 +329,24 @@ void NeighbourSearch::trim(Halo& halo, const Rect& rect) const {
     band.shrink_to_fit();
   }
   std::erase_if(halo.bands, [](const auto& entry) { return entry.second.empty(); });
+  for (auto& [code, runs] : halo.hidden) {
+    std::erase_if(runs, [&](const HiddenRun& run) { return job_.holds_all_of(rect, run.in_sight()); });
+    runs.shrink_to_fit();
+  }
+  // Only on a flat map does the way round need a search of its own, at the end.
   Frame frame = job_.frame;
-  frame.wraps = job_.has_short_way_round();
+  frame.wraps = job_.ruler.is_flat() && job_.has_short_way_round();
+  if (rect == frame.bounds && !frame.wraps) {
+    halo.outermost.clear();
+    halo.hidden.clear();
+  }
+  if (!job_.ruler.is_flat()) return;
   for (auto& [code, sides] : halo.outermost) {
     for (const Side side : all_sides) {
       if (!is_seam(side, rect, frame)) sides[side] = LabelledRuns();
-      if (job_.ruler.is_flat() && sides[side].size() > 2)
-        drop_hidden(sides[side], side, rect, job_.ruler);
+      if (sides[side].size() > 2) drop_hidden(sides[side], side, rect, job_.ruler);
     }
   }
-  if (rect == frame.bounds && !frame.wraps) halo.outermost.clear();
 }
 
 }  // namespace patchcensus

@@ -8,9 +8,10 @@
 // A hidden cell p never matters. For any q beyond the seam, the cell r that hides p is nearer to
 // both p and q than they are to each other. Whichever patch r is in, both then have a better pair.
 // On a flat map the same holds for most deep cells, which cells to both sides of them hide
-// together.
+// together. On a longitude/latitude map it is not quite true, and hidden_runs.h keeps the rest.
 #pragma once
 
+#include "measuring/hidden_runs.h"
 #include "measuring/links.h"
 
 namespace patchcensus {
@@ -22,6 +23,7 @@ struct Halo {
 
   // For each class and side, from west to east or from north to south.
   std::map<Code, std::array<LabelledRuns, 4>> outermost;
+  std::map<Code, HiddenRuns> hidden;  // Only for classes that have outermost runs.
 
   [[nodiscard]] bool empty() const { return bands.empty() && links.empty() && outermost.empty(); }
 
@@ -52,10 +54,13 @@ class NeighbourSearch {
   [[nodiscard]] Result<Halo> search_antimeridian(const Halo& whole) const;
 
  private:
-  void improve_within(const LabelledRuns& runs) const;
+  void improve_within(const LabelledRuns& runs, const Rect& tile) const;
   void improve(const LabelledRuns& from, const LabelledRuns& to) const;
-  [[nodiscard]] Result<std::vector<PatchLink>> search_across(const Halo& first, const Halo& second,
-                                                             Side side, int64_t seam) const;
+  void improve_from_all_sides(const Halo& from, const Halo& to, const Rect& from_rect,
+                              const Rect& to_rect) const;
+  void improve_across(const Halo& first, const Halo& second, Side side) const;
+  [[nodiscard]] Result<std::vector<PatchLink>> link_across(const Halo& first, const Halo& second,
+                                                           Side side, int64_t seam) const;
   void trim(Halo& halo, const Rect& rect) const;
 
   const MeasureContext& job_;

@@ -48,6 +48,28 @@ LabelledRuns read_runs(Reader& in, const Rect& rect, size_t entries) {
   return runs;
 }
 
+void write_hidden(Writer& out, const HiddenRuns& runs) {
+  write_runs(out, LabelledRuns(runs.begin(), runs.end()));
+  Writer sights;
+  for (const HiddenRun& run : runs) {
+    sights.number(run.sight_cols);
+    sights.number(run.sight_rows);
+  }
+  write_squeezed(out, sights.take());
+}
+
+HiddenRuns read_hidden(Reader& in, const Rect& rect, size_t entries) {
+  const LabelledRuns runs = read_runs(in, rect, entries);
+  const auto bytes = read_squeezed(in);
+  Reader sights(bytes);
+  const auto next = [&] { return static_cast<int32_t>(sights.number_up_to(max_side_cells)); };
+  HiddenRuns hidden;
+  hidden.reserve(runs.size());
+  for (const LabelledRun& run : runs) hidden.push_back({run, next(), next()});
+  in.require(sights.finished());
+  return hidden;
+}
+
 }  // namespace
 
 void write(Writer& out, const Halo& halo) {
@@ -62,6 +84,11 @@ void write(Writer& out, const Halo& halo) {
     write_code(out, code);
     for (const LabelledRuns& side : sides) write_runs(out, side);
   }
+  out.number(halo.hidden.size());
+  for (const auto& [code, runs] : halo.hidden) {
+    write_code(out, code);
+    write_hidden(out, runs);
+  }
 }
 
 Halo read_halo(Reader& in, const Rect& rect, size_t entries) {
@@ -75,6 +102,10 @@ Halo read_halo(Reader& in, const Rect& rect, size_t entries) {
   for (const PatchLink& link : halo.links) in.require(link.low < link.high && link.high < entries);
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     for (LabelledRuns& side : halo.outermost[read_code(in)]) side = read_runs(in, rect, entries);
+  }
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    HiddenRuns& runs = halo.hidden[read_code(in)];
+    runs = read_hidden(in, rect, entries);
   }
   return halo;
 }

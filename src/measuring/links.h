@@ -26,6 +26,10 @@ class LinkSet {
   // too many to hold. Requires: the runs are in row-major order.
   [[nodiscard]] Result<> add_between(const LabelledRuns& runs, const MeasureContext& job);
 
+  // The same for those whose way crosses the antimeridian, which add_between may miss.
+  // Requires: job.has_short_way_round().
+  [[nodiscard]] Result<> add_across_antimeridian(const LabelledRuns& runs, const MeasureContext& job);
+
   // In no particular order.
   [[nodiscard]] std::vector<PatchLink> links() const;
 
@@ -36,7 +40,10 @@ class LinkSet {
     double squared = std::numeric_limits<double>::infinity();
   };
 
-  void shorten(uint32_t low, uint32_t high, double squared, auto ends_of);
+  // The one that has this link, or else the free one that it would get.
+  [[nodiscard]] size_t slot_for(uint32_t low, uint32_t high);
+  void shorten(size_t at, const Slot& link, auto ends_of);
+  void add(const LabelledRun& a, const LabelledRun& b, const MeasureContext& job);
   void grow();
 
   bool keeps_ends_;

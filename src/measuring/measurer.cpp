@@ -250,7 +250,7 @@ Result<> Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) con
     auto& [facts, closed] = part.entries[i];
     const Nearest nearest = needs_.nearest ? part.nearest[i] : Nearest();
     const bool is_finished =
-        has_all_links[i] && (!needs_.nearest || sees_all_within(i, nearest.rank));
+        has_all_links[i] && (!needs_.nearest || sees_all_within(i, nearest.squared));
     if (needs_.outlines) TRY(settle_outline(facts, is_finished, summary.rect, part.corners[i]));
     if (is_finished) {
       facts.box = job_.box_of_whole(facts);

@@ -49,15 +49,13 @@ class PlainLandscape {
       const auto found = edge_cols_.find({code, row});
       if (found == edge_cols_.end()) return;
       for (const int64_t col : found->second) {
-        const int64_t cols = cols_between(from.col, col);
-        const double rank = ruler.rank(from.row, row, cols);
-        if (rank > nearest.rank || patch_at(col, row) == number) continue;
-        const Place other = facts_[patch_at(col, row)].first;
-        nearest = std::min(nearest, {rank, other, ruler.squared(from.row, row, cols)});
+        const double squared = ruler.squared(from.row, row, cols_between(from.col, col), nearest.squared);
+        if (squared > nearest.squared || patch_at(col, row) == number) continue;
+        nearest = std::min(nearest, {squared, facts_[patch_at(col, row)].first});
       }
     };
     for (int64_t rows = 0; rows < bounds_.rows; ++rows) {
-      if (edge.empty() || rows > -ruler.reach({0, 0, 1, 1}, nearest.rank).row) break;
+      if (edge.empty() || rows > -ruler.reach({0, 0, 1, 1}, nearest.squared).row) break;
       for (const Cell cell : edge) {
         look_along(cell, cell.row - rows);
         look_along(cell, cell.row + rows);
@@ -68,22 +66,29 @@ class PlainLandscape {
 
   // It looks at every cell near the patch's edge, of whatever class.
   [[nodiscard]] std::vector<std::pair<Neighbour, LinkEnds>> neighbours_of(uint32_t number) const {
-    const int64_t cols = context_.map.shape.cols;
+    const Ruler& ruler = context_.ruler;
     std::map<uint32_t, std::pair<double, LinkEnds>> distances;
-    for (const Cell cell : edge_of(number)) {
-      const Rect reach = context_.ruler.reach({cell.col, cell.row, 1, 1}, context_.squared_radius);
-      const Rect near = intersect(reach, {cell.col - cols, bounds_.row, 2 * cols, bounds_.rows});
+    const auto look_at = [&](Cell cell, const Rect& near) {
       for (int64_t row = near.row; row < near.end_row(); ++row) {
         for (int64_t col = near.col; col < near.end_col(); ++col) {
-          const uint32_t other = patch_at(on_the_map(col), row);
+          const uint32_t other = patch_at(col, row);
           if (other == no_patch || other == number) continue;
-          const double squared = context_.ruler.squared(cell.row, row, cols_between(cell.col, col));
-          if (squared > context_.squared_radius) continue;
-          const std::pair link{squared, LinkEnds{place_of(on_the_map(cell.col), cell.row),
-                                                 place_of(on_the_map(col), row)}};
+          const auto known = distances.find(other);
+          const double most = known == distances.end() ? context_.squared_radius : known->second.first;
+          const double squared = ruler.squared(cell.row, row, cols_between(cell.col, col), most);
+          if (squared > most) continue;
+          const std::pair link{squared, LinkEnds{place_of(cell.col, cell.row), place_of(col, row)}};
           auto& least = distances.try_emplace(other, link).first->second;
           least = std::min(least, link);
         }
+      }
+    };
+    for (Cell cell : edge_of(number)) {
+      cell.col = on_the_map(cell.col);
+      const Rect reach = ruler.reach({cell.col, cell.row, 1, 1}, context_.squared_radius);
+      for (const int64_t turns : {-1, 0, 1}) {
+        const int64_t col = reach.col + turns * ruler.rounded_turn_cols();
+        look_at(cell, intersect({col, reach.row, reach.cols, reach.rows}, bounds_));
       }
     }
     std::vector<std::pair<Neighbour, LinkEnds>> neighbours;
@@ -132,16 +137,22 @@ class PlainLandscape {
   [[nodiscard]] std::vector<Cell> edge_of(uint32_t number) const {
     std::vector<Cell> edge;
     std::ranges::copy_if(cells_[number], std::back_inserter(edge), [&](Cell at) {
-      return patch_at(at.col - 1, at.row) != number || patch_at(at.col + 1, at.row) != number ||
+      return is_held_twice(at.col) || patch_at(at.col - 1, at.row) != number || patch_at(at.col + 1, at.row) != number ||
              patch_at(at.col, at.row - 1) != number || patch_at(at.col, at.row + 1) != number;
     });
     return edge;
   }
 
   // The short way round.
-  [[nodiscard]] int64_t cols_between(int64_t a, int64_t b) const {
+  [[nodiscard]] double cols_between(int64_t a, int64_t b) const {
     const int64_t cols = on_the_map(std::abs(a - b));
-    return context_.map.wraps ? std::min(cols, context_.map.shape.cols - cols) : cols;
+    return context_.ruler.cols_apart(cols, cols);
+  }
+
+  // On a map of over 360 degrees, even a cell deep in a patch may have another patch's on top of it.
+  [[nodiscard]] bool is_held_twice(int64_t col) const {
+    const int64_t turn = context_.ruler.rounded_turn_cols();
+    return bounds_.cols > turn && (col + turn <= bounds_.end_col() || col - turn >= bounds_.col - 1);
   }
 
   [[nodiscard]] int64_t on_the_map(int64_t col) const {

@@ -30,8 +30,9 @@ class RunsByColumn {
   std::vector<uint32_t> ends_;
 };
 
-// Calls visit(a, b, the columns between them) for every such pair within that distance, and for
-// some that are a little farther apart. It stops, and returns false, if `goes_on` does.
+// Calls visit(a, b) for every such pair within that distance, unless the way between them crosses
+// the antimeridian, and for some that are a little farther apart. It stops, and returns false, if
+// `goes_on` does.
 // Requires: the runs are in row-major order.
 bool sweep_close_runs(const LabelledRuns& runs, const Ruler& ruler, double squared, auto visit,
                       auto goes_on) {
@@ -58,9 +59,7 @@ bool sweep_close_runs(const LabelledRuns& runs, const Ruler& ruler, double squar
         count +=
             int{b.entry != a.entry} & int{static_cast<uint64_t>(b.row - first_row) < row_count};
       }
-      for (const uint32_t j : std::span(close).first(count)) {
-        visit(a, band.runs[j], cols_between(a, band.runs[j]));
-      }
+      for (const uint32_t j : std::span(close).first(count)) visit(a, band.runs[j]);
       if (!goes_on()) return false;
     }
     top = first_from(end_row);

@@ -29,6 +29,10 @@ constexpr auto place_on_curve = [] {
   return places;
 }();
 
+int64_t runs_in_first_child(int64_t runs) {
+  return divide_up(runs, int64_t{2} * runs_in_a_leaf) * runs_in_a_leaf;
+}
+
 }  // namespace
 
 std::pair<int32_t, int32_t> first_columns_of(std::span<const LabelledRun> runs) {
@@ -57,6 +61,17 @@ LabelledRuns in_hilbert_order(const LabelledRuns& runs) {
   return ordered;
 }
 
+void put_in_tree_order(std::span<LabelledRun> runs) {
+  if (runs.size() <= runs_in_a_leaf) return;
+  const auto [west, east] = first_columns_of(runs);
+  const auto [top, bottom] = std::ranges::minmax(runs, {}, &CellRun::row);
+  const int64_t first = runs_in_first_child(std::ssize(runs));
+  std::ranges::nth_element(runs, runs.begin() + first, {},
+                           east - west > bottom.row - top.row ? &CellRun::col : &CellRun::row);
+  put_in_tree_order(runs.first(first));
+  put_in_tree_order(runs.subspan(first));
+}
+
 RunTree::RunTree(std::span<const LabelledRun> runs, const Ruler& ruler)
     : runs_(runs), ruler_(ruler) {
   if (runs_.empty()) return;
@@ -76,7 +91,7 @@ void RunTree::build(size_t node, uint32_t begin, uint32_t end) {
   if (end - begin <= runs_in_a_leaf) {
     for (uint32_t i = begin; i < end; ++i) take_in(runs_[i], runs_[i].row, runs_[i].patch);
   } else {
-    const uint32_t middle = begin + divide_up(end - begin, 2 * runs_in_a_leaf) * runs_in_a_leaf;
+    const uint32_t middle = begin + runs_in_first_child(end - begin);
     box.children = nodes_.size();
     nodes_.resize(nodes_.size() + 2);
     build(box.children, begin, middle);
@@ -88,15 +103,8 @@ void RunTree::build(size_t node, uint32_t begin, uint32_t end) {
   nodes_[node] = box;
 }
 
-// It errs a little downwards, so that no rounding can hide a tie.
-[[gnu::always_inline]] inline double RunTree::least_rank(const Node& node,
-                                                         const LabelledRun& from) const {
-  const int32_t row = std::clamp(from.row, node.top.row, node.last_row);
-  return ruler_.rank(from.row, row, cols_between(from, node.top)) * (1 - 1e-9);
-}
-
 void RunTree::improve(const LabelledRun& from, Nearest& nearest) const {
-  if (!nodes_.empty() && least_rank(nodes_[0], from) <= nearest.rank) {
+  if (!nodes_.empty() && least_to(nodes_[0], from) <= nearest.squared) {
     search(nodes_[0], from, nearest);
   }
 }
@@ -105,18 +113,17 @@ void RunTree::search(const Node& node, const LabelledRun& from, Nearest& nearest
   if (node.patch == from.patch) return;
   if (node.children == 0) {
     for (const LabelledRun& to : std::span(runs_).subspan(node.begin, node.end - node.begin)) {
-      const int64_t cols = cols_between(from, to);
-      const double rank = ruler_.rank(from.row, to.row, cols);
-      if (rank > nearest.rank || to.patch == from.patch) continue;
-      nearest = std::min(nearest, {rank, to.patch, ruler_.squared(from.row, to.row, cols)});
+      if (to.patch == from.patch) continue;
+      const double cols = cols_between(from, to, ruler_);
+      nearest = std::min(nearest, {ruler_.squared(from.row, to.row, cols, nearest.squared), to.patch});
     }
     return;
   }
   const Node* const children = &nodes_[node.children];
-  const std::array ranks{least_rank(children[0], from), least_rank(children[1], from)};
-  const size_t nearer = ranks[1] < ranks[0] ? 1 : 0;
+  const std::array least{least_to(children[0], from), least_to(children[1], from)};
+  const size_t nearer = least[1] < least[0] ? 1 : 0;
   for (const size_t i : {nearer, 1 - nearer}) {
-    if (ranks[i] <= nearest.rank) search(children[i], from, nearest);
+    if (least[i] <= nearest.squared) search(children[i], from, nearest);
   }
 }
 

@@ -13,9 +13,22 @@ struct LabelledRun : CellRun {
 };
 using LabelledRuns = std::vector<LabelledRun>;
 
-// How many columns lie from the one to the other, or zero if they share one.
-[[nodiscard]] inline int64_t cols_between(const CellRun& a, const CellRun& b) {
-  return std::max({int64_t{0}, int64_t{a.col} - b.end_col + 1, int64_t{b.col} - a.end_col + 1});
+// How many columns lie from the one to the other, the short way round. Zero if they share one.
+[[nodiscard]] inline double cols_between(const CellRun& a, const CellRun& b, const Ruler& ruler) {
+  const int64_t least_east = int64_t{b.col} - a.end_col + 1;
+  const int64_t most_east = int64_t{b.end_col} - 1 - a.col;
+  return ruler.cols_apart(std::max({int64_t{0}, least_east, -most_east}),
+                          std::max(most_east, -least_east));
+}
+
+// At most the distance from the run to any cell in the columns of `top`, down to `last_row`.
+// It errs a little downwards, so that no rounding can hide a tie.
+[[nodiscard, gnu::always_inline]] inline double least_squared(const CellRun& run, const CellRun& top, int64_t last_row, const Ruler& ruler) {
+  return ruler.least_squared(run.row, top.row, last_row, cols_between(run, top, ruler)) * (1 - 1e-9);
+}
+
+[[nodiscard]] inline Rect rect_of(const CellRun& run) {
+  return {run.col, run.row, run.length(), 1};
 }
 
 // The least and the greatest. Requires: there are some runs.
@@ -23,6 +36,10 @@ using LabelledRuns = std::vector<LabelledRun>;
 
 // Roughly along a Hilbert curve. Requires: there are some, in row-major order.
 [[nodiscard]] LabelledRuns in_hilbert_order(const LabelledRuns& runs);
+
+// So that each node of a RunTree is one side of a cut through its parent. It is slower than the
+// Hilbert order, but as good for runs that crowd along a few lines.
+void put_in_tree_order(std::span<LabelledRun> runs);
 
 class RunTree {
  public:
@@ -46,7 +63,9 @@ class RunTree {
   };
 
   void build(size_t node, uint32_t begin, uint32_t end);
-  [[nodiscard]] double least_rank(const Node& node, const LabelledRun& from) const;
+  [[nodiscard]] double least_to(const Node& node, const LabelledRun& from) const {
+    return least_squared(from, node.top, node.last_row, ruler_);
+  }
   void search(const Node& node, const LabelledRun& from, Nearest& nearest) const;
 
   std::span<const LabelledRun> runs_;

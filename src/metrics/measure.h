@@ -52,12 +52,11 @@ struct PatchFacts {
 
 // The nearest other patch of a patch's class. Among equals, it is the first on the map.
 struct Nearest {
-  double rank = std::numeric_limits<double>::infinity();  // Both as a Ruler gives them.
+  double squared = std::numeric_limits<double>::infinity();  // As a Ruler gives it.
   Place patch = 0;
-  double squared = 0;
 
-  [[nodiscard]] bool exists() const { return std::isfinite(rank); }
-  auto fields() { return std::tie(rank, patch, squared); }
+  [[nodiscard]] bool exists() const { return std::isfinite(squared); }
+  auto fields() { return std::tie(squared, patch); }
   auto operator<=>(const Nearest&) const = default;
 };
 
@@ -118,9 +117,17 @@ struct MeasureContext {
     return frame.ground != nullptr ? frame.ground->area(row) : 1;
   }
   // Whether the shortest way between two of its cells may cross the antimeridian. It may even if
-  // the landscape itself stops short of that, as a region of islands does.
+  // the landscape or the map stops short of that, as a region of islands does.
   [[nodiscard]] bool has_short_way_round() const {
-    return map.wraps && 2 * frame.bounds.cols > map.shape.cols;
+    return static_cast<double>(2 * frame.bounds.cols) > ruler.turn_cols();
+  }
+  // Whether `rect` holds every cell of the landscape that lies in `reach`, which is as a Ruler gives
+  // it. Cells that are reached across the antimeridian are taken to lie outside.
+  [[nodiscard]] bool holds_all_of(const Rect& rect, const Rect& reach) const {
+    const Rect& bounds = frame.bounds;
+    const int64_t turn = ruler.rounded_turn_cols();
+    const bool goes_round = reach.col + turn < bounds.end_col() || reach.end_col() - turn > bounds.col;
+    return rect.contains(intersect(reach, bounds)) && !(goes_round && has_short_way_round());
   }
   // A patch that has cells at every longitude has no western end, and so no position or outline.
   [[nodiscard]] bool circles_the_globe(const PatchFacts& patch) const {

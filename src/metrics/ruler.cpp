@@ -1,28 +1,11 @@
 #include "metrics/ruler.h"
 
-#include <numbers>
+#include "metrics/trigonometry.h"
 
 namespace patchcensus {
 namespace {
 
-constexpr double radians_per_degree = std::numbers::pi / 180;
 constexpr double generous = 1 + 1e-9;
-
-// By its series. Requires: the angle is within a quarter turn of zero.
-double sine_of(double degrees) {
-  const double x = degrees * radians_per_degree;
-  double sum = 1;
-  for (int n = 22; n > 0; n -= 2) sum = 1 - x * x * (1.0 / (n * (n + 1))) * sum;
-  return x * sum;
-}
-
-// In radians, and a quarter turn from 1 on. It halves the angle until a short series will do.
-double arcsine_of(double x) {
-  if (x >= 1) return std::numbers::pi / 2;
-  if (x > 0.01) return 2 * arcsine_of(x / std::sqrt(2 + 2 * std::sqrt(1 - x * x)));
-  const double xx = x * x;
-  return x + x * xx * (1.0 / 6 + xx * (3.0 / 40 + xx * (15.0 / 336)));
-}
 
 double mean_radius_m(const LonLatGrid& grid) {
   return grid.radius_m * (1 - grid.flattening / 3);
@@ -46,17 +29,44 @@ int64_t whole_cells(double cells) {
   return static_cast<int64_t>(std::min<double>(cells * generous, max_side_cells));
 }
 
+// The metres themselves, if no small whole numbers have their ratio.
+std::array<double, 2> whole_sides_of(const CellSize& cell) {
+  for (int rows = 1; rows <= 100; ++rows) {
+    const double cols = cell.width_m / cell.height_m * rows;
+    if (std::abs(cols - std::round(cols)) < 1e-12 * cols) return {std::round(cols), 1.0 * rows};
+  }
+  return {cell.width_m, cell.height_m};
+}
+
 }  // namespace
+
+double turn_cols_of(const MapInfo& map) {
+  if (map.wraps) return static_cast<double>(map.shape.cols);
+  if (!map.ground) return std::numeric_limits<double>::infinity();
+  // Files give a step of a third of a degree only to so many digits.
+  const double turn = 360 / map.ground->grid().col_step_deg;
+  return std::abs(turn - std::round(turn)) < 1e-11 * turn ? std::round(turn) : turn;
+}
 
 Ruler::Ruler(const MapInfo& map, const CellSize& cell)
     : grid_(map.ground ? &map.ground->grid() : nullptr),
       map_rows_(map.shape.rows),
+      turn_cols_(turn_cols_of(map)),
+      rounded_turn_cols_(std::llround(std::min(turn_cols_, 0x1p60))),
       unit_m_(map.ground ? 1 : std::max(cell.width_m, cell.height_m)),
       width_(cell.width_m / unit_m_),
-      height_(cell.height_m / unit_m_) {}
+      height_(cell.height_m / unit_m_),
+      whole_sides_(whole_sides_of(cell)),
+      per_whole_square_(1 / (std::ranges::max(whole_sides_) * std::ranges::max(whole_sides_))) {
+  if (is_flat()) return;
+  const double e2 = squared_eccentricity(*grid_);
+  per_mean_radius2_ = 1 / (mean_radius_m(*grid_) * mean_radius_m(*grid_));
+  per_equator_radius2_ = 1 / (grid_->radius_m * grid_->radius_m);
+  second_eccentricity2_ = e2 / (1 - e2);
+}
 
 // The first and last rows may be cut short by a pole.
-Ruler::Parallel Ruler::parallel_at(double y) const {
+Parallel Ruler::parallel_at(double y) const {
   const auto latitude_of = [&](double line) {
     return std::clamp(grid_->top_deg + line * grid_->row_step_deg, -90.0, 90.0);
   };
@@ -69,14 +79,14 @@ Ruler::Parallel Ruler::parallel_at(double y) const {
   return {normal_m * sine_of(90 - std::abs(latitude)), normal_m * (1 - e2) * sine};
 }
 
-Ruler::Parallel Ruler::parallel_of(int64_t row) const {
+Parallel Ruler::parallel_of(int64_t row) const {
   return remembered(parallels_, row, [&] { return parallel_at(static_cast<double>(row) + 0.5); });
 }
 
 Ruler::Rows Ruler::between(const Parallel& a, const Parallel& b) {
   const double out = a.radius_m - b.radius_m;
   const double up = a.height_m - b.height_m;
-  return {out * out + up * up, a.radius_m * b.radius_m};
+  return {out * out + up * up, a.radius_m * b.radius_m, a, b};
 }
 
 Ruler::Rows Ruler::between(double y, double other_y) const {
@@ -92,30 +102,68 @@ double Ruler::along(double cols) const {
   return 4 * sine * sine;
 }
 
-// The short way round is for the caller to find, so beyond half a turn this grows no more.
-double Ruler::along_cells(int64_t cols) const {
-  return remembered(alongs_, cols,
-                    [&] { return along(std::min(static_cast<double>(cols), half_a_turn())); });
+double Ruler::remembered_along(double cols) const {
+  const auto whole = static_cast<int64_t>(cols);
+  if (static_cast<double>(whole) != cols) return along(cols);
+  return remembered(alongs_, whole, [&] { return along(cols); });
 }
 
-double Ruler::chord(int64_t row, int64_t other_row, int64_t cols) const {
-  const Rows rows = between(parallel_of(row), parallel_of(other_row));
-  return rows.across + rows.scale * along_cells(cols);
+// A squared distance and the square of its chord through the ellipsoid differ by less than this
+// share of either.
+double Ruler::slack(double squared) const {
+  return grid_->flattening * squared * per_mean_radius2_;
 }
 
-double Ruler::span(int64_t row, int64_t other_row, int64_t cols) const {
-  // In a wider rectangle, the two points that lie farthest apart need not be corners.
-  constexpr double widest_deg = 60;
-  const double stretch = static_cast<double>(cols) * grid_->col_step_deg / widest_deg;
-  const double turn = stretch > 1 ? 1 : along_cells(cols);  // 4 sin²(30°) is 1.
-  const Parallel a = parallel_of(row);
-  const Parallel b = parallel_of(other_row);
+double Ruler::curved(const Parallel& a, const Parallel& b, double cols, double of_interest) const {
   const Rows rows = between(a, b);
-  const double radius_m = std::max(a.radius_m, b.radius_m);
-  // The side gets a little of the height, so that a higher rectangle never ties with a lower one.
-  const double longest =
-      std::max(rows.across + rows.scale * turn, radius_m * radius_m * turn + rows.across / 1024);
-  return stretch > 1 ? longest * stretch * stretch : longest;
+  const double chord2 = rows.across + rows.scale * remembered_along(cols);
+
+  // An arc of curvature k is longer than its chord c by about c³k²/24. The ellipsoid's curvature
+  // depends on the latitude and the direction, and the sphere's does not.
+  const double up = a.height_m - b.height_m;
+  const double height = (a.height_m + b.height_m) / 2;
+  const double bend = (chord2 + 2 * second_eccentricity2_ * up * up) * per_equator_radius2_ *
+                      (1 - second_eccentricity2_ * height * height * per_equator_radius2_);
+  const double near = chord2 * (1 + (bend - chord2 * per_mean_radius2_) * (1.0 / 12));
+
+  // That serves up to an eighth of the radius, 800 km. The geodesic then takes over gradually, so
+  // that the distance has no step.
+  const double far_share = std::min(64 * chord2 * per_mean_radius2_ - 1, 1.0);
+  if (far_share <= 0) return near;
+  if (const double least = chord2 * (1 - slack(chord2)); least > of_interest) return least;
+  const double metres = geodesic_m(*grid_, a, b, std::min(cols * grid_->col_step_deg, 180.0));
+  const double far = squared_of(metres) / generous;
+  return far + (1 - far_share) * (near - far);
+}
+
+// A parallel is shortest at an end of the rows.
+double Ruler::least_curved(int64_t row, int64_t first_row, int64_t last_row, double cols) const {
+  const Parallel own = parallel_of(row);
+  const double radius_m = std::min(parallel_of(first_row).radius_m, parallel_of(last_row).radius_m);
+  const double chord2 = between(own, parallel_of(std::clamp(row, first_row, last_row))).across +
+                        own.radius_m * radius_m * remembered_along(cols);
+  return chord2 * (1 - slack(chord2));
+}
+
+bool Ruler::are_within(const Rows& rows, double cols, double squared) const {
+  const double straight = rows.across + rows.scale * along(cols);
+  if (is_flat()) return straight <= squared;
+  return straight * (1 + slack(straight)) <= squared ||
+         curved(rows.from, rows.to, std::abs(cols), squared) <= squared;
+}
+
+// Where the gaps are small beside the parallel's radius the ground is nearly flat, and the other
+// cell is at most 1.51 of the larger gap away. On a plane it would be the square root of two.
+Shape Ruler::sight(int64_t row, Shape gaps) const {
+  const double radius_m = parallel_of(row).radius_m;
+  const double col_step = grid_->col_step_deg * radians_per_degree;
+  const double row_m = std::abs(grid_->row_step_deg) * radians_per_degree * grid_->radius_m;
+  const double gap_m = std::max(static_cast<double>(gaps.cols) * col_step * radius_m,
+                                static_cast<double>(gaps.rows) * row_m / (1 - grid_->flattening));
+  if (4 * gap_m > radius_m) return {max_side_cells, max_side_cells};
+  const double sight_m = 1.6 * gap_m;
+  return {whole_cells(1 + sight_m / ((radius_m - sight_m) * col_step)),
+          whole_cells(1 + sight_m / (row_m * (1 - squared_eccentricity(*grid_))))};
 }
 
 double Ruler::arc(double chord_m) const {
@@ -133,7 +181,7 @@ double Ruler::squared_of(double metres) const {
 }
 
 Rect Ruler::reach(const Rect& box, double squared) const {
-  const double length = std::sqrt(squared);
+  const double length = std::sqrt(longest_straight(squared));
   const auto grown_by = [&](int64_t cols, int64_t rows) {
     return Rect{box.col - cols, box.row - rows, box.cols + 2 * cols, box.rows + 2 * rows};
   };

@@ -1,16 +1,25 @@
-// Distances between the centres of cells.
+// Distances between the centres of cells: the one definition that enn, prox, simi, connect, links
+// and buffers share.
 //
-// They are kept squared, in the ruler's own unit. On square cells that makes them whole numbers, so
-// ties are true ties. On a longitude/latitude map they are chords through the ellipsoid, and become
-// arcs only when they are reported. As in grid/ground.h, every processor rounds them alike.
+// They are kept squared, in the ruler's own unit. On a projected map they are sums of whole numbers
+// as far as the cells allow, so ties are true ties.
+//
+// On a longitude/latitude map the distance is the geodesic, to a part in ten million. It goes the
+// short way round, across the antimeridian or a pole, whether or not the map's edges meet. It is
+// kept as the chord of an equally long arc on a sphere, which is nearly the chord through the
+// ellipsoid and so is cheap to find. As in grid/ground.h, every processor rounds it alike.
 #pragma once
 
 #include <limits>
 #include <vector>
 
 #include "grid/map_info.h"
+#include "metrics/geodesic.h"
 
 namespace patchcensus {
+
+// The columns of one turn round the Earth. Infinite on a projected map that does not wrap.
+[[nodiscard]] double turn_cols_of(const MapInfo& map);
 
 // For one thread.
 class Ruler {
@@ -18,42 +27,45 @@ class Ruler {
   // `cell` is the map's, or as SizeMetrics has it. Requires: `map` outlives the ruler.
   Ruler(const MapInfo& map, const CellSize& cell);
 
-  // The squared distance between points of two rows is `across` + `scale` * along(cols).
-  struct Rows {
-    double across = 0;
-    double scale = 1;
-  };
-  [[nodiscard]] Rows between(double y, double other_y) const;
-  [[nodiscard]] double along(double cols) const;
-
-  // In columns. `along` shrinks again beyond this.
-  [[nodiscard]] double half_a_turn() const {
-    return grid_ == nullptr ? std::numeric_limits<double>::infinity() : 180 / grid_->col_step_deg;
-  }
-
-  // Between two cells that are `cols` apart.
-  [[nodiscard]] double squared(int64_t row, int64_t other_row, int64_t cols) const {
-    return grid_ == nullptr ? flat(row - other_row, cols) : chord(row, other_row, cols);
-  }
-
-  // What the search for a nearest neighbour compares. It grows whenever the rectangle that has the
-  // two cells at its corners does, which lets that search forget all but the outermost cells.
-  //
-  // A chord lacks that property, since moving towards a pole can shorten it. So this is the longer
-  // of the rectangle's diagonal and its sides. That is the chord itself, unless the cells are
-  // kilometres apart on nearly the same parallel. It is never less than the chord.
-  [[nodiscard]] double rank(int64_t row, int64_t other_row, int64_t cols) const {
-    return grid_ == nullptr ? flat(row - other_row, cols) : span(row, other_row, cols);
-  }
-
   [[nodiscard]] bool is_flat() const { return grid_ == nullptr; }
 
-  // A rectangle that holds every cell within that distance of `box`. It may leave the map.
+  [[nodiscard]] double turn_cols() const { return turn_cols_; }
+  [[nodiscard]] int64_t rounded_turn_cols() const { return rounded_turn_cols_; }
+
+  // Of cells whose columns differ by `least` to `most`, how far apart the nearest are, the short
+  // way round. The distances below take that, and grow with it.
+  [[nodiscard]] double cols_apart(int64_t least, int64_t most) const {
+    if (2 * most < rounded_turn_cols_) return static_cast<double>(least);
+    const auto round = static_cast<double>(std::clamp(rounded_turn_cols_, least, most));
+    return std::min({static_cast<double>(least), std::abs(turn_cols_ - round), turn_cols_ / 2});
+  }
+
+  // If the distance is over `of_interest`, the answer may be a quick one that lies between the two.
+  [[nodiscard]] double squared(int64_t row, int64_t other_row, double cols,
+                               double of_interest = infinity) const {
+    return is_flat() ? flat(row - other_row, cols)
+                     : curved(parallel_of(row), parallel_of(other_row), cols, of_interest);
+  }
+
+  // At most the distance from a cell of `row` to any of these rows, at least `cols` apart.
+  [[nodiscard]] double least_squared(int64_t row, int64_t first_row, int64_t last_row,
+                                     double cols) const {
+    return is_flat() ? flat(row - std::clamp(row, first_row, last_row), cols)
+                     : least_curved(row, first_row, last_row, cols);
+  }
+
+  // A rectangle that holds every cell within that distance of `box`. It may leave the map, and then
+  // also stands for the cells that lie a turn away.
   [[nodiscard]] Rect reach(const Rect& box, double squared) const;
+
+  // How many columns and rows from a cell of `row` another cell can be, if no third lies between
+  // them, and the first has others this close on all four sides. See measuring/hidden_runs.h.
+  // Requires: the ruler is not flat.
+  [[nodiscard]] Shape sight(int64_t row, Shape gaps) const;
 
   // In the ruler's unit.
   [[nodiscard]] double length(double squared) const {
-    return grid_ == nullptr ? std::sqrt(squared) : arc(std::sqrt(squared));
+    return is_flat() ? std::sqrt(squared) : arc(std::sqrt(squared));
   }
   [[nodiscard]] double unit_m() const { return unit_m_; }
   [[nodiscard]] double metres(double squared) const { return length(squared) * unit_m_; }
@@ -61,32 +73,61 @@ class Ruler {
   // It is a little generous, so that a cell at exactly that distance is within it.
   [[nodiscard]] double squared_of(double metres) const;
 
- private:
-  struct Parallel {
-    double radius_m = 0;
-    double height_m = 0;  // Above the plane of the equator.
+  // For points anywhere in a cell. The square of the straight line between points of two rows is
+  // `across` + `scale` * along(cols).
+  struct Rows {
+    double across = 0;
+    double scale = 1;
+    Parallel from;  // These two on a longitude/latitude map.
+    Parallel to;
   };
+  [[nodiscard]] Rows between(double y, double other_y) const;
+  [[nodiscard]] double along(double cols) const;
+  [[nodiscard]] bool are_within(const Rows& rows, double cols, double squared) const;
+
+  // No two points within that distance have a longer straight line between them, squared.
+  [[nodiscard]] double longest_straight(double squared) const {
+    return is_flat() || squared == infinity ? squared : squared * (1 + slack(squared));
+  }
+
+ private:
+  static constexpr double infinity = std::numeric_limits<double>::infinity();
+
   template <class Value>
   using Memo = std::vector<std::pair<int64_t, Value>>;
 
-  [[nodiscard]] double flat(int64_t rows, int64_t cols) const {
-    const double y = static_cast<double>(rows) * height_;
-    const double x = static_cast<double>(cols) * width_;
-    return x * x + y * y;
+  [[nodiscard]] double flat(int64_t rows, double cols) const {
+    const double y = static_cast<double>(rows) * whole_sides_[1];
+    const double x = cols * whole_sides_[0];
+    return (x * x + y * y) * per_whole_square_;
   }
   [[nodiscard]] static Rows between(const Parallel& a, const Parallel& b);
   [[nodiscard]] Parallel parallel_at(double y) const;
   [[nodiscard]] Parallel parallel_of(int64_t row) const;
-  [[nodiscard]] double along_cells(int64_t cols) const;
-  [[nodiscard]] double chord(int64_t row, int64_t other_row, int64_t cols) const;
-  [[nodiscard]] double span(int64_t row, int64_t other_row, int64_t cols) const;
+  [[nodiscard]] double remembered_along(double cols) const;
+  [[nodiscard]] double curved(const Parallel& a, const Parallel& b, double cols,
+                              double of_interest) const;
+  [[nodiscard]] double least_curved(int64_t row, int64_t first_row, int64_t last_row,
+                                    double cols) const;
+  [[nodiscard]] double slack(double squared) const;
   [[nodiscard]] double arc(double chord_m) const;
 
   const LonLatGrid* grid_;  // Null on a projected map.
   int64_t map_rows_;
+  double turn_cols_;
+  int64_t rounded_turn_cols_;
   double unit_m_;
-  double width_;  // These two are a projected cell's, in that unit.
+
+  // A projected cell's sides in that unit, and again as whole numbers in the same ratio.
+  double width_;
   double height_;
+  std::array<double, 2> whole_sides_;
+  double per_whole_square_;
+
+  double per_mean_radius2_ = 0;  // One over the square of each.
+  double per_equator_radius2_ = 0;
+  double second_eccentricity2_ = 0;
+
   mutable Memo<Parallel> parallels_;
   mutable Memo<double> alongs_;
 };

@@ -1,6 +1,7 @@
 #include "raster/table_metadata.h"
 
 #include "base/json.h"
+#include "metrics/ruler.h"
 #include "base/valid_text.h"
 #include "raster/crs/georeference.h"
 
@@ -25,10 +26,16 @@ Result<Json> projjson_of(const std::string& wkt) {
 }  // namespace
 
 Result<TableMetadata> table_metadata(const TableSchema& schema, const MapInfo& map) {
-  const Json place = {{"transform", map.transform},
+  Json place = {{"transform", map.transform},
                       {"crs", valid_text(map.crs_wkt)},
                       {"cols", map.shape.cols},
                       {"wraps", map.wraps}};
+  // A link may go round the Earth on this map too, though its edges do not meet.
+  if (!map.wraps && 2 * static_cast<double>(map.shape.cols) > turn_cols_of(map)) {
+    const LonLatGrid& grid = map.ground->grid();
+    place["rows"] = map.shape.rows;
+    place["lon_lat"] = {grid.radius_m, grid.flattening, grid.top_deg, grid.row_step_deg, grid.col_step_deg};
+  }
   TableMetadata metadata{{map_key, place.dump()}};
   const ColumnType last = schema.back().type;
   if (last != ColumnType::point && last != ColumnType::polygons) return metadata;
@@ -49,6 +56,11 @@ Result<MapInfo> map_of_table(const TableMetadata& metadata) {
     MapInfo info{.transform = map.at("transform").get<Geotransform>(),
                  .crs_wkt = map.at("crs").get<std::string>()};
     info.shape.cols = map.value("cols", int64_t{0});
+    if (map.contains("lon_lat")) {
+      info.shape.rows = std::min(map.at("rows").get<int64_t>(), max_side_cells);
+      const auto grid = map.at("lon_lat").get<std::array<double, 5>>();
+      info.lay_on({grid[0], grid[1], grid[2], grid[3], grid[4]});
+    }
     info.wraps = map.value("wraps", false);
     return info;
   } catch (const std::exception&) {

@@ -2,35 +2,39 @@
 
 #include <numbers>
 
+#include "regions/plane.h"
+
 namespace patchcensus {
 namespace {
 
 // A point that is farther out than this has no cells, whatever its radius.
 constexpr double farthest_cells = 4.0 * max_side_cells;
 
-double offset_of(int64_t col, const Disc& disc) {
-  return static_cast<double>(col) + 0.5 - disc.centre.x;
-}
-
 Ruler::Rows rows_to_centre(int64_t row, const Disc& disc, const Ruler& ruler) {
   return ruler.between(static_cast<double>(row) + 0.5, disc.centre.y);
 }
 
-bool is_within(const Ruler::Rows& rows, double cols, double squared, const Ruler& ruler) {
-  return std::abs(cols) <= ruler.half_a_turn() &&
-         rows.across + rows.scale * ruler.along(cols) <= squared;
+// The centre's x, and that of the same place a turn to either side.
+std::vector<double> centres_of(const Disc& disc) {
+  if (disc.turn == 0) return {disc.centre.x};
+  return {disc.centre.x - disc.turn, disc.centre.x, disc.centre.x + disc.turn};
 }
 
-// From the first column that lies within the disc to one past the last. `most` bounds the search.
-std::pair<int64_t, int64_t> columns_of(const Disc& disc, const Ruler::Rows& rows, int64_t most,
-                                       const Ruler& ruler) {
-  const double squared = ruler.squared_of(disc.radius_m);
-  const auto middle = static_cast<int64_t>(std::ceil(disc.centre.x - 0.5));
+// A column that is over half a turn from `x` is left to the next centre.
+bool is_within(const Ruler::Rows& rows, int64_t col, double x, double squared, const Ruler& ruler) {
+  const double cols = static_cast<double>(col) + 0.5 - x;
+  return std::abs(cols) <= ruler.turn_cols() / 2 + 1e-6 && ruler.are_within(rows, cols, squared);
+}
+
+// From the first column for which `holds` is true to one past the last, which lie round `x`.
+// `most` bounds the search.
+std::pair<int64_t, int64_t> columns_round(double x, int64_t most, auto holds) {
+  const auto middle = static_cast<int64_t>(std::ceil(x - 0.5));
   const auto count_from = [&](int64_t first, int64_t step) {
     int64_t low = 0;
     for (int64_t high = most; low < high;) {
       const int64_t next = (low + high) / 2;
-      if (is_within(rows, offset_of(first + step * next, disc), squared, ruler)) {
+      if (holds(first + step * next)) {
         low = next + 1;
       } else {
         high = next;
@@ -41,8 +45,20 @@ std::pair<int64_t, int64_t> columns_of(const Disc& disc, const Ruler::Rows& rows
   return {middle - count_from(middle - 1, -1), middle + count_from(middle, 1)};
 }
 
-std::pair<int64_t, int64_t> columns_in_row(const Disc& disc, int64_t row, const Ruler& ruler) {
-  return columns_of(disc, rows_to_centre(row, disc, ruler), disc.box.cols, ruler);
+Rect span_in_row(const Disc& disc, double x, int64_t row, const Ruler& ruler) {
+  const Ruler::Rows rows = rows_to_centre(row, disc, ruler);
+  const double squared = ruler.squared_of(disc.radius_m);
+  const auto [col, end_col] = columns_round(
+      x, disc.box.cols + 1, [&](int64_t each) { return is_within(rows, each, x, squared, ruler); });
+  return {col, row, end_col - col, 1};
+}
+
+// The box round the centre at `x`. If a turn is no whole number of columns, it is a little wider.
+Rect box_at(const Disc& disc, double x) {
+  const double shift = x - disc.centre.x;
+  const int64_t more = shift == 0 || disc.turn == std::round(disc.turn) ? 0 : 1;
+  const Rect& box = disc.box;
+  return {box.col + std::llround(shift) - more, box.row, box.cols + 2 * more, box.rows};
 }
 
 }  // namespace
@@ -62,44 +78,58 @@ Result<std::vector<Region>> discs_round(const std::vector<Region>& points,
   discs.reserve(points.size() * radii.size());
   for (const Region& point : points) {
     for (const auto& [text, metres] : radii) {
-      discs.push_back({.name = point.name + ' ' + text, .disc = Disc{point.disc->centre, metres}});
+      discs.push_back({.name = point.name + ' ' + text, .disc = Disc{.centre = point.disc->centre, .radius_m = metres, .turn = point.disc->turn}});
     }
   }
   return discs;
 }
 
 Disc placed(Disc disc, const MapInfo& map, const Ruler& ruler) {
-  auto [x, y] = transformed(inverse_of(map.transform), disc.centre.x, disc.centre.y);
+  const Geotransform to_cells = inverse_of(map.transform);
+  // Its longitude may be written for another turn than the map's.
+  const double middle_x = map.centre_of(map.shape.cols / 2, map.shape.rows / 2)[0];
+  disc.centre.x = Plane{.period = disc.turn}.unwrap(disc.centre.x, middle_x);
+  auto [x, y] = transformed(to_cells, disc.centre.x, disc.centre.y);
   if (!(std::abs(x) < farthest_cells && std::abs(y) < farthest_cells))
     return {.radius_m = disc.radius_m};
-  if (map.ground) {  // Its longitude may be written for another turn than the map's.
-    const double turn = 2 * ruler.half_a_turn();
-    x -= turn * std::round((x - static_cast<double>(map.shape.cols) / 2) / turn);
-  }
+  // On a rotated map a turn does not lead along a row.
+  disc.turn = to_cells[4] == 0 ? std::abs(disc.turn * to_cells[1]) : 0;
+  if (std::isfinite(ruler.turn_cols())) disc.turn = ruler.turn_cols();
+  if (map.ground) x = Plane{.period = disc.turn}.unwrap(x, static_cast<double>(map.shape.cols) / 2);
   disc.centre = {x, y};
-  disc.turn_cols = map.wraps ? map.shape.cols : 0;
-  const int64_t rows = ruler.reach({0, 0, 1, 1}, ruler.squared_of(disc.radius_m)).rows / 2 + 1;
+
+  const double squared = ruler.squared_of(disc.radius_m);
+  const int64_t rows = ruler.reach({0, 0, 1, 1}, squared).rows / 2 + 1;
   const int64_t top = static_cast<int64_t>(std::floor(y)) - rows;
   // No row is wider than it would be if it had the shortest cells and ran through the centre.
   const double least_scale = std::min(rows_to_centre(top, disc, ruler).scale,
                                       rows_to_centre(top + 2 * rows, disc, ruler).scale);
-  const auto [col, end_col] = columns_of(disc, {0, least_scale}, max_side_cells, ruler);
+  const auto [col, end_col] = columns_round(x, max_side_cells, [&](int64_t each) {
+    const double cols = static_cast<double>(each) + 0.5 - disc.centre.x;
+    return std::abs(cols) <= ruler.turn_cols() / 2 + 1e-6 &&
+           least_scale * ruler.along(cols) <= ruler.longest_straight(squared);
+  });
   disc.box = {col, top, end_col - col, 2 * rows + 1};
+  // Most discs are far from being reached the other way round.
+  const auto is_on_the_map = [&](double at) { return !intersect(box_at(disc, at), map.rect()).empty(); };
+  if (disc.turn > farthest_cells || !(is_on_the_map(x - disc.turn) || is_on_the_map(x + disc.turn))) {
+    disc.turn = 0;
+  }
   return disc;
 }
 
-std::vector<int64_t> shifts_of(const Disc& disc) {
-  if (disc.turn_cols == 0) return {0};
-  return {-disc.turn_cols, 0, disc.turn_cols};
+std::vector<Rect> boxes_of(const Disc& disc) {
+  std::vector<Rect> boxes;
+  for (const double x : centres_of(disc)) boxes.push_back(box_at(disc, x));
+  return boxes;
 }
 
 void add_spans_of(const Disc& disc, const Ruler& ruler, const Rect& rect,
                   std::vector<RowSpan>& spans) {
-  const std::vector<int64_t> shifts = shifts_of(disc);
-  for (int64_t row = rect.row; row < rect.end_row(); ++row) {
-    const auto [col, end_col] = columns_in_row(disc, row, ruler);
-    for (const int64_t shift : shifts) {
-      const Rect span = intersect({col + shift, row, end_col - col, 1}, rect);
+  for (const double x : centres_of(disc)) {
+    if (intersect(box_at(disc, x), rect).empty()) continue;
+    for (int64_t row = rect.row; row < rect.end_row(); ++row) {
+      const Rect span = intersect(span_in_row(disc, x, row, ruler), rect);
       if (span.empty()) continue;
       spans.push_back({static_cast<int32_t>(row), static_cast<int32_t>(span.col),
                        static_cast<int32_t>(span.end_col())});
@@ -109,8 +139,8 @@ void add_spans_of(const Disc& disc, const Ruler& ruler, const Rect& rect,
 
 bool holds(const Disc& disc, const Ruler& ruler, int64_t col, int64_t row) {
   const Ruler::Rows rows = rows_to_centre(row, disc, ruler);
-  return !disc.box.empty() && std::ranges::any_of(shifts_of(disc), [&](int64_t shift) {
-    return is_within(rows, offset_of(col - shift, disc), ruler.squared_of(disc.radius_m), ruler);
+  return disc.box.rows > 0 && std::ranges::any_of(centres_of(disc), [&](double x) {
+    return is_within(rows, col, x, ruler.squared_of(disc.radius_m), ruler);
   });
 }
 
@@ -121,10 +151,16 @@ double share_off_the_map(const Disc& disc, const MapInfo& map, const Ruler& rule
   double all = 0;
   double on_the_map = 0;
   for (int64_t row = disc.box.row + step / 2; row < disc.box.end_row(); row += step) {
-    const auto [col, end_col] = columns_in_row(disc, row, ruler);
-    const Rect span{map.wraps ? 0 : col, row, end_col - col, 1};
-    all += static_cast<double>(span.cols);
-    on_the_map += static_cast<double>(intersect(span, map.rect()).cell_count());
+    // In proportion to a cell's area, and so zero beyond a pole.
+    const double y = static_cast<double>(row) + 0.5;
+    const double weight = std::sqrt(ruler.between(y, y).scale);
+    const int64_t cols = span_in_row(disc, disc.centre.x, row, ruler).cols;
+    int64_t held = 0;
+    for (const double x : centres_of(disc)) {
+      held += static_cast<int64_t>(intersect(span_in_row(disc, x, row, ruler), map.rect()).cell_count());
+    }
+    all += weight * static_cast<double>(cols);
+    on_the_map += weight * static_cast<double>(std::min(held, cols));
   }
   return all == 0 ? 0 : 1 - on_the_map / all;
 }

@@ -23,8 +23,9 @@ struct Radius {
 // Moves a disc from the map's coordinates to its cells, and gives it its box.
 [[nodiscard]] Disc placed(Disc disc, const MapInfo& map, const Ruler& ruler);
 
-// The rest require a placed disc. On a map that wraps, it also lies one turn to either side.
-[[nodiscard]] std::vector<int64_t> shifts_of(const Disc& disc);
+// The rest require a placed disc. Where longitude repeats it also lies one turn to either side,
+// whether or not the map's edges meet.
+[[nodiscard]] std::vector<Rect> boxes_of(const Disc& disc);
 
 // Appends its spans within `rect`.
 void add_spans_of(const Disc& disc, const Ruler& ruler, const Rect& rect,

@@ -30,12 +30,11 @@ using Polygon = std::vector<Ring>;  // The outline, and then the holes.
 struct Disc {
   Vertex centre;
   double radius_m = 0;
-  Rect box;               // These two once it is placed. The box may reach beyond the map.
-  int64_t turn_cols = 0;  // Zero unless the map wraps.
+  Rect box;  // Once it is placed. It may reach beyond the map.
 
-  auto fields() {
-    return std::tie(centre.x, centre.y, radius_m, box.col, box.row, box.cols, box.rows, turn_cols);
-  }
+  // After how much x the same place comes again, or zero if never. Columns, once it is placed.
+  double turn = 0;
+
   bool operator==(const Disc&) const = default;
 };
 

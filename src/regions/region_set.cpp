@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/fields.h"
 #include "base/in_parallel.h"
 #include "base/seal_in_place.h"
 #include "regions/box.h"
@@ -123,9 +122,7 @@ RegionSet::RegionSet(std::vector<Region> regions, const Rect& window)
       add(cells_around(polygons[polygon].front()), polygon);
     }
     if (const auto& disc = held_.regions[region].disc) {
-      const Rect& box = disc->box;
-      for (const int64_t shift : shifts_of(*disc))
-        add({box.col + shift, box.row, box.cols, box.rows}, {});
+      for (const Rect& box : boxes_of(*disc)) add(box, {});
     }
   }
   if (held_.bounds.empty()) held_.bounds = {window.col, window.row, 1, 1};
@@ -221,21 +218,28 @@ size_t RegionSet::memory_bytes() const {
   return bytes;
 }
 
+// 0.2.0 wrote the flag 1, and a turn that was a whole number. With the flag 2 it is a double.
 void write_disc(Writer& out, const std::optional<Disc>& disc) {
-  out.number(disc ? 1 : 0);
-  if (disc) write_fields(out, *disc);
+  out.number(disc ? 2 : 0);
+  if (!disc) return;
+  for (const double each : {disc->centre.x, disc->centre.y, disc->radius_m}) out.fixed(each);
+  const Rect& box = disc->box;
+  for (const int64_t each : {box.col, box.row, box.cols, box.rows}) out.signed_number(each);
+  out.fixed(disc->turn);
 }
 
 std::optional<Disc> read_disc(Reader& in) {
-  if (in.number_up_to(1) == 0) return std::nullopt;
-  Disc disc;
-  read_fields(in, disc);
+  const uint64_t flag = in.number_up_to(2);
+  if (flag == 0) return std::nullopt;
+  const Disc disc{{in.fixed<double>(), in.fixed<double>()},
+                  in.fixed<double>(),
+                  {in.signed_number(), in.signed_number(), in.signed_number(), in.signed_number()},
+                  flag == 1 ? static_cast<double>(in.signed_number()) : in.fixed<double>()};
   const auto is_near = [](int64_t cells) { return is_in_reach({static_cast<double>(cells), 0}); };
   const Rect& box = disc.box;
   const bool is_sound =
-      is_in_reach(disc.centre) && disc.radius_m > 0 &&
-      std::ranges::all_of(std::array{box.col, box.row, box.cols, box.rows, disc.turn_cols},
-                          is_near);
+      is_in_reach(disc.centre) && disc.radius_m > 0 && is_in_reach({disc.turn, 0}) &&
+      std::ranges::all_of(std::array{box.col, box.row, box.cols, box.rows}, is_near);
   return in.require(is_sound) ? disc : Disc();
 }
 

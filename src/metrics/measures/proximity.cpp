@@ -28,6 +28,8 @@ struct SumOverNeighbours {
 
 double area_over_distance(const MeasureContext& job, const Neighbour& neighbour) {
   const double metres = job.ruler.metres(neighbour.squared);
+  // Only a map that is over 360 degrees wide has two patches in one place, and they are one.
+  if (metres == 0) return 0;
   return 10'000 * area_ha(job.sizes.cell(), neighbour.patch.size) / (metres * metres);
 }
 

@@ -35,7 +35,7 @@ BurnedSource::BurnedSource(const CellSource& source, const Region& region)
   if (region.disc) {
     disc_ = placed(*region.disc, info(), ruler_);
     const Rect box = grown(disc_->box, 2);
-    box_ = intersect(info().wraps ? Rect{0, box.row, info().shape.cols, box.rows} : box,
+    box_ = intersect(disc_->turn > 0 ? Rect{0, box.row, info().shape.cols, box.rows} : box,
                      info().rect());
     return;
   }

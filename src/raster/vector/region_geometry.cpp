@@ -67,6 +67,9 @@ std::vector<Region> place_as_drawn(std::vector<Region> regions, const Plane& pla
   const Transform unmoved = [](std::span<Vertex> /*points*/) {};
   mark_regions_partly_off(regions, {plane, plane, unmoved, unmoved}, map);
   if (plane.period > 0) wrap_regions(regions, plane, map);
+  for (Region& region : regions) {
+    if (region.disc) region.disc->turn = plane.period;
+  }
   return regions;
 }
 
@@ -133,7 +136,10 @@ Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map,
   TRY(check_degrees(layer.regions, pair->drawn));
   TRY(check_on_the_earth(layer.regions, from.get()));
   if (!layer.regions.empty() && layer.regions.front().disc) {
-    for (Region& point : layer.regions) pair->to_map({&point.disc->centre, 1});
+    for (Region& point : layer.regions) {
+      pair->to_map({&point.disc->centre, 1});
+      point.disc->turn = pair->map.period;
+    }
     return std::move(layer.regions);
   }
   mark_regions_partly_off(layer.regions, *pair, map);

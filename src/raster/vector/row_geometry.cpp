@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "raster/gdal.h"
+#include "metrics/ruler.h"
 #include "raster/qgis_style.h"
 
 namespace patchcensus {
@@ -50,12 +51,14 @@ OGRGeometryH point_at(CellColumns cell, const MapInfo& map, const TableBatch& ba
 OGRGeometryH line_between(CellColumns from, CellColumns to, const MapInfo& map,
                           const TableBatch& batch, size_t i) {
   const int64_t start = from.col(batch, i);
-  int64_t end = to.col(batch, i);
-  const int64_t turn = map.wraps ? map.shape.cols : 0;
-  if (2 * std::abs(end - start) > turn) end += end < start ? turn : -turn;
+  const auto east = static_cast<double>(to.col(batch, i) - start);
+  const double turn = turn_cols_of(map);
+  const double shift = 2 * std::abs(east) > turn ? -std::copysign(turn, east) : 0;
+  const auto [x, y] = transformed(map.transform, static_cast<double>(start) + east + shift + 0.5,
+                                  static_cast<double>(to.row(batch, i)) + 0.5);
   OGRGeometryH line = GDAL(OGR_G_CreateGeometry)(wkbLineString);
   add_centre(map, start, from.row(batch, i), line);
-  add_centre(map, end, to.row(batch, i), line);
+  GDAL(OGR_G_AddPoint_2D)(line, x, y);
   return line;
 }
 

@@ -1,0 +1,187 @@
+"""Small random maps, and each patch's metrics, links and buffers on them, by brute force.
+
+It shares nothing with the program. SciPy finds the patches, PROJ the geodesics and Shapely the shapes.
+"""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+import pytest
+from program import read_csv
+from pyproj import Geod
+from sample_maps import save
+from scipy import ndimage, sparse
+from shapely.geometry import MultiPoint
+
+GEOD = Geod(ellps="WGS84")
+EASE_WIDTH_M = 2 * 17367530.445161372
+TOLERANCE = 1e-7  # Of a distance, as the manual promises it.
+SIMILARITY = 0.25
+
+# The width of each kind of map in degrees, its top and its height.
+IN_DEGREES = {
+    "town": (0.02, 52, 0.02),
+    "continent": (70, 78, 40),
+    "southern": (100, -35, 50),
+    "polar": (120, 90, 1),
+    "wrapping": (360, 90, 180),
+    "wrapping, polar": (360, -89.99, 0.01),
+    "nearly wrapping": (331.7, 70, 140),
+    "nearly wrapping, polar": (300, 90, 0.02),
+    "over a turn": (391.3, 60, 50),
+}
+KINDS = ["square", "oblong", "cylindrical", *IN_DEGREES]
+
+
+@dataclass
+class Land:
+    cells: np.ndarray  # 0 is no-data.
+    epsg: int
+    corner: tuple
+    step: tuple
+    wraps: bool
+
+    @classmethod
+    def random(cls, kind, dice):
+        rows, cols = dice.integers(12, 25), dice.integers(24, 41)
+        share = dice.choice([0.004, 0.02, 0.1, 0.3])
+        cells = np.zeros((rows, cols), np.uint8)
+        for code in (1, 2, 3):
+            seeds = dice.random(cells.shape) < share / code
+            seeds[dice.integers(rows, size=2), dice.integers(cols, size=2)] = True
+            cells[ndimage.binary_dilation(seeds, np.ones((1, code), bool))] = code
+        if kind in IN_DEGREES:
+            width, top, height = IN_DEGREES[kind]
+            return cls(cells, 4326, (-170, top), (width / cols, height / rows), width == 360)
+        if kind == "cylindrical":
+            return cls(cells, 6933, (-EASE_WIDTH_M / 2, 6e6), (EASE_WIDTH_M / cols, 5e5), True)
+        return cls(cells, 3035, (4e6, 3e6), (30, 30) if kind == "square" else (10, 30), False)
+
+    def save(self, name):
+        return save(str(name), self.cells, 0, self.step, self.epsg, self.corner)
+
+    def xy(self, rows, cols):
+        return self.corner[0] + (cols + 0.5) * self.step[0], self.corner[1] - (rows + 0.5) * self.step[1]
+
+    def metres(self, a, b):
+        """Between points in the map's coordinates."""
+        if self.epsg == 4326:
+            return GEOD.inv(*(np.array(each, float) for each in np.broadcast_arrays(*a, *b)))[2]
+        across = np.abs(a[0] - b[0])
+        return np.hypot(np.minimum(across, EASE_WIDTH_M - across) if self.wraps else across, a[1] - b[1])
+
+    @cached_property
+    def cell_m2(self):
+        """For each row."""
+        if self.epsg != 4326:
+            return np.full(len(self.cells), self.step[0] * self.step[1])
+        e = np.sqrt(GEOD.es)
+        sines = np.sin(np.radians(self.corner[1] - self.step[1] * np.arange(len(self.cells) + 1)).astype(np.longdouble))
+        zones = sines / (1 - (e * sines) ** 2) + np.arctanh(e * sines) / e
+        return (-np.diff(zones) * GEOD.b**2 / 2 * np.radians(self.step[0])).astype(float)
+
+    def cell_side_m(self):
+        """The shorter one, in the middle row."""
+        row = len(self.cells) // 2
+        return min(float(self.metres(self.xy(row, 0), self.xy(*other))) for other in ((row, 1), (row - 1, 0)))
+
+
+class Patches:
+    def __init__(self, land, radius_m):
+        self.land, self.radius_m = land, radius_m
+        self.rows, self.cols = np.nonzero(land.cells)
+        codes = land.cells[self.rows, self.cols]
+        across = np.abs(self.cols[:, None] - self.cols)
+        if land.wraps:
+            across = np.minimum(across, land.cells.shape[1] - across)
+        self.steps = np.abs(self.rows[:, None] - self.rows), across
+        touch = (np.maximum(*self.steps) <= 1) & (codes[:, None] == codes)
+        count, patch_of_cell = sparse.csgraph.connected_components(touch)
+        self.members = sorted((np.flatnonzero(patch_of_cell == i) for i in range(count)), key=min)
+        first = [each[0] for each in self.members]
+        self.codes, self.first = codes[first], list(zip(self.rows[first].tolist(), self.cols[first].tolist()))
+        self.area_m2 = np.array([land.cell_m2[self.rows[each]].sum() for each in self.members])
+
+        x, y = land.xy(self.rows, self.cols)
+        apart = land.metres((x[:, None], y[:, None]), (x, y))
+        to_cells = np.array([apart[each].min(axis=0) for each in self.members])
+        self.apart = np.array([to_cells[:, each].min(axis=1) for each in self.members])
+        np.fill_diagonal(self.apart, np.inf)
+
+    def isolation_of(self, i):
+        alike, near = self.codes == self.codes[i], self.apart[i] <= self.radius_m
+        terms = np.where(near, self.area_m2 / self.apart[i] ** 2, 0)
+        similar = self.codes + self.codes[i] == 3
+        return {
+            "enn": self.apart[i][alike].min(),
+            "prox": terms[alike].sum(),
+            "simi": terms[alike].sum() + SIMILARITY * terms[similar].sum(),
+            "neighbours": (alike & near).sum(),
+        }
+
+    def shape_of(self, i):
+        """As landscapemetrics defines them."""
+        land, members = self.land, self.members[i]
+        down, across = (each[np.ix_(members, members)] for each in self.steps)
+        faces, corners = (down + across == 1).sum(), ((down == 1) & (across == 1)).sum()
+        found = {"cells": len(members), "faces": 4 * len(members) - faces, "area_ha": self.area_m2[i] / 1e4,
+                 "contig": (2 * faces + corners) / 12 / len(members)}
+        rows, cols = self.rows[members], self.cols[members]
+        if land.wraps and cols.min() == 0 and cols.max() == land.cells.shape[1] - 1:
+            return found
+        x, y = land.xy(rows, cols)
+        weights = land.cell_m2[rows]
+        centre = np.average(x, weights=weights), np.average(y, weights=weights)
+        half_x, half_y = np.array(land.step) / 2
+        hull = MultiPoint([(a + s * half_x, b + t * half_y) for a, b in zip(x, y) for s in (-1, 1) for t in (-1, 1)])
+        found |= dict(zip(("xmin", "ymin", "xmax", "ymax", "centroid_x", "centroid_y"), hull.bounds + centre))
+        if land.epsg == 3035:
+            found["gyrate"] = land.metres((x, y), centre).mean()
+            found["circle"] = 1 - self.area_m2[i] / (np.pi * smallest_radius(hull.convex_hull) ** 2)
+        return found
+
+    def check_table(self, path):
+        table = {(int(row["row"]), int(row["col"])): row for row in read_csv(path)}
+        assert sorted(table) == self.first
+        ids = np.array([int(table[first]["id"]) for first in self.first])
+        for i, first in enumerate(self.first):
+            expected = self.isolation_of(i) | self.shape_of(i)
+            found = {name: float(table[first][name] or np.inf) for name in expected}
+            assert found == pytest.approx(expected, rel=5 * TOLERANCE, abs=1e-8), first
+            assert found["enn"] == pytest.approx(expected["enn"], rel=TOLERANCE), first
+            if np.isfinite(expected["enn"]):
+                alike = self.codes == self.codes[i]
+                tied, close = (ids[alike & (self.apart[i] <= expected["enn"] * (1 + slack))] for slack in (1e-12, TOLERANCE))
+                assert int(table[first]["enn_id"]) in close[close <= tied.min()], first
+        return ids
+
+    def check_links(self, path, ids):
+        linked = np.triu((self.codes[:, None] == self.codes) & (self.apart <= self.radius_m))
+        expected = {(ids[a], ids[b]): self.apart[a, b] for a, b in zip(*np.nonzero(linked))}
+        links = read_csv(path)
+        found = {(int(link["from_id"]), int(link["to_id"])): float(link["distance_m"]) for link in links}
+        assert len(found) == len(links) and found == pytest.approx(expected, rel=TOLERANCE)
+        id_at = {(self.rows[cell], self.cols[cell]): ids[i] for i, cells in enumerate(self.members) for cell in cells}
+        for link in links:
+            ends = [(int(link[f"{end}_row"]), int(link[f"{end}_col"])) for end in ("from", "to")]
+            pair = int(link["from_id"]), int(link["to_id"])
+            assert (id_at[ends[0]], id_at[ends[1]]) == pair
+            assert self.land.metres(*(self.land.xy(*end) for end in ends)) == pytest.approx(found[pair], rel=TOLERANCE)
+
+
+def smallest_radius(hull):
+    """The centre is half-way between two corners, or equally far from three."""
+    corners = np.array(hull.exterior.coords[:-1]) @ (1, 1j)
+    corners -= corners[0]
+    a, b, c = np.meshgrid(corners, corners, corners)
+    with np.errstate(all="ignore"):
+        w = (c - a) / (b - a)
+        centres = np.append((a + b) / 2, a + (b - a) * (w - abs(w) ** 2) / (2j * w.imag))
+        return np.nanmin(np.abs(centres[:, None] - corners).max(axis=1))
+
+
+def cells_in_buffer(land, point, radius_m):
+    """For each class."""
+    inside = land.metres(land.xy(*np.indices(land.cells.shape)), point) <= radius_m
+    return {code: count for code, count in zip(*np.unique(land.cells[inside], return_counts=True)) if code != 0}
