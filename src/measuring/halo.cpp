@@ -161,7 +161,7 @@ bool is_out_of_reach(const Rect& box, double squared, const Rect& rect, const Me
   return job.holds_all_of(rect, job.ruler.reach(box, squared));
 }
 
-Result<Halo> NeighbourSearch::search_tile(const std::map<Code, LabelledRuns>& runs,
+Halo NeighbourSearch::search_tile(const std::map<Code, LabelledRuns>& runs,
                                           const Rect& tile) const {
   const auto is_compared_with_others = [&](Code code) {
     return needs_.similar_classes &&
@@ -179,19 +179,15 @@ Result<Halo> NeighbourSearch::search_tile(const std::map<Code, LabelledRuns>& ru
     if (needs_.neighbours)
       merge_into(halo.bands[is_compared_with_others(code) ? no_data : code], of_class);
   }
-  LinkSet links(needs_.links);
-  for (const auto& [code, band] : halo.bands) TRY(links.add_between(band, job_));
-  halo.links = links.links();
   trim(halo, tile);
   return halo;
 }
 
-Result<Halo> NeighbourSearch::search_seam(Halo first, const Halo& second, const Rect& first_rect,
+Halo NeighbourSearch::search_seam(Halo first, const Halo& second, const Rect& first_rect,
                                           const Rect& rect) const {
   const bool beside = first_rect.cols < rect.cols;
   const Side seam = beside ? east : south;
-  TRY_ASSIGN(first.links,
-             link_across(first, second, seam, beside ? first_rect.end_col() : first_rect.end_row()));
+  first.links.insert(first.links.end(), second.links.begin(), second.links.end());
   if (job_.ruler.is_flat()) {
     improve_across(first, second, seam);
   } else {
@@ -215,14 +211,9 @@ Result<Halo> NeighbourSearch::search_seam(Halo first, const Halo& second, const 
   return first;
 }
 
-Result<Halo> NeighbourSearch::search_antimeridian(const Halo& whole) const {
-  LinkSet links(needs_.links);
-  for (const PatchLink& link : whole.links) links.add(link);
-  if (job_.has_short_way_round()) {
-    improve_across(whole, whole, east);
-    for (const auto& [code, band] : whole.bands) TRY(links.add_across_antimeridian(band, job_));
-  }
-  return Halo{.links = links.links()};
+Halo NeighbourSearch::search_antimeridian(Halo whole) const {
+  if (job_.has_short_way_round()) improve_across(whole, whole, east);
+  return {std::move(whole.bands), std::move(whole.links)};
 }
 
 // `side` is the first's.
@@ -258,31 +249,6 @@ void NeighbourSearch::improve_from_all_sides(const Halo& from, const Halo& to,
   }
 }
 
-// `side` is the first's, and lies on the line `seam`. It returns all links, old and new.
-Result<std::vector<PatchLink>> NeighbourSearch::link_across(const Halo& first, const Halo& second,
-                                                            Side side, int64_t seam) const {
-  const auto near_the_seam = [&](const LabelledRuns& band) {
-    LabelledRuns near;
-    std::ranges::copy_if(band, std::back_inserter(near), [&](const LabelledRun& run) {
-      const Rect reach = job_.ruler.reach(rect_of(run), job_.squared_radius);
-      return side == east ? reach.col < seam && seam < reach.end_col()
-                          : reach.row < seam && seam < reach.end_row();
-    });
-    return near;
-  };
-  LinkSet links(needs_.links);
-  for (const Halo* half : {&first, &second}) {
-    for (const PatchLink& link : half->links) links.add(link);
-  }
-  for (const auto& [code, band] : first.bands) {
-    if (!second.bands.contains(code)) continue;
-    LabelledRuns near = near_the_seam(band);
-    merge_into(near, near_the_seam(second.bands.at(code)));
-    TRY(links.add_between(near, job_));
-  }
-  return links.links();
-}
-
 // Nearly all runs are of patches that have a neighbour within a few cells. A sweep settles those
 // far sooner than the tree would.
 void NeighbourSearch::improve_within(const LabelledRuns& runs, const Rect& tile) const {
@@ -299,7 +265,7 @@ void NeighbourSearch::improve_within(const LabelledRuns& runs, const Rect& tile)
     if (squared <= of_a.squared) of_a = std::min(of_a, {squared, b.patch});
     if (squared <= of_b.squared) of_b = std::min(of_b, {squared, a.patch});
   };
-  if (!goes_round) sweep_close_runs(runs, ruler, close, compare, [] { return true; });
+  if (!goes_round) sweep_close_runs(runs, ruler, close, compare, [](const auto&) { return true; });
   const auto is_unsettled = [&](const LabelledRun& run) {
     return nearest_[run.entry].squared > close;
   };
@@ -322,13 +288,6 @@ void NeighbourSearch::improve(const LabelledRuns& from, const LabelledRuns& to) 
 
 // Drops what no patch outside `rect` can see.
 void NeighbourSearch::trim(Halo& halo, const Rect& rect) const {
-  for (auto& [code, band] : halo.bands) {
-    std::erase_if(band, [&](const LabelledRun& run) {
-      return is_out_of_reach(rect_of(run), job_.squared_radius, rect, job_);
-    });
-    band.shrink_to_fit();
-  }
-  std::erase_if(halo.bands, [](const auto& entry) { return entry.second.empty(); });
   for (auto& [code, runs] : halo.hidden) {
     std::erase_if(runs, [&](const HiddenRun& run) { return job_.holds_all_of(rect, run.in_sight()); });
     runs.shrink_to_fit();

@@ -35,7 +35,8 @@ struct Halo {
 [[nodiscard]] bool is_out_of_reach(const Rect& box, double squared, const Rect& rect,
                                    const MeasureContext& job);
 
-// Compares the patches of a tile or across a seam, as far as the job's measures need that.
+// Makes and joins halos, and finds the nearest neighbours in a tile or across a seam. The bands are
+// left for link_search.h.
 class NeighbourSearch {
  public:
   // `nearest` has an element for each entry, which the search improves.
@@ -43,15 +44,15 @@ class NeighbourSearch {
       : job_(job), needs_(needs), nearest_(nearest) {}
 
   // `runs` are all of the tile's, by class and in row-major order.
-  [[nodiscard]] Result<Halo> search_tile(const std::map<Code, LabelledRuns>& runs,
+  [[nodiscard]] Halo search_tile(const std::map<Code, LabelledRuns>& runs,
                                          const Rect& tile) const;
 
   // The halos have the entries' new numbers. `rect` is the two rectangles together.
-  [[nodiscard]] Result<Halo> search_seam(Halo first, const Halo& second, const Rect& first_rect,
+  [[nodiscard]] Halo search_seam(Halo first, const Halo& second, const Rect& first_rect,
                                          const Rect& rect) const;
 
-  // What is left of the halo is its links.
-  [[nodiscard]] Result<Halo> search_antimeridian(const Halo& whole) const;
+  // What is left of the halo is its bands and links.
+  [[nodiscard]] Halo search_antimeridian(Halo whole) const;
 
  private:
   void improve_within(const LabelledRuns& runs, const Rect& tile) const;
@@ -59,8 +60,6 @@ class NeighbourSearch {
   void improve_from_all_sides(const Halo& from, const Halo& to, const Rect& from_rect,
                               const Rect& to_rect) const;
   void improve_across(const Halo& first, const Halo& second, Side side) const;
-  [[nodiscard]] Result<std::vector<PatchLink>> link_across(const Halo& first, const Halo& second,
-                                                           Side side, int64_t seam) const;
   void trim(Halo& halo, const Rect& rect) const;
 
   const MeasureContext& job_;

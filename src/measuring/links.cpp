@@ -2,13 +2,8 @@
 
 #include <bit>
 
-#include "measuring/run_sweep.h"
-
 namespace patchcensus {
 namespace {
-
-// They then take half a gigabyte, or twice that with their ends.
-constexpr size_t max_links = 15'000'000;
 
 // Of the cells that are nearest to each other, the first on the map.
 LinkEnds nearest_cells(const CellRun& from, const CellRun& to, const Ruler& ruler) {
@@ -22,13 +17,6 @@ LinkEnds nearest_cells(const CellRun& from, const CellRun& to, const Ruler& rule
                            {place_of(col, from.row), place_of(col + east, to.row)}});
   }
   return best.second;
-}
-
-Result<> too_many_links(const CellRun& run) {
-  return fail(Problem::bad_input,
-              "Near row {}, column {}, over {} pairs of patches lie within the radius of each "
-              "other; use a smaller --radius.",
-              run.row, run.col, max_links);
 }
 
 }  // namespace
@@ -66,7 +54,7 @@ void LinkSet::add(const PatchLink& link) {
 }
 
 // A long geodesic takes time, so it is worked out only if it may shorten the link.
-[[gnu::always_inline]] inline void LinkSet::add(const LabelledRun& a, const LabelledRun& b, const MeasureContext& job) {
+void LinkSet::add(const LabelledRun& a, const LabelledRun& b, const MeasureContext& job) {
   const double cols = cols_between(a, b, job.ruler);
   double squared = job.ruler.squared(a.row, b.row, cols, /*of_interest=*/0);
   if (squared > job.squared_radius) return;
@@ -80,42 +68,14 @@ void LinkSet::add(const PatchLink& link) {
   });
 }
 
-Result<> LinkSet::add_between(const LabelledRuns& runs, const MeasureContext& job) {
-  const auto link = [&](const LabelledRun& a, const LabelledRun& b) { add(a, b, job); };
-  const auto has_room = [&] { return count_ <= max_links; };
-  if (sweep_close_runs(runs, job.ruler, job.squared_radius, link, has_room)) return {};
-  return too_many_links(runs[0]);
-}
-
-// The sweep finds them once the eastern runs have been moved a turn to the west.
-Result<> LinkSet::add_across_antimeridian(const LabelledRuns& runs, const MeasureContext& job) {
-  const int64_t turn = job.ruler.rounded_turn_cols();
-  const Rect& bounds = job.frame.bounds;
-  LabelledRuns moved;  // Each one's `patch` is its place in `runs`, twice, and 1 more if it moved.
-  for (size_t i = 0; i < runs.size(); ++i) {
-    const LabelledRun& run = runs[i];
-    const Rect reach = job.ruler.reach(rect_of(run), job.squared_radius);
-    if (reach.col + turn < bounds.end_col()) moved.push_back({run, run.entry, 2 * i});
-    if (reach.end_col() - turn > bounds.col) {
-      const CellRun west{run.row, static_cast<int32_t>(run.col - turn), static_cast<int32_t>(run.end_col - turn)};
-      moved.push_back({west, run.entry, 2 * i + 1});
-    }
-  }
-  const auto link = [&](const LabelledRun& a, const LabelledRun& b) {
-    if (a.patch % 2 != b.patch % 2) add(runs[a.patch / 2], runs[b.patch / 2], job);
-  };
-  const auto has_room = [&] { return count_ <= max_links; };
-  if (sweep_close_runs(moved, job.ruler, job.squared_radius, link, has_room)) return {};
-  return too_many_links(runs[0]);
-}
-
-std::vector<PatchLink> LinkSet::links() const {
+std::vector<PatchLink> LinkSet::take_all() {
   std::vector<PatchLink> links;
   links.reserve(count_);
   for (size_t i = 0; i < slots_.size(); ++i) {
-    const auto [low, high, squared] = slots_[i];
+    const auto [low, high, squared] = std::exchange(slots_[i], {});
     if (high != 0) links.push_back({low, high, squared, keeps_ends_ ? ends_[i] : LinkEnds()});
   }
+  count_ = 0;
   return links;
 }
 

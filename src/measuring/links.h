@@ -22,16 +22,13 @@ class LinkSet {
 
   void add(const PatchLink& link);
 
-  // Adds those between these runs that are no longer than the job's radius. It fails if there are
-  // too many to hold. Requires: the runs are in row-major order.
-  [[nodiscard]] Result<> add_between(const LabelledRuns& runs, const MeasureContext& job);
+  // Of two runs of different patches, unless they are farther apart than the job's radius.
+  void add(const LabelledRun& a, const LabelledRun& b, const MeasureContext& job);
 
-  // The same for those whose way crosses the antimeridian, which add_between may miss.
-  // Requires: job.has_short_way_round().
-  [[nodiscard]] Result<> add_across_antimeridian(const LabelledRuns& runs, const MeasureContext& job);
+  [[nodiscard]] size_t size() const { return count_; }
 
-  // In no particular order.
-  [[nodiscard]] std::vector<PatchLink> links() const;
+  // In no particular order. It leaves the set empty.
+  [[nodiscard]] std::vector<PatchLink> take_all();
 
  private:
   struct Slot {
@@ -43,7 +40,6 @@ class LinkSet {
   // The one that has this link, or else the free one that it would get.
   [[nodiscard]] size_t slot_for(uint32_t low, uint32_t high);
   void shorten(size_t at, const Slot& link, auto ends_of);
-  void add(const LabelledRun& a, const LabelledRun& b, const MeasureContext& job);
   void grow();
 
   bool keeps_ends_;

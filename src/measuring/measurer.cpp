@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "measuring/antimeridian.h"
+#include "measuring/link_search.h"
 #include "measuring/tile_pieces.h"
 #include "outlines/finish.h"
 
@@ -104,9 +105,8 @@ Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const
   }
   if (!measures_.is_scouting()) TRY(note_closed(tile.closed, part));
   if (needs_.compares_patches()) {
-    TRY_ASSIGN(part.halo,
-               NeighbourSearch(job_, needs_, part.nearest)
-                   .search_tile(runs_by_class(pieces, entry_of, part, measures_), summary.rect));
+    part.halo = NeighbourSearch(job_, needs_, part.nearest)
+                   .search_tile(runs_by_class(pieces, entry_of, part, measures_), summary.rect);
   }
   return settle(std::move(part), /*is_last=*/false, summary);
 }
@@ -143,9 +143,8 @@ Result<> Measurer::merge(Halves halves, std::span<const Patch> closed, Joined& j
   const bool is_last = halves.size() == 1;
   if (needs_.compares_patches()) {
     const NeighbourSearch search(job_, needs_, part.nearest);
-    TRY_ASSIGN(part.halo, is_last ? search.search_antimeridian(halos[0])
-                                  : search.search_seam(std::move(halos[0]), halos[1],
-                                                       halves[0]->rect, joined.summary.rect));
+    part.halo = is_last ? search.search_antimeridian(std::move(halos[0]))
+                        : search.search_seam(std::move(halos[0]), halos[1], halves[0]->rect, joined.summary.rect);
   }
   return settle(std::move(part), is_last, joined.summary);
 }
@@ -195,32 +194,21 @@ std::vector<uint32_t> Measurer::make_entries(const std::vector<Placement>& place
   return entry_of;
 }
 
-// A link is final once the rectangle holds all that is near either of its patches. So an ocean
-// meets each island within the island's own tile, and never lists its neighbours.
-void Measurer::settle_links(MeasuredPart& part, const std::vector<bool>& has_all_links) const {
+Result<> Measurer::settle_links(MeasuredPart& part, std::span<const PatchLink> links) const {
+  constexpr size_t most_rows_held = 1 << 20;
   const auto meet = [&](uint32_t entry, uint32_t other, double squared) {
     const Neighbour neighbour{part.entries[entry].facts.code, part.entries[other].facts, squared};
     measures_.for_each([&](const Measure& measure, size_t i) {
       measure.meet({*part.states[i], entry}, neighbour);
     });
   };
-  std::vector<PatchLink> waiting;
-  for (const PatchLink& link : part.halo.links) {
-    if (has_all_links[link.low] || has_all_links[link.high]) {
-      meet(link.low, link.high, link.squared);
-      meet(link.high, link.low, link.squared);
-      measures_.list_link(part.entries[link.low].facts, part.entries[link.high].facts, link.squared,
-                          link.ends, rows_);
-    } else {
-      waiting.push_back(link);
-    }
+  for (const PatchLink& link : links) {
+    meet(link.low, link.high, link.squared);
+    meet(link.high, link.low, link.squared);
+    measures_.list_link(part.entries[link.low].facts, part.entries[link.high].facts, link.squared,
+                        link.ends, rows_);
   }
-  std::ranges::sort(waiting, {},
-                    [](const PatchLink& link) { return std::pair{link.low, link.high}; });
-  part.halo.links = std::move(waiting);
-  for (auto& [code, band] : part.halo.bands) {
-    std::erase_if(band, [&](const LabelledRun& run) { return has_all_links[run.entry]; });
-  }
+  return rows_.links.size() > most_rows_held && drain_ ? drain_() : Result<>();
 }
 
 Result<> Measurer::settle_outline(const PatchFacts& patch, bool is_finished, const Rect& rect,
@@ -241,7 +229,11 @@ Result<> Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) con
     has_all_links[i] =
         part.entries[i].closed && (!needs_.neighbours || sees_all_within(i, job_.squared_radius));
   }
-  settle_links(part, has_all_links);
+  // An ocean meets each island within the island's own tile, and so never lists its neighbours.
+  if (needs_.neighbours) {
+    TRY(search_links(part, has_all_links, summary.rect, is_last, measures_,
+                     [&](std::span<const PatchLink> links) { return settle_links(part, links); }));
+  }
 
   thread_local std::vector<uint32_t> unfinished;
   unfinished.clear();

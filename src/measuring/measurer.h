@@ -28,9 +28,10 @@ struct LabeledTile {
 // For one thread. Both methods set the `measured` of the new summary, and append to `rows`.
 class Measurer {
  public:
-  // Requires: both outlive it.
-  Measurer(const MeasureSet& measures, MeasuredRows& rows)
-      : measures_(measures), needs_(measures.needs()), job_(measures.context()), rows_(rows) {}
+  // It calls `drain`, if given, to have `rows` emptied when they grow long within one step.
+  // Requires: `measures` and `rows` outlive it.
+  Measurer(const MeasureSet& measures, MeasuredRows& rows, std::function<Result<>()> drain = {})
+      : measures_(measures), needs_(measures.needs()), job_(measures.context()), rows_(rows), drain_(std::move(drain)) {}
 
   [[nodiscard]] Result<> measure_tile(const LabeledTile& tile, Summary& summary) const;
 
@@ -48,7 +49,7 @@ class Measurer {
                                                      const Joined& joined) const;
   std::vector<uint32_t> make_entries(const std::vector<Placement>& placements,
                                      MeasuredPart& part) const;
-  void settle_links(MeasuredPart& part, const std::vector<bool>& has_all_links) const;
+  Result<> settle_links(MeasuredPart& part, std::span<const PatchLink> links) const;
   Result<> settle_outline(const PatchFacts& patch, bool is_finished, const Rect& rect,
                           Corners& corners) const;
   Result<> settle(MeasuredPart part, bool is_last, Summary& summary) const;
@@ -57,6 +58,7 @@ class Measurer {
   const MeasureNeeds& needs_;
   const MeasureContext& job_;
   MeasuredRows& rows_;
+  std::function<Result<>()> drain_;
 };
 
 // The FactsOfClosed of a scouting pass.

@@ -31,11 +31,11 @@ class RunsByColumn {
 };
 
 // Calls visit(a, b) for every such pair within that distance, unless the way between them crosses
-// the antimeridian, and for some that are a little farther apart. It stops, and returns false, if
-// `goes_on` does.
+// the antimeridian, and for some that are a little farther apart. It calls on_compared(run) once
+// a run has met all the others, and stops if that returns false.
 // Requires: the runs are in row-major order.
-bool sweep_close_runs(const LabelledRuns& runs, const Ruler& ruler, double squared, auto visit,
-                      auto goes_on) {
+void sweep_close_runs(const LabelledRuns& runs, const Ruler& ruler, double squared, auto visit,
+                      auto on_compared) {
   const auto first_from = [&](int64_t row) {
     return std::ranges::lower_bound(runs, row, {}, &CellRun::row);
   };
@@ -60,11 +60,10 @@ bool sweep_close_runs(const LabelledRuns& runs, const Ruler& ruler, double squar
             int{b.entry != a.entry} & int{static_cast<uint64_t>(b.row - first_row) < row_count};
       }
       for (const uint32_t j : std::span(close).first(count)) visit(a, band.runs[j]);
-      if (!goes_on()) return false;
+      if (a.row < end_row && !on_compared(a)) return;
     }
     top = first_from(end_row);
   }
-  return true;
 }
 
 }  // namespace patchcensus
