@@ -44,6 +44,8 @@ struct CrsPair {
   Plane map;
   Transform to_map;
   Transform to_drawn;
+  // From the map to its own longitude and latitude, and back. Null if it has none, or is in them.
+  Transform round_the_earth;
 };
 
 }  // namespace patchcensus

@@ -13,6 +13,9 @@ constexpr uint64_t max_cells_asked = 256;
 // Such a point comes back much further away than this.
 constexpr double max_round_trip_m = 4000;
 
+// Far more than any rounding, and far less than that.
+constexpr double nudge_m = 0.01;
+
 // A change of datum that ignores heights comes back to a few centimetres.
 constexpr double datum_round_trip_m = 0.1;
 
@@ -53,6 +56,31 @@ double vertices_when_densified(const Polygon& polygon, const Lattice& lattice) {
     for (size_t i = 1; i < ring.size(); ++i) count += lattice.parts_of_edge(ring[i - 1], ring[i]);
   }
   return count;
+}
+
+// A point on the very edge of a world map may round to just outside it, and then has no way back.
+// So those are tried again from a little way to each side.
+Ring moved_back(std::span<const Vertex> drawn, const CrsPair& crs) {
+  Ring returned(drawn.begin(), drawn.end());
+  crs.to_map(returned);
+  const double step = nudge_m / crs.drawn.metres_per_unit;
+  for (size_t i = 0; i < drawn.size(); ++i) {
+    if (has_place(returned[i]) || !has_place(drawn[i])) continue;
+    const auto [x, y] = drawn[i];
+    std::array<Vertex, 4> around{{{x - step, y}, {x + step, y}, {x, y - step}, {x, y + step}}};
+    crs.to_map(around);
+    const auto* const found = std::ranges::find_if(around, has_place);
+    if (found != around.end()) returned[i] = *found;
+  }
+  return returned;
+}
+
+// By the map's CRS alone.
+bool is_on_the_earth(Vertex on_map, const CrsPair& crs) {
+  if (!crs.round_the_earth) return true;
+  Vertex returned = on_map;
+  crs.round_the_earth({&returned, 1});
+  return crs.map.metres_between(on_map, returned) <= max_round_trip_m;
 }
 
 using Estimates = std::vector<Lattice::Estimate>;  // For each ring of a polygon, or for none.
@@ -142,12 +170,13 @@ void TileProjector::cells_to_drawn(std::span<Vertex> points) const {
   transform_ring(map_.transform, on_map);
   std::ranges::copy(on_map, points.begin());
   crs_.to_drawn(points);
-  Ring returned(points.begin(), points.end());
-  crs_.to_map(returned);
+  const Ring returned = moved_back(points, crs_);
   for (size_t i = 0; i < points.size(); ++i) {
-    if (!(crs_.map.metres_between(on_map[i], returned[i]) <= max_round_trip_m)) {
-      points[i] = {NAN, NAN};
-    }
+    const double error_m = crs_.map.metres_between(on_map[i], returned[i]);
+    // The polygons' CRS may take a point that is just off the Earth for the pole beside it.
+    const bool is_sound = error_m <= datum_round_trip_m ||
+                          (error_m <= max_round_trip_m && is_on_the_earth(on_map[i], crs_));
+    if (!is_sound) points[i] = {NAN, NAN};
   }
 }
 

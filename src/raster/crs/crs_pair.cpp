@@ -101,6 +101,18 @@ double period_of_projection(OGRSpatialReferenceH crs) {
   return period;
 }
 
+Transform round_the_earth(OGRSpatialReferenceH crs) {
+  if (GDAL(OSRIsProjected)(crs) == 0) return nullptr;
+  const Crs lon_lat = lon_lat_of(crs);
+  const Transform there = transform_between(crs, lon_lat.get());
+  const Transform back = transform_between(lon_lat.get(), crs);
+  if (!there || !back) return nullptr;
+  return [there, back](std::span<Vertex> points) {
+    there(points);
+    back(points);
+  };
+}
+
 }  // namespace
 
 Transform transform_between(OGRSpatialReferenceH from, OGRSpatialReferenceH to) {
@@ -120,7 +132,7 @@ std::optional<CrsPair> crs_pair(OGRSpatialReferenceH drawn, OGRSpatialReferenceH
   OGRCoordinateTransformationH forward = new_transformation(drawn, map);
   if (forward == nullptr) return std::nullopt;
   CrsPair pair{plane_of(drawn), plane_of(map), transform_with(forward),
-               transform_with(GDAL(OCTGetInverse)(forward))};
+               transform_with(GDAL(OCTGetInverse)(forward)), round_the_earth(map)};
   if (!pair.to_drawn) return std::nullopt;
   return pair;
 }
