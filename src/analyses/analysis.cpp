@@ -82,7 +82,8 @@ Result<Cost> fit_job(Job& job, std::span<const MapInfo> maps) {
   TRY(fit_to_map(job, maps.front()));
   TRY(check_job(job, maps.front()));
   for (const auto& [name, kind] : outputs_asked_for(job)) {
-    if (kind == OutputKind::raster) TRY(check_raster_size(job.frame(maps.front()).bounds));
+    if (kind != OutputKind::raster || analysis.has_coarse_raster) continue;
+    TRY(check_raster_size(job.frame(maps.front()).bounds));
   }
   return analysis.check(job, maps);
 }

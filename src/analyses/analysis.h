@@ -32,6 +32,9 @@ struct Analysis {
   // checked before. When a cluster admits a job, it knows only where a map's cells lie.
   std::function<Result<Cost>(const Job& job, std::span<const MapInfo> maps)> check;
 
+  // Set if its raster may have fewer cells than the window. `check` then checks the raster's size.
+  bool has_coarse_raster = false;
+
   // The columns or the layout of each output. It may be null if there are none.
   std::function<OutputForms(const Inputs& inputs)> outputs;
 

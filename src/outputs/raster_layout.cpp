@@ -20,13 +20,13 @@ uint32_t RasterLayout::tile_at(size_t level, int64_t col, int64_t row) const {
   return static_cast<uint32_t>(level * blocks_in(bounds) + block);
 }
 
-Result<> check_raster_size(const Rect& bounds) {
-  const uint64_t blocks = RasterLayout{bounds}.blocks_in(bounds);
+Result<> check_raster_size(const Rect& bounds, int64_t block_side) {
+  const uint64_t blocks = RasterLayout{bounds, block_side}.blocks_in(bounds);
   if (blocks <= max_raster_blocks) return {};
   return fail(Problem::bad_input,
               "A job's raster may have {0} blocks of {1} x {1} cells, and this one would have {2}; "
               "choose a smaller --window.",
-              max_raster_blocks, raster_block_side, blocks);
+              max_raster_blocks, block_side, blocks);
 }
 
 }  // namespace patchcensus

@@ -57,6 +57,7 @@ auto with_value_type(ValueType type, const auto& use) {
 }
 
 // Refuses a raster that would have too many blocks.
-[[nodiscard]] Result<> check_raster_size(const Rect& bounds);
+[[nodiscard]] Result<> check_raster_size(const Rect& bounds,
+                                         int64_t block_side = raster_block_side);
 
 }  // namespace patchcensus

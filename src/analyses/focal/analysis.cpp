@@ -183,7 +183,9 @@ Result<Cost> check(const Job& job, std::span<const MapInfo> maps) {
     return fail(Problem::bad_input, "A focal job always makes its map; leave out \"focal\".");
   }
   Job copy = job;
-  TRY_ASSIGN(const Cost cost, question_of(copy, maps.front()).map(cost_of));
+  TRY_ASSIGN(const FocalQuestion asked, question_of(copy, maps.front()));
+  TRY(check_focal_size(job.frame(maps.front()).bounds, asked.stride));
+  const Cost cost = cost_of(asked);
   const auto cells = static_cast<double>(job.frame(maps.front()).bounds.cell_count());
   const double work = cells * static_cast<double>(cost.per_cell);
   if (work <= max_work) return cost;
@@ -225,6 +227,7 @@ Analysis focal_analysis() {
           .summary = "Maps a metric of the moving window around each cell",
           .options = std::move(options),
           .check = check,
+          .has_coarse_raster = true,
           .outputs = outputs,
           .open_pass = open_pass,
           .verify = verify};

@@ -53,6 +53,16 @@ Cells cut_out(const Cells& cells, const Rect& rect) {
   return part;
 }
 
+Rect coarse_bounds(const Rect& bounds, int64_t stride) {
+  const Rect middles = middles_in(bounds, stride);
+  return {0, 0, divide_up(middles.cols, stride), divide_up(middles.rows, stride)};
+}
+
+int64_t coarse_block_side(int64_t usual_side, int64_t stride) {
+  const auto fitting = static_cast<int64_t>(std::bit_floor<uint64_t>(block_span_cells / stride));
+  return std::clamp(fitting, least_block_side, usual_side);
+}
+
 std::set<Code> named_classes(const FocalQuestion& asked) {
   return asked.code ? std::set{*asked.code} : std::set<Code>();
 }
@@ -185,13 +195,17 @@ class FocalPass final : public TilePass<FocalTotals> {
 
 }  // namespace
 
+Result<> check_focal_size(const Rect& bounds, int64_t stride) {
+  return check_raster_size(coarse_bounds(bounds, stride),
+                           coarse_block_side(raster_block_side, stride));
+}
+
 RasterLayout focal_layout(const Inputs& inputs, int64_t stride) {
   RasterLayout layout = inputs.raster_layout(ValueType::float32, undefined);
   if (stride == 1) return layout;
   const Rect middles = middles_in(layout.bounds, stride);
-  layout.bounds = {0, 0, divide_up(middles.cols, stride), divide_up(middles.rows, stride)};
-  const auto fitting = static_cast<int64_t>(std::bit_floor<uint64_t>(block_span_cells / stride));
-  layout.block_side = std::clamp(fitting, least_block_side, layout.block_side);
+  layout.bounds = coarse_bounds(layout.bounds, stride);
+  layout.block_side = coarse_block_side(layout.block_side, stride);
 
   // Each cell's centre lies on that of its window's middle.
   const Geotransform& t = inputs.map->info().transform;

@@ -17,6 +17,9 @@ inline constexpr const char* focal_output = "focal";
   return {bounds.col + first, bounds.row + first, bounds.cols - first, bounds.rows - first};
 }
 
+// Refuses a raster that would have too many blocks, even at this stride.
+[[nodiscard]] Result<> check_focal_size(const Rect& bounds, int64_t stride);
+
 [[nodiscard]] RasterLayout focal_layout(const Inputs& inputs, int64_t stride);
 
 [[nodiscard]] PassPointer focal_pass(Inputs inputs, const FocalQuestion& asked, Cost cost);
