@@ -36,6 +36,29 @@ Fixed point is the default. [Medians](medians.md) have histograms beside it, and
   each, so no carry passes between them. n Σx² - (Σx)² is then taken in 512 bits, and rounded once.
   Equal patches have a deviation of exactly zero, and PAFRAC is `null` exactly when it should be.
 
+## Bounds for a planet
+
+A planet at 10 m has about 2⁴³ cells, and so at most 2⁴³ patches and 2⁴⁵ faces. In degrees, `GroundUnits` are chosen so that all areas, and all lengths,
+add up to less than 2⁹⁴ on any map. A plain sum holds 2¹²⁷, and a `WideSum` 2¹⁹¹. The table gives powers of two.
+
+| What | One value | Sum | Squares | Weighted by area |
+|---|--:|--:|--:|--:|
+| Patches, cells, faces and cores, in 64 bits | | 45 | | |
+| Area, core area and perimeter in degrees | 94 | 94 | 188 | 188 |
+| Perimeter on oblong cells, whose scale follows the landscape's size | 62 | 62 | 124 | 105 |
+| PARA, SHAPE, FRAC and CAI | 63 | 106 | 169 | 157 |
+| The logarithms of PAFRAC | 47 | 90 | 137 | |
+| Faces times the root of the cells, for COHESION | 107 | 107 | | |
+| Each cell's size times its patch's, for `mesh_cbc` | | | 188 | |
+| Any measure, once [huge values](bug-n9-prox-overflow.md) are shifted | 72 | 115 | 187 | 166 |
+| Within one patch: sizes times positions, for the centroid | | 119 | | |
+| Within one patch: lengths times weights, for ECON (unsigned) | | 127 | | |
+| Within one patch: distances times sizes, for GYRATE | | | | 156 |
+| Within one patch: the terms of PROX and SIMI | 121 | 125 | | |
+
+The last row is a ceiling that the code enforces: a `prox` that reaches it is `null`, with a warning. COHESION is `null` for a patch of 2⁴⁸ cells, whose root
+would not fit. The digest wraps round on purpose. `PlanetSums.*` fill the sums over patches to a planet's size, and compare them with doubles.
+
 ## The machine must not show either
 
 glibc chooses among versions of `log` by processor, with and without fused multiply-add, and

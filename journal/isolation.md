@@ -57,9 +57,9 @@ The argument needs a distance that grows whenever the rectangle between two cell
 it, once the cells are over about 8 km apart on nearly the same parallel of a 10 m map. Keeping the cells that this could favour would need a
 curved region of influence for each.
 
-So the search ranks pairs by the longer of that rectangle's diagonal and its sides, and reports the true distance of the winner. The two differ
-by at most (d tan φ / R)² / 8 of the distance d. The twin ranks in the same way, and no tiling shows. PROX keeps every cell within its radius,
-and so uses true distances throughout.
+0.2.0 therefore ranked pairs by the longer of that rectangle's diagonal and its sides. Near a pole that chose neighbours twice too far away
+([K11](bug-k11-nearest-on-the-ellipsoid.md)). The search now ranks by the geodesic. It keeps each hidden cell until the rectangle holds all that
+the cell could be nearest to, which follows from its gaps to the cells that hide it (`measuring/hidden_runs.h`).
 
 ## What failed
 

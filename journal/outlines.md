@@ -70,9 +70,8 @@ An outline may have 5 million vertices. No request says beforehand whether one w
 strictly inside a rectangle, which no later merge can cancel, so the verdict does not depend on the tiling. A checkerboard of 4.7 million vertices
 went through a cluster in 2.3 s, and was 110 MB as a GeoPackage.
 
-That does not bound memory: long ragged stripes could all be open at once. So the open patches of one rectangle may have 100 million corners together.
-This second limit does depend on where the seams lie, as the limit on PROX's pairs does. Stripes made for the purpose, on 490 M cells,
-were refused after 14 s, but three threads had taken 9 GB by then: a merge holds both halves and their sum.
+That does not bound memory: long ragged stripes could all be open at once. 0.2.0 allowed the open patches of one rectangle 100 million corners together,
+which depended on where the seams lay. They are now [packed, and have no limit](bug-n2-pairs-on-a-seam.md).
 
 ## Links
 

@@ -39,8 +39,8 @@ Result<> read_surroundings(const Inputs& inputs, const Rect& tile, int64_t reach
   const Rect near = grown(tile, reach);
   TRY(read_with_margin(*inputs.map, tile, whole, cells));
   if (cells.rect() != near) {
+    TRY_ASSIGN(const uint8_t blank, byte_for_no_data(cells, inputs.job.reclass));
     const Cells on_the_map = cells;
-    TRY_ASSIGN(const uint8_t blank, byte_for_no_data(on_the_map));
     const Rect& part = on_the_map.rect();
     cells.reset(near);
     cells.fill(near, blank);

@@ -87,7 +87,7 @@ Result<OpenRegion> RegionSummarizer::summarize_region(
   const Rect part = intersect(rect, set_.box_of(region));
   const Mask mask(set_, own_placed_polygons,
                   job_.frame(source_.info(), set_.box_of(region)).neighbourhood_of(part), &ruler_);
-  const MaskedSource masked(source_, mask);
+  const MaskedSource masked(source_, mask, job_.reclass);
   const auto code = source_.uniform_code(part);
   const bool is_blank = code && reclassed(job_.reclass, *code) == no_data;
   Summarizer summarizer = summarizer_for(region, is_blank ? source_ : masked);

@@ -133,14 +133,15 @@ Result<ResultDocument> run_regions_by_reference(const CellSource& source, const 
     TRY_ASSIGN(whole_sizes, whole_size_of_each_cell(source, job));
   }
   for (const Region& region : regions) {
-    const BurnedSource burned(source, region);
+    const BurnedSource burned(source, region, job.reclass);
     of_one.extent = intersect(burned.box(), job.window.value_or(source.info().rect()));
     Totals totals;
     if (!of_one.extent->empty()) {
       TRY_ASSIGN(totals, run_reference(burned, of_one, hooks.of_region(region.name)));
       if (job.crosses_borders()) {
         TRY_ASSIGN(totals.across_borders,
-                   plain_sums_across_borders(BurnedSource(source, region), of_one, whole_sizes));
+                   plain_sums_across_borders(BurnedSource(source, region, job.reclass), of_one,
+                                             whole_sizes));
       }
     }
     result.regions.push_back(reporter.entry(region.name, totals, burned.cells_inside()));

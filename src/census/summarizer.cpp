@@ -195,7 +195,9 @@ Result<Summary> Summarizer::label_tile(const Cells& cells, const Rect& tile,
   Summary summary = labeler.label_tile(cells, tile, frame_, findings_, batch_sink());
   if (job_.measures.needs.cells) {
     enclosed_.insert(enclosed_.end(), findings_.closed.begin(), findings_.closed.end());
-    TRY(Measurer(measures_, rows_, [this] { return settle(rows_); }).measure_tile({cells, labeler.scan(), enclosed_, rim}, summary));
+    TRY(Measurer(measures_, rows_, [this] {
+          return settle(rows_);
+        }).measure_tile({cells, labeler.scan(), enclosed_, rim}, summary));
     enclosed_.clear();
   }
   return settled(std::move(summary));
@@ -212,7 +214,9 @@ Result<Summary> Summarizer::finish(const Summary& whole) {
 Result<Summary> Summarizer::merge(Halves halves) {
   Joined joined = join_halves(halves, frame_, findings_);
   if (job_.measures.needs.cells)
-    TRY(Measurer(measures_, rows_, [this] { return settle(rows_); }).merge(halves, findings_.closed, joined));
+    TRY(Measurer(measures_, rows_, [this] {
+          return settle(rows_);
+        }).merge(halves, findings_.closed, joined));
   return settled(std::move(joined.summary));
 }
 

@@ -1,7 +1,6 @@
 #include "grid/cells.h"
 
 #include <algorithm>
-#include <cstring>
 
 namespace patchcensus {
 
@@ -12,15 +11,6 @@ std::array<bool, 256> bytes_in_use(const Cells& cells, const Rect& rect) {
     std::for_each(bytes, bytes + rect.cols, [&](uint8_t byte) { used[byte] = true; });
   }
   return used;
-}
-
-Result<uint8_t> byte_for_no_data(const Cells& cells) {
-  const auto* const known = std::ranges::find(cells.palette, no_data);
-  if (known != cells.palette.end()) return known - cells.palette.begin();
-  for (int byte = UINT8_MAX; byte >= 0; --byte) {
-    if (std::memchr(cells.data(), byte, cells.rect().cell_count()) == nullptr) return byte;
-  }
-  return too_many_classes();
 }
 
 tl::unexpected<Error> too_many_classes() {

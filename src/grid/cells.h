@@ -78,9 +78,6 @@ class Cells {
 // Which of the 256 bytes occur in `rect`.
 [[nodiscard]] std::array<bool, 256> bytes_in_use(const Cells& cells, const Rect& rect);
 
-// One that means no-data already, or else one that no cell holds.
-[[nodiscard]] Result<uint8_t> byte_for_no_data(const Cells& cells);
-
 [[nodiscard]] tl::unexpected<Error> too_many_classes();
 
 }  // namespace patchcensus

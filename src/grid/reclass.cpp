@@ -1,6 +1,9 @@
 #include "grid/reclass.h"
 
+#include <algorithm>
 #include <cmath>
+#include <cstring>
+#include <span>
 
 #include "base/text.h"
 
@@ -122,6 +125,25 @@ Result<Reclass> parse_reclass(std::string_view text) {
     TRY(reclass.add(sides.front(), *to));
   }
   return reclass;
+}
+
+Result<uint8_t> byte_for_no_data(Cells& cells, const Reclass& reclass) {
+  const auto* const known = std::ranges::find(cells.palette, no_data);
+  if (known != cells.palette.end()) return known - cells.palette.begin();
+  const std::span bytes(cells.data(), cells.rect().cell_count());
+  for (int byte = UINT8_MAX; byte >= 0; --byte) {
+    if (std::memchr(bytes.data(), byte, bytes.size()) == nullptr) return byte;
+  }
+  std::map<Code, uint8_t> byte_of_class;
+  for (int byte = 0; byte <= UINT8_MAX; ++byte) {
+    const Code code = reclassed(reclass, cells.palette[byte]);
+    if (code == no_data) return byte;
+    const auto [earlier, is_new] = byte_of_class.try_emplace(code, byte);
+    if (is_new) continue;
+    std::ranges::replace(bytes, static_cast<uint8_t>(byte), earlier->second);
+    return byte;
+  }
+  return too_many_classes();
 }
 
 }  // namespace patchcensus

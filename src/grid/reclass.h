@@ -66,4 +66,8 @@ class Reclass {
 // Reads a whole number between min_code and max_code.
 [[nodiscard]] std::optional<Code> parse_code(std::string_view text);
 
+// One that means no-data already, or else one that no cell holds. If all 256 are in use, it frees
+// one by joining two values that `reclass` is going to join anyway.
+[[nodiscard]] Result<uint8_t> byte_for_no_data(Cells& cells, const Reclass& reclass);
+
 }  // namespace patchcensus

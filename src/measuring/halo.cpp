@@ -162,7 +162,7 @@ bool is_out_of_reach(const Rect& box, double squared, const Rect& rect, const Me
 }
 
 Halo NeighbourSearch::search_tile(const std::map<Code, LabelledRuns>& runs,
-                                          const Rect& tile) const {
+                                  const Rect& tile) const {
   const auto is_compared_with_others = [&](Code code) {
     return needs_.similar_classes &&
            std::ranges::any_of(job_.options.similarity, [&](const auto& weight) {
@@ -184,15 +184,16 @@ Halo NeighbourSearch::search_tile(const std::map<Code, LabelledRuns>& runs,
 }
 
 Halo NeighbourSearch::search_seam(Halo first, const Halo& second, const Rect& first_rect,
-                                          const Rect& rect) const {
+                                  const Rect& rect) const {
   const bool beside = first_rect.cols < rect.cols;
   const Side seam = beside ? east : south;
   first.links.insert(first.links.end(), second.links.begin(), second.links.end());
   if (job_.ruler.is_flat()) {
     improve_across(first, second, seam);
   } else {
-    const Rect second_rect = intersect(rect, {beside ? first_rect.end_col() : rect.col,
-                                              beside ? rect.row : first_rect.end_row(), rect.cols, rect.rows});
+    const Rect second_rect =
+        intersect(rect, {beside ? first_rect.end_col() : rect.col,
+                         beside ? rect.row : first_rect.end_row(), rect.cols, rect.rows});
     improve_from_all_sides(first, second, first_rect, second_rect);
     improve_from_all_sides(second, first, second_rect, first_rect);
   }
@@ -241,7 +242,8 @@ void NeighbourSearch::improve_from_all_sides(const Halo& from, const Halo& to,
     });
     if (asking.empty()) continue;
     double farthest = 0;
-    for (const LabelledRun& run : asking) farthest = std::max(farthest, nearest_[run.entry].squared);
+    for (const LabelledRun& run : asking)
+      farthest = std::max(farthest, nearest_[run.entry].squared);
     LabelledRuns near = runs_of_class(
         to, code, [&](const LabelledRun& run) { return least_to(run, from_rect) <= farthest; });
     put_in_tree_order(near);
@@ -289,7 +291,8 @@ void NeighbourSearch::improve(const LabelledRuns& from, const LabelledRuns& to) 
 // Drops what no patch outside `rect` can see.
 void NeighbourSearch::trim(Halo& halo, const Rect& rect) const {
   for (auto& [code, runs] : halo.hidden) {
-    std::erase_if(runs, [&](const HiddenRun& run) { return job_.holds_all_of(rect, run.in_sight()); });
+    std::erase_if(runs,
+                  [&](const HiddenRun& run) { return job_.holds_all_of(rect, run.in_sight()); });
     runs.shrink_to_fit();
   }
   // Only on a flat map does the way round need a search of its own, at the end.

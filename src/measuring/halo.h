@@ -44,12 +44,11 @@ class NeighbourSearch {
       : job_(job), needs_(needs), nearest_(nearest) {}
 
   // `runs` are all of the tile's, by class and in row-major order.
-  [[nodiscard]] Halo search_tile(const std::map<Code, LabelledRuns>& runs,
-                                         const Rect& tile) const;
+  [[nodiscard]] Halo search_tile(const std::map<Code, LabelledRuns>& runs, const Rect& tile) const;
 
   // The halos have the entries' new numbers. `rect` is the two rectangles together.
   [[nodiscard]] Halo search_seam(Halo first, const Halo& second, const Rect& first_rect,
-                                         const Rect& rect) const;
+                                 const Rect& rect) const;
 
   // What is left of the halo is its bands and links.
   [[nodiscard]] Halo search_antimeridian(Halo whole) const;

@@ -57,7 +57,8 @@ Result<> search_links(MeasuredPart& part, const std::vector<bool>& has_all_links
   Halo& halo = part.halo;
 
   // A small patch leaves all at once, since a part that left early would leave its links waiting.
-  const Rect small = job.ruler.reach({rect.col, rect.row + rect.rows / 2, 1, 1}, job.squared_radius);
+  const Rect small =
+      job.ruler.reach({rect.col, rect.row + rect.rows / 2, 1, 1}, job.squared_radius);
   const auto is_leaving = [&](const LabelledRun& run) {
     if (has_all_links[run.entry]) return true;
     const Rect& box = part.entries[run.entry].facts.box;
@@ -76,7 +77,9 @@ Result<> search_links(MeasuredPart& part, const std::vector<bool>& has_all_links
   LinkSet links(measures.needs().links);
   for (const PatchLink& link : halo.links) links.add(link);
   const auto hand_on_final_links = [&] {
-    const auto is_done = [&](uint32_t entry) { return has_all_links[entry] && runs_left[entry] == 0; };
+    const auto is_done = [&](uint32_t entry) {
+      return has_all_links[entry] && runs_left[entry] == 0;
+    };
     std::vector<PatchLink> final = links.take_all();
     std::erase_if(final, [&](const PatchLink& link) {
       const bool waits = !is_done(link.low) && !is_done(link.high);

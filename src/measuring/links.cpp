@@ -11,7 +11,8 @@ LinkEnds nearest_cells(const CellRun& from, const CellRun& to, const Ruler& rule
   std::pair best{std::numeric_limits<double>::infinity(), LinkEnds()};
   // If a turn ends in half a column, two whole numbers of columns are equally near to it.
   for (const int64_t wanted : {int64_t{0}, turn, turn - 1, -turn, 1 - turn}) {
-    const auto east = std::clamp<int64_t>(wanted, to.col - from.end_col + 1, to.end_col - 1 - from.col);
+    const auto east =
+        std::clamp<int64_t>(wanted, to.col - from.end_col + 1, to.end_col - 1 - from.col);
     const auto col = std::max<int64_t>(from.col, to.col - east);
     best = std::min(best, {ruler.cols_apart(std::abs(east), std::abs(east)),
                            {place_of(col, from.row), place_of(col + east, to.row)}});
@@ -35,7 +36,8 @@ void LinkSet::shorten(size_t at, const Slot& link, auto ends_of) {
   Slot& slot = slots_[at];
   if (link.squared > slot.squared) return;
   count_ += slot.high == 0 ? 1 : 0;
-  if (keeps_ends_) ends_[at] = link.squared < slot.squared ? ends_of() : std::min(ends_[at], ends_of());
+  if (keeps_ends_)
+    ends_[at] = link.squared < slot.squared ? ends_of() : std::min(ends_[at], ends_of());
   slot = link;
 }
 
@@ -45,12 +47,14 @@ void LinkSet::grow() {
   const auto old_ends = std::exchange(ends_, std::vector<LinkEnds>(keeps_ends_ ? size : 0));
   count_ = 0;
   for (size_t i = 0; i < old.size(); ++i) {
-    if (old[i].high != 0) shorten(slot_for(old[i].low, old[i].high), old[i], [&] { return old_ends[i]; });
+    if (old[i].high != 0)
+      shorten(slot_for(old[i].low, old[i].high), old[i], [&] { return old_ends[i]; });
   }
 }
 
 void LinkSet::add(const PatchLink& link) {
-  shorten(slot_for(link.low, link.high), {link.low, link.high, link.squared}, [&] { return link.ends; });
+  shorten(slot_for(link.low, link.high), {link.low, link.high, link.squared},
+          [&] { return link.ends; });
 }
 
 // A long geodesic takes time, so it is worked out only if it may shorten the link.

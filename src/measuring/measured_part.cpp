@@ -19,7 +19,7 @@ void write(Writer& out, const Summary& summary, const MeasureSet& measures) {
   }
   measures.for_each([&](const Measure& measure, size_t i) { measure.write(out, *part.states[i]); });
   write_fields(out, part.nearest);
-  for (const Corners& corners : part.corners) write(out, corners);
+  for (const HeldCorners& corners : part.corners) write(out, corners);
   write(out, part.halo);
 }
 
@@ -47,7 +47,7 @@ Summary read_summary(Reader& in, const Frame& frame, const MeasureSet& measures)
   read_fields(in, part.nearest);
   in.require(part.nearest.size() == (measures.needs().nearest ? part.entries.size() : 0));
   part.corners.resize(measures.needs().outlines ? part.entries.size() : 0);
-  for (Corners& corners : part.corners) corners = read_corners(in, summary.rect);
+  for (HeldCorners& corners : part.corners) corners = read_held_corners(in, summary.rect);
   part.halo = read_halo(in, summary.rect, part.entries.size());
   summary.measured = std::make_shared<const MeasuredPart>(std::move(part));
   return summary;

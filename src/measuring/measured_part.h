@@ -7,8 +7,8 @@
 
 #include "grid/summary.h"
 #include "measuring/halo.h"
+#include "measuring/held_corners.h"
 #include "measuring/measure_set.h"
-#include "outlines/corners.h"
 
 namespace patchcensus {
 
@@ -18,10 +18,10 @@ struct MeasuredPart {
     std::optional<Patch> closed;  // Its sums, once those are final.
   };
 
-  std::vector<Entry> entries;    // By ascending first cell.
-  StateColumns states;           // Each has a state for each entry.
-  std::vector<Nearest> nearest;  // The best so far for each entry, if a measure needs that.
-  std::vector<Corners> corners;  // For each entry, if the job wants outlines.
+  std::vector<Entry> entries;        // By ascending first cell.
+  StateColumns states;               // Each has a state for each entry.
+  std::vector<Nearest> nearest;      // The best so far for each entry, if a measure needs that.
+  std::vector<HeldCorners> corners;  // For each entry, if the job wants outlines.
   Halo halo;
 
   // The number of the entry with this first cell, or no_patch.

@@ -100,13 +100,13 @@ Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const
     // A piece that is open may yet grow large enough.
     if (needs_.outlines && (open[wanted[i]] != no_patch ? measures_.filter().keeps_class(own.code)
                                                         : measures_.keeps(own))) {
-      add_corners(piece.runs, part.corners[entry_of[i]]);
+      part.corners[entry_of[i]].add(piece.runs);
     }
   }
   if (!measures_.is_scouting()) TRY(note_closed(tile.closed, part));
   if (needs_.compares_patches()) {
     part.halo = NeighbourSearch(job_, needs_, part.nearest)
-                   .search_tile(runs_by_class(pieces, entry_of, part, measures_), summary.rect);
+                    .search_tile(runs_by_class(pieces, entry_of, part, measures_), summary.rect);
   }
   return settle(std::move(part), /*is_last=*/false, summary);
 }
@@ -130,10 +130,8 @@ Result<> Measurer::merge(Halves halves, std::span<const Patch> closed, Joined& j
         add_facts(from.entries[old].facts, placements[at].shift_cols, part.entries[to].facts);
       }
       if (needs_.nearest) part.nearest[to] = std::min(part.nearest[to], from.nearest[old]);
-      if (needs_.outlines) {  // They are not shifted, so the antimeridian cuts an outline.
-        Corners& corners = part.corners[to];
-        corners.insert(corners.end(), from.corners[old].begin(), from.corners[old].end());
-      }
+      // Corners are not shifted, so the antimeridian cuts an outline.
+      if (needs_.outlines) part.corners[to].add(from.corners[old]);
       measures_.for_each([&](const Measure& measure, size_t i) {
         measure.combine({*part.states[i], to}, {*from.states[i], old}, placements[at].shift_cols);
       });
@@ -144,7 +142,8 @@ Result<> Measurer::merge(Halves halves, std::span<const Patch> closed, Joined& j
   if (needs_.compares_patches()) {
     const NeighbourSearch search(job_, needs_, part.nearest);
     part.halo = is_last ? search.search_antimeridian(std::move(halos[0]))
-                        : search.search_seam(std::move(halos[0]), halos[1], halves[0]->rect, joined.summary.rect);
+                        : search.search_seam(std::move(halos[0]), halos[1], halves[0]->rect,
+                                             joined.summary.rect);
   }
   return settle(std::move(part), is_last, joined.summary);
 }
@@ -212,11 +211,18 @@ Result<> Measurer::settle_links(MeasuredPart& part, std::span<const PatchLink> l
 }
 
 Result<> Measurer::settle_outline(const PatchFacts& patch, bool is_finished, const Rect& rect,
-                                  Corners& corners) const {
-  if (!is_finished) return check_outline_so_far(patch, rect, corners);
-  // Another tiling might have found it too large before it failed the filter.
-  if (!measures_.keeps(patch)) return check_outline_so_far(patch, grown(rect, 1), corners);
-  TRY_ASSIGN(rows_.outlines.emplace_back(), finish_outline(patch, std::move(corners), job_.map));
+                                  HeldCorners& held) const {
+  if (is_finished && measures_.keeps(patch)) {
+    TRY_ASSIGN(rows_.outlines.emplace_back(), finish_outline(patch, held.take(rect), job_.map));
+    return {};
+  }
+  // Even if it fails the filter, since another tiling might have found it too large before that.
+  if (may_have_too_many_vertices(held.size())) {
+    Corners corners = held.take(rect);
+    TRY(check_outline_so_far(patch, is_finished ? grown(rect, 1) : rect, corners));
+    held = HeldCorners(std::move(corners));
+  }
+  if (!is_finished) held.pack();
   return {};
 }
 
@@ -255,7 +261,6 @@ Result<> Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) con
   keep_only(unfinished, part.entries);
   if (needs_.nearest) keep_only(unfinished, part.nearest);
   if (needs_.outlines) keep_only(unfinished, part.corners);
-  TRY(check_unfinished_outlines(part.corners, summary.rect));
   part.halo.renumber(number);
   measures_.for_each([&](const Measure& measure, size_t column) {
     measure.keep(*part.states[column], unfinished, summary.rect);

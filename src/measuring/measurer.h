@@ -31,7 +31,11 @@ class Measurer {
   // It calls `drain`, if given, to have `rows` emptied when they grow long within one step.
   // Requires: `measures` and `rows` outlive it.
   Measurer(const MeasureSet& measures, MeasuredRows& rows, std::function<Result<>()> drain = {})
-      : measures_(measures), needs_(measures.needs()), job_(measures.context()), rows_(rows), drain_(std::move(drain)) {}
+      : measures_(measures),
+        needs_(measures.needs()),
+        job_(measures.context()),
+        rows_(rows),
+        drain_(std::move(drain)) {}
 
   [[nodiscard]] Result<> measure_tile(const LabeledTile& tile, Summary& summary) const;
 
@@ -51,7 +55,7 @@ class Measurer {
                                      MeasuredPart& part) const;
   Result<> settle_links(MeasuredPart& part, std::span<const PatchLink> links) const;
   Result<> settle_outline(const PatchFacts& patch, bool is_finished, const Rect& rect,
-                          Corners& corners) const;
+                          HeldCorners& held) const;
   Result<> settle(MeasuredPart part, bool is_last, Summary& summary) const;
 
   const MeasureSet& measures_;

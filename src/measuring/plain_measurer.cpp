@@ -49,7 +49,8 @@ class PlainLandscape {
       const auto found = edge_cols_.find({code, row});
       if (found == edge_cols_.end()) return;
       for (const int64_t col : found->second) {
-        const double squared = ruler.squared(from.row, row, cols_between(from.col, col), nearest.squared);
+        const double squared =
+            ruler.squared(from.row, row, cols_between(from.col, col), nearest.squared);
         if (squared > nearest.squared || patch_at(col, row) == number) continue;
         nearest = std::min(nearest, {squared, facts_[patch_at(col, row)].first});
       }
@@ -74,7 +75,8 @@ class PlainLandscape {
           const uint32_t other = patch_at(col, row);
           if (other == no_patch || other == number) continue;
           const auto known = distances.find(other);
-          const double most = known == distances.end() ? context_.squared_radius : known->second.first;
+          const double most =
+              known == distances.end() ? context_.squared_radius : known->second.first;
           const double squared = ruler.squared(cell.row, row, cols_between(cell.col, col), most);
           if (squared > most) continue;
           const std::pair link{squared, LinkEnds{place_of(cell.col, cell.row), place_of(col, row)}};
@@ -137,8 +139,9 @@ class PlainLandscape {
   [[nodiscard]] std::vector<Cell> edge_of(uint32_t number) const {
     std::vector<Cell> edge;
     std::ranges::copy_if(cells_[number], std::back_inserter(edge), [&](Cell at) {
-      return is_held_twice(at.col) || patch_at(at.col - 1, at.row) != number || patch_at(at.col + 1, at.row) != number ||
-             patch_at(at.col, at.row - 1) != number || patch_at(at.col, at.row + 1) != number;
+      return is_held_twice(at.col) || patch_at(at.col - 1, at.row) != number ||
+             patch_at(at.col + 1, at.row) != number || patch_at(at.col, at.row - 1) != number ||
+             patch_at(at.col, at.row + 1) != number;
     });
     return edge;
   }
@@ -149,10 +152,12 @@ class PlainLandscape {
     return context_.ruler.cols_apart(cols, cols);
   }
 
-  // On a map of over 360 degrees, even a cell deep in a patch may have another patch's on top of it.
+  // On a map of over 360 degrees, even a cell deep in a patch may have another patch's on top of
+  // it.
   [[nodiscard]] bool is_held_twice(int64_t col) const {
     const int64_t turn = context_.ruler.rounded_turn_cols();
-    return bounds_.cols > turn && (col + turn <= bounds_.end_col() || col - turn >= bounds_.col - 1);
+    return bounds_.cols > turn &&
+           (col + turn <= bounds_.end_col() || col - turn >= bounds_.col - 1);
   }
 
   [[nodiscard]] int64_t on_the_map(int64_t col) const {

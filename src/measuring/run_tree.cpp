@@ -115,7 +115,8 @@ void RunTree::search(const Node& node, const LabelledRun& from, Nearest& nearest
     for (const LabelledRun& to : std::span(runs_).subspan(node.begin, node.end - node.begin)) {
       if (to.patch == from.patch) continue;
       const double cols = cols_between(from, to, ruler_);
-      nearest = std::min(nearest, {ruler_.squared(from.row, to.row, cols, nearest.squared), to.patch});
+      nearest =
+          std::min(nearest, {ruler_.squared(from.row, to.row, cols, nearest.squared), to.patch});
     }
     return;
   }

@@ -23,8 +23,11 @@ using LabelledRuns = std::vector<LabelledRun>;
 
 // At most the distance from the run to any cell in the columns of `top`, down to `last_row`.
 // It errs a little downwards, so that no rounding can hide a tie.
-[[nodiscard, gnu::always_inline]] inline double least_squared(const CellRun& run, const CellRun& top, int64_t last_row, const Ruler& ruler) {
-  return ruler.least_squared(run.row, top.row, last_row, cols_between(run, top, ruler)) * (1 - 1e-9);
+[[nodiscard, gnu::always_inline]] inline double least_squared(const CellRun& run,
+                                                              const CellRun& top, int64_t last_row,
+                                                              const Ruler& ruler) {
+  return ruler.least_squared(run.row, top.row, last_row, cols_between(run, top, ruler)) *
+         (1 - 1e-9);
 }
 
 [[nodiscard]] inline Rect rect_of(const CellRun& run) {

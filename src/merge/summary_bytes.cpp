@@ -23,8 +23,9 @@ void write_patch(const PatchStreams<Writer>& out, const Patch& patch, Place near
   out.rows.signed_number(row_of(patch.first) - row_of(near));
   out.cols.signed_number(col_of(patch.first) - col_of(near));
   out.cells.number(patch.area_cells);
-  // A zero, where half the upright faces would be, announces sums that a plain census lacks.
-  if (patch.ground_area != 0 || patch.cores != 0) {
+  // A zero, where half the upright faces would be, announces sums that a plain census lacks. A
+  // belt round the Earth has no upright faces, so it needs them to say that.
+  if (patch.ground_area != 0 || patch.cores != 0 || patch.upright_faces == 0) {
     out.upright.number(0);
     for (const auto sum : further_sums) out.upright.wide_number(patch.*sum);
     out.upright.number(patch.cores);
@@ -54,7 +55,7 @@ Patch read_patch(const PatchStreams<Reader>& in, const Rect& within, Place near)
     patch.upright_faces = 2 * in.upright.number_up_to(patch.area_cells);
   }
   patch.perimeter_faces = patch.upright_faces + 2 * in.level.number_up_to(patch.area_cells);
-  in.level.require(patch.upright_faces > 0 && patch.perimeter_faces > patch.upright_faces);
+  in.level.require(patch.perimeter_faces > patch.upright_faces);
   return patch;
 }
 

@@ -25,7 +25,8 @@ struct GreatCircleArc {
   double cos_2_sigma_m = 0;
 };
 
-// The longitudes are `short_deg` short of being opposite, which keeps its precision where it counts.
+// The longitudes are `short_deg` short of being opposite, which keeps its precision where it
+// counts.
 GreatCircleArc arc_between(ReducedLatitude a, ReducedLatitude b, double short_deg) {
   const double sin_lon = sine_of(std::min(short_deg, 180 - short_deg));
   const double cos_lon = sine_of(short_deg - 90);
@@ -62,7 +63,8 @@ double length_in_polar_radii(const GreatCircleArc& arc, double f) {
   const double b = u2 / 1024 * (256 + u2 * (-128 + u2 * (74 - 47 * u2)));
   const double m = arc.cos_2_sigma_m;
   const double last = b / 6 * m * (4 * arc.sin_sigma * arc.sin_sigma - 3) * (4 * m * m - 3);
-  return a * (arc.sigma - b * arc.sin_sigma * (m + b / 4 * (arc.cos_sigma * (2 * m * m - 1) - last)));
+  return a *
+         (arc.sigma - b * arc.sin_sigma * (m + b / 4 * (arc.cos_sigma * (2 * m * m - 1) - last)));
 }
 
 }  // namespace

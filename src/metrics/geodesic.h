@@ -1,7 +1,8 @@
 // The length of the shortest way between two points of an ellipsoid.
 //
-// The formulas are Vincenty's (Survey Review 23, 1975), which are good to a millimetre on the Earth.
-// His iteration fails for points that are nearly opposite, so here it falls back on bisection.
+// The formulas are Vincenty's (Survey Review 23, 1975), which are good to a millimetre on the
+// Earth. His iteration fails for points that are nearly opposite, so here it falls back on
+// bisection.
 #pragma once
 
 #include "grid/ground.h"

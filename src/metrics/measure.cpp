@@ -15,8 +15,13 @@ Sample sample_of(size_t measure, const Subject& subject) {
   const auto found = subject.measured.find(measure);
   if (found == subject.measured.end()) return {};
   const MeasureTotals& totals = found->second;
-  return {totals.spread, totals.patches, totals.size, 1 / all_measures()[measure].scale,
-          [&counts = totals.counts] { return ValueCounts(counts.begin(), counts.end()); }};
+  return {.spread = totals.spread,
+          .count = totals.patches,
+          .size = totals.size,
+          .unit = 1 / all_measures()[measure].scale,
+          .list_values = [&counts =
+                              totals.counts] { return ValueCounts(counts.begin(), counts.end()); },
+          .huge = totals.huge};
 }
 
 }  // namespace

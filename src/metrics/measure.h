@@ -121,12 +121,13 @@ struct MeasureContext {
   [[nodiscard]] bool has_short_way_round() const {
     return static_cast<double>(2 * frame.bounds.cols) > ruler.turn_cols();
   }
-  // Whether `rect` holds every cell of the landscape that lies in `reach`, which is as a Ruler gives
-  // it. Cells that are reached across the antimeridian are taken to lie outside.
+  // Whether `rect` holds every cell of the landscape that lies in `reach`, which is as a Ruler
+  // gives it. Cells that are reached across the antimeridian are taken to lie outside.
   [[nodiscard]] bool holds_all_of(const Rect& rect, const Rect& reach) const {
     const Rect& bounds = frame.bounds;
     const int64_t turn = ruler.rounded_turn_cols();
-    const bool goes_round = reach.col + turn < bounds.end_col() || reach.end_col() - turn > bounds.col;
+    const bool goes_round =
+        reach.col + turn < bounds.end_col() || reach.end_col() - turn > bounds.col;
     return rect.contains(intersect(reach, bounds)) && !(goes_round && has_short_way_round());
   }
   // A patch that has cells at every longitude has no western end, and so no position or outline.
@@ -227,7 +228,7 @@ struct MeasureKind {
   bool needs_metres = false;
   bool has_statistics = true;
   std::optional<Metric> total;  // A metric of its own, which may read its sums in a Subject.
-  double scale = 0x1p40;  // Of its statistics' fixed point. Values times this stay below 2^75.
+  double scale = 0x1p40;  // Of its statistics' fixed point. Values times this stay below 2^120.
   MeasureNeeds needs;
   MeasureNeeds four_way_needs;  // Further ones, under 4-way connectivity.
   std::unique_ptr<Measure> (*make)(const MeasureContext&) = nullptr;

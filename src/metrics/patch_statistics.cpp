@@ -6,6 +6,8 @@ namespace {
 
 Sample sample_of(PatchMetric metric, const Subject& subject, const SizeMetrics& size_metrics) {
   const ClassTotals& totals = subject.totals;
+  // A patch that covers the whole Earth has no perimeter, and so no fractal dimension.
+  if (metric == frac && totals.spreads[perim].most == 0) return {};
   const auto list_values = [metric, &subject] {
     ValueCounts counts;
     counts.reserve(subject.patch_values.size());

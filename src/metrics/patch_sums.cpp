@@ -51,6 +51,8 @@ double splitting(const Subject& subject, const Landscape& land) {
 }
 
 double cohesion(const Subject& subject, const Landscape& land) {
+  // The root of so many cells, thirty planets at 10 m, does not fit its 64 bits.
+  if (subject.totals.histogram.size() > 48) return undefined;
   const double weighted = std::ldexp(to_double(subject.totals.faces_by_root_area), -fraction_bits);
   return 100 * (1 - static_cast<double>(subject.totals.faces) / weighted) /
          (1 - 1 / std::sqrt(land.cells()));

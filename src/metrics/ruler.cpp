@@ -41,8 +41,11 @@ std::array<double, 2> whole_sides_of(const CellSize& cell) {
 }  // namespace
 
 double turn_cols_of(const MapInfo& map) {
-  if (map.wraps) return static_cast<double>(map.shape.cols);
-  if (!map.ground) return std::numeric_limits<double>::infinity();
+  if (!map.ground) {
+    return map.wraps ? static_cast<double>(map.shape.cols)
+                     : std::numeric_limits<double>::infinity();
+  }
+  // Even a map that wraps may be up to half a column short of a turn, or over it.
   // Files give a step of a third of a degree only to so many digits.
   const double turn = 360 / map.ground->grid().col_step_deg;
   return std::abs(turn - std::round(turn)) < 1e-11 * turn ? std::round(turn) : turn;

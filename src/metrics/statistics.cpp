@@ -7,19 +7,31 @@
 namespace patchcensus {
 namespace {
 
+// Nothing if the sample's spread has all its values, which is quicker to ask.
+std::optional<Moments> huge_moments(const Sample& sample) {
+  if (sample.huge.empty()) return std::nullopt;
+  return moments_of(sample.count, sample.spread, sample.huge);
+}
+
 // These are in the sample's fixed point, and require at least one value.
 double mean(const Sample& sample) {
-  return static_cast<double>(sample.spread.sum) / static_cast<double>(sample.count);
+  const auto all = huge_moments(sample);
+  return (all ? all->sum : static_cast<double>(sample.spread.sum)) /
+         static_cast<double>(sample.count);
 }
 
 double weighted_mean(const Sample& sample) {
-  return to_double(sample.spread.area_weighted_sum) / static_cast<double>(sample.size);
+  const auto all = huge_moments(sample);
+  return (all ? all->area_weighted_sum : to_double(sample.spread.area_weighted_sum)) /
+         static_cast<double>(sample.size);
 }
 
 double deviation(const Sample& sample) {
   const Spread& spread = sample.spread;
+  const auto all = huge_moments(sample);
   const auto count = static_cast<double>(sample.count);
-  return std::sqrt(scaled_covariance(sample.count, spread.squares, spread.sum, spread.sum)) /
+  return std::sqrt(all ? all->scaled_variance
+                       : scaled_covariance(sample.count, spread.squares, spread.sum, spread.sum)) /
          (sample.follows_fragstats ? count : std::sqrt(count * (count - 1)));
 }
 
@@ -29,7 +41,8 @@ double variation(const Sample& sample) {
 }
 
 double range(const Sample& sample) {
-  return static_cast<double>(sample.spread.most - sample.spread.least);
+  const auto all = huge_moments(sample);
+  return all ? all->range : static_cast<double>(sample.spread.most - sample.spread.least);
 }
 
 // Counting from 0. Each round keeps the half of the entries that holds the rank, so none is sorted.
@@ -90,7 +103,9 @@ void add_statistics(const Metric& variable, size_t number,
       return sample.count == 0 ? undefined : statistic.of(sample) * (relative ? 1 : sample.unit);
     };
     // A change of scale cancels in a ratio, unless the variable takes logarithms and has no unit.
-    metric.needs_metres = variable.needs_metres && (!relative || variable.unit.empty());
+    // But a measure that needs metres has no values at all without them.
+    metric.needs_metres = variable.needs_metres &&
+                          (!relative || variable.unit.empty() || variable.measure.has_value());
     if (statistic.of == median) metric.median_of = number;
   }
 }

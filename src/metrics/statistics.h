@@ -17,6 +17,7 @@ struct Sample {
   std::optional<double> median;              // and only if no search has found it already.
   std::optional<size_t> stands_for;          // Another variable's number, if these are its values.
   bool follows_fragstats = true;             // Which add_statistics sets.
+  HugeSpreads huge;                          // The values that `spread` lacks.
 };
 
 // `variable` has a name, unit, title and needs, and a definition that can follow "The mean of".

@@ -82,7 +82,11 @@ void Tally::absorb(const PatchList& patches, size_t column, size_t measure, bool
     const Int128 value = to_fixed_point(real, scale);
     ++totals.patches;
     totals.size += patches[i].size();
-    totals.spread.add(value, 1, patches[i].size());
+    if (value < least_huge_value) {
+      totals.spread.add(value, 1, patches[i].size());
+    } else {
+      add_huge(value, patches[i].size(), totals.huge);
+    }
     if (!for_median) continue;
     if (values_) {
       values_->add(tally.targets, first_measure_variable + measure, {&value, 1}, 1);

@@ -101,6 +101,7 @@ void MeasureTotals::operator+=(const MeasureTotals& other) {
   patches += other.patches;
   size += other.size;
   spread += other.spread;
+  for (const auto& [shift, more] : other.huge) huge[shift] += more;
   for (const auto& [value, count] : other.counts) counts[value] += count;
 }
 

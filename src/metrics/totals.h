@@ -76,6 +76,7 @@ struct MeasureTotals {
   uint64_t patches = 0;  // That have a value. The rest describes only those.
   Uint128 size = 0;
   Spread spread;
+  HugeSpreads huge;  // Only a prox or simi beside a pole or an ocean gets so large.
   std::map<Int128, uint64_t> counts;  // Only for the medians of `verify`, and never sent.
 
   void operator+=(const MeasureTotals& other);

@@ -84,18 +84,37 @@ CoreTotals read_cores(Reader& in) {
   return totals;
 }
 
+void write_spread(Writer& out, const Spread& spread) {
+  const std::span one(&spread, 1);
+  for_each_in_spreads(one, [&](auto value) { write_wide(out, value); });
+}
+
+Spread read_spread(Reader& in) {
+  Spread spread;
+  const std::span one(&spread, 1);
+  for_each_in_spreads(one, [&](auto& value) { read_wide(in, value); });
+  return spread;
+}
+
 void write_measured(Writer& out, const MeasureTotals& totals) {
   out.number(totals.nulls);
   out.number(totals.patches);
   out.wide_number(totals.size);
-  const std::span spread(&totals.spread, 1);
-  for_each_in_spreads(spread, [&](auto value) { write_wide(out, value); });
+  write_spread(out, totals.spread);
+  out.number(totals.huge.size());
+  for (const auto& [shift, spread] : totals.huge) {
+    out.number(shift);
+    write_spread(out, spread);
+  }
 }
 
 MeasureTotals read_measured(Reader& in) {
   MeasureTotals totals{in.number(), in.number(), in.wide_number()};
-  const std::span spread(&totals.spread, 1);
-  for_each_in_spreads(spread, [&](auto& value) { read_wide(in, value); });
+  totals.spread = read_spread(in);
+  for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+    Spread& spread = totals.huge[static_cast<int>(in.number_up_to(most_huge_shift))];
+    spread = read_spread(in);
+  }
   return totals;
 }
 

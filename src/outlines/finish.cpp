@@ -9,37 +9,25 @@ namespace {
 // there, which is already more than a GIS can handle well.
 constexpr uint64_t max_vertices = 5'000'000;
 
-// They then take 1.6 GB.
-constexpr uint64_t max_unfinished_corners = 100'000'000;
-
-constexpr const char* advice =
-    "leave out a class with --patch-classes, or cut the patches with --grid or a window";
-
 tl::unexpected<Error> too_many_vertices(const PatchFacts& patch) {
   return fail(Problem::bad_input,
               "A patch of class {} near row {}, column {} has an outline of over 5 million "
-              "vertices, which would cost too much; {}.",
-              patch.code, row_of(patch.first), col_of(patch.first), advice);
+              "vertices, which would cost too much; leave out a class with --patch-classes, or cut "
+              "the patches with --grid or a window.",
+              patch.code, row_of(patch.first), col_of(patch.first));
 }
 
 }  // namespace
 
+bool may_have_too_many_vertices(uint64_t corners) {
+  return 2 * corners > max_vertices;  // A pinch is two vertices.
+}
+
 // Vertices on the rim may yet cancel, but those inside are final.
 Result<> check_outline_so_far(const PatchFacts& patch, const Rect& rect, Corners& corners) {
-  if (2 * corners.size() <= max_vertices) return {};  // A pinch is two vertices.
   simplify(corners);
   if (vertices_inside(corners, rect) > max_vertices) return too_many_vertices(patch);
   return {};
-}
-
-Result<> check_unfinished_outlines(std::span<const Corners> outlines, const Rect& rect) {
-  uint64_t count = 0;
-  for (const Corners& corners : outlines) count += corners.size();
-  if (count <= max_unfinished_corners) return {};
-  return fail(Problem::bad_input,
-              "The patches that reach out of {} have over 100 million vertices there, which would "
-              "cost too much; {}.",
-              to_string(rect), advice);
 }
 
 Result<std::string> finish_outline(const PatchFacts& patch, Corners corners, const MapInfo& map) {

@@ -5,14 +5,13 @@
 
 namespace patchcensus {
 
+// False if so few corners need no check.
+[[nodiscard]] bool may_have_too_many_vertices(uint64_t corners);
+
 // For the corners that a patch has within `rect`, which it may simplify. It fails only if the whole
 // outline would have too many vertices, so no tiling refuses a smaller one.
 [[nodiscard]] Result<> check_outline_so_far(const PatchFacts& patch, const Rect& rect,
                                             Corners& corners);
-
-// For all the unfinished patches of `rect` together.
-[[nodiscard]] Result<> check_unfinished_outlines(std::span<const Corners> outlines,
-                                                 const Rect& rect);
 
 // As WKB.
 [[nodiscard]] Result<std::string> finish_outline(const PatchFacts& patch, Corners corners,

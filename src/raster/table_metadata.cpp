@@ -1,8 +1,8 @@
 #include "raster/table_metadata.h"
 
 #include "base/json.h"
-#include "metrics/ruler.h"
 #include "base/valid_text.h"
+#include "metrics/ruler.h"
 #include "raster/crs/georeference.h"
 
 namespace patchcensus {
@@ -27,14 +27,16 @@ Result<Json> projjson_of(const std::string& wkt) {
 
 Result<TableMetadata> table_metadata(const TableSchema& schema, const MapInfo& map) {
   Json place = {{"transform", map.transform},
-                      {"crs", valid_text(map.crs_wkt)},
-                      {"cols", map.shape.cols},
-                      {"wraps", map.wraps}};
-  // A link may go round the Earth on this map too, though its edges do not meet.
-  if (!map.wraps && 2 * static_cast<double>(map.shape.cols) > turn_cols_of(map)) {
+                {"crs", valid_text(map.crs_wkt)},
+                {"cols", map.shape.cols},
+                {"wraps", map.wraps}};
+  // A link may go round the Earth on this map too, though its edges do not meet exactly.
+  const auto cols = static_cast<double>(map.shape.cols);
+  if (const double turn = turn_cols_of(map); turn != cols && 2 * cols > turn) {
     const LonLatGrid& grid = map.ground->grid();
     place["rows"] = map.shape.rows;
-    place["lon_lat"] = {grid.radius_m, grid.flattening, grid.top_deg, grid.row_step_deg, grid.col_step_deg};
+    place["lon_lat"] = {grid.radius_m, grid.flattening, grid.top_deg, grid.row_step_deg,
+                        grid.col_step_deg};
   }
   TableMetadata metadata{{map_key, place.dump()}};
   const ColumnType last = schema.back().type;

@@ -78,7 +78,10 @@ Result<std::vector<Region>> discs_round(const std::vector<Region>& points,
   discs.reserve(points.size() * radii.size());
   for (const Region& point : points) {
     for (const auto& [text, metres] : radii) {
-      discs.push_back({.name = point.name + ' ' + text, .disc = Disc{.centre = point.disc->centre, .radius_m = metres, .turn = point.disc->turn}});
+      discs.push_back(
+          {.name = point.name + ' ' + text,
+           .disc =
+               Disc{.centre = point.disc->centre, .radius_m = metres, .turn = point.disc->turn}});
     }
   }
   return discs;
@@ -111,8 +114,11 @@ Disc placed(Disc disc, const MapInfo& map, const Ruler& ruler) {
   });
   disc.box = {col, top, end_col - col, 2 * rows + 1};
   // Most discs are far from being reached the other way round.
-  const auto is_on_the_map = [&](double at) { return !intersect(box_at(disc, at), map.rect()).empty(); };
-  if (disc.turn > farthest_cells || !(is_on_the_map(x - disc.turn) || is_on_the_map(x + disc.turn))) {
+  const auto is_on_the_map = [&](double at) {
+    return !intersect(box_at(disc, at), map.rect()).empty();
+  };
+  if (disc.turn > farthest_cells ||
+      !(is_on_the_map(x - disc.turn) || is_on_the_map(x + disc.turn))) {
     disc.turn = 0;
   }
   return disc;
@@ -140,8 +146,8 @@ void add_spans_of(const Disc& disc, const Ruler& ruler, const Rect& rect,
 bool holds(const Disc& disc, const Ruler& ruler, int64_t col, int64_t row) {
   const Ruler::Rows rows = rows_to_centre(row, disc, ruler);
   return disc.box.rows > 0 && std::ranges::any_of(centres_of(disc), [&](double x) {
-    return is_within(rows, col, x, ruler.squared_of(disc.radius_m), ruler);
-  });
+           return is_within(rows, col, x, ruler.squared_of(disc.radius_m), ruler);
+         });
 }
 
 double share_off_the_map(const Disc& disc, const MapInfo& map, const Ruler& ruler) {
@@ -157,7 +163,8 @@ double share_off_the_map(const Disc& disc, const MapInfo& map, const Ruler& rule
     const int64_t cols = span_in_row(disc, disc.centre.x, row, ruler).cols;
     int64_t held = 0;
     for (const double x : centres_of(disc)) {
-      held += static_cast<int64_t>(intersect(span_in_row(disc, x, row, ruler), map.rect()).cell_count());
+      held += static_cast<int64_t>(
+          intersect(span_in_row(disc, x, row, ruler), map.rect()).cell_count());
     }
     all += weight * static_cast<double>(cols);
     on_the_map += weight * static_cast<double>(std::min(held, cols));

@@ -35,21 +35,21 @@ std::vector<RowSpan> MaskedSource::spans_of(const Rect& rect) const {
 
 Result<> MaskedSource::read(const Rect& rect, Cells& cells) const {
   TRY(map_.read(rect, cells));
-  return blank_the_outside(cells);
+  return blank_the_outside(cells, reclass_);
 }
 
 Result<> MaskedSource::read_regrouped(const Rect& rect, const Reclass& reclass,
                                       Cells& cells) const {
   TRY(map_.index()->read_regrouped(rect, reclass, cells));
-  return blank_the_outside(cells);
+  return blank_the_outside(cells, {});
 }
 
-Result<> MaskedSource::blank_the_outside(Cells& cells) const {
+Result<> MaskedSource::blank_the_outside(Cells& cells, const Reclass& to_come) const {
   const Rect rect = cells.rect();
   CHECK(mask_.rect().contains(rect), "{} was read through a mask of {}", to_string(rect),
         to_string(mask_.rect()));
   if (coverage_of(rect) == Coverage::all) return {};
-  TRY_ASSIGN(const uint8_t blank, byte_for_no_data(cells));
+  TRY_ASSIGN(const uint8_t blank, byte_for_no_data(cells, to_come));
   cells.palette[blank] = no_data;
 
   // Rows follow one another in memory, so each gap between two spans is one stretch of bytes.

@@ -11,8 +11,10 @@ namespace patchcensus {
 // Unlike other sources, it is for one thread.
 class MaskedSource final : public CellSource, public MapIndex {
  public:
-  // Requires: both outlive this, and only what lies within the mask's rectangle is asked for.
-  MaskedSource(const CellSource& map, const Mask& mask) : map_(map), mask_(mask) {}
+  // `reclass` is the one that the reader will apply. Requires: all three outlive this, and only
+  // what lies within the mask's rectangle is asked for.
+  MaskedSource(const CellSource& map, const Mask& mask, const Reclass& reclass)
+      : map_(map), mask_(mask), reclass_(reclass) {}
 
   [[nodiscard]] const MapInfo& info() const override { return map_.info(); }
   [[nodiscard]] Shape chunk_shape() const override { return map_.chunk_shape(); }
@@ -34,10 +36,11 @@ class MaskedSource final : public CellSource, public MapIndex {
 
  private:
   [[nodiscard]] Coverage coverage_of(const Rect& rect) const;
-  [[nodiscard]] Result<> blank_the_outside(Cells& cells) const;
+  [[nodiscard]] Result<> blank_the_outside(Cells& cells, const Reclass& to_come) const;
 
   const CellSource& map_;
   const Mask& mask_;
+  const Reclass& reclass_;
   mutable std::pair<Rect, Coverage> last_coverage_;  // A census asks about each rectangle twice.
 };
 

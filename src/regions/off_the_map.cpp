@@ -5,7 +5,6 @@
 namespace patchcensus {
 namespace {
 
-constexpr int most_regions_examined = 1000;
 constexpr int pieces_per_side = 8;
 constexpr int lattice_side = 32;
 
@@ -62,23 +61,55 @@ Ring points_in(const Region& region, const Box& box) {
   return points;
 }
 
-bool is_partly_off(Ring points, const CrsPair& crs, const MapInfo& map) {
+Ring in_cells(Ring points, const CrsPair& crs, const MapInfo& map) {
   const double middle_x = box_on_the_map(map.rect(), map).centre().x;
-  const Geotransform to_cells = inverse_of(map.transform);
   crs.to_map(points);
-  const auto on_the_map = std::ranges::count_if(points, [&](Vertex point) {
-    const auto [col, row] = transformed(to_cells, crs.map.unwrap(point.x, middle_x), point.y);
-    return box_of(map.rect()).contains({{col, row}, {col, row}});
-  });
+  for (Vertex& point : points) point.x = crs.map.unwrap(point.x, middle_x);
+  transform_ring(inverse_of(map.transform), points);
+  return points;
+}
+
+// What takes the points of `box` to the map's cells, if that is affine to a hundredth of the box.
+// It is for any small region, and spares PROJ a thousand points for each of 300,000.
+std::optional<Geotransform> affine_to_cells(const Box& box, const CrsPair& crs,
+                                            const MapInfo& map) {
+  const Ring drawn{box.min, {box.max.x, box.min.y}, {box.min.x, box.max.y}, box.max, box.centre()};
+  const Ring cells = in_cells(drawn, crs, map);
+  const Vertex east{(cells[1].x - cells[0].x) / box.width(),
+                    (cells[1].y - cells[0].y) / box.width()};
+  const Vertex north{(cells[2].x - cells[0].x) / box.height(),
+                     (cells[2].y - cells[0].y) / box.height()};
+  const Geotransform affine{cells[0].x - east.x * box.min.x - north.x * box.min.y, east.x, north.x,
+                            cells[0].y - east.y * box.min.x - north.y * box.min.y, east.y, north.y};
+  const Box extent = box_around(cells);
+  for (size_t i = 0; i < drawn.size(); ++i) {
+    const auto [col, row] = transformed(affine, drawn[i].x, drawn[i].y);
+    if (!(std::abs(col - cells[i].x) <= extent.width() / 100 &&
+          std::abs(row - cells[i].y) <= extent.height() / 100)) {
+      return std::nullopt;
+    }
+  }
+  return affine;
+}
+
+bool is_partly_off(const Region& region, const Box& box, const CrsPair& crs, const MapInfo& map) {
+  Ring points = points_in(region, box);
+  if (const auto affine = affine_to_cells(box, crs, map)) {
+    transform_ring(*affine, points);
+  } else {
+    points = in_cells(std::move(points), crs, map);
+  }
+  const auto on_the_map = std::ranges::count_if(
+      points, [&](Vertex point) { return box_of(map.rect()).contains({point, point}); });
   return static_cast<double>(on_the_map) <
          (1 - tolerated_share_off_the_map) * static_cast<double>(points.size());
 }
 
 }  // namespace
 
-void mark_regions_partly_off(std::vector<Region>& regions, const CrsPair& crs, const MapInfo& map) {
+void mark_regions_partly_off(std::vector<Region>& regions, const CrsPair& crs, const MapInfo& map,
+                             const TimeLimit& limit) {
   const std::vector<Box> edge = boxes_along_the_edge(crs, map);
-  int examined = 0;
   for (Region& region : regions) {
     Box box;
     for (const Polygon& polygon : region.polygons) box.add(box_around(polygon.front()));
@@ -88,8 +119,8 @@ void mark_regions_partly_off(std::vector<Region>& regions, const CrsPair& crs, c
       return box.meets(piece.shifted(crs.drawn.unwrap(x, box.centre().x) - x));
     };
     if (std::ranges::none_of(edge, is_near)) continue;
-    region.is_partly_off_the_map = is_partly_off(points_in(region, box), crs, map);
-    if (++examined == most_regions_examined) return;
+    if (limit.has_passed()) return;  // Placing the regions then fails.
+    region.is_partly_off_the_map = is_partly_off(region, box, crs, map);
   }
 }
 

@@ -3,14 +3,16 @@
 
 #include "grid/map_info.h"
 #include "regions/plane.h"
+#include "regions/time_limit.h"
 
 namespace patchcensus {
 
 // A region is marked if more than this share of it is off the map.
 inline constexpr double tolerated_share_off_the_map = 0.1;
 
-// `regions` are as they were drawn. The share is estimated from a lattice of points, and only for
-// the first thousand regions that come near the map's edge.
-void mark_regions_partly_off(std::vector<Region>& regions, const CrsPair& crs, const MapInfo& map);
+// `regions` are as they were drawn. The share is estimated from a lattice of points, for each
+// region that comes near the map's edge.
+void mark_regions_partly_off(std::vector<Region>& regions, const CrsPair& crs, const MapInfo& map,
+                             const TimeLimit& limit = {});
 
 }  // namespace patchcensus

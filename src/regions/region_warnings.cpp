@@ -13,11 +13,12 @@ namespace {
 // one.
 class CellFinder {
  public:
-  explicit CellFinder(const RegionSet& set) : set_(set) {}
+  CellFinder(const RegionSet& set, const MapInfo& map) : set_(set), ruler_(map, map.cell) {}
 
   bool has_a_cell(const PlacedPolygon& placed_polygon) {
     const Rect& box = placed_polygon.box;
     if (has_one_in(placed_polygon, box.row + box.rows / 2, 1)) return true;
+    if (!placed_polygon.polygon) return disc_has_one_in(placed_polygon);
     const Polygon& polygon = set_.polygon_of(placed_polygon);
     if (clip(polygon, box_of(box)).empty()) return false;
     const auto vertices = static_cast<int64_t>(count_vertices(polygon));
@@ -31,21 +32,31 @@ class CellFinder {
 
  private:
   static constexpr int64_t crossings_at_once = 1 << 20;
+  static constexpr int64_t crossings_like_a_row_of_a_disc = 32;
+
+  [[nodiscard]] bool disc_has_one_in(const PlacedPolygon& placed_polygon) {
+    const Rect& box = placed_polygon.box;
+    const auto middle = static_cast<int64_t>(set_.disc_of(placed_polygon.region).value().centre.y);
+    if (has_one_in(placed_polygon, std::clamp(middle, box.row, box.end_row() - 1), 1)) return true;
+    crossings_left_ -= box.rows * crossings_like_a_row_of_a_disc;
+    return crossings_left_ < 0 || has_one_in(placed_polygon, box.row, box.rows);
+  }
 
   [[nodiscard]] bool has_one_in(const PlacedPolygon& placed_polygon, int64_t row,
                                 int64_t rows) const {
     const Mask mask(set_, {&placed_polygon, 1},
-                    {placed_polygon.box.col, row, placed_polygon.box.cols, rows});
+                    {placed_polygon.box.col, row, placed_polygon.box.cols, rows}, &ruler_);
     return !mask.spans_of_rows(row, row + rows).empty();
   }
 
   const RegionSet& set_;
+  Ruler ruler_;
   int64_t crossings_left_ = 1 << 27;
 };
 
-std::vector<bool> which_have_cells(const RegionSet& set) {
+std::vector<bool> which_have_cells(const RegionSet& set, const MapInfo& map) {
   std::vector<bool> has_cells(set.size());
-  CellFinder finder(set);
+  CellFinder finder(set, map);
   for (const PlacedPolygon& placed_polygon : set.placed_polygons()) {
     if (!has_cells[placed_polygon.region])
       has_cells[placed_polygon.region] = finder.has_a_cell(placed_polygon);
@@ -55,8 +66,8 @@ std::vector<bool> which_have_cells(const RegionSet& set) {
 
 }  // namespace
 
-std::vector<std::string> warnings_about(const RegionSet& set) {
-  const std::vector<bool> has_cells = which_have_cells(set);
+std::vector<std::string> warnings_about(const RegionSet& set, const MapInfo& map) {
+  const std::vector<bool> has_cells = which_have_cells(set, map);
   std::vector<std::string> empty;
   std::vector<std::string> partly_off;
   std::vector<std::string> merged;

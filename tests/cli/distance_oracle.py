@@ -9,15 +9,17 @@ from functools import cached_property
 import numpy as np
 import pytest
 from program import read_csv
-from pyproj import Geod
+from pyproj import Geod, Proj
 from sample_maps import save
 from scipy import ndimage, sparse
 from shapely.geometry import MultiPoint
 
 GEOD = Geod(ellps="WGS84")
+SINUSOIDAL = Proj("+proj=sinu +ellps=WGS84 +over")
 EASE_WIDTH_M = 2 * 17367530.445161372
 TOLERANCE = 1e-7  # Of a distance, as the manual promises it.
-SIMILARITY = 0.25
+SIMILARITY = 0.25  # These two are between the classes 1 and 2.
+CONTRAST = 0.5
 
 # The width of each kind of map in degrees, its top and its height.
 IN_DEGREES = {
@@ -29,6 +31,7 @@ IN_DEGREES = {
     "wrapping, polar": (360, -89.99, 0.01),
     "nearly wrapping": (331.7, 70, 140),
     "nearly wrapping, polar": (300, 90, 0.02),
+    "wrapping, a little short": (358.1, 70, 140),
     "over a turn": (391.3, 60, 50),
 }
 KINDS = ["square", "oblong", "cylindrical", *IN_DEGREES]
@@ -51,9 +54,11 @@ class Land:
             seeds = dice.random(cells.shape) < share / code
             seeds[dice.integers(rows, size=2), dice.integers(cols, size=2)] = True
             cells[ndimage.binary_dilation(seeds, np.ones((1, code), bool))] = code
+        for _ in range(2):  # Patches that are thick enough for cores, and may cross the antimeridian.
+            cells[dice.integers(rows - 4) + np.arange(4)[:, None], dice.integers(cols) - np.arange(5)] = dice.integers(1, 4)
         if kind in IN_DEGREES:
             width, top, height = IN_DEGREES[kind]
-            return cls(cells, 4326, (-170, top), (width / cols, height / rows), width == 360)
+            return cls(cells, 4326, (-170, top), (width / cols, height / rows), abs(width - 360) < 4)
         if kind == "cylindrical":
             return cls(cells, 6933, (-EASE_WIDTH_M / 2, 6e6), (EASE_WIDTH_M / cols, 5e5), True)
         return cls(cells, 3035, (4e6, 3e6), (30, 30) if kind == "square" else (10, 30), False)
@@ -80,6 +85,22 @@ class Land:
         sines = np.sin(np.radians(self.corner[1] - self.step[1] * np.arange(len(self.cells) + 1)).astype(np.longdouble))
         zones = sines / (1 - (e * sines) ** 2) + np.arctanh(e * sines) / e
         return (-np.diff(zones) * GEOD.b**2 / 2 * np.radians(self.step[0])).astype(float)
+
+    def face_m(self, rows, down):
+        """Of the face above (-1), beside (0) or below (1) a cell of each row."""
+        if self.epsg != 4326:
+            return np.full(len(rows), self.step[0 if down else 1])
+        top, bottom = (np.clip(self.corner[1] - self.step[1] * lines, -90, 90) for lines in (rows, rows + 1))
+        if down == 0:
+            return self.metres((0, top), (0, bottom))
+        latitude = np.radians(top if down < 0 else bottom)
+        return np.radians(self.step[0]) * GEOD.a * np.cos(latitude) / np.sqrt(1 - GEOD.es * np.sin(latitude) ** 2)
+
+    @cached_property
+    def beside(self):
+        """For each side, how far down it lies and the classes there."""
+        padded = np.pad(np.pad(self.cells, ((0, 0), (1, 1)), "wrap" if self.wraps else "constant"), ((1, 1), (0, 0)))
+        return [(-1, padded[:-2, 1:-1]), (0, padded[1:-1, :-2]), (0, padded[1:-1, 2:]), (1, padded[2:, 1:-1])]
 
     def cell_side_m(self):
         """The shorter one, in the middle row."""
@@ -122,32 +143,60 @@ class Patches:
 
     def shape_of(self, i):
         """As landscapemetrics defines them."""
-        land, members = self.land, self.members[i]
+        members = self.members[i]
         down, across = (each[np.ix_(members, members)] for each in self.steps)
         faces, corners = (down + across == 1).sum(), ((down == 1) & (across == 1)).sum()
-        found = {"cells": len(members), "faces": 4 * len(members) - faces, "area_ha": self.area_m2[i] / 1e4,
-                 "contig": (2 * faces + corners) / 12 / len(members)}
+        return {"cells": len(members), "faces": 4 * len(members) - faces, "area_ha": self.area_m2[i] / 1e4,
+                "contig": (2 * faces + corners) / 12 / len(members)}
+
+    def edges_of(self, i):
+        land, members, code = self.land, self.members[i], int(self.codes[i])
         rows, cols = self.rows[members], self.cols[members]
-        if land.wraps and cols.min() == 0 and cols.max() == land.cells.shape[1] - 1:
-            return found
+        perimeter_m, weighted_m, is_core = 0, 0, True
+        for down, beside in land.beside:
+            other, metres = beside[rows, cols], land.face_m(rows, down)
+            perimeter_m += metres[other != code].sum()
+            weighted_m += (metres * np.where(other + code == 3, CONTRAST, 1))[(other != code) & (other != 0)].sum()
+            is_core &= other == code
+        area_m2, core_m2 = self.area_m2[i], land.cell_m2[rows[is_core]].sum()
+        cores_touch = np.maximum(*(each[np.ix_(members[is_core], members[is_core])] for each in self.steps)) <= 1
+        found = {"perimeter_m": perimeter_m, "para": perimeter_m / area_m2, "econ": 100 * weighted_m / perimeter_m,
+                 "frac": 2 * np.log(perimeter_m / 4) / np.log(area_m2), "core_ha": core_m2 / 1e4, "cai": 100 * core_m2 / area_m2,
+                 "cores": sparse.csgraph.connected_components(cores_touch)[0] if is_core.any() else 0}
+        faces = sum((beside[rows, cols] != code).sum() for _, beside in land.beside)
+        return found | {"shape": faces / 4 / np.sqrt(len(rows)) if land.epsg == 4326 else perimeter_m / 4 / np.sqrt(area_m2)}
+
+    def position_of(self, i):
+        """A patch that crosses the antimeridian runs on past the map's eastern edge."""
+        land, rows, cols = self.land, self.rows[self.members[i]], self.cols[self.members[i]]
+        width = land.cells.shape[1]
+        if land.wraps and cols.min() == 0 and cols.max() == width - 1:
+            gaps = np.setdiff1d(np.arange(width), cols)
+            if len(gaps) == 0:
+                return dict.fromkeys(("centroid_x", "centroid_y", "circle", "gyrate"), np.inf)
+            cols = np.where(cols < gaps[0], cols + width, cols)
         x, y = land.xy(rows, cols)
-        weights = land.cell_m2[rows]
-        centre = np.average(x, weights=weights), np.average(y, weights=weights)
-        half_x, half_y = np.array(land.step) / 2
-        hull = MultiPoint([(a + s * half_x, b + t * half_y) for a, b in zip(x, y) for s in (-1, 1) for t in (-1, 1)])
-        found |= dict(zip(("xmin", "ymin", "xmax", "ymax", "centroid_x", "centroid_y"), hull.bounds + centre))
-        if land.epsg == 3035:
-            found["gyrate"] = land.metres((x, y), centre).mean()
-            found["circle"] = 1 - self.area_m2[i] / (np.pi * smallest_radius(hull.convex_hull) ** 2)
-        return found
+        centre = np.average(x, weights=land.cell_m2[rows]), np.average(y, weights=land.cell_m2[rows])
+        hull = MultiPoint([(col + s, row + t) for row, col in zip(rows, cols) for s in (-0.5, 0.5) for t in (-0.5, 0.5)]).convex_hull
+        xs, ys = land.xy(*np.array(hull.exterior.coords[:-1]).T[::-1])
+        found = {"xmin": xs.min(), "ymin": ys.min(), "xmax": xs.max(), "ymax": ys.max(), "centroid_y": centre[1],
+                 "centroid_x": land.corner[0] + (centre[0] - land.corner[0]) % (width * land.step[0]),
+                 "gyrate": np.average(land.metres((x, y), centre), weights=land.cell_m2[rows])}
+        if land.epsg == 4326:
+            xs, ys = SINUSOIDAL(xs - (xs.min() + xs.max()) / 2, np.clip(ys, -90, 90))
+        return found | {"circle": 1 - self.area_m2[i] / (np.pi * smallest_radius(xs + 1j * ys) ** 2)}
 
     def check_table(self, path):
         table = {(int(row["row"]), int(row["col"])): row for row in read_csv(path)}
         assert sorted(table) == self.first
         ids = np.array([int(table[first]["id"]) for first in self.first])
         for i, first in enumerate(self.first):
-            expected = self.isolation_of(i) | self.shape_of(i)
+            expected = self.isolation_of(i) | self.shape_of(i) | self.edges_of(i) | self.position_of(i)
             found = {name: float(table[first][name] or np.inf) for name in expected}
+            # Over thousands of kilometres, gyrate takes the Earth for a sphere with the true chords.
+            gyrate = expected.pop("gyrate")
+            slack = 5 * TOLERANCE + (0.01 * min(gyrate / GEOD.a, 1) ** 2 if self.land.epsg == 4326 else 0)
+            assert found.pop("gyrate") == pytest.approx(gyrate, rel=slack, abs=1e-6), first
             assert found == pytest.approx(expected, rel=5 * TOLERANCE, abs=1e-8), first
             assert found["enn"] == pytest.approx(expected["enn"], rel=TOLERANCE), first
             if np.isfinite(expected["enn"]):
@@ -170,10 +219,9 @@ class Patches:
             assert self.land.metres(*(self.land.xy(*end) for end in ends)) == pytest.approx(found[pair], rel=TOLERANCE)
 
 
-def smallest_radius(hull):
+def smallest_radius(corners):
     """The centre is half-way between two corners, or equally far from three."""
-    corners = np.array(hull.exterior.coords[:-1]) @ (1, 1j)
-    corners -= corners[0]
+    corners = corners - corners[0]
     a, b, c = np.meshgrid(corners, corners, corners)
     with np.errstate(all="ignore"):
         w = (c - a) / (b - a)

@@ -6,6 +6,7 @@ from pathlib import Path
 import numpy as np
 import patchcensus
 import pytest
+from osgeo import gdal
 from sample_maps import land, save
 
 WORLDCOVER = (10, 20, 30, 40, 50, 80)
@@ -177,3 +178,19 @@ def test_metres_become_cells_and_the_result_says_how_many(cli):
 )
 def test_a_mistake_gets_one_sentence(cli, job, words):
     assert words in cli.refusal("run", save("map.tif", land(9, 9)), *job)
+
+
+@pytest.mark.parametrize("verb", ["run", "verify"])
+def test_a_thresholded_map_with_all_256_values_has_room_for_no_data(cli, verb):
+    """A region's outside and a moving window's overhang each need a byte of their own."""
+    values = np.random.default_rng(0).integers(256, size=(90, 90), dtype=np.uint8)
+    save("index.tif", values)
+    save("classes.tif", np.where(values >= 128, 1, 2).astype(np.uint8))
+    Path("points.csv").write_text("name,WKT\nplot,POINT (4001000 2999000)\n")
+    rule = "--reclass", "128..=1,*=2"
+    job = "--points", "points.csv", "--radii", "1200m", "--edge-depth", 2
+    found, expected = (cli.census(*start, *job, verb=verb)["regions"][0] for start in (("index.tif", *rule), ["classes.tif"]))
+    assert (found["digest"], found["landscape"]) == (expected["digest"], expected["landscape"])
+    for start in ("index.tif", "found.tif", *rule), ("classes.tif", "expected.tif"):
+        cli("focal", *start, "--metric", "shdi", "--side", 5)
+    assert np.array_equal(*(gdal.Open(name).ReadAsArray() for name in ("found.tif", "expected.tif")))

@@ -96,3 +96,12 @@ def test_what_would_cost_too_much_is_refused_and_leaves_nothing(cli):
     assert "--min-area" in cli.refusal("run", "huge.vrt", "--links", "l.csv", "--radius", 2)
     assert "--radius 500m" in cli.refusal("run", board, "--links", "l.csv")
     assert "at most 300" in cli.refusal("run", board, "--links", "l.csv", "--radius", 301)
+
+
+def test_no_seam_has_too_many_open_outlines(cli):
+    """Each band is a checkerboard of two patches, with 4 million vertices each. Either half of the map has over 100 million."""
+    rows, cols = np.ogrid[:256, :16_384]
+    two_bands = (1 + (rows + cols) % 2 + rows // 128 * 2).astype(np.uint8)
+    path = save("bands.tif", np.tile(two_bands, (26, 1)))
+    result = cli.census(path, "--polygons", "p.parquet", "--min-area", "1e9", "--threads", 2)
+    assert result["landscape"]["metrics"]["np"] == 104

@@ -119,3 +119,18 @@ def test_mesh_size_across_borders_counts_whole_patches(cli):
     # A square of one cell: its own class, the absent class, and the landscape.
     table = cli("run", path, "--grid", 1, "--metrics", "mesh_cbc", "--format", "csv")
     assert [float(row.split(",")[-2]) for row in table.splitlines() if "r0c2" in row] == [5, 0, 5]
+
+
+def test_a_buffer_round_a_pole_is_not_off_a_world_map_and_may_reach_the_antipodes(cli):
+    path = save("map.tif", np.ones((90, 180), np.uint8), None, (2, 2), 4326, (-180, 90))
+    points = write_points({"pole": (10, 89), "equator": (1, 1)})
+    result = cli.census(path, "--points", points, "--radii", "1000km,20100km", "--metrics", "np")
+    assert [each["landscape"]["cells"] for each in result["regions"][1::2]] == [90 * 180] * 2
+    assert result["warnings"] == []
+
+
+def test_a_patch_that_covers_the_earth_has_no_fractal_dimension(cli):
+    path = save("map.tif", np.ones((90, 180), np.uint8), None, (2, 2), 4326, (-180, 90))
+    result = cli.census(path, "--metrics", "frac_mn,frac_md", "--patches", "patches.csv", "--patch-metrics", "frac")
+    assert result["landscape"]["metrics"] == {"frac_mn": None, "frac_md": None}
+    assert read_csv("patches.csv")[0]["frac"] == ""

@@ -6,7 +6,7 @@ import geopandas
 import numpy as np
 import pytest
 from api_checks import census
-from distance_oracle import KINDS, SIMILARITY, Land, Patches, cells_in_buffer
+from distance_oracle import CONTRAST, KINDS, SIMILARITY, Land, Patches, cells_in_buffer
 
 # Each check runs the program in all of these ways, on a map of its own.
 WAYS = ("odd tiles", "one tile", "an import", "verify", "a cluster")
@@ -43,7 +43,7 @@ def test_patch_metrics_and_links(cluster, tmp_path, kind):
     for land, dice, start in random_cases(cluster, tmp_path, kind):
         radius_m = round(land.cell_side_m() * dice.uniform(2, 12)) + 0.37
         job = (*start, "--radius", f"{radius_m}m", "--similarity", f"1:2={SIMILARITY}", "--convention", "landscapemetrics",
-               "--patch-metrics", "enn,prox,simi,connect,contig,bbox,centroid,gyrate,circle")
+               "--contrast", f"1:2={CONTRAST}", "--edge-depth", 1, "--patch-metrics", "all")
         if start[0] == "submit":
             job = cluster.run(*(word for word in job if word != "--wait"), "--keep-patches", "--keep-links").stdout.strip()
             cluster.run("patches", job, patches, "--wait", "--overwrite")
@@ -72,14 +72,16 @@ def test_buffers(cluster, tmp_path, kind):
         assert found == {f"{name} {radius}m": cells_in_buffer(land, at, radius) for name, at in points.items() for radius in radii}
 
 
-def test_a_link_is_drawn_the_short_way_round_on_a_map_that_does_not_wrap(cluster, tmp_path):
-    cells = np.zeros((2, 51), np.uint8)
-    cells[0, 0] = cells[0, -1] = 1
-    source = Land(cells, 4326, (-180, 14), (7, 7), wraps=False).save(tmp_path / "map.tif")
+@pytest.mark.parametrize("cols", [50, 51])
+def test_a_link_is_drawn_the_short_way_round_on_a_map_that_is_short_of_a_turn(cluster, tmp_path, cols):
+    """A turn is 51.4 columns, so the wider map wraps."""
+    cells = np.zeros((2, cols), np.uint8)
+    cells[0, 0] = cells[0, 49] = 1
+    source = Land(cells, 4326, (-180, 14), (7, 7), wraps=cols == 51).save(tmp_path / "map.tif")
     cluster.run("run", source, "--radius", "2000km", "--links", tmp_path / "run.gpkg")
     cluster.run("import", source, "--name", "land", "--overwrite")
     job = cluster.run("submit", "land", "--radius", "2000km", "--keep-links").stdout.strip()
     cluster.run("download", job, "links", tmp_path / "cluster.gpkg", "--wait")
     for name in ("run", "cluster"):
         (line,) = geopandas.read_file(tmp_path / f"{name}.gpkg").geometry
-        assert np.array(line.coords) == pytest.approx(np.array([(-176.5, 10.5), (-186.5, 10.5)]))
+        assert np.array(line.coords) == pytest.approx(np.array([(-176.5, 10.5), (-193.5, 10.5)]))

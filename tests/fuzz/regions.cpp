@@ -45,7 +45,7 @@ void run_geojson(std::string_view input) {
   if (!set) return;
   CHECK(decode_region_set(encode(*set), window), "workers cannot read regions that were accepted");
   draw_masks(*set);
-  (void)warnings_about(*set);
+  (void)warnings_about(*set, {.shape = {40, 30}});
 }
 
 Seeds geojson_seeds() {

@@ -99,7 +99,7 @@ Result<> check_regions(Store& store, const std::string& folder, const ResultFile
   TRY_ASSIGN(auto expected, run_regions_by_reference(map, job, regions, {.patches = keep}));
   TRY_ASSIGN(const auto set, RegionSet::place(regions, map.info(), job.frame(map.info()).bounds));
   TRY_ASSIGN(const auto absent, watcher.absent());
-  if (!job.grid) add_warnings(warnings_about(set), expected.json);
+  if (!job.grid) add_warnings(warnings_about(set, map.info()), expected.json);
   add_warnings(warnings_about_classes(job, map.info(), absent, nullptr), expected.json);
   TRY_ASSIGN(const std::string text, text_of(store, folder, result));
   TRY(check_document(text, Json::parse(to_text(expected.json, expected.regions))));

@@ -74,7 +74,7 @@ Result<Json> rest_of_result(const Inputs& inputs, const DensityQuestion& asked,
   const Job& job = inputs.job;
   Json result = Json::object();
   TRY(warn_of_absent_classes(inputs, asked.forest, seen, result));
-  if (!job.grid) add_warnings(warnings_about(*inputs.regions), result);
+  if (!job.grid) add_warnings(warnings_about(*inputs.regions, inputs.map->info()), result);
   add_warnings_and_run(result, job, inputs.map->info());
   if (job.grid) result["run"]["grid"] = describe_grid(job, inputs.map->info());
   return result;

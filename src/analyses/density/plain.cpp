@@ -71,7 +71,7 @@ Result<ResultDocument> count_by_region(const Inputs& inputs, const DensityQuesti
   TRY(load_gdal());
   ResultDocument result;
   for (const Region& region : inputs.polygons) {
-    const BurnedSource burned(*inputs.map, region);
+    const BurnedSource burned(*inputs.map, region, inputs.job.reclass);
     const Rect box = intersect(burned.box(), inputs.frame().bounds);
     DensitySums sums;
     if (!box.empty()) TRY(count(inputs, asked, box, burned, sums));

@@ -317,7 +317,7 @@ Result<> store_outlines(const Inputs& inputs) {
 
 Result<Json> document_without_regions(const Inputs& inputs) {
   Json document = RegionReporter(inputs.job, inputs.map->info(), inputs.regions->size()).rest();
-  if (!inputs.job.grid) add_warnings(warnings_about(*inputs.regions), document);
+  if (!inputs.job.grid) add_warnings(warnings_about(*inputs.regions, inputs.map->info()), document);
   TRY_ASSIGN(const auto absent, inputs.absent_classes());
   add_warnings(warnings_about_classes(inputs.job, inputs.map->info(), absent, nullptr), document);
   return document;

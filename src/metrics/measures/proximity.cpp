@@ -7,6 +7,11 @@ namespace {
 
 constexpr double term_scale = 0x1p40;
 
+// An ocean seen from beside a pole at 10 m gives 2^81. A sum that reaches this is too large to
+// hold, and stays there whatever the order of its terms.
+constexpr double too_large = 0x1p85;
+constexpr auto too_large_sum = static_cast<Int128>(too_large * term_scale);
+
 template <double (*Term)(const MeasureContext&, const Neighbour&)>
 struct SumOverNeighbours {
   const MeasureContext& job;
@@ -18,11 +23,13 @@ struct SumOverNeighbours {
   };
 
   void meet(State& state, const Neighbour& neighbour) const {
-    state.sum += to_fixed_point(Term(job, neighbour), term_scale);
+    combine(state, {to_fixed_point(std::min(Term(job, neighbour), too_large), term_scale)});
   }
-  static void combine(State& state, const State& more) { state.sum += more.sum; }
+  static void combine(State& state, const State& more) {
+    state.sum = std::min(state.sum + more.sum, too_large_sum);
+  }
   static void finish(const State& state, const FinishedPatch& /*patch*/, std::span<double> values) {
-    values[0] = static_cast<double>(state.sum) / term_scale;
+    if (state.sum < too_large_sum) values[0] = static_cast<double>(state.sum) / term_scale;
   }
 };
 
@@ -71,6 +78,7 @@ std::vector<MeasureKind> proximity_measures() {
        .title = "proximity",
        .definition = "the sum of area over squared distance, in m² and m, for the other patches "
                      "of a patch's class within --radius",
+       .why_null = "it is over 10²⁵, which is too large to hold",
        .option = "radius",
        .needs_metres = true,
        .scale = scale,
@@ -80,6 +88,7 @@ std::vector<MeasureKind> proximity_measures() {
        .title = "similarity",
        .definition =
            "a patch's prox with the patches of other classes too, weighted by --similarity",
+       .why_null = "it is over 10²⁵, which is too large to hold",
        .option = "radius",
        .needs_metres = true,
        .scale = scale,

@@ -9,6 +9,8 @@ struct FromSize {
   const MeasureContext& job;
 
   void finish(const FinishedPatch& patch, std::span<double> values) const {
+    // A patch that covers the whole Earth has no perimeter.
+    if (Which == frac && job.map.ground && patch.sums.ground_length == 0) return;
     const SizeValues all = job.sizes.measure(job.sizes.patch_size_of(patch.sums));
     values[0] = static_cast<double>(all.values[Which]) * job.sizes.unit_of(Which);
   }

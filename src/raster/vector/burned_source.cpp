@@ -30,8 +30,11 @@ int move_to_band(void* argument, int /*inverse*/, int count, double* x, double* 
 
 }  // namespace
 
-BurnedSource::BurnedSource(const CellSource& source, const Region& region)
-    : source_(source), ruler_(info(), info().cell), geometry_(geometry_of(region.polygons)) {
+BurnedSource::BurnedSource(const CellSource& source, const Region& region, Reclass reclass)
+    : source_(source),
+      reclass_(std::move(reclass)),
+      ruler_(info(), info().cell),
+      geometry_(geometry_of(region.polygons)) {
   if (region.disc) {
     disc_ = placed(*region.disc, info(), ruler_);
     const Rect box = grown(disc_->box, 2);
@@ -95,7 +98,8 @@ Result<> BurnedSource::read(const Rect& rect, Cells& cells) const {
       const bool is_inside = disc_ ? holds(*disc_, ruler_, col, row) : *inside_.at(col, row) != 0;
       cells_inside_ += is_inside ? 1 : 0;
       const Code code = is_inside ? unmasked.code_at(col, row) : no_data;
-      const size_t byte = byte_of.try_emplace(code, byte_of.size()).first->second;
+      const size_t byte =
+          byte_of.try_emplace(reclassed(reclass_, code), byte_of.size()).first->second;
       if (byte >= cells.palette.size()) return too_many_classes();
       cells.palette[byte] = code;
       *cells.at(col, row) = static_cast<uint8_t>(byte);

@@ -1,6 +1,7 @@
 // The slow, obvious twin of regions/mask.h: a map as one region sees it, by GDAL's own rasterizer.
 #pragma once
 
+#include "grid/reclass.h"
 #include "grid/source.h"
 #include "raster/vector/region_geometry.h"
 #include "regions/discs.h"
@@ -10,8 +11,10 @@ namespace patchcensus {
 // For one thread, which reads from north to south.
 class BurnedSource final : public CellSource {
  public:
-  // Requires: GDAL is loaded, `region` is in the map's coordinates, and `source` outlives this.
-  BurnedSource(const CellSource& source, const Region& region);
+  // `reclass` is the one that the reader will apply. Values that it joins may be read as one of
+  // them. Requires: GDAL is loaded, `region` is in the map's coordinates, and `source` outlives
+  // this.
+  BurnedSource(const CellSource& source, const Region& region, Reclass reclass);
 
   // Around the region, with a cell to spare, and within the map.
   [[nodiscard]] const Rect& box() const { return box_; }
@@ -27,6 +30,7 @@ class BurnedSource final : public CellSource {
   [[nodiscard]] Result<> burn_from(int64_t row, int64_t least_rows) const;
 
   const CellSource& source_;
+  Reclass reclass_;
   std::optional<Disc> disc_;  // Placed. If there is one, each cell is tested against that instead.
   Ruler ruler_;
   Geometry geometry_;

@@ -142,7 +142,7 @@ Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map,
     }
     return std::move(layer.regions);
   }
-  mark_regions_partly_off(layer.regions, *pair, map);
+  mark_regions_partly_off(layer.regions, *pair, map, limit);
   return project_regions(std::move(layer.regions), *pair, map, limit);
 }
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <optional>
 
-#include "raster/gdal.h"
 #include "metrics/ruler.h"
+#include "raster/gdal.h"
 #include "raster/qgis_style.h"
 
 namespace patchcensus {

@@ -206,8 +206,9 @@ TEST(Measures, OutlinesAndLinksMatchThePlainTwins) {
 // There the shortest way bends, so it can pass the cells that hide another in its row and column.
 // The patches of the two classes are crowded into a few places, and far from each other elsewhere.
 TEST(Measures, NeighboursAndLinksOnTheRoundEarthMatchThePlainTwins) {
-  constexpr std::array widths_deg{20.0, 70.0, 170.0, 200.0, 341.3, 360.0, 360.0, 364.5, 400.0};
-  for (uint64_t seed = 0; seed < 400; ++seed) {
+  constexpr std::array widths_deg{20.0,  70.0,  170.0, 200.0, 341.3, 358.7,
+                                  360.0, 361.1, 364.5, 400.0, 360.0};
+  for (uint64_t seed = 0; seed < 440; ++seed) {
     std::mt19937_64 dice(seed);
     const auto up_to = [&](int64_t most) { return static_cast<int64_t>(dice() % most); };
     const Rect all{0, 0, 80, 60};
@@ -224,10 +225,11 @@ TEST(Measures, NeighboursAndLinksOnTheRoundEarthMatchThePlainTwins) {
     const double height_deg = 0.5 * static_cast<double>(1 << up_to(8));
     const double top_deg = seed % 4 == 0 ? 90 : 90 - static_cast<double>(up_to(100));
     const double way = seed % 2 == 0 ? 1 : -1;
-    map.about.lay_on(on_earth(way * top_deg, -way * height_deg / 60, widths_deg[seed % 9] / 80));
+    map.about.lay_on(on_earth(way * top_deg, -way * height_deg / 60, widths_deg[seed % 11] / 80));
     map.about.transform = {0, 1, 0, 0, 0, 1};
     Json request{{"tile", 2 + up_to(40)}, {"patches", true}, {"patch_metrics", {"enn"}}};
-    if (seed % 5 == 0) request.update({{"links", true}, {"radius", fmt::format("{}m", 20'000 * height_deg)}});
+    if (seed % 5 == 0)
+      request.update({{"links", true}, {"radius", fmt::format("{}m", 20'000 * height_deg)}});
     Inputs inputs = inputs_of(map, job_from_json(request).value());
     if (!check_job(inputs.job, map.info())) continue;
     ASSERT_EQ(tables_of(inputs, false), tables_of(inputs, true)) << "seed " << seed;

@@ -32,16 +32,19 @@ TEST(Ruler, ADistanceGrowsWithTheColumnsAndLiesWithinItsBounds) {
     for (int i = 0; i < 20'000; ++i) {
       const auto up_to = [&](int64_t most) { return static_cast<int64_t>(dice() % most); };
       const int64_t row = up_to(1800);
-      const int64_t other = i % 3 == 0 ? 1799 - row : std::min<int64_t>(1799, row + up_to(1 << i % 12));
+      const int64_t other =
+          i % 3 == 0 ? 1799 - row : std::min<int64_t>(1799, row + up_to(1 << i % 12));
       const int64_t cols = i % 5 == 0 ? 1799 - up_to(30) : up_to(1 << i % 11);
       const auto apart = static_cast<double>(cols);
       const double squared = ruler.squared(row, other, apart);
-      SCOPED_TRACE(testing::Message() << flattening << ": " << row << ", " << other << ", " << cols);
+      SCOPED_TRACE(testing::Message()
+                   << flattening << ": " << row << ", " << other << ", " << cols);
       ASSERT_EQ(squared, ruler.squared(other, row, apart));
       ASSERT_LT(squared, ruler.squared(row, other, apart + 1));
       ASSERT_LE(ruler.least_squared(row, other, other, apart), squared * (1 + 1e-12));
       ASSERT_TRUE(ruler.reach({0, row, 1, 1}, squared).contains({cols, other, 1, 1}));
-      const auto rows = ruler.between(static_cast<double>(row) + 0.5, static_cast<double>(other) + 0.5);
+      const auto rows =
+          ruler.between(static_cast<double>(row) + 0.5, static_cast<double>(other) + 0.5);
       ASSERT_TRUE(ruler.are_within(rows, apart, squared));
       ASSERT_FALSE(ruler.are_within(rows, apart + 1, squared));
     }
