@@ -12,6 +12,7 @@ Found by an outside reviewer of 0.2.0.
 **Fix.** A point that has no way back is tried again from a centimetre to each side. A point that comes back more than 10 cm off must also be on the Earth by the
 map's CRS alone (`regions/tile_projector.cpp`).
 
-**Tests.** `test_k24_*`, with both versions of PROJ.
+**Tests.** `test_k24_*`, with both versions of PROJ. The oracle of `test_round_earth.py` made the same round trip, and so expected the loss of the cells on 180°.
+It now counts them.
 
 **Cost.** Two more transformations are set up for a projected map. Only points whose round trip is inexact take longer.

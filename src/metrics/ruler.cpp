@@ -112,9 +112,9 @@ double Ruler::remembered_along(double cols) const {
 }
 
 // A squared distance and the square of its chord through the ellipsoid differ by less than this
-// share of either.
+// share of either. On a sphere they differ only by rounding, which must not hide a tie.
 double Ruler::slack(double squared) const {
-  return grid_->flattening * squared * per_mean_radius2_;
+  return 1e-12 + grid_->flattening * squared * per_mean_radius2_;
 }
 
 double Ruler::curved(const Parallel& a, const Parallel& b, double cols, double of_interest) const {

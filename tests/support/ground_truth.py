@@ -42,6 +42,9 @@ class Sheet:
         move = pyproj.Transformer.from_crs(self.crs, crs, always_xy=True)
         there = move.transform(x, y)
         back_x, back_y = move.transform(*there, direction="INVERSE")
+        # A centre on the very edge of a world map can round to just outside it.
+        inner_x, inner_y = move.transform(there[0] * (1 - 1e-9), there[1], direction="INVERSE")
+        back_x, back_y = np.where(np.isfinite(back_x), (back_x, back_y), (inner_x, inner_y))
         turn = period_of(self.crs)
         with np.errstate(invalid="ignore"):
             miss_x = (back_x - x + turn / 2) % turn - turn / 2 if turn else back_x - x

@@ -30,7 +30,7 @@ void expect_no_overflow(const PatchSize& size, uint64_t times, const CellSize& c
   for (size_t metric = 0; metric < patch_metric_count; ++metric) {
     const auto value = static_cast<double>(one.values[metric]);
     const Spread& spread = totals.spreads[metric];
-    EXPECT_GT(value, 0) << metric;
+    EXPECT_TRUE(value > 0 || metric == frac) << metric;  // A tiny cell has a negative FRAC.
     expect_close(static_cast<double>(spread.sum), count * value);
     expect_close(to_double(spread.squares), count * value * value);
     expect_close(to_double(spread.area_weighted_sum),
