@@ -13,4 +13,4 @@ all that it could be nearest to (`measuring/hidden_runs.h`). Two halves are comp
 **Tests.** `test_k11_*`, `Ruler.*`, `Measures.NeighboursAndLinksOnTheRoundEarthMatchThePlainTwins` and `tests/cluster/test_distances.py`. The last compares
 every patch metric, links and buffers with SciPy, Shapely and PROJ, on thirteen kinds of map and in five ways of running.
 
-**Cost.** Summaries have a new list, so the workers' format has a new version. COSTS
+**Cost.** Summaries have a new list, so the workers' format has a new version.

@@ -14,4 +14,4 @@ its halves (`measuring/held_corners.h`). On a cluster, a task's limit on memory 
 
 **Tests.** `test_n2_*` and `test_no_seam_has_too_many_open_outlines`.
 
-**Cost.** The corners in a summary have a new layout. N2COST
+**Cost.** The corners in a summary have a new layout.

@@ -1,6 +1,7 @@
 #include "metrics/geodesic.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "metrics/trigonometry.h"
 
@@ -74,7 +75,8 @@ double geodesic_m(const LonLatGrid& grid, Parallel from, Parallel to, double lon
   constexpr int most_steps = 120;
   const double polar_radius_m = grid.radius_m * (1 - grid.flattening);
   // Every mirror image of a pair is turned into the same one, so that they tie exactly.
-  if (from.radius_m > to.radius_m) std::swap(from, to);
+  const auto order = [](Parallel at) { return std::pair{at.radius_m, std::abs(at.height_m)}; };
+  if (order(from) > order(to)) std::swap(from, to);
   const double up = from.height_m < 0 ? -1 : 1;
   const ReducedLatitude a{up * from.height_m / polar_radius_m, from.radius_m / grid.radius_m};
   const ReducedLatitude b{up * to.height_m / polar_radius_m, to.radius_m / grid.radius_m};
