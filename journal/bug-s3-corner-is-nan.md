@@ -10,8 +10,10 @@ Found by an outside reviewer of 0.2.0.
 
 - A file, a tile or an uploaded manifest whose geotransform is not finite is refused, with the command that mends it.
 - `LedgerSession::transact` commits no live record that does not read back. An import whose map would not fails.
-- A change to a name whose record is unreadable is answered with 409, and an import that is pending on it fails. An admin removes the record with
+- A change to a name whose record is unreadable is answered with 409, and an import that is pending on it waits, until its deadline. An admin removes the record with
   `patchcensus maps delete` or `regions delete`, as the error and the collector's log say.
+
+**What failed.** At first such an import failed at once. The simulator then lost acknowledged imports to one node's damaged view, in 2 seeds of 10,000.
 
 **Tests.** `TrashTest.NoRecordIsCommittedThatDoesNotReadBack`, `TrashTest.ANameWhoseRecordIsUnreadableRefusesChangesUntilAnAdminDeletesIt`, and
 `test_a_map_or_a_tile_whose_corner_is_no_place_is_refused`.

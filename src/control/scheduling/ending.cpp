@@ -93,8 +93,7 @@ Transaction ending_of_import(const Context& context, const Stored<JobRecord>& jo
   map.accepted = job.created;
   map.generation = live.generation;
   const Put naming{keys::maps + map.name, encode_record(map)};
-  const Result<> readable =
-      live.check_readable(naming.key).and_then([&] { return check_reads_back(naming); });
+  const Result<> readable = check_reads_back(naming);
   if (!readable) return ending_as_failed(context, job, readable.error());
   const Result<> free = check_may_take_name(live, job.record).and_then([&] {
     return holder ? check_not_overtaken(*holder, job) : check_stayed_free(job, freed);

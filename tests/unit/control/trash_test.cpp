@@ -98,6 +98,7 @@ TEST_F(TrashTest, NoRecordIsCommittedThatDoesNotReadBack) {
 
 // Version 0.2.0 wrote such a record for a map whose corner was NaN.
 TEST_F(TrashTest, ANameWhoseRecordIsUnreadableRefusesChangesUntilAnAdminDeletesIt) {
+  settings.stall_limit = std::chrono::seconds(2);
   Node& node = add_node();
   const std::string pending = submit_import(node, true);
   const MapRecord map{.name = "land", .owner = "ann", .transform = {NAN, 1, 0, 0, 0, 1}};
