@@ -10,6 +10,10 @@ Found by an outside reviewer of 0.2.0.
 back the others. A shapefile's `.shp` leaves first and arrives last. A `Cleanup` now also runs for imports, on SIGHUP, on a broken pipe and when
 memory runs out.
 
+Running eight jobs under 60 limits on memory then showed four more ways to leave a hidden folder. GDAL aborted, its driver of shapefiles followed a null
+pointer, zstd's lack of memory broke a check, and `synth` waited for ever for a thread that GDAL could not start. A crash now cleans up too, and ends
+with status 1 if an allocation has just failed. `synth` deflates on its own threads. Starting spare threads first did not help, since GDAL starts its own late.
+
 **Tests.** `test_a9_*` in `tests/regressions`. `tests/cli/test_publishing.py` kills a job at each of its renames, makes each fail, and sends each
 signal. The test of an interrupted import expected Ctrl-C to leave files; it now sees a pack before the signal, and none after.
 

@@ -10,6 +10,9 @@ Found by an outside reviewer of 0.2.0.
 `raster/read_checks.cpp` watches its reads, and checks each block that they touch, in overviews and masks too. A TIFF in an archive beneath a VRT is checked whole.
 `GDAL_NUM_THREADS` is now always 1, since GDAL's own threads would not be watched. MRF's warning that it could not inflate a page is now an error.
 
-**Tests.** `test_a_deflated_block_that_fails_its_checksum` and its neighbours in `tests/cli/test_damaged_sources.py`.
+Our own labelled maps are in zstd, with checksums, and libtiff stops before those too: 2 of 30 flips in such a map were counted. A block of zstd that
+has a checksum is now checked in the same ways.
+
+**Tests.** `test_a_block_of_zstd_that_fails_its_checksum`, `test_a_deflated_block_that_fails_its_checksum` and its neighbours in `tests/cli/test_damaged_sources.py`.
 
 **Cost.** Those blocks are inflated twice. A window of a file that is one strip inflates the whole strip.

@@ -11,6 +11,8 @@ one place.
 on their servers.
 
 **Tests.** `test_l13_*` in `tests/regressions/test_listed_tiles.py`. The tester's server ignored `max-keys`, which S3 never exceeds. It now keeps to it, and 0.2.0 still fails.
-With a server that ignores it, we still cannot see the break.
+
+**What failed.** The tester then broke the listing at its third page, where both listings still ended. GDAL passes on a failed page's answer as a message
+for debugging, so we now listen for that too.
 
 **Cost.** One more request for each listing of under 1,000 files.

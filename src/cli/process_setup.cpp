@@ -70,14 +70,27 @@ bool lacks_memory(const std::exception_ptr& thrown) {
   return false;
 }
 
+[[noreturn]] void end_for_lack_of_memory() {
+  constexpr std::string_view sentence =
+      "patchcensus: There is not enough memory for this; allow more, or use fewer --threads.\n";
+  write_to_stderr(nullptr, sentence.data(), sentence.size());
+  _exit(1);
+}
+
+// Without memory, GDAL aborts, and some of its drivers go on with a null pointer.
+void clean_up_and_crash(int signal) {
+  const bool is_for_memory = errno == ENOMEM;
+  clean_up_after_crash();
+  if (is_for_memory) end_for_lack_of_memory();
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
+}
+
 void clean_up_and_terminate() {
   const bool is_for_memory = lacks_memory(std::current_exception());
   clean_up_for_good();
   if (!is_for_memory) usual_termination();
-  std::fputs(
-      "patchcensus: There is not enough memory for this; allow more, or use fewer --threads.\n",
-      stderr);
-  _exit(1);
+  end_for_lack_of_memory();
 }
 
 }  // namespace
@@ -93,6 +106,11 @@ void set_up_process() {
 
 void end_cleanly_without_memory() {
   usual_termination = std::set_terminate(clean_up_and_terminate);
+  for (const int signal : {SIGABRT, SIGSEGV, SIGBUS}) {
+    struct sigaction present{};
+    sigaction(signal, nullptr, &present);
+    if (present.sa_handler == SIG_DFL) std::signal(signal, clean_up_and_crash);  // No sanitizer's.
+  }
 }
 
 bool is_inherited(int descriptor) {

@@ -10,6 +10,7 @@ namespace patchcensus {
 void set_up_process();
 
 // Running out of memory or threads then removes unfinished outputs, and ends with status 1.
+// Any other crash removes them too.
 void end_cleanly_without_memory();
 
 // Whether the descriptor was open when the program started.

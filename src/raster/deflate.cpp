@@ -20,23 +20,32 @@ bool inflates_to_values(TIFF* tiff, int value_bytes) {
          tag_of(tiff, TIFFTAG_PREDICTOR) == PREDICTOR_NONE && GDAL(TIFFIsByteSwapped)(tiff) == 0;
 }
 
+bool may_have_checksums(TIFF* tiff) {
+  return is_deflated(tiff) || is_zstd(tiff);
+}
+
+Inflated damaged(uint32_t index) {
+  GDAL(CPLError)(CE_Failure, CPLE_FileIO, "block %u fails its checksum", index);
+  return Inflated::damaged;
+}
+
 }  // namespace
 
 bool check_in_pieces(GDALRasterBandH band, int64_t across, int64_t down) {
   TIFF* tiff = tiff_of(band);
-  if (tiff == nullptr || !is_deflated(tiff)) return true;
+  if (tiff == nullptr || !may_have_checksums(tiff)) return true;
   const uint32_t index = block_index(band, across, down);
   const std::string key = fmt::format("block {} of {}", GDAL(TIFFGetStrileOffset)(tiff, index),
                                       GDAL(TIFFFileName)(tiff));
   if (Snapshot::current()->check_once(key, [&] { return check_block(tiff, index); })) return true;
-  GDAL(CPLError)(CE_Failure, CPLE_FileIO, "block %u fails its checksum", index);
+  damaged(index);
   return false;
 }
 
 Inflated inflate_block(GDALRasterBandH band, int64_t across, int64_t down,
                        std::vector<uint8_t>& bytes) {
   TIFF* tiff = tiff_of(band);
-  if (tiff == nullptr || !is_deflated(tiff)) return Inflated::ask_gdal;
+  if (tiff == nullptr || !may_have_checksums(tiff)) return Inflated::ask_gdal;
 
   const int64_t rows = block_of(band).rows;
   const bool tiled = GDAL(TIFFIsTiled)(tiff) != 0;
@@ -49,6 +58,7 @@ Inflated inflate_block(GDALRasterBandH band, int64_t across, int64_t down,
       rows * row_bytes) {  // One tall strip, of which GDAL makes a block from each row.
     return check_in_pieces(band, across, down) ? Inflated::ask_gdal : Inflated::damaged;
   }
+  if (is_zstd(tiff)) return zstd_block_passes(tiff, index) ? Inflated::ask_gdal : damaged(index);
 
   // Deflate itself adds only a few bytes to what it cannot shrink.
   const uint64_t room_bytes = room_for_block_bytes(tiff);
@@ -58,8 +68,7 @@ Inflated inflate_block(GDALRasterBandH band, int64_t across, int64_t down,
   size_t size = 0;
   if (read_raw(tiff, index, packed.data(), packed.size()) < 0 ||
       !GDAL(CPLZLibInflate)(packed.data(), packed.size(), bytes.data(), room_bytes, &size)) {
-    GDAL(CPLError)(CE_Failure, CPLE_FileIO, "block %u fails its checksum", index);
-    return Inflated::damaged;
+    return damaged(index);
   }
   return size >= full_bytes && inflates_to_values(tiff, value_bytes_of(band)) ? Inflated::values
                                                                               : Inflated::ask_gdal;

@@ -1,4 +1,4 @@
-// Holds a GeoTIFF's deflated blocks to their checksums.
+// Holds a GeoTIFF's deflated blocks to their checksums, and those of zstd if they have any.
 //
 // libtiff stops inflating once the block is full, and calls that a success. Damage that makes a
 // block longer therefore never reaches the checksum at its end, and reads as plausible cells.

@@ -2,6 +2,7 @@
 
 #define ZLIB_CONST
 #include <zlib.h>
+#include <zstd.h>
 #include <algorithm>
 #include <array>
 #include <set>
@@ -48,10 +49,47 @@ class Inflater {
   int status_;
 };
 
-// Opens the file, unless `file` is open or `at_hand` holds the whole block.
-Result<> check(const std::string& path, const Block& block, File& file,
-               std::string_view at_hand = {}) {
-  Inflater inflater(block.room_bytes);
+// By "Frame_Header_Descriptor" in RFC 8878. libtiff itself writes no checksum.
+constexpr size_t zstd_start_bytes = 5;
+bool promises_checksum(std::string_view start) {
+  return start.size() >= zstd_start_bytes && (start[4] & 4) != 0;
+}
+
+// Like an Inflater. A block without a checksum passes at once.
+class ZstdDecoder {
+ public:
+  explicit ZstdDecoder(uint64_t room_bytes) : room_bytes_(room_bytes) {}
+
+  [[nodiscard]] bool wants_more() const {
+    return status_ != 0 && ZSTD_isError(status_) == 0 && total_bytes_ <= room_bytes_;
+  }
+  [[nodiscard]] bool has_passed() const { return status_ == 0; }
+
+  void add(std::string_view piece) {
+    if (!context_) {
+      if (!promises_checksum(piece)) return void(status_ = 0);
+      context_.reset(ZSTD_createDCtx());
+      if (!context_) throw std::bad_alloc();
+    }
+    std::array<char, 32 << 10> discarded;
+    ZSTD_inBuffer in{piece.data(), piece.size(), 0};
+    while (in.pos < in.size && wants_more()) {
+      ZSTD_outBuffer out{discarded.data(), discarded.size(), 0};
+      status_ = ZSTD_decompressStream(context_.get(), &out, &in);
+      total_bytes_ += out.pos;
+    }
+  }
+
+ private:
+  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context_{nullptr, ZSTD_freeDCtx};
+  uint64_t room_bytes_;
+  uint64_t total_bytes_ = 0;
+  size_t status_ = 1;  // 0 at the end of the frame, if its checksum is right.
+};
+
+template <class Decoder>
+bool passes(const std::string& path, const Block& block, File& file, std::string_view at_hand) {
+  Decoder inflater(block.room_bytes);
   std::string piece;
   for (uint64_t done = 0; done < block.size_bytes && inflater.wants_more(); done += piece_bytes) {
     if (at_hand.size() == block.size_bytes) {
@@ -65,7 +103,14 @@ Result<> check(const std::string& path, const Block& block, File& file,
     if (piece.empty()) break;
     inflater.add(piece);
   }
-  if (inflater.has_passed()) return {};
+  return inflater.has_passed();
+}
+
+// Opens the file, unless `file` is open or `at_hand` holds the whole block.
+Result<> check(const std::string& path, const Block& block, File& file,
+               std::string_view at_hand = {}) {
+  const auto method = block.is_zstd ? passes<ZstdDecoder> : passes<Inflater>;
+  if (method(path, block, file, at_hand)) return {};
   return fail(Problem::bad_input,
               "Part of {} is missing, truncated or corrupt (the block at byte {} fails its "
               "checksum); fetch or export it again.",
@@ -74,7 +119,7 @@ Result<> check(const std::string& path, const Block& block, File& file,
 
 Block block_at(TIFF* tiff, uint32_t index) {
   return {GDAL(TIFFGetStrileOffset)(tiff, index), GDAL(TIFFGetStrileByteCount)(tiff, index),
-          room_for_block_bytes(tiff)};
+          room_for_block_bytes(tiff), is_zstd(tiff)};
 }
 
 // Null unless the file is a TIFF.
@@ -109,7 +154,7 @@ std::vector<Block> blocks_of(const std::string& path) {
   TIFF* tiff = opened.get();
   std::vector<Block> blocks;
   for (bool more = tiff != nullptr; more; more = GDAL(TIFFReadDirectory)(tiff) != 0) {
-    if (!is_deflated(tiff)) continue;
+    if (!is_deflated(tiff) && !is_zstd(tiff)) continue;
     const uint32_t count =
         (GDAL(TIFFIsTiled)(tiff) != 0 ? GDAL(TIFFNumberOfTiles) : GDAL(TIFFNumberOfStrips))(tiff);
     for (uint32_t index = 0; index < count; ++index) {
@@ -134,6 +179,27 @@ bool is_deflated(TIFF* tiff) {
   GDAL(TIFFGetFieldDefaulted)(tiff, TIFFTAG_FILLORDER, &order);
   return (compression == COMPRESSION_ADOBE_DEFLATE || compression == COMPRESSION_DEFLATE) &&
          order == FILLORDER_MSB2LSB;
+}
+
+bool is_zstd(TIFF* tiff) {
+  uint16_t compression = 0;
+  GDAL(TIFFGetFieldDefaulted)(tiff, TIFFTAG_COMPRESSION, &compression);
+  return compression == COMPRESSION_ZSTD;
+}
+
+bool zstd_block_passes(TIFF* tiff, uint32_t index) {
+  const Block block = block_at(tiff, index);
+  if (block.size_bytes < zstd_start_bytes) return true;  // It is left out, or libtiff will object.
+  const auto read_raw =
+      GDAL(TIFFIsTiled)(tiff) != 0 ? GDAL(TIFFReadRawTile) : GDAL(TIFFReadRawStrip);
+  std::string packed(zstd_start_bytes, '\0');
+  if (read_raw(tiff, index, packed.data(), std::ssize(packed)) < 0) return false;
+  if (!promises_checksum(packed)) return true;
+  packed.resize(std::min(block.size_bytes, block.room_bytes));
+  if (read_raw(tiff, index, packed.data(), std::ssize(packed)) < 0) return false;
+  ZstdDecoder decoder(block.room_bytes);
+  decoder.add(packed);
+  return decoder.has_passed();
 }
 
 uint64_t room_for_block_bytes(TIFF* tiff) {

@@ -1,4 +1,5 @@
 // Holds to their checksums the deflated blocks of a TIFF that libtiff decodes. deflate.h says why.
+// The same goes for blocks of zstd that have a checksum, as those of our own maps do.
 #pragma once
 
 #include <tiffio.h>
@@ -16,12 +17,17 @@ namespace patchcensus {
 
 // Of the image that `tiff` is at.
 [[nodiscard]] bool is_deflated(TIFF* tiff);
+[[nodiscard]] bool is_zstd(TIFF* tiff);
 
 // The most that one of its blocks may inflate to. Some writers pad the last strip.
 [[nodiscard]] uint64_t room_for_block_bytes(TIFF* tiff);
 
-// Inflates one block in pieces, and keeps none. Requires: is_deflated(tiff).
+// Inflates one block in pieces, and keeps none. Requires: is_deflated(tiff) or is_zstd(tiff).
 [[nodiscard]] Result<> check_block(TIFF* tiff, uint32_t index);
+
+// For a block that fits in memory. It reads only the start of one that has no checksum.
+// Requires: is_zstd(tiff).
+[[nodiscard]] bool zstd_block_passes(TIFF* tiff, uint32_t index);
 
 // The blocks of all of a file's images: its pages, masks and overviews.
 class DeflatedBlocks {
@@ -37,6 +43,7 @@ class DeflatedBlocks {
     uint64_t offset = 0;
     uint64_t size_bytes = 0;
     uint64_t room_bytes = 0;
+    bool is_zstd = false;
   };
 
  private:

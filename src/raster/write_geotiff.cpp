@@ -7,6 +7,7 @@
 #include "raster/crs/georeference.h"
 #include "raster/gdal.h"
 #include "raster/legend.h"
+#include "raster/tiff_blocks.h"
 
 namespace patchcensus {
 namespace {
@@ -18,7 +19,7 @@ constexpr uint8_t nodata_byte = 255;
 
 struct Block {
   Rect rect;
-  std::vector<uint8_t> bytes;  // Padded to a whole block.
+  std::vector<uint8_t> bytes;  // Padded to a whole block, and then deflated.
 };
 using Blocks = Result<std::vector<Block>>;
 
@@ -43,25 +44,42 @@ Result<Block> cut_block(const Cells& cells, const Rect& rect) {
               "Only classes 0 to 254 can be written as a GeoTIFF; renumber the others first.");
 }
 
+// A block of no-data becomes empty, and is left out of the file. GDAL could deflate on threads of
+// its own, but would wait for ever if it failed to start one.
+void deflate(std::vector<uint8_t>& bytes) {
+  if (std::ranges::all_of(bytes, [](uint8_t byte) { return byte == nodata_byte; })) {
+    return bytes.clear();
+  }
+  thread_local std::vector<uint8_t> packed(2 * block_bytes);
+  size_t size = 0;
+  if (GDAL(CPLZLibDeflate)(bytes.data(), bytes.size(), /*nLevel=*/2, packed.data(), packed.size(),
+                           &size) == nullptr) {
+    throw std::bad_alloc();
+  }
+  bytes.assign(packed.data(), packed.data() + size);
+}
+
 Blocks read_blocks(const CellSource& source, const Rect& chunk) {
   thread_local Cells cells;
   TRY(source.read(chunk, cells));
   std::vector<Block> blocks;
   for (const Rect& block : tiles_of(chunk, {block_side, block_side})) {
     TRY_ASSIGN(blocks.emplace_back(), cut_block(cells, block));
+    deflate(blocks.back().bytes);
   }
   return blocks;
 }
 
-// GDAL compresses on threads of its own, and writes the blocks in the order in which they came.
 Result<> write_blocks(Blocks& blocks, GDALRasterBandH band, const StagedOutput& output,
                       const ProgressSink& progress) {
   if (!blocks) return fail(blocks.error());
   const ErrorTrap trap;
   for (auto& [rect, bytes] : *blocks) {
-    const CPLErr status =
-        GDAL(GDALWriteBlock)(band, rect.col / block_side, rect.row / block_side, bytes.data());
-    if (status != CE_None || trap.sprung()) return output.cannot_write(trap.reason());
+    const uint32_t index = block_index(band, rect.col / block_side, rect.row / block_side);
+    const bool is_written =
+        bytes.empty() ||
+        GDAL(TIFFWriteRawTile)(tiff_of(band), index, bytes.data(), std::ssize(bytes)) >= 0;
+    if (!is_written || trap.sprung()) return output.cannot_write(trap.reason());
     if (progress) progress(rect.cell_count());
   }
   return {};
@@ -95,15 +113,14 @@ Result<> copy_cells(const CellSource& source, GDALRasterBandH band, const Staged
   return outcome;
 }
 
-Dataset create_geotiff(const std::string& path, const MapInfo& map, int threads) {
+Dataset create_geotiff(const std::string& path, const MapInfo& map) {
   const std::string cols = fmt::format("BLOCKXSIZE={}", block_side);
   const std::string rows = fmt::format("BLOCKYSIZE={}", block_side);
-  const std::string workers = fmt::format("NUM_THREADS={}", threads);
   // Deflate, because everything reads it and its checksum shows damage. SPARSE_OK also spares a
   // failed attempt from filling in all the blocks that it never reached.
-  const char* const options[] = {"TILED=YES",        cols.c_str(),    rows.c_str(),
-                                 "COMPRESS=DEFLATE", "ZLEVEL=2",      "BIGTIFF=IF_SAFER",
-                                 "SPARSE_OK=YES",    workers.c_str(), nullptr};
+  const char* const options[] = {
+      "TILED=YES",        cols.c_str(),    rows.c_str(), "COMPRESS=DEFLATE",
+      "BIGTIFF=IF_SAFER", "SPARSE_OK=YES", nullptr};
   Dataset dataset(GDAL(GDALCreate)(GDAL(GDALGetDriverByName)("GTiff"), path.c_str(), map.shape.cols,
                                    map.shape.rows, 1, GDT_Byte, options));
   if (!dataset) return nullptr;
@@ -113,6 +130,7 @@ Dataset create_geotiff(const std::string& path, const MapInfo& map, int threads)
   GDALRasterBandH band = GDAL(GDALGetRasterBand)(dataset.get(), 1);
   GDAL(GDALSetRasterNoDataValue)(band, nodata_byte);
   write_legend(map.legend, band);
+  GDAL(GDALFlushCache)(dataset.get());  // Writes the header, which libtiff needs before any block.
   return dataset;
 }
 
@@ -123,7 +141,7 @@ Result<> write_geotiff(const CellSource& source, const StagedOutput& output,
   TRY(load_gdal());
   threads = std::max(threads, 1);
   const ErrorTrap trap;
-  Dataset dataset = create_geotiff(path, source.info(), threads);
+  Dataset dataset = create_geotiff(path, source.info());
   if (!dataset || trap.sprung()) return output.cannot_write(trap.reason());
   TRY(copy_cells(source, GDAL(GDALGetRasterBand)(dataset.get(), 1), output, threads, progress));
   dataset.reset();

@@ -75,14 +75,21 @@ def test_a_geopackage_that_lacks_the_end_of_its_last_page(cli):
     assert "is cut short" in cli.refusal("run", "map/a.gpkg")
 
 
-def lengthen_first_block(name, band=lambda file: file.GetRasterBand(1)):
+def zstd_of_one_value(cells):
+    """A frame of runs, as RFC 8878 lays it out, with room for a checksum."""
+    sizes = [min(1 << 17, len(cells) - start) for start in range(0, len(cells), 1 << 17)]
+    runs = [(size << 3 | 2 | (i == len(sizes))).to_bytes(3, "little") + cells[:1] for i, size in enumerate(sizes, 1)]
+    return b"\x28\xb5\x2f\xfd\x04\x38" + b"".join(runs) + bytes(4)
+
+
+def lengthen_first_block(name, band=lambda file: file.GetRasterBand(1), compress=zlib.compress):
     """Now it inflates to more cells than it has room for, so libtiff stops before its checksum."""
     file = gdal.Open(name)
     offset, size = (int(band(file).GetMetadataItem(f"BLOCK_{key}_0_0", "TIFF")) for key in ("OFFSET", "SIZE"))
     cols, rows = band(file).GetBlockSize()
     cells = cols * (file.RasterYSize if rows == 1 else rows)
     del file
-    block = zlib.compress(b"\7" * (cells + 100))[:-4] + b"bad!"
+    block = compress(b"\7" * (cells + 100))[:-4] + b"bad!"
     with open(name, "r+b") as opened:
         opened.seek(offset)
         opened.write(block.ljust(size, b"\0"))
@@ -173,3 +180,24 @@ def test_a_world_file_needs_six_numbers(cli, name, world):
     for text in "", "30\n0\n0\n-30\n500015\n", "30\n0\n0\n-30\n500015\n\0\0\0", "0\n" * 6:
         Path(world).write_text(text)
         assert f"{world} could not be read (it is damaged" in cli.refusal("run", name)
+
+
+@pytest.mark.parametrize(
+    "options, repeats",
+    [(["TILED=YES"], 1), (["BLOCKYSIZE=2200"], 11), (["TILED=YES", "BLOCKXSIZE=4112", "BLOCKYSIZE=4112"], 1)],
+)
+def test_a_block_of_zstd_that_fails_its_checksum(cli, options, repeats):
+    write("a.tif", "GTiff", "COMPRESS=ZSTD", *options, cells=np.tile(CELLS, (repeats, 1)))
+    rasters = ways_to("a.tif")
+    assert {cli.census(raster)["digest"] for raster in rasters} == {cli.census("source.tif")["digest"]}
+    lengthen_first_block(here("map/a.tif"), compress=zstd_of_one_value)
+    zipped("a.tif"), tarred("a.tif")
+    for raster in rasters:
+        assert "checksum" in cli.refusal("run", raster)
+
+
+def test_our_own_maps_pass_their_checksums(cli):
+    cli("density", save("source.tif", CELLS), "a.tif", "--forest", 1, "--side", 3)
+    gdal.Translate(here("copy.tif"), here("a.tif"))
+    for raster in "a.tif", beneath_a_warp(here("a.tif"), "warped"):
+        assert cli.census(raster)["digest"] == cli.census("copy.tif")["digest"]

@@ -92,9 +92,12 @@ def test_a_file_that_appears_meanwhile_stops_every_output(cli, name):
     assert Path(name).read_text() == "another job's"
 
 
-@pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGPIPE])
+@pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGABRT, signal.SIGSEGV, signal.SIGPIPE])
 def test_a_signal_leaves_nothing(cli, how):
-    usual = lambda: signal.signal(how, signal.SIG_DFL)  # The tests may run under nohup.
+    def usual():
+        signal.signal(how, signal.SIG_DFL)  # The tests may run under nohup.
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+
     with held_up_job(cli, "--labels", "ids.tif", "--patches", "points.gpkg", preexec_fn=usual) as (job, pipe):
         pipe.close() if how == signal.SIGPIPE else job.send_signal(how)
         assert job.wait(60) == -how
@@ -106,6 +109,20 @@ def test_lack_of_memory_is_an_error_and_leaves_nothing(cli):
     limit = lambda: resource.setrlimit(resource.RLIMIT_DATA, (100 << 20, 100 << 20))
     job = "verify", "map.tif", "--labels", "out.tif", "--threads", 1  # It holds the whole map.
     assert "memory" in cli.refusal(*job, status=1, preexec_fn=limit)
+
+
+@pytest.mark.parametrize("job", [("run", "map.tif", "--patches", "out.geojson"), ("synth", "out.tif", "--size", "600x600")])
+def test_every_limit_on_memory_gives_an_output_or_an_error(cli, job):
+    """Which allocation fails depends on the limit. Some are GDAL's, and some are for its threads."""
+    save("map.tif", land(100, 100))
+    for megabytes in range(30, 130, 4):
+        limit = lambda: resource.setrlimit(resource.RLIMIT_DATA, (megabytes << 20, megabytes << 20))
+        done = subprocess.run(cli.command(*job, "--threads", 3), capture_output=True, preexec_fn=limit, timeout=60)
+        outputs = set(os.listdir()) - {"map.tif"}
+        assert (done.returncode, bool(outputs)) in ((0, True), (1, False), (2, False)), (megabytes, done.stderr)
+        assert all(name.startswith("out.") for name in outputs)
+        for name in outputs:
+            os.remove(name)
 
 
 @pytest.fixture

@@ -76,3 +76,17 @@ def test_l10_an_archived_tile_is_no_gap(tiles, storage_class, is_readable):
 def test_l13_a_listing_in_short_pages_that_breaks_off_is_not_taken_for_whole(tiles, fails):
     tiles.page_size, tiles.fails_on_later_pages = 2, fails
     assert cells_in(tiles) == (None if fails else LAND.size)
+
+
+def test_l13_a_listing_that_breaks_off_at_its_third_page(tiles):
+    class Third(ListedBucket):
+        def do_GET(self):
+            marker = parse_qs(urlsplit(self.path).query).get("marker", [""])[0]
+            if marker >= "tiles/3.tif":
+                return self.send_xml(503, "<Error><Code>SlowDown</Code></Error>")
+            super().do_GET()
+        do_HEAD = do_GET
+
+    tiles.files["bucket/tiles/4.tif"] = Path(write_map("4.tif", LAND[:, :100].copy(), (UTM[0] + 12_000, *UTM[1:]))).read_bytes()
+    tiles.RequestHandlerClass, tiles.page_size = Third, 2
+    assert cells_in(tiles) is None

@@ -145,3 +145,11 @@ def test_k20_undeclared_zeros_round_a_clipped_map_get_their_warning_in_every_job
     clipped = save("map.tif", np.where(np.hypot(row - 300, col - 450) < 280, BLOBS, 0).astype(np.uint8))
     assert "class 0 looks like" in " ".join(cli.census(clipped)["warnings"])
     assert "class 0" in " ".join(cli.census(clipped, *job)["warnings"])
+
+
+@pytest.mark.parametrize("name", [pytest.param("Land.tfw", marks=pytest.mark.control), "land.tfw", "LAND.Tfw"])
+def test_l19_a_world_file_whose_name_differs_in_case(name):
+    write_map("Land.tif", options=("PROFILE=BASELINE", "TFW=YES"))
+    Path("Land.tif.aux.xml").unlink()
+    Path("Land.tfw").rename(name)
+    assert census_or_none("Land.tif")["landscape"]["metrics"]["ta"] == 10_800

@@ -134,6 +134,10 @@ bool is_mask(std::string_view name) {
   return ending_of(name)->kind == Kind::mask;
 }
 
+bool is_world_file(std::string_view name) {
+  return is_side_file(name) && ending_of(name)->kind == Kind::world;
+}
+
 Result<> check_side_file(std::string_view name, SourceFile& file, bool untrusted) {
   const Kind kind = ending_of(name)->kind;
   if (kind == Kind::notes) return check_notes(file, untrusted);

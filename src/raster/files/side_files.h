@@ -19,6 +19,7 @@ namespace patchcensus {
 [[nodiscard]] bool side_file_matters(std::string_view name);
 
 [[nodiscard]] bool is_mask(std::string_view name);
+[[nodiscard]] bool is_world_file(std::string_view name);
 
 // GDAL passes over a side file that it cannot understand, so this refuses a damaged one. Of a
 // stranger's, it refuses what could lead GDAL to yet another file. Whatever was checked is left in

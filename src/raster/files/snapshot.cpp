@@ -173,7 +173,9 @@ OpenedFile Snapshot::look_for(const std::string& name) const {
 
 OpenedFile Snapshot::open_once(const std::string& name) {
   TRY(check_not_replaced(name, options_.outputs));
-  auto file = look_for(name).map_error([&](const Error& reason) { return explain(name, reason); });
+  const bool is_on_disk = !options_.untrusted && !gdal_path_of(name).starts_with("/vsi");
+  const std::string stored = is_on_disk ? world_files_.as_stored(name) : name;
+  auto file = look_for(stored).map_error([&](const Error& why) { return explain(stored, why); });
   if (!file) {
     Problem& problem = file.error().problem;
     if (problem != Problem::not_found && problem != Problem::denied) return file;

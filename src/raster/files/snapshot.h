@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "raster/files/source_file.h"
+#include "raster/files/world_files.h"
 #include "raster/gdal.h"
 #include "raster/open_raster.h"
 
@@ -148,6 +149,8 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   bool folder_is_listed_ = false;
   std::atomic<std::chrono::milliseconds> patience_;
   std::atomic<uint64_t> failures_ = 0;
+
+  WorldFiles world_files_;
 
   mutable std::mutex mutex_;
   std::map<std::string, Result<std::string>> pins_;  // By name: the version, or why it is absent.

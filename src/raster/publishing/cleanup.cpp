@@ -27,7 +27,8 @@ Pending& pending() {
 
 // A signal handler may do little more than wake a thread.
 sem_t interrupted;
-std::atomic<int> caught_signal;
+std::atomic<int> caught_signal;  // 0 after a crash.
+std::atomic<bool> has_work_left;
 
 void wake_cleaner(int number) {
   caught_signal = number;
@@ -39,8 +40,10 @@ void start_cleaner() {
   sem_init(&interrupted, 0, 0);
   std::thread([] {
     while (sem_wait(&interrupted) != 0) continue;
-    end_by_signal(caught_signal);
+    if (caught_signal != 0) end_by_signal(caught_signal);
+    clean_up_for_good();
   }).detach();
+  has_work_left = true;
   for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
     struct sigaction present{};
     sigaction(number, nullptr, &present);
@@ -72,6 +75,13 @@ void clean_up_for_good() {
   if (!pending().actions.empty()) stop_file_creation();
   pending().reserve = std::vector<char>();
   for (const auto* action : std::exchange(pending().actions, {})) (*action)();
+  has_work_left = false;
+}
+
+void clean_up_after_crash() {
+  if (has_work_left) wake_cleaner(0);
+  const timespec pause{.tv_nsec = 10'000'000};
+  for (int pauses = 0; pauses < 500 && has_work_left; ++pauses) nanosleep(&pause, nullptr);
 }
 
 void end_by_signal(int number) {

@@ -26,7 +26,11 @@ class Cleanup {
 // Runs every action. The caller must then end the program, since other threads now wait for ever.
 void clean_up_for_good();
 
-// Does that, and ends the program as the signal would have.
+// The same for the handler of a crash, which can trust neither its locks nor the heap. Another
+// thread runs the actions, and this waits a few seconds for it.
+void clean_up_after_crash();
+
+// Runs every action, and ends the program as the signal would have.
 [[noreturn]] void end_by_signal(int number);
 
 }  // namespace patchcensus
