@@ -12,3 +12,6 @@ it holds nothing but the files of an import. A failed import leaves what the use
 **Tests.** `test_a1_*` in `tests/regressions`, and `test_a_name_is_no_proof_that_an_import_wrote_a_file` in `tests/cli/test_import.py`.
 
 **Cost.** An unfinished import of 0.2.0 has no marker, so its folder must be removed by hand.
+
+**Second reader.** Imported into the map's own folder, into a finished import and its `index`, and over a killed import. Nothing of the user's was
+lost.

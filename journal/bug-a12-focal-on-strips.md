@@ -14,3 +14,5 @@ The offsets of a raster's tiles within one part had 32 bits, and nothing checked
 **Tests.** `test_a12_*` in `tests/regressions`, `tests/cli/test_wide_strips.py`, and `Outputs.ATileMayLieMoreThanFourGibibytesIntoItsPart`.
 
 **Cost.** A strip of over 32,768 cells is decoded once for each part of it.
+
+**Second reader.** Compared `focal` on strips of 70,000 cells with 0.2.0 on tiles, also with a stride and a window. The cells were equal.

@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_a13_*` in `tests/regressions`.
 
 **Cost.** None.
+
+**Second reader.** Tried parts 0 to 4 of 3 for a map of one tile. Those that do not exist were refused, and the others succeeded.

@@ -12,3 +12,6 @@ keeps a broken pipe on stderr from ending the program.
 **Tests.** `test_a16_*` in `tests/regressions`, and `test_trouble_with_stderr_changes_no_outcome` in `tests/cli/test_publishing.py`.
 
 **Cost.** None.
+
+**Second reader.** Closed stdin and stderr in a job with a warning and a map to write, and sent a table to a full stderr. The first gave its map, and
+the second status 2.

@@ -12,3 +12,6 @@ job, and `Publication` checks again as it renames. A file that a driver makes an
 **Tests.** `test_a2_*` in `tests/regressions`, and the tests of side files in `tests/cli/test_publishing.py`.
 
 **Cost.** `land.asc` and `land.shp` cannot lie in one folder, since both need `land.prj`. The job is refused and asks for another name.
+
+**Second reader.** Aimed outputs at some 30 inputs: side files, members of nested and warped VRTs outside the window, files of regions, legends and
+links. The maps, regions and legends were all spared.

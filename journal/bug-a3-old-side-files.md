@@ -13,3 +13,6 @@ or LaTeX's, so its contents decide.
 **Tests.** `test_a3_*` in `tests/regressions`, and the tests of side files and pyramids in `tests/cli/test_publishing.py`.
 
 **Cost.** An `.aux.xml` that outlived its map was removed in silence. It now needs `--overwrite`, since nothing proves whose it is.
+
+**Second reader.** Replaced a GeoTIFF, a shapefile and a GML file that had gained pyramids, statistics, indexes and a `.gfs`. Only a shapefile's
+`.ind` stayed, and queries were right.

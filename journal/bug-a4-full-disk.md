@@ -12,3 +12,5 @@ is then never published.
 **Tests.** `test_a4_*` in `tests/regressions`. `tests/cli/test_layer_formats.py` tries 16 formats, under a limit on file size and on a real full disk.
 
 **Cost.** None. GeoJSON is no longer read back.
+
+**Second reader.** Wrote `.nc`, `.pdf`, `.gdb`, `.ods`, `.kmz` and `.json` under three limits on file size. Each was refused, and left nothing.

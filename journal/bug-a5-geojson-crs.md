@@ -13,3 +13,6 @@ long edges stay in place. Other formats are read back, and refused if they have 
 
 **Cost.** Such a file has more vertices. `.gml`, `.jml` and `.sql` are refused for such maps. A map with no CRS at all still gives its own
 coordinates.
+
+**Second reader.** Wrote 38 extensions in four CRSs, and the common ones in 14 more. Outlines in degrees were misplaced round a pole, and invalid
+across the antimeridian (F7).

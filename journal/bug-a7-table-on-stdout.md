@@ -12,3 +12,6 @@ table takes stdout, the result goes to stderr.
 **Tests.** `test_a7_*` in `tests/regressions`, and `test_a_table_has_stdout_to_itself` in `tests/cli/test_publishing.py`.
 
 **Cost.** A script that read the summary after the table must read stderr.
+
+**Second reader.** Tried stdout closed, shared with stderr, taken by two tables and piped to a reader that leaves, and a descriptor that is the map.
+No table was damaged.

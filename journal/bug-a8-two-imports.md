@@ -12,3 +12,5 @@ marker goes on.
 **Tests.** `test_a8_*` in `tests/regressions`, and `test_an_unfinished_import_has_its_folder_to_itself...` in `tests/cli/test_import.py`.
 
 **Cost.** On a file system without locks, a killed import's folder must be removed by hand.
+
+**Second reader.** Raced three imports into one new folder, 20 times. Exactly one succeeded each time, with the right map.

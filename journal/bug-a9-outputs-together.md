@@ -19,3 +19,6 @@ signal. The test of an interrupted import expected Ctrl-C to leave files; it now
 
 **Cost.** One more flush for each output. SIGKILL between two renames can leave an output with side files absent, with its old files in the hidden
 folder. Nothing clears the folders that SIGKILL leaves, since on a shared disk a dead job cannot be told from a live one.
+
+**Second reader.** Sent SIGINT, SIGTERM, SIGHUP and SIGKILL at 32 random moments of a job with three outputs, and each to an import. The outputs were
+all old or all new, and only SIGKILL left a folder.

@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_a_world_file_needs_six_numbers` in `tests/cli/test_damaged_sources.py`.
 
 **Cost.** None.
+
+**Second reader.** Cut the world files of seven kinds of map. Those named `.jpegw`, `.jp2w`, `.gifw` and `.bmpw` were passed over (F6).

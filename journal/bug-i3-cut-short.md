@@ -19,3 +19,6 @@ Rasterlite and XYZ gave another census. Now only XYZ does, which has no length. 
 **Tests.** `test_a_file_that_is_cut_short` in `tests/cli/test_damaged_sources.py`.
 
 **Cost.** One more opening and two blocks, for formats other than GeoTIFF. An ASCII grid is read once more, to count its values.
+
+**Second reader.** Cut files of some 30 formats and layouts at four lengths, alone and beneath a warp. Only a raw file beneath a VRT gave another
+census (F4).

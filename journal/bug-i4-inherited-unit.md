@@ -15,3 +15,6 @@ of a VRT that has dropped the unit, as `gdalbuildvrt` does. The advice to reproj
 **Tests.** `test_reprojecting_a_map_in_kilometres` and `test_settling_a_unit_that_is_not_that_of_the_crs` in `tests/cli/test_advice.py`.
 
 **Cost.** A copy whose unit happened to be read rightly, such as one reprojected from metres to feet, now needs that one command.
+
+**Second reader.** Copied, mosaicked and warped a netCDF file in kilometres in nine ways, with both GDALs. Six were refused. In three, GDAL itself had
+taken kilometres for metres, and they were read as written, as in 0.2.0.

@@ -12,3 +12,6 @@ once and refuses a value that would change. That rule also covers `gdal_translat
 **Tests.** `test_the_wheels_gdal_has_a_type_for_signed_bytes_that_older_vrts_lack` and its neighbours in `tests/cli/test_vrt_members.py`.
 
 **Cost.** A member whose type does not fit its VRT's is read twice.
+
+**Second reader.** Narrowed Int16 to bytes by a translation and by a warp, with both GDALs, and both were refused. A warp that is told to work in
+bytes (`-wt Byte`) still clamps the classes.

@@ -18,3 +18,6 @@ signed; that was not tried. There a change is noticed at the end, unless it has 
 **Tests.** `test_answers_are_checked_beneath_a_warp` and `test_vsicurl_has_gdals_settings` in `tests/cli/test_web_sources.py`.
 
 **Cost.** A `/vsicurl/` file no longer shares GDAL's cache of ranges between threads, and a redirect is followed for each request.
+
+**Second reader.** Compared some 65 remote sources and settings with 0.2.0. GeoPackage, ENVI and EHdr no longer opened (F1), a redirect's own ETag hid
+a change (F2), and archives depended on the home page (F3).

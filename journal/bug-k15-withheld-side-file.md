@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_a_403_among_404s_is_meant` and the next in `tests/cli/test_web_sources.py`.
 
 **Cost.** A map in a public bucket that cannot be listed now always has that warning.
+
+**Second reader.** Read a GeoTIFF and a mosaic from a server that answers 403 for every missing name. Both had the census of 0.2.0.

@@ -12,3 +12,6 @@ Beneath a VRT we cannot stop GDAL, so the VRT is refused, with a command that ma
 **Tests.** `test_a_netcdf_file_without_coordinates_keeps_its_rows` in `tests/cli/test_advice.py`.
 
 **Cost.** Rows, ids and digests of such a file differ from those of 0.2.0.
+
+**Second reader.** Tried classic and netCDF-4 files with three sets of dimensions, with both GDALs. Each kept its rows, and each VRT of one was
+refused.

@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** The test of K19 in `tests/regressions/test_misread_maps.py`.
 
 **Cost.** None.
+
+**Second reader.** Wrote one-degree cells without a CRS in 11 formats. Each got a warning.

@@ -14,3 +14,5 @@ first cell does that. The old rule stays for plain censuses, for maps that 0.2.0
 **Tests.** `test_those_zeros_are_questioned_in_any_job_that_counts_them` in `tests/cli/test_measured.py`, and one in `tests/cluster/test_uploaded_geotiff.py`.
 
 **Cost.** For a map without a no-data value, one block is read at the start, and up to 13 squares if it begins with zeros. A leaf's answer may have one more byte.
+
+**Second reader.** Tried a VRT with a grid, groups, `focal` and `change`. Each got the warning.

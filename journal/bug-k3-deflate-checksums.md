@@ -16,3 +16,6 @@ has a checksum is now checked in the same ways.
 **Tests.** `test_a_block_of_zstd_that_fails_its_checksum`, `test_a_deflated_block_that_fails_its_checksum` and its neighbours in `tests/cli/test_damaged_sources.py`.
 
 **Cost.** Those blocks are inflated twice. A window of a file that is one strip inflates the whole strip.
+
+**Second reader.** Flipped bits in 12 compressed forms, alone and beneath a warp. A gzipped ENVI file gave another census (F5). So did netCDF-4, where
+a row of cells became no-data, probably by a flip in its index of chunks, which has no checksum.

@@ -11,3 +11,6 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_a_member_that_a_zip_archive_stores_as_it_is` in `tests/cli/test_damaged_sources.py`.
 
 **Cost.** The member was already read once for this. A Zarr array in an archive is now decoded twice.
+
+**Second reader.** Read stored members of Zip64, streamed and nested archives, and all were accepted. A remote archive was refused because of its
+server's home page (F3).

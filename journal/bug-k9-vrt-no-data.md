@@ -13,3 +13,5 @@ A value that the user gave the VRT, and that no member has, is taken at its word
 **Tests.** `test_one_members_no_data_value_is_a_class_of_another` in `tests/cli/test_vrt_members.py`.
 
 **Cost.** Such a member is read twice, the first time by one thread.
+
+**Second reader.** Put such a mosaic beneath other VRTs, warps and windows, in an archive and behind `vrt://`. Each was refused.

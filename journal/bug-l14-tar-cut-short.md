@@ -13,3 +13,6 @@ whose name GDAL has cut. A file of regions in an archive is checked too.
 **Tests.** `test_l14_*` in `tests/regressions/test_tar_files.py`.
 
 **Cost.** A gzipped tar file is inflated once more. One that was written without a closing block must be unpacked.
+
+**Second reader.** Read sound archives in five formats of tar, and one of two gzip streams. All were accepted. A remote one was refused because of its
+server's home page (F3).

@@ -13,3 +13,6 @@ the server has a page for both missing names while it serves the file. Any other
 **Tests.** `test_l9_*` in `tests/regressions/test_passing_page.py`, and the two tests of pages in `tests/cli/test_web_sources.py`.
 
 **Cost.** On a server with a page for every name, a missing side file takes four requests.
+
+**Second reader.** Tried servers with a page for every missing name, or for some. Their maps were read, unless the page was over 16 kB, which 0.2.0
+refused too.
