@@ -19,9 +19,11 @@ fi
 
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 control_hosts=("${hosts[@]:0:$((${#hosts[@]} < 3 ? 1 : 3))}")
-shared=$PWD/patchcensus-$SLURM_JOB_ID
+# A job that is requeued keeps its id, and begins again with a new cluster.
+run=patchcensus-$SLURM_JOB_ID${SLURM_RESTART_COUNT:+-$SLURM_RESTART_COUNT}
+shared=$PWD/$run
 # For the caches and the ledger. It should be a disk of each node's own.
-scratch=${PATCHCENSUS_SCRATCH:-${TMPDIR:-/tmp}}/patchcensus-$SLURM_JOB_ID
+scratch=${PATCHCENSUS_SCRATCH:-${TMPDIR:-/tmp}}/$run
 
 # Each node has a step of its own, because Slurm ends a whole step when it loses one of its nodes.
 steps=()
@@ -40,6 +42,10 @@ stop_cluster() {
   rm -rf "$shared/store" "$shared/secrets"
 }
 
+# An earlier run may have been killed before it could do this.
+if [[ -n ${SLURM_RESTART_COUNT:-} ]]; then
+  rm -rf "$PWD/patchcensus-$SLURM_JOB_ID"{,-*}/{store,secrets}
+fi
 mkdir -m 700 "$shared" "$shared/store" "$shared/logs"
 trap stop_cluster EXIT
 

@@ -94,8 +94,14 @@ void add_init(CLI::App& cluster) {
   command
       .add_option("--node-dir", request->node_dir, "Where each machine keeps its nodes' folders")
       ->capture_default_str();
-  command.add_option("--cluster-id", request->cluster_id,
-                     "An existing cluster's, to renew its credentials");
+  auto* id = command.add_option("--cluster-id", request->cluster_id,
+                                "An existing cluster's, if its files are lost");
+  command
+      .add_option(
+          "--renew", request->renew,
+          "A control node's file, to renew that cluster's credentials and keep its settings")
+      ->type_name("FILE")
+      ->excludes(id);
   add_choices(command, request->choices);
   command.get_option("--store")->required();
   on_run(command, [request]() -> Result<> {
@@ -109,6 +115,11 @@ void add_init(CLI::App& cluster) {
     if (is_s3(config.store) && config.credentials.worker_access_key.empty()) {
       fmt::print(stderr,
                  "worker.json holds the control nodes' S3 keys; see --s3-worker-access-key.\n");
+    }
+    if (!request->cluster_id.empty()) {
+      fmt::print(stderr,
+                 "These files lack any setting that was edited in the old ones, and a shorter "
+                 "expiry deletes data. To keep the settings, use --renew.\n");
     }
     if (!made.store_claimed) {
       fmt::print(stderr,

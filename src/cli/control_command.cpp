@@ -63,8 +63,8 @@ void add_restore(CLI::App& ledger) {
       return fail(Problem::bad_input, "Give either a backup's FILE or --from-disk.");
     }
     TRY_ASSIGN(const Config config, load_config(options->config_file, options->overrides));
-    if (!*file && !options->accepts_loss) TRY(check_no_disk_is_better(config));
-    TRY(restore_ledger(config, *file ? std::optional(options->backup_file) : std::nullopt));
+    TRY(restore_ledger(config, *file ? std::optional(options->backup_file) : std::nullopt,
+                       options->accepts_loss));
     fmt::print(stderr,
                "The ledger is restored on {}, where it only reads. Start that node to look at it. "
                "To let it replace the cluster's, run `patchcensus ledger take-over`.\n",

@@ -83,6 +83,16 @@ Marks Witness::marks() const {
   return refreshed_ ? marks_ : Marks();
 }
 
+Marks Witness::marks_left_by(uint64_t generation) const {
+  const std::lock_guard lock(mutex_);
+  Marks left(marks_.size());
+  for (const std::string& name : names_) {
+    const auto marks = marks_in(name, left.size());
+    if (marks && generation_of(highest(*marks)) == generation) left = higher(left, *marks);
+  }
+  return left;
+}
+
 uint64_t Witness::generation() const {
   return generation_of(highest(marks()));
 }

@@ -46,6 +46,9 @@ class Witness {
   // The highest that we have read or recorded. Empty until a refresh has succeeded.
   [[nodiscard]] Marks marks() const;
 
+  // What the last listing still showed of a ledger that has lost the store.
+  [[nodiscard]] Marks marks_left_by(uint64_t generation) const;
+
   // Of the ledger that owns the store, as far as marks() shows.
   [[nodiscard]] uint64_t generation() const;
 

@@ -57,7 +57,9 @@ Result<> save_snapshot(const Config& config, const fs::path& file) {
   TRY(write_tls_files(config));
   const std::vector<EtcdGateway> members = ledger_members(config);
   const Comparison comparison = compare_members(members);
-  const fs::path unchecked = file.string() + ".unchecked";
+  // A name of its own, since another backup may be writing the same file.
+  const fs::path unchecked =
+      file.parent_path() / fmt::format("{}.{}.unchecked", random_hex(4), file.filename().string());
   Error error{Problem::unavailable,
               "The ledger has no quorum of members that agree; start the control nodes."};
   for (size_t member = 0; member < members.size(); ++member) {
@@ -104,6 +106,38 @@ Result<> check_against_marks(const Config& config, size_t node, const Witness& w
               config.name, config.control[*best].name);
 }
 
+// Fails if the store's marks show that this node's disk may lack something that was acknowledged,
+// and that another node's had more. A take-over from this one would wipe that.
+Result<> check_no_disk_is_better(const Config& config) {
+  TRY_ASSIGN(const size_t node, control_node_number(config));
+  TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
+  const uint64_t generation = generation_of(end_of_raft_log(ledger_dir(config)));
+  bool is_superseded = false;
+  for (const std::string& name : {config.cluster_id, name_of_former_marks(config, generation)}) {
+    Witness witness(store, name, config.control.size());
+    if (const auto read = witness.refresh(); !read) {
+      return fail(Problem::unavailable,
+                  "Only the store can tell whether this disk is the best; bring it back, or add "
+                  "--accept-loss. {}",
+                  read.error().message);
+    }
+    const bool knows_it =
+        witness.generation() == generation && highest(witness.marks()) != LogPosition{};
+    if (knows_it) return check_against_marks(config, node, witness);
+    is_superseded |= witness.generation() > generation;
+  }
+  if (!is_superseded) return {};
+  return fail(Problem::conflict,
+              "{}'s disk is from before the ledger's last repair; restore from another node's. If "
+              "no better disk is left, add --accept-loss.",
+              config.name);
+}
+
+// If this file is there, the take-over checks that again, as the others may have gone on meanwhile.
+fs::path must_be_best_file(const Config& restored) {
+  return fs::path(restored.dir) / "must-be-best";
+}
+
 }  // namespace
 
 Result<> back_up_ledger(const Config& config, const fs::path& file) {
@@ -117,27 +151,13 @@ Result<> back_up_ledger(const Config& config, const fs::path& file) {
   return saved;
 }
 
-Result<> check_no_disk_is_better(const Config& config) {
-  TRY_ASSIGN(const size_t node, control_node_number(config));
-  TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
-  const uint64_t generation = generation_of(end_of_raft_log(ledger_dir(config)));
-  for (const std::string& name : {config.cluster_id, name_of_former_marks(config, generation)}) {
-    Witness witness(store, name, config.control.size());
-    if (const auto read = witness.refresh(); !read) {
-      return fail(Problem::unavailable,
-                  "Only the store can tell whether this disk is the best; bring it back, or add "
-                  "--accept-loss. {}",
-                  read.error().message);
-    }
-    if (witness.generation() == generation) return check_against_marks(config, node, witness);
-  }
-  return {};
-}
-
-Result<> restore_ledger(const Config& config, const std::optional<fs::path>& file) {
+Result<> restore_ledger(const Config& config, const std::optional<fs::path>& file,
+                        bool accepts_loss) {
   TRY_ASSIGN(const size_t node, control_node_number(config));
   TRY(check_etcd_version(config.settings));
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
+  const bool must_be_best = !file && !accepts_loss;
+  if (must_be_best) TRY(check_no_disk_is_better(config));
   Config unchecked = with_restored_ledger(config);
   unchecked.dir += ".unchecked";
   TRY(remove_folder(unchecked.dir));
@@ -147,6 +167,7 @@ Result<> restore_ledger(const Config& config, const std::optional<fs::path>& fil
   TRY(explain_damage(file.value_or(ledger_dir(config)),
                      check_member_files(data, config.cluster_id)));
   TRY(drop_other_members(unchecked, node, end_of_raft_log(data).term + 1));
+  if (must_be_best) TRY(write_file(must_be_best_file(unchecked), ""));
   TRY(sync_tree(unchecked.dir));
   return move_folder(unchecked.dir, with_restored_ledger(config).dir);
 }
@@ -178,10 +199,23 @@ Result<> take_over_store(const Config& config) {
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   Witness witness(store, config.cluster_id, config.control.size());
   TRY(witness.refresh());
-  TRY(Witness(store, name_of_former_marks(config, witness.generation()), config.control.size())
-          .record(witness.marks()));
+  if (std::error_code ignored; fs::exists(must_be_best_file(restored), ignored)) {
+    const auto best = check_no_disk_is_better(config);
+    if (!best) {
+      return fail(best.error().problem,
+                  "{} Either way, begin again with `patchcensus ledger restore`. To let this node "
+                  "vote again, remove {}.",
+                  best.error().message, restored.dir);
+    }
+  }
+  const uint64_t former = witness.generation();
+  Witness former_marks(store, name_of_former_marks(config, former), config.control.size());
+  TRY(former_marks.record(witness.marks()));
   TRY(refound_ledger(restored, node, witness));
+  TRY(remove_folder(must_be_best_file(restored)));
   std::this_thread::sleep_for(former_owners_last_steps);
+  TRY(witness.refresh());
+  TRY(former_marks.record(witness.marks_left_by(former)));
   // Only now can the former ledger confirm nothing that these two would miss.
   TRY(keep_present_folders(*store));
   TRY(hold_present_folders(*store, random_hex(8)));

@@ -16,14 +16,11 @@ namespace patchcensus {
 // everything that was acknowledged before the call.
 [[nodiscard]] Result<> back_up_ledger(const Config& config, const std::filesystem::path& file);
 
-// Fails if the store's marks show that this node's disk may lack something that was acknowledged,
-// and that another node's had more. A take-over from this one would wipe that.
-[[nodiscard]] Result<> check_no_disk_is_better(const Config& config);
-
-// On one control node, while it is stopped. Without a file, it copies the node's own disk, whatever
-// that may lack.
+// On one control node, while it is stopped. Without a file, it copies the node's own disk. Unless
+// `accepts_loss`, this and the take-over both refuse a disk if another had more.
 [[nodiscard]] Result<> restore_ledger(const Config& config,
-                                      const std::optional<std::filesystem::path>& file);
+                                      const std::optional<std::filesystem::path>& file,
+                                      bool accepts_loss);
 
 [[nodiscard]] bool has_restored_ledger(const Config& config);
 

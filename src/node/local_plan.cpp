@@ -109,8 +109,8 @@ bool changes_worker_cores(const Config& config, const LocalChoices& choices) {
 
 Result<> check_choices(const Config& config, const LocalChoices& choices) {
   const StoreSettings& store = choices.cluster.store;
-  const bool same_store = store.location.empty() || store.location == config.store.location ||
-                          fs::absolute(store.location) == config.store.location;
+  const bool same_store =
+      store.location.empty() || is_same_location(store.location, config.store.location);
   if (same_store && (config.tls || !choices.cluster.tls) &&
       choices.control_nodes.value_or(config.control.size()) == config.control.size()) {
     return {};

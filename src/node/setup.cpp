@@ -28,7 +28,27 @@ Result<> check(const SetupRequest& request) {
   return {};
 }
 
+// An operator may have edited these since the first `init`. With a shorter expiry than hers, or the
+// store's former path, the renewed cluster would lose data.
+Result<> carry_over(const SetupRequest& request, Config& common) {
+  TRY_ASSIGN(const Config in_use, load_config(request.renew));
+  if (!is_same_location(common.store.location, in_use.store.location)) {
+    return fail(Problem::bad_input, "{} has the store {}; give that as --store.",
+                request.renew.string(), in_use.store.location);
+  }
+  common.cluster_id = in_use.cluster_id;
+  common.settings = in_use.settings;
+  return change_settings(common.settings, request.choices.settings);
+}
+
 }  // namespace
+
+bool is_same_location(const std::string& one, const std::string& other) {
+  const auto in_full = [](const fs::path& path) {
+    return fs::absolute(path / "").lexically_normal();
+  };
+  return in_full(one) == in_full(other);
+}
 
 Result<NewCluster> set_up_cluster(const SetupRequest& request) {
   TRY(check(request));
@@ -43,8 +63,10 @@ Result<NewCluster> set_up_cluster(const SetupRequest& request) {
       *port = request.first_port + ports_used[address.host]++;
   }
   if (!request.cluster_id.empty()) common.cluster_id = request.cluster_id;
+  if (!request.renew.empty()) TRY(carry_over(request, common));
+  const bool is_new = request.cluster_id.empty() && request.renew.empty();
   // This machine need not see the store. The operator is then told to claim it from one that does.
-  const Result<> claimed = request.cluster_id.empty() ? claim_store_of(common) : Result<>();
+  const Result<> claimed = is_new ? claim_store_of(common) : Result<>();
   if (!claimed && claimed.error().problem == Problem::conflict) return fail(claimed.error());
   TRY(write_configs(common, request.out));
   return NewCluster{common, claimed};

@@ -29,7 +29,8 @@ struct SetupRequest {
   std::string listen = "127.0.0.1";
   bool allow_plain_text = false;
   std::string node_dir = "/var/lib/patchcensus";
-  std::string cluster_id;  // To give an existing cluster new credentials.
+  std::string cluster_id;       // To give an existing cluster new credentials.
+  std::filesystem::path renew;  // Or a control node's file of it, which also gives the settings.
   ClusterChoices choices;
 };
 
@@ -47,6 +48,9 @@ struct NewCluster {
 
 // Each node's dir is a folder in `common.dir`.
 [[nodiscard]] Result<> write_configs(const Config& common, const std::filesystem::path& out);
+
+// Of two stores, however their paths are spelt.
+[[nodiscard]] bool is_same_location(const std::string& one, const std::string& other);
 
 [[nodiscard]] std::vector<uint16_t*> ports_of(ControlAddress& address);
 

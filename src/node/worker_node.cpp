@@ -16,6 +16,7 @@
 #include "node/last_words.h"
 #include "node/logging.h"
 #include "node/node_dir.h"
+#include "node/process.h"
 #include "node/renewal.h"
 #include "node/store_watch.h"
 #include "raster/gdal.h"
@@ -56,6 +57,7 @@ RenewalSettings renewal_settings(const Config& config) {
 
 Result<> run_worker_node(const Config& config) {
   confine_gdal();
+  raise_open_file_limit();
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
   start_logging(config.name, LogWriter::caller);
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));

@@ -41,3 +41,22 @@ def test_an_allocation_runs_a_cluster_outlives_a_node_and_leaves_only_logs(patch
         assert json.loads((tmp_path / file).read_text())["digest"] == json.loads(here)["digest"]
     assert [each.name for each in (tmp_path / "patchcensus-1").iterdir()] == ["logs"]
     assert "patchcensus" not in (tmp_path / "left").read_text()
+
+
+REQUEUE = f"""
+sbatch --nodes=1 --open-mode=append --output=job.log {ROOT}/deploy/slurm/cluster.sbatch bash study.sh
+timeout 100 sh -c 'until [ -e ran ]; do sleep 0.1; done'
+scontrol requeue 1
+timeout 100 sh -c 'until [ -z "$(squeue --noheader)" ]; do scontrol update jobid=1 starttime=now 2>/dev/null; sleep 1; done'
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make the nodes")
+def test_a_requeued_job_runs_again(patchcensus_path, tmp_path):
+    (tmp_path / "study.sh").write_text("[ -e ran ] || { touch ran; exec sleep 100; }\npatchcensus maps > again\n")
+    namespaces = ["unshare", "--net", "--mount", "--uts", "--pid", "--kill-child", "--mount-proc"]
+    output_of(*namespaces, Path(__file__).with_name("with_slurm.sh"), "sh", "-c", REQUEUE, cwd=tmp_path,
+              env={"PATH": f"{patchcensus_path.parent}:/usr/bin:/usr/sbin", "PATCHCENSUS_SCRATCH": "/mnt"})
+
+    assert (tmp_path / "again").exists(), (tmp_path / "job.log").read_text()
+    assert {each.name for each in tmp_path.glob("patchcensus-1*/*")} == {"logs"}

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import socket
 import time
 import uuid
 
@@ -51,3 +52,26 @@ def map_names(cluster, via=A):
 
 def address_of(cluster, node):
     return json.loads(cluster.config_file(A).read_text())["control"][CONTROL.index(node)]
+
+
+PORTS = ("api_port", "engine_port", "ledger_port", "ledger_peer_port")
+
+
+def successor_of(cluster, new_cluster, backup, access_key=None):
+    """New machines at other addresses, with the cluster's files and its backup. They have not yet taken over."""
+    successor = new_cluster(up=False)
+    (successor.dir / "config").mkdir(parents=True)
+    control = json.loads(cluster.config_file(A).read_text())["control"]
+    with contextlib.ExitStack() as held:
+        for address in control:
+            for port in PORTS:
+                address[port] = held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+    for file in (cluster.dir / "config").glob("*.json"):
+        config = {**json.loads(file.read_text()), "control": control}
+        if access_key:
+            config["store"]["access_key"] = access_key
+        else:
+            config["store"]["location"] = str(cluster.dir / "store")
+        (successor.dir / "config" / file.name).write_text(json.dumps(config))
+    ledger(successor, "restore", backup)
+    return successor

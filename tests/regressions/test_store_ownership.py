@@ -4,7 +4,6 @@ import contextlib
 import json
 import re
 import shutil
-import socket
 import subprocess
 import threading
 import time
@@ -15,7 +14,7 @@ import requests
 from api_checks import accepted, start_workers, stop_workers
 from local_cluster import eventually
 
-from .operator_steps import A, B, C, CONTROL, QUICK_COLLECTOR, SQUARE, answer, back_up, ledger, within
+from .operator_steps import A, B, C, CONTROL, QUICK_COLLECTOR, SQUARE, answer, back_up, ledger, successor_of, within
 from .servers import Link, serving
 
 
@@ -118,29 +117,6 @@ def test_k1_what_is_written_to_a_copy_of_the_store_is_never_confirmed(new_cluste
     elif state == "done":
         answer = cluster.request("GET", f"/v1/jobs/{job}/result")
         assert answer.status_code == 200, answer.text
-
-
-PORTS = ("api_port", "engine_port", "ledger_port", "ledger_peer_port")
-
-
-def successor_of(cluster, new_cluster, backup, access_key=None):
-    """New machines at other addresses, with the cluster's files and its backup. They have not yet taken over."""
-    successor = new_cluster(up=False)
-    (successor.dir / "config").mkdir(parents=True)
-    control = json.loads(cluster.config_file(A).read_text())["control"]
-    with contextlib.ExitStack() as held:
-        for address in control:
-            for port in PORTS:
-                address[port] = held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
-    for file in (cluster.dir / "config").glob("*.json"):
-        config = {**json.loads(file.read_text()), "control": control}
-        if access_key:
-            config["store"]["access_key"] = access_key
-        else:
-            config["store"]["location"] = str(cluster.dir / "store")
-        (successor.dir / "config" / file.name).write_text(json.dumps(config))
-    ledger(successor, "restore", backup)
-    return successor
 
 
 @pytest.mark.parametrize("control_nodes", [1, 3])

@@ -3,10 +3,11 @@
 import json
 import re
 import shutil
+import threading
 
 import pytest
 
-from .operator_steps import A, B, answer, back_up, key, ledger, within
+from .operator_steps import A, B, CONTROL, answer, back_up, key, ledger, within, successor_of
 
 
 @pytest.mark.parametrize("before, after", [pytest.param(3, 3, marks=pytest.mark.control), (1, 3), (3, 1)])
@@ -55,3 +56,47 @@ def test_o3_a_disk_that_lags_is_refused_and_the_one_that_is_named_has_everything
     on(better, "take-over")
     cluster.up()
     assert answer(cluster, "GET", f"/v1/jobs/{job}").status_code == 200
+
+
+def test_o3_a_disk_that_fell_behind_after_its_restore_does_not_take_over(cluster):
+    cluster.wait(cluster.submit_synth("land"))
+    # A stopped node may lag by an election. Whichever disk is accepted will do.
+    cluster.down()
+    node = next(node for node in CONTROL if cluster.run(
+        "ledger", "restore", "--from-disk", "--config", cluster.config_file(node), check=False).returncode == 0)
+    others = [other for other in CONTROL if other != node]
+    cluster.start(*others)
+    cluster.submit({"raster": "land"}, via=others[0])
+    cluster.down()
+    refused = cluster.run("ledger", "take-over", "--config", cluster.config_file(node), check=False)
+    assert refused.returncode != 0 and "may lack" in refused.stderr
+
+
+def test_o3_a_disk_from_before_a_repair_is_refused(cluster):
+    cluster.wait(cluster.submit_synth("land"))
+    cluster.kill(A, B)
+    mislaid = cluster.copy_disk(A)
+    for node in A, B:
+        cluster.replace_disk(node)
+    cluster.start(A, B)
+    cluster.submit({"raster": "land"})
+    cluster.down()
+    cluster.replace_disk(A, mislaid)
+    assert "--accept-loss" in ledger(cluster, "restore", "--from-disk", check=False).stderr
+
+
+def test_o3_a_disk_that_fell_behind_during_a_take_over_is_refused(new_cluster, bucket, tmp_path):
+    former = new_cluster(*bucket.options, workers=1)
+    former.wait(former.submit_synth("land"))
+    successor = successor_of(former, new_cluster, back_up(former, tmp_path / "ledger.db"), access_key="second")
+    once = threading.Lock()
+
+    def go_on_without_a_node(method, name, access_key):
+        if (method, access_key) == ("PUT", "second") and re.search(r"/held_\d{7,}\.", name) and once.acquire(False):
+            former.kill(A)
+            former.submit({"raster": "land"}, via=B)
+
+    bucket.fault = go_on_without_a_node
+    ledger(successor, "take-over")
+    former.down()
+    assert "may lack" in ledger(former, "restore", "--from-disk", check=False).stderr
