@@ -13,4 +13,19 @@ all that it could be nearest to (`measuring/hidden_runs.h`). Two halves are comp
 **Tests.** `test_k11_*`, `Ruler.*`, `Measures.NeighboursAndLinksOnTheRoundEarthMatchThePlainTwins` and `tests/cluster/test_distances.py`. The last compares
 every patch metric, links and buffers with SciPy, Shapely and PROJ, on thirteen kinds of map and in five ways of running.
 
-**Cost.** Summaries have a new list, so the workers' format has a new version.
+**Cost.** Summaries have a new list, so the workers' format has a new version. The table has core-seconds of `run` on one thread, as medians of three turns on a
+busy machine, for all the fixes to distances and links together.
+
+| Map in degrees | Metric | 0.2.0 | Now |
+|---|---|--:|--:|
+| São Tomé, 20 M cells, half sea | `enn` | 0.20 | 0.25 |
+| | `prox` at 300 m | 0.26 | 0.26 |
+| Ecuador's 20 M cells, laid at 60° N | `enn` | 0.73 | 1.05 |
+| | `prox` at 300 m | 3.6 | 4.7 |
+| 9 M of those cells, as a world map | `enn` | 0.46 | 0.91 |
+| | `prox` at 100 km | 1.5 | 1.3 |
+
+The default metrics take as long as before.
+
+**What is left.** Two neighbours that are mirror images, one to the north and one to the south, tie only as far as their latitudes round alike.
+In 8 of 1,600 random maps `enn_id` was the higher of two whose distances differed by under a part in 10¹⁰.

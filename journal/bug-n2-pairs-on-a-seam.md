@@ -14,4 +14,5 @@ its halves (`measuring/held_corners.h`). On a cluster, a task's limit on memory 
 
 **Tests.** `test_n2_*` and `test_no_seam_has_too_many_open_outlines`.
 
-**Cost.** The corners in a summary have a new layout.
+**Cost.** The corners in a summary have a new layout. On 20 M cells, outlines take 1.16 core-seconds for 0.95, and `prox` on a projected map 1.5 for 1.4.
+The second test's job takes 1.0 GB, where 0.2.0 took 4.4 GB and then refused it.

@@ -12,6 +12,6 @@ One patch's `prox` holds up to 10²⁵, and beyond that is `null` with a warning
 Three small cases went with it. `cohesion` is `null` for a patch whose root would not fit. A patch that covers the Earth has no `frac`.
 The `_cv` of a measure that needs metres is marked so.
 
-**Tests.** `test_n9_*`, `PlanetSums.*` and `test_a_patch_that_covers_the_earth_has_no_fractal_dimension`.
+**Tests.** `test_n9_*`, `PlanetSums.*`, `test_what_an_unmeasured_map_leaves_out_is_marked` and `test_a_patch_that_covers_the_earth_has_no_fractal_dimension`.
 
 **Cost.** One more byte for each class and measure in a task's answer.

@@ -111,6 +111,16 @@ def test_what_cannot_be_measured_has_no_sizes(cli, change):
     assert "degrees" in result["warnings"][0]
 
 
+def test_what_an_unmeasured_map_leaves_out_is_marked(cli):
+    cells = land(20, 20)
+    off_the_earth = save("off.tif", cells, None, (3, 20), 4326, (0, 200))
+    flat, unmeasured = (cli.census(path, "--metrics", "measures")["landscape"]["metrics"]
+                        for path in (save("flat.tif", cells), off_the_earth))
+    left_out = {name for name, value in flat.items() if value is not None and unmeasured[name] is None}
+    marked = {line.split("`")[1] for line in cli("metrics", "--format", "markdown").splitlines() if "| metres" in line}
+    assert {"enn_cv", "gyrate_cv"} <= left_out <= marked
+
+
 def test_a_sparse_global_mosaic_costs_what_it_holds(cli):
     cells = land(200, 300)
     pieces = [in_degrees(cells, top, TEN_METRES, f"{top}.tif", west, nodata=20)

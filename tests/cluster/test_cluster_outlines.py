@@ -1,9 +1,11 @@
 """Outlines and links from a cluster are those of one machine, in every format."""
 
 import geopandas
+import numpy as np
 import pytest
 from api_checks import census, problem
 from osgeo import gdal
+from sample_maps import save
 
 DEEP = ("--set", "grain_side=100", "--set", "fan_in=3", "--set", "pools=4")
 
@@ -43,6 +45,16 @@ def test_the_tables_are_those_of_one_machine(cluster, globe, tmp_path, job, endi
         cluster.run("download", kept, name, tmp_path / f"{name}{ending}", "--wait")
         assert rows_of(tmp_path / f"{name}{ending}") == rows_of(path) and len(rows_of(path)) > 50
     assert census(cluster, "result", kept) == result
+
+
+def test_long_outlines_travel_packed(cluster, tmp_path):
+    """Each task has thousands of corners of the two largest patches."""
+    path = save(str(tmp_path / "noise.tif"), np.random.default_rng(0).integers(1, 3, (300, 400), np.uint8))
+    cluster.run("verify", path, "--polygons", tmp_path / "plain.csv")
+    cluster.run("import", path, "--name", "noise")
+    job = cluster.run("submit", "noise", "--keep-polygons").stdout.strip()
+    cluster.run("download", job, "polygons", tmp_path / "cluster.csv", "--wait")
+    assert rows_of(tmp_path / "cluster.csv") == rows_of(tmp_path / "plain.csv")
 
 
 def test_links_without_a_radius_are_refused(cluster, globe):
