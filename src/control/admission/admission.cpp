@@ -73,7 +73,7 @@ void Admission::judge(const Shared& submission, bool caught_up) {
   const Result<Proposal> proposal = propose(*submission, caught_up);
   if (proposal && has_long_request(proposal->job))
     return store_request(submission, proposal->job.request);
-  if (proposal && proposal->job.free_since != any_revision)
+  if (proposal && proposal->job.if_revision == absent)
     return commit_if_still_free(submission, *proposal);
   if (proposal) return commit(submission, *proposal);
   caught_up ? refuse_unless_repeated(submission, proposal.error()) : judge_again(submission);
@@ -161,16 +161,20 @@ void Admission::store_request(const Shared& submission, const std::string& reque
   });
 }
 
-// This only spares a late request its work. The import's end checks it again.
+// This spares a late request its work. The import's end checks it again.
 void Admission::commit_if_still_free(const Shared& submission, const Proposal& proposal) {
+  const std::string key = keys::freed + keys::maps + proposal.job.map_name;
   const auto on_read = [=, this](const Result<std::optional<Entry>>& freed) {
     if (!freed) return submission->reply(fail(freed.error()));
     const auto free = check_free_since(proposal.job.map_name, *freed, proposal.job.free_since);
     if (!free) return refuse_unless_repeated(submission, free.error());
-    const auto current = propose(*submission, /*caught_up=*/true);  // Others took room meanwhile.
-    current ? commit(submission, *current) : judge_again(submission);
+    auto current = propose(*submission, /*caught_up=*/true);  // Others took room meanwhile.
+    if (!current) return judge_again(submission);
+    // Or a late copy of this could commit after we have refused, once the name is free again.
+    current->transaction.conditions.push_back({key, *freed ? (*freed)->revision : absent});
+    commit(submission, *current);
   };
-  context_.ledger.get(keys::freed + keys::maps + proposal.job.map_name, on_read);
+  context_.ledger.get(key, on_read);
 }
 
 // The job's entry in the history stays for months, so the condition that it is absent lets this

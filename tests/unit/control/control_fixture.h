@@ -47,6 +47,8 @@ class FaultyLine final : public KeyValue {
     const bool is_poll = transaction.conditions.empty() && !transaction.reads.empty();
     if (is_poll && polls_cut) has_refused_a_poll = true;
     if (cut || (is_poll && polls_cut)) return fail(Problem::unavailable, "The line is cut.");
+    if (!transaction.conditions.empty() && holds_up_writes && holds_up(transaction))
+      return fail(Problem::unavailable, "It is held up.");
     auto answer = ledger_.transact(transaction);
     if (transaction.conditions.empty() || answers_to_lose == 0) return answer;
     --answers_to_lose;
@@ -57,6 +59,8 @@ class FaultyLine final : public KeyValue {
   std::atomic<bool> polls_cut = false;   // The node then goes on with an old view.
   std::atomic<int> answers_to_lose = 0;  // Of conditional writes, after they took effect.
   std::atomic<bool> has_refused_a_poll = false;
+  std::atomic<bool> holds_up_writes = false;  // Those that `holds_up` chooses.
+  std::function<bool(const Transaction&)> holds_up;
 
  private:
   KeyValue& ledger_;

@@ -119,6 +119,24 @@ TEST_F(TrashTest, ANameWhoseRecordIsUnreadableRefusesChangesUntilAnAdminDeletesI
   EXPECT_EQ(finish(node, submit_import(node)).state, JobState::done);
 }
 
+TEST_F(TrashTest, ARefusedImportDoesNotCommitLateOnceItsNameIsFreeAgain) {
+  Node& node = add_node();
+  std::optional<Transaction> late;
+  node.line.holds_up = [&](const Transaction& transaction) {
+    const auto enters_job = [](const Put& put) { return put.key.starts_with(keys::pending); };
+    if (std::ranges::none_of(transaction.puts, enters_job) || late) return false;
+    late = transaction;
+    const MapRecord other{.name = "land", .owner = "admin", .version = "other"};
+    return etcd.transact({.puts = {{keys::maps + "land", encode_record(other)}}}).has_value();
+  };
+  node.line.holds_up_writes = true;
+  const Json body = Json::parse(R"({"name": "land", "synth": {"size": [1, 1]}, "if_revision": 0})");
+  EXPECT_EQ(submit(node, {admin, "", true, body}).error().problem, Problem::conflict);
+  node.line.holds_up_writes = false;
+  delete_land(node);
+  EXPECT_FALSE(etcd.transact(late.value()).value().held);
+}
+
 TEST_F(TrashTest, OneNodesWordRemovesNothing) {
   settings.control_nodes = 3;
   Node& node = add_node();
