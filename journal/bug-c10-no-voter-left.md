@@ -13,3 +13,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_a_disk_is_lost_beside_a_good_one_whose_member_was_removed` and `test_disks_are_lost_beside_a_learner_that_has_everything` in `tests/cluster/test_keeping_disks.py`, and the case of C10.
 
 **Cost.** Such a ledger is away for 10 to 25 s before it heals.
+
+**Second reader.** Under load, three and five nodes had 44 random rounds of empty and old disks, taken ports, killed etcds and outages of the store. Each healed unaided, and no acknowledged job was lost.

@@ -13,3 +13,5 @@ Marks are now empty objects, which most stores take even when full.
 **Tests.** `test_c11_`, `test_k2_`, `test_while_the_store_is_away_changes_are_refused_and_the_rest_goes_on`, and `AChangeIsMarkedBeforeItIsConfirmedThoughEveryMemberHasIt`.
 
 **Cost.** Changes are refused while the store is away. [H1](bug-h1-copy-of-the-store.md) has the times.
+
+**Second reader.** With the same faults, a job that had been shown as done or cancelled went back to pending, since reads do not wait for the marks (G2). No acknowledged job was lost.

@@ -1,5 +1,7 @@
 # C13: a local node whose port was taken while it was down could not start again
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** Now and then a test, or the fault story `flips`, restarted a node and found that another test's cluster had its port. `cluster up` could not help.
 
 **Cause.** Each cluster drew its ports at random from those that were free, and a dead node's are. Ports changed only while all control nodes were down.

@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** The first three in `tests/cluster/test_keeping_disks.py`, and the case of C14.
 
 **Cost.** A rejoin needs room for two copies of the ledger. Without that room the old one is deleted, as before, once a quorum has taken the node back.
+
+**Second reader.** Took either port of a restarting node at random, amid lost disks and outages of the store, under load. Nothing was lost, and the ledger healed each time.

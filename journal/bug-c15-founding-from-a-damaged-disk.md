@@ -1,5 +1,7 @@
 # C15: with one damaged disk and one taken port, `cluster up` disowned the two good disks
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** The ledger was founded anew from the damaged disk, which then failed its own check. All three nodes waited for a backup.
 
 **Cause.** `move_ledger` chose the longest log, and did not check the files.

@@ -12,3 +12,5 @@ and it is part of the revision that clients see. So a name that has not changed 
 **Tests.** `MirrorTest.NothingIsKeptOfAnotherGeneration...`, `test_after_a_restore_only_the_names_that_changed_have_other_revisions` in `tests/cluster/test_foundings.py`, and the two cases of C16.
 
 **Cost.** Three records have a new member. After a restore a revision has 16 digits, which still fit in a double.
+
+**Second reader.** Over seven restores in a random order, no revision of a name meant two versions, and the command line worked with the long revisions. Tokens were not tried.

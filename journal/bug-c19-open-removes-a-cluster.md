@@ -1,5 +1,7 @@
 # C19: `patchcensus open` deleted a user's own cluster
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A cluster in `/var/tmp/patchcensus-open-data` was ended and removed by the next `patchcensus open`.
 
 **Cause.** The sweep for abandoned clusters went by the name's prefix and a `config` folder. Its proof was a free

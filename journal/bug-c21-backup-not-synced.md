@@ -1,5 +1,7 @@
 # C21: `ledger backup` returned before its name was on the disk
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** strace showed no sync after the last rename. After a loss of power the name could have meant last
 week's backup. No power was cut.
 

@@ -13,3 +13,5 @@ removes its own note, and then looks for the other's. One of the two must see th
 **Tests.** `test_c27_`, and `ANodeThatStepsBackInSeesThatAnotherGoesOnAlone`.
 
 **Cost.** One more put and listing in such a repair. If the node dies after its note, the two others wait for it although their disks are good, as they always did once its marks had landed.
+
+**Second reader.** Made the put of the new marks fail after the note. The ledger healed if that node kept its disk. If it lost it, two good disks waited for good (G9).

@@ -1,5 +1,7 @@
 # C3: a job had a legend that was replaced before it was submitted
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** After a long legend was changed through one control node, a job submitted through another had the old
 class names, even those of the previous map.
 
@@ -14,3 +16,5 @@ Otherwise it stores the new one, or keeps it in the ledger if it has become shor
 absent. `test_c3_*` is the first case.
 
 **Cost.** One more write to the store, for a job that meets a change of legend.
+
+**Second reader.** Changed the legend 40 times, between absent, short and long, and submitted at once through other nodes, with named, inline and no regions. No job had an old legend.

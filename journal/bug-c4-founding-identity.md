@@ -1,5 +1,7 @@
 # C4: a restore was silently undone if the store was put back with it
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** After the store had been put back and a backup restored, twice, all three nodes served the first restore.
 
 **Cause.** A founding took the generation after the store's. A store that was put back gave out the same one again, so the disks of the first restore passed for those of the second, and outvoted it.
@@ -15,3 +17,5 @@ A node that goes on alone also looks once more, just before it takes the store, 
 **Tests.** `tests/cluster/test_foundings.py`, and the case of C4.
 
 **Cost.** A founding needs room for a second copy of the ledger. A store that is put back to before a founding, without a restore, now stops the ledger until the right store is back or a restore is made.
+
+**Second reader.** Seven restores in a random order, from backups with pending jobs and imports, and with a quick collector, each gave a ledger with that backup's jobs and results. The store was not put back in these.

@@ -1,5 +1,7 @@
 # C5 and H2: restoring an older backup destroyed what a newer one needed
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** A job was pending in Monday's backup and done in Tuesday's. After Monday's had been restored,
 Tuesday's gave 500 for that job's result.
 
@@ -16,3 +18,5 @@ first cases.
 
 **Cost.** Garbage from before a take-over stays for a week by default. After a restore, each round of the collector
 reads one more object, with a line for each folder. Records of the trash have a new field, `purged`.
+
+**Second reader.** Seven restores in a random order, from backups with pending jobs and imports, and with a quick collector, left every map and result of each backup whole.

@@ -1,5 +1,7 @@
 # C7: `cluster up` on a folder that was moved while it ran hung, and cut off the running members' logs
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** After `mv` and `ln -s`, `status` and `down` saw no process. `up` found the ports taken, rewrote the log of a running member to found the ledger anew, and waited for ever.
 
 **Cause.** Processes were known by the spelling of their folder's path, and seeing none was taken as proof that none ran.

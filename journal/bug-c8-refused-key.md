@@ -12,3 +12,5 @@ counts as having lost the store, and the others take over. An import's source is
 **Tests.** The two `test_c8_`.
 
 **Cost.** If every node's rights are wrong, a job waits until its deadline and says why, where it used to fail at once.
+
+**Second reader.** A job on a map that every node is denied failed at its deadline with the store's reason, and other jobs were not slowed. But one object that may not be deleted stopped the collector (G3).

@@ -1,5 +1,7 @@
 # H4: a control node exited, blaming etcd's version, if its etcd was killed as the node started
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** Once in 200 faults of a sweep, a node ended with "etcd is etcd of no known version".
 
 **Cause.** A node first runs `etcd --version`. If that run was killed, its empty output was judged like any other.
