@@ -16,3 +16,7 @@ coordinates.
 
 **Second reader.** Wrote 38 extensions in four CRSs, and the common ones in 14 more. Outlines in degrees were misplaced round a pole, and invalid
 across the antimeridian (F7).
+
+**Mended since.** F7: in longitude and latitude, the drivers put outlines round a pole in the wrong place, and made invalid ones across the
+antimeridian, in KML too. `raster/vector/outlines_in_degrees.cpp` now looks at each outline first, and such a job is refused with the advice of `.gpkg`. That
+costs a second transformation of each outline. The tests are in `tests/regressions/test_outlines_in_degrees.py`.

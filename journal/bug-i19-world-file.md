@@ -13,3 +13,6 @@ Found by an outside reviewer of 0.2.0.
 **Cost.** None.
 
 **Second reader.** Cut the world files of seven kinds of map. Those named `.jpegw`, `.jp2w`, `.gifw` and `.bmpw` were passed over (F6).
+
+**Mended since.** F6: `.jpegw`, `.jp2w` and other long endings were not on our list. They are now. The test is in
+`tests/regressions/test_more_sources.py`.

@@ -22,3 +22,6 @@ Rasterlite and XYZ gave another census. Now only XYZ does, which has no length. 
 
 **Second reader.** Cut files of some 30 formats and layouts at four lengths, alone and beneath a warp. Only a raw file beneath a VRT gave another
 census (F4).
+
+**Mended since.** F4: a raw file that a VRT describes was still counted when it was cut short. Its length is now compared too. The test is in
+`tests/regressions/test_more_sources.py`.

@@ -21,3 +21,8 @@ signed; that was not tried. There a change is noticed at the end, unless it has 
 
 **Second reader.** Compared some 65 remote sources and settings with 0.2.0. GeoPackage, ENVI and EHdr no longer opened (F1), a redirect's own ETag hid
 a change (F2), and archives depended on the home page (F3).
+
+**Mended since.** It had caused three bugs, whose tests are in `tests/regressions/test_more_sources.py`. F1: a 404 stayed as GDAL's last
+error, so GDAL tried no further driver, and a GeoPackage or an ENVI file was refused; the error state is now put back. F2: a redirect's own ETag was taken for
+the file's, which gave a mixture; only the last answer's headers now count. F3: the check of an archive asked for the server's home page, and failed if that was
+long; it now asks only for names of archives, and a long page is a page.

@@ -14,3 +14,6 @@ Found by an outside reviewer of 0.2.0.
 
 **Second reader.** Read stored members of Zip64, streamed and nested archives, and all were accepted. A remote archive was refused because of its
 server's home page (F3).
+
+**Mended since.** F5: ENVI's driver inflates a gzipped file itself, and never reached the checksum. That file is now read to its end once.
+The test is in `tests/regressions/test_more_sources.py`.

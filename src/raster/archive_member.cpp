@@ -2,12 +2,14 @@
 
 #include <zlib.h>
 #include <algorithm>
+#include <cstring>
 #include <optional>
 #include <set>
 #include <vector>
 
 #include "raster/files/snapshot.h"
 #include "raster/gdal.h"
+#include "raster/publishing/output_names.h"
 #include "raster/tar_file.h"
 
 namespace patchcensus {
@@ -55,13 +57,26 @@ std::set<uint32_t> read_checksums(const std::string& archive, uint64_t size_byte
   return checksums;
 }
 
+// GDAL takes no other for an archive, unless it is in braces or the user has told it to.
+bool is_named_like_an_archive(const std::string& name) {
+  const std::string extension = extension_of(name);
+  const std::string more = GDAL(CPLGetConfigOption)("CPL_VSIL_ZIP_ALLOWED_EXTENSIONS", "");
+  return std::set<std::string_view>{".zip",  ".kmz", ".dwf", ".ods", ".xlsx",
+                                    ".xlsm", ".tar", ".tgz", ".gz"}
+             .contains(extension) ||
+         (extension.size() > 1 && strcasestr(more.c_str(), extension.c_str()) != nullptr);
+}
+
 // The names that the archive may have, shortest first. `rest` follows the prefix.
 std::vector<std::string> archives_in(const std::string& rest) {
   if (rest.starts_with('{')) return {rest.substr(1, rest.rfind('}') - 1)};
   std::vector<std::string> names;
-  for (size_t dot = rest.find('.'); dot != rest.npos;) {
+  const size_t scheme = rest.find("://");
+  const size_t after_host = scheme == rest.npos ? 0 : rest.find('/', scheme + 3);
+  for (size_t dot = rest.find('.', after_host); dot != rest.npos;) {
     const size_t end = rest.find('/', dot);
-    names.push_back((rest.starts_with("vsi") ? "/" : "") + rest.substr(0, end));
+    const std::string name = (rest.starts_with("vsi") ? "/" : "") + rest.substr(0, end);
+    if (is_named_like_an_archive(name)) names.push_back(name);
     dot = rest.find('.', end);
   }
   return names;

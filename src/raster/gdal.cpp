@@ -193,6 +193,15 @@ ThreadSetting::~ThreadSetting() {
   GDAL(CPLSetThreadLocalConfigOption)(name_, outer_ ? outer_->c_str() : nullptr);
 }
 
+KeptErrorState::KeptErrorState()
+    : level_(GDAL(CPLGetLastErrorType)()),
+      number_(GDAL(CPLGetLastErrorNo)()),
+      message_(GDAL(CPLGetLastErrorMsg)()) {}
+
+KeptErrorState::~KeptErrorState() {
+  GDAL(CPLErrorSetState)(level_, number_, message_.c_str());
+}
+
 ErrorTrap::ErrorTrap() {
   GDAL(CPLPushErrorHandlerEx)(record, this);
 }

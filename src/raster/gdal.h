@@ -80,6 +80,21 @@ class ThreadSetting {
   std::optional<std::string> outer_;
 };
 
+// Puts back GDAL's note of this thread's last error. An error that we have dealt with must not
+// show there, or GDAL tries no further driver on the file that it is opening.
+class KeptErrorState {
+ public:
+  KeptErrorState();
+  ~KeptErrorState();
+  KeptErrorState(const KeptErrorState&) = delete;
+  KeptErrorState& operator=(const KeptErrorState&) = delete;
+
+ private:
+  CPLErr level_;
+  CPLErrorNum number_;
+  std::string message_;
+};
+
 // Catches the errors that GDAL raises on this thread while it lives. Return codes do not suffice:
 // some calls raise an error, fill in zeros and return success.
 class ErrorTrap {

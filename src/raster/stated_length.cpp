@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "base/text.h"
+#include "raster/archive_member.h"
 #include "raster/blocks.h"
+#include "raster/vrt/vrt_xml.h"
 
 namespace patchcensus {
 namespace {
@@ -181,18 +183,7 @@ Result<> check_values_of_ascii_grid(GDALDatasetH dataset) {
               without_remote_prefix(path), values, needed);
 }
 
-}  // namespace
-
-Result<> check_stated_length(GDALDatasetH dataset) {
-  const std::string driver = driver_of(dataset);
-  if (driver == "AAIGrid" || driver == "GRASSASCIIGrid") return check_values_of_ascii_grid(dataset);
-  const bool is_sqlite = driver == "GPKG" || driver == "MBTiles" || driver == "Rasterlite";
-  if (driver != "ENVI" && driver != "netCDF" && driver != "PCRaster" && !is_sqlite) return {};
-  const std::string path = main_file_of(dataset);
-  const uint64_t needed = is_sqlite              ? length_of_sqlite(path)
-                          : driver == "PCRaster" ? length_of_pcraster(dataset)
-                          : driver == "ENVI"     ? length_of_envi(dataset)
-                                                 : ClassicHeader(path).length_bytes();
+Result<> check_length(const std::string& path, uint64_t needed) {
   VSIStatBufL facts;
   if (GDAL(VSIStatL)(path.c_str(), &facts) != 0 || std::cmp_greater_equal(facts.st_size, needed)) {
     return {};
@@ -200,6 +191,44 @@ Result<> check_stated_length(GDALDatasetH dataset) {
   return fail(Problem::bad_input,
               "{} is cut short: it has {} of its {} bytes; fetch or export it again.",
               without_remote_prefix(path), facts.st_size, needed);
+}
+
+// A negative step between cells or rows counts as 0 here, since it leads towards the file's start.
+Result<> check_raw_bands(GDALDatasetH vrt) {
+  const Xml xml = xml_of(vrt);
+  int number = 0;
+  for (const CPLXMLNode* element : children_of(xml.get())) {
+    if (std::string_view(element->pszValue) != "VRTRasterBand") continue;
+    GDALRasterBandH band = GDAL(GDALGetRasterBand)(vrt, ++number);
+    const CPLXMLNode* file = child_of(element, "SourceFilename");
+    if (text_at(element, "subClass") != "VRTRawRasterBand" || !file || !band) continue;
+    const auto bytes = [&](const char* key) {
+      return parse_number<uint64_t>(text_at(element, key)).value_or(0);
+    };
+    const Rect all = rect_of(band);
+    const std::string path = source_path(file, folder_of(vrt));
+    TRY(check_archive_member(path));
+    TRY(check_length(path, bytes("ImageOffset") + bytes("LineOffset") * (all.rows - 1) +
+                               bytes("PixelOffset") * (all.cols - 1) + value_bytes_of(band)));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> check_stated_length(GDALDatasetH dataset) {
+  const std::string driver = driver_of(dataset);
+  if (driver == "AAIGrid" || driver == "GRASSASCIIGrid") return check_values_of_ascii_grid(dataset);
+  if (driver == "VRT") return check_raw_bands(dataset);
+  const bool is_sqlite = driver == "GPKG" || driver == "MBTiles" || driver == "Rasterlite";
+  if (driver != "ENVI" && driver != "netCDF" && driver != "PCRaster" && !is_sqlite) return {};
+  const std::string path = main_file_of(dataset);
+  const uint64_t needed = is_sqlite              ? length_of_sqlite(path)
+                          : driver == "PCRaster" ? length_of_pcraster(dataset)
+                          : driver == "ENVI"     ? length_of_envi(dataset)
+                                                 : ClassicHeader(path).length_bytes();
+  if (driver == "ENVI" && needed == 0) return check_archive_member("/vsigzip/" + path);
+  return check_length(path, needed);
 }
 
 }  // namespace patchcensus

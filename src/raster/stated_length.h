@@ -6,7 +6,8 @@
 
 namespace patchcensus {
 
-// Passes any other format than ENVI, classic netCDF, PCRaster, SQLite and the ASCII grids.
+// Passes any other format than ENVI, classic netCDF, PCRaster, SQLite, the ASCII grids, and a VRT
+// that describes a raw file.
 [[nodiscard]] Result<> check_stated_length(GDALDatasetH dataset);
 
 }  // namespace patchcensus

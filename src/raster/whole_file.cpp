@@ -111,12 +111,12 @@ Result<> check_no_cell_lies_past_an_end(GDALDatasetH dataset) {
 Result<> check_file_is_whole(GDALDatasetH dataset) {
   const std::string name = GDAL(GDALGetDescription)(dataset);
   const std::string driver = driver_of(dataset);
-  // A VRT lists its members, and each of those is checked when it is opened.
-  if (driver == "VRT" || (driver == "GTiff" && !is_in_archive(name)) ||
-      GDAL(GDALGetRasterCount)(dataset) == 0) {
+  if ((driver == "GTiff" && !is_in_archive(name)) || GDAL(GDALGetRasterCount)(dataset) == 0) {
     return {};
   }
   return Snapshot::current()->check_once("whole " + name, [&]() -> Result<> {
+    // A VRT lists its members, and each of those is checked when it is opened.
+    if (driver == "VRT") return check_stated_length(dataset);
     // Listing a dataset's files looks for side files, so only those in archives are asked.
     if (is_in_archive(name)) {
       for (const std::string& path : files_of(dataset)) TRY(check_archive_member(path));

@@ -51,6 +51,7 @@ class OneAttempt {
  private:
   Snapshot::Scope outside_{nullptr};
   ThreadSetting no_retries_{"GDAL_HTTP_MAX_RETRY", "0"};
+  KeptErrorState state_;
   ErrorTrap trap_;
 };
 

@@ -28,6 +28,26 @@ class Connection {
   [[nodiscard]] std::string option() const { return fmt::format("PERSISTENT={}", fmt::ptr(this)); }
 };
 
+// GDAL lists the headers of redirects too, and marks no end of an answer. So we go back from the
+// end, as far as a Location or a header that must be another answer's.
+auto headers_of_last_answer(char** all) {
+  decltype(HttpResponse::headers) headers;
+  for (int i = GDAL(CSLCount)(all); i-- > 0;) {
+    const std::string_view line = all[i];
+    const size_t equals = std::min(line.find('='), line.size() - 1);
+    std::string name(line.substr(0, equals));
+    for (char& c : name) c = static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
+    const bool is_single = name == "content-length" || name == "date" || name == "etag";
+    if (name == "location" || (is_single && headers.contains(name))) break;
+    std::string value(line.substr(equals + 1));
+    value.erase(value.find_last_not_of(" \r\n") + 1);
+    headers.try_emplace(name, value.erase(0, value.find_first_not_of(' ')));
+  }
+  // One of the two may still be a redirect's, so both make the version.
+  headers["etag"] += headers["last-modified"];
+  return headers;
+}
+
 }  // namespace
 
 // The user's are separated by line ends or by commas, unless there is only one. Every version of
@@ -54,6 +74,7 @@ Result<HttpResponse> call_through_gdal(const HttpRequest& request, uint64_t aske
   thread_local const Connection connection;
   const Snapshot::Scope outside(nullptr);  // For GDAL's own configuration files.
   const ThreadSetting as_stored("CPL_CURL_GZIP", "NO");
+  const KeptErrorState state;
   const ErrorTrap ignored;
   // The option HEADERS adds to the user's in some versions of GDAL, and replaces them in others.
   const ThreadSetting headers("GDAL_HTTP_HEADERS", with_users_headers(request.headers));
@@ -78,11 +99,7 @@ Result<HttpResponse> call_through_gdal(const HttpRequest& request, uint64_t aske
   if (!request.on_body(body.first) || result->nStatus != 0) {
     return fail(Error{Problem::unavailable, error});
   }
-  for (const char* name : {"content-range", "content-type", "etag", "last-modified"}) {
-    std::string value = text_of(GDAL(CSLFetchNameValue)(result->papszHeaders, name));
-    value.erase(value.find_last_not_of(" \r\n") + 1);
-    response.headers[name] = value.erase(0, value.find_first_not_of(' '));
-  }
+  response.headers = headers_of_last_answer(result->papszHeaders);
   response.status = response.headers["content-range"].empty() ? 200 : 206;
   return response;
 }

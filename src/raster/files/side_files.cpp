@@ -24,14 +24,22 @@ struct Ending {
   Kind kind;
 };
 
+// A world file ends in "w", after the map's extension or its first and last letters.
 constexpr Ending endings[] = {
-    {".aux.xml", Kind::notes}, {".msk", Kind::mask},    {".tfw", Kind::world},
-    {".tifw", Kind::world},    {".tiffw", Kind::world}, {".wld", Kind::world},
-    {".pgw", Kind::world},     {".pngw", Kind::world},  {".jgw", Kind::world},
-    {".jpgw", Kind::world},    {".j2w", Kind::world},   {".gfw", Kind::world},
-    {".bpw", Kind::world},     {".blw", Kind::world},   {".aux", Kind::other},
-    {".tab", Kind::other},     {".ovr", Kind::unused},  {".rrd", Kind::unused},
-    {".xml", Kind::unused},
+    {".aux.xml", Kind::notes}, {".msk", Kind::mask},     {".aux", Kind::other},
+    {".tab", Kind::other},     {".ovr", Kind::unused},   {".rrd", Kind::unused},
+    {".xml", Kind::unused},    {".wld", Kind::world},    {".tfw", Kind::world},
+    {".tifw", Kind::world},    {".tiffw", Kind::world},  {".gfw", Kind::world},
+    {".gtifw", Kind::world},   {".gtiffw", Kind::world}, {".geotiffw", Kind::world},
+    {".gifw", Kind::world},    {".pgw", Kind::world},    {".pngw", Kind::world},
+    {".jgw", Kind::world},     {".jpgw", Kind::world},   {".jpegw", Kind::world},
+    {".j2w", Kind::world},     {".jp2w", Kind::world},   {".jkw", Kind::world},
+    {".j2kw", Kind::world},    {".bpw", Kind::world},    {".bmpw", Kind::world},
+    {".blw", Kind::world},     {".bilw", Kind::world},   {".bipw", Kind::world},
+    {".bqw", Kind::world},     {".bsqw", Kind::world},   {".wpw", Kind::world},
+    {".webpw", Kind::world},   {".pmw", Kind::world},    {".pnmw", Kind::world},
+    {".pgmw", Kind::world},    {".ppmw", Kind::world},   {".nfw", Kind::world},
+    {".ntfw", Kind::world},
 };
 
 constexpr uint64_t largest_notes_bytes = 64 << 20;

@@ -42,7 +42,9 @@ class WebFile final : public SourceFile {
       return found.head.append(piece).size() <= count;
     };
     auto response = call_ == nullptr ? http_call(request) : call_(request, count);
-    if (found.head.size() > count) return no_ranges();
+    if (found.head.size() > count) {
+      return starts_as_a_page(found.head) ? fail(Error{Problem::not_found, web_page}) : no_ranges();
+    }
     if (!response) return fail(Problem::unavailable, "the server gave no whole answer");
     auto& headers = response->headers;
     if (response->status == 416) return Facts{.version = "ends before that range"};
@@ -72,6 +74,11 @@ class WebFile final : public SourceFile {
  private:
   static tl::unexpected<Error> no_ranges() {
     return fail(Problem::bad_input, "the server does not serve ranges");
+  }
+
+  static bool starts_as_a_page(const std::string& body) {
+    const char* start = body.c_str() + std::strspn(body.c_str(), " \t\r\n\xef\xbb\xbf");
+    return strncasecmp(start, "<html", 5) == 0 || strncasecmp(start, "<!doctype html", 14) == 0;
   }
 
   static bool looks_like_a_page(const std::string& body) {

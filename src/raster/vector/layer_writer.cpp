@@ -12,6 +12,7 @@
 #include "raster/vector/drivers.h"
 #include "raster/vector/feature.h"
 #include "raster/vector/layer_formats.h"
+#include "raster/vector/outlines_in_degrees.h"
 #include "raster/vector/row_geometry.h"
 
 namespace patchcensus {
@@ -76,14 +77,6 @@ std::vector<FieldSetter> setters_of(const TableBatch& batch, const std::string& 
   return setters;
 }
 
-// An edge that is straight on the map is a curve in another CRS. Without vertices along it, a long
-// one would stray across its neighbours.
-double longest_edge_to_transform(const MapInfo& map) {
-  constexpr double cells = 16;
-  const Geotransform& t = map.transform;
-  return cells * std::min(std::hypot(t[1], t[4]), std::hypot(t[2], t[5]));
-}
-
 }  // namespace
 
 struct LayerWriter::State {
@@ -94,6 +87,7 @@ struct LayerWriter::State {
   GDALDriverH driver = nullptr;
   Crs crs;
   LayerForm form;
+  std::optional<OutlinesInDegrees> in_degrees;
   Dataset dataset;
   OGRLayerH layer = nullptr;
   bool in_transaction = false;
@@ -106,6 +100,9 @@ struct LayerWriter::State {
 
   [[nodiscard]] Result<> open(bool is_empty) {
     form = layer_form(driver, crs_on_earth(), is_empty);
+    if (const ErrorTrap ignored; form.is_in_wgs84 && geometry.type == wkbMultiPolygon) {
+      in_degrees.emplace(map, crs.get());
+    }
     const ErrorTrap trap;
     dataset.reset(GDAL(GDALCreate)(driver, output.path().c_str(), 0, 0, 0, GDT_Unknown, nullptr));
     if (!dataset) return failure(trap);
@@ -156,9 +153,9 @@ Result<> LayerWriter::write(const TableBatch& batch) {
   for (size_t i = 0; i < batch.rows; ++i, ++state_->written) {
     OGRGeometryH geometry = state_->geometry.make(state_->map, batch, i);
     if (geometry == nullptr) return state_->output.cannot_write("a polygon is malformed");
-    if (state_->form.is_in_wgs84 && state_->geometry.type == wkbMultiPolygon &&
-        GDAL(OSRIsGeographic)(state_->crs.get()) == 0) {
-      GDAL(OGR_G_Segmentize)(geometry, longest_edge_to_transform(state_->map));
+    if (state_->in_degrees && !state_->in_degrees->prepare(geometry)) {
+      GDAL(OGR_G_DestroyGeometry)(geometry);
+      return state_->cannot_hold("an outline that goes beyond 180 degrees or round a pole");
     }
     OGRFeatureH feature = GDAL(OGR_F_Create)(GDAL(OGR_L_GetLayerDefn)(state_->layer));
     GDAL(OGR_F_SetGeometryDirectly)(feature, geometry);
