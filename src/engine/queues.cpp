@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "base/json.h"
+#include "net/sha256.h"
 
 namespace patchcensus {
 namespace {
@@ -70,6 +71,10 @@ bool is_redelivery(std::string_view reply) {
   return reply.find(".workers.1.") == std::string_view::npos;
 }
 
+std::string prefix_for_making_queues(const std::string& control_password) {
+  return fmt::format("queues.make.{}.", sha256_of("queues " + control_password));
+}
+
 Instant QueueSetup::advance(Instant now) {
   if (done_) return Instant::max();
   if (now < next_round_at_) return next_round_at_;
@@ -91,13 +96,13 @@ Instant QueueSetup::advance(Instant now) {
 // a connection that we gave up. The open queue comes last, so that whoever sees it has them all.
 void QueueSetup::make_queues() {
   const uint32_t version = settings_.format_version;
+  const std::string prefix = prefix_for_making_queues(settings_.password);
   for (Queue queue = settings_.queues; queue-- > 0;) {
-    ask("$JS.API.STREAM.CREATE." + stream_of(version, queue), stream_request(version, queue));
+    ask(prefix + "stream." + stream_of(version, queue), stream_request(version, queue));
   }
   for (Queue queue = settings_.queues; queue-- > 0;) {
     const std::string stream = stream_of(version, queue);
-    ask(fmt::format("$JS.API.CONSUMER.DURABLE.CREATE.{}.workers", stream),
-        consumer_request(stream));
+    ask(fmt::format("{}consumer.{}", prefix, stream), consumer_request(stream));
   }
 }
 
@@ -109,6 +114,8 @@ void QueueSetup::ask(std::string subject, std::string request) {
 void QueueSetup::take_answer(const Incoming& answer, Instant now) {
   if (number_after(inbox_, answer.subject) != round_ || unanswered_ == 0) return;
   const Json body = Json::parse(answer.bytes, nullptr, /*allow_exceptions=*/false);
+  // A server may answer for the nodes' account as well as for the queues' (server_config.cpp).
+  if (answer.bytes.find("JetStream not enabled for account") != answer.bytes.npos) return;
   if (!refused_ && (!body.is_object() || body.contains("error"))) {
     refused_ = true;
     // A refusal that soon passes is not worth a word.

@@ -16,6 +16,10 @@ namespace patchcensus {
 [[nodiscard]] std::optional<Queue> queue_of_subject(std::string_view subject);
 [[nodiscard]] bool is_redelivery(std::string_view reply);
 
+// Queues are made by requests to subjects that begin with this. It is a secret, because no
+// permission keeps a worker from naming a subject as the one for its replies.
+[[nodiscard]] std::string prefix_for_making_queues(const std::string& control_password);
+
 // Makes the queues, on a lane of our own, or else waits for them.
 class QueueSetup {
  public:

@@ -2,6 +2,7 @@
 
 #include "base/json.h"
 #include "engine/engine.h"
+#include "engine/queues.h"
 
 namespace patchcensus {
 namespace {
@@ -33,6 +34,30 @@ Json users_section(const NatsServerSettings& settings) {
            {"permissions", {{"publish", publish}, {"subscribe", subscribe}}}}};
 }
 
+// The server sends its answers to whatever reply subject a client names, and checks no permission
+// for that. Beside the queues, a worker could so have the server itself ask for their removal.
+// So the queues have an account without users, and the nodes reach only these subjects of it.
+Json accounts_section(const NatsServerSettings& settings) {
+  Json exports = Json::array();
+  Json imports = Json::array();
+  const auto offer = [&](const std::string& subject, const std::string& known_as) {
+    exports.push_back({{"service", subject}});
+    imports.push_back(
+        {{"service", {{"account", "queues"}, {"subject", subject}}}, {"to", known_as}});
+  };
+  for (const char* subject : {"task.*.*", "$JS.ACK.>", "$JS.API.CONSUMER.INFO.*.workers",
+                              "$JS.API.CONSUMER.MSG.NEXT.*.workers"}) {
+    offer(subject, subject);
+  }
+  // Unless all of $JS.API leads somewhere, the server also answers that the nodes have no queues.
+  offer("nowhere.>", "$JS.API.>");
+  const std::string maker = prefix_for_making_queues(settings.control_password);
+  offer("$JS.API.STREAM.CREATE.*", maker + "stream.$1");
+  offer("$JS.API.CONSUMER.DURABLE.CREATE.*.workers", maker + "consumer.$1");
+  return {{"queues", {{"jetstream", "enabled"}, {"exports", exports}}},
+          {"nodes", {{"users", users_section(settings)}, {"imports", imports}}}};
+}
+
 }  // namespace
 
 std::string nats_server_config(const NatsServerSettings& settings) {
@@ -40,7 +65,8 @@ std::string nats_server_config(const NatsServerSettings& settings) {
       {"server_name", settings.name},
       {"host", settings.host},
       {"port", settings.port},
-      {"authorization", {{"users", users_section(settings)}, {"timeout", handshake_seconds}}},
+      {"authorization", {{"timeout", handshake_seconds}}},
+      {"accounts", accounts_section(settings)},
       {"jetstream", {{"store_dir", settings.folder}, {"max_memory_store", 1 << 30}}},
       {"max_payload", 8 << 20},  // A task travels in one piece, and may carry polygons.
 
