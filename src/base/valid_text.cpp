@@ -12,4 +12,9 @@ std::string valid_text(const std::string& text) {
   return Json::parse(Json(text).dump(-1, ' ', false, Json::error_handler_t::replace));
 }
 
+std::string shortened(const std::string& text, size_t most_bytes) {
+  if (text.size() <= most_bytes) return valid_text(text);
+  return valid_text(text.substr(0, most_bytes)) + "...";
+}
+
 }  // namespace patchcensus

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "base/bytes.h"
+#include "base/valid_text.h"
 #include "engine/engine.h"
 #include "merge/summary_bytes.h"
 
@@ -10,6 +11,14 @@ namespace patchcensus {
 namespace {
 
 constexpr FormatTag message_tag = "PCmsg";
+
+// An item can take 70 times more in memory than in a message. The longest true list has one for
+// each of 10,000 maps, and for each map that a pending job still reads.
+constexpr uint64_t max_list_items = 100'000;
+
+// A worker's name and its sentences go into the ledger.
+constexpr size_t max_name_bytes = 512;
+constexpr size_t max_sentence_bytes = 4 << 10;
 
 // The fields of each type, in the order in which they travel.
 template <class T>
@@ -100,7 +109,8 @@ void get(Reader& in, T& value) {
   } else if constexpr (std::is_same_v<T, Rect>) {
     value = read_rect(in);
   } else if constexpr (requires { value.size(); }) {
-    value.resize(in.count());
+    const size_t count = in.count();
+    value.resize(in.require(count <= max_list_items) ? count : 0);
     for (auto& item : value) get(in, item);
   } else if constexpr (requires { value.index(); }) {
     choose(value, in.number_up_to(std::variant_size_v<T> - 1));
@@ -113,6 +123,18 @@ void get(Reader& in, T& value) {
 bool is_usable(const Task& task) {
   return task.plan.pools > 0 && task.plan.fan_in > 1 && task.branch.leaves > 0 &&
          !task.branch.rect.empty() && task.order.flow < flows;
+}
+
+template <class T>
+void bound_texts(Reader& in, T& message) {
+  if constexpr (requires { message.worker; }) in.require(message.worker.size() <= max_name_bytes);
+  if constexpr (std::is_same_v<T, Presence>) {
+    in.require(message.name.size() <= max_name_bytes && message.address.size() <= max_name_bytes);
+  } else if constexpr (std::is_same_v<T, Heartbeat>) {
+    message.waiting_for = shortened(message.waiting_for, max_sentence_bytes);
+  } else if constexpr (std::is_same_v<T, Failure>) {
+    message.error.message = shortened(message.error.message, max_sentence_bytes);
+  }
 }
 
 template <class T>
@@ -146,6 +168,7 @@ std::optional<Message> decode_message(std::string_view sealed) {
   in.require(in.number() == format_version);
   Message message;
   get(in, message);
+  std::visit([&](auto& chosen) { bound_texts(in, chosen); }, message);
   if (const auto* task = std::get_if<Task>(&message)) in.require(is_usable(*task));
   if (const auto* referral = std::get_if<Referral>(&message)) {
     in.require(is_usable(referral->task) && !referral->task.order.map_folders.empty());

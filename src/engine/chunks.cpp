@@ -1,6 +1,7 @@
 #include "engine/chunks.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/bytes.h"
 
@@ -8,10 +9,14 @@ namespace patchcensus {
 namespace {
 
 constexpr auto longest_standstill = std::chrono::seconds(60);
-constexpr uint64_t unfinished_ceiling_bytes = uint64_t{8} << 30;
+constexpr uint64_t largest_messages_at_once = 3;
 
-// Pages cost nothing until written, but a false size must not exhaust the address space.
-constexpr uint64_t largest_reservation_bytes = 1 << 30;
+std::atomic<uint64_t> unfinished_bytes = 0;  // On all lanes.
+
+// So that the number of transfers has a limit too.
+uint64_t charge_for(uint64_t size_bytes) {
+  return std::max<uint64_t>(size_bytes, chunk_bytes);
+}
 
 template <class Transfers>
 void erase_stalled(Transfers& transfers, Instant now) {
@@ -59,16 +64,27 @@ void ChunkSender::send_up_to(Transfers::iterator place, size_t end_bytes) {
   if (transfer.sent_bytes == message.size()) transfers_.erase(place);
 }
 
+ChunkReceiver::Transfer::Transfer(uint64_t size) : size_bytes(size) {
+  message.reserve(size_bytes);
+  unfinished_bytes += charge_for(size_bytes);
+}
+
+ChunkReceiver::Transfer::~Transfer() {
+  unfinished_bytes -= charge_for(size_bytes);
+}
+
 std::optional<std::string> ChunkReceiver::take_chunk(const Incoming& chunk, Instant now) {
+  // Or else a worker could have a control node publish, with its rights, wherever it liked.
+  if (!chunk.reply.starts_with(inbox_prefix)) return std::nullopt;
   Reader reader(chunk.bytes);
-  const uint64_t size_bytes = reader.number();
+  const uint64_t size_bytes = reader.number_up_to(most_bytes_);
   const uint64_t offset = reader.number_up_to(size_bytes);
   const std::string_view bytes = reader.text();
   if (!reader.finished() || bytes.size() > size_bytes - offset) return std::nullopt;
   if (offset == 0) {
-    make_room();
-    Transfer& begun = transfers_[std::string(chunk.reply)] = {.size_bytes = size_bytes};
-    begun.message.reserve(std::min(size_bytes, largest_reservation_bytes));
+    const std::string name(chunk.reply);
+    transfers_.erase(name);
+    if (make_room_for(size_bytes)) transfers_.try_emplace(name, size_bytes);
   }
   const auto place = transfers_.find(chunk.reply);
   if (place == transfers_.end()) return std::nullopt;  // Its beginning came before we connected.
@@ -92,15 +108,13 @@ void ChunkReceiver::forget_stalled(Instant now) {
 }
 
 // Past the ceiling, the transfer that has stood still longest is the likeliest to be dead.
-void ChunkReceiver::make_room() {
-  uint64_t held_bytes = 0;
-  for (const auto& [name, transfer] : transfers_) held_bytes += transfer.message.size();
-  while (held_bytes > unfinished_ceiling_bytes) {
-    const auto stalest = std::ranges::min_element(
-        transfers_, {}, [](const auto& item) { return item.second.moved_at; });
-    held_bytes -= stalest->second.message.size();
-    transfers_.erase(stalest);
+bool ChunkReceiver::make_room_for(uint64_t size_bytes) {
+  while (unfinished_bytes + charge_for(size_bytes) > largest_messages_at_once * most_bytes_) {
+    if (transfers_.empty()) return false;
+    transfers_.erase(std::ranges::min_element(
+        transfers_, {}, [](const auto& item) { return item.second.moved_at; }));
   }
+  return true;
 }
 
 }  // namespace patchcensus

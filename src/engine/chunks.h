@@ -17,6 +17,9 @@
 
 namespace patchcensus {
 
+// A subject at which a process takes answers begins with this.
+inline constexpr std::string_view inbox_prefix = "in.";
+
 inline constexpr size_t chunk_bytes = 128 << 10;
 inline constexpr size_t window_bytes = 2 << 20;
 
@@ -50,22 +53,32 @@ class ChunkSender {
 
 class ChunkReceiver {
  public:
-  explicit ChunkReceiver(NatsConnection& connection) : connection_(connection) {}
+  // It drops a message of over `most_bytes`. All the receivers of a process together hold three
+  // times that at most.
+  ChunkReceiver(NatsConnection& connection, uint64_t most_bytes)
+      : connection_(connection), most_bytes_(most_bytes) {}
 
   // The whole message, if this was its last chunk.
   [[nodiscard]] std::optional<std::string> take_chunk(const Incoming& chunk, Instant now);
   void forget_stalled(Instant now);
 
  private:
+  // It counts with its whole size from its first chunk on.
   struct Transfer {
-    uint64_t size_bytes = 0;
+    explicit Transfer(uint64_t size);
+    Transfer(const Transfer&) = delete;
+    Transfer& operator=(const Transfer&) = delete;
+    ~Transfer();
+
+    uint64_t size_bytes;
     std::string message;
     Instant moved_at;
   };
 
-  void make_room();
+  [[nodiscard]] bool make_room_for(uint64_t size_bytes);
 
   NatsConnection& connection_;
+  const uint64_t most_bytes_;
   std::map<std::string, Transfer, std::less<>> transfers_;
 };
 

@@ -48,9 +48,10 @@ class Engine {
  public:
   virtual ~Engine() = default;
 
-  // Sends a message of any size. It arrives whole or not at all, and is lost only if a connection
-  // breaks or nobody has that address. Messages of up to 2 MiB keep their order; a larger one
-  // goes at its receiver's pace, and later ones may pass it.
+  // Sends a message as long as any task's answer. It arrives whole or not at all, and is lost only
+  // if a connection breaks, nobody has that address, or gigabytes of others are on their way there.
+  // Messages of up to 2 MiB keep their order; a larger one goes at its receiver's pace, and later
+  // ones may pass it.
   virtual void send(Lane lane, std::string_view address, std::string message) = 0;
 
   // Adds a task of at most 5 MiB to the end of a queue. A lane forgets tasks that have waited for

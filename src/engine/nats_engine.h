@@ -36,6 +36,8 @@ struct NatsSettings {
 
   // Each version has queues of its own, so nobody takes a task that they cannot read.
   uint32_t format_version = 0;
+
+  uint64_t largest_message_bytes = uint64_t{1} << 30;  // That we take.
 };
 
 // Destroying it sends what is still waiting, for half a second at most, and calls no listener.

@@ -12,8 +12,6 @@ std::string subject_of_address(std::string_view address) {
   return "to." + percent_encode(address, "-_");
 }
 
-constexpr std::string_view inbox_prefix = "in.";
-
 std::string inbox_of(const std::string& session_name) {
   return std::string(inbox_prefix) + session_name + ".";
 }
@@ -37,7 +35,7 @@ Session::Session(NatsConnection& connection, const NatsSettings& settings, Lane 
       setup_(connection, settings, lane, inbox_ + "setup."),
       pulls_(connection, format_version_, inbox_ + "pull.", pull_expiry),
       sender_(connection, inbox_ + "part."),
-      receiver_(connection) {}
+      receiver_(connection, settings.largest_message_bytes) {}
 
 void Session::obey(LaneCommand&& command, Instant now) {
   switch (command.kind) {

@@ -124,6 +124,9 @@ NatsSettings engine_settings(const Config& config) {
                         .queues = queue_count(config.settings.pools > 0 ? config.settings.pools
                                                                         : max_automatic_pools),
                         .format_version = format_version};
+  // A longer answer would not fit the memory of the task that merges it.
+  settings.largest_message_bytes =
+      std::max(settings.largest_message_bytes, config.settings.memory.root_bytes());
   for (const ControlAddress& address : config.control) {
     settings.lane_urls.push_back(url_of("nats", address.host, address.engine_port));
   }

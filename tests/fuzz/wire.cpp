@@ -50,12 +50,12 @@ class Recorder final : public NatsConnection {
 // A series of texts. Each is tried as a part of one transfer, and as an answer to another.
 void run_parts(std::string_view input) {
   Recorder connection;
-  ChunkReceiver receiver(connection);
+  ChunkReceiver receiver(connection, 1 << 20);
   ChunkSender sender(connection, "inbox.");
   if (input.size() % 8 == 0)
     sender.send("to", std::string(window_bytes + 3 * chunk_bytes, 'x'), {});
   for (Reader in(input); !in.at_end();) {
-    const Incoming incoming{.subject = "inbox.1", .reply = "transfer", .bytes = in.text()};
+    const Incoming incoming{.subject = "inbox.1", .reply = "in.transfer", .bytes = in.text()};
     sender.take_answer(incoming, {});
     if (const auto whole = receiver.take_chunk(incoming, {})) {
       CHECK(whole->size() == Reader(incoming.bytes).number(), "a message has the wrong size");

@@ -1,4 +1,5 @@
 #include "control/scheduling/scheduler.h"
+#include "base/valid_text.h"
 #include "control/store_layout.h"
 
 #include <spdlog/spdlog.h>
@@ -25,6 +26,11 @@ constexpr uint32_t most_patience = 50;
 // none.
 constexpr Duration parts_in_heartbeats_after = std::chrono::seconds(1);
 constexpr size_t most_jobs_with_parts = 2;
+
+// A heartbeat travels with the poll, and etcd refuses both if they pass 1.5 MiB. A byte of a
+// sentence can take six in JSON.
+constexpr size_t bytes_for_all_reasons = 96 << 10;
+constexpr size_t most_bytes_of_parts = 64 << 10;
 
 // An older map is loaded into the caches once a job uses it.
 constexpr size_t most_maps_expected = 12;
@@ -147,11 +153,14 @@ std::optional<Put> Scheduler::heartbeat() {
   heartbeat.uses_much_memory = suspect_has_taken_much_memory();
   if (lacks_store()) heartbeat.store_silence_ms = context_.surroundings.store_silence() / 1ms;
   for (const auto& [id, attempt] : attempts_) {
-    heartbeat.running[id] = attempt->activity();
-    heartbeat.running[id].age_ms = attempt->age() / 1ms;
+    Activity& activity = heartbeat.running[id] = attempt->activity();
+    activity.age_ms = attempt->age() / 1ms;
+    activity.waiting_for =
+        shortened(activity.waiting_for, bytes_for_all_reasons / attempts_.size());
     if (attempt->age() >= parts_in_heartbeats_after &&
         heartbeat.parts.size() < most_jobs_with_parts) {
-      heartbeat.parts[id] = encode_parts(parts_here(id));
+      std::string parts = encode_parts(parts_here(id));
+      if (parts.size() <= most_bytes_of_parts) heartbeat.parts[id] = std::move(parts);
     }
   }
   announced_ = unannounced_.size();

@@ -89,4 +89,19 @@ TEST_F(Messages, SentJustBeforeLeavingStillArrive) {
   EXPECT_TRUE(eventually([&] { return control.messages.size() == 100; }));
 }
 
+TEST_F(Messages, ThatAreLongerThanTheReceiverAllowsAreDropped) {
+  join("control-0");
+  NatsSettings settings = settings_of("modest");
+  settings.largest_message_bytes = 1 << 20;
+  Peer& modest = start(settings);
+  Peer& sender = join("sender");
+  ASSERT_TRUE(eventually([&] { return !modest.up.empty(); }));
+  sender.engine->send(0, "modest", noise((1 << 20) + 1));
+  for (int count = 0; count < 5; ++count) sender.engine->send(0, "modest", noise(1 << 20));
+  sender.engine->send(0, "modest", "last");
+  ASSERT_TRUE(
+      eventually([&] { return !modest.messages.empty() && modest.messages.back() == "last"; }));
+  EXPECT_EQ(modest.messages.size(), 6);
+}
+
 }  // namespace patchcensus
