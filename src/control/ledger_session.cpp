@@ -51,7 +51,12 @@ void LedgerSession::poll() {
   Transaction transaction{.reads = {mirror_.next_poll()}};
   if (auto heartbeat = hooks_.heartbeat()) transaction.puts.push_back(std::move(*heartbeat));
   offload_for(
-      loop_, [this, transaction] { return key_value_.transact(transaction); },
+      loop_,
+      [this, transaction] {
+        const bool reads_all = transaction.reads.front().written_after == absent;
+        return reads_all ? key_value_.transact_in_pages(transaction)
+                         : key_value_.transact(transaction);
+      },
       [this](const Result<Answer>& answer) { on_poll_answer(answer); });
 }
 

@@ -61,9 +61,13 @@ Result<Answer> Etcd::ask(size_t member, const Transaction& transaction) {
   Patience& patience = transaction.writes() ? write_patience_ : read_patience_;
   CrossCheck::Pending check = cross_check_.begin(member, transaction);
   const auto start = Clock::now();
-  const auto response = members_[member].call("kv/txn", request_for(transaction), patience.get());
-  patience.learn(std::chrono::ceil<std::chrono::milliseconds>(Clock::now() - start),
-                 response.has_value());
+  const auto response =
+      members_[member].call("kv/txn", request_for(transaction),
+                            transaction.may_be_slow ? longest_timeout : patience.get());
+  if (!transaction.may_be_slow) {
+    patience.learn(std::chrono::ceil<std::chrono::milliseconds>(Clock::now() - start),
+                   response.has_value());
+  }
   if (!response) return fail(response.error());
   TRY_ASSIGN(Answer answer, answer_in(*response, transaction));
   if (on_revision_) on_revision_(answer.revision);

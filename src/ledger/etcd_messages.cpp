@@ -25,17 +25,18 @@ Json step_for(const Read& read, Revision as_of, bool unordered) {
              {"limit", read.limit},
              {"min_mod_revision", read.written_after == absent ? 0 : read.written_after + 1}};
   }
+  if (read.keys_only) range["keys_only"] = true;
   if (as_of != absent) range["revision"] = as_of;
   if (unordered) range["serializable"] = true;
   return {{"request_range", std::move(range)}};
 }
 
-Result<std::vector<Entry>> entries_in(const Json& range) {
+Result<std::vector<Entry>> entries_in(const Json& range, bool keys_only) {
   std::vector<Entry> entries;
   for (const Json& entry : part_at(range, "kvs")) {
     const std::string key = bytes_at(entry, "key");
     const std::string stored = bytes_at(entry, "value");
-    const auto value = unseal_value(key, stored);
+    const auto value = keys_only ? std::optional<std::string_view>("") : unseal_value(key, stored);
     if (!value) return fail(Problem::damaged, "A record does not match its checksum.");
     entries.push_back({.key = key,
                        .value = std::string(*value),
@@ -74,13 +75,16 @@ Result<Answer> answer_in(const Json& response, const Transaction& transaction) {
   Answer answer{.held = part_at(response, "succeeded") == true,
                 .revision = static_cast<Revision>(number_at(header, "revision")),
                 .generation = generation_of({.term = number_at(header, "raft_term")})};
+  const std::vector<Read>& reads = answer.held ? transaction.reads : transaction.reads_otherwise;
   for (const Json& step : part_at(response, "responses")) {
     if (const Json& range = part_at(step, "response_range"); !range.is_null()) {
-      TRY_ASSIGN(answer.found.emplace_back(), entries_in(range));
+      const size_t read = answer.found.size();
+      const bool keys_only = read < reads.size() && reads[read].keys_only;
+      TRY_ASSIGN(answer.found.emplace_back(), entries_in(range, keys_only));
       answer.counts.push_back(number_at(range, "count"));
     }
   }
-  answer.found.resize((answer.held ? transaction.reads : transaction.reads_otherwise).size());
+  answer.found.resize(reads.size());
   answer.counts.resize(answer.found.size());
   return answer;
 }

@@ -46,6 +46,7 @@ struct Read {
   std::string after;                // With `prefix`: only keys greater than this one, for paging.
   uint32_t limit = 0;               // With `prefix`: at most so many; zero for all.
   Revision written_after = absent;  // With `prefix`: only keys last written after this.
+  bool keys_only = false;           // With `prefix`: the entries may lack their values.
 };
 
 // If every condition holds: the puts, the removals, and then the reads, which see them.
@@ -60,6 +61,9 @@ struct Transaction {
 
   // It is small, and does not need a revision to itself. See control/batcher.h.
   bool may_be_batched = false;
+
+  // Its answer may have megabytes, so it gets more time than others.
+  bool may_be_slow = false;
 
   [[nodiscard]] bool writes() const { return !puts.empty() || !removals.empty(); }
 };
@@ -89,10 +93,12 @@ class KeyValue {
     return std::move(answer.found.front().front());
   }
 
-  [[nodiscard]] Result<std::vector<Entry>> list(std::string prefix) {
-    TRY_ASSIGN(auto answer, transact({.reads = {{.key = std::move(prefix), .prefix = true}}}));
-    return std::move(answer.found.front());
-  }
+  // All that a prefix holds at one moment, however much that is.
+  [[nodiscard]] Result<std::vector<Entry>> list(std::string prefix);
+
+  // As transact(), for a transaction without conditions whose one read is of a whole prefix. If
+  // that holds much, it is read in pages, and the answer is of a moment after the last of them.
+  [[nodiscard]] Result<Answer> transact_in_pages(Transaction transaction);
 };
 
 }  // namespace patchcensus

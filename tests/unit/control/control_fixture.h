@@ -50,6 +50,10 @@ class FaultyLine final : public KeyValue {
     if (!transaction.conditions.empty() && holds_up_writes && holds_up(transaction))
       return fail(Problem::unavailable, "It is held up.");
     auto answer = ledger_.transact(transaction);
+    for (size_t read = 0; answer && answer->held && read < transaction.reads.size(); ++read) {
+      if (!transaction.reads[read].keys_only && answer->found[read].size() > most_entries)
+        return fail(Problem::unavailable, "The answer took too long.");
+    }
     if (transaction.conditions.empty() || answers_to_lose == 0) return answer;
     --answers_to_lose;
     return fail(Problem::unavailable, "The answer was lost.");
@@ -61,6 +65,7 @@ class FaultyLine final : public KeyValue {
   std::atomic<bool> has_refused_a_poll = false;
   std::atomic<bool> holds_up_writes = false;  // Those that `holds_up` chooses.
   std::function<bool(const Transaction&)> holds_up;
+  static constexpr size_t most_entries = 600;  // In one answer.
 
  private:
   KeyValue& ledger_;

@@ -137,6 +137,20 @@ TEST_F(TrashTest, ARefusedImportDoesNotCommitLateOnceItsNameIsFreeAgain) {
   EXPECT_FALSE(etcd.transact(late.value()).value().held);
 }
 
+TEST_F(TrashTest, ALedgerThatIsTooLargeForOneAnswerIsStillCollected) {
+  for (size_t i = 0; i < FaultyLine::most_entries; i += 100) {
+    Transaction filling;
+    for (size_t number = i; number < i + 100; ++number) {
+      const MapRecord map{.name = fmt::format("map-{}", number), .folder = "maps/none/"};
+      filling.puts.push_back({keys::maps + map.name, encode_record(map)});
+    }
+    ASSERT_TRUE(etcd.transact(filling));
+  }
+  Node& node = add_node();
+  let_a_round_pass();
+  EXPECT_EQ(node.control.context.live().maps.size(), FaultyLine::most_entries);
+}
+
 TEST_F(TrashTest, OneNodesWordRemovesNothing) {
   settings.control_nodes = 3;
   Node& node = add_node();

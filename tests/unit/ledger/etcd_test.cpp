@@ -81,5 +81,29 @@ TEST_F(EtcdTest, AnUnansweredWriteIsNotSentAgain) {
   EXPECT_EQ(two.get("a").value(), std::nullopt);
 }
 
+TEST_F(EtcdTest, ALongListIsOfOneMomentWhateverChangesBetweenItsPages) {
+  struct Busy final : KeyValue {
+    explicit Busy(KeyValue& ledger) : inner(ledger) {}
+    Result<Answer> transact(const Transaction& transaction) override {
+      ++calls;
+      const auto key = [&](int number) { return fmt::format("a/{}", number + calls); };
+      TRY(inner.transact({.puts = {{key(1000), "again"}, {key(100), "new"}, {key(2200), "again"}},
+                          .removals = {key(1100), key(2100)}}));
+      return inner.transact(transaction);
+    }
+    KeyValue& inner;
+    int calls = 0;
+  } busy(etcd);
+  for (int first = 1000; first < 2300; first += 100) {
+    Transaction filling;
+    for (int i = first; i < first + 100; ++i)
+      filling.puts.push_back({fmt::format("a/{}", i), "old"});
+    must(filling);
+  }
+  const auto listed = busy.list("a/").value();
+  EXPECT_EQ(busy.calls, 4);
+  EXPECT_EQ(listed, must({.reads = {{"a/", true}}}).found.front());
+}
+
 }  // namespace
 }  // namespace patchcensus
