@@ -4,6 +4,7 @@
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
 
+#include "api/rationed_stream.h"
 #include "api/request_parser.h"
 #include "api/responses.h"
 
@@ -14,7 +15,7 @@ namespace asio = boost::asio;
 namespace beast = boost::beast;
 namespace http = beast::http;
 
-using TlsStream = beast::ssl_stream<beast::tcp_stream>;
+using TlsStream = beast::ssl_stream<RationedStream>;
 
 constexpr uint32_t max_head_bytes = 16 * 1024;
 constexpr size_t read_step_bytes = 64 * 1024;
@@ -61,7 +62,11 @@ class HttpConnection final : public Connection,
     place_ = site_.connections.add(this->shared_from_this());
     if constexpr (std::is_same_v<Stream, TlsStream>) {
       tcp().expires_after(site_.settings.idle_timeout);
-      stream_.async_handshake(asio::ssl::stream_base::server, on_success([this] { read_head(); }));
+      stream_.next_layer().begin_rationing(site_.handshakes);
+      stream_.async_handshake(asio::ssl::stream_base::server, on_success([this] {
+                                stream_.next_layer().end_rationing();
+                                read_head();
+                              }));
     } else {
       read_head();
     }

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "api/connection_table.h"
+#include "api/handshake_queue.h"
 #include "api/http_server.h"
 #include "api/relayed_exchange.h"
 
@@ -17,6 +18,7 @@ struct Site {
   HttpSettings settings;
   HttpServer::Handler handler;
   ConnectionTable connections;
+  HandshakeQueue handshakes;
   std::optional<boost::asio::ssl::context> tls;
   std::shared_ptr<Mailbox> mailbox;
 };

@@ -1,0 +1,14 @@
+# K6: TLS handshakes without a token slowed every user
+
+Found by an outside reviewer of 0.2.0.
+
+**How it showed.** While one process replayed a ClientHello, a request on an open connection took 700 ms in place of 3.
+
+**Cause.** The server's one thread did every handshake that was ready before it came round to anything else.
+
+**Fix.** During a handshake, OpenSSL gets the bytes that have arrived only in the connection's turn (`api/handshake_queue.h`). All handshakes share one step in each round of the thread,
+and their addresses take turns for it. Waiting for a turn only before the first byte would not do, since a client chooses when the rest comes.
+
+**Tests.** `test_k6_` in `tests/regressions`. It replaces one that timed a flood: it judges the order of the answers, for a new connection too.
+
+**Cost.** During a flood a request waits for a few handshakes. A new connection from the flood's own address, as behind a proxy, still waits behind it.

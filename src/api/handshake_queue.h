@@ -1,0 +1,37 @@
+// Rations TLS handshakes, which anybody can ask for, and each of which takes a millisecond or two
+// of the server's one thread. Only that thread may use it.
+//
+// All handshakes together get one step in each round of the thread, as one user would. No token is
+// known yet, so their addresses take turns for that step.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <string>
+
+#include "api/relayed_exchange.h"
+
+namespace patchcensus {
+
+class HandshakeQueue {
+ public:
+  // It returns false if its connection has closed meanwhile, which costs no turn.
+  using Step = std::function<bool()>;
+
+  // `post` runs a function later, on the server's thread.
+  explicit HandshakeQueue(Mailbox::Post post) : post_(std::move(post)) {}
+
+  void add(const std::string& address, Step step);
+
+ private:
+  void run_next_step();
+  void plan_next_step();
+
+  Mailbox::Post post_;
+  bool is_planned_ = false;
+  std::map<std::string, std::deque<Step>> steps_;  // By address. None is empty.
+  std::deque<std::string> turns_;                  // Each of those addresses once.
+};
+
+}  // namespace patchcensus

@@ -1,0 +1,49 @@
+// The TCP stream beneath TLS. OpenSSL computes when bytes arrive, so during the handshake they are
+// handed to it only in the connection's turn.
+#pragma once
+
+#include <utility>  // Boost 1.74's Asio forgets it.
+
+#include <boost/beast/core/tcp_stream.hpp>
+
+#include "api/handshake_queue.h"
+
+namespace patchcensus {
+
+class RationedStream : public boost::beast::tcp_stream {
+ public:
+  using boost::beast::tcp_stream::tcp_stream;
+
+  void begin_rationing(HandshakeQueue& queue) { queue_ = &queue; }
+  void end_rationing() { queue_ = nullptr; }
+
+  // The handler keeps the connection, and so this stream, alive.
+  template <class Buffers, class Handler>
+  void async_read_some(const Buffers& buffers, Handler&& handler) {
+    using Plain = boost::beast::tcp_stream;
+    if (queue_ == nullptr) return Plain::async_read_some(buffers, std::forward<Handler>(handler));
+    const auto kept = std::make_shared<std::decay_t<Handler>>(std::forward<Handler>(handler));
+    Plain::async_read_some(buffers, [this, kept](boost::system::error_code error, size_t bytes) {
+      if (error) return (*kept)(error, bytes);
+      queue_->add(peer(), [this, kept, bytes] {
+        if (!socket().is_open()) return false;
+        (*kept)({}, bytes);
+        return true;
+      });
+    });
+  }
+
+ private:
+  // One machine commonly has all the IPv6 addresses that share their first eight bytes.
+  [[nodiscard]] std::string peer() {
+    boost::system::error_code ignored;
+    const auto address = socket().remote_endpoint(ignored).address();
+    if (address.is_v4() || address.to_v6().is_v4_mapped()) return address.to_string();
+    const auto bytes = address.to_v6().to_bytes();
+    return {bytes.begin(), bytes.begin() + 8};
+  }
+
+  HandshakeQueue* queue_ = nullptr;
+};
+
+}  // namespace patchcensus
