@@ -1,5 +1,6 @@
 #include "grid/ground.h"
 
+#include <atomic>
 #include <cmath>
 #include <numbers>
 
@@ -7,6 +8,11 @@ namespace patchcensus {
 namespace {
 
 constexpr double radians_per_degree = std::numbers::pi / 180;
+
+// 128 MiB, or 5.6 million rows. The whole earth at 10 m has 2 million.
+constexpr int64_t most_bands_kept = 5'450;
+std::atomic<int64_t> bands_kept = 0;
+std::atomic<uint64_t> grounds_made = 0;
 
 // The sine of the distance to the nearer pole, by its series, which keeps its precision there.
 double cosine_of(double latitude_deg) {
@@ -108,32 +114,74 @@ std::shared_ptr<const Ground> Ground::create(const LonLatGrid& grid, Shape shape
 }
 
 Ground::Ground(const LonLatGrid& grid, Shape shape)
-    : grid_(grid), units_(units_for(grid, shape)), bands_(shape.rows / band_rows + 1) {}
+    : id_(++grounds_made),
+      grid_(grid),
+      units_(units_for(grid, shape)),
+      bands_(shape.rows / band_rows + 1) {}
+
+Ground::~Ground() {
+  for (const Band& band : bands_) {
+    if (band.lines) --bands_kept;
+  }
+}
+
+void Ground::weigh(int64_t band, Lines& lines) const {
+  for (int64_t i = 0, row = band * band_rows; i < band_rows; ++i, ++row) {
+    const double radius_m = radii_at(grid_, latitude_of(grid_, row)).parallel_m;
+    lines[i].width =
+        in_units(radius_m * grid_.col_step_deg * radians_per_degree, units_.length_m, 0);
+    const Strip cell = strip_between(grid_, row, row + 1);
+    lines[i + 1].area_above = lines[i].area_above + in_units(cell.area_m2, units_.area_m2, 1);
+    lines[i + 1].height_above = lines[i].height_above + in_units(cell.height_m, units_.length_m, 1);
+  }
+}
+
+const Ground::Lines& Ground::weighed_by_this_thread(int64_t band) const {
+  struct Recent {
+    uint64_t ground = 0;
+    int64_t band = 0;
+    Lines lines;
+  };
+  // Enough for the rows of a task, in 1.5 MB.
+  thread_local std::array<std::unique_ptr<Recent>, 64> recent;
+  auto& kept = recent[static_cast<size_t>(band) % recent.size()];
+  if (!kept) kept = std::make_unique<Recent>();
+  if (kept->ground != id_ || kept->band != band) {
+    weigh(band, kept->lines);
+    kept->ground = id_;
+    kept->band = band;
+  }
+  return kept->lines;
+}
+
+const Ground::Band& Ground::weighed_band(int64_t band) const {
+  Band& found = bands_[band];
+  std::call_once(found.weighed, [&] {
+    if (bands_kept < most_bands_kept) {
+      found.lines = std::make_unique<Lines>();
+      ++bands_kept;
+      weigh(band, *found.lines);
+    }
+    found.end = (found.lines ? *found.lines : weighed_by_this_thread(band)).back();
+  });
+  return found;
+}
 
 const Ground::Line* Ground::band_of(int64_t line) const {
-  Band& band = bands_[line / band_rows];
-  std::call_once(band.weighed, [&] {
-    band.lines = std::make_unique<std::array<Line, band_rows + 1>>();
-    auto& lines = *band.lines;
-    for (int64_t i = 0, row = line / band_rows * band_rows; i < band_rows; ++i, ++row) {
-      const double radius_m = radii_at(grid_, latitude_of(grid_, row)).parallel_m;
-      lines[i].width =
-          in_units(radius_m * grid_.col_step_deg * radians_per_degree, units_.length_m, 0);
-      const Strip cell = strip_between(grid_, row, row + 1);
-      lines[i + 1].area_above = lines[i].area_above + in_units(cell.area_m2, units_.area_m2, 1);
-      lines[i + 1].height_above =
-          lines[i].height_above + in_units(cell.height_m, units_.length_m, 1);
-    }
-  });
-  return band.lines->data();
+  const Band& band = weighed_band(line / band_rows);
+  return (band.lines ? *band.lines : weighed_by_this_thread(line / band_rows)).data();
 }
 
 Uint128 Ground::sum_over(int64_t row, int64_t rows, uint64_t Line::* field) const {
   Uint128 sum = 0;
   while (rows > 0) {
-    const Line* const first = band_of(row) + row % band_rows;
     const int64_t taken = std::min(rows, band_rows - row % band_rows);
-    sum += first[taken].*field - first->*field;
+    if (taken == band_rows) {
+      sum += weighed_band(row / band_rows).end.*field;
+    } else {
+      const Line* const first = band_of(row) + row % band_rows;
+      sum += first[taken].*field - first->*field;
+    }
     row += taken;
     rows -= taken;
   }

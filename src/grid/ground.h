@@ -38,11 +38,16 @@ struct GroundUnits {
   double most_length_per_area = 0;  // Of any patch, in these units.
 };
 
-// Rows are weighed when first asked for, from any thread, as a global map has millions.
+// Rows are weighed when first asked for, from any thread, as a global map has millions. A process
+// keeps a few million weighed rows for all its maps together, and weighs any others again.
 class Ground {
  public:
   // Null unless the grid makes sense, and each of its rows lies at least partly between the poles.
   [[nodiscard]] static std::shared_ptr<const Ground> create(const LonLatGrid& grid, Shape shape);
+
+  Ground(const Ground&) = delete;
+  Ground& operator=(const Ground&) = delete;
+  ~Ground();
 
   [[nodiscard]] const LonLatGrid& grid() const { return grid_; }
   [[nodiscard]] const GroundUnits& units() const { return units_; }
@@ -71,15 +76,22 @@ class Ground {
     uint64_t area_above = 0;  // Within its band.
     uint64_t height_above = 0;
   };
+  using Lines = std::array<Line, band_rows + 1>;
   struct Band {
     std::once_flag weighed;
-    std::unique_ptr<std::array<Line, band_rows + 1>> lines;
+    std::unique_ptr<Lines> lines;  // Null if there was no room to keep them.
+    Line end;                      // The last of them, so that a whole band needs no others.
   };
 
   Ground(const LonLatGrid& grid, Shape shape);
+  void weigh(int64_t band, Lines& lines) const;
+  [[nodiscard]] const Lines& weighed_by_this_thread(int64_t band) const;
+  [[nodiscard]] const Band& weighed_band(int64_t band) const;
+  // Valid until this thread asks any Ground for another.
   [[nodiscard]] const Line* band_of(int64_t line) const;
   [[nodiscard]] Uint128 sum_over(int64_t row, int64_t rows, uint64_t Line::* field) const;
 
+  uint64_t id_;  // Unlike its address, it is never used again.
   LonLatGrid grid_;
   GroundUnits units_;
   mutable std::vector<Band> bands_;
