@@ -5,6 +5,7 @@
 #include "cli/table.h"
 #include "node/local_cluster.h"
 #include "node/store_watch.h"
+#include "raster/advice.h"
 
 namespace patchcensus {
 namespace {
@@ -42,10 +43,12 @@ std::shared_ptr<std::string> add_dir(CLI::App& command) {
 std::string client_environment(const std::vector<std::string>& servers,
                                const std::string& token_file, const char* token_name,
                                const std::string& ca_file) {
-  return fmt::format("export PATCHCENSUS_SERVER={}\n", fmt::join(servers, ",")) +
-         fmt::format("export PATCHCENSUS_TOKEN=$(awk -F'\"' '$2 == \"{}\" {{print $4}}' '{}')\n",
-                     token_name, token_file) +
-         (ca_file.empty() ? "" : fmt::format("export PATCHCENSUS_CA_FILE='{}'\n", ca_file));
+  return fmt::format("export PATCHCENSUS_SERVER={}\n",
+                     shell_word(fmt::to_string(fmt::join(servers, ",")))) +
+         fmt::format("export PATCHCENSUS_TOKEN=$(awk -F'\"' '$2 == \"{}\" {{print $4}}' < {})\n",
+                     token_name, shell_word(token_file)) +
+         (ca_file.empty() ? ""
+                          : fmt::format("export PATCHCENSUS_CA_FILE={}\n", shell_word(ca_file)));
 }
 
 std::string describe(const Roster& roster) {

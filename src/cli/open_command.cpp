@@ -8,6 +8,7 @@
 #include "node/local_cluster.h"
 #include "node/process.h"
 #include "node/temporary_cluster.h"
+#include "store/files.h"
 
 namespace patchcensus {
 namespace {
@@ -41,14 +42,20 @@ LocalChoices choices_for(const OpenOptions& options) {
 }
 
 // The link is printed too, so it does not matter if this fails.
-void show_in_browser(const std::string& link) {
+void show_in_browser(const std::string& link, const fs::path& dir) {
   const auto has = [](const char* variable) { return std::getenv(variable) != nullptr; };
   const char* browser = has("BROWSER")                             ? std::getenv("BROWSER")
                         : has("WSL_DISTRO_NAME")                   ? "wslview"
                         : has("DISPLAY") || has("WAYLAND_DISPLAY") ? "xdg-open"
                                                                    : nullptr;
   if (browser == nullptr) return;
-  std::ignore = start_detached({.words = {browser, link}, .log_file = "/dev/null"});
+  // Every user of the machine can read a command line, so the link's token stays in a private file.
+  const fs::path file = fs::absolute(dir / "open.html");
+  const std::string page = fmt::format(
+      R"(<!doctype html><meta http-equiv="refresh" content="0;url={0}"><a href="{0}">patchcensus</a>)",
+      link);
+  if (!write_file(file, page, 0600)) return;
+  std::ignore = start_detached({.words = {browser, file}, .log_file = "/dev/null"});
 }
 
 Result<> open_page(const OpenOptions& options) {
@@ -69,7 +76,7 @@ Result<> open_page(const OpenOptions& options) {
   link += "?token=" + roster.token;
   TRY(print_to_stdout(link + "\n"));
   fmt::print(stderr, "The page is at that address until you press Ctrl-C. Nothing is kept.\n");
-  if (!options.no_browser) show_in_browser(link);
+  if (!options.no_browser) show_in_browser(link, dir);
   while (true) pause();
 }
 

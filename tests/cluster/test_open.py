@@ -68,7 +68,9 @@ def test_the_browser_gets_a_link_that_is_signed_in(start, scratch, samples, tmp_
     command = start(shutil.copy(samples / "clc.tif", tmp_path / "(my) map.tif"), "--legend", "corine", browser=browser)
     link = command.stdout.readline()
     wait_until((tmp_path / "link").exists)
-    assert (tmp_path / "link").read_text() == link
+    page = Path((tmp_path / "link").read_text().strip())
+    assert f'content="0;url={link.strip()}"' in page.read_text()
+    assert page.stat().st_mode & 0o077 == 0
 
     server, token = link.strip().split("/#/maps/my__map?token=")
     headers = {"Authorization": f"Bearer {token}"}
