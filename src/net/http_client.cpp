@@ -23,6 +23,10 @@ namespace {
 using HeaderList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
 using Sockets = std::set<curl_socket_t>;
 
+// A server may be a stranger's, and nobody reads more of an error than its beginning.
+constexpr size_t most_head_bytes = 1 << 20;
+constexpr size_t most_error_bytes = 1 << 20;
+
 struct Exchange {
   CURL* handle;
   const HttpRequest& request;
@@ -31,6 +35,8 @@ struct Exchange {
   std::chrono::steady_clock::time_point start = std::chrono::steady_clock::now();
   const char* why_given_up = nullptr;
   bool has_whole_head = false;  // curl takes the end of the stream for the end of the head.
+  size_t head_bytes = 0;
+  bool has_enough = false;  // Of an error's body.
 };
 
 // A handle owns its open connections and keeps them when it is reset.
@@ -59,6 +65,11 @@ std::string_view trimmed(std::string_view text) {
 }
 
 size_t take_header(char* bytes, size_t /*one*/, size_t size, Exchange* exchange) {
+  exchange->head_bytes += size;
+  if (exchange->head_bytes > most_head_bytes) {
+    exchange->why_given_up = "its headers are too long";
+    return CURL_WRITEFUNC_ERROR;
+  }
   const std::string_view line(bytes, size);
   if (line.starts_with("HTTP/")) exchange->has_whole_head = false;
   if (line.ends_with('\n') && trimmed(line).empty()) exchange->has_whole_head = true;
@@ -77,8 +88,9 @@ size_t take_body(char* bytes, size_t /*one*/, size_t size, Exchange* exchange) {
   if (exchange->request.on_body && status_of(exchange->handle) / 100 == 2) {
     return exchange->request.on_body({bytes, size}) ? size : CURL_WRITEFUNC_ERROR;
   }
-  exchange->response.body.append(bytes, size);
-  return size;
+  const size_t held_bytes = exchange->response.body.append(bytes, size).size();
+  exchange->has_enough = status_of(exchange->handle) / 100 != 2 && held_bytes > most_error_bytes;
+  return exchange->has_enough ? CURL_WRITEFUNC_ERROR : size;
 }
 
 // The servers that a control node starts must not inherit its connections.
@@ -208,7 +220,7 @@ Result<HttpResponse> http_call(const HttpRequest& request) {
     return fail(Problem::failed,
                 "{} ignores the Range header; let any proxy in between pass it on.", request.url);
   }
-  if (outcome != CURLE_OK || !exchange.has_whole_head) {
+  if ((outcome != CURLE_OK && !exchange.has_enough) || !exchange.has_whole_head) {
     const char* reason = detail[0] != 0 ? detail.data() : curl_easy_strerror(outcome);
     return fail(Problem::unavailable, "{} gave no whole answer ({}); check that it can be reached.",
                 request.url, exchange.why_given_up != nullptr ? exchange.why_given_up : reason);

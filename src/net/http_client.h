@@ -58,7 +58,8 @@ struct HttpResponse {
 };
 
 // Any whole answer is a success, whatever its status. No answer, or one cut short, is
-// Problem::unavailable, and the server may or may not have acted on the request.
+// Problem::unavailable, and the server may or may not have acted on the request. Unless the status
+// is 2xx, only about the first MiB of the body is read.
 [[nodiscard]] Result<HttpResponse> http_call(const HttpRequest& request);
 
 }  // namespace patchcensus

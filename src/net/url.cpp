@@ -25,4 +25,20 @@ std::string_view origin_of(std::string_view url) {
   return end != url.npos && end > host && url[end] == '/' ? url.substr(0, end) : "";
 }
 
+std::string take_login(std::string& url) {
+  const size_t scheme_end = url.find("://");
+  if (scheme_end == url.npos || !url.starts_with("http")) return "";
+  const size_t host = scheme_end + 3;
+  const size_t sign = url.rfind('@', url.find_first_of("/?", host));
+  if (sign == url.npos || sign < host) return "";
+  std::string login = url.substr(host, sign + 1 - host);
+  url.erase(host, login.size());
+  return login;
+}
+
+std::string without_secrets(std::string url) {
+  take_login(url);
+  return url.substr(0, url.find('?'));
+}
+
 }  // namespace patchcensus

@@ -11,4 +11,10 @@ namespace patchcensus {
 // Such as "https://example.org:8443". Empty unless the URL begins with a plain one and a slash.
 [[nodiscard]] std::string_view origin_of(std::string_view url);
 
+// Cuts any "user:password@" out of the URL, and returns it.
+std::string take_login(std::string& url);
+
+// Without that and its query, so that it may be shown to anybody.
+[[nodiscard]] std::string without_secrets(std::string url);
+
 }  // namespace patchcensus

@@ -1,5 +1,6 @@
 #include "store/s3_xml.h"
 
+#include <algorithm>
 #include <boost/property_tree/ptree.hpp>
 #include <boost/property_tree/xml_parser.hpp>
 #include <sstream>
@@ -10,19 +11,43 @@ namespace tree = boost::property_tree;
 
 namespace {
 
-// The parser recurses, and S3's own documents are four elements deep.
-bool is_nested_deeply(std::string_view xml) {
+// `tag` ends before the first '>'. That is its true end only if no value in quotes is still open.
+bool is_whole_tag(std::string_view tag) {
+  constexpr std::string_view blanks = " \t\r\n";
+  const size_t name_end = tag.find_first_of(blanks);
+  for (size_t at = tag.find_first_of("\"'"); at != tag.npos;
+       at = tag.find_first_of("\"'", at + 1)) {
+    if (at < name_end || tag[tag.find_last_not_of(blanks, at - 1)] != '=') return false;
+    at = tag.find(tag[at], at + 1);
+    if (at == tag.npos) return false;
+  }
+  return true;
+}
+
+// The parser recurses, and S3's own documents are four elements deep. Markup that this count could
+// read otherwise than the parser does is refused too.
+bool is_surely_shallow(std::string_view xml) {
   constexpr int deepest = 100;
+  constexpr std::pair<std::string_view, std::string_view> without_elements[] = {
+      {"<?", "?>"}, {"<!--", "-->"}, {"<![CDATA[", "]]>"}};
   int depth = 0;
-  for (size_t at = xml.find('<'); at != xml.npos && depth <= deepest; at = xml.find('<', at + 1)) {
+  for (size_t at = xml.find('<'); at != xml.npos; at = xml.find('<', at)) {
+    const auto* skipped = std::ranges::find_if(
+        without_elements, [&](const auto& ends) { return xml.substr(at).starts_with(ends.first); });
+    if (skipped != std::end(without_elements)) {
+      at = xml.find(skipped->second, at + skipped->first.size());
+      continue;
+    }
     const std::string_view tag = xml.substr(at, xml.find('>', at) - at);
     if (!tag.ends_with('/')) depth = std::max(0, depth + (tag.starts_with("</") ? -1 : 1));
+    if (depth > deepest || tag.starts_with("<!") || !is_whole_tag(tag)) return false;
+    at += tag.size();
   }
-  return depth > deepest;
+  return true;
 }
 
 tree::ptree parse(const std::string& xml) {
-  if (is_nested_deeply(xml)) return {};
+  if (!is_surely_shallow(xml)) return {};
   std::istringstream stream(xml);
   tree::ptree document;
   tree::read_xml(stream, document);

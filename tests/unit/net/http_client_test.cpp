@@ -74,4 +74,17 @@ TEST_F(HttpClient, ReadsNoFiles) {
   EXPECT_FALSE(http_call({.url = "file:///etc/passwd"}));
 }
 
+TEST_F(HttpClient, OfALongErrorOnlyTheBeginningIsRead) {
+  serve({"HTTP/1.1 404 -\r\nContent-Length: 9000000000\r\n\r\n" + std::string((1 << 20) + 1, 'x')});
+  EXPECT_EQ(http_call({.url = url}).value().status, 404);
+}
+
+TEST_F(HttpClient, EndlessHeadersAreRefused) {
+  std::string answer = "HTTP/1.1 200 -\r\n";
+  while (answer.size() <= 1 << 20) answer += fmt::format("h{}: {:1000}\r\n", answer.size(), 1);
+  serve({answer});
+  // A newer libcurl has a lower limit of its own.
+  EXPECT_THAT(http_call({.url = url}).error().message, testing::ContainsRegex("headers"));
+}
+
 }  // namespace patchcensus
