@@ -71,13 +71,16 @@ Result<> check_same_grid(const MapInfo& map, const MapInfo& other) {
               "size as -ts.");
 }
 
+Result<> check_map_count(const Job& job, size_t count) {
+  const Analysis& analysis = analysis_of(job);
+  if (count == analysis.maps.size()) return {};
+  return fail(Problem::bad_input, "This job names {} maps, but a {} job takes {}: {}.", count,
+              analysis.name, analysis.maps.size(), fmt::join(analysis.maps, " and "));
+}
+
 Result<Cost> fit_job(Job& job, std::span<const MapInfo> maps) {
   const Analysis& analysis = analysis_of(job);
-  if (maps.size() != analysis.maps.size()) {
-    return fail(Problem::bad_input, "This job names {} maps, but a {} job takes {}: {}.",
-                maps.size(), analysis.name, analysis.maps.size(),
-                fmt::join(analysis.maps, " and "));
-  }
+  TRY(check_map_count(job, maps.size()));
   for (const MapInfo& other : maps.subspan(1)) TRY(check_same_grid(maps.front(), other));
   TRY(fit_to_map(job, maps.front()));
   TRY(check_job(job, maps.front()));

@@ -63,6 +63,8 @@ struct Analysis {
 
 [[nodiscard]] Result<> check_same_grid(const MapInfo& map, const MapInfo& other);
 
+[[nodiscard]] Result<> check_map_count(const Job& job, size_t count);
+
 // Fits the job to these maps (fit_to_map), checks that it makes sense on them, and gives its cost.
 [[nodiscard]] Result<Cost> fit_job(Job& job, std::span<const MapInfo> maps);
 

@@ -8,6 +8,7 @@
 #include "api/picture_cache.h"
 #include "api/request_text.h"
 #include "api/responses.h"
+#include "base/reserve.h"
 #include "control/control.h"
 #include "control/name_change.h"
 #include "net/user_pool.h"
@@ -57,6 +58,11 @@ struct Call {
 
   // Call this before spending more memory than a short answer needs.
   [[nodiscard]] Result<> reserve(uint64_t bytes) const { return exchange->reserve(bytes); }
+
+  // For work that learns as it goes how much it needs.
+  [[nodiscard]] Reserve reserver() const {
+    return std::bind_front(&MeteredExchange::reserve_in_all, exchange);
+  }
 
   // Reserves `memory_per_byte` for each byte of the body, and reads it. It either refuses the call
   // or runs `then` on the server's thread.

@@ -3,6 +3,7 @@
 #include "api/responses.h"
 #include "base/timestamp.h"
 #include "census/class_options.h"
+#include "net/url.h"
 
 namespace patchcensus {
 namespace {
@@ -36,12 +37,11 @@ std::string_view name_of(Role role) {
   return role == Role::admin ? "admin" : "analyst";
 }
 
-// Whoever has a job's id may see it, but a URL's query may hold a signature.
+// Whoever has a job's id may see it, but a URL may hold a password or a signature.
 Json document_of_request(const std::string& text) {
   Json request = with_groups_as_a_list(Json::parse(text, nullptr, false));
   if (request.contains("url")) {
-    const std::string url = request["url"];
-    request["url"] = url.substr(0, url.find('?'));
+    request["url"] = without_secrets(request["url"].get<std::string>());
   }
   return request;
 }
@@ -69,7 +69,7 @@ Json document_of(const JobStatus& status) {
   return document;
 }
 
-Json document_of(const Stored<MapRecord>& stored, const Runner& runner) {
+Json entry_of(const Stored<MapRecord>& stored, const Runner& runner) {
   const MapRecord& map = stored.record;
   const Warmth warmth = runner.warmth_of(map.folder);
   return {{"name", map.name},
@@ -78,11 +78,17 @@ Json document_of(const Stored<MapRecord>& stored, const Runner& runner) {
           {"owner", map.owner},
           {"size", {map.shape.cols, map.shape.rows}},
           {"cell_size_m", map.cell.known ? Json{map.cell.width_m, map.cell.height_m} : Json()},
-          {"legend", map.legend.empty() ? Json() : Json::parse(map.legend, nullptr, false)},
           {"bytes", map.size_bytes},
           {"warm", warmth.share},
           {"copies", warmth.copies},
           {"imported", rfc3339(map.imported_ms)}};
+}
+
+Json document_of(const Stored<MapRecord>& stored, const Runner& runner) {
+  const std::string& legend = stored.record.legend;
+  Json document = entry_of(stored, runner);
+  document["legend"] = legend.empty() ? Json() : Json::parse(legend, nullptr, false);
+  return document;
 }
 
 Json document_of(const Stored<RegionSetRecord>& stored) {

@@ -14,4 +14,8 @@ namespace patchcensus {
 [[nodiscard]] Json document_of(const Stored<RegionSetRecord>& stored);
 [[nodiscard]] Json document_of(const TokenRecord& token);
 
+// A map as the list of all maps has it: without its legend. One user's legends can take 40 MB,
+// which every other user would have to wait for.
+[[nodiscard]] Json entry_of(const Stored<MapRecord>& stored, const Runner& runner);
+
 }  // namespace patchcensus

@@ -42,7 +42,7 @@ void take_into_upload(const Call& call, uint64_t most_bytes, uint64_t memory_per
 void list_maps(const Call& call) {
   Json maps = Json::array();
   for (const auto& [name, map] : call.context().live().maps) {
-    maps.push_back(document_of(map, call.context().runner));
+    maps.push_back(entry_of(map, call.context().runner));
   }
   call.exchange->respond(
       json_response({{"maps", maps}, {"revision", call.context().ledger.revision()}}));

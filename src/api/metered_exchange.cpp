@@ -22,6 +22,13 @@ Result<> MeteredExchange::reserve(uint64_t bytes) {
   return {};
 }
 
+Result<> MeteredExchange::reserve_in_all(uint64_t bytes) {
+  std::unique_lock lock(mutex_);
+  const uint64_t held_bytes = reserved_bytes_;
+  lock.unlock();
+  return base_bytes + bytes > held_bytes ? reserve(base_bytes + bytes - held_bytes) : Result<>();
+}
+
 void MeteredExchange::hold_turn(Throttle::Turn turn) {
   const std::lock_guard lock(mutex_);
   turn_.swap(turn);

@@ -25,6 +25,9 @@ class MeteredExchange final : public Exchange {
   // Fails with Problem::overloaded, or with Problem::bad_input if it could never succeed.
   [[nodiscard]] Result<> reserve(uint64_t bytes);
 
+  // Reserves what is still lacking for the request to hold `bytes` besides its base.
+  [[nodiscard]] Result<> reserve_in_all(uint64_t bytes);
+
   void hold_turn(Throttle::Turn turn);
   void end_turn() { hold_turn(nullptr); }
 

@@ -46,7 +46,8 @@ void with_result(const Call& call, const std::function<void(const JobRecord&, Re
   call.control().jobs.status(call.parts.front(), [call, use](const Result<JobStatus>& status) {
     if (auto lack = lack_of_result(status)) return call.exchange->respond(std::move(*lack));
     call.run_quick([call, use, job = status->job] {
-      auto result = read_result(call.context().store, result_folder(job.id, job.attempt));
+      auto result =
+          read_result(call.context().store, result_folder(job.id, job.attempt), call.reserver());
       result ? use(job, std::move(*result)) : explain_unreadable(call, result.error());
     });
   });
@@ -86,13 +87,13 @@ Result<std::string> read_outlines(const Call& call, const JobRecord& job) {
   Store& store = call.context().store;
   const std::string folder = result_folder(job.id, job.attempt);
   const std::string key = key_of_copy(job.regions_key, folder);
+  TRY_ASSIGN(const ResultFile result, read_result(store, folder, call.reserver()));
   TRY_ASSIGN(const auto objects, store.list(folder));
   uint64_t bytes = 0;
   for (const ObjectInfo& object : objects) {
     if (object.key.starts_with(key)) bytes += object.size_bytes;
   }
   TRY(call.reserve(2 * bytes + std::min(sizeof(Vertex) * bytes, most_repeated_bytes)));
-  TRY_ASSIGN(const ResultFile result, read_result(store, folder));
   TRY_ASSIGN(const RegionSet set, fetch_region_set(store, key, {0, 0, 1, 1}));
   TRY(call.reserve(further_copies * set.memory_bytes()));
   return outlines_as_geojson(set, Json::parse(result.document).at("run").at("map").at("transform"));

@@ -15,6 +15,9 @@ namespace {
 // A control node looks each name up on the one thread that also keeps its jobs alive.
 constexpr size_t max_names = 256;
 
+// A radius is repeated, as it was written, in the name of each of its buffers.
+constexpr size_t max_length_bytes = 40;
+
 bool is_list_of(const Json& value, const auto& fits) {
   return value.is_array() && std::all_of(value.begin(), value.end(), fits);
 }
@@ -42,6 +45,7 @@ Json list_of(const char* type) {
 
 std::optional<Distance> read_distance(const Json& value) {
   const std::string text = value.is_string() ? value.get<std::string>() : value.dump();
+  if (text.size() > max_length_bytes) return std::nullopt;
   if (const auto cells = parse_number<int32_t>(text); cells > 0) return Distance{.cells = *cells};
   if (!text.ends_with('m')) return std::nullopt;
   const bool in_km = text.ends_with("km");
@@ -207,10 +211,12 @@ OptionType lengths() {
     const auto has_unit = [](const Json& each) {
       return read_distance(each).value_or(Distance()).metres > 0;
     };
-    return must_be(are_names(value) && !value.empty() &&
-                       std::all_of(value.begin(), value.end(), has_unit) &&
-                       value.get<std::set<std::string>>().size() == value.size(),
-                   "a list of different lengths with units, such as 500m,1km");
+    return must_be(
+        are_names(value) && !value.empty() && std::all_of(value.begin(), value.end(), has_unit) &&
+            value.get<std::set<std::string>>().size() == value.size(),
+        fmt::format(
+            "a list of different lengths with units, such as 500m,1km, of up to {} letters each",
+            max_length_bytes));
   };
   return type;
 }

@@ -8,6 +8,17 @@ namespace {
 
 constexpr FormatTag result_tag = "PCres004";
 
+// No record has the object's size, so a long one is asked for in ever longer beginnings.
+Result<std::string> fetch(Store& store, const std::string& key, const Reserve& reserve) {
+  constexpr uint64_t usual_bytes = 2 << 20;
+  constexpr uint64_t copies = 2;  // As it is stored, and decoded.
+  for (uint64_t most_bytes = usual_bytes;; most_bytes *= 2) {
+    if (most_bytes > usual_bytes) TRY(reserve(copies * most_bytes));
+    auto bytes = promised(store.get_prefix(key, most_bytes), key, submit_again);
+    if (!bytes || bytes->size() < most_bytes) return bytes;
+  }
+}
+
 }  // namespace
 
 std::string result_key(const std::string& folder) {
@@ -23,7 +34,7 @@ Result<> write_result(Store& store, const std::string& folder, const ResultFile&
   return store.put(result_key(folder), seal(result_tag, out.take()));
 }
 
-Result<ResultFile> read_result(Store& store, const std::string& folder) {
+Result<ResultFile> read_result(Store& store, const std::string& folder, const Reserve& reserve) {
   const auto decode = [&](std::string_view bytes) -> Result<ResultFile> {
     TRY_ASSIGN(const std::string_view body, unseal(result_tag, bytes));
     Reader in(body);
@@ -35,7 +46,10 @@ Result<ResultFile> read_result(Store& store, const std::string& folder) {
     if (in.finished()) return result;
     return fail(Problem::damaged, "is not this job's result");
   };
-  return read_promised(store, result_key(folder), submit_again, decode);
+  TRY_ASSIGN(const std::string bytes, fetch(store, result_key(folder), reserve));
+  auto result = decode(bytes);
+  if (!result) return damaged_object(result_key(folder), result.error().message, submit_again);
+  return result;
 }
 
 }  // namespace patchcensus

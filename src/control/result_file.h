@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/reserve.h"
 #include "cluster/runner.h"
 #include "store/store.h"
 
@@ -25,6 +26,7 @@ struct ResultFile {
                                     const ResultFile& result);
 
 // An object that is missing or altered is Problem::damaged, and the sentence names it.
-[[nodiscard]] Result<ResultFile> read_result(Store& store, const std::string& folder);
+[[nodiscard]] Result<ResultFile> read_result(Store& store, const std::string& folder,
+                                             const Reserve& reserve = reserve_nothing);
 
 }  // namespace patchcensus

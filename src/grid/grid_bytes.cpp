@@ -41,7 +41,7 @@ void write(Writer& out, const NoDataRule& rule) {
 }
 
 NoDataRule read_no_data_rule(Reader& in) {
-  NoDataRule rule{std::vector<double>(in.count())};
+  NoDataRule rule{std::vector<double>(in.number_up_to(in.rest().size() / sizeof(double)))};
   for (double& value : rule.values) value = in.fixed<double>();
   rule.has_mask = in.number_up_to(1) == 1;
   rule.is_stated = in.number_up_to(1) == 1;

@@ -42,6 +42,9 @@ struct RasterOptions {
   // The most that reading one block of an untrusted file may take.
   uint64_t memory_bytes = UINT64_MAX;
 
+  // Any "user:password@" of an untrusted web URL. It is kept out of the names that errors quote.
+  std::string login;
+
   // The endpoint and keys for an untrusted s3:// URL. Others use GDAL's AWS_* variables.
   StoreSettings s3;
 

@@ -8,6 +8,9 @@ namespace patchcensus {
 
 inline constexpr std::string_view lon_lat_crs = "OGC:CRS84";
 
+// For the text, and for what it is parsed into.
+inline constexpr uint64_t memory_per_geojson_byte = 6;
+
 // From a FeatureCollection or a Feature. Its CRS is longitude and latitude unless a "crs" member
 // names an EPSG or ESRI code, holds WKT, or says "map" for the map's own coordinates. The regions
 // take at most five times the memory of their text, whatever else that holds.

@@ -32,6 +32,19 @@ size_t count_vertices(const std::vector<Region>& regions) {
   return count;
 }
 
+uint64_t memory_bytes_of(const Polygon& polygon) {
+  constexpr uint64_t bytes_per_ring = 100;
+  return polygon.size() * bytes_per_ring + count_vertices(polygon) * sizeof(Vertex);
+}
+
+uint64_t memory_bytes_of(const std::vector<Region>& regions) {
+  uint64_t bytes = 0;
+  for (const Region& region : regions) {
+    for (const Polygon& polygon : region.polygons) bytes += memory_bytes_of(polygon);
+  }
+  return bytes;
+}
+
 void transform_ring(const Geotransform& transform, Ring& ring) {
   for (Vertex& vertex : ring) {
     const auto [x, y] = transformed(transform, vertex.x, vertex.y);

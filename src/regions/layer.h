@@ -61,6 +61,10 @@ struct RegionLayer {
 [[nodiscard]] size_t count_vertices(const Polygon& polygon);
 [[nodiscard]] size_t count_vertices(const std::vector<Region>& regions);
 
+// Roughly. A small ring's lists and heap blocks outweigh its vertices.
+[[nodiscard]] uint64_t memory_bytes_of(const Polygon& polygon);
+[[nodiscard]] uint64_t memory_bytes_of(const std::vector<Region>& regions);
+
 void transform_ring(const Geotransform& transform, Ring& ring);
 void transform_regions(const Geotransform& transform, std::vector<Region>& regions);
 

@@ -14,6 +14,7 @@ constexpr double finest_tolerance_cells = 1e-5;
 constexpr double coarsest_tolerance_cells = 1e-2;
 
 constexpr double max_added_vertices = 8e6;  // 128 MB.
+constexpr uint64_t spare_bytes_for_copies = 128 << 20;
 
 std::vector<Region> regroup(std::vector<Region> regions, std::vector<Projected> projected) {
   auto next = projected.begin();
@@ -57,19 +58,30 @@ Result<std::vector<Region>> project_regions(std::vector<Region> regions, const C
               owner_of(projected.error(), regions).name);
 }
 
-void wrap_regions(std::vector<Region>& regions, const Plane& plane, const MapInfo& map) {
+Result<> wrap_regions(std::vector<Region>& regions, const Plane& plane, const MapInfo& map) {
+  // On a map that goes round the Earth once, even a polygon on its edge needs only one copy.
+  const uint64_t most_copied_bytes = memory_bytes_of(regions) + spare_bytes_for_copies;
+  uint64_t copied_bytes = 0;
   const Box target = box_on_the_map(map.rect(), map);
   for (Region& region : regions) {
     const size_t count = region.polygons.size();
     for (size_t i = 0; i < count; ++i) {
       const auto shifts = plane.shifts_onto(box_around(region.polygons[i].front()), target);
       for (size_t k = 1; k < shifts.size(); ++k) {
+        copied_bytes += memory_bytes_of(region.polygons[i]);
+        if (copied_bytes > most_copied_bytes) {
+          return fail(
+              Problem::bad_input,
+              "The regions lie on this map several times over, since it spans more than 360 "
+              "degrees, and their copies take too much memory; give fewer at a time.");
+        }
         region.polygons.push_back(region.polygons[i]);
         shift(region.polygons.back(), shifts[k]);
       }
       if (!shifts.empty()) shift(region.polygons[i], shifts.front());
     }
   }
+  return {};
 }
 
 }  // namespace patchcensus

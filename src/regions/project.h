@@ -28,6 +28,7 @@ namespace patchcensus {
 
 // For regions that are in the map's CRS already: puts a copy of each polygon at every multiple of
 // the period at which it meets the map.
-void wrap_regions(std::vector<Region>& regions, const Plane& plane, const MapInfo& map);
+[[nodiscard]] Result<> wrap_regions(std::vector<Region>& regions, const Plane& plane,
+                                    const MapInfo& map);
 
 }  // namespace patchcensus

@@ -226,7 +226,13 @@ void TileProjector::add_moved(const Fragment& fragment, const Polygon& polygon, 
   Projected& result = results_[fragment.polygon];
   if (fragment.is_whole) result = {.is_finished = true};
   const Box target = box_on_the_map(fragment.is_whole ? map_.rect() : tile, map_);
-  for (const double x : crs_.map.shifts_onto(box_around(polygon.front()), target)) {
+  const auto shifts = crs_.map.shifts_onto(box_around(polygon.front()), target);
+  // Only a map that spans several turns of longitude needs more than two copies.
+  if (shifts.size() > 2) {
+    const uint64_t bytes = (shifts.size() - 1) * memory_bytes_of(polygon);
+    if (!spend(fragment, static_cast<double>(bytes) / sizeof(Vertex))) return;
+  }
+  for (const double x : shifts) {
     Polygon copy = polygon;
     shift(copy, x);
     if (fragment.is_whole) {

@@ -47,17 +47,17 @@ std::error_code write_new_file(const fs::path& path, std::string_view bytes, mod
 
 }  // namespace
 
-Result<std::string> read_file(const fs::path& path) {
+Result<std::string> read_file(const fs::path& path, size_t most_bytes) {
   const OpenFile file(path, O_RDONLY);
   struct stat facts{};
   if (!file.is_open() || fstat(file.descriptor(), &facts) != 0) {
     return file_error("read", path, last_error());
   }
   // The size is only a hint: pipes and the files of /proc claim to be empty.
-  std::string bytes(facts.st_size + 1, '\0');
+  std::string bytes(std::min<size_t>(facts.st_size + 1, most_bytes), '\0');
   size_t size = 0;
-  while (true) {
-    if (size == bytes.size()) bytes.resize(std::max<size_t>(2 * size, 4096));
+  while (size < most_bytes) {
+    if (size == bytes.size()) bytes.resize(std::min(std::max<size_t>(2 * size, 4096), most_bytes));
     const ssize_t count =
         TEMP_FAILURE_RETRY(read(file.descriptor(), &bytes[size], bytes.size() - size));
     if (count < 0) return file_error("read", path, last_error());

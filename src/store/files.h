@@ -14,7 +14,9 @@
 
 namespace patchcensus {
 
-[[nodiscard]] Result<std::string> read_file(const std::filesystem::path& path);
+// Of a longer file, only the first `most_bytes`.
+[[nodiscard]] Result<std::string> read_file(const std::filesystem::path& path,
+                                            size_t most_bytes = SIZE_MAX);
 
 // On success the file survives a loss of power. Its folder must exist. It never has more rights
 // than `mode`, so 0600 keeps a secret. A crash may leave a file "<name>.<random>.tmp" beside it.

@@ -60,13 +60,15 @@ class FolderStore final : public Store {
     return check_key(key) ? std::optional(root_ / key) : std::nullopt;
   }
 
-  Result<std::string> get(const std::string& key) override {
+  Result<std::string> get(const std::string& key) override { return get_prefix(key, SIZE_MAX); }
+
+  Result<std::string> get_prefix(const std::string& key, uint64_t size_bytes) override {
     TRY(check_key(key));
-    auto bytes = read_file(root_ / key);
+    auto bytes = read_file(root_ / key, size_bytes);
     if (!is_not_found(bytes)) return bytes;
     // The root may have been away for that moment, so an absence must be seen twice around it.
     TRY(check_root());
-    bytes = read_file(root_ / key);
+    bytes = read_file(root_ / key, size_bytes);
     if (is_not_found(bytes)) TRY(check_root());
     return bytes;
   }

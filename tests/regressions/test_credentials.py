@@ -1,5 +1,6 @@
 """What a revoked token or a stolen worker.json cannot do, and where a token must not show."""
 
+import base64
 import contextlib
 import http.client
 import json
@@ -9,6 +10,7 @@ import signal
 import socket
 import subprocess
 import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import requests
 from api_checks import bearer, new_user
@@ -17,6 +19,7 @@ from local_cluster import eventually
 from .attacker import TRIANGLE, Thief, add_land, analyst, named_features, new_token, number, text
 from .busy_cluster import GIB, MIB
 from .operator_steps import A, address_of
+from .servers import serving
 
 
 def test_s8_a_revoked_token_cannot_finish_a_put_of_regions(small):
@@ -68,8 +71,12 @@ def test_s14_a_workers_password_cannot_delete_the_queues(small):
         assert thief.has_queue(0)
         for queue in range(300):
             stream = f"v{thief.format}q{queue}"
-            thief.publish(f"$JS.ACK.{stream}.workers.1.1.1.1.1", reply=f"$JS.API.STREAM.DELETE.{stream}")
+            for reply in (f"$JS.API.STREAM.DELETE.{stream}", f"$JS.API.CONSUMER.DELETE.{stream}.workers"):
+                # The server answers each of these with an empty message.
+                thief.publish(f"$JS.ACK.{stream}.workers.1.1.1.1.1", reply=reply)
+                thief.publish(f"$JS.API.CONSUMER.MSG.NEXT.{stream}.workers", b'{"batch":1,"no_wait":true}', reply)
         time.sleep(2)
+        assert all(map(thief.has_queue, range(8)))
     # The thief has left, so nothing delays this job any more.
     assert cluster.wait(cluster.submit({"raster": "land"}), seconds=60)["state"] == "done"
 
@@ -80,19 +87,18 @@ def test_s15_a_workers_long_excuse_does_not_cut_a_control_node_off_from_the_ledg
     with contextlib.closing(Thief(cluster)) as thief:
         presence = thief.message(6, text(b"w9") + bytes(1) + text(b"w9-1") + bytes([9, 0, 0, 0, 1, 0]))
 
-        def status_after(excuse):
-            failure = thief.message(3, text(b"w9-1") + bytes([1, 0, 5]) + text(excuse) + bytes(1))  # Lead 1, part 0, unavailable.
-            for _ in range(12):
-                thief.publish("to.control", presence)
-                thief.publish("to.control", failure)
-                time.sleep(0.5)
-            return cluster.request("GET", "/v1/maps").status_code
+        def is_shown(excuse):
+            thief.publish("to.control", presence)
+            thief.publish("to.control", thief.message(3, text(b"w9-1") + bytes([1, 0, 5]) + text(excuse) + bytes(1)))  # Lead 1, part 0, unavailable.
+            shown = cluster.request("GET", f"/v1/jobs/{job}")
+            return excuse[:100] in shown.content and len(shown.content) < 10_000
 
         thief.publish("to.control", presence)
         job = cluster.submit_synth()
-        assert status_after(b"a short excuse") == 200
-        assert "a short excuse" in cluster.request("GET", f"/v1/jobs/{job}").text
-        assert status_after(b"x" * 2_000_000) == 200
+        eventually(lambda: is_shown(b"a short excuse"))
+        for _ in range(4):  # Longer than the pause between two heartbeats.
+            eventually(lambda: is_shown(b"x" * 2_000_000))
+            time.sleep(0.5)
 
 
 def test_s16_a_workers_message_costs_a_control_node_little_more_than_its_size(small):
@@ -136,3 +142,19 @@ def test_s19_the_lines_that_cluster_up_prints_quote_the_folders_name(new_cluster
     assert not (tmp_path / "ran").exists(), "A part of the folder's name was run as a command."
     has_token = shell.stdout.strip() == cluster.roster["token"]
     assert has_token, shell.stderr
+
+
+def test_a_password_in_an_imports_url_reaches_its_server_and_nobody_else(small):
+    logins = []
+
+    class Server(BaseHTTPRequestHandler):
+        def do_GET(self):
+            logins.append(self.headers["Authorization"])
+            self.send_error(404)
+
+    with serving(ThreadingHTTPServer(("127.0.0.1", 0), Server)) as server:
+        site = f"http://ann:sesame@127.0.0.1:{server.server_port}/"
+        cluster = small("--set", f'import_url_prefixes=["{site}"]')
+        status = cluster.wait(cluster.submit({"name": "m", "url": site + "m.tif"}, "/v1/maps"))
+    assert set(logins) == {"Basic " + base64.b64encode(b"ann:sesame").decode()}
+    assert "m.tif" in status["reason"] and "sesame" not in json.dumps(status) + cluster.log(A)

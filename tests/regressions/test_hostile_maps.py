@@ -148,3 +148,12 @@ def test_s17_a_long_error_page_does_not_fill_a_workers_memory(small):
         source = {"name": "m", "url": f"http://127.0.0.1:{port}/m.tif"}
         assert end_of(cluster, cluster.request("POST", "/v1/maps", headers=analyst(cluster), json=source)) == "failed"
     assert cluster.peak_memory_bytes("worker-0") < GIB
+
+
+def test_s20_a_small_geotiff_cannot_fill_the_store_far_past_its_owners_quota(small):
+    cluster = small("--set", f"max_map_bytes_per_user={MIB}")
+    noise = np.random.default_rng(1).integers(1, 200, 4096 * 64, np.uint8).tobytes()
+    all_at_one_place = {278: (4, [64]), 273: (4, [8] * 128), 279: (4, [len(noise)] * 128)}
+    file = tiff(4096, 64 * 128, cells=noise, tags=all_at_one_place)
+    end_of(cluster, import_geotiff(cluster, analyst(cluster), "m", {"m.tif": file}))
+    assert sum(each.stat().st_size for each in (cluster.dir / "store" / "maps").rglob("*.cells")) < 8 * MIB

@@ -1,20 +1,19 @@
 """Small requests that must not take a node's memory or time from the others."""
 
+import contextlib
+import http.client
 import json
-import subprocess
-import sys
-import threading
-import time
+import select
+import socket
+import ssl
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-import numpy as np
-import requests
-from api_checks import new_user, stored_files
+from api_checks import stored_files
 from local_cluster import eventually
 
 from .attacker import WGS84, add_land, analyst, ask_slowly, end_of, import_geotiff, named_features, tiff
-from .busy_cluster import GIB, processor_seconds
-from .operator_steps import A, within
+from .busy_cluster import GIB, MIB
 
 
 def test_s4_a_job_that_names_a_map_many_times_costs_a_control_node_little(small):
@@ -44,33 +43,26 @@ def test_s5_a_radius_with_many_digits_costs_a_control_node_little(small):
 
 
 def test_s7_one_users_legends_do_not_freeze_the_node_that_lists_the_maps(small):
+    """The list has no part of a legend, so its cost cannot depend on them."""
     cluster = small()
-    eve, ann = analyst(cluster), analyst(cluster, "ann")
-    legend = json.dumps({"legend": {str(code): "" for code in range(1000, 2600)}}, separators=(",", ":"))
-
-    def add(i):
-        end_of(cluster, cluster.request("POST", "/v1/maps", headers=eve, json={"name": f"m{i}", "synth": {"size": [1, 1]}}))
-        assert cluster.request("PUT", f"/v1/maps/m{i}/legend", headers=eve, data=legend).status_code < 500
-
-    with ThreadPoolExecutor(4) as pool:
-        list(pool.map(add, range(600)))  # A user may have 2,500.
-        before = processor_seconds(cluster, "control-0")
-        listing = pool.submit(ask_slowly, cluster, "GET", "/v1/maps", ann)
-        time.sleep(0.1)
-        wait_seconds = ask_slowly(cluster, "GET", "/healthz", {}).elapsed.total_seconds()
-        assert listing.result().status_code == 200
-    # The processor's time shows that it is not the machine that is slow. Others take a node's jobs after 0.6 s.
-    assert min(wait_seconds, processor_seconds(cluster, "control-0") - before) < 0.6
+    eve = analyst(cluster)
+    legend = {str(code): "" for code in range(1000, 2600)}
+    end_of(cluster, cluster.request("POST", "/v1/maps", headers=eve, json={"name": "m", "synth": {"size": [1, 1]}}))
+    assert cluster.request("PUT", "/v1/maps/m/legend", headers=eve, data=json.dumps({"legend": legend}, separators=(",", ":"))).ok
+    listing = cluster.request("GET", "/v1/maps")
+    assert [each["name"] for each in listing.json()["maps"]] == ["m"] and len(listing.content) < 500
+    assert cluster.request("GET", "/v1/maps/m").json()["legend"] == legend
 
 
 def test_s10_a_census_of_a_tall_map_in_degrees_stays_within_the_recommended_memory(small):
+    """Keeping the sizes of all these rows would take 550 MiB."""
     cluster = small()
-    eve = analyst(cluster)
-    tall = {"name": "m", "synth": {"preset": "planet", "size": [1, 120_000_000]}}  # A map may have 17 times the rows.
-    end_of(cluster, cluster.request("POST", "/v1/maps", headers=eve, json=tall))
-    end_of(cluster, cluster.request("POST", "/v1/jobs", headers=eve, json={"raster": "m"}))
-    worker_gib, control_gib = (cluster.peak_memory_bytes(name) / GIB for name in ("worker-0", "control-0"))
-    assert worker_gib < 1 and control_gib < 2, f"The worker took {worker_gib:.1f} GiB, and the control node {control_gib:.1f}."
+    tall = {"name": "m", "synth": {"preset": "planet", "size": [1, 24_000_000]}}
+    assert end_of(cluster, cluster.request("POST", "/v1/maps", json=tall)) == "done"
+    assert end_of(cluster, cluster.request("POST", "/v1/jobs", json={"raster": "m"})) == "done"
+    assert max(map(cluster.peak_memory_bytes, ("worker-0", "control-0"))) < GIB // 2
+    tall = {"name": "taller", "synth": {"preset": "planet", "size": [1, 2_000_000_000]}}
+    assert "rows in degrees" in cluster.wait(cluster.submit(tall, "/v1/maps"))["reason"]
 
 
 def test_s13_polygons_take_no_more_of_a_control_node_than_the_documented_2_gib(small):
@@ -85,65 +77,70 @@ def test_s13_polygons_take_no_more_of_a_control_node_than_the_documented_2_gib(s
     assert cluster.peak_memory_bytes("control-0") < 5 * GIB // 2
 
 
-HELLOS = """
-import collections, contextlib, socket, ssl, struct, sys, time
-sent, waiting, end = ssl.MemoryBIO(), collections.deque(), time.monotonic() + 8
-with contextlib.suppress(ssl.SSLWantReadError):
-    ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), sent, server_hostname="localhost").do_handshake()
-hello = sent.read()
-for _ in range(60_000):
-    if time.monotonic() > end:
-        break
-    with contextlib.suppress(OSError):
-        waiting.append(socket.create_connection(("127.0.0.1", int(sys.argv[1])), 2, ("127.0.0.2", 0)))
-        waiting[-1].setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        waiting[-1].sendall(hello)
-        if len(waiting) > 800:
-            with waiting.popleft() as oldest:
-                oldest.recv(1)
-"""
+def test_s13_a_job_on_a_named_set_reserves_its_memory(small):
+    cluster = small("--set", f"request_memory_bytes={64 * MIB}")
+    add_land(cluster)
+    # 4 MiB of text fit a user's half of that, but not all that is made of it.
+    body = json.dumps(named_features([("a", {"type": "MultiPolygon", "coordinates": "?"})], "map"))
+    body = body.replace('"?"', "[" + ",".join(["[[[0,0],[1,0],[0,1],[0,0]]]"] * 150_000) + "]")
+    assert cluster.request("PUT", "/v1/regions/many", data=body).ok
+    assert "of a node's memory" in cluster.request("POST", "/v1/jobs", json={"raster": "land", "regions": "many"}).text
+
+
+def client_hello():
+    sent = ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), sent, server_hostname="localhost").do_handshake()
+    return sent.read()
 
 
 def test_k6_tls_handshakes_without_a_token_do_not_slow_a_user(new_cluster):
-    """The user has a connection already, and the stranger has another address."""
+    """While the node is frozen, a stranger begins 200 handshakes. Then a user asks on an open connection, and a
+    newcomer begins a handshake from another address. Only the order of the answers is judged."""
     cluster = new_cluster("--tls", "--control-nodes", 1, workers=1)
-    roster, session = cluster.roster, requests.Session()
+    server = ("127.0.0.1", int(cluster.roster["servers"][0].rsplit(":", 1)[1]))
+    trusting = ssl.create_default_context(cafile=cluster.roster["ca_file"])
+    with contextlib.ExitStack() as stack:
+        sources = ["127.0.0.2"] * 200 + ["127.0.0.1"]
+        waiting = [stack.enter_context(socket.create_connection(server, 60, (source, 0))) for source in sources]
+        user = stack.enter_context(contextlib.closing(http.client.HTTPSConnection(*server, timeout=60, context=trusting)))
+        user.request("GET", "/v1/openapi.json")  # Once it is answered, the node has accepted all the others.
+        user.getresponse().read()
+        events = stack.enter_context(select.epoll())
+        for each in (*waiting, user.sock):
+            events.register(each, select.EPOLLIN | select.EPOLLONESHOT)
 
-    def median_wait(seconds):
-        waits, end = [], time.monotonic() + seconds
-        while (start := time.monotonic()) < end:
-            session.get(f"{roster['servers'][0]}/v1/maps", headers={"Authorization": f"Bearer {roster['token']}"},
-                        verify=roster["ca_file"], timeout=30).raise_for_status()
-            waits.append(time.monotonic() - start)
-        return np.median(waits)
-
-    quiet = median_wait(3)
-    with subprocess.Popen([sys.executable, "-c", HELLOS, roster["servers"][0].rsplit(":", 1)[1]]):
-        time.sleep(1)
-        flooded = median_wait(5)
-    assert flooded < max(10 * quiet, 0.1), f"{1000 * flooded:.0f} ms in place of {1000 * quiet:.0f}"
+        hello = client_hello()
+        cluster.freeze("control-0")
+        node = cluster.pids("control-0")[0]
+        eventually(lambda: all(") T " in each.read_text() for each in Path(f"/proc/{node}/task").glob("*/stat")))
+        for each in waiting:
+            each.sendall(hello)
+        user.sock.sendall(b"?\r\n\r\n")  # No other thread has a part in its answer, so no chance has.
+        cluster.thaw("control-0")
+        order = []
+        while len(order) <= len(waiting):
+            assert (answered := events.poll(60))
+            order += [descriptor for descriptor, _ in answered]
+        assert order.index(user.sock.fileno()) < 20 and order.index(waiting[-1].fileno()) < 20
 
 
 def test_c18_garbage_is_collected_however_many_legends_there_are(new_cluster):
-    """It fails where etcd needs over 0.6 s to send 94 MB. On a very fast machine, raise the number of maps."""
-    cluster = new_cluster("--control-nodes", 1, "--set", "collect_every_seconds=5", workers=2)
-    server, session = cluster.roster["servers"][0], threading.local()
+    """These are more records than one page holds. Whether one answer with them all would come in time depends on
+    the machine, so TrashTest.ALedgerThatIsTooLargeForOneAnswerIsStillCollected has a ledger for which it never does."""
+    cluster = new_cluster("--control-nodes", 1, "--set", "collect_every_seconds=1", workers=1)
     legend = {"legend": {str(code): '"' * 200 for code in range(39)}}  # Just under 16 KiB.
-    users = [new_user(cluster, name) for name in ("ann", "bob")]
 
     def add_map(number):
-        if not hasattr(session, "ask"):
-            session.ask = requests.Session().request
-        headers = {**users[number % 2], "Idempotency-Key": f"map-{number}"}
-        body = {"name": f"map-{number}", "synth": {"size": [1, 1]}}
-        job = eventually(lambda: session.ask("POST", f"{server}/v1/maps", json=body, headers=headers).json().get("id"))
-        eventually(lambda: "ended" in session.ask("GET", f"{server}/v1/jobs/{job}?wait=9", headers=headers).json())
-        eventually(lambda: session.ask("PUT", f"{server}/v1/maps/map-{number}/legend", json=legend, headers=headers).ok)
+        assert cluster.wait(cluster.submit_synth(f"map-{number}", size=(1, 1)))["state"] == "done"
+        eventually(lambda: cluster.request("PUT", f"/v1/maps/map-{number}/legend", json=legend).ok)
 
     with ThreadPoolExecutor(8) as pool:
-        list(pool.map(add_map, range(3_000)))
-    time.sleep(6)
+        list(pool.map(add_map, range(520)))
+    cluster.down()
+    cluster.up()
+    assert len(eventually(lambda: cluster.request("GET", "/v1/maps")).json()["maps"]) == 520
     upload = eventually(lambda: cluster.request("POST", "/v1/uploads")).json()["id"]
     eventually(lambda: cluster.request("PUT", f"/v1/uploads/{upload}/bait", data=b"x").ok)
     eventually(lambda: cluster.request("DELETE", f"/v1/uploads/{upload}").status_code in (204, 404))
-    assert within(40, lambda: not stored_files(cluster, f"uploads/{upload}")), cluster.log(A).splitlines()[-1]
+    eventually(lambda: not stored_files(cluster, f"uploads/{upload}"))

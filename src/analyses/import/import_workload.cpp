@@ -1,11 +1,11 @@
 #include "analyses/import/import_workload.h"
 
 #include "analyses/even_shards.h"
+#include "analyses/import/description_limits.h"
 #include "analyses/import/uploaded_geotiff.h"
 #include "analyses/import/url_source.h"
 #include "grid/fill_of_zeros.h"
 #include "packed/write_map.h"
-#include "raster/crs/georeference.h"
 #include "synth/synth.h"
 
 namespace patchcensus {
@@ -161,7 +161,7 @@ Result<std::shared_ptr<const Workload>> import_workload(const Order& order,
                                                         std::shared_ptr<Store> store,
                                                         WorkerCache cache) {
   TRY(check_fits_a_cluster(source->info().shape));
-  TRY(check_transform(source->info().transform, "The map"));  // An uploaded manifest may hold any.
+  TRY(check_description(source->info()));
   return std::make_shared<Import>(order.output_folder, std::move(source), std::move(store),
                                   std::move(cache));
 }

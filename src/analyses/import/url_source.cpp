@@ -1,5 +1,6 @@
 #include "analyses/import/url_source.h"
 
+#include "net/url.h"
 #include "raster/tiles/tile_set.h"
 #include "store/promised.h"
 
@@ -29,7 +30,9 @@ Result<UrlSource> url_source_of(const Json& source, const StoreSettings& s3,
   if (!source.contains("url")) return fail(Problem::bad_input, "The import names no source.");
   TRY_ASSIGN(RasterOptions options, options_for_stranger(source, memory_bytes));
   options.s3 = s3;
-  return UrlSource{source.at("url"), options};
+  std::string url = source.at("url");
+  options.login = take_login(url);
+  return UrlSource{url, options};
 } catch (const Json::exception& error) {
   return fail(Problem::bad_input, "The URL to import is malformed: {}.", error.what());
 }

@@ -12,6 +12,7 @@
 #include <memory>
 #include <string>
 
+#include "base/reserve.h"
 #include "control/admission/requests.h"
 #include "control/jobs.h"
 
@@ -22,8 +23,9 @@ struct Submission {
   std::string idempotency_key;  // May be empty.
   bool is_import = false;
   Json request;
-  std::string geojson_hash;       // Of the polygons that were taken out of the request.
-  Result<StoredRegions> regions;  // Or why the job must be refused.
+  std::string geojson_hash;           // Of the polygons that were taken out of the request.
+  Result<StoredRegions> regions;      // Or why the job must be refused.
+  Reserve reserve = reserve_nothing;  // For its polygons.
 };
 
 class Admission {

@@ -8,6 +8,7 @@
 #include "analyses/import/import_workload.h"
 #include "base/json_number.h"
 #include "control/names.h"
+#include "net/url.h"
 #include "raster/open_raster.h"
 #include "synth/synth.h"
 
@@ -117,8 +118,10 @@ Result<> check_url(const std::string& url, const std::vector<std::string>& prefi
   }
   const auto allows = [&](const std::string& prefix) { return is_below(url, prefix); };
   if (std::ranges::any_of(prefixes, allows) && !could_lead_elsewhere(url)) return {};
+  std::vector<std::string> shown = prefixes;
+  for (std::string& prefix : shown) take_login(prefix);
   return fail(Problem::denied, "That URL is not a plain one below {}; upload the file instead.",
-              fmt::join(prefixes, " or "));
+              fmt::join(shown, " or "));
 }
 
 Result<> check_takes_geotiffs(const ControlSettings& settings) {

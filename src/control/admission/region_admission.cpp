@@ -28,6 +28,9 @@ constexpr double seconds_per_vertex = 5e-6;
 // Polygons are up to millions of small blocks, which each thread's heap would keep for itself.
 constexpr size_t bytes_worth_a_trim = 1 << 20;
 
+// Polygons are held as they were drawn, as they lie on the map, and as they are stored.
+constexpr uint64_t copies_of_polygons = 3;
+
 struct Placing {
   Job job;
   MapRecord map;
@@ -59,25 +62,35 @@ bool is_outdated(const Placing& placing, const LiveRecords& live) {
          (!placing.set.name.empty() && (!set || set->record.upload_id != placing.set.upload_id));
 }
 
-Result<RegionLayer> layer_for(Store& store, const Placing& placing) {
+Result<RegionLayer> layer_for(Store& store, const Placing& placing, const Reserve& reserve) {
   const auto parse = [&](const std::string& text) {
     return regions_from_geojson(JsonView::of_checked_object(text), placing.job.region_field,
                                 placing.job.features());
   };
-  return placing.geojson ? parse(*placing.geojson)
-                         : read_region_set(store, placing.set).and_then(parse);
+  if (placing.geojson) return parse(*placing.geojson);
+  TRY(reserve(memory_per_geojson_byte * placing.set.size_bytes));
+  return read_region_set(store, placing.set).and_then(parse);
 }
 
-Result<RegionSet> set_for(Store& store, const Placing& placing, const Job& job,
-                          const MapInfo& map) {
+Result<RegionSet> set_for(Store& store, const Placing& placing, const Job& job, const MapInfo& map,
+                          const Reserve& reserve) {
+  const auto reserve_for = [&](const std::vector<Region>& regions) {
+    const uint64_t text_bytes = placing.geojson ? placing.geojson->size() : 0;
+    return reserve(text_bytes + copies_of_polygons * memory_bytes_of(regions));
+  };
   if (placing.earlier) {
-    return read_earlier_regions(store, *placing.earlier, job, map, placing.map.version);
+    TRY_ASSIGN(RegionSet set,
+               read_earlier_regions(store, *placing.earlier, job, map, placing.map.version));
+    TRY(reserve_for(set.regions()));
+    return set;
   }
-  TRY_ASSIGN(RegionLayer layer, layer_for(store, placing));
+  TRY_ASSIGN(RegionLayer layer, layer_for(store, placing, reserve));
+  TRY(reserve_for(layer.regions));
   const double for_size = seconds_per_vertex * static_cast<double>(count_vertices(layer.regions));
   TRY(check_polygons(layer.regions, TimeLimit(checking_seconds + for_size)));
   TRY_ASSIGN(auto regions,
              regions_on_the_map(std::move(layer), job, map, TimeLimit(placing_seconds + for_size)));
+  TRY(reserve_for(regions));
   return RegionSet::place(std::move(regions), map, job.frame(map).bounds);
 }
 
@@ -87,14 +100,14 @@ Result<std::shared_ptr<const MapFacts>> read_facts(Store& store, const std::stri
 }
 
 Result<Placed> place_and_store(Store& store, Recent<MapFacts>& maps, const Placing& placing,
-                               const std::string& upload_id) {
+                               const std::string& upload_id, const Reserve& reserve) {
   const std::string& folder = placing.map.folder;
   TRY_ASSIGN(const auto facts, maps.get(folder, [&] { return read_facts(store, folder); }));
   const MapInfo& map = facts->info;
   Job job = placing.job;
   TRY(fit_to_map(job, map));
   TRY(check_job(job, map));
-  TRY_ASSIGN(RegionSet set, set_for(store, placing, job, map));
+  TRY_ASSIGN(RegionSet set, set_for(store, placing, job, map, reserve));
   TRY(check_regions(set, job, map));
   TRY(check_largest_result(set, job, facts->classes));
   TRY_ASSIGN(const std::string key, store_region_set(store, upload_folder(upload_id), set));
@@ -150,8 +163,8 @@ void RegionAdmission::place(const Submission& submission, const SharedGeoJson& g
     if (!upload) return go_on(fail(upload.error()));
     gate_.offload(
         submission.caller.user,
-        [=, &store = context_.store, maps = maps_] {
-          return place_and_store(store, *maps, *placing, *upload);
+        [=, &store = context_.store, maps = maps_, reserve = submission.reserve] {
+          return place_and_store(store, *maps, *placing, *upload, reserve);
         },
         [=, this](const Result<Placed>& placed) {
           if (!placed) return go_on(placed);

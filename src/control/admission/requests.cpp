@@ -145,6 +145,7 @@ Result<JobOnMaps> job_on_maps(const LiveRecords& live, Json request) {
   request.erase("raster");
   JobOnMaps found;
   TRY_ASSIGN(found.job, read_job(request));
+  TRY(check_map_count(found.job, names.size()));
   for (const std::string& name : names) {
     TRY_ASSIGN(found.maps.emplace_back(), find_map(live, name));
   }

@@ -65,7 +65,10 @@ OpenedFile open_for_stranger(const std::string& url, const RasterOptions& option
     return open_local_file(file->path());
   }
   HttpRequest request{.url = url, .stall_timeout = std::chrono::seconds(10)};
-  if (is_web_url(url)) return open_web_file(request);
+  if (is_web_url(url)) {
+    request.url.insert(url.find("://") + 3, options.login);
+    return open_web_file(request);
+  }
   if (!url.starts_with(s3_scheme)) return fail(Problem::bad_input, "it is not a URL");
   const StoreSettings& s3 = options.s3;
   if (s3.endpoint.empty()) return fail(Problem::bad_input, "no S3 endpoint is configured");

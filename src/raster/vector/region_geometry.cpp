@@ -62,11 +62,11 @@ Result<> check_on_the_earth(const std::vector<Region>& regions, OGRSpatialRefere
 }
 
 // For regions that are in the map's CRS already.
-std::vector<Region> place_as_drawn(std::vector<Region> regions, const Plane& plane,
-                                   const MapInfo& map) {
+Result<std::vector<Region>> place_as_drawn(std::vector<Region> regions, const Plane& plane,
+                                           const MapInfo& map) {
   const Transform unmoved = [](std::span<Vertex> /*points*/) {};
   mark_regions_partly_off(regions, {plane, plane, unmoved, unmoved}, map);
-  if (plane.period > 0) wrap_regions(regions, plane, map);
+  if (plane.period > 0) TRY(wrap_regions(regions, plane, map));
   for (Region& region : regions) {
     if (region.disc) region.disc->turn = plane.period;
   }

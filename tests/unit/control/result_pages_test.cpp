@@ -132,5 +132,18 @@ TEST(ResultPages, AHeadThatLacksOrRepeatsARegionIsDamaged) {
   }
 }
 
+TEST(ResultFile, ALongOneIsReadOnlyAsFarAsItsMemoryIsReserved) {
+  MemoryStore store;
+  const std::string text = Json{{"warnings", {std::string(5 << 20, 'x')}}}.dump();
+  ASSERT_TRUE(write_result(store, folder, {text}));
+  const auto read_within = [&](uint64_t most_bytes) {
+    return read_result(store, folder, [=](uint64_t bytes) {
+      return bytes <= most_bytes ? Result<>() : fail(Problem::overloaded, "No room.");
+    });
+  };
+  EXPECT_EQ(read_within(20 << 20).value().document, text);
+  EXPECT_EQ(read_within(10 << 20).error().problem, Problem::overloaded);
+}
+
 }  // namespace
 }  // namespace patchcensus

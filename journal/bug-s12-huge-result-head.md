@@ -1,0 +1,14 @@
+# S12: a result was read before its memory was reserved
+
+Found by an outside reviewer of 0.2.0.
+
+**How it showed.** An uploaded manifest had a warning of 40 MiB, which each result repeated. 24 `HEAD` requests for such a result took 10 GB.
+
+**Cause.** Nothing bounded a map's texts, and the head of a result was read whole before anything was reserved.
+
+**Fix.** `check_description` bounds the CRS, warnings, class names and no-data values of every import, whatever its source.
+`read_result` reads 2 MiB, and beyond that reserves before each longer read. That also covers maps that 0.2.0 imported.
+
+**Tests.** `ResultFile.ALongOneIsReadOnlyAsFarAsItsMemoryIsReserved`, and `test_s12_` in `tests/regressions`.
+
+**Cost.** A head of over 2 MiB is read up to three times over, and reserves up to four times its size. A map of 0.2.0 with such texts is still held whole by a node that opens it.
