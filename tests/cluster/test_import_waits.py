@@ -48,7 +48,7 @@ def test_a_cancelled_import_leaves_the_old_map_and_none_of_its_files(new_cluster
     places.fault = OutageOnceBegun(lambda: any(
         path.suffix == ".cells" and path not in old_files for path in stored_files(cluster, "maps")))
     job = overwrite(cluster, places)
-    eventually(lambda: "503" in cluster.request("GET", f"/v1/jobs/{job}").text)
+    eventually(lambda: "answered 503" in cluster.request("GET", f"/v1/jobs/{job}").text)
     assert stored_files(cluster, f"maps/{job}")
 
     assert cluster.request("POST", f"/v1/jobs/{job}/cancel").json()["cause"] == "cancelled"
