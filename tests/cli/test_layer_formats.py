@@ -2,8 +2,11 @@
 
 import json
 import os
+import random
 import resource
 import subprocess
+import time
+import zipfile
 from pathlib import Path
 
 import numpy as np
@@ -110,3 +113,38 @@ def test_on_a_real_full_disk_an_output_is_whole_or_absent(cli, extension):
         status, found = on_disk_of(fewer)
         assert (status, found.keys()) in [(2, {}.keys()), (0, whole.keys())]
         assert status == 2 or fewer >= pages, "it cannot have fitted"
+
+
+def published_in(folder):
+    """The size of each visible file. A zip file holds the time, so its members' sizes stand for it."""
+
+    def size_of(file):
+        if file.suffix not in (".shz", ".xlsx"):
+            return file.stat().st_size
+        with zipfile.ZipFile(file) as archive:
+            return [len(archive.read(name)) for name in archive.namelist()]
+
+    return {each.name: size_of(each) for each in Path(folder).glob("out.*") if each.suffix != ".qml"}
+
+
+@pytest.mark.parametrize("extension", FORMATS)
+def test_a_kill_at_any_moment_leaves_the_old_or_the_new_and_follows_no_link(cli, extension):
+    for folder, side in ("old", 30), ("new", 90):
+        os.mkdir(folder)
+        save("map.tif", land(side, side))
+        start = time.monotonic()
+        cli(*job_for(extension, folder))
+    seconds, old, new = time.monotonic() - start, published_in("old"), published_in("new")
+    dice = random.Random(extension)
+    for attempt, share in enumerate([dice.uniform(0.3, 1.1) for _ in range(4)] + [None]):
+        os.mkdir(folder := f"try{attempt}")
+        for name in old:
+            os.symlink(f"../old/{name}", f"{folder}/{name}")
+        with subprocess.Popen(cli.command(*job_for(extension, folder)), stdout=subprocess.DEVNULL) as job:
+            if share:
+                time.sleep(share * seconds)
+                job.kill()
+        found = published_in(folder)
+        is_between_renames = len(new) > 1 and f"out.{extension}" not in found
+        assert found == new or (share and (found == old or is_between_renames))
+        assert published_in("old") == old
