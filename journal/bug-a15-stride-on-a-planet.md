@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_a15_*`.
 
 **Cost.** None.
+
+**Second reader.** On 4 trillion cells, a stride of 500 gave the values that a small window gives. Strides of 1 and 2 were refused, with the true number of blocks.

@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_a18_*`, and the polar maps of `tests/cluster/test_distances.py`.
 
 **Cost.** See [K11](bug-k11-nearest-on-the-ellipsoid.md).
+
+**Second reader.** The pairs and lengths of links matched PROJ on random polar maps from 181° to 500° wide, with tiles from 1 cell up.

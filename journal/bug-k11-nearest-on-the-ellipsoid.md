@@ -29,3 +29,5 @@ The default metrics take as long as before.
 
 **What is left.** Two neighbours that are mirror images, one to the north and one to the south, tie only as far as their latitudes round alike.
 In 8 of 1,600 random maps `enn_id` was the higher of two whose distances differed by under a part in 10¹⁰.
+
+**Second reader.** Over 1,000 random maps, on four ellipsoids, matched PROJ for `enn` and links. Between two far and ragged shores the search is now quadratic: 44 core-seconds for 0.3 (M2). Mirror images across the equator break the rule for ties on 5 x 9 cells (M4).

@@ -16,3 +16,5 @@ map's CRS alone (`regions/tile_projector.cpp`).
 It now counts them.
 
 **Cost.** Two more transformations are set up for a projected map. Only points whose round trip is inexact take longer.
+
+**Second reader.** A polygon round the world in five projections, on four maps: only Robinson lost cells, two on 180° (M6). The change to the oracle adds 33 cells, all exactly on 180°, and takes none away, so it is stricter.

@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_n1_*`, on one machine and on a cluster.
 
 **Cost.** A few bytes for each belt.
+
+**Second reader.** Several belts, one of a single row, on the whole map and in a region that is a band: both jobs fail in 0.2.0, and now agree with `verify`.

@@ -12,3 +12,5 @@ columns, so each copy has a centre of its own (`regions/discs.cpp`). That also l
 **Tests.** `test_n3_*`, and `test_buffers` in `tests/cluster/test_distances.py`, which asks PROJ about every cell.
 
 **Cost.** A stored disc's turn is now a double, with a flag of its own. Those of 0.2.0 are still read.
+
+**Second reader.** Buffers across 180° matched PROJ on three cylindrical projections and on random maps in degrees. A point in a row that a pole cuts short is displaced, as in 0.2.0 (M1).

@@ -12,3 +12,5 @@ and links all ask it. So does a map that wraps, but is a fraction of a column sh
 **Tests.** `test_n4_*`, and the "nearly wrapping" maps of `tests/cluster/test_distances.py`. Its oracle has none of our code, whereas `verify` shared this mistake.
 
 **Cost.** See [K11](bug-k11-nearest-on-the-ellipsoid.md). The table of links of such a map has two more entries in its metadata.
+
+**Second reader.** `enn` and links matched PROJ on random maps up to 500° wide, some mirrored, upside down or in a window. At 720° they still went the long way (M5).

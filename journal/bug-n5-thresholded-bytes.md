@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_n5_*` and `test_a_thresholded_map_with_all_256_values_has_room_for_no_data`.
 
 **Cost.** One more pass over such a chunk.
+
+**Second reader.** Five reclasses of a map with all 256 values, by polygons, buffers and a grid: `run` and `verify` agreed, and so did a map that was classified beforehand, for the two that had one.

@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_n6_*`.
 
 **Cost.** None that we could see.
+
+**Second reader.** Of 100 random small buffers, on and beside a map's edge, the warning named exactly the empty ones.

@@ -12,3 +12,5 @@ A disc's rows weigh by their area, which is zero beyond a pole.
 **Tests.** `test_n7_*` and `test_a_buffer_round_a_pole_is_not_off_a_world_map_and_may_reach_the_antipodes`.
 
 **Cost.** The check now counts towards the time limit for placing regions.
+
+**Second reader.** After 5,000 regions near the edge, those 90% and 15% off the map were named, and one 5% off was not.

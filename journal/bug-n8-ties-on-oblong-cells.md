@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_n8_*`, and the oblong maps of `tests/cluster/test_distances.py`.
 
 **Cost.** A distance on oblong cells may change in its last digit.
+
+**Second reader.** `enn_id` matched exact fractions on 120 random maps with six shapes of cell, such as 0.3 x 0.4 m.

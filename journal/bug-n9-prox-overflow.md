@@ -15,3 +15,5 @@ The `_cv` of a measure that needs metres is marked so.
 **Tests.** `test_n9_*`, `PlanetSums.*`, `test_what_an_unmeasured_map_leaves_out_is_marked` and `test_a_patch_that_covers_the_earth_has_no_fractal_dimension`.
 
 **Cost.** One more byte for each class and measure in a task's answer.
+
+**Second reader.** With islands whose `prox` reaches 4 x 10¹⁸, the mean, deviation, range and median matched NumPy's from the patch table.
