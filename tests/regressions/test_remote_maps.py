@@ -92,3 +92,15 @@ def test_k16_the_gaps_of_a_remote_vrt_are_no_class_whatever_its_name(cli, site):
         results.append(result_or_none(cli, "top.vrt"))
     assert cells_by_class(results[0]) == counts_of(tile, tile)
     assert results[1] is None or cells_by_class(results[1]) == counts_of(tile, tile)
+
+
+@pytest.mark.parametrize("shift", [pytest.param(0, marks=pytest.mark.control), 100])
+def test_v1_each_answer_from_a_bucket_has_the_range_that_was_asked_for(cli, site, monkeypatch, shift):
+    contents, digests = two_versions(cli, site)
+    site.files = {"bucket/map.tif": contents[0]}
+    site.shift = shift  # Its Content-Range says so.
+    for name, value in {"AWS_S3_ENDPOINT": site.url.removeprefix("http://"), "AWS_HTTPS": "NO",
+                        "AWS_VIRTUAL_HOSTING": "FALSE", "AWS_NO_SIGN_REQUEST": "YES"}.items():
+        monkeypatch.setenv(name, value)
+    result = result_or_none(cli, "s3://bucket/map.tif", "--threads", 1)
+    assert (result is None and shift) or result["digest"] == digests[0], f"counted {cells_by_class(result)}"
