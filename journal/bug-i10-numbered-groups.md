@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** "groups that are named by numbers keep their order", `test_earlier_jobs.py`, and the case of I10.
 
 **Cost.** A program that read `group` back as an object now gets the list, as it always did for jobs from the command line.
+
+**Second reader.** Groups named 9 and 3 kept their order through a cancelled job's form, five changes and a reload.

@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** "a class that was left out is set against the rest alone", and the case of I11.
 
 **Cost.** None.
+
+**Second reader.** Classes that were left out by name, by `*` and by a list of groups: held.

@@ -19,3 +19,5 @@ its ending, so that its world file is found; and a GeoPackage's CRS is also read
 and the cases of I12.
 
 **Cost.** One more read of the store to show a job with a long request. A failed job's long options last for `trash_expiry_seconds`.
+
+**Second reader.** A cancelled job with radii, a bbox, groups, contrasts and a convention was restored, changed step by step and reloaded: held.

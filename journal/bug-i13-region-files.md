@@ -12,3 +12,5 @@ text in GeoPackage, `.dbf` and GeoJSON.
 **Tests.** The last three tests of `region_files.spec.ts`, and the cases of I13.
 
 **Cost.** The page holds a second copy of the `.shp` while it reads.
+
+**Second reader.** Deleted rows, heights and measures, and negative 64-bit ids in three formats: held. Times are spelled differently, and only the page keeps all the digits of a shapefile's column that is over 18 wide.

@@ -13,3 +13,5 @@ QGIS show no unit that differs.
 **Tests.** `test_a_table_has_the_units_and_titles_of_its_convention`, "units follow the convention", and the cases of I14.
 
 **Cost.** None.
+
+**Second reader.** The tables of `run`, of `result` with a grid, and of `change` showed no wrong unit.

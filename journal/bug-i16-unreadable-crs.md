@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_a_crs_is_used_or_refused`, and the case of I16.
 
 **Cost.** None.
+
+**Second reader.** Thirteen spellings of a CRS were each used or refused, or got the warning if they were empty.

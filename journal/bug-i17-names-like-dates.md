@@ -16,3 +16,5 @@ names that R or GDAL would round or take for dates", and the cases of I17.
 **Cost.** With geopandas installed, Python reads a file of regions even if `.regions` is never used. `--regions-out` keeps a GeoJSON column as dates only if all are like 2020-01-31, and times as text. A field of dates names regions like `2020-01-31`, where it was `2020/01/31`.
 
 **What failed.** At first `--regions-out` wrote all of a GeoJSON file's dates as text, which `test_region_package.py` caught.
+
+**Second reader.** About 25 sets of names, in Python and R, kept their polygons, apart from names that GDAL reads as JSON lists, which can raise a `TypeError`. GeoJSON lines were still read as dates (Q8), and R now hid GDAL's errors about a file that was cut short (Q1).

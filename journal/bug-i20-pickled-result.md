@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_a_pickled_result_keeps_its_files`, and the case of I20.
 
 **Cost.** The files pass through memory.
+
+**Second reader.** A cluster's results were passed out of and back into forked processes, and a local one was copied deeply: held.

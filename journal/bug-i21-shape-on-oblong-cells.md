@@ -12,3 +12,5 @@ cell's width and height, apart from `cohesion`, which counts faces here. They ar
 **Tests.** "on oblong cells, the shape index is that of the lengths on the ground" in `r/tests`, and the case of I21.
 
 **Cost.** `shape` changes for such jobs.
+
+**Second reader.** On cells of 20 m by 50 m, every patch had the formula's value, also transposed, and the mean and deviation agreed.

@@ -14,3 +14,5 @@ memory. For netCDF and Zarr it is refused, since their coordinates are in the fi
 
 **Cost.** Where the cheap proof fails, as for `change` of two open datasets, each is read twice in Python first. A path costs nothing more.
 A closed VRT or netCDF dataset is now refused, as a closed GeoTIFF was.
+
+**Second reader.** Plain, nested and warped VRTs whose sources were renamed, deleted or left behind held, but for a warped one of over 2²⁷ cells (Q5).

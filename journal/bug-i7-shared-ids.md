@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_polygons_that_share_an_id_stay_apart` in `in_qgis.py`, and the case of I7.
 
 **Cost.** A warning now names a feature by its place, and not by its id.
+
+**Second reader.** Shared ids and names, with a feature without a shape among them, from a file and from a layer: held.

@@ -12,3 +12,5 @@ polygons.
 **Tests.** "buffers are named by their points and radii" and "a cluster takes points with radii" in `r/tests`, and the cases of I8.
 
 **Cost.** None.
+
+**Second reader.** Points with heights, in degrees, from terra and named by numbers gave the same here and on a cluster.

@@ -12,3 +12,5 @@ refused: sf's bounding box in another CRS than the map's, and an option that is 
 **Tests.** "a rectangle with names is read by them" in `r/tests`, `test_every_option.py`, and the case of I9.
 
 **Cost.** The CRS of a bounding box is checked only after the job, when R learns the map's.
+
+**Second reader.** Extents, sf's boxes, data frames and sp's matrix held. The names of a matrix of one row or column were still ignored (Q7).

@@ -12,3 +12,5 @@ another grid is refused.
 **Tests.** `test_earlier_jobs.py`, `web/tests/run_again.spec.ts`, and the cases of K23.
 
 **Cost.** A link with polygons no longer works on a map that was replaced by one on another grid; it asks for the file.
+
+**Second reader.** Polygons and buffers of a job with a small window gave the same as their file in other windows, on another map of that grid and for a density. A shifted map was refused.

@@ -12,3 +12,5 @@ window's numbers, without a warning.
 **Tests.** `test_l1_*` in `tests/regressions/test_forked_clients.py`.
 
 **Cost.** R makes one TLS handshake for each request: about four for a job, and one for each second of waiting.
+
+**Second reader.** Nested forks, threads, results that were handed to other forks, and tables under `mclapply`: held.

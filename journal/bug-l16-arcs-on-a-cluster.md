@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `tests/regressions/test_region_files_on_a_cluster.py`.
 
 **Cost.** R passes such shapes through a temporary file.
+
+**Second reader.** Nested collections, empty shapes, arcs and layers gave the same here and on a cluster. Python sent a shapefile that was cut short, which `run` refuses (Q1).

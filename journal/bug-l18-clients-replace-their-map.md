@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `tests/regressions/test_clients_inputs.py`.
 
 **Cost.** For a map with an sf bbox, R first runs a job of one cell.
+
+**Second reader.** A path and a changed SpatRaster were protected. The file behind a DataArray, or a dataset open for writing, was not (Q6).

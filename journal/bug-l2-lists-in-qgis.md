@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `test_l2_*` in `tests/regressions/test_client_options.py`.
 
 **Cost.** None.
+
+**Second reader.** Of 23 values of odd types, an expression that fails and a flag that is no plain boolean were still dropped (Q9).

@@ -14,3 +14,5 @@ that it uses a log.
 **Tests.** `test_l4_*` in `tests/regressions/test_page_region_files.py`.
 
 **Cost.** A GeoPackage that was left in that mode must be exported again for the page, even if its log is empty. Nothing in the file tells the two apart.
+
+**Second reader.** A GeoPackage with a compound CRS and GeoJSON in EPSG:4979 gave the command line's regions.

@@ -13,3 +13,5 @@ not repeat, and a name that does is refused.
 **Tests.** `test_l5_*` in `tests/regressions/test_page_region_files.py`.
 
 **Cost.** A shapefile with text in a code page of DOS, which browsers lack, is refused.
+
+**Second reader.** Shift JIS, Latin-2 and UTF-8 gave the command line's names. `OEM 866` was refused, and for `ANSI 1252` only the page had the right letters.

@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `test_l6_*` in `tests/regressions/test_client_options.py`.
 
 **Cost.** None.
+
+**Second reader.** Series, data frames and matrices were read rightly or refused. A key that raw JSON repeats still lost its first value (Q10).

@@ -13,3 +13,5 @@ outages. The result held a lambda.
 **Tests.** `test_l7_*` in `tests/regressions/test_client_options.py`.
 
 **Cost.** A pickled result from a cluster holds the token, since it fetches its tables later. The guide says so.
+
+**Second reader.** Five awkward names of fields, a NaN and pickled errors, here and on a cluster: held.

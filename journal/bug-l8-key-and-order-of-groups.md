@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `test_l8_*` in `tests/regressions/test_client_options.py`.
 
 **Cost.** None.
+
+**Second reader.** A key was used again with numbered groups in the same order, as a list, and reversed. Only the last was refused.
