@@ -2,7 +2,7 @@
 
 Found by a tester who checked the promises on a cluster under load.
 
-**How it showed.** One control node could not write to the store, and was sent five small jobs a second. All its jobs stayed pending beside two healthy nodes.
+**How it showed.** One control node could not write results to the store, and was sent five small jobs a second. All its jobs stayed pending beside two healthy nodes.
 
 **Cause.** Such a node gives its jobs away by stopping its heartbeats. But it still accepts jobs, and each new one counted as a sign of life for all the older ones.
 

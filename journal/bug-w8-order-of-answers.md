@@ -8,6 +8,8 @@ Found by an outside reviewer of 0.2.0.
 
 **Fix.** It merges only the answers up to the first that is missing, so every attempt does the same steps. The fallback from an early merge also takes that merge's bytes off the meter, and answers are no longer copied for each step.
 
+**A sibling,** found while testing this: a busy driver cuts jobs into fewer and larger leaves, so the third of four equal jobs failed as too large. Such a job is now computed again with the usual leaves, and only that verdict counts.
+
 **Tests.** `test_w8_` in `tests/regressions/test_job_memory.py`.
 
 **Cost.** If an early part is the last to answer, the merges after it wait for it, where they used to overlap with it.

@@ -33,12 +33,13 @@ constinit thread_local bool has_hard_limit = false;
 constinit thread_local bool was_refused = false;
 constinit thread_local bool was_too_large = false;  // Even for a worker that runs nothing else.
 
+constexpr std::string_view too_large_opening = "One task of this job needs more than";
+
 tl::unexpected<Error> too_large(uint64_t limit_bytes) {
   return fail(Problem::bad_input,
-              "One task of this job needs more than {} MiB of memory; use fewer regions, merge "
-              "classes with --reclass, leave out medians, choose a smaller --window, or ask an "
-              "admin to raise task_memory_bytes.",
-              limit_bytes >> 20);
+              "{} {} MiB of memory; use fewer regions, merge classes with --reclass, leave out "
+              "medians, choose a smaller --window, or ask an admin to raise task_memory_bytes.",
+              too_large_opening, limit_bytes >> 20);
 }
 
 bool may_be_refused(const MemoryMeter* meter) {
@@ -167,6 +168,14 @@ void limit_memory_of_all_tasks(uint64_t bytes) {
   limit_of_all_bytes = bytes;
 }
 
+uint64_t limit_of_all_tasks_bytes() {
+  return limit_of_all_bytes;
+}
+
+bool are_tasks_past_their_limit() {
+  return held_by_all_bytes > limit_of_all_bytes;
+}
+
 bool has_room_for_more_tasks() {
   return held_by_all_bytes < limit_of_all_bytes / 2;
 }
@@ -179,6 +188,10 @@ tl::unexpected<Error> short_of_room() {
 
 bool is_short_of_room(const Error& error) {
   return error.message == short_of_room().value().message;
+}
+
+bool is_past_task_limit(const Error& error) {
+  return error.message.starts_with(too_large_opening);
 }
 
 Result<> check_memory_limit() {

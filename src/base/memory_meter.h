@@ -43,12 +43,18 @@ struct MemoryMeter {
 // For all the meters of this process together. There is no limit at first.
 void limit_memory_of_all_tasks(uint64_t bytes);
 
-// Whether they hold less than half of that.
+[[nodiscard]] uint64_t limit_of_all_tasks_bytes();
+
+// Whether they hold less than half of that, and whether more than all of it.
 [[nodiscard]] bool has_room_for_more_tasks();
+[[nodiscard]] bool are_tasks_past_their_limit();
 
 // The error of work that has to make room.
 [[nodiscard]] tl::unexpected<Error> short_of_room();
 [[nodiscard]] bool is_short_of_room(const Error& error);
+
+// Whether it is the error of work that passed its own limit.
+[[nodiscard]] bool is_past_task_limit(const Error& error);
 
 // While it lives, its thread counts for `meter` and no other.
 class MeteredMemory {

@@ -1,11 +1,10 @@
 #include "cluster/driver.h"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <bit>
 #include <cmath>
 
-#include "cluster/working_for.h"
+#include "base/working_for.h"
 
 namespace patchcensus {
 namespace {
@@ -20,6 +19,18 @@ void add_effort(Json& run, const Effort& effort, const std::vector<PartRecord>& 
   run["cache_bytes_read"] = effort.cache_bytes;
   run["largest_summary_bytes"] = effort.largest_answer_bytes;
   for (const PartRecord& part : timeline) run["timeline"].push_back(to_json(part));
+}
+
+// An outcome is held until the store has it, which may take minutes.
+Result<Outcome> measured_conclusion(const Workload& workload, const std::string& answer) {
+  const auto meter = std::make_shared<MemoryMeter>();
+  Result<Outcome> outcome = [&] {
+    const MeteredMemory metered_memory(*meter);
+    return workload.conclude(answer);
+  }();
+  meter->part.set(meter->held_bytes);
+  if (outcome) outcome->meters.push_back(meter);
+  return outcome;
 }
 
 double progress_with(double of_earlier_passes, const Lead& root) {
@@ -41,7 +52,7 @@ Driver::Driver(Runtime& runtime, DriverSettings settings)
 }
 
 void Driver::start(const Order& order, std::function<void(Result<Outcome>)> done) {
-  const bool found_driver_busy = !order.urgent && is_busy();
+  const bool found_driver_busy = !order.urgent && !order.needs_usual_leaves && is_busy();
   Drive drive{order, std::move(done), found_driver_busy, runtime_.loop.now()};
   drive.order.flow = flow_for(order);
   jobs_[order.job_id] = std::make_shared<Drive>(std::move(drive));
@@ -118,6 +129,7 @@ void Driver::resume_jobs_that_await_memory() {
   }
   std::ranges::stable_sort(waiting, {}, &Drive::started);
   const bool is_first_place_free =
+      outcome_of_first_.expired() &&
       std::ranges::none_of(jobs_, [](const auto& job) { return job.second->goes_first; });
   const auto next = std::ranges::find_if(waiting, [&](const Drive* drive) {
     const Duration waited = runtime_.loop.now() - drive->awaits_memory_since.value();
@@ -259,9 +271,10 @@ void Driver::on_root_failure(Drive& drive, const Error& error) {
                  drive.order.job_id);
     ++drive.times_refused_memory;
     drive.awaits_memory_since = runtime_.loop.now();
-    drive.root.reset();
-    // Each thread has a heap of its own, and the next root cannot use what is free in another's.
-    return runtime_.loop.offload([] { malloc_trim(0); }, [] {});
+    return drive.root.reset();
+  }
+  if (drive.found_driver_busy && is_past_task_limit(error)) {
+    return finish(drive, fail(Error{Problem::overloaded, error.message}));
   }
   const bool is_of_merge =
       error.problem == Problem::failed && drive.root->workload() && !drive.root->has_given_up();
@@ -275,23 +288,32 @@ void Driver::conclude(const std::shared_ptr<Drive>& drive,
                       const std::shared_ptr<const Product>& product) {
   drive->concluding = true;
   const auto work = for_job(drive->order.job_id, [workload = drive->root->workload(), product] {
-    return workload->conclude(product->bytes);
+    return measured_conclusion(*workload, product->bytes);
   });
-  drive->conclusion = runtime_.steps.offload(
-      drive->order.user, work,
-      [this, weak = std::weak_ptr(drive), hangs = drive->hangs, product](auto outcome) {
-        const auto same = weak.lock();
-        if (!same || same->hangs != hangs) return;
-        same->conclusion.reset();
-        const auto stuck_since = std::exchange(same->stuck_since, {});
-        if (outcome) return end_pass(*same, std::move(*outcome), product->effort);
-        if (!is_outage(outcome.error())) return finish(*same, std::move(outcome));
-        same->stuck_since = stuck_since.value_or(runtime_.loop.now());
-        same->waiting_for = outcome.error().message;
-        runtime_.loop.after(timing::own_retry_after, [this, weak, product] {
-          if (const auto still = weak.lock()) conclude(still, product);
-        });
-      });
+  const auto begin = [=, this, weak = std::weak_ptr(drive)](const MergeQueue::Leave& leave) {
+    const auto waiting = weak.lock();
+    if (!waiting) return leave();
+    const auto end = [=, this, hangs = waiting->hangs](Result<Outcome> outcome) {
+      const auto same = weak.lock();
+      if (same && same->hangs == hangs) on_conclusion(same, product, std::move(outcome));
+      leave();
+    };
+    waiting->conclusion = runtime_.steps.offload(waiting->order.user, work, end, leave);
+  };
+  runtime_.merges.enter(product->bytes.size(), begin);
+}
+
+void Driver::on_conclusion(const std::shared_ptr<Drive>& drive,
+                           const std::shared_ptr<const Product>& product, Result<Outcome> outcome) {
+  drive->conclusion.reset();
+  const auto stuck_since = std::exchange(drive->stuck_since, {});
+  if (outcome) return end_pass(*drive, std::move(*outcome), product->effort);
+  if (!is_outage(outcome.error())) return finish(*drive, std::move(outcome));
+  drive->stuck_since = stuck_since.value_or(runtime_.loop.now());
+  drive->waiting_for = outcome.error().message;
+  runtime_.loop.after(timing::own_retry_after, [this, weak = std::weak_ptr(drive), product] {
+    if (const auto still = weak.lock()) conclude(still, product);
+  });
 }
 
 void Driver::end_pass(Drive& drive, Outcome outcome, const Effort& effort) {
@@ -309,6 +331,7 @@ void Driver::end_pass(Drive& drive, Outcome outcome, const Effort& effort) {
     drive.root.reset();
     return place_jobs();
   }
+  if (drive.goes_first) outcome_of_first_ = drive.outcome.meters.back();
   add_effort(drive.outcome.document["run"], drive.effort, drive.timeline);
   finish(drive, std::move(drive.outcome));
 }

@@ -89,6 +89,8 @@ class Driver final : public Runner, public EngineListener {
   [[nodiscard]] size_t workers_on(Lane lane) const;
   void on_root_failure(Drive& drive, const Error& error);
   void conclude(const std::shared_ptr<Drive>& drive, const std::shared_ptr<const Product>& product);
+  void on_conclusion(const std::shared_ptr<Drive>& drive,
+                     const std::shared_ptr<const Product>& product, Result<Outcome> outcome);
   void end_pass(Drive& drive, Outcome outcome, const Effort& effort);
   void finish(const Drive& drive, Result<Outcome> outcome);
 
@@ -96,6 +98,9 @@ class Driver final : public Runner, public EngineListener {
   DriverSettings settings_;
   Leads leads_;
   std::map<std::string, std::shared_ptr<Drive>> jobs_;
+
+  // A job that went first in memory keeps that place until its outcome has been stored.
+  std::weak_ptr<const MemoryMeter> outcome_of_first_;
 
   // For each lane that is up, when each worker was last heard on it.
   std::map<Lane, std::map<std::string, Instant>> workers_;

@@ -55,7 +55,7 @@ struct MemoryBudget {
   [[nodiscard]] constexpr uint64_t root_bytes() const { return 2 * task_bytes; }
 
   // Of one control node. One root may hold `root_bytes` of answers, and as much again of merges.
-  [[nodiscard]] constexpr uint64_t all_roots_bytes() const { return 3 * root_bytes(); }
+  [[nodiscard]] constexpr uint64_t all_roots_bytes() const { return 2 * root_bytes(); }
 
   // A process that computes for one job needs no more than this: what the job may hold, and room
   // for the process's own buffers. By default these are 512 MiB a core, and 2 GiB.

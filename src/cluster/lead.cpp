@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <numeric>
 
-#include "cluster/working_for.h"
+#include "base/working_for.h"
 #include "exec/within_memory.h"
 
 namespace patchcensus {
@@ -31,34 +31,47 @@ Lead::Lead(Runtime& runtime, Lane lane, uint64_t id, Order order, PlanSettings p
   answers_meter_.limit_bytes = meter_->limit_bytes = runtime.workloads.task_memory_bytes();
 }
 
-// `then` is not called if the lead has been called off meanwhile.
+// Runs a step that decodes so many bytes of answers, when it is its turn. `then` is not called if
+// the lead has been called off meanwhile.
+//
+// A root waits for no memory while it holds some. It ends, and its driver starts it again later.
 template <class Work, class Then>
-void Lead::compute(const Work& work, const Then& then) {
+void Lead::compute(uint64_t answer_bytes, const Work& work, const Then& then) {
   const auto metered_work = [meter = meter_, work, is_import = order_.map_folders.empty()] {
     const MeteredMemory metered_memory(*meter);
     const NoMemoryCeiling for_gdal(is_import);
     return unless_refused_memory(work);
   };
-  step_ = runtime_.steps.offload(order_.user, for_job(order_.job_id, metered_work),
-                                 [this, self = weak_from_this(), then](auto got) {
-                                   const auto alive = self.lock();
-                                   if (!alive) return;
-                                   step_.reset();
-                                   // A root waits for no memory while it holds some. Its driver
-                                   // starts it again later.
-                                   const Result<> fits = got ? Result<>() : fail(got.error());
-                                   if (!branch_ && must_make_room(fits))
-                                     return finish(short_of_room());
-                                   then(std::move(got));
-                                 });
+  const auto on_end = [this, then](auto got) {
+    step_.reset();
+    if (!branch_ && !got && is_short_of_room(got.error())) return finish(short_of_room());
+    meter_->part.set(meter_->held_bytes);
+    then(std::move(got));
+  };
+  waits_to_merge_ = true;
+  runtime_.merges.enter(answer_bytes, [=, this, self = weak_from_this()](MergeQueue::Leave leave) {
+    const auto alive = self.lock();
+    if (!alive || !done_) return leave();
+    waits_to_merge_ = false;
+    if (!branch_ && runtime_.merges.is_large(answer_bytes) && are_tasks_past_their_limit() &&
+        !meter_->goes_first) {
+      finish(short_of_room());
+      return leave();
+    }
+    const auto end = [self, on_end, leave](auto got) {
+      if (const auto lead = self.lock()) on_end(std::move(got));
+      leave();
+    };
+    step_ = runtime_.steps.offload(order_.user, for_job(order_.job_id, metered_work), end, leave);
+  });
 }
 
 // Runs a blocking step of the lead's own until it succeeds. The root waits out an
 // outage. Any other lead soon gives its branch back, as another worker may fare better.
 template <class Work, class Then>
-void Lead::persist(const Work& work, const Then& then, uint32_t tries,
+void Lead::persist(uint64_t answer_bytes, const Work& work, const Then& then, uint32_t tries,
                    const FailureCount& failures) {
-  compute(work, [this, work, then, tries, failures](auto got) {
+  compute(answer_bytes, work, [=, this](auto got) {
     own_wait_ = got ? "" : got.error().message;
     stuck_since_ = got ? std::nullopt : std::optional(stuck_since_.value_or(runtime_.loop.now()));
     if (got) return then(std::move(*got));
@@ -66,7 +79,7 @@ void Lead::persist(const Work& work, const Then& then, uint32_t tries,
     if (branch_ ? tries >= failures_to_give_up : more.add(got.error()))
       return finish(fail(got.error()));
     runtime_.loop.after(timing::own_retry_after, [=, this, self = weak_from_this()] {
-      if (!self.expired()) persist(work, then, tries + 1, more);
+      if (!self.expired()) persist(answer_bytes, work, then, tries + 1, more);
     });
   });
 }
@@ -75,24 +88,28 @@ void Lead::start(std::string attachment) {
   const auto scope =
       branch_ ? std::make_shared<const TaskScope>(TaskScope{branch_->rect, std::move(attachment)})
               : nullptr;
-  persist(
-      [&workloads = runtime_.workloads, order = order_, plan = plan_, branch = branch_,
-       scope]() -> Result<Layout> {
-        TRY_ASSIGN(auto workload, workloads.open(order, plan, scope.get()));
-        const WorkArea work_area = workload->work_area(plan);
-        const Plan cuts(work_area, plan);
-        auto parts = cuts.parts_of(branch.value_or(cuts.root()));
-        TRY(workload->prepare(parts));
-        TRY_ASSIGN(auto attachments, workload->attachments(parts));
-        attachments.resize(parts.size());
-        auto early = workload->merge_early(parts);
-        return Layout{std::move(workload),    work_area.bounds,      std::move(parts),
-                      std::move(attachments), work_area.needs_cache, std::move(early)};
-      },
-      [this](Layout layout) { publish_parts(std::move(layout)); });
+  persist(/*answer_bytes=*/0,
+          [&workloads = runtime_.workloads, order = order_, plan = plan_, branch = branch_,
+           scope]() -> Result<Layout> {
+            TRY_ASSIGN(auto workload, workloads.open(order, plan, scope.get()));
+            const WorkArea work_area = workload->work_area(plan);
+            const Plan cuts(work_area, plan);
+            auto parts = cuts.parts_of(branch.value_or(cuts.root()));
+            TRY(workload->prepare(parts));
+            TRY_ASSIGN(auto attachments, workload->attachments(parts));
+            attachments.resize(parts.size());
+            auto early = workload->merge_early(parts);
+            return Layout{std::move(workload),    work_area.bounds,      std::move(parts),
+                          std::move(attachments), work_area.needs_cache, std::move(early)};
+          },
+          [this](Layout layout) { publish_parts(std::move(layout)); });
 }
 
 void Lead::publish_parts(Layout layout) {
+  if (const Result<> fits = meter_->check(); !branch_ && !fits && is_short_of_room(fits.error())) {
+    return finish(short_of_room());
+  }
+  bytes_before_merging_ = meter_->held_bytes;
   layout_ = std::move(layout);
   started_ = tick_due_ = runtime_.loop.now();
   answers_ = std::make_shared<std::vector<std::string>>(layout_.parts.size());
@@ -114,7 +131,8 @@ void Lead::publish_parts(Layout layout) {
   if (!step) return;
   is_busy_meanwhile_ = true;
   // The workload is captured so that it outlives the step, should we be called off meanwhile.
-  persist([workload = layout_.workload, step] { return step().map([] { return true; }); },
+  persist(/*answer_bytes=*/0,
+          [workload = layout_.workload, step] { return step().map([] { return true; }); },
           [this](bool /*is_done*/) {
             is_busy_meanwhile_ = false;
             merge_what_is_ready();
@@ -153,6 +171,7 @@ void Lead::publish(uint32_t part, Slot::Publish where) {
                 branch.leaves,
                 where == home         ? "published"
                 : where == home_again ? "published again"
+                : where == next_pool  ? "published for the next pool"
                                       : "published as spare",
                 slot.retries());
   const bool is_copy = where != home || slot.retries() > 0;
@@ -173,7 +192,8 @@ void Lead::publish(uint32_t part, Slot::Publish where) {
     task.owners = runtime_.members_of(pool);
   // Every worker pulls the urgent queues, and a lost urgent leaf must not wait for an idle one.
   const bool is_spare = (where == spare || where == spare_and_busy) && !order_.urgent;
-  runtime_.engine.enqueue(lane_, is_spare ? spare_queue : queue_of(part), encode(task));
+  const Queue queue = queue_of(part, where == next_pool ? slot.pools_tried() : 0);
+  runtime_.engine.enqueue(lane_, is_spare ? spare_queue : queue, encode(task));
   if (is_spare && where == spare_and_busy) {
     runtime_.engine.enqueue(lane_, queue_of(part, slot.pools_to_skip()), encode(task));
   }
@@ -283,7 +303,7 @@ void Lead::update_sibling_times() {
 // Answers are merged in the order of the parts, as combine() does it. Otherwise those that wait for
 // a neighbour would be held decoded, and their order would decide whether the job fits in memory.
 void Lead::merge_arrivals() {
-  if (is_computing()) return;
+  if (is_computing() || waits_to_merge_) return;
   const size_t first = parts_merged_;
   while (parts_merged_ < slots_.size() && slots_[parts_merged_].is_filled()) ++parts_merged_;
   if (parts_merged_ == first) return;
@@ -297,21 +317,37 @@ void Lead::merge_arrivals() {
       return is_last ? early->finish() : Product{};
     });
   };
-  compute(work, [this, is_last](Result<Product> product) {
-    if (!product && is_outage(product.error())) {
-      layout_.early = nullptr;  // It cannot be resumed, but combine() can be tried again.
-      meter_->held_bytes = bytes_before_merging_;  // No meter counts what this thread frees.
-      meter_->part.set(bytes_before_merging_);
-      return merge_what_is_ready();
-    }
+  const uint64_t bytes = bytes_of_answers(parts_merged_) - bytes_of_answers(first);
+  compute(bytes, work, [this, is_last](Result<Product> product) {
+    if (!product && is_outage(product.error())) return give_up_early_merge();
     if (!product) return finish(std::move(product));
     effort_ += product->effort;
-    is_last ? finish(Product{std::move(product->bytes), effort_}) : merge_arrivals();
+    if (is_last) return finish(Product{std::move(product->bytes), effort_});
+    // Leads that held their merges while they waited left no room for the leaves that they wait
+    // for.
+    const bool is_in_the_way =
+        !has_room_for_more_tasks() && runtime_.merges.is_large(bytes_of_answers(parts_merged_));
+    is_in_the_way ? give_up_early_merge() : merge_arrivals();
   });
+}
+
+// The answers stay, which take far less, and combine() merges them once they are all there.
+void Lead::give_up_early_merge() {
+  layout_.early = nullptr;
+  meter_->held_bytes = bytes_before_merging_;  // No meter counts what this thread frees.
+  meter_->part.set(bytes_before_merging_);
+  merge_what_is_ready();
+}
+
+uint64_t Lead::bytes_of_answers(size_t end) const {
+  uint64_t bytes = 0;
+  for (size_t part = 0; part < end; ++part) bytes += (*answers_)[part].size();
+  return bytes;
 }
 
 void Lead::combine() {
   persist(
+      bytes_of_answers(slots_.size()),
       [workload = layout_.workload, parts = layout_.parts, answers = answers_] {
         return metered([&] { return workload->combine(parts, *answers); });
       },
@@ -321,19 +357,13 @@ void Lead::combine() {
       });
 }
 
-// A step may be spared while it runs, but a root that then waits for answers must not keep that
-// memory.
-bool Lead::must_make_room(const Result<>& step) {
-  const bool has_all = !slots_.empty() && run_times_.size() == slots_.size();
-  const Result<> fits = step && !has_all ? meter_->check() : step;
-  return !fits && is_short_of_room(fits.error());
-}
-
 void Lead::finish(Result<Product> outcome) {
-  if (outcome && !branch_) {
-    // The driver now decodes the whole answer, which takes about as much as the merge did.
+  if (outcome) {
+    // A root lives on while its answer is concluded.
     layout_.early = nullptr;
-    meter_->part.set(meter_->peak_bytes);
+    answers_.reset();
+    meter_->part.set(bytes_before_merging_);
+    answers_meter_.part.set(std::ssize(outcome->bytes));
   }
   if (const Done done = std::exchange(done_, {})) done(std::move(outcome));
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "analyses/workloads.h"
+#include "cluster/merge_queue.h"
 #include "cluster/messages.h"
 #include "cluster/slot.h"
 #include "engine/engine.h"
@@ -17,6 +18,9 @@ struct Runtime {
   std::string address;  // New each time the process starts, so nothing old can reach it.
 
   HangWatch steps{loop};  // All that may read the store is offloaded through this.
+
+  // Merges that run get one half of the limit on memory, and those that wait for answers the other.
+  MergeQueue merges{limit_of_all_tasks_bytes() / 2, workloads.task_memory_bytes()};
 
   std::set<Lane> lanes_up;
 
@@ -84,9 +88,9 @@ class Lead : public std::enable_shared_from_this<Lead> {
   };
 
   template <class Work, class Then>
-  void compute(const Work& work, const Then& then);
+  void compute(uint64_t answer_bytes, const Work& work, const Then& then);
   template <class Work, class Then>
-  void persist(const Work& work, const Then& then, uint32_t tries = 1,
+  void persist(uint64_t answer_bytes, const Work& work, const Then& then, uint32_t tries = 1,
                const FailureCount& failures = {});
   void publish_parts(Layout layout);
   void tick();
@@ -99,7 +103,8 @@ class Lead : public std::enable_shared_from_this<Lead> {
   void merge_what_is_ready();
   void combine();
   void merge_arrivals();
-  [[nodiscard]] bool must_make_room(const Result<>& step);
+  void give_up_early_merge();
+  [[nodiscard]] uint64_t bytes_of_answers(size_t end) const;
   void finish(Result<Product> outcome);
   [[nodiscard]] uint64_t cells_of(size_t part) const;
 
@@ -121,7 +126,8 @@ class Lead : public std::enable_shared_from_this<Lead> {
   Effort effort_;
   MemoryMeter answers_meter_;
   std::shared_ptr<MemoryMeter> meter_;  // Of its own steps, which run one at a time.
-  bool is_busy_meanwhile_ = false;      // With Workload::step_beside_the_parts.
+  bool waits_to_merge_ = false;
+  bool is_busy_meanwhile_ = false;  // With Workload::step_beside_the_parts.
   std::string own_wait_;
   std::optional<Instant> stuck_since_;
   std::shared_ptr<HangWatch::Step> step_;

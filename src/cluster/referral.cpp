@@ -1,6 +1,6 @@
 #include "cluster/referral.h"
 
-#include "cluster/working_for.h"
+#include "base/working_for.h"
 
 namespace patchcensus {
 namespace {

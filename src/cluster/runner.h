@@ -77,7 +77,8 @@ class Runner {
   virtual ~Runner() = default;
 
   // Calls `done` once, later, unless stopped. An error is final and says why the job must fail:
-  // while workers, lanes or the store are merely absent, the runner waits.
+  // while workers, lanes or the store are merely absent, the runner waits. Problem::overloaded
+  // alone is not final: the job may fit in memory with Order::needs_usual_leaves.
   virtual void start(const Order& order, std::function<void(Result<Outcome>)> done) = 0;
   virtual void stop(const std::string& job_id) = 0;
 

@@ -18,12 +18,17 @@ Slot::Publish Slot::review(Instant now, const std::optional<SiblingTimes>& sibli
 }
 
 // If a worker of the pool has lost the store, the others may have too. That attempt then goes to
-// the spare queue first.
+// the spare queue first. If the outages go on, the pools take turns. Spare copies are then held
+// back, since workers that fail at once are always idle, and would take them all.
 Slot::Publish Slot::publish_attempt(Instant now) {
   publish_at_.reset();
   referred_.reset();
   published_ = now;
   is_repeated_ = false;
+  if (is_leaf_ && outages_ > timing::outages_in_own_pool) {
+    spare_copies_ = timing::copies_for_idle_workers_only;
+    return Publish::next_pool;
+  }
   spare_copies_ = needs_cache_ && std::exchange(pool_lacks_store_, false) ? 1 : 0;
   return spare_copies_ > 0 ? Publish::spare : Publish::home;
 }
@@ -212,6 +217,7 @@ void Slot::on_failure(const Failure& failure, Instant now) {
   if (is_outage(failure.error)) {
     note_fault(failure.error.message, now);
     pool_lacks_store_ = true;
+    ++outages_;
     return;
   }
   if (failure.is_final || failures_.add(failure.error, failure.worker)) hopeless_ = failure.error;

@@ -23,7 +23,7 @@ struct SiblingTimes {
 class Slot {
  public:
   // A task's home is its pool's queue, or one that all workers pull.
-  enum class Publish { no, home, home_again, spare, spare_and_busy };
+  enum class Publish { no, home, home_again, next_pool, spare, spare_and_busy };
 
   Slot(bool is_leaf, bool needs_cache, uint64_t job_hash, Instant now)
       : is_leaf_(is_leaf), needs_cache_(needs_cache), job_hash_(job_hash), publish_at_(now) {}
@@ -58,6 +58,9 @@ class Slot {
   [[nodiscard]] uint32_t pools_to_skip() const {
     return spare_copies_ - timing::copies_for_idle_workers_only - (retries_ > 0 ? 0 : 1);
   }
+
+  // The same for an attempt that goes to the next pool.
+  [[nodiscard]] uint32_t pools_tried() const { return outages_ - timing::outages_in_own_pool; }
 
   [[nodiscard]] const std::optional<Error>& hopeless() const { return hopeless_; }
   [[nodiscard]] uint64_t cells_done() const { return cells_done_; }
@@ -125,7 +128,8 @@ class Slot {
   bool pool_lacks_store_ = false;    // One of its workers has said so.
   uint32_t spare_copies_ = 0;
   uint32_t retries_ = 0;
-  uint32_t deaths_ = 0;  // Presumed. They slow the retries, and never end them.
+  uint32_t outages_ = 0;  // That workers have reported.
+  uint32_t deaths_ = 0;   // Presumed. They slow the retries, and never end them.
 
   uint64_t cells_done_ = 0;
   Instant advanced_;  // When any holder last did, showed life, or was only waiting its turn.

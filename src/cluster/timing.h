@@ -131,6 +131,10 @@ inline constexpr size_t most_workers_per_task = 3;
                             1s * std::clamp(retries / 10, 1U, 15U));
 }
 
+// After more outages than this, a leaf goes to each pool in turn. All the workers of its own may
+// have lost the store or an import's source, as a pool has only three to six.
+inline constexpr uint32_t outages_in_own_pool = 2;
+
 // Two jobs that killed the last worker together came back together, for ever, and neither could be
 // blamed. So after many deaths, each job adds a delay of its own [simulation]. After more than
 // chance explains the delay grows long, so that other jobs find living workers meanwhile. It grows

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/memory_ceiling.h"
+#include "base/working_for.h"
 #include "cluster/pools.h"
-#include "cluster/working_for.h"
 #include "store/circuit_breaker.h"
 
 namespace patchcensus {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/json.h"
+#include "base/memory_meter.h"
 #include "census/region_entries.h"
 #include "outputs/stored_output.h"
 
@@ -24,6 +25,9 @@ struct Order {
   std::string user;
   uint32_t flow = 0;  // Which queues its leaves go to (engine/engine.h). The driver chooses it.
   std::string stamp;  // A store without this (store/stamps.h) is a copy that may lack the inputs.
+
+  // A busy driver makes few and large leaves, unless this is set. Workers are not told of it.
+  bool needs_usual_leaves = false;
 };
 
 struct Outcome {
@@ -36,10 +40,14 @@ struct Outcome {
   // If set, the job goes on with another pass, which is told this. Every task carries it.
   std::optional<std::string> next_pass;
 
+  // On a control node, these count its bytes among those of all roots for as long as it lives.
+  std::vector<std::shared_ptr<const MemoryMeter>> meters;
+
   // A job's outcome is that of all its passes together.
   void add(Outcome later) {
     document.update(later.document, /*merge_objects=*/true);
     std::ranges::move(later.outputs, std::back_inserter(outputs));
+    std::ranges::move(later.meters, std::back_inserter(meters));
     entries = std::move(later.entries);
     next_pass = std::move(later.next_pass);
   }

@@ -74,6 +74,10 @@ Result<> LiveRecords::check_readable(const std::string& key) const {
 void LiveRecords::put(const Entry& entry) {
   undecodable.erase(entry.key);
   if (entry.key == keys::clock) decode_into(clock, entry, *this);
+  if (entry.key == keys::purges) {
+    // It only spares users a wait. If it is damaged, the next purge replaces it.
+    purges = decode_record<PurgesRecord>(entry).value_or(Stored<PurgesRecord>{{}, entry.revision});
+  }
   with_table_of(*this, entry.key, [&](auto& table, const std::string& name) {
     if (!decode_into(table[name], entry, *this)) table.erase(name);
   });
@@ -82,6 +86,7 @@ void LiveRecords::put(const Entry& entry) {
 void LiveRecords::erase(const std::string& key) {
   undecodable.erase(key);
   if (key == keys::clock) clock = {};
+  if (key == keys::purges) purges = {};
   with_table_of(*this, key, [](auto& table, const std::string& name) { table.erase(name); });
 }
 

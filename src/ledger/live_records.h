@@ -21,6 +21,7 @@ struct LiveRecords {
   Table<TrashRecord> trash;
   Table<HeartbeatRecord> heartbeats;
   Stored<ClockRecord> clock;
+  Stored<PurgesRecord> purges;
   uint64_t generation = 0;  // Of the ledger that they were read from.
 
   // The tables lack these, so while there are any, absence from a table proves nothing.

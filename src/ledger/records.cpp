@@ -16,7 +16,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroundUnits, area_m2, length_m,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LonLatGrid, radius_m, flattening, top_deg,
                                                 row_step_deg, col_step_deg)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CellSize, width_m, height_m, known, ground)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Activity, progress, waiting_for, age_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Activity, progress, waiting_for, age_ms,
+                                                source_outage_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BoundMap, name, version, folder)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, id, user, kind, analysis, maps, outputs,
                                                 map_name, request, request_key, request_omits,
@@ -49,6 +50,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Setback, deaths, out_of_memory, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeartbeatRecord, running, parts, setbacks,
                                                 isolating, uses_much_memory, store_silence_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClockRecord, clock_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PurgesRecord, ids)
 
 namespace {
 
@@ -109,5 +111,6 @@ RECORD(ReceiptRecord)
 RECORD(FreedRecord)
 RECORD(HeartbeatRecord)
 RECORD(ClockRecord)
+RECORD(PurgesRecord)
 
 }  // namespace patchcensus

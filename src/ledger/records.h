@@ -195,7 +195,8 @@ struct FreedRecord {
 struct Activity {
   double progress = 0;
   std::string waiting_for;
-  uint64_t age_ms = 0;  // Of this attempt.
+  uint64_t age_ms = 0;            // Of this attempt.
+  uint64_t source_outage_ms = 0;  // For how long this node itself cannot reach an import's source.
 };
 
 // What has gone wrong for a pending job. See control/scheduling/setbacks.h.
@@ -221,6 +222,11 @@ struct HeartbeatRecord {
 // monotonic clock, so no jump of a wall clock can make a result expire early.
 struct ClockRecord {
   uint64_t clock_ms = 0;
+};
+
+// The results and uploads that were purged last, so that every node stops charging for them.
+struct PurgesRecord {
+  std::vector<std::string> ids;
 };
 
 template <class Record>

@@ -17,6 +17,7 @@
 #include "node/control_servers.h"
 #include "node/control_settings.h"
 #include "node/etcd_command.h"
+#include "node/heap_trimming.h"
 #include "node/last_words.h"
 #include "node/logging.h"
 #include "node/membership.h"
@@ -98,6 +99,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   TRY_ASSIGN(const auto engine, open_nats_engine(loop, lanes));
   Workloads workloads(store, {}, config.store, config.settings.memory.root_bytes());
   limit_memory_of_all_tasks(config.settings.memory.all_roots_bytes());
+  trim_heap_as_it_grows(loop, config.settings.memory.root_bytes() / 4);
   Runtime runtime{loop, *engine, workloads, lanes.address};
   Driver driver(runtime, driver_settings(config, node));
   Surroundings surroundings = real_surroundings();

@@ -7,7 +7,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "cluster/working_for.h"
+#include "base/working_for.h"
 
 namespace patchcensus {
 namespace {

@@ -59,6 +59,7 @@ Result<> run_worker_node(const Config& config) {
   confine_gdal();
   raise_open_file_limit();
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
+  raise_open_file_limit();  // Each of its threads may keep connections to the store.
   start_logging(config.name, LogWriter::caller);
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   allow_last_words(400ms);

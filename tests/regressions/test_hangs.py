@@ -201,3 +201,16 @@ def test_w7_one_users_polygons_do_not_make_a_lane_drop_the_tasks_of_others(small
     job = accepted(cluster.request("POST", "/v1/jobs", json={"raster": "small"}, headers=neighbour))
     assert cluster.wait(job)["state"] == "done"
     assert peak_bytes() - before < 100 * MIB
+
+
+def test_w3_nor_is_a_slow_moving_window(small, tmp_path):
+    cluster = small("--set", "job_stall_seconds=3")
+    noise = np.random.default_rng(1).integers(0, 250, (4096, 4096), np.uint8)
+    cluster.run("import", save_in_tiles(tmp_path / "noise.tif", noise), "--name", "noise")
+    job = cluster.submit({"raster": "noise", "kind": "focal", "metric": "area_md", "side": 1001, "stride": 8, "focal": True})
+    eventually(lambda: has_begun(cluster, job))
+    enough = time.monotonic() + 22
+    while time.monotonic() < enough:
+        status = status_of(cluster, job)
+        assert status["state"] != "failed" and "hang" not in status.get("waiting_for", ""), status
+        time.sleep(0.5)

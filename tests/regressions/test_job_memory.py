@@ -1,6 +1,7 @@
 """Legal jobs keep every node within its recommended memory."""
 
 import os
+import resource
 import shutil
 import time
 
@@ -92,3 +93,26 @@ def test_w8_whether_a_job_fits_in_memory_does_not_depend_on_which_parts_are_late
     west_to_east = run(*(range(first, first + 4) for first in range(0, 16, 4)))
     odd_ones_late = run(range(0, 16, 2), range(1, 16, 2))
     assert west_to_east["state"] == odd_ones_late["state"] == "done", odd_ones_late.get("reason")
+
+
+def test_w8_nor_on_how_busy_its_control_node_is(small, tmp_path):
+    cluster = small(*NO_CACHES, "--set", f"task_memory_bytes={48 * MIB}")
+    cells = np.random.default_rng(1).integers(0, 250, (16, 4 * 4096), np.uint8)
+    cluster.run("import", save_in_tiles(tmp_path / "many.tif", cells), "--name", "many")
+    asked = {"raster": "many", "regions": rectangles(5, 4 * 4096, 16), "metrics": ["np"]}
+    for job in [cluster.submit(asked) for _ in range(4)]:  # From the third on, they get larger leaves.
+        status = cluster.wait(job)
+        assert status["state"] == "done", status["reason"]
+
+
+def test_w9_a_worker_may_open_as_many_files_as_its_hard_limit_allows(small):
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    cluster = small()
+    cluster.kill("worker-0")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (512, hard))
+    try:
+        cluster.start("worker-0")
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (soft, hard))
+    assert cluster.wait(cluster.submit_synth())["state"] == "done"
+    assert resource.prlimit(cluster.pids("worker-0")[0], resource.RLIMIT_NOFILE)[0] == hard

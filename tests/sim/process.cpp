@@ -1,6 +1,6 @@
 #include "sim/process.h"
 
-#include "cluster/working_for.h"
+#include "base/working_for.h"
 
 namespace patchcensus::sim {
 

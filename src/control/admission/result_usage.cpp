@@ -71,6 +71,11 @@ void ResultUsage::on_commit(const Transaction& transaction) {
   measure_next();
 }
 
+void ResultUsage::on_poll(const LiveRecords& live) {
+  if (std::exchange(purges_seen_, live.purges.revision) == live.purges.revision) return;
+  for (const std::string& id : live.purges.record.ids) record(id, {});
+}
+
 Result<> ResultUsage::check_room(const std::string& user, const ControlSettings& settings) const {
   const auto used = bytes_by_user_.find(user);
   if (used == bytes_by_user_.end() || used->second < settings.max_result_bytes_per_user) return {};

@@ -4,7 +4,7 @@
 // Each node keeps its own count, from listing each such folder once. A shared counter in the
 // ledger would make every job's end contend with every other's. A node learns of its own large
 // results at once, and of all others from the collector's rounds. So a user can pass the quota by
-// what the other nodes store for them within a round.
+// what the other nodes store for them within a round. Every node learns of a purge at once.
 #pragma once
 
 #include <deque>
@@ -12,7 +12,7 @@
 
 #include "control/garbage/garbage.h"
 #include "control/settings.h"
-#include "ledger/records.h"
+#include "ledger/live_records.h"
 #include "store/store.h"
 
 namespace patchcensus {
@@ -24,6 +24,7 @@ class ResultUsage {
 
   void on_inventory(const Inventory& inventory);
   void on_commit(const Transaction& transaction);
+  void on_poll(const LiveRecords& live);
 
   [[nodiscard]] Result<> check_room(const std::string& user, const ControlSettings& settings) const;
 
@@ -44,6 +45,7 @@ class ResultUsage {
   std::map<std::string, uint64_t> bytes_by_user_;
   std::deque<Suspect> just_ended_;  // These two wait to be measured, in this order.
   std::vector<Suspect> inventoried_;
+  Revision purges_seen_ = absent;
   bool is_measuring_ = false;
 };
 

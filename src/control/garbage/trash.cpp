@@ -137,6 +137,15 @@ void restore_result(Context& context, const NameChange& change, const std::strin
 
 // Gives up the job's uploads and its result. The result is due from the moment that it ended, which
 // also tells it from one that merely expired.
+// A node that misses a purge learns of it once the folder is gone.
+void announce_purge(const LiveRecords& live, std::vector<std::string> ids, Transaction& purging) {
+  constexpr size_t most_ids = 256;
+  std::ranges::copy(live.purges.record.ids, std::back_inserter(ids));
+  ids.resize(std::min(ids.size(), most_ids));
+  purging.conditions.push_back({keys::purges, live.purges.revision});
+  purging.puts.push_back({keys::purges, encode_record(PurgesRecord{std::move(ids)})});
+}
+
 Result<Transaction> purging_result(const LiveRecords& live, const Caller& caller,
                                    const std::string& id, const std::vector<Entry>& found) {
   if (found.empty()) return not_in_trash(id);
@@ -159,6 +168,9 @@ Result<Transaction> purging_result(const LiveRecords& live, const Caller& caller
     job.due_clock_ms = job.ended_clock_ms;
     purging.puts.push_back({keys::ended + id, encode_record(job)});
   }
+  std::vector<std::string> ids = uploads;
+  if (has_result) ids.insert(ids.begin(), id);
+  announce_purge(live, std::move(ids), purging);
   return purging;
 }
 

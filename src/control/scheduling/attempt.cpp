@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 #include "analyses/workloads.h"
 
+#include "base/working_for.h"
 #include "census/report.h"
 #include "cluster/timing.h"
-#include "cluster/working_for.h"
 #include "control/admission/long_requests.h"
 #include "control/scheduling/ending.h"
 #include "control/store_layout.h"
@@ -118,7 +118,8 @@ Order Attempt::order() const {
               .output_folder = result_folder(job.id, name_),
               .regions_key = job.regions_key,
               .user = job.user,
-              .stamp = stamp_};
+              .stamp = stamp_,
+              .needs_usual_leaves = needs_usual_leaves_};
   for (const BoundMap& map : job.maps) order.map_folders.push_back(map.folder);
   return order;
 }
@@ -131,6 +132,9 @@ Activity Attempt::activity() const {
   if (activity.waiting_for.empty() && seems_to_hang()) {
     activity.waiting_for = fmt::format("A step of this job on {} seems to hang; check the store.",
                                        context_.settings.node_name);
+  }
+  if (computing_ && job_.record.kind == JobKind::import) {
+    activity.source_outage_ms = context_.runner.stuck_for(id) / 1ms;
   }
   return activity;
 }
@@ -157,7 +161,7 @@ Duration Attempt::overdue_for() const {
 }
 
 // While the store answers, an import can only be waiting for its source. That is no reason for this
-// node to give up its other jobs.
+// node to give up its other jobs, so its heartbeat offers the import alone to other nodes.
 Duration Attempt::stuck_for() const {
   const Instant now = context_.loop.now();
   if (!computing_) return std::max(now - stuck_since_.value_or(now), overdue_for());
@@ -266,11 +270,13 @@ MapRecord Attempt::imported_map(const Manifest& manifest) const {
 }
 
 // An object also seems missing on a copy of the store that is younger than the job's stamp. So
-// damage must show a second time, after a fresh proof.
+// damage must show a second time, after a fresh proof. Likewise, a job is too large only if it is
+// so with the leaves that it would get on a quiet cluster.
 void Attempt::on_failure(const Error& error) {
-  if (error.problem != Problem::damaged || std::exchange(has_met_damage_, true)) {
-    return end_as_failed(error);
-  }
+  const bool may_pass =
+      (error.problem == Problem::damaged && !std::exchange(has_met_damage_, true)) ||
+      (error.problem == Problem::overloaded && !std::exchange(needs_usual_leaves_, true));
+  if (!may_pass) return end_as_failed(error);
   spdlog::warn("Job {} is computed again: {}", job_.record.id, error.message);
   begin();
 }

@@ -72,6 +72,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   Instant started_;
   bool computing_ = false;
   bool has_met_damage_ = false;
+  bool needs_usual_leaves_ = false;
   FailureCount incomplete_results_;
   std::shared_ptr<const Outcome> result_;
   std::shared_ptr<const Gate::Call> store_call_;

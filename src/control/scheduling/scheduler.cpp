@@ -20,6 +20,7 @@ constexpr size_t store_calls_at_once = 12;
 constexpr size_t spare_store_calls = 4;
 constexpr Duration store_patience = std::chrono::seconds(2);
 constexpr Duration defer_after_being_stuck = std::chrono::minutes(1);
+constexpr Duration source_patience = std::chrono::seconds(3);
 constexpr uint32_t most_patience = 50;
 
 // Parts take some 2 KB a job in each heartbeat, so a job that is over before anyone looks sends
@@ -117,6 +118,16 @@ bool Scheduler::is_kept_from_store(const JobRecord& job) const {
   const Activity* activity = reported_activity(job);
   const std::chrono::milliseconds age(activity ? activity->age_ms : 0);
   return silence >= store_silence_limit * (1 + job.takeovers) && silence >= age - silence;
+}
+
+// The same for an import's source. Nobody knows whether this node can reach it until it has tried,
+// so the patience doubles each time.
+bool Scheduler::is_kept_from_source(const JobRecord& job) const {
+  const Activity* activity = reported_activity(job);
+  if (!activity || activity->source_outage_ms == 0 || lacks_store() || !is_fit()) return false;
+  const std::chrono::milliseconds outage(activity->source_outage_ms);
+  return outage >= source_patience * (int64_t{1} << std::min(job.takeovers, 8U)) &&
+         2 * activity->source_outage_ms >= activity->age_ms;
 }
 
 // An old heartbeat could make this node's next life count our death against a job that we no longer
@@ -319,7 +330,7 @@ std::vector<Contender> Scheduler::candidates(JobKind kind) const {
   for (const auto& [id, job] : context_.live().pending) {
     if (job.record.kind != kind || setbacks_.is_suspect(id)) continue;
     if (is_mine(job.record) || is_orphan(job.record) || is_set_aside(job.record) ||
-        is_kept_from_store(job.record)) {
+        is_kept_from_store(job.record) || is_kept_from_source(job.record)) {
       found.push_back(
           {id, job.record.user, job.created, attempts_.contains(id) || claiming_.contains(id)});
     }

@@ -64,6 +64,7 @@ class Scheduler {
   [[nodiscard]] bool is_orphan(const JobRecord& job) const;
   [[nodiscard]] bool is_set_aside(const JobRecord& job) const;
   [[nodiscard]] bool is_kept_from_store(const JobRecord& job) const;
+  [[nodiscard]] bool is_kept_from_source(const JobRecord& job) const;
   [[nodiscard]] bool lacks_store() const;
   [[nodiscard]] bool is_another_node_isolating() const;
   [[nodiscard]] bool suspect_has_taken_much_memory();

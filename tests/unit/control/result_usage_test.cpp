@@ -39,6 +39,7 @@ TEST_F(CollectorTest, AUserWhoseResultsFillTheirRoomMustGiveOneUp) {
   EXPECT_EQ(purge({.user = "ann"}).error().problem, Problem::denied);
   ASSERT_TRUE(purge(admin));
   EXPECT_TRUE(submit_census(node));
+  EXPECT_TRUE(submit_census(other));
   run_until([&] { return !stored(folder) && has_room(other, admin.user); });
 }
 

@@ -4,7 +4,8 @@
 #include <thread>
 
 #include "base/process_memory.h"
-#include "cluster/working_for.h"
+#include "base/working_for.h"
+#include "net/new_thread.h"
 #include "net/offload_pool.h"
 
 namespace patchcensus {
@@ -30,6 +31,14 @@ size_t recurse(size_t depth) {
 
 TEST(LastWords, AStackOverflowIsHeldAgainstItsJob) {
   EXPECT_EXIT(overflow_a_stack_and_name_the_job(), testing::ExitedWithCode(0), "");
+}
+
+TEST(LastWords, WorkThatMovesToANewThreadStillNamesItsJob) {
+  const WorkingFor working("moved");
+  on_new_thread([] {
+    ASSERT_NE(WorkingFor::job_of_this_thread(), nullptr);
+    EXPECT_EQ(*WorkingFor::job_of_this_thread(), "moved");
+  });
 }
 
 TEST(LastWords, MemoryCountsOnceItIsTouched) {
