@@ -14,4 +14,7 @@ removes its own note, and then looks for the other's. One of the two must see th
 
 **Cost.** One more put and listing in such a repair. If the node dies after its note, the two others wait for it although their disks are good, as they always did once its marks had landed.
 
+**What failed.** A tester of the proof found that the note held two good disks up for ever if its writer then lost its own disk (G9). A node now withdraws its note when it has
+no copy from which it could finish. The test is `test_g9_`.
+
 **Second reader.** Made the put of the new marks fail after the note. The ledger healed if that node kept its disk. If it lost it, two good disks waited for good (G9).

@@ -13,4 +13,7 @@ counts as having lost the store, and the others take over. An import's source is
 
 **Cost.** If every node's rights are wrong, a job waits until its deadline and says why, where it used to fail at once.
 
+**What failed.** A tester of the proof found that one object which may not be deleted now ended every round of the collector (G3), since that looked like an outage.
+The collector now asks the store and the ledger something else, and goes on if they answer. The test is `test_g3_`.
+
 **Second reader.** A job on a map that every node is denied failed at its deadline with the store's reason, and other jobs were not slowed. But one object that may not be deleted stopped the collector (G3).

@@ -39,6 +39,18 @@ A round takes a put, a delete, a listing and a read from each control node. Chan
 common NATS server. Before, one node with the store was enough. The workers' format is 39. A node of 0.2.0 answers no question, so in an upgrade the first
 new control node refuses changes until there is a second.
 
-**What failed.** Two of the simulator's control nodes of three could stay away for good, since its ledger needs no quorum. Jobs now need a majority, so it brings one back after the storm.
+**What failed.** A tester of the proof found these holes in it. Their tests are in `tests/regressions/test_proof_corners.py`.
+
+| Id | How it showed | Cause, and fix |
+|---|---|---|
+| G1 | The bucket failed over to a replica that lagged by one change, and two idle nodes confirmed changes there. | A running node looked only for its own last stamp. Now every round looks for all that the ledger has recorded, which costs a read of the ledger and a listing. |
+| G6 | After a change of ports or two lost disks, the cluster accepted an old copy of its store. | Any new generation voided the recorded stamps. Now only `take-over` does, by an object in the store. Such a repair still happens on the copy, so the real store then needs `restore --from-disk` and `take-over`. |
+| G8 | After a move, the original store was accepted again if its stamps had run ahead. | Any higher number passed for a descendant. Now only a later stamp of the same process does, and each process's last stamp stays while the ledger may need it. |
+| G7 | One read that hung stopped a node's changes for good. | There is one round at a time, and none was ever given up. Now a call that hangs for 15 s fails its round, or its look for another node. |
+| G5 | With 1.5 s for each call to the store, no change was ever confirmed. | A client's wait was 5 s at most. It is now three times the last round, between 5 and 25 s. |
+
+[G2](bug-g2-unmarked-ending.md) and [G4](bug-g4-worker-on-a-replica.md) are still open.
+
+Two of the simulator's control nodes of three could stay away for good, since its ledger needs no quorum. Jobs now need a majority, so it brings one back after the storm.
 
 **Second reader.** Broke it in six ways. An old copy was accepted beneath running nodes (G1), in an automatic repair (G6), and after a move if its stamps had run ahead (G8). A worker on a current replica failed imports (G4), one hung read stopped all proofs (G7), and a store that takes 1.5 s a call confirmed nothing (G5). Restarts on an old copy, and a purge of a full store after a restart, held.

@@ -212,6 +212,7 @@ Result<> take_over_store(const Config& config) {
   Witness former_marks(store, name_of_former_marks(config, former), config.control.size());
   TRY(former_marks.record(witness.marks()));
   TRY(refound_ledger(restored, node, witness));
+  TRY(void_stamps_before(*store, witness.generation()));
   TRY(remove_folder(must_be_best_file(restored)));
   std::this_thread::sleep_for(former_owners_last_steps);
   TRY(witness.refresh());

@@ -106,4 +106,9 @@ Result<> finish_founding(const Config& config, const Witness& witness) {
   return remove_folder(copy.dir);
 }
 
+bool has_unfinished_founding(const Config& config) {
+  std::error_code cause;
+  return fs::exists(with_founding_folder(config).dir, cause) || cause;
+}
+
 }  // namespace patchcensus

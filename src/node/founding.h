@@ -30,4 +30,7 @@ namespace patchcensus {
 // Requires: this node's etcd does not run, and `witness` is fresh.
 [[nodiscard]] Result<> finish_founding(const Config& config, const Witness& witness);
 
+// Without such a copy, no founding that this node began can be finished.
+[[nodiscard]] bool has_unfinished_founding(const Config& config);
+
 }  // namespace patchcensus

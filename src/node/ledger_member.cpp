@@ -224,6 +224,7 @@ Result<> LedgerMember::vouch_for_disk() {
                 config_.name, refreshed.error().message);
   }
   TRY(finish_founding(config_, witness_));
+  if (!has_unfinished_founding(config_)) std::ignore = witness_.withdraw_going_alone(node_);
   TRY(check_for_damage());
   const LogPosition end = end_of_raft_log(ledger_dir(config_));
   auto& mark = marks[node_];

@@ -5,10 +5,13 @@
 #include <cstdio>
 #include <map>
 
+#include "base/text.h"
+
 namespace patchcensus {
 namespace {
 
 const std::string stamps_folder = "ledger/stamps/";
+const std::string void_prefix = stamps_folder + "void_";
 
 }  // namespace
 
@@ -32,6 +35,21 @@ Result<std::vector<Stamp>> list_stamps(Store& store) {
     if (const auto stamp = Stamp::from_key(object.key)) stamps.push_back(*stamp);
   }
   return stamps;
+}
+
+Result<> void_stamps_before(Store& store, uint64_t generation) {
+  return store.put(void_prefix + std::to_string(generation), "");
+}
+
+Result<uint64_t> first_generation_with_stamps(Store& store) {
+  TRY_ASSIGN(const auto objects, store.list(stamps_folder));
+  uint64_t first = 0;
+  for (const ObjectInfo& object : objects) {
+    if (!object.key.starts_with(void_prefix)) continue;
+    first =
+        std::max(first, parse_number<uint64_t>(object.key.substr(void_prefix.size())).value_or(0));
+  }
+  return first;
 }
 
 Result<bool> has_stamp(Store& store, const Stamp& stamp) {

@@ -1,6 +1,8 @@
 // Empty objects by which nodes tell the cluster's store from a copy of it.
 //
 //     ledger/stamps/2_417_5f3a9c0e12b47d68    control node 2, its 417th stamp, and a random number
+//     ledger/stamps/void_1799000000000        the ledger of that generation took this store as it
+//     was
 //
 // A copy has everything that the store had at some moment, and nothing that was put there later.
 // So whoever finds a stamp has the store that it was put in, or a copy of all that came before it.
@@ -20,6 +22,14 @@ struct Stamp {
   uint64_t number = 0;  // Rises with each stamp of this node that a majority has found.
   uint64_t nonce = 0;
 
+  // The nonce's upper half is the same for all stamps of one process. A process writes none to a
+  // store that lacks its last one, so they form one line. Those of two processes may have forked.
+  [[nodiscard]] uint64_t life() const { return nonce >> 32; }
+  [[nodiscard]] bool is_or_follows(const Stamp& other) const {
+    return *this == other ||
+           (node == other.node && life() == other.life() && number > other.number);
+  }
+
   [[nodiscard]] std::string key() const;
 
   // Nothing if it is not a stamp's key.
@@ -29,6 +39,12 @@ struct Stamp {
 };
 
 [[nodiscard]] Result<std::vector<Stamp>> list_stamps(Store& store);
+
+// Only an operator's take-over says that a store will do although it may lack earlier stamps.
+[[nodiscard]] Result<> void_stamps_before(Store& store, uint64_t generation);
+
+// The highest generation that was given to that, or zero.
+[[nodiscard]] Result<uint64_t> first_generation_with_stamps(Store& store);
 
 // Whether this very stamp is there.
 [[nodiscard]] Result<bool> has_stamp(Store& store, const Stamp& stamp);

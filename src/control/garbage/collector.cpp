@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/garbage/tombstones.h"
 #include "ledger/keys.h"
 
 namespace patchcensus {
@@ -132,11 +133,22 @@ void Collector::remove(std::vector<std::string> keys) {
       });
 }
 
-// If the store or the ledger does not answer, the other suspects would fare no better.
+// If the store or the ledger does not answer, the other suspects would fare no better. A store that
+// refuses only this one's objects gives the same error, so we ask it something else.
 void Collector::skip_suspect(const Error& error) {
   warn(error);
-  if (error.problem == Problem::unavailable) suspects_left_ = 0;
-  next_suspect();
+  if (error.problem != Problem::unavailable) return next_suspect();
+  offload_for(
+      context_.loop,
+      [this, generation = generation_]() -> Result<> {
+        TRY(context_.proof().check_ownership(generation));
+        TRY(read_clock_ms(context_.key_value));
+        return {};
+      },
+      [this](const Result<>& answers) {
+        if (!answers) suspects_left_ = 0;
+        next_suspect();
+      });
 }
 
 void Collector::report_and_forget() {

@@ -1,12 +1,17 @@
 #include "control/proof/confirming.h"
 
+#include <algorithm>
+
 namespace patchcensus {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr Duration try_again_for = 1500ms;
-constexpr Duration longest_wait = 5s;
+
+// A client waits for the round that is under way and for its own, so a slow store needs more.
+constexpr Duration least_patience = 5s;
+constexpr Duration most_patience = 25s;
 
 void prove_until(Context& context, Instant last_try, const Reply<>& reply) {
   context.proof().prove([&context, last_try, reply](const Result<std::string>& proven) {
@@ -26,7 +31,9 @@ void prove_for_a_client(Context& context, const Reply<>& reply) {
   };
   prove_until(context, context.loop.now() + try_again_for, reply_once);
   if (!*unused) return;
-  context.loop.after(longest_wait, [&context, reply_once] {
+  const Duration patience =
+      std::clamp(3 * context.proof().usual_time(), least_patience, most_patience);
+  context.loop.after(patience, [&context, reply_once] {
     const std::string doubt = context.proof().doubt();
     reply_once(fail(Error{
         Problem::unavailable,

@@ -30,7 +30,7 @@ Result<bool> agrees_with(Store& store, const StoreQuestion& question) {
 }  // namespace
 
 Peers::Peers(Loop& loop, Engine& engine, Store& store, PeerSettings settings, Hooks hooks)
-    : loop_(loop),
+    : looks_(loop),
       engine_(engine),
       store_(store),
       settings_(std::move(settings)),
@@ -73,8 +73,9 @@ void Peers::on_question(Lane lane, uint32_t asker, const StoreQuestion& question
 void Peers::look(uint32_t asker) {
   const StoreQuestion question = asked_.at(asker).question;
   asked_.at(asker).is_looking = true;
-  offload_for(
-      loop_, [&store = store_, question] { return agrees_with(store, question); },
+  looks_.offload_or(
+      "", [&store = store_, question] { return agrees_with(store, question); },
+      Result<bool>(fail(Problem::unavailable, "It hangs.")),
       [this, asker, question](const Result<bool>& agrees) {
         Asked& asked = asked_.at(asker);
         asked.is_looking = false;

@@ -9,6 +9,7 @@
 #include <map>
 #include <optional>
 
+#include "base/hang_watch.h"
 #include "control/reply.h"
 #include "engine/engine.h"
 #include "store/stamps.h"
@@ -58,7 +59,7 @@ class Peers {
   [[nodiscard]] std::string answer_for(uint32_t asker) const;
   void send_on_all_lanes(const std::string& message);
 
-  Loop& loop_;
+  HangWatch looks_;
   Engine& engine_;
   Store& store_;
   const PeerSettings settings_;

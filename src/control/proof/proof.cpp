@@ -7,6 +7,7 @@ class NoProofNeeded final : public Proof {
  public:
   void prove(Reply<std::string> reply) override { reply(std::string()); }
   [[nodiscard]] bool is_current() const override { return true; }
+  [[nodiscard]] Duration usual_time() const override { return {}; }
   [[nodiscard]] std::string doubt() const override { return ""; }
   [[nodiscard]] bool has_begun() const override { return true; }
   [[nodiscard]] uint64_t generation() const override { return 0; }

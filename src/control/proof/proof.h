@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "base/loop.h"
 #include "control/reply.h"
 
 namespace patchcensus {
@@ -25,6 +26,9 @@ class Proof {
 
   // Whether the last try at a proof succeeded, and the present one is not overdue.
   [[nodiscard]] virtual bool is_current() const = 0;
+
+  // How long the last round of a proof took, if it succeeded.
+  [[nodiscard]] virtual Duration usual_time() const = 0;
 
   // Why the node does not trust its store for now, or an empty string. A store that is only full
   // gives no proof, but is trusted, so that it can be emptied.

@@ -1,6 +1,7 @@
 #include "control/proof/prover.h"
 
 #include <algorithm>
+#include <set>
 
 namespace patchcensus {
 namespace {
@@ -21,6 +22,29 @@ constexpr Duration longest_pause = 500ms;
 // An old stamp stays this long, so that a listing cannot miss both it and its successor.
 constexpr Duration keep_old_stamps_for = 2s;
 constexpr Duration longest_step = 1s;
+
+// The last stamp of an earlier process stays while the ledger may hold one of that process. A few
+// stay longer, in case the ledger goes back a little in a repair.
+std::vector<Stamp> needless(std::vector<Stamp> stamps, const Stamp& kept, bool is_recorded) {
+  constexpr size_t earlier_lives_to_keep = 4;
+  std::erase_if(stamps, [&](const Stamp& each) { return each.node != kept.node; });
+  std::ranges::sort(stamps, std::greater(), &Stamp::number);
+  std::set<uint64_t> earlier_lives;
+  std::vector<Stamp> found;
+  for (const Stamp& stamp : stamps) {
+    if (stamp.number >= kept.number) continue;
+    const bool ends_a_life =
+        stamp.life() != kept.life() && earlier_lives.insert(stamp.life()).second;
+    if (!ends_a_life || (is_recorded && earlier_lives.size() > earlier_lives_to_keep))
+      found.push_back(stamp);
+  }
+  return found;
+}
+
+template <class T = void>
+Result<T> hung() {
+  return fail(Problem::unavailable, "A call to the store hangs on this node; check its mount.");
+}
 
 }  // namespace
 
@@ -44,7 +68,7 @@ void Prover::prove(Reply<std::string> reply) {
 }
 
 bool Prover::is_current() const {
-  return has_proof_ && (!round_ || parts_.loop.now() - round_->began < overdue_after);
+  return has_proof_ && (!round_ || parts_.loop.now() - round_->began < overdue_after + round_time_);
 }
 
 void Prover::on_lane_up(Lane lane) {
@@ -65,27 +89,25 @@ void Prover::want_round() {
 void Prover::begin_round() {
   is_round_wanted_ = is_round_planned_ = false;
   round_ = Round{.began = parts_.loop.now(), .replies = std::exchange(waiting_, {})};
-  offload_for(
-      parts_.loop,
-      [this, id = ++question_id_, nonce = parts_.random(), is_in_doubt = !doubt_.empty()] {
-        return prepare(id, nonce, is_in_doubt);
-      },
+  calls_.offload_or(
+      "",
+      [this, id = ++question_id_, nonce = (life_ << 32) | (parts_.random() >> 32),
+       is_in_doubt = !doubt_.empty()] { return prepare(id, nonce, is_in_doubt); },
+      hung<Prepared>(),
       [this](const Result<Prepared>& prepared) {
         prepared ? on_prepared(*prepared) : end_round(fail(prepared.error()));
       });
 }
 
 // A stamp that no majority found is removed, and its number is used again. Otherwise a node on a
-// copy would make that copy look ever newer to the workers that share it.
+// copy would make that copy look ever newer to the nodes that share it. For the same reason, none
+// is written to a store that lacks our last one.
 Result<Prover::Prepared> Prover::prepare(uint64_t id, uint64_t nonce, bool is_in_doubt) {
   Store& store = parts_.store;
-  if (last_written_ && last_written_ != last_proven_)
-    std::ignore = store.remove(last_written_->key());
-  last_written_.reset();
-  if (is_in_doubt) {
-    TRY(stamped_.check_recorded_stamps());
-    TRY(stamped_.check_own_stamp());
-  }
+  if (const auto unproven = exchange_last_written(std::nullopt))
+    std::ignore = store.remove(unproven->key());
+  if (is_in_doubt || !stamped_.newest()) TRY(stamped_.check_recorded_stamps());
+  TRY(stamped_.check_own_stamp());
   Prepared prepared{.question = {id}, .generation = generation()};
   Stamp stamp{node_, 0, nonce};
   if (const auto newest = stamped_.newest()) {
@@ -94,7 +116,7 @@ Result<Prover::Prepared> Prover::prepare(uint64_t id, uint64_t nonce, bool is_in
     TRY_ASSIGN(const auto stamps, list_stamps(store));
     stamp.number = highest_number(stamps, node_) + 1;
   }
-  last_written_ = stamp;
+  std::ignore = exchange_last_written(stamp);
   if (const auto written = store.put(stamp.key(), ""); written) {
     prepared.question.stamp = stamp;
   } else {
@@ -106,8 +128,12 @@ Result<Prover::Prepared> Prover::prepare(uint64_t id, uint64_t nonce, bool is_in
   return prepared;
 }
 
-Result<> Prover::check_own_side(const Prepared& prepared) {
-  TRY(stamped_.check_own_stamp());
+std::optional<Stamp> Prover::exchange_last_written(const std::optional<Stamp>& stamp) {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(last_written_, stamp);
+}
+
+Result<> Prover::check_marks(const Prepared& prepared) {
   if (prepared.question.stamp) TRY(parts_.ledger.wait_until_marked());
   return parts_.ledger.check_ownership(prepared.generation);
 }
@@ -115,13 +141,17 @@ Result<> Prover::check_own_side(const Prepared& prepared) {
 void Prover::on_prepared(const Prepared& prepared) {
   round_->prepared = prepared;
   round_->asked = parts_.loop.now();
-  offload_for(
-      parts_.loop, [this, prepared] { return check_own_side(prepared); },
-      [this](Result<> checked) {
-        round_->own_checks = std::move(checked);
-        end_round_if_decided();
-      });
+  const auto on_checked = [this](const Result<>& checked) { on_own_check(checked); };
+  calls_.offload_or("", [this] { return stamped_.check_recorded_stamps(); }, hung(), on_checked);
+  calls_.offload_or("", [this, prepared] { return check_marks(prepared); }, hung(), on_checked);
   keep_asking(prepared.question.id);
+}
+
+void Prover::on_own_check(const Result<>& checked) {
+  Result<>& so_far = round_->own_checks;
+  if (so_far || (!checked && checked.error().problem == Problem::conflict)) so_far = checked;
+  --round_->own_checks_left;
+  end_round_if_decided();
 }
 
 bool Prover::is_asking(uint64_t id) const {
@@ -172,8 +202,8 @@ std::optional<Result<>> Prover::verdict_of_peers() const {
 }
 
 void Prover::end_round_if_decided() {
-  if (!round_->own_checks) return;
-  const Result<> own = *round_->own_checks;
+  if (round_->own_checks_left > 0) return;
+  const Result<> own = round_->own_checks;
   if (!own) return end_round(own);
   if (const auto verdict = verdict_of_peers()) end_round(*verdict);
 }
@@ -182,8 +212,10 @@ void Prover::end_round(const Result<>& trusted) {
   const Round round = *std::exchange(round_, std::nullopt);
   set_doubt(trusted);
   has_proof_ = trusted && round.prepared->question.stamp;
+  round_time_ = has_proof_ ? parts_.loop.now() - round.began : Duration{};
   Result<std::string> outcome;
   if (has_proof_) {
+    std::ignore = exchange_last_written(std::nullopt);
     last_proven_ = round.prepared->question.stamp;
     stamped_.note_proven(*last_proven_, round.prepared->generation);
     outcome = last_proven_->key();
@@ -208,26 +240,24 @@ void Prover::set_doubt(const Result<>& trusted) {
 void Prover::plan_removals() {
   if (std::exchange(is_removing_, true)) return;
   parts_.loop.after(keep_old_stamps_for,
-                    [this, number = last_proven_->number] { remove_stamps_below(number); });
+                    [this, kept = *last_proven_] { remove_stamps_before(kept); });
 }
 
 // In short steps, so that a store which is slow to delete does not hold up a node that is stopping.
-void Prover::remove_stamps_below(uint64_t number) {
-  const auto step = [this, number]() -> Result<bool> {
-    TRY_ASSIGN(auto old, list_stamps(parts_.store));
-    std::erase_if(old,
-                  [&](const Stamp& each) { return each.node != node_ || each.number >= number; });
+void Prover::remove_stamps_before(const Stamp& kept) {
+  const auto step = [this, kept]() -> Result<bool> {
+    TRY_ASSIGN(const auto stamps, list_stamps(parts_.store));
     const Instant give_up = parts_.loop.now() + longest_step;
-    for (const Stamp& stamp : old) {
+    for (const Stamp& stamp : needless(stamps, kept, stamped_.has_recorded_a_stamp())) {
       TRY(parts_.store.remove(stamp.key()));
       if (parts_.loop.now() > give_up) return false;
     }
     return true;
   };
-  offload_for(parts_.loop, step, [this, number](const Result<bool>& is_done) {
-    if (is_done == false) return remove_stamps_below(number);
+  calls_.offload_or("", step, hung<bool>(), [this, kept](const Result<bool>& is_done) {
+    if (is_done == false) return remove_stamps_before(kept);
     is_removing_ = false;
-    if (last_proven_->number != number) plan_removals();
+    if (last_proven_ != kept) plan_removals();
   });
 }
 

@@ -3,8 +3,8 @@
 //     1. Put a fresh stamp in our store (store/stamps.h).
 //     2. Ask the other control nodes whether it is in theirs (peers.h). The live store is the one
 //        that a majority shares. No clock is involved, so a copy of any age is found out.
-//     3. Meanwhile, see that the store has not gone back (stamped_ledger.h), wait for its marks,
-//        and then read from them that our ledger still owns it.
+//     3. Meanwhile, see that the store has all that any node has confirmed (stamped_ledger.h).
+//     4. Meanwhile too, wait for its marks, and then read from them that our ledger still owns it.
 //
 // After a round that failed, the store takes no data from this node until one succeeds. A node that
 // is shown to have a copy takes no work at all, and the others take over its jobs.
@@ -13,6 +13,9 @@
 // proof, but goes on trusting its store if that is not behind the stores of a majority.
 #pragma once
 
+#include <mutex>
+
+#include "base/hang_watch.h"
 #include "control/proof/peers.h"
 #include "control/proof/proof.h"
 #include "control/proof/stamped_ledger.h"
@@ -23,8 +26,8 @@ namespace patchcensus {
 // It listens to the engine, and passes on whatever is not for it.
 class Prover final : public Proof, public EngineListener {
  public:
-  // For a round, for removing old stamps, and for the questions of up to six other nodes.
-  static constexpr int offload_threads = 8;
+  // Two for a round, one for removing old stamps, and for the questions of up to six other nodes.
+  static constexpr int offload_threads = 9;
 
   struct Parts {
     Loop& loop;
@@ -46,6 +49,7 @@ class Prover final : public Proof, public EngineListener {
 
   void prove(Reply<std::string> reply) override;
   [[nodiscard]] bool is_current() const override;
+  [[nodiscard]] Duration usual_time() const override { return round_time_; }
   [[nodiscard]] std::string doubt() const override { return doubt_; }
   [[nodiscard]] bool has_begun() const override { return has_begun_; }
   [[nodiscard]] uint64_t generation() const override { return parts_.ledger.generation(); }
@@ -73,14 +77,17 @@ class Prover final : public Proof, public EngineListener {
     std::optional<Prepared> prepared;
     Instant asked;
     std::map<uint32_t, bool> answers;  // By node: whether it agrees.
-    std::optional<Result<>> own_checks;
+    int own_checks_left = 2;
+    Result<> own_checks;
     bool has_waited_enough = false;
   };
 
   void want_round();
   void begin_round();
   [[nodiscard]] Result<Prepared> prepare(uint64_t id, uint64_t nonce, bool is_in_doubt);
-  [[nodiscard]] Result<> check_own_side(const Prepared& prepared);
+  [[nodiscard]] std::optional<Stamp> exchange_last_written(const std::optional<Stamp>& stamp);
+  [[nodiscard]] Result<> check_marks(const Prepared& prepared);
+  void on_own_check(const Result<>& checked);
   void on_prepared(const Prepared& prepared);
   void keep_asking(uint64_t id);
   void on_answer(uint32_t node, uint64_t id, bool agrees);
@@ -91,27 +98,31 @@ class Prover final : public Proof, public EngineListener {
   void end_round(const Result<>& trusted);
   void set_doubt(const Result<>& trusted);
   void plan_removals();
-  void remove_stamps_below(uint64_t number);
+  void remove_stamps_before(const Stamp& kept);
 
   const Parts parts_;
   const uint32_t node_;
   const uint32_t nodes_;
+  const uint64_t life_ = parts_.random() >> 32;  // See Stamp::life.
   StampedLedger stamped_{parts_.ledger, parts_.store};
   Peers peers_;
+  HangWatch calls_{parts_.loop};
 
   std::vector<Reply<std::string>> waiting_;  // For the next round.
   std::optional<Round> round_;
   bool is_round_wanted_ = false;
   bool is_round_planned_ = false;
   uint64_t question_id_;
-  Duration pause_{};   // Before the next round.
-  Duration patience_;  // With the other nodes.
+  Duration pause_{};       // Before the next round.
+  Duration round_time_{};  // Of the last that succeeded.
+  Duration patience_;      // With the other nodes.
 
   std::string doubt_;
   bool has_begun_ = false;
   bool has_proof_ = false;  // From the last round.
   std::optional<Stamp> last_proven_;
-  std::optional<Stamp> last_written_;  // Only prepare() uses it, and one runs at a time.
+  std::mutex mutex_;                   // A prepare() that hung may wake beside a later one.
+  std::optional<Stamp> last_written_;  // Unless it was proven.
   bool is_removing_ = false;
 };
 

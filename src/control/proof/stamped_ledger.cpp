@@ -1,5 +1,7 @@
 #include "control/proof/stamped_ledger.h"
 
+#include <algorithm>
+
 #include "ledger/keys.h"
 #include "ledger/records.h"
 
@@ -52,15 +54,26 @@ Result<> StampedLedger::check_own_stamp() const {
   return stamp ? require_found(has_stamp(store_, *stamp), *stamp) : Result<>();
 }
 
+// One listing nearly always settles it. A slow one can miss a stamp, so it proves no absence.
 Result<> StampedLedger::check_recorded_stamps() const {
   TRY_ASSIGN(const auto entries, ledger_.list(keys::stamps));
+  TRY_ASSIGN(auto listed, list_stamps(store_));
   for (const Entry& entry : entries) {
     const auto stored = decode_record<StampRecord>(entry);
-    if (!stored || stored->record.generation != ledger_.generation()) continue;
-    const auto stamp = Stamp::from_key(stored->record.key);
-    if (stamp) TRY(require_found(has_stamp_or_later(store_, *stamp), *stamp));
+    const auto stamp = stored ? Stamp::from_key(stored->record.key) : std::nullopt;
+    const auto vouches = [&](const Stamp& each) { return each.is_or_follows(*stamp); };
+    if (!stamp || std::ranges::any_of(listed, vouches)) continue;
+    TRY_ASSIGN(const uint64_t first_generation, first_generation_with_stamps(store_));
+    if (stored->record.generation < first_generation) continue;
+    TRY_ASSIGN(listed, list_stamps(store_));
+    TRY(require_found(std::ranges::any_of(listed, vouches), *stamp));
   }
   return {};
+}
+
+bool StampedLedger::has_recorded_a_stamp() const {
+  const std::lock_guard lock(mutex_);
+  return recorded_.has_value();
 }
 
 }  // namespace patchcensus

@@ -3,7 +3,8 @@
 // If most control nodes, or the only one, are started on an old copy of the store, they agree with
 // each other. So each change to the ledger carries the newest stamp that its node had proven. Data
 // is proven before the ledger names it, so a store that has those stamps has all that is named. It
-// is the store itself, or a whole copy of it, as after a move. A restore makes the records void.
+// is the store itself, or a whole copy of it, as after a move. A take-over makes the records void,
+// and a repair of the ledger does not.
 #pragma once
 
 #include <mutex>
@@ -24,6 +25,9 @@ class StampedLedger final : public KeyValue {
 
   // The last one that was noted, unless the ledger has been founded anew since.
   [[nodiscard]] std::optional<Stamp> newest() const;
+
+  // Until then, the ledger may hold a stamp of any earlier process of this node.
+  [[nodiscard]] bool has_recorded_a_stamp() const;
 
   // These two block, and give Problem::conflict if the store lacks a stamp: this node's newest, or
   // any that the ledger holds.
