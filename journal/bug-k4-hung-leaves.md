@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_k4_` in `tests/regressions/test_hangs.py`; the script `ALeafThatHangsGivesUpItsTurn` in `worker.txt`; the fault `reads-hang` of `tests/faults`.
 
 **Cost.** A job whose every read hangs now costs each core a thread every 15 s, until its deadline. Its workers renew themselves about every three minutes meanwhile.
+
+**Second reader.** With own and shared caches, let every pack hang, then fail, then mended them: old and new jobs gave the right result within 3 s. Found that on a slow but steady store a worker piles up reads until it hardly advances (J1).

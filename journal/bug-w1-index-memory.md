@@ -13,3 +13,5 @@ A build has a thread of its own, since a refused allocation leaves scratch buffe
 **Tests.** `test_w1_` in `tests/regressions/test_job_memory.py` (the loader), and `tests/cluster/test_index_memory.py` (an import). Both read the peak resident size.
 
 **Cost.** A pack whose fold took more than that to build is now labelled from its cells by every job. A city takes 110 MB.
+
+**Second reader.** Imported seven speckled maps, in metres and in degrees, on both sides of the limit. The peak was 461 MiB, and whole maps, windows and grids gave the numbers of their GeoTIFFs.

@@ -13,3 +13,5 @@ The last covers every long loop, in any analysis, but only for ten minutes after
 The first used to time a job of 40 s. It now watches a longer one for 22 s, so that it does not depend on the machine's speed. A second `test_w3_` does the same for a slow moving window.
 
 **Cost.** The format of messages changed. An endless loop takes ten minutes to notice, where it took 15 s.
+
+**Second reader.** One leaf that computed for over four minutes was never said to hang. A read that is slow but steady still was (J1).

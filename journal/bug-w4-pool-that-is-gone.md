@@ -12,3 +12,5 @@ From the third copy on, one also goes to a queue that busy workers pull, each ti
 **Tests.** `test_w4_` in `tests/regressions/test_hangs.py`, and scripts in `lead.txt`, `slot.txt`, `driver.txt` and `referral.txt`.
 
 **Cost.** A task that waits over 11 s gets more copies, and after 43 s may run in a pool that has not cached it. One more message for each referred task.
+
+**Second reader.** Killed six of twelve busy workers and froze two, under a job with leads, medians and regions. It stood for 2 s at most, and gave the same result.
