@@ -1,7 +1,9 @@
 """A CRS is a stranger's text: it must open nothing, and crash or hang no node."""
 
 import contextlib
+import errno
 import json
+import os
 import subprocess
 from pathlib import Path
 from xml.sax.saxutils import escape
@@ -108,3 +110,24 @@ def test_i2_an_upload_with_a_huge_x_in_web_mercator_ends(cluster):
     for name, x in (("near", 1.1e6), ("far", 3.4e38)):
         write_map("land.tif", transform=(x, *UTM[1:]), crs="EPSG:3857")
         eventually(start_import(cluster, name, Path("land.tif").read_bytes()), seconds=30)
+
+
+@pytest.mark.parametrize("grids", ['"{}@null+,{}"', '"{}@null +,{}"', '\u201c{}@null"],{}\u201d'], ids=["plus", "blank", "curly"])
+def test_x1_no_file_may_follow_the_null_grid(small, tmp_path, grids):
+    cluster = small()
+    add_land(cluster)
+    eve, pipe = analyst(cluster), tmp_path / "pipe"
+    os.mkfifo(pipe)  # Whoever opens it waits, as on /dev/ptmx.
+
+    def submit(text):
+        crs = WGS84[:-1] + f',EXTENSION["PROJ4",{text}]]'
+        job = {"raster": "land", "regions": named_features([("a", TRIANGLE)], crs)}
+        with contextlib.suppress(requests.Timeout):
+            return requests.post(cluster.roster["servers"][0] + "/v1/jobs", headers=eve, json=job, timeout=20).status_code
+
+    before = "+proj=longlat +ellps=GRS80 +nadgrids="
+    assert submit(f'"{before}@null +no_defs"') == 202
+    status = submit(grids.format(before, pipe))
+    with pytest.raises(OSError) as nobody_reads:
+        os.close(os.open(pipe, os.O_WRONLY | os.O_NONBLOCK))
+    assert nobody_reads.value.errno == errno.ENXIO and status == 400

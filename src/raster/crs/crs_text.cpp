@@ -29,11 +29,23 @@ bool takes_a_value(std::string_view after) {
   return filler.find_first_of("=\"") != filler.npos || filler.find("\u201d") != filler.npos;
 }
 
+// A slash between spaces, as in "WGS 84 / UTM", can be no part of a path in a list of grids.
+bool may_hold_a_path(std::string_view text) {
+  for (size_t at = text.find('/', 1); at != text.npos; at = text.find('/', at + 1)) {
+    if (text.substr(at - 1, 3) != " / ") return true;
+  }
+  return false;
+}
+
+// Only if nothing more can belong to the list. PROJ joins what it finds round a comma, across
+// spaces and plus signs. And a quotation mark that seems to end the text may begin or lie in one.
 bool is_null_grid(std::string_view text) {
   if (!text.starts_with(null_grid)) return false;
   text.remove_prefix(null_grid.size());
-  text.remove_prefix(std::min(text.find_first_not_of(' '), text.size()));
-  return text.starts_with('+') || text.starts_with("\"]");
+  const size_t spaces = std::min(text.find_first_not_of(' '), text.size());
+  text.remove_prefix(spaces);
+  if (text.starts_with("\"]")) return !may_hold_a_path(text);
+  return spaces > 0 && text.size() > 1 && text[0] == '+' && is_letter(text[1]);
 }
 
 std::string in_lower_case(std::string_view text) {

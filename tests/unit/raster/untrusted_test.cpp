@@ -173,6 +173,9 @@ std::vector<std::string> crss_that_name(const std::string& file) {
           with_extension("+proj=merc +nadgrids=" + file),
           with_extension("+proj=merc +nadgrids=@null," + file),
           with_extension("+proj=merc +nadgrids=@null ," + file),
+          with_extension("+proj=merc +nadgrids=@null+," + file),
+          with_extension("+proj=merc +nadgrids=@null +," + file),
+          with_extension(R"(+proj=merc +x=";nadgrids=@null"],)" + file),
           with_extension("+proj=merc +geoidgrids=" + file),
           with_method("PROJ hgridshift grids=" + file),
           with_method("PROJ defmodel model=" + file),
@@ -202,6 +205,7 @@ TEST_F(Untrusted, NoCrsMakesProjOpenAFile) {
     EXPECT_FALSE(watch.was_opened()) << text;
   }
   EXPECT_TRUE(crs_from(with_extension("+proj=sinu +R=6371007.181 +nadgrids=@null +wktext")));
+  EXPECT_TRUE(crs_from(with_extension("+proj=sinu +R=6371007.181 +nadgrids=@null")));
 }
 
 // GDAL joins an authority and its code with a colon, and takes that for a URL or a file's name.
