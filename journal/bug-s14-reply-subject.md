@@ -11,4 +11,4 @@ can reach nothing else. Queues are made through a subject that holds a secret of
 
 **Tests.** `test_s14_` in `tests/regressions`, which now also tries pulls and consumers, and looks at the queues afterwards.
 
-**Cost.** Every task, pull and acknowledgement crosses accounts within the server.
+**Cost.** Every task, pull and acknowledgement crosses accounts within the server. For 2,000 tiny jobs it used 2.1 s of processor time in place of 1.6, on a busy machine.

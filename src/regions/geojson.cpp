@@ -142,7 +142,7 @@ Result<> add_features(std::span<const JsonView> features, size_t first_number,
                   regions[*i] = region_from(features[*i], first_number + *i, field, kind);
               });
   for (Result<Region>& region : regions) {
-    TRY(region);
+    if (!region) return fail(region.error());  // TRY would copy its polygons.
     TRY(region->disc ? gatherer.add(region->name, region->disc->centre)
                      : gatherer.add(region->name, std::move(region->polygons)));
   }

@@ -77,9 +77,15 @@ Result<> RegionGatherer::add(const std::string& name, std::vector<Polygon> polyg
     return fail(Problem::bad_input, "A job may have {} regions at most; split them into several.",
                 max_regions);
   }
-  for (Polygon& polygon : polygons) {
+  for (const Polygon& polygon : polygons) {
     for (const Ring& ring : polygon) TRY(check_ring(name, ring));
-    if (!polygon.empty()) regions_[entry->second].polygons.push_back(std::move(polygon));
+  }
+  std::erase(polygons, Polygon());
+  std::vector<Polygon>& gathered = regions_[entry->second].polygons;
+  if (is_new) {
+    gathered = std::move(polygons);  // One feature may have millions.
+  } else {
+    std::ranges::move(polygons, std::back_inserter(gathered));
   }
   return {};
 }

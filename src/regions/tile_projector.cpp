@@ -216,7 +216,9 @@ bool TileProjector::move(std::span<const Fragment> fragments, const Lattice& to_
     if (!polygon) return false;
     polygons.push_back(std::move(*polygon));
   }
-  for (size_t i = 0; i < fragments.size(); ++i) add_moved(fragments[i], polygons[i], tile);
+  for (size_t i = 0; i < fragments.size(); ++i) {
+    add_moved(fragments[i], std::exchange(polygons[i], {}), tile);  // Its copy takes its room.
+  }
   return true;
 }
 

@@ -107,7 +107,12 @@ Result<Placed> place_and_store(Store& store, Recent<MapFacts>& maps, const Placi
   Job job = placing.job;
   TRY(fit_to_map(job, map));
   TRY(check_job(job, map));
-  TRY_ASSIGN(RegionSet set, set_for(store, placing, job, map, reserve));
+  // Polygons that are refused have taken their memory too.
+  TRY_ASSIGN(RegionSet set, set_for(store, placing, job, map, reserve).map_error([&](Error error) {
+    const size_t text_bytes = placing.geojson ? placing.geojson->size() : placing.set.size_bytes;
+    if (text_bytes > bytes_worth_a_trim) malloc_trim(0);
+    return error;
+  }));
   TRY(check_regions(set, job, map));
   TRY(check_largest_result(set, job, facts->classes));
   TRY_ASSIGN(const std::string key, store_region_set(store, upload_folder(upload_id), set));
