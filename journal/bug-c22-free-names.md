@@ -15,4 +15,7 @@ The trash could not serve as the record: an item leaves it when it is purged, or
 **Tests.** `test_c22_`, and the three `test_h3_`. The simulator now deletes and restores the map around imports that need a free name.
 
 **Cost.** A read of the ledger for each set of regions and at each import's end, and a record for each delete, kept for `job_expiry_seconds`. A delete without a key now
-takes a receipt from its user's share too. During an upgrade, a node of 0.2.0 refuses `free_since` with 400.
+takes a receipt from its user's share too.
+
+**What failed.** During an upgrade, a node of 0.2.0 refused `free_since` as bad input (P5, found by a check of the promises). The command line, and so Python and R, now send the change again
+without it. The page does not, so there an import may need a second try during an upgrade. The test is `test_p5_`.

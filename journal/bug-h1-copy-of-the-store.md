@@ -28,14 +28,19 @@ These were weighed and not built:
 **Tests.** `test_h1_`, `test_k1_`, and `tests/regressions/test_proof.py` for a copy that appears beneath a running node, a minority down, one control node, a full store and a move.
 The simulator gives a control node a copy, and no longer excuses a job that fails for one copy. The fault tests have the story `copies`.
 
-**Cost.** Medians of 150 small jobs, in turns with 0.2.0, with a folder as the store. The machine was very busy (a load of 89 on 32 cores).
+**Cost.** Medians in milliseconds for small jobs, one at a time and in turns with 0.2.0, with three control nodes. There were 80 jobs on a folder, and 30 on a
+bucket that takes 20 ms for each call. The machine was busy, with a load of 40 to 70 on 32 cores.
 
-| Milliseconds | Acknowledged | Done |
+| Store | Acknowledged | Done |
 |---|---|---|
-| Three control nodes | 46, now 106 | 134, now 205 |
-| One of them down | 82, now 131 | 202, now 265 |
+| A folder | 16, now 36 | 38, now 59 |
+| A folder, with one control node down | 29, now 52 | 65, now 93 |
+| The bucket | 17, now 180 | 54, now 288 |
+| The bucket, with one control node down | 43, now 207 | 112, now 339 |
 
-A round takes a put, a delete, a listing and a read from each control node. Changes are refused, and jobs wait, unless most control nodes reach the store and a
+While the bucket was away for 6 s, 0.2.0 accepted every job. Now each got 503 after about 1.5 s, reads went on, and the first job was accepted 0.7 s after its return.
+
+A round takes a put, a delete, two listings and a read of the store, a read of the ledger, and a read by each other control node. Changes are refused, and jobs wait, unless most control nodes reach the store and a
 common NATS server. Before, one node with the store was enough. The workers' format is 39. A node of 0.2.0 answers no question, so in an upgrade the first
 new control node refuses changes until there is a second.
 

@@ -98,6 +98,14 @@ Result<SeenName> look_up(ApiClient& client, const std::string& kind, const std::
   return SeenName{.free_since = listed.at("revision").get<int64_t>()};
 }
 
+Result<Json> send_change(const SeenName& seen,
+                         const std::function<Result<Json>(const SeenName&)>& send) {
+  auto answer = send(seen);
+  const bool is_too_new = !answer && answer.error().problem == Problem::bad_input &&
+                          answer.error().message.find("'free_since'") != std::string::npos;
+  return is_too_new ? send({seen.revision}) : answer;
+}
+
 Result<Json> ask_once(ApiClient& client, Question question) {
   if (question.idempotency_key.empty()) question.idempotency_key = real_surroundings().random_id();
   return client.ask(question);

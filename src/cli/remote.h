@@ -32,6 +32,11 @@ struct SeenName {
 [[nodiscard]] Result<SeenName> look_up(ApiClient& client, const std::string& kind,
                                        const std::string& name);
 
+// In an upgrade, the list may come from a new node and the change go to one of 0.2.0, which refuses
+// `free_since`. The change is then sent again without it.
+[[nodiscard]] Result<Json> send_change(const SeenName& seen,
+                                       const std::function<Result<Json>(const SeenName&)>& send);
+
 // Asks for a change, which is made at most once however often it has to be sent.
 [[nodiscard]] Result<Json> ask_once(ApiClient& client, Question question);
 

@@ -138,6 +138,29 @@ def test_c29_a_repeated_put_of_regions_succeeds_when_nothing_new_is_taken(new_cl
     assert answer(cluster, "PUT", "/v1/regions/plots", headers=same, json=SQUARE).json().get("revision") == first["revision"]
 
 
+def test_p5_a_change_that_reaches_a_node_of_0_2_0_goes_through(cluster, tmp_path):
+    class FormerRelease(BaseHTTPRequestHandler):
+        """Passes each request on with a name that the real node, like 0.2.0, does not know."""
+
+        def do_GET(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            headers = {name: value for name, value in self.headers.items() if name != "Content-Length"}
+            got = cluster.request(self.command, self.path.replace("free_since", "unknown_xy"), headers=headers,
+                                  data=body.replace(b"free_since", b"unknown_xy"))
+            self.send_response(got.status_code)
+            self.send_header("Content-Length", len(got.content))
+            self.end_headers()
+            self.wfile.write(got.content.replace(b"unknown_xy", b"free_since"))
+
+        do_PUT = do_POST = do_GET
+
+    file = tmp_path / "plots.geojson"
+    file.write_text(json.dumps({name: SQUARE[name] for name in ("type", "features")}).replace("500", "5"))
+    with serving_page(FormerRelease) as url:
+        cluster.run("synth", "--name", "land", "--size", "64x64", servers=[url])
+        cluster.run("regions", "add", "plots", file, servers=[url])
+
+
 def test_c23_a_repeated_restore_of_a_result_succeeds(new_cluster):
     cluster = new_cluster(*QUICK_COLLECTOR, "--set", "result_expiry_seconds=3", workers=1)
     cluster.wait(cluster.submit_synth("land"))
