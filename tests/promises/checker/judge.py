@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
 from checker.client import is_final
+from checker.hostile import HOSTILE_USER
 from checker.rig import RESULT_EXPIRY
 
 NEVER = float("inf")
@@ -158,6 +159,8 @@ def failures_are_true(era):
             true = any(each["path"] == f"/v1/jobs/{job}/cancel" for each in era.record.all["call"])
         elif job in poisons:
             true = "crash" in reason
+        elif document["user"] == HOSTILE_USER:
+            true = reason and "crash" not in reason
         else:
             true = re.search(r"/m\d-m\d-", document["request"].get("url", "")) and re.search("change|meanwhile", reason)
         # A restored ledger shows again what failed while its backup ran.
@@ -246,6 +249,8 @@ def refusals_are_explicit(era):
         elif call["status"] == 500:
             promise = "14" if era.record.faults_during(call["sent"], call["received"]) else era.lost("U3")
             yield promise, call["sent"], f"nobody damaged the store, but {told(call)}"
+        elif call["status"] == 400 and call["user"] == HOSTILE_USER:
+            continue
         elif call["status"] not in (200, 201, 202, 204, 206, 401, 404, 409, 410, 429, 503):
             yield "14", call["sent"], told(call)
 
@@ -387,5 +392,7 @@ def _counts(record):
     counts.update("jobs taken over" for _, job in first.endings.values() if job.get("takeovers"))
     counts.update("poisonous jobs that missed" for fault in events["fault"]
                   if fault.get("poison") in first.endings and first.endings[fault["poison"]][1]["state"] == "done")
+    counts.update("requests held over a revocation" for _ in events["held"])
+    counts.update("hostile requests" for call in events["call"] if call["user"] == HOSTILE_USER and call["key"] and is_final(call))
     counts.update("changes that a former owner acknowledged" for _ in late_acknowledgements(record))
     return dict(sorted(counts.items()))
