@@ -19,8 +19,9 @@ def _must_end(episode, client, jobs, promise, what):
     with client.within(PATIENCE):
         for job in filter(None, map(client.wait, jobs)):
             client.download(job)
-        return
+        return True
     episode.rig.write("stall", promise=promise, what=f"{client.user}'s jobs did not end within {PATIENCE} s of {what}")
+    return False
 
 
 @fault("workers-die-while-busy")
@@ -69,7 +70,9 @@ def _register_hang(name, ending):
             rig.flag(node, ".stuck").unlink()
         time.sleep(16)  # A worker takes a step to hang after 15 s.
         jobs = [client.submit({**COSTLY, "tile": 9}) for _ in rig.workers]
-        _must_end(episode, client, jobs, "17", f"the repair of {name}")
+        if not _must_end(episode, client, jobs, "17", f"the repair of {name}"):
+            rig.kill(rig.workers)  # Or the next fault would wait for ever.
+            rig.start(rig.workers)
 
 
 _register_hang("packs-hang-for-good", ".cells")
