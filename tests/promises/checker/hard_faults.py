@@ -80,9 +80,10 @@ _register_hang("manifest-hangs-for-good", "manifest")
 
 
 @contextlib.contextmanager
-def _store_read_only(rig, nodes):
+def _results_read_only(rig, nodes):
+    """A node that could write nothing at all would accept no job."""
     for node in nodes:
-        rig.flag(node, ".unwritable").symlink_to(f"{rig.trial.store}/*")
+        rig.flag(node, ".unwritable").symlink_to(f"{rig.trial.store}/results/*")
     yield
     for node in nodes:
         rig.flag(node, ".unwritable").unlink()
@@ -130,13 +131,13 @@ def _register_in_demand(name, crippled, needs_root):
                 regular.deadline = 0
 
 
-_register_in_demand("read-only-control-in-demand", _store_read_only, False)
+_register_in_demand("read-only-control-in-demand", _results_read_only, False)
 _register_in_demand("lonely-control-in-demand", _cut_off_from_workers, True)
 
 
 @fault("read-only-workers")
 def read_only_workers(episode):
-    with _store_read_only(episode.rig, episode.workers()):
+    with _results_read_only(episode.rig, episode.workers()):
         time.sleep(5)
         ask = {"raster": SMALL[0], "connectivity": 8, "patches": True, "labels": "id"}
         client = episode.load.prober
