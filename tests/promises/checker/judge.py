@@ -17,6 +17,7 @@ JOB_PATH = re.compile(r"/v1/(jobs|trash)/(\w+)(?:/(\w+))?")
 FACTS = ("kind", "user", "raster", "version", "request", "submitted")
 ENDING = ("state", "ended", "cause", "reason")
 MOST_CRASHES = 2
+NOT_LISTED = "not listed"  # Only a request for one map gives its legend.
 
 
 def told(call):
@@ -196,7 +197,8 @@ def downloads_are_whole(era):
 def _map_fits(entry, held):
     if not (entry and held):
         return not entry and not held
-    return held["version"] in (None, entry["version"]) and (entry.get("legend") or {}).get("10") == held["legend"]
+    has_legend = entry.get("legend") is NOT_LISTED or (entry.get("legend") or {}).get("10") == held["legend"]
+    return held["version"] in (None, entry["version"]) and has_legend
 
 
 def _set_fits(entry, held):
@@ -224,7 +226,7 @@ def names_hold(era):
             shown = {named[2]: (call.get("answer") or call) if call["status"] == 200 else None}
         else:
             shown = {name: None for each, name in era.record.changes if each == kind}
-            shown.update({entry["name"]: entry for entry in call["answer"][named[1]]})
+            shown.update({entry["name"]: {"legend": NOT_LISTED, **entry} for entry in call["answer"][named[1]]})
         for name, entry in shown.items():
             states = era.possible(kind, name, call)
             if states and not any(fits(entry, state["now"]) for state in states) and name not in reported:
