@@ -83,6 +83,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Measuring the peers](peers.md) | scikit-image, GRASS and Dask, run by run. |
 | [Racing landschaft](racing-landschaft.md) | Where the time of every metric went, and what took a third of it away. |
 | [Reading it again](reading-it-again.md) | What a read of the whole tree found, with every test green. |
+| [The first check of the promises](promise-check-1.md) | The fixes after 0.2.0 under load and faults: seeds, verdicts and five new bugs. |
 
 | Further questions | |
 |---|---|
