@@ -124,7 +124,15 @@ void RunTree::search(const Node& node, const LabelledRun& from, Nearest& nearest
   const std::array least{least_to(children[0], from), least_to(children[1], from)};
   const size_t nearer = least[1] < least[0] ? 1 : 0;
   for (const size_t i : {nearer, 1 - nearer}) {
-    if (least[i] <= nearest.squared) search(children[i], from, nearest);
+    const Node& child = children[i];
+    if (least[i] > nearest.squared) continue;
+    const bool is_close_call = least[i] > 0.9 * nearest.squared && child.patch != from.patch;
+    if (is_close_call &&
+        ruler_.are_all_further(from.row, child.top.row, child.last_row,
+                               cols_between(from, child.top, ruler_), nearest.squared)) {
+      continue;
+    }
+    search(child, from, nearest);
   }
 }
 

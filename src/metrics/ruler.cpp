@@ -68,14 +68,28 @@ Ruler::Ruler(const MapInfo& map, const CellSize& cell)
   second_eccentricity2_ = e2 / (1 - e2);
 }
 
-// The first and last rows may be cut short by a pole.
-Parallel Ruler::parallel_at(double y) const {
-  const auto latitude_of = [&](double line) {
-    return std::clamp(grid_->top_deg + line * grid_->row_step_deg, -90.0, 90.0);
-  };
+// Rows that mirror each other across the equator are counted from there, so that they round alike.
+double Ruler::latitude_of(double line) const {
+  const double halves = 2 * grid_->top_deg / grid_->row_step_deg;
+  const bool mirrors = std::abs(halves - std::round(halves)) <= 1e-11 * std::abs(halves);
+  return std::clamp(mirrors ? (line + std::round(halves) / 2) * grid_->row_step_deg
+                            : grid_->top_deg + line * grid_->row_step_deg,
+                    -90.0, 90.0);
+}
+
+double Ruler::y_of_place(double y) const {
+  if (is_flat()) return y;
   const double line = std::floor(y);
   const double top = latitude_of(line);
-  const double latitude = top + (y - line) * (latitude_of(line + 1) - top);
+  const double bottom = latitude_of(line + 1);
+  if (top == bottom || std::max(std::abs(top), std::abs(bottom)) < 90) return y;
+  return line + (latitude_of(y) - top) / (bottom - top);
+}
+
+// The first and last rows may be cut short by a pole.
+Parallel Ruler::parallel_at(double y) const {
+  const double line = std::floor(y);
+  const double latitude = (1 - (y - line)) * latitude_of(line) + (y - line) * latitude_of(line + 1);
   const double sine = sine_of(latitude);
   const double e2 = squared_eccentricity(*grid_);
   const double normal_m = grid_->radius_m / std::sqrt(1 - e2 * sine * sine);
@@ -146,6 +160,22 @@ double Ruler::least_curved(int64_t row, int64_t first_row, int64_t last_row, dou
   const double chord2 = between(own, parallel_of(std::clamp(row, first_row, last_row))).across +
                         own.radius_m * radius_m * remembered_along(cols);
   return chord2 * (1 - slack(chord2));
+}
+
+// No cell between two rows is nearer than either of them, less the way along the meridian to it.
+bool Ruler::are_all_further(int64_t row, int64_t first_row, int64_t last_row, double cols,
+                            double squared) const {
+  if (is_flat() || squared == infinity || 64 * squared * per_mean_radius2_ < 2) return false;
+  const double apart_deg = std::min(cols * grid_->col_step_deg, 180.0);
+  const auto metres_to = [&](int64_t other_row) {
+    return geodesic_m(*grid_, parallel_of(row), parallel_of(other_row), apart_deg);
+  };
+  const double to_first = metres_to(first_row);
+  const double to_last = last_row == first_row ? to_first : metres_to(last_row);
+  const double span_m = static_cast<double>(last_row - first_row) * std::abs(grid_->row_step_deg) *
+                        radians_per_degree * grid_->radius_m / (1 - grid_->flattening);
+  const double least_m = (to_first + to_last - span_m) / 2 * (1 - 1e-6);
+  return least_m > 0 && squared_of(least_m) / generous > squared;
 }
 
 bool Ruler::are_within(const Rows& rows, double cols, double squared) const {

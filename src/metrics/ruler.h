@@ -54,6 +54,12 @@ class Ruler {
                      : least_curved(row, first_row, last_row, cols);
   }
 
+  // Whether all those cells are surely further off than `squared`. Over thousands of kilometres
+  // least_squared is a hundredth short, which along a parallel lets half the world through. This is
+  // slower, but exact for one row.
+  [[nodiscard]] bool are_all_further(int64_t row, int64_t first_row, int64_t last_row, double cols,
+                                     double squared) const;
+
   // A rectangle that holds every cell within that distance of `box`. It may leave the map, and then
   // also stands for the cells that lie a turn away.
   [[nodiscard]] Rect reach(const Rect& box, double squared) const;
@@ -82,6 +88,11 @@ class Ruler {
     Parallel to;
   };
   [[nodiscard]] Rows between(double y, double other_y) const;
+
+  // The `y` of the above for a place that the map's geotransform puts at `y`. They differ in a row
+  // that a pole cuts short.
+  [[nodiscard]] double y_of_place(double y) const;
+
   [[nodiscard]] double along(double cols) const;
   [[nodiscard]] bool are_within(const Rows& rows, double cols, double squared) const;
 
@@ -102,6 +113,7 @@ class Ruler {
     return (x * x + y * y) * per_whole_square_;
   }
   [[nodiscard]] static Rows between(const Parallel& a, const Parallel& b);
+  [[nodiscard]] double latitude_of(double line) const;
   [[nodiscard]] Parallel parallel_at(double y) const;
   [[nodiscard]] Parallel parallel_of(int64_t row) const;
   [[nodiscard]] double remembered_along(double cols) const;

@@ -99,7 +99,7 @@ Disc placed(Disc disc, const MapInfo& map, const Ruler& ruler) {
   disc.turn = to_cells[4] == 0 ? std::abs(disc.turn * to_cells[1]) : 0;
   if (std::isfinite(ruler.turn_cols())) disc.turn = ruler.turn_cols();
   if (map.ground) x = Plane{.period = disc.turn}.unwrap(x, static_cast<double>(map.shape.cols) / 2);
-  disc.centre = {x, y};
+  disc.centre = {x, ruler.y_of_place(y)};
 
   const double squared = ruler.squared_of(disc.radius_m);
   const int64_t rows = ruler.reach({0, 0, 1, 1}, squared).rows / 2 + 1;
