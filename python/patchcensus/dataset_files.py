@@ -83,8 +83,9 @@ def _has_the_same_files(dataset: Any, named: Any) -> bool:
         return False
     if dataset.driver == "VRT":
         is_anchored = all(os.path.isabs(file) or _is_remote(file) for file in dataset.files)
-        return is_anchored and bool(dataset.tags(ns="xml:VRT") == named.tags(ns="xml:VRT"))
-    return dataset.driver == "GTiff" and not _holds_a_tiff_besides(dataset.files)
+        if not is_anchored or dataset.tags(ns="xml:VRT") != named.tags(ns="xml:VRT"):
+            return False
+    return dataset.driver in ("GTiff", "VRT") and not _holds_a_tiff_besides(dataset.files)
 
 
 def _has_same_cells(one: Any, other: Any) -> bool:

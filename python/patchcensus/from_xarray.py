@@ -52,22 +52,28 @@ def _with_the_files_mask(array: Any, layer: Any, source: str, nodata: float | st
     """The cells of a layer that rioxarray has read. Unasked, it applies no mask and no alpha band."""
     import rasterio
 
-    band = int(layer["band"]) if "band" in layer.coords and layer["band"].size == 1 else 1
+    label = layer["band"].item() if "band" in layer.coords and layer["band"].size == 1 else 1
     with warnings.catch_warnings():
         warnings.simplefilter("ignore", rasterio.errors.NotGeoreferencedWarning)
         file = rasterio.open(source)
     with file:
-        if band not in file.indexes:
-            return layer.values
+        # The bands may have been renamed. A mask is nearly always the same for all of them.
+        band = int(label) if label in file.indexes else 1
         alpha = alpha_band(file, band, nodata)
         if alpha and "band" in array.dims and alpha in array["band"].values:
             shown = _one_layer(array.sel(band=alpha), None).values
             return np.ma.masked_where(~(shown > 0), layer.values)
-        # rioxarray moves _FillValue to the encoding when it applies the file's mask.
-        is_masked = "_FillValue" in array.encoding or layer.dtype != array.encoding["rasterio_dtype"]
+        # rioxarray notes these in the encoding when it applies the file's mask.
+        is_masked = bool({"_FillValue", "dtype"} & array.encoding.keys())
+        is_masked |= layer.dtype != array.encoding["rasterio_dtype"]
         # GDAL's own mask overlooks an alpha band where there is a no-data value too.
         flags = {flag.name for flag in file.mask_flag_enums[band - 1]}
         if (is_masked and (not alpha or "alpha" in flags)) or not hides_data(file, band, alpha):
+            # And it overlooks the no-data value where there is a mask band.
+            fill = file.nodatavals[band - 1]
+            if is_masked and nodata is None and fill is not None and "per_dataset" in flags:
+                scale, offset = array.encoding.get("scale_factor", 1), array.encoding.get("add_offset", 0)
+                return np.ma.masked_equal(layer.values, fill * scale + offset)
             return layer.values
     way_on = "keep its alpha band and choose with band=" if alpha else "open it with masked=True"
     raise BadInput(

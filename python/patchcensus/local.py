@@ -122,6 +122,12 @@ class _Map:
     nodata: float | str | None
     flag_prefix: str = ""
 
+    def files_behind(self) -> list[str]:
+        """Of a dataset or an array, which may reach the program as a copy."""
+        if is_rasterio_dataset(self.raster):
+            return [self.raster.name, *([] if self.raster.closed else self.raster.files)]
+        return [str(getattr(self.raster, "encoding", {}).get("source", ""))]
+
     def as_file(self, folder: Path, place: _Place) -> tuple[str, dict[str, Any], list[str]]:
         """Its path, its flags and its warnings. An array is written into a new `folder`."""
         raster, prefix = self.raster, self.flag_prefix
@@ -165,7 +171,8 @@ def _run(
         if regions := Regions.of_job(options):
             flags["regions"] = regions.path or _regions_file(regions, Path(inputs))
             flags["region_layer"] = options.get("region_layer") if regions.path else None
-        kept.inputs = [os.path.abspath(each) for each in [*paths, flags.get("regions")] if each]
+        behind = [file for each in maps for file in each.files_behind()]
+        kept.inputs = [os.path.abspath(each) for each in [*paths, *behind, flags.get("regions")] if each]
         try:
             output = call_program(["run", "--format=json", *flags_of(flags), "--", *paths], progress)
         except BadInput as error:

@@ -145,8 +145,18 @@ def _fine_arcs() -> Iterator[None]:
             os.environ[name] = before
 
 
+def _check_length_of_shapefile(path: str) -> None:
+    """geopandas gives no shape for one that is cut off, as for a feature that never had one."""
+    if path.lower().endswith(".shp") and os.path.isfile(path):
+        with open(path, "rb") as file:
+            stated_bytes = 2 * int.from_bytes(file.read(28)[24:], "big")
+        if os.path.getsize(path) < stated_bytes:
+            raise BadInput(f"{path} is cut short; fetch it again.")
+
+
 def _read(path: str, layer: str | None) -> Any:
     geopandas = import_geopandas()
+    _check_length_of_shapefile(path)
     # Or GDAL would take a name such as 12-03-01 for a date.
     options = {"DATE_AS_STRING": "YES"} if path.lower().endswith("json") else {}
     try:

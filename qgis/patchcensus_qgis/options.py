@@ -46,6 +46,11 @@ def parameter_for(option, title=None, default=None, is_common=False):
 def flags_for(option, algorithm, parameters, context):
     name = option["name"].upper()
     if option["type"] == "flag":
+        value = _evaluated(name, parameters.get(name), context)
+        if isinstance(value, (list, tuple)):
+            raise QgsProcessingException(f"{name} cannot be a list; give true or false.")
+        if hasattr(value, "item"):  # QGIS takes NumPy's True for false.
+            parameters = {name: value.item()}
         return [option["flag"]] if algorithm.parameterAsBool(parameters, name, context) else []
     if parameters.get(name) in (None, NULL) and algorithm.parameterDefinition(name).defaultValue() is None:
         return []
@@ -54,12 +59,19 @@ def flags_for(option, algorithm, parameters, context):
     return [f"{option['flag']}={each.strip()}" for each in texts if each.strip()]
 
 
+def _evaluated(name, value, context):
+    if not isinstance(value, QgsProperty) or not value.isActive():
+        return value
+    found, has_worked = value.value(context.expressionContext())
+    if not has_worked:
+        raise QgsProcessingException(f"The expression for {name} gives no value; correct it, or leave it out.")
+    return found
+
+
 def _text_of(option, algorithm, parameters, context):
     """As text, so that the program judges it. QGIS would turn a wrong choice into the default."""
     name = option["name"].upper()
-    value = parameters.get(name)
-    if isinstance(value, QgsProperty):
-        value = value.value(context.expressionContext())[0]
+    value = _evaluated(name, parameters.get(name), context)
     # QGIS makes an empty text of these and of any other object, as if nothing had been given.
     if isinstance(value, (list, tuple)) and all(isinstance(each, (str, int, float)) for each in value):
         return (";" if option.get("repeats") else ",").join(map(str, value))

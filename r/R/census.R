@@ -69,7 +69,8 @@ map_from <- function(x, options, output, layer_name, filename, overwrite) {
   if (inherits(options[["bbox"]], "bbox")) {
     probe <- c(options[intersect(names(options), c("band", "nodata", "reclass", "group"))],
                list(window = c(0, 0, 1, 1)))
-    check_crs_of_bbox(options[["bbox"]], suppressWarnings(run_job(layers[[1]], probe))$result$run$map$crs)
+    job <- tryCatch(suppressWarnings(run_job(layers[[1]], probe)), patchcensus_error = function(...) NULL)
+    check_crs_of_bbox(options[["bbox"]], job$result$run$map$crs)
   }
   run_job(layers[[1]], options, files = structure(path.expand(filename), names = output), overwrite)
   painted <- terra::rast(filename)
@@ -130,6 +131,7 @@ number_names <- list(bbox = c("xmin", "ymin", "xmax", "ymax"),
 # terra and sf give the sides of a rectangle in different orders, so names decide if there are any.
 in_order <- function(option, value) {
   wanted <- number_names[[option]]
+  if (is.matrix(value)) value <- drop(value)  # A single row or column then has names.
   if (inherits(value, "SpatExtent") && option == "bbox") value <- as.vector(value)
   if (is.null(wanted) || is.null(names(value))) return(unname(value))
   if (length(value) != 4 || !setequal(names(value), wanted)) {

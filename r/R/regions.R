@@ -41,8 +41,13 @@ read_polygons <- function(file) {
   }
   # Or GDAL would take a name such as 12-03-01 for a date.
   options <- if (grepl("json$", file, ignore.case = TRUE)) "DATE_AS_STRING=YES" else character()
-  read <- function(...) sf::read_sf(file, options = options, ...)
-  table <- suppressWarnings(read())
+  # sf only warns of a shape that GDAL cannot read, and leaves it empty.
+  read <- function(...) withCallingHandlers(sf::read_sf(file, options = options, ...), warning = function(said) {
+    text <- conditionMessage(said)
+    if (startsWith(text, "GDAL Error") && !grepl("PROJ", text)) refuse(file, " cannot be read (", text, ").")
+    invokeRestart("muffleWarning")
+  })
+  table <- read()
   # A double cannot hold every 64-bit id.
   is_rounded <- function(column) is.double(column) && any(abs(unclass(column)) >= 2^53, na.rm = TRUE)
   if (any(vapply(table, is_rounded, NA))) read(int64_as_string = TRUE) else table
