@@ -11,3 +11,6 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_a10_*` in `tests/regressions`, and `test_a_file_that_appears_meanwhile_stops_every_output` in `tests/cli/test_publishing.py`.
 
 **Cost.** The second job's work is lost.
+
+**Second reader.** Raced three jobs for one name 25 times, in five formats, and made side files appear during a job. One job won each race, and no file was
+replaced.

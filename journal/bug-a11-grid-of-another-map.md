@@ -11,3 +11,6 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_a11_*` in `tests/regressions`.
 
 **Cost.** None.
+
+**Second reader.** Repeated ten jobs after the map was replaced, with windows, turned and oblong cells, degrees and no CRS. Each layer was the same as that of
+`run`.

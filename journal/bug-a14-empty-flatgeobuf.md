@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_a14_*` in `tests/regressions`, and `test_a_layer_without_rows_opens_and_has_its_crs` in `tests/cli/test_layer_formats.py`.
 
 **Cost.** None.
+
+**Second reader.** Wrote an empty layer to 24 extensions. `.fgb` and the other common formats opened. GDAL did not give a layer for `.geojsonl` and `.ods`.

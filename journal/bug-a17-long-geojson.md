@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_a17_*` in `tests/regressions`.
 
 **Cost.** None. Readers that use GDAL still need that limit raised, as the guide says.
+
+**Second reader.** Wrote an outline with half a million holes as `.geojson`, `.geojsonl`, `.json` and `.kml`. Each job succeeded.

@@ -12,3 +12,6 @@ Found by an outside reviewer of 0.2.0.
 `test-cluster.R`.
 
 **Cost.** A style of 0.2.0 has no checksum, so it stays until the user deletes it.
+
+**Second reader.** Added a line to a style, changed its first line, and emptied it. Each was kept. An unedited one was replaced although `--legend` named it
+(E7).

@@ -20,3 +20,5 @@ across the antimeridian (F7).
 **Mended since.** F7: in longitude and latitude, the drivers put outlines round a pole in the wrong place, and made invalid ones across the
 antimeridian, in KML too. `raster/vector/outlines_in_degrees.cpp` now looks at each outline first, and such a job is refused with the advice of `.gpkg`. That
 costs a second transformation of each outline. The tests are in `tests/regressions/test_outlines_in_degrees.py`.
+
+**Second reader.** Wrote ten maps, most at a pole or the antimeridian, as GeoJSON and KML (F7). No outline was invalid. In KML a link went round the Earth (E6).

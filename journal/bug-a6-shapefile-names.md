@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_a6_*` in `tests/regressions`, and `test_a_regions_longest_name_is_kept` in `tests/cli/test_layer_formats.py`.
 
 **Cost.** One more side file, the `.cpg`.
+
+**Second reader.** Wrote names with quotes, in Japanese and of 200 bytes, to 24 extensions. Shapefiles kept them. Only `.gmt` and `.x10` changed one (E10).

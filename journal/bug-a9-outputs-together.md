@@ -22,3 +22,5 @@ folder. Nothing clears the folders that SIGKILL leaves, since on a shared disk a
 
 **Second reader.** Sent SIGINT, SIGTERM, SIGHUP and SIGKILL at 32 random moments of a job with three outputs, and each to an import. The outputs were
 all old or all new, and only SIGKILL left a folder.
+
+**Second reader.** Sent the signals of a crash at 28 moments. Six left the hidden folders, since the clean-up can wait for the lock of `malloc` (E8).

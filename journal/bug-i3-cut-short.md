@@ -25,3 +25,5 @@ census (F4).
 
 **Mended since.** F4: a raw file that a VRT describes was still counted when it was cut short. Its length is now compared too. The test is in
 `tests/regressions/test_more_sources.py`.
+
+**Second reader.** Cut a raw file beneath six kinds of VRT (F4). Each was refused, and each whole one was read.

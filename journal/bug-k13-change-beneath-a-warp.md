@@ -9,3 +9,5 @@ Found by an outside reviewer of 0.2.0.
 **Fix.** `raster/vrt/sources.cpp` now visits the members at every depth, and pins each that GDAL would fetch for itself.
 
 **Tests.** The test of K13 in `tests/regressions/test_remote_maps.py`.
+
+**Second reader.** Replaced a member, named in nine ways, beneath two warps and two mosaics. None gave a mixture.

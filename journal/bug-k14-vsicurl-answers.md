@@ -26,3 +26,5 @@ a change (F2), and archives depended on the home page (F3).
 error, so GDAL tried no further driver, and a GeoPackage or an ENVI file was refused; the error state is now put back. F2: a redirect's own ETag was taken for
 the file's, which gave a mixture; only the last answer's headers now count. F3: the check of an archive asked for the server's home page, and failed if that was
 long; it now asks only for names of archives, and a long page is a page.
+
+**Second reader.** Tried F1 with nine formats and F3 with five names of archives, and all were read. Other orders of headers misled the fix of F2 (E3, E4).

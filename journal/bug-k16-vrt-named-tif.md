@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** The test of K16 in `tests/regressions/test_remote_maps.py`.
 
 **Cost.** Beneath a warp, each member that is read is opened once more.
+
+**Second reader.** Put such a file on a server and in a bucket. Beneath a mosaic it was refused, but beneath a warp its gaps still became class 0 (E1).

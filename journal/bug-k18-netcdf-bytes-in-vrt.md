@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_negative_bytes_of_a_classic_netcdf_file` in `tests/cli/test_vrt_members.py`.
 
 **Cost.** Such a member is read twice.
+
+**Second reader.** Tried seven VRTs that nest, warp, shrink or widen such a file. Each was right or refused.

@@ -12,3 +12,6 @@ It does not if an argument names a pipe, which cannot be read twice. Workers rea
 **Tests.** The test of K22 in `tests/regressions`. `tests/faults/test_sources.py` no longer excuses netCDF.
 
 **Cost.** A file that really is damaged at its start is refused a second later.
+
+**Second reader.** Made each of the first 14 reads fail. VRTs, warps and imports got over it. `NETCDF:"file":variable` did not, nor a job with a table on stdout
+(E9).

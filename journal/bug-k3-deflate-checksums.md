@@ -19,3 +19,5 @@ has a checksum is now checked in the same ways.
 
 **Second reader.** Flipped bits in 12 compressed forms, alone and beneath a warp. A gzipped ENVI file gave another census (F5). So did netCDF-4, where
 a row of cells became no-data, probably by a flip in its index of chunks, which has no checksum.
+
+**Second reader.** Flipped 90 bits in a labelled map in zstd, alone and beneath a VRT and a warp. None gave another census, and sound files were read.

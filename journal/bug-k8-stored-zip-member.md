@@ -17,3 +17,5 @@ server's home page (F3).
 
 **Mended since.** F5: ENVI's driver inflates a gzipped file itself, and never reached the checksum. That file is now read to its end once.
 The test is in `tests/regressions/test_more_sources.py`.
+
+**Second reader.** Tried six gzipped ENVI files (F5). Sound ones were read, and a cut one refused. One that was cut before it was gzipped gave class 0 (E5).

@@ -11,3 +11,5 @@ Found by a tester of the clients and their sources.
 **Tests.** `test_l10_*` in `tests/regressions/test_listed_tiles.py`.
 
 **Cost.** None.
+
+**Second reader.** Archived a tile's side file. It was refused by name, in a set and beside a single file.

@@ -16,3 +16,5 @@ on their servers.
 for debugging, so we now listen for that too.
 
 **Cost.** One more request for each listing of under 1,000 files.
+
+**Second reader.** Broke later pages off in seven ways. An answer in plain text, in JSON, or in HTML with status 200 still hid tiles (E2).

@@ -12,3 +12,5 @@ be listed, and workers read only the names that belong to the map, so there the 
 **Tests.** `test_l19_*` in `tests/regressions/test_misread_maps.py`.
 
 **Cost.** One listing for each folder of maps that lack a geotransform of their own.
+
+**Second reader.** Tried such a map beneath a VRT and a warp, and imported it. All were right. In a zip archive the warning stays, and as a tile it is refused.
