@@ -11,5 +11,8 @@ The same counts hold for an `.aux.xml`.
 
 **Tests.** `SourceLimits.AStrangersMetadataIsCountedInEveryKindOfTiff`. The two first tests in `tests/regressions` slept for 20 s each, and were replaced with one that wants the refusal.
 
+**A hole in it (X2),** found by a tester who attacked the fix: 4,990 domains with names of 13,000 letters were within the counts, and took minutes. GDAL's time follows
+the count times the bytes, so that product has a bound too. `test_x2_` in `tests/regressions` shows it.
+
 **Cost.** Each worker reads the directories of each file once more, which is at least one more request to a server.
 **Not done.** This bounds the slow paths that we know. GDAL still runs in the node's process, so one that we do not know could not be cancelled.

@@ -18,9 +18,20 @@ constexpr size_t most_directories = 4'096;
 constexpr uint64_t most_tag_bytes = 32 << 20;  // Of all directories, without their lists of blocks.
 
 // How often a word may stand in the XML. A table of all 65,536 codes with ten columns passes.
-constexpr std::pair<std::string_view, size_t> most_of_each_word[] = {
-    {"<", 1'600'000}, {"=", 400'000},   {"domain", 5'000}, {"item", 100'000},
-    {"mdi", 100'000}, {"row", 150'000}, {"fielddefn", 200}};
+struct WordLimit {
+  std::string_view word;
+  uint64_t most = 0;
+  // GDAL compares the names of these with each other, so the longer the text, the fewer there may
+  // be. At this product of their number and its bytes, that takes a few seconds.
+  uint64_t most_times_bytes = UINT64_MAX;
+};
+constexpr WordLimit word_limits[] = {{"<", 1'600'000},
+                                     {"=", 400'000},
+                                     {"domain", 5'000, 4'000'000'000},
+                                     {"item", 100'000, 1'000'000'000'000},
+                                     {"mdi", 100'000, 1'000'000'000'000},
+                                     {"row", 150'000},
+                                     {"fielddefn", 200}};
 
 struct BlockSizes {
   uint64_t row_bytes = 0;  // These two count all the bands that are stored together.
@@ -173,7 +184,8 @@ Result<> check_tiff_directories(const std::string& gdal_path) {
 Result<> check_amount_of_metadata(std::string_view xml) {
   std::string lower(xml);
   for (char& c : lower) c = static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
-  for (const auto& [word, most] : most_of_each_word) {
+  for (const auto& [word, most_if_short, most_times_bytes] : word_limits) {
+    const uint64_t most = std::min<uint64_t>(most_if_short, most_times_bytes / (xml.size() + 1));
     size_t count = 0;
     for (size_t at = lower.find(word); at != lower.npos; at = lower.find(word, at + 1)) ++count;
     if (count > most) {

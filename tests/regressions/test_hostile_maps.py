@@ -157,3 +157,15 @@ def test_s20_a_small_geotiff_cannot_fill_the_store_far_past_its_owners_quota(sma
     file = tiff(4096, 64 * 128, cells=noise, tags=all_at_one_place)
     end_of(cluster, import_geotiff(cluster, analyst(cluster), "m", {"m.tif": file}))
     assert sum(each.stat().st_size for each in (cluster.dir / "store" / "maps").rglob("*.cells")) < 8 * MIB
+
+
+def test_x2_long_names_of_domains_do_not_keep_a_control_node_busy(small):
+    cluster = small()
+
+    def ending_of(name, letters):
+        domains = "".join(f'<Metadata domain="{"k" * letters}{i:05}"><MDI key="a">1</MDI></Metadata>' for i in range(4990))
+        files = {"m.tif": tiff(), "m.tif.aux.xml": f"<PAMDataset>{domains}</PAMDataset>".encode()}
+        return cluster.wait(import_geotiff(cluster, analyst(cluster), name, files).json()["id"], seconds=60)
+
+    assert ending_of("short", 1)["state"] == "done"
+    assert "too much metadata" in ending_of("long", 2_000).get("reason", "")
