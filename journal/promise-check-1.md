@@ -84,3 +84,5 @@ The harness gained faults and stories, and lost one excuse, for netCDF. No limit
 Since [the fix of S7](bug-s7-legends-in-the-list.md) the list of maps has no legends, and the judge took each for lost. It now leaves the legend out of account only where a list does not give one.
 In return, an owner asks for its map after every change and not every second one, and each audit asks every node for every map. Judged again, the record of 62006 breaks no promise.
 `--doctor` then spoiled it, and the judge caught all 28 ways for which that record had room.
+
+**Second reader.** The change to how the judge reads legends is as strict: each map's legend is now asked for singly, on every node, and compared as before.

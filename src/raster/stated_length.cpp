@@ -117,13 +117,12 @@ class ClassicHeader {
   bool ended_ = false;
 };
 
-// 0 for a compressed file.
+// If it is compressed, of its contents.
 uint64_t length_of_envi(GDALDatasetH dataset) {
   const auto number = [&](const char* key) {
     return parse_number<uint64_t>(text_of(GDAL(GDALGetMetadataItem)(dataset, key, "ENVI")))
         .value_or(0);
   };
-  if (number("file_compression") != 0) return 0;
   GDALRasterBandH band = GDAL(GDALGetRasterBand)(dataset, 1);
   return number("header_offset") +
          rect_of(band).cell_count() * value_bytes_of(band) * GDAL(GDALGetRasterCount)(dataset);
@@ -227,7 +226,12 @@ Result<> check_stated_length(GDALDatasetH dataset) {
                           : driver == "PCRaster" ? length_of_pcraster(dataset)
                           : driver == "ENVI"     ? length_of_envi(dataset)
                                                  : ClassicHeader(path).length_bytes();
-  if (driver == "ENVI" && needed == 0) return check_archive_member("/vsigzip/" + path);
+  const std::string compression =
+      text_of(GDAL(GDALGetMetadataItem)(dataset, "file_compression", "ENVI"));
+  if (driver == "ENVI" && parse_number<uint64_t>(compression).value_or(0) != 0) {
+    TRY(check_archive_member("/vsigzip/" + path));
+    return check_length("/vsigzip/" + path, needed);
+  }
   return check_length(path, needed);
 }
 

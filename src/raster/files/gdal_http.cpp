@@ -29,16 +29,18 @@ class Connection {
 };
 
 // GDAL lists the headers of redirects too, and marks no end of an answer. So we go back from the
-// end, as far as a Location or a header that must be another answer's.
+// end, as far as a Location or a header that must be another answer's. But no redirect has a range.
 auto headers_of_last_answer(char** all) {
   decltype(HttpResponse::headers) headers;
+  const bool has_range = GDAL(CSLFetchNameValue)(all, "Content-Range") != nullptr;
   for (int i = GDAL(CSLCount)(all); i-- > 0;) {
     const std::string_view line = all[i];
     const size_t equals = std::min(line.find('='), line.size() - 1);
     std::string name(line.substr(0, equals));
     for (char& c : name) c = static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
     const bool is_single = name == "content-length" || name == "date" || name == "etag";
-    if (name == "location" || (is_single && headers.contains(name))) break;
+    const bool may_be_earlier = !has_range || headers.contains("content-range");
+    if (may_be_earlier && (name == "location" || (is_single && headers.contains(name)))) break;
     std::string value(line.substr(equals + 1));
     value.erase(value.find_last_not_of(" \r\n") + 1);
     headers.try_emplace(name, value.erase(0, value.find_first_not_of(' ')));

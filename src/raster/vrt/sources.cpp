@@ -92,6 +92,10 @@ class SourceChecker {
                                        int depth) {
     if (depth > deepest_nesting) return {};
     if (const auto warp = members ? std::nullopt : read_warp(band)) {
+      // GDAL has opened it with the warp. If it is a VRT, no later read would start its check.
+      if (const auto source = open_dataset(warp->source.path)) {
+        TRY(check_header(warp->source, source->get()));
+      }
       return check_member(warp->source, /*is_in_view=*/false, depth);
     }
     if (!members) return {};
