@@ -13,6 +13,10 @@ itself anew (`node/renewal.h`). The same now holds for the loader, for a referra
 **Tests.** `test_w5_` in `tests/regressions/test_hangs.py`; `tests/cluster/test_lost_threads.py`; scripts in `worker.txt`, `referral.txt` and `shard_loader.txt`; the simulator's `hang_a_read`.
 The script `AWorkerWhoseStepHangsSaysSoAndTakesNoMoreTasks` asserted the bug, and now asserts that the next task runs.
 
+**What failed.** A tester of this fix found two holes. J2: a node started anew if any thread was lost while the *process* held much memory. One hung file that only the loader read then ended a healthy long leaf every
+minute, for ever. It now goes by what the lost threads hold. J3: a thread whose read had returned stayed lost until its task ended. It now counts again, and takes its turn back.
+`test_j2_` in `tests/regressions/test_renewals.py` and `HangWatchTest` show them.
+
 **Cost.** A worker whose every read hangs goes on taking tasks, though it asks for a backup of each at once. A renewal hands back all that the node holds.
 
 **Left.** The threads that serve the API's reads, and the collector's, are not replaced.

@@ -16,5 +16,3 @@ where it is now 300. A control node now also trims its heap as it grows.
 **Tests.** `test_w6_` in `tests/regressions/test_job_memory.py`. It now runs at an eighth of the size, and also requires that every job is done. `MergeQueueTest` has the turns.
 
 **Cost.** A job that makes room does its pass again. A control node runs its largest merges one at a time.
-
-**Left.** Answers that are still on their way in chunks are not counted here.

@@ -3,7 +3,8 @@
 //
 // Work *hangs* once it has given no sign of life (pulse.h) for `hang_limit`. Nothing can stop a
 // read that never returns. So its thread counts as *lost*, and the loop gets another in its place
-// until the work ends after all. Work that waits for a thread is alive as long as any other is.
+// until the work shows life again or ends. Work that waits for a thread is alive as long as any
+// other is.
 #pragma once
 
 #include <list>
@@ -17,6 +18,9 @@ namespace patchcensus {
 // job never ended (journal/dispatch.md).
 inline constexpr Duration hang_limit = std::chrono::seconds(15);
 
+// What the lost threads of this process held in memory when they were lost.
+[[nodiscard]] uint64_t bytes_of_lost_threads();
+
 // Used from the loop's thread.
 class HangWatch {
  public:
@@ -26,20 +30,24 @@ class HangWatch {
     Pulse pulse_;
     std::string user_;
     std::function<void()> on_hang_;
+    std::function<void()> on_revival_;
+    bool hung_at_last_look_ = false;
     uint64_t signs_seen_ = 0;
     bool was_seen_to_begin_ = false;
     Instant last_life_;
     bool is_lost_ = false;
+    uint64_t lost_bytes_ = 0;
   };
 
   explicit HangWatch(Loop& loop) : loop_(loop) {}
 
-  // Like offload_for. If the work hangs, `on_hang` is called once. `then` is still called if it
-  // ends.
+  // Like offload_for. Whenever the work comes to hang, `on_hang` is called, and `on_revival` if it
+  // goes on after all. `then` is still called if it ends.
   template <class Work, class Then>
   std::shared_ptr<Step> offload(const std::string& user, Work work, Then then,
-                                std::function<void()> on_hang = {}) {
-    const auto place = add(user, std::move(on_hang));
+                                std::function<void()> on_hang = {},
+                                std::function<void()> on_revival = {}) {
+    const auto place = add(user, std::move(on_hang), std::move(on_revival));
     std::shared_ptr<Step> step = *place;
     offload_for(
         loop_, user,
@@ -75,7 +83,9 @@ class HangWatch {
  private:
   using Steps = std::list<std::shared_ptr<Step>>;
 
-  Steps::iterator add(const std::string& user, std::function<void()> on_hang);
+  Steps::iterator add(const std::string& user, std::function<void()> on_hang,
+                      std::function<void()> on_revival);
+  void set_lost(Step& step, bool is_lost);
   void remove(Steps::iterator place);
   void look_later();
   void look();

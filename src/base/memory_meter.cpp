@@ -10,6 +10,7 @@
 
 #include "base/block_cache.h"
 #include "base/memory_ceiling.h"
+#include "base/pulse.h"
 
 namespace patchcensus {
 namespace {
@@ -40,6 +41,15 @@ tl::unexpected<Error> too_large(uint64_t limit_bytes) {
               "{} {} MiB of memory; use fewer regions, merge classes with --reclass, leave out "
               "medians, choose a smaller --window, or ask an admin to raise task_memory_bytes.",
               too_large_opening, limit_bytes >> 20);
+}
+
+// A task that is spared keeps every other large one waiting, as if it held all the memory.
+void tell_pulse() {
+  Pulse* const pulse = Pulse::of_this_thread();
+  if (pulse == nullptr) return;
+  if (current_meter == nullptr) return pulse->set_held_bytes(0);
+  pulse->set_held_bytes(spared == current_meter ? limit_of_all_bytes.load()
+                                                : std::max<int64_t>(current_meter->held_bytes, 0));
 }
 
 bool may_be_refused(const MemoryMeter* meter) {
@@ -92,6 +102,7 @@ void keep_to_hard_limit(MemoryMeter& meter, size_t bytes) {
     throw Refused();
   }
   if (meter != nullptr) meter->held_bytes += static_cast<int64_t>(malloc_usable_size(block));
+  if (meter != nullptr && bytes >= step_bytes) tell_pulse();
   return block;
 }
 
@@ -139,6 +150,7 @@ MeteredMemory::MeteredMemory(MemoryMeter& meter) : outer_(std::exchange(current_
 MeteredMemory::~MeteredMemory() {
   MemoryMeter* ours = std::exchange(current_meter, outer_);
   if (spared == ours) spared = nullptr;
+  tell_pulse();
 }
 
 void MemoryMeter::Part::set(int64_t bytes) {
@@ -195,7 +207,10 @@ bool is_past_task_limit(const Error& error) {
 }
 
 Result<> check_memory_limit() {
-  return current_meter == nullptr ? Result<>() : current_meter->check();
+  if (current_meter == nullptr) return {};
+  Result<> fits = current_meter->check();
+  tell_pulse();
+  return fits;
 }
 
 }  // namespace patchcensus

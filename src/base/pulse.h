@@ -45,6 +45,10 @@ class Pulse {
     if ((loop_microseconds_ += time.count()) <= longest_loop.count()) ++signs_;
   }
 
+  // What the work would keep from others if it hung now. Its meter says so (memory_meter.h).
+  void set_held_bytes(uint64_t bytes) { held_bytes_ = bytes; }
+  [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
+
   [[nodiscard]] bool has_begun() const { return has_begun_; }
   [[nodiscard]] uint64_t signs() const { return signs_; }
 
@@ -53,6 +57,7 @@ class Pulse {
 
   std::atomic<bool> has_begun_ = false;
   std::atomic<uint64_t> signs_ = 0;
+  std::atomic<uint64_t> held_bytes_ = 0;
   std::atomic<int64_t> loop_microseconds_ = 0;
 };
 

@@ -399,8 +399,16 @@ void Worker::pull_what_we_can() {
 }
 
 void Worker::run_leaf(Held& held) {
-  const auto running = running_leaves_.insert(running_leaves_.end(), held.task.order);
-  loader_.on_leaves_running(running_leaves_.size());
+  // It has no place while it hangs.
+  const auto place = std::make_shared<std::optional<std::list<Order>::iterator>>();
+  const auto take_place = [this, place, order = held.task.order] {
+    *place = running_leaves_.insert(running_leaves_.end(), order);
+    loader_.on_leaves_running(running_leaves_.size());
+  };
+  const auto leave_place = [this, place] {
+    if (const auto running = std::exchange(*place, std::nullopt)) free_place_of(*running);
+  };
+  take_place();
   held.watch = std::make_shared<LeafWatch>();
   const auto work = [&workloads = runtime_.workloads, task = held.task, watch = held.watch] {
     const WorkingFor working(task.order.job_id);
@@ -408,10 +416,9 @@ void Worker::run_leaf(Held& held) {
       return workloads.run_leaf(task.order, task.plan, {task.branch.rect, task.attachment}, *watch);
     });
   };
-  const auto has_hung = std::make_shared<bool>();
-  const auto on_end = [this, running, has_hung, task = held.task,
+  const auto on_end = [this, leave_place, task = held.task,
                        watch = held.watch](Result<Product> outcome) {
-    if (!*has_hung) free_place_of(running);
+    leave_place();
     if (!outcome && is_outage(outcome.error())) jobs_awaiting_memory_.insert(task.order.job_id);
     loader_.on_use(task.order, outcome && outcome->effort.cache_misses > 0);
     const auto still_held = std::ranges::find(held_, watch, &Held::watch);
@@ -419,15 +426,15 @@ void Worker::run_leaf(Held& held) {
     release_if([&](const Held& other) { return other.watch == watch; });
     loader_.on_leaves_running(running_leaves_.size());
   };
-  const auto on_hang = [this, running, has_hung, rect = held.task.branch.rect] {
-    spdlog::warn("Job {}, region {}: The task seems to hang; check the store.", running->job_id,
+  const auto on_hang = [this, leave_place, job_id = held.task.order.job_id,
+                        rect = held.task.branch.rect] {
+    spdlog::warn("Job {}, region {}: The task seems to hang; check the store.", job_id,
                  to_string(rect));
-    *has_hung = true;
-    free_place_of(running);
+    leave_place();
     carry_on();
     loader_.on_leaves_running(running_leaves_.size());
   };
-  held.step = runtime_.steps.offload(held.task.order.user, work, on_end, on_hang);
+  held.step = runtime_.steps.offload(held.task.order.user, work, on_end, on_hang, take_place);
 }
 
 void Worker::free_place_of(std::list<Order>::iterator leaf) {

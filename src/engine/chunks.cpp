@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <vector>
 
 #include "base/bytes.h"
 
@@ -10,6 +11,11 @@ namespace {
 
 constexpr auto longest_standstill = std::chrono::seconds(60);
 constexpr uint64_t largest_messages_at_once = 3;
+
+// On one lane. A message that is larger goes alone.
+constexpr uint64_t most_moving_bytes = 64 << 20;
+constexpr auto longest_pause_in_a_turn = std::chrono::seconds(1);
+constexpr auto reassure_every = longest_standstill / 6;
 
 std::atomic<uint64_t> unfinished_bytes = 0;  // On all lanes.
 
@@ -95,12 +101,48 @@ std::optional<std::string> ChunkReceiver::take_chunk(const Incoming& chunk, Inst
   if (transfer.message.size() == size_bytes) {
     return std::move(transfers_.extract(place).mapped().message);
   }
-  if (offset + window_bytes < size_bytes) {  // Or else the rest is on its way already.
-    Writer answer;
-    answer.number(transfer.message.size());
-    connection_.publish_first({.subject = place->first, .bytes = answer.take()});
+  if (offset + window_bytes >= size_bytes) return std::nullopt;  // The rest is on its way already.
+  if (transfer.pace == Pace::moving) answer(place->first, transfer.message.size());
+  if (transfer.pace == Pace::idle) {
+    transfer.pace = Pace::waiting;
+    transfer.waits_since = now;
   }
   return std::nullopt;
+}
+
+void ChunkReceiver::answer(const std::string& name, uint64_t received_bytes) {
+  Writer out;
+  out.number(received_bytes);
+  connection_.publish_first({.subject = name, .bytes = out.take()});
+}
+
+void ChunkReceiver::give_turns(Instant now) {
+  uint64_t moving_bytes = 0;
+  std::vector<decltype(transfers_)::value_type*> waiting;
+  for (auto& entry : transfers_) {
+    Transfer& transfer = entry.second;
+    if (transfer.pace == Pace::waiting) waiting.push_back(&entry);
+    if (transfer.pace != Pace::moving) continue;
+    if (now - transfer.moved_at > longest_pause_in_a_turn) {
+      transfer.pace = Pace::idle;
+    } else {
+      moving_bytes += transfer.size_bytes;
+    }
+  }
+  std::ranges::stable_sort(waiting, {},
+                           [](const auto* entry) { return entry->second.waits_since; });
+  bool is_full = false;
+  for (auto* entry : waiting) {
+    auto& [name, transfer] = *entry;
+    is_full |= moving_bytes > 0 && moving_bytes + transfer.size_bytes > most_moving_bytes;
+    if (is_full && now - transfer.moved_at < reassure_every) continue;
+    transfer.moved_at = now;
+    // An answer of zero asks for nothing, but keeps the sender from forgetting the transfer.
+    answer(name, is_full ? 0 : transfer.message.size());
+    if (is_full) continue;
+    transfer.pace = Pace::moving;
+    moving_bytes += transfer.size_bytes;
+  }
 }
 
 void ChunkReceiver::forget_stalled(Instant now) {

@@ -6,6 +6,9 @@
 // or frozen receiver, and small messages never queue behind a large one. A transfer's chunks share
 // a reply subject, which names the transfer. One that stands still for a minute is forgotten: by
 // then the server has dropped whichever side was frozen.
+//
+// The receiver also holds its answers back while other large messages are arriving. A hundred
+// workers that answer one lead at once then take turns, and each that waits costs it one window.
 #pragma once
 
 #include <cstdint>
@@ -62,7 +65,13 @@ class ChunkReceiver {
   [[nodiscard]] std::optional<std::string> take_chunk(const Incoming& chunk, Instant now);
   void forget_stalled(Instant now);
 
+  // Lets the transfers go on whose turn has come. Call it after taking chunks, and often.
+  void give_turns(Instant now);
+
  private:
+  // One whose sender has stopped in its turn is idle, and waits again with its next chunk.
+  enum class Pace { idle, waiting, moving };
+
   // It counts with its whole size from its first chunk on.
   struct Transfer {
     explicit Transfer(uint64_t size);
@@ -73,9 +82,12 @@ class ChunkReceiver {
     uint64_t size_bytes;
     std::string message;
     Instant moved_at;
+    Pace pace = Pace::idle;
+    Instant waits_since;
   };
 
   [[nodiscard]] bool make_room_for(uint64_t size_bytes);
+  void answer(const std::string& name, uint64_t received_bytes);
 
   NatsConnection& connection_;
   const uint64_t most_bytes_;

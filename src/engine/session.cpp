@@ -92,6 +92,7 @@ void Session::take_answer(const Incoming& answer, Instant now, std::vector<LaneE
 Instant Session::advance(Instant now) {
   sender_.forget_stalled(now);
   receiver_.forget_stalled(now);
+  receiver_.give_turns(now);
   return std::min(setup_.advance(now), pulls_.advance(now));
 }
 

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include "api/api_server.h"
-#include "base/memory_ceiling.h"
 #include "base/memory_meter.h"
 #include "base/process_memory.h"
 #include "cluster/driver.h"
@@ -123,8 +122,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   TRY_ASSIGN(const auto api, serve_api(api_settings(config, node), control));
   keep_note(config, "");  // Only now, as a start that fails is no death.
   // Its servers end with the threads that started them, and its next life starts them again.
-  const auto is_short_of_memory = [] { return is_sparing_a_task() || !has_room_for_more_tasks(); };
-  watch_lost_threads(loop, {most_lost_threads, is_short_of_memory}, [&] {
+  watch_lost_threads(loop, {most_lost_threads, config.settings.memory.all_roots_bytes() / 2}, [&] {
     keep_note(config, "stopped\n");
     std::this_thread::sleep_for(time_to_write_the_log);
     execute_anew();

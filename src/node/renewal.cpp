@@ -8,6 +8,8 @@
 #include <sstream>
 #include <vector>
 
+#include "base/hang_watch.h"
+#include "base/process_memory.h"
 #include "store/files.h"
 
 namespace patchcensus {
@@ -25,17 +27,20 @@ struct LossWatch {
   RenewalSettings settings;
   std::function<void()> then;
   int lost = 0;
-  Instant last_without_loss = loop.now();
+  Instant last_with_room = loop.now();
 
   void look() {
     const int before = std::exchange(lost, loop.lost_threads());
-    if (lost == 0) last_without_loss = loop.now();
+    if (lost == 0 || (bytes_of_lost_threads() <= settings.most_lost_bytes &&
+                      private_memory_bytes() <= settings.most_process_bytes)) {
+      last_with_room = loop.now();
+    }
     if (lost > before) {
       spdlog::warn("{} of this node's threads hang, and others take their place; check the store.",
                    lost);
     }
-    const bool is_for_good = loop.now() - last_without_loss > lost_for_good_after;
-    if (lost <= settings.most_lost_threads && !(is_for_good && settings.is_short_of_memory())) {
+    const bool is_for_good = loop.now() - last_with_room > lost_for_good_after;
+    if (lost <= settings.most_lost_threads && !is_for_good) {
       return loop.after(look_every, [next = *this]() mutable { next.look(); });
     }
     spdlog::error("This node starts anew, to free the {} threads that hang.", lost);
@@ -46,7 +51,7 @@ struct LossWatch {
 }  // namespace
 
 void watch_lost_threads(AsioLoop& loop, RenewalSettings settings, std::function<void()> then) {
-  LossWatch{loop, std::move(settings), std::move(then)}.look();
+  LossWatch{loop, settings, std::move(then)}.look();
 }
 
 void execute_anew() {

@@ -15,8 +15,13 @@ namespace patchcensus {
 struct RenewalSettings {
   int most_lost_threads = 0;
 
-  // Then a single thread that stays lost is too many, as it may hold what the others lack.
-  std::function<bool()> is_short_of_memory;
+  // Lost threads must not go on holding more than this. What healthy work holds is no reason to
+  // start anew: that work would begin again, and never end.
+  uint64_t most_lost_bytes = 0;
+
+  // The same for the whole process while any thread is lost, since no meter counts a thread's
+  // buffers. Healthy work alone stays below it.
+  uint64_t most_process_bytes = UINT64_MAX;
 };
 
 // Logs each loss. Calls `then` once, on the loop's thread, when the node must be renewed.

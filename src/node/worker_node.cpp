@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include "base/bytes.h"
-#include "base/memory_ceiling.h"
 #include "base/memory_meter.h"
 #include "base/process_memory.h"
 #include "base/text.h"
@@ -48,9 +47,10 @@ WorkerCache cache_of(const Config& config) {
 // A job whose every read hangs costs each core a thread every 15 s, so this takes minutes.
 RenewalSettings renewal_settings(const Config& config) {
   const uint32_t cores = cores_of(config);
-  const uint64_t much_bytes = config.settings.memory.worker_bytes(cores) / 2;
-  return {std::min(12 * static_cast<int>(cores), 1024),
-          [=] { return is_sparing_a_task() || private_memory_bytes() > much_bytes; }};
+  const uint64_t budget_bytes = config.settings.memory.worker_bytes(cores);
+  return {.most_lost_threads = std::min(12 * static_cast<int>(cores), 1024),
+          .most_lost_bytes = budget_bytes / 4,
+          .most_process_bytes = budget_bytes + cores * (uint64_t{320} << 20)};
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/bytes.h"
 #include "engine/chunks.h"
 #include "unit/engine/lanes_fixture.h"
 
@@ -79,6 +80,39 @@ TEST_F(Messages, ToAFrozenClientDoNotStallTheirSender) {
   control.engine->send(0, "control-0", "through");
   EXPECT_TRUE(eventually([&] { return !control.messages.empty(); }, 15s));
   EXPECT_EQ(control.downs, 0);
+}
+
+TEST_F(Messages, ThatAreLargeTakeTurnsAndADeadSenderLosesItsTurn) {
+  join("control-0");
+  LoopbackSocket senders;
+  ASSERT_TRUE(senders.connect(servers[0].port()));
+  senders.write(fmt::format(R"(CONNECT {{"user":"{}","pass":"{}"}})", NatsServer::user,
+                            NatsServer::password) +
+                "\r\nSUB in.senders.> 1\r\nPING\r\n");
+  senders.read_through("PONG\r\n");
+
+  // Two messages of 40 MiB begin, and neither goes on.
+  Writer out;
+  out.number(40 << 20);
+  out.number(0);
+  out.text("beginning");
+  const std::string chunk = out.take();
+  const Instant began = loop.now();
+  for (const char* name : {"a", "b"}) {
+    senders.write(
+        fmt::format("PUB to.control-0 in.senders.{} {}\r\n{}\r\n", name, chunk.size(), chunk));
+  }
+  EXPECT_THAT(senders.read_through("MSG in.senders.b"), testing::EndsWith("in.senders.b"));
+  EXPECT_GE(loop.now() - began, 1s);
+}
+
+TEST_F(Messages, ThatWaitForTheirTurnArriveWhole) {
+  Peer& control = join("control-0");
+  Peer& worker = join("worker");
+  const std::string large = noise(40 << 20);
+  for (int count = 0; count < 3; ++count) worker.engine->send(0, "control-0", large);
+  ASSERT_TRUE(eventually([&] { return control.messages.size() == 3; }, 120s));
+  EXPECT_EQ(std::ranges::count(control.messages, large), 3);
 }
 
 TEST_F(Messages, SentJustBeforeLeavingStillArrive) {
