@@ -7,10 +7,11 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import requests
 from api_checks import accepted, new_user, stored_files
 from local_cluster import eventually
 
-from .busy_cluster import MIB, NO_CACHES, has_begun, packs_of, rectangles, save_in_tiles, speckles
+from .busy_cluster import MIB, NO_CACHES, has_begun, packs_of, processor_seconds, rectangles, save_in_tiles, speckles
 
 
 def status_of(cluster, job):
@@ -214,3 +215,35 @@ def test_w3_nor_is_a_slow_moving_window(small, tmp_path):
         status = status_of(cluster, job)
         assert status["state"] != "failed" and "hang" not in status.get("waiting_for", ""), status
         time.sleep(0.5)
+
+
+def test_w12_an_import_does_not_wait_for_its_indexes(small, tmp_path):
+    path = save_in_tiles(tmp_path / "land.tif", speckles(4, 8, 8))
+
+    def seconds_of_import(*options):
+        cluster = small(*options)
+        before = processor_seconds(cluster, "worker-0")
+        cluster.run("import", path, "--name", "land")
+        return processor_seconds(cluster, "worker-0") - before
+
+    assert seconds_of_import() < 1.5 * seconds_of_import(*NO_CACHES)
+
+
+def test_w13_downloads_that_hang_cost_a_control_node_only_their_threads(small):
+    cluster = small()
+    cluster.run("synth", "--name", "land", "--size", "64x64")
+    job = cluster.wait(cluster.submit({"raster": "land"}))["id"]
+    (result,) = [file for file in stored_files(cluster, "results") if file.name == "result" and job in str(file)]
+    roster = cluster.roster
+
+    def download(seconds):
+        with contextlib.suppress(requests.Timeout):
+            return requests.get(f"{roster['servers'][0]}/v1/jobs/{job}/result", timeout=seconds,
+                                headers={"Authorization": f"Bearer {roster['token']}"}).ok
+
+    kept = result.rename(result.with_name("kept"))
+    os.mkfifo(result)
+    for _ in range(30):
+        download(0.2)
+    kept.rename(result)
+    eventually(lambda: download(2), seconds=25)

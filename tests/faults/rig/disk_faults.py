@@ -119,18 +119,33 @@ def _damage_store(episode, files, spoil):
                 episode.repairs.callback(_overwrite, file, content)
 
 
-@fault("reads-hang", needs="folder", drawn=False)
-def hang_the_reads_of_a_pack(episode):
-    """For a second the pack is a pipe, and whoever opens it then waits for good."""
-    pack = episode.random.choice(sorted((episode.rig.store / "maps" / episode.job["version"]).rglob("*.cells")))
+def _hang_reads(episode, pattern, meanwhile):
+    """For a second a file of the target's map is a pipe, and whoever opens it then waits for good."""
+    file = episode.random.choice(sorted((episode.rig.store / "maps" / episode.job["version"]).rglob(pattern)))
     kept, pipe = (episode.rig.store / name for name in ("kept", "pipe"))
-    os.link(pack, kept)
+    os.link(file, kept)
     os.mkfifo(pipe)
-    pipe.rename(pack)
+    pipe.rename(file)
     episode.struck = now()
+    meanwhile()
     episode.analyst.submit_and_forget({"raster": episode.job["raster"]})
     time.sleep(1)
-    kept.rename(pack)
+    kept.rename(file)
+
+
+@fault("reads-hang", needs="folder", drawn=False)
+def hang_the_reads_of_a_pack(episode):
+    _hang_reads(episode, "*.cells", lambda: None)
+
+
+@fault("manifest-hangs", needs="folder", drawn=False)
+def hang_the_steps_of_leads(episode):
+    def restart_the_workers():  # So that they read the manifest again.
+        episode.note("killed", *(node.name for node in episode.cluster.workers[:20]))
+        episode.cluster.kill(episode.cluster.workers)
+        episode.cluster.start(episode.cluster.workers)
+
+    _hang_reads(episode, "manifest", restart_the_workers)
 
 
 def _ask_for_grids(episode):
