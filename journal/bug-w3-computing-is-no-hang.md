@@ -10,7 +10,7 @@ Found by an outside reviewer of 0.2.0.
 The last covers every long loop, in any analysis, but only for ten minutes after another sign, so that an endless loop still ends its job. Heartbeats carry this, and control nodes judge their own steps by it.
 
 **Tests.** `test_w3_` in `tests/regressions/test_hangs.py`, the script `ALeafThatComputes` in `slot.txt`, and `AsioLoop.ProcessorTimeShowsLifeButNotForEver`.
-The first used to time a job of 40 s. It now watches a longer one for 22 s, so that it does not depend on the machine's speed. A second `test_w3_` does the same for a slow moving window.
+The first sizes its job of 40 s by processor time, so that a busy machine does not matter. A second `test_w3_` does the same for a slow moving window.
 
 **Cost.** The format of messages changed. An endless loop takes ten minutes to notice, where it took 15 s.
 

@@ -13,7 +13,8 @@ itself anew (`node/renewal.h`). The same now holds for the loader, for a referra
 **Tests.** `test_w5_` in `tests/regressions/test_hangs.py`; `tests/cluster/test_lost_threads.py`; scripts in `worker.txt`, `referral.txt` and `shard_loader.txt`; the simulator's `hang_a_read`.
 The script `AWorkerWhoseStepHangsSaysSoAndTakesNoMoreTasks` asserted the bug, and now asserts that the next task runs.
 
-**What failed.** A tester of this fix found two holes. J2: a node started anew if any thread was lost while the *process* held much memory. One hung file that only the loader read then ended a healthy long leaf every
+**What failed.** A tester of this fix found three holes. J1: a download showed life only at its end, so on a slow store a worker began ever more of them, and none ended. Each 8 KiB over HTTP, and each 256 KiB of a stored file, is now a sign (`test_j1_`).
+ J2: a node started anew if any thread was lost while the *process* held much memory. One hung file that only the loader read then ended a healthy long leaf every
 minute, for ever. It now goes by what the lost threads hold. J3: a thread whose read had returned stayed lost until its task ended. It now counts again, and takes its turn back.
 `test_j2_` in `tests/regressions/test_renewals.py` and `HangWatchTest` show them.
 

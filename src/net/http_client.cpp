@@ -14,6 +14,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "base/pulse.h"
 #include "net/aws_signature.h"
 #include "net/system_ca_file.h"
 
@@ -27,6 +28,9 @@ using Sockets = std::set<curl_socket_t>;
 constexpr size_t most_head_bytes = 1 << 20;
 constexpr size_t most_error_bytes = 1 << 20;
 
+// A transfer that is slow but steady does not hang. One of under some 500 bytes a second does.
+constexpr curl_off_t bytes_per_sign_of_life = 8 << 10;
+
 struct Exchange {
   CURL* handle;
   const HttpRequest& request;
@@ -37,6 +41,7 @@ struct Exchange {
   bool has_whole_head = false;  // curl takes the end of the stream for the end of the head.
   size_t head_bytes = 0;
   bool has_enough = false;  // Of an error's body.
+  curl_off_t moved_at_last_sign_bytes = 0;
 };
 
 // A handle owns its open connections and keeps them when it is reset.
@@ -113,8 +118,13 @@ bool loses_packets(curl_socket_t socket) {
   return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_retransmits >= 2;
 }
 
-int watch_progress(Exchange* exchange, curl_off_t /*to_receive*/, curl_off_t /*received*/,
-                   curl_off_t /*to_send*/, curl_off_t /*sent*/) {
+int watch_progress(Exchange* exchange, curl_off_t /*to_receive*/, curl_off_t received,
+                   curl_off_t /*to_send*/, curl_off_t sent) {
+  const curl_off_t moved_bytes = sent + (status_of(exchange->handle) / 100 == 2 ? received : 0);
+  if (moved_bytes >= exchange->moved_at_last_sign_bytes + bytes_per_sign_of_life) {
+    exchange->moved_at_last_sign_bytes = moved_bytes;
+    show_life();
+  }
   const HttpRequest& request = exchange->request;
   const auto waited = std::chrono::steady_clock::now() - exchange->start;
   if (request.answer_timeout.count() > 0 && waited > request.answer_timeout &&

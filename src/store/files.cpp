@@ -7,11 +7,16 @@
 #include <cerrno>
 #include <random>
 
+#include "base/pulse.h"
+
 namespace patchcensus {
 
 namespace fs = std::filesystem;
 
 namespace {
+
+// So that a large file on a slow mount gives signs of life on its way.
+constexpr size_t most_bytes_per_call = 256 << 10;
 
 class OpenFile {
  public:
@@ -38,9 +43,11 @@ std::error_code write_new_file(const fs::path& path, std::string_view bytes, mod
   const OpenFile file(path, O_WRONLY | O_CREAT | O_EXCL, mode);
   if (!file.is_open()) return last_error();
   while (!bytes.empty()) {
-    const ssize_t count = TEMP_FAILURE_RETRY(write(file.descriptor(), bytes.data(), bytes.size()));
+    const ssize_t count = TEMP_FAILURE_RETRY(
+        write(file.descriptor(), bytes.data(), std::min(bytes.size(), most_bytes_per_call)));
     if (count < 0) return last_error();
     bytes.remove_prefix(count);
+    if (!bytes.empty()) show_life();
   }
   return fsync(file.descriptor()) == 0 ? std::error_code() : last_error();
 }
@@ -58,11 +65,12 @@ Result<std::string> read_file(const fs::path& path, size_t most_bytes) {
   size_t size = 0;
   while (size < most_bytes) {
     if (size == bytes.size()) bytes.resize(std::min(std::max<size_t>(2 * size, 4096), most_bytes));
-    const ssize_t count =
-        TEMP_FAILURE_RETRY(read(file.descriptor(), &bytes[size], bytes.size() - size));
+    const ssize_t count = TEMP_FAILURE_RETRY(
+        read(file.descriptor(), &bytes[size], std::min(bytes.size() - size, most_bytes_per_call)));
     if (count < 0) return file_error("read", path, last_error());
     if (count == 0) break;
     size += count;
+    if (static_cast<size_t>(count) == most_bytes_per_call) show_life();
   }
   bytes.resize(size);
   return bytes;

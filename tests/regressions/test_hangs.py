@@ -68,14 +68,22 @@ def test_w2_time_in_a_queue_does_not_count_against_a_job(small, fault):
 def test_w3_a_task_that_is_computing_is_not_taken_to_hang(small, tmp_path):
     cluster = small("--set", "job_stall_seconds=3")
     cluster.run("import", save_in_tiles(tmp_path / "land.tif", speckles(4, 16, 16)), "--name", "land")
-    # Minutes of work in one leaf, of which we watch for longer than a hang and the deadline take.
-    job = cluster.submit({"raster": "land", "regions": rectangles(5000, 2048, 2048), "metrics": ["enn_mn"]})
-    eventually(lambda: has_begun(cluster, job))
-    enough = time.monotonic() + 22
-    while time.monotonic() < enough:
-        status = status_of(cluster, job)
-        assert status["state"] == "pending" and "hang" not in status.get("waiting_for", ""), status
-        time.sleep(0.5)
+
+    def run(regions):
+        before = processor_seconds(cluster, "worker-0")
+        job = cluster.submit({"raster": "land", "regions": rectangles(regions, 2048, 2048), "metrics": ["enn_mn"]})
+
+        def has_ended():
+            status = cluster.request("GET", f"/v1/jobs/{job}?wait=1").json()
+            assert status.get("state") != "failed" and "hang" not in status.get("waiting_for", ""), status
+            return status.get("state") == "done"
+
+        eventually(has_ended, seconds=900)
+        return processor_seconds(cluster, "worker-0") - before
+
+    # One leaf of about 40 s. It is sized by processor time, which other tests do not stretch.
+    run(20)
+    run(int(20 * 40 / run(20)))
 
 
 def test_w4_a_job_goes_on_when_workers_die_while_another_user_keeps_the_rest_busy(new_cluster):
@@ -200,7 +208,7 @@ def test_w7_one_users_polygons_do_not_make_a_lane_drop_the_tasks_of_others(small
         eventually(lambda: cluster.request("GET", f"/v1/jobs/{job}?parts").json().get("parts"))
     time.sleep(4)  # Each waiting task gets two copies meanwhile.
     job = accepted(cluster.request("POST", "/v1/jobs", json={"raster": "small"}, headers=neighbour))
-    assert cluster.wait(job)["state"] == "done"
+    assert cluster.request("GET", f"/v1/jobs/{job}?wait=10").json()["state"] == "done"
     assert peak_bytes() - before < 100 * MIB
 
 
