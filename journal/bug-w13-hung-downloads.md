@@ -1,12 +1,16 @@
-# W13: threads of the API that hang are not replaced (open)
+# W13: threads of the API that hang were not replaced
 
 Found while mending [W5](bug-w5-hung-step.md).
 
 **How it shows.** A result is a pipe, and its user asks for it 30 times. After the file is put back, that node answers none of that user's downloads.
 
-**Cause.** The API has its own pools of threads, which no `HangWatch` sees. By reading, a hung call stops a node's collector likewise.
+**Cause.** The API has its own pools of threads, which no `HangWatch` sees.
 
-**Not mended.** A download that waits for a slow client gives no signs of life either, so watching these threads as they are would let any user gain threads, or make the node start anew.
-Only time inside a call to the store may count.
+**Fix.** Whenever such a pool is given work, it replaces the threads that have been silent for 15 s inside a call to the store. They count toward the node's renewal.
+Only that time counts (`net/store_call.h`), or a client that reads slowly could gain threads, or make the node start anew.
 
-**Test.** `test_w13_` in `tests/regressions/test_hangs.py`, which is expected to fail.
+**Cost.** A request that waits behind hung ones goes on only once another comes.
+
+**Left.** By reading, a hung call still stops that node's collector, which costs only disk space.
+
+**Test.** `test_w13_` in `tests/regressions/test_hangs.py`.

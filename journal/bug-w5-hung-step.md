@@ -20,6 +20,6 @@ minute, for ever. It now goes by what the lost threads hold. J3: a thread whose 
 
 **Cost.** A worker whose every read hangs goes on taking tasks, though it asks for a backup of each at once. A renewal hands back all that the node holds.
 
-**Left.** The threads that serve the API's reads, and the collector's, are not replaced ([W13](bug-w13-hung-downloads.md)).
+**Left.** The collector's thread is not replaced. Those of the API now are ([W13](bug-w13-hung-downloads.md)).
 
 **Second reader.** A control node that had lost over 256 threads renewed itself and ran the next jobs at once. Found that a file which only the loader reads can renew a worker every minute (J2), and that a thread whose read has returned stays lost (J3).

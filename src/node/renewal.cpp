@@ -10,6 +10,7 @@
 
 #include "base/hang_watch.h"
 #include "base/process_memory.h"
+#include "net/user_pool.h"
 #include "store/files.h"
 
 namespace patchcensus {
@@ -30,7 +31,8 @@ struct LossWatch {
   Instant last_with_room = loop.now();
 
   void look() {
-    const int before = std::exchange(lost, loop.lost_threads());
+    const int before =
+        std::exchange(lost, loop.lost_threads() + UserPool::threads_lost_in_store_calls());
     if (lost == 0 || (bytes_of_lost_threads() <= settings.most_lost_bytes &&
                       private_memory_bytes() <= settings.most_process_bytes)) {
       last_with_room = loop.now();

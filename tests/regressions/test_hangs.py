@@ -254,4 +254,4 @@ def test_w13_downloads_that_hang_cost_a_control_node_only_their_threads(small):
     for _ in range(30):
         download(0.2)
     kept.rename(result)
-    eventually(lambda: download(2), seconds=25)
+    eventually(lambda: download(2))
