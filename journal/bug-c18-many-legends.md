@@ -13,3 +13,6 @@ so the whole is of one moment. Pages at one past revision would have been simple
 `test_c18_` in `tests/regressions` took minutes and hung on the machine's speed. It now has 520 maps and a restart, and guards the pages on a real cluster; it passed before too.
 
 **Cost.** Over 512 live records, such a read takes three calls or more. Legends stay in the live records, so etcd still passes over them all for each poll.
+
+**Second reader.** Had over 540 maps, without legends, through a rolling upgrade and a kill. All three nodes listed as many, and in a run without load a deleted map
+was collected.

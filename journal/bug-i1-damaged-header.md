@@ -12,3 +12,6 @@ and a block of over 4 GiB from anybody. On a node the limit is much lower: see [
 **Test.** `SourceLimits.NoHeaderClaimsARowOrABlockBeyondAllMaps`.
 
 **Cost.** A damaged header that stays below those limits can still make `run` take some gigabytes before it gives its error.
+
+**Second reader.** Uploaded 17 headers with huge blocks, bands and rows, in several codecs. No node died, but a very wide fax filled a worker's memory: see
+[K5](bug-k5-huge-tile.md).

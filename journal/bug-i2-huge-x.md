@@ -12,3 +12,6 @@ A map whose corner is beyond 1e15 is refused.
 **Tests.** `test_a_vertex_far_beyond_the_earth_hangs_nothing` and `test_a_map_or_a_tile_whose_corner_is_no_place_is_refused`, in `tests/cli/test_untrusted_crs.py`.
 
 **Cost.** None for real coordinates: the limit is 100,000 km even in millimetres.
+
+**Second reader.** Ran jobs with polygons on maps in Web Mercator and UTM whose corners or cells lie on both sides of the limits, and with a unit of 1e300 m. None
+hung.

@@ -11,3 +11,6 @@ Found by an outside reviewer of 0.2.0.
 **Test.** `SourceLimits.AStrangersBlockMustFitATaskWithAllItsBands`.
 
 **Cost.** A file in one block of over 384 MiB must now be imported with the command line, or the setting raised. The error says so.
+
+**Second reader.** Huge tiles of bits, doubles and YCbCr were refused. A fax of 250 million columns still took a worker to 4.8 GB (X5). 38 bands in tiles of 2,048,
+which 0.2.0 imported, are refused (X4).

@@ -12,3 +12,6 @@ and their addresses take turns for it. Waiting for a turn only before the first 
 **Tests.** `test_k6_` in `tests/regressions`. It replaces one that timed a flood: it judges the order of the answers, for a new connection too.
 
 **Cost.** During a flood a request waits for a few handshakes. A new connection from the flood's own address, as behind a proxy, still waits behind it.
+
+**Second reader.** Flooded a node with whole, cut and reset handshakes, and it did not crash. With one address, a new connection took 38 ms. With 250, every new
+connection was closed unanswered, where 0.2.0 took 9 s (X3).

@@ -22,3 +22,6 @@ Our list of forbidden words knew nothing of this.
 
 **Renewing the secrets.** The steps in operations.md were tried on one control node and one worker with TLS and a folder as the store. Afterwards the
 old tokens and the old key for the ledger were refused, and the maps still worked. The step for S3 keys was not tried.
+
+**Second reader.** Tried the list of words on a cluster. A file's name could follow the null grid, and the node opened it ([X1](bug-x1-after-the-null-grid.md)). The
+lookup of authorities was only read.

@@ -12,3 +12,5 @@ A limit on one map's height would not have been enough, since a worker keeps man
 **Tests.** `Ground.RowsThatThereIsNoRoomToKeepWeighTheSame`, and `test_s10_` in `tests/regressions`, which now has a fifth of the rows and half the memory, and wants the job done.
 
 **Cost.** Jobs on maps in degrees are slower in a process whose open maps have over 5.6 million rows together. That was not measured.
+
+**Second reader.** A map of 7 million rows in degrees, which is more than are kept, gave the classes of 0.2.0 in about the same time.

@@ -12,3 +12,6 @@ it gathers are checked against `task_memory_bytes` after each such step.
 **Tests.** The case in `tests/regressions` shows the memory. `test_a_map_in_very_wide_strips_is_imported_in_parts_with_the_same_cells` guards the cells, and passed before too.
 
 **Cost.** A strip that is wider than 262,144 cells is decoded once for each such part.
+
+**Second reader.** Strips of 1, 300 and 1,000 rows, up to 300,001 wide, gave the classes of 0.2.0. A map 200,000 wide in runs of two cells, which 0.2.0 imported,
+failed for its memory, with advice that was meant for a census (X4).

@@ -12,3 +12,6 @@ can reach nothing else. Queues are made through a subject that holds a secret of
 **Tests.** `test_s14_` in `tests/regressions`, which now also tries pulls and consumers, and looks at the queues afterwards.
 
 **Cost.** Every task, pull and acknowledgement crosses accounts within the server. For 2,000 tiny jobs it used 2.1 s of processor time in place of 1.6, on a busy machine.
+
+**Second reader.** Sent acknowledgements, pulls, questions and tasks with 11 reply subjects each. The queues stayed, and a job ran. A rolling upgrade from 0.2.0 with
+TLS, under load and with one kill, lost or changed none of 199 jobs.

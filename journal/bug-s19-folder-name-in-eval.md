@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_s19_` in `tests/regressions`.
 
 **Cost.** None.
+
+**Second reader.** A folder with both kinds of quotation marks, backticks, a backslash and a line break ran nothing, and the client signed in.

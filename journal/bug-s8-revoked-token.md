@@ -14,3 +14,6 @@ were batched under the first caller's token, and are now batched by token.
 **Tests.** `tests/unit/control/revocation_test.cpp` tries each change on a node that has not yet seen the revocation.
 
 **Cost.** One more comparison in each such transaction. A file that was charged just before the revocation is still stored just after it.
+
+**Second reader.** Held seven kinds of change open, and revoked the token through another node: regions, a legend, a token, a job, an import, a piece and a manifest.
+Each got 401, and succeeded without the revocation.
