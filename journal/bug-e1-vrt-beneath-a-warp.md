@@ -6,7 +6,7 @@ Found by a tester of the fixes.
 
 **Cause.** A source is checked at the next read of its file. But GDAL opens a warp's source with the warp, and never reads a VRT's file again.
 
-**Fix.** A warp's source has its header checked at once.
+**Fix.** A warp's source has its header checked at once, and so has the name of any member that only GDAL will read.
 
 **Tests.** `test_e1_...` in `tests/regressions/test_source_corners.py`.
 

@@ -6,6 +6,7 @@ import resource
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import patchcensus
@@ -245,3 +246,19 @@ def test_python_replaces_no_side_file_unasked(cli):
     with pytest.raises(patchcensus.BadInput, match="out.tif.ovr"):
         result.save("labels", "out.tif")
     assert sorted(os.listdir()) == ["map.tif", "out.tif.ovr"]
+
+
+def test_a_crash_within_malloc_leaves_no_hidden_folder(cli):
+    """One crash in five is there. One that hits the very making or removing of a folder may still leave it."""
+    save("map.tif", land(700, 700))
+    job = cli.command("run", "map.tif", "--threads", 2, "--overwrite", "--polygons", "p.shp", "--patches", "t.gpkg")
+    leavings = 0
+    for moment in range(28):
+        with subprocess.Popen(job, stdout=subprocess.DEVNULL,
+                              preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_CORE, (0, 0))) as running:
+            while running.poll() is None and not list(Path().glob(".patchcensus-*")):
+                time.sleep(0.005)
+            time.sleep(0.015 * moment)
+            running.send_signal(signal.SIGSEGV)
+        leavings += bool([shutil.rmtree(each) for each in Path().glob(".patchcensus-*")])
+    assert leavings <= 2

@@ -86,16 +86,25 @@ def test_i19_a_damaged_world_file_is_an_error():
     assert result is None, f"the census has {result['landscape']['metrics']['ta']} ha"
 
 
-def test_k22_one_passing_disk_error_does_not_fail_a_netcdf_4_file(patchcensus_path, tmp_path):
+def check_one_passing_disk_error_fails_no_netcdf_4_file(patchcensus_path, tmp_path, spelling, *words):
     with tempfile.TemporaryDirectory() as scratch, Places(Path(scratch)) as places:  # A socket needs a short path.
         gdal.Translate(f"{places.folder}/map.nc", save(str(tmp_path / "map.tif"), BLOBS), options="-co FORMAT=NC4")
-        refusals = {}
         for moment in range(20):
             places.fault = faults.OneError(moment)
-            outcome = subprocess.run([patchcensus_path, "run", places.folder / "map.nc", "--format=json"], text=True,
+            outcome = subprocess.run([patchcensus_path, "run", spelling.format(places.folder / "map.nc"), "--format=json", *words], text=True,
                                      capture_output=True, timeout=60, env=os.environ | places.environment())
-            if outcome.returncode == 0:
-                assert cells_by_class(json.loads(outcome.stdout)) == counts_of(BLOBS)
-            else:
-                refusals[moment] = outcome.stderr
-    assert not refusals, f"at the reads {list(refusals)}: {set(refusals.values())}"
+            assert outcome.returncode == 0, f"at the read {moment}: {outcome.stderr}"
+            result = outcome.stderr[outcome.stderr.index("{"):] if words else outcome.stdout
+            assert cells_by_class(json.loads(result)) == counts_of(BLOBS)
+
+
+def test_k22_one_passing_disk_error_does_not_fail_a_netcdf_4_file(patchcensus_path, tmp_path):
+    check_one_passing_disk_error_fails_no_netcdf_4_file(patchcensus_path, tmp_path, "{}")
+
+
+def test_k22_one_passing_disk_error_does_not_fail_a_variable_of_a_netcdf_4_file(patchcensus_path, tmp_path):
+    check_one_passing_disk_error_fails_no_netcdf_4_file(patchcensus_path, tmp_path, 'NETCDF:"{}":Band1')
+
+
+def test_e9_one_passing_disk_error_does_not_fail_a_job_whose_table_goes_to_stdout(patchcensus_path, tmp_path):
+    check_one_passing_disk_error_fails_no_netcdf_4_file(patchcensus_path, tmp_path, "{}", "--patches", "/dev/stdout")

@@ -1,6 +1,7 @@
 """Unusual servers, sources and outputs give the right answer, or are refused."""
 
 import gzip
+import json
 from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
 
@@ -9,7 +10,7 @@ import pytest
 from osgeo import gdal, ogr
 
 from .servers import Ranges
-from .small_maps import LAND, UTM, cells_by_class, census_or_none, counts_of, here, run_program, write_map
+from .small_maps import LAND, UTM, cells_by_class, census_or_none, collection, counts_of, here, plot, run_program, write_map
 from .test_listed_tiles import ListedBucket, cells_in, tiles  # noqa: F401
 
 
@@ -17,8 +18,9 @@ def control(*values):
     return pytest.param(*values, marks=pytest.mark.control)
 
 
+@pytest.mark.parametrize("is_in_mosaic", [False, True])
 @pytest.mark.parametrize("name", [control("inner.vrt"), "inner.tif"])
-def test_e1_the_gaps_of_a_remote_vrt_beneath_a_warp_are_no_class(site, name):
+def test_e1_the_gaps_of_a_remote_vrt_beneath_a_warp_are_no_class(site, name, is_in_mosaic):
     tile = LAND[:, :100].copy()
     members = [write_map(here("west.tif"), tile), write_map(here("east.tif"), tile, (506_000, *UTM[1:]))]
     gdal.BuildVRT(here("inner.vrt"), members)
@@ -26,6 +28,10 @@ def test_e1_the_gaps_of_a_remote_vrt_beneath_a_warp_are_no_class(site, name):
     site.files = {each: Path(each).read_bytes() for each in ("west.tif", "east.tif")}
     site.files[name] = Path("inner.vrt").read_bytes()
     Path("top.vrt").write_text(Path("warp.vrt").read_text().replace('"1">inner.vrt', f'"0">/vsicurl/{site.url}/{name}'))
+    if is_in_mosaic:
+        gdal.BuildVRT(here("mosaic.vrt"), [here("inner.vrt")])
+        Path("mosaic.vrt").write_text(Path("mosaic.vrt").read_text().replace('"1">inner.vrt', f'"0">/vsicurl/{site.url}/{name}'))
+        Path("top.vrt").write_text(Path("warp.vrt").read_text().replace("inner.vrt", "mosaic.vrt"))
     result = census_or_none("top.vrt")
     assert result is None or cells_by_class(result) == counts_of(tile, tile)
 
@@ -114,3 +120,11 @@ def test_e7_a_style_that_the_job_reads_as_its_legend_is_not_replaced(output):
     before = Path("out.qml").read_bytes()
     census_or_none("m.tif", "--legend", "out.qml", "--labels", output, "--label-with", "area")
     assert Path("out.qml").read_bytes() == before
+
+
+@pytest.mark.parametrize("output, name", [control("out.gpkg", 'Łódź "a"'), ("out.gmt", 'a "b"')])
+def test_e10_a_layer_keeps_the_names_of_regions(output, name):
+    Path("plots.geojson").write_text(json.dumps(collection([(name, plot(0, 300))])))
+    if run_program("run", write_map("m.tif"), "--regions=plots.geojson", "--patches", output).returncode != 2:
+        layers = ogr.Open(output)
+        assert {patch["region"] for patch in layers.GetLayer(0)} == {name}

@@ -58,5 +58,6 @@ test("a map whose name has no Latin letters finds its world file", async ({ page
   execFileSync("gdal_translate", [...options, sample("clc.tif"), `${stem}.tif`]);
   await cluster.signIn(page);
   await page.getByLabel("choose one").setInputFiles([`${stem}.tif`, `${stem}.tfw`]);
-  await expect(page.getByText("2,000 × 2,000 cells")).toHaveText("2,000 × 2,000 cells, 2,500 km²");
+  // The list of maps, which shows until the import is done, may have others of that size.
+  await expect(page.getByText("2,000 × 2,000 cells, 2,500 km²", { exact: true })).toBeVisible();
 });

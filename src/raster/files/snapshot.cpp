@@ -250,7 +250,10 @@ Error Snapshot::last_failure() const {
 }
 
 void Snapshot::note_lasting_error(const Error& error) {
-  if (error.message.find("not recognized as") != std::string::npos) library_may_be_stuck = true;
+  // GDAL says the second of a name such as NETCDF:"file":variable.
+  for (const char* words : {"not recognized as", "does not exist"}) {
+    if (error.message.find(words) != std::string::npos) library_may_be_stuck = true;
+  }
 }
 
 bool may_work_in_a_new_process() {

@@ -1,23 +1,26 @@
 #include "raster/publishing/cleanup.h"
 
 #include <semaphore.h>
+#include <sys/mman.h>
 #include <unistd.h>
 #include <atomic>
 #include <csignal>
 #include <set>
 #include <thread>
 #include <utility>
-#include <vector>
 
 #include "store/file_creation.h"
 
 namespace patchcensus {
 namespace {
 
+constexpr size_t reserve_bytes = 4 << 20;
+
 struct Pending {
   std::recursive_mutex mutex;  // A thread may run out of memory while it holds this.
   std::set<const std::function<void()>*> actions;
-  std::vector<char> reserve;  // For the actions, when all other memory is gone.
+  void* reserve = MAP_FAILED;  // For the actions, when all other memory is gone.
+  bool has_run = false;
 };
 
 Pending& pending() {
@@ -36,7 +39,8 @@ void wake_cleaner(int number) {
 }
 
 void start_cleaner() {
-  pending().reserve.reserve(4 << 20);
+  pending().reserve =
+      mmap(nullptr, reserve_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   sem_init(&interrupted, 0, 0);
   std::thread([] {
     while (sem_wait(&interrupted) != 0) continue;
@@ -70,11 +74,14 @@ std::unique_lock<std::recursive_mutex> delay_interrupts() {
   return std::unique_lock(pending().mutex);
 }
 
+// Nothing here frees to the heap, whose lock a thread that has crashed may hold.
 void clean_up_for_good() {
   pending().mutex.lock();
-  if (!pending().actions.empty()) stop_file_creation();
-  pending().reserve = std::vector<char>();
-  for (const auto* action : std::exchange(pending().actions, {})) (*action)();
+  if (!std::exchange(pending().has_run, true)) {
+    if (!pending().actions.empty()) stop_file_creation();
+    if (pending().reserve != MAP_FAILED) munmap(pending().reserve, reserve_bytes);
+    for (const auto* action : pending().actions) (*action)();
+  }
   has_work_left = false;
 }
 

@@ -66,6 +66,9 @@ void StagedOutput::remove() const {
   for (int attempt = 0; attempt < 100 && !is_kept_; ++attempt) {
     if (remove_tree(AT_FDCWD, folder_.c_str())) break;
   }
+}
+
+StagedOutput::~StagedOutput() {
   const std::lock_guard lock(failures().mutex);
   failures().by_folder.erase(key_);
 }

@@ -37,6 +37,8 @@ class StagedOutput {
   // Leaves the folder there after all.
   void keep() { is_kept_ = true; }
 
+  ~StagedOutput();
+
  private:
   explicit StagedOutput(std::filesystem::path destination) : destination_(std::move(destination)) {}
   void remove() const;

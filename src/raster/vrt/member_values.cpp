@@ -134,15 +134,19 @@ Result<> check_values(const MosaicMember& member, GDALDatasetH dataset) {
   return {};
 }
 
-Result<> check_header(const MosaicMember& member, GDALDatasetH dataset) {
-  TRY(check_is_as_built(member, dataset));
-  // A remote file is taken for a GeoTIFF by its name, and so has not been looked into.
+Result<> check_is_as_named(const MosaicMember& member, GDALDatasetH dataset) {
   if (driver_of(dataset) == "VRT" && !may_be_vrt(member.path)) {
     return fail(Problem::bad_input,
                 "{} is named like a GeoTIFF but is a VRT, so its gaps cannot be found; give it a "
                 "name that ends in .vrt.",
                 without_remote_prefix(member.path));
   }
+  return {};
+}
+
+Result<> check_header(const MosaicMember& member, GDALDatasetH dataset) {
+  TRY(check_is_as_built(member, dataset));
+  TRY(check_is_as_named(member, dataset));
   TRY(check_file_is_whole(dataset));
   if (member.has_stated_unit) return {};
   TRY_ASSIGN(const auto doubt, doubt_about_gdals_unit(dataset));

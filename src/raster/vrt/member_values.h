@@ -20,4 +20,7 @@ namespace patchcensus {
 // in a unit of which the VRT knows nothing.
 [[nodiscard]] Result<> check_header(const MosaicMember& member, GDALDatasetH dataset);
 
+// Fails for a remote VRT that was taken for a GeoTIFF by its name, and so has not been looked into.
+[[nodiscard]] Result<> check_is_as_named(const MosaicMember& member, GDALDatasetH dataset);
+
 }  // namespace patchcensus

@@ -6,6 +6,7 @@
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
 #include "raster/open_dataset.h"
+#include "raster/vrt/member_values.h"
 
 namespace patchcensus {
 namespace {
@@ -53,6 +54,7 @@ Result<> check_member(const MosaicMember& member, Nesting nesting) {
     // Only GDAL will read it, so there is no later chance to look.
     const auto opened = open_dataset(member.path);
     if (opened) TRY(check_size(member, opened->get()));
+    if (opened) TRY(check_is_as_named(member, opened->get()));
   }
   const Dataset dataset = open_if_vrt(member);
   if (!dataset) return {};
