@@ -11,6 +11,9 @@ and their addresses take turns for it. Waiting for a turn only before the first 
 
 **Tests.** `test_k6_` in `tests/regressions`. It replaces one that timed a flood: it judges the order of the answers, for a new connection too.
 
+**A hole in it (X3),** found by a tester who attacked the fix: a flood from 250 addresses now filled the table of connections, which closed every newcomer before its turns came.
+So only 2,048 handshakes may wait, and the address with the most loses its oldest. `HandshakeQueue.AFloodLosesItsOwnOldestAndANewcomerGetsItsTurn` shows that.
+
 **Cost.** During a flood a request waits for a few handshakes. A new connection from the flood's own address, as behind a proxy, still waits behind it.
 
 **Second reader.** Flooded a node with whole, cut and reset handshakes, and it did not crash. With one address, a new connection took 38 ms. With 250, every new

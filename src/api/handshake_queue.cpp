@@ -1,5 +1,6 @@
 #include "api/handshake_queue.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace patchcensus {
@@ -8,7 +9,21 @@ void HandshakeQueue::add(const std::string& address, Step step) {
   std::deque<Step>& steps = steps_[address];
   if (steps.empty()) turns_.push_back(address);
   steps.push_back(std::move(step));
+  if (++waiting_ > most_waiting_) drop_one();
   plan_next_step();
+}
+
+void HandshakeQueue::drop_one() {
+  const auto fullest =
+      std::ranges::max_element(steps_, {}, [](const auto& each) { return each.second.size(); });
+  const Step step = std::move(fullest->second.front());
+  fullest->second.pop_front();
+  --waiting_;
+  if (fullest->second.empty()) {
+    std::erase(turns_, fullest->first);
+    steps_.erase(fullest);
+  }
+  step(/*may_go_on=*/false);
 }
 
 void HandshakeQueue::plan_next_step() {
@@ -20,7 +35,8 @@ void HandshakeQueue::run_next_step() {
     const auto first = steps_.find(turns_.front());
     std::deque<Step>& steps = first->second;
     while (!has_worked && !steps.empty()) {
-      has_worked = steps.front()();
+      has_worked = steps.front()(/*may_go_on=*/true);
+      --waiting_;
       steps.pop_front();
     }
     turns_.pop_front();

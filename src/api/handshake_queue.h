@@ -16,18 +16,25 @@ namespace patchcensus {
 
 class HandshakeQueue {
  public:
-  // It returns false if its connection has closed meanwhile, which costs no turn.
-  using Step = std::function<bool()>;
+  // It returns false if its connection has closed meanwhile, which costs no turn. If it may not go
+  // on, it closes its connection.
+  using Step = std::function<bool(bool may_go_on)>;
 
-  // `post` runs a function later, on the server's thread.
-  explicit HandshakeQueue(Mailbox::Post post) : post_(std::move(post)) {}
+  // Past `most_waiting`, the address with the most steps loses its oldest. Or else a flood would
+  // fill the ConnectionTable, which closes the oldest of any address. `post` runs a function later,
+  // on the server's thread.
+  HandshakeQueue(size_t most_waiting, Mailbox::Post post)
+      : most_waiting_(most_waiting), post_(std::move(post)) {}
 
   void add(const std::string& address, Step step);
 
  private:
+  void drop_one();
   void run_next_step();
   void plan_next_step();
 
+  size_t most_waiting_;
+  size_t waiting_ = 0;
   Mailbox::Post post_;
   bool is_planned_ = false;
   std::map<std::string, std::deque<Step>> steps_;  // By address. None is empty.

@@ -42,7 +42,9 @@ class Listener final : public HttpServer {
   Listener(const HttpSettings& settings, Handler handler)
       : site_{settings, std::move(handler),
               ConnectionTable(affordable_connections(settings.max_connections), poster()),
-              HandshakeQueue(poster())} {
+              HandshakeQueue(
+                  std::max<size_t>(1, affordable_connections(settings.max_connections) / 8),
+                  poster())} {
     if (!settings.certificate.empty()) site_.tls = tls_context(settings);
     site_.mailbox = std::make_shared<Mailbox>(poster());
     listen(*tcp::resolver(io_).resolve(settings.host, std::to_string(settings.port)).begin());

@@ -25,9 +25,13 @@ class RationedStream : public boost::beast::tcp_stream {
     const auto kept = std::make_shared<std::decay_t<Handler>>(std::forward<Handler>(handler));
     Plain::async_read_some(buffers, [this, kept](boost::system::error_code error, size_t bytes) {
       if (error) return (*kept)(error, bytes);
-      queue_->add(peer(), [this, kept, bytes] {
+      queue_->add(peer(), [this, kept, bytes](bool may_go_on) {
         if (!socket().is_open()) return false;
-        (*kept)({}, bytes);
+        if (may_go_on) {
+          (*kept)({}, bytes);
+        } else {
+          (*kept)(boost::asio::error::connection_aborted, 0);
+        }
         return true;
       });
     });
