@@ -16,3 +16,6 @@ so the whole is of one moment. Pages at one past revision would have been simple
 
 **Second reader.** Had over 540 maps, without legends, through a rolling upgrade and a kill. All three nodes listed as many, and in a run without load a deleted map
 was collected.
+
+**The reviewer's case passes only by chance.** It allows 40 s, and a round over its 6,000 folders takes about that long with its pauses, whatever the legends.
+In one run the upload outlasted that, and in another it was gone after 29 s. Neither log has a round that timed out. We did not shorten the rounds.

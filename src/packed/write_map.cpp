@@ -24,7 +24,7 @@ constexpr Shape chunk_shape{1024, 1024};
 
 // A file in strips is read this many columns at a time, so that its width does not decide the
 // memory that an import needs. Each strip of a wider one is decoded once for each such part.
-constexpr int64_t widest_grain_cols = 64 * pack_side;
+constexpr int64_t widest_grain_cols = 16 * pack_side;
 
 // One pack's blocks, in row-major order.
 class PackBlocks {

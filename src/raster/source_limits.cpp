@@ -17,7 +17,7 @@ constexpr uint64_t longest_row_bytes = 256 << 20;
 constexpr size_t most_directories = 4'096;
 constexpr uint64_t most_tag_bytes = 32 << 20;  // Of all directories, without their lists of blocks.
 
-// How often a word may stand in the XML. A table of all 65,536 codes with ten columns passes.
+// How often a word may stand in the XML. A table of all 65,536 codes with 23 columns passes.
 struct WordLimit {
   std::string_view word;
   uint64_t most = 0;
@@ -25,19 +25,28 @@ struct WordLimit {
   // be. At this product of their number and its bytes, that takes a few seconds.
   uint64_t most_times_bytes = UINT64_MAX;
 };
-constexpr WordLimit word_limits[] = {{"<", 1'600'000},
+constexpr WordLimit word_limits[] = {{"<", 3'200'000},
                                      {"=", 400'000},
                                      {"domain", 5'000, 4'000'000'000},
                                      {"item", 100'000, 1'000'000'000'000},
                                      {"mdi", 100'000, 1'000'000'000'000},
                                      {"row", 150'000},
-                                     {"fielddefn", 200}};
+                                     {"fielddefn", 4'000}};
 
 struct BlockSizes {
   uint64_t row_bytes = 0;  // These two count all the bands that are stored together.
   uint64_t block_bytes = 0;
   uint64_t memory_bytes = 0;  // To read one block.
 };
+
+// libtiff's decoder for faxes keeps the runs of two rows.
+uint64_t decoder_bytes_per_col(TIFF* tiff) {
+  uint16_t compression = 0;
+  GDAL(TIFFGetFieldDefaulted)(tiff, TIFFTAG_COMPRESSION, &compression);
+  const bool is_fax = compression == COMPRESSION_CCITTRLE || compression == COMPRESSION_CCITTRLEW ||
+                      compression == COMPRESSION_CCITTFAX3 || compression == COMPRESSION_CCITTFAX4;
+  return is_fax ? 16 : 0;
+}
 
 BlockSizes sizes_of(GDALRasterBandH band) {
   const auto [cols, rows] = block_of(band);
@@ -54,7 +63,9 @@ BlockSizes sizes_of(GDALRasterBandH band) {
   const uint64_t blocks = (tiled ? GDAL(TIFFNumberOfTiles) : GDAL(TIFFNumberOfStrips))(tiff);
   const uint64_t stored_bytes =
       std::min(GDAL(TIFFGetStrileByteCount)(tiff, 0), largest_block_bytes);
-  return {row_bytes, block_bytes, copies * block_bytes + stored_bytes + 16 * blocks};
+  const uint64_t decoder_bytes = cols * decoder_bytes_per_col(tiff);
+  return {row_bytes, block_bytes,
+          copies * block_bytes + stored_bytes + decoder_bytes + 16 * blocks};
 }
 
 // Reads the directories of a classic TIFF or a BigTIFF. Past the end of the file it reads zeros.
@@ -184,14 +195,23 @@ Result<> check_tiff_directories(const std::string& gdal_path) {
 Result<> check_amount_of_metadata(std::string_view xml) {
   std::string lower(xml);
   for (char& c : lower) c = static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
+  const auto count_of = [&](std::string_view word) {
+    uint64_t count = 0;
+    for (size_t at = lower.find(word); at != lower.npos; at = lower.find(word, at + 1)) ++count;
+    return count;
+  };
   for (const auto& [word, most_if_short, most_times_bytes] : word_limits) {
     const uint64_t most = std::min<uint64_t>(most_if_short, most_times_bytes / (xml.size() + 1));
-    size_t count = 0;
-    for (size_t at = lower.find(word); at != lower.npos; at = lower.find(word, at + 1)) ++count;
-    if (count > most) {
+    if (count_of(word) > most) {
       return fail(Problem::bad_input, "it has too much metadata, with '{}' over {} times", word,
                   most);
     }
+  }
+  // GDAL makes room for every column in every row. Each word stands twice, to open and to close.
+  constexpr uint64_t most_table_cells = 7'500'000;
+  if (count_of("row") * count_of("fielddefn") > 4 * most_table_cells) {
+    return fail(Problem::bad_input, "it has too much metadata, with a table of over {} cells",
+                most_table_cells);
   }
   return {};
 }

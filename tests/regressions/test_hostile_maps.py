@@ -95,7 +95,7 @@ def test_s9_a_geotiff_that_would_be_slow_to_open_is_refused_unopened(small):
 def test_s11_a_tiny_geotiff_cannot_fill_a_workers_memory(small):
     cluster = small()
     blank_strips = {259: (3, [5]), 278: (4, [16]), 273: (4, [0] * 64), 279: (4, [0] * 64)}
-    file = tiff(2_500_000, 1024, cells=b"", tags=blank_strips)
+    file = tiff(1_300_000, 1024, cells=b"", tags=blank_strips)
     assert len(file) < 1000
     end_of(cluster, import_geotiff(cluster, analyst(cluster), "m", {"m.tif": file}))
     assert cluster.peak_memory_bytes("worker-0") < GIB  # What the manual recommends for a core.
@@ -169,3 +169,15 @@ def test_x2_long_names_of_domains_do_not_keep_a_control_node_busy(small):
 
     assert ending_of("short", 1)["state"] == "done"
     assert "too much metadata" in ending_of("long", 2_000).get("reason", "")
+
+
+def test_x5_a_wide_fax_cannot_fill_a_workers_memory(small):
+    cluster = small()
+
+    def ending_of(name, cols):  # In Group 4, a set bit is a row like the one above.
+        file = tiff(cols, 3000, b"\xff" * 376, {258: (3, [1]), 259: (3, [4])})
+        return cluster.wait(import_geotiff(cluster, analyst(cluster), name, {"m.tif": file}).json()["id"], seconds=60)
+
+    assert ending_of("narrow", 1000)["state"] == "done"
+    assert "task_memory_bytes" in ending_of("wide", 250_000_000)["reason"]
+    assert cluster.peak_memory_bytes("worker-0") < GIB

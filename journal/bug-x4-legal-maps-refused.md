@@ -1,0 +1,15 @@
+# X4: the new limits refused legal maps (partly open)
+
+Found by a tester who attacked the fixes of S9, S11 and K5.
+
+**How it showed.** Four made-up files that 0.2.0 imported from a URL failed: speckle in strips of 200,000 cells, two large attribute tables, and 38 interleaved bands in tiles of 2,048.
+
+**Cause.** The limits were tighter than their purposes needed. One task kept the compressed blocks of 64 packs, and a table's columns were bounded without regard to its rows.
+
+**Fix.** A file in strips is imported 65,536 columns at a time. A table may have 2,000 columns and 7.5 million cells, and its XML twice as many tags.
+
+**Not mended.** The tile of 152 MiB is still refused, with advice. Reading it takes about three times that, which is more than a task may have.
+
+**Test.** `test_x4_` in `tests/regressions`. The mended cases are marked as controls, so they must pass.
+
+**Cost.** Strips of over 65,536 cells are decoded once for each part: three times for a map as wide as NLCD.
