@@ -107,7 +107,8 @@ void handle(const ApiRoute& route, const Call& call) {
 void handle_unless_unprovable(const ApiRoute& route, const Call& call) {
   const Proof& proof = call.context().proof();
   const bool may_free_space = route.method == "DELETE" && proof.doubt().empty();
-  if (!route.is_change() || route.cannot_wait || proof.is_current() || may_free_space) {
+  if (!route.is_change() || route.cannot_wait ||
+      (proof.is_current() && !route.makes_one_each_time) || may_free_space) {
     return handle(route, call);
   }
   prove_for_a_client(call.context(), [&route, call](const Result<>& proven) {

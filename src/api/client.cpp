@@ -16,6 +16,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr milliseconds first_patience = 600ms;
 constexpr milliseconds most_patience = 10s;
+constexpr milliseconds time_for_a_slow_store = 30s;
 constexpr milliseconds pause_between_rounds = 100ms;
 
 Error error_in(const HttpResponse& response) {
@@ -75,6 +76,13 @@ Result<HttpResponse> ApiClient::persist(const Question& question, const Try& try
   std::optional<Error> refusal;  // A node's own words say more than another's silence.
   size_t server = favourite_;
   milliseconds patience = first_patience;
+  bool has_waited_for_store = false;
+  const auto is_ready = [&](size_t which) {
+    HttpRequest request = request_for({.path = "/readyz"}, which);
+    request.timeout = first_patience;
+    const auto response = http_call(request);
+    return response && response->status == 200;
+  };
   for (size_t tries = 1;; ++tries, server = (server + 1) % servers) {
     auto response = try_once(request_for(question, server), patience);
     if (response && response->status / 100 == 2) {
@@ -87,6 +95,13 @@ Result<HttpResponse> ApiClient::persist(const Question& question, const Try& try
     if (error.problem != Problem::unavailable && !lacks_room) return fail(error);
     if (response) refusal = error;
     if (tries % servers != 0) continue;
+    // A node that answers a read is not frozen. It waits for its store to confirm the change.
+    if (!refusal && question.method != "GET" && !has_waited_for_store && is_ready(favourite_)) {
+      has_waited_for_store = true;
+      patience = time_for_a_slow_store;
+      server = favourite_ + servers - 1;
+      continue;
+    }
     if (Clock::now() >= give_up) return fail(refusal.value_or(error));
     patience = std::min(2 * patience, most_patience);
     std::this_thread::sleep_for(pause_between_rounds);
@@ -113,6 +128,11 @@ Result<Json> ApiClient::ask(const Question& question) {
   Json document = Json::parse(response->body, nullptr, false);
   if (!document.is_object()) return fail(Problem::failed, "{}", error_in(*response).message);
   return document;
+}
+
+Result<Json> ApiClient::create(const std::string& path, std::string_view body) {
+  TRY(ask({.path = "/readyz"}));
+  return ask({.method = "POST", .path = path, .body = body, .takes = time_for_a_slow_store});
 }
 
 Result<> ApiClient::remove(const std::string& path) {

@@ -46,6 +46,10 @@ class ApiClient {
   [[nodiscard]] Result<Json> ask(const Question& question);
   [[nodiscard]] Result<std::string> ask_for_text(const Question& question);
 
+  // For a POST that makes something new each time that it is sent. It goes to a node that has just
+  // answered, which gets all the time that its store may need.
+  [[nodiscard]] Result<Json> create(const std::string& path, std::string_view body = {});
+
   // Fails if there is no such thing. What a later try cannot find, an earlier one has deleted.
   [[nodiscard]] Result<> remove(const std::string& path);
 

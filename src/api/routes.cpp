@@ -8,6 +8,11 @@ ApiRoute at_once(ApiRoute route) {
   return route;
 }
 
+ApiRoute without_a_key(ApiRoute route) {
+  route.makes_one_each_time = true;
+  return route;
+}
+
 }  // namespace
 
 std::span<const ApiRoute> api_routes() {
@@ -38,14 +43,14 @@ std::span<const ApiRoute> api_routes() {
       {"GET", "/v1/trash", get_trash},
       {"POST", "/v1/trash/{id}/restore", restore_trash_item},
       at_once({"DELETE", "/v1/trash/{id}", purge_trash_item}),
-      {"POST", "/v1/uploads", open_upload},
+      without_a_key({"POST", "/v1/uploads", open_upload}),
       {"DELETE", "/v1/uploads/{id}", remove_upload},
       {"PUT", "/v1/uploads/{id}/{object}", put_upload_object},
       {"PUT", "/v1/uploads/{id}/{object}/{piece}", put_geotiff_piece},
       {"GET", "/v1/me", get_caller},
       {"GET", "/v1/page", get_page_settings},
       {"GET", "/v1/tokens", list_tokens},
-      {"POST", "/v1/tokens", create_token, Access::token, Body::json},
+      without_a_key({"POST", "/v1/tokens", create_token, Access::token, Body::json}),
       at_once({"DELETE", "/v1/tokens/{id}", revoke_token}),
       {"GET", "/v1/cluster", get_cluster},
       {"GET", "/v1/openapi.json", get_openapi, Access::open},

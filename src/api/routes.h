@@ -32,6 +32,9 @@ struct ApiRoute {
   // frees something is made all the same, and only its confirmation waits.
   bool cannot_wait = false;
 
+  // So each try that is not confirmed leaves one behind, and we first make sure that it can be.
+  bool makes_one_each_time = false;
+
   [[nodiscard]] bool is_change() const { return method != "GET" && method != "HEAD"; }
 };
 

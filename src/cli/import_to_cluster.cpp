@@ -58,7 +58,7 @@ Result<> import_by_workers(const Json& source, const MapTarget& target) {
 Result<> import_by_upload(ApiClient& client, const CellSource& source, const MapTarget& target,
                           int threads) {
   TRY_ASSIGN(const SeenName seen, name_to_take(client, target));
-  TRY_ASSIGN(const Json opened, client.ask({.method = "POST", .path = "/v1/uploads"}));
+  TRY_ASSIGN(const Json opened, client.create("/v1/uploads"));
   const std::string id = opened.value("id", "");
   const auto submitted = upload(client, source, id, threads).and_then([&] {
     return submit_import(client, {{"upload", id}}, target, seen);

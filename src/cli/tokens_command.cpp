@@ -24,12 +24,7 @@ Result<> list_tokens(ApiClient& client, const Options& options) {
 Result<> create_token(ApiClient& client, const Options& options) {
   const std::string body = Json{{"user", options.user}, {"role", options.role}}.dump(
       -1, ' ', false, Json::error_handler_t::replace);
-  // Sending it twice would leave a token that nobody knows, so first find a node that answers.
-  TRY(client.ask({.path = "/readyz"}));
-  TRY_ASSIGN(const Json token, client.ask({.method = "POST",
-                                           .path = "/v1/tokens",
-                                           .body = body,
-                                           .takes = std::chrono::seconds(5)}));
+  TRY_ASSIGN(const Json token, client.create("/v1/tokens", body));
   if (options.format == "json") return print_to_stdout(token.dump(1) + '\n');
   fmt::print(stderr, "This is token {}. It cannot be shown again.\n", token.value("id", ""));
   return print_to_stdout(token.value("token", "") + '\n');

@@ -1,0 +1,13 @@
+# D1: the command line could not submit on a store that takes 0.8 s a call
+
+Found by a tester of the fixes.
+
+**How it showed.** It gave up after 13 s, though the job had been entered. The proof of the store (H1) caused this.
+
+**Cause.** A change now waits for several calls to the store, and the client took that silence for frozen nodes.
+
+**Fix.** When no node has answered a change in time, but one answers `/readyz`, the next round gets 30 s.
+
+**Tests.** `test_d1_...` in `tests/regressions/test_slow_proofs.py`.
+
+**Cost.** A node that freezes just then is waited for that long.

@@ -1,0 +1,13 @@
+# D2: on a distant bucket, twenty good imports locked their user out of uploads for a day
+
+Found by a tester of the fixes.
+
+**How it showed.** Each import left about three uploads open. The proof of the store (H1) caused this.
+
+**Cause.** Opening an upload has no key. The client gave a try 0.6 s, less than the proof took, and each try opened another.
+
+**Fix.** That request goes to a node that has just answered, and gets 30 s. The node also proves its store before it opens an upload, so an outage leaves none, unless it begins in between.
+
+**Tests.** `test_d2_...` in `tests/regressions/test_slow_proofs.py`.
+
+**Cost.** One more proof for each upload.

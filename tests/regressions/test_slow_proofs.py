@@ -1,0 +1,41 @@
+"""The command line gets on with the proof of the store."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from .operator_steps import within
+from .small_maps import write_map
+
+
+@pytest.mark.parametrize("seconds", [pytest.param(0.05, marks=pytest.mark.control), 0.8])
+def test_d1_the_command_line_submits_on_a_slow_store(new_cluster, bucket, seconds):
+    cluster = new_cluster(*bucket.options, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    bucket.fault = lambda *_: time.sleep(seconds)
+    done = cluster.run("submit", "land", check=False)
+    bucket.fault = lambda *_: None
+    assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize("store", [pytest.param("well", marks=pytest.mark.control), "far"])
+def test_d2_repeated_openings_do_not_use_up_a_users_uploads(new_cluster, bucket, tmp_path, store):
+    cluster = new_cluster(*bucket.options, workers=1)
+    file = write_map(tmp_path / "land.tif")
+    bucket.fault = lambda *_: time.sleep(0.15 if store == "far" else 0)
+    with ThreadPoolExecutor(12) as pool:
+        ends = list(pool.map(lambda n: cluster.run("import", file, "--name", f"map{n}", check=False), range(24)))
+    bucket.fault = lambda *_: None
+    cluster.wait(cluster.submit_synth("sea"))
+    room = sum(cluster.request("POST", "/v1/uploads").ok for _ in range(64))
+    assert ([end.stderr for end in ends if end.returncode], room) == ([], 64)
+
+
+def test_d3_a_refused_tokens_create_leaves_no_tokens(new_cluster, bucket):
+    cluster = new_cluster(*bucket.options, workers=1)
+    bucket.fault = lambda method, *_: method == "PUT" and (503, "ServiceUnavailable")
+    done = cluster.run("tokens", "create", "ann", "--role", "admin", check=False)
+    bucket.fault = lambda *_: None
+    listed = within(10, lambda: cluster.request("GET", "/v1/tokens")).json()["tokens"]
+    assert [each["user"] for each in listed].count("ann") <= 1, done.stderr
