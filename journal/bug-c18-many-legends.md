@@ -9,7 +9,7 @@ Found by an outside reviewer of 0.2.0.
 **Fix.** The collector, and a poll that starts afresh, read 512 records at a time, and further pages get 4 s each. A last call lists the keys and reads what was written meanwhile,
 so the whole is of one moment. Pages at one past revision would have been simpler, but a member that has skipped writes agrees with the others about the past.
 
-**Tests.** `TrashTest.ALedgerThatIsTooLargeForOneAnswerIsStillCollected` and `EtcdTest.ALongListIsOfOneMomentWhateverChangesBetweenItsPages`.
+**Tests.** `TrashTest.ALedgerThatIsTooLargeForOneAnswerIsStillCollected`, which was seen to fail without pages, and `EtcdTest.ALongListIsOfOneMomentWhateverChangesBetweenItsPages`.
 `test_c18_` in `tests/regressions` took minutes and hung on the machine's speed. It now has 520 maps and a restart, and guards the pages on a real cluster; it passed before too.
 
 **Cost.** Over 512 live records, such a read takes three calls or more. Legends stay in the live records, so etcd still passes over them all for each poll.

@@ -9,6 +9,7 @@ Found by an outside reviewer of 0.2.0.
 **Fix.** `check_description` bounds the CRS, warnings, class names and no-data values of every import, whatever its source.
 `read_result` reads 2 MiB, and beyond that reserves before each longer read. That also covers maps that 0.2.0 imported.
 
-**Tests.** `ResultFile.ALongOneIsReadOnlyAsFarAsItsMemoryIsReserved`, and `test_s12_` in `tests/regressions`.
+**Tests.** `ResultFile.ALongOneIsReadOnlyAsFarAsItsMemoryIsReserved`, and the two `test_s12_` in `tests/regressions`.
+The first now ends at the refused import, so the second reads the result of a legal map.
 
 **Cost.** A head of over 2 MiB is read up to three times over, and reserves up to four times its size. A map of 0.2.0 with such texts is still held whole by a node that opens it.

@@ -9,7 +9,7 @@ Found by an outside reviewer of 0.2.0.
 **Fix.** `check_tiff_directories` reads a stranger's directories before GDAL does. It bounds their number, the size of their tags, and the counts in their metadata.
 The same counts hold for an `.aux.xml`.
 
-**Tests.** `SourceLimits.AStrangersMetadataIsCountedInEveryKindOfTiff`. The two first tests in `tests/regressions` slept for 20 s each, and were replaced with one that wants the refusal.
+**Tests.** `SourceLimits.AStrangersMetadataIsCountedInEveryKindOfTiff`. The two first tests in `tests/regressions`, of the takeover and of the cancel, and a third that wants the refusal.
 
 **A hole in it (X2),** found by a tester who attacked the fix: 4,990 domains with names of 13,000 letters were within the counts, and took minutes. GDAL's time follows
 the count times the bytes, so that product has a bound too. `test_x2_` in `tests/regressions` shows it.

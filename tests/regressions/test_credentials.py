@@ -99,6 +99,7 @@ def test_s15_a_workers_long_excuse_does_not_cut_a_control_node_off_from_the_ledg
         for _ in range(4):  # Longer than the pause between two heartbeats.
             eventually(lambda: is_shown(b"x" * 2_000_000))
             time.sleep(0.5)
+        assert cluster.request("GET", "/v1/maps").status_code == 200
 
 
 def test_s16_a_workers_message_costs_a_control_node_little_more_than_its_size(small):

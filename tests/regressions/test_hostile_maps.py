@@ -12,7 +12,7 @@ import numpy as np
 from api_checks import new_user
 from local_cluster import eventually, is_alive
 
-from .attacker import add_land, analyst, ask_slowly, end_of, import_geotiff, number, placed_at, seal, text, tiff
+from .attacker import add_land, analyst, ask_slowly, end_of, import_geotiff, number, placed_at, seal, text, tiff, upload
 from .busy_cluster import GIB, MIB, processor_seconds
 from .servers import web_server
 from .small_maps import REFUSED, census_or_none, run_program, start_import, write_map
@@ -92,6 +92,34 @@ def test_s9_a_geotiff_that_would_be_slow_to_open_is_refused_unopened(small):
     assert processor_seconds(cluster, "control-0") < 10
 
 
+def test_s9_an_import_that_is_slow_to_open_does_not_stop_the_takeover_of_other_jobs(new_cluster):
+    cluster = new_cluster(workers=1)
+    add_land(cluster)
+    eve, nodes = analyst(cluster), cluster.names("control")
+    bodies = [upload(cluster, eve, node, {"m.tif": slow_geotiff()}) for node in nodes]
+    with ThreadPoolExecutor(3) as pool:
+        list(pool.map(lambda node, body: cluster.request("POST", "/v1/maps", node, eve, json=body), nodes, bodies))
+    time.sleep(20)  # Until each node finds that a step "seems to hang".
+
+    cluster.freeze("worker-0")  # So that the job is still pending when its node dies.
+    job = cluster.submit({"raster": "land"}, via="control-1")
+    cluster.kill("control-1")
+    cluster.thaw("worker-0")
+    assert cluster.wait(job, seconds=60)["state"] == "done"  # Promise 16 allows a minute.
+
+
+def test_s9_a_cancelled_import_stops_using_the_control_node(small):
+    cluster = small()
+    answer = import_geotiff(cluster, analyst(cluster), "m", {"m.tif": slow_geotiff()})
+    time.sleep(2)
+    if answer.status_code == 202:
+        assert cluster.request("POST", f"/v1/jobs/{answer.json()['id']}/cancel").status_code in (200, 409)
+    time.sleep(20)
+    before = processor_seconds(cluster, "control-0")
+    time.sleep(5)
+    assert processor_seconds(cluster, "control-0") - before < 1
+
+
 def test_s11_a_tiny_geotiff_cannot_fill_a_workers_memory(small):
     cluster = small()
     blank_strips = {259: (3, [5]), 278: (4, [16]), 273: (4, [0] * 64), 279: (4, [0] * 64)}
@@ -142,6 +170,22 @@ def test_s12_reading_a_result_stays_within_the_users_share_of_memory(small):
     assert cluster.peak_memory_bytes("control-0") < 5 * GIB // 4
 
 
+def test_s12_the_head_of_a_legal_maps_result_is_reserved_before_it_is_read(small):
+    """These names are within the limits, and take 4.8 MB in the result. A user may hold 8 MiB."""
+    cluster = small("--set", f"request_memory_bytes={16 * MIB}")
+
+    def status_with(name, letters):
+        names = f"<Category>{chr(1) * letters}</Category>" * 200
+        notes = f'<PAMDataset><PAMRasterBand band="1"><CategoryNames>{names}</CategoryNames></PAMRasterBand></PAMDataset>'
+        files = {"m.tif": tiff(200, 2, bytes(range(200)) * 2), "m.tif.aux.xml": notes.encode()}
+        assert end_of(cluster, import_geotiff(cluster, analyst(cluster), name, files)) == "done"
+        job = cluster.wait(cluster.submit({"raster": name}))
+        assert job["state"] == "done"
+        return cluster.request("HEAD", f"/v1/jobs/{job['id']}/outputs/none").status_code
+
+    assert (status_with("short", 1), status_with("long", 4000)) == (404, 400)
+
+
 def test_s17_a_long_error_page_does_not_fill_a_workers_memory(small):
     with web_server(megabytes_of_body=1200) as (port, _):
         cluster = small("--set", f'import_url_prefixes=["http://127.0.0.1:{port}/"]')
@@ -181,3 +225,10 @@ def test_x5_a_wide_fax_cannot_fill_a_workers_memory(small):
     assert ending_of("narrow", 1000)["state"] == "done"
     assert "task_memory_bytes" in ending_of("wide", 250_000_000)["reason"]
     assert cluster.peak_memory_bytes("worker-0") < GIB
+
+
+def test_s21_no_node_opens_a_strangers_file_in_its_own_process(small):
+    cluster = small()
+    assert end_of(cluster, import_geotiff(cluster, analyst(cluster), "m", {"m.tif": tiff()})) == "done"
+    for node in ("control-0", "worker-0"):
+        assert "libgdal" not in Path(f"/proc/{cluster.pids(node)[0]}/maps").read_text()
