@@ -13,3 +13,5 @@ its objects, and removes nothing unless they name the generation in which the ro
 **Tests.** `test_c1_a_former_ledger_deletes_nothing_of_its_successor`. In a fifth of the simulator's runs, another ledger takes over at the end and repeats every job.
 
 **Cost.** One listing for each step. A store that refuses even an empty stamp gives no proof. It is emptied all the same, if its stamps are not behind those of a majority's stores.
+
+**Second reader.** A former ledger without the store was asked to delete and purge a map, slept through its successor's start, and then got the store back. It removed nothing.

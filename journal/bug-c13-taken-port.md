@@ -16,3 +16,5 @@ Found by an outside reviewer of 0.2.0.
 
 **Cost.** That `up` waits 3 s for the port, and then the whole cluster is away for a restart, because nodes read each other's addresses only as they start.
 `cluster start` never restarts other nodes, so it still needs the port.
+
+**Second reader.** Took the API, ledger or peer port of a dead node four times under load. `up` carried on each time, and all 279 acknowledged jobs ended as done.

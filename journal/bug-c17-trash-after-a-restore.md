@@ -13,3 +13,5 @@ ran only in the collector's first round, which a client could beat, and it left 
 
 **Cost.** After a restore, the first request for the trash takes a listing for each item, and gets 503 if that takes over 3 s. While the store is away the list is given
 unreviewed, but nothing can be restored then.
+
+**Second reader.** One read that hung in the review kept the trash closed after the store was well again (D5).

@@ -13,3 +13,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** The two `test_c2_`, and `ALedgerSeesAtOnceThatAnotherHasTakenOver`.
 
 **Cost.** See [H1](bug-h1-copy-of-the-store.md). `take-over` takes a second longer.
+
+**Second reader.** A former ledger without the store answered 503 to deletes and their repeats, a purge, tokens, uploads and regions.

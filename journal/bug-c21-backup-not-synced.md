@@ -13,3 +13,5 @@ week's backup. No power was cut.
 **Tests.** `test_a_backup_and_a_restored_ledger_are_synced_before_and_after_they_get_their_names`, and `test_c21_*`.
 
 **Cost.** A few syncs in commands that are rare.
+
+**Second reader.** Wrote one backup four times at once, by absolute, relative and linked paths. One private file was left, and it restored. No power was cut.

@@ -19,3 +19,5 @@ takes a receipt from its user's share too.
 
 **What failed.** During an upgrade, a node of 0.2.0 refused `free_since` as bad input (P5, found by a check of the promises). The command line, and so Python and R, now send the change again
 without it. The page does not, so there an import may need a second try during an upgrade. The test is `test_p5_`.
+
+**Second reader.** A late import for a free name was refused after the ledger had been founded anew for other ports, and a fresh one succeeded.

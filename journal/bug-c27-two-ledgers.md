@@ -18,3 +18,5 @@ removes its own note, and then looks for the other's. One of the two must see th
 no copy from which it could finish. The test is `test_g9_`.
 
 **Second reader.** Made the put of the new marks fail after the note. The ledger healed if that node kept its disk. If it lost it, two good disks waited for good (G9).
+
+**Another reader.** Restarted all three nodes after the note. They formed no ledger in 60 s, though every disk was good (D4).

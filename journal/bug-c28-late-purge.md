@@ -11,3 +11,5 @@ Suspected by an outside reviewer of 0.2.0, and then reproduced.
 **Test.** `test_c28_a_late_request_spares_an_item_that_was_deleted_again`.
 
 **Cost.** `trash purge` and `trash restore` list the trash first.
+
+**Second reader.** A late purge and a late restore both got 409, with a revision from before the ledger was founded anew for other ports.

@@ -13,3 +13,5 @@ A founding works on a copy of the disk, and has a time limit.
 **Tests.** `test_a_folder_that_was_moved_while_it_ran_still_knows_its_nodes` and `test_up_and_down_leave_alone_a_node_that_they_cannot_see`.
 
 **Cost.** `up` and `down` fail after 3 s on a folder in which a control node was started by hand and still runs.
+
+**Second reader.** Moved a folder twice under load, with and without a link, and once with a dead node. `up` carried on, and no acknowledged job was lost.

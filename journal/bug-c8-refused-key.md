@@ -17,3 +17,5 @@ counts as having lost the store, and the others take over. An import's source is
 The collector now asks the store and the ledger something else, and goes on if they answer. The test is `test_g3_`.
 
 **Second reader.** A job on a map that every node is denied failed at its deadline with the store's reason, and other jobs were not slowed. But one object that may not be deleted stopped the collector (G3).
+
+**Another reader.** Six purged maps whose deletes got 403 or 500 stopped neither the collection of a result nor new jobs, with three control nodes.

@@ -59,3 +59,5 @@ new control node refuses changes until there is a second.
 Two of the simulator's control nodes of three could stay away for good, since its ledger needs no quorum. Jobs now need a majority, so it brings one back after the storm.
 
 **Second reader.** Broke it in six ways. An old copy was accepted beneath running nodes (G1), in an automatic repair (G6), and after a move if its stamps had run ahead (G8). A worker on a current replica failed imports (G4), one hung read stopped all proofs (G7), and a store that takes 1.5 s a call confirmed nothing (G5). Restarts on an old copy, and a purge of a full store after a restart, held.
+
+**Another reader.** Tried the command line on slow buckets. It cannot submit at 0.8 s a call (D1), its repeats use up a user's uploads from 150 ms on (D2), and a refused `tokens create` leaves several tokens (D3).

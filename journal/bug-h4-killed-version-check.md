@@ -12,3 +12,5 @@ says what happened to the run, not that the version is wrong.
 **Test.** `test_etcd_is_asked_again_if_it_dies_before_it_has_told_its_version`, which also cuts the answer short and fails with a status.
 
 **Cost.** An etcd that can never run is reported after 10 s, not at once.
+
+**Second reader.** Killed a starting node's etcd 51 times in 5 s. The node lived, and voted again without rejoining.

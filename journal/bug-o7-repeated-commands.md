@@ -11,3 +11,5 @@ Found by a tester of the operator's procedures.
 **Tests.** The two `test_o7_`.
 
 **Cost.** A backup that is killed leaves a file `*.unchecked*`, which the next one no longer replaces.
+
+**Second reader.** Four backups at once into one file, by different paths, all succeeded and left nothing else.
