@@ -25,3 +25,9 @@ In `test_every_promise_holds[cores]`, one worker must finish a long job while th
 - **Inside OpenSSL 3.5.** It publishes the names of its algorithms with atomics, which ThreadSanitizer cannot see in a library that was built without it. A reviewer showed that the report goes
   when OpenSSL is instrumented too, and that `called_from_lib:libcrypto.so.3` ends it (4 of 4 runs, where 4 of 4 had failed). `test_threads.py` now has that one line. Debian 12's OpenSSL never gives the report.
 - **`open` in a new child.** ThreadSanitizer does not notice `_Fork`, and took the child's descriptor for the parent's of the same number, in 1 run of 19. The child now makes bare system calls, so nothing is suppressed.
+
+## Two more, after the fixes
+
+- **`kill-warm-workers` never hit its job.** Before its blow it submits three more jobs. Since [the store is proven](bug-h1-copy-of-the-store.md) for each, their answers took 1.1 to 1.4 s on a busy machine with S3, and the target
+  had ended. No promise was broken, but the story `caches` fails if a fault hits nothing. The three are now sent side by side, and the blow comes after 0.15 s without waiting for their answers.
+- **A test of the page** looked for "2,000 × 2,000 cells", which two other maps in the list also show if certain tests ran before it. It now looks for the whole sentence.

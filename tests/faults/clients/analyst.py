@@ -29,6 +29,10 @@ class Analyst(Client):
     def submit_and_forget(self, request):
         self.call("POST", "/v1/jobs", request, self._new_key("/v1/jobs", request))
 
+    def begin_submitting(self, request):
+        """Returns the thread that waits for the answer."""
+        return self._send_twin("/v1/jobs", request, self._new_key("/v1/jobs", request))
+
     def _new_key(self, path, request):
         key = f"{self._client_number}-{len(self._submitted)}"
         self._submitted.append((path, request, key))

@@ -43,8 +43,11 @@ def _register_loss_of_warm_workers(verb, harm):
         cold = episode.share_of_workers(0.5)
         for file in (file for node in cold for file in node.dir.glob("cache/*")):
             file.unlink(missing_ok=True)
+        # A job starts at once, but its answer waits for the store's proof, and the target would not.
         for _ in range(3):
-            episode.analyst.submit_and_forget({"raster": episode.job["raster"]})
+            sending = episode.analyst.begin_submitting({"raster": episode.job["raster"]})
+            episode.repairs.callback(sending.join)
+            sending.join(0.02)
         time.sleep(episode.random.uniform(0, 0.02))
         warm = [node for node in episode.cluster.workers if node not in cold]
         harm(episode, episode.random.sample(warm, episode.random.randint(1, len(warm))))
