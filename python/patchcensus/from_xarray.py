@@ -63,9 +63,11 @@ def _with_the_files_mask(array: Any, layer: Any, source: str, nodata: float | st
         if alpha and "band" in array.dims and alpha in array["band"].values:
             shown = _one_layer(array.sel(band=alpha), None).values
             return np.ma.masked_where(~(shown > 0), layer.values)
-        # rioxarray notes these in the encoding when it applies the file's mask.
-        is_masked = bool({"_FillValue", "dtype"} & array.encoding.keys())
-        is_masked |= layer.dtype != array.encoding["rasterio_dtype"]
+        # rioxarray notes these in the encoding when it applies the file's mask. But users set a
+        # type there too, so that counts only beside a NaN.
+        is_masked = "_FillValue" in array.encoding or layer.dtype != array.encoding["rasterio_dtype"]
+        if not is_masked and "dtype" in array.encoding and layer.dtype.kind == "f":
+            is_masked = bool(np.isnan(layer.values).any())
         # GDAL's own mask overlooks an alpha band where there is a no-data value too.
         flags = {flag.name for flag in file.mask_flag_enums[band - 1]}
         if (is_masked and (not alpha or "alpha" in flags)) or not hides_data(file, band, alpha):

@@ -10,6 +10,7 @@ from typing import Any
 
 import pandas as pd
 
+from .cut_files import is_cut_short
 from .errors import BadInput
 from .options import JobOptions, regions_in
 from .shapes import import_geopandas, one_row_each
@@ -145,18 +146,10 @@ def _fine_arcs() -> Iterator[None]:
             os.environ[name] = before
 
 
-def _check_length_of_shapefile(path: str) -> None:
-    """geopandas gives no shape for one that is cut off, as for a feature that never had one."""
-    if path.lower().endswith(".shp") and os.path.isfile(path):
-        with open(path, "rb") as file:
-            stated_bytes = 2 * int.from_bytes(file.read(28)[24:], "big")
-        if os.path.getsize(path) < stated_bytes:
-            raise BadInput(f"{path} is cut short; fetch it again.")
-
-
 def _read(path: str, layer: str | None) -> Any:
     geopandas = import_geopandas()
-    _check_length_of_shapefile(path)
+    if is_cut_short(path):
+        raise BadInput(f"{path} is cut short; fetch it again.")
     # Or GDAL would take a name such as 12-03-01 for a date.
     options = {"DATE_AS_STRING": "YES"} if path.lower().endswith("json") else {}
     try:

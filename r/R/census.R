@@ -131,6 +131,8 @@ number_names <- list(bbox = c("xmin", "ymin", "xmax", "ymax"),
 # terra and sf give the sides of a rectangle in different orders, so names decide if there are any.
 in_order <- function(option, value) {
   wanted <- number_names[[option]]
+  # The corners may be rows, as from st_coordinates, or columns, as in sp.
+  if (is.matrix(value) && identical(tolower(colnames(value)), c("x", "y"))) value <- t(value)
   if (is.matrix(value)) value <- drop(value)  # A single row or column then has names.
   if (inherits(value, "SpatExtent") && option == "bbox") value <- as.vector(value)
   if (is.null(wanted) || is.null(names(value))) return(unname(value))

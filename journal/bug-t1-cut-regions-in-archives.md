@@ -1,0 +1,13 @@
+# T1: Python on a cluster still counted regions that were cut short, in a zip, a folder or GeoJSON lines
+
+Found by a tester of the fixes.
+
+**How it showed.** A region had 2,700 ha for 3,600. This was a hole in the fix of Q1.
+
+**Cause.** Only a plain path that ends in `.shp` was looked at.
+
+**Fix.** `cut_files.py` looks at each of these forms.
+
+**Tests.** `test_t1_...` in `tests/regressions/test_cut_regions_and_masks.py`.
+
+**Cost.** A file of GeoJSON lines is read twice.

@@ -1,0 +1,53 @@
+"""Cut files of regions, masks and corners reach the program whole, or are refused."""
+
+import json
+import zipfile
+from pathlib import Path
+
+import pytest
+from osgeo import gdal
+
+from .small_maps import census_or_none, collection, plot, write_map
+from .test_client_corners import MAPS
+from .test_r_and_qgis import in_r  # noqa: F401
+
+control = pytest.mark.control
+
+
+@pytest.mark.parametrize("is_cut", [pytest.param(False, marks=control), True])
+@pytest.mark.parametrize("name", ["plots.zip", "plots", "plots.geojsonl"])
+def test_t1_python_sends_no_file_that_is_cut_short_to_a_cluster(in_python, shared_cluster, name, is_cut):
+    Path("source.geojson").write_text(json.dumps(collection([("a", plot(i)) for i in range(4)])))
+    Path("plots").mkdir()
+    file = Path(name if name.endswith("l") else "plots/plots.shp")
+    gdal.VectorTranslate(str(file), "source.geojson")
+    if is_cut:
+        file.write_bytes(file.read_bytes()[:-40])
+    with zipfile.ZipFile("plots.zip", "w") as archive:
+        for each in Path("plots").iterdir():
+            archive.write(each, each.name)
+    if is_cut:
+        assert census_or_none(write_map("land.tif"), f"--regions={name}") is None
+    roster = shared_cluster.roster
+    assert in_python(f"""
+        os.environ.update(PATCHCENSUS_SERVER={",".join(roster["servers"])!r}, PATCHCENSUS_TOKEN={roster["token"]!r})
+        answer = unless_refused(lambda: patchcensus.Client().run("land", regions="{name}").landscape["ta"].item())
+    """) == (None if is_cut else 3600)
+
+
+@pytest.mark.parametrize("encoding", [pytest.param({"zlib": True}, marks=control), {"dtype": "uint8"}])
+def test_t2_a_type_in_the_encoding_does_not_pass_for_the_files_mask(in_python, encoding):
+    assert in_python(MAPS + f"""
+        array = rioxarray.open_rasterio(write("map.tif", [CELLS], CELLS != 4))
+        array.encoding.update({encoding})
+        answer = unless_refused(lambda: classes(array))
+    """) in (None, [1, 2, 3, 5])
+
+
+@pytest.mark.parametrize("corners", [pytest.param("t(xy)", marks=control), "apply(xy, 2, range)"])
+def test_t3_a_bbox_whose_columns_are_x_and_y_is_not_misread(in_r, corners):  # noqa: F811
+    write_map("land.tif")
+    assert in_r(f"""
+        xy <- cbind(X = c(500000, 503000), Y = c(5794000, 5797000))
+        answer <- tryCatch(census("land.tif", bbox = {corners}, metrics = "ta")$value, error = function(...) "refused")
+    """) in ([900], ["refused"])
