@@ -1,5 +1,7 @@
 # C12, H7: a poisonous job crashed a third control node, while its reason said two
 
+Found by an outside reviewer of 0.2.0.
+
 **How it showed.** The test of poisonous jobs failed now and then. With the ledger paused during the first crash, it failed every time.
 
 **Causes.**

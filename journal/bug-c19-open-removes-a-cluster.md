@@ -14,3 +14,5 @@ temporary cluster is safe too.
 its abandoned folder such a lock.
 
 **Cost.** What a loss of power left of an `open` of 0.2.0 is no longer removed.
+
+**Second reader.** Folders with an empty lock, with another name in it, or behind a link were all left alone.

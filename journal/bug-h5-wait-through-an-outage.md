@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Test.** `test_h5_the_command_line_waits_for_an_acknowledged_job_through_an_outage`.
 
 **Cost.** With a wrong address in `PATCHCENSUS_SERVER`, these commands take five minutes to say so.
+
+**Second reader.** With a wrong token or an unknown job, `result --wait` still ends at once.

@@ -11,3 +11,5 @@ Found by a tester of the operator's tools.
 **Tests.** `tests/regressions/test_copied_folders.py`.
 
 **Cost.** `cluster up` asks each address once.
+
+**Second reader.** If the original is only paused, the copy still takes a dead node's ports, and confirms the original's imports (D6).
