@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_e1_...` in `tests/regressions/test_source_corners.py`.
 
 **Cost.** That source is opened once more.
+
+**Second reader.** Looked only for false refusals: warps of eleven kinds of sound source counted as many cells as in 0.2.0.

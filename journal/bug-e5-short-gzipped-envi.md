@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_e5_...` in `tests/regressions/test_source_corners.py`.
 
 **Cost.** The file is inflated once more.
+
+**Second reader.** A file one byte short is refused, also beneath a mosaic or a warp. Sound files with an offset, or in two gzip members, are counted.

@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_m1_...` in `tests/regressions/test_far_distances.py`.
 
 **Cost.** None.
+
+**Second reader.** Some 300 random maps in degrees, some with a row centred on the pole, gave the buffers, distances and links of pyproj.

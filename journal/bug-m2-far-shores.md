@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_m2_...` in `tests/regressions/test_far_distances.py`. It now takes a second, with the writing of its map.
 
 **Cost.** Two geodesics for each such node.
+
+**Second reader.** Six more pairs of shores on a world map of 26 million cells, such as meridians and caps at both poles, took 1.7 core-seconds at most.

@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_m4_...` in `tests/regressions/test_far_distances.py`.
 
 **Cost.** Distances in degrees change in their last bits.
+
+**Second reader.** 120 mirrored maps, with seven sizes of cell and north up or down, all gave the lower id.

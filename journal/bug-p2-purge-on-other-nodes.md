@@ -11,3 +11,5 @@ Found by a tester who checked the promises on a cluster under load.
 **Tests.** `test_p2_` in `tests/regressions/test_quotas.py`, and `CollectorTest.AUserWhoseResultsFillTheirRoomMustGiveOneUp`.
 
 **Cost.** One more record in the ledger. Purges at the same moment are committed one after another.
+
+**Second reader.** 48 purges at once through three nodes all succeeded, within 1.6 s.

@@ -12,3 +12,5 @@ but not before the outage has lasted as long as the work that would be lost.
 **Test.** `test_p4_` in `tests/regressions/test_takeovers.py`.
 
 **Cost.** An import whose source is away for everybody changes its node up to seven times before the default deadline.
+
+**Second reader.** Took the source away from everybody at several steps of an import. Each ended with the right map if the source came back, and otherwise failed near its deadline.

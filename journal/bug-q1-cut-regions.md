@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_q1_...` in `tests/regressions/test_client_corners.py`.
 
 **Cost.** None.
+
+**Second reader.** R refused twelve cut files. Python on a cluster counted a cut shapefile in a zip or a folder, and cut GeoJSON lines (T1).

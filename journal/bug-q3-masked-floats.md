@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_q3_...` in `tests/regressions/test_client_corners.py`.
 
 **Cost.** None.
+
+**Second reader.** Tried 15 ways to open or change an array. One that was not masked, but had a `dtype` in its encoding, lost its file's mask (T2).

@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_q4_...` in `tests/regressions/test_client_corners.py`.
 
 **Cost.** None.
+
+**Second reader.** Arrays of bytes and floats that rioxarray or xarray had masked gave the classes of the path.

@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_q7_...` in `tests/regressions/test_client_corners.py`.
 
 **Cost.** None.
+
+**Second reader.** A data frame, a table, a list and sp's matrix were read right. Two corners in columns named X and Y were misread (T3).
