@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_d1_...` in `tests/regressions/test_slow_proofs.py`.
 
 **Cost.** A node that freezes just then is waited for that long.
+
+**Second reader.** With one control node of three dead, `submit` still gave up after about 10 s, where 0.2.0 succeeds (Y1). Only one node is asked for `/readyz`, and that answer can wait for the store too.

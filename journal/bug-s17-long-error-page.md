@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `HttpClient.OfALongErrorOnlyTheBeginningIsRead`, `HttpClient.EndlessHeadersAreRefused`, and `test_s17_` in `tests/regressions`.
 
 **Cost.** None.
+
+**Second reader.** Tried endless bodies with 200, 206, 302, 401, 404 and 500, endless headers, and endless answers of 100. No node passed 65 MiB.

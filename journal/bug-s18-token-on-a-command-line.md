@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_s18_` in `tests/regressions`, and `test_the_browser_gets_a_link_that_is_signed_in`.
 
 **Cost.** A browser that may not read the temporary folder, such as one from a snap, cannot open the file. Its user must paste the address that is printed.
+
+**Second reader.** Looked for the secrets of the configuration on the command lines of a control node and its children, and found none. No browser was tried.

@@ -12,3 +12,5 @@ The nodes of a stranger's XML are counted before it is parsed.
 **Tests.** `SourceLimits.AStrangersListOfBlocksMustFitATask` and `SourceLimits.AStrangersMetadataIsCountedInEveryKindOfTiff`.
 
 **Cost.** With the default settings, a file from a URL or the page may have about 25 million blocks.
+
+**Second reader.** Side files of 200 kB, each with a table of 15 million empty texts, passed the count. Ten such imports took a worker of one core to 4.4 GB (Y2). Claimed strips were not tried again.

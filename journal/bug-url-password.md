@@ -11,3 +11,5 @@ Suspected by an outside reviewer of 0.2.0, and real.
 **Test.** `test_a_password_in_an_imports_url_reaches_its_server_and_nobody_else`.
 
 **Cost.** None. Reasons that 0.2.0 stored are shown as they are.
+
+**Second reader.** Tried a good map, a damaged one, a folder, a redirect, broken answers and errors. Neither the password nor the query showed in a job, a result, a listing or a log.

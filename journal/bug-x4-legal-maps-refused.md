@@ -13,3 +13,5 @@ Found by a tester who attacked the fixes of S9, S11 and K5.
 **Test.** `test_x4_` in `tests/regressions`. The mended cases are marked as controls, so they must pass.
 
 **Cost.** Strips of over 65,536 cells are decoded once for each part: three times for a map as wide as NLCD.
+
+**Second reader.** Columns whose tags close themselves count half, so a table can have twice the cells that are allowed (Y2). 1,990 columns of 3,700 rows were imported in under 300 MiB.
