@@ -6,7 +6,9 @@ Found by a tester of the fixes.
 
 **Cause.** A change now waits for several calls to the store, and the client took that silence for frozen nodes.
 
-**Fix.** When no node has answered a change in time, but one answers `/readyz`, the next round gets 30 s.
+**Fix.** When no node has answered a change in time, but one answers `/healthz`, the next round gets 30 s.
+
+**What failed.** At first only one node was asked, which might be the dead one, and for `/readyz`, which is slow on such a store too (Y1). `test_y1_...` shows that.
 
 **Tests.** `test_d1_...` in `tests/regressions/test_slow_proofs.py`.
 

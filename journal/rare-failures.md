@@ -37,3 +37,5 @@ The blow comes within about 0.08 s, not 0.15 s, so on a slow machine the three m
 
 The other changes to `tests/faults/rig`, `trial.py` and `test_import_waits.py` add faults or ask for more. So do those to `tests/sim`, with one exception: a second control node now gets its life and its store back *before* the jobs must end.
 In 0.2.0 they also had to end while two live nodes of three had lost the store for good. That is no longer tested, since a proof needs a majority. It is a cost of [H1](bug-h1-copy-of-the-store.md) in availability.
+- **Under ThreadSanitizer, one `cluster up` in about ten never got its etcd.** gdb showed the new child spinning on a lock of the sanitizer's own, which another thread had held at the `_Fork`.
+  The child now resets its signals with bare system calls too, in code that the sanitizer does not see.

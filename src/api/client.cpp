@@ -77,11 +77,13 @@ Result<HttpResponse> ApiClient::persist(const Question& question, const Try& try
   size_t server = favourite_;
   milliseconds patience = first_patience;
   bool has_waited_for_store = false;
-  const auto is_ready = [&](size_t which) {
-    HttpRequest request = request_for({.path = "/readyz"}, which);
-    request.timeout = first_patience;
-    const auto response = http_call(request);
-    return response && response->status == 200;
+  const auto first_that_runs = [&]() -> std::optional<size_t> {
+    for (size_t each = 0; each < servers; ++each) {
+      HttpRequest request = request_for({.path = "/healthz"}, each);
+      request.timeout = first_patience;
+      if (http_call(request)) return each;
+    }
+    return std::nullopt;
   };
   for (size_t tries = 1;; ++tries, server = (server + 1) % servers) {
     auto response = try_once(request_for(question, server), patience);
@@ -95,11 +97,12 @@ Result<HttpResponse> ApiClient::persist(const Question& question, const Try& try
     if (error.problem != Problem::unavailable && !lacks_room) return fail(error);
     if (response) refusal = error;
     if (tries % servers != 0) continue;
-    // A node that answers a read is not frozen. It waits for its store to confirm the change.
-    if (!refusal && question.method != "GET" && !has_waited_for_store && is_ready(favourite_)) {
+    // A node that runs and yet is silent waits for its store to confirm the change.
+    const bool may_be_slow = !refusal && question.method != "GET" && !has_waited_for_store;
+    if (const auto running = may_be_slow ? first_that_runs() : std::nullopt) {
       has_waited_for_store = true;
       patience = time_for_a_slow_store;
-      server = favourite_ + servers - 1;
+      server = *running + servers - 1;
       continue;
     }
     if (Clock::now() >= give_up) return fail(refusal.value_or(error));

@@ -254,6 +254,8 @@ Result<> LedgerMember::vouch_for_disk() {
                 "of term {}.",
                 config_.name, end.index, end.term, mark->index, mark->term);
   }
+  // Before as well, or our note would come and go, and the other might never see it.
+  TRY(check_nobody_goes_alone());
   TRY(witness_.step_back_in(node_));
   return check_nobody_goes_alone();
 }

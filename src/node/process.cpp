@@ -30,27 +30,33 @@ std::vector<char*> pointers_to(std::vector<std::string>& texts) {
   return pointers;
 }
 
-// ThreadSanitizer does not notice _Fork, and would take the child's descriptors for the parent's of
-// the same numbers. It does not see bare system calls.
-bool open_as(int descriptor, const char* path, int flags) {
+// ThreadSanitizer does not notice _Fork. In the child it would take descriptors for the parent's of
+// the same numbers, and wait for ever for a lock that another thread held. So these two are hidden
+// from it, and make bare system calls.
+[[gnu::no_sanitize("thread")]] bool open_as(int descriptor, const char* path, int flags) {
   const long opened = syscall(SYS_openat, AT_FDCWD, path, flags, 0600);
   return opened == descriptor || (opened >= 0 && syscall(SYS_dup3, opened, descriptor, 0) >= 0);
 }
 
 // Runs between fork and exec, where a program with threads may make system calls and no more.
-void prepare_child(const char* log_file, std::optional<pid_t> die_with) {
+[[gnu::no_sanitize("thread")]] void prepare_child(const char* log_file, pid_t die_with) {
+  struct KernelAction {
+    void (*handler)(int);
+    uint64_t flags, restorer, mask;
+  };
+  const uint64_t no_signals = 0;
   // Our handlers write to a pipe that the parent reads, so a signal here would stop the parent.
   for (int number = 1; number < NSIG; ++number) {
-    // For SIGABRT, glibc 2.41 takes a lock that another thread's fork may have held during ours.
-    if (number == SIGABRT) continue;
-    if (std::signal(number, SIG_DFL) == SIG_IGN) std::signal(number, SIG_IGN);
+    const KernelAction usual{SIG_DFL, 0, 0, 0};
+    KernelAction before{SIG_DFL, 0, 0, 0};
+    syscall(SYS_rt_sigaction, number, &usual, &before, sizeof no_signals);
+    if (before.handler == SIG_IGN)
+      syscall(SYS_rt_sigaction, number, &before, nullptr, sizeof no_signals);
   }
-  sigset_t none;
-  sigemptyset(&none);
-  sigprocmask(SIG_SETMASK, &none, nullptr);
-  if (die_with) {
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    if (getppid() != *die_with) _exit(1);
+  syscall(SYS_rt_sigprocmask, SIG_SETMASK, &no_signals, nullptr, sizeof no_signals);
+  if (die_with != 0) {
+    syscall(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() != die_with) _exit(1);
   } else {
     setsid();
   }
@@ -78,7 +84,7 @@ Result<pid_t> spawn(Command command, std::optional<pid_t> die_with) {
   // Unlike fork, this runs no library's handlers, which may wait for a lock that nobody will free.
   const pid_t pid = _Fork();
   if (pid == 0) {
-    prepare_child(command.log_file.c_str(), die_with);
+    prepare_child(command.log_file.c_str(), die_with.value_or(0));
     execve(words.front(), words.data(), environment.data());
     _exit(127);
   }
