@@ -14,6 +14,11 @@ got wrong on the way. It opens with a summary of three lines.
 7. [The fault campaign](fault-campaign.md). What thousands of faults under load did, and did not, break.
 8. [Unsafe readers, floats and degrees](unsafe-readers.md). Three ways in which we gave a wrong number with every test passing.
 
+## After 0.2.0
+
+[The bugs that were mended](bugs.md) have a page each. Beside them stand [the check of the promises](promise-check-1.md), [the gaps in our own judge](judge-gaps.md),
+[the suite's rare failures](rare-failures.md), [what the checks of reading cost](cost-of-reading-checks.md) and [why FRAGSTATS counts fewer cores](fragstats-cores.md).
+
 ## The other entries
 
 Figures are of the code of their day, and "0.1" is an earlier version that was never published. The manual has

@@ -56,7 +56,7 @@ new control node refuses changes until there is a second.
 
 [G2](bug-g2-unmarked-ending.md) and [G4](bug-g4-worker-on-a-replica.md) are still open.
 
-Two of the simulator's control nodes of three could stay away for good, since its ledger needs no quorum. Jobs now need a majority, so it brings one back after the storm.
+Two of the simulator's control nodes of three could stay away, or lose the store, for good, since its ledger needs no quorum. Jobs now need a majority, so it brings one back after the storm.
 
 **Second reader.** Broke it in six ways. An old copy was accepted beneath running nodes (G1), in an automatic repair (G6), and after a move if its stamps had run ahead (G8). A worker on a current replica failed imports (G4), one hung read stopped all proofs (G7), and a store that takes 1.5 s a call confirmed nothing (G5). Restarts on an old copy, and a purge of a full store after a restart, held.
 

@@ -39,3 +39,16 @@ def test_d3_a_refused_tokens_create_leaves_no_tokens(new_cluster, bucket):
     bucket.fault = lambda *_: None
     listed = within(10, lambda: cluster.request("GET", "/v1/tokens")).json()["tokens"]
     assert [each["user"] for each in listed].count("ann") <= 1, done.stderr
+
+
+@pytest.mark.parametrize("dead", [["control-0"], ["control-2"]])
+def test_y1_the_command_line_submits_on_a_slow_store_while_a_node_is_down(new_cluster, bucket, dead):
+    cluster = new_cluster(*bucket.options, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    for name in dead:
+        cluster.kill(name)
+    cluster.wait(cluster.submit_synth("sea", via="control-1"), via="control-1")
+    bucket.fault = lambda *_: time.sleep(0.8)
+    done = cluster.run("submit", "land", check=False)
+    bucket.fault = lambda *_: None
+    assert done.returncode == 0, done.stderr

@@ -1,0 +1,212 @@
+# The bugs that were found after 0.2.0
+
+Each page tells how the bug showed, its cause, the fix, its test and its cost. A hole in a fix is often told on that fix's page.
+[The README](../README.md#known-issues) lists those that are still open. The letter of an id says only which review found it.
+
+## Reproduced by the outside reviewers
+
+- [A1: `import --to` deleted the user's own files](bug-a1-import-deletes.md)
+- [A2: side files replaced other files without `--overwrite`](bug-a2-side-files-replaced.md)
+- [A3: `--overwrite` kept the old output's side files](bug-a3-old-side-files.md)
+- [A4: a layer that was cut short replaced the good one](bug-a4-full-disk.md)
+- [A5: GeoJSON held metres, but read as degrees](bug-a5-geojson-crs.md)
+- [A6: a shapefile turned names into question marks](bug-a6-shapefile-names.md)
+- [A7: a table on redirected stdout was damaged](bug-a7-table-on-stdout.md)
+- [A8: two imports into one folder destroyed each other](bug-a8-two-imports.md)
+- [A9: a job that failed had already replaced some outputs](bug-a9-outputs-together.md)
+- [A10: a file that appeared during the job was replaced](bug-a10-file-appears.md)
+- [A11: `--regions-out` drew a grid on another map](bug-a11-grid-of-another-map.md)
+- [A12: `focal` took nine times the map's size in memory, on a GeoTIFF in strips](bug-a12-focal-on-strips.md)
+- [A13: `synth --part` divided by zero](bug-a13-empty-part.md)
+- [A14: a `.fgb` without rows had no bytes](bug-a14-empty-flatgeobuf.md)
+- [A15: `focal --stride` was refused on a very large map](bug-a15-stride-on-a-planet.md)
+- [A16: a full or closed stderr aborted the program](bug-a16-full-stderr.md)
+- [A17: a long outline could not be written as GeoJSON](bug-a17-long-geojson.md)
+- [A18: near a pole, a link's ends depended on the tiles](bug-a18-links-near-a-pole.md)
+- [A19: a style that the user had edited was replaced](bug-a19-edited-style.md)
+- [C1: a former ledger deleted the maps and results of the ledger that took over](bug-c1-former-collector.md)
+- [C2: a former ledger went on acknowledging jobs, and they were lost](bug-c2-former-ledger.md)
+- [C3: a job had a legend that was replaced before it was submitted](bug-c3-stale-legend.md)
+- [C4: a restore was silently undone if the store was put back with it](bug-c4-founding-identity.md)
+- [C5 and H2: restoring an older backup destroyed what a newer one needed](bug-c5-hold-after-take-over.md)
+- [C6: a rehearsal with a bad backup threw the real control node out](bug-c6-rehearsal-as-a-twin.md)
+- [C7: `cluster up` on a folder that was moved while it ran hung, and cut off the running members' logs](bug-c7-moved-folder.md)
+- [C8: one 403 from the store failed an acknowledged job](bug-c8-refused-key.md)
+- [C10: the ledger waited for ever if a disk was lost while another node was rejoining](bug-c10-no-voter-left.md)
+- [C11 and K2: a job that was acknowledged while the store was away was lost to two old disks](bug-c11-unmarked-job.md)
+- [C12, H7: a poisonous job crashed a third control node, while its reason said two](bug-c12-third-crash.md)
+- [C13: a local node whose port was taken while it was down could not start again](bug-c13-taken-port.md)
+- [C14: a port that was taken for a moment made a node delete its good ledger](bug-c14-taken-port-costs-a-disk.md)
+- [C15: with one damaged disk and one taken port, `cluster up` disowned the two good disks](bug-c15-founding-from-a-damaged-disk.md)
+- [C16: after a restore, revisions repeated](bug-c16-revisions-repeat.md)
+- [C17 and O2: after a restore, the trash offered what had been collected](bug-c17-trash-after-a-restore.md)
+- [C18: one user's legends stopped the collection of garbage](bug-c18-many-legends.md)
+- [C19: `patchcensus open` deleted a user's own cluster](bug-c19-open-removes-a-cluster.md)
+- [C20: another cluster's backup could take over a store](bug-c20-another-clusters-backup.md)
+- [C21: `ledger backup` returned before its name was on the disk](bug-c21-backup-not-synced.md)
+- [C22 and H3: a request for a free name undid a later delete](bug-c22-free-names.md)
+- [C23: repeating the restore of a result gave 404](bug-c23-repeated-restore.md)
+- [C24: a new legend on a restored map failed an import](bug-c24-legend-on-a-restored-map.md)
+- [C25: a pack that was cut to nothing in a bucket was taken for an outage](bug-c25-empty-object.md)
+- [C26: a restored node answered 409 to `HEAD`](bug-c26-head-in-a-rehearsal.md)
+- [H1 and K1: a control node on a copy of the store confirmed what the real store never got](bug-h1-copy-of-the-store.md)
+- [H4: a control node exited, blaming etcd's version, if its etcd was killed as the node started](bug-h4-killed-version-check.md)
+- [H5: `--wait` gave up after 8 s if the outage began first](bug-h5-wait-through-an-outage.md)
+- [H6: nothing replaced an etcd that never joined](bug-h6-etcd-never-joins.md)
+- [H8: a hostile user makes the others' slowest waits 3.9 times as long (open)](bug-h8-hostile-waits.md)
+- [I1: one upload of 16 kB killed every worker](bug-i1-damaged-header.md)
+- [I2: a huge x in Web Mercator hung `run` and a control node's thread](bug-i2-huge-x.md)
+- [I3: a file that was cut short was counted, with the rest as class 0](bug-i3-cut-short.md)
+- [I4: our own advice made a map's areas a million times too large](bug-i4-inherited-unit.md)
+- [I5: the wheel turned negative bytes into class 0, in a VRT from an older GDAL](bug-i5-signed-bytes-in-vrt.md)
+- [I6: Python counted another file than the rasterio dataset](bug-i6-another-file.md)
+- [I7: in QGIS, polygons that shared an id got the metrics of their union](bug-i7-shared-ids.md)
+- [I8: in R, buffers lost their names, and a cluster refused them](bug-i8-buffers-in-r.md)
+- [I9: R ignored the names of a `bbox`](bug-i9-named-bbox.md)
+- [I10: the page swapped groups that were named by numbers](bug-i10-numbered-groups.md)
+- [I11: ◐ beside a left-out class took all the left-out classes](bug-i11-left-out-class.md)
+- [I12: the page's form dropped or hid options of the job that it restored](bug-i12-restored-form.md)
+- [I13: the page read other regions from a file than the command line](bug-i13-region-files.md)
+- [I14: tables gave FRAGSTATS's units under the convention of landscapemetrics](bug-i14-units-of-convention.md)
+- [I15: Python counted the cells that an alpha band hides](bug-i15-alpha-in-python.md)
+- [I16: Python ignored a `crs` that GDAL cannot parse](bug-i16-unreadable-crs.md)
+- [I17: names that look like dates were rewritten, and Python lost their polygons](bug-i17-names-like-dates.md)
+- [I18: side files were replaced unasked or kept, also by Python and R](bug-i18-side-files-in-clients.md)
+- [I19: a damaged world file was not an error](bug-i19-world-file.md)
+- [I20: a result from another process had lost its tables and maps](bug-i20-pickled-result.md)
+- [I21: on oblong cells, `lsm_p_shape` was not that package's](bug-i21-shape-on-oblong-cells.md)
+- [K3: a flipped bit in a deflated GeoTIFF gave another census](bug-k3-deflate-checksums.md)
+- [K4: leaves that had hung kept all of their user's turns](bug-k4-hung-leaves.md)
+- [K5: an upload of 1.5 MB took every worker to 1.6 GB](bug-k5-huge-tile.md)
+- [K6: TLS handshakes without a token slowed every user](bug-k6-handshakes.md)
+- [K7: a job whose read hung on the control nodes outlasted its deadline](bug-k7-hang-on-control-nodes.md)
+- [K8: damage in a stored zip member was counted](bug-k8-stored-zip-member.md)
+- [K9: a VRT lost a class that was another member's no-data value](bug-k9-vrt-no-data.md)
+- [K10: a missing Zarr chunk became class 0](bug-k10-missing-zarr-chunk.md)
+- [K11: in degrees, the nearest neighbour was not the nearest](bug-k11-nearest-on-the-ellipsoid.md)
+- [K12: a file that changed on a server without ETag or time gave a mixture](bug-k12-server-without-versions.md)
+- [K13: a remote member that changed beneath a warp gave a mixture](bug-k13-change-beneath-a-warp.md)
+- [K14: answers through /vsicurl/ were not checked](bug-k14-vsicurl-answers.md)
+- [K15: a side file that the server refused with 403 counted as absent](bug-k15-withheld-side-file.md)
+- [K16: the gaps of a remote VRT that was named .tif became class 0](bug-k16-vrt-named-tif.md)
+- [K17: a netCDF file without coordinates was read upside down](bug-k17-netcdf-rows.md)
+- [K18: negative bytes of a classic netCDF file were 256 too high beneath a VRT](bug-k18-netcdf-bytes-in-vrt.md)
+- [K19: a map without a CRS got no warning in ENVI and GeoPackage](bug-k19-placeholder-crs.md)
+- [K20: the warning about zeros round a clipped map was missing in most jobs](bug-k20-zeros-round-a-clip.md)
+- [K21: nested XML from an S3 server crashed the program](bug-k21-nested-xml.md)
+- [K22: one passing disk error made a sound netCDF-4 file "not recognized"](bug-k22-hdf5-broken-handle.md)
+- [K23: the page could not run a job again that had radii, or cut polygons](bug-k23-regions-of-a-job.md)
+- [K24: a polygon in Mollweide got the wrong cells beside a pole](bug-k24-mollweide-at-the-pole.md)
+- [N1: medians failed on a world map with a belt](bug-n1-medians-with-a-belt.md)
+- [N2: a limit for one tile was applied to whole seams](bug-n2-pairs-on-a-seam.md)
+- [N3: buffers lost their cells beside 180°](bug-n3-buffers-across-180.md)
+- [N4: `enn` went the long way round](bug-n4-short-way-round.md)
+- [N5: a thresholded map of bytes was refused with regions](bug-n5-thresholded-bytes.md)
+- [N6: an empty buffer could go without a warning](bug-n6-empty-buffers.md)
+- [N7: only 1,000 regions were checked for lying off the map](bug-n7-regions-off-the-map.md)
+- [N8: on oblong cells, a tie went to the wrong neighbour](bug-n8-ties-on-oblong-cells.md)
+- [N9: the deviation of `prox` overflowed beside a pole](bug-n9-prox-overflow.md)
+- [S1: a CRS's authority made a node send out its own files](bug-s1-crs-authority.md)
+- [S2: an area of use that begins at 180 degrees crashed a control node](bug-s2-area-of-use.md)
+- [S3: a map whose corner is NaN poisoned the ledger](bug-s3-corner-is-nan.md)
+- [S4: a job that named one map thousands of times took gigabytes](bug-s4-one-map-many-times.md)
+- [S5: a radius with many digits filled a control node's memory](bug-s5-long-radius.md)
+- [S6: an upload of 4 MiB made a control node fill 8 GB](bug-s6-claimed-strips.md)
+- [S7: one user's legends froze every listing of the maps](bug-s7-legends-in-the-list.md)
+- [S8, C9: a revoked token could still replace a set of regions](bug-s8-revoked-token.md)
+- [S9: a GeoTIFF that was slow to open turned off takeovers, and a cancel did not stop it](bug-s9-slow-to-open.md)
+- [S10: a tall map in degrees took nodes far past their memory](bug-s10-tall-map.md)
+- [S11: a GeoTIFF of 646 bytes made a worker take 8 GB](bug-s11-wide-strips.md)
+- [S12: a result was read before its memory was reserved](bug-s12-huge-result-head.md)
+- [S13: polygons took 50 times their text](bug-s13-small-polygons.md)
+- [S14: the workers' password could delete the queues](bug-s14-reply-subject.md)
+- [S15: one message from a worker cut a control node off from the ledger](bug-s15-long-excuse.md)
+- [S16: a worker's message took 72 times its size](bug-s16-long-lists.md)
+- [S17: a long error page filled a worker's memory](bug-s17-long-error-page.md)
+- [S18: `patchcensus open` showed its token to every user of the machine](bug-s18-token-on-a-command-line.md)
+- [S19: the lines of `cluster up` ran a part of the folder's name](bug-s19-folder-name-in-eval.md)
+- [W1: building one pack's index took up to 1.5 GB](bug-w1-index-memory.md)
+- [W2: time in a queue counted against a job after a fault](bug-w2-fault-that-is-over.md)
+- [W3: a task that was computing was taken to hang](bug-w3-computing-is-no-hang.md)
+- [W4: a job stood still when a busy cluster shrank](bug-w4-pool-that-is-gone.md)
+- [W5: one read that hung in a lead's step stopped its whole worker](bug-w5-hung-step.md)
+- [W6: the roots of a control node had no limit together](bug-w6-memory-of-roots.md)
+- [W7: one user's polygons filled a lane, which then dropped everybody's tasks](bug-w7-full-lane.md)
+- [W8: the order of its answers decided whether a job fitted in memory](bug-w8-order-of-answers.md)
+
+## Found since
+
+- [C27: good disks that returned as the last node went on alone confirmed jobs that were then lost](bug-c27-two-ledgers.md)
+- [C28: a late purge gave up a map that had been restored and deleted again](bug-c28-late-purge.md)
+- [C29: the repeat of a successful `PUT` of regions could get 429](bug-c29-repeated-regions.md)
+- [C30: a revoked token that repeated a key was shown its job](bug-c30-revoked-repeat.md)
+- [C31: a revocation turned a 503 into a 401](bug-c31-revoked-during-an-outage.md)
+- [D1: the command line could not submit on a store that takes 0.8 s a call](bug-d1-slow-store.md)
+- [D2: on a distant bucket, twenty good imports locked their user out of uploads for a day](bug-d2-leaked-uploads.md)
+- [D3: a refused `tokens create` left several tokens](bug-d3-leaked-tokens.md)
+- [D4: three good disks formed no ledger after a repair that was cut off (partly open)](bug-d4-repair-cut-off.md)
+- [E1: the gaps of a remote VRT named .tif still became class 0 beneath a warp](bug-e1-vrt-beneath-a-warp.md)
+- [E3: a Location or a second Date in an answer made its first 16 kB pass for the file](bug-e3-headers-of-one-answer.md)
+- [E5: a gzipped ENVI file that was shorter than its header says was padded with class 0](bug-e5-short-gzipped-envi.md)
+- [E8: a crash within malloc left the hidden folders](bug-e8-crash-within-malloc.md)
+- [G2 (open): a job that ended while the store was away can move back after two old disks](bug-g2-unmarked-ending.md)
+- [G4 (open): a worker on a replica that is kept up to date fails large jobs](bug-g4-worker-on-a-replica.md)
+- [L1: forked processes got the results of each other's jobs](bug-l1-forked-clients.md)
+- [L2: QGIS dropped any option that came as a list](bug-l2-lists-in-qgis.md)
+- [L3: R lost the names of regions that were not UTF-8](bug-l3-latin-1-names-in-r.md)
+- [L4: the page took a file's CRS for another, and missed a GeoPackage's edits](bug-l4-crs-of-dropped-regions.md)
+- [L5: the page garbled the names of regions, and merged some](bug-l5-encodings-on-the-page.md)
+- [L6: groups from a table lost classes](bug-l6-groups-from-a-table.md)
+- [L7: three Python calls ended in a foreign or an untrue exception](bug-l7-foreign-exceptions.md)
+- [L8: a key that was used again with the groups in another order gave the first job](bug-l8-key-and-order-of-groups.md)
+- [L9: one web page from a server made a side file count as absent](bug-l9-page-for-a-side-file.md)
+- [L10: tiles that a bucket had archived became gaps](bug-l10-archived-tiles.md)
+- [L11: the page showed the result for a set of regions that had been replaced](bug-l11-replaced-set.md)
+- [L12: Python gave up on a healthy cluster, or too early](bug-l12-impatient-python.md)
+- [L13: a listing in short pages that broke off was taken for the whole set of tiles](bug-l13-short-pages.md)
+- [L14: a tar file that was cut short lost its later tiles and side files](bug-l14-tar-cut-short.md)
+- [L15: an answer that broke off inside its head passed for a whole, empty one](bug-l15-broken-head.md)
+- [L16: on a cluster, Python and R read a file of regions differently from `run`](bug-l16-arcs-on-a-cluster.md)
+- [L17: in R, Ctrl-C neither ended the wait for a job nor cancelled it](bug-l17-interrupts-in-r.md)
+- [L18: R and Python let an output replace the map's own file](bug-l18-clients-replace-their-map.md)
+- [L19: a world file whose name differed in case was not found](bug-l19-world-file-in-another-case.md)
+- [M1: a buffer was displaced if its point lay in a row that a pole cuts short](bug-m1-buffer-at-a-pole.md)
+- [M2: enn between two far shores took quadratic time](bug-m2-far-shores.md)
+- [M4: of two mirror images across the equator, enn_id was the higher](bug-m4-mirror-images.md)
+- [O1: a young backup lacked the deleted map of its pending job](bug-o1-map-of-a-pending-job.md)
+- [O3: a restore from a disk that lagged destroyed acknowledged jobs](bug-o3-lagging-disk.md)
+- [O4: a copy of a local cluster took the place of the original's dead node](bug-o4-copied-folder.md)
+- [O5: a take-over by a cluster of another size left two ledgers owning the store](bug-o5-another-size.md)
+- [O6: renewing the credentials undid every edited setting](bug-o6-renewal.md)
+- [O7: two backups at once spoiled each other, and `up --store ./s` could not be repeated](bug-o7-repeated-commands.md)
+- [O8: a large worker ran out of file descriptors](bug-o8-open-files.md)
+- [O9: a requeued Slurm job stopped at once](bug-o9-requeued-job.md)
+- [P1: a control node that could end no job kept them all while clients used it](bug-p1-unfit-node-keeps-jobs.md)
+- [P2: after a purge, other control nodes still charged for the result](bug-p2-purge-on-other-nodes.md)
+- [P3: a task never left a pool whose workers had all lost the store](bug-p3-pool-without-store.md)
+- [P4: an import failed if only its control node could not reach the source](bug-p4-driver-without-source.md)
+- [Q1: R, and Python on a cluster, counted a file of regions that was cut short](bug-q1-cut-regions.md)
+- [Q2: a DataArray whose bands were renamed crashed, or lost its file's mask](bug-q2-renamed-bands.md)
+- [Q3: a float map was refused though it was opened with its mask](bug-q3-masked-floats.md)
+- [Q4: a masked DataArray counted no-data as a class if its file had a mask band too](bug-q4-no-data-beside-a-mask.md)
+- [Q5: a large warped VRT was counted from a new source of the same name](bug-q5-large-warped-vrt.md)
+- [Q6: Python's save replaced the file behind a DataArray](bug-q6-file-of-an-array.md)
+- [Q7: R ignored the names of a bbox that was a row of a matrix](bug-q7-bbox-from-a-matrix.md)
+- [Q9: QGIS dropped an option whose expression failed, and NumPy's True](bug-q9-failed-expression.md)
+- [R1: an import that had been refused could still run](bug-r1-refused-import-runs.md)
+- [S20: a small GeoTIFF can fill the store (open)](bug-s20-import-past-the-quota.md)
+- [S21: GDAL and PROJ handle a stranger's bytes inside a node (open)](bug-s21-libraries-in-the-node.md)
+- [T1: Python on a cluster still counted regions that were cut short, in a zip, a folder or GeoJSON lines](bug-t1-cut-regions-in-archives.md)
+- [T2: an array with a type in its encoding lost its file's mask](bug-t2-type-in-the-encoding.md)
+- [T3: R misread a bbox whose columns are X and Y](bug-t3-corners-as-rows.md)
+- [V1: the range of an answer from a bucket is not checked (open)](bug-v1-range-from-a-bucket.md)
+- [W9: a worker never raised its limit of open files](bug-w9-open-files.md)
+- [W10: a task that was repeated on a new thread named no job](bug-w10-crash-on-a-new-thread.md)
+- [W11: all the answers to a lead arrived at once, outside its budget](bug-w11-answers-on-their-way.md)
+- [W12: with a shared cache, an import waits for its indexes (open)](bug-w12-import-builds-indexes.md)
+- [W13: threads of the API that hang were not replaced](bug-w13-hung-downloads.md)
+- [X1: a file's name could follow the null grid](bug-x1-after-the-null-grid.md)
+- [X4: the new limits refused legal maps (partly open)](bug-x4-legal-maps-refused.md)
+- [Four unlikely misreadings](bug-small-misreadings.md)
+- [Five suspected bugs of the outputs](bug-suspected-in-outputs.md)
+- [A password in an import's URL was shown to every analyst](bug-url-password.md)
