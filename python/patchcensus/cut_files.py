@@ -1,7 +1,6 @@
 """Files of regions that break off. geopandas passes over the features that it cannot read."""
 
 import contextlib
-import json
 import zipfile
 from pathlib import Path
 from typing import IO
@@ -22,20 +21,9 @@ def is_cut_short(name: str) -> bool:
         if ending in (".shp", ".shx", ".dbf"):
             path = path.with_suffix(".SHP" if path.suffix.isupper() else ".shp")
             return path.stat().st_size < _stated_bytes(path.open("rb"))
-        if ending in (".geojsonl", ".geojsons"):
-            return not _ends_with_a_whole_feature(path.read_bytes().strip())
     return False
 
 
 def _stated_bytes(shapefile: IO[bytes]) -> int:
     with shapefile:
         return 2 * int.from_bytes(shapefile.read(28)[24:], "big")
-
-
-def _ends_with_a_whole_feature(text: bytes) -> bool:
-    separator = b"\x1e" if b"\x1e" in text else b"\n"
-    try:
-        json.loads(text.rpartition(separator)[2].removeprefix(b"\xef\xbb\xbf").decode("latin-1"))
-    except ValueError:
-        return False
-    return True

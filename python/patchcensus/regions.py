@@ -12,6 +12,7 @@ import pandas as pd
 
 from .cut_files import is_cut_short
 from .errors import BadInput
+from .json_files import check_not_rewritten, safe_to_read
 from .options import JobOptions, regions_in
 from .shapes import import_geopandas, one_row_each
 
@@ -30,6 +31,7 @@ class Regions:
             try:
                 # Now, because the file may be replaced before the result is joined to it.
                 self._given = _read(self.path, layer)
+                check_not_rewritten(self.path, self._names())
                 if not _is_plain(self._names()):
                     self.path = None
             except BadInput as error:  # The program reads some files without geopandas's help.
@@ -132,36 +134,41 @@ def geojson_of(regions: Any, field: str | None = None, layer: str | None = None)
 
 
 @contextlib.contextmanager
-def _fine_arcs() -> Iterator[None]:
-    """Has GDAL follow arcs in the program's steps. Each engine has its own, but all read this."""
-    name = "OGR_ARC_STEPSIZE"
-    before = os.environ.get(name)
-    os.environ[name] = "0.1"
+def _as_the_program_reads() -> Iterator[None]:
+    """Each of geopandas's engines has its own GDAL, but all read the environment."""
+    # The step in which arcs are followed, and that a name such as 12-03-01 is no date.
+    settings = {"OGR_ARC_STEPSIZE": "0.1", "OGR_GEOJSON_DATE_AS_STRING": "YES"}
+    before = {name: os.environ[name] for name in settings if name in os.environ}
+    os.environ.update(settings)
     try:
         yield
     finally:
-        if before is None:
+        for name in settings:
             os.environ.pop(name, None)
-        else:
-            os.environ[name] = before
+        os.environ.update(before)
 
 
 def _read(path: str, layer: str | None) -> Any:
     geopandas = import_geopandas()
     if is_cut_short(path):
         raise BadInput(f"{path} is cut short; fetch it again.")
-    # Or GDAL would take a name such as 12-03-01 for a date.
-    options = {"DATE_AS_STRING": "YES"} if path.lower().endswith("json") else {}
     try:
-        layers = [layer] if layer else _layers_with_shapes(geopandas, path)
-        if layers[:1] == ["regions"]:  # What --regions-out writes repeats them for each class.
-            layers = [name for name in layers if not name.startswith("class_")]
-        if len(layers) == 1:
-            with _fine_arcs():
-                return geopandas.read_file(path, layer=layers[0], **options)
+        with safe_to_read(path) as file, _as_the_program_reads():
+            layers = [layer] if layer else _layers_with_shapes(geopandas, file)
+            if layers[:1] == ["regions"]:  # What --regions-out writes repeats them for each class.
+                layers = [name for name in layers if not name.startswith("class_")]
+            if len(layers) == 1:
+                return geopandas.read_file(file, layer=layers[0], **_open_options(file))
+    except BadInput:
+        raise
     except Exception as error:  # Each of geopandas's engines has exceptions of its own.
         raise BadInput(f"{path} cannot be read as polygons ({error}).") from error
     raise BadInput(f"Choose a layer of {path} with region_layer, among: {', '.join(layers)}.")
+
+
+def _open_options(path: str) -> dict[str, str]:
+    """Another thread that reads regions may undo the setting in the environment."""
+    return {"DATE_AS_STRING": "YES"} if path.lower().endswith("json") else {}
 
 
 def _layers_with_shapes(geopandas: Any, path: Any) -> list[str]:

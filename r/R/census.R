@@ -160,10 +160,16 @@ json_value <- function(option, value) {
     value <- as.matrix(value)
     value <- structure(value[, 2], names = format(value[, 1], scientific = FALSE, trim = TRUE))
   }
+  check_no_repeated_name(value)
+  if (is.null(names(value))) value else as.list(value)
+}
+
+# jsonlite would rename the second, and nobody would read it.
+check_no_repeated_name <- function(value) {
   if (anyDuplicated(names(value))) {
     refuse(names(value)[anyDuplicated(names(value))], " is given twice; give each rule once.")
   }
-  if (is.null(names(value))) value else as.list(value)
+  if (is.list(value)) for (each in Filter(is.list, value)) check_no_repeated_name(each)
 }
 
 to_json <- function(value) {

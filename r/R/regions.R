@@ -4,7 +4,7 @@
 named_polygons <- function(regions, field) {
   if (is.null(regions)) return(NULL)
   need_package("sf")
-  if (is.character(regions)) regions <- read_polygons(regions)
+  if (is.character(regions)) regions <- read_polygons(regions, if (is.null(field)) "name" else field)
   regions <- sf::st_as_sf(regions)
   if (nrow(regions) == 0) refuse("The regions have no rows; give at least one polygon.")
   columns <- setdiff(names(regions), attr(regions, "sf_column"))
@@ -35,19 +35,41 @@ names_of <- function(values) {
   enc2utf8(text)
 }
 
-read_polygons <- function(file) {
-  if (length(sf::st_layers(file)$name) > 1) {
+# Returns a function that undoes it.
+set_for_gdal <- function(name, value) {
+  set <- function(to) do.call(Sys.setenv, structure(list(to), names = name))
+  before <- Sys.getenv(name, NA)
+  set(value)
+  function() if (is.na(before)) Sys.unsetenv(name) else set(before)
+}
+
+read_polygons <- function(file, field) {
+  copy <- tempfile(fileext = ".geojson")
+  # Or GDAL would take a name such as 12-03-01 for a date.
+  restore <- set_for_gdal("OGR_GEOJSON_DATE_AS_STRING", "YES")
+  on.exit({
+    unlink(copy)
+    restore()
+  })
+  source <- safe_to_read(file, copy)
+  layers <- tryCatch(sf::st_layers(source), error = function(said) {
+    refuse(file, " cannot be read as polygons; check it with ogrinfo.")
+  })
+  if (length(layers$name) > 1) {
     refuse(file, " has several layers; read one with sf::read_sf, and pass that.")
   }
-  # Or GDAL would take a name such as 12-03-01 for a date.
-  options <- if (grepl("json$", file, ignore.case = TRUE)) "DATE_AS_STRING=YES" else character()
   # sf only warns of a shape that GDAL cannot read, and leaves it empty.
-  read <- function(...) withCallingHandlers(sf::read_sf(file, options = options, ...), warning = function(said) {
+  read <- function(...) withCallingHandlers(sf::read_sf(source, ...), warning = function(said) {
     text <- conditionMessage(said)
     if (startsWith(text, "GDAL Error") && !grepl("PROJ", text)) refuse(file, " cannot be read (", text, ").")
     invokeRestart("muffleWarning")
   })
   table <- read()
+  # TopoJSON, and a sequence in an archive, do not heed that setting.
+  if (any(layers$driver %in% c("GeoJSONSeq", "TopoJSON")) && inherits(table[[field]], c("Date", "POSIXt"))) {
+    refuse("GDAL takes the regions' names in '", field, "' for dates, and would rewrite them; give the ",
+           "regions as a file of GeoJSON, or name them by another field.")
+  }
   # A double cannot hold every 64-bit id.
   is_rounded <- function(column) is.double(column) && any(abs(unclass(column)) >= 2^53, na.rm = TRUE)
   if (any(vapply(table, is_rounded, NA))) read(int64_as_string = TRUE) else table
@@ -81,12 +103,11 @@ geometry_json <- function(shape, wkb) {
 without_arcs <- function(shapes) {
   if (all(sf::st_is(shapes, c("POLYGON", "MULTIPOLYGON", "POINT")))) return(shapes)
   files <- tempfile(fileext = c(".gpkg", ".gpkg"))
-  step <- Sys.getenv("OGR_ARC_STEPSIZE", NA)
+  restore <- set_for_gdal("OGR_ARC_STEPSIZE", "0.1")
   on.exit({
     unlink(files)
-    if (is.na(step)) Sys.unsetenv("OGR_ARC_STEPSIZE") else Sys.setenv(OGR_ARC_STEPSIZE = step)
+    restore()
   })
-  Sys.setenv(OGR_ARC_STEPSIZE = "0.1")
   suppressMessages(sf::st_write(shapes, files[1], quiet = TRUE))
   sf::gdal_utils("vectortranslate", files[1], files[2], c("-f", "GPKG", "-nlt", "CONVERT_TO_LINEAR"))
   sf::st_geometry(sf::read_sf(files[2]))

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "base/repeated_keys.h"
 #include "base/text.h"
 
 namespace patchcensus {
@@ -93,6 +94,7 @@ Result<Json> parse_body(std::string_view body) {
   }
   Json parsed = Json::parse(body, nullptr, false);
   if (!parsed.is_object()) return fail(Problem::bad_input, "The body must be a JSON object.");
+  TRY(check_no_repeated_key(body, "The body"));
   return parsed;
 }
 

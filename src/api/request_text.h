@@ -26,7 +26,7 @@ struct Target {
 [[nodiscard]] Result<Target> parse_target(std::string_view target);
 
 // Refuses what is nested deeply or has very many keys: copying the first recurses, and finding a
-// key takes time in their number.
+// key takes time in their number. It also refuses a key that is given twice.
 [[nodiscard]] Result<Json> parse_body(std::string_view body);
 
 // Empty if the header holds none.

@@ -67,7 +67,7 @@ Result<Json> send(ApiClient& client, const Options& options, const Job& job,
 }
 
 // From the result alone, since the map's name may stand for another map by now.
-Result<RegionLayer> squares_of(const RegionOptions& regions, const Json& run) {
+Result<GivenRegions> squares_of(const RegionOptions& regions, const Json& run) {
   TRY_ASSIGN(Job job, read_job(run.at("job")));
   const Json& window = run.at("grid").at("window");
   job.window = Rect{window.at(0), window.at(1), window.at(2), window.at(3)};
@@ -77,13 +77,13 @@ Result<RegionLayer> squares_of(const RegionOptions& regions, const Json& run) {
 Result<> submit(ApiClient& client, const Options& options) {
   TRY_ASSIGN(const Job job, options.job.job());
   TRY(options.job.check_outputs(job));
-  RegionLayer layer;
+  GivenRegions given;
   if (options.job.regions.has_file()) {
-    TRY_ASSIGN(layer, as_bad_input(options.job.regions.load(job, {}, options.job.output_paths())));
+    TRY_ASSIGN(given, as_bad_input(options.job.regions.load(job, {}, options.job.output_paths())));
   }
   Publication publication(options.overwrite);
   TRY_ASSIGN(const StagedOutput* package, options.job.regions.stage(publication));
-  TRY_ASSIGN(Json status, send(client, options, job, layer));
+  TRY_ASSIGN(Json status, send(client, options, job, given.layer));
   const std::string id = status.at("id");
   if (!options.wait) {
     return options.format == "json" ? print_status(status, "json") : print_to_stdout(id + '\n');
@@ -92,9 +92,9 @@ Result<> submit(ApiClient& client, const Options& options) {
   TRY_ASSIGN(status, wait_for_job(client, status));
   TRY_ASSIGN(const ResultDocument result, result_of(client, status));
   if (package && job.grid) {
-    TRY_ASSIGN(layer, squares_of(options.job.regions, result.json.at("run")));
+    TRY_ASSIGN(given, squares_of(options.job.regions, result.json.at("run")));
   }
-  if (package) TRY(options.job.regions.save(*package, std::move(layer), result));
+  if (package) TRY(RegionOptions::save(*package, std::move(given), result));
   TRY(publication.publish());
   TRY(print_after_outputs(result, options.format, options.job.output_paths()));
   for (const auto& [name, kind] : outputs_asked_for(job)) {

@@ -1,5 +1,6 @@
 #include "cli/job_options.h"
 
+#include "base/repeated_keys.h"
 #include "base/valid_text.h"
 #include "cli/output_file.h"
 #include "raster/publishing/output_names.h"
@@ -178,8 +179,9 @@ Result<> JobOptions::check_outputs(const Job& job) const {
 
 Result<Json> JobOptions::given_json() const {
   Json request = Json::parse(json_, nullptr, false);
-  if (request.is_object()) return request;
-  return fail(Problem::bad_input, "--job must be a JSON object.");
+  if (!request.is_object()) return fail(Problem::bad_input, "--job must be a JSON object.");
+  TRY(check_no_repeated_key(json_, "--job"));
+  return request;
 }
 
 Result<Job> JobOptions::shared_options() const {

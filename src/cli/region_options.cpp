@@ -2,7 +2,6 @@
 
 #include "census/region_job.h"
 #include "census/region_package.h"
-#include "raster/vector/read_regions.h"
 
 namespace patchcensus {
 
@@ -50,21 +49,23 @@ Result<const StagedOutput*> RegionOptions::stage(Publication& publication) const
   return has_output() ? publication.add(output_path_) : nullptr;
 }
 
-Result<RegionLayer> RegionOptions::load(const Job& job, const MapInfo& map,
-                                        const std::vector<std::string>& outputs) const {
-  if (has_file()) return read_regions(path_, job.region_field, layer_, job.features(), outputs);
+Result<GivenRegions> RegionOptions::load(const Job& job, const MapInfo& map,
+                                         const std::vector<std::string>& outputs) const {
+  GivenRegions given;
+  if (has_file()) {
+    TRY_ASSIGN(given.layer, read_regions(path_, job.region_field, layer_, job.features(), outputs,
+                                         has_output() ? &given.attributes : nullptr));
+    return given;
+  }
   if (!job.grid) return fail(Problem::bad_input, "Name a file of polygons with --regions.");
-  TRY_ASSIGN(auto squares, grid_on_the_map(job, map));
-  return RegionLayer{.regions = std::move(squares)};
+  TRY_ASSIGN(given.layer.regions, grid_on_the_map(job, map));
+  return given;
 }
 
-Result<> RegionOptions::save(const StagedOutput& output, RegionLayer layer,
-                             const ResultDocument& result) const {
-  if (layer.crs.empty()) layer.crs = result.json.at("run").at("map").at("crs");
-  const std::string field = result.json.at("run").at("job").value("region_field", "");
-  TRY_ASSIGN(const RegionAttributes attributes,
-             has_file() ? read_region_attributes(path_, field, layer_) : RegionAttributes());
-  return write_region_package(output, layer, attributes, result);
+Result<> RegionOptions::save(const StagedOutput& output, GivenRegions given,
+                             const ResultDocument& result) {
+  if (given.layer.crs.empty()) given.layer.crs = result.json.at("run").at("map").at("crs");
+  return write_region_package(output, given.layer, given.attributes, result);
 }
 
 }  // namespace patchcensus

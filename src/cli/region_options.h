@@ -4,9 +4,14 @@
 #include "census/report.h"
 #include "cli/command.h"
 #include "raster/publishing/publication.h"
-#include "regions/layer.h"
+#include "raster/vector/read_regions.h"
 
 namespace patchcensus {
+
+struct GivenRegions {
+  RegionLayer layer;
+  RegionAttributes attributes;  // Only for --regions-out.
+};
 
 // Must stay where it is, and alive, until the command has run.
 class RegionOptions {
@@ -28,12 +33,12 @@ class RegionOptions {
 
   // The file's regions as they were drawn, or else the squares of the job's grid. The file may
   // not be made of any of `outputs`.
-  [[nodiscard]] Result<RegionLayer> load(const Job& job, const MapInfo& map,
-                                         const std::vector<std::string>& outputs) const;
+  [[nodiscard]] Result<GivenRegions> load(const Job& job, const MapInfo& map,
+                                          const std::vector<std::string>& outputs) const;
 
-  // Fills what stage() gave. The layer is the one that load() gave.
-  [[nodiscard]] Result<> save(const StagedOutput& output, RegionLayer layer,
-                              const ResultDocument& result) const;
+  // Fills what stage() gave. The regions are those that load() gave.
+  [[nodiscard]] static Result<> save(const StagedOutput& output, GivenRegions given,
+                                     const ResultDocument& result);
 
  private:
   std::string path_;

@@ -29,7 +29,7 @@ struct RunOptions {
 };
 
 struct PlacedRegions {
-  RegionLayer layer;            // As they were given.
+  GivenRegions given;
   std::vector<Region> regions;  // In the map's coordinates. A grid's layer is in those already.
   std::shared_ptr<const RegionSet> set;
 };
@@ -37,10 +37,10 @@ struct PlacedRegions {
 Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& map, const Job& job) {
   PlacedRegions placed;
   if (!job.has_regions()) return placed;
-  TRY_ASSIGN(placed.layer, options.job.regions.load(job, map, options.job.output_paths()));
+  TRY_ASSIGN(placed.given, options.job.regions.load(job, map, options.job.output_paths()));
   if (!job.grid) {
-    TRY(check_polygons(placed.layer.regions));
-    TRY_ASSIGN(placed.regions, regions_on_the_map(placed.layer, job, map));
+    TRY(check_polygons(placed.given.layer.regions));
+    TRY_ASSIGN(placed.regions, regions_on_the_map(placed.given.layer, job, map));
   }
   TRY_ASSIGN(RegionSet set, job.grid
                                 ? grid_of(job, map)
@@ -72,7 +72,7 @@ Result<ResultDocument> take_census(const RunOptions& options, const Job& job, co
   for (size_t i = 1; i < maps.size(); ++i) {
     inputs.further_maps.push_back(borrowed(watchers[i].source()));
   }
-  if (options.reference) inputs.polygons = job.grid ? placed.layer.regions : placed.regions;
+  if (options.reference) inputs.polygons = job.grid ? placed.given.layer.regions : placed.regions;
   Publication publication(options.overwrite);
   TRY_ASSIGN(const StagedOutput* package, options.job.regions.stage(publication));
   OutputFiles files(publication);
@@ -92,7 +92,7 @@ Result<ResultDocument> take_census(const RunOptions& options, const Job& job, co
     publication.add_style(options.job.files().at(name),
                           style_of_output(name, job, map, result.json));
   }
-  if (package) TRY(options.job.regions.save(*package, std::move(placed.layer), result));
+  if (package) TRY(RegionOptions::save(*package, std::move(placed.given), result));
   TRY(publication.publish());
   return result;
 }

@@ -8,8 +8,10 @@ namespace {
 constexpr size_t least_links_to_hand_on = 1024;
 
 // A link needs no patch's name, so the copies that are swept use that field for these flags.
+// Above them is how many columns to the west a copy has moved.
 constexpr Place leaves = 1;
-constexpr Place moved_a_turn = 2;
+constexpr Place is_second_copy = 2;
+constexpr int flag_bits = 2;
 
 // Takes the runs that leave out of the band. Returns them, with those near them that stay.
 LabelledRuns take_runs_to_sweep(LabelledRuns& band, const MeasureContext& job, auto is_leaving) {
@@ -37,16 +39,28 @@ CellRun moved_by(const CellRun& run, int64_t cols) {
 }
 
 // The sweep finds a pair across the antimeridian once the eastern run has moved a turn to the west.
+// On a map of over 360 degrees, each run first moves by whole turns into the westernmost one.
 LabelledRuns with_moved_copies(const LabelledRuns& runs, const MeasureContext& job) {
-  const int64_t turn = job.ruler.rounded_turn_cols();
+  const Ruler& ruler = job.ruler;
+  const int64_t west_end = job.frame.bounds.col;
   LabelledRuns all;
   for (const LabelledRun& run : runs) {
-    all.push_back(run);
-    if (job.ruler.reach(rect_of(run), job.squared_radius).end_col() - turn > job.frame.bounds.col) {
-      all.push_back({moved_by(run, -turn), run.entry, run.patch | moved_a_turn});
+    const auto add = [&](int64_t cols, Place flag) {
+      all.push_back({moved_by(run, -cols), run.entry,
+                     run.patch | flag | static_cast<Place>(cols) << flag_bits});
+    };
+    const int64_t turns = ruler.turns_near(run.col - west_end, 0).first;
+    add(ruler.cols_of_turns(turns), 0);
+    const int64_t further = ruler.cols_of_turns(turns + 1);
+    if (ruler.reach(rect_of(run), job.squared_radius).end_col() - further > west_end) {
+      add(further, is_second_copy);
     }
   }
   return all;
+}
+
+LabelledRun in_place(const LabelledRun& copy) {
+  return {moved_by(copy, static_cast<int64_t>(copy.patch >> flag_bits)), copy.entry};
 }
 
 }  // namespace
@@ -89,11 +103,8 @@ Result<> search_links(MeasuredPart& part, const std::vector<bool>& has_all_links
     return take(final);
   };
 
-  const auto in_place = [turn = job.ruler.rounded_turn_cols()](const LabelledRun& run) {
-    return (run.patch & moved_a_turn) == 0 ? run : LabelledRun{moved_by(run, turn), run.entry};
-  };
   const auto compare = [&](const LabelledRun& a, const LabelledRun& b) {
-    if (((a.patch | b.patch) & leaves) == 0 || (a.patch & b.patch & moved_a_turn) != 0) return;
+    if (((a.patch | b.patch) & leaves) == 0 || (a.patch & b.patch & is_second_copy) != 0) return;
     links.add(in_place(a), in_place(b), job);
   };
   size_t too_many = least_links_to_hand_on;

@@ -7,15 +7,18 @@ namespace {
 
 // Of the cells that are nearest to each other, the first on the map.
 LinkEnds nearest_cells(const CellRun& from, const CellRun& to, const Ruler& ruler) {
-  const int64_t turn = ruler.rounded_turn_cols();
+  const int64_t least = int64_t{to.col} - from.end_col + 1;
+  const int64_t most = int64_t{to.end_col} - 1 - from.col;
   std::pair best{std::numeric_limits<double>::infinity(), LinkEnds()};
-  // If a turn ends in half a column, two whole numbers of columns are equally near to it.
-  for (const int64_t wanted : {int64_t{0}, turn, turn - 1, -turn, 1 - turn}) {
-    const auto east =
-        std::clamp<int64_t>(wanted, to.col - from.end_col + 1, to.end_col - 1 - from.col);
-    const auto col = std::max<int64_t>(from.col, to.col - east);
-    best = std::min(best, {ruler.cols_apart(std::abs(east), std::abs(east)),
-                           {place_of(col, from.row), place_of(col + east, to.row)}});
+  const auto [first, last] = ruler.turns_near(least, most);
+  for (int64_t turns = first; turns <= last; ++turns) {
+    // If the turns end in half a column, two whole numbers of columns are equally near to that.
+    for (const int64_t back : {0, turns < 0 ? -1 : 1}) {
+      const int64_t east = std::clamp(ruler.cols_of_turns(turns) - back, least, most);
+      const auto col = std::max<int64_t>(from.col, to.col - east);
+      best = std::min(best, {ruler.cols_apart(std::abs(east), std::abs(east)),
+                             {place_of(col, from.row), place_of(col + east, to.row)}});
+    }
   }
   return best.second;
 }

@@ -88,8 +88,10 @@ class PlainLandscape {
     for (Cell cell : edge_of(number)) {
       cell.col = on_the_map(cell.col);
       const Rect reach = ruler.reach({cell.col, cell.row, 1, 1}, context_.squared_radius);
-      for (const int64_t turns : {-1, 0, 1}) {
-        const int64_t col = reach.col + turns * ruler.rounded_turn_cols();
+      const auto [first, last] =
+          ruler.turns_near(bounds_.col - cell.col, bounds_.end_col() - cell.col);
+      for (int64_t turns = first; turns <= last; ++turns) {
+        const int64_t col = reach.col + ruler.cols_of_turns(turns);
         look_at(cell, intersect({col, reach.row, reach.cols, reach.rows}, bounds_));
       }
     }

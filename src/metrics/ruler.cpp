@@ -68,6 +68,22 @@ Ruler::Ruler(const MapInfo& map, const CellSize& cell)
   second_eccentricity2_ = e2 / (1 - e2);
 }
 
+std::pair<int64_t, int64_t> Ruler::turns_near(int64_t least, int64_t most) const {
+  return {static_cast<int64_t>(std::floor(static_cast<double>(least) / turn_cols_)),
+          static_cast<int64_t>(std::ceil(static_cast<double>(most) / turn_cols_))};
+}
+
+// A map may go round the Earth several times.
+double Ruler::cols_apart_round_the_earth(int64_t least, int64_t most) const {
+  double apart = std::min(static_cast<double>(least), turn_cols_ / 2);
+  const auto [first, last] = turns_near(least, most);
+  for (int64_t turns = std::max<int64_t>(first, 1); turns <= last && apart > 0; ++turns) {
+    const auto nearest = static_cast<double>(std::clamp(cols_of_turns(turns), least, most));
+    apart = std::min(apart, std::abs(static_cast<double>(turns) * turn_cols_ - nearest));
+  }
+  return apart;
+}
+
 // Rows that mirror each other across the equator are counted from there, so that they round alike.
 double Ruler::latitude_of(double line) const {
   const double halves = 2 * grid_->top_deg / grid_->row_step_deg;
@@ -114,7 +130,8 @@ Ruler::Rows Ruler::between(double y, double other_y) const {
 
 double Ruler::along(double cols) const {
   if (grid_ == nullptr) return (cols * width_) * (cols * width_);
-  const double half_deg = std::abs(cols) * grid_->col_step_deg / 2;
+  double half_deg = std::abs(cols) * grid_->col_step_deg / 2;
+  if (half_deg > 180) half_deg = std::fmod(half_deg, 180);
   const double sine = sine_of(std::min(half_deg, 180 - half_deg));
   return 4 * sine * sine;
 }

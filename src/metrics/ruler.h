@@ -36,8 +36,15 @@ class Ruler {
   // way round. The distances below take that, and grow with it.
   [[nodiscard]] double cols_apart(int64_t least, int64_t most) const {
     if (2 * most < rounded_turn_cols_) return static_cast<double>(least);
-    const auto round = static_cast<double>(std::clamp(rounded_turn_cols_, least, most));
-    return std::min({static_cast<double>(least), std::abs(turn_cols_ - round), turn_cols_ / 2});
+    return cols_apart_round_the_earth(least, most);
+  }
+
+  // The whole turns, first and last, that are nearest to a step of `least` to `most` columns east.
+  [[nodiscard]] std::pair<int64_t, int64_t> turns_near(int64_t least, int64_t most) const;
+
+  // To the nearest column.
+  [[nodiscard]] int64_t cols_of_turns(int64_t turns) const {
+    return turns == 0 ? 0 : std::llround(static_cast<double>(turns) * turn_cols_);
   }
 
   // If the distance is over `of_interest`, the answer may be a quick one that lies between the two.
@@ -112,6 +119,7 @@ class Ruler {
     const double x = cols * whole_sides_[0];
     return (x * x + y * y) * per_whole_square_;
   }
+  [[nodiscard]] double cols_apart_round_the_earth(int64_t least, int64_t most) const;
   [[nodiscard]] static Rows between(const Parallel& a, const Parallel& b);
   [[nodiscard]] double latitude_of(double line) const;
   [[nodiscard]] Parallel parallel_at(double y) const;

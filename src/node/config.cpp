@@ -5,6 +5,7 @@
 #include <array>
 #include <climits>
 
+#include "base/repeated_keys.h"
 #include "net/url.h"
 #include "node/json_members.h"
 #include "store/files.h"
@@ -123,6 +124,7 @@ Result<> assign(Settings& settings, const std::string& assignment) {
   }
   const std::string text = assignment.substr(equals + 1);
   const Json value = Json::parse(text, nullptr, false);
+  if (value.is_structured()) TRY(check_no_repeated_key(text, "The setting " + assignment));
   Json json = settings;
   json[assignment.substr(0, equals)] = value.is_discarded() ? Json(text) : value;
   TRY_ASSIGN(settings, read_strictly<Settings>(json, "The setting " + assignment));
@@ -144,6 +146,7 @@ Result<Config> load_config(const fs::path& file, const ConfigOverrides& override
   if (!json.is_object()) {
     return fail(Problem::bad_input, "{} is not a JSON object; correct it.", file.string());
   }
+  TRY(check_no_repeated_key(*text, file.string()));
   TRY_ASSIGN(Config config, read_strictly<Config>(json, file));
   TRY(check(config.settings));
   if (config.control.empty() || config.dir.empty() || config.store.location.empty()) {

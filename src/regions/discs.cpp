@@ -14,10 +14,15 @@ Ruler::Rows rows_to_centre(int64_t row, const Disc& disc, const Ruler& ruler) {
   return ruler.between(static_cast<double>(row) + 0.5, disc.centre.y);
 }
 
-// The centre's x, and that of the same place a turn to either side.
+// The centre's x, and that of the same place whole turns to either side.
 std::vector<double> centres_of(const Disc& disc) {
   if (disc.turn == 0) return {disc.centre.x};
-  return {disc.centre.x - disc.turn, disc.centre.x, disc.centre.x + disc.turn};
+  std::vector<double> centres;
+  centres.reserve(2 * disc.turns + 1);
+  for (int64_t turns = -disc.turns; turns <= disc.turns; ++turns) {
+    centres.push_back(disc.centre.x + static_cast<double>(turns) * disc.turn);
+  }
+  return centres;
 }
 
 // A column that is over half a turn from `x` is left to the next centre.
@@ -120,6 +125,10 @@ Disc placed(Disc disc, const MapInfo& map, const Ruler& ruler) {
   if (disc.turn > farthest_cells ||
       !(is_on_the_map(x - disc.turn) || is_on_the_map(x + disc.turn))) {
     disc.turn = 0;
+  }
+  if (disc.turn > 0) {
+    const double turns = std::ceil(static_cast<double>(map.shape.cols) / 2 / disc.turn);
+    disc.turns = static_cast<int64_t>(std::min<double>(turns, max_side_cells));
   }
   return disc;
 }

@@ -23,7 +23,7 @@ struct Radius {
 // Moves a disc from the map's coordinates to its cells, and gives it its box.
 [[nodiscard]] Disc placed(Disc disc, const MapInfo& map, const Ruler& ruler);
 
-// The rest require a placed disc. Where longitude repeats it also lies one turn to either side,
+// The rest require a placed disc. Where longitude repeats it also lies whole turns to either side,
 // whether or not the map's edges meet.
 [[nodiscard]] std::vector<Rect> boxes_of(const Disc& disc);
 

@@ -3,11 +3,15 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
+#include "base/repeated_keys.h"
 #include "base/text.h"
 #include "regions/json_syntax.h"
 
 namespace patchcensus {
 namespace {
+
+// Far more than the columns of any table.
+constexpr size_t max_keys = 16'384;
 
 constexpr std::array<bool, 256> set_of(std::string_view letters) {
   std::array<bool, 256> set{};
@@ -39,6 +43,7 @@ Result<JsonView> JsonView::of_object(std::string_view text) {
     return fail(Problem::bad_input, "The body may have {} levels at most.", max_json_depth);
   }
   if (syntax == JsonSyntax::valid && text[text.find_last_not_of(" \t\r\n")] == '}') {
+    TRY(check_no_repeated_key(text, "The body", max_keys));
     return of_checked_object(text);
   }
   return fail(Problem::bad_input, "The body must be a JSON object.");

@@ -21,11 +21,11 @@ class JsonView {
 
   JsonView() = default;  // null
 
-  // Fails unless `text` is a JSON object, nested no deeper than is safe to walk. The text must
-  // outlive the view.
+  // Fails unless `text` is a JSON object, nested no deeper than is safe to walk, in which no object
+  // has a key twice. The text must outlive the view.
   [[nodiscard]] static Result<JsonView> of_object(std::string_view text);
 
-  // Requires: of_object would accept it.
+  // Requires: of_object has accepted it. That of 0.2.0 let keys repeat, and the first then counts.
   [[nodiscard]] static JsonView of_checked_object(std::string_view text);
 
   [[nodiscard]] std::string_view text() const { return text_; }

@@ -34,6 +34,7 @@ struct Disc {
 
   // After how much x the same place comes again, or zero if never. Columns, once it is placed.
   double turn = 0;
+  int64_t turns = 1;  // How often it does so to either side. More on a map of over 720 degrees.
 
   bool operator==(const Disc&) const = default;
 };

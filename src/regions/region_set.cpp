@@ -135,6 +135,12 @@ Result<RegionSet> RegionSet::place(std::vector<Region> regions, const MapInfo& m
   for (Region& region : regions) {
     if (region.disc) {
       region.disc = placed(*region.disc, map, ruler);
+      if (static_cast<size_t>(region.disc->turns) * regions.size() > max_regions) {
+        return fail(
+            Problem::bad_input,
+            "This map goes round the Earth too often for {} buffers; cut it to 360 degrees.",
+            regions.size());
+      }
       region.is_partly_off_the_map =
           share_off_the_map(*region.disc, map, ruler) > tolerated_share_off_the_map;
     }
@@ -219,26 +225,30 @@ size_t RegionSet::memory_bytes() const {
 }
 
 // 0.2.0 wrote the flag 1, and a turn that was a whole number. With the flag 2 it is a double.
+// With 3, the number of turns follows.
 void write_disc(Writer& out, const std::optional<Disc>& disc) {
-  out.number(disc ? 2 : 0);
+  out.number(!disc ? 0 : disc->turns == 1 ? 2 : 3);
   if (!disc) return;
   for (const double each : {disc->centre.x, disc->centre.y, disc->radius_m}) out.fixed(each);
   const Rect& box = disc->box;
   for (const int64_t each : {box.col, box.row, box.cols, box.rows}) out.signed_number(each);
   out.fixed(disc->turn);
+  if (disc->turns != 1) out.number(disc->turns);
 }
 
 std::optional<Disc> read_disc(Reader& in) {
-  const uint64_t flag = in.number_up_to(2);
+  const uint64_t flag = in.number_up_to(3);
   if (flag == 0) return std::nullopt;
   const Disc disc{{in.fixed<double>(), in.fixed<double>()},
                   in.fixed<double>(),
                   {in.signed_number(), in.signed_number(), in.signed_number(), in.signed_number()},
-                  flag == 1 ? static_cast<double>(in.signed_number()) : in.fixed<double>()};
+                  flag == 1 ? static_cast<double>(in.signed_number()) : in.fixed<double>(),
+                  flag == 3 ? static_cast<int64_t>(in.number_up_to(max_regions)) : 1};
   const auto is_near = [](int64_t cells) { return is_in_reach({static_cast<double>(cells), 0}); };
   const Rect& box = disc.box;
   const bool is_sound =
-      is_in_reach(disc.centre) && disc.radius_m > 0 && is_in_reach({disc.turn, 0}) &&
+      is_in_reach(disc.centre) && disc.radius_m > 0 &&
+      is_in_reach({disc.turn * static_cast<double>(disc.turns), 0}) &&
       std::ranges::all_of(std::array{box.col, box.row, box.cols, box.rows}, is_near);
   return in.require(is_sound) ? disc : Disc();
 }

@@ -13,8 +13,9 @@ constexpr uint64_t max_cells_asked = 256;
 // Such a point comes back much further away than this.
 constexpr double max_round_trip_m = 4000;
 
-// Far more than any rounding, and far less than that.
-constexpr double nudge_m = 0.01;
+// The first is far more than any rounding. The second is for a projection whose inverse is only
+// approximate: Robinson's is metres off. Both are far less than the above.
+constexpr std::array nudges_m{0.01, 100.0};
 
 // A change of datum that ignores heights comes back to a few centimetres.
 constexpr double datum_round_trip_m = 0.1;
@@ -63,14 +64,16 @@ double vertices_when_densified(const Polygon& polygon, const Lattice& lattice) {
 Ring moved_back(std::span<const Vertex> drawn, const CrsPair& crs) {
   Ring returned(drawn.begin(), drawn.end());
   crs.to_map(returned);
-  const double step = nudge_m / crs.drawn.metres_per_unit;
   for (size_t i = 0; i < drawn.size(); ++i) {
-    if (has_place(returned[i]) || !has_place(drawn[i])) continue;
-    const auto [x, y] = drawn[i];
-    std::array<Vertex, 4> around{{{x - step, y}, {x + step, y}, {x, y - step}, {x, y + step}}};
-    crs.to_map(around);
-    const auto* const found = std::ranges::find_if(around, has_place);
-    if (found != around.end()) returned[i] = *found;
+    for (const double nudge_m : nudges_m) {
+      if (has_place(returned[i]) || !has_place(drawn[i])) break;
+      const double step = nudge_m / crs.drawn.metres_per_unit;
+      const auto [x, y] = drawn[i];
+      std::array<Vertex, 4> around{{{x - step, y}, {x + step, y}, {x, y - step}, {x, y + step}}};
+      crs.to_map(around);
+      const auto* const found = std::ranges::find_if(around, has_place);
+      if (found != around.end()) returned[i] = *found;
+    }
   }
   return returned;
 }

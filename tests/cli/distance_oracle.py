@@ -33,6 +33,7 @@ IN_DEGREES = {
     "nearly wrapping, polar": (300, 90, 0.02),
     "wrapping, a little short": (358.1, 70, 140),
     "over a turn": (391.3, 60, 50),
+    "several turns": (1531.7, 60, 50),
 }
 KINDS = ["square", "oblong", "cylindrical", *IN_DEGREES]
 

@@ -60,6 +60,8 @@ def test_buffers(cluster, tmp_path, kind):
         rows, cols = land.cells.shape
         places = zip(dice.uniform(-0.5, rows - 0.5, 4), (*dice.uniform(0, cols, 2), -0.3, cols - 0.8))
         points = {f"p{i}": land.xy(*place) for i, place in enumerate(places)}
+        if kind == "several turns":  # A file of points may not have such longitudes.
+            points = {name: (x % 360, y) for name, (x, y) in points.items()}
         features = [{"type": "Feature", "properties": {"name": name}, "geometry": {"type": "Point", "coordinates": at}}
                     for name, at in points.items()]
         crs = {"type": "name", "properties": {"name": f"EPSG:{land.epsg}"}}

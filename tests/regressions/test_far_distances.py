@@ -10,7 +10,7 @@ import pytest
 from pyproj import Geod
 from shapely.geometry import box
 
-from .census_maps import cells_by_region, point, rows_of, write_features, write_tiled_map
+from .census_maps import cells_by_region, point, printed_result, rows_of, write_features, write_tiled_map
 
 GEOD = Geod(ellps="WGS84")
 CONTROL = pytest.mark.control
@@ -82,3 +82,16 @@ def test_m6_a_polygon_round_the_world_in_robinson_holds_the_cells_on_180_degrees
     path = write_tiled_map(tmp_path / "map.tif", np.ones((89, 180), np.uint8), (west, 2, 0, 89, 0, -2), 4326)
     geopandas.GeoDataFrame({"name": ["world"]}, geometry=[box(-2.1e7, -1.1e7, 2.1e7, 1.1e7)], crs="ESRI:54030").to_file("world.gpkg")
     assert cells_by_region(census_of(path, "--regions", "world.gpkg", "--metrics", "np")) == {"world": 89 * 180}
+
+
+@pytest.mark.parametrize("command", ["run", "verify"])
+def test_m5_buffers_and_links_go_the_short_way_on_a_map_of_five_turns(attempt_json, tmp_path, command):
+    cells = np.zeros((1, 1800), np.uint8)
+    cells[0, [0, 1797]] = 1
+    path = write_tiled_map(tmp_path / "map.tif", cells, (-900, 1, 0, 0.5, 0, -1), 4326, nodata=0)
+    printed_result(attempt_json(command, path, "--radius", "400km", "--links", "links.gpkg"))
+    (line,) = geopandas.read_file("links.gpkg").geometry
+    assert list(line.coords) == [(-899.5, 0), (-902.5, 0)]
+    plots = write_features(tmp_path / "plots.geojson", {"plot": point(179, 0)})
+    result = printed_result(attempt_json(command, path, "--points", plots, "--radii", "200km"))
+    assert cells_by_region(result) == {"plot 200km": 2}

@@ -187,3 +187,16 @@ test("a submission whose answers are lost makes one job", async ({ page, cluster
   await shownJob(page);
   expect(new Set(keys).size).toBe(1);
 });
+
+test("a key that a link or a file of regions gives twice is named", async ({ page, cluster }) => {
+  await cluster.signIn(page, 'maps/hanover?census={"group":{"a":[23],"a":[24]}}');
+  await expect(page.getByRole("alert")).toContainText("the key 'a' twice");
+
+  const twice = JSON.stringify(POLYGONS).replace('"features"', '"features":[],"features"');
+  writeFileSync(`${cluster.dir}/twice.geojson`, twice);
+  await page.goto(`${cluster.roster.servers[0]}/#/maps/hanover`);
+  await page.reload();
+  await page.getByRole("button", { name: "Polygons or points" }).click();
+  await page.getByLabel("choose one").setInputFiles(`${cluster.dir}/twice.geojson`);
+  await expect(page.getByRole("alert")).toContainText("the key 'features' twice");
+});

@@ -3,16 +3,13 @@
 
 #include <fmt/format.h>
 #include <algorithm>
-#include <array>
 #include <chrono>
-#include <functional>
 #include <set>
 
 #include "base/text.h"
-#include "raster/archive_member.h"
-#include "raster/files/locations.h"
 #include "raster/vector/drivers.h"
 #include "raster/vector/feature.h"
+#include "raster/vector/region_file.h"
 #include "raster/vector/region_geometry.h"
 
 namespace patchcensus {
@@ -154,90 +151,74 @@ void find_dates(RegionAttributes& all) {
   }
 }
 
-using FeatureVisitor = std::function<Result<>(const std::string& name, OGRFeatureH)>;
+void add_attributes(const std::string& name, OGRFeatureH feature, RegionAttributes& all) {
+  const auto [entry, is_new] = all.values.try_emplace(name, Json::array());
+  for (int i = 0; i < GDAL(OGR_F_GetFieldCount)(feature); ++i) {
+    if (std::cmp_equal(i, all.fields.size())) all.fields.push_back(field_of(feature, i));
+    const Json value = value_of(feature, i, all.fields[i].type);
+    entry->second[i] = is_new || entry->second[i] == value ? value : Json();
+  }
+}
 
-// Gives the layer's CRS.
-Result<std::string> visit_features(const std::string& path, const std::string& field,
-                                   const std::string& layer_name, const FeatureVisitor& visit) {
+Result<> add_shape(const std::string& name, OGRFeatureH feature, Features kind,
+                   RegionGatherer& gatherer) {
+  if (kind == Features::points) {
+    const auto point = point_from(GDAL(OGR_F_GetGeometryRef)(feature));
+    return point ? gatherer.add(name, *point) : not_a_point(name);
+  }
+  std::vector<Polygon> polygons;
+  TRY(add_polygons(GDAL(OGR_F_GetGeometryRef)(feature), name, polygons));
+  return gatherer.add(name, std::move(polygons));
+}
+
+Result<RegionLayer> read_layer(const std::string& path, const std::string& field,
+                               const std::string& layer_name, Features kind,
+                               RegionAttributes* attributes) {
   register_all_drivers();
   const ErrorTrap trap;
   const auto unreadable = [&] {
     return fail(Problem::bad_input, "{} cannot be read as regions ({}); check it with ogrinfo.",
                 path, trap.reason());
   };
-  // Or GeoJSON's driver takes a name such as 12-03-01 for a date. With the @, others do not object.
-  const std::array<const char*, 2> options{"@DATE_AS_STRING=YES", nullptr};
-  const Dataset dataset(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_VECTOR | GDAL_OF_VERBOSE_ERROR,
-                                         nullptr, options.data(), nullptr));
-  if (const std::filesystem::path file = path;
-      !dataset && file.has_extension() && vector_driver_for(file, GDAL_DCAP_OPEN) == nullptr) {
+  RegionFile source;
+  TRY_ASSIGN(GDALDatasetH dataset, source.open(path));
+  if (const std::filesystem::path file = path; dataset == nullptr && file.has_extension() &&
+                                               vector_driver_for(file, GDAL_DCAP_OPEN) == nullptr) {
     return fail(Problem::bad_input,
                 "{} cannot be read as regions, because the GDAL in use has no driver for {} files "
                 "of polygons; convert it to a GeoPackage, or in Python pass a GeoDataFrame.",
                 path, file.extension().string());
   }
-  if (!dataset) return unreadable();
-  if (is_in_archive(path)) {
-    for (const std::string& file : files_of(dataset.get())) TRY(check_archive_member(file));
-  }
-  TRY_ASSIGN(OGRLayerH layer, choose_layer(dataset.get(), path, layer_name));
+  if (dataset == nullptr) return unreadable();
+  TRY_ASSIGN(OGRLayerH layer, choose_layer(dataset, path, layer_name));
+  TRY(source.check_not_rewritten(layer, field));
+  RegionGatherer gatherer;
   size_t number = 0;
   while (const Feature feature{GDAL(OGR_L_GetNextFeature)(layer)}) {
     TRY_ASSIGN(const std::string name, name_of(feature.get(), layer, ++number, field));
-    TRY(visit(name, feature.get()));
+    TRY(add_shape(name, feature.get(), kind, gatherer));
+    if (attributes != nullptr) add_attributes(name, feature.get(), *attributes);
   }
   if (trap.sprung()) return unreadable();
-  return crs_of_layer(layer);
-}
-
-// Without a snapshot, a disk's error in a CSV file would look like its end.
-Result<std::string> for_each_feature(const std::string& path, const std::string& field,
-                                     const std::string& layer_name, const FeatureVisitor& visit,
-                                     const std::vector<std::string>& outputs = {}) {
-  TRY_ASSIGN(const auto files, Snapshot::of(path, {.outputs = outputs}));
-  return files->run([&] { return visit_features(path, field, layer_name, visit); });
+  if (attributes != nullptr && source.is_json()) find_dates(*attributes);
+  TRY_ASSIGN(auto regions, gatherer.finish());
+  return RegionLayer{crs_of_layer(layer), std::move(regions)};
 }
 
 }  // namespace
 
+// Without a snapshot, a disk's error in a CSV file would look like its end.
 Result<RegionLayer> read_regions(const std::string& path, const std::string& field,
                                  const std::string& layer_name, Features kind,
-                                 const std::vector<std::string>& outputs) {
-  RegionGatherer gatherer;
-  const auto gather = [&](const std::string& name, OGRFeatureH feature) -> Result<> {
-    if (kind == Features::points) {
-      const auto point = point_from(GDAL(OGR_F_GetGeometryRef)(feature));
-      return point ? gatherer.add(name, *point) : not_a_point(name);
-    }
-    std::vector<Polygon> polygons;
-    TRY(add_polygons(GDAL(OGR_F_GetGeometryRef)(feature), name, polygons));
-    return gatherer.add(name, std::move(polygons));
-  };
-  TRY_ASSIGN(std::string crs, for_each_feature(path, field, layer_name, gather, outputs));
-  TRY_ASSIGN(auto regions, gatherer.finish());
-  return RegionLayer{std::move(crs), std::move(regions)};
+                                 const std::vector<std::string>& outputs,
+                                 RegionAttributes* attributes) {
+  TRY_ASSIGN(const auto files, Snapshot::of(path, {.outputs = outputs}));
+  return files->run([&] { return read_layer(path, field, layer_name, kind, attributes); });
 }
 
 Json RegionAttributes::of_region(const std::string& name) const {
   const auto found = values.find(name);
   return found != values.end() ? found->second : Json(std::vector<Json>(fields.size()));
-}
-
-Result<RegionAttributes> read_region_attributes(const std::string& path, const std::string& field,
-                                                const std::string& layer_name) {
-  RegionAttributes all;
-  const auto gather = [&](const std::string& name, OGRFeatureH feature) -> Result<> {
-    const auto [entry, is_new] = all.values.try_emplace(name, Json::array());
-    for (int i = 0; i < GDAL(OGR_F_GetFieldCount)(feature); ++i) {
-      if (std::cmp_equal(i, all.fields.size())) all.fields.push_back(field_of(feature, i));
-      const Json value = value_of(feature, i, all.fields[i].type);
-      entry->second[i] = is_new || entry->second[i] == value ? value : Json();
-    }
-    return {};
-  };
-  TRY(for_each_feature(path, field, layer_name, gather));
-  if (path.ends_with("json")) find_dates(all);
-  return all;
 }
 
 }  // namespace patchcensus

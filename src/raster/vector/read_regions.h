@@ -8,14 +8,7 @@
 
 namespace patchcensus {
 
-// `layer_name` may be empty if only one layer has geometries. Arcs become short straight edges.
-// `outputs` are as in RasterOptions.
-[[nodiscard]] Result<RegionLayer> read_regions(const std::string& path, const std::string& field,
-                                               const std::string& layer_name,
-                                               Features kind = Features::polygons,
-                                               const std::vector<std::string>& outputs = {});
-
-// The user's own columns in such a file.
+// The user's own columns in a file of regions.
 struct RegionAttributes {
   struct Field {
     std::string name;
@@ -30,8 +23,13 @@ struct RegionAttributes {
   [[nodiscard]] Json of_region(const std::string& name) const;
 };
 
-[[nodiscard]] Result<RegionAttributes> read_region_attributes(const std::string& path,
-                                                              const std::string& field,
-                                                              const std::string& layer_name);
+// `layer_name` may be empty if only one layer has geometries. Arcs become short straight edges.
+// `outputs` are as in RasterOptions. If `attributes` is given, it is filled in the same pass, and
+// so from the same version of the file.
+[[nodiscard]] Result<RegionLayer> read_regions(const std::string& path, const std::string& field,
+                                               const std::string& layer_name,
+                                               Features kind = Features::polygons,
+                                               const std::vector<std::string>& outputs = {},
+                                               RegionAttributes* attributes = nullptr);
 
 }  // namespace patchcensus

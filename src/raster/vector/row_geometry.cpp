@@ -53,7 +53,7 @@ OGRGeometryH line_between(CellColumns from, CellColumns to, const MapInfo& map,
   const int64_t start = from.col(batch, i);
   const auto east = static_cast<double>(to.col(batch, i) - start);
   const double turn = turn_cols_of(map);
-  const double shift = 2 * std::abs(east) > turn ? -std::copysign(turn, east) : 0;
+  const double shift = 2 * std::abs(east) > turn ? -turn * std::round(east / turn) : 0;
   const auto [x, y] = transformed(map.transform, static_cast<double>(start) + east + shift + 0.5,
                                   static_cast<double>(to.row(batch, i)) + 0.5);
   OGRGeometryH line = GDAL(OGR_G_CreateGeometry)(wkbLineString);

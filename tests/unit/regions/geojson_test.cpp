@@ -98,5 +98,13 @@ TEST(GeoJson, WkbThatIsCutShortOrOverlongIsRefused) {
   }
 }
 
+TEST(GeoJson, AKeyMayNotComeTwiceButASetThatIsAlreadyStoredIsStillRead) {
+  const std::string_view text = R"({"type": "Feature", "properties": {"name": "a", "name": "b"},
+      "geometry": {"type": "Polygon", "coordinates": [[[0, 0], [1, 0], [1, 1], [0, 0]]]}})";
+  EXPECT_FALSE(JsonView::of_object(text));
+  const auto stored = regions_from_geojson(JsonView::of_checked_object(text), "name");
+  EXPECT_EQ(stored.value().regions.at(0).name, "a");
+}
+
 }  // namespace
 }  // namespace patchcensus

@@ -1,5 +1,6 @@
 // The form of a census as a link. Whatever a link cannot restore, it names.
 import type { CensusRequest, Job } from "../api/types";
+import { parseJson } from "../json";
 import { href, param, withParams } from "../route";
 
 export type OptionName = keyof CensusRequest;
@@ -33,10 +34,18 @@ export interface Restored {
   lost: OptionName[];
 }
 
+function requestInLink(): CensusRequest {
+  try {
+    return parseJson(param("census") ?? "{}");
+  } catch (error) {
+    if (error instanceof SyntaxError)
+      throw new Error("This link is cut short or damaged; ask for it again.");
+    throw new Error(`This link cannot be followed, as ${(error as Error).message}; give it once.`);
+  }
+}
+
 export async function formInLink(): Promise<Restored> {
-  const request: CensusRequest = await new Response(param("census") ?? "{}").json().catch(() => {
-    throw new Error("This link is cut short or damaged; ask for it again.");
-  });
+  const request = requestInLink();
   const lost = (param("lost")?.split(",") ?? []) as OptionName[];
   const job = param("polygons"); // In the links of version 0.2.
   if (job) return { request: withRegionsOf(job, request), lost };

@@ -1,3 +1,4 @@
+import { parseJson } from "../json";
 import { textOfFile } from "./encodings";
 import { exactly, holdsPoints, holdsPolygons, layerOf, type Layer } from "./layer";
 import { readPointTable } from "./points";
@@ -22,7 +23,7 @@ function crsOf(crs?: { properties?: Record<string, unknown> }): string | undefin
 }
 
 async function readGeoJson(file: File): Promise<Layer[]> {
-  const json = JSON.parse(withLongNumbersAsText(await textOfFile(file)));
+  const json = parseJson(withLongNumbersAsText(await textOfFile(file)));
   const features = json.type === "Feature" ? [json] : json.features;
   return [layerOf(file.name, features, crsOf(json.crs))];
 }

@@ -1,0 +1,17 @@
+# Q8: names like dates were rewritten in GeoJSON lines
+
+Found by a tester of the fix of [I17](bug-i17-names-like-dates.md).
+
+**How it showed.** In a `.geojsonl`, the regions `12-03-01` and `12-3-1` became one. We then found that a sequence lost all but its first feature
+if it began with a byte order mark, or had no breaks between its features.
+
+**Cause.** GDAL's driver for sequences heeds neither the option nor the setting that stops the guessing of dates. Its driver for collections took the other two files for one feature.
+
+**Fix.** The program (`raster/vector/region_file.h`), Python and R join a sequence into a collection before GDAL reads it. TopoJSON has the same fault and no such way round,
+so there names that GDAL took for dates are refused.
+
+**Tests.** `test_q8_*`. Those in `tests/regressions/test_json_inputs.py` go through each client.
+
+**Cost.** A sequence is held in memory twice while it is read. In TopoJSON, and for R in an archive, names that are true dates are refused too.
+
+**What failed.** `OGR_GEOJSON_DATE_AS_STRING` alone.

@@ -1,0 +1,99 @@
+#include "raster/vector/region_file.h"
+
+#include <fmt/format.h>
+#include <strings.h>
+#include <filesystem>
+
+#include "base/json.h"
+#include "base/repeated_keys.h"
+#include "base/valid_text.h"
+#include "raster/archive_member.h"
+#include "raster/files/locations.h"
+#include "regions/json_syntax.h"
+
+namespace patchcensus {
+namespace {
+
+Dataset open_vectors(const std::string& path) {
+  return Dataset(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_VECTOR | GDAL_OF_VERBOSE_ERROR, nullptr,
+                                  nullptr, nullptr));
+}
+
+// Empty for a name that only a driver understands, such as a service's address.
+std::string text_in(const std::string& path) {
+  const File file = open_file(path);
+  std::string text;
+  std::string piece(1 << 20, '\0');
+  while (const size_t bytes =
+             file ? GDAL(VSIFReadL)(piece.data(), 1, piece.size(), file.get()) : 0) {
+    text.append(piece, 0, bytes);
+  }
+  return text;
+}
+
+// The objects that follow one another in `text`. Anything else takes all the rest.
+std::vector<std::string_view> records_in(std::string_view text) {
+  // With the record separator and the byte order mark.
+  constexpr std::string_view padding = " \t\r\n\x1e\xef\xbb\xbf";
+  std::vector<std::string_view> records;
+  while (text.find_first_not_of(padding) != text.npos) {
+    text.remove_prefix(text.find_first_not_of(padding));
+    records.push_back(text.starts_with('{') ? text.substr(0, nested_length(text)) : text);
+    text.remove_prefix(records.back().size());
+  }
+  return records;
+}
+
+}  // namespace
+
+RegionFile::~RegionFile() {
+  dataset_.reset();
+  if (!collection_path_.empty()) GDAL(VSIUnlink)(collection_path_.c_str());
+}
+
+bool RegionFile::is_json() const {
+  return driver_of(dataset_.get()).find("JSON") != std::string::npos;
+}
+
+// Esri's JSON declares the types of its fields, so its dates are true ones.
+Result<> RegionFile::check_not_rewritten(OGRLayerH layer, const std::string& field) const {
+  OGRFeatureDefnH fields = GDAL(OGR_L_GetLayerDefn)(layer);
+  const int index = GDAL(OGR_FD_GetFieldIndex)(fields, field.c_str());
+  if (index < 0 || !is_json() || driver_of(dataset_.get()) == "ESRIJSON") return {};
+  const OGRFieldType type = GDAL(OGR_Fld_GetType)(GDAL(OGR_FD_GetFieldDefn)(fields, index));
+  if (type != OFTDate && type != OFTTime && type != OFTDateTime) return {};
+  return fail(Problem::bad_input,
+              "GDAL takes the regions' names in '{}' for dates, and would rewrite them; give the "
+              "regions as a file of GeoJSON, or name them by another field.",
+              field);
+}
+
+Result<GDALDatasetH> RegionFile::open(const std::string& path) {
+  dataset_ = open_vectors(path);
+  if (!dataset_) return nullptr;
+  if (is_in_archive(path)) {
+    for (const std::string& file : files_of(dataset_.get())) TRY(check_archive_member(file));
+  }
+  if (!is_json()) return dataset_.get();
+  // A driver's name may stand before the file's, as in GeoJSON:plots.txt.
+  const std::string prefix = driver_of(dataset_.get()) + ':';
+  const bool has_prefix = strncasecmp(path.c_str(), prefix.c_str(), prefix.size()) == 0;
+  const std::string text = text_in(path.substr(has_prefix ? prefix.size() : 0));
+  TRY(check_no_repeated_key(text, path));
+  const auto records = records_in(text);
+  const bool has_several = records.size() > 1 && records[1].starts_with('{');
+  if (!has_several && (prefix != "GeoJSONSeq:" || records.empty())) return dataset_.get();
+
+  // The driver for sequences cannot be kept from guessing dates, but that for collections can.
+  collection_ = fmt::format(R"({{"type":"FeatureCollection","name":{},"features":[{}]}})",
+                            Json(valid_text(std::filesystem::path(path).stem())).dump(),
+                            fmt::join(records, ","));
+  collection_path_ = fmt::format("/vsimem/regions-{}.geojson", fmt::ptr(this));
+  const File in_memory(GDAL(VSIFileFromMemBuffer)(collection_path_.c_str(),
+                                                  reinterpret_cast<GByte*>(collection_.data()),
+                                                  collection_.size(), /*bTakeOwnership=*/FALSE));
+  dataset_ = open_vectors(collection_path_);
+  return dataset_.get();
+}
+
+}  // namespace patchcensus

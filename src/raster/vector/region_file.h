@@ -1,0 +1,35 @@
+// Opens a file of regions so that GDAL changes and drops nothing, if the file is JSON.
+//
+// Left alone, GDAL takes a name such as 12-03-01 for a date, keeps the last of two equal keys, and
+// may stop after the first of a sequence of features.
+#pragma once
+
+#include "raster/gdal.h"
+
+namespace patchcensus {
+
+// For one thread.
+class RegionFile {
+ public:
+  RegionFile() = default;
+  ~RegionFile();
+  RegionFile(const RegionFile&) = delete;
+  RegionFile& operator=(const RegionFile&) = delete;
+
+  // Null if GDAL cannot open it. The dataset lives as long as this does.
+  [[nodiscard]] Result<GDALDatasetH> open(const std::string& path);
+
+  // The rest require that it is open.
+  [[nodiscard]] bool is_json() const;
+
+  // Fails if GDAL has taken that field's text for dates all the same, as it does in TopoJSON.
+  [[nodiscard]] Result<> check_not_rewritten(OGRLayerH layer, const std::string& field) const;
+
+ private:
+  ThreadSetting dates_as_text_{"OGR_GEOJSON_DATE_AS_STRING", "YES"};
+  std::string collection_;  // The features of a sequence, as one object.
+  std::string collection_path_;
+  Dataset dataset_;
+};
+
+}  // namespace patchcensus
