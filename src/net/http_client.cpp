@@ -15,6 +15,7 @@
 
 #include "base/check.h"
 #include "base/pulse.h"
+#include "base/text.h"
 #include "net/aws_signature.h"
 #include "net/system_ca_file.h"
 
@@ -61,12 +62,6 @@ int status_of(CURL* handle) {
   long status = 0;
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
   return static_cast<int>(status);
-}
-
-std::string_view trimmed(std::string_view text) {
-  constexpr std::string_view blanks = " \t\r\n";
-  text.remove_prefix(std::min(text.find_first_not_of(blanks), text.size()));
-  return text.substr(0, text.find_last_not_of(blanks) + 1);
 }
 
 size_t take_header(char* bytes, size_t /*one*/, size_t size, Exchange* exchange) {

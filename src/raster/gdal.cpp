@@ -107,6 +107,8 @@ void configure() {
   GDAL(CPLSetConfigOption)("CPL_VSIL_CURL_IGNORE_STORAGE_CLASSES", "NONE");
   GDAL(CPLSetConfigOption)("CPL_VSIL_CURL_IGNORE_GLACIER_STORAGE", "NO");
   GDAL(CPLSetConfigOption)(look_up_authorities, "NO");
+  // What an HttpWatch asks for may reach GDAL's own log, and holds credentials.
+  GDAL(CPLSetConfigOption)("CPL_LOG", "/dev/null");
   install_file_system(is_confined);
   if (is_confined) GDAL(CPLHTTPSetFetchCallback)(refuse_to_fetch, nullptr);
   // Threads of GDAL's own would read cells that no ReadWatch sees.
@@ -211,15 +213,18 @@ ErrorTrap::~ErrorTrap() {
 }
 
 void ErrorTrap::record(CPLErr level, CPLErrorNum /*number*/, const char* message) {
-  auto& trap = *static_cast<ErrorTrap*>(GDAL(CPLGetErrorHandlerUserData)());
+  static_cast<ErrorTrap*>(GDAL(CPLGetErrorHandlerUserData)())->note(level, message);
+}
+
+void ErrorTrap::note(CPLErr level, const char* message) {
   std::string text = without_remote_prefix(text_of(message));
   const auto is_said = [&](const char* words) { return text.find(words) != text.npos; };
   const bool is_loss = level == CE_Warning && std::ranges::any_of(warnings_of_loss, is_said);
-  if (trap.sprung() || (level < CE_Failure && !is_loss)) return;
+  if (sprung() || (level < CE_Failure && !is_loss)) return;
   if (text.starts_with("<?xml")) text = "the server answered " + s3_error_code(text);
   std::ranges::replace(text, '\n', ' ');
   text.erase(text.find_last_not_of(". ") + 1);
-  trap.first_ = text.empty() ? trap.reason() : text;
+  first_ = text.empty() ? reason() : text;
 }
 
 }  // namespace patchcensus

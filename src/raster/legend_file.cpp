@@ -13,12 +13,6 @@ namespace {
 
 constexpr size_t max_file_bytes = 4 << 20;
 
-std::string in_lower_case(std::string_view text) {
-  std::string lower(text);
-  for (char& letter : lower) letter = std::tolower(static_cast<unsigned char>(letter));
-  return lower;
-}
-
 std::vector<std::string> fields_of(std::string_view line, char separator) {
   std::vector<std::string> fields(1);
   bool is_quoted = false;

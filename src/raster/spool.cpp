@@ -106,12 +106,17 @@ class Spool final : public CellSource {
 
 }  // namespace
 
-Result<std::unique_ptr<CellSource>> spool(std::unique_ptr<CellSource> source) {
+Result<int> open_nameless_file() {
   const char* folder = std::getenv("TMPDIR");
   std::string path = fmt::format("{}/patchcensus-XXXXXX", folder == nullptr ? "/tmp" : folder);
   const int descriptor = mkostemp(path.data(), O_CLOEXEC);
   if (descriptor < 0) return spool_trouble();
   unlink(path.c_str());
+  return descriptor;
+}
+
+Result<std::unique_ptr<CellSource>> spool(std::unique_ptr<CellSource> source) {
+  TRY_ASSIGN(const int descriptor, open_nameless_file());
   return std::make_unique<Spool>(std::move(source), descriptor);
 }
 

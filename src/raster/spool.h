@@ -13,4 +13,7 @@ namespace patchcensus {
 // Requires: the chunks of `source` are full-width bands.
 [[nodiscard]] Result<std::unique_ptr<CellSource>> spool(std::unique_ptr<CellSource> source);
 
+// The descriptor of a new file in TMPDIR, which is gone once that is closed.
+[[nodiscard]] Result<int> open_nameless_file();
+
 }  // namespace patchcensus

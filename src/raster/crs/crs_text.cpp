@@ -48,12 +48,6 @@ bool is_null_grid(std::string_view text) {
   return spaces > 0 && text.size() > 1 && text[0] == '+' && is_letter(text[1]);
 }
 
-std::string in_lower_case(std::string_view text) {
-  std::string lower(text);
-  for (char& c : lower) c = c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c;
-  return lower;
-}
-
 constexpr std::string_view white_space = " \t\n\v\f\r";
 
 // From "south, west, north, east". The west may be the greater, for a box across the antimeridian.

@@ -1,75 +1,27 @@
 #include <cpl_string.h>
 #include <cpl_vsi.h>
 #include <cpl_vsi_error.h>
-#include <algorithm>
-#include <array>
-#include <cstdio>
 
+#include "raster/files/cloud_request.h"
 #include "raster/files/gdal_http.h"
 #include "raster/files/side_files.h"
-#include "raster/files/snapshot.h"
 #include "raster/gdal.h"
-#include "store/s3_xml.h"
 
 namespace patchcensus {
 namespace {
 
-// While it lives, GDAL's client reads its own configuration files and makes one attempt at each
-// request. Its errors go no further, since a later attempt may succeed.
-class OneAttempt {
- public:
-  OneAttempt() { GDAL(VSIErrorReset)(); }
-
-  // Also makes GDAL forget the failure, which it would take for "no such file" from now on.
-  [[nodiscard]] tl::unexpected<Error> error(const std::string& path) const {
-    const VSIErrorNum kind = GDAL(VSIGetLastErrorNo)();
-    std::string reason = kind == VSIE_None ? trap_.reason() : text_of(GDAL(VSIGetLastErrorMsg)());
-    constexpr int precondition_failed = 412;  // The next attempt will show how the file differs.
-    int status = 0;
-    std::sscanf(reason.c_str(), "HTTP response code: %d", &status);
-    const std::string code = reason.starts_with("<?xml") ? s3_error_code(reason) : "";
-    if (!code.empty()) reason = "the server answered " + code;
-    // GDAL tells the kind of an error only if it comes with a message, which Ceph's do not.
-    if (kind == VSIE_AWSObjectNotFound || code == "NoSuchKey") {
-      return fail(Error{Problem::not_found, reason});
-    }
-    if (kind == VSIE_AWSAccessDenied || code == "AccessDenied") {
-      return fail(Error{Problem::denied, reason});
-    }
-    if (kind > VSIE_AWSError || code == "NoSuchBucket" || code == "InvalidAccessKeyId" ||
-        code == "SignatureDoesNotMatch") {
-      return fail(Error{Problem::bad_input, reason});
-    }
-    if (status >= 400 && status != precondition_failed &&
-        web_error(status).value().problem != Problem::unavailable) {
-      return web_error(status);
-    }
-    GDAL(VSICurlPartialClearCache)(path.c_str());
-    return fail(Error{Problem::unavailable, reason});
-  }
-
- private:
-  Snapshot::Scope outside_{nullptr};
-  ThreadSetting no_retries_{"GDAL_HTTP_MAX_RETRY", "0"};
-  KeptErrorState state_;
-  ErrorTrap trap_;
-};
-
 class CloudFile final : public SourceFile {
  public:
-  CloudFile(std::string path, VSILFILE* handle, std::string headers = "")
-      : path_(std::move(path)), handle_(handle), headers_(std::move(headers)) {}
-  ~CloudFile() override {
-    if (handle_ != nullptr) GDAL(VSIFCloseL)(handle_);
-  }
+  CloudFile(std::string path, VSILFILE* handle) : path_(std::move(path)), handle_(handle) {}
 
   [[nodiscard]] Result<std::string> read(uint64_t offset, std::span<char> bytes) override {
-    const OneAttempt attempt;
-    const ThreadSetting condition("GDAL_HTTP_HEADERS", headers_);
-    if (GDAL(VSIFSeekL)(handle_, offset, SEEK_SET) != 0 ||
-        GDAL(VSIFReadL)(bytes.data(), 1, bytes.size(), handle_) != bytes.size()) {
-      return attempt.error(path_);
-    }
+    const CloudRequest request(path_);
+    const bool has_worked =
+        GDAL(VSIFSeekL)(handle_.get(), offset, SEEK_SET) == 0 &&
+        GDAL(VSIFReadL)(bytes.data(), 1, bytes.size(), handle_.get()) == bytes.size();
+    const std::string version = request.cached_version();
+    if (!version.empty() && version != facts.version) return version;
+    TRY(request.outcome(has_worked));
     return facts.version;
   }
 
@@ -77,23 +29,20 @@ class CloudFile final : public SourceFile {
 
  private:
   std::string path_;
-  VSILFILE* handle_;  // Null for a folder.
-  std::string headers_;
+  File handle_;  // Null for a folder.
 };
 
 // Unlike VSIStat, this asks the server each time.
-Result<std::string> version_on_server(std::string path) {
-  constexpr std::string_view streaming = "_streaming";  // Such a client gives no headers.
-  if (const size_t at = path.find(streaming); at < path.find_first_of("/?", 1)) {
-    path.erase(at, streaming.size());
-  }
-  const OneAttempt attempt;
+Result<std::string> version_on_server(const std::string& path) {
+  CloudRequest request(path);
   char** headers = GDAL(VSIGetFileMetadata)(path.c_str(), "HEADERS", nullptr);
-  std::string version = text_of(GDAL(CSLFetchNameValue)(headers, "ETag")) + " " +
-                        text_of(GDAL(CSLFetchNameValue)(headers, "Last-Modified"));
+  const bool has_etag = GDAL(CSLFetchNameValue)(headers, "ETag") != nullptr;
   GDAL(CSLDestroy)(headers);
-  if (GDAL(VSIGetLastErrorNo)() != VSIE_None) return attempt.error(path);
-  if (version != " ") return version;
+  const bool has_worked = GDAL(VSIGetLastErrorNo)() == VSIE_None;
+  std::string version = has_worked ? request.stated_version() : "";
+  TRY(request.outcome(has_worked));
+  if (!version.empty()) return version;
+  if (has_etag && request.has_seen_nothing()) return answers_are_hidden();
   GDAL(VSICurlPartialClearCache)(path.c_str());  // Some protocols, such as FTP, have no headers.
   VSIStatBufL facts{};
   if (GDAL(VSIStatL)(path.c_str(), &facts) != 0) return fail(Problem::not_found, "it is not there");
@@ -101,24 +50,9 @@ Result<std::string> version_on_server(std::string path) {
   return fmt::format("{} {}", facts.st_size, facts.st_mtime);
 }
 
-// Azure's signature with an account's key must cover If-Match, and GDAL's does not.
-bool may_send_condition(const std::string& path) {
-  if (!path.starts_with("/vsiaz") && !path.starts_with("/vsiadls")) return true;
-  return std::ranges::any_of(
-      std::array{"AZURE_STORAGE_SAS_TOKEN", "AZURE_STORAGE_ACCESS_TOKEN", "AZURE_NO_SIGN_REQUEST"},
-      [](const char* name) { return GDAL(CPLGetConfigOption)(name, nullptr) != nullptr; });
-}
-
-// A server refuses a request with this header once the file has changed. The user's own headers
-// stay.
-std::string headers_for(const std::string& path, const std::string& version) {
-  if (!version.starts_with('"') || !may_send_condition(path)) return with_users_headers({});
-  return with_users_headers({"If-Match: " + version.substr(0, version.find('"', 1) + 1)});
-}
-
 // A bucket has no folders, but GDAL shows one where other keys begin with this name and a slash.
 bool is_folder(const std::string& path) {
-  const OneAttempt attempt;
+  const CloudRequest request(path);
   VSIStatBufL facts;
   return GDAL(VSIStatL)(path.c_str(), &facts) == 0 && VSI_ISDIR(facts.st_mode);
 }
@@ -134,16 +68,24 @@ OpenedFile folder_or(const Error& error, const std::string& path) {
 }  // namespace
 
 OpenedFile open_cloud_file(const std::string& path) {
+  // A streaming client works on a thread of its own, where its answers cannot be watched.
+  constexpr std::string_view streaming = "_streaming";
+  if (const size_t at = path.find(streaming); at < path.find_first_of("/?", 1)) {
+    auto file = open_cloud_file(std::string(path).erase(at, streaming.size()));
+    const bool needs_copy = !file && file.error().message == no_ranges().value().message;
+    if (!needs_copy || !path.starts_with("/vsicurl")) return file;
+    return open_downloaded_file(path.substr(at + streaming.size() + 1));
+  }
   if (constexpr std::string_view curl = "/vsicurl/"; path.starts_with("/vsicurl/http")) {
     auto file = open_web_file({.url = path.substr(curl.size())}, call_through_gdal);
     return file ? std::move(file) : folder_or(file.error(), path);
   }
   const auto version = version_on_server(path);
   if (!version) return folder_or(version.error(), path);
-  const OneAttempt attempt;
+  const CloudRequest request(path);
   VSILFILE* handle = GDAL(VSIFOpenExL)(path.c_str(), "rb", /*bSetError=*/1);
-  auto file = std::make_unique<CloudFile>(path, handle, headers_for(path, *version));
-  if (handle == nullptr || GDAL(VSIFSeekL)(handle, 0, SEEK_END) != 0) return attempt.error(path);
+  auto file = std::make_unique<CloudFile>(path, handle);
+  TRY(request.outcome(handle != nullptr && GDAL(VSIFSeekL)(handle, 0, SEEK_END) == 0));
   file->facts = {*version, GDAL(VSIFTellL)(handle)};
   return file;
 }

@@ -3,10 +3,10 @@
 #include <cpl_http.h>
 #include <cpl_string.h>
 #include <fmt/format.h>
-#include <cstdio>
 #include <iomanip>
 #include <sstream>
 
+#include "raster/files/http_watch.h"
 #include "raster/files/snapshot.h"
 #include "raster/gdal.h"
 
@@ -28,30 +28,6 @@ class Connection {
   [[nodiscard]] std::string option() const { return fmt::format("PERSISTENT={}", fmt::ptr(this)); }
 };
 
-// GDAL lists the headers of redirects too, and marks no end of an answer. So we go back from the
-// end, as far as a Location or a header that must be another answer's. But no redirect has a range.
-auto headers_of_last_answer(char** all) {
-  decltype(HttpResponse::headers) headers;
-  const bool has_range = GDAL(CSLFetchNameValue)(all, "Content-Range") != nullptr;
-  for (int i = GDAL(CSLCount)(all); i-- > 0;) {
-    const std::string_view line = all[i];
-    const size_t equals = std::min(line.find('='), line.size() - 1);
-    std::string name(line.substr(0, equals));
-    for (char& c : name) c = static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
-    const bool is_single = name == "content-length" || name == "date" || name == "etag";
-    const bool may_be_earlier = !has_range || headers.contains("content-range");
-    if (may_be_earlier && (name == "location" || (is_single && headers.contains(name)))) break;
-    std::string value(line.substr(equals + 1));
-    value.erase(value.find_last_not_of(" \r\n") + 1);
-    headers.try_emplace(name, value.erase(0, value.find_first_not_of(' ')));
-  }
-  // One of the two may still be a redirect's, so both make the version.
-  headers["etag"] += headers["last-modified"];
-  return headers;
-}
-
-}  // namespace
-
 // The user's are separated by line ends or by commas, unless there is only one. Every version of
 // GDAL understands commas, with each header in quotes.
 std::string with_users_headers(const std::vector<std::string>& ours) {
@@ -72,38 +48,45 @@ std::string with_users_headers(const std::vector<std::string>& ours) {
   return list.str();
 }
 
-Result<HttpResponse> call_through_gdal(const HttpRequest& request, uint64_t asked_bytes) {
+}  // namespace
+
+Result<HttpResponse> call_through_gdal(const HttpRequest& request) {
   thread_local const Connection connection;
   const Snapshot::Scope outside(nullptr);  // For GDAL's own configuration files.
   const ThreadSetting as_stored("CPL_CURL_GZIP", "NO");
   const KeptErrorState state;
-  const ErrorTrap ignored;
+  ErrorTrap ignored;
+  struct Receiver {
+    const HttpRequest& request;
+    bool is_success = false;
+    size_t ignored_bytes = 0;
+  } receiver{request};
+  const HttpWatch watch(ignored, {.on_head = [&](const HttpExchange& answer) {
+                          receiver.is_success = answer.status / 100 == 2;
+                        }});
   // The option HEADERS adds to the user's in some versions of GDAL, and replaces them in others.
   const ThreadSetting headers("GDAL_HTTP_HEADERS", with_users_headers(request.headers));
   const std::string persistent = connection.option();
   const char* const options[] = {persistent.c_str(), "MAX_RETRY=0", nullptr};
 
-  // The status comes only at the end, so this also receives the text of an error.
-  const auto keep = [](void* bytes, size_t size, size_t count, void* body) -> size_t {
-    auto& [text, most_bytes] = *static_cast<std::pair<std::string, size_t>*>(body);
-    return text.append(static_cast<char*>(bytes), size * count).size() <= most_bytes ? count : 0;
+  // The text of an error is not needed, but breaking it off would close the connection.
+  const auto keep = [](void* bytes, size_t size, size_t count, void* user) -> size_t {
+    auto& [asked, is_success, ignored_bytes] = *static_cast<Receiver*>(user);
+    constexpr size_t longest_error_bytes = 1 << 20;
+    if (!is_success) return (ignored_bytes += size * count) <= longest_error_bytes ? count : 0;
+    return asked.on_body({static_cast<char*>(bytes), size * count}) ? count : 0;
   };
-  constexpr size_t longest_error_bytes = 1 << 20;
-  std::pair<std::string, size_t> body{"", asked_bytes + longest_error_bytes};
   const std::unique_ptr<CPLHTTPResult, void (*)(CPLHTTPResult*)> result(
-      GDAL(CPLHTTPFetchEx)(request.url.c_str(), options, nullptr, nullptr, keep, &body),
+      GDAL(CPLHTTPFetchEx)(request.url.c_str(), options, nullptr, nullptr, keep, &receiver),
       GDAL(CPLHTTPDestroyResult));
   if (!result) return fail(Problem::unavailable, "GDAL made no request");
-
-  HttpResponse response;
-  const std::string error = text_of(result->pszErrBuf);
-  if (std::sscanf(error.c_str(), "HTTP error code : %d", &response.status) == 1) return response;
-  if (!request.on_body(body.first) || result->nStatus != 0) {
-    return fail(Error{Problem::unavailable, error});
+  const auto& exchanges = watch.exchanges();
+  if (exchanges.empty() && result->nStatus == 0) return answers_are_hidden();
+  const int status = exchanges.empty() ? 0 : exchanges.back().status;
+  if (status < 400 && (status == 0 || result->nStatus != 0)) {
+    return fail(Error{Problem::unavailable, text_of(result->pszErrBuf)});
   }
-  response.headers = headers_of_last_answer(result->papszHeaders);
-  response.status = response.headers["content-range"].empty() ? 200 : 206;
-  return response;
+  return HttpResponse{.status = status, .headers = exchanges.back().headers};
 }
 
 }  // namespace patchcensus

@@ -41,13 +41,14 @@ using OpenedFile = Result<std::unique_ptr<SourceFile>>;
 
 // Reads ranges of what `request` gets. GDAL's own /vsicurl/ would follow redirects to any host,
 // remember a 503 as "no such file", and not notice that the file has changed.
-using HttpCaller = Result<HttpResponse> (*)(const HttpRequest&, uint64_t asked_bytes);
-[[nodiscard]] OpenedFile open_web_file(HttpRequest request, HttpCaller call = nullptr);
+using HttpCaller = Result<HttpResponse> (*)(const HttpRequest&);
+[[nodiscard]] OpenedFile open_web_file(HttpRequest request, HttpCaller call = http_call);
 
-// Through one of GDAL's clients, such as /vsis3/, which knows the user's credentials. These do not
-// show the version of each answer, so the server is asked to compare it. A /vsicurl/ file is read
-// as a web file.
+// Through one of GDAL's clients, such as /vsis3/, which knows the user's credentials.
 [[nodiscard]] OpenedFile open_cloud_file(const std::string& path);
+
+// A copy of a file whose server has no ranges. It is fetched once, and kept until the process ends.
+[[nodiscard]] OpenedFile open_downloaded_file(const std::string& url);
 
 [[nodiscard]] std::string local_version(const struct stat& facts);
 [[nodiscard]] std::string web_version(uint64_t size_bytes, std::string_view etag);
@@ -56,6 +57,9 @@ inline constexpr const char* version_of_folders = "a folder";
 
 // Whether the server answered with a web page, which may mean "not found" or "come back later".
 [[nodiscard]] bool is_web_page(const OpenedFile& file);
+
+// For a server that answers with other bytes than were asked for.
+[[nodiscard]] tl::unexpected<Error> no_ranges();
 
 // For a server that gives a file no version, so that a change would go unnoticed.
 [[nodiscard]] tl::unexpected<Error> no_version();

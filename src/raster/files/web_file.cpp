@@ -41,10 +41,11 @@ class WebFile final : public SourceFile {
     request.on_body = [&](std::string_view piece) {
       return found.head.append(piece).size() <= count;
     };
-    auto response = call_ == nullptr ? http_call(request) : call_(request, count);
+    auto response = call_(request);
     if (found.head.size() > count) {
       return starts_as_a_page(found.head) ? fail(Error{Problem::not_found, web_page}) : no_ranges();
     }
+    if (!response && response.error().problem == Problem::bad_input) return fail(response.error());
     if (!response) return fail(Problem::unavailable, "the server gave no whole answer");
     auto& headers = response->headers;
     if (response->status == 416) return Facts{.version = "ends before that range"};
@@ -72,10 +73,6 @@ class WebFile final : public SourceFile {
   }
 
  private:
-  static tl::unexpected<Error> no_ranges() {
-    return fail(Problem::bad_input, "the server does not serve ranges");
-  }
-
   static bool starts_as_a_page(const std::string& body) {
     const char* start = body.c_str() + std::strspn(body.c_str(), " \t\r\n\xef\xbb\xbf");
     return strncasecmp(start, "<html", 5) == 0 || strncasecmp(start, "<!doctype html", 14) == 0;
@@ -107,6 +104,10 @@ std::string web_version(uint64_t size_bytes, std::string_view etag) {
   std::string version = fmt::format("{} {}", size_bytes, etag);
   std::erase(version, '"');  // Some of S3's kin quote an ETag in a header, and not in a listing.
   return version;
+}
+
+tl::unexpected<Error> no_ranges() {
+  return fail(Problem::bad_input, "the server does not serve ranges");
 }
 
 tl::unexpected<Error> no_version() {

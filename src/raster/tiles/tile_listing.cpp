@@ -11,6 +11,7 @@
 #include "raster/files/shared_file.h"
 #include "raster/files/side_files.h"
 #include "raster/gdal.h"
+#include "raster/tiles/listing_pages.h"
 
 namespace patchcensus {
 namespace {
@@ -70,44 +71,22 @@ Result<Files> list_in_store(const std::string& folder, StoreSettings s3) {
   return files;
 }
 
-// Notices that GDAL failed to fetch a later page of a listing. It tells that only to those who
-// debug it, by passing on the server's answer.
-class PageWatch {
- public:
-  PageWatch() { GDAL(CPLPushErrorHandlerEx)(record, this); }
-  ~PageWatch() { GDAL(CPLPopErrorHandler)(); }
-  PageWatch(const PageWatch&) = delete;
-  PageWatch& operator=(const PageWatch&) = delete;
-
-  bool has_failed = false;
-
- private:
-  static void record(CPLErr level, CPLErrorNum /*number*/, const char* message) {
-    const std::string_view text = message;
-    const bool is_answer = text.find(": <") != text.npos || text.ends_with(": (null)");
-    if (level >= CE_Failure || (level == CE_Debug && is_answer)) {
-      static_cast<PageWatch*>(GDAL(CPLGetErrorHandlerUserData)())->has_failed = true;
-    }
-  }
-
-  ThreadSetting debugging_{"CPL_DEBUG", "S3 GS OSS AZURE"};
-};
-
 // Given a trailing slash, VSIOpenDir does not descend into the folders of an archive.
 Result<Files> list_with_gdal(const std::string& folder, std::string path) {
   path.pop_back();
-  const ErrorTrap trap;
+  ErrorTrap trap;
+  std::optional<HttpWatch> watch;
+  if (is_in_cloud(path)) watch.emplace(trap, HttpWatch::Options{.keeps_bodies = true});
   VSIDIR* directory = GDAL(VSIOpenDir)(path.c_str(), /*nRecurseDepth=*/-1, nullptr);
   Files files;
   if (directory != nullptr) {
-    PageWatch pages;
     while (const VSIDIREntry* entry = GDAL(VSIGetNextDirEntry)(directory)) {
       if (VSI_ISDIR(entry->nMode)) continue;
       const std::string etag = text_of(GDAL(CSLFetchNameValue)(entry->papszExtra, "ETag"));
       files.push_back({entry->pszName, fmt::format("{} {} {}", entry->nSize, entry->nMTime, etag)});
     }
     GDAL(VSICloseDir)(directory);
-    if (!trap.sprung() && !pages.has_failed) return files;
+    if (!trap.sprung() && (!watch || has_all_pages(watch->exchanges()))) return files;
   }
   return fail(explain(folder, {Problem::bad_input, trap.reason()}));
 }
@@ -121,8 +100,8 @@ size_t another_page_size(size_t count) {
   return size;
 }
 
-// GDAL does not say why a bucket cannot be listed, and if a later page fails it just ends the list.
-// A PageWatch may miss that, but two lists in pages of different lengths do not end at one place.
+// GDAL does not say why a bucket cannot be listed. Swift's pages do not say whether more follow,
+// but two lists in pages of different lengths do not break off at one place.
 Result<Files> list_in_cloud(const std::string& folder) {
   const Snapshot::Scope outside(nullptr);
   const auto list = [&](size_t page_size) {

@@ -1,0 +1,87 @@
+#include "raster/files/http_watch.h"
+
+#include <cstdio>
+#include <cstdlib>
+#include <mutex>
+
+#include "base/text.h"
+
+namespace patchcensus {
+namespace {
+
+// A message is "KIND: text", perhaps after a time.
+std::optional<std::string_view> text_of_kind(std::string_view message, std::string_view kind) {
+  const size_t start = message.find("CURL_INFO_");
+  if (start == message.npos || !message.substr(start).starts_with(kind)) return std::nullopt;
+  return message.substr(start + kind.size());
+}
+
+}  // namespace
+
+std::string HttpExchange::header(const std::string& name) const {
+  const auto found = headers.find(name);
+  return found == headers.end() ? "" : found->second;
+}
+
+HttpWatch::HttpWatch(ErrorTrap& errors, Options options)
+    : errors_(errors), options_(std::move(options)) {
+  // Since GDAL 3.11, this setting cannot differ between threads.
+  static std::once_flag once;
+  std::call_once(once, GDAL(CPLSetConfigOption), "CPL_DEBUG",
+                 "CURL_INFO_HEADER_OUT CURL_INFO_HEADER_IN CURL_INFO_DATA_IN");
+  GDAL(CPLPushErrorHandlerEx)(record, this);
+}
+
+HttpWatch::~HttpWatch() {
+  GDAL(CPLPopErrorHandler)();
+}
+
+void HttpWatch::record(CPLErr level, CPLErrorNum /*number*/, const char* message) {
+  auto& watch = *static_cast<HttpWatch*>(GDAL(CPLGetErrorHandlerUserData)());
+  if (level != CE_Debug) {
+    watch.errors_.note(level, message);
+  } else if (const auto head = text_of_kind(message, "CURL_INFO_HEADER_OUT: ")) {
+    watch.take_request(*head);
+  } else if (watch.exchanges_.empty()) {
+    return;  // Another protocol, such as FTP.
+  } else if (const auto line = text_of_kind(message, "CURL_INFO_HEADER_IN: ")) {
+    watch.take_answer_line(trimmed(*line));
+  } else if (const auto piece = text_of_kind(message, "CURL_INFO_DATA_IN: ")) {
+    watch.exchanges_.back().body += *piece;
+  }
+}
+
+void HttpWatch::take_request(std::string_view head) {
+  const std::string_view line = head.substr(0, head.find('\r'));
+  if (const size_t end = line.rfind(" HTTP/"); end != line.npos) {
+    const size_t start = line.find(' ') + 1;
+    exchanges_.push_back({.target = std::string(line.substr(start, end - start))});
+    announced_status_ = 0;
+  }
+  const std::string lower = in_lower_case(head);
+  constexpr std::string_view range = "range: bytes=";  // Azure also knows x-ms-range.
+  if (const size_t at = lower.find(range); at != lower.npos && !exchanges_.empty()) {
+    exchanges_.back().first_byte = std::strtoull(&lower[at + range.size()], nullptr, 10);
+  }
+}
+
+void HttpWatch::take_answer_line(std::string_view line) {
+  HttpExchange& exchange = exchanges_.back();
+  if (exchange.status != 0) return;  // A trailer.
+  if (line.starts_with("HTTP/")) {
+    std::sscanf(std::string(line).c_str(), "%*s %d", &announced_status_);
+    exchange.headers.clear();  // They were those of an interim answer, such as "103 Early Hints".
+  } else if (const size_t colon = line.find(':'); colon != line.npos) {
+    exchange.headers[in_lower_case(line.substr(0, colon))] = trimmed(line.substr(colon + 1));
+  } else if (line.empty() && announced_status_ >= 200) {
+    exchange.status = announced_status_;
+    if (options_.on_head) options_.on_head(exchange);
+  }
+}
+
+tl::unexpected<Error> answers_are_hidden() {
+  return fail(Problem::bad_input,
+              "this GDAL does not show the server's answers, so download the file and name that");
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,62 @@
+// Shows each request that GDAL's HTTP clients make on this thread, and each answer.
+//
+// Those clients know the user's credentials, but they believe any answer and show none to their
+// caller. Asked to, GDAL passes curl's trace to its error handler, and we read it there.
+#pragma once
+
+#include <cpl_error.h>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "raster/gdal.h"
+
+namespace patchcensus {
+
+// A redirect is an exchange of its own.
+struct HttpExchange {
+  std::string target;                  // The path and the query.
+  std::optional<uint64_t> first_byte;  // If a range was asked for.
+
+  int status = 0;                              // Zero until the answer's head is whole.
+  std::map<std::string, std::string> headers;  // Of the answer, with names in lower case.
+  std::string body;                            // As it was sent, but some line feeds are lost.
+
+  [[nodiscard]] std::string header(const std::string& name) const;  // Empty if absent.
+};
+
+// While it lives, GDAL's errors go to `errors`.
+class HttpWatch {
+ public:
+  struct Options {
+    bool keeps_bodies = false;
+    std::function<void(const HttpExchange&)> on_head;  // Called before GDAL has the body.
+  };
+
+  HttpWatch(ErrorTrap& errors, Options options);
+  ~HttpWatch();
+  HttpWatch(const HttpWatch&) = delete;
+  HttpWatch& operator=(const HttpWatch&) = delete;
+
+  // These include GDAL's requests for credentials.
+  [[nodiscard]] const std::vector<HttpExchange>& exchanges() const { return exchanges_; }
+
+ private:
+  static void record(CPLErr level, CPLErrorNum number, const char* message);
+  void take_request(std::string_view head);
+  void take_answer_line(std::string_view line);
+
+  ErrorTrap& errors_;
+  Options options_;
+  ThreadSetting traces_{"CPL_CURL_VERBOSE", "YES"};
+  ThreadSetting traces_bodies_{"CPL_CURL_VERBOSE_DATA_IN", options_.keeps_bodies ? "YES" : "NO"};
+  std::vector<HttpExchange> exchanges_;
+  int announced_status_ = 0;
+};
+
+// For a GDAL that has had an answer, and has given no trace of it.
+[[nodiscard]] tl::unexpected<Error> answers_are_hidden();
+
+}  // namespace patchcensus
