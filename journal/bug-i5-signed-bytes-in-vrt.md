@@ -14,4 +14,4 @@ once and refuses a value that would change. That rule also covers `gdal_translat
 **Cost.** A member whose type does not fit its VRT's is read twice.
 
 **Second reader.** Narrowed Int16 to bytes by a translation and by a warp, with both GDALs, and both were refused. A warp that is told to work in
-bytes (`-wt Byte`) still clamps the classes.
+bytes (`-wt Byte`) still clamped the classes ([E21](bug-e21-values-in-a-warp.md)).

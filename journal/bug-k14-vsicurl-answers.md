@@ -12,8 +12,7 @@ beside the user's own headers.
 
 **What failed.** Headers that are separated by line ends broke the request in GDAL 3.6. They are now separated by commas. The option `HEADERS` takes no commas there, so they go in a setting of the thread.
 
-**Not done.** For `/vsis3/` and its kin we still cannot see an answer's range. Azure with an account's key gets no `If-Match`, since that header would have to be
-signed; that was not tried. There a change is noticed at the end, unless it has been undone by then.
+**Left over.** The answers of `/vsis3/` and its kin could not be seen. That was [V1](bug-v1-range-from-a-bucket.md), whose fix replaced `If-Match`.
 
 **Tests.** `test_answers_are_checked_beneath_a_warp` and `test_vsicurl_has_gdals_settings` in `tests/cli/test_web_sources.py`.
 

@@ -15,4 +15,4 @@ It does not if an argument names a pipe, which cannot be read twice. Workers rea
 
 **Second reader.** Made each of the first 14 reads fail. VRTs, warps and imports got over it. `NETCDF:"file":variable` did not, nor a job with a table on stdout
 (E9).
-The first is now mended too. The second is still open.
+Both are [now mended](bug-e9-restart-with-streams.md).

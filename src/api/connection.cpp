@@ -109,7 +109,10 @@ class HttpConnection final : public Connection,
 
   void begin_stream(Response response, std::function<void()> then) override {
     held_until_sent_ = response.held_until_sent;
-    is_chunked_ = !response.headers.contains("Content-Length");
+    const bool has_length = response.headers.contains("Content-Length");
+    is_chunked_ = !has_length && !parser_->is_http_1_0;
+    ends_by_closing_ = !has_length && !is_chunked_;
+    if (ends_by_closing_) reset_when_closed(true);
     if (is_chunked_) response.headers["Transfer-Encoding"] = "chunked";
     const std::string head = head_text(response, may_keep_alive());
     write(as_chunk(head, std::move(response.body)), std::move(then));
@@ -121,12 +124,32 @@ class HttpConnection final : public Connection,
 
   void end_stream() override {
     ++answered_;
+    if (ends_by_closing_) return end_by_closing();
     is_chunked_ ? write({"0\r\n\r\n"}, [this] { finish(); }) : finish();
   }
 
  private:
   beast::tcp_stream& tcp() { return beast::get_lowest_layer(stream_); }
   [[nodiscard]] bool is_open() const { return place_.group != nullptr; }
+
+  // HTTP/1.0 has no chunks, and takes the end of the connection for the end of the body. So until
+  // the body is whole, the connection can only be reset, even if the process is killed.
+  void reset_when_closed(bool resets) {
+    beast::error_code ignored;
+    tcp().socket().set_option(asio::socket_base::linger(resets, 0), ignored);
+  }
+
+  void end_by_closing() {
+    reset_when_closed(false);
+    if constexpr (std::is_same_v<Stream, TlsStream>) {
+      held_until_sent_.reset();
+      tcp().expires_after(site_.settings.idle_timeout);
+      stream_.async_shutdown(
+          [self = this->shared_from_this()](beast::error_code /*error*/) { self->close(); });
+    } else {
+      finish();
+    }
+  }
 
   // An empty chunk would end the stream.
   [[nodiscard]] Outgoing as_chunk(const std::string& head, std::string bytes) const {
@@ -222,7 +245,9 @@ class HttpConnection final : public Connection,
     std::exchange(after_writing_, nullptr)();
   }
 
-  [[nodiscard]] bool may_keep_alive() const { return parser_->is_done() && parser_->keep_alive(); }
+  [[nodiscard]] bool may_keep_alive() const {
+    return parser_->is_done() && parser_->keep_alive() && !ends_by_closing_;
+  }
 
   // Closing on unread bytes would reset the connection, and the client might never see the answer.
   void finish() {
@@ -251,6 +276,7 @@ class HttpConnection final : public Connection,
   std::shared_ptr<void> held_until_sent_;
   uint64_t answered_ = 0;
   bool is_chunked_ = true;  // Of the stream that is being sent.
+  bool ends_by_closing_ = false;
 };
 
 }  // namespace

@@ -14,6 +14,7 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
  public:
   RequestHead head;
   bool expects_continue = false;
+  bool is_http_1_0 = false;
   std::string body;
 
  private:
@@ -21,8 +22,9 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
   using Code = boost::beast::error_code;
   using Field = boost::beast::http::field;
 
-  void on_request_impl(boost::beast::http::verb /*verb*/, Text method, Text target, int /*version*/,
+  void on_request_impl(boost::beast::http::verb /*verb*/, Text method, Text target, int version,
                        Code& /*error*/) override {
+    is_http_1_0 = version < 11;
     head.method = std::string(method);
     head.target = std::string(target);
   }
@@ -33,7 +35,7 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
     if (field == Field::range) head.range = std::string(value);
     if (field == Field::if_range) head.if_range = std::string(value);
     if (field == Field::accept_encoding) head.accept_encoding = std::string(value);
-    if (field == Field::expect) expects_continue = iequals(value, "100-continue");
+    if (field == Field::expect) expects_continue = !is_http_1_0 && iequals(value, "100-continue");
     if (iequals(name, "Idempotency-Key")) head.idempotency_key = std::string(value);
   }
 

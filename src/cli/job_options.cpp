@@ -3,6 +3,7 @@
 #include "base/repeated_keys.h"
 #include "base/valid_text.h"
 #include "cli/output_file.h"
+#include "cli/start_again.h"
 #include "raster/publishing/output_names.h"
 
 namespace patchcensus {
@@ -85,7 +86,9 @@ void JobOptions::add_option(CLI::App& command, const Option& option, const std::
   const std::string flag = option.flag();
   if (has_flag(command, flag) || (is_output && is_flag)) return;
   if (option.type.name == "regions") return regions.add_to(command, on_a_cluster_);
-  const auto note = [this, flag](const std::string& text) { texts_[flag].push_back(text); };
+  const auto note = [this, flag](const std::string& text) {
+    texts_[flag].push_back(flag == "--legend" ? readable_again(text) : text);
+  };
   const std::string help = is_output ? "What that holds." : help_of(option);
   CLI::Option* added = is_flag ? command.add_flag_callback(flag, std::bind_front(note, ""), help)
                                : command.add_option_function<std::string>(flag, note, help);
@@ -170,11 +173,15 @@ Result<> JobOptions::check_outputs(const Job& job) const {
     }
     taken.insert(taken.end(), names.begin(), names.end());
   }
-  const std::vector<std::string> paths = output_paths();
+  TRY(check_no_option_names(output_paths()));
+  return regions.check_output(job);
+}
+
+Result<> JobOptions::check_no_option_names(const std::vector<std::string>& paths) const {
   for (const auto& [flag, texts] : texts_) {
     for (const std::string& text : texts) TRY(check_not_replaced(text, paths));
   }
-  return regions.check_output(job);
+  return {};
 }
 
 Result<Json> JobOptions::given_json() const {

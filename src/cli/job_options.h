@@ -30,6 +30,8 @@ class JobOptions {
   // names. Only the readers of a map and of regions know all their files, so they do that check.
   [[nodiscard]] Result<> check_outputs(const Job& job) const;
 
+  [[nodiscard]] Result<> check_no_option_names(const std::vector<std::string>& paths) const;
+
   RegionOptions regions;
 
  private:

@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "cli/process_setup.h"
+#include "cli/start_again.h"
 
 namespace patchcensus {
 namespace {
@@ -53,6 +54,7 @@ Result<OutputFile> OutputFile::staged_or_stream(const std::string& path, Publica
 }
 
 Result<OutputFile> OutputFile::stream(const std::string& path) {
+  note_output_to_a_stream();
   // An inherited pipe that would not wait for its reader is opened anew, which gives one that does.
   const auto descriptor = descriptor_named(path);
   std::error_code ignored;

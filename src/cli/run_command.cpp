@@ -11,6 +11,7 @@
 #include "cli/print_result.h"
 #include "cli/progress_bar.h"
 #include "cli/reclassed_source.h"
+#include "raster/publishing/output_names.h"
 #include "raster/vector/check_polygons.h"
 #include "raster/vector/region_geometry.h"
 
@@ -89,8 +90,10 @@ Result<ResultDocument> take_census(const RunOptions& options, const Job& job, co
   TRY(files.finish());
   for (const auto& [name, kind] : outputs_asked_for(job)) {
     if (kind != OutputKind::raster) continue;
-    publication.add_style(options.job.files().at(name),
-                          style_of_output(name, job, map, result.json));
+    const std::string& raster = options.job.files().at(name);
+    // A style that the job has read as its legend stays, like one that the user has edited.
+    if (!options.job.check_no_option_names({style_beside(raster)})) continue;
+    publication.add_style(raster, style_of_output(name, job, map, result.json));
   }
   if (package) TRY(RegionOptions::save(*package, std::move(placed.given), result));
   TRY(publication.publish());

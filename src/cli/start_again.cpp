@@ -1,40 +1,55 @@
 #include "cli/start_again.h"
 
+#include <sys/mman.h>
 #include <unistd.h>
+#include <atomic>
 #include <cstdlib>
 #include <filesystem>
-#include <string>
+#include <fstream>
+#include <map>
+#include <vector>
 
 #include "base/text.h"
 
 namespace patchcensus {
 namespace {
 
-// A path may follow a flag and "=", or "@".
-bool names_a_stream(std::string_view word) {
-  for (size_t start = 0; start < word.size(); ++start) {
-    if (start > 0 && word[start - 1] != '=' && word[start - 1] != '@') continue;
-    const std::string_view path = word.substr(start);
-    std::error_code ignored;
-    if (path == "-" || path.starts_with("/dev/std") || path.starts_with("/dev/fd/") ||
-        path.starts_with("/vsistd") || std::filesystem::is_other(path, ignored)) {
-      return true;
-    }
-  }
-  return false;
+std::atomic<bool> has_output_to_a_stream = false;
+std::map<std::string, std::string> copies;  // Of pipes, by their names.
+
+// A path may follow a flag and "=".
+std::string with_name_of_copy(std::string word) {
+  const size_t start = word.starts_with("--") ? word.find('=') + 1 : 0;
+  const auto copy = copies.find(word.substr(start));
+  return copy == copies.end() ? word : word.substr(0, start) + copy->second;
 }
 
 }  // namespace
+
+void note_output_to_a_stream() {
+  has_output_to_a_stream = true;
+}
+
+std::string readable_again(const std::string& path) {
+  if (std::error_code ignored; !std::filesystem::is_fifo(path, ignored)) return path;
+  const int descriptor = memfd_create("input", /*flags=*/0);
+  if (descriptor < 0) return path;
+  constexpr size_t most_bytes = 32 << 20;  // Its reader refuses less than this.
+  std::string text(most_bytes, '\0');
+  text.resize(std::ifstream(path, std::ios::binary).read(text.data(), most_bytes).gcount());
+  if (write(descriptor, text.data(), text.size()) != std::ssize(text)) throw std::bad_alloc();
+  return copies[path] = "/dev/fd/" + std::to_string(descriptor);
+}
 
 void start_again(char** argv) {
   constexpr const char* counter = "PATCHCENSUS_RESTARTS";
   constexpr int most_restarts = 3;
   const char* text = std::getenv(counter);
   const int restarts = parse_number<int>(text == nullptr ? "0" : text).value_or(most_restarts);
-  if (restarts >= most_restarts) return;
-  for (char** word = argv; *word != nullptr; ++word) {
-    if (names_a_stream(*word)) return;
-  }
+  if (restarts >= most_restarts || has_output_to_a_stream) return;
+  std::vector<std::string> words;
+  for (char** word = argv; *word != nullptr; ++word) words.push_back(with_name_of_copy(*word));
+  for (size_t i = 0; i < words.size(); ++i) argv[i] = words[i].data();
   setenv(counter, std::to_string(restarts + 1).c_str(), 1);
   std::error_code ignored;
   execv(std::filesystem::read_symlink("/proc/self/exe", ignored).c_str(), argv);

@@ -15,6 +15,7 @@
 #include "net/system_ca_file.h"
 #include "raster/files/file_system.h"
 #include "raster/files/snapshot.h"
+#include "raster/gdal_settings.h"
 #include "store/s3_xml.h"
 
 namespace patchcensus {
@@ -33,24 +34,6 @@ const Library& library() {
 
 std::atomic<bool> is_confined = false;
 
-// The environment overrides each of these.
-constexpr std::pair<const char*, const char*> settings[] = {
-    // In MB. A census reads each block once, and the default is a twentieth of the machine.
-    {"GDAL_CACHEMAX", "128"},
-    // Left alone, GDAL never retries a request and never gives up on one. The delay doubles.
-    {"GDAL_HTTP_MAX_RETRY", "9"},
-    {"GDAL_HTTP_RETRY_DELAY", "0.1"},
-    {"GDAL_HTTP_CONNECTTIMEOUT", "10"},
-    {"GDAL_HTTP_LOW_SPEED_TIME", "20"},
-    {"GDAL_HTTP_LOW_SPEED_LIMIT", "1"},
-    // Each thread that reads a mosaic holds a file of this pool, and fails if there is none.
-    {"GDAL_MAX_DATASET_POOL_SIZE", "400"},
-    // A short cut for windows of raw files, which gives zeros past the end of the file.
-    {"GDAL_ONE_BIG_READ", "NO"},
-    // Threads of GDAL's own would open a VRT's members outside their Snapshot.
-    {"VRT_NUM_THREADS", "1"},
-};
-
 // With these words, a decoder only warns that it has made something up.
 constexpr const char* warnings_of_loss[] = {
     "IO error",               // libtiff, of a tag that is cut off. That may be the no-data value.
@@ -59,7 +42,7 @@ constexpr const char* warnings_of_loss[] = {
     "Can't inflate page",     // MRF, which then takes the deflated bytes for cells.
 };
 
-// Unlike the settings above, these override the environment. Conda and QGIS point its variables at
+// These override the environment. Conda and QGIS point its variables at
 // their own versions of GDAL and PROJ, whose data and plug-ins do not fit ours.
 void use_bundled_data() {
   if (const auto folder = bundled("gdal_data")) {
@@ -98,23 +81,11 @@ CPLHTTPResult* refuse_to_fetch(const char* /*url*/, CSLConstList /*options*/,
 
 void configure() {
   GDAL(CPLSetErrorHandler)(GDAL(CPLQuietErrorHandler));
-  for (const auto& [name, value] : settings) {
-    if (GDAL(CPLGetConfigOption)(name, nullptr) == nullptr) GDAL(CPLSetConfigOption)(name, value);
-  }
-  // Ask for side files by name. A listing is slow, and a failed one would make them seem absent.
-  GDAL(CPLSetConfigOption)("GDAL_DISABLE_READDIR_ON_OPEN", "TRUE");
-  // Or a bucket's listing would lack its archived tiles, even those that have been restored.
-  GDAL(CPLSetConfigOption)("CPL_VSIL_CURL_IGNORE_STORAGE_CLASSES", "NONE");
-  GDAL(CPLSetConfigOption)("CPL_VSIL_CURL_IGNORE_GLACIER_STORAGE", "NO");
-  GDAL(CPLSetConfigOption)(look_up_authorities, "NO");
-  // What an HttpWatch asks for may reach GDAL's own log, and holds credentials.
-  GDAL(CPLSetConfigOption)("CPL_LOG", "/dev/null");
   install_file_system(is_confined);
   if (is_confined) GDAL(CPLHTTPSetFetchCallback)(refuse_to_fetch, nullptr);
-  // Threads of GDAL's own would read cells that no ReadWatch sees.
-  GDAL(CPLSetConfigOption)("GDAL_NUM_THREADS", "1");
   GDAL(CPLSetConfigOption)("SSL_CERT_FILE", system_ca_file());
   use_bundled_data();
+  choose_gdal_settings();
   catch_tiff_errors();
   GDAL(GDALRegister_GTiff)();
   GDAL(GDALRegister_HFA)();  // Reads the .aux files that may lie beside a GeoTIFF.

@@ -8,6 +8,7 @@ from urllib.parse import parse_qs, urlsplit
 import pytest
 from regressions.servers import Ranges, Site, serving
 from sample_maps import land, save
+from test_web_sources import NO_DATA_1
 
 PREFIXES = ["/vsis3/", "/vsigs/", "/vsiaz/", "/vsiadls/", "/vsioss/", "/vsiswift/", "/vsis3_streaming/",
             "/vsiaz_streaming/", "/vsicurl?url={}/", "/vsicurl_streaming/{}/"]
@@ -83,6 +84,22 @@ def test_a_streamed_file_comes_from_one_answer_if_its_server_has_no_ranges(progr
     assert found["digest"] in [program.census(name)["digest"] for name in ("map.tif", "other.tif")]
 
 
+def test_a_list_of_allowed_extensions_hides_no_side_file(program, site, monkeypatch):
+    site.files["bucket/map.tif.aux.xml"] = NO_DATA_1
+    Path("map.tif.aux.xml").write_bytes(NO_DATA_1)
+    monkeypatch.setenv("CPL_VSIL_CURL_ALLOWED_EXTENSIONS", ".tif")
+    assert program.census("s3://bucket/map.tif")["digest"] == program.census("map.tif")["digest"]
+
+
+def test_credentials_may_be_in_gdals_own_file(program, site, monkeypatch):
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    monkeypatch.setenv("GDAL_CONFIG_FILE", str(Path("gdalrc").absolute()))
+    for text in ("[configoptions]\nAWS_SECRET_ACCESS_KEY=key\n",
+                 "[credentials]\n[.mine]\npath=/vsis3/bucket\nAWS_SECRET_ACCESS_KEY=key\n"):
+        Path("gdalrc").write_text(text)
+        assert program.census("s3://bucket/map.tif")["digest"] == program.census("map.tif")["digest"]
+
+
 def test_no_credentials_reach_a_log(program, site, monkeypatch):
     """GDAL fetches those of a virtual machine with an error handler of its own."""
     class Machine(Ranges):
@@ -144,4 +161,4 @@ def test_a_listing_has_all_its_pages(program, site, protocol):
     site.RequestHandlerClass = Pages
     assert program.census(protocol + "bucket/tiles/")["landscape"]["cells"] == 5 * tile.size
     for faults[:] in [(503, "no healthy upstream")], [(200, '{"message": "slow down"}')]:
-        assert "cannot be listed" in program.refusal("run", protocol + "bucket/tiles/", status=3)
+        assert "cannot be listed" in program.refusal("run", protocol + "bucket/tiles/")

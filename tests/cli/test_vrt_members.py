@@ -91,3 +91,25 @@ def test_a_vrt_that_forgets_that_bytes_are_signed(cli):
     vrt = Path(signed_vrt("map.vrt", 90))
     vrt.write_text(vrt.read_text().replace("SIGNEDBYTE", ""))
     assert "which GDAL turns into" in cli.refusal("run", vrt)
+
+
+def test_a_value_that_does_not_fit_the_type_that_a_warp_works_in(cli):
+    options = {"format": "VRT", "workingType": gdal.GDT_Byte}
+    gdal.Warp(here("fits.vrt"), save(here("fits.tif"), WEST.astype("int16"), 99), **options)
+    assert cells_of(cli.census("fits.vrt")) == counts_of(WEST)
+    wide = WEST.astype("int16") * 200
+    gdal.Warp(here("clamps.vrt"), save(here("wide.tif"), wide, 99), **options)
+    assert "without -wt" in cli.refusal("run", "clamps.vrt")
+    gdal.Warp(here("advised.vrt"), here("wide.tif"), format="VRT")
+    assert cells_of(cli.census("advised.vrt")) == counts_of(wide)
+
+
+def test_a_class_that_a_warp_moves_off_its_no_data_value(cli):
+    """GDAL would make a class -1 of it."""
+    source = save(here("map.tif"), EAST.astype("int32"), None)
+    gdal.Warp(here("moves.vrt"), source, format="VRT", dstNodata=0)
+    assert "-srcnodata 0" in cli.refusal("run", "moves.vrt")
+    gdal.Warp(here("other.vrt"), source, format="VRT", dstNodata=99)
+    assert cells_of(cli.census("other.vrt")) == counts_of(EAST)
+    gdal.Warp(here("hides.vrt"), source, format="VRT", srcNodata=0, dstNodata=0)
+    assert cells_of(cli.census("hides.vrt")) == counts_of(EAST, but=0)

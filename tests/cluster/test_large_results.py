@@ -60,6 +60,18 @@ def test_curl_gets_the_same_text_in_each_coding(cluster, tmp_path):
         assert without_run(path.read_bytes()) == without_run(cluster.expected)
 
 
+def curl_in_http_1_0(cluster, path):
+    """It does not decode chunks, as no client of that version need."""
+    return subprocess.run(["curl", "-sSf", "--noproxy", "*", "--http1.0", "--raw", "-H", "Connection: keep-alive",
+                           "--oauth2-bearer", cluster.roster["token"], cluster.roster["servers"][0] + path],
+                          capture_output=True)
+
+
+def test_a_client_of_http_1_0_gets_no_chunks(cluster):
+    done = curl_in_http_1_0(cluster, f"/v1/jobs/{cluster.job}/result")
+    assert done.returncode == 0 and without_run(done.stdout) == without_run(cluster.expected)
+
+
 def test_a_result_that_lacks_a_part_is_never_taken_for_whole(cluster):
     path = f"/v1/jobs/{cluster.job}/result"
     assert cluster.request("GET", path + "?check=1").status_code == 204
@@ -74,6 +86,7 @@ def test_a_result_that_lacks_a_part_is_never_taken_for_whole(cluster):
             assert part.name in problem(cluster.request("GET", path + "?check=1"), 500)
             failed = cluster.run("result", cluster.job, check=False)
             assert failed.returncode == 1 and part.name in failed.stderr and not failed.stdout
+            assert curl_in_http_1_0(cluster, path).returncode != 0
             return
         finally:
             hidden.rename(part)

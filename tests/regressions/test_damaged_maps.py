@@ -108,3 +108,22 @@ def test_k22_one_passing_disk_error_does_not_fail_a_variable_of_a_netcdf_4_file(
 
 def test_e9_one_passing_disk_error_does_not_fail_a_job_whose_table_goes_to_stdout(patchcensus_path, tmp_path):
     check_one_passing_disk_error_fails_no_netcdf_4_file(patchcensus_path, tmp_path, "{}", "--patches", "/dev/stdout")
+
+
+def test_e9_nor_an_import_whose_legend_comes_from_a_pipe(cli, tmp_path):
+    with tempfile.TemporaryDirectory() as scratch, Places(Path(scratch)) as places:
+        gdal.Translate(f"{places.folder}/map.nc", save(str(tmp_path / "map.tif"), BLOBS), options="-co FORMAT=NC4")
+        for moment in range(20):
+            places.fault = faults.OneError(moment)
+            cli("import", places.folder / "map.nc", "--to", moment, "--legend=/dev/stdin", input="class,name\n1,Heath\n",
+                env=os.environ | places.environment())
+            assert "Heath" in cli("run", moment)
+
+
+def test_e23_an_outage_further_on_in_a_netcdf_4_file_costs_only_time(cli, tmp_path):
+    with tempfile.TemporaryDirectory() as scratch, Places(Path(scratch)) as places:
+        file = places.folder / "map.nc"
+        gdal.Translate(str(file), save(str(tmp_path / "map.tif"), land(3000, 3000)), options="-co FORMAT=NC4")
+        places.fault = faults.LongOutage()
+        cli("import", file, "--to", "map", env=os.environ | places.environment() | {"FAILING_FROM_BYTE": str(2 << 20)})
+        assert places.fault.has_struck and cli.census("map")["digest"] == cli.census("map.tif")["digest"]

@@ -107,9 +107,19 @@ def test_e6_a_link_across_180_degrees_does_not_go_round_the_earth(name):
     cells = np.full((10, 20), 2, np.uint8)
     cells[5, 7] = cells[5, 12] = 1
     write_map("m.tif", cells, (-1e4, 1e3, 0, 5e3, 0, -1e3), "+proj=laea +lat_0=-17 +lon_0=180 +datum=WGS84")
-    if run_program("run", "m.tif", "--radius", 9, "--links", name).returncode != 2:
-        layers = ogr.Open(name)
-        assert max(link.GetGeometryRef().Length() for link in layers.GetLayer(0)) < 1
+    assert run_program("run", "m.tif", "--radius", 9, "--links", name).returncode == 0
+    layers = ogr.Open(name)
+    assert [link.GetGeometryRef().Length() for link in layers.GetLayer(0)] == [pytest.approx(0.047, abs=0.001)]
+
+
+@pytest.mark.parametrize("name", [control("links.geojsonl"), "links.kml"])
+def test_e6_nor_does_one_on_a_map_in_degrees(name):
+    cells = np.full((10, 20), 2, np.uint8)
+    cells[5, 7] = cells[5, 12] = 1
+    write_map("m.tif", cells, (179, 0.1, 0, 5, 0, -0.1), "EPSG:4326")
+    assert run_program("run", "m.tif", "--radius", "90000m", "--links", name).returncode == 0
+    layers = ogr.Open(name)
+    assert [link.GetGeometryRef().Length() for link in layers.GetLayer(0)] == [pytest.approx(0.5, abs=0.001)]
 
 
 @pytest.mark.parametrize("output", [control("other.tif"), "out.tif"])

@@ -2,7 +2,6 @@
 
 #include <cstdio>
 #include <cstdlib>
-#include <mutex>
 
 #include "base/text.h"
 
@@ -25,10 +24,6 @@ std::string HttpExchange::header(const std::string& name) const {
 
 HttpWatch::HttpWatch(ErrorTrap& errors, Options options)
     : errors_(errors), options_(std::move(options)) {
-  // Since GDAL 3.11, this setting cannot differ between threads.
-  static std::once_flag once;
-  std::call_once(once, GDAL(CPLSetConfigOption), "CPL_DEBUG",
-                 "CURL_INFO_HEADER_OUT CURL_INFO_HEADER_IN CURL_INFO_DATA_IN");
   GDAL(CPLPushErrorHandlerEx)(record, this);
 }
 

@@ -83,7 +83,7 @@ std::vector<std::string> Snapshot::names_found() const {
   return names;
 }
 
-Result<bool> Snapshot::await_files_that_libraries_read() {
+Result<bool> Snapshot::await_files_that_libraries_read(bool reads_all) {
   constexpr std::string_view signatures[] = {"CDF", "\x89HDF", "\x0e\x03\x13\x01"};
   bool has_any = false;
   for (const std::string& name : names_found()) {
@@ -92,9 +92,25 @@ Result<bool> Snapshot::await_files_that_libraries_read() {
     std::string start(4, '\0');
     if (file->facts.size_bytes < start.size()) continue;
     TRY(read(name, file, 0, start));
-    has_any |= std::ranges::any_of(signatures, [&](auto each) { return start.starts_with(each); });
+    if (std::ranges::none_of(signatures, [&](auto each) { return start.starts_with(each); })) {
+      continue;
+    }
+    has_any = true;
+    const uint64_t size_bytes = reads_all ? file->facts.size_bytes : 0;
+    std::string piece;
+    for (uint64_t offset = 0; offset < size_bytes; offset += piece.size()) {
+      piece.resize(std::min<uint64_t>(size_bytes - offset, 1 << 20));
+      TRY(read(name, file, offset, piece));
+    }
   }
   return has_any;
+}
+
+// Our own refusals, such as that of a band that is not there, are not worth reading a whole file.
+bool Snapshot::may_be_the_disks(const Error& error) {
+  return std::ranges::any_of(
+      std::array{"truncated or corrupt", "cannot be opened", "does not exist"},
+      [&](const char* words) { return error.message.find(words) != std::string::npos; });
 }
 
 Result<> Snapshot::check_unchanged() {

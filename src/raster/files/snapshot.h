@@ -68,7 +68,8 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
 
   // The same, for a step that opens what it needs afresh. The libraries of netCDF and HDF read
   // local files for themselves, and report a disk's error as damage. So for those an error counts
-  // only if it repeats, each time after the file has answered a read of our own.
+  // only if it repeats, each time after the file has answered a read of our own. The last of
+  // those is of the whole file, since a disk may give its start and fail further on.
   template <class Step>
   [[nodiscard]] auto run_and_confirm_errors(const Step& step) -> decltype(step()) {
     constexpr int most_attempts = 4;
@@ -76,7 +77,8 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
       const uint64_t failures_before = failures_;
       auto outcome = run(step);
       if (outcome || failures_ != failures_before) return outcome;
-      TRY_ASSIGN(const bool has_any, await_files_that_libraries_read());
+      const bool reads_all = attempt == most_attempts - 1 && may_be_the_disks(outcome.error());
+      TRY_ASSIGN(const bool has_any, await_files_that_libraries_read(reads_all));
       if (has_any && attempt == most_attempts) note_lasting_error(outcome.error());
       if (!has_any || attempt == most_attempts) return outcome;
     }
@@ -133,7 +135,8 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   Snapshot(std::string source, RasterOptions options);
 
   [[nodiscard]] std::vector<std::string> names_found() const;
-  [[nodiscard]] Result<bool> await_files_that_libraries_read();  // Whether there are any.
+  [[nodiscard]] Result<bool> await_files_that_libraries_read(bool reads_all);  // Are there any?
+  [[nodiscard]] static bool may_be_the_disks(const Error& error);
   [[nodiscard]] OpenedFile open_once(const std::string& name);
   [[nodiscard]] OpenedFile look_for(const std::string& name) const;
   [[nodiscard]] std::string file_found_near(const std::string& name) const;

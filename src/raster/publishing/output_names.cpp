@@ -55,9 +55,11 @@ bool holds_pyramids_of(const fs::path& file, const fs::path& map) {
 }  // namespace
 
 std::string extension_of(const fs::path& path) {
-  std::string extension = path.extension();
-  for (char& c : extension) c = static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
-  return extension;
+  return in_lower_case(path.extension().native());
+}
+
+fs::path style_beside(fs::path raster) {
+  return raster.replace_extension(".qml");
 }
 
 std::vector<fs::path> names_of_output(const fs::path& path) {

@@ -26,6 +26,9 @@ namespace patchcensus {
 [[nodiscard]] Result<> check_not_replaced(const std::string& input,
                                           const std::vector<std::string>& outputs);
 
+// Where QGIS looks for the style of a raster.
+[[nodiscard]] std::filesystem::path style_beside(std::filesystem::path raster);
+
 // In lower case, with its dot.
 [[nodiscard]] std::string extension_of(const std::filesystem::path& path);
 

@@ -62,7 +62,7 @@ void stage_style(const StagedOutput& output, const std::string& style) {
 }
 
 void put_style_in_place(const StagedOutput& output, Renames& renames) {
-  const fs::path style = fs::path(output.destination()).replace_extension(".qml");
+  const fs::path style = style_beside(output.destination());
   if (is_unchanged_style_of_ours(style)) {
     std::ignore = renames.move(style, output.old_files() / style.filename());
   }

@@ -56,12 +56,13 @@ LayerForm layer_form(GDALDriverH driver, OGRSpatialReferenceH crs, bool is_empty
   if (name == "GeoJSON" && crs != nullptr && !geojson_can_name(driver, crs)) {
     form = {.options = {"RFC7946=YES", "COORDINATE_PRECISION=11"}, .is_in_wgs84 = true};
   }
+  form.keeps_every_value = name == "GPKG" || name == "FlatGeobuf" || name.starts_with("GeoJSON");
   form.options.push_back(nullptr);
   return form;
 }
 
 std::string loss_in_layer(const std::string& path, GDALDriverH driver, OGRSpatialReferenceH crs,
-                          int64_t rows) {
+                          int64_t rows, const std::optional<FieldTallies>& written) {
   const std::string name = name_of(driver);
   // These hold whatever layer_form() gives them, and GDAL would need gigabytes to parse an outline.
   if (name.starts_with("GeoJSON")) return "";
@@ -73,6 +74,9 @@ std::string loss_in_layer(const std::string& path, GDALDriverH driver, OGRSpatia
   OGRLayerH layer = dataset ? GDAL(GDALDatasetGetLayer)(dataset.get(), 0) : nullptr;
   if (rows == 0) return dataset ? "" : "a layer without rows";
   if (!layer || GDAL(OGR_L_GetFeatureCount)(layer, /*force=*/TRUE) != rows) return "all the rows";
+  if (const auto column = written ? written->first_changed_in(layer) : std::nullopt) {
+    return fmt::format("every value of the column '{}'", *column);
+  }
   if (GDAL(OGR_L_GetGeomType)(layer) == wkbNone) return "";  // A spreadsheet.
   GDAL(OGR_L_ResetReading)(layer);
   const Feature first(GDAL(OGR_L_GetNextFeature)(layer));

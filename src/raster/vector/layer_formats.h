@@ -6,12 +6,14 @@
 #include <vector>
 
 #include "raster/gdal.h"
+#include "raster/vector/field_tallies.h"
 
 namespace patchcensus {
 
 struct LayerForm {
   std::vector<const char*> options;  // For GDALDatasetCreateLayer, with a null at the end.
   bool is_in_wgs84 = false;          // If so, the driver transforms each vertex.
+  bool keeps_every_value = false;    // If so, the fields need not be read back.
 };
 
 // Here and below, `crs` is null if the map has no place on the Earth.
@@ -20,6 +22,7 @@ struct LayerForm {
 // Reads a finished layer back, and says what it has lost, such as "the map's CRS". Empty if
 // nothing.
 [[nodiscard]] std::string loss_in_layer(const std::string& path, GDALDriverH driver,
-                                        OGRSpatialReferenceH crs, int64_t rows);
+                                        OGRSpatialReferenceH crs, int64_t rows,
+                                        const std::optional<FieldTallies>& written);
 
 }  // namespace patchcensus

@@ -92,6 +92,7 @@ struct LayerWriter::State {
   OGRLayerH layer = nullptr;
   bool in_transaction = false;
   int64_t written = 0;
+  std::optional<FieldTallies> tallies;  // If the format may change a value.
 
   // Null for a local CRS too.
   [[nodiscard]] OGRSpatialReferenceH crs_on_earth() const {
@@ -100,7 +101,7 @@ struct LayerWriter::State {
 
   [[nodiscard]] Result<> open(bool is_empty) {
     form = layer_form(driver, crs_on_earth(), is_empty);
-    if (const ErrorTrap ignored; form.is_in_wgs84 && geometry.type == wkbMultiPolygon) {
+    if (const ErrorTrap ignored; form.is_in_wgs84 && geometry.type != wkbPoint) {
       in_degrees.emplace(map, crs.get());
     }
     const ErrorTrap trap;
@@ -109,6 +110,7 @@ struct LayerWriter::State {
     layer = create_layer(dataset.get(), output.destination().stem(), crs.get(), schema,
                          geometry.type, form);
     if (layer == nullptr) return failure(trap);
+    if (!form.keeps_every_value) tallies.emplace(layer, schema);
     // Outside a transaction, a GeoPackage commits each feature by itself.
     in_transaction =
         GDAL(GDALDatasetStartTransaction)(dataset.get(), /*force=*/FALSE) == OGRERR_NONE;
@@ -153,7 +155,9 @@ Result<> LayerWriter::write(const TableBatch& batch) {
   for (size_t i = 0; i < batch.rows; ++i, ++state_->written) {
     OGRGeometryH geometry = state_->geometry.make(state_->map, batch, i);
     if (geometry == nullptr) return state_->output.cannot_write("a polygon is malformed");
-    if (state_->in_degrees && !state_->in_degrees->prepare(geometry)) {
+    if (state_->in_degrees && state_->geometry.type == wkbLineString) {
+      if (driver.ends_with("KML")) geometry = state_->in_degrees->cut_at_antimeridian(geometry);
+    } else if (state_->in_degrees && !state_->in_degrees->prepare(geometry)) {
       GDAL(OGR_G_DestroyGeometry)(geometry);
       return state_->cannot_hold("an outline that goes beyond 180 degrees or round a pole");
     }
@@ -162,6 +166,7 @@ Result<> LayerWriter::write(const TableBatch& batch) {
     // Some formats have fields of their own, so ours are the last ones.
     int field = GDAL(OGR_F_GetFieldCount)(feature) - static_cast<int>(setters.size());
     for (const FieldSetter& set : setters) set(feature, field++, i);
+    if (state_->tallies) state_->tallies->add(feature);
     const OGRErr status = GDAL(OGR_L_CreateFeature)(state_->layer, feature);
     GDAL(OGR_F_Destroy)(feature);
     if (status != OGRERR_NONE || trap.sprung()) return state_->failure(trap);
@@ -186,8 +191,8 @@ Result<> LayerWriter::finish() {
   state.dataset.reset();
   if (trap.sprung()) return state.failure(trap);
   TRY(state.output.check_writes());
-  const std::string loss =
-      loss_in_layer(state.output.path(), state.driver, state.crs_on_earth(), state.written);
+  const std::string loss = loss_in_layer(state.output.path(), state.driver, state.crs_on_earth(),
+                                         state.written, state.tallies);
   return loss.empty() ? Result<>() : state.cannot_hold(loss);
 }
 

@@ -1,6 +1,7 @@
 #include "raster/vector/outlines_in_degrees.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 namespace patchcensus {
@@ -32,6 +33,40 @@ bool OutlinesInDegrees::prepare(OGRGeometryH outline) const {
     step = longest_step_degrees(outline);
   }
   return step <= longest_true_step_degrees;
+}
+
+OGRGeometryH OutlinesInDegrees::cut_at_antimeridian(OGRGeometryH line) const {
+  const Vertex start{GDAL(OGR_G_GetX)(line, 0), GDAL(OGR_G_GetY)(line, 0)};
+  const Vertex end{GDAL(OGR_G_GetX)(line, 1), GDAL(OGR_G_GetY)(line, 1)};
+  const bool crosses = to_wgs84_ && std::abs(longitude_of(start) - longitude_of(end)) > 180;
+  if (!crosses) return line;
+  GDAL(OGR_G_DestroyGeometry)(line);
+  OGRGeometryH parts = GDAL(OGR_G_CreateGeometry)(wkbMultiLineString);
+  for (const auto& ends : {std::array{start, last_on_the_side_of(start, end)},
+                           std::array{last_on_the_side_of(end, start), end}}) {
+    OGRGeometryH part = GDAL(OGR_G_CreateGeometry)(wkbLineString);
+    for (const Vertex point : ends) GDAL(OGR_G_AddPoint_2D)(part, point.x, point.y);
+    GDAL(OGR_G_AddGeometryDirectly)(parts, part);
+  }
+  return parts;
+}
+
+// From -180 to 180, as the drivers write it.
+double OutlinesInDegrees::longitude_of(Vertex point) const {
+  std::vector<Vertex> points{point};
+  to_wgs84_(points);
+  return std::remainder(points[0].x, 360);
+}
+
+// By bisection. It stops a centimetre short, or a driver might round it to the other side.
+Vertex OutlinesInDegrees::last_on_the_side_of(Vertex start, Vertex end) const {
+  const double side = std::copysign(1, longitude_of(start));
+  for (int step = 0; step < 40; ++step) {
+    const Vertex middle{(start.x + end.x) / 2, (start.y + end.y) / 2};
+    const double degrees = side * longitude_of(middle);
+    (degrees >= 0 && degrees < 180 - 1e-7 ? start : end) = middle;
+  }
+  return start;
 }
 
 // Infinite if a vertex lies beyond 180 degrees. One that has no place is left to the driver.

@@ -1,4 +1,4 @@
-// Prepares outlines for a driver that writes them in longitude and latitude.
+// Prepares outlines and links for a driver that writes them in longitude and latitude.
 //
 // An edge that is straight on the map is a curve there, and without more vertices it would stray
 // across its neighbours. At the antimeridian and round a pole, the drivers guess how to cut an
@@ -19,7 +19,13 @@ class OutlinesInDegrees {
   // beyond it, or goes round a pole.
   [[nodiscard]] bool prepare(OGRGeometryH outline) const;
 
+  // For KML, whose drivers do not cut a line at the antimeridian. Takes over a line of two points,
+  // and returns it or its two parts.
+  [[nodiscard]] OGRGeometryH cut_at_antimeridian(OGRGeometryH line) const;
+
  private:
+  [[nodiscard]] double longitude_of(Vertex point) const;
+  [[nodiscard]] Vertex last_on_the_side_of(Vertex start, Vertex end) const;
   [[nodiscard]] double longest_step_degrees(OGRGeometryH part) const;
 
   double cell_side_;

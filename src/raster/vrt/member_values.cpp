@@ -30,7 +30,8 @@ class Passage {
 
   [[nodiscard]] bool may_do_harm() const {
     if (into_.type == GDT_Unknown) return false;
-    if (hides_a_class_) return true;
+    if (hides_a_class_ || is_narrowed()) return true;
+    if (into_.avoids_nodata && into_.hidden != into_.nodata) return true;
     if (type_ == GDT_Byte && gives_signed_bytes_) return false;
     return has_signed_bytes_ || (GDAL(GDALDataTypeIsFloating)(into_.type) == 0 &&
                                  GDAL(GDALDataTypeIsConversionLossy)(type_, into_.type) != 0);
@@ -45,6 +46,7 @@ class Passage {
     if (is_hidden && !(gives_signed_bytes_ && into_.nodata.value_or(0) < 0)) return {};
     const bool is_nodata =
         is_hidden || std::isnan(value) || std::ranges::count(own_nodata_, value) > 0;
+    TRY(check_warp(read));
     const double shown = as_shown(read);
     if (shown == into_.nodata && is_nodata) return {};
     if (shown == into_.nodata && shown == value && hides_a_class_) {
@@ -65,6 +67,29 @@ class Passage {
   }
 
  private:
+  [[nodiscard]] bool is_narrowed() const {
+    return into_.working_type != GDT_Unknown && into_.working_type != into_.type &&
+           GDAL(GDALDataTypeIsFloating)(into_.working_type) == 0 &&
+           GDAL(GDALDataTypeIsConversionLossy)(type_, into_.working_type) != 0;
+  }
+
+  [[nodiscard]] Result<> check_warp(double read) const {
+    if (into_.avoids_nodata && read == into_.nodata) {
+      return fail(Problem::bad_input,
+                  "{0} holds the value {1}, which GDAL changes because it is the warp's no-data "
+                  "value; warp it again with another -dstnodata, or with -srcnodata {1} if {1} is "
+                  "no class.",
+                  path_, read);
+    }
+    if (!is_narrowed()) return {};
+    const double held = GDAL(GDALAdjustValueToDataType)(into_.working_type, read, nullptr, nullptr);
+    if (std::abs(held - read) < 1) return {};
+    return fail(Problem::bad_input,
+                "{} holds the value {}, which does not fit the type {} that its warp works in; "
+                "warp it again without -wt.",
+                path_, read, GDAL(GDALGetDataTypeName)(into_.working_type));
+  }
+
   [[nodiscard]] double as_shown(double read) const {
     if (std::isnan(read)) return GDAL(GDALDataTypeIsFloating)(into_.type) != 0 ? read : 0;
     const double stored = GDAL(GDALAdjustValueToDataType)(into_.type, read, nullptr, nullptr);

@@ -260,6 +260,12 @@ std::optional<Warp> read_warp(GDALRasterBandH band) {
   Conversion conversion = conversion_into(band);
   conversion.hidden = number_at(mapping, "SrcNoDataReal");
   conversion.uses_mask = true;
+  conversion.working_type =
+      GDAL(GDALGetDataTypeByName)(GDAL(CPLGetXMLValue)(options, "WorkingDataType", ""));
+  const GDALDataType type = conversion.working_type;
+  conversion.avoids_nodata = has(mapping, "DstNoDataReal") && type != GDT_Byte &&
+                             type != GDT_Int16 && type != GDT_UInt16 &&
+                             GDAL(GDALDataTypeIsInteger)(type) != 0;
   return Warp{
       .source = {.path = source_path(child_of(options, "SourceDataset"), folder_of(dataset)),
                  .band = band_at(mapping, "src"),

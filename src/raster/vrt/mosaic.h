@@ -20,6 +20,8 @@ inline constexpr int deepest_nesting = 4;
 struct Conversion {
   GDALDataType type = GDT_Unknown;  // Of that band. Unknown if the VRT computes other values.
   bool is_signed = false;
+  GDALDataType working_type = GDT_Unknown;  // If a warp holds the values in another type meanwhile.
+  bool avoids_nodata = false;    // Warps of some types move a value off `nodata`, to the next one.
   std::optional<double> nodata;  // Of that band.
   std::optional<double> hidden;  // The value that the VRT takes for the member's no-data.
   bool uses_mask = false;

@@ -1,5 +1,6 @@
 // Preloaded into the program. Before each opening or read of a file below $FAILING_FOLDER, it asks
-// the test at the socket $FAILING_SOCKET what should happen: see places.py.
+// the test at the socket $FAILING_SOCKET what should happen: see places.py. With
+// $FAILING_FROM_BYTE, it asks only about the reads that start there or later.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/socket.h>
@@ -16,7 +17,9 @@
 namespace {
 
 // 'e' for an error, 's' for a short read, and anything else for neither.
-char verdict_on(int descriptor) {
+char verdict_on(int descriptor, off_t offset) {
+  static const char* const first = std::getenv("FAILING_FROM_BYTE");
+  if (first != nullptr && offset < std::atoll(first)) return 0;
   static const char* const folder = std::getenv("FAILING_FOLDER");
   char link[32];
   char path[PATH_MAX] = {};
@@ -33,8 +36,8 @@ char verdict_on(int descriptor) {
   return verdict;
 }
 
-bool fails(int descriptor, size_t& count) {
-  const char verdict = verdict_on(descriptor);
+bool fails(int descriptor, size_t& count, off_t offset = 0) {
+  const char verdict = verdict_on(descriptor, offset);
   if (verdict == 's') count = (count + 1) / 2;
   if (verdict == 'e') errno = EIO;
   return verdict == 'e';
@@ -49,7 +52,7 @@ int open(const char* path, int flags, ...) {
   __builtin_va_start(more, flags);
   const int descriptor = NEXT(open)(path, flags, __builtin_va_arg(more, int));
   __builtin_va_end(more);
-  if (descriptor < 0 || verdict_on(descriptor) != 'e') return descriptor;
+  if (descriptor < 0 || verdict_on(descriptor, 0) != 'e') return descriptor;
   close(descriptor);
   errno = EIO;
   return -1;
@@ -60,7 +63,7 @@ ssize_t read(int descriptor, void* bytes, size_t count) {
 }
 
 ssize_t pread(int descriptor, void* bytes, size_t count, off_t offset) {
-  return fails(descriptor, count) ? -1 : NEXT(pread)(descriptor, bytes, count, offset);
+  return fails(descriptor, count, offset) ? -1 : NEXT(pread)(descriptor, bytes, count, offset);
 }
 
 ssize_t pread64(int descriptor, void* bytes, size_t count, off_t offset) {

@@ -1,0 +1,14 @@
+// Which of the user's settings for GDAL count.
+//
+// GDAL has hundreds, and many change what a file seems to hold: its no-data value, its place, or
+// the cells of a damaged block. People set them once for another program, and forget them. A census
+// must not depend on that, so GDAL sees only those that say how to reach a file or how much it may
+// hold in memory. That goes for the environment, and for GDAL's configuration files.
+#pragma once
+
+namespace patchcensus {
+
+// Called once, by load_gdal(), before any driver is registered.
+void choose_gdal_settings();
+
+}  // namespace patchcensus
