@@ -72,6 +72,7 @@ void add_those_that_count(char** entries, Settings& settings) {
 
 // GDAL takes this order only from a file.
 void hide_the_environment() {
+  unsetenv("CPL_DEBUG");  // GDAL would report that it ignores this, look it up for that, and crash.
   constexpr const char* path = "/vsimem/settings";
   constexpr std::string_view text = "[directives]\nignore-env-vars=yes\n";
   File file(GDAL(VSIFOpenL)(path, "wb"));
@@ -105,8 +106,7 @@ void choose_gdal_settings() {
   GDAL(CPLSetConfigOption)(look_up_authorities, "NO");
   // Threads of GDAL's own would read cells that no ReadWatch sees.
   GDAL(CPLSetConfigOption)("GDAL_NUM_THREADS", "1");
-  // The messages that an HttpWatch reads. GDAL would also crash if this were only in the hidden
-  // environment, since it reports each variable that it ignores.
+  // The messages that an HttpWatch reads.
   GDAL(CPLSetConfigOption)("CPL_DEBUG",
                            "CURL_INFO_HEADER_OUT CURL_INFO_HEADER_IN CURL_INFO_DATA_IN");
   hide_the_environment();
