@@ -190,7 +190,8 @@ void ErrorTrap::record(CPLErr level, CPLErrorNum /*number*/, const char* message
 void ErrorTrap::note(CPLErr level, const char* message) {
   std::string text = without_remote_prefix(text_of(message));
   const auto is_said = [&](const char* words) { return text.find(words) != text.npos; };
-  const bool is_loss = level == CE_Warning && std::ranges::any_of(warnings_of_loss, is_said);
+  const bool is_loss = level == CE_Debug ? text.starts_with("STACIT: Skipping Feature")
+                                         : std::ranges::any_of(warnings_of_loss, is_said);
   if (sprung() || (level < CE_Failure && !is_loss)) return;
   if (text.starts_with("<?xml")) text = "the server answered " + s3_error_code(text);
   std::ranges::replace(text, '\n', ' ');

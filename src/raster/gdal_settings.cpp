@@ -106,9 +106,9 @@ void choose_gdal_settings() {
   GDAL(CPLSetConfigOption)(look_up_authorities, "NO");
   // Threads of GDAL's own would read cells that no ReadWatch sees.
   GDAL(CPLSetConfigOption)("GDAL_NUM_THREADS", "1");
-  // The messages that an HttpWatch reads.
+  // The messages that an HttpWatch reads, and the only word of a STAC item that is left out.
   GDAL(CPLSetConfigOption)("CPL_DEBUG",
-                           "CURL_INFO_HEADER_OUT CURL_INFO_HEADER_IN CURL_INFO_DATA_IN");
+                           "CURL_INFO_HEADER_OUT CURL_INFO_HEADER_IN CURL_INFO_DATA_IN STACIT");
   hide_the_environment();
 }
 

@@ -7,6 +7,7 @@
 #include "raster/files/locations.h"
 #include "raster/files/snapshot.h"
 #include "raster/source_limits.h"
+#include "raster/vrt/other_mosaics.h"
 
 namespace patchcensus {
 namespace {
@@ -84,7 +85,7 @@ Result<Dataset> open_dataset(const std::string& name) {
   }
   register_all_drivers();
   const ErrorTrap trap;
-  Dataset dataset = open_with(name, nullptr);
+  TRY_ASSIGN(Dataset dataset, open_with_any_driver(gdal_path_of(name)));
   if (!dataset) return unopenable(name, trap.reason());
   if (trap.sprung()) return unreadable(name, trap);
   return dataset;

@@ -2,7 +2,9 @@
 
 #include "analyses/import/url_source.h"
 #include "base/bytes.h"
+#include "base/text.h"
 #include "raster/files/locations.h"
+#include "raster/files/side_files.h"
 
 namespace patchcensus {
 namespace {
@@ -119,9 +121,13 @@ Result<std::shared_ptr<const CellSource>> open_uploaded_geotiff(const Json& sour
     TRY(check_is_whole(listed, folder, name, size_bytes));
   const auto keys = std::make_shared<const PiecesByPlace>(std::move(listed));
   options.open_upload = [store, keys, folder, sizes](const std::string& name) -> OpenedFile {
-    const auto size = sizes.find(name);
+    auto size = sizes.find(name);
+    if (size == sizes.end() && may_differ_in_case(name)) {
+      size = std::ranges::find(sizes, in_lower_case(name),
+                               [](const auto& file) { return in_lower_case(file.first); });
+    }
     if (size == sizes.end()) return fail(Problem::not_found, "it was not uploaded");
-    return std::make_unique<UploadedFile>(store, keys, folder + name, size->second);
+    return std::make_unique<UploadedFile>(store, keys, folder + size->first, size->second);
   };
   const std::string name = source.at("files").at(0).at("name");
   return open_raster(fmt::format("{}{}", upload_scheme, name), options);

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "raster/files/source_file.h"
+#include "raster/files/world_files.h"
 
 namespace patchcensus {
 namespace {
@@ -34,6 +35,11 @@ Result<std::shared_ptr<const SharedFile>> SharedFile::open(const std::string& ur
     if (name.empty()) continue;
     if (name == "..") return fail(Problem::bad_input, "it leads out of the allowed folder");
     descriptor = openat(file->descriptor_, name.c_str(), open_flags | O_NOFOLLOW);
+    if (descriptor < 0 && errno == ENOENT && url.ends_with(name.native())) {
+      const std::string stored = WorldFiles().as_stored(std::filesystem::path(file->path()) / name);
+      descriptor = openat(file->descriptor_, std::filesystem::path(stored).filename().c_str(),
+                          open_flags | O_NOFOLLOW);
+    }
     if (descriptor < 0) return local_error(errno);
     file = std::make_shared<const SharedFile>(descriptor);
     TRY_ASSIGN(const mode_t mode, mode_of(descriptor));

@@ -142,8 +142,8 @@ bool is_mask(std::string_view name) {
   return ending_of(name)->kind == Kind::mask;
 }
 
-bool is_world_file(std::string_view name) {
-  return is_side_file(name) && ending_of(name)->kind == Kind::world;
+bool may_differ_in_case(std::string_view name) {
+  return is_side_file(name) && side_file_matters(name);
 }
 
 Result<> check_side_file(std::string_view name, SourceFile& file, bool untrusted) {

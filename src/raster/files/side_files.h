@@ -19,7 +19,9 @@ namespace patchcensus {
 [[nodiscard]] bool side_file_matters(std::string_view name);
 
 [[nodiscard]] bool is_mask(std::string_view name);
-[[nodiscard]] bool is_world_file(std::string_view name);
+
+// Whether it is a side file that matters. Such a one is also found under a name in another case.
+[[nodiscard]] bool may_differ_in_case(std::string_view name);
 
 // GDAL passes over a side file that it cannot understand, so this refuses a damaged one. Of a
 // stranger's, it refuses what could lead GDAL to yet another file. Whatever was checked is left in

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/text.h"
 #include "raster/files/side_files.h"
 
 namespace patchcensus {
@@ -10,15 +11,13 @@ namespace {
 namespace fs = std::filesystem;
 
 std::string lower_case_name(const fs::path& path) {
-  std::string name = path.filename();
-  for (char& c : name) c = static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
-  return name;
+  return in_lower_case(path.filename().native());
 }
 
 }  // namespace
 
 std::string WorldFiles::as_stored(const std::string& path) {
-  if (std::error_code ignored; !is_world_file(path) || fs::exists(path, ignored)) return path;
+  if (std::error_code ignored; !may_differ_in_case(path) || fs::exists(path, ignored)) return path;
   const fs::path folder = fs::path(path).parent_path();
   const std::lock_guard lock(mutex_);
   const auto [listed, is_new] = by_folder_.try_emplace(folder);
@@ -26,12 +25,18 @@ std::string WorldFiles::as_stored(const std::string& path) {
   if (std::error_code error; is_new) {
     for (fs::directory_iterator at(folder.empty() ? "." : folder, error), end; !error && at != end;
          at.increment(error)) {
-      if (is_world_file(at->path().native()))
+      if (may_differ_in_case(at->path().native()))
         files[lower_case_name(at->path())] = folder / at->path().filename();
     }
   }
   const auto found = files.find(lower_case_name(path));
-  return found == files.end() ? path : found->second;
+  if (found == files.end()) return path;
+  // Land.tif and land.tif may be two maps, and only one of them may have a mask.
+  const fs::path owner = owner_of(found->second);
+  std::error_code ignored;
+  const bool is_anothers =
+      fs::is_regular_file(owner, ignored) && !fs::equivalent(owner, owner_of(path), ignored);
+  return is_anothers ? path : found->second;
 }
 
 }  // namespace patchcensus

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/some_of.h"
+#include "base/text.h"
 #include "raster/files/locations.h"
 #include "raster/files/shared_file.h"
 #include "raster/files/side_files.h"
@@ -129,6 +130,25 @@ Result<Files> list_files(const std::string& folder, const RasterOptions& options
   return list_on_disk((*opened)->path(), folder, false);
 }
 
+// GDAL asks for Land.tif.msk. A disk then gives land.tif.msk, and a bucket's "not found" is an
+// error. Requires: `files` are sorted, as they are afterwards.
+void spell_side_files_like_their_tiles(Files& files,
+                                       const std::set<std::string, std::less<>>& owners) {
+  std::map<std::string, std::string_view> spellings;
+  for (const std::string& owner : owners) spellings[in_lower_case(owner)] = owner;
+  std::set<std::string> names;
+  for (const FileVersion& file : files) names.insert(file.name);
+  for (auto& [name, version] : files) {
+    if (!may_differ_in_case(name) || owners.contains(owner_of(name))) continue;
+    const auto owner = spellings.find(in_lower_case(owner_of(name)));
+    if (owner == spellings.end()) continue;
+    const std::string spelt =
+        std::string(owner->second) + in_lower_case(name).substr(owner->second.size());
+    if (names.insert(spelt).second) name = spelt;
+  }
+  std::ranges::sort(files);
+}
+
 Listing sort_out(Files files) {
   std::erase_if(files, [](const FileVersion& file) {
     return is_hidden(file.name) || file.name.empty() || file.name.ends_with('/');
@@ -138,6 +158,7 @@ Listing sort_out(Files files) {
   for (const auto& [name, version] : files) {
     if (is_tile(name)) owners.insert({name, name.substr(0, name.rfind('.'))});
   }
+  spell_side_files_like_their_tiles(files, owners);
   Listing listing;
   for (FileVersion& file : files) {
     const bool has_owner = is_side_file(file.name) && owners.contains(owner_of(file.name));

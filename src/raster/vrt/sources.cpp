@@ -7,6 +7,7 @@
 #include "raster/files/snapshot.h"
 #include "raster/open_dataset.h"
 #include "raster/vrt/member_values.h"
+#include "raster/vrt/other_mosaics.h"
 #include "raster/whole_file.h"
 
 namespace patchcensus {
@@ -33,6 +34,7 @@ struct Doubts {
 };
 
 Result<> check_source(GDALDatasetH source, const std::string& path, Doubts& doubts) {
+  TRY(check_is_no_other_mosaic(source, path));
   TRY(check_file_is_whole(source));
   TRY_ASSIGN(const GdalsPlacement placement, judge_gdals_placement(source));
   if (placement == GdalsPlacement::wrong) {

@@ -1,0 +1,13 @@
+# U6: only the first 1,000 items of a STAC collection were counted
+
+Found by a tester of the wheel.
+
+**How it showed.** 1,100 tiles gave 9,000 ha in place of 9,900, with no warning.
+
+**Cause.** GDAL's driver stops there, and only warns. It also skips an item without a projection, which it tells only to those who debug it.
+
+**Fix.** We ask for all items. An item that is skipped is an error.
+
+**Tests.** `test_u6_*` in `tests/regressions/test_other_mosaics.py`.
+
+**Cost.** None.

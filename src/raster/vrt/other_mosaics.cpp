@@ -1,0 +1,142 @@
+#include "raster/vrt/other_mosaics.h"
+
+#include <gdal_utils.h>
+#include <ogr_srs_api.h>
+#include <map>
+#include <mutex>
+
+#include "raster/band_choice.h"
+#include "raster/files/locations.h"
+#include "raster/vrt/tile_index.h"
+#include "raster/vrt/vrt_xml.h"
+
+namespace patchcensus {
+namespace {
+
+using Names = std::vector<std::string>;
+
+constexpr std::string_view vrt_prefix = "/vsimem/mosaic-";
+
+std::mutex vrts_mutex;
+std::map<std::string, std::string> vrts;  // By the mosaic's path. Each thread opens it again.
+
+Dataset open_path(const std::string& path, const char* const* drivers = nullptr,
+                  const char* const* options = nullptr) {
+  return Dataset(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR, drivers,
+                                  options, nullptr));
+}
+
+std::string known_vrt_of(const std::string& path) {
+  const std::lock_guard lock(vrts_mutex);
+  const auto found = vrts.find(path);
+  return found == vrts.end() ? "" : found->second;
+}
+
+// A driver that is the only one allowed takes any JSON or URL for its own.
+bool holds_stac_items(const std::string& path) {
+  const char* const drivers[] = {"STACIT", "GTiff", nullptr};
+  const KeptErrorState state;
+  const ErrorTrap ignored;
+  GDALDriverH driver = GDAL(GDALIdentifyDriverEx)(path.c_str(), GDAL_OF_RASTER, drivers, nullptr);
+  return driver != nullptr && text_of(GDAL(GDALGetDriverShortName)(driver)) == "STACIT";
+}
+
+// STAC's driver makes a VRT too, but gives every tile the no-data value of the first.
+Names tiles_of_items(GDALDatasetH mosaic) {
+  char** text = GDAL(GDALGetMetadata)(mosaic, "xml:VRT");
+  const Xml vrt(text == nullptr ? nullptr : GDAL(CPLParseXMLString)(*text));
+  Names tiles;
+  for (const CPLXMLNode* source : children_of(child_of(vrt.get(), "VRTRasterBand"))) {
+    if (const CPLXMLNode* name = child_of(source, "SourceFilename")) {
+      tiles.push_back(gdal_path_of(source_path(name, folder_of(mosaic))));
+    }
+  }
+  return tiles;
+}
+
+std::vector<char*> as_list(Names& words) {
+  std::vector<char*> list;
+  for (std::string& word : words) list.push_back(word.data());
+  list.push_back(nullptr);
+  return list;
+}
+
+// For gdalbuildvrt. Without -strict it would leave out the tiles that it cannot use.
+Names options_for_the_grid_of(GDALDatasetH mosaic) {
+  std::array<double, 6> t{};
+  GDAL(GDALGetGeoTransform)(mosaic, t.data());
+  const double east = t[0] + t[1] * GDAL(GDALGetRasterXSize)(mosaic);
+  const double south = t[3] + t[5] * GDAL(GDALGetRasterYSize)(mosaic);
+  const auto text = [](double number) { return fmt::format("{}", number); };
+  Names options{"-strict",  "-te", text(t[0]), text(south), text(east),
+                text(t[3]), "-tr", text(t[1]), text(-t[5])};
+  if (const auto nodata = nodata_of(GDAL(GDALGetRasterBand)(mosaic, 1))) {
+    options.insert(options.end(), {"-vrtnodata", text(*nodata)});
+  }
+  return options;
+}
+
+bool have_same_crs(GDALDatasetH one, GDALDatasetH other) {
+  OGRSpatialReferenceH first = GDAL(GDALGetSpatialRef)(one);
+  OGRSpatialReferenceH second = GDAL(GDALGetSpatialRef)(other);
+  const char* const how[] = {"IGNORE_DATA_AXIS_TO_SRS_AXIS_MAPPING=YES", nullptr};
+  return first && second ? GDAL(OSRIsSameEx)(first, second, how) != 0 : first == nullptr;
+}
+
+// The same tiles on the same grid. Those that GDAL's driver would warp or convert are refused.
+Result<Dataset> vrt_like(GDALDatasetH mosaic, const std::string& path) {
+  const ErrorTrap trap;
+  Names tiles = driver_of(mosaic) == "GTI" ? tiles_of_index(path) : tiles_of_items(mosaic);
+  Names words = options_for_the_grid_of(mosaic);
+  GDALBuildVRTOptions* options = GDAL(GDALBuildVRTOptionsNew)(as_list(words).data(), nullptr);
+  Dataset vrt(tiles.empty() ? nullptr
+                            : GDAL(GDALBuildVRT)("", static_cast<int>(tiles.size()), nullptr,
+                                                 as_list(tiles).data(), options, nullptr));
+  GDAL(GDALBuildVRTOptionsFree)(options);
+  if (vrt && !trap.sprung() && have_same_crs(mosaic, vrt.get())) return vrt;
+  return fail(Problem::bad_input,
+              "The tiles of {} cannot be joined as they are ({}); restore any that is missing, or "
+              "make one map of them with gdalwarp -dstnodata VALUE.",
+              without_remote_prefix(path), trap.sprung() ? trap.reason() : "they have another CRS");
+}
+
+Result<Dataset> as_vrt(Dataset mosaic, const std::string& path) {
+  // One with several subdatasets has no cells of its own.
+  if (!mosaic || GDAL(GDALGetRasterCount)(mosaic.get()) == 0) return mosaic;
+  TRY_ASSIGN(const Dataset vrt, vrt_like(mosaic.get(), path));
+  const std::string text = *GDAL(GDALGetMetadata)(vrt.get(), "xml:VRT");
+  {
+    const std::lock_guard lock(vrts_mutex);
+    const auto [entry, is_new] =
+        vrts.try_emplace(path, fmt::format("{}{}.vrt", vrt_prefix, vrts.size()));
+    if (is_new) {
+      const File file(GDAL(VSIFOpenL)(entry->second.c_str(), "wb"));
+      GDAL(VSIFWriteL)(text.data(), 1, text.size(), file.get());
+    }
+  }
+  return open_path(known_vrt_of(path));
+}
+
+}  // namespace
+
+Result<Dataset> open_with_any_driver(const std::string& path) {
+  if (const std::string vrt = known_vrt_of(path); !vrt.empty()) return open_path(vrt);
+  if (holds_stac_items(path)) {
+    const char* const drivers[] = {"STACIT", nullptr};
+    const char* const all_items[] = {"MAX_ITEMS=2000000000", nullptr};  // Or it stops after 1,000.
+    return as_vrt(open_path(path, drivers, all_items), path);
+  }
+  Dataset dataset = open_path(path);
+  if (!dataset || driver_of(dataset.get()) != "GTI") return dataset;
+  return as_vrt(std::move(dataset), path);
+}
+
+Result<> check_is_no_other_mosaic(GDALDatasetH member, const std::string& path) {
+  if (!text_of(GDAL(GDALGetDescription)(member)).starts_with(vrt_prefix)) return {};
+  return fail(Problem::bad_input,
+              "{} lists tiles in a way that cannot be checked beneath a VRT; name it in place of "
+              "the VRT, or join its tiles with gdalbuildvrt.",
+              without_remote_prefix(path));
+}
+
+}  // namespace patchcensus

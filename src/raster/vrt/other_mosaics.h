@@ -1,0 +1,20 @@
+// GDAL's other mosaics: a tile index (GTI), and a collection of STAC items.
+//
+// Their drivers fill gaps with zeros, hide one tile's class as another's no-data, and fetch tiles
+// past our file system. So each becomes a VRT in memory, for which all our checks hold.
+#pragma once
+
+#include <string>
+
+#include "raster/gdal.h"
+
+namespace patchcensus {
+
+// Opens `path` with any driver. A mosaic of those kinds is returned as a VRT. Null if GDAL cannot
+// open it, and the caller's ErrorTrap then has the reason.
+[[nodiscard]] Result<Dataset> open_with_any_driver(const std::string& path);
+
+// Beneath a VRT, GDAL would read such a mosaic with its own driver. So there it is refused.
+[[nodiscard]] Result<> check_is_no_other_mosaic(GDALDatasetH member, const std::string& path);
+
+}  // namespace patchcensus

@@ -1,0 +1,12 @@
+// GDAL's tile index (GTI) is a layer with a row for each tile, or an XML file that names one.
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace patchcensus {
+
+// Paths for GDAL, from the lowest tile to the uppermost. Empty if the index cannot be read.
+[[nodiscard]] std::vector<std::string> tiles_of_index(const std::string& path);
+
+}  // namespace patchcensus
