@@ -13,4 +13,4 @@ A driver begins a hung root again after 30 s, since there may be no other node. 
 
 **Cost.** None measured.
 
-**Left.** A node with a hung step still gives up all its jobs, and not only that one.
+A node with a hung step still gave up all its jobs, and not only that one, until [B1](bug-b1-unreadable-map.md) was mended.

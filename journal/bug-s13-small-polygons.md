@@ -14,6 +14,7 @@ Copies for further turns may take as much as the polygons themselves and 128 MiB
 
 **Cost.** With the default settings, a job may have about 3 million small polygons.
 The reservation is an estimate: 3.9 million triangles in another CRS, just within it, took the node to 2.4 GiB in all. 11 million were refused at 1.7 GiB.
+That was a hole, which is mended as [W21](bug-w21-polygons-in-another-crs.md).
 The regions of an earlier job are reserved only after they are read; they passed the limit when that job began.
 
 **Second reader.** Tried only legal use: a million small polygons, and polygons on the edge of a world map, were accepted and done as in 0.2.0.

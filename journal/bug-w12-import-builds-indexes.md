@@ -1,11 +1,13 @@
-# W12: with a shared cache, an import waits for its indexes (open)
+# W12: with a shared cache, an import waited for its indexes
 
 Suspected by an outside reviewer of 0.2.0.
 
-**How it shows.** Under `cluster up`, an import takes longer than it does without a cache. Promise 21 says that it does not wait for indexes.
+**How it showed.** Under `cluster up`, an import took longer than it did without a cache. Promise 21 says that it does not wait for indexes.
 
-**Cause.** `store_pack` builds each fold while it has the cells. A cache that is full or lost still holds nothing up.
+**Cause.** With a shared cache, `store_pack` built each fold while it had the cells.
 
-**Not mended.** `Import::destination` could leave `cache` empty, and the loaders would build the folds. But a local cluster's maps would then be cold just after their import, and there was no time to check what relies on that.
+**Fix.** No import on a cluster builds an index. Idle workers build them afterwards, as they do with caches of their own.
 
-**Test.** `test_w12_` in `tests/regressions/test_hangs.py`, which is expected to fail.
+**Test.** `test_w12_` in `tests/regressions/test_hangs.py`. A test in `tests/cluster/test_caches.py` had asserted the bug, and now waits for the indexes.
+
+**Cost.** A job that follows its import at once on a local cluster may have to label the cells. Each pack is read once more.

@@ -18,6 +18,8 @@ The script `AWorkerWhoseStepHangsSaysSoAndTakesNoMoreTasks` asserted the bug, an
 minute, for ever. It now goes by what the lost threads hold. J3: a thread whose read had returned stayed lost until its task ended. It now counts again, and takes its turn back.
 `test_j2_` in `tests/regressions/test_renewals.py` and `HangWatchTest` show them.
 
+A renewal also left zombies ([W20](bug-w20-zombies.md)).
+
 **Cost.** A worker whose every read hangs goes on taking tasks, though it asks for a backup of each at once. A renewal hands back all that the node holds.
 
 **Left.** The collector's thread is not replaced. Those of the API now are ([W13](bug-w13-hung-downloads.md)).

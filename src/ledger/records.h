@@ -197,6 +197,7 @@ struct Activity {
   std::string waiting_for;
   uint64_t age_ms = 0;            // Of this attempt.
   uint64_t source_outage_ms = 0;  // For how long this node itself cannot reach an import's source.
+  uint64_t stuck_ms = 0;          // The same for whatever else the job needs next.
 };
 
 // What has gone wrong for a pending job. See control/scheduling/setbacks.h.

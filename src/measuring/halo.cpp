@@ -267,7 +267,7 @@ void NeighbourSearch::improve_within(const LabelledRuns& runs, const Rect& tile)
     if (squared <= of_a.squared) of_a = std::min(of_a, {squared, b.patch});
     if (squared <= of_b.squared) of_b = std::min(of_b, {squared, a.patch});
   };
-  if (!goes_round) sweep_close_runs(runs, ruler, close, compare, [](const auto&) { return true; });
+  if (!goes_round) sweep_close_runs(runs, ruler, close, compare);
   const auto is_unsettled = [&](const LabelledRun& run) {
     return nearest_[run.entry].squared > close;
   };

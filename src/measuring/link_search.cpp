@@ -1,130 +1,129 @@
 #include "measuring/link_search.h"
 
-#include "measuring/run_sweep.h"
+#include "base/pulse.h"
 
 namespace patchcensus {
 namespace {
 
-constexpr size_t least_links_to_hand_on = 1024;
-
-// A link needs no patch's name, so the copies that are swept use that field for these flags.
-// Above them is how many columns to the west a copy has moved.
-constexpr Place leaves = 1;
-constexpr Place is_second_copy = 2;
-constexpr int flag_bits = 2;
-
-// Takes the runs that leave out of the band. Returns them, with those near them that stay.
-LabelledRuns take_runs_to_sweep(LabelledRuns& band, const MeasureContext& job, auto is_leaving) {
+// Takes the runs that leave out of the band, and appends them to `leaving`. Returns them together
+// with those near them that stay.
+LabelledRuns take_runs(LabelledRuns& band, const MeasureContext& job, auto is_leaving,
+                       LabelledRuns& leaving) {
   std::optional<Rect> box;
-  LabelledRuns swept = band;
-  size_t kept = 0;
-  for (LabelledRun& run : swept) {
-    if (is_leaving(run)) {
-      box = box_around(box.value_or(rect_of(run)), rect_of(run));
-      run.patch = leaves;
-    } else {
-      band[kept++] = run;
-      run.patch = 0;
-    }
-  }
-  band.resize(kept);
+  LabelledRuns near = band;
+  std::erase_if(band, [&](const LabelledRun& run) {
+    if (!is_leaving(run)) return false;
+    box = box_around(box.value_or(rect_of(run)), rect_of(run));
+    leaving.push_back(run);
+    return true;
+  });
   band.shrink_to_fit();
-  const Rect near = box ? job.ruler.reach(*box, job.squared_radius) : Rect();
-  std::erase_if(swept, [&](const CellRun& run) { return intersect(rect_of(run), near).empty(); });
-  return swept;
+  const Rect reach = box ? job.ruler.reach(*box, job.squared_radius) : Rect();
+  std::erase_if(near, [&](const CellRun& run) { return intersect(rect_of(run), reach).empty(); });
+  return near;
 }
 
-CellRun moved_by(const CellRun& run, int64_t cols) {
-  return {run.row, static_cast<int32_t>(run.col + cols), static_cast<int32_t>(run.end_col + cols)};
+// Both patches may have found a link.
+void keep_shortest(std::vector<PatchLink>& links) {
+  std::ranges::sort(links);
+  const auto ends = [](const PatchLink& link) { return std::pair{link.low, link.high}; };
+  links.erase(std::ranges::unique(links, {}, ends).begin(), links.end());
 }
 
-// The sweep finds a pair across the antimeridian once the eastern run has moved a turn to the west.
-// On a map of over 360 degrees, each run first moves by whole turns into the westernmost one.
-LabelledRuns with_moved_copies(const LabelledRuns& runs, const MeasureContext& job) {
-  const Ruler& ruler = job.ruler;
-  const int64_t west_end = job.frame.bounds.col;
-  LabelledRuns all;
-  for (const LabelledRun& run : runs) {
-    const auto add = [&](int64_t cols, Place flag) {
-      all.push_back({moved_by(run, -cols), run.entry,
-                     run.patch | flag | static_cast<Place>(cols) << flag_bits});
-    };
-    const int64_t turns = ruler.turns_near(run.col - west_end, 0).first;
-    add(ruler.cols_of_turns(turns), 0);
-    const int64_t further = ruler.cols_of_turns(turns + 1);
-    if (ruler.reach(rect_of(run), job.squared_radius).end_col() - further > west_end) {
-      add(further, is_second_copy);
-    }
+class LinkSearch {
+ public:
+  LinkSearch(Halo& halo, const std::vector<bool>& has_all_links, const MeasureSet& measures,
+             const FinalLinks& take)
+      : has_all_links_(has_all_links),
+        job_(measures.context()),
+        take_(take),
+        waiting_(halo.links),
+        earlier_(std::exchange(halo.links, {})),
+        links_(has_all_links.size(), measures.needs().links, job_),
+        has_had_turn_(has_all_links.size()) {
+    std::ranges::sort(earlier_, {}, [&](const PatchLink& link) { return first_end(link); });
   }
-  return all;
-}
 
-LabelledRun in_place(const LabelledRun& copy) {
-  return {moved_by(copy, static_cast<int64_t>(copy.patch >> flag_bits)), copy.entry};
-}
+  // `near` are of the same band as `leaving`, and include those.
+  Result<> search(LabelledRuns leaving, LabelledRuns near) {
+    put_in_tree_order(near);
+    const RunTree tree(near, job_.ruler);
+    std::ranges::stable_sort(leaving, {}, [&](const LabelledRun& run) { return turn(run.entry); });
+    for (auto first = leaving.begin(); first != leaving.end();) {
+      const uint32_t entry = first->entry;
+      const auto end = std::find_if(first, leaving.end(),
+                                    [&](const LabelledRun& run) { return run.entry != entry; });
+      TRY(take_turn(entry, {first, end}, tree));
+      first = end;
+    }
+    return {};
+  }
+
+  // A patch may have links from earlier merges, and no run that leaves in this one.
+  Result<> finish() {
+    const RunTree no_runs({}, job_.ruler);
+    for (const PatchLink& link : earlier_) {
+      if (!has_had_turn_[first_end(link)]) TRY(take_turn(first_end(link), {}, no_runs));
+    }
+    keep_shortest(waiting_);
+    return {};
+  }
+
+ private:
+  // The patches that have all their links go first, so that nobody holds a link for them.
+  [[nodiscard]] std::pair<bool, uint32_t> turn(uint32_t entry) const {
+    return {!has_all_links_[entry], entry};
+  }
+  [[nodiscard]] uint32_t first_end(const PatchLink& link) const {
+    return std::min(turn(link.low), turn(link.high)).second;
+  }
+
+  Result<> take_turn(uint32_t entry, std::span<const LabelledRun> runs, const RunTree& tree) {
+    links_.begin(entry);
+    const auto owner = [&](const PatchLink& link) { return first_end(link); };
+    for (const PatchLink& link : std::ranges::equal_range(earlier_, entry, {}, owner)) {
+      links_.add(link);
+    }
+    for (const LabelledRun& own : runs) {
+      tree.for_each_near(own, job_.squared_radius, [&](const LabelledRun& other) {
+        const bool is_done = has_had_turn_[other.entry] && has_all_links_[other.entry];
+        if (other.entry != entry && !is_done) links_.add(own, other);
+      });
+    }
+    has_had_turn_[entry] = true;
+    show_life();
+    if (has_all_links_[entry]) return take_(links_.all());
+    std::ranges::copy(links_.all(), std::back_inserter(waiting_));
+    return {};
+  }
+
+  const std::vector<bool>& has_all_links_;
+  const MeasureContext& job_;
+  const FinalLinks& take_;
+  std::vector<PatchLink>& waiting_;
+  std::vector<PatchLink> earlier_;  // By the end whose turn comes first.
+  LinksOfPatch links_;
+  std::vector<bool> has_had_turn_;
+};
 
 }  // namespace
 
 Result<> search_links(MeasuredPart& part, const std::vector<bool>& has_all_links, const Rect& rect,
-                      bool is_last, const MeasureSet& measures, const FinalLinks& take) {
+                      const MeasureSet& measures, const FinalLinks& take) {
   const MeasureContext& job = measures.context();
-  Halo& halo = part.halo;
-
-  // A small patch leaves all at once, since a part that left early would leave its links waiting.
-  const Rect small =
-      job.ruler.reach({rect.col, rect.row + rect.rows / 2, 1, 1}, job.squared_radius);
   const auto is_leaving = [&](const LabelledRun& run) {
-    if (has_all_links[run.entry]) return true;
-    const Rect& box = part.entries[run.entry].facts.box;
-    return (box.cols > small.cols || box.rows > small.rows) &&
-           is_out_of_reach(rect_of(run), job.squared_radius, rect, job);
+    return has_all_links[run.entry] ||
+           is_out_of_reach(job.ruler.reach(rect_of(run), job.squared_radius), job.squared_radius,
+                           rect, job);
   };
-  std::vector<LabelledRuns> sweeps;
-  std::vector<uint32_t> runs_left(part.entries.size());
-  for (auto& [code, band] : halo.bands) {
-    LabelledRuns& swept = sweeps.emplace_back(take_runs_to_sweep(band, job, is_leaving));
-    if (is_last && job.has_short_way_round()) swept = with_moved_copies(swept, job);
-    for (const LabelledRun& run : swept) ++runs_left[run.entry];
+  LinkSearch search(part.halo, has_all_links, measures, take);
+  for (auto& [code, band] : part.halo.bands) {
+    LabelledRuns leaving;
+    LabelledRuns near = take_runs(band, job, is_leaving, leaving);
+    TRY(search.search(std::move(leaving), std::move(near)));
   }
-  std::erase_if(halo.bands, [](const auto& entry) { return entry.second.empty(); });
-
-  LinkSet links(measures.needs().links);
-  for (const PatchLink& link : halo.links) links.add(link);
-  const auto hand_on_final_links = [&] {
-    const auto is_done = [&](uint32_t entry) {
-      return has_all_links[entry] && runs_left[entry] == 0;
-    };
-    std::vector<PatchLink> final = links.take_all();
-    std::erase_if(final, [&](const PatchLink& link) {
-      const bool waits = !is_done(link.low) && !is_done(link.high);
-      if (waits) links.add(link);
-      return waits;
-    });
-    return take(final);
-  };
-
-  const auto compare = [&](const LabelledRun& a, const LabelledRun& b) {
-    if (((a.patch | b.patch) & leaves) == 0 || (a.patch & b.patch & is_second_copy) != 0) return;
-    links.add(in_place(a), in_place(b), job);
-  };
-  size_t too_many = least_links_to_hand_on;
-  Result<> taken;
-  const auto on_compared = [&](const LabelledRun& run) {
-    --runs_left[run.entry];
-    if (links.size() < too_many) return true;
-    taken = hand_on_final_links();
-    too_many = std::max(least_links_to_hand_on, 4 * links.size());
-    return taken.has_value();
-  };
-  for (const LabelledRuns& swept : sweeps) {
-    sweep_close_runs(swept, job.ruler, job.squared_radius, compare, on_compared);
-    TRY(taken);
-  }
-  TRY(hand_on_final_links());
-  halo.links = links.take_all();
-  std::ranges::sort(halo.links, {},
-                    [](const PatchLink& link) { return std::pair{link.low, link.high}; });
-  return {};
+  std::erase_if(part.halo.bands, [](const auto& entry) { return entry.second.empty(); });
+  return search.finish();
 }
 
 }  // namespace patchcensus

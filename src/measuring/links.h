@@ -13,39 +13,37 @@ struct PatchLink {
   LinkEnds ends;       // Zeros, unless the job lists its links.
 
   auto fields() { return std::tie(low, high, squared, ends); }
+  auto operator<=>(const PatchLink&) const = default;
 };
 
-// Keeps the shortest link between each two patches.
-class LinkSet {
+// The shortest link from one patch to each of the others. It serves patch after patch.
+class LinksOfPatch {
  public:
-  explicit LinkSet(bool keeps_ends) : keeps_ends_(keeps_ends) {}
+  // Requires: `job` outlives it.
+  LinksOfPatch(size_t entries, bool keeps_ends, const MeasureContext& job)
+      : job_(job), keeps_ends_(keeps_ends), place_of_entry_(entries, no_patch) {}
 
+  // Forgets the links of the patch before.
+  void begin(uint32_t entry);
+
+  // Requires: one end is this patch.
   void add(const PatchLink& link);
 
-  // Of two runs of different patches, unless they are farther apart than the job's radius.
-  void add(const LabelledRun& a, const LabelledRun& b, const MeasureContext& job);
+  // Of a run of this patch and one of another, unless they are farther apart than the job's radius.
+  void add(const LabelledRun& own, const LabelledRun& other);
 
-  [[nodiscard]] size_t size() const { return count_; }
-
-  // In no particular order. It leaves the set empty.
-  [[nodiscard]] std::vector<PatchLink> take_all();
+  [[nodiscard]] std::span<const PatchLink> all() const { return links_; }
 
  private:
-  struct Slot {
-    uint32_t low = 0;
-    uint32_t high = 0;  // Zero if the slot is free.
-    double squared = std::numeric_limits<double>::infinity();
-  };
+  [[nodiscard]] uint32_t other_end(const PatchLink& link) const {
+    return link.low == entry_ ? link.high : link.low;
+  }
 
-  // The one that has this link, or else the free one that it would get.
-  [[nodiscard]] size_t slot_for(uint32_t low, uint32_t high);
-  void shorten(size_t at, const Slot& link, auto ends_of);
-  void grow();
-
+  const MeasureContext& job_;
   bool keeps_ends_;
-  std::vector<Slot> slots_;     // A hash table with linear probing.
-  std::vector<LinkEnds> ends_;  // For each slot. They lie apart, as most jobs have no use for them.
-  size_t count_ = 0;
+  uint32_t entry_ = 0;
+  std::vector<PatchLink> links_;
+  std::vector<uint32_t> place_of_entry_;  // In `links_`, or no_patch.
 };
 
 }  // namespace patchcensus

@@ -237,7 +237,7 @@ Result<> Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) con
   }
   // An ocean meets each island within the island's own tile, and so never lists its neighbours.
   if (needs_.neighbours) {
-    TRY(search_links(part, has_all_links, summary.rect, is_last, measures_,
+    TRY(search_links(part, has_all_links, summary.rect, measures_,
                      [&](std::span<const PatchLink> links) { return settle_links(part, links); }));
   }
 

@@ -31,11 +31,9 @@ class RunsByColumn {
 };
 
 // Calls visit(a, b) for every such pair within that distance, unless the way between them crosses
-// the antimeridian, and for some that are a little farther apart. It calls on_compared(run) once
-// a run has met all the others, and stops if that returns false.
+// the antimeridian, and for some that are a little farther apart.
 // Requires: the runs are in row-major order.
-void sweep_close_runs(const LabelledRuns& runs, const Ruler& ruler, double squared, auto visit,
-                      auto on_compared) {
+void sweep_close_runs(const LabelledRuns& runs, const Ruler& ruler, double squared, auto visit) {
   const auto first_from = [&](int64_t row) {
     return std::ranges::lower_bound(runs, row, {}, &CellRun::row);
   };
@@ -60,7 +58,6 @@ void sweep_close_runs(const LabelledRuns& runs, const Ruler& ruler, double squar
             int{b.entry != a.entry} & int{static_cast<uint64_t>(b.row - first_row) < row_count};
       }
       for (const uint32_t j : std::span(close).first(count)) visit(a, band.runs[j]);
-      if (a.row < end_row && !on_compared(a)) return;
     }
     top = first_from(end_row);
   }

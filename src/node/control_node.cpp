@@ -66,6 +66,7 @@ void report_crashes(const Config& config, Surroundings& surroundings) {
 }  // namespace
 
 Result<> run_control_node(const Config& config, const std::filesystem::path& local_dir) {
+  collect_earlier_children();
   confine_gdal();
   TRY_ASSIGN(const size_t node, control_node_number(config));
   TRY(check_listening(config));

@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/wait.h>
 #include <unistd.h>
 #include <cstring>
 #include <filesystem>
+#include <future>
 #include <sstream>
+#include <thread>
 #include <vector>
 
 #include "base/hang_watch.h"
@@ -22,6 +25,8 @@ constexpr Duration look_every = 2s;
 
 // A read that is only slow should not cost the node all its other work.
 constexpr Duration lost_for_good_after = 45s;
+
+constexpr Duration time_for_children_to_end = 1s;
 
 struct LossWatch {
   AsioLoop& loop;
@@ -76,6 +81,20 @@ void execute_anew() {
   execv("/proc/self/exe", pointers.data());
   spdlog::error("This node cannot start anew ({}), and ends.", std::strerror(errno));
   _exit(1);
+}
+
+// Each has a thread, since one may hang in the same read that made the node start anew.
+void collect_earlier_children() {
+  const auto give_up = std::chrono::steady_clock::now() + time_for_children_to_end;
+  std::istringstream children(read_file("/proc/thread-self/children").value_or(""));
+  for (pid_t child = 0; children >> child;) {
+    std::packaged_task<void()> collect([child] {
+      while (waitpid(child, nullptr, 0) < 0 && errno == EINTR) continue;
+    });
+    const std::future<void> collected = collect.get_future();
+    std::thread(std::move(collect)).detach();
+    collected.wait_until(give_up);
+  }
 }
 
 }  // namespace patchcensus

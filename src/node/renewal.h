@@ -30,4 +30,8 @@ void watch_lost_threads(AsioLoop& loop, RenewalSettings settings, std::function<
 // With the same arguments and environment. It destroys nothing first.
 [[noreturn]] void execute_anew();
 
+// The kernel kills the children of a node's earlier life, but leaves it to this one to collect
+// them. Gives them a moment to free their ports. Requires: this life has started no child yet.
+void collect_earlier_children();
+
 }  // namespace patchcensus

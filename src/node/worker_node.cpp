@@ -56,8 +56,8 @@ RenewalSettings renewal_settings(const Config& config) {
 }  // namespace
 
 Result<> run_worker_node(const Config& config) {
+  collect_earlier_children();
   confine_gdal();
-  raise_open_file_limit();
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
   raise_open_file_limit();  // Each of its threads may keep connections to the store.
   start_logging(config.name, LogWriter::caller);

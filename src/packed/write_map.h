@@ -14,8 +14,8 @@ struct MapDestination {
   Store& store;
   std::string folder;           // Empty, or ending in a slash.
   bool with_overviews = false;  // For the page, so only in a cluster.
-  // If set, each pack's index is built at once and put here. That is of use only if whoever will
-  // count the map reads this same cache.
+  // If set, each pack's index is built at once and put here, for a map in a folder. A cluster's
+  // import does not wait for indexes: idle workers build them (cluster/shard_loader.h).
   DiskCache* cache = nullptr;
   DiskCache* copies = nullptr;                   // If set, each pack's cells are put here too.
   const std::atomic<bool>* abandoned = nullptr;  // Once it is true, no further pack is begun.

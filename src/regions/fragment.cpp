@@ -27,26 +27,23 @@ std::vector<Fragment> take_fragments(std::vector<Region>& regions, const Plane& 
   return fragments;
 }
 
-std::vector<Fragment> fragments_within(std::span<const Fragment> fragments, Box box,
-                                       const Plane& plane) {
+std::vector<Fragment> fragments_within(const Fragment& fragment, Box box, const Plane& plane) {
   // A box this wide could take the same ground twice, from two periods.
   const bool is_wide = plane.period > 0 && box.width() > plane.period / 2;
   if (is_wide) box = {{-unbounded, box.min.y}, {unbounded, box.max.y}};
   std::vector<Fragment> within;
-  for (const Fragment& fragment : fragments) {
-    for (const double x : (is_wide ? Plane() : plane).shifts_onto(fragment.box, box)) {
-      const bool is_inside = box.contains(fragment.box.shifted(x));
-      if (is_inside && x == 0) {
-        within.push_back(fragment);
-        continue;
-      }
-      Polygon rings = *fragment.rings;
-      shift(rings, x);
-      if (!is_inside) rings = clip(rings, box);
-      if (rings.empty()) continue;
-      within.push_back(
-          fragment_of(fragment.polygon, std::move(rings), fragment.is_whole && is_inside));
+  for (const double x : (is_wide ? Plane() : plane).shifts_onto(fragment.box, box)) {
+    const bool is_inside = box.contains(fragment.box.shifted(x));
+    if (is_inside && x == 0) {
+      within.push_back(fragment);
+      continue;
     }
+    Polygon rings = *fragment.rings;
+    shift(rings, x);
+    if (!is_inside) rings = clip(rings, box);
+    if (rings.empty()) continue;
+    within.push_back(
+        fragment_of(fragment.polygon, std::move(rings), fragment.is_whole && is_inside));
   }
   return within;
 }

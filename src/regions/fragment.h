@@ -19,7 +19,7 @@ struct Fragment {
                                                    const Plane& plane);
 
 // What lies within `box` on the ground. Fragments move by whole periods to get there.
-[[nodiscard]] std::vector<Fragment> fragments_within(std::span<const Fragment> fragments, Box box,
+[[nodiscard]] std::vector<Fragment> fragments_within(const Fragment& fragment, Box box,
                                                      const Plane& plane);
 
 // Whether it holds the place on the ground that `point` stands for.

@@ -45,7 +45,7 @@ Result<std::vector<Region>> project_regions(std::vector<Region> regions, const C
   ProjectionLimits limits{std::clamp(wanted, finest_tolerance_cells * cell, coarsest),
                           2 * static_cast<double>(count_vertices(regions)) + max_added_vertices,
                           limit};
-  const std::vector<Fragment> fragments = take_fragments(regions, crs.drawn);
+  std::vector<Fragment> fragments = take_fragments(regions, crs.drawn);
   auto projected = TileProjector(crs, map, limits).project(fragments);
   if (!projected && limits.tolerance < coarsest) {
     limits.tolerance = coarsest;

@@ -23,6 +23,13 @@ constexpr double datum_round_trip_m = 0.1;
 // PROJ moves this many vertices in about 15 ms.
 constexpr double many_vertices = 50'000;
 
+// The estimates of a small polygon take more memory than it does, so only this many have them.
+constexpr size_t polygons_estimated_at_once = 50'000;
+
+// The lists that hold a polygon take memory too, which is counted in vertices.
+constexpr double vertices_per_result = 3;
+constexpr double vertices_per_fragment = 8;
+
 std::array<Rect, 2> halves_of(const Rect& r) {
   if (r.cols >= r.rows) {
     return {{{r.col, r.row, r.cols / 2, r.rows},
@@ -125,15 +132,15 @@ TileProjector::TileProjector(const CrsPair& crs, const MapInfo& map, const Proje
     : crs_(crs), map_(map), limits_(limits) {}
 
 tl::expected<std::vector<Projected>, size_t> TileProjector::project(
-    std::span<const Fragment> polygons) && {
+    std::span<Fragment> polygons) && {
   results_.resize(polygons.size());
   // The first try clips nothing, so that a polygon that overhangs the map usually keeps its shape.
   const Lattice from_map = survey(map_.rect());
   const Box footprint = from_map.footprint();
-  std::vector<Fragment> near;
-  std::ranges::copy_if(polygons, std::back_inserter(near), [&](const Fragment& fragment) {
+  const auto far = std::ranges::partition(polygons, [&](const Fragment& fragment) {
     return !crs_.drawn.shifts_onto(fragment.box, footprint).empty();
   });
+  const std::span<const Fragment> near(polygons.begin(), far.begin());
   if (!near.empty() && !try_to_move(near, map_.rect(), from_map)) visit(map_.rect(), near);
   if (stopped_at_) return tl::unexpected(*stopped_at_);
   return std::move(results_);
@@ -146,16 +153,25 @@ void TileProjector::visit(const Rect& tile, std::span<const Fragment> near_paren
   if (from_tile.is_lost()) return;
   const Box footprint = from_tile.footprint();
   std::vector<Fragment> near;
-  for (Fragment& fragment : fragments_within(near_parent, footprint, crs_.drawn)) {
-    if (results_[fragment.polygon].is_finished) continue;
-    if (from_tile.is_complete() && fills(*fragment.rings, footprint)) {
-      add_from_cells(fragment, {box_of(tile).outline()});
-    } else {
+  double held_vertices = 0;  // Until this tile is done.
+  for (const Fragment& parent : near_parent) {
+    if (results_[parent.polygon].is_finished) continue;
+    for (Fragment& fragment : fragments_within(parent, footprint, crs_.drawn)) {
+      if (from_tile.is_complete() && fills(*fragment.rings, footprint)) {
+        add_from_cells(fragment, {box_of(tile).outline()});
+        continue;
+      }
+      const uint64_t copied = fragment.rings == parent.rings ? 0 : memory_bytes_of(*fragment.rings);
+      const double vertices = vertices_per_fragment + static_cast<double>(copied) / sizeof(Vertex);
+      if (!spend(fragment, vertices)) return;
+      held_vertices += vertices;
       near.push_back(std::move(fragment));
     }
   }
-  if (near.empty() || try_to_move(near, tile, from_tile)) return;
-  for (const Rect& half : halves_of(tile)) visit(half, near);
+  if (!near.empty() && !try_to_move(near, tile, from_tile)) {
+    for (const Rect& half : halves_of(tile)) visit(half, near);
+  }
+  limits_.vertices += held_vertices;
 }
 
 // It looks a little beyond the tile, so that ground which reaches in between two samples is seen.
@@ -208,14 +224,22 @@ bool TileProjector::try_to_move(std::span<const Fragment> fragments, const Rect&
 // Returns false, and adds nothing, if a vertex turns out to have no place on the map.
 bool TileProjector::move(std::span<const Fragment> fragments, const Lattice& to_map,
                          const Rect& tile) {
-  const double vertices_left = limits_.vertices;
+  double all_vertices = 0;
   for (const Fragment& fragment : fragments) {
-    if (!spend(fragment, vertices_when_densified(*fragment.rings, to_map))) return true;
+    const double vertices = vertices_when_densified(*fragment.rings, to_map);
+    if (!spend(fragment, vertices + vertices_per_result)) return true;
+    all_vertices += vertices;
   }
-  auto estimates = estimates_for(fragments, to_map, vertices_left - limits_.vertices);
+  std::vector<Estimates> estimates;
   std::vector<Polygon> polygons;
+  polygons.reserve(fragments.size());
   for (size_t i = 0; i < fragments.size(); ++i) {
-    auto polygon = moved(*fragments[i].rings, to_map, std::move(estimates[i]));
+    const size_t place = i % polygons_estimated_at_once;
+    if (place == 0) {
+      const size_t count = std::min(polygons_estimated_at_once, fragments.size() - i);
+      estimates = estimates_for(fragments.subspan(i, count), to_map, all_vertices);
+    }
+    auto polygon = moved(*fragments[i].rings, to_map, std::move(estimates[place]));
     if (!polygon) return false;
     polygons.push_back(std::move(*polygon));
   }

@@ -18,7 +18,7 @@ struct Projected {
 
 struct ProjectionLimits {
   double tolerance = 0;  // How far an edge may stray, in the map's units.
-  double vertices = 0;   // In all results together.
+  double vertices = 0;   // In all results, and in the fragments that are held on the way.
   TimeLimit time;
 };
 
@@ -27,9 +27,10 @@ class TileProjector {
   // Requires: `crs` and `map` outlive it.
   TileProjector(const CrsPair& crs, const MapInfo& map, const ProjectionLimits& limits);
 
-  // One for each of `polygons`, or else the index of the polygon at which a limit was passed.
+  // One for each of `polygons` by its number, or else the number of the polygon at which a limit
+  // was passed. It changes their order.
   [[nodiscard]] tl::expected<std::vector<Projected>, size_t> project(
-      std::span<const Fragment> polygons) &&;
+      std::span<Fragment> polygons) &&;
 
  private:
   void visit(const Rect& tile, std::span<const Fragment> near_parent);

@@ -160,10 +160,10 @@ def test_a_worker_that_cannot_cache_still_gives_right_answers(cluster):
     assert len({census(cluster, {})["digest"] for _ in range(10)}) == 1
 
 
-def test_on_one_machine_the_import_builds_one_index_for_all_and_the_store_has_only_cells(new_cluster):
+def test_on_one_machine_the_workers_build_one_index_for_all_and_the_store_has_only_cells(new_cluster):
     cluster = new_cluster(workers=6)
     import_map(cluster)
-    assert len(list(cluster.dir.glob("cache/*.index?"))) == PACKS
+    eventually(lambda: len(list(cluster.dir.glob("cache/*.index?"))) == PACKS)
     assert census(cluster, {})["run"]["cache_misses"] == 0
     kinds = {path.suffix or path.name for path in cluster.dir.glob("store/maps/*/*/*")}
     assert kinds == {".cells", ".view", "overview", "manifest"}

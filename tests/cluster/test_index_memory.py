@@ -21,11 +21,11 @@ def save_bricks(path):
     return path
 
 
-def test_an_import_into_a_shared_cache_gives_up_an_index_that_is_too_large_to_build(new_cluster, tmp_path):
+def test_a_worker_with_a_shared_cache_gives_up_an_index_that_is_too_large_to_build(new_cluster, tmp_path):
     cluster = new_cluster("--control-nodes", 1, workers=1)
     bricks = save_bricks(tmp_path / "bricks.tif")
     cluster.run("import", bricks, "--name", "bricks")
-    (index,) = eventually(lambda: list(cluster.dir.rglob("*.index*")))
+    (index,) = eventually(lambda: list(cluster.dir.rglob("*.index?")))
     assert cluster.peak_memory_bytes("worker-0") < 0.75 * WORKER_BYTES
     assert index.stat().st_size < 1000  # It says that there is no fold, so nobody tries again.
 

@@ -45,18 +45,30 @@ def test_m2_enn_between_two_far_and_ragged_shores_takes_no_longer_than_the_map(i
     assert done.returncode == 0, done.stderr
 
 
-def test_m3_the_pairs_within_a_radius_do_not_fill_the_memory(patchcensus_path):
-    """A map of 22,500 cells, with every cell a patch."""
-    cells = (np.indices((150, 150)).sum(axis=0) % 2 + 1).astype(np.uint8)
-    write_tiled_map("map.tif", cells, (4e6, 30, 0, 3e6, 0, -30), 3035)
-    words = "run map.tif --metrics connect --radius 70 --connectivity 4 --threads 1".split()
+def chequerboard():
+    """Every cell is a patch, so very many links are found at once."""
+    return (np.indices((150, 150)).sum(axis=0) % 2 + 1).astype(np.uint8)
+
+
+def dots_between_stripes():
+    """The dots beside a seam are near to stripes that reach far from it, so their links could wait at that seam."""
+    cells = np.zeros((500, 500), np.uint8)
+    cells[:, ::4] = cells[::2, 2::4] = 1
+    return cells
+
+
+@pytest.mark.parametrize(("draw", "options"), [(chequerboard, "--radius 70"), (dots_between_stripes, "--radius 50 --tile 250")])
+def test_m3_the_pairs_within_a_radius_do_not_fill_the_memory(patchcensus_path, draw, options):
+    write_tiled_map("map.tif", draw(), (4e6, 30, 0, 3e6, 0, -30), 3035)
+    words = f"run map.tif --metrics connect {options} --connectivity 4 --threads 1".split()
 
     def restrict():
         resource.setrlimit(resource.RLIMIT_CPU, (60, 60))
         resource.setrlimit(resource.RLIMIT_DATA, (4 << 30, 4 << 30))
 
     job = subprocess.Popen([patchcensus_path, *words], preexec_fn=restrict)
-    assert os.wait4(job.pid, 0)[2].ru_maxrss < 150_000  # In kB.
+    _, status, usage = os.wait4(job.pid, 0)
+    assert status == 0 and usage.ru_maxrss < 150_000  # In kB.
 
 
 @pytest.mark.parametrize("step", [pytest.param(0.25, marks=CONTROL), 0.1])

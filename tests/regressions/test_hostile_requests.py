@@ -9,11 +9,12 @@ import ssl
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
 from api_checks import stored_files
 from local_cluster import eventually
 
 from .attacker import WGS84, add_land, analyst, ask_slowly, end_of, import_geotiff, named_features, tiff
-from .busy_cluster import GIB, MIB
+from .busy_cluster import GIB, MIB, save_in_tiles, speckles
 
 
 def test_s4_a_job_that_names_a_map_many_times_costs_a_control_node_little(small):
@@ -85,6 +86,26 @@ def test_s13_a_job_on_a_named_set_reserves_its_memory(small):
     body = body.replace('"?"', "[" + ",".join(["[[[0,0],[1,0],[0,1],[0,0]]]"] * 150_000) + "]")
     assert cluster.request("PUT", "/v1/regions/many", data=body).ok
     assert "of a node's memory" in cluster.request("POST", "/v1/jobs", json={"raster": "land", "regions": "many"}).text
+
+
+@pytest.mark.parametrize(("triangle", "endings"), [
+    ("[[[0,0],[1e-3,0],[0,1e-3],[0,0]]]", {"done"}),
+    # The projection tears at 180 degrees, so these are followed down to the smallest tiles.
+    ("[[[179.99,0],[180.01,0],[180,0.01],[179.99,0]]]", {"done", "refused"})], ids=["anywhere", "on a tear"])
+def test_w21_polygons_in_another_crs_take_no_more_than_they_reserve(small, tmp_path, triangle, endings):
+    cluster = small("--set", f"request_memory_bytes={GIB}")
+    world = save_in_tiles(tmp_path / "world.tif", speckles(2, 8, 8)[:2048], "ESRI:54009", (-18432e3, 9e3, 0, 9216e3, 0, -9e3))
+    cluster.run("import", world, "--name", "world")
+
+    def run(count):
+        body = json.dumps({"raster": "world", "regions": named_features([("a", {"type": "MultiPolygon", "coordinates": "?"})])})
+        answer = ask_slowly(cluster, "POST", "/v1/jobs", analyst(cluster), data=body.replace('"?"', f"[{','.join([triangle] * count)}]"))
+        return end_of(cluster, answer)
+
+    assert run(1) == "done"  # It loads PROJ.
+    before = cluster.peak_memory_bytes("control-0")
+    assert run(950_000) in endings  # Just within a user's half.
+    assert cluster.peak_memory_bytes("control-0") - before < GIB // 2
 
 
 def client_hello():

@@ -1,6 +1,8 @@
 """Legal jobs keep every node within its recommended memory."""
 
+import json
 import os
+import re
 import resource
 import shutil
 import time
@@ -10,6 +12,7 @@ from api_checks import accepted, new_user
 from local_cluster import eventually
 
 from .busy_cluster import GIB, MIB, NO_CACHES, has_begun, packs_of, rectangles, save_in_tiles, speckles
+from .small_maps import ROOT
 
 OWN_CACHES = ("--set", "shared_cache=")  # As on real machines.
 
@@ -116,3 +119,21 @@ def test_w9_a_worker_may_open_as_many_files_as_its_hard_limit_allows(small):
         resource.setrlimit(resource.RLIMIT_NOFILE, (soft, hard))
     assert cluster.wait(cluster.submit_synth())["state"] == "done"
     assert resource.prlimit(cluster.pids("worker-0")[0], resource.RLIMIT_NOFILE)[0] == hard
+
+
+def test_z1_raising_task_memory_as_the_manual_says_lets_the_job_run(small):
+    manual = " ".join((ROOT / "docs/operations/operations.md").read_text().split())
+    steps = re.search(r"To change a setting,.*?\..*?\.", manual)[0]
+    cluster = small(*NO_CACHES, "--set", f"task_memory_bytes={64 * MIB}")
+    cluster.run("synth", "--name", "board", "--size", "4096x4096", "--preset", "checkerboard")
+    heavy = {"raster": "board", "connectivity": 4}
+    assert "raise task_memory_bytes" in cluster.wait(cluster.submit(heavy))["reason"]
+    for file in (cluster.dir / "config").glob("*.json"):
+        config = json.loads(file.read_text())
+        config["settings"]["task_memory_bytes"] = GIB
+        file.write_text(json.dumps(config))
+    names = ["control-0", "worker-0"] if "`task_memory_bytes`" in steps else ["control-0"]
+    cluster.kill(*names)
+    cluster.start(*names)
+    status = cluster.wait(cluster.submit(heavy))
+    assert status["state"] == "done", status["reason"]

@@ -126,7 +126,6 @@ class Import final : public Workload {
     return {.store = *store_,
             .folder = folder_,
             .with_overviews = true,
-            .cache = cache_.is_shared ? cache_.files.get() : nullptr,
             .copies = store_->is_remote() ? cache_.files.get() : nullptr};
   }
 

@@ -78,11 +78,13 @@ void Attempt::begin() {
 }
 
 void Attempt::load_request() {
+  is_loading_request_ = true;
   store_call_ = store_gate_.offload(
       job_.record.user,
       [&store = context_.store, job = job_.record] { return read_long_request(store, job); },
       while_alive([this](const Result<std::string>& request) {
         if (retries(request, &Attempt::load_request)) return;
+        is_loading_request_ = false;
         if (!request) return on_failure(request.error());
         request_ = *request;
         compute();
@@ -136,6 +138,7 @@ Activity Attempt::activity() const {
   if (computing_ && job_.record.kind == JobKind::import) {
     activity.source_outage_ms = context_.runner.stuck_for(id) / 1ms;
   }
+  activity.stuck_ms = std::max(stuck_for(), Duration{}) / 1ms;
   return activity;
 }
 
@@ -160,8 +163,8 @@ Duration Attempt::overdue_for() const {
   return silence() - timing::stuck_limit * (1 + job_.record.takeovers);
 }
 
-// While the store answers, an import can only be waiting for its source. That is no reason for this
-// node to give up its other jobs, so its heartbeat offers the import alone to other nodes.
+// While the store answers, an import can only be waiting for its source. Other nodes have more
+// patience with that, so its activity tells it apart.
 Duration Attempt::stuck_for() const {
   const Instant now = context_.loop.now();
   if (!computing_) return std::max(now - stuck_since_.value_or(now), overdue_for());

@@ -30,6 +30,10 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   // overdue.
   [[nodiscard]] Duration stuck_for() const;
 
+  // Whether its present step reads what only this job needs, such as its map. Every job needs proof
+  // and a place for its result.
+  [[nodiscard]] bool is_reading_own_input() const { return computing_ || is_loading_request_; }
+
  private:
   [[nodiscard]] Duration silence() const;
   [[nodiscard]] bool seems_to_hang() const;
@@ -70,6 +74,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   std::string name_;
   std::string stamp_;  // From the last proof.
   Instant started_;
+  bool is_loading_request_ = false;
   bool computing_ = false;
   bool has_met_damage_ = false;
   bool needs_usual_leaves_ = false;

@@ -70,10 +70,21 @@ Scheduler::Scheduler(Context& context)
 
 // A node that is cut off from the workers or the store stops its heartbeats, and so gives its jobs
 // to one that is not. It takes none either, so jobs do not circle while the fault is everybody's.
+//
+// A job that cannot read its own input while the store answers says nothing about the node. The
+// heartbeats then go on, and offer that job alone. A suspect is alone already.
 bool Scheduler::is_fit() const {
-  return has_workers() && std::ranges::none_of(attempts_, [](const auto& attempt) {
-           return attempt.second->stuck_for() > store_patience;
+  const bool has_store = context_.surroundings.store_silence() < store_patience;
+  return has_workers() && std::ranges::none_of(attempts_, [&](const auto& entry) {
+           const auto& [id, attempt] = entry;
+           return attempt->stuck_for() > store_patience &&
+                  !(has_store && attempt->is_reading_own_input() && id != isolating_);
          });
+}
+
+bool Scheduler::has_stuck_job() const {
+  return std::ranges::any_of(
+      attempts_, [](const auto& entry) { return entry.second->stuck_for() > store_patience; });
 }
 
 bool Scheduler::is_mine(const JobRecord& job) const {
@@ -82,17 +93,28 @@ bool Scheduler::is_mine(const JobRecord& job) const {
 
 // A takeover starts the job afresh. So patience grows with each, or nodes that keep misjudging one
 // another would pass a job around for ever.
-bool Scheduler::is_orphan(const JobRecord& job) const {
+Duration Scheduler::patience_with(const JobRecord& job) const {
   // If the job has crashed one node, its driver may be silent because it is reporting the next.
   const uint32_t patience = std::clamp(job.takeovers, 1U, most_patience) + job.crashes;
+  // Two nodes without a store must not keep the job from a third that has one.
+  const uint32_t deference = context_.loop.now() < defer_until_ ? 2 : 1;
+  return deference * patience * context_.settings.take_over_after;
+}
+
+bool Scheduler::is_orphan(const JobRecord& job) const {
   // A node that dies takes its lane along. One missed heartbeat is then evidence enough.
   if (job.takeovers == 0 && job.crashes == 0 && context_.runner.has_lost_lane_of(job.driver) &&
       silence_.of(job) >= context_.settings.poll_every * 3 / 2) {
     return true;
   }
-  // Two nodes without a store must not keep the job from a third that has one.
-  const uint32_t deference = context_.loop.now() < defer_until_ ? 2 : 1;
-  return silence_.of(job) >= deference * patience * context_.settings.take_over_after;
+  return silence_.of(job) >= patience_with(job);
+}
+
+bool Scheduler::is_stuck_on_its_driver(const JobRecord& job) const {
+  const Activity* activity = reported_activity(job);
+  return activity &&
+         std::chrono::milliseconds(activity->stuck_ms) >= store_patience + patience_with(job) &&
+         !lacks_store() && is_fit();
 }
 
 // A node that isolates a suspect starts nothing else, so its queue is for the others to take.
@@ -192,8 +214,9 @@ void Scheduler::on_poll() {
     silence_.observe(context_.live(), context_.loop.now());
   } else {
     silence_.forget();
-    if (has_workers()) defer_until_ = context_.loop.now() + defer_after_being_stuck;
   }
+  if (has_workers() && has_stuck_job())
+    defer_until_ = context_.loop.now() + defer_after_being_stuck;
   reconcile();
 }
 
@@ -330,7 +353,8 @@ std::vector<Contender> Scheduler::candidates(JobKind kind) const {
   for (const auto& [id, job] : context_.live().pending) {
     if (job.record.kind != kind || setbacks_.is_suspect(id)) continue;
     if (is_mine(job.record) || is_orphan(job.record) || is_set_aside(job.record) ||
-        is_kept_from_store(job.record) || is_kept_from_source(job.record)) {
+        is_kept_from_store(job.record) || is_kept_from_source(job.record) ||
+        is_stuck_on_its_driver(job.record)) {
       found.push_back(
           {id, job.record.user, job.created, attempts_.contains(id) || claiming_.contains(id)});
     }

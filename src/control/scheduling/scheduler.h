@@ -61,7 +61,9 @@ class Scheduler {
   void start(const Stored<JobRecord>& job);
   void claim(const Stored<JobRecord>& job);
   [[nodiscard]] bool is_mine(const JobRecord& job) const;
+  [[nodiscard]] Duration patience_with(const JobRecord& job) const;
   [[nodiscard]] bool is_orphan(const JobRecord& job) const;
+  [[nodiscard]] bool is_stuck_on_its_driver(const JobRecord& job) const;
   [[nodiscard]] bool is_set_aside(const JobRecord& job) const;
   [[nodiscard]] bool is_kept_from_store(const JobRecord& job) const;
   [[nodiscard]] bool is_kept_from_source(const JobRecord& job) const;
@@ -71,6 +73,7 @@ class Scheduler {
   [[nodiscard]] bool has_outdated_heartbeat() const;
   [[nodiscard]] bool has_workers() const { return workers_ >= context_.settings.min_workers; }
   [[nodiscard]] bool is_fit() const;
+  [[nodiscard]] bool has_stuck_job() const;
   [[nodiscard]] const Activity* reported_activity(const JobRecord& job) const;
   [[nodiscard]] std::vector<PartRecord> parts_here(const std::string& job_id) const;
   [[nodiscard]] uint64_t queue_position(const Stored<JobRecord>& job) const;

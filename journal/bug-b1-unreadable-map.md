@@ -1,0 +1,14 @@
+# B1: one map that the bucket refused held up the jobs on all others
+
+Found by a tester of the ledger and the store.
+
+**How it showed.** One map's objects were archived. With a job on it on every control node, nobody took over from a dead node. With one such job, a healthy job beside it began afresh twelve times.
+
+**Cause.** A node with any stuck job took itself for unfit. It then stopped its heartbeats, which gave all its jobs away, and took none.
+
+**Fix.** While the store answers, a job that cannot read its own map, regions or request no longer makes its node unfit. The heartbeat says for how long that job has been stuck,
+and another node takes it alone, after the same time as before. The same holds for a read that hangs. A node that gets no proof, or cannot store a result, still gives up everything, since every job needs those.
+
+**Tests.** `test_b1_` in `tests/regressions/test_unreadable_map.py`.
+
+**Cost.** One more field in the heartbeat. A node that alone can read no map gives its jobs away one by one, as each gets its slot.

@@ -1,0 +1,13 @@
+# W21: polygons in another CRS took more memory than they reserved
+
+Noticed by the author of the fix of [S13](bug-s13-small-polygons.md).
+
+**How it showed.** 3.9 million triangles took a control node to 2.4 GiB, of 2 reserved. Triangles that all lay where the map's projection tears were far worse: 1.5 GiB, of 0.5 reserved.
+
+**Cause.** Every polygon had its estimate at once, which is larger than a triangle. And each level of the descent through the tiles kept its own list of clipped polygons, which no limit counted.
+
+**Fix.** Estimates are made for 50,000 polygons at a time, and the first list is no longer copied. The lists of the descent count against the limit on vertices while they are held.
+
+**Test.** `test_w21_` in `tests/regressions/test_hostile_requests.py`.
+
+**Cost.** Very many polygons that crowd at a tear are refused sooner, with the advice to give them in the map's CRS. The limit's fixed part, 128 MB for any job, is still not reserved.
