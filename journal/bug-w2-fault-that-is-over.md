@@ -10,4 +10,6 @@ Found by an outside reviewer of 0.2.0.
 
 **Tests.** Three scripts in `slot.txt`, and `test_w2_` in `tests/regressions/test_hangs.py`. That now keeps the worker busy with a read that waits, in place of a long job.
 
+A wait for room in memory still counted, until [B5](bug-b5-queue-for-memory.md) was mended.
+
 **Cost.** On a busy cluster, a job with a lasting fault takes longer to reach its deadline, as its waits in the queue no longer count.

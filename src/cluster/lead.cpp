@@ -72,7 +72,7 @@ template <class Work, class Then>
 void Lead::persist(uint64_t answer_bytes, const Work& work, const Then& then, uint32_t tries,
                    const FailureCount& failures) {
   compute(answer_bytes, work, [=, this](auto got) {
-    own_wait_ = got ? "" : got.error().message;
+    own_wait_ = got || is_short_of_room(got.error()) ? "" : got.error().message;
     stuck_since_ = got ? std::nullopt : std::optional(stuck_since_.value_or(runtime_.loop.now()));
     if (got) return then(std::move(*got));
     FailureCount more = failures;

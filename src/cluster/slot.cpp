@@ -1,5 +1,7 @@
 #include "cluster/slot.h"
 
+#include "base/memory_meter.h"
+
 namespace patchcensus {
 
 Slot::Publish Slot::review(Instant now, const std::optional<SiblingTimes>& siblings, Duration lag) {
@@ -215,7 +217,8 @@ void Slot::on_failure(const Failure& failure, Instant now) {
   holders_.erase(failure.worker);
   retry_at(now + timing::retry_delay(retries_));
   if (is_outage(failure.error)) {
-    note_fault(failure.error.message, now);
+    // Waiting for other tasks to leave room in memory is time in a queue.
+    note_fault(is_short_of_room(failure.error) ? "" : failure.error.message, now);
     pool_lacks_store_ = true;
     ++outages_;
     return;

@@ -409,6 +409,10 @@ void Worker::run_leaf(Held& held) {
     if (const auto running = std::exchange(*place, std::nullopt)) free_place_of(*running);
   };
   take_place();
+  const auto has_run_alone = [this, began_alone = running_leaves_.size() == 1,
+                              number = ++leaves_begun_] {
+    return began_alone && leaves_begun_ == number;
+  };
   held.watch = std::make_shared<LeafWatch>();
   const auto work = [&workloads = runtime_.workloads, task = held.task, watch = held.watch] {
     const WorkingFor working(task.order.job_id);
@@ -416,10 +420,16 @@ void Worker::run_leaf(Held& held) {
       return workloads.run_leaf(task.order, task.plan, {task.branch.rect, task.attachment}, *watch);
     });
   };
-  const auto on_end = [this, leave_place, task = held.task,
+  const auto on_end = [this, leave_place, has_run_alone, task = held.task,
                        watch = held.watch](Result<Product> outcome) {
     leave_place();
     if (!outcome && is_outage(outcome.error())) jobs_awaiting_memory_.insert(task.order.job_id);
+    // No other leaf will end and make room for it, so this is no queue, and must meet the deadline.
+    if (!outcome && is_short_of_room(outcome.error()) && has_run_alone()) {
+      outcome = fail(Problem::unavailable,
+                     "The workers have no memory for this job's tasks, though they run no others; "
+                     "add workers, or run fewer large jobs at once.");
+    }
     loader_.on_use(task.order, outcome && outcome->effort.cache_misses > 0);
     const auto still_held = std::ranges::find(held_, watch, &Held::watch);
     if (still_held != held_.end()) report(*still_held, std::move(outcome));

@@ -123,6 +123,7 @@ class Worker final : public EngineListener {
   Holdings held_;
   std::list<Order>
       running_leaves_;  // Even those that have been called off, but none that has hung.
+  uint64_t leaves_begun_ = 0;
   std::set<std::string> jobs_computing_;
 
   // Their leaves had to make room for a spared task. Started again before it ends, they would only

@@ -12,7 +12,7 @@ from faults.rig.episode import FAULTS
 from faults.rig.import_faults import ON_IMPORTS
 from faults.rig.injector import COMBINATIONS, DRAWN, LONG_OUTAGE
 from faults.stories import STORIES
-from faults.trial import SHAPES, run_trial
+from faults.trial import SHAPES, STRAINED_SETTINGS, run_trial
 
 ROTATION = ("plain", "s3", "wide", "clocks", "packs", "s3-packs", "elastic", "s3-elastic", "cores",
             "s3-cores")
@@ -50,6 +50,10 @@ def sweep_lists(random):
     """(shape, kinds): each kind that the stories lack, on a shape that it fits; and on the elastic
     shapes, changes of the pools between other faults."""
     told = {kind for _, kinds in STORIES.values() for kind in kinds}
+    for shape in STRAINED_SETTINGS:
+        kinds = [kind for kind in FAULTS if FAULTS[kind].needs == shape]
+        told.update(kinds)
+        yield shape, kinds
     by_shape = {shape: [] for shape in ROTATION}
     for kind in FAULTS:
         fitting = [shape for shape in ROTATION if kind in SHAPES[shape].kinds()] or ["s3-packs"]

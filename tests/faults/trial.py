@@ -19,12 +19,18 @@ from faults.rig.episode import FAULTS
 from faults.rig.injector import KINDS, PATIENCE_SECONDS, Injector, Stalled, wait_for_health
 from faults.rig.machine import isolating_prefix
 from faults.rig.rig import WHY_MISSING, Rig
+from faults.rig.strain_faults import STALL_SECONDS, TIGHT_TASK_BYTES
 
 # One user's quotas must be less than the store, which has 8 GiB. All other limits are the defaults.
 QUOTAS_FOR_A_SMALL_STORE = {
     "max_map_bytes_per_user": 2 << 30, "max_result_bytes_per_user": 2 << 30,
     "max_upload_bytes_per_user": 1 << 30, "max_trash_bytes_per_user": 1 << 30,
     "max_ledger_bytes": 256 << 20, "collect_every_seconds": 1}
+
+# By the part of the rig that a fault of rig/strain_faults.py needs. Their queues are long.
+STRAINED_SETTINGS = {
+    "impatient": {"job_stall_seconds": STALL_SECONDS, "max_pending_jobs_per_user": 100},
+    "tight": {"task_memory_bytes": TIGHT_TASK_BYTES, "max_pending_jobs_per_user": 100, "fan_in": 256}}
 
 
 @dataclass
@@ -43,6 +49,7 @@ class Shape:
     hostile: bool = False  # Attacks take the place of faults, and memory is limited.
     analyses: bool = False  # They are the targets. The first two maps must be of one size.
     trash_seconds: int = 0  # A backup is whole only for so long.
+    strain: str = None
     maps: tuple = SMALL_MAPS
 
     @property
@@ -53,7 +60,8 @@ class Shape:
         pools = {} if self.elastic else {"pools": max(1, self.workers // 4)}
         return {"grain_side": self.grain_side, "fan_in": self.fan_in, **pools,
                 "worker_cores": self.worker_cores, "max_pending_jobs_per_user": 8,
-                "collect_every_seconds": 1, "trash_expiry_seconds": self.trash_seconds}
+                "collect_every_seconds": 1, "trash_expiry_seconds": self.trash_seconds,
+                **STRAINED_SETTINGS.get(self.strain, {})}
 
     def kinds(self):
         """The faults that make sense on this shape. Those on imports have trials to themselves."""
@@ -61,6 +69,7 @@ class Shape:
         absent |= set() if self.clocks else {"clocks"}
         absent |= set() if self.elastic else {"elastic"}
         absent |= set() if self.trash_seconds else {"trash"}
+        absent |= STRAINED_SETTINGS.keys() - {self.strain}
         absent |= {"packs"} if self.grain_side or self.s3 else set()
         absent |= {"caches"} if self.grain_side or not self.s3 else set()
         return [kind for kind in KINDS if kind not in FAULTS
@@ -85,6 +94,9 @@ SHAPES = {"plain": Shape(), "wide": Shape(workers=24, grain_side=128, fan_in=8),
           "analyses": Shape(maps=PAIRED_MAPS, analyses=True),
           "s3-analyses": Shape(workers=5, worker_cores=2, grain_side=0, maps=PAIRED_MAPS, s3=True,
                                analyses=True),
+          "impatient": Shape(workers=6, grain_side=0, maps=PACKED_MAPS, elastic=True,
+                             strain="impatient"),
+          "tight": Shape(workers=4, worker_cores=8, grain_side=0, strain="tight"),
           "hostile": Shape(workers=6, grain_side=0, maps=PACKED_MAPS, hostile=True),
           "thousand": Shape(workers=1000, grain_side=48, fan_in=16, pause_seconds=1.0),
           "thousand-packs": Shape(workers=1000, grain_side=0, fan_in=16, pause_seconds=1.0,

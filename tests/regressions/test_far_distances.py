@@ -1,8 +1,8 @@
 """Distances and regions at the poles, across the equator and over half the world."""
 
-import os
 import resource
 import subprocess
+import sys
 
 import geopandas
 import numpy as np
@@ -66,9 +66,12 @@ def test_m3_the_pairs_within_a_radius_do_not_fill_the_memory(patchcensus_path, d
         resource.setrlimit(resource.RLIMIT_CPU, (60, 60))
         resource.setrlimit(resource.RLIMIT_DATA, (4 << 30, 4 << 30))
 
-    job = subprocess.Popen([patchcensus_path, *words], preexec_fn=restrict)
-    _, status, usage = os.wait4(job.pid, 0)
-    assert status == 0 and usage.ru_maxrss < 150_000  # In kB.
+    # A child's peak begins at its parent's size, so a small process must start it.
+    measure = ("import resource, subprocess, sys; subprocess.run(sys.argv[1:], stdout=2, check=True); "
+               "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)")
+    done = subprocess.run([sys.executable, "-c", measure, patchcensus_path, *words], preexec_fn=restrict, capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    assert int(done.stdout) < 150_000  # In kB.
 
 
 @pytest.mark.parametrize("step", [pytest.param(0.25, marks=CONTROL), 0.1])

@@ -6,6 +6,7 @@ from random import Random
 from typing import Callable
 
 from faults.clients.analyst import Analyst
+from faults.clients.load import Load
 from faults.rig.nodes import Node
 from faults.rig.rig import Rig
 
@@ -17,6 +18,7 @@ PATIENCE_SECONDS = 60
 class Episode:
     rig: Rig
     random: Random
+    load: Load
     analyst: Analyst
     maps: list  # The names of those that never change.
     job: dict  # The target, which is running.

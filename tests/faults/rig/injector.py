@@ -7,7 +7,7 @@ from faults.clients.questions import AIMED_ANALYSES
 from faults.history import now
 from faults.report import CALM
 from faults.rig import (disk_faults, import_faults, membership_faults,  # noqa: F401 (they fill FAULTS)
-                        mount_faults, restore_faults)
+                        mount_faults, restore_faults, strain_faults)
 from faults.rig.episode import ALONE, FAULTS, PATIENCE_SECONDS, Episode, Fault
 
 TARGET_TILES = 3_000_000
@@ -84,7 +84,8 @@ class Injector:
             time.sleep(self._random.choice([0, 0.01, 0.03, 0.08]))
         driver = cluster.control_named(job.get("driver")) or leader
         maps = [known.name for known in self._load.maps]
-        return Episode(self._rig, self._random, self._analyst, maps, job, driver, leader, term)
+        return Episode(self._rig, self._random, self._load, self._analyst, maps, job, driver,
+                       leader, term)
 
     def _episode(self, kind):
         """Whether the target was still pending after the first blow."""

@@ -46,9 +46,9 @@ class Node:
         """As docs/operations/operations.md gives it."""
         return (8 if self.ports else 1) << 30
 
-    def peak_memory_bytes(self):
+    def peak_memory_bytes(self, servers=("etcd", "nats-server")):
         """The sum of the most that each of its processes has had resident."""
-        pids = [self.process.pid, *map(self.server, ("etcd", "nats-server"))]
+        pids = [self.process.pid, *map(self.server, servers)]
         total = 0
         for pid in filter(None, pids):
             with contextlib.suppress(OSError):

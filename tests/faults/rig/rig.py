@@ -14,7 +14,8 @@ WHY_MISSING = {"network": "root, namespaces and nftables", "delay": "root, iptab
                "store disk": "root and a mount namespace", "s3": "Ceph's radosgw",
                "packs": "whole packs in a folder", "caches": "whole packs and Ceph's radosgw",
                "elastic": "pools that follow the number of workers",
-               "trash": "a folder as the store, and a trash that keeps things"}
+               "trash": "a folder as the store, and a trash that keeps things",
+               "impatient": "a short deadline for jobs", "tight": "little memory for tasks"}
 
 
 class Rig(contextlib.ExitStack):
@@ -43,6 +44,7 @@ class Rig(contextlib.ExitStack):
             self.has.add("trash")
         if self._shape.elastic:
             self.has.add("elastic")
+        self.has.add(self._shape.strain)
         if self._isolated:
             self._prepare_isolated_parts()
         self.cluster.start(self.cluster.nodes)
