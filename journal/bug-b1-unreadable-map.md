@@ -1,6 +1,6 @@
 # B1: one map that the bucket refused held up the jobs on all others
 
-Found by a tester of the ledger and the store.
+Found by a tester of jobs under faults in the store and under load.
 
 **How it showed.** One map's objects were archived. With a job on it on every control node, nobody took over from a dead node. With one such job, a healthy job beside it began afresh twelve times.
 

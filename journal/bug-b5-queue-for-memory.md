@@ -1,6 +1,6 @@
 # B5: waiting for room in a worker's memory counted against a job
 
-Found by a tester of the ledger and the store.
+Found by a tester of jobs under faults in the store and under load.
 
 **How it showed.** Six users each submitted four jobs that fit alone. With no fault at all, some failed by the deadline as "short of memory".
 
