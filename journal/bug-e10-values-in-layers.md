@@ -12,3 +12,5 @@ refused, with the column's name and the advice to write a GeoPackage.
 **Tests.** `test_e10_*` in `tests/regressions/test_source_corners.py`.
 
 **Cost.** A layer is read through once more, unless it is a GeoPackage, FlatGeobuf or GeoJSON.
+
+**Second reader.** Looked for false refusals. Six kinds of table in sixteen formats ended as in 0.2.0, and the name `007` came back from six.

@@ -12,3 +12,5 @@ Found by a tester of the fixes.
 **Tests.** `test_e2_*` in `tests/regressions/test_source_corners.py`, and `test_a_listing_has_all_its_pages` in `tests/cli/test_cloud_sources.py` for S3, Google and Azure.
 
 **Cost.** A listing's pages stay in memory until it ends: some 30 MB for 100,000 tiles.
+
+**Second reader.** A last page that was cut, empty, dropped, a 204, a 304 or an error in XML was refused, with both GDALs. A sound listing of 3,000 keys was counted.

@@ -12,3 +12,5 @@ Found by a tester of the clients.
 **Tests.** `tests/cli/test_gdal_settings.py`, and `test_a_list_of_allowed_extensions_hides_no_side_file` in `tests/cli/test_cloud_sources.py`.
 
 **Cost.** Whoever needs another setting to read a file must convert it with `gdal_translate` first.
+
+**Second reader.** Tried nine more settings with both GDALs. One for a single local folder in `gdalrc` hid an `.aux.xml` (F26). `GDAL_SKIP=netCDF` loses a map's place, with a warning.

@@ -11,3 +11,5 @@ Found by a second reader of [I5](bug-i5-signed-bytes-in-vrt.md). The builder fou
 **Tests.** The last two in `tests/cli/test_vrt_members.py`, which also follow that advice.
 
 **Cost.** The source of such a warp is read twice.
+
+**Second reader.** Tried seven types with masks, cutlines and resamplings. With `-r mode`, a map of bytes still had class 0 counted as class 1 (F21).

@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `test_a_client_of_http_1_0_gets_no_chunks` and `test_a_result_that_lacks_a_part_is_never_taken_for_whole` in `tests/cluster/test_large_results.py`.
 
 **Cost.** Such a client needs a new connection after each stream.
+
+**Second reader.** A CSV of 13 MB came whole, also with gzip, to a slow reader, after stray bytes, and on a connection that was half closed.

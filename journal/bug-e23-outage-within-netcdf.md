@@ -11,3 +11,5 @@ Found by the builder of [E9](bug-e9-restart-with-streams.md). The page of limits
 **Tests.** `test_e23_*` in `tests/regressions/test_damaged_maps.py`.
 
 **Cost.** A netCDF or HDF file that really is damaged is read through before it is refused.
+
+**Second reader.** An outage in the second half cost only time for a deflated variable named with `NETCDF:`, and for a file beneath a VRT.

@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_e3_...` in `tests/regressions/test_source_corners.py`.
 
 **Cost.** None.
+
+**Second reader.** A Location, two Dates and headers that mimic a status line or curl's trace changed nothing.

@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_e4_*` in `tests/regressions/test_source_corners.py`.
 
 **Cost.** None.
+
+**Second reader.** Two redirects with an ETag and a time gave no version to a file without one, through `/vsicurl/` or `/vsicurl?`.

@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_e6_*` in `tests/regressions/test_source_corners.py`, which no longer accept a refusal.
 
 **Cost.** Such a link has two parts, with a gap of 2 cm.
+
+**Second reader.** KML and KMZ held on eight maps, among them polar ones. In GeoJSONSeq, a link that starts exactly on 180° went round the Earth (F25).

@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_e7_*` in `tests/regressions/test_source_corners.py`.
 
 **Cost.** That raster gets no new style.
+
+**Second reader.** The style also stayed when the legend was named by a relative path, an absolute one or a symbolic link.

@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_a_crash_within_malloc_leaves_no_hidden_folder` in `tests/cli/test_publishing.py`.
 
 **Cost.** None.
+
+**Second reader.** 24 crashes by SIGABRT, SIGBUS and SIGSEGV, while GML, Parquet and a GeoTIFF were written, left no folder.

@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_e9_*` in `tests/regressions/test_damaged_maps.py`.
 
 **Cost.** A message about a piped legend names its copy, such as `/dev/fd/3`.
+
+**Second reader.** With both the legend and the table in pipes, an error at each of the first 16 reads gave the same table and names.

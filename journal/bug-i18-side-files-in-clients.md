@@ -12,3 +12,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_i18_*` in `tests/regressions`, the tests of Python in `tests/cli/test_publishing.py`, and R's `test-cluster.R`.
 
 **Cost.** The list of a GeoTIFF's side files is kept in three languages.
+
+**Second reader.** Tried Python's saving with a side file in capitals, one that appears during the download, and a download that fails. None was lost.

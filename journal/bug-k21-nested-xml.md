@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `S3Xml.NoMarkupHidesHowDeepItIs`, and `test_k21_` in `tests/regressions`.
 
 **Cost.** A document with a DOCTYPE, or with `>` in an attribute, is not read. S3 sends neither.
+
+**Second reader.** Ten more kinds of markup, each 100,000 deep in an error from S3, gave an orderly refusal.

@@ -12,3 +12,5 @@ A single file on a server or in an archive has no listing, so there the name mus
 **Tests.** `test_u16_*` in `tests/regressions/test_side_files_in_another_case.py`.
 
 **Cost.** The folder of a map is listed once, and a few times by each worker.
+
+**Second reader.** Among tiles, `.AUX.XML` was still passed over (F22). An output named `land.tif` removed the mask of `Land.tif` (F23).

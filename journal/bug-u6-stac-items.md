@@ -11,3 +11,5 @@ Found by a tester of the wheel.
 **Tests.** `test_u6_*` in `tests/regressions/test_other_mosaics.py`.
 
 **Cost.** None.
+
+**Second reader.** An item that lacks its CRS, its shape or its transform was still a silent gap (F20).

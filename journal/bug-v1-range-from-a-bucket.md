@@ -18,3 +18,5 @@ A `_streaming` client works on a thread that we cannot watch, so such a name is 
 **Tests.** `test_v1_*` in `tests/regressions/test_remote_maps.py`, and `tests/cli/test_cloud_sources.py` for ten prefixes with both GDALs. The servers are stand-ins.
 
 **Cost.** GDAL's own log is switched off, since the trace holds credentials. A streamed file without ranges needs room on the disk.
+
+**Second reader.** Tried eleven kinds of bad answer on seven prefixes, with both GDALs. Only the body of a 426 became cells (F24). A streamed file with ranges but no version is now refused.
