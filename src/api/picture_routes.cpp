@@ -3,6 +3,7 @@
 #include "api/routes.h"
 #include "base/check.h"
 #include "base/text.h"
+#include "base/valid_text.h"
 #include "census/class_options.h"
 #include "control/maps.h"
 #include "grid/known_legends.h"
@@ -37,11 +38,14 @@ Result<Response> layout_of(const MapPictures& map) {
     const ClassStyle found = style == info.legend.end() ? ClassStyle{} : style->second;
     classes.push_back({{"class", code}, {"name", found.name}, {"colour", found.colour}});
   }
+  // The map can be drawn without that, but a browser would keep the layout of a passing fault.
+  const Result<std::string> proj = proj_string_of(info.crs_wkt);
+  if (!proj && proj.error().problem == Problem::unavailable) return fail(proj.error());
   return json_response({{"classes", classes},
                         {"legends", legends_for(map.manifest().classes)},
                         {"transform", info.transform},
                         {"crs", info.crs_wkt},
-                        {"proj", proj_string_of(info.crs_wkt)},
+                        {"proj", valid_text(proj.value_or(""))},
                         {"warnings", info.warnings},
                         {"wraps", info.wraps},
                         {"picture_side", picture_side},

@@ -3,7 +3,6 @@
 #include "api/geojson_body.h"
 #include "api/routes.h"
 #include "base/bytes.h"
-#include "raster/gdal.h"
 
 namespace patchcensus {
 namespace {
@@ -83,9 +82,6 @@ void parse_and_submit(Call call, std::string text) {
 
 void submit_census(const Call& call) {
   if (call.body) return submit(call, /*is_import=*/false);
-  // The first time, this takes a tenth of a second, which can pass while the polygons arrive. Their
-  // check reports any error.
-  call.services.bulk.post(call.caller.user, [] { std::ignore = load_gdal(); });
   with_geojson_body(call, max_job_bytes, parse_and_submit);
 }
 

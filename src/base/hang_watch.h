@@ -71,6 +71,11 @@ class HangWatch {
     offload(user, std::move(work), first, [first, otherwise] { first(otherwise); });
   }
 
+  // The same step. Once this pointer and its copies are gone, its work is called off (pulse.h).
+  [[nodiscard]] static std::shared_ptr<Step> while_wanted(const std::shared_ptr<Step>& step) {
+    return {step.get(), [step](Step* same) { same->pulse_.call_off(); }};
+  }
+
   [[nodiscard]] Instant last_life_of(Step& step);
   [[nodiscard]] Duration silence_of(Step& step) { return loop_.now() - last_life_of(step); }
   [[nodiscard]] bool hangs(Step& step) { return silence_of(step) > hang_limit; }

@@ -11,6 +11,7 @@
 #include "base/block_cache.h"
 #include "base/memory_ceiling.h"
 #include "base/pulse.h"
+#include "base/sanitizers.h"
 
 namespace patchcensus {
 namespace {
@@ -185,6 +186,10 @@ uint64_t limit_of_all_tasks_bytes() {
   return limit_of_all_bytes;
 }
 
+uint64_t bytes_of_all_tasks() {
+  return held_by_all_bytes;
+}
+
 bool are_tasks_past_their_limit() {
   return held_by_all_bytes > limit_of_all_bytes;
 }
@@ -215,14 +220,6 @@ Result<> check_memory_limit() {
 }
 
 }  // namespace patchcensus
-
-#if defined(__has_feature)
-#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
-#define PATCHCENSUS_SANITIZED
-#endif
-#elif defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-#define PATCHCENSUS_SANITIZED
-#endif
 
 #ifndef PATCHCENSUS_SANITIZED
 

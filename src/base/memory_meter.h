@@ -44,6 +44,7 @@ struct MemoryMeter {
 void limit_memory_of_all_tasks(uint64_t bytes);
 
 [[nodiscard]] uint64_t limit_of_all_tasks_bytes();
+[[nodiscard]] uint64_t bytes_of_all_tasks();
 
 // Whether they hold less than half of that, and whether more than all of it.
 [[nodiscard]] bool has_room_for_more_tasks();

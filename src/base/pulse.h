@@ -49,6 +49,10 @@ class Pulse {
   void set_held_bytes(uint64_t bytes) { held_bytes_ = bytes; }
   [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
 
+  // Nobody waits for the work any more.
+  void call_off() { is_called_off_ = true; }
+  [[nodiscard]] bool is_called_off() const { return is_called_off_; }
+
   [[nodiscard]] bool has_begun() const { return has_begun_; }
   [[nodiscard]] uint64_t signs() const { return signs_; }
 
@@ -56,6 +60,7 @@ class Pulse {
   static inline constinit thread_local std::atomic<Pulse*> current = nullptr;
 
   std::atomic<bool> has_begun_ = false;
+  std::atomic<bool> is_called_off_ = false;
   std::atomic<uint64_t> signs_ = 0;
   std::atomic<uint64_t> held_bytes_ = 0;
   std::atomic<int64_t> loop_microseconds_ = 0;
@@ -64,6 +69,11 @@ class Pulse {
 // Says that this thread's work has come one step further.
 inline void show_life() {
   if (Pulse* const pulse = Pulse::of_this_thread()) pulse->on_step();
+}
+
+[[nodiscard]] inline bool is_called_off() {
+  const Pulse* const pulse = Pulse::of_this_thread();
+  return pulse != nullptr && pulse->is_called_off();
 }
 
 }  // namespace patchcensus

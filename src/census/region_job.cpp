@@ -70,10 +70,15 @@ Result<std::vector<Region>> grid_on_the_map(const Job& job, const MapInfo& map) 
   return squares;
 }
 
-Result<std::vector<Region>> regions_on_the_map(RegionLayer layer, const Job& job,
-                                               const MapInfo& map, const TimeLimit& limit) {
-  TRY_ASSIGN(auto regions, reproject(std::move(layer), map, limit));
+Result<std::vector<Region>> with_radii(std::vector<Region> regions, const Job& job,
+                                       const MapInfo& map) {
   return job.radii.empty() ? std::move(regions) : discs_round(regions, job.radii, map);
+}
+
+Result<std::vector<Region>> regions_on_the_map(RegionLayer layer, const Job& job,
+                                               const MapInfo& map) {
+  TRY_ASSIGN(auto regions, reproject(std::move(layer), map));
+  return with_radii(std::move(regions), job, map);
 }
 
 Result<> check_region_options(const Job& job, const MapInfo& map) {

@@ -3,7 +3,6 @@
 
 #include "census/job.h"
 #include "regions/region_set.h"
-#include "regions/time_limit.h"
 
 namespace patchcensus {
 
@@ -19,8 +18,11 @@ namespace patchcensus {
 
 // The job's polygons, or the discs round its points, in the map's own coordinates.
 [[nodiscard]] Result<std::vector<Region>> regions_on_the_map(RegionLayer layer, const Job& job,
-                                                             const MapInfo& map,
-                                                             const TimeLimit& limit = {});
+                                                             const MapInfo& map);
+
+// The last step of that, for polygons or points that are in the map's coordinates already.
+[[nodiscard]] Result<std::vector<Region>> with_radii(std::vector<Region> regions, const Job& job,
+                                                     const MapInfo& map);
 
 // The part of check_job that is about regions, which needs no polygons.
 [[nodiscard]] Result<> check_region_options(const Job& job, const MapInfo& map);

@@ -6,6 +6,8 @@
 #include "cli/process_setup.h"
 #include "cli/start_again.h"
 #include "raster/files/snapshot.h"
+#include "raster/sandboxed/operations.h"
+#include "sandbox/inside.h"
 
 namespace patchcensus {
 namespace {
@@ -76,6 +78,7 @@ int run_program(int argc, char** argv) {
 }  // namespace patchcensus
 
 int main(int argc, char** argv) {
+  if (patchcensus::is_started_as_sandbox(argc, argv)) patchcensus::serve_as_gdal_sandbox(argv);
   patchcensus::set_up_process();
   // A node has no unfinished outputs, and reports a crash in its log.
   const std::string_view command = argc > 1 ? argv[1] : "";

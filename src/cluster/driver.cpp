@@ -298,7 +298,8 @@ void Driver::conclude(const std::shared_ptr<Drive>& drive,
       if (same && same->hangs == hangs) on_conclusion(same, product, std::move(outcome));
       leave();
     };
-    waiting->conclusion = runtime_.steps.offload(waiting->order.user, work, end, leave);
+    waiting->conclusion =
+        HangWatch::while_wanted(runtime_.steps.offload(waiting->order.user, work, end, leave));
   };
   runtime_.merges.enter(product->bytes.size(), begin);
 }

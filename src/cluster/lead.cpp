@@ -62,7 +62,8 @@ void Lead::compute(uint64_t answer_bytes, const Work& work, const Then& then) {
       if (const auto lead = self.lock()) on_end(std::move(got));
       leave();
     };
-    step_ = runtime_.steps.offload(order_.user, for_job(order_.job_id, metered_work), end, leave);
+    step_ = HangWatch::while_wanted(
+        runtime_.steps.offload(order_.user, for_job(order_.job_id, metered_work), end, leave));
   });
 }
 

@@ -444,7 +444,8 @@ void Worker::run_leaf(Held& held) {
     carry_on();
     loader_.on_leaves_running(running_leaves_.size());
   };
-  held.step = runtime_.steps.offload(held.task.order.user, work, on_end, on_hang, take_place);
+  held.step = HangWatch::while_wanted(
+      runtime_.steps.offload(held.task.order.user, work, on_end, on_hang, take_place));
 }
 
 void Worker::free_place_of(std::list<Order>::iterator leaf) {

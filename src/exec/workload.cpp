@@ -3,6 +3,7 @@
 #include <ctime>
 
 #include "packed/packed_map.h"
+#include "sandbox/sandbox.h"
 
 namespace patchcensus {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 uint64_t thread_cpu_microseconds() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1'000'000 + time.tv_nsec / 1'000;
+  return time.tv_sec * 1'000'000 + time.tv_nsec / 1'000 + sandbox_time_of_this_thread().count();
 }
 
 }  // namespace

@@ -1,6 +1,12 @@
 #include "grid/grid_bytes.h"
 
 namespace patchcensus {
+namespace {
+
+constexpr uint64_t has_ground = 1;
+constexpr uint64_t has_wrapping = 2;
+
+}  // namespace
 
 void write(Writer& out, const Rect& rect) {
   for (const int64_t value : {rect.col, rect.row, rect.cols, rect.rows}) out.number(value);
@@ -46,6 +52,39 @@ NoDataRule read_no_data_rule(Reader& in) {
   rule.has_mask = in.number_up_to(1) == 1;
   rule.is_stated = in.number_up_to(1) == 1;
   return rule;
+}
+
+void write_map_info(Writer& out, const MapInfo& info) {
+  write(out, info.rect());
+  out.fixed(info.cell.width_m);
+  out.fixed(info.cell.height_m);
+  out.number(info.cell.known ? 1 : 0);
+  out.fixed(info.transform);
+  out.text(info.crs_wkt);
+  write_legend(out, info.legend);
+  write(out, info.nodata);
+  out.number(info.warnings.size());
+  for (const std::string& warning : info.warnings) out.text(warning);
+  out.number((info.ground ? has_ground : 0) | (info.wraps ? has_wrapping : 0));
+  if (info.ground) out.fixed(info.ground->grid());
+}
+
+MapInfo read_map_info(Reader& in) {
+  const Rect rect = read_rect(in);
+  MapInfo info{.shape = {rect.cols, rect.rows},
+               .cell = {in.fixed<double>(), in.fixed<double>(), in.number() != 0},
+               .transform = in.fixed<Geotransform>(),
+               .crs_wkt = std::string(in.text())};
+  in.require(!rect.empty() && is_measurable(info.cell.width_m) &&
+             is_measurable(info.cell.height_m));
+  info.legend = read_legend(in);
+  info.nodata = read_no_data_rule(in);
+  info.warnings.resize(in.number_up_to(100));
+  for (std::string& warning : info.warnings) warning = in.text();
+  const uint64_t flags = in.number_up_to(has_ground | has_wrapping);
+  if ((flags & has_ground) != 0) in.require(info.lay_on(in.fixed<LonLatGrid>()));
+  info.wraps |= (flags & has_wrapping) != 0;
+  return info;
 }
 
 }  // namespace patchcensus

@@ -24,4 +24,8 @@ void write_legend(Writer& out, const Legend& legend);
 void write(Writer& out, const NoDataRule& rule);
 [[nodiscard]] NoDataRule read_no_data_rule(Reader& in);
 
+// All but `has_wide_values`.
+void write_map_info(Writer& out, const MapInfo& info);
+[[nodiscard]] MapInfo read_map_info(Reader& in);
+
 }  // namespace patchcensus

@@ -44,14 +44,19 @@ OffloadPool& starter() {
 
 std::thread start_thread(const std::function<void()>& body) {
   if (!has_low_priority()) return std::thread(body);
-  const auto start =
-      std::make_shared<std::packaged_task<std::thread()>>([&] { return std::thread(body); });
-  auto started = start->get_future();
-  starter().post([start] { (*start)(); });
-  return started.get();
+  std::thread started;
+  on_lasting_thread([&] { started = std::thread(body); });
+  return started;
 }
 
 }  // namespace
+
+void on_lasting_thread(const std::function<void()>& work) {
+  const auto task = std::make_shared<std::packaged_task<void()>>(work);
+  auto done = task->get_future();
+  starter().post([task] { (*task)(); });
+  done.get();
+}
 
 void retire_this_thread() {
   is_retired = true;

@@ -22,6 +22,9 @@ class TimeAccount;
 // If this is a pool's thread, it ends after its present work, which frees its scratch buffers.
 void retire_this_thread();
 
+// Runs brief `work` on a thread of ordinary priority that lasts as long as the process, and waits.
+void on_lasting_thread(const std::function<void()>& work);
+
 class OffloadPool {
  public:
   // A thread that is idle for `idle_limit` ends, which gives its working memory back to the system.

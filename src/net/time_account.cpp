@@ -25,7 +25,6 @@ constexpr int clock_time_per_processor_time = 4;
 constexpr Duration longest_debt = 2s;
 
 constexpr Duration sample_every = 20ms;
-constexpr int low_niceness = 15;  // The kernel gives such a thread 1/28 of an ordinary one's share.
 
 std::atomic<int> shared_cores = 1;
 

@@ -16,6 +16,9 @@
 
 namespace patchcensus {
 
+// The kernel gives such a thread 1/28 of an ordinary one's share.
+inline constexpr int low_niceness = 15;
+
 // A token bucket. Any thread, and a signal handler, may use it.
 class TimeAccount {
  public:

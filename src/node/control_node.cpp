@@ -6,7 +6,6 @@
 
 #include "api/api_server.h"
 #include "base/memory_meter.h"
-#include "base/process_memory.h"
 #include "cluster/driver.h"
 #include "control/control.h"
 #include "control/proof/prover.h"
@@ -24,7 +23,8 @@
 #include "node/renewal.h"
 #include "node/restored_node.h"
 #include "node/store_watch.h"
-#include "raster/gdal.h"
+#include "sandbox/sandbox.h"
+#include "sandbox/sandbox_process.h"
 
 namespace patchcensus {
 namespace {
@@ -38,6 +38,8 @@ constexpr unsigned seconds_to_end = 5;
 // it ended, the job would go on to another node with nothing against it.
 constexpr auto time_to_log_a_crash = 1s;
 constexpr auto time_to_report_a_crash = 20s;
+
+constexpr size_t most_idle_sandboxes = 12;
 
 constexpr int most_lost_threads = 256;
 constexpr auto time_to_write_the_log = 100ms;
@@ -67,7 +69,7 @@ void report_crashes(const Config& config, Surroundings& surroundings) {
 
 Result<> run_control_node(const Config& config, const std::filesystem::path& local_dir) {
   collect_earlier_children();
-  confine_gdal();
+  use_sandboxes(most_idle_sandboxes);
   TRY_ASSIGN(const size_t node, control_node_number(config));
   TRY(check_listening(config));
   TRY(check_etcd_version(config.settings));
@@ -113,7 +115,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   surroundings.proof = &prover;
   report_crashes(config, surroundings);
   surroundings.was_stopped_cleanly = !read_note(config).empty();
-  surroundings.memory_bytes = private_memory_bytes;
+  surroundings.memory_bytes = memory_with_sandboxes_bytes;
   surroundings.store_refusal = [store] { return store->refusal(); };
   surroundings.ledger_space = [&servers] { return servers.ledger_space(); };
   surroundings.store_silence = [store] { return store->silence(); };
@@ -130,6 +132,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   });
   loop.run();
   alarm(seconds_to_end);
+  end_sandboxes_for_good();
   loop.join_offloads();
   return {};
 }

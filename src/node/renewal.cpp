@@ -14,6 +14,7 @@
 #include "base/hang_watch.h"
 #include "base/process_memory.h"
 #include "net/user_pool.h"
+#include "sandbox/sandbox_process.h"
 #include "store/files.h"
 
 namespace patchcensus {
@@ -62,6 +63,7 @@ void watch_lost_threads(AsioLoop& loop, RenewalSettings settings, std::function<
 }
 
 void execute_anew() {
+  end_sandboxes_for_good();
   std::vector<std::string> words;
   std::istringstream line(read_file("/proc/self/cmdline").value_or(""));
   for (std::string word; std::getline(line, word, '\0');) words.push_back(word);

@@ -6,7 +6,6 @@
 
 #include "base/bytes.h"
 #include "base/memory_meter.h"
-#include "base/process_memory.h"
 #include "base/text.h"
 #include "cluster/worker.h"
 #include "control/store_layout.h"
@@ -18,7 +17,8 @@
 #include "node/process.h"
 #include "node/renewal.h"
 #include "node/store_watch.h"
-#include "raster/gdal.h"
+#include "sandbox/sandbox.h"
+#include "sandbox/sandbox_process.h"
 
 namespace patchcensus {
 namespace {
@@ -57,7 +57,7 @@ RenewalSettings renewal_settings(const Config& config) {
 
 Result<> run_worker_node(const Config& config) {
   collect_earlier_children();
-  confine_gdal();
+  use_sandboxes(/*most_idle=*/cores_of(config) + 2);
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
   raise_open_file_limit();  // Each of its threads may keep connections to the store.
   start_logging(config.name, LogWriter::caller);
@@ -86,7 +86,7 @@ Result<> run_worker_node(const Config& config) {
                  .expect_stamp = std::bind_front(&ClusterStore::expect_stamp, store),
                  .is_crashing = is_crashing,
                  .job_that_crashed = job_that_crashed,
-                 .memory_bytes = private_memory_bytes,
+                 .memory_bytes = memory_with_sandboxes_bytes,
                  .memory = config.settings.memory,
                  .last_lifes_note = take_note(config),
                  .keep_note = [&config](const std::string& note) { keep_note(config, note); }});
@@ -114,6 +114,7 @@ Result<> run_worker_node(const Config& config) {
   engine.reset();
   loop.abandon_offloads();
   if (must_renew) execute_anew();
+  end_sandboxes_for_good();
   _exit(0);
 }
 

@@ -14,9 +14,6 @@ constexpr FormatTag manifest_tag = "PCmap008";
 
 constexpr uint64_t max_pack_bytes = 3 * pack_side * pack_side;  // Noise takes under two a cell.
 
-constexpr uint64_t has_ground = 1;
-constexpr uint64_t has_wrapping = 2;
-
 void write_entry(Writer& out, const PackEntry& entry) {
   out.number(entry.size_bytes);
   if (entry.uniform) {
@@ -47,39 +44,6 @@ std::vector<Code> read_classes(Reader& in) {
   for (Code& code : classes) code = read_code(in);
   in.require(std::ranges::is_sorted(classes));
   return classes;
-}
-
-void write_info(Writer& out, const MapInfo& info) {
-  write(out, info.rect());
-  out.fixed(info.cell.width_m);
-  out.fixed(info.cell.height_m);
-  out.number(info.cell.known ? 1 : 0);
-  out.fixed(info.transform);
-  out.text(info.crs_wkt);
-  write_legend(out, info.legend);
-  write(out, info.nodata);
-  out.number(info.warnings.size());
-  for (const std::string& warning : info.warnings) out.text(warning);
-  out.number((info.ground ? has_ground : 0) | (info.wraps ? has_wrapping : 0));
-  if (info.ground) out.fixed(info.ground->grid());
-}
-
-MapInfo read_info(Reader& in) {
-  const Rect rect = read_rect(in);
-  MapInfo info{.shape = {rect.cols, rect.rows},
-               .cell = {in.fixed<double>(), in.fixed<double>(), in.number() != 0},
-               .transform = in.fixed<Geotransform>(),
-               .crs_wkt = std::string(in.text())};
-  in.require(!rect.empty() && is_measurable(info.cell.width_m) &&
-             is_measurable(info.cell.height_m));
-  info.legend = read_legend(in);
-  info.nodata = read_no_data_rule(in);
-  info.warnings.resize(in.number_up_to(100));
-  for (std::string& warning : info.warnings) warning = in.text();
-  const uint64_t flags = in.number_up_to(has_ground | has_wrapping);
-  if ((flags & has_ground) != 0) in.require(info.lay_on(in.fixed<LonLatGrid>()));
-  info.wraps |= (flags & has_wrapping) != 0;
-  return info;
 }
 
 }  // namespace
@@ -163,7 +127,7 @@ PackList read_pack_list(Reader& in) {
 
 std::string encode(const Manifest& manifest) {
   Writer out;
-  write_info(out, manifest.info);
+  write_map_info(out, manifest.info);
   write_classes(out, manifest.classes);
   out.number(manifest.packs.size());
   for (const PackEntry& entry : manifest.packs) write_entry(out, entry);
@@ -173,7 +137,8 @@ std::string encode(const Manifest& manifest) {
 Result<Manifest> decode_manifest(std::string_view bytes) {
   TRY_ASSIGN(const std::string_view body, unseal(manifest_tag, bytes));
   Reader in(body);
-  Manifest manifest{.info = read_info(in), .classes = read_classes(in), .checksum = seal_of(bytes)};
+  Manifest manifest{
+      .info = read_map_info(in), .classes = read_classes(in), .checksum = seal_of(bytes)};
   manifest.packs.resize(std::min(in.count(), max_packs));
   for (PackEntry& entry : manifest.packs) entry = read_entry(in);
   if (!in.finished() || manifest.packs.size() != manifest.grid().count()) {

@@ -60,6 +60,11 @@ Inflated inflate_block(GDALRasterBandH band, int64_t across, int64_t down,
   }
   if (is_zstd(tiff)) return zstd_block_passes(tiff, index) ? Inflated::ask_gdal : damaged(index);
 
+  // GDAL will inflate interleaved bands itself, and a second copy of a large block may not fit.
+  if (full_bytes > most_bytes_inflated_at_once) {
+    return check_in_pieces(band, across, down) ? Inflated::ask_gdal : Inflated::damaged;
+  }
+
   // Deflate itself adds only a few bytes to what it cannot shrink.
   const uint64_t room_bytes = room_for_block_bytes(tiff);
   std::vector<uint8_t> packed(std::min(packed_bytes, room_bytes));

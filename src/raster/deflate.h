@@ -11,6 +11,9 @@
 
 namespace patchcensus {
 
+// A larger block is checked in pieces.
+inline constexpr uint64_t most_bytes_inflated_at_once = 16 << 20;
+
 enum class Inflated {
   values,    // `bytes` holds the block, as GDALReadBlock would give it.
   ask_gdal,  // Nothing is wrong, but the block is not deflated or needs more decoding.

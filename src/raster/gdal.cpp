@@ -16,6 +16,7 @@
 #include "raster/files/file_system.h"
 #include "raster/files/snapshot.h"
 #include "raster/gdal_settings.h"
+#include "sandbox/sandbox.h"
 #include "store/s3_xml.h"
 
 namespace patchcensus {
@@ -28,6 +29,7 @@ struct Library {
 };
 
 const Library& library() {
+  CHECK(!uses_sandboxes(), "a node has called GDAL in its own process");
   static const Library loaded;
   return loaded;
 }
@@ -94,6 +96,9 @@ void configure() {
 }  // namespace
 
 Result<> load_gdal() {
+  if (uses_sandboxes()) {
+    return fail(Problem::failed, "A node does not load GDAL itself; please report this as a bug.");
+  }
   if (library().handle == nullptr) {
     return fail(Problem::failed,
                 "Reading and writing rasters needs GDAL, which could not be loaded ({}); "

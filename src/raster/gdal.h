@@ -28,12 +28,13 @@ namespace patchcensus {
 inline constexpr char remote_prefix[] = "/vsisource/";
 [[nodiscard]] std::string without_remote_prefix(std::string text);
 
-// Loads and configures the library once, with only the drivers that a GeoTIFF needs.
+// Loads and configures the library once, with only the drivers that a GeoTIFF needs. It fails in a
+// node, which has sandboxes do all such work (sandboxed/operations.h).
 [[nodiscard]] Result<> load_gdal();
 void register_all_drivers();
 
-// For a node, which holds secrets and handles strangers' bytes. GDAL can then contact no host, and
-// can open only what a Snapshot gives it and files in memory. Call it before load_gdal().
+// For a sandbox, whatever its kernel enforces. GDAL can then contact no host, and can open only
+// what a Snapshot gives it and files in memory. Call it before load_gdal().
 void confine_gdal();
 
 // If this setting is on, GDAL looks up a CRS's authority and code before it transforms. It takes

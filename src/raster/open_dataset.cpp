@@ -53,7 +53,7 @@ tl::unexpected<Error> unopenable(const std::string& name, const std::string& rea
   }
   if (snapshot.options().untrusted) {
     return fail(Problem::bad_input, "{} cannot be opened as a GeoTIFF ({}); {}.", name, reason,
-                snapshot.options().open_upload
+                name.starts_with(upload_scheme)
                     ? "export it again, or import it with the command line"
                     : "check the URL, or download the map and import the file");
   }

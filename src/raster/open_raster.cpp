@@ -145,12 +145,22 @@ Result<std::unique_ptr<CellSource>> open_raster(const std::string& path,
 }
 
 Result<std::unique_ptr<CellSource>> open_raster(const std::shared_ptr<Snapshot>& files) {
+  return open_stored_raster(files).and_then(make_readable);
+}
+
+Result<StoredRaster> open_stored_raster(const std::shared_ptr<Snapshot>& files) {
   auto raster = std::make_unique<Raster>(files);
   TRY(files->run_and_confirm_errors([&] { return raster->describe(); }));
+  StoredRaster stored{nullptr, raster->top_down_only(), raster->is_transposed()};
+  stored.cells = std::move(raster);
+  return stored;
+}
+
+Result<std::unique_ptr<CellSource>> make_readable(StoredRaster raster) {
   const auto upright =
-      raster->is_transposed() ? transposed : [](std::unique_ptr<CellSource> same) { return same; };
-  if (raster->top_down_only()) return spool(std::move(raster)).map(upright);
-  return upright(std::move(raster));
+      raster.is_transposed ? transposed : [](std::unique_ptr<CellSource> same) { return same; };
+  if (raster.top_down_only) return spool(std::move(raster.cells)).map(upright);
+  return upright(std::move(raster.cells));
 }
 
 }  // namespace patchcensus

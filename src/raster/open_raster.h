@@ -19,6 +19,13 @@ namespace patchcensus {
 class Snapshot;
 class SourceFile;
 
+struct FileVersion {
+  std::string name;  // Relative to the source's folder.
+  std::string version;
+
+  auto operator<=>(const FileVersion&) const = default;
+};
+
 struct RasterOptions {
   // Counted from 1. Needed if the file has several, not counting an alpha band.
   std::optional<int> band;
@@ -54,6 +61,10 @@ struct RasterOptions {
   // Opens the file of that name for an untrusted upload:// URL.
   std::function<Result<std::unique_ptr<SourceFile>>(const std::string& name)> open_upload;
 
+  // In a sandbox, these stand for all the ways to open an untrusted URL and to list its folder.
+  std::function<Result<std::unique_ptr<SourceFile>>(const std::string& url)> open_by_node;
+  std::function<Result<std::vector<FileVersion>>()> list_by_node;
+
   // How long an outage of the server or the disk is waited out, before it is Problem::unavailable.
   std::chrono::milliseconds patience{0};
 
@@ -70,5 +81,15 @@ struct RasterOptions {
                                                               const RasterOptions& options = {});
 [[nodiscard]] Result<std::unique_ptr<CellSource>> open_raster(
     const std::shared_ptr<Snapshot>& files);
+
+// The two steps of that, between which a node has the border of its sandbox.
+struct StoredRaster {
+  std::unique_ptr<CellSource> cells;
+  bool top_down_only = false;  // See spool.h.
+  bool is_transposed = false;
+  std::vector<Rect> tiles;  // Of a folder. All else is a gap.
+};
+[[nodiscard]] Result<StoredRaster> open_stored_raster(const std::shared_ptr<Snapshot>& files);
+[[nodiscard]] Result<std::unique_ptr<CellSource>> make_readable(StoredRaster raster);
 
 }  // namespace patchcensus

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "raster/blocks.h"
+#include "raster/deflate.h"
 #include "raster/tiff_blocks.h"
 
 namespace patchcensus {
@@ -57,15 +58,17 @@ BlockSizes sizes_of(GDALRasterBandH band) {
   const uint64_t row_bytes =
       std::max(own_row_bytes, (tiled ? GDAL(TIFFTileRowSize64) : GDAL(TIFFScanlineSize64))(tiff));
   const uint64_t block_bytes = std::min(row_bytes, largest_block_bytes) * rows;
-  // Interleaved bands are inflated into a buffer of twice their size, and then taken apart. libtiff
-  // holds the block as it is stored too, and an offset and a size for every block of the file.
-  const uint64_t copies = row_bytes > own_row_bytes ? 3 : 1;
+  // Interleaved bands are decoded together, and then one is copied out. A small block is first
+  // inflated into a buffer of twice its size. libtiff holds the block as it is stored too, and an
+  // offset and a size for every block of the file.
+  const uint64_t check_bytes = block_bytes <= most_bytes_inflated_at_once ? 2 * block_bytes : 0;
+  const uint64_t copy_bytes = row_bytes > own_row_bytes ? own_row_bytes * rows + check_bytes : 0;
   const uint64_t blocks = (tiled ? GDAL(TIFFNumberOfTiles) : GDAL(TIFFNumberOfStrips))(tiff);
   const uint64_t stored_bytes =
       std::min(GDAL(TIFFGetStrileByteCount)(tiff, 0), largest_block_bytes);
   const uint64_t decoder_bytes = cols * decoder_bytes_per_col(tiff);
   return {row_bytes, block_bytes,
-          copies * block_bytes + stored_bytes + decoder_bytes + 16 * blocks};
+          block_bytes + copy_bytes + stored_bytes + decoder_bytes + 16 * blocks};
 }
 
 // Reads the directories of a classic TIFF or a BigTIFF. Past the end of the file it reads zeros.

@@ -1,7 +1,7 @@
 // Bounds what a raster's header can ask of us, before any memory or time is spent on its word.
 //
 // GDAL and libtiff size their buffers from the header, and parse its metadata in time that grows
-// with the square of its size. Neither can be interrupted, and no meter sees their memory.
+// with the square of its size. A sandbox would stop them too, but later and with less to say.
 #pragma once
 
 #include <string>

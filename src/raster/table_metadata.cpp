@@ -4,6 +4,8 @@
 #include "base/valid_text.h"
 #include "metrics/ruler.h"
 #include "raster/crs/georeference.h"
+#include "raster/sandboxed/crs_questions.h"
+#include "sandbox/sandbox.h"
 
 namespace patchcensus {
 namespace {
@@ -13,17 +15,26 @@ constexpr const char* map_key = "patchcensus";
 // Null means an unknown CRS. Leaving the key out would mean longitude and latitude.
 Result<Json> projjson_of(const std::string& wkt) {
   if (wkt.empty()) return Json();
-  TRY(load_gdal());
-  const ErrorTrap trap;
-  const Crs crs = crs_from(wkt);
-  char* text = nullptr;
-  if (crs) GDAL(OSRExportToPROJJSON)(crs.get(), &text, nullptr);
-  const Json json = Json::parse(text_of(text), nullptr, false);
-  GDAL(VSIFree)(text);
+  TRY_ASSIGN(const std::string text, projjson_text_of(wkt));
+  // Copying and printing JSON recurse. A real CRS has about ten levels.
+  const auto is_shallow = [](int depth, Json::parse_event_t, Json&) { return depth < 200; };
+  const Json json = Json::parse(text, is_shallow, false);
   return json.is_object() ? json : Json();
 }
 
 }  // namespace
+
+Result<std::string> projjson_text_of(const std::string& wkt) {
+  if (uses_sandboxes()) return ask_about_crs(Operation::projjson, wkt);
+  TRY(load_gdal());
+  const ErrorTrap trap;
+  const Crs crs = crs_from(wkt);
+  char* exported = nullptr;
+  if (crs) GDAL(OSRExportToPROJJSON)(crs.get(), &exported, nullptr);
+  std::string text = text_of(exported);
+  GDAL(VSIFree)(exported);
+  return text;
+}
 
 Result<TableMetadata> table_metadata(const TableSchema& schema, const MapInfo& map) {
   Json place = {{"transform", map.transform},

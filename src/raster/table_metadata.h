@@ -16,6 +16,9 @@ using TableMetadata = std::map<std::string, std::string>;
 // Loads GDAL only for a table with points on a map with a CRS.
 [[nodiscard]] Result<TableMetadata> table_metadata(const TableSchema& schema, const MapInfo& map);
 
+// Empty if the CRS cannot be read.
+[[nodiscard]] Result<std::string> projjson_text_of(const std::string& wkt);
+
 // Has only the transform and the CRS.
 [[nodiscard]] Result<MapInfo> map_of_table(const TableMetadata& metadata);
 

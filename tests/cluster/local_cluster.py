@@ -1,10 +1,12 @@
 """A real cluster on this machine, driven through the public commands and cluster.json."""
 
+import contextlib
 import json
 import os
 import shutil
 import signal
 import subprocess
+import threading
 import time
 import uuid
 from pathlib import Path
@@ -34,10 +36,28 @@ def is_alive(pid):
         return False
 
 
+def sandboxes_of(node):
+    """The process ids of the children in which that process runs GDAL. They are not among a node's `pids`."""
+    found = []
+    with contextlib.suppress(OSError):
+        for task in os.listdir(f"/proc/{node}/task"):
+            with contextlib.suppress(OSError):
+                for pid in Path(f"/proc/{node}/task/{task}/children").read_text().split():
+                    with contextlib.suppress(OSError):
+                        if Path(f"/proc/{pid}/comm").read_text() == "gdal-sandbox\n":
+                            found.append(int(pid))
+    return found
+
+
+def peak_bytes_of(pid):
+    return 1024 * int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0])
+
+
 class Cluster:
     def __init__(self, program, folder):
         self.program = program
         self.dir = Path(folder)
+        self._sandbox_peaks = {}  # By the process id of their node.
 
     def run(self, *words, check=True, servers=None):
         """Runs patchcensus as this cluster's admin."""
@@ -80,9 +100,34 @@ class Cluster:
         return [pid for node in nodes for pid in node["pids"]]
 
     def peak_memory_bytes(self, name):
-        """The most that the node's own process has had resident."""
-        status = Path(f"/proc/{self.pids(name)[0]}/status").read_text()
-        return 1024 * int(status.split("VmHWM:")[1].split()[0])
+        """The most that the node's own process has had resident, plus the most of its sandboxes together.
+        Those that have ended count only if that was during `watching_sandboxes`."""
+        node = self.pids(name)[0]
+        return peak_bytes_of(node) + self._note_sandboxes(node)
+
+    def _note_sandboxes(self, node):
+        total = 0
+        for pid in sandboxes_of(node):
+            with contextlib.suppress(OSError, IndexError):  # It has just ended.
+                total += peak_bytes_of(pid)
+        self._sandbox_peaks[node] = max(total, self._sandbox_peaks.get(node, 0))
+        return self._sandbox_peaks[node]
+
+    @contextlib.contextmanager
+    def watching_sandboxes(self):
+        nodes, over = [node["pids"][0] for node in self.roster["nodes"] if node["pids"]], threading.Event()
+
+        def watch():
+            while not over.wait(0.05):
+                for node in nodes:
+                    self._note_sandboxes(node)
+
+        (watcher := threading.Thread(target=watch)).start()
+        try:
+            yield self
+        finally:
+            over.set()
+            watcher.join()
 
     def config_file(self, name):
         return self.dir / "config" / f"{name}.json"

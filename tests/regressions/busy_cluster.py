@@ -1,10 +1,12 @@
 """Ways to load a cluster's nodes, and to see what they use."""
 
+import contextlib
 import os
 from pathlib import Path
 
 import numpy as np
 from api_checks import stored_files
+from local_cluster import sandboxes_of
 
 from .small_maps import write_map
 
@@ -14,8 +16,16 @@ NO_CACHES = ("--set", "cache_bytes=0")
 
 
 def processor_seconds(cluster, name):
-    fields = Path(f"/proc/{cluster.pids(name)[0]}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    """With its sandboxes, and those of its children that have ended."""
+    def ticks_of(pid):
+        return sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:15]))
+
+    node = cluster.pids(name)[0]
+    ticks = ticks_of(node)
+    for pid in sandboxes_of(node):
+        with contextlib.suppress(OSError):
+            ticks += ticks_of(pid)
+    return ticks / os.sysconf("SC_CLK_TCK")
 
 
 def has_begun(cluster, job):

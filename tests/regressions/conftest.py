@@ -1,5 +1,6 @@
 """The fixtures of these tests, and the rule by which those of an open bug are expected to fail."""
 
+import contextlib
 import resource
 import shutil
 import subprocess
@@ -108,7 +109,8 @@ def shared_cluster(new_module_cluster, tmp_path_factory):
 @pytest.fixture
 def small(new_cluster):
     """small(*options): one control node, and one worker of one core."""
-    return lambda *options: new_cluster("--control-nodes", 1, *options, workers=1)
+    with contextlib.ExitStack() as stack:
+        yield lambda *options: stack.enter_context(new_cluster("--control-nodes", 1, *options, workers=1).watching_sandboxes())
 
 
 @pytest.fixture

@@ -225,10 +225,3 @@ def test_x5_a_wide_fax_cannot_fill_a_workers_memory(small):
     assert ending_of("narrow", 1000)["state"] == "done"
     assert "task_memory_bytes" in ending_of("wide", 250_000_000)["reason"]
     assert cluster.peak_memory_bytes("worker-0") < GIB
-
-
-def test_s21_no_node_opens_a_strangers_file_in_its_own_process(small):
-    cluster = small()
-    assert end_of(cluster, import_geotiff(cluster, analyst(cluster), "m", {"m.tif": tiff()})) == "done"
-    for node in ("control-0", "worker-0"):
-        assert "libgdal" not in Path(f"/proc/{cluster.pids(node)[0]}/maps").read_text()

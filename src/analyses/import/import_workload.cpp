@@ -33,7 +33,7 @@ Result<std::shared_ptr<const CellSource>> open_source(const Json& source,
     spec.seed = synth.value("seed", spec.seed);
     return open_synthetic(spec);
   }
-  TRY_ASSIGN(const UrlSource url, url_source_of(source, s3, memory_bytes));
+  TRY_ASSIGN(const StrangersSource url, url_source_of(source, s3, memory_bytes));
   return open_url_source(url, survey_key, *store);
 }
 

@@ -1,7 +1,6 @@
 #include "analyses/import/survey_workload.h"
 
 #include "analyses/import/url_source.h"
-#include "raster/tiles/tile_grid.h"
 
 namespace patchcensus {
 namespace {
@@ -11,7 +10,7 @@ constexpr Rect all_shares{0, 0, 64, 1};
 
 class Survey final : public Workload {
  public:
-  Survey(std::string folder, UrlSource source, std::shared_ptr<Store> store)
+  Survey(std::string folder, StrangersSource source, std::shared_ptr<Store> store)
       : folder_(std::move(folder)), source_(std::move(source)), store_(std::move(store)) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& /*plan*/) const override {
@@ -20,18 +19,8 @@ class Survey final : public Workload {
   }
 
   Result<Product> run_leaf(const Rect& rect, LeafWatch& /*watch*/) const override {
-    TRY_ASSIGN(const auto files, Snapshot::of(source_.url, source_.options));
-    if (!is_folder()) {
-      TRY(open_raster(files));
-      return Product{
-          encode(TileHeaders{.other_files = files->files(), .warnings = files->warnings()})};
-    }
-    TRY_ASSIGN(const Listing listing, list_tiles(*files));
-    const auto start_of = [&](int64_t share) {
-      return listing.files.begin() + share * std::ssize(listing.files) / all_shares.cols;
-    };
     TRY_ASSIGN(const TileHeaders headers,
-               read_tile_headers(*files, listing, {start_of(rect.col), start_of(rect.end_col())}));
+               survey_source(source_, {rect.col, rect.end_col(), all_shares.cols}));
     return Product{encode(headers)};
   }
 
@@ -47,12 +36,8 @@ class Survey final : public Workload {
 
   Result<Outcome> conclude(const std::string& answer) const override {
     TRY_ASSIGN(const TileHeaders headers, decode_answer(answer));
-    if (is_folder()) {
-      // The leaves may not all have seen the same files, if one worker's mount is out of date.
-      TRY_ASSIGN(const auto files, Snapshot::of(source_.url, source_.options));
-      TRY(check_listing(*files, headers.files()));
-      TRY(TileGrid::place(source_.url, headers));
-    }
+    // The leaves may not all have seen the same files, if one worker's mount is out of date.
+    if (is_folder()) TRY(check_survey(source_, headers));
     const std::string key = fmt::format("{}{:016x}.tiles", folder_, seal_of(answer));
     TRY(store_->put(key, answer));
     return Outcome{.next_pass = key};
@@ -70,7 +55,7 @@ class Survey final : public Workload {
   }
 
   std::string folder_;
-  UrlSource source_;
+  StrangersSource source_;
   std::shared_ptr<Store> store_;
 };
 

@@ -130,7 +130,8 @@ Result<std::shared_ptr<const CellSource>> open_uploaded_geotiff(const Json& sour
     return std::make_unique<UploadedFile>(store, keys, folder + size->first, size->second);
   };
   const std::string name = source.at("files").at(0).at("name");
-  return open_raster(fmt::format("{}{}", upload_scheme, name), options);
+  return open_strangers_source({fmt::format("{}{}", upload_scheme, name), options}, std::nullopt,
+                               folder);
 }
 
 }  // namespace patchcensus

@@ -1,7 +1,6 @@
 #include "analyses/import/url_source.h"
 
 #include "net/url.h"
-#include "raster/tiles/tile_set.h"
 #include "store/promised.h"
 
 namespace patchcensus {
@@ -25,28 +24,24 @@ Result<RasterOptions> options_for_stranger(const Json& source, uint64_t memory_b
   return options;
 }
 
-Result<UrlSource> url_source_of(const Json& source, const StoreSettings& s3,
-                                uint64_t memory_bytes) try {
+Result<StrangersSource> url_source_of(const Json& source, const StoreSettings& s3,
+                                      uint64_t memory_bytes) try {
   if (!source.contains("url")) return fail(Problem::bad_input, "The import names no source.");
   TRY_ASSIGN(RasterOptions options, options_for_stranger(source, memory_bytes));
   options.s3 = s3;
   std::string url = source.at("url");
   options.login = take_login(url);
-  return UrlSource{url, options};
+  return StrangersSource{url, options};
 } catch (const Json::exception& error) {
   return fail(Problem::bad_input, "The URL to import is malformed: {}.", error.what());
 }
 
-Result<std::shared_ptr<const CellSource>> open_url_source(const UrlSource& source,
+Result<std::shared_ptr<const CellSource>> open_url_source(const StrangersSource& source,
                                                           const std::string& survey_key,
                                                           Store& store) {
   TRY_ASSIGN(const TileHeaders survey,
              read_promised(store, survey_key, submit_again, decode_tile_headers));
-  TRY_ASSIGN(auto files, Snapshot::of(source.url, source.options));
-  if (is_folder_url(source.url)) return open_tile_set(std::move(files), survey);
-  files->pin_all(survey.files());
-  files->adopt_warnings(survey.warnings);
-  return open_raster(files);
+  return open_strangers_source(source, survey, survey_key);
 }
 
 }  // namespace patchcensus

@@ -2,24 +2,19 @@
 #pragma once
 
 #include "base/json.h"
-#include "raster/open_raster.h"
+#include "raster/sandboxed/strangers_source.h"
 
 namespace patchcensus {
-
-struct UrlSource {
-  std::string url;
-  RasterOptions options;
-};
 
 // From an import's request. It throws if that is malformed.
 [[nodiscard]] Result<RasterOptions> options_for_stranger(const Json& source, uint64_t memory_bytes);
 
 // From an import's request. Fails for any other kind of source.
-[[nodiscard]] Result<UrlSource> url_source_of(const Json& source, const StoreSettings& s3,
-                                              uint64_t memory_bytes);
+[[nodiscard]] Result<StrangersSource> url_source_of(const Json& source, const StoreSettings& s3,
+                                                    uint64_t memory_bytes);
 
 // `survey_key` names the object that the import's first pass wrote.
 [[nodiscard]] Result<std::shared_ptr<const CellSource>> open_url_source(
-    const UrlSource& source, const std::string& survey_key, Store& store);
+    const StrangersSource& source, const std::string& survey_key, Store& store);
 
 }  // namespace patchcensus

@@ -10,8 +10,7 @@
 #include "control/region_sets.h"
 #include "control/store_layout.h"
 #include "packed/packed_map.h"
-#include "raster/vector/check_polygons.h"
-#include "raster/vector/region_geometry.h"
+#include "raster/sandboxed/placing.h"
 
 namespace patchcensus {
 namespace {
@@ -87,9 +86,9 @@ Result<RegionSet> set_for(Store& store, const Placing& placing, const Job& job, 
   TRY_ASSIGN(RegionLayer layer, layer_for(store, placing, reserve));
   TRY(reserve_for(layer.regions));
   const double for_size = seconds_per_vertex * static_cast<double>(count_vertices(layer.regions));
-  TRY(check_polygons(layer.regions, TimeLimit(checking_seconds + for_size)));
-  TRY_ASSIGN(auto regions,
-             regions_on_the_map(std::move(layer), job, map, TimeLimit(placing_seconds + for_size)));
+  TRY_ASSIGN(auto regions, check_and_reproject(std::move(layer), map, checking_seconds + for_size,
+                                               placing_seconds + for_size));
+  TRY_ASSIGN(regions, with_radii(std::move(regions), job, map));
   TRY(reserve_for(regions));
   return RegionSet::place(std::move(regions), map, job.frame(map).bounds);
 }

@@ -7,6 +7,8 @@
 #include "base/bytes.h"
 #include "raster/crs/georeference.h"
 #include "raster/gdal.h"
+#include "raster/sandboxed/crs_questions.h"
+#include "sandbox/sandbox.h"
 
 namespace patchcensus {
 namespace {
@@ -30,30 +32,6 @@ std::vector<TiffField> placement(const MapInfo& map, const Rect& window) {
   }
   return {
       doubles(transformation_tag, {t[1], t[2], 0, x, t[4], t[5], 0, y, 0, 0, 0, 0, 0, 0, 0, 1})};
-}
-
-// A little-endian BigTIFF of one cell.
-Result<std::string> sample_file(const std::string& crs_wkt) {
-  TRY(load_gdal());
-  static std::atomic<uint64_t> files_made = 0;
-  const std::string path = fmt::format("/vsimem/geo-tags-{}.tif", files_made++);
-  const char* const options[] = {"BIGTIFF=YES", "ENDIANNESS=LITTLE", nullptr};
-  const ErrorTrap trap;
-  const Crs crs = crs_from(crs_wkt);
-  if (const Dataset dataset{GDAL(GDALCreate)(GDAL(GDALGetDriverByName)("GTiff"), path.c_str(), 1, 1,
-                                             1, GDT_Byte, options)}) {
-    GDAL(GDALSetSpatialRef)(dataset.get(), crs.get());
-  }
-  vsi_l_offset size = 0;
-  const GByte* bytes = GDAL(VSIGetMemFileBuffer)(path.c_str(), &size, FALSE);
-  std::string file(bytes, bytes + size);
-  GDAL(VSIUnlink)(path.c_str());
-  GDAL(VSIUnlink)((path + ".aux.xml").c_str());
-  if (crs && !trap.sprung()) return file;
-  return fail(Problem::bad_input,
-              "The map's CRS cannot be written into a GeoTIFF ({}); use a map whose CRS has an "
-              "EPSG code.",
-              trap.reason());
 }
 
 // For a CRS that GeoTIFF has no keys for, such as Equal Earth. GDAL reads any WKT from here.
@@ -88,11 +66,35 @@ void copy_keys(std::string_view file, std::vector<TiffField>& fields) {
 
 }  // namespace
 
+Result<std::string> sample_geotiff(const std::string& crs_wkt) {
+  if (uses_sandboxes()) return ask_about_crs(Operation::sample_geotiff, crs_wkt);
+  TRY(load_gdal());
+  static std::atomic<uint64_t> files_made = 0;
+  const std::string path = fmt::format("/vsimem/geo-tags-{}.tif", files_made++);
+  const char* const options[] = {"BIGTIFF=YES", "ENDIANNESS=LITTLE", nullptr};
+  const ErrorTrap trap;
+  const Crs crs = crs_from(crs_wkt);
+  if (const Dataset dataset{GDAL(GDALCreate)(GDAL(GDALGetDriverByName)("GTiff"), path.c_str(), 1, 1,
+                                             1, GDT_Byte, options)}) {
+    GDAL(GDALSetSpatialRef)(dataset.get(), crs.get());
+  }
+  vsi_l_offset size = 0;
+  const GByte* bytes = GDAL(VSIGetMemFileBuffer)(path.c_str(), &size, FALSE);
+  std::string file(bytes, bytes + size);
+  GDAL(VSIUnlink)(path.c_str());
+  GDAL(VSIUnlink)((path + ".aux.xml").c_str());
+  if (crs && !trap.sprung()) return file;
+  return fail(Problem::bad_input,
+              "The map's CRS cannot be written into a GeoTIFF ({}); use a map whose CRS has an "
+              "EPSG code.",
+              trap.reason());
+}
+
 // Turning a CRS into GeoTIFF's keys takes PROJ's database, so GDAL is asked to write an example.
 Result<std::vector<TiffField>> geo_tags_of(const MapInfo& map, const Rect& window) {
   std::vector<TiffField> fields = placement(map, window);
   if (map.crs_wkt.empty()) return fields;
-  TRY_ASSIGN(const std::string file, sample_file(map.crs_wkt));
+  TRY_ASSIGN(const std::string file, sample_geotiff(map.crs_wkt));
   copy_keys(file, fields);
   if (fields.back().tag < first_key_tag) cite_crs(map.crs_wkt, fields);
   return fields;

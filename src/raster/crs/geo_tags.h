@@ -24,4 +24,7 @@ template <class Value>
 // For a raster that covers `window` of the map. It needs GDAL only if the map has a CRS.
 [[nodiscard]] Result<std::vector<TiffField>> geo_tags_of(const MapInfo& map, const Rect& window);
 
+// A little-endian BigTIFF of one cell with that CRS, as GDAL writes it.
+[[nodiscard]] Result<std::string> sample_geotiff(const std::string& crs_wkt);
+
 }  // namespace patchcensus

@@ -8,7 +8,9 @@
 #include "raster/crs/crs_text.h"
 #include "raster/crs/evidence.h"
 #include "raster/crs/measure_cells.h"
+#include "raster/sandboxed/crs_questions.h"
 #include "regions/geojson.h"
+#include "sandbox/sandbox.h"
 
 namespace patchcensus {
 namespace {
@@ -110,8 +112,9 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
   if (!evidence.is_array && !is_same_length(reference.unit.metres.value_or(1), 1)) {
     // A warp would pass the unit on, and GDAL may not have converted the coordinates as we have.
     const bool is_converted = !is_same_length(*reference.unit.metres, unit_of_crs_m(crs.get()));
-    reference.remedies = remedies_for_file_with_unit(
-        proj_string_of(map.crs_wkt), is_converted ? corners_of(map.shape, map.transform) : "");
+    reference.remedies =
+        remedies_for_file_with_unit(proj_string_of(map.crs_wkt).value_or(""),
+                                    is_converted ? corners_of(map.shape, map.transform) : "");
   }
   measure_cells(map, reference);
   return found;
@@ -160,8 +163,10 @@ std::string wkt_of(OGRSpatialReferenceH crs) {
   return text;
 }
 
-std::string proj_string_of(const std::string& crs_wkt) {
-  if (crs_wkt.empty() || !load_gdal()) return {};
+Result<std::string> proj_string_of(const std::string& crs_wkt) {
+  if (crs_wkt.empty()) return "";
+  if (uses_sandboxes()) return ask_about_crs(Operation::proj_string, crs_wkt);
+  TRY(load_gdal());
   const ErrorTrap ignored;
   char* proj = nullptr;
   if (const Crs crs = crs_from(crs_wkt)) GDAL(OSRExportToProj4)(crs.get(), &proj);

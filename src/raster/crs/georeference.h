@@ -55,6 +55,6 @@ enum class GdalsPlacement : uint8_t {
 [[nodiscard]] Crs crs_from(const std::string& text);
 
 // The short form that proj4js reads far more reliably than WKT. Empty if the CRS has none.
-[[nodiscard]] std::string proj_string_of(const std::string& crs_wkt);
+[[nodiscard]] Result<std::string> proj_string_of(const std::string& crs_wkt);
 
 }  // namespace patchcensus

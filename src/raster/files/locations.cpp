@@ -9,6 +9,7 @@ namespace patchcensus {
 namespace {
 
 constexpr std::string_view s3_scheme = "s3://";
+constexpr std::string_view ending_of_no_file = ".no-such-file";
 
 constexpr std::string_view cloud_prefixes[] = {"/vsis3/",
                                                "/vsigs/",
@@ -56,29 +57,6 @@ bool is_shown_to_strangers(const std::string& name, const std::string& source,
   const std::string_view owner = owner_of(name);
   return can_have_side_files(source) &&
          (owner == source || owner == source.substr(0, source.rfind('.')));
-}
-
-OpenedFile open_for_stranger(const std::string& url, const RasterOptions& options) {
-  if (options.open_upload) return options.open_upload(url.substr(upload_scheme.size()));
-  if (url.starts_with(file_scheme)) {
-    TRY_ASSIGN(const auto file, SharedFile::open(url, options.allowed_folder));
-    return open_local_file(file->path());
-  }
-  HttpRequest request{.url = url, .stall_timeout = std::chrono::seconds(10)};
-  if (is_web_url(url)) {
-    request.url.insert(url.find("://") + 3, options.login);
-    return open_web_file(request);
-  }
-  if (!url.starts_with(s3_scheme)) return fail(Problem::bad_input, "it is not a URL");
-  const StoreSettings& s3 = options.s3;
-  if (s3.endpoint.empty()) return fail(Problem::bad_input, "no S3 endpoint is configured");
-  request.url = fmt::format("{}/{}", s3.endpoint.substr(0, s3.endpoint.find_last_not_of('/') + 1),
-                            percent_encode(url.substr(s3_scheme.size()), "-._~/"));
-  request.tls.ca_file = s3.ca_file;
-  request.aws_region = s3.region;
-  request.aws_access_key = s3.access_key;
-  request.aws_secret_key = s3.secret_key;
-  return open_web_file(request);
 }
 
 OpenedFile open_for_user(const std::string& name) {
@@ -157,6 +135,44 @@ bool may_be_part_of(const std::string& name, const std::string& source,
   return !is_side_file(name) || can_have_side_files(name);
 }
 
+bool may_be_fetched_for(std::string name, const std::string& source, const RasterOptions& options) {
+  if (name.ends_with(ending_of_no_file)) name.resize(name.size() - ending_of_no_file.size());
+  const std::string own = file_name_of(source, options);
+  if (name == own) return true;
+  const size_t folder = own.rfind('/') + 1;
+  if (!name.starts_with(own.substr(0, folder)) || !is_shown_to_strangers(name, source, options)) {
+    return false;
+  }
+  // A server might resolve ".." to another place, and a web server its disguises too.
+  if (!source.ends_with('/')) return true;
+  return !is_web_url(source) && name.find("/.", folder - 1) == name.npos &&
+         name.find('\0') == name.npos;
+}
+
+OpenedFile open_for_stranger(const std::string& url, const RasterOptions& options) {
+  if (options.open_by_node) return options.open_by_node(url);
+  if (options.open_upload) return options.open_upload(url.substr(upload_scheme.size()));
+  if (url.starts_with(file_scheme)) {
+    TRY_ASSIGN(const auto file, SharedFile::open(url, options.allowed_folder));
+    return open_local_file(file->path());
+  }
+  HttpRequest request{.url = url, .stall_timeout = std::chrono::seconds(10)};
+  if (is_web_url(url)) {
+    request.url.insert(url.find("://") + 3, options.login);
+    return open_web_file(request);
+  }
+  if (!url.starts_with(s3_scheme)) return fail(Problem::bad_input, "it is not a URL");
+  const StoreSettings& s3 = options.s3;
+  if (s3.endpoint.empty()) return fail(Problem::bad_input, "no S3 endpoint is configured");
+  request.url = fmt::format("{}/{}", s3.endpoint.substr(0, s3.endpoint.find_last_not_of('/') + 1),
+                            percent_encode(url.substr(s3_scheme.size()), "-._~/"));
+  request.tls.ca_file = s3.ca_file;
+  request.aws_region = s3.region;
+  request.aws_access_key = s3.access_key;
+  request.aws_secret_key = s3.secret_key;
+  return open_web_file(request);
+}
+
 OpenedFile open_source_file(const std::string& name, const std::string& source,
                             const RasterOptions& options) {
   if (name == file_name_of(source, options)) {
@@ -172,7 +188,7 @@ OpenedFile open_source_file(const std::string& name, const std::string& source,
 }
 
 bool has_page_for_any_name(const std::string& name, const RasterOptions& options) {
-  const std::string unused = name + ".no-such-file";
+  const std::string unused = name + std::string(ending_of_no_file);
   return is_web_page(options.untrusted ? open_for_stranger(unused, options)
                                        : open_for_user(unused));
 }

@@ -42,6 +42,13 @@ inline constexpr std::string_view upload_scheme = "upload://";
 [[nodiscard]] bool may_be_part_of(const std::string& name, const std::string& source,
                                   const RasterOptions& options);
 
+// Whether a node opens that name for the sandbox that reads `source`, which may ask for anything.
+[[nodiscard]] bool may_be_fetched_for(std::string name, const std::string& source,
+                                      const RasterOptions& options);
+
+// Opens an untrusted URL, and does not look into the file.
+[[nodiscard]] OpenedFile open_for_stranger(const std::string& url, const RasterOptions& options);
+
 // Opens a file of `source`. For a stranger, no other file exists than the tiles and side files.
 [[nodiscard]] OpenedFile open_source_file(const std::string& name, const std::string& source,
                                           const RasterOptions& options);

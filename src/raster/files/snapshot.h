@@ -22,13 +22,6 @@
 
 namespace patchcensus {
 
-struct FileVersion {
-  std::string name;  // Relative to the source's folder.
-  std::string version;
-
-  auto operator<=>(const FileVersion&) const = default;
-};
-
 [[nodiscard]] tl::unexpected<Error> changed(const std::string& name);
 
 // If HDF5 meets a disk's error in a file's first bytes, it keeps a broken handle, and that process

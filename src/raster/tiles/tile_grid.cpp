@@ -134,9 +134,26 @@ Result<Placement> place_all(const std::string& folder, const std::vector<Tile>& 
 
 }  // namespace
 
-struct TileGrid::Index {
-  geometry::index::rtree<std::pair<Box, size_t>, geometry::index::quadratic<8>> tree;
+struct TileIndex::Tree {
+  geometry::index::rtree<std::pair<Box, size_t>, geometry::index::quadratic<8>> boxes;
 };
+
+TileIndex::TileIndex(const std::vector<Rect>& tiles) {
+  std::vector<std::pair<Box, size_t>> boxes;
+  boxes.reserve(tiles.size());
+  for (const Rect& tile : tiles) boxes.emplace_back(box_of(tile), boxes.size());
+  tree_ = std::make_shared<Tree>(Tree{{boxes.begin(), boxes.end()}});
+}
+
+std::vector<size_t> TileIndex::touching(const Rect& rect) const {
+  std::vector<size_t> found;
+  if (rect.empty()) return found;
+  std::vector<std::pair<Box, size_t>> boxes;
+  tree_->boxes.query(geometry::index::intersects(box_of(rect)), std::back_inserter(boxes));
+  for (const auto& [box, index] : boxes) found.push_back(index);
+  std::ranges::sort(found);
+  return found;
+}
 
 Result<TileGrid> TileGrid::place(const std::string& folder, const TileHeaders& headers) {
   TRY(load_gdal());
@@ -163,19 +180,17 @@ Result<TileGrid> TileGrid::place(const std::string& folder, const TileHeaders& h
   const int64_t first_row = grid.tiles_[north].rect.row;
   Shape shape;
   std::vector<Rect> rects;
-  std::vector<std::pair<Box, size_t>> boxes;
   for (auto& [file, rect] : grid.tiles_) {
     rect.col -= first_col;
     rect.row -= first_row;
     shape = {std::max(shape.cols, rect.end_col()), std::max(shape.rows, rect.end_row())};
-    boxes.emplace_back(box_of(rect), rects.size());
     rects.push_back(rect);
   }
   if (std::max(shape.cols, shape.rows) > max_side_cells) {
     return fail(Problem::bad_input, "The tiles in {} span more than {} cells; split the folder.",
                 folder, max_side_cells);
   }
-  grid.index_ = std::make_shared<Index>(Index{{boxes.begin(), boxes.end()}});
+  grid.index_ = TileIndex(rects);
   TRY(grid.check_overlaps(folder));
   grid.chunk_ = chunk_for_tiles(tiles[largest].header->chunk, rects[largest].cols, rects);
 
@@ -192,16 +207,6 @@ Result<TileGrid> TileGrid::place(const std::string& folder, const TileHeaders& h
   grid.info_.has_wide_values = type != "Byte" && type != "Int8";
   std::ranges::copy(headers.warnings, std::back_inserter(grid.info_.warnings));
   return grid;
-}
-
-std::vector<size_t> TileGrid::touching(const Rect& rect) const {
-  std::vector<size_t> found;
-  if (rect.empty()) return found;
-  std::vector<std::pair<Box, size_t>> boxes;
-  index_->tree.query(geometry::index::intersects(box_of(rect)), std::back_inserter(boxes));
-  for (const auto& [box, index] : boxes) found.push_back(index);
-  std::ranges::sort(found);
-  return found;
 }
 
 Result<> TileGrid::check_overlaps(const std::string& folder) const {

@@ -18,6 +18,18 @@ struct PlacedTile {
   Rect rect;
 };
 
+class TileIndex {
+ public:
+  explicit TileIndex(const std::vector<Rect>& tiles);
+
+  // Indexes into those tiles, ascending. The time grows with the logarithm of their number.
+  [[nodiscard]] std::vector<size_t> touching(const Rect& rect) const;
+
+ private:
+  struct Tree;
+  std::shared_ptr<const Tree> tree_;
+};
+
 class TileGrid {
  public:
   // `folder` is only for messages.
@@ -28,18 +40,18 @@ class TileGrid {
   [[nodiscard]] Shape chunk_shape() const { return chunk_; }
   [[nodiscard]] const std::vector<PlacedTile>& tiles() const { return tiles_; }
 
-  // Indexes into tiles(), ascending. The time grows with the logarithm of their number.
-  [[nodiscard]] std::vector<size_t> touching(const Rect& rect) const;
+  // Indexes into tiles().
+  [[nodiscard]] std::vector<size_t> touching(const Rect& rect) const {
+    return index_.touching(rect);
+  }
 
  private:
-  struct Index;
-
   [[nodiscard]] Result<> check_overlaps(const std::string& folder) const;
 
   MapInfo info_;
   Shape chunk_;
   std::vector<PlacedTile> tiles_;
-  std::shared_ptr<const Index> index_;
+  TileIndex index_{std::vector<Rect>()};
 };
 
 }  // namespace patchcensus

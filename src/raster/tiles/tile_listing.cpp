@@ -118,18 +118,6 @@ Result<Files> list_in_cloud(const std::string& folder) {
               "{} cannot be listed; check the address, the credentials and the server.", folder);
 }
 
-Result<Files> list_files(const std::string& folder, const RasterOptions& options) {
-  if (!options.untrusted) {
-    if (is_in_cloud(folder)) return list_in_cloud(folder);
-    if (folder.starts_with("/vsi")) return list_with_gdal(folder, gdal_path_of(folder));
-    return list_on_disk(folder, folder, true);
-  }
-  if (!folder.starts_with(file_scheme)) return list_in_store(folder, options.s3);
-  const auto opened = SharedFile::open(folder, options.allowed_folder);
-  if (!opened) return fail(explain(folder, opened.error()));
-  return list_on_disk((*opened)->path(), folder, false);
-}
-
 // GDAL asks for Land.tif.msk. A disk then gives land.tif.msk, and a bucket's "not found" is an
 // error. Requires: `files` are sorted, as they are afterwards.
 void spell_side_files_like_their_tiles(Files& files,
@@ -181,6 +169,19 @@ Listing sort_out(Files files) {
 bool is_folder_url(std::string_view url) {
   return url.ends_with('/') &&
          (url.starts_with("s3://") || url.starts_with(file_scheme) || url.starts_with("/vsi"));
+}
+
+Result<Files> list_files(const std::string& folder, const RasterOptions& options) {
+  if (options.list_by_node) return options.list_by_node();
+  if (!options.untrusted) {
+    if (is_in_cloud(folder)) return list_in_cloud(folder);
+    if (folder.starts_with("/vsi")) return list_with_gdal(folder, gdal_path_of(folder));
+    return list_on_disk(folder, folder, true);
+  }
+  if (!folder.starts_with(file_scheme)) return list_in_store(folder, options.s3);
+  const auto opened = SharedFile::open(folder, options.allowed_folder);
+  if (!opened) return fail(explain(folder, opened.error()));
+  return list_on_disk((*opened)->path(), folder, false);
 }
 
 Result<Listing> list_tiles(Snapshot& folder) {

@@ -22,6 +22,10 @@ struct Listing {
 // Whether it ends in a slash and is a place that can be listed, which a web site is not.
 [[nodiscard]] bool is_folder_url(std::string_view url);
 
+// All of its files, in one attempt. For an untrusted folder this does not need GDAL.
+[[nodiscard]] Result<std::vector<FileVersion>> list_files(const std::string& folder,
+                                                          const RasterOptions& options);
+
 [[nodiscard]] Result<Listing> list_tiles(Snapshot& folder);
 
 // Lists the folder again, and names the files that were removed, changed or added since.

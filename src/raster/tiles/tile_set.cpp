@@ -109,12 +109,20 @@ class TileSet final : public CellSource {
 
 }  // namespace
 
-Result<std::unique_ptr<CellSource>> open_tile_set(std::shared_ptr<Snapshot> folder,
-                                                  const TileHeaders& headers) {
+Result<StoredRaster> open_stored_tiles(std::shared_ptr<Snapshot> folder,
+                                       const TileHeaders& headers) {
   TRY_ASSIGN(TileGrid grid, TileGrid::place(folder->name(), headers));
   std::vector<FileVersion> listed = headers.files();
   folder->pin_all(listed);
-  return std::make_unique<TileSet>(std::move(folder), std::move(listed), std::move(grid));
+  StoredRaster stored;
+  for (const PlacedTile& tile : grid.tiles()) stored.tiles.push_back(tile.rect);
+  stored.cells = std::make_unique<TileSet>(std::move(folder), std::move(listed), std::move(grid));
+  return stored;
+}
+
+Result<std::unique_ptr<CellSource>> open_tile_set(std::shared_ptr<Snapshot> folder,
+                                                  const TileHeaders& headers) {
+  return open_stored_tiles(std::move(folder), headers).and_then(make_readable);
 }
 
 }  // namespace patchcensus

@@ -12,4 +12,8 @@ namespace patchcensus {
 [[nodiscard]] Result<std::unique_ptr<CellSource>> open_tile_set(std::shared_ptr<Snapshot> folder,
                                                                 const TileHeaders& headers);
 
+// Its first step, as in open_raster.h.
+[[nodiscard]] Result<StoredRaster> open_stored_tiles(std::shared_ptr<Snapshot> folder,
+                                                     const TileHeaders& headers);
+
 }  // namespace patchcensus

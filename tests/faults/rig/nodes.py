@@ -32,14 +32,16 @@ class Node:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(self.process.pid, number)
 
-    def server(self, program):
-        """The process id of a control node's etcd or nats-server, if it is running."""
+    def _children(self, program):
         for children in Path(f"/proc/{self.process.pid}/task").glob("*/children"):
             with contextlib.suppress(OSError):
                 for pid in children.read_text().split():
                     if Path(f"/proc/{pid}/comm").read_text().strip() == program:
-                        return int(pid)
-        return None
+                        yield int(pid)
+
+    def server(self, program):
+        """The process id of a control node's etcd or nats-server, if it is running."""
+        return next(self._children(program), None)
 
     @property
     def recommended_memory_bytes(self):
@@ -48,7 +50,7 @@ class Node:
 
     def peak_memory_bytes(self, servers=("etcd", "nats-server")):
         """The sum of the most that each of its processes has had resident."""
-        pids = [self.process.pid, *map(self.server, servers)]
+        pids = [self.process.pid, *map(self.server, servers), *self._children("gdal-sandbox")]
         total = 0
         for pid in filter(None, pids):
             with contextlib.suppress(OSError):

@@ -1,0 +1,12 @@
+// What a node needs to know of a stored map's CRS.
+#pragma once
+
+#include "raster/sandboxed/operations.h"
+
+namespace patchcensus {
+
+// Asks a sandbox, unless this node has asked the same lately. Only is_same_crs has a second CRS.
+[[nodiscard]] Result<std::string> ask_about_crs(Operation operation, const std::string& wkt,
+                                                const std::string& second_wkt = "");
+
+}  // namespace patchcensus

@@ -1,0 +1,36 @@
+#include "raster/sandboxed/operations.h"
+
+#include <cpl_string.h>
+#include <ogr_srs_api.h>
+
+#include "raster/gdal.h"
+#include "sandbox/inside.h"
+
+namespace patchcensus {
+namespace {
+
+// PROJ opens its database and its grids for itself, when it first needs them.
+Result<std::vector<std::string>> load_libraries() {
+  confine_gdal();
+  TRY(load_gdal());
+  char** list = GDAL(OSRGetPROJSearchPaths)();
+  std::vector<std::string> folders(list, list + GDAL(CSLCount)(list));
+  GDAL(CSLDestroy)(list);
+  return folders;
+}
+
+Result<std::string> answer(std::string_view request) {
+  Reader in(request);
+  const auto operation = in.fixed<Operation>();
+  if (operation < Operation::check_and_reproject) return answer_about_crs(operation, in);
+  if (operation == Operation::check_and_reproject) return answer_about_regions(in);
+  return answer_about_source(operation, in);
+}
+
+}  // namespace
+
+void serve_as_gdal_sandbox(char** argv) {
+  serve_as_sandbox(argv, load_libraries, answer);
+}
+
+}  // namespace patchcensus

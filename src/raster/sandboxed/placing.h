@@ -1,0 +1,14 @@
+// What a node has done to an analyst's regions before it admits their job.
+#pragma once
+
+#include "grid/map_info.h"
+#include "regions/layer.h"
+
+namespace patchcensus {
+
+// check_polygons and then reproject, each within its processor time.
+[[nodiscard]] Result<std::vector<Region>> check_and_reproject(RegionLayer layer, const MapInfo& map,
+                                                              double checking_seconds,
+                                                              double placing_seconds);
+
+}  // namespace patchcensus

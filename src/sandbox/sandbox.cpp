@@ -1,0 +1,162 @@
+#include "sandbox/sandbox.h"
+
+#include <algorithm>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "base/process_memory.h"
+#include "base/pulse.h"
+#include "net/time_account.h"
+#include "sandbox/watched_sandbox.h"
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+using Fault = WatchedSandbox::Fault;
+using Clock = std::chrono::steady_clock;
+
+// The next task of an import usually comes within this time. A large one ends sooner if the node
+// is short of memory.
+constexpr Duration longest_idle = 5s;
+constexpr Duration longest_idle_without_room = 500ms;
+constexpr Duration review_every = 250ms;
+
+// One crash may be the machine's fault, or come from what an earlier call has left behind.
+constexpr int crashes_to_give_up = 2;
+constexpr int most_tries = 4;
+
+std::atomic<bool> is_used = false;
+
+class IdleSandboxes {
+ public:
+  static IdleSandboxes& all() {
+    static auto* const only = new IdleSandboxes;  // Threads may outlive main.
+    return *only;
+  }
+
+  // The latest, which stands where the last read ended. Null if there is none.
+  [[nodiscard]] std::unique_ptr<WatchedSandbox> take(const SandboxTerms& terms) {
+    TimeAccount* const user = account_of_this_thread();
+    // A priority cannot be raised again. Only an open source is worth more than that.
+    const bool may_be_slow = !terms.opening.empty() || (user != nullptr && user->is_overdrawn());
+    const std::lock_guard lock(mutex_);
+    const auto found = std::ranges::find_if(idle_, [&](const Idle& each) {
+      return each.user == user && each.subject == terms.subject &&
+             (may_be_slow || !each.sandbox->has_low_priority());
+    });
+    if (found == idle_.end()) return nullptr;
+    auto sandbox = std::move(found->sandbox);
+    idle_.erase(found);
+    return sandbox;
+  }
+
+  void keep(const std::string& subject, std::unique_ptr<WatchedSandbox> sandbox) {
+    std::list<Idle> surplus;  // They end once the lock is released.
+    const std::lock_guard lock(mutex_);
+    if (!has_reviewer_) std::thread(&IdleSandboxes::review_until_none_is_left, this).detach();
+    has_reviewer_ = true;
+    idle_.push_front({account_of_this_thread(), subject, std::move(sandbox), Clock::now()});
+    if (idle_.size() > most) surplus.splice(surplus.end(), idle_, std::prev(idle_.end()));
+  }
+
+  size_t most = 0;
+
+ private:
+  struct Idle {
+    TimeAccount* user;
+    std::string subject;
+    std::unique_ptr<WatchedSandbox> sandbox;
+    Clock::time_point since;
+
+    [[nodiscard]] bool has_expired() const {
+      const bool is_in_the_way = sandbox->is_large() && are_tasks_past_their_limit();
+      return Clock::now() - since > (is_in_the_way ? longest_idle_without_room : longest_idle);
+    }
+  };
+
+  void review_until_none_is_left() {
+    for (bool is_needed = true; is_needed;) {
+      std::this_thread::sleep_for(review_every);
+      std::list<Idle> expired;
+      const std::lock_guard lock(mutex_);
+      for (auto next = idle_.begin(); next != idle_.end();) {
+        if (const auto each = next++; each->has_expired())
+          expired.splice(expired.end(), idle_, each);
+      }
+      is_needed = has_reviewer_ = !idle_.empty();
+    }
+  }
+
+  std::mutex mutex_;
+  std::list<Idle> idle_;  // The latest first.
+  bool has_reviewer_ = false;
+};
+
+tl::unexpected<Error> error_for(Fault fault, const SandboxTerms& terms) {
+  switch (fault) {
+    case Fault::crashed:
+      return fail(Problem::bad_input, "{} crashed GDAL; {}.", terms.activity, terms.advice);
+    case Fault::out_of_time:
+      return fail(Problem::bad_input, "{} takes GDAL more than {} s of processor time; {}.",
+                  terms.activity, terms.processor_time / 1s, terms.advice);
+    case Fault::out_of_memory:
+      return fail(Problem::bad_input, "{} takes GDAL more than {} MiB of memory; {}.",
+                  terms.activity, terms.memory_bytes >> 20, terms.advice);
+    case Fault::no_room:
+      return short_of_room();
+    case Fault::called_off:
+      return fail(Problem::unavailable, "{} was called off.", terms.activity);
+    case Fault::lost:
+      break;
+  }
+  return fail(Problem::unavailable,
+              "A node's processes for GDAL keep being killed, or do not start; check its memory, "
+              "and restart it if it has been upgraded.");
+}
+
+}  // namespace
+
+void use_sandboxes(size_t most_idle) {
+  IdleSandboxes::all().most = most_idle;
+  is_used = true;
+}
+
+bool uses_sandboxes() {
+  return is_used;
+}
+
+Result<std::string> call_sandbox(const SandboxTerms& terms, std::string_view request) {
+  std::unique_ptr<WatchedSandbox> sandbox = IdleSandboxes::all().take(terms);
+  for (int tries = 1, crashes = 0;; ++tries, sandbox.reset()) {
+    if (!sandbox) {
+      if (is_called_off()) return error_for(Fault::called_off, terms);
+      TRY_ASSIGN(sandbox, WatchedSandbox::start());
+    }
+    WatchedSandbox::Reply reply = sandbox->call(terms, request);
+    if (reply) {
+      // Its peak would count against a later call with a lower limit.
+      const bool is_spent = terms.opening.empty() && sandbox->has_been_large();
+      if (sandbox->is_ready() && !terms.subject.empty() && !is_spent) {
+        IdleSandboxes::all().keep(terms.subject, std::move(sandbox));
+      }
+      return std::move(*reply);
+    }
+    const Fault fault = reply.error();
+    if (fault == Fault::crashed && ++crashes < crashes_to_give_up) continue;
+    if (fault == Fault::lost && tries < most_tries) continue;
+    return error_for(fault, terms);
+  }
+}
+
+tl::unexpected<Error> malformed_reply(const SandboxTerms& terms) {
+  return fail(Problem::bad_input, "{} made GDAL give a malformed answer; {}.", terms.activity,
+              terms.advice);
+}
+
+uint64_t memory_with_sandboxes_bytes() {
+  return private_memory_bytes() + WatchedSandbox::bytes_of_all();
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,243 @@
+#include "sandbox/watched_sandbox.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <cstring>
+#include <mutex>
+#include <set>
+
+#include "base/pulse.h"
+#include "base/sanitizers.h"
+#include "net/time_account.h"
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration look_every = 10ms;
+
+// A longer gap between two looks means that the node was paused, or was busy for the sandbox.
+constexpr Duration longest_gap_that_counts = 100ms;
+
+// It is replaced before its task is taken to hang (base/hang_watch.h).
+constexpr Duration longest_silence = 10s;
+
+// A backup copy often calls off a task in the middle of an ordinary read, and the sandbox is then
+// still of use to the next task.
+constexpr Duration time_to_finish_if_called_off = 1s;
+
+// Loading GDAL takes a tenth of a second.
+constexpr Duration time_to_start = 30s;
+
+// One that holds more than this may have to make room. One with an ordinary file holds about 30 MB.
+constexpr uint64_t large_bytes = 96 << 20;
+
+// A sanitizer's own records take several times the time and the memory.
+constexpr int sanitizer_factor = is_sanitized ? 6 : 1;
+
+constexpr uint64_t most_greeting_bytes = 64 << 10;
+
+// Also the most of an error.
+constexpr uint64_t most_request_bytes = 1 << 20;
+
+std::atomic<uint64_t> sandboxes_started = 0;
+std::atomic<uint64_t> held_by_all_bytes = 0;
+constinit thread_local Duration time_of_this_thread{};
+
+struct LargeSandboxes {
+  std::mutex mutex;
+  std::set<uint64_t> numbers;
+};
+
+LargeSandboxes& large_sandboxes() {
+  static auto* const all = new LargeSandboxes;  // Threads may outlive main.
+  return *all;
+}
+
+Instant now() {
+  return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
+}
+
+bool is_crash(int status) {
+  constexpr int own_faults[] = {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGSYS, SIGTRAP};
+  return WIFEXITED(status) || std::ranges::count(own_faults, WTERMSIG(status)) > 0;
+}
+
+}  // namespace
+
+Duration sandbox_time_of_this_thread() {
+  return time_of_this_thread;
+}
+
+Result<std::unique_ptr<WatchedSandbox>> WatchedSandbox::start() {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    return fail(Problem::unavailable, "A node cannot make a socket ({}); check its limits.",
+                std::strerror(errno));
+  }
+  auto process = SandboxProcess::start(ends[1]);
+  close(ends[1]);
+  if (process) return std::make_unique<WatchedSandbox>(std::move(*process), ends[0]);
+  close(ends[0]);
+  return fail(process.error());
+}
+
+WatchedSandbox::WatchedSandbox(std::unique_ptr<SandboxProcess> process, int descriptor)
+    : process_(std::move(process)),
+      channel_(descriptor, [this] { return may_go_on(); }),
+      number_(sandboxes_started++) {}
+
+WatchedSandbox::~WatchedSandbox() {
+  process_->end();
+  hold(0);
+}
+
+WatchedSandbox::Reply WatchedSandbox::call(const SandboxTerms& terms, std::string_view request) {
+  allowance_ = {.time_left = time_to_start, .memory_bytes = sanitizer_factor * terms.memory_bytes};
+  last_look_ = now();
+  if (!is_ready_) {
+    if (Reply greeting = greet(terms); !greeting || !*greeting) return greeting;
+  }
+  allowance_.time_left = sanitizer_factor * terms.processor_time;
+  allowance_.time_to_earn = Pulse::longest_loop;
+  // This is only for a node that is late to look. It lies far above the limit, since a library that
+  // is refused memory may go on without a part of the file.
+  if (!is_sanitized) process_->limit_data(2 * terms.memory_bytes + (256 << 20));
+  return exchange(request, terms.most_reply_bytes);
+}
+
+WatchedSandbox::Reply WatchedSandbox::greet(const SandboxTerms& terms) {
+  Reply greeting = await_reply(most_greeting_bytes);
+  if (!greeting || !*greeting) return greeting;
+  static std::atomic_flag has_warned;
+  if (!(*greeting)->empty() && !has_warned.test_and_set()) {
+    spdlog::warn("This kernel does not offer {}, so GDAL is less well confined; see SECURITY.md.",
+                 **greeting);
+  }
+  if (terms.new_handler) handler_ = terms.new_handler();
+  if (!terms.opening.empty()) greeting = exchange(terms.opening, 0);
+  is_ready_ = greeting && *greeting;
+  return greeting;
+}
+
+WatchedSandbox::Reply WatchedSandbox::exchange(std::string_view request,
+                                               uint64_t most_reply_bytes) {
+  return channel_.send(Channel::Kind::request, request) ? await_reply(most_reply_bytes) : end();
+}
+
+WatchedSandbox::Reply WatchedSandbox::await_reply(uint64_t most_reply_bytes) {
+  while (auto message = channel_.receive(std::max(most_reply_bytes, most_request_bytes))) {
+    show_life();
+    if (message->kind != Channel::Kind::request) {
+      look();  // So that the verdict on its memory does not depend on when we looked.
+      if (fault_ == Fault::out_of_memory) break;
+      fault_.reset();
+      return Reply(tl::in_place, std::move(*message).outcome());
+    }
+    const Result<std::string> answer =
+        handler_ ? handler_(message->body) : fail(Problem::denied, "it has no files");
+    const auto bytes = static_cast<int64_t>(answer ? answer->size() : 0);
+    const Duration earned = std::min(
+        allowance_.time_to_earn, time_earned_per_request + time_earned_per_mib * bytes / (1 << 20));
+    allowance_.time_left += earned;
+    allowance_.time_to_earn -= earned;
+    if (!channel_.send(answer)) break;
+  }
+  return end();
+}
+
+// A sandbox whose message is malformed or too long is still alive, and that counts as its crash.
+tl::unexpected<WatchedSandbox::Fault> WatchedSandbox::end() {
+  const int status = process_->end();
+  hold(0);
+  if (fault_) return tl::unexpected(*fault_);
+  if (WIFEXITED(status) && WEXITSTATUS(status) == status_without_memory) {
+    return tl::unexpected(Fault::out_of_memory);
+  }
+  const bool has_crashed = is_ready_ && (is_crash(status) || channel_.has_met_nonsense());
+  return tl::unexpected(has_crashed ? Fault::crashed : Fault::lost);
+}
+
+bool WatchedSandbox::may_go_on() {
+  if (now() - last_look_ >= look_every) look();
+  return !fault_;
+}
+
+void WatchedSandbox::look() {
+  const Instant before = std::exchange(last_look_, now());
+  const Duration passed = last_look_ - before;
+  const ProcessUse use = process_->use();
+  const Duration used = std::max(use.processor_time - time_charged_, Duration{});
+  charge(used);
+  hold(use.private_bytes / sanitizer_factor);
+  has_been_large_ = use.peak_bytes / sanitizer_factor > 2 * large_bytes;
+  const bool is_silent = use.is_asleep && used == Duration{};
+  allowance_.silence =
+      is_silent ? allowance_.silence + std::min(passed, longest_gap_that_counts) : Duration{};
+  if (is_called_off()) allowance_.called_off_for += passed;
+
+  if (use.peak_bytes > allowance_.memory_bytes) {
+    fault_ = Fault::out_of_memory;
+  } else if (allowance_.time_left < Duration{}) {
+    fault_ = is_ready_ ? Fault::out_of_time : Fault::lost;
+  } else if (allowance_.called_off_for > time_to_finish_if_called_off) {
+    fault_ = Fault::called_off;
+  } else if (must_make_room()) {
+    fault_ = Fault::no_room;
+  } else if (allowance_.silence > longest_silence) {
+    fault_ = Fault::lost;
+  }
+}
+
+void WatchedSandbox::charge(Duration processor_time) {
+  if (processor_time == Duration{}) return;
+  time_charged_ += processor_time;
+  time_of_this_thread += processor_time;
+  allowance_.time_left -= processor_time;
+  if (Pulse* const pulse = Pulse::of_this_thread()) pulse->on_processor_time(processor_time);
+  TimeAccount* const account = account_of_this_thread();
+  if (account == nullptr) return;
+  account->charge(processor_time, last_look_);
+  if (account->is_overdrawn() && !std::exchange(has_low_priority_, true)) {
+    process_->lower_priority();
+  }
+}
+
+void WatchedSandbox::hold(uint64_t bytes) {
+  const bool was_large = is_large();
+  held_by_all_bytes += bytes - std::exchange(held_bytes_, bytes);
+  part_.set(static_cast<int64_t>(bytes));
+  if (was_large == is_large()) return;
+  const std::lock_guard lock(large_sandboxes().mutex);
+  if (was_large) {
+    large_sandboxes().numbers.erase(number_);
+  } else {
+    large_sandboxes().numbers.insert(number_);
+  }
+}
+
+bool WatchedSandbox::is_large() const {
+  return held_bytes_ > large_bytes;
+}
+
+// As with tasks (base/memory_meter.h), one is spared, or none might ever finish. It is the oldest,
+// unless the node has run out of room altogether.
+bool WatchedSandbox::must_make_room() const {
+  if (!is_large() || !are_tasks_past_their_limit()) return false;
+  const uint64_t others_bytes = bytes_of_all_tasks() - std::min(bytes_of_all_tasks(), held_bytes_);
+  if (others_bytes > limit_of_all_tasks_bytes() / 4 * 3) return true;
+  const std::lock_guard lock(large_sandboxes().mutex);
+  return *large_sandboxes().numbers.begin() != number_;
+}
+
+uint64_t WatchedSandbox::bytes_of_all() {
+  return held_by_all_bytes;
+}
+
+}  // namespace patchcensus
