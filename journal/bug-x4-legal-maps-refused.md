@@ -1,4 +1,4 @@
-# X4: the new limits refused legal maps (partly open)
+# X4: the new limits refused legal maps
 
 Found by a tester who attacked the fixes of S9, S11 and K5.
 
@@ -8,9 +8,10 @@ Found by a tester who attacked the fixes of S9, S11 and K5.
 
 **Fix.** A file in strips is imported 65,536 columns at a time. A table may have 2,000 columns and 7.5 million cells, and its XML twice as many tags.
 
-**Not mended.** The tile of 152 MiB is still refused, with advice. Reading it takes about three times that, which is more than a task may have.
+The tile of 152 MiB was counted three times, because we inflated it into a buffer of twice its size only to compare its checksum. A block of over 16 MiB is now checked in pieces,
+and counts once. Whatever that sum misses, [the sandbox](bug-s21-libraries-in-the-node.md) stops. A block that is itself larger than `task_memory_bytes` is still refused, with advice.
 
-**Test.** `test_x4_` in `tests/regressions`. The mended cases are marked as controls, so they must pass.
+**Test.** `test_x4_` in `tests/regressions`.
 
 **Cost.** Strips of over 65,536 cells are decoded once for each part: three times for a map as wide as NLCD.
 

@@ -195,7 +195,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Q9: QGIS dropped an option whose expression failed, and NumPy's True](bug-q9-failed-expression.md)
 - [R1: an import that had been refused could still run](bug-r1-refused-import-runs.md)
 - [S20: a small GeoTIFF can fill the store (open)](bug-s20-import-past-the-quota.md)
-- [S21: GDAL and PROJ handle a stranger's bytes inside a node (open)](bug-s21-libraries-in-the-node.md)
+- [S21: GDAL and PROJ handled a stranger's bytes inside a node](bug-s21-libraries-in-the-node.md)
 - [T1: Python on a cluster still counted regions that were cut short, in a zip, a folder or GeoJSON lines](bug-t1-cut-regions-in-archives.md)
 - [T2: an array with a type in its encoding lost its file's mask](bug-t2-type-in-the-encoding.md)
 - [T3: R misread a bbox whose columns are X and Y](bug-t3-corners-as-rows.md)
@@ -206,7 +206,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [W12: with a shared cache, an import waits for its indexes (open)](bug-w12-import-builds-indexes.md)
 - [W13: threads of the API that hang were not replaced](bug-w13-hung-downloads.md)
 - [X1: a file's name could follow the null grid](bug-x1-after-the-null-grid.md)
-- [X4: the new limits refused legal maps (partly open)](bug-x4-legal-maps-refused.md)
+- [X4: the new limits refused legal maps](bug-x4-legal-maps-refused.md)
 - [Four unlikely misreadings](bug-small-misreadings.md)
 - [Five suspected bugs of the outputs](bug-suspected-in-outputs.md)
 - [A password in an import's URL was shown to every analyst](bug-url-password.md)

@@ -6,9 +6,11 @@ import numpy as np
 import pytest
 from osgeo import gdal
 
+ZSTD, DEFLATE = ("COMPRESS=ZSTD", "ZSTD_LEVEL=1"), ("COMPRESS=DEFLATE", "ZLEVEL=1")
 
-def create(cols, rows, bands, *options):
-    file = gdal.GetDriverByName("GTiff").Create("m.tif", cols, rows, bands, gdal.GDT_Byte, ["COMPRESS=ZSTD", "ZSTD_LEVEL=1", *options])
+
+def create(cols, rows, bands, *options, compression=ZSTD):
+    file = gdal.GetDriverByName("GTiff").Create("m.tif", cols, rows, bands, gdal.GDT_Byte, [*compression, *options])
     file.SetGeoTransform((0, 30, 0, 0, 0, -30))
     return file
 
@@ -24,6 +26,10 @@ def years_in_large_tiles():
     (file := create(3000, 2100, 38, "TILED=YES", "BLOCKXSIZE=2048", "BLOCKYSIZE=2048")).GetRasterBand(1).Fill(1)
 
 
+def deflated_years():
+    (file := create(3000, 2100, 38, "TILED=YES", "BLOCKXSIZE=2048", "BLOCKYSIZE=2048", compression=DEFLATE)).GetRasterBand(1).Fill(1)
+
+
 def wide_table():
     table = gdal.RasterAttributeTable()
     for column in range(120):
@@ -32,8 +38,7 @@ def wide_table():
     (file := create(500, 500, 1)).GetRasterBand(1).SetDefaultRAT(table)
 
 
-@pytest.mark.parametrize("write", [pytest.param(speckled_strips, marks=pytest.mark.control), pytest.param(wide_table, marks=pytest.mark.control),
-                                   years_in_large_tiles])
+@pytest.mark.parametrize("write", [speckled_strips, wide_table, years_in_large_tiles, deflated_years])
 def test_x4_a_legal_map_is_still_imported(small, write):
     write()
     # A quarter of a pack's rows, in a quarter of a task's memory, is as tight and far quicker.
