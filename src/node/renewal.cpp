@@ -12,8 +12,8 @@
 #include <vector>
 
 #include "base/hang_watch.h"
-#include "base/process_memory.h"
 #include "net/user_pool.h"
+#include "sandbox/sandbox.h"
 #include "sandbox/sandbox_process.h"
 #include "store/files.h"
 
@@ -40,7 +40,7 @@ struct LossWatch {
     const int before =
         std::exchange(lost, loop.lost_threads() + UserPool::threads_lost_in_store_calls());
     if (lost == 0 || (bytes_of_lost_threads() <= settings.most_lost_bytes &&
-                      private_memory_bytes() <= settings.most_process_bytes)) {
+                      memory_with_sandboxes_bytes() <= settings.most_process_bytes)) {
       last_with_room = loop.now();
     }
     if (lost > before) {

@@ -58,6 +58,7 @@ constexpr int harmless_calls[] = {
     SYS_read, SYS_readv, SYS_pread64, SYS_write, SYS_writev, SYS_lseek, SYS_close, SYS_ppoll,
     SYS_sendto, SYS_recvfrom, SYS_fstat, SYS_newfstatat, SYS_statx, SYS_faccessat, SYS_getdents64,
     SYS_getcwd, SYS_readlinkat,
+    SYS_pipe2,  // The sanitizers write to a pipe to see whether an address is valid.
     // Memory.
     SYS_brk, SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise,
     // Its own threads and signals.

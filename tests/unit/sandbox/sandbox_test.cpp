@@ -69,7 +69,8 @@ Result<std::string> misbehave(std::string_view request) {
   if (request == "crash") std::abort();
   if (request == "spin") spin();
   if (request == "grow") grow_by(4000);
-  if (request == "grow a little") grow_by(120);
+  if (request.starts_with("grow a little")) grow_by(120);
+  if (request == "grow a little, then spin") spin();
   if (request == "ask") return ask_node("question");
   if (request == "ask, then spin") {
     std::ignore = ask_node("question");
@@ -242,7 +243,7 @@ TEST(Sandbox, ItsMemoryCountsWithTheNodesTasksAndTheYoungerMakesRoom) {
     return [&](std::string_view) {
       EXPECT_GE(bytes_of_all_tasks(), 120 << 20);
       EXPECT_GE(memory_with_sandboxes_bytes(), 120 << 20);
-      const auto outcome = call_sandbox(younger, "grow a little");
+      const auto outcome = call_sandbox(younger, "grow a little, then spin");
       EXPECT_TRUE(!outcome && is_short_of_room(outcome.error()));
       return "";
     };
