@@ -60,6 +60,8 @@ class Client:
                 "Give a url and a token, or set PATCHCENSUS_SERVER and PATCHCENSUS_TOKEN."
             )
         authority = os.fspath(ca_file or os.getenv("PATCHCENSUS_CA_FILE") or "")
+        if authority and not os.path.exists(authority) and any(each.startswith("https:") for each in servers):
+            raise BadInput(f"The ca_file {authority} does not exist; give the cluster's ca.pem.")
         self._connection = Connection(servers, token, authority, retry_seconds)
 
     def run(
@@ -175,13 +177,13 @@ class Job:
         give_up = None if timeout is None else time.monotonic() + timeout
         try:
             status = self._wait(give_up, progress)
+            if status["state"] == "failed":
+                raise JobFailed(status["reason"], self.id, status["cause"])
+            may_be_large = {"region_field", "grid"} & status["request"].keys()
+            takes_seconds = 0.4 if may_be_large else 0  # For each piece of it, not for the whole.
+            answer = self._connection.ask("GET", self._path + "/result", takes_seconds, _patience(give_up))
         except Unavailable as error:
             raise Unavailable(f'{error} The job goes on; see Client.job("{self.id}").') from error
-        if status["state"] == "failed":
-            raise JobFailed(status["reason"], self.id, status["cause"])
-        may_be_large = {"region_field", "grid"} & status["request"].keys()
-        takes_seconds = 0.4 if may_be_large else 0  # For each piece of it, not for the whole.
-        answer = self._connection.ask("GET", self._path + "/result", takes_seconds)
         stored = Regions.fetched_by(self._fetch_regions)
         result_type = Change if status["kind"] == "change" else Result
         return result_type(answer.json(), self, self._regions or stored)
@@ -206,12 +208,11 @@ class Job:
         with progress_bar(self.id, progress) as bar:
             poll_seconds = SHORT_POLL_SECONDS
             while True:
-                seconds_left = OUTAGE_SECONDS if give_up is None else give_up - time.monotonic()
                 status: dict[str, Any] = self._connection.ask(
                     "GET",
                     f"{self._path}?wait={poll_seconds}",
                     takes_seconds=poll_seconds,
-                    retry_seconds=min(seconds_left, OUTAGE_SECONDS),
+                    retry_seconds=_patience(give_up),
                 ).json()
                 if status["state"] != "pending":
                     return status
@@ -223,6 +224,10 @@ class Job:
                 poll_seconds = LONG_POLL_SECONDS if is_far_back and not give_up else SHORT_POLL_SECONDS
                 bar.set_postfix_str(_news(status), refresh=False)
                 bar.update(round(100 * status.get("progress", 0)) - bar.n)
+
+
+def _patience(give_up: float | None) -> float:
+    return OUTAGE_SECONDS if give_up is None else min(give_up - time.monotonic(), OUTAGE_SECONDS)
 
 
 def _news(status: dict[str, Any]) -> str:

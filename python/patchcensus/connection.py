@@ -6,6 +6,7 @@ import json
 import os
 import random
 import time
+import zlib
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -17,6 +18,9 @@ FIRST_PATIENCE_SECONDS = 0.6
 MOST_PATIENCE_SECONDS = 30.0
 STAY_AFTER_FAILURE_SECONDS = 60
 ERRORS: dict[int, type[Error]] = {401: Denied, 403: Denied, 404: NotFound, 410: NotFound}
+
+# A job that a restore of the ledger has undone runs again, and its rows may come in another order.
+CHANGED_MEANWHILE = "The job's file changed while it was being fetched, as it may when a cluster is restored; fetch it again."
 
 
 class Connection:
@@ -80,17 +84,23 @@ class Connection:
 
     def download(self, path: str) -> Iterator[bytes]:
         """Every node sends the same bytes, so a broken stream goes on from another."""
-        taken = 0
+        taken = taken_checksum = 0
         fruitless = itertools.count()
         while True:
-            taken_before, seen = taken, 0
+            taken_before, seen, checksum = taken, 0, 0
             with self.ask("GET", path, takes_seconds=10, stream=True) as response:
                 try:
                     for piece in _whole_stream(response):
-                        seen += len(piece)
-                        if seen > taken:
-                            news, taken = piece[taken - seen :], seen
+                        old, news = piece[: taken - seen], piece[taken - seen :]
+                        seen, checksum = seen + len(old), zlib.crc32(old, checksum)
+                        if seen == taken and checksum != taken_checksum:
+                            raise Error(CHANGED_MEANWHILE)
+                        if news:
+                            seen = taken = seen + len(news)
+                            checksum = taken_checksum = zlib.crc32(news, checksum)
                             yield news
+                    if seen < taken:
+                        raise Error(CHANGED_MEANWHILE)
                     return
                 except requests.RequestException as error:
                     broken = error
@@ -123,7 +133,7 @@ class Connection:
                 f"The certificate of {url} is not trusted; give the cluster's ca.pem as ca_file, "
                 "and use the host's name as the cluster knows it."
             ) from error
-        except ValueError as error:  # It can never be sent.
+        except (TypeError, ValueError) as error:  # It can never be sent.
             raise BadInput(f"The request to {url} cannot be made ({error}).") from error
 
     def _session(self) -> requests.Session:

@@ -1,7 +1,10 @@
 """Files of regions that break off. geopandas passes over the features that it cannot read."""
 
 import contextlib
+import logging
+import threading
 import zipfile
+from collections.abc import Iterator
 from pathlib import Path
 from typing import IO
 
@@ -27,3 +30,30 @@ def is_cut_short(name: str) -> bool:
 def _stated_bytes(shapefile: IO[bytes]) -> int:
     with shapefile:
         return 2 * int.from_bytes(shapefile.read(28)[24:], "big")
+
+
+@contextlib.contextmanager
+def raising_gdal_errors() -> Iterator[None]:
+    """fiona only logs an error of GDAL's, and takes it for the end of the layer."""
+    errors: list[str] = []
+    thread = threading.get_ident()
+
+    def note(record: logging.LogRecord) -> bool:
+        if record.levelno >= logging.ERROR and record.thread == thread and "PROJ" not in record.getMessage():
+            errors.append(record.getMessage())
+        return record.levelno >= levels[record.name]
+
+    # Its errors must reach us even if the caller has silenced them.
+    loggers = {logger: logger.level for logger in map(logging.getLogger, ("fiona._env", "fiona._err"))}
+    levels = {logger.name: logger.getEffectiveLevel() for logger in loggers}
+    for logger in loggers:
+        logger.setLevel(min(levels[logger.name], logging.ERROR))
+        logger.addFilter(note)
+    try:
+        yield
+    finally:
+        for logger, level in loggers.items():
+            logger.removeFilter(note)
+            logger.setLevel(level)
+    if errors:
+        raise OSError(errors[0])

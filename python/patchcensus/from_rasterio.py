@@ -7,6 +7,7 @@ import numpy as np
 from .arrays import ArrayMap
 from .dataset_files import windows_of
 from .errors import BadInput
+from .source_checks import check_mosaic, check_not_cut_short
 
 NO_MASK_OF_ITS_OWN = {"all_valid", "nodata", "alpha"}
 
@@ -69,7 +70,8 @@ def read_dataset(dataset: Any, band: int | None, nodata: float | str | None) -> 
             "The gaps of this WarpedVRT would count as class 0; make it with add_alpha=True."
         )
     source = getattr(dataset, "src_dataset", dataset)
-    return ArrayMap(
+    check_not_cut_short(source.name)
+    found = ArrayMap(
         cells,
         transform=None if dataset.transform.is_identity else dataset.transform.to_gdal(),
         crs=dataset.crs or None,
@@ -78,3 +80,6 @@ def read_dataset(dataset: Any, band: int | None, nodata: float | str | None) -> 
         scale=dataset.scales[index],
         offset=dataset.offsets[index],
     )
+    if nodata is None:
+        check_mosaic(found, source, min(band, source.count))
+    return found

@@ -9,6 +9,7 @@ import numpy as np
 from .arrays import ArrayMap
 from .errors import BadInput
 from .from_rasterio import alpha_band, hides_data
+from .source_checks import check_mosaic, check_no_zeros, check_not_cut_short
 
 # What `band=` may choose along. Any other dimension could be x or y.
 LAYER_DIMENSIONS = "band", "layer", "time", "year"
@@ -42,41 +43,76 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
     if nodata is None:
         _question_nodata(found, is_computed=not source)
         _warn_of_invalid_cells(found, array.attrs)
-    if source and "rasterio_dtype" in array.encoding:
-        with contextlib.suppress(OSError):  # The file may be gone.
-            found.cells = _with_the_files_mask(array, layer, source, nodata)
+    with contextlib.suppress(OSError):  # The file may be gone.
+        if source.startswith("WarpedVRT("):
+            _heed_the_warp(found, array, source.removeprefix("WarpedVRT(").removesuffix(")"), nodata)
+        elif source and "rasterio_dtype" in array.encoding:
+            _heed_the_file(found, array, layer, source, nodata)
+        else:
+            check_not_cut_short(source, array.name)
     return found
 
 
-def _with_the_files_mask(array: Any, layer: Any, source: str, nodata: float | str | None) -> Any:
-    """The cells of a layer that rioxarray has read. Unasked, it applies no mask and no alpha band."""
+def _open(source: str) -> Any:
     import rasterio
 
-    label = layer["band"].item() if "band" in layer.coords and layer["band"].size == 1 else 1
     with warnings.catch_warnings():
         warnings.simplefilter("ignore", rasterio.errors.NotGeoreferencedWarning)
-        file = rasterio.open(source)
-    with file:
+        return rasterio.open(source)
+
+
+def _heed_the_warp(found: ArrayMap, array: Any, source: str, nodata: float | str | None) -> None:
+    check_not_cut_short(source)
+    if nodata is not None:
+        return
+    # With a no-data value, the warp's own gaps have that value or are NaN.
+    if not found.nodata and np.isnan(array.encoding.get("_FillValue", np.nan)):
+        check_no_zeros(found)
+    with _open(source) as file:
+        check_mosaic(found, file, band=1)
+
+
+def _heed_the_file(found: ArrayMap, array: Any, layer: Any, source: str, nodata: float | str | None) -> None:
+    """For a layer that rioxarray has read. It tells nothing of a file's mask, gaps or missing end."""
+    label = layer["band"].item() if "band" in layer.coords and layer["band"].size == 1 else 1
+    with _open(source) as file:
+        check_not_cut_short(source, array.name if file.driver == "netCDF" else None)
         # The bands may have been renamed. A mask is nearly always the same for all of them.
         band = int(label) if label in file.indexes else 1
-        alpha = alpha_band(file, band, nodata)
-        if alpha and "band" in array.dims and alpha in array["band"].values:
-            shown = _one_layer(array.sel(band=alpha), None).values
-            return np.ma.masked_where(~(shown > 0), layer.values)
-        # rioxarray notes these in the encoding when it applies the file's mask. But users set a
-        # type there too, so that counts only beside a NaN.
-        is_masked = "_FillValue" in array.encoding or layer.dtype != array.encoding["rasterio_dtype"]
-        if not is_masked and "dtype" in array.encoding and layer.dtype.kind == "f":
-            is_masked = bool(np.isnan(layer.values).any())
-        # GDAL's own mask overlooks an alpha band where there is a no-data value too.
-        flags = {flag.name for flag in file.mask_flag_enums[band - 1]}
-        if (is_masked and (not alpha or "alpha" in flags)) or not hides_data(file, band, alpha):
-            # And it overlooks the no-data value where there is a mask band.
-            fill = file.nodatavals[band - 1]
-            if is_masked and nodata is None and fill is not None and "per_dataset" in flags:
-                scale, offset = array.encoding.get("scale_factor", 1), array.encoding.get("add_offset", 0)
-                return np.ma.masked_equal(layer.values, fill * scale + offset)
-            return layer.values
+        found.cells = _with_the_files_mask(array, layer, file, band, nodata)
+        if nodata is None:
+            check_mosaic(found, file, band, _bounds_within(layer, file))
+
+
+def _bounds_within(layer: Any, file: Any) -> Any:
+    """None if the layer has been moved, or does not say where it lies."""
+    if min(layer.shape) < 2 or not {"x", "y"} <= {*layer.coords} or layer.rio.crs != file.crs:
+        return None
+    west, south, east, north = file.bounds
+    is_within = west <= layer.x.min() < layer.x.max() <= east and south <= layer.y.min() < layer.y.max() <= north
+    return layer.rio.bounds() if is_within and layer.y[0] > layer.y[-1] and layer.x[0] < layer.x[-1] else None
+
+
+def _with_the_files_mask(array: Any, layer: Any, file: Any, band: int, nodata: float | str | None) -> Any:
+    """Unasked, rioxarray applies no mask and no alpha band."""
+    alpha = alpha_band(file, band, nodata)
+    if alpha and "band" in array.dims and alpha in array["band"].values:
+        shown = _one_layer(array.sel(band=alpha), None).values
+        return np.ma.masked_where(~(shown > 0), layer.values)
+    # rioxarray notes these in the encoding when it applies the file's mask. But users set a
+    # type there too, so that counts only beside a NaN.
+    is_masked = "_FillValue" in array.encoding or layer.dtype != array.encoding["rasterio_dtype"]
+    if not is_masked and "dtype" in array.encoding and layer.dtype.kind == "f":
+        is_masked = bool(np.isnan(layer.values).any())
+    # GDAL's own mask overlooks an alpha band where there is a no-data value too.
+    flags = {flag.name for flag in file.mask_flag_enums[band - 1]}
+    if (is_masked and (not alpha or "alpha" in flags)) or not hides_data(file, band, alpha):
+        # And it overlooks the no-data value where there is a mask band.
+        fill = file.nodatavals[band - 1]
+        if is_masked and nodata is None and fill is not None and "per_dataset" in flags:
+            scale, offset = array.encoding.get("scale_factor", 1), array.encoding.get("add_offset", 0)
+            return np.ma.masked_equal(layer.values, fill * scale + offset)
+        return layer.values
     way_on = "keep its alpha band and choose with band=" if alpha else "open it with masked=True"
     raise BadInput(
         f"The array's file has a mask, which the array lacks; {way_on}, or give the file's path. "

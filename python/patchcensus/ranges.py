@@ -8,7 +8,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 import requests
 
-from .connection import Connection
+from .connection import CHANGED_MEANWHILE, Connection
 from .errors import Error, Unavailable
 
 RANGE_BYTES = 16 << 20
@@ -20,7 +20,7 @@ def download_by_ranges(connection: Connection, path: str) -> Iterator[bytes]:
     """The file's bytes, in order. Only a few ranges are fetched ahead of the caller."""
     # Only once its body has come do we know that the head is whole.
     with _ask_for_range(connection, path, 0, 1, stream=False) as response:
-        size = int(response.headers["File-Bytes"])
+        size, version = int(response.headers["File-Bytes"]), _version_in(response)
     count = min(CONNECTIONS_PER_SERVER * len(connection.servers), MOST_CONNECTIONS)
     numbers, own = itertools.count(), threading.local()
 
@@ -28,7 +28,7 @@ def download_by_ranges(connection: Connection, path: str) -> Iterator[bytes]:
         own.connection = connection.starting_further(next(numbers))
 
     def fetch(first: int) -> list[bytes]:
-        return _fetch_range(own.connection, path, first, min(first + RANGE_BYTES, size))
+        return _fetch_range(own.connection, path, first, min(first + RANGE_BYTES, size), version)
 
     pool = ThreadPoolExecutor(count, initializer=connect)
     pending: deque[Future[list[bytes]]] = deque()
@@ -43,7 +43,7 @@ def download_by_ranges(connection: Connection, path: str) -> Iterator[bytes]:
         pool.shutdown(wait=False, cancel_futures=True)
 
 
-def _fetch_range(connection: Connection, path: str, first: int, end: int) -> list[bytes]:
+def _fetch_range(connection: Connection, path: str, first: int, end: int, version: str) -> list[bytes]:
     """If a node breaks off, the next is asked for the rest.
 
     Where the cause is a damaged part, the rest begins with that part, and the node names it.
@@ -53,6 +53,8 @@ def _fetch_range(connection: Connection, path: str, first: int, end: int) -> lis
     while True:
         before, cause = first, "it was cut short"
         with _ask_for_range(connection, path, first, end) as response:
+            if _version_in(response) != version:
+                raise Error(CHANGED_MEANWHILE)
             try:
                 for piece in response.iter_content(1 << 20):
                     pieces.append(piece)
@@ -67,6 +69,10 @@ def _fetch_range(connection: Connection, path: str, first: int, end: int) -> lis
             connection.ask("GET", path + "?check=1", takes_seconds=600).close()
             raise Unavailable(f"The download keeps breaking off; try it again later ({cause}).")
         connection = connection.starting_further(1)
+
+
+def _version_in(response: requests.Response) -> str:
+    return response.headers.get("ETag", "").removeprefix("W/")
 
 
 def _ask_for_range(

@@ -10,7 +10,7 @@ from typing import Any
 
 import pandas as pd
 
-from .cut_files import is_cut_short
+from .cut_files import is_cut_short, raising_gdal_errors
 from .errors import BadInput
 from .json_files import check_not_rewritten, safe_to_read
 from .options import JobOptions, regions_in
@@ -158,7 +158,8 @@ def _read(path: str, layer: str | None) -> Any:
             if layers[:1] == ["regions"]:  # What --regions-out writes repeats them for each class.
                 layers = [name for name in layers if not name.startswith("class_")]
             if len(layers) == 1:
-                return geopandas.read_file(file, layer=layers[0], **_open_options(file))
+                with raising_gdal_errors():
+                    return geopandas.read_file(file, layer=layers[0], **_open_options(file))
     except BadInput:
         raise
     except Exception as error:  # Each of geopandas's engines has exceptions of its own.

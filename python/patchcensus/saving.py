@@ -33,7 +33,11 @@ def save_output(
         return found
 
     files_to_replace()
-    with tempfile.TemporaryDirectory(prefix=".patchcensus-partial-", dir=target.parent) as folder:
+    try:
+        hidden = tempfile.TemporaryDirectory(prefix=".patchcensus-partial-", dir=target.parent)
+    except OSError as error:
+        raise BadInput(f"Cannot write in {target.parent} ({error.strerror}); choose another folder.") from error
+    with hidden as folder:
         staged, staged_style = Path(folder, "output"), Path(folder, "style")
         _write(staged, pieces())
         if style:

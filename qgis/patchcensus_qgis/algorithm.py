@@ -14,11 +14,12 @@ from qgis.core import (
 )
 from qgis.PyQt.QtCore import QVariant
 
-from .options import OPTIONS, flags_for, parameter_for
+from .options import OPTIONS, check_all_are_offered, flags_for, parameter_for, whole_number
 from .program import run_program
+from .sinks import check_sinks, write_features
 
 # Each algorithm deals with regions and outputs in its own way.
-SET_APART = {"regions", "region_field", "grid", "geoparquet"}
+SET_APART = {"regions", "region_field", "radii", "grid", "geoparquet"}
 SET_APART |= {name for name, option in OPTIONS.items() if "output" in option}
 OF_PATCH_TABLE = {"min_area", "min_cells", "patch_classes", "patch_metrics"}
 
@@ -49,7 +50,9 @@ class Algorithm(QgsProcessingAlgorithm):
 
     def take_census(self, more_flags, parameters, context, feedback):
         flags = [flag for each in self.options for flag in flags_for(each, self, parameters, context)]
+        check_all_are_offered(self, parameters)
         raster = self.raster_words(parameters, context)
+        check_sinks(self, parameters, context)
         result = run_program(["run", "--format=json", "--overwrite", *flags, *more_flags, *raster], feedback)
         for sentence in result["warnings"]:
             feedback.pushWarning(sentence)
@@ -57,13 +60,10 @@ class Algorithm(QgsProcessingAlgorithm):
 
     def write_table(self, name, rows, parameters, context):
         fields = fields_for(rows)
-        sink, destination = self.parameterAsSink(parameters, name, context, fields)
-        for row in rows:
-            feature = QgsFeature(fields)
+        features = [QgsFeature(fields) for _ in rows]
+        for feature, row in zip(features, rows):
             feature.setAttributes([row[column] for column in fields.names()])
-            if not sink.addFeature(feature):
-                raise QgsProcessingException(self.writeFeatureError(sink, parameters, name))
-        return destination
+        return write_features(self, name, features, fields, parameters, context)
 
     def raster_words(self, parameters, context):
         """The program's last words."""
@@ -76,7 +76,7 @@ class Algorithm(QgsProcessingAlgorithm):
         layer = self.parameterAsRasterLayer(parameters, name, context)
         if layer is None or layer.providerType() != "gdal":
             raise QgsProcessingException("The map must be a raster file; export it as a GeoTIFF.")
-        chosen_band = self.parameterAsInt(parameters, band_name, context)
+        chosen_band = whole_number(band_name, parameters, context) or 0
         band, file = max(chosen_band, 1), layer.dataProvider()
         if file.userNoDataValues(band):
             raise QgsProcessingException(

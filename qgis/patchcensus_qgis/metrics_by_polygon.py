@@ -1,7 +1,5 @@
 from qgis.core import (
-    NULL,
     QgsFeature,
-    QgsFeatureSink,
     QgsProcessing,
     QgsProcessingException,
     QgsProcessingParameterFeatureSink,
@@ -13,6 +11,8 @@ from qgis.core import (
 )
 
 from .algorithm import OF_PATCH_TABLE, Algorithm, fields_for
+from .options import whole_number
+from .sinks import write_features
 
 
 class MetricsByPolygon(Algorithm):
@@ -31,6 +31,7 @@ class MetricsByPolygon(Algorithm):
         self.addParameter(QgsProcessingParameterFeatureSink("OUTPUT", "Metrics by polygon", polygons))
 
     def processAlgorithm(self, parameters, context, feedback):
+        code = whole_number("CLASS", parameters, context)
         source = self.parameterAsSource(parameters, "POLYGONS", context)
         # By their places, since the ids in a GeoJSON file or a virtual layer may repeat.
         features = {f"feature {place}": each for place, each in enumerate(source.getFeatures(), 1)}
@@ -40,23 +41,17 @@ class MetricsByPolygon(Algorithm):
         for region in regions:
             for sentence in region.get("warnings", []):
                 feedback.pushWarning(f"{region['region']}: {sentence}")
-        if parameters.get("CLASS") in (None, NULL, ""):
+        if code is None:
             rows = {region["region"]: region["landscape"]["metrics"] for region in regions}
         else:
-            rows = _rows_of_class(result, self.parameterAsInt(parameters, "CLASS", context))
+            rows = _rows_of_class(result, code)
 
         metrics = fields_for(rows.values())
         fields = QgsProcessingUtils.combineFields(source.fields(), metrics)
-        sink, destination = self.parameterAsSink(
-            parameters, "OUTPUT", context, fields, source.wkbType(), source.sourceCrs(),
-            QgsFeatureSink.RegeneratePrimaryKey,
-        )
         for region, feature in features.items():
             row = rows.get(region, {})
             feature.setAttributes(feature.attributes() + [row.get(name) for name in metrics.names()])
-            if not sink.addFeature(feature):
-                raise QgsProcessingException(self.writeFeatureError(sink, parameters, "OUTPUT"))
-        return {"OUTPUT": destination}
+        return {"OUTPUT": write_features(self, "OUTPUT", features.values(), fields, parameters, context, source)}
 
 
 def _write_regions(features, crs, context):

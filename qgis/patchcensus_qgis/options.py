@@ -1,6 +1,7 @@
 """The declared options of a job, as Processing parameters and then as the program's flags."""
 
 import json
+import re
 from pathlib import Path
 
 from qgis.core import (
@@ -57,6 +58,25 @@ def flags_for(option, algorithm, parameters, context):
     text = _text_of(option, algorithm, parameters, context)
     texts = text.split(";") if option.get("repeats") else [text]
     return [f"{option['flag']}={each.strip()}" for each in texts if each.strip()]
+
+
+def check_all_are_offered(algorithm, parameters):
+    """A script may give an option that this algorithm lacks, and QGIS would pass over it."""
+    for option in (each for options in DECLARED.values() if isinstance(options, list) for each in options):
+        name = option["name"].upper()
+        is_given = str(parameters.get(name)) not in ("None", "NULL", "", "False")
+        if is_given and algorithm.parameterDefinition(name) is None:
+            raise QgsProcessingException(f"{algorithm.displayName()} has no option {name}; leave it out.")
+
+
+def whole_number(name, parameters, context):
+    """None if it was left out. QGIS would round a fraction, and take what it cannot read for 0."""
+    value = _evaluated(name, parameters.get(name), context)
+    if isinstance(value, QgsProperty) or value is None or isinstance(value, type(NULL)) or str(value) == "":
+        return None
+    if not re.fullmatch(r"-?\d+(\.0*)?", text := str(value).strip()):
+        raise QgsProcessingException(f"{name} must be a whole number, not {text}.")
+    return int(float(text))
 
 
 def _evaluated(name, value, context):

@@ -9,7 +9,7 @@ class WindowMap(Algorithm):
 
     def initAlgorithm(self, _config=None):
         self.add_raster()
-        set_apart = SET_APART | {"radii", self.NAME}
+        set_apart = SET_APART | {self.NAME}
         self.options = [option for option in DECLARED[self.NAME] if option["name"] not in set_apart]
         for option in self.options:
             self.addParameter(parameter_for(option, is_common=option != OPTIONS.get(option["name"])))

@@ -27,10 +27,10 @@ pair_of <- function(maps) {
 }
 
 # The program's last words for both maps.
-pair_words <- function(maps, folder) {
+pair_words <- function(maps, folder, nodata) {
   words <- Map(function(map, date) {
     dir.create(file.path(folder, date))
-    own <- raster_words(map, file.path(folder, date))
+    own <- raster_words(map, file.path(folder, date), nodata)
     list(flags = sub("^--band$", paste0("--", date, "-band"), utils::head(own, -2)),
          path = utils::tail(own, 1))
   }, maps, c("before", "after"))

@@ -1,8 +1,5 @@
 # Jobs on a cluster. They go over HTTP, so they need no program and work on any system.
 
-# An acknowledged job outlives any outage, so it is worth waiting for longer than a new one.
-outage_seconds <- 300
-
 cluster_map <- function(name, server = Sys.getenv("PATCHCENSUS_SERVER"),
                         token = Sys.getenv("PATCHCENSUS_TOKEN"),
                         ca_file = Sys.getenv("PATCHCENSUS_CA_FILE")) {
@@ -37,7 +34,7 @@ run_on_cluster <- function(map, options, polygons, files, overwrite) {
     }
   )
   if (job$state == "failed") refuse(job$reason)
-  result <- ask(cluster, paste0(path, "/result"))
+  result <- ask(cluster, paste0(path, "/result"), retry_seconds = outage_seconds)
   for (name in names(files)) {
     output <- paste0(path, "/outputs/", name)
     if (grepl("[.]tiff?$", files[[name]], ignore.case = TRUE)) {

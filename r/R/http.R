@@ -1,5 +1,10 @@
 # Asks whichever control node answers. Only requests that may safely be repeated come here.
 
+usual_retry_seconds <- 30
+
+# An acknowledged job outlives any outage, so it is worth waiting for longer than a new one.
+outage_seconds <- 300
+
 ask <- function(cluster, path, ...) {
   file <- tempfile()
   on.exit(unlink(file))
@@ -12,13 +17,14 @@ download <- function(cluster, path, file) {
   staged <- tempfile(".patchcensus-", dirname(file))
   on.exit(unlink(staged))
   if (!file.create(staged, showWarnings = FALSE)) refuse("Cannot write in ", dirname(file), ".")
-  fetch(cluster, path, staged, takes_seconds = 10)
+  fetch(cluster, path, staged, takes_seconds = 10, retry_seconds = outage_seconds)
   if (!file.rename(staged, file)) refuse("Cannot write ", file, ".")
 }
 
 # Stays with the node that answers, and grows more patient each time that all have failed.
-fetch <- function(cluster, path, file, takes_seconds = 0, retry_seconds = 30, ...) {
-  give_up <- Sys.time() + retry_seconds
+fetch <- function(cluster, path, file, takes_seconds = 0, retry_seconds = usual_retry_seconds, ...) {
+  since <- Sys.time()
+  most_bytes <- 0
   patience <- 2
   repeat {
     for (attempt in seq_along(cluster$servers)) {
@@ -26,8 +32,14 @@ fetch <- function(cluster, path, file, takes_seconds = 0, retry_seconds = 30, ..
       trouble <- try_node(url, new_request(cluster, takes_seconds + patience, ...), file)
       if (is.null(trouble)) return(invisible())
       cluster$servers <- c(cluster$servers[-1], cluster$servers[1])
+      # The time that a download spends in getting further than before does not count.
+      bytes <- max(0, if (is.null(trouble$is_refusal)) file.size(file), na.rm = TRUE)
+      if (bytes > most_bytes) since <- Sys.time()
+      most_bytes <- max(most_bytes, bytes)
     }
-    if (Sys.time() + trouble$pause > give_up) refuse(trouble$sentence)
+    # One that keeps breaking off at the same place is no outage.
+    seconds <- if (bytes > 0) min(retry_seconds, usual_retry_seconds) else retry_seconds
+    if (Sys.time() + trouble$pause > since + seconds) refuse(trouble$sentence)
     Sys.sleep(trouble$pause)
     patience <- min(2 * patience, 30)
   }
@@ -72,7 +84,7 @@ try_node <- function(url, handle, file) {
   sentence <- c(detail, paste0(url, " answered ", answer$status_code, "; is it a control node?"))[1]
   if (!answer$status_code %in% c(429, 502:504)) refuse(sentence)
   pause <- suppressWarnings(as.numeric(headers[["retry-after"]]))
-  list(sentence = sentence, pause = max(pause, 0.2, na.rm = TRUE))
+  list(sentence = sentence, pause = max(pause, 0.2, na.rm = TRUE), is_refusal = TRUE)
 }
 
 # curl takes an interrupt for itself, and reports it as an error.

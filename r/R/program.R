@@ -14,10 +14,11 @@ run_here <- function(map, options, polygons, files, overwrite) {
   on.exit(unlink(folder, recursive = TRUE))
   of_program <- names(options) %in% c("band", "nodata", "threads")
   if (!is.null(polygons)) files["regions"] <- write_polygons(polygons, folder)
+  last_words <- if (inherits(map, "map_pair")) pair_words else raster_words
   words <- c("run", "--format=json", if (overwrite) "--overwrite",
              flags_of(c(options[of_program], files)),
              "--job", to_json(request_of(options[!of_program])),
-             if (inherits(map, "map_pair")) pair_words(map, folder) else raster_words(map, folder))
+             last_words(map, folder, options[["nodata"]]))
   jsonlite::parse_json(call_program(words))
 }
 
@@ -31,7 +32,7 @@ import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL, ...
   flags <- flags_of(list(name = to$name, band = band, nodata = nodata))
   flags <- c(flags, "--job", to_json(request_of(list(...))))
   call_program(
-    c("import", flags, if (overwrite) "--overwrite", raster_words(layers[[1]], folder)),
+    c("import", flags, if (overwrite) "--overwrite", raster_words(layers[[1]], folder, nodata)),
     c(PATCHCENSUS_SERVER = paste(to$cluster$servers, collapse = ","),
       PATCHCENSUS_TOKEN = to$cluster$token, PATCHCENSUS_CA_FILE = to$cluster$ca_file)
   )

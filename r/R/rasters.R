@@ -12,10 +12,12 @@ layers_of <- function(x) {
 }
 
 # The program's last words for this map. A raster that no file holds is written into `folder`.
-raster_words <- function(map, folder) {
+raster_words <- function(map, folder, nodata = NULL) {
   if (is.character(map)) return(c("--", path.expand(map)))
   source <- terra::sources(map, bands = TRUE)
   if (is_as_stored(map, source$source)) return(c("--band", source$bands, "--", source$source))
+  if (nzchar(source$source)) map <- as_its_file_is_read(map, source, folder, nodata)
+  check_crs_is_no_guess(map)
   file <- file.path(folder, "raster.tif")
   # Given categories or colours, terra would write bytes. Doubles lose nothing, so that the program
   # can refuse a fraction.
@@ -23,6 +25,54 @@ raster_words <- function(map, folder) {
   terra::coltab(map) <- NULL
   terra::writeRaster(map, file, datatype = "FLT8S", progress = 0, gdal = "TILED=YES")
   c("--", file)
+}
+
+# For a SpatRaster that was changed but still names its file. terra gives zeros for what a mask
+# hides, for a mosaic's gaps and for the missing end of a file, and it guesses a CRS that the file
+# lacks. So the program is asked about the file.
+as_its_file_is_read <- function(map, source, folder, nodata) {
+  stored <- suppressWarnings(terra::rast(source$source))
+  whole <- terra::deepcopy(map)
+  terra::window(whole) <- NULL
+  if (is.null(nodata) && isTRUE(terra::NAflag(map) == 0)) nodata <- 0
+  ask <- function(...) {
+    flags <- flags_of(list(band = source$bands, nodata = nodata, ...))
+    jsonlite::parse_json(call_program(c("run", "--format=json", "--metrics=np", "--reclass=*=1", flags, "--", source$source)))
+  }
+  is_moved <- !identical(place_of(whole), place_of(stored))
+  facts <- tryCatch(ask(window = "0,0,1,1")$run$map, patchcensus_error = function(error) {
+    # The change may be what mends a file's CRS or coordinates.
+    if (!is_moved || !grepl("CRS|coordinate|unit|corner", conditionMessage(error))) stop(error)
+  })
+  if (is.null(facts)) return(map)
+  if (!nzchar(facts$crs) && identical(terra::crs(map), terra::crs(stored))) {
+    map <- terra::deepcopy(map)
+    terra::crs(map) <- ""
+  }
+  is_mosaic <- grepl("^Driver: (VRT|GTI|STAC)", terra::describe(source$source)[1])
+  if (!facts$mask && !is_mosaic) return(map)
+  if (facts$transform[[6]] > 0 && terra::window(map)) {
+    refuse("terra knows neither the mask nor the gaps of ", source$source, "; give its path, and a window.")
+  }
+  corner <- round(c(terra::xmin(map) - terra::xmin(whole), terra::ymax(whole) - terra::ymax(map)) / terra::res(map))
+  file <- file.path(folder, "shown.tif")
+  ask(window = paste(sprintf("%.0f", c(corner, dim(map)[2:1])), collapse = ","), labels = file)
+  shown <- suppressWarnings(terra::rast(file))
+  terra::ext(shown) <- terra::ext(map)
+  terra::crs(shown) <- terra::crs(map)
+  levels(map) <- NULL
+  terra::mask(map, shown, datatype = "FLT8S", progress = 0)
+}
+
+# terra gives longitude and latitude to any raster without a CRS whose extent would fit them, in a
+# wording of its own. A simulated landscape would then have cells of 111 km.
+check_crs_is_no_guess <- function(map) {
+  if (!identical(terra::crs(map), terra::crs(terra::rast()))) return()
+  has_coarse_cells <- terra::xres(map) >= 1 && terra::xmax(map) - terra::xmin(map) < 359
+  if (has_coarse_cells || (terra::xmin(map) == 0 && terra::ymin(map) == 0)) {
+    refuse("terra seems to have guessed that this map is in longitude and latitude; confirm that with ",
+           "crs(x) <- \"EPSG:4326\", or for metres set crs(x) <- \"\".")
+  }
 }
 
 # A changed SpatRaster goes by a temporary file, so the program cannot protect those behind it.
@@ -40,7 +90,8 @@ check_not_a_source <- function(file, map) {
 is_as_stored <- function(map, file) {
   if (!nzchar(file) || terra::window(map) || !is.na(terra::NAflag(map))) return(FALSE)
   stored <- suppressWarnings(terra::rast(file))
-  place <- function(x) list(dim(x)[1:2], as.vector(terra::ext(x)), terra::crs(x))
   all(terra::scoff(map) == c(1, 0)) && all(terra::scoff(stored)[, 1] == 1) &&
-    all(terra::scoff(stored)[, 2] == 0) && identical(place(map), place(stored))
+    all(terra::scoff(stored)[, 2] == 0) && identical(place_of(map), place_of(stored))
 }
+
+place_of <- function(x) list(dim(x)[1:2], as.vector(terra::ext(x)), terra::crs(x))

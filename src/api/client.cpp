@@ -1,5 +1,6 @@
 #include "api/client.h"
 
+#include <zlib.h>
 #include <algorithm>
 #include <thread>
 
@@ -29,20 +30,45 @@ Error error_in(const HttpResponse& response) {
                       response.status)};
 }
 
+// A job that a restore of the ledger has undone runs again, and its rows may come in another order.
+tl::unexpected<Error> changed_meanwhile() {
+  return fail(Problem::failed,
+              "The job's file changed while it was being fetched, as it may when a cluster is "
+              "restored; fetch it again.");
+}
+
 // Every node sends the same bytes, so a stream is resumed by passing over what has come already.
+// A checksum shows that they are indeed the same.
 struct Resumable {
   const std::function<Result<>(std::string_view)>& take;
   uint64_t taken_bytes = 0;
   uint64_t seen_bytes = 0;  // In this try.
   Result<> state;
+  uLong taken_checksum = 0;
+  uLong seen_checksum = 0;
+
+  void begin_try() { seen_bytes = seen_checksum = 0; }
 
   bool receive(std::string_view bytes) {
     const uint64_t old = std::min<uint64_t>(bytes.size(), taken_bytes - seen_bytes);
-    seen_bytes += bytes.size();
-    bytes.remove_prefix(old);
-    taken_bytes += bytes.size();
-    state = take(bytes);
+    see(bytes.substr(0, old));
+    if (seen_bytes < taken_bytes) return true;
+    if (seen_checksum != taken_checksum) {
+      state = changed_meanwhile();
+      return false;
+    }
+    see(bytes.substr(old));
+    taken_bytes = seen_bytes;
+    taken_checksum = seen_checksum;
+    state = take(bytes.substr(old));
     return state.has_value();
+  }
+
+  void see(std::string_view bytes) {
+    if (bytes.empty()) return;
+    seen_checksum =
+        crc32_z(seen_checksum, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size());
+    seen_bytes += bytes.size();
   }
 };
 
@@ -138,7 +164,7 @@ Result<Json> ApiClient::create(const std::string& path, std::string_view body) {
   return ask({.method = "POST", .path = path, .body = body, .takes = time_for_a_slow_store});
 }
 
-Result<> ApiClient::remove(const std::string& path) {
+Result<> ApiClient::remove(const std::string& path, bool was_there) {
   TRY(ask({.path = "/readyz"}));  // So that the first try goes to a node that answers.
   int tries = 0;
   const auto response =
@@ -147,7 +173,8 @@ Result<> ApiClient::remove(const std::string& path) {
         request.timeout = patience;
         return http_call(request);
       });
-  if (response || (tries > 1 && response.error().problem == Problem::not_found)) return {};
+  if (response || (was_there && tries > 1 && response.error().problem == Problem::not_found))
+    return {};
   return fail(response.error());
 }
 
@@ -161,10 +188,12 @@ Result<HttpResponse> ApiClient::download(const std::string& path,
     request.stall_timeout = std::chrono::ceil<std::chrono::seconds>(2 * patience);
     request.accepts_compression = true;
     request.on_body = [&](std::string_view bytes) { return stream.receive(bytes); };
-    stream.seen_bytes = 0;
+    stream.begin_try();
     const uint64_t taken_before = stream.taken_bytes;
     auto response = http_call(request);
     TRY(stream.state);
+    if (response && response->status == 200 && stream.seen_bytes < taken_before)
+      return changed_meanwhile();
     // Broken off twice at one place: the cause is in the store, and a node can name it.
     if (!response && taken_before > 0 && stream.seen_bytes == taken_before) {
       TRY(ask({.path = path + "?check=1", .takes = 10min}));
@@ -202,9 +231,10 @@ Result<> ApiClient::fetch_output(const std::string& job_id, const std::string& n
               job_id);
 }
 
-Result<HttpResponse> ApiClient::fetch_range(const std::string& path, ByteRange range) {
+Result<HttpResponse> ApiClient::fetch_range(const std::string& path, ByteRange range,
+                                            const std::string& version) {
   std::string bytes;
-  const Try try_once = [&](HttpRequest request, milliseconds patience) {
+  const Try try_once = [&](HttpRequest request, milliseconds patience) -> Result<HttpResponse> {
     if (bytes.size() >= range.size()) bytes.clear();  // The last answer was too long.
     request.connect_timeout = patience;
     request.timeout = {};
@@ -215,7 +245,13 @@ Result<HttpResponse> ApiClient::fetch_range(const std::string& path, ByteRange r
       bytes.reserve(range.size());
       return bytes.append(more).size() <= range.size();
     };
-    return http_call(request);
+    if (version.empty()) return http_call(request);
+    request.headers.push_back("If-Range: " + version);
+    auto response = http_call(request);
+    // It fails like that if the whole file comes, and a range has come from there before.
+    const bool is_other_file = !response && response.error().problem == Problem::failed;
+    if (is_other_file) return changed_meanwhile();
+    return response;
   };
   while (true) {
     const size_t before = bytes.size();

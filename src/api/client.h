@@ -50,8 +50,9 @@ class ApiClient {
   // answered, which gets all the time that its store may need.
   [[nodiscard]] Result<Json> create(const std::string& path, std::string_view body = {});
 
-  // Fails if there is no such thing. What a later try cannot find, an earlier one has deleted.
-  [[nodiscard]] Result<> remove(const std::string& path);
+  // Fails if there is no such thing. If the caller has just seen it, what a later try cannot find,
+  // an earlier one has deleted.
+  [[nodiscard]] Result<> remove(const std::string& path, bool was_there);
 
   // Gives `take` every byte of a job's output once, even if the stream has to be resumed from
   // another node. Success means that all of it came.
@@ -62,8 +63,10 @@ class ApiClient {
   [[nodiscard]] Result<std::string> fetch_result(const std::string& job_id);
 
   // The answer's body is exactly those bytes of a file. If a node breaks off, the next is asked
-  // only for the rest.
-  [[nodiscard]] Result<HttpResponse> fetch_range(const std::string& path, ByteRange range);
+  // only for the rest. `version` is the ETag of an earlier range, and it fails if the file has
+  // another now.
+  [[nodiscard]] Result<HttpResponse> fetch_range(const std::string& path, ByteRange range,
+                                                 const std::string& version = "");
 
   // A client that first tries the server which comes `steps` after this one's current server.
   [[nodiscard]] ApiClient starting_further(size_t steps) const;

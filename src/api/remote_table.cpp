@@ -85,10 +85,13 @@ Result<RemoteTable> RemoteTable::open(ApiClient& client, const std::string& job_
   const uint64_t end = parse_number<uint64_t>(opening.headers["file-bytes"]).value_or(0);
   if (opening.body != parquet_magic || end < parquet_tail_bytes) return damaged("is not Parquet");
 
-  TRY_ASSIGN(const auto tail, client.fetch_range(table.path_, {end - parquet_tail_bytes, end}));
+  table.version_ = opening.headers["etag"];
+  TRY_ASSIGN(const auto tail,
+             client.fetch_range(table.path_, {end - parquet_tail_bytes, end}, table.version_));
   const auto size = footer_bytes(tail.body);
   if (!size || *size > end) return damaged("is cut short");
-  TRY_ASSIGN(HttpResponse ending, client.fetch_range(table.path_, {end - *size, end}));
+  TRY_ASSIGN(HttpResponse ending,
+             client.fetch_range(table.path_, {end - *size, end}, table.version_));
   table.encoded_footer_ = std::move(ending.body);
   auto footer = decode_footer(table.encoded_footer_);
   if (!footer) return damaged(footer.error().message);
@@ -114,7 +117,7 @@ Result<> RemoteTable::download(const TableDownload& download) const {
     // A range that has been taken must be delivered, or the later ones would wait for ever.
     for (std::optional<size_t> index; !error.failed() && (index = next());) {
       const GroupRange& range = ranges[*index];
-      const auto response = client.fetch_range(path_, range.bytes);
+      const auto response = client.fetch_range(path_, range.bytes, version_);
       const auto pieces = response.and_then([&](const HttpResponse& answer) {
         return split_and_convert(range, download, answer.body, converted);
       });

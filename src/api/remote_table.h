@@ -34,6 +34,7 @@ class RemoteTable {
 
   ApiClient& client_;
   std::string path_;
+  std::string version_;  // The file's ETag.
   std::string encoded_footer_;
   ParquetFooter footer_;
 };

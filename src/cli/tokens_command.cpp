@@ -30,6 +30,14 @@ Result<> create_token(ApiClient& client, const Options& options) {
   return print_to_stdout(token.value("token", "") + '\n');
 }
 
+Result<> revoke_token(ApiClient& client, const std::string& id) {
+  TRY_ASSIGN(const Json document, client.ask({.path = "/v1/tokens"}));
+  const auto has_the_id = [&](const Json& token) { return token.at("id") == id; };
+  const Json& tokens = document.at("tokens");
+  return client.remove("/v1/tokens/" + percent_encode(id),
+                       std::any_of(tokens.begin(), tokens.end(), has_the_id));
+}
+
 }  // namespace
 
 void add_tokens_command(CLI::App& app) {
@@ -51,9 +59,7 @@ void add_tokens_command(CLI::App& app) {
   CLI::App& revoke =
       *tokens.add_subcommand("revoke", "Make a token useless, on every node at once");
   revoke.add_option("id", options->id, "As `tokens` lists it")->required();
-  on_run_remote(revoke, [options](ApiClient& client) {
-    return client.remove("/v1/tokens/" + percent_encode(options->id));
-  });
+  on_run_remote(revoke, [options](ApiClient& client) { return revoke_token(client, options->id); });
 }
 
 }  // namespace patchcensus

@@ -46,7 +46,13 @@ void add_trash_command(CLI::App& app) {
   purge.add_option("id", *id, "From the list")->required();
   on_run_remote(purge, [id](ApiClient& client) -> Result<> {
     TRY_ASSIGN(const SeenName seen, look_up(client, "trash", *id));
-    return client.remove(fmt::format("/v1/trash/{}?{}", percent_encode(*id), seen.as_query()));
+    // A job's result may be purged before it has gone to the trash.
+    const auto has_a_result = [&] {
+      const auto job = client.ask({.path = job_path(*id)});
+      return job && job->value("state", "") == "done" && !job->value("expired", false);
+    };
+    return client.remove(fmt::format("/v1/trash/{}?{}", percent_encode(*id), seen.as_query()),
+                         seen.revision != 0 || has_a_result());
   });
 }
 

@@ -258,7 +258,15 @@ void NeighbourSearch::improve_within(const LabelledRuns& runs, const Rect& tile)
   const Ruler& ruler = job_.ruler;
   // The sweep does not look across the antimeridian.
   const bool goes_round = static_cast<double>(2 * tile.cols) > ruler.turn_cols();
-  const double close = goes_round ? -1 : ruler.squared(runs[0].row, runs[0].row + few_cells, 0);
+  // Near a pole, a few rows are as far as thousands of columns, and the sweep would try them all.
+  constexpr double most_cols = 40;
+  const auto along = [&](int64_t row) {
+    return ruler.squared(row, row, std::min(most_cols, ruler.turn_cols() / 2));
+  };
+  const double close = goes_round
+                           ? -1
+                           : std::min({ruler.squared(runs[0].row, runs[0].row + few_cells, 0),
+                                       along(runs.front().row), along(runs.back().row)});
   const auto compare = [&](const LabelledRun& a, const LabelledRun& b) {
     Nearest& of_a = nearest_[a.entry];
     Nearest& of_b = nearest_[b.entry];

@@ -7,9 +7,12 @@ import json
 import os
 import subprocess
 import sys
+from pathlib import Path
 
+import pandas as pd
 import patchcensus
 import pytest
+from osgeo import gdal
 from support.commands import ROOT, output_of
 
 pytestmark = pytest.mark.filterwarnings("ignore::patchcensus.MapWarning")
@@ -18,7 +21,7 @@ DECLARED = json.loads((ROOT / "qgis/patchcensus_qgis/declared.json").read_text()
 OPTIONS = {option["name"]: option for options in DECLARED.values()
            if isinstance(options, list) for option in options}
 
-# Each option as the command line, Python and R write it. Regions have tests of their own.
+# Each option as the command line, Python and R write it. Outputs are asked for in each client's own way.
 VALUES = {
     "connectivity": ("4", 4, "4"),
     "reclass": ("24=23,2=nodata", {24: 23, 2: None}, 'c("24" = 23, "2" = NA)'),
@@ -46,18 +49,35 @@ VALUES = {
     "of_class": ("23", 23, "23"),
     "stride": ("2", 2, "2"),
     "edge_width": ("2", 2, "2"),
+    "regions": ("plots.geojson", "plots.geojson", '"plots.geojson"'),
+    "points": ("points.geojson", "points.geojson", '"points.geojson"'),
+    "region_field": ("site", "site", '"site"'),
+    "radii": ("200m,1km", ["200m", "1km"], 'c("200m", "1km")'),
+    "patch_metrics": ("shape,enn", ["shape", "enn"], 'c("shape", "enn")'),
+    "min_area": ("1.5", 1.5, "1.5"),
+    "min_cells": ("30", 30, "30"),
+    "patch_classes": ("12,23", [12, 23], "c(12, 23)"),
+    "geoparquet": (True, True, "TRUE"),
+    "labels": ("area", "area", '"area"'),
 }
 MEASURED = "metrics medians count_boundary contrast radius similarity max_classes edge_depth convention tile"
-JOBS = [
+KINDS_AND_OPTIONS = [
     ("census", f"connectivity reclass legend window {MEASURED}"),
     ("census", "group bbox"),
     ("census", "grid window"),
-    ("density", "forest side measure reclass bbox"),
-    ("focal", "metric of_class side stride window count_boundary convention"),
-    ("morphology", "forest edge_width connectivity window"),
+    ("census", "regions region_field group"),
+    ("census", "points region_field radii min_cells patches"),
+    ("census", "window radius patch_metrics min_area patch_classes patches polygons links"),
+    ("census", "window min_cells geoparquet patches"),
+    ("census", "window connectivity labels"),
+    ("change", "window connectivity fates"),
+    ("density", "forest side measure reclass bbox density"),
+    ("density", "forest side points region_field radii"),
+    ("focal", "metric of_class side stride window count_boundary convention focal"),
+    ("morphology", "forest edge_width connectivity window morphology"),
 ]
-# These only shape tables and maps, which test_python_local.py, r/tests and in_qgis.py read.
-OF_OUTPUTS = {"patch_metrics", "min_area", "min_cells", "patch_classes", "geoparquet"}
+ENDINGS = {name: "csv" if option["output"] == "table" else "tif" for name, option in OPTIONS.items() if "output" in option}
+NOT_IN_QGIS = {"grid", "points", "geoparquet"}
 
 IN_QGIS = """
 import json, os, sys
@@ -75,86 +95,180 @@ class Commands(core.QgsProcessingFeedback):
     def pushCommandInfo(self, command):
         print(json.dumps(command), flush=True)
 
-outputs = dict.fromkeys(["OUTPUT", "CLASSES", "LANDSCAPE"], core.QgsProcessing.TEMPORARY_OUTPUT)
-for kind, parameters in json.loads(sys.argv[2]):
-    processing.run(f"patchcensus:{kind}", parameters | outputs, feedback=Commands())
+tables = dict.fromkeys(["CLASSES", "LANDSCAPE", "TRANSITIONS", "DIFFERENCES"], core.QgsProcessing.TEMPORARY_OUTPUT)
+for algorithm, parameters in json.loads(sys.argv[2]):
+    processing.run(f"patchcensus:{algorithm}", tables | parameters, feedback=Commands())
 os._exit(0)
 """
 
 
+class Job:
+    def __init__(self, number, kind, names):
+        self.kind = kind
+        self.maps = ["land", "later"] if kind == "change" else ["land"]
+        self.options = [name for name in names.split() if name in VALUES]
+        self.files = {name: f"{number}-{name}.{ENDINGS[name]}" for name in names.split() if name in ENDINGS}
+
+
+JOBS = [Job(number, *each) for number, each in enumerate(KINDS_AND_OPTIONS)]
+
+
 def figures(result):
-    return {name: value for name, value in result.items() if name not in ("run", "warnings")}
+    """With the options that the job ran with, apart from two that each client spells in its own way."""
+    job = {name: value for name, value in result["run"]["job"].items() if name not in ("region_field", "group")}
+    return {name: value for name, value in result.items() if name not in ("run", "warnings")} | {"job": job}
+
+
+def assert_same_files(folder, jobs=JOBS):
+    for name in (name for job in jobs for name in job.files.values()):
+        found, expected = Path(folder, name), Path("expected", name)
+        if name.endswith(".tif"):
+            maps = [gdal.Open(str(each.absolute())) for each in (found, expected)]
+            assert len({(each.GetGeoTransform(), each.ReadRaster().hex()) for each in maps}) == 1, found
+        else:
+            tables = [pd.read_csv(each, dtype={"region": str}) for each in (found, expected)]
+            assert len(tables[1]) > 0, name
+            pd.testing.assert_frame_equal(*(each.sort_values(list(each), ignore_index=True) for each in tables),
+                                          check_dtype=False, obj=str(found))
 
 
 @pytest.fixture(scope="module")
-def land(samples):
-    return str(samples / "clc.tif")
+def folder(samples, tmp_path_factory):
+    """Has the maps and the regions. The sites are in no order, and their names look like a number and a date."""
+    folder = tmp_path_factory.mktemp("options")
+    gdal.Translate(str(folder / "land.tif"), str(samples / "clc.tif"))
+    later = gdal.Translate(str(folder / "later.tif"), str(samples / "clc.tif"))
+    later.WriteArray(later.ReadAsArray()[::-1].copy())
+    del later
+    sites = {"12-03-01": (9.6, 52.3), "007": (9.4, 52.25)}
+    shapes = {
+        "points": lambda x, y: {"type": "Point", "coordinates": [x, y]},
+        "plots": lambda x, y: {"type": "Polygon", "coordinates": [[[x, y], [x + 0.1, y], [x, y + 0.05], [x, y]]]},
+    }
+    for name, shape in shapes.items():
+        features = [{"type": "Feature", "properties": {"name": "other", "site": site}, "geometry": shape(*at)}
+                    for site, at in sites.items()]
+        (folder / f"{name}.geojson").write_text(json.dumps({"type": "FeatureCollection", "features": features}))
+    for name in "expected", "submit", "qgis", "python-0", "python-1", "r-1", "r-2":
+        (folder / name).mkdir()
+    return folder
+
+
+def flags_of(job):
+    for name in job.options:
+        text, flag = VALUES[name][0], "--points" if name == "points" else OPTIONS[name]["flag"]
+        yield from [flag] if text is True else (f"{flag}={each}" for each in text.split(";"))
 
 
 @pytest.fixture(scope="module")
-def expected(patchcensus_path, land, tmp_path_factory):
-    def flags(name):
-        text, flag = VALUES[name][0], OPTIONS[name]["flag"]
-        return [flag] if text is True else [f"{flag}={each}" for each in text.split(";")]
+def expected(patchcensus_path, folder):
+    def run(job):
+        words = [*(f"{name}.tif" for name in job.maps), f"--kind={job.kind}", *flags_of(job),
+                 *(f"--{name}=expected/{file}" for name, file in job.files.items())]
+        return figures(json.loads(output_of(patchcensus_path, "run", "--format=json", *words, cwd=folder)))
 
-    commands = [[f"--kind={kind}", *(flag for name in names.split() for flag in flags(name))] for kind, names in JOBS]
-    for command in commands:
-        if "--kind=focal" in command:  # It cannot do without its map.
-            command.append(f"--focal={tmp_path_factory.mktemp('focal')}/map.tif")
-    return [figures(json.loads(output_of(patchcensus_path, "run", land, "--format=json", *each))) for each in commands]
+    return [run(job) for job in JOBS]
 
 
 @pytest.fixture(scope="module")
-def cluster(new_module_cluster, land):
+def cluster(new_module_cluster, folder):
     cluster = new_module_cluster(workers=1)
-    cluster.run("import", land, "--name", "land")
+    for name in "land", "later":
+        cluster.run("import", folder / f"{name}.tif", "--name", name)
     return cluster
 
 
 @pytest.fixture(autouse=True)
-def environment(cluster, patchcensus_path, monkeypatch):
+def environment(cluster, patchcensus_path, folder, monkeypatch):
+    monkeypatch.chdir(folder)
     monkeypatch.setenv("PATCHCENSUS", str(patchcensus_path))
     monkeypatch.setenv("PATCHCENSUS_SERVER", ",".join(cluster.roster["servers"]))
     monkeypatch.setenv("PATCHCENSUS_TOKEN", cluster.roster["token"])
 
 
 def test_no_option_is_left_out():
-    used = {name for _, names in JOBS for name in names.split()}
-    outputs = {name for name, option in OPTIONS.items() if "output" in option}
-    assert OPTIONS.keys() - used - outputs - OF_OUTPUTS == {"regions", "region_field", "radii"}
+    assert OPTIONS.keys() <= {name for job in JOBS for name in (*job.options, *job.files)}
 
 
-def test_python(expected, land):
-    for run, raster in (patchcensus.run, land), (patchcensus.Client().run, "land"):
-        jobs = [{"kind": kind} | {name: VALUES[name][1] for name in names.split()} for kind, names in JOBS]
-        assert [figures(run(raster, **job).document) for job in jobs] == expected
+def test_submit(expected, cluster):
+    for job, answer in zip(JOBS, expected):
+        words = [*job.maps, f"--kind={job.kind}", *flags_of(job), *(f"--keep-{name}" for name in job.files)]
+        job_id = cluster.run("submit", *words).stdout.strip()
+        assert figures(json.loads(cluster.run("result", job_id, "--wait", "--format=json").stdout)) == answer
+        for name, file in job.files.items():
+            cluster.run("download", job_id, name, Path("submit", file).absolute())
+    assert_same_files("submit")
 
 
-def test_r(expected, land, r_package):
-    lists = [", ".join([f'kind = "{kind}"', *(f"{name} = {VALUES[name][2]}" for name in names.split())])
-             for kind, names in JOBS]
+def test_python(expected):
+    for number, (client, ending) in enumerate([(patchcensus, ".tif"), (patchcensus.Client(), "")]):
+        for job, answer in zip(JOBS, expected):
+            options = dict.fromkeys(job.files, True) | {name: VALUES[name][1] for name in job.options}
+            run = client.change if job.kind == "change" else client.run
+            result = run(*(name + ending for name in job.maps), kind=job.kind, **options)
+            assert figures(result.document) == answer
+            for name, file in job.files.items():
+                path = Path(f"python-{number}", file)
+                result.save(name, path) if path.suffix == ".tif" else result.table(name).to_csv(path, index=False)
+        assert_same_files(f"python-{number}")
+
+
+def test_r(expected, r_package):
+    def in_r(job):
+        values = dict.fromkeys(job.files, "TRUE") | {name: VALUES[name][2] for name in job.options}
+        options = ", ".join(f"{'regions' if name == 'points' else name} = {value}" for name, value in values.items())
+        files = ", ".join(f'{name} = "{file}"' for name, file in job.files.items())
+        return f'list(maps = {len(job.maps)}, options = list(kind = "{job.kind}", {options}), files = c({files}))'
+
     script = f"""
-        for (map in list("{land}", patchcensus::cluster_map("land"))) for (job in list({", ".join(f"list({each})" for each in lists)})) {{
-          asked <- if (job$kind == "focal") list(focal = TRUE)
-          files <- if (job$kind == "focal") c(focal = tempfile(fileext = ".tif")) else character()
-          result <- suppressWarnings(patchcensus:::run_job(map, c(job, asked), files))$result
+        places <- list(list("land.tif", "later.tif"), lapply(c("land", "later"), patchcensus::cluster_map))
+        for (place in 1:2) for (job in list({", ".join(map(in_r, JOBS))})) {{
+          map <- if (job$maps == 2) patchcensus:::pair_of(places[[place]]) else places[[place]][[1]]
+          files <- vapply(job$files, function(file) paste0("r-", place, "/", file), "")
+          result <- suppressWarnings(patchcensus:::run_job(map, job$options, files))$result
           cat(jsonlite::toJSON(result, auto_unbox = TRUE, digits = NA, null = "null"), "\\n")
         }}"""
+    Path("script.R").write_text(script)
 
     def rounded(text):  # R writes fewer digits.
-        return json.loads(text, parse_float=lambda number: pytest.approx(float(number), rel=1e-12))
+        def roughly(number):
+            return pytest.approx(float(number), rel=1e-12)
 
-    found = [figures(rounded(line)) for line in output_of("Rscript", "-e", script).splitlines()]
-    assert found == 2 * expected
+        return json.loads(text, parse_float=roughly, parse_int=roughly)
+
+    for line, answer in zip(output_of("Rscript", "script.R").splitlines(), 2 * expected, strict=True):
+        assert figures(rounded(line)) == answer
+    assert_same_files("r-1")
+    assert_same_files("r-2")
 
 
-def test_qgis(expected, land, tmp_path):
-    offered = [(job, answer) for job, answer in zip(JOBS, expected) if "grid" not in job[1]]
-    jobs = [(kind, {"INPUT": land} | {name.upper(): VALUES[name][0] for name in names.split()})
-            for (kind, names), _ in offered]
+def in_qgis(job, folder):
+    """Its algorithm, and the parameters."""
+    parameters = {name.upper(): VALUES[name][0] for name in job.options}
+    parameters |= zip(["BEFORE", "AFTER"] if job.kind == "change" else ["INPUT"], (f"{name}.tif" for name in job.maps))
+    for name, file in job.files.items():
+        parameters["OUTPUT" if file.endswith(".tif") else name.upper()] = str(folder / "qgis" / file)
+    if "regions" not in job.options:
+        return "patchmap" if "labels" in job.files else job.kind, parameters
+    del parameters["REGION_FIELD"]  # The features keep all their attributes.
+    polygons = parameters.pop("REGIONS")
+    return "metricsbypolygon", parameters | {"POLYGONS": polygons, "OUTPUT": str(folder / "qgis/plots.csv")}
+
+
+def test_qgis(expected, folder, tmp_path):
+    offered = {job: answer for job, answer in zip(JOBS, expected) if NOT_IN_QGIS.isdisjoint(job.options)}
     environment = os.environ | {"PATH": "/usr/bin", "QT_QPA_PLATFORM": "offscreen", "TMPDIR": str(tmp_path),
                                 "QGIS_CUSTOM_CONFIG_PATH": str(tmp_path), "PYTHONDONTWRITEBYTECODE": "1"}
-    log = output_of(sys.executable, "-c", IN_QGIS, ROOT / "qgis", json.dumps(jobs), env=environment)
-    # An algorithm keeps only part of a result, so the commands in its log are run again.
-    commands = [json.loads(line).split() for line in log.splitlines()]
-    assert [figures(json.loads(subprocess.check_output(each))) for each in commands] == [each for _, each in offered]
+    jobs = json.dumps([in_qgis(job, folder) for job in offered])
+    log = output_of(sys.executable, "-c", IN_QGIS, ROOT / "qgis", jobs, env=environment)
+    assert_same_files("qgis", offered)
+    for (job, answer), command in zip(offered.items(), log.splitlines(), strict=True):
+        if "regions" in job.options:
+            table = pd.read_csv("qgis/plots.csv", dtype={"site": str}, index_col="site")
+            for region in answer["regions"]:
+                metrics = region["landscape"]["metrics"]
+                found = table.loc[region["region"], list(metrics)].astype(float)
+                assert list(found) == pytest.approx(list(pd.Series(metrics, dtype=float)), rel=1e-12, nan_ok=True)
+        elif "labels" not in job.files:  # That algorithm gives only its map.
+            # An algorithm keeps only part of a result, so the command in its log is run again.
+            assert figures(json.loads(subprocess.check_output(json.loads(command).split()))) == answer

@@ -110,3 +110,16 @@ def test_m5_buffers_and_links_go_the_short_way_on_a_map_of_five_turns(attempt_js
     plots = write_features(tmp_path / "plots.geojson", {"plot": point(179, 0)})
     result = printed_result(attempt_json(command, path, "--points", plots, "--radii", "200km"))
     assert cells_by_region(result) == {"plot 200km": 2}
+
+
+def test_q22_enn_takes_about_as_long_at_a_pole_as_elsewhere(invoke):
+    """It took 15 times as long on this map, and now takes twice as long."""
+    cells = np.random.default_rng(1).integers(1, 6, (1000, 1000), np.uint8)
+
+    def core_seconds(top):
+        write_tiled_map("map.tif", cells, (0, 1 / 12000, 0, top, 0, -1 / 12000), 4326)
+        before = resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime
+        invoke("run", "map.tif", "--metrics", "enn_mn", "--threads", 1, check=True)
+        return resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime - before
+
+    assert min(core_seconds(90), core_seconds(90)) < 7 * core_seconds(40)

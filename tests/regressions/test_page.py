@@ -38,7 +38,7 @@ def on_the_page(shared_cluster):
               await shownJob();
               await page.getByRole("button", { name: "Polygons or points" }).click();
               await page.getByLabel("choose one").setInputFiles(file);
-              await page.getByText(/\\d+ features/).or(alert).first().waitFor();
+              await page.getByText(/\\d+ features?/).or(alert).first().waitFor();
               return shownJob();
             };
             console.log(JSON.stringify(await (async () => { STEPS })()));

@@ -1,6 +1,6 @@
 import { expect, type Page } from "@playwright/test";
-import { readFileSync, writeFileSync } from "node:fs";
-import { download, shownJob, test, type Cluster } from "./cluster";
+import { readdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { download, sample, shownJob, test, type Cluster } from "./cluster";
 
 const feature = (name: string, geometry: object) => ({
   type: "Feature",
@@ -74,6 +74,23 @@ async function cancelledJob(page: Page, cluster: Cluster, request: object) {
   }
 }
 
+/** On a map of its own, whose files are away while the job runs. */
+async function failedJob(page: Page, cluster: Cluster, request: object) {
+  const folder = `${cluster.dir}/cluster/store/maps`;
+  const files = () => readdirSync(folder, { recursive: true }).map((name) => `${folder}/${name}`);
+  const others = new Set(files());
+  const raster = `fragile-${others.size}`;
+  cluster.run("import", sample("clc.tif"), "--name", raster);
+  const own = files().filter((file) => !others.has(file) && file.endsWith(".cells"));
+  for (const file of own) renameSync(file, `${file}.away`);
+  const id = await submit(page, cluster, { ...request, raster });
+  await expect
+    .poll(async () => (await ask(page, cluster, `jobs/${id}?wait=1`)).cause)
+    .toBe("damaged");
+  for (const file of own) renameSync(`${file}.away`, file);
+  return id;
+}
+
 /** All that a job found, and the options that it ran with, apart from how its regions came. */
 function findings(cluster: Cluster, id: string) {
   const { run, ...found } = JSON.parse(cluster.run("result", id, "--wait", "--format", "json"));
@@ -93,11 +110,15 @@ test("the requests above leave no option out", () => {
 });
 
 for (const [title, request] of Object.entries(REQUESTS)) {
-  test(`a job with ${title} runs again as it was, done or not`, async ({ page, cluster }) => {
+  test(`a job with ${title} runs again as it was, done, failed or cancelled`, async ({
+    page,
+    cluster,
+  }) => {
     const done = await submit(page, cluster, request);
     const expected = findings(cluster, done);
     await cluster.signIn(page);
-    for (const id of [done, await cancelledJob(page, cluster, request)]) {
+    const failed = await failedJob(page, cluster, request);
+    for (const id of [done, failed, await cancelledJob(page, cluster, request)]) {
       await openForm(page, cluster, id);
       if ("patches" in request) await page.getByRole("button", { name: "Run the census" }).click();
       expect(findings(cluster, await shownJob(page))).toEqual(expected);

@@ -43,10 +43,19 @@ std::string crs_of_layer(OGRLayerH layer) {
   return wkt_of(crs);
 }
 
+// OGR ignores case, but GeoJSON may have both NAME and name. Negative if there is none.
+int index_of_field(OGRLayerH layer, const std::string& name) {
+  OGRFeatureDefnH fields = GDAL(OGR_L_GetLayerDefn)(layer);
+  for (int i = 0; i < GDAL(OGR_FD_GetFieldCount)(fields); ++i) {
+    if (GDAL(OGR_Fld_GetNameRef)(GDAL(OGR_FD_GetFieldDefn)(fields, i)) == name) return i;
+  }
+  return GDAL(OGR_FD_GetFieldIndex)(fields, name.c_str());
+}
+
 // A GeoPackage's key is no field to OGR, though every other program shows it as one.
 Result<std::string> name_of(OGRFeatureH feature, OGRLayerH layer, size_t number,
                             const std::string& field) {
-  const int index = GDAL(OGR_F_GetFieldIndex)(feature, field.c_str());
+  const int index = index_of_field(layer, field);
   if (index < 0 && field == text_of(GDAL(OGR_L_GetFIDColumn)(layer))) {
     return std::to_string(GDAL(OGR_F_GetFID)(feature));
   }
@@ -191,7 +200,7 @@ Result<RegionLayer> read_layer(const std::string& path, const std::string& field
   }
   if (dataset == nullptr) return unreadable();
   TRY_ASSIGN(OGRLayerH layer, choose_layer(dataset, path, layer_name));
-  TRY(source.check_not_rewritten(layer, field));
+  TRY(source.check_not_rewritten(layer, index_of_field(layer, field)));
   RegionGatherer gatherer;
   size_t number = 0;
   while (const Feature feature{GDAL(OGR_L_GetNextFeature)(layer)}) {

@@ -56,16 +56,15 @@ bool RegionFile::is_json() const {
 }
 
 // Esri's JSON declares the types of its fields, so its dates are true ones.
-Result<> RegionFile::check_not_rewritten(OGRLayerH layer, const std::string& field) const {
-  OGRFeatureDefnH fields = GDAL(OGR_L_GetLayerDefn)(layer);
-  const int index = GDAL(OGR_FD_GetFieldIndex)(fields, field.c_str());
-  if (index < 0 || !is_json() || driver_of(dataset_.get()) == "ESRIJSON") return {};
-  const OGRFieldType type = GDAL(OGR_Fld_GetType)(GDAL(OGR_FD_GetFieldDefn)(fields, index));
+Result<> RegionFile::check_not_rewritten(OGRLayerH layer, int field) const {
+  if (field < 0 || !is_json() || driver_of(dataset_.get()) == "ESRIJSON") return {};
+  OGRFieldDefnH definition = GDAL(OGR_FD_GetFieldDefn)(GDAL(OGR_L_GetLayerDefn)(layer), field);
+  const OGRFieldType type = GDAL(OGR_Fld_GetType)(definition);
   if (type != OFTDate && type != OFTTime && type != OFTDateTime) return {};
   return fail(Problem::bad_input,
               "GDAL takes the regions' names in '{}' for dates, and would rewrite them; give the "
               "regions as a file of GeoJSON, or name them by another field.",
-              field);
+              text_of(GDAL(OGR_Fld_GetNameRef)(definition)));
 }
 
 Result<GDALDatasetH> RegionFile::open(const std::string& path) {

@@ -23,7 +23,7 @@ class RegionFile {
   [[nodiscard]] bool is_json() const;
 
   // Fails if GDAL has taken that field's text for dates all the same, as it does in TopoJSON.
-  [[nodiscard]] Result<> check_not_rewritten(OGRLayerH layer, const std::string& field) const;
+  [[nodiscard]] Result<> check_not_rewritten(OGRLayerH layer, int field) const;
 
  private:
   ThreadSetting dates_as_text_{"OGR_GEOJSON_DATE_AS_STRING", "YES"};

@@ -62,5 +62,33 @@ TEST(ApiClient, TakesNeitherAWholeFileNorTooFewOrTooManyBytesForARange) {
   }
 }
 
+TEST(ApiClient, DoesNotResumeAStreamWithAnotherFile) {
+  for (const std::string other : {"head\n2\n1\n3\n", "head\n"}) {
+    bool is_first = true;
+    const auto server = HttpServer::start({}, [&](const SharedExchange& exchange) {
+                          if (!std::exchange(is_first, false))
+                            return exchange->respond({200, {}, other});
+                          exchange->begin_stream({200, {}, "head\n1\n"}, [exchange] {});
+                        }).value();
+    ApiClient client({.servers = {url_of(*server)}, .download_persistence = {}});
+    const auto text = client.fetch_result("job");
+    ASSERT_FALSE(text) << *text;
+    EXPECT_NE(text.error().message.find("changed"), std::string::npos);
+  }
+}
+
+TEST(ApiClient, TakesNoRangeOfAnotherVersionOfAFile) {
+  const auto server = HttpServer::start({}, [&](const SharedExchange& exchange) {
+                        const std::string& version = exchange->head().if_range;
+                        exchange->respond(version == "\"old\"" ? Response{200, {}, "01234567"}
+                                                               : Response{206, {}, "4567"});
+                      }).value();
+  ApiClient client({.servers = {url_of(*server)}, .download_persistence = {}});
+  EXPECT_TRUE(client.fetch_range("/file", {4, 8}, "\"new\""));
+  const auto range = client.fetch_range("/file", {4, 8}, "\"old\"");
+  ASSERT_FALSE(range);
+  EXPECT_NE(range.error().message.find("changed"), std::string::npos);
+}
+
 }  // namespace
 }  // namespace patchcensus

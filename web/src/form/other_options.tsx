@@ -9,8 +9,11 @@ const WITH_A_FIELD = new Set(
 );
 
 export function OtherOptions({ request, change }: EditorProps) {
+  // A file of points that was dropped here has a field for its radii.
+  const hasField = (name: string) =>
+    WITH_A_FIELD.has(name) || (name === "radii" && typeof request.regions === "object");
   const others = Object.entries(request).filter(
-    ([name, value]) => value !== undefined && !WITH_A_FIELD.has(name),
+    ([name, value]) => value !== undefined && !hasField(name),
   );
   if (others.length === 0) return null;
   return (

@@ -3,7 +3,7 @@ import { get } from "../api/client";
 import type { CensusRequest, Rect, RegionFile } from "../api/types";
 import type { Plane } from "../map/plane";
 import { holdsPoints, namingFields, type Layer } from "../regions/layer";
-import { circlesAround } from "../regions/points";
+import { checkOnTheMap, radiiIn } from "../regions/points";
 import { readLayers, REGION_FILES } from "../regions/read_layers";
 import { Entry, Menu, Section, Segments } from "../ui/controls";
 import { FileChooser, useDrop } from "../ui/file_drop";
@@ -31,7 +31,8 @@ interface Dropped {
 
 function regionsOf({ layer: { file }, field, radii }: Dropped, plane: Plane): CensusRequest {
   if (!holdsPoints(file)) return { regions: file, region_field: field };
-  return { regions: circlesAround(file, field, radii, plane), region_field: "name" };
+  checkOnTheMap(file, plane);
+  return { regions: file, region_field: field, radii: radiiIn(radii) };
 }
 
 const startingAt = (layer: Layer) => ({ layer, field: namingFields(layer.file)[0] });

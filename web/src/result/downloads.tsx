@@ -49,9 +49,35 @@ async function largeFile(id: string, output: string, extension: string): Promise
     await response.body?.cancel();
     throw new Error(`That file is too large for a browser to fetch; ${instead}.`);
   }
-  return response.blob().catch(() => {
-    throw new Error(`The file was cut short, so nothing was saved; try again, or ${instead}.`);
-  });
+  return wholeBody(response, instead);
+}
+
+async function countLines(content: Blob): Promise<number> {
+  let lines = 0;
+  const reader = content.stream().getReader();
+  for (let piece; (piece = (await reader.read()).value);) {
+    for (let at = -1; (at = piece.indexOf(10, at + 1)) >= 0;) ++lines;
+  }
+  return lines;
+}
+
+/** Behind a proxy, an answer that broke off may just end. Its headers say how long it is. */
+async function isWhole(content: Blob, headers: Headers): Promise<boolean> {
+  const bytes = headers.get("File-Bytes");
+  const rows = headers.get("Patch-Count");
+  if (bytes) return content.size === Number(bytes);
+  if (rows) return (await countLines(content)) === Number(rows) + 1;
+  // A small result has neither, and nor has an answer that broke off within its head.
+  return new Response(content).json().then(
+    () => true,
+    () => false,
+  );
+}
+
+async function wholeBody(response: Response, instead: string): Promise<Blob> {
+  const content = await response.blob().catch(() => undefined);
+  if (content && (await isWhole(content, response.headers))) return content;
+  throw new Error(`The file was cut short, so nothing was saved; try again, or ${instead}.`);
 }
 
 export function Downloads({ job, result }: { job: Job; result: Result }) {
@@ -73,7 +99,10 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
         {["census", "density"].includes(job.kind) &&
           button("Metrics (CSV)", ".csv", async () => tidyTable(result))}
         {button("Everything (JSON)", ".json", async () =>
-          (await send(`${jobPath(job.id)}/result`)).blob(),
+          wholeBody(
+            await send(`${jobPath(job.id)}/result`),
+            `use \`patchcensus result ${job.id}\``,
+          ),
         )}
         {job.request.patches &&
           button("Every patch (CSV)", "-patches.csv", () => largeFile(job.id, "patches", "csv"))}

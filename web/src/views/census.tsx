@@ -15,6 +15,7 @@ import { MapView } from "../map/map_view";
 import { PartVeils, WindowFrame, WindowPen } from "../map/overlays";
 import { Plane } from "../map/plane";
 import { InSight, RegionOutlines } from "../map/region_layers";
+import { roughCircles } from "../regions/points";
 import { shapesOf } from "../map/regions";
 import { Downloads } from "../result/downloads";
 import { JobSummary, Pending, RequestChips } from "../result/job_text";
@@ -35,9 +36,9 @@ function useRegionFile(request: CensusRequest): RegionFile | undefined {
   return typeof regions === "string" ? saved.value : regions;
 }
 
-/** The last job that had the form's file of polygons, with the same names. */
-function useJobWithPolygons({ regions, region_field }: CensusRequest, currentJob?: string) {
-  const known = useMemo((): { id?: string } => ({}), [regions, region_field]);
+/** The last job that had the form's file of polygons, with the same names and radii. */
+function useJobWithPolygons({ regions, region_field, radii }: CensusRequest, currentJob?: string) {
+  const known = useMemo((): { id?: string } => ({}), [regions, region_field, radii]);
   if (typeof regions === "object") known.id = currentJob ?? known.id;
   return known.id;
 }
@@ -130,7 +131,10 @@ function Workbench({ plane, first, catalogue }: WorkbenchProps) {
   const window = request.bbox ? current?.request.window : request.window;
 
   const file = useRegionFile(request);
-  const shapes = useMemo(() => file && shapesOf(file, plane), [file]);
+  const shapes = useMemo(() => {
+    const polygons = file && request.radii ? roughCircles(file, request.radii, plane) : file;
+    return polygons && shapesOf(polygons, plane);
+  }, [file, request.radii]);
   const groups = new Groups(plane, request);
   return (
     <div class="workbench">
