@@ -70,7 +70,8 @@ def read_dataset(dataset: Any, band: int | None, nodata: float | str | None) -> 
             "The gaps of this WarpedVRT would count as class 0; make it with add_alpha=True."
         )
     source = getattr(dataset, "src_dataset", dataset)
-    check_not_cut_short(source.name)
+    if source.mode == "r":  # A file that is being written is not whole yet.
+        check_not_cut_short(source.name)
     found = ArrayMap(
         cells,
         transform=None if dataset.transform.is_identity else dataset.transform.to_gdal(),

@@ -5,6 +5,7 @@ Left alone, it keeps the last of two equal keys. In a sequence of features it ta
 """
 
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -27,7 +28,7 @@ def safe_to_read(path: str) -> Iterator[str]:
     if len(starts) < 2 and not text.startswith(b"\x1e"):
         yield path
         return
-    records = (text[start:end].rstrip(_PADDING) for start, end in zip(starts, [*starts[1:], len(text)]))
+    records = (text[start:end].rstrip(_PADDING) for start, end in itertools.pairwise([*starts, len(text)]))
     with tempfile.TemporaryDirectory() as folder:
         copy = os.path.join(folder, os.path.splitext(os.path.basename(path))[0] + ".geojson")
         with open(copy, "wb") as file:
