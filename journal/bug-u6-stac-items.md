@@ -13,3 +13,4 @@ Found by a tester of the wheel.
 **Cost.** None.
 
 **Second reader.** An item that lacks its CRS, its shape or its transform was still a silent gap (F20).
+Another got past the fix with `vrt://items.json`, and past that of U5 with a `DERIVED_SUBDATASET` of a mosaic. Both are now refused.

@@ -11,6 +11,8 @@ On Azure with an account's key, a file that changed for a while gave a mixture. 
 `cloud_request.h` compares the range and the version. A wrong answer empties GDAL's cache, and voids the reads that other threads made meanwhile.
 The same watch ends [E2](bug-e2-broken-listing.md) and [E4](bug-e4-redirects-etag.md). `If-Match` is gone. A GDAL that gave no trace would be refused.
 
+A driver may also name a remote file by itself, past our file system. Those answers are watched as well, and a wrong one is an error.
+
 A `_streaming` client works on a thread that we cannot watch, so such a name is read in ranges. If its server has none, the file is fetched once into `TMPDIR`.
 
 **What we did not do.** Reading through `VSIGetSignedURL` would have changed how each request is signed, and not every kind of credential can sign a URL.

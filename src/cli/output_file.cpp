@@ -7,7 +7,6 @@
 
 #include "base/text.h"
 #include "cli/process_setup.h"
-#include "cli/start_again.h"
 
 namespace patchcensus {
 namespace {
@@ -54,15 +53,16 @@ Result<OutputFile> OutputFile::staged_or_stream(const std::string& path, Publica
 }
 
 Result<OutputFile> OutputFile::stream(const std::string& path) {
-  note_output_to_a_stream();
   // An inherited pipe that would not wait for its reader is opened anew, which gives one that does.
   const auto descriptor = descriptor_named(path);
   std::error_code ignored;
-  if (!descriptor || (is_inherited(*descriptor) && fs::is_fifo(path, ignored) &&
-                      (fcntl(*descriptor, F_GETFL) & O_NONBLOCK) != 0)) {
-    return on(open(path.c_str(), O_WRONLY | O_CLOEXEC), path);
-  }
-  return on(copy_of_inherited(*descriptor), path);
+  const bool opens_anew = !descriptor || (is_inherited(*descriptor) && fs::is_fifo(path, ignored) &&
+                                          (fcntl(*descriptor, F_GETFL) & O_NONBLOCK) != 0);
+  const int opened =
+      opens_anew ? open(path.c_str(), O_WRONLY | O_CLOEXEC) : copy_of_inherited(*descriptor);
+  TRY_ASSIGN(OutputFile file, on(opened, path));
+  file.progress_ = &StreamProgress::of_next_stream(opened);
+  return file;
 }
 
 Result<OutputFile> OutputFile::on(int descriptor, const std::string& path) {
@@ -77,12 +77,22 @@ Result<OutputFile> OutputFile::on(int descriptor, const std::string& path) {
 }
 
 Result<> OutputFile::write(std::string_view bytes) {
+  const auto part = progress_ ? progress_->new_part_of(bytes) : bytes;
+  if (!part) return cannot_go_on();
+  bytes = *part;
   return check(std::fwrite(bytes.data(), 1, bytes.size(), file_.get()) == bytes.size() &&
                std::ferror(file_.get()) == 0);
 }
 
 Result<> OutputFile::close() {
+  if (progress_ && !progress_->end()) return cannot_go_on();
   return check(std::fclose(file_.release()) == 0);
+}
+
+Result<> OutputFile::cannot_go_on() const {
+  return fail(Problem::bad_input,
+              "A disk's error broke off what was written to {}; discard that, and try again.",
+              path_);
 }
 
 Result<> OutputFile::check(bool has_worked) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "cli/stream_progress.h"
 #include "raster/publishing/publication.h"
 
 namespace patchcensus {
@@ -34,10 +35,12 @@ class OutputFile {
   // Takes over `descriptor`. If that is negative, errno says why.
   [[nodiscard]] static Result<OutputFile> on(int descriptor, const std::string& path);
   [[nodiscard]] Result<> check(bool has_worked);
+  [[nodiscard]] Result<> cannot_go_on() const;
 
   std::string path_;
   std::unique_ptr<FILE, Close> file_;
   int first_errno_ = 0;
+  StreamProgress* progress_ = nullptr;  // Only for a stream.
 };
 
 // A pipe, a device, or a name such as /dev/stdout for whatever the shell has opened already.

@@ -2,7 +2,6 @@
 
 #include <sys/mman.h>
 #include <unistd.h>
-#include <atomic>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
@@ -10,11 +9,11 @@
 #include <vector>
 
 #include "base/text.h"
+#include "cli/stream_progress.h"
 
 namespace patchcensus {
 namespace {
 
-std::atomic<bool> has_output_to_a_stream = false;
 std::map<std::string, std::string> copies;  // Of pipes, by their names.
 
 // A path may follow a flag and "=".
@@ -25,10 +24,6 @@ std::string with_name_of_copy(std::string word) {
 }
 
 }  // namespace
-
-void note_output_to_a_stream() {
-  has_output_to_a_stream = true;
-}
 
 std::string readable_again(const std::string& path) {
   if (std::error_code ignored; !std::filesystem::is_fifo(path, ignored)) return path;
@@ -46,7 +41,7 @@ void start_again(char** argv) {
   constexpr int most_restarts = 3;
   const char* text = std::getenv(counter);
   const int restarts = parse_number<int>(text == nullptr ? "0" : text).value_or(most_restarts);
-  if (restarts >= most_restarts || has_output_to_a_stream) return;
+  if (restarts >= most_restarts || !StreamProgress::hand_on_all()) return;
   std::vector<std::string> words;
   for (char** word = argv; *word != nullptr; ++word) words.push_back(with_name_of_copy(*word));
   for (size_t i = 0; i < words.size(); ++i) argv[i] = words[i].data();

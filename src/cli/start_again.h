@@ -5,12 +5,9 @@
 
 namespace patchcensus {
 
-// Returns only if the command has been tried often enough, or has begun to write to a stream.
+// Returns only if the command has been tried often enough, or has ended a stream.
 // Requires: the command has failed, and has removed the files that it began to write.
 void start_again(char** argv);
-
-// What has gone down a pipe cannot be taken back.
-void note_output_to_a_stream();
 
 // A pipe can be read only once. So this copies a small input that is one, and returns the name of
 // the copy, which a new process will get too. Any other path is returned as it is.

@@ -14,6 +14,7 @@
 #include "base/check.h"
 #include "net/system_ca_file.h"
 #include "raster/files/file_system.h"
+#include "raster/files/http_watch.h"
 #include "raster/files/snapshot.h"
 #include "raster/gdal_settings.h"
 #include "sandbox/sandbox.h"
@@ -38,10 +39,11 @@ std::atomic<bool> is_confined = false;
 
 // With these words, a decoder only warns that it has made something up.
 constexpr const char* warnings_of_loss[] = {
-    "IO error",               // libtiff, of a tag that is cut off. That may be the no-data value.
-    "Premature EOF",          // libtiff, of a fax.
-    "Premature end of JPEG",  // libjpeg.
-    "Can't inflate page",     // MRF, which then takes the deflated bytes for cells.
+    "IO error",                 // libtiff, of a tag that is cut off. That may be the no-data value.
+    "Premature EOF",            // libtiff, of a fax.
+    "Premature end of JPEG",    // libjpeg.
+    "Can't inflate page",       // MRF, which then takes the deflated bytes for cells.
+    "Maximum number of items",  // STACIT, if another driver opens it.
 };
 
 // These override the environment. Conda and QGIS point its variables at
@@ -82,7 +84,9 @@ CPLHTTPResult* refuse_to_fetch(const char* /*url*/, CSLConstList /*options*/,
 }
 
 void configure() {
-  GDAL(CPLSetErrorHandler)(GDAL(CPLQuietErrorHandler));
+  GDAL(CPLSetErrorHandler)([](CPLErr level, CPLErrorNum /*number*/, const char* message) {
+    if (level == CE_Debug) HttpWatch::record(message);
+  });
   install_file_system(is_confined);
   if (is_confined) GDAL(CPLHTTPSetFetchCallback)(refuse_to_fetch, nullptr);
   GDAL(CPLSetConfigOption)("SSL_CERT_FILE", system_ca_file());
@@ -189,19 +193,17 @@ ErrorTrap::~ErrorTrap() {
 }
 
 void ErrorTrap::record(CPLErr level, CPLErrorNum /*number*/, const char* message) {
-  static_cast<ErrorTrap*>(GDAL(CPLGetErrorHandlerUserData)())->note(level, message);
-}
-
-void ErrorTrap::note(CPLErr level, const char* message) {
+  if (level == CE_Debug) HttpWatch::record(message);
+  auto& trap = *static_cast<ErrorTrap*>(GDAL(CPLGetErrorHandlerUserData)());
   std::string text = without_remote_prefix(text_of(message));
   const auto is_said = [&](const char* words) { return text.find(words) != text.npos; };
   const bool is_loss = level == CE_Debug ? text.starts_with("STACIT: Skipping Feature")
                                          : std::ranges::any_of(warnings_of_loss, is_said);
-  if (sprung() || (level < CE_Failure && !is_loss)) return;
+  if (trap.sprung() || (level < CE_Failure && !is_loss)) return;
   if (text.starts_with("<?xml")) text = "the server answered " + s3_error_code(text);
   std::ranges::replace(text, '\n', ' ');
   text.erase(text.find_last_not_of(". ") + 1);
-  first_ = text.empty() ? reason() : text;
+  trap.first_ = text.empty() ? trap.reason() : text;
 }
 
 }  // namespace patchcensus

@@ -110,9 +110,6 @@ class ErrorTrap {
   // The first error, which is the nearest to the cause, fit to go inside a sentence.
   [[nodiscard]] std::string reason() const { return sprung() ? first_ : "GDAL gave no reason"; }
 
-  // For a handler that stands before this one.
-  void note(CPLErr level, const char* message);
-
  private:
   static void record(CPLErr level, CPLErrorNum number, const char* message);
 

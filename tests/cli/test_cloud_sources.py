@@ -4,6 +4,7 @@ import base64
 import json
 from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
+from xml.sax.saxutils import escape
 
 import pytest
 from regressions.servers import Ranges, Site, serving
@@ -51,6 +52,23 @@ def test_each_answer_has_the_range_and_the_version_of_the_first(program, site, p
     site.shift, other = 0, Path("other.tif").read_bytes()
     site.before = lambda _, first: site.files.update({"bucket/map.tif": other if first > 0 else sound})
     assert "changed while it was being read" in program.refusal("run", name)
+
+
+def test_so_has_each_for_a_file_that_gdal_names_by_itself(program, site):
+    """Here it is the member of a VRT that stands in the place of a file's name."""
+    def vrt_of(name):
+        return ('<VRTDataset rasterXSize="900" rasterYSize="900"><VRTRasterBand dataType="Byte" band="1">'
+                f"<NoDataValue>9</NoDataValue><ComplexSource><SourceFilename>{escape(name)}</SourceFilename>"
+                "<ScaleRatio>1</ScaleRatio></ComplexSource></VRTRasterBand></VRTDataset>")
+
+    Path("remote.vrt").write_text(vrt_of(vrt_of("/vsis3/bucket/map.tif")))
+    Path("local.vrt").write_text(vrt_of("map.tif"))
+    assert program.census("remote.vrt")["digest"] == program.census("local.vrt")["digest"]
+    site.shift = 100
+    assert "does not serve ranges" in program.refusal("run", "remote.vrt")
+    site.shift, sound, other = 0, site.files["bucket/map.tif"], Path("other.tif").read_bytes()
+    site.before = lambda _, first: site.files.update({"bucket/map.tif": other if first > 0 else sound})
+    assert "changed while it was being read" in program.refusal("run", "remote.vrt")
 
 
 def test_a_notice_of_maintenance_among_a_buckets_answers_is_an_outage(program, site):

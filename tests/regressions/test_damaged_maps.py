@@ -127,3 +127,14 @@ def test_e23_an_outage_further_on_in_a_netcdf_4_file_costs_only_time(cli, tmp_pa
         places.fault = faults.LongOutage()
         cli("import", file, "--to", "map", env=os.environ | places.environment() | {"FAILING_FROM_BYTE": str(2 << 20)})
         assert places.fault.has_struck and cli.census("map")["digest"] == cli.census("map.tif")["digest"]
+
+
+def test_e9_a_table_that_has_begun_goes_on_where_it_stopped(cli, tmp_path):
+    """The member of a VRT is opened again after the table's header has been written."""
+    with tempfile.TemporaryDirectory() as scratch, Places(Path(scratch)) as places:
+        gdal.Translate(f"{places.folder}/map.nc", save(here("map.tif"), land(60, 90)), options="-co FORMAT=NC4")
+        gdal.Translate(here("map.vrt"), f"{places.folder}/map.nc", format="VRT")
+        table = cli("run", "map.vrt", "--patches", "/dev/stdout")
+        for moment in range(0, 100, 4):
+            places.fault = faults.OneError(moment)
+            assert cli("run", "map.vrt", "--patches", "/dev/stdout", env=os.environ | places.environment()) == table

@@ -108,3 +108,12 @@ def test_u5_the_answers_for_remote_tiles_are_checked(cli_of_wheel, site, join): 
     assert cli_of_wheel.census(name)["digest"] == cli_of_wheel.census(tile)["digest"]
     site.shift = 100
     assert "does not serve ranges" in cli_of_wheel.refusal("run", name)
+
+
+@pytest.mark.parametrize("program", ["cli", "cli_of_wheel"])
+def test_u6_another_driver_hides_no_item_and_no_gap(request, program):
+    cli = request.getfixturevalue(program)
+    tiles = write_tiles([(i % 50, i // 50) for i in range(1001)], [255] * 1001)
+    is_right_or_refused(cli, "vrt://" + as_stac(tiles), np.tile(CELLS, 1001))
+    gappy = as_vrt(write_tiles([(0, 0), (1, 1)], [None, None]))
+    assert "name map.vrt itself" in cli.refusal("run", "DERIVED_SUBDATASET:AMPLITUDE:" + gappy)

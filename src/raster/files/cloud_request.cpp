@@ -2,7 +2,6 @@
 
 #include <cpl_vsi_error.h>
 #include <atomic>
-#include <cinttypes>
 #include <cstdio>
 
 #include "store/s3_xml.h"
@@ -17,30 +16,12 @@ std::atomic<uint64_t> doubts_settled = 0;
 std::mutex versions_mutex;
 std::map<std::string, std::string> cached_versions;  // By path.
 
-std::string version_in(const HttpExchange& answer) {
-  std::string version = answer.header(answer.header("etag").empty() ? "last-modified" : "etag");
-  std::erase(version, '"');  // Azure quotes an ETag in some answers only.
-  return version;
-}
-
-bool is_notice(const HttpExchange& answer) {
-  return answer.status == 200 && answer.header("content-type").starts_with("text/html") &&
-         (answer.first_byte > 0 || version_in(answer).empty());
-}
-
-bool has_range_asked_for(const HttpExchange& answer) {
-  if (answer.status != 206) return answer.first_byte == 0;
-  uint64_t first = 0;
-  return std::sscanf(answer.header("content-range").c_str(), "bytes %" SCNu64, &first) == 1 &&
-         answer.first_byte == first;
-}
-
 }  // namespace
 
 CloudRequest::CloudRequest(std::string path)
     : path_(std::move(path)),
       doubts_settled_before_(doubts_settled),
-      watch_(trap_, {.on_head = [this](const HttpExchange& answer) { check(answer); }}) {
+      watch_({.on_head = [this](const HttpExchange& answer) { check(answer); }}) {
   GDAL(VSIErrorReset)();
 }
 
@@ -51,17 +32,11 @@ CloudRequest::~CloudRequest() {
 }
 
 void CloudRequest::check(const HttpExchange& answer) {
-  if (!answer.first_byte || answer.status / 100 != 2) return;
-  if (is_notice(answer)) {
-    wrong_answer_ = {Problem::unavailable, "the server answered with a web page"};
-  } else if (!has_range_asked_for(answer)) {
-    wrong_answer_ = no_ranges().value();
-  } else if (version_in(answer).empty()) {
-    wrong_answer_ = no_version().value();
-  } else {
-    note_version(version_in(answer));
-  }
-  if (wrong_answer_) doubt_cache();
+  if (!answer.has_part()) return;
+  const Result<> part = answer.check_part();
+  if (part) return note_version(answer.version());
+  wrong_answer_ = part.error();
+  doubt_cache();
 }
 
 void CloudRequest::note_version(const std::string& version) {
@@ -78,7 +53,7 @@ void CloudRequest::doubt_cache() {
 std::string CloudRequest::stated_version() {
   if (watch_.exchanges().empty() || wrong_answer_) return "";
   const HttpExchange& answer = watch_.exchanges().back();
-  std::string version = answer.status / 100 == 2 ? version_in(answer) : "";
+  std::string version = answer.status / 100 == 2 ? answer.version() : "";
   if (!version.empty()) note_version(version);
   return version;
 }

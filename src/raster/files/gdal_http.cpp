@@ -55,15 +55,15 @@ Result<HttpResponse> call_through_gdal(const HttpRequest& request) {
   const Snapshot::Scope outside(nullptr);  // For GDAL's own configuration files.
   const ThreadSetting as_stored("CPL_CURL_GZIP", "NO");
   const KeptErrorState state;
-  ErrorTrap ignored;
+  const ErrorTrap ignored;
   struct Receiver {
     const HttpRequest& request;
     bool is_success = false;
     size_t ignored_bytes = 0;
   } receiver{request};
-  const HttpWatch watch(ignored, {.on_head = [&](const HttpExchange& answer) {
-                          receiver.is_success = answer.status / 100 == 2;
-                        }});
+  const HttpWatch watch({.on_head = [&](const HttpExchange& answer) {
+    receiver.is_success = answer.status / 100 == 2;
+  }});
   // The option HEADERS adds to the user's in some versions of GDAL, and replaces them in others.
   const ThreadSetting headers("GDAL_HTTP_HEADERS", with_users_headers(request.headers));
   const std::string persistent = connection.option();

@@ -1,12 +1,16 @@
 #include "raster/files/http_watch.h"
 
+#include <cinttypes>
 #include <cstdio>
 #include <cstdlib>
 
 #include "base/text.h"
+#include "raster/files/source_file.h"
 
 namespace patchcensus {
 namespace {
+
+thread_local HttpWatch* innermost = nullptr;
 
 // A message is "KIND: text", perhaps after a time.
 std::optional<std::string_view> text_of_kind(std::string_view message, std::string_view kind) {
@@ -22,20 +26,36 @@ std::string HttpExchange::header(const std::string& name) const {
   return found == headers.end() ? "" : found->second;
 }
 
-HttpWatch::HttpWatch(ErrorTrap& errors, Options options)
-    : errors_(errors), options_(std::move(options)) {
-  GDAL(CPLPushErrorHandlerEx)(record, this);
+std::string HttpExchange::version() const {
+  std::string text = header(header("etag").empty() ? "last-modified" : "etag");
+  std::erase(text, '"');  // Azure quotes an ETag in some answers only.
+  return text;
 }
+
+Result<> HttpExchange::check_part() const {
+  const bool is_page = status == 200 && header("content-type").starts_with("text/html");
+  if (is_page && (first_byte > 0 || version().empty())) {
+    return fail(Problem::unavailable, "the server answered with a web page");
+  }
+  uint64_t first = 0;
+  const bool says_where =
+      status != 206 || std::sscanf(header("content-range").c_str(), "bytes %" SCNu64, &first) == 1;
+  if (!says_where || first_byte != first) return no_ranges();
+  if (version().empty()) return no_version();
+  return {};
+}
+
+HttpWatch::HttpWatch(Options options)
+    : outer_(std::exchange(innermost, this)), options_(std::move(options)) {}
 
 HttpWatch::~HttpWatch() {
-  GDAL(CPLPopErrorHandler)();
+  innermost = outer_;
 }
 
-void HttpWatch::record(CPLErr level, CPLErrorNum /*number*/, const char* message) {
-  auto& watch = *static_cast<HttpWatch*>(GDAL(CPLGetErrorHandlerUserData)());
-  if (level != CE_Debug) {
-    watch.errors_.note(level, message);
-  } else if (const auto head = text_of_kind(message, "CURL_INFO_HEADER_OUT: ")) {
+void HttpWatch::record(std::string_view message) {
+  if (innermost == nullptr) return;
+  HttpWatch& watch = *innermost;
+  if (const auto head = text_of_kind(message, "CURL_INFO_HEADER_OUT: ")) {
     watch.take_request(*head);
   } else if (watch.exchanges_.empty()) {
     return;  // Another protocol, such as FTP.
@@ -54,6 +74,11 @@ void HttpWatch::take_request(std::string_view head) {
     announced_status_ = 0;
   }
   const std::string lower = in_lower_case(head);
+  constexpr std::string_view host = "\nhost: ";
+  if (const size_t at = lower.find(host); at != lower.npos && !exchanges_.empty()) {
+    exchanges_.back().host =
+        lower.substr(at + host.size(), lower.find('\r', at) - at - host.size());
+  }
   constexpr std::string_view range = "range: bytes=";  // Azure also knows x-ms-range.
   if (const size_t at = lower.find(range); at != lower.npos && !exchanges_.empty()) {
     exchanges_.back().first_byte = std::strtoull(&lower[at + range.size()], nullptr, 10);

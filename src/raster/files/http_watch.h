@@ -4,7 +4,6 @@
 // caller. Asked to, GDAL passes curl's trace to its error handler, and we read it there.
 #pragma once
 
-#include <cpl_error.h>
 #include <functional>
 #include <map>
 #include <optional>
@@ -17,6 +16,7 @@ namespace patchcensus {
 
 // A redirect is an exchange of its own.
 struct HttpExchange {
+  std::string host;
   std::string target;                  // The path and the query.
   std::optional<uint64_t> first_byte;  // If a range was asked for.
 
@@ -25,9 +25,17 @@ struct HttpExchange {
   std::string body;                            // As it was sent, but some line feeds are lost.
 
   [[nodiscard]] std::string header(const std::string& name) const;  // Empty if absent.
+  [[nodiscard]] std::string version() const;                        // Likewise.
+
+  // Whether it is a successful answer to a request for a range.
+  [[nodiscard]] bool has_part() const { return first_byte && status / 100 == 2; }
+
+  // Whether that is the part which was asked for, of a version that it states. The error is only a
+  // reason, as in source_file.h.
+  [[nodiscard]] Result<> check_part() const;
 };
 
-// While it lives, GDAL's errors go to `errors`.
+// Only the innermost watch of a thread sees anything.
 class HttpWatch {
  public:
   struct Options {
@@ -35,7 +43,7 @@ class HttpWatch {
     std::function<void(const HttpExchange&)> on_head;  // Called before GDAL has the body.
   };
 
-  HttpWatch(ErrorTrap& errors, Options options);
+  explicit HttpWatch(Options options);
   ~HttpWatch();
   HttpWatch(const HttpWatch&) = delete;
   HttpWatch& operator=(const HttpWatch&) = delete;
@@ -43,12 +51,14 @@ class HttpWatch {
   // These include GDAL's requests for credentials.
   [[nodiscard]] const std::vector<HttpExchange>& exchanges() const { return exchanges_; }
 
+  // Our error handlers give it each of GDAL's messages for debugging.
+  static void record(std::string_view message);
+
  private:
-  static void record(CPLErr level, CPLErrorNum number, const char* message);
   void take_request(std::string_view head);
   void take_answer_line(std::string_view line);
 
-  ErrorTrap& errors_;
+  HttpWatch* outer_;
   Options options_;
   ThreadSetting traces_{"CPL_CURL_VERBOSE", "YES"};
   ThreadSetting traces_bodies_{"CPL_CURL_VERBOSE_DATA_IN", options_.keeps_bodies ? "YES" : "NO"};

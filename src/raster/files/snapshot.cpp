@@ -250,6 +250,23 @@ std::set<std::string> Snapshot::warnings() const {
   return warnings_;
 }
 
+// A driver may name a remote file by itself, and GDAL then fetches it past our file system. Such a
+// read cannot be repeated, but a wrong answer still fails the run.
+void Snapshot::check_stray(const HttpExchange& answer) {
+  if (!answer.has_part()) return;
+  const std::string name = answer.host + answer.target.substr(0, answer.target.find('?'));
+  if (const Result<> part = answer.check_part(); !part) {
+    std::ignore =
+        note_failure(explain("http://" + name, {Problem::bad_input, part.error().message}));
+    return;
+  }
+  std::unique_lock lock(mutex_);
+  const bool is_same =
+      stray_versions_.try_emplace(name, answer.version()).first->second == answer.version();
+  lock.unlock();
+  if (!is_same) std::ignore = note_failure(changed(name).value());
+}
+
 Error Snapshot::note_failure(Error error) {
   if (error.problem == Problem::not_found || error.problem == Problem::denied) {
     error.problem = Problem::bad_input;

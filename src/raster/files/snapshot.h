@@ -15,6 +15,7 @@
 #include <set>
 #include <vector>
 
+#include "raster/files/http_watch.h"
 #include "raster/files/source_file.h"
 #include "raster/files/world_files.h"
 #include "raster/gdal.h"
@@ -53,6 +54,7 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
     const Scope scope(this);
     // The user's own warped VRT must give the cells that gdalwarp gives.
     const ThreadSetting as_gdalwarp_does(look_up_authorities, options_.untrusted ? "NO" : "YES");
+    const HttpWatch strays({.on_head = [this](const HttpExchange& each) { check_stray(each); }});
     const uint64_t failures_before = failures_;
     auto outcome = step();
     if (failures_ != failures_before) return fail(last_failure());
@@ -134,6 +136,7 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   [[nodiscard]] OpenedFile look_for(const std::string& name) const;
   [[nodiscard]] std::string file_found_near(const std::string& name) const;
   [[nodiscard]] Result<> note_absence(const std::string& name, bool is_denied);
+  void check_stray(const HttpExchange& answer);
   static void note_lasting_error(const Error& error);
   [[nodiscard]] Error note_failure(Error error);
   [[nodiscard]] Error last_failure() const;
@@ -149,7 +152,8 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   WorldFiles world_files_;
 
   mutable std::mutex mutex_;
-  std::map<std::string, Result<std::string>> pins_;  // By name: the version, or why it is absent.
+  std::map<std::string, Result<std::string>> pins_;    // By name: the version, or why it is absent.
+  std::map<std::string, std::string> stray_versions_;  // By host and path.
   std::map<std::string, Check> checks_;
   std::map<std::string, Absences> absences_;
   std::set<std::string> warnings_;

@@ -75,9 +75,9 @@ Result<Files> list_in_store(const std::string& folder, StoreSettings s3) {
 // Given a trailing slash, VSIOpenDir does not descend into the folders of an archive.
 Result<Files> list_with_gdal(const std::string& folder, std::string path) {
   path.pop_back();
-  ErrorTrap trap;
+  const ErrorTrap trap;
   std::optional<HttpWatch> watch;
-  if (is_in_cloud(path)) watch.emplace(trap, HttpWatch::Options{.keeps_bodies = true});
+  if (is_in_cloud(path)) watch.emplace(HttpWatch::Options{.keeps_bodies = true});
   VSIDIR* directory = GDAL(VSIOpenDir)(path.c_str(), /*nRecurseDepth=*/-1, nullptr);
   Files files;
   if (directory != nullptr) {

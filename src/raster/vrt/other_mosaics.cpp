@@ -126,6 +126,16 @@ Result<Dataset> open_with_any_driver(const std::string& path) {
     const char* const all_items[] = {"MAX_ITEMS=2000000000", nullptr};  // Or it stops after 1,000.
     return as_vrt(open_path(path, drivers, all_items), path);
   }
+  if (constexpr std::string_view derived = "DERIVED_SUBDATASET:"; path.starts_with(derived)) {
+    const std::string source = path.substr(path.find(':', derived.size()) + 1);
+    TRY_ASSIGN(const Dataset inner, source == path ? Dataset() : open_with_any_driver(source));
+    if (inner && driver_of(inner.get()) == "VRT") {
+      return fail(
+          Problem::bad_input,
+          "The tiles beneath {} cannot be checked; name {} itself, or make one file of it first.",
+          without_remote_prefix(path), without_remote_prefix(source));
+    }
+  }
   Dataset dataset = open_path(path);
   if (!dataset || driver_of(dataset.get()) != "GTI") return dataset;
   return as_vrt(std::move(dataset), path);
