@@ -68,12 +68,16 @@ void warn_of_the_file(GDALDatasetH dataset, std::vector<std::string>& warnings) 
   const auto item = [&](const char* key, const char* domain) {
     return text_of(GDAL(GDALGetMetadataItem)(dataset, key, domain));
   };
-  if (item("COMPRESSION", "IMAGE_STRUCTURE").ends_with("JPEG") || driver_of(dataset) == "JPEG") {
+  const std::string driver = driver_of(dataset);
+  if (driver == "JPEG" || item("COMPRESSION", "IMAGE_STRUCTURE").ends_with("JPEG") ||
+      item("TILE_FORMAT", "IMAGE_STRUCTURE") == "JPEG" ||
+      (driver.starts_with("JP2") &&
+       item("COMPRESSION_REVERSIBILITY", "IMAGE_STRUCTURE") == "LOSSY")) {
     warnings.emplace_back(
         "The map is compressed as JPEG, which changes values and so makes up classes and patches; "
         "export it again without loss, as with DEFLATE.");
   }
-  if (driver_of(dataset) == "GTiff" && !item("SUBDATASET_2_NAME", "SUBDATASETS").empty()) {
+  if (driver == "GTiff" && !item("SUBDATASET_2_NAME", "SUBDATASETS").empty()) {
     warnings.emplace_back(
         "The file holds several images, and only the first is measured; to choose one, name it as "
         "GTIFF_DIR:NUMBER:FILE.");

@@ -3,6 +3,7 @@
 #include <cinttypes>
 #include <cstdio>
 #include <cstdlib>
+#include <mutex>
 
 #include "base/text.h"
 #include "raster/files/source_file.h"
@@ -11,6 +12,14 @@ namespace patchcensus {
 namespace {
 
 thread_local HttpWatch* innermost = nullptr;
+
+bool differs_from_first_version(const HttpExchange& answer) {
+  static std::mutex mutex;
+  static std::map<std::string, std::string> versions;
+  const std::lock_guard lock(mutex);
+  const std::string version = answer.version();
+  return versions.try_emplace(answer.host + answer.target, version).first->second != version;
+}
 
 // A message is "KIND: text", perhaps after a time.
 std::optional<std::string_view> text_of_kind(std::string_view message, std::string_view kind) {
@@ -95,6 +104,8 @@ void HttpWatch::take_answer_line(std::string_view line) {
     exchange.headers[in_lower_case(line.substr(0, colon))] = trimmed(line.substr(colon + 1));
   } else if (line.empty() && announced_status_ >= 200) {
     exchange.status = announced_status_;
+    exchange.has_changed =
+        exchange.has_part() && exchange.check_part() && differs_from_first_version(exchange);
     if (options_.on_head) options_.on_head(exchange);
   }
 }

@@ -23,6 +23,7 @@ struct HttpExchange {
   int status = 0;                              // Zero until the answer's head is whole.
   std::map<std::string, std::string> headers;  // Of the answer, with names in lower case.
   std::string body;                            // As it was sent, but some line feeds are lost.
+  bool has_changed = false;  // Whether the process first got a part of another version.
 
   [[nodiscard]] std::string header(const std::string& name) const;  // Empty if absent.
   [[nodiscard]] std::string version() const;                        // Likewise.

@@ -258,13 +258,9 @@ void Snapshot::check_stray(const HttpExchange& answer) {
   if (const Result<> part = answer.check_part(); !part) {
     std::ignore =
         note_failure(explain("http://" + name, {Problem::bad_input, part.error().message}));
-    return;
+  } else if (answer.has_changed) {
+    std::ignore = note_failure(changed(name).value());
   }
-  std::unique_lock lock(mutex_);
-  const bool is_same =
-      stray_versions_.try_emplace(name, answer.version()).first->second == answer.version();
-  lock.unlock();
-  if (!is_same) std::ignore = note_failure(changed(name).value());
 }
 
 Error Snapshot::note_failure(Error error) {

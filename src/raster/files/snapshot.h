@@ -152,8 +152,7 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   WorldFiles world_files_;
 
   mutable std::mutex mutex_;
-  std::map<std::string, Result<std::string>> pins_;    // By name: the version, or why it is absent.
-  std::map<std::string, std::string> stray_versions_;  // By host and path.
+  std::map<std::string, Result<std::string>> pins_;  // By name: the version, or why it is absent.
   std::map<std::string, Check> checks_;
   std::map<std::string, Absences> absences_;
   std::set<std::string> warnings_;
