@@ -44,6 +44,8 @@ constexpr const char* warnings_of_loss[] = {
     "Premature end of JPEG",    // libjpeg.
     "Can't inflate page",       // MRF, which then takes the deflated bytes for cells.
     "Maximum number of items",  // STACIT, if another driver opens it.
+    "Missing href on asset",
+    " on a Feature",  // STACIT, of an item that it leaves out.
 };
 
 // These override the environment. Conda and QGIS point its variables at
@@ -196,6 +198,9 @@ void ErrorTrap::record(CPLErr level, CPLErrorNum /*number*/, const char* message
   if (level == CE_Debug) HttpWatch::record(message);
   auto& trap = *static_cast<ErrorTrap*>(GDAL(CPLGetErrorHandlerUserData)());
   std::string text = without_remote_prefix(text_of(message));
+  if (const size_t at = text.find("Skipping asset "); at != text.npos) {
+    trap.skipped_assets_.insert(text.substr(at));
+  }
   const auto is_said = [&](const char* words) { return text.find(words) != text.npos; };
   const bool is_loss = level == CE_Debug ? text.starts_with("STACIT: Skipping Feature")
                                          : std::ranges::any_of(warnings_of_loss, is_said);

@@ -9,6 +9,7 @@
 #include <gdal.h>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -110,10 +111,14 @@ class ErrorTrap {
   // The first error, which is the nearest to the cause, fit to go inside a sentence.
   [[nodiscard]] std::string reason() const { return sprung() ? first_ : "GDAL gave no reason"; }
 
+  // What GDAL has said, short of an error, of the STAC assets that it skips.
+  [[nodiscard]] const std::set<std::string>& skipped_assets() const { return skipped_assets_; }
+
  private:
   static void record(CPLErr level, CPLErrorNum number, const char* message);
 
   std::string first_;
+  std::set<std::string> skipped_assets_;
 };
 
 }  // namespace patchcensus

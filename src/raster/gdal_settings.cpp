@@ -2,6 +2,7 @@
 
 #include <cpl_string.h>
 #include <fnmatch.h>
+#include <strings.h>
 #include <unistd.h>
 #include <algorithm>
 #include <map>
@@ -11,6 +12,8 @@
 
 namespace patchcensus {
 namespace {
+
+constexpr const char* lists_no_folder = "GDAL_DISABLE_READDIR_ON_OPEN";
 
 // Patterns as for a shell, separated by spaces.
 constexpr const char* settings_that_count[] = {
@@ -99,7 +102,7 @@ void choose_gdal_settings() {
   for (const auto& [name, value] : settings) GDAL(CPLSetConfigOption)(name.c_str(), value.c_str());
 
   // Ask for side files by name. A listing is slow, and a failed one would make them seem absent.
-  GDAL(CPLSetConfigOption)("GDAL_DISABLE_READDIR_ON_OPEN", "TRUE");
+  GDAL(CPLSetConfigOption)(lists_no_folder, "TRUE");
   // Or a bucket's listing would lack its archived tiles, even those that have been restored.
   GDAL(CPLSetConfigOption)("CPL_VSIL_CURL_IGNORE_STORAGE_CLASSES", "NONE");
   GDAL(CPLSetConfigOption)("CPL_VSIL_CURL_IGNORE_GLACIER_STORAGE", "NO");
@@ -110,6 +113,16 @@ void choose_gdal_settings() {
   GDAL(CPLSetConfigOption)("CPL_DEBUG",
                            "CURL_INFO_HEADER_OUT CURL_INFO_HEADER_IN CURL_INFO_DATA_IN STACIT");
   hide_the_environment();
+}
+
+void keep_side_files_visible(const std::string& path) {
+  const auto hides_them = [&] {
+    return strcasecmp(GDAL(VSIGetPathSpecificOption)(path.c_str(), lists_no_folder, ""),
+                      "EMPTY_DIR") == 0;
+  };
+  for (size_t size = 0; size <= path.size() && hides_them(); ++size) {
+    GDAL(VSISetPathSpecificOption)(path.substr(0, size).c_str(), lists_no_folder, "TRUE");
+  }
 }
 
 }  // namespace patchcensus

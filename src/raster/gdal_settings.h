@@ -6,9 +6,15 @@
 // hold in memory. That goes for the environment, and for GDAL's configuration files.
 #pragma once
 
+#include <string>
+
 namespace patchcensus {
 
 // Called once, by load_gdal(), before any driver is registered.
 void choose_gdal_settings();
+
+// GDAL's configuration file may also have settings for some paths alone, and they cannot be listed.
+// This overrules the only one that matters, for the file at `path`.
+void keep_side_files_visible(const std::string& path);
 
 }  // namespace patchcensus

@@ -42,6 +42,7 @@ std::string HttpExchange::version() const {
 }
 
 Result<> HttpExchange::check_part() const {
+  if (status != 200 && status != 206) return web_error(status);
   const bool is_page = status == 200 && header("content-type").starts_with("text/html");
   if (is_page && (first_byte > 0 || version().empty())) {
     return fail(Problem::unavailable, "the server answered with a web page");

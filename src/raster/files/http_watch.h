@@ -28,8 +28,9 @@ struct HttpExchange {
   [[nodiscard]] std::string header(const std::string& name) const;  // Empty if absent.
   [[nodiscard]] std::string version() const;                        // Likewise.
 
-  // Whether it is a successful answer to a request for a range.
-  [[nodiscard]] bool has_part() const { return first_byte && status / 100 == 2; }
+  // Whether GDAL takes the body for a range of the file. It does so after a 426 too, since that
+  // ends a transfer in FTP.
+  [[nodiscard]] bool has_part() const { return first_byte && (status / 100 == 2 || status == 426); }
 
   // Whether that is the part which was asked for, of a version that it states. The error is only a
   // reason, as in source_file.h.

@@ -7,6 +7,7 @@
 #include "raster/files/locations.h"
 #include "raster/files/side_files.h"
 #include "raster/gdal.h"
+#include "raster/gdal_settings.h"
 #include "raster/publishing/output_names.h"
 
 namespace patchcensus {
@@ -188,9 +189,10 @@ OpenedFile Snapshot::look_for(const std::string& name) const {
 }
 
 OpenedFile Snapshot::open_once(const std::string& name) {
-  TRY(check_not_replaced(name, options_.outputs));
+  if (!options_.untrusted) keep_side_files_visible(gdal_path_of(name));
   const bool is_on_disk = !options_.untrusted && !gdal_path_of(name).starts_with("/vsi");
   const std::string stored = is_on_disk ? world_files_.as_stored(name) : name;
+  TRY(check_not_replaced(stored, options_.outputs));
   auto file = look_for(stored).map_error([&](const Error& why) { return explain(stored, why); });
   if (!file) {
     Problem& problem = file.error().problem;

@@ -127,11 +127,16 @@ void spell_side_files_like_their_tiles(Files& files,
   std::set<std::string> names;
   for (const FileVersion& file : files) names.insert(file.name);
   for (auto& [name, version] : files) {
-    if (!may_differ_in_case(name) || owners.contains(owner_of(name))) continue;
-    const auto owner = spellings.find(in_lower_case(owner_of(name)));
+    if (!may_differ_in_case(name)) continue;
+    const std::string own(owner_of(name));
+    const std::string ending = name.substr(own.size());
+    const auto owner = spellings.find(in_lower_case(own));
     if (owner == spellings.end()) continue;
+    // GDAL also tries each ending in capitals, except that of its own notes.
+    const bool is_tried = std::ranges::none_of(ending, ::islower) && ending != ".AUX.XML";
+    if (owners.contains(own) && is_tried) continue;
     const std::string spelt =
-        std::string(owner->second) + in_lower_case(name).substr(owner->second.size());
+        (owners.contains(own) ? own : std::string(owner->second)) + in_lower_case(ending);
     if (names.insert(spelt).second) name = spelt;
   }
   std::ranges::sort(files);

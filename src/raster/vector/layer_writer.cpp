@@ -156,7 +156,7 @@ Result<> LayerWriter::write(const TableBatch& batch) {
     OGRGeometryH geometry = state_->geometry.make(state_->map, batch, i);
     if (geometry == nullptr) return state_->output.cannot_write("a polygon is malformed");
     if (state_->in_degrees && state_->geometry.type == wkbLineString) {
-      if (driver.ends_with("KML")) geometry = state_->in_degrees->cut_at_antimeridian(geometry);
+      geometry = state_->in_degrees->cut_at_antimeridian(geometry);
     } else if (state_->in_degrees && !state_->in_degrees->prepare(geometry)) {
       GDAL(OGR_G_DestroyGeometry)(geometry);
       return state_->cannot_hold("an outline that goes beyond 180 degrees or round a pole");

@@ -19,8 +19,8 @@ class OutlinesInDegrees {
   // beyond it, or goes round a pole.
   [[nodiscard]] bool prepare(OGRGeometryH outline) const;
 
-  // For KML, whose drivers do not cut a line at the antimeridian. Takes over a line of two points,
-  // and returns it or its two parts.
+  // KML's drivers do not cut a line there, and GeoJSON's do not always. Takes over a line of two
+  // points, and returns it or its two parts.
   [[nodiscard]] OGRGeometryH cut_at_antimeridian(OGRGeometryH line) const;
 
  private:

@@ -234,6 +234,17 @@ MaybeMosaic read_nested(GDALRasterBandH band, int depth) {
   return members;
 }
 
+// Only GDAL's short cut for the nearest neighbour among small integers leaves them alone.
+bool moves_values_off_nodata(const CPLXMLNode* warp, GDALDataType type) {
+  const bool has_short_cut = type == GDT_Byte || type == GDT_Int16 || type == GDT_UInt16;
+  const bool declines_it = std::ranges::any_of(children_of(warp), [](const CPLXMLNode* option) {
+    return strcasecmp(text_at(option, "name").data(), "USE_GENERAL_CASE") == 0;
+  });
+  const std::string_view resampling = text_at(warp, "ResampleAlg");
+  const bool is_nearest = resampling.empty() || resampling == "NearestNeighbour";
+  return GDAL(GDALDataTypeIsInteger)(type) != 0 && (!has_short_cut || declines_it || !is_nearest);
+}
+
 // GDAL paints them over whatever lies beneath.
 void add_inner_gaps(const MosaicMember& member, const Rect& rect, std::vector<Rect>& gaps) {
   if (member.inner.empty()) return;
@@ -262,10 +273,8 @@ std::optional<Warp> read_warp(GDALRasterBandH band) {
   conversion.uses_mask = true;
   conversion.working_type =
       GDAL(GDALGetDataTypeByName)(GDAL(CPLGetXMLValue)(options, "WorkingDataType", ""));
-  const GDALDataType type = conversion.working_type;
-  conversion.avoids_nodata = has(mapping, "DstNoDataReal") && type != GDT_Byte &&
-                             type != GDT_Int16 && type != GDT_UInt16 &&
-                             GDAL(GDALDataTypeIsInteger)(type) != 0;
+  conversion.avoids_nodata =
+      has(mapping, "DstNoDataReal") && moves_values_off_nodata(options, conversion.working_type);
   return Warp{
       .source = {.path = source_path(child_of(options, "SourceDataset"), folder_of(dataset)),
                  .band = band_at(mapping, "src"),

@@ -41,6 +41,35 @@ bool holds_stac_items(const std::string& path) {
   return driver != nullptr && text_of(GDAL(GDALGetDriverShortName)(driver)) == "STACIT";
 }
 
+// With all its assets, unless one is named. Without a limit, the driver stops after 1,000 items.
+Dataset open_items(const std::string& path, const std::string& asset = "") {
+  const char* const drivers[] = {"STACIT", nullptr};
+  const std::string filter = "ASSET=" + asset;
+  const char* const options[] = {"MAX_ITEMS=2000000000", asset.empty() ? nullptr : filter.c_str(),
+                                 nullptr};
+  return open_path(path, drivers, options);
+}
+
+// The driver skips an asset that it cannot place. That is right for one that is never a map, such
+// as each item's licence. But if other items have a map under that name, it leaves a gap.
+Result<Dataset> open_every_item(const std::string& path) {
+  const ErrorTrap trap;
+  Dataset items = open_items(path);
+  std::string loss = trap.sprung() || !items ? trap.reason() : "";
+  for (const std::string& remark : trap.skipped_assets()) {
+    constexpr std::string_view start = "Skipping asset ";
+    if (!loss.empty()) break;
+    const size_t end = std::min(remark.rfind(" that lacks "), remark.rfind(" because "));
+    const ErrorTrap ignored;
+    if (open_items(path, remark.substr(start.size(), end - start.size()))) loss = remark;
+  }
+  if (loss.empty()) return items;
+  return fail(
+      Problem::bad_input,
+      "Not every item of {} can be read ({}); mend that, or join the tiles with gdalbuildvrt.",
+      without_remote_prefix(path), loss);
+}
+
 // STAC's driver makes a VRT too, but gives every tile the no-data value of the first.
 Names tiles_of_items(GDALDatasetH mosaic) {
   char** text = GDAL(GDALGetMetadata)(mosaic, "xml:VRT");
@@ -122,9 +151,8 @@ Result<Dataset> as_vrt(Dataset mosaic, const std::string& path) {
 Result<Dataset> open_with_any_driver(const std::string& path) {
   if (const std::string vrt = known_vrt_of(path); !vrt.empty()) return open_path(vrt);
   if (holds_stac_items(path)) {
-    const char* const drivers[] = {"STACIT", nullptr};
-    const char* const all_items[] = {"MAX_ITEMS=2000000000", nullptr};  // Or it stops after 1,000.
-    return as_vrt(open_path(path, drivers, all_items), path);
+    TRY_ASSIGN(Dataset items, open_every_item(path));
+    return as_vrt(std::move(items), path);
   }
   if (constexpr std::string_view derived = "DERIVED_SUBDATASET:"; path.starts_with(derived)) {
     const std::string source = path.substr(path.find(':', derived.size()) + 1);

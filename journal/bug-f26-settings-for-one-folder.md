@@ -1,0 +1,11 @@
+# F26: a setting for one folder hid side files
+
+Found by a second reader of [E20](bug-e20-gdals-settings.md).
+
+**How it showed.** `GDAL_DISABLE_READDIR_ON_OPEN=EMPTY_DIR` under a `path` in GDAL's configuration file dropped a no-data value.
+
+**Cause and fix.** Such settings are kept apart from the others. That one is now overruled for each file that is opened.
+
+**Tests.** `test_f26_*` in `tests/regressions/test_reading_corners.py`.
+
+**Cost.** None.
