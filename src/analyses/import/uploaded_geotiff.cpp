@@ -122,7 +122,7 @@ Result<std::shared_ptr<const CellSource>> open_uploaded_geotiff(const Json& sour
   const auto keys = std::make_shared<const PiecesByPlace>(std::move(listed));
   options.open_upload = [store, keys, folder, sizes](const std::string& name) -> OpenedFile {
     auto size = sizes.find(name);
-    if (size == sizes.end() && may_differ_in_case(name)) {
+    if (size == sizes.end() && is_sought_in_any_case(name)) {
       size = std::ranges::find(sizes, in_lower_case(name),
                                [](const auto& file) { return in_lower_case(file.first); });
     }

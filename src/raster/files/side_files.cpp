@@ -146,6 +146,10 @@ bool may_differ_in_case(std::string_view name) {
   return is_side_file(name) && side_file_matters(name);
 }
 
+bool is_sought_in_any_case(std::string_view name) {
+  return may_differ_in_case(name) && name.back() >= 'a';
+}
+
 Result<> check_side_file(std::string_view name, SourceFile& file, bool untrusted) {
   const Kind kind = ending_of(name)->kind;
   if (kind == Kind::notes) return check_notes(file, untrusted);

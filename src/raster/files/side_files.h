@@ -23,6 +23,10 @@ namespace patchcensus {
 // Whether it is a side file that matters. Such a one is also found under a name in another case.
 [[nodiscard]] bool may_differ_in_case(std::string_view name);
 
+// Whether to look for it in another case. GDAL asks again with the ending in capitals, and an error
+// should name the file as it was first found.
+[[nodiscard]] bool is_sought_in_any_case(std::string_view name);
+
 // GDAL passes over a side file that it cannot understand, so this refuses a damaged one. Of a
 // stranger's, it refuses what could lead GDAL to yet another file. Whatever was checked is left in
 // the file's head, so that GDAL is given those very bytes. The error is only a reason.

@@ -17,7 +17,8 @@ std::string lower_case_name(const fs::path& path) {
 }  // namespace
 
 std::string WorldFiles::as_stored(const std::string& path) {
-  if (std::error_code ignored; !may_differ_in_case(path) || fs::exists(path, ignored)) return path;
+  if (std::error_code ignored; !is_sought_in_any_case(path) || fs::exists(path, ignored))
+    return path;
   const fs::path folder = fs::path(path).parent_path();
   const std::lock_guard lock(mutex_);
   const auto [listed, is_new] = by_folder_.try_emplace(folder);
