@@ -12,3 +12,5 @@ Found by a tester of the fix of [N4](bug-n4-short-way-round.md).
 
 **Cost.** None on a map of up to 360°. On a wider one, time grows with the turns. A buffer on a map of over 720° is stored with one more number, and
 counts once for each 720° against the limit on regions.
+
+**Second reader.** Ties between turns were broken otherwise than by `verify` ([J22](bug-j21-turns-in-verify.md)).

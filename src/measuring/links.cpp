@@ -14,7 +14,8 @@ LinkEnds nearest_cells(const CellRun& from, const CellRun& to, const Ruler& rule
     for (const int64_t back : {0, turns < 0 ? -1 : 1}) {
       const int64_t east = std::clamp(ruler.cols_of_turns(turns) - back, least, most);
       const auto col = std::max<int64_t>(from.col, to.col - east);
-      best = std::min(best, {ruler.cols_apart(std::abs(east), std::abs(east)),
+      const double cols = ruler.cols_apart(std::abs(east), std::abs(east));
+      best = std::min(best, {ruler.squared(from.row, to.row, cols),
                              {place_of(col, from.row), place_of(col + east, to.row)}});
     }
   }

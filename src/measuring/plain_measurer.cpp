@@ -150,7 +150,7 @@ class PlainLandscape {
 
   // The short way round.
   [[nodiscard]] double cols_between(int64_t a, int64_t b) const {
-    const int64_t cols = on_the_map(std::abs(a - b));
+    const int64_t cols = std::abs(on_the_map(a) - on_the_map(b));
     return context_.ruler.cols_apart(cols, cols);
   }
 

@@ -7,6 +7,7 @@ import sys
 import geopandas
 import numpy as np
 import pytest
+from program import read_csv
 from pyproj import Geod
 from shapely.geometry import box
 
@@ -123,3 +124,25 @@ def test_q22_enn_takes_about_as_long_at_a_pole_as_elsewhere(invoke):
         return resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime - before
 
     assert min(core_seconds(90), core_seconds(90)) < 7 * core_seconds(40)
+
+
+@pytest.mark.parametrize("command", [pytest.param("run", marks=CONTROL), "verify"])
+@pytest.mark.parametrize(("step", "cols"), [pytest.param(0.1, 3600, marks=CONTROL), (0.083333, 4320), (0.7, 514)])
+def test_j21_enn_of_a_patch_across_the_antimeridian_if_a_turn_is_no_whole_number_of_columns(attempt_json, tmp_path, command, step, cols):
+    cells = np.zeros((1, cols), np.uint8)
+    cells[0, [-1, 0, 2, -4]] = 1
+    path = write_tiled_map(tmp_path / "map.tif", cells, (-180, step, 0, step / 2, 0, -step), 4326, nodata=0)
+    printed_result(attempt_json(command, path, "--patches", "patches.csv", "--patch-metrics", "enn"))
+    found = sorted(float(row["enn"]) for row in read_csv("patches.csv"))
+    assert found == pytest.approx([GEOD.inv(0, 0, gap * step, 0)[2] for gap in (2, 2, 3)], rel=1e-7)
+
+
+@pytest.mark.parametrize("command", ["run", pytest.param("verify", marks=CONTROL)])
+def test_j22_of_equally_near_cells_at_different_turns_a_link_takes_the_first(attempt_json, tmp_path, command):
+    """A turn is 6 2/3 columns, so 9 and 11 columns are both 126 degrees."""
+    cells = np.zeros((1, 20), np.uint8)
+    cells[0, [3, 4, 5, 14]] = 1
+    path = write_tiled_map(tmp_path / "map.tif", cells, (-540, 54, 0, 89, 0, -1), 4326, nodata=0)
+    printed_result(attempt_json(command, path, "--radius", "400km", "--links", "links.csv"))
+    (link,) = read_csv("links.csv")
+    assert int(link["from_col"]) == 3
