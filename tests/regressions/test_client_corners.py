@@ -1,14 +1,13 @@
 """Unusual files, arrays and options reach the program whole, or are refused."""
 
 import json
-import sys
-import textwrap
 from pathlib import Path
 
 import pytest
 from osgeo import gdal
 
-from .small_maps import ROOT, census_or_none, collection, last_line_as_json, plot, write_map
+from .qgis_scripts import run_in_qgis
+from .small_maps import census_or_none, collection, plot, write_map
 from .test_r_and_qgis import in_r  # noqa: F401
 
 control = pytest.mark.control
@@ -151,17 +150,7 @@ def test_q8_names_like_dates_stay_apart_in_geojson_lines(name):
 ])
 def test_q9_qgis_drops_no_option_in_silence(tmp_path, option, value, flag):
     write_map("land.tif")
-    Path("script.py").write_text(textwrap.dedent(f"""
-        import json, os, sys, numpy
-        from qgis import core
-        application = core.QgsApplication([], False)
-        application.initQgis()
-        sys.path += [application.pkgDataPath() + "/python/plugins", {str(ROOT / "qgis")!r}]
-        import processing
-        processing.core.Processing.Processing.initialize()
-        from patchcensus_qgis.provider import Plugin
-        plugin = Plugin()
-        plugin.initProcessing()
+    command = run_in_qgis(tmp_path, f"""
         class Commands(core.QgsProcessingFeedback):
             last = None
             def pushCommandInfo(self, command):
@@ -173,10 +162,7 @@ def test_q9_qgis_drops_no_option_in_silence(tmp_path, option, value, flag):
             pass
         print(json.dumps(commands.last), flush=True)
         os._exit(0)
-    """))
-    command = last_line_as_json(
-        [sys.executable, "script.py"], PATH="/usr/bin", QT_QPA_PLATFORM="offscreen",
-        QGIS_CUSTOM_CONFIG_PATH=str(tmp_path), TMPDIR=str(tmp_path))
+    """)
     assert command is None or flag in command
 
 

@@ -1,14 +1,13 @@
 """QGIS gives the class that was asked for, spares the map, and writes no formula."""
 
 import json
-import sys
-import textwrap
 from pathlib import Path
 
 import pytest
 from osgeo import gdal
 
-from .small_maps import ROOT, census_or_none, collection, here, last_line_as_json, plot, write_map
+from .qgis_scripts import run_in_qgis
+from .small_maps import census_or_none, collection, here, plot, write_map
 
 control = pytest.mark.control
 
@@ -18,17 +17,7 @@ def in_qgis(tmp_path):
     """Runs an algorithm, and gives the rows of one output, or None after a refusal."""
 
     def run(algorithm, output, parameters):
-        Path("script.py").write_text(textwrap.dedent(f"""
-            import json, os, sys, numpy
-            from qgis import core
-            application = core.QgsApplication([], False)
-            application.initQgis()
-            sys.path += [application.pkgDataPath() + "/python/plugins", {str(ROOT / "qgis")!r}]
-            import processing
-            processing.core.Processing.Processing.initialize()
-            from patchcensus_qgis.provider import Plugin
-            plugin = Plugin()
-            plugin.initProcessing()
+        return run_in_qgis(tmp_path, f"""
             try:
                 made = processing.run("patchcensus:{algorithm}", dict({parameters}))["{output}"]
                 answer = [each["ca"] for each in core.QgsVectorLayer(made).getFeatures()]
@@ -36,9 +25,7 @@ def in_qgis(tmp_path):
                 answer = None
             print(json.dumps(answer), flush=True)
             os._exit(0)
-        """))
-        return last_line_as_json([sys.executable, "script.py"], PATH="/usr/bin", QT_QPA_PLATFORM="offscreen",
-                                 QGIS_CUSTOM_CONFIG_PATH=str(tmp_path), TMPDIR=str(tmp_path))
+        """)
 
     return run
 

@@ -1,13 +1,13 @@
 """R and QGIS give the numbers of `run`."""
 
 import json
-import sys
 import textwrap
 from pathlib import Path
 
 import numpy as np
 import pytest
 
+from .qgis_scripts import run_in_qgis
 from .small_maps import ROOT, collection, last_line_as_json, plot, write_map
 
 
@@ -16,17 +16,7 @@ def test_i7_polygons_that_share_an_id_get_their_own_metrics(tmp_path):
     plots = [(f"plot {i}", plot(i, 900 * (i + 1))) for i in range(3)]
     Path("plain.geojson").write_text(json.dumps(collection(plots)))
     Path("merged.geojson").write_text(json.dumps(collection(plots, id=7)))
-    Path("script.py").write_text(textwrap.dedent(f"""
-        import json, os, sys
-        from qgis import core
-        application = core.QgsApplication([], False)
-        application.initQgis()
-        sys.path += [application.pkgDataPath() + "/python/plugins", {str(ROOT / "qgis")!r}]
-        import processing
-        processing.core.Processing.Processing.initialize()
-        from patchcensus_qgis.provider import Plugin
-        plugin = Plugin()
-        plugin.initProcessing()
+    plain, merged = run_in_qgis(tmp_path, """
         def areas(file):
             job = dict(INPUT="land.tif", POLYGONS=file, METRICS="ta", OUTPUT=core.QgsProcessing.TEMPORARY_OUTPUT)
             output = processing.run("patchcensus:metricsbypolygon", job)["OUTPUT"]
@@ -34,10 +24,7 @@ def test_i7_polygons_that_share_an_id_get_their_own_metrics(tmp_path):
             return [feature["ta"] for feature in layer.getFeatures()]
         print(json.dumps([areas("plain.geojson"), areas("merged.geojson")]), flush=True)
         os._exit(0)
-    """))
-    plain, merged = last_line_as_json(
-        [sys.executable, "script.py"], PATH="/usr/bin", QT_QPA_PLATFORM="offscreen",
-        QGIS_CUSTOM_CONFIG_PATH=str(tmp_path), TMPDIR=str(tmp_path))
+    """)
     assert plain == [270, 540, 810]
     assert merged == plain
 
