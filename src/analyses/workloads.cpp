@@ -85,6 +85,7 @@ Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan
   return within_memory(task_memory_bytes_, [&]() -> Result<Product> {
     const NoMemoryCeiling for_gdal(order.map_folders.empty());
     watch.cells_done = 0;
+    watch.stored_bytes = 0;
     TRY_ASSIGN(const auto workload, open(order, plan, &leaf));
     const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);
     if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");

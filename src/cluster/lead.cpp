@@ -148,7 +148,7 @@ void Lead::tick() {
       slots_[part].excuse_silence(now - tick_due_, now);
     review(part);
   }
-  if (!done_ || run_times_.size() == slots_.size()) return;
+  if (!done_ || run_times_.size() == slots_.size() || stops_for_lack_of_room()) return;
   tick_due_ = now + timing::review_period(now - started_, runtime_.engine.lag(lane_));
   runtime_.loop.after(tick_due_ - now, [self = weak_from_this()] {
     if (const auto lead = self.lock()) lead->tick();
@@ -277,6 +277,7 @@ void Lead::on_answer(PartAnswer& answer) {
   effort_ += answer.effort;
   effort_ += {.tasks = 1, .retries = slot.retries(), .largest_answer_bytes = answer.bytes.size()};
   (*answers_)[answer.ticket.part] = std::move(answer.bytes);
+  if (stops_for_lack_of_room()) return;
 
   update_sibling_times();
   merge_what_is_ready();
@@ -379,6 +380,19 @@ uint64_t Lead::cells_done() const {
     cells += slots_[part].is_filled() ? cells_of(part) : slots_[part].cells_done();
   }
   return cells;
+}
+
+// What the parts that are still running have stored.
+uint64_t Lead::unanswered_bytes() const {
+  uint64_t bytes = 0;
+  for (const Slot& slot : slots_) bytes += slot.is_filled() ? 0 : slot.stored_bytes();
+  return bytes;
+}
+
+bool Lead::stops_for_lack_of_room() {
+  if (stored_bytes() <= order_.max_stored_bytes) return false;
+  finish(no_room_for_map(order_.max_stored_bytes));
+  return true;
 }
 
 uint64_t Lead::cells_in_all() const {

@@ -54,6 +54,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   [[nodiscard]] LivePools pools_for(uint32_t part) const;
 
   [[nodiscard]] uint64_t cells_done() const;
+  [[nodiscard]] uint64_t stored_bytes() const { return effort_.stored_bytes + unanswered_bytes(); }
   [[nodiscard]] uint64_t cells_in_all() const;
   [[nodiscard]] std::string waiting_for() const;
   [[nodiscard]] std::vector<PartRecord> timeline() const;
@@ -106,6 +107,8 @@ class Lead : public std::enable_shared_from_this<Lead> {
   void give_up_early_merge();
   [[nodiscard]] uint64_t bytes_of_answers(size_t end) const;
   void finish(Result<Product> outcome);
+  [[nodiscard]] uint64_t unanswered_bytes() const;
+  [[nodiscard]] bool stops_for_lack_of_room();
   [[nodiscard]] uint64_t cells_of(size_t part) const;
 
   Runtime& runtime_;

@@ -31,12 +31,12 @@ auto fields_of(T& v) {
     return std::tie(v.pools, v.fan_in, v.grain_side, v.empty_pools, v.wanted_leaves, v.is_busy);
   if constexpr (is_same_v<Plain, Order>) {
     return std::tie(v.job_id, v.urgent, v.kind, v.request, v.map_folders, v.output_folder,
-                    v.regions_key, v.carried, v.user, v.flow, v.stamp);
+                    v.regions_key, v.carried, v.user, v.flow, v.stamp, v.max_stored_bytes);
   }
   if constexpr (is_same_v<Plain, Error>) return std::tie(v.problem, v.message);
   if constexpr (is_same_v<Plain, Effort>) {
     return std::tie(v.cpu_microseconds, v.store_bytes, v.cache_bytes, v.cache_misses, v.tiles,
-                    v.tasks, v.retries, v.largest_answer_bytes);
+                    v.tasks, v.retries, v.largest_answer_bytes, v.stored_bytes);
   }
   if constexpr (is_same_v<Plain, Task>) {
     return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.attachment,
@@ -44,7 +44,8 @@ auto fields_of(T& v) {
   }
   if constexpr (is_same_v<Plain, Heartbeat>)
     return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.asks, v.next_in_ms,
-                    v.is_stalled, v.lacks_store, v.is_waiting, v.shows_life, v.lacks_body);
+                    v.is_stalled, v.lacks_store, v.is_waiting, v.shows_life, v.lacks_body,
+                    v.stored_bytes);
   if constexpr (is_same_v<Plain, PartAnswer>)
     return std::tie(v.worker, v.ticket, v.effort, v.bytes);
   if constexpr (is_same_v<Plain, Failure>) return std::tie(v.worker, v.ticket, v.error, v.is_final);

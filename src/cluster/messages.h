@@ -17,7 +17,7 @@ namespace patchcensus {
 
 // Changes with any format that workers read or write, and with anything that changes an answer or
 // a plan. The engine keeps each version's queues apart.
-inline constexpr uint32_t format_version = 40;
+inline constexpr uint32_t format_version = 41;
 
 // Names one part of one lead, within the process that the lead runs in.
 struct Ticket {
@@ -67,11 +67,12 @@ struct Heartbeat {
   std::string waiting_for;
   bool asks = false;  // "Is it still wanted?"
   uint16_t next_in_ms = 0;
-  bool is_stalled = false;   // "This task seems to hang; ask another worker too."
-  bool lacks_store = false;  // "The store does not answer me, and this task may need it."
-  bool is_waiting = false;   // "It waits its turn here, behind leaves that make progress."
-  bool shows_life = false;   // "It has computed since my last heartbeat", if not a whole tile.
-  bool lacks_body = false;   // "Send me its TaskBody."
+  bool is_stalled = false;    // "This task seems to hang; ask another worker too."
+  bool lacks_store = false;   // "The store does not answer me, and this task may need it."
+  bool is_waiting = false;    // "It waits its turn here, behind leaves that make progress."
+  bool shows_life = false;    // "It has computed since my last heartbeat", if not a whole tile.
+  bool lacks_body = false;    // "Send me its TaskBody."
+  uint64_t stored_bytes = 0;  // As in Effort.
 };
 
 struct PartAnswer {

@@ -197,6 +197,7 @@ bool Slot::on_heartbeat(const Heartbeat& heartbeat, Instant now) {
   if (has_advanced || heartbeat.shows_life || heartbeat.is_waiting) advanced_ = now;
   if (has_advanced || !is_leaf_) note_fault(heartbeat.waiting_for, now);
   cells_done_ = std::max(cells_done_, heartbeat.cells_done);
+  stored_bytes_ = std::max(stored_bytes_, heartbeat.stored_bytes);
   return true;
 }
 

@@ -64,6 +64,7 @@ class Slot {
 
   [[nodiscard]] const std::optional<Error>& hopeless() const { return hopeless_; }
   [[nodiscard]] uint64_t cells_done() const { return cells_done_; }
+  [[nodiscard]] uint64_t stored_bytes() const { return stored_bytes_; }
   [[nodiscard]] Duration longest_gap() const { return longest_gap_; }
   [[nodiscard]] uint64_t retries() const { return retries_; }
 
@@ -132,6 +133,7 @@ class Slot {
   uint32_t deaths_ = 0;   // Presumed. They slow the retries, and never end them.
 
   uint64_t cells_done_ = 0;
+  uint64_t stored_bytes_ = 0;  // All holders write the same objects.
   Instant advanced_;  // When any holder last did, showed life, or was only waiting its turn.
   bool seems_to_hang_ = false;
   std::string fault_;  // The latest.

@@ -254,6 +254,7 @@ void Worker::send_heartbeat(Held& held) {
   heartbeat.next_in_ms = static_cast<uint16_t>(period / 1ms);
   if (held.watch) {
     heartbeat.cells_done = held.watch->cells_done;
+    heartbeat.stored_bytes = held.watch->stored_bytes;
     const Instant life = runtime_.steps.last_life_of(*held.step);
     heartbeat.shows_life = std::exchange(held.life_reported, life) < life;
   }
@@ -264,6 +265,7 @@ void Worker::send_heartbeat(Held& held) {
   heartbeat.is_stalled = held.task.branch.is_leaf() && all_hang;
   if (held.lead) {
     heartbeat.cells_done = held.lead->cells_done();
+    heartbeat.stored_bytes = held.lead->stored_bytes();
     heartbeat.waiting_for = held.lead->waiting_for();
     heartbeat.is_stalled = held.lead->is_computing() && (hangs(held) || all_hang);
   }

@@ -104,6 +104,22 @@ Result<> check_room_for_map(const Context& context, const std::string& user,
               own_bytes, reserved_bytes, most_bytes);
 }
 
+uint64_t room_for_accepted_map(const Context& context, const JobRecord& import) {
+  uint64_t room = 2 * std::min(context.settings.max_map_bytes_per_user, UINT64_MAX / 2);
+  for (const auto& [name, map] : context.live().maps) {
+    if (map.record.owner != import.user || name == import.map_name) continue;
+    room -= std::min(room, charged_bytes(map.record));
+  }
+  return room;
+}
+
+Result<> check_imported_map_fits(const Context& context, const JobRecord& import,
+                                 const MapRecord& map) {
+  const uint64_t room = room_for_accepted_map(context, import);
+  if (charged_bytes(map) <= room) return {};
+  return no_room_for_map(room);
+}
+
 void delete_map(Context& context, const NameChange& change, const std::string& name,
                 const Reply<Revision>& reply) {
   const auto plan = [&context, change, name]() -> Result<Transaction> {

@@ -14,9 +14,15 @@ namespace patchcensus {
 [[nodiscard]] Result<Stored<MapRecord>> find_map(const LiveRecords& live, const std::string& name);
 
 // Whether the user may begin to import a map under that name. Its size is not known until it is
-// written, so only the other maps count, and imports that were accepted may pass the ceiling.
+// written, so only the other maps count.
 [[nodiscard]] Result<> check_room_for_map(const Context& context, const std::string& user,
                                           const std::string& name, uint64_t reserved_bytes);
+
+// How large the map of an import that was accepted may become. The user's maps may then reach twice
+// the ceiling, so that an ordinary import which began just below it still ends.
+[[nodiscard]] uint64_t room_for_accepted_map(const Context& context, const JobRecord& import);
+[[nodiscard]] Result<> check_imported_map_fits(const Context& context, const JobRecord& import,
+                                               const MapRecord& map);
 
 // For its owner or an admin.
 void delete_map(Context& context, const NameChange& change, const std::string& name,

@@ -14,6 +14,7 @@ struct Effort {
   uint64_t tasks = 0;
   uint64_t retries = 0;
   uint64_t largest_answer_bytes = 0;
+  uint64_t stored_bytes = 0;  // The packs that an import wrote.
 
   void operator+=(const Effort& other);
 };

@@ -7,6 +7,7 @@
 
 #include "base/json.h"
 #include "base/memory_meter.h"
+#include "base/result.h"
 #include "census/region_entries.h"
 #include "outputs/stored_output.h"
 
@@ -26,9 +27,20 @@ struct Order {
   uint32_t flow = 0;  // Which queues its leaves go to (engine/engine.h). The driver chooses it.
   std::string stamp;  // A store without this (store/stamps.h) is a copy that may lack the inputs.
 
+  // An import's size is not known beforehand. Each leaf and each lead stops it at this much.
+  uint64_t max_stored_bytes = UINT64_MAX;
+
   // A busy driver makes few and large leaves, unless this is set. Workers are not told of it.
   bool needs_usual_leaves = false;
 };
+
+// The error of an import that has passed Order::max_stored_bytes.
+[[nodiscard]] inline tl::unexpected<Error> no_room_for_map(uint64_t room_bytes) {
+  return fail(Problem::conflict,
+              "This map needs more than the {} bytes that would bring your maps to twice "
+              "max_map_bytes_per_user; delete some, or ask an admin to raise it.",
+              room_bytes);
+}
 
 struct Outcome {
   // A census's whole result, with `run.core_seconds` and more in `run`. After an import, which has

@@ -24,6 +24,7 @@ void Effort::operator+=(const Effort& other) {
   tiles += other.tiles;
   tasks += other.tasks;
   retries += other.retries;
+  stored_bytes += other.stored_bytes;
   largest_answer_bytes = std::max(largest_answer_bytes, other.largest_answer_bytes);
 }
 

@@ -17,7 +17,8 @@ namespace patchcensus {
 struct LeafWatch {
   std::atomic<bool> abandoned = false;
   std::atomic<uint64_t> cells_done = 0;
-  ProgressSink on_progress;  // If set.
+  std::atomic<uint64_t> stored_bytes = 0;  // As in Effort.
+  ProgressSink on_progress;                // If set.
 
   // Every long loop asks this, and so shows that it is alive.
   [[nodiscard]] bool should_stop() const {

@@ -92,6 +92,7 @@ Result<PackList> store_pack(const MapInfo& map, size_t index, const PackBlocks& 
   const auto [bytes, entry] = blocks.encode();
   TRY_ASSIGN(PackList list, list_of(index, entry, codes));
   const std::string key = to.folder + pack_name(index, entry.checksum);
+  if (to.before_storing) TRY(to.before_storing(bytes.size()));
   TRY(to.store.put(key, bytes));
   if (to.copies != nullptr) to.copies->put(key, bytes);
   if (to.cache != nullptr) {

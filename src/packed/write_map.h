@@ -19,6 +19,8 @@ struct MapDestination {
   DiskCache* cache = nullptr;
   DiskCache* copies = nullptr;                   // If set, each pack's cells are put here too.
   const std::atomic<bool>* abandoned = nullptr;  // Once it is true, no further pack is begun.
+  // If set, it is told each pack's size beforehand, and its error stops the import.
+  std::function<Result<>(uint64_t bytes)> before_storing;
 };
 
 [[nodiscard]] Result<> check_importable(Shape shape);

@@ -203,6 +203,21 @@ def test_s20_a_small_geotiff_cannot_fill_the_store_far_past_its_owners_quota(sma
     assert sum(each.stat().st_size for each in (cluster.dir / "store" / "maps").rglob("*.cells")) < 8 * MIB
 
 
+def test_s20_packs_that_each_fit_are_stopped_together_and_a_map_below_twice_the_quota_is_not(small):
+    cluster = small("--set", f"max_map_bytes_per_user={20 * MIB}")
+    ann = analyst(cluster)
+    noise = np.random.default_rng(1).integers(1, 200, 4096 * 64, np.uint8).tobytes()
+
+    def ending_of(packs):  # Each has 16 MiB.
+        strips = 64 * packs
+        file = tiff(4096, 64 * strips, noise, {278: (4, [64]), 273: (4, [8] * strips), 279: (4, [len(noise)] * strips)})
+        return cluster.wait(import_geotiff(cluster, ann, "m", {"m.tif": file}).json()["id"], seconds=120)
+
+    assert "max_map_bytes_per_user" in ending_of(200).get("reason", "")
+    assert sum(each.stat().st_size for each in (cluster.dir / "store" / "maps").rglob("*.cells")) < 20 * 16 * MIB
+    assert ending_of(2)["state"] == "done"
+
+
 def test_x2_long_names_of_domains_do_not_keep_a_control_node_busy(small):
     cluster = small()
 

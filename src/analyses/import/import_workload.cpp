@@ -66,9 +66,10 @@ Product product_of(const Answer& answer) {
 
 class Import final : public Workload {
  public:
-  Import(std::string folder, std::shared_ptr<const CellSource> source, std::shared_ptr<Store> store,
+  Import(const Order& order, std::shared_ptr<const CellSource> source, std::shared_ptr<Store> store,
          WorkerCache cache)
-      : folder_(std::move(folder)),
+      : folder_(order.output_folder),
+        max_stored_bytes_(order.max_stored_bytes),
         source_(std::move(source)),
         store_(std::move(store)),
         cache_(std::move(cache)) {}
@@ -87,13 +88,19 @@ class Import final : public Workload {
   Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const override {
     MapDestination to = destination();
     to.abandoned = &watch.abandoned;
+    to.before_storing = [&](uint64_t bytes) -> Result<> {
+      if ((watch.stored_bytes += bytes) <= max_stored_bytes_) return {};
+      return no_room_for_map(max_stored_bytes_);
+    };
     Answer answer;
     TRY_ASSIGN(answer.packs, write_packs(*source_, rect, to, 1,
                                          [&](uint64_t cells) { watch.add_progress(cells); }));
     if (rect.col == 0 && rect.row == 0 && source_->index() == nullptr) {
       TRY_ASSIGN(answer.is_filled, needs_warning_about_fill(*source_));
     }
-    return product_of(answer);
+    Product product = product_of(answer);
+    product.effort.stored_bytes = watch.stored_bytes;
+    return product;
   }
 
   Result<Product> combine(const std::vector<Part>& /*parts*/,
@@ -130,6 +137,7 @@ class Import final : public Workload {
   }
 
   std::string folder_;
+  uint64_t max_stored_bytes_;
   std::shared_ptr<const CellSource> source_;
   std::shared_ptr<Store> store_;
   WorkerCache cache_;
@@ -161,8 +169,7 @@ Result<std::shared_ptr<const Workload>> import_workload(const Order& order,
                                                         WorkerCache cache) {
   TRY(check_fits_a_cluster(source->info().shape));
   TRY(check_description(source->info()));
-  return std::make_shared<Import>(order.output_folder, std::move(source), std::move(store),
-                                  std::move(cache));
+  return std::make_shared<Import>(order, std::move(source), std::move(store), std::move(cache));
 }
 
 }  // namespace patchcensus

@@ -7,6 +7,7 @@
 #include "census/report.h"
 #include "cluster/timing.h"
 #include "control/admission/long_requests.h"
+#include "control/maps.h"
 #include "control/scheduling/ending.h"
 #include "control/store_layout.h"
 #include "control/whole.h"
@@ -111,7 +112,8 @@ Order Attempt::order() const {
             .request = request_,
             .output_folder = map_folder(job.id, name_),
             .user = job.user,
-            .stamp = stamp_};
+            .stamp = stamp_,
+            .max_stored_bytes = room_for_accepted_map(context_, job)};
   }
   Order order{.job_id = job.id,
               .urgent = job.kind == JobKind::small_census,

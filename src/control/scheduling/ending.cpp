@@ -2,6 +2,7 @@
 
 #include "control/freed_names.h"
 #include "control/garbage/tombstones.h"
+#include "control/maps.h"
 #include "ledger/keys.h"
 
 namespace patchcensus {
@@ -95,6 +96,9 @@ Transaction ending_of_import(const Context& context, const Stored<JobRecord>& jo
   const Put naming{keys::maps + map.name, encode_record(map)};
   const Result<> readable = check_reads_back(naming);
   if (!readable) return ending_as_failed(context, job, readable.error());
+  // The user's other imports may have ended since this one began.
+  const Result<> fits = check_imported_map_fits(context, job.record, map);
+  if (!fits) return ending_as_failed(context, job, fits.error());
   const Result<> free = check_may_take_name(live, job.record).and_then([&] {
     return holder ? check_not_overtaken(*holder, job) : check_stayed_free(job, freed);
   });

@@ -2,6 +2,8 @@
 //
 //     start [leaves=N] [fan_in=N] [pools=N] [urgent] [long] [branch]
 //                                             With "branch", the lead is not a job's root.
+//                                             With room=N, it may store so many bytes. Give
+//                                             stored=N to "take" and "answer".
 //     take PART WORKER [every=MS] [FLAG...]   The worker sends heartbeats until it is turned away.
 //     silence WORKER                          It stops sending them.
 //     die PART COUNT                          So many workers in turn take the part and vanish.
@@ -27,7 +29,9 @@ class LeadStage final : public Stage {
     commands["die"] = [this](const Arguments& in) { die_in_turn(in); };
     commands["answer"] = [this](const Arguments& in) {
       const Task& task = tasks_.at(in.number(0));
-      report(in, PartAnswer{in[1], task.ticket, {}, answer_to(task)});
+      report(in,
+             PartAnswer{
+                 in[1], task.ticket, {.stored_bytes = in.option("stored", 0)}, answer_to(task)});
     };
     commands["fail"] = [this](const Arguments& in) {
       const Problem problem = in.has("unavailable") ? Problem::unavailable
@@ -59,7 +63,9 @@ class LeadStage final : public Stage {
                             .wanted_leaves = in.option("leaves", 2)};
     std::optional<Branch> branch;
     if (in.has("branch")) branch = Branch{{0, 0, 2 * pack_side, 2}, 0, plan.wanted_leaves};
-    lead_ = leads_.start(0, order_for("job", in), plan, branch, [this](Result<Product> product) {
+    Order order = order_for("job", in);
+    order.max_stored_bytes = in.option("room", UINT32_MAX);
+    lead_ = leads_.start(0, order, plan, branch, [this](Result<Product> product) {
       record(product ? "end with an answer"
                      : fmt::format("end with \"{:.60}\"", product.error().message));
     });
@@ -77,7 +83,8 @@ class LeadStage final : public Stage {
             .lacks_store = in.has("no-store"),
             .is_waiting = in.has("waiting"),
             .shows_life = in.has("computing"),
-            .lacks_body = in.has("no-body")};
+            .lacks_body = in.has("no-body"),
+            .stored_bytes = in.option("stored", 0)};
   }
 
   void take(const Arguments& in) {

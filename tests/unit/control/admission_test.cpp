@@ -158,6 +158,20 @@ TEST_F(AdmissionTest, AUserWhoseMapsFillTheirRoomCanOnlyReplaceOrDeleteThem) {
   EXPECT_TRUE(submit(node, {admin, "", true, another}));
 }
 
+TEST_F(AdmissionTest, AnAcceptedImportMayBringItsOwnersMapsToTwiceTheCeilingAndNoFurther) {
+  settings.max_map_bytes_per_user = 5'000'000;
+  Node& node = add_node();
+  finish(node, submit_import(node));
+  const Context& context = node.control.context;
+  const JobRecord another{.user = admin.user, .map_name = "sea"};
+  const uint64_t room = room_for_accepted_map(context, another);
+  EXPECT_TRUE(room > 5'000'000 && room < 10'000'000) << room;
+  EXPECT_TRUE(check_imported_map_fits(context, another, {.size_bytes = room}));
+  EXPECT_FALSE(check_imported_map_fits(context, another, {.size_bytes = room + 1}));
+  EXPECT_EQ(room_for_accepted_map(context, {.user = admin.user, .map_name = "land"}), 10'000'000);
+  EXPECT_EQ(room_for_accepted_map(context, {.user = "ann", .map_name = "sea"}), 10'000'000);
+}
+
 TEST_F(AdmissionTest, SyntheticImportsTakeTheirRoomBeforeTheyRun) {
   Node& node = add_node();
   const auto synth = [&](const char* name, int side) {
