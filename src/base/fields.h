@@ -1,6 +1,8 @@
 // The bytes of a value that is made of numbers, vectors, and structs that list their members:
 //
 //     auto fields() { return std::tie(sum, corners); }
+//
+// If a struct has `is_sound()`, a value that fails it is malformed.
 #pragma once
 
 #include <concepts>
@@ -46,6 +48,7 @@ void read_fields(Reader& in, T& value) {
     for (auto& each : value) read_fields(in, each);
   } else {
     std::apply([&](auto&... each) { (read_fields(in, each), ...); }, value.fields());
+    if constexpr (requires { value.is_sound(); }) in.require(value.is_sound());
   }
 }
 

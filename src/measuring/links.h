@@ -12,6 +12,7 @@ struct PatchLink {
   double squared = 0;  // The least distance between them that has been seen so far.
   LinkEnds ends;       // Zeros, unless the job lists its links.
 
+  [[nodiscard]] bool is_sound() const { return is_squared_distance(squared); }
   auto fields() { return std::tie(low, high, squared, ends); }
   auto operator<=>(const PatchLink&) const = default;
 };

@@ -27,6 +27,13 @@ struct CellRun {
   [[nodiscard]] int64_t length() const { return end_col - col; }
 };
 
+// In cells or metres. Lengths are cast to integers, so one from a worker must be less, and no NaN.
+inline constexpr double beyond_any_map = 0x1p36;
+
+[[nodiscard]] inline bool is_squared_distance(double squared) {
+  return squared >= 0 && squared < beyond_any_map * beyond_any_map;
+}
+
 // What is known of every patch, whichever measures a job has.
 struct PatchFacts {
   Place first = 0;
@@ -36,6 +43,9 @@ struct PatchFacts {
   Rect box;          // If the patch crosses the antimeridian, this runs on past the eastern edge.
   std::array<double, 2> centre{};  // In columns and rows. Only in a second pass, if a measure asks.
 
+  [[nodiscard]] bool is_sound() const {
+    return std::abs(centre[0]) < beyond_any_map && std::abs(centre[1]) < beyond_any_map;
+  }
   auto fields() {
     return std::tie(first, code, cells, size, box.col, box.row, box.cols, box.rows, centre[0],
                     centre[1]);
@@ -56,6 +66,9 @@ struct Nearest {
   Place patch = 0;
 
   [[nodiscard]] bool exists() const { return std::isfinite(squared); }
+  [[nodiscard]] bool is_sound() const {
+    return is_squared_distance(squared) || squared == Nearest().squared;
+  }
   auto fields() { return std::tie(squared, patch); }
   auto operator<=>(const Nearest&) const = default;
 };

@@ -1,13 +1,13 @@
 """Control nodes that come back with an empty disk, or an old copy of their disk."""
 
 import shutil
-import socket
 import subprocess
 from pathlib import Path
 
 import pytest
 import requests
 from local_cluster import eventually
+from loopback_ports import reserved_port
 
 A, B, C = CONTROL = ("control-0", "control-1", "control-2")
 
@@ -37,11 +37,7 @@ class PlainEtcd:
 
     def __init__(self, folder):
         self.folder, self.processes = folder, {}
-        self.held = [socket.socket() for _ in range(6)]
-        for held in self.held:
-            held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            held.bind(("127.0.0.1", 0))
-        urls = [f"http://127.0.0.1:{held.getsockname()[1]}" for held in self.held]
+        urls = [f"http://127.0.0.1:{reserved_port()}" for _ in range(6)]
         self.clients, self.peers = dict(zip(CONTROL, urls)), dict(zip(CONTROL, urls[3:]))
 
     def start(self, *names):

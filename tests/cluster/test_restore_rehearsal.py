@@ -1,9 +1,7 @@
 """One ledger owns a store. Another only reads it, until an operator lets it take over."""
 
-import contextlib
 import json
 import shutil
-import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,6 +9,7 @@ import pytest
 import requests
 from api_checks import bearer, census, let_the_collector_pass, problem, start_workers, stop_workers, stored_files
 from local_cluster import eventually
+from loopback_ports import reserved_port
 
 CONTROL = ("control-0", "control-1", "control-2")
 PORTS = ("api_port", "engine_port", "ledger_port", "ledger_peer_port")
@@ -23,10 +22,9 @@ class Copy:
     def __init__(self, cluster, folder):
         self.cluster, self.folder, self.nodes = cluster, folder, []
         control = json.loads(cluster.config_file(CONTROL[0]).read_text())["control"]
-        with contextlib.ExitStack() as held:
-            for address in control:
-                for port in PORTS:
-                    address[port] = held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+        for address in control:
+            for port in PORTS:
+                address[port] = reserved_port()
         self.server = f"http://127.0.0.1:{control[0]['api_port']}"
         for name in (*CONTROL, "worker"):
             config = json.loads(cluster.config_file(name).read_text())

@@ -28,14 +28,16 @@ constexpr std::array jobs{R"({"connectivity": 4, "patches": true})",
                           R"({"polygons": true, "min_cells": 2})"};
 
 struct StoredMap {
-  explicit StoredMap(int seed, Shape size = shape) {
+  explicit StoredMap(int seed, Shape size = shape, bool is_in_degrees = false) {
     std::mt19937_64 dice(seed);
     std::vector<Code> codes(size.cols * size.rows);
     for (size_t i = 0; i < codes.size(); ++i) {
       const bool goes_on = i > 0 && dice() % seed > 0;
       codes[i] = goes_on ? codes[i - 1] : std::array{10, 30, 40, 50, no_data}[dice() % 5];
     }
-    write_packed_map(DrawnMap(size, codes), {*store, ""}, 1).value();
+    DrawnMap map(size, codes);
+    if (is_in_degrees) map.about.lay_on({6'378'137, 1 / 298.257223563, 90, -9, 15});
+    write_packed_map(map, {*store, ""}, 1).value();
   }
 
   [[nodiscard]] std::string& object(std::string_view suffix) const {
@@ -141,6 +143,69 @@ void run_change(std::string_view input) {
 
 Seeds change_seeds() {
   return {answers_of(*change_passes()[0], 0), answers_of(*change_passes()[1], 1)};
+}
+
+constexpr std::array jobs_of_many_passes{
+    R"({"metrics": ["everything"], "radius": RADIUS, "edge_depth": 1, "max_classes": 9,
+        "similarity": {"10:30": 0.5}, "contrast": {"10:30": 0.5}})",
+    R"({"links": true, "radius": RADIUS, "patches": true, "patch_metrics": ["enn", "circle"]})",
+    R"({"labels": "enn"})", R"({"metrics": ["enn_md", "gyrate_md"]})",
+    R"({"kind": "morphology", "forest": [10, 30]})"};
+
+// Runs a job from end to end, on a flat map or on one that goes round the Earth. `pass_on` is given
+// the number of each pass and its true answers, and may change them.
+void run_every_pass(size_t job,
+                    const std::function<void(size_t, std::vector<std::string>&)>& pass_on) {
+  static const std::array maps{StoredMap(3), StoredMap(3, shape, /*is_in_degrees=*/true)};
+  const Copy copy(maps[job % 2]);
+  Order order{.request = jobs_of_many_passes[job / 2 % jobs_of_many_passes.size()],
+              .map_folders = {copy.folder},
+              .output_folder = "out/"};
+  if (const size_t at = order.request.find("RADIUS"); at != std::string::npos) {
+    order.request.replace(at, std::size("RADIUS") - 1, job % 2 == 0 ? "3" : R"("3000km")");
+  }
+  for (size_t number = 0;; ++number) {
+    const auto pass = Workloads(copy.store, {}).open(order);
+    if (!pass || !(*pass)->prepare(in_thirds)) return;
+    std::vector<std::string> answers;
+    for (const Rect& rect : thirds) {
+      const auto product = run_leaf(**pass, rect);
+      if (!product) return;
+      answers.push_back(product->bytes);
+    }
+    pass_on(number, answers);
+    const auto outcome = conclude(**pass, (*pass)->combine(in_thirds, answers));
+    if (!outcome || !outcome->next_pass) return;
+    order.carried = *outcome->next_pass;
+  }
+}
+
+// The job, one of its passes, and the answers for three regions in it. What that pass leaves in the
+// store is read by those that follow.
+void run_later_passes(std::string_view input) {
+  Reader in(input);
+  const size_t job = in.number();
+  const size_t chosen = in.number();
+  run_every_pass(job, [&](size_t pass, std::vector<std::string>& answers) {
+    if (pass != chosen) return;
+    for (std::string& answer : answers) answer = in.text();
+  });
+}
+
+Seeds later_pass_seeds() {
+  Seeds seeds;
+  for (size_t job = 0; job < 2 * jobs_of_many_passes.size(); ++job) {
+    const size_t before = seeds.size();
+    run_every_pass(job, [&](size_t pass, std::vector<std::string>& answers) {
+      Writer out;
+      out.number(job);
+      out.number(pass);
+      for (const std::string& answer : answers) out.text(answer);
+      seeds.push_back(out.take());
+    });
+    CHECK(seeds.size() >= before + 2, "job {} did not reach its second pass", job);
+  }
+  return seeds;
 }
 
 constexpr std::array window_jobs{R"({"kind": "density", "forest": [10, 30], "side": 3})",
@@ -353,11 +418,17 @@ Seeds tile_seeds() {
 }  // namespace
 
 std::vector<Decoder> map_targets() {
-  return {{"answers", run_answers, answer_seeds}, {"index", run_index, index_seeds},
-          {"chips", run_chips, chips_seeds},      {"fold", run_fold, fold_seeds},
-          {"upload", run_upload, upload_seeds},   {"manifest", run_manifest, manifest_seeds},
-          {"tiles", run_tiles, tile_seeds},       {"pack_list", run_pack_list, pack_list_seeds},
-          {"change", run_change, change_seeds},   {"windows", run_windows, window_seeds}};
+  return {{"answers", run_answers, answer_seeds},
+          {"index", run_index, index_seeds},
+          {"chips", run_chips, chips_seeds},
+          {"fold", run_fold, fold_seeds},
+          {"upload", run_upload, upload_seeds},
+          {"manifest", run_manifest, manifest_seeds},
+          {"tiles", run_tiles, tile_seeds},
+          {"pack_list", run_pack_list, pack_list_seeds},
+          {"change", run_change, change_seeds},
+          {"windows", run_windows, window_seeds},
+          {"later_passes", run_later_passes, later_pass_seeds}};
 }
 
 }  // namespace patchcensus::fuzz

@@ -7,6 +7,8 @@
 #include "census/run_reference.h"
 #include "control/admission/import_source.h"
 #include "fuzz/target.h"
+#include "raster/crs/crs_text.h"
+#include "raster/crs/georeference.h"
 #include "store/s3_xml.h"
 #include "synth/synth.h"
 
@@ -57,6 +59,33 @@ Seeds request_head_seeds() {
   return {"/v1/jobs/1f?wait=2.5&user=a%40b", "Bearer pc_0123"};
 }
 
+// The screens, and then all that a node does with a map's CRS.
+void run_crs(std::string_view input) {
+  static const bool is_loaded = load_gdal().has_value();
+  CHECK(is_loaded, "GDAL is missing");
+  const std::string text(input);
+  if (const auto sound = with_sound_areas_of_use(text)) {
+    CHECK(with_sound_areas_of_use(*sound) == sound, "an area of use is unsound once it is mended");
+  }
+  const Crs crs = crs_from(text);
+  if (!crs) return;
+  const std::string wkt = wkt_of(crs.get());
+  (void)proj_string_of(wkt);
+  (void)describe_grid({20, 10}, {0, 1, 0, 10, 0, -1}, wkt);
+}
+
+Seeds crs_seeds() {
+  CHECK(load_gdal(), "GDAL is missing");
+  Seeds seeds{R"(GEOGCRS["a",DATUM["b",ELLIPSOID["c",6378137,298.25]],CS[ellipsoidal,2],
+                 AXIS["lon",east],AXIS["lat",north],ANGLEUNIT["degree",0.0174532925199433],
+                 USAGE[SCOPE["d"],BBOX[-10,170,10,-170]]])"};
+  for (const char* code : {"EPSG:4326", "EPSG:5070", "EPSG:3857", "ESRI:54030"}) {
+    seeds.emplace_back(code);
+    seeds.push_back(wkt_of(crs_from(code).get()));
+  }
+  return seeds;
+}
+
 void run_s3_xml(std::string_view input) {
   (void)parse_s3_page(std::string(input));
   (void)s3_error_code(std::string(input));
@@ -78,6 +107,7 @@ std::vector<Decoder> text_targets() {
   return {{"job_request", run_job_request, job_request_seeds},
           {"import_request", run_import_request, import_request_seeds},
           {"request_head", run_request_head, request_head_seeds},
+          {"crs", run_crs, crs_seeds},
           {"s3_xml", run_s3_xml, s3_xml_seeds}};
 }
 

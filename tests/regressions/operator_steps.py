@@ -2,12 +2,12 @@
 
 import contextlib
 import json
-import socket
 import time
 import uuid
 
 import requests
 from local_cluster import eventually
+from loopback_ports import reserved_port
 
 SQUARE = {"type": "FeatureCollection", "crs": {"type": "name", "properties": {"name": "map"}}, "features": [
     {"type": "Feature", "properties": {"name": "square"},
@@ -62,10 +62,9 @@ def successor_of(cluster, new_cluster, backup, access_key=None):
     successor = new_cluster(up=False)
     (successor.dir / "config").mkdir(parents=True)
     control = json.loads(cluster.config_file(A).read_text())["control"]
-    with contextlib.ExitStack() as held:
-        for address in control:
-            for port in PORTS:
-                address[port] = held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+    for address in control:
+        for port in PORTS:
+            address[port] = reserved_port()
     for file in (cluster.dir / "config").glob("*.json"):
         config = {**json.loads(file.read_text()), "control": control}
         if access_key:

@@ -2,12 +2,12 @@
 
 import contextlib
 import json
-import socket
 from http.server import BaseHTTPRequestHandler
 
 import pytest
 from api_checks import start_workers, stop_workers
 from local_cluster import eventually
+from loopback_ports import reserved_port
 
 from .operator_steps import A, B, QUICK_COLLECTOR, SQUARE, answer, key, map_names
 from .servers import serving_page, site_with
@@ -87,8 +87,7 @@ def test_h3_a_late_request_does_not_undo_a_newer_delete(cluster, tmp_path, at_fi
 
 
 def test_h3_only_the_first_of_the_imports_that_name_revision_0_succeeds(new_cluster, tmp_path):
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
+    port = reserved_port()
     url = f"http://127.0.0.1:{port}/"  # Nothing listens yet, so the first import waits.
     cluster = new_cluster("--set", f'import_url_prefixes=["{url}"]')
     cluster.run("synth", tmp_path / "old.tif", "--size", "300x200")

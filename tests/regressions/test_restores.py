@@ -3,13 +3,13 @@
 import json
 import os
 import shutil
-import socket
 import subprocess
 import time
 
 import pytest
 from api_checks import bearer, let_the_collector_pass, start_workers, stop_workers, stored_files
 from local_cluster import eventually
+from loopback_ports import reserved_port
 
 from .operator_steps import A, B, C, CONTROL, QUICK_COLLECTOR, answer, back_up, key, ledger, map_names, within
 
@@ -114,8 +114,7 @@ def test_c6_a_rehearsal_of_a_bad_backup_leaves_the_running_cluster_alone(cluster
 
     # The steps of "Rehearsing a restore", on a control node itself.
     config = json.loads(cluster.config_file(A).read_text())
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        config["control"][0]["api_port"] = free.getsockname()[1]
+    config["control"][0]["api_port"] = reserved_port()
     config["store"]["location"] = str(cluster.dir / "store")
     (tmp_path / "control-0.json").write_text(json.dumps(config))
     words = ["--config", tmp_path / "control-0.json", "--dir", tmp_path / "rehearsal"]

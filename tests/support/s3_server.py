@@ -12,13 +12,17 @@ import ctypes
 import json
 import secrets
 import signal
-import socket
 import subprocess
 import sys
 import sysconfig
 import time
 import uuid
 from pathlib import Path
+
+if __package__:
+    from .loopback_ports import reserved_port
+else:
+    from loopback_ports import reserved_port
 
 START_SECONDS = 180
 PR_SET_PDEATHSIG = 1
@@ -63,12 +67,6 @@ rgw_thread_pool_size = 64
 """
 
 
-def free_port():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
-
-
 def die_with_parent(last_signal=signal.SIGKILL):
     LIBC.prctl(PR_SET_PDEATHSIG, int(last_signal))
 
@@ -82,7 +80,7 @@ class S3Server(contextlib.AbstractContextManager):
     def __init__(self, folder, host="127.0.0.1", port=None, size_gib=20):
         self.folder = Path(folder).resolve()
         self.host = host
-        self.port = port or free_port()
+        self.port = port or reserved_port()
         self.size_gib = size_gib
         self.endpoint = f"http://{host}:{self.port}"
         self.access_key = self.secret_key = None  # The bucket's owner's.
@@ -157,7 +155,7 @@ class S3Server(contextlib.AbstractContextManager):
         for name in ("mon", "osd"):
             (self.folder / name).mkdir(parents=True)
         self._fsid = uuid.uuid4()
-        self._monitor_port = free_port()
+        self._monitor_port = reserved_port()
         (self.folder / "ceph.conf").write_text(CONFIG.format(
             fsid=self._fsid, monitor_port=self._monitor_port, folder=self.folder,
             host=self.host, port=self.port, size_bytes=self.size_gib << 30,

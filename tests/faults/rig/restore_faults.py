@@ -8,13 +8,13 @@ import contextlib
 import json
 import re
 import shutil
-import socket
 import subprocess
 import time
 
 from faults.history import now
 from faults.rig.episode import fault
 from faults.rig.process_faults import kill
+from support.loopback_ports import reserved_port
 
 # Long enough to run a backup's pending jobs again, and for a collector to make several rounds.
 SECONDS_OF_RULE = 4
@@ -43,10 +43,9 @@ def _configure_other_machines(episode, folder):
     configs = {file.name: json.loads(file.read_text())
                for file in (episode.cluster.folder / "config").glob("*.json")}
     control = configs["worker.json"]["control"]
-    with contextlib.ExitStack() as held:
-        for address in control:
-            for port in episode.driver.ports:
-                address[port] = held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+    for address in control:
+        for port in episode.driver.ports:
+            address[port] = reserved_port()
     (folder / "config").mkdir(parents=True)
     for name, config in configs.items():
         config["control"] = control
