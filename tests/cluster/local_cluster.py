@@ -135,8 +135,23 @@ class Cluster:
     def log(self, name):
         return (self.dir / "logs" / f"{name}.log").read_text()
 
+    def is_running(self, pid):
+        """Whether that process of this cluster is alive. On a busy machine, the id of one that has
+        died goes to a stranger within minutes."""
+        try:
+            entries = Path(f"/proc/{pid}/environ").read_bytes().split(b"\0")
+        except PermissionError:
+            return False
+        except OSError:
+            entries = []
+        environment = dict(os.fsdecode(entry).partition("=")[::2] for entry in entries if entry)
+        if not environment:  # It is lost some time before the ports are.
+            return is_alive(pid)
+        node_dir = Path(environment.get("PATCHCENSUS_LOCAL_NODE", "/"))
+        return node_dir.parent.parent == self.dir.resolve() or str(node_dir) in (node["dir"] for node in self.roster["nodes"])
+
     def signal(self, number, *names):
-        pids = [pid for pid in self.pids(*names) if is_alive(pid)]
+        pids = list(filter(self.is_running, self.pids(*names)))
         for pid in pids:
             try:
                 os.kill(pid, number)

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from api_checks import stored_files
-from local_cluster import Cluster, eventually, is_alive
+from local_cluster import Cluster, eventually
 
 from .operator_steps import A, B, C, CONTROL, address_of, within
 
@@ -31,10 +31,10 @@ def test_c7_up_on_a_folder_that_was_moved_while_it_ran_loses_nothing(cluster):
             pids += cluster.pids()
             job = cluster.wait(cluster.submit({"raster": "land"}))["id"]
     finally:
-        for pid in filter(is_alive, set(pids)):  # The machine is restarted.
+        for pid in filter(cluster.is_running, set(pids)):  # The machine is restarted.
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
-    eventually(lambda: not any(map(is_alive, pids)))
+    eventually(lambda: not any(map(cluster.is_running, pids)))
     cluster.up(check=False)
     assert within(10, lambda: cluster.request("GET", f"/v1/jobs/{job}").ok), cluster.status()
 

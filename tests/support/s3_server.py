@@ -137,6 +137,14 @@ class S3Server(contextlib.AbstractContextManager):
                   f"--access-key={keys[0]}", f"--secret-key={keys[1]}")
         return keys
 
+    def replace_keys(self, old):
+        """Returns new keys of the same user. The old ones stop working."""
+        keys = secrets.token_hex(10), secrets.token_hex(20)
+        user = json.loads(self._run("radosgw-admin", "user", "info", f"--access-key={old[0]}"))["user_id"]
+        self._run("radosgw-admin", "key", "create", f"--uid={user}", f"--access-key={keys[0]}", f"--secret-key={keys[1]}")
+        self._run("radosgw-admin", "key", "rm", f"--uid={user}", f"--access-key={old[0]}")
+        return keys
+
     def status_of(self, method, target="", keys=None, body=None):
         """Of one request to the bucket, as its owner unless `keys` are given. 0 for no answer."""
         command = ["curl", "--silent", "--noproxy", "*", "--max-time", "30", "--output", "/dev/null",
@@ -180,6 +188,7 @@ class S3Server(contextlib.AbstractContextManager):
                               timeout=START_SECONDS, preexec_fn=die_with_parent)
         if done.returncode != 0:
             raise RuntimeError(f"{words[0]} failed: {done.stderr}")
+        return done.stdout
 
     def _spawn(self, program, *words):
         with open(self.folder / f"{program}.out", "ab") as output:

@@ -17,6 +17,13 @@ WORKER_RACKS = 3
 FIRST_GROUP_ID = 61000
 
 
+def signal_group(process, number):
+    """Once a process has been waited for, another with its id can only be a stranger."""
+    if process.returncode is None or not Path(f"/proc/{process.pid}").exists():
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, number)
+
+
 @dataclass(eq=False)
 class Node:
     name: str
@@ -29,8 +36,7 @@ class Node:
     def signal(self, number):
         """To all of the node's processes."""
         if self.process:
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(self.process.pid, number)
+            signal_group(self.process, number)
 
     def _children(self, program):
         for children in Path(f"/proc/{self.process.pid}/task").glob("*/children"):
