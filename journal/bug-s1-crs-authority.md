@@ -21,7 +21,7 @@ Our list of forbidden words knew nothing of this.
 **Cost.** None that a user can see. PROJ opens files by itself, so for its parameters the list of words in `crs_text.cpp` is still the only guard.
 
 **Renewing the secrets.** The steps in operations.md were tried on one control node and one worker with TLS and a folder as the store. Afterwards the
-old tokens and the old key for the ledger were refused, and the maps still worked. The step for S3 keys was not tried.
+old tokens and the old key for the ledger were refused, and the maps still worked. `test_leaked_file.py` takes the steps on a real bucket, with new S3 keys.
 
 **Second reader.** Tried the list of words on a cluster. A file's name could follow the null grid, and the node opened it ([X1](bug-x1-after-the-null-grid.md)). The
 lookup of authorities was only read.

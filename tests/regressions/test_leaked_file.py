@@ -2,15 +2,27 @@
 
 import json
 import re
+import shutil
 import subprocess
 from pathlib import Path
 
+import pytest
 import requests
 from api_checks import bearer
 from local_cluster import eventually
 from loopback_ports import reserved_port
+from s3_server import S3Server
 
 OPERATIONS = Path(__file__).parents[2] / "docs" / "operations" / "operations.md"
+
+
+@pytest.fixture
+def s3_server(tmp_path_factory):
+    """Not the shared one, since its keys are replaced."""
+    folder = tmp_path_factory.mktemp("ceph")
+    with S3Server(folder) as server:
+        yield server
+    shutil.rmtree(folder)
 
 
 def test_the_renewal_shuts_out_every_old_secret_and_keeps_the_data(patchcensus_path, invoke, s3_server):
