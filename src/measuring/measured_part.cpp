@@ -34,6 +34,7 @@ Summary read_summary(Reader& in, const Frame& frame, const MeasureSet& measures)
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     MeasuredPart::Entry entry;
     read_fields(in, entry.facts);
+    in.require(measures.context().could_be_a_box(entry.facts.box));
     if (in.number_up_to(1) == 1) entry.closed = read_patch(in, summary.rect);
     in.require(part.entries.empty() || part.entries.back().facts.first < entry.facts.first);
     part.entries.push_back(entry);

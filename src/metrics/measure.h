@@ -125,6 +125,16 @@ struct MeasureContext {
   Ruler ruler{map, sizes.cell()};
   double squared_radius = ruler.squared_of(options.radius_in_metres(sizes.cell()));
 
+  // For what a worker says of a patch. Its columns may run on round the Earth.
+  [[nodiscard]] bool could_be_a_corner(int64_t col, int64_t row) const {
+    return row >= 0 && row <= map.shape.rows && std::abs(static_cast<double>(col)) < far_col;
+  }
+  [[nodiscard]] bool could_be_a_box(const Rect& box) const {
+    return could_be_a_corner(box.col, box.row) && could_be_a_corner(box.cols, box.rows) &&
+           box.cols > 0 && box.rows > 0 && box.end_row() <= map.shape.rows;
+  }
+  static constexpr double far_col = 0x1p56;
+
   // Of one cell, as Patch::size counts it.
   [[nodiscard]] uint64_t size_of_cell(int64_t row) const {
     return frame.ground != nullptr ? frame.ground->area(row) : 1;

@@ -12,6 +12,7 @@
 //       void combine(State&, const State&) const;
 //       void shift(State&, int64_t cols) const;  // Only if the state holds columns.
 //       void forget(State&, const Rect&) const;  // Only if it holds what merges make needless.
+//       bool is_sound(const State&) const;       // Only if a worker's bad one could do harm.
 //       void finish(const State&, const FinishedPatch&, std::span<double> values) const;
 //     };
 //
@@ -62,7 +63,11 @@ class MeasureWithState final : public Measure {
     for (const Slot& each : static_cast<const States&>(states).all) write_fields(out, each.state);
   }
   void read(Reader& in, MeasureStates& states) const override {
-    for (Slot& each : slots(states)) read_fields(in, each.state);
+    for (Slot& each : slots(states)) {
+      read_fields(in, each.state);
+      if constexpr (requires { rules_.is_sound(each.state); })
+        in.require(rules_.is_sound(each.state));
+    }
   }
 
  private:

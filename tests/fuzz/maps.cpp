@@ -84,10 +84,10 @@ Result<Outcome> conclude(const Workload& workload, const Result<Product>& produc
 
 const std::vector<Part> in_thirds{{{thirds[0]}}, {{thirds[1]}, 0, 1}, {{thirds[2]}, 0, 1}};
 
-void merge_and_report(const Workload& workload, Reader& in) {
+Result<Outcome> merge_and_report(const Workload& workload, Reader& in) {
   std::vector<std::string> answers;
   while (answers.size() < in_thirds.size()) answers.emplace_back(in.text());
-  (void)conclude(workload, workload.combine(in_thirds, answers));
+  return conclude(workload, workload.combine(in_thirds, answers));
 }
 
 std::string answers_of(const Workload& workload, size_t its_number) {
@@ -100,7 +100,7 @@ std::string answers_of(const Workload& workload, size_t its_number) {
 // The job, and then the answers for three regions, which are merged and reported.
 void run_answers(std::string_view input) {
   Reader in(input);
-  merge_and_report(*Copy(sample_map()).census(in.number()), in);
+  (void)merge_and_report(*Copy(sample_map()).census(in.number()), in);
 }
 
 Seeds answer_seeds() {
@@ -138,7 +138,7 @@ const std::vector<std::shared_ptr<const Workload>>& change_passes() {
 // The fates' pass or the matrix's, and then the answers for three regions.
 void run_change(std::string_view input) {
   Reader in(input);
-  merge_and_report(*change_passes()[in.number() % 2], in);
+  (void)merge_and_report(*change_passes()[in.number() % 2], in);
 }
 
 Seeds change_seeds() {
@@ -152,58 +152,74 @@ constexpr std::array jobs_of_many_passes{
     R"({"labels": "enn"})", R"({"metrics": ["enn_md", "gyrate_md"]})",
     R"({"kind": "morphology", "forest": [10, 30]})"};
 
-// Runs a job from end to end, on a flat map or on one that goes round the Earth. `pass_on` is given
-// the number of each pass and its true answers, and may change them.
-void run_every_pass(size_t job,
-                    const std::function<void(size_t, std::vector<std::string>&)>& pass_on) {
-  static const std::array maps{StoredMap(3), StoredMap(3, shape, /*is_in_degrees=*/true)};
-  const Copy copy(maps[job % 2]);
-  Order order{.request = jobs_of_many_passes[job / 2 % jobs_of_many_passes.size()],
-              .map_folders = {copy.folder},
-              .output_folder = "out/"};
-  if (const size_t at = order.request.find("RADIUS"); at != std::string::npos) {
-    order.request.replace(at, std::size("RADIUS") - 1, job % 2 == 0 ? "3" : R"("3000km")");
-  }
-  for (size_t number = 0;; ++number) {
-    const auto pass = Workloads(copy.store, {}).open(order);
-    if (!pass || !(*pass)->prepare(in_thirds)) return;
+// One pass of one job, ready to merge its answers.
+struct ReadyPass {
+  MemoryStore store;
+  Order order;
+  std::vector<std::string> answers;
+};
+
+// Runs a job from the pass in `order` to its end or its first error, and returns those passes.
+std::vector<ReadyPass> run_the_rest(const std::shared_ptr<MemoryStore>& store, Order order) {
+  std::vector<ReadyPass> passes;
+  while (true) {
+    const auto pass = Workloads(store, {}).open(order);
+    if (!pass || !(*pass)->prepare(in_thirds)) return passes;
     std::vector<std::string> answers;
     for (const Rect& rect : thirds) {
       const auto product = run_leaf(**pass, rect);
-      if (!product) return;
+      if (!product) return passes;
       answers.push_back(product->bytes);
     }
-    pass_on(number, answers);
+    passes.push_back({*store, order, answers});
     const auto outcome = conclude(**pass, (*pass)->combine(in_thirds, answers));
-    if (!outcome || !outcome->next_pass) return;
+    if (!outcome || !outcome->next_pass) return passes;
     order.carried = *outcome->next_pass;
   }
 }
 
-// The job, one of its passes, and the answers for three regions in it. What that pass leaves in the
-// store is read by those that follow.
+// Of each job, on a flat map and on one that goes round the Earth.
+const std::vector<ReadyPass>& every_pass() {
+  static const auto passes = [] {
+    std::vector<ReadyPass> all;
+    for (const bool is_in_degrees : {false, true}) {
+      for (std::string request : jobs_of_many_passes) {
+        if (const size_t at = request.find("RADIUS"); at != std::string::npos) {
+          request.replace(at, std::size("RADIUS") - 1, is_in_degrees ? R"("3000km")" : "3");
+        }
+        const Copy copy(StoredMap(3, shape, is_in_degrees));
+        auto of_job = run_the_rest(
+            copy.store,
+            {.request = request, .map_folders = {copy.folder}, .output_folder = "out/"});
+        CHECK(of_job.size() >= 2, "{} did not reach its second pass", request);
+        std::ranges::move(of_job, std::back_inserter(all));
+      }
+    }
+    return all;
+  }();
+  return passes;
+}
+
+// A pass, and then the answers for three regions. The passes after it read what it has stored.
 void run_later_passes(std::string_view input) {
   Reader in(input);
-  const size_t job = in.number();
-  const size_t chosen = in.number();
-  run_every_pass(job, [&](size_t pass, std::vector<std::string>& answers) {
-    if (pass != chosen) return;
-    for (std::string& answer : answers) answer = in.text();
-  });
+  const ReadyPass& ready = every_pass()[in.number() % every_pass().size()];
+  const auto store = std::make_shared<MemoryStore>(ready.store);
+  const auto pass = Workloads(store, {}).open(ready.order).value();
+  const auto outcome = merge_and_report(*pass, in);
+  if (!outcome || !outcome->next_pass) return;
+  Order order = ready.order;
+  order.carried = *outcome->next_pass;
+  run_the_rest(store, order);
 }
 
 Seeds later_pass_seeds() {
   Seeds seeds;
-  for (size_t job = 0; job < 2 * jobs_of_many_passes.size(); ++job) {
-    const size_t before = seeds.size();
-    run_every_pass(job, [&](size_t pass, std::vector<std::string>& answers) {
-      Writer out;
-      out.number(job);
-      out.number(pass);
-      for (const std::string& answer : answers) out.text(answer);
-      seeds.push_back(out.take());
-    });
-    CHECK(seeds.size() >= before + 2, "job {} did not reach its second pass", job);
+  for (const ReadyPass& pass : every_pass()) {
+    Writer out;
+    out.number(seeds.size());
+    for (const std::string& answer : pass.answers) out.text(answer);
+    seeds.push_back(out.take());
   }
   return seeds;
 }
@@ -223,7 +239,7 @@ std::shared_ptr<const Workload> window_pass(size_t job) {
 // A job in moving windows, and then the answers for three regions.
 void run_windows(std::string_view input) {
   Reader in(input);
-  merge_and_report(*window_pass(in.number()), in);
+  (void)merge_and_report(*window_pass(in.number()), in);
 }
 
 Seeds window_seeds() {

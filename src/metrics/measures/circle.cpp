@@ -161,6 +161,12 @@ struct Circle {
     state.hull = hull_of(state.hull, 1);
   }
 
+  [[nodiscard]] bool is_sound(const State& state) const {
+    return state.hull.size() >= 4 && std::ranges::all_of(state.hull, [&](Corner corner) {
+             return job.could_be_a_corner(corner.col, corner.row);
+           });
+  }
+
   static void shift(State& state, int64_t cols) {
     for (Corner& corner : state.hull) corner.col += cols;
   }

@@ -119,6 +119,12 @@ struct HalvingCentre {
     add_steps(more.rows, state.rows);
   }
 
+  [[nodiscard]] bool is_sound(const State& state) const {
+    const auto is_column = [&](const Step& step) { return job.could_be_a_corner(step.at, 0); };
+    const auto is_row = [&](const Step& step) { return job.could_be_a_corner(0, step.at); };
+    return std::ranges::all_of(state.cols, is_column) && std::ranges::all_of(state.rows, is_row);
+  }
+
   static void shift(State& state, int64_t cols) {
     for (Step& step : state.cols) step.at += cols;
   }
