@@ -7,7 +7,7 @@ Found by a tester of the wheel.
 **Cause.** The fix of [L19](bug-l19-world-file-in-another-case.md) knew only world files, and only the user's own disk.
 
 **Fix.** It now holds for each side file that matters: on any disk, among tiles and in an upload. One that belongs to another map is not taken. Among the tiles of a bucket such a name is refused.
-A single file on a server or in an archive has no listing, so there the name must match.
+In an archive GDAL finds masks and world files itself. A single file on a server has no listing, so there the name must match.
 
 **Tests.** `test_u16_*` in `tests/regressions/test_side_files_in_another_case.py`.
 

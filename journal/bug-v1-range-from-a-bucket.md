@@ -3,7 +3,7 @@
 Found by the builder of [K14](bug-k14-vsicurl-answers.md), of which it is the rest.
 
 **How it showed.** A stand-in for S3 shifted each range by 100 bytes, and said so. `run s3://bucket/map.tif` then counted 43,152 cells of class 0.
-On Azure with an account's key, a file that changed for a while gave a mixture. A web page in place of a range became cells.
+On Azure with an account's key, a file that changed for a while gave a mixture.
 
 **Cause.** GDAL's clients for clouds show their caller nothing of each answer. We sent `If-Match`, which covers only the version, and not on Azure.
 

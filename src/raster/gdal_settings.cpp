@@ -13,8 +13,6 @@
 namespace patchcensus {
 namespace {
 
-constexpr const char* lists_no_folder = "GDAL_DISABLE_READDIR_ON_OPEN";
-
 // Patterns as for a shell, separated by spaces.
 constexpr const char* settings_that_count[] = {
     // Credentials, proxies and certificates.

@@ -10,6 +10,8 @@
 
 namespace patchcensus {
 
+inline constexpr const char* lists_no_folder = "GDAL_DISABLE_READDIR_ON_OPEN";
+
 // Called once, by load_gdal(), before any driver is registered.
 void choose_gdal_settings();
 

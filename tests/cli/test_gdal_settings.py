@@ -36,8 +36,8 @@ def test_in_the_environment_or_in_a_file(request, program, change, name, value):
     cli = request.getfixturevalue(program)
 
     def outcome(**settings):
-        done = cli.attempt("run", "map.tif", "--patches", "/dev/stdout", env=os.environ | settings)
-        return done.returncode, done.stdout
+        done = cli.attempt("run", "map.tif", "--patches", "points.geojson", "--overwrite", env=os.environ | settings)
+        return done.returncode, done.returncode == 0 and Path("points.geojson").read_text()
 
     save("map.tif", land(60, 90, codes=(1, 2)), options=[])
     change()

@@ -1,6 +1,7 @@
 """Side files whose names differ in case, as those from Windows often do."""
 
 import os
+import shutil
 from pathlib import Path
 
 import pytest
@@ -29,6 +30,8 @@ def test_u16_a_mask_that_gdal_finds_is_applied(name):
     for each in name, "land.tif.msk":
         os.rename(each, f"tiles/{each}")
     assert 4 not in cells_by_class(census_or_none("tiles/"))
+    shutil.make_archive("maps", "zip", "tiles")
+    assert 4 not in cells_by_class(census_or_none(f"/vsizip/maps.zip/{name}"))
 
 
 @control

@@ -252,6 +252,12 @@ std::set<std::string> Snapshot::warnings() const {
   return warnings_;
 }
 
+// GDAL then finds a side file whose name differs in case. An archive's listing is cheap, and sure.
+std::optional<ThreadSetting> Snapshot::list_folders_of_an_archive() const {
+  if (options_.untrusted || !is_in_archive(name_)) return std::nullopt;
+  return std::make_optional<ThreadSetting>(lists_no_folder, "FALSE");
+}
+
 // A driver may name a remote file by itself, and GDAL then fetches it past our file system. Such a
 // read cannot be repeated, but a wrong answer still fails the run.
 void Snapshot::check_stray(const HttpExchange& answer) {

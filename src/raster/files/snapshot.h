@@ -54,6 +54,7 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
     const Scope scope(this);
     // The user's own warped VRT must give the cells that gdalwarp gives.
     const ThreadSetting as_gdalwarp_does(look_up_authorities, options_.untrusted ? "NO" : "YES");
+    const auto listing = list_folders_of_an_archive();
     const HttpWatch strays({.on_head = [this](const HttpExchange& each) { check_stray(each); }});
     const uint64_t failures_before = failures_;
     auto outcome = step();
@@ -136,6 +137,7 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   [[nodiscard]] OpenedFile look_for(const std::string& name) const;
   [[nodiscard]] std::string file_found_near(const std::string& name) const;
   [[nodiscard]] Result<> note_absence(const std::string& name, bool is_denied);
+  [[nodiscard]] std::optional<ThreadSetting> list_folders_of_an_archive() const;
   void check_stray(const HttpExchange& answer);
   static void note_lasting_error(const Error& error);
   [[nodiscard]] Error note_failure(Error error);
