@@ -12,3 +12,5 @@ That still counts, with a reason of its own, so the job ends.
 **Test.** `test_b5_` in `tests/regressions/test_memory_queue.py`.
 
 **Cost.** The status no longer says that a job waits for memory. Which task is spared is still chance, so a job beside many large ones waits for no fixed time.
+
+**Second reader.** With leads, four cores and three tight limits on memory, the jobs of four users were all done or truly too large. None waited for ever.

@@ -21,3 +21,5 @@ The reason of a task that is too large now names `--radius` too.
 | Augusta | 300 | 14.2 s, 198 MB | 3.9 s, 76 MB |
 | Rhode Island | 60 | 10.5 s, 125 MB | 8.7 s, 122 MB |
 | Rhode Island | 10 | 1.2 s, 117 MB | 2.1 s, 117 MB |
+
+**Second reader.** Compared over 2,000 jobs on random maps, in odd tiles and on a cluster, with `verify`, and 250 with brute force. No link was missing or of a wrong length. Thin stripes at a radius of 30 take twice as long as in 0.2.0.

@@ -14,3 +14,5 @@ Found by a tester of the fix of [N4](bug-n4-short-way-round.md).
 counts once for each 720° against the limit on regions.
 
 **Second reader.** Ties between turns were broken otherwise than by `verify` ([J22](bug-j21-turns-in-verify.md)).
+
+**Second reader.** Tried links, `enn`, buffers and polygons on maps of up to eight turns. Found a wrong `enn` in `verify` where a turn is no whole number of columns (J21), and a tie of ends that `run` breaks otherwise (J22).

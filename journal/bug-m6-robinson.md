@@ -11,3 +11,5 @@ Found by a tester of the fix of [K24](bug-k24-mollweide-at-the-pole.md).
 **Tests.** `test_m6_*`.
 
 **Cost.** Four more transformations for a point that has no way back.
+
+**Second reader.** A polygon round the world, in ten world projections and on maps of one, two and five turns, held every cell.

@@ -16,3 +16,5 @@ The room is worked out again as the import ends, since the user's other imports 
 The workers may write on for about one heartbeat at each level of leads. What a failed import wrote stays until the garbage is next collected, as after a cancel.
 
 **Tests.** `test_s20_` in `tests/regressions`, the scripts about room in `lead.txt`, and `AnAcceptedImportMayBring...` in `admission_test.cpp`.
+
+**Second reader.** Imports of 4 GB were stopped at about 70 MB, also with a worker killed, and of ten at once only the one that fitted ended. Failed ones add up until the collector removes them.

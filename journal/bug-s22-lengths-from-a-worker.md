@@ -11,3 +11,5 @@ Suspected by an outside reviewer of 0.2.0, and real.
 **Tests.** `FactsFromAWorker`, and the fuzz target `later_passes`. Its mutations did not find this in 18,000 inputs. Putting NaN and huge values in place of the seeds' doubles did, in 2,812.
 
 **Cost.** None.
+
+**Second reader.** No honest answer was refused in 570 jobs on finely cut maps, with patches round the globe, poles, windows, regions and filters. No forged answer was tried.

@@ -11,3 +11,5 @@ Noticed by the author of the fix of [S13](bug-s13-small-polygons.md).
 **Test.** `test_w21_` in `tests/regressions/test_hostile_requests.py`.
 
 **Cost.** Very many polygons that crowd at a tear are refused sooner, with the advice to give them in the map's CRS. The limit's fixed part, 128 MB for any job, is still not reserved.
+
+**Second reader.** A world grid of one degree gave the numbers of 0.2.0 on maps in two projections that tear. Found that one of half a degree is now refused (J23).

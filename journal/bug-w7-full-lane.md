@@ -15,3 +15,5 @@ Found by an outside reviewer of 0.2.0.
 **What failed.** At first a task that waited for its body counted as work in hand. In one seed of 17,000, the tasks of dead leads then each held a worker for 9 s. It now counts as an unconfirmed copy does.
 
 **Left.** A lane still does not acknowledge a task. One that it drops is replaced by the lead's [next copy](bug-w4-pool-that-is-gone.md).
+
+**Second reader.** The original case, with sixteen jobs, passes, and the smaller test fails on 0.2.0. Jobs with long polygons gave the same results while workers and lanes were killed.
