@@ -53,12 +53,12 @@ def chequerboard():
 
 def dots_between_stripes():
     """The dots beside a seam are near to stripes that reach far from it, so their links could wait at that seam."""
-    cells = np.zeros((500, 500), np.uint8)
+    cells = np.zeros((400, 400), np.uint8)
     cells[:, ::4] = cells[::2, 2::4] = 1
     return cells
 
 
-@pytest.mark.parametrize(("draw", "options"), [(chequerboard, "--radius 70"), (dots_between_stripes, "--radius 50 --tile 250")])
+@pytest.mark.parametrize(("draw", "options"), [(chequerboard, "--radius 70"), (dots_between_stripes, "--radius 70 --tile 200")])
 def test_m3_the_pairs_within_a_radius_do_not_fill_the_memory(patchcensus_path, draw, options):
     write_tiled_map("map.tif", draw(), (4e6, 30, 0, 3e6, 0, -30), 3035)
     words = f"run map.tif --metrics connect {options} --connectivity 4 --threads 1".split()

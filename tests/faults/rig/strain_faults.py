@@ -59,7 +59,7 @@ def _stored_packs(episode, name):
 
 def _same_rectangles(count, cols, rows, name_bytes=1):
     ring = [[0, 0], [30 * cols, 0], [30 * cols, -30 * rows], [0, -30 * rows], [0, 0]]
-    features = [{"type": "Feature", "properties": {"name": f"r{number:0{name_bytes}}"},
+    features = [{"type": "Feature", "properties": {"name": f"{number:0{name_bytes}}"},
                  "geometry": {"type": "Polygon", "coordinates": [ring]}} for number in range(count)]
     return {"type": "FeatureCollection", "crs": {"properties": {"name": "map"}}, "features": features}
 
