@@ -11,6 +11,6 @@ and another node takes it alone, after the same time as before. The same holds f
 
 **Tests.** `test_b1_` in `tests/regressions/test_unreadable_map.py`.
 
-**Cost.** One more field in the heartbeat. A node that alone can read no map gives its jobs away one by one, as each gets its slot.
+**Cost.** One more field in the heartbeat.
 
-**Second reader.** Sixty jobs on a map that was refused, failed or hung held up no other user, and such jobs failed at their deadline. Found that a node whose reads of maps all hang keeps its queue for minutes (J20).
+**Second reader.** Sixty jobs on a map that was refused, failed or hung held up no other user, and such jobs failed at their deadline. Found that a node whose reads of maps all hang keeps its queue for minutes ([J20](bug-j20-queue-behind-stuck-jobs.md)).

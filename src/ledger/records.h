@@ -217,6 +217,7 @@ struct HeartbeatRecord {
   std::string isolating;                    // The job that it runs alone, or is about to.
   bool uses_much_memory = false;            // And it did not when that job began to run alone.
   uint64_t store_silence_ms = 0;            // Zero unless the node seems to have lost the store.
+  bool offers_queue = false;  // Its slots have lately been held by jobs that were stuck.
 };
 
 // How long the cluster has been up, at least. A node adds to it only what it has seen pass on its

@@ -54,3 +54,30 @@ def test_b1_jobs_on_an_archived_map_do_not_stop_takeovers(two_maps, is_archived)
     cluster.kill(A)
     may_store.set()
     assert within(60, lambda: answer(cluster, "GET", f"/v1/jobs/{job}", B).json()["state"] == "done")
+
+
+@pytest.mark.parametrize("hangs", CASES)
+def test_j20_a_node_whose_reads_of_maps_all_hang_gives_up_its_queue_too(new_cluster, bucket, hangs):
+    cluster = new_cluster(*bucket.options, workers=2)
+    file = cluster.config_file(A)
+    file.write_text(file.read_text().replace('"first"', '"second"'))  # So that the bucket knows this node.
+    cluster.kill(A)
+    cluster.start(A)
+    cluster.wait_until_all_vote()
+    cluster.wait(cluster.submit_synth("land", via=C), via=C)
+    over = threading.Event()
+
+    def fault(method, name, key):
+        if hangs and (method, key) == ("GET", "second") and name.startswith("maps/"):
+            over.wait()
+
+    bucket.fault = fault
+    try:
+        began = time.monotonic()
+        jobs = [cluster.submit({"raster": "land"}, via=A) for _ in range(96)]
+        while jobs and time.monotonic() < began + 60:
+            time.sleep(1)
+            jobs = [job for job in jobs if answer(cluster, "GET", f"/v1/jobs/{job}", C).json()["state"] == "pending"]
+        assert not jobs
+    finally:
+        over.set()

@@ -72,7 +72,8 @@ Scheduler::Scheduler(Context& context)
 // to one that is not. It takes none either, so jobs do not circle while the fault is everybody's.
 //
 // A job that cannot read its own input while the store answers says nothing about the node. The
-// heartbeats then go on, and offer that job alone. A suspect is alone already.
+// heartbeats then go on, and offer only that job and the queue behind it. A suspect is alone
+// already.
 bool Scheduler::is_fit() const {
   const bool has_store = context_.surroundings.store_silence() < store_patience;
   return has_workers() && std::ranges::none_of(attempts_, [&](const auto& entry) {
@@ -123,6 +124,19 @@ bool Scheduler::is_set_aside(const JobRecord& job) const {
   return heartbeat && heartbeat->record.isolating != job.id &&
          !heartbeat->record.running.contains(job.id) &&
          context_.live().pending.contains(heartbeat->record.isolating) && is_fit();
+}
+
+// A job that has not started has no work to lose, and need not get stuck in its turn.
+bool Scheduler::is_in_offered_queue(const Stored<JobRecord>& job) const {
+  const auto* heartbeat = find_in(context_.live().heartbeats, job.record.driver);
+  return heartbeat && heartbeat->record.offers_queue && heartbeat->revision > job.revision &&
+         !heartbeat->record.running.contains(job.record.id) && !lacks_store() && is_fit();
+}
+
+bool Scheduler::has_queue() const {
+  return std::ranges::any_of(context_.live().pending, [&](const auto& job) {
+    return is_mine(job.second.record) && !attempts_.contains(job.first);
+  });
 }
 
 bool Scheduler::lacks_store() const {
@@ -184,6 +198,7 @@ std::optional<Put> Scheduler::heartbeat() {
   next_heartbeat_ = now + context_.settings.poll_every;
   HeartbeatRecord heartbeat{.setbacks = setbacks_.records(), .isolating = isolating_};
   heartbeat.uses_much_memory = suspect_has_taken_much_memory();
+  heartbeat.offers_queue = now < offer_queue_until_ && has_queue();
   if (lacks_store()) heartbeat.store_silence_ms = context_.surroundings.store_silence() / 1ms;
   for (const auto& [id, attempt] : attempts_) {
     Activity& activity = heartbeat.running[id] = attempt->activity();
@@ -212,6 +227,7 @@ void Scheduler::on_poll() {
   context_.runner.expect_jobs_on(live_maps(context_.live()));
   if (is_fit()) {
     silence_.observe(context_.live(), context_.loop.now());
+    if (has_stuck_job()) offer_queue_until_ = context_.loop.now() + defer_after_being_stuck;
   } else {
     silence_.forget();
   }
@@ -354,7 +370,7 @@ std::vector<Contender> Scheduler::candidates(JobKind kind) const {
     if (job.record.kind != kind || setbacks_.is_suspect(id)) continue;
     if (is_mine(job.record) || is_orphan(job.record) || is_set_aside(job.record) ||
         is_kept_from_store(job.record) || is_kept_from_source(job.record) ||
-        is_stuck_on_its_driver(job.record)) {
+        is_stuck_on_its_driver(job.record) || is_in_offered_queue(job)) {
       found.push_back(
           {id, job.record.user, job.created, attempts_.contains(id) || claiming_.contains(id)});
     }

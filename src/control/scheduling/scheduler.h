@@ -67,6 +67,8 @@ class Scheduler {
   [[nodiscard]] bool is_set_aside(const JobRecord& job) const;
   [[nodiscard]] bool is_kept_from_store(const JobRecord& job) const;
   [[nodiscard]] bool is_kept_from_source(const JobRecord& job) const;
+  [[nodiscard]] bool is_in_offered_queue(const Stored<JobRecord>& job) const;
+  [[nodiscard]] bool has_queue() const;
   [[nodiscard]] bool lacks_store() const;
   [[nodiscard]] bool is_another_node_isolating() const;
   [[nodiscard]] bool suspect_has_taken_much_memory();
@@ -99,6 +101,7 @@ class Scheduler {
   bool crashing_ = false;
   Instant next_heartbeat_;
   Instant defer_until_;  // To other nodes, when a job is orphaned.
+  Instant offer_queue_until_;
 };
 
 }  // namespace patchcensus

@@ -125,18 +125,19 @@ def have_an_index_built_that_is_too_large(episode):
 
 @_strain("blink-before-a-queue", "impatient")
 def make_a_retry_wait_for_longer_than_the_deadline(episode):
-    """The store fails for a moment, and the tasks that met that go to the end of their user's queue."""
-    with contextlib.ExitStack() as outage:
-        for file in _stored_packs(episode, episode.maps[0]):
-            kept, broken = episode.rig.store / f"kept-{file.name}", episode.rig.store / "broken"
-            os.link(file, kept)
-            broken.symlink_to("/proc/self/mem")  # Reading it gives EIO.
-            broken.rename(file)
-            outage.callback(kept.rename, file)
-        episode.note("store_out", "for a moment")
-        _aim_at(episode, {"raster": episode.maps[0], "tile": 64})
-        time.sleep(0.5)
+    """The store fails for a moment, and the task that met that goes to the end of its user's queue."""
+    name = _import_bricks(episode, 512, 512, 4, brick=(8, 8))
+    (file,) = _stored_packs(episode, name)
+    kept, broken = episode.rig.store / "kept", episode.rig.store / "broken"
+    os.link(file, kept)
+    broken.symlink_to("/proc/self/mem")  # Reading it gives EIO.
+    broken.rename(file)
+    episode.note("store_out", "for a moment")
+    _aim_at(episode, {"raster": name, "tile": 64})
+    time.sleep(0.5)
     _keep_the_workers_busy(episode, episode.analyst)
+    time.sleep(1)
+    kept.rename(file)
     time.sleep(2 * STALL_SECONDS)
 
 
@@ -166,6 +167,9 @@ def queue_gigabytes_of_polygons(episode):
     _submit_for_now(episode, flood, {"raster": name, "regions": name, "metrics": ["np"], "tile": 20}, 48)
     time.sleep(10)  # Each waiting task gets copies meanwhile.
     _aim_at(episode, {"raster": episode.maps[1], "window": [0, 0, 64, 64]})
+    # A lane drops tasks once they take a gigabyte, but only by chance those of the target.
+    for node in episode.cluster.controls:
+        _note_memory(episode, node, node.peak_memory_bytes(["nats-server"]) - node.peak_memory_bytes([]), 1 << 30)
 
 
 @_strain("many-large-roots", "tight", survivable=True)
