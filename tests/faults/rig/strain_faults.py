@@ -126,7 +126,7 @@ def have_an_index_built_that_is_too_large(episode):
 @_strain("blink-before-a-queue", "impatient")
 def make_a_retry_wait_for_longer_than_the_deadline(episode):
     """The store fails for a moment, and the task that met that goes to the end of its user's queue."""
-    name = _import_bricks(episode, 512, 512, 4, brick=(8, 8))
+    name = _import_bricks(episode, 2048, 2048, 4, brick=(8, 8))  # A small job would pass the queue.
     (file,) = _stored_packs(episode, name)
     kept, broken = episode.rig.store / "kept", episode.rig.store / "broken"
     os.link(file, kept)
