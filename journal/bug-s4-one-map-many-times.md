@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_s4_` in `tests/regressions`.
 
 **Cost.** None.
+
+**Second reader.** 100,000 names, in a census and in a change, were refused at once for their size. The first case passes.

@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_s5_` in `tests/regressions`.
 
 **Cost.** None: a double needs 24.
+
+**Second reader.** 5,000 radii, a radius padded with spaces, and 100,000 long names with nine radii of 40 bytes were all refused, in under 300 MiB.

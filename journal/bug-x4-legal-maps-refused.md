@@ -16,3 +16,5 @@ and counts once. Whatever that sum misses, [the sandbox](bug-s21-libraries-in-th
 **Cost.** Strips of over 65,536 cells are decoded once for each part: three times for a map as wide as NLCD.
 
 **Second reader.** Columns whose tags close themselves count half, so a table can have twice the cells that are allowed (Y2). 1,990 columns of 3,700 rows were imported in under 300 MiB.
+
+**Second reader,** once there was a sandbox. 76 bands in tiles of 2,048, and one strip of 310 MiB, were imported. A folder of eleven tiles with 38 bands was not (Y20).

@@ -11,3 +11,5 @@ Found by a tester who attacked the fixes of S6, S9 and X4.
 **Test.** `test_y2_` in `tests/regressions`, which now measures the sandboxes too. The three imports fail with "takes GDAL more than 576 MiB", and the worker with its sandbox peaks at 609 MiB.
 
 **Cost.** Such a file is tried three to six times, at about 2 s each.
+
+**Second reader.** Three users sent twelve tables of 15 million cells at once, which just fit a sandbox. The worker stayed under 700 MiB and the control node under 1,600, and another user's import took 4 s.
