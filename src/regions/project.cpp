@@ -1,5 +1,7 @@
 #include "regions/project.h"
 
+#include <malloc.h>
+
 #include "regions/tile_projector.h"
 
 namespace patchcensus {
@@ -15,6 +17,7 @@ constexpr double coarsest_tolerance_cells = 1e-2;
 
 constexpr double max_added_vertices = 8e6;  // 128 MB.
 constexpr uint64_t spare_bytes_for_copies = 128 << 20;
+constexpr size_t polygons_worth_a_trim = 100'000;
 
 std::vector<Region> regroup(std::vector<Region> regions, std::vector<Projected> projected) {
   auto next = projected.begin();
@@ -51,6 +54,9 @@ Result<std::vector<Region>> project_regions(std::vector<Region> regions, const C
     limits.tolerance = coarsest;
     projected = TileProjector(crs, map, limits).project(fragments);
   }
+  // Their many small blocks would be of no use to the long lists that the caller makes next.
+  const size_t count = std::exchange(fragments, std::vector<Fragment>()).size();
+  if (count > polygons_worth_a_trim) malloc_trim(0);
   if (projected) return regroup(std::move(regions), std::move(*projected));
   return fail(Problem::bad_input,
               "The region '{}' cannot be placed on the map, because following its edges into the "

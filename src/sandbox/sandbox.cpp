@@ -1,5 +1,6 @@
 #include "sandbox/sandbox.h"
 
+#include <malloc.h>
 #include <algorithm>
 #include <list>
 #include <mutex>
@@ -128,6 +129,9 @@ bool uses_sandboxes() {
 }
 
 Result<std::string> call_sandbox(const SandboxTerms& terms, std::string_view request) {
+  // The caller has just freed what it put into a long request, and the sandbox needs that memory.
+  constexpr size_t bytes_worth_a_trim = 8 << 20;
+  if (request.size() > bytes_worth_a_trim) malloc_trim(0);
   std::unique_ptr<WatchedSandbox> sandbox = IdleSandboxes::all().take(terms);
   for (int tries = 1, crashes = 0;; ++tries, sandbox.reset()) {
     if (!sandbox) {

@@ -81,8 +81,11 @@ class S3Store final : public Store {
   [[nodiscard]] size_t puts_at_once() const override { return 8; }
 
   Result<> put(const std::string& key, std::string_view bytes) override {
-    TRY(call_on_object("PUT", key, bytes));
-    return {};
+    const auto outcome = call_on_object("PUT", key, bytes);
+    if (outcome) return {};
+    // A write needs no object to be there, so that answer is the store's own trouble.
+    const bool is_odd = outcome.error().problem == Problem::not_found;
+    return fail(is_odd ? Error{Problem::unavailable, outcome.error().message} : outcome.error());
   }
 
   Result<std::string> get(const std::string& key) override { return call_on_object("GET", key); }

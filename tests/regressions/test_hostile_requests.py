@@ -3,10 +3,11 @@
 import contextlib
 import http.client
 import json
+import mmap
 import select
 import socket
 import ssl
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -88,6 +89,18 @@ def test_s13_a_job_on_a_named_set_reserves_its_memory(small):
     assert "of a node's memory" in cluster.request("POST", "/v1/jobs", json={"raster": "land", "regions": "many"}).text
 
 
+def resident_bytes_with_children(node, leaving_out):
+    """A node has its polygons moved into the map's CRS by a child."""
+    pids, pages = {node}, 0
+    for children in Path(f"/proc/{node}/task").glob("*/children"):
+        with contextlib.suppress(OSError):
+            pids.update(map(int, children.read_text().split()))
+    for pid in pids - set(leaving_out):
+        with contextlib.suppress(OSError):
+            pages += int(Path(f"/proc/{pid}/statm").read_text().split()[1])
+    return pages * mmap.PAGESIZE
+
+
 @pytest.mark.parametrize(("triangle", "endings"), [
     ("[[[0,0],[1e-3,0],[0,1e-3],[0,0]]]", {"done"}),
     # The projection tears at 180 degrees, so these are followed down to the smallest tiles.
@@ -103,9 +116,14 @@ def test_w21_polygons_in_another_crs_take_no_more_than_they_reserve(small, tmp_p
         return end_of(cluster, answer)
 
     assert run(1) == "done"  # It loads PROJ.
-    before = cluster.peak_memory_bytes("control-0")
-    assert run(950_000) in endings  # Just within a user's half.
-    assert cluster.peak_memory_bytes("control-0") - before < GIB // 2
+    node, *servers = cluster.pids("control-0")
+    before = most = resident_bytes_with_children(node, servers)
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(run, 740_000)  # Just within a user's half.
+        while not wait([running], timeout=0.02).done:
+            most = max(most, resident_bytes_with_children(node, servers))
+    assert running.result() in endings
+    assert most - before < GIB // 2
 
 
 def client_hello():

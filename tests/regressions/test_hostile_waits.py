@@ -8,7 +8,9 @@ from faults.hostile.periods import ALL_ATTACKS
 from faults.report import report
 from faults.trial import run_trial
 
-# The trial compares waits for four minutes. Beside other tests it would show nothing, and starve them.
+# QUIET_MACHINE=1 runs the trial, which shows whether H8 is still there. It is off because the trial compares waits for
+# four minutes: beside other tests it would show nothing, and starve them. Turn it on where 8 cores have nothing else to do.
+# See journal/bug-h8-hostile-waits.md.
 IS_QUIET = "QUIET_MACHINE" in os.environ
 
 

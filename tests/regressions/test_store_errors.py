@@ -4,6 +4,7 @@ import json
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import pytest
 from api_checks import bearer
 
 from .operator_steps import A, B, answer
@@ -84,3 +85,12 @@ def test_k21_deeply_nested_xml_from_a_store_crashes_nothing(cli):
             ).returncode)
     assert statuses[0] >= 0, "plain nesting is guarded"
     assert statuses[1] >= 0, f"it died of signal {-statuses[1]}"
+
+
+@pytest.mark.parametrize("last_object", ["manifest", "result"])
+def test_w22_one_odd_answer_to_a_jobs_last_write_does_not_fail_it(small, bucket, last_object):
+    cluster = small(*bucket.options)
+    refusals = [(404, "NoSuchKey")]
+    bucket.fault = lambda method, name, _: method == "PUT" and name.endswith(f"/{last_object}") and refusals and refusals.pop()
+    assert cluster.wait(cluster.submit_synth()).get("reason") is None
+    assert not refusals

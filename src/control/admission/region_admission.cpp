@@ -30,6 +30,9 @@ constexpr size_t bytes_worth_a_trim = 1 << 20;
 // Polygons are held as they were drawn, as they lie on the map, and as they are stored.
 constexpr uint64_t copies_of_polygons = 3;
 
+// A sandbox moves them into the map's CRS, and both sides hold its request meanwhile.
+constexpr uint64_t copies_while_moving = copies_of_polygons + 1;
+
 struct Placing {
   Job job;
   MapRecord map;
@@ -73,9 +76,10 @@ Result<RegionLayer> layer_for(Store& store, const Placing& placing, const Reserv
 
 Result<RegionSet> set_for(Store& store, const Placing& placing, const Job& job, const MapInfo& map,
                           const Reserve& reserve) {
-  const auto reserve_for = [&](const std::vector<Region>& regions) {
+  const auto reserve_for = [&](const std::vector<Region>& regions,
+                               uint64_t copies = copies_of_polygons) {
     const uint64_t text_bytes = placing.geojson ? placing.geojson->size() : 0;
-    return reserve(text_bytes + copies_of_polygons * memory_bytes_of(regions));
+    return reserve(text_bytes + copies * memory_bytes_of(regions));
   };
   if (placing.earlier) {
     TRY_ASSIGN(RegionSet set,
@@ -84,7 +88,7 @@ Result<RegionSet> set_for(Store& store, const Placing& placing, const Job& job, 
     return set;
   }
   TRY_ASSIGN(RegionLayer layer, layer_for(store, placing, reserve));
-  TRY(reserve_for(layer.regions));
+  TRY(reserve_for(layer.regions, layer.crs.empty() ? copies_of_polygons : copies_while_moving));
   const double for_size = seconds_per_vertex * static_cast<double>(count_vertices(layer.regions));
   TRY_ASSIGN(auto regions, check_and_reproject(std::move(layer), map, checking_seconds + for_size,
                                                placing_seconds + for_size));
