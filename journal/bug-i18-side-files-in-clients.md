@@ -14,3 +14,4 @@ Found by an outside reviewer of 0.2.0.
 **Cost.** The list of a GeoTIFF's side files is kept in three languages.
 
 **Second reader.** Tried Python's saving with a side file in capitals, one that appears during the download, and a download that fails. None was lost.
+Tried R too, here and on a cluster, with side files in capitals, a world file and the user's own style. Both places did the same, and nothing was lost unasked.

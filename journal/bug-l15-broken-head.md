@@ -13,3 +13,5 @@ Found by a tester of the clients.
 **Tests.** `tests/regressions/test_broken_answers.py`.
 
 **Cost.** None.
+
+**Second reader.** Broke the first answer for an output at 38 places in and just after its head, in Python and on the command line. Each file came whole.

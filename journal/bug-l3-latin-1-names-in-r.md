@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `test_l3_*` in `tests/regressions/test_client_options.py`.
 
 **Cost.** None.
+
+**Second reader.** Tried a Latin-1 shapefile here and on a cluster, in the C locale and in UTF-8. The names came back as sf gives them.

@@ -14,3 +14,5 @@ What is stored is not checked again, so a set of regions from 0.2.0 keeps its me
 
 **Cost.** One more pass over the text, and a file of regions in JSON is held in memory for it. A repeated property is refused even if the job does not use it.
 An object in a request's regions may have 16,384 keys. JSON that GDAL fetches from a service itself, or that R reads from an archive, is not checked.
+
+**Second reader.** Tried an escaped key, `1` beside `01` in a reclass, and equal keys in nested objects. The first two were refused, and the last was accepted.

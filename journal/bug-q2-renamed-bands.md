@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_q2_...` in `tests/regressions/test_client_corners.py`.
 
 **Cost.** None.
+
+**Second reader.** Tried bands labelled with text, years and dates, and a renamed dimension. The mask was applied, or the array refused.

@@ -11,3 +11,5 @@ Found by a tester of the clients, who read the code.
 **Tests.** `test_q20_*`.
 
 **Cost.** With `--regions-out`, the attributes are held in memory while the job runs.
+
+**Second reader.** Tried `--regions-out` in `run` and `submit` with a sequence, dates, and fields that differ only in case. The attributes were right.

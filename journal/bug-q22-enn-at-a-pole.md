@@ -11,3 +11,5 @@ Found by a tester of the fixes to distances.
 **Tests.** `test_q22_*`.
 
 **Cost.** None where a cell is under eight times as high as wide.
+
+**Second reader.** Tried sparse and dense maps at both poles, with two sizes of tile. The size changed no number.

@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_q5_...` in `tests/regressions/test_client_corners.py`.
 
 **Cost.** Such a VRT is then read twice more.
+
+**Second reader.** Tried a source that is no GeoTIFF. With an ERDAS file the new source was still counted (T29).

@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_q6_...` in `tests/regressions/test_client_corners.py`.
 
 **Cost.** None.
+
+**Second reader.** Tried links, VRTs, warps and xarray's own opener. An array of a `WarpedVRT` still let its file be replaced (T27).

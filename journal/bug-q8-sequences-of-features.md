@@ -15,3 +15,5 @@ so there names that GDAL took for dates are refused.
 **Cost.** A sequence is held in memory twice while it is read. In TopoJSON, and for R in an archive, names that are true dates are refused too.
 
 **What failed.** `OGR_GEOJSON_DATE_AS_STRING` alone.
+
+**Second reader.** Tried 23 odd files in each client. Names were kept or refused. But the program counted only the first of lines that end in commas, and Python on a cluster dropped records that are no features (T24).

@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_q9_...` in `tests/regressions/test_client_corners.py`.
 
 **Cost.** None.
+
+**Second reader.** Tried expressions that do not parse, name no function, or name a field. All were refused.

@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_t1_...` in `tests/regressions/test_cut_regions_and_masks.py`.
 
 **Cost.** A file of GeoJSON lines is read twice.
+
+**Second reader.** Tried other names for an archive. With pyogrio, a cut `.shp` still passed as `zip://...` or `/vsizip/...` (T26).

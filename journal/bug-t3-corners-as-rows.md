@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_t3_...` in `tests/regressions/test_cut_regions_and_masks.py`.
 
 **Cost.** None.
+
+**Second reader.** Tried other names for the columns, and none. Those matrices were still misread (T25).

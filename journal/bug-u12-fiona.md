@@ -11,3 +11,5 @@ Found by a tester of the clients. It was a hole in the fix of [Q1](bug-q1-cut-re
 **Tests.** `test_u12_*`.
 
 **Cost.** None.
+
+**Second reader.** Tried cut `.shp`, `.dbf`, `.shx`, `.fgb`, `.gml`, `.kml`, GeoPackage and MapInfo files, and shapefiles in folders and archives. With fiona, all were refused.

@@ -13,3 +13,5 @@ A folder that cannot be written, a missing `ca_file` and a value that JSON canno
 **Tests.** `test_u13_*`, `test_u14_*` and `test_u15_*`. Those of U14 shorten the usual patience, so that an outage of 4 s outlasts it.
 
 **Cost.** None.
+
+**Second reader.** Tried `NAME` beside `name` in each client and in `--regions-out`, and an outage as R asks for a map or for its style. All were right.

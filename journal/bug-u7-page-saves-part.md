@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `test_u7_*`.
 
 **Cost.** One pass over a CSV file, to count its lines.
+
+**Second reader.** Tried whole downloads that might be taken for broken: an empty table, names with quotes and commas, and the JSON. All were saved.

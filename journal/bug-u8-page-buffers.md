@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `test_u8_*`.
 
 **Cost.** On a projected map, the page's radii are now distances on the map, as everywhere else. So such results change.
+
+**Second reader.** Tried points with heights, numbers or repeats for names, CSV files, a point off the map, new radii, a reload, and polygons after points. Where compared, the cells were those of `run`.

@@ -13,3 +13,5 @@ each refuses a declared option that it does not offer.
 **Tests.** `test_u9_*`, `test_u10_*`, `test_u11_*` and `test_q21_*`.
 
 **Cost.** None.
+
+**Second reader.** Tried other spellings of a class, a band and a destination. Classes, formulas and options held. A table could still replace a map's `.prj`, a legend, a map behind two VRTs and the job's own patches (T23).

@@ -12,3 +12,5 @@ to fetch the file again. R always begins again.
 **Tests.** `ApiClient.DoesNotResumeAStreamWithAnotherFile`, `ApiClient.TakesNoRangeOfAnotherVersionOfAFile`, and the two tests of "another file" in `tests/cli/test_python_connection.py`.
 
 **Cost.** A CRC-32 of each stream.
+
+**Second reader.** A proxy broke each request in turn and then served another job's file, as CSV, Parquet and GeoTIFF. Nothing was spliced. But if a proxy weakens ETags, the command line could no longer fetch a table (T28).

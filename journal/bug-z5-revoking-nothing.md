@@ -11,3 +11,5 @@ Found by a tester of the operator's procedures.
 **Tests.** `test_z5_*`.
 
 **Cost.** One more request.
+
+**Second reader.** Tried a name, a misspelt id, a token revoked twice and an unknown item of the trash, on a healthy store. Each was refused.
