@@ -2,13 +2,14 @@
 
 Suspected by an outside reviewer of 0.2.0, and real.
 
-**How it showed.** With a negative squared distance in the answer of a second pass, UBSan stopped at a NaN that was cast to an integer. No honest worker sends one, and answers have checksums.
+**How it showed.** A new fuzz target changed the answers of jobs with several passes. A negative squared distance became a NaN that was cast to an integer, a hull's corner
+off the map read past an array, and absurd sums gave a value that the totals cannot hold. No honest worker sends any of these, and answers have checksums.
 
-**Cause.** `read_fields` took every double as it came.
+**Cause.** The facts and states of measured patches were taken as they came.
 
-**Fix.** A struct can say whether it is sound, and `read_fields` asks. Centres, nearest neighbours and links must be lengths that a map could have.
+**Fix.** A struct or a measure can say whether what was read is sound. Lengths, boxes, hulls and steps must be ones that the map could have, and a value must fit before it is added up.
 
-**Tests.** `FactsFromAWorker`, and the fuzz target `later_passes`. Its mutations did not find this in 18,000 inputs. Putting NaN and huge values in place of the seeds' doubles did, in 2,812.
+**Tests.** `FactsFromAWorker`, and the fuzz target `later_passes`, which found each of the three within 100,000 inputs.
 
 **Cost.** None.
 

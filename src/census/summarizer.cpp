@@ -47,6 +47,18 @@ std::optional<std::pair<Rect, Rect>> halve_into_strips(const MapIndex& index, co
            {rect.col + cols, rect.row, rect.cols - cols, rect.rows}}};
 }
 
+// Only a worker's bad answer can lead to a value that the totals cannot hold.
+Result<> check_values(const PatchList& patches, size_t column, const MeasureKind& measure) {
+  for (size_t i = 0; i < patches.size(); ++i) {
+    const double scaled = patches.row(i)[column] * measure.scale;
+    if (scaled > 0x1p126 || scaled < -0x1p62) {
+      return fail(Problem::failed, "A patch's {} is out of range; please report this as a bug.",
+                  measure.name);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Shape many_chunks(const CellSource& source) {
@@ -242,7 +254,10 @@ Result<> Summarizer::settle(MeasuredRows& rows) {
   const PatchList patches(rows.patches, rows.values);
   size_t column = 0;
   for (const MeasureChoice::Item& item : job_.measures.items) {
-    if (item.summarized) tally_.absorb(patches, column, item.measure, item.for_median);
+    if (item.summarized) {
+      TRY(check_values(patches, column, all_measures()[item.measure]));
+      tally_.absorb(patches, column, item.measure, item.for_median);
+    }
     column += all_measures()[item.measure].columns.size();
   }
   TRY(keep(patches, rows.outlines));
