@@ -17,6 +17,12 @@ Response no_content() {
   return {204};
 }
 
+// A map is the end of its import, and is shown no sooner than that.
+void respond_once_marked(const Call& call, Revision revision, const Json& document) {
+  call.control().marked_changes.wait_for(
+      revision, call.replying([response = json_response(document)] { return response; }));
+}
+
 // Reads the body as a file of an upload, and charges it before `store` gets it.
 void take_into_upload(const Call& call, uint64_t most_bytes, uint64_t memory_per_byte,
                       const std::function<Result<>(Store&, std::string_view)>& store) {
@@ -41,17 +47,19 @@ void take_into_upload(const Call& call, uint64_t most_bytes, uint64_t memory_per
 
 void list_maps(const Call& call) {
   Json maps = Json::array();
+  Revision newest = absent;
   for (const auto& [name, map] : call.context().live().maps) {
     maps.push_back(entry_of(map, call.context().runner));
+    newest = std::max(newest, map.revision);
   }
-  call.exchange->respond(
-      json_response({{"maps", maps}, {"revision", call.context().ledger.revision()}}));
+  respond_once_marked(call, newest,
+                      {{"maps", maps}, {"revision", call.context().ledger.revision()}});
 }
 
 void get_map(const Call& call) {
   const auto map = find_map(call.context().live(), call.parts.front());
   if (!map) return call.refuse(map.error());
-  call.exchange->respond(json_response(document_of(*map, call.context().runner)));
+  respond_once_marked(call, map->revision, document_of(*map, call.context().runner));
 }
 
 void remove_map(const Call& call) {

@@ -11,12 +11,18 @@
 
 #include "base/loop.h"
 #include "base/pulse.h"
+#include "base/result.h"
 
 namespace patchcensus {
 
 // At 3 s, 800 workers that shared one store ran their leaves again and again, and the first cold
 // job never ended (journal/dispatch.md).
 inline constexpr Duration hang_limit = std::chrono::seconds(15);
+
+// What stands for the outcome of such work, if nobody waits for it any longer.
+[[nodiscard]] inline tl::unexpected<Error> hung_store_call() {
+  return fail(Problem::unavailable, "A call to the store hangs on this node; check its mount.");
+}
 
 // What the lost threads of this process held in memory when they were lost.
 [[nodiscard]] uint64_t bytes_of_lost_threads();
@@ -63,6 +69,7 @@ class HangWatch {
   }
 
   // The same for work that nobody waits for once it hangs: `then` is given `otherwise` instead.
+  // The work may still wake up beside whatever was begun since.
   template <class Work, class Value, class Then>
   void offload_or(const std::string& user, Work work, Value otherwise, Then then) {
     const auto first = [then = std::move(then), is_over = std::make_shared<bool>()](Value value) {
@@ -74,6 +81,12 @@ class HangWatch {
   // The same step. Once this pointer and its copies are gone, its work is called off (pulse.h).
   [[nodiscard]] static std::shared_ptr<Step> while_wanted(const std::shared_ptr<Step>& step) {
     return {step.get(), [step](Step* same) { same->pulse_.call_off(); }};
+  }
+
+  // That, for the node's own work on the store, if it gives a Result.
+  template <class Work, class Then>
+  void offload_or_give_up(Work work, Then then) {
+    offload_or("", std::move(work), std::invoke_result_t<Work>(hung_store_call()), std::move(then));
   }
 
   [[nodiscard]] Instant last_life_of(Step& step);

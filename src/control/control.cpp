@@ -22,11 +22,13 @@ Control::Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
     context.result_usage.on_poll(context.live());
     if (!check_founded(context.live())) return;  // Without the clock, nothing can be dated.
     scheduler.on_poll();
+    marked_changes.on_poll();
     jobs.on_poll();
+    jobs.end_those_cancelled();
     collector.on_poll();
   };
-  hooks.on_commit = [this](const Transaction& transaction) {
-    jobs.on_commit(transaction);
+  hooks.on_commit = [this](const Transaction& transaction, Revision revision) {
+    jobs.on_commit(transaction, revision);
     context.result_usage.on_commit(transaction);
     scheduler.on_commit();
     context.meters.on_commit(transaction);

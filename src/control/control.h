@@ -20,7 +20,8 @@ struct Control {
   // With this many threads for offloads, none of Control's ever waits for a thread.
   static constexpr int offload_threads =
       26 + LedgerSession::offload_threads + Context::trash_threads + TrashReview::offload_threads +
-      Admission::offload_threads + RegionAdmission::offload_threads;
+      Admission::offload_threads + RegionAdmission::offload_threads +
+      MarkedChanges::offload_threads;
 
   // Begins when the loop runs.
   Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
@@ -32,7 +33,8 @@ struct Control {
   Context context;
   Tokens tokens{context};
   Scheduler scheduler{context};
-  Jobs jobs{context, scheduler};
+  MarkedChanges marked_changes{context};
+  Jobs jobs{context, scheduler, marked_changes};
   Admission admission{context, jobs};
   UploadQuota upload_quota{context};
   RegionAdmission region_admission{context, jobs, admission};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/proof/confirming.h"
 #include "control/scheduling/ending.h"
 #include "ledger/keys.h"
 
@@ -9,6 +10,11 @@ namespace patchcensus {
 namespace {
 
 constexpr uint32_t max_waits_per_user = 4'000;
+
+// The deadline must also end a job that waits for the store, so that end cannot wait for marks.
+Revision to_be_marked(const JobRecord& job, Revision ended_at) {
+  return job.state == JobState::pending || job.passed_deadline ? absent : ended_at;
+}
 
 }  // namespace
 
@@ -19,17 +25,21 @@ void Jobs::read(const std::vector<std::string>& ids, const Reply<std::vector<Job
     reading.reads.push_back({.key = keys::pending + id});
     reading.reads.push_back({.key = keys::ended + id});
   }
-  const auto statuses = [this](const Answer& answer) -> Result<std::vector<JobStatus>> {
+  context_.ledger.transact_patiently(reading, [this, reply](const Result<Answer>& answer) {
+    if (!answer) return reply(fail(answer.error()));
     std::vector<JobStatus> found;
-    for (const std::vector<Entry>& entries : answer.found) {
+    Revision newest = absent;
+    for (const std::vector<Entry>& entries : answer->found) {
       if (entries.empty()) continue;
-      TRY_ASSIGN(const auto job, decode_record<JobRecord>(entries.front()));
-      found.push_back(scheduler_.status_of(job));
+      const auto job = decode_record<JobRecord>(entries.front());
+      if (!job) return reply(fail(job.error()));
+      found.push_back(scheduler_.status_of(*job));
+      newest = std::max(newest, to_be_marked(job->record, job->created));
     }
-    return found;
-  };
-  context_.ledger.transact_patiently(
-      reading, [=](const Result<Answer>& answer) { reply(answer.and_then(statuses)); });
+    marked_changes_.wait_for(newest, [reply, found = std::move(found)](const Result<>& marked) {
+      marked ? reply(found) : reply(fail(marked.error()));
+    });
+  });
 }
 
 void Jobs::status(const std::string& id, const Reply<JobStatus>& reply) {
@@ -89,13 +99,18 @@ void Jobs::on_poll() {
 }
 
 // An end that this node wrote needs no reading back.
-void Jobs::on_commit(const Transaction& transaction) {
+void Jobs::on_commit(const Transaction& transaction, Revision revision) {
   for (const Put& put : transaction.puts) {
     if (!put.key.starts_with(keys::ended)) continue;
     const std::string id = put.key.substr(keys::ended.size());
     if (!waiters_.contains(id)) continue;
     const auto job = decode_record<JobRecord>({put.key, put.value});
-    take_waiters(id)(job.map([](const auto& ended) { return JobStatus{ended.record}; }));
+    marked_changes_.wait_for(
+        job ? to_be_marked(job->record, revision) : absent,
+        [job, reply = take_waiters(id)](const Result<>& marked) {
+          if (!marked) return reply(fail(marked.error()));
+          reply(job.map([](const auto& ended) { return JobStatus{ended.record}; }));
+        });
   }
 }
 
@@ -111,11 +126,48 @@ void Jobs::cancel(const Caller& caller, const std::string& id, const Reply<JobSt
       return fail(Problem::denied, "The job {} belongs to {}; ask them or an admin to cancel it.",
                   id, job->record.user);
     }
-    return ending_as_cancelled(context_, *job, caller.user);
+    if (job->record.cancelled) return fail(Problem::not_found, "It is cancelled already.");
+    return cancelling(*job, caller.user);
   };
-  update_for(context_, caller, plan, [this, id, reply](const Result<>& ended) {
-    if (!ended && ended.error().problem != Problem::not_found) return reply(fail(ended.error()));
-    status(id, reply);
+  const auto on_ended = [this, id, reply](const Result<>& ended) {
+    ended ? status(id, reply) : reply(fail(ended.error()));
+  };
+  update_for(context_, caller, plan, [this, id, on_ended](const Result<>& stopped) {
+    if (!stopped && stopped.error().problem != Problem::not_found) return on_ended(stopped);
+    if (!context_.live().pending.contains(id)) return on_ended({});
+    prove_for_a_client(context_, [this, id, on_ended](const Result<>& proven) {
+      if (proven) return end_if_cancelled(id, on_ended);
+      on_ended(fail(Problem::unavailable,
+                    "The job has been stopped, but that is not confirmed; cancel it again. {}",
+                    proven.error().message));
+    });
+  });
+}
+
+void Jobs::end_if_cancelled(const std::string& id, const Reply<>& reply) {
+  const auto plan = [this, id]() -> Result<Transaction> {
+    const auto* job = find_in(context_.live().pending, id);
+    if (!job) return fail(Problem::not_found, "It has ended already.");
+    if (job->record.cancelled) return ending_as_failed(context_, *job, job->record.error);
+    return fail(Problem::unavailable, "The ledger was restored meanwhile; cancel the job again.");
+  };
+  context_.ledger.update(plan, [reply](const Result<>& ended) {
+    reply(ended || ended.error().problem == Problem::not_found ? Result<>() : ended);
+  });
+}
+
+// Their users may not ask again. A store that is only full gives no proof, and what such a job has
+// written may be what fills it.
+void Jobs::end_those_cancelled() {
+  std::vector<std::string> ids;
+  for (const auto& [id, job] : context_.live().pending) {
+    if (job.record.cancelled) ids.push_back(id);
+  }
+  if (ids.empty() || std::exchange(is_proving_, true)) return;
+  context_.proof().prove([this, ids](const Result<std::string>& proven) {
+    is_proving_ = false;
+    if (!proven && !context_.proof().doubt().empty()) return;
+    for (const std::string& id : ids) end_if_cancelled(id, [](const Result<>& /*or_again*/) {});
   });
 }
 

@@ -115,7 +115,7 @@ void LedgerSession::transact(Transaction transaction, Reply<Answer> reply) {
     if (answer && answer->held && !transaction.puts.empty()) {
       const bool was_at_rest = live().pending.empty();
       mirror_.take_own_write(transaction, *answer);
-      hooks_.on_commit(transaction);
+      hooks_.on_commit(transaction, answer->revision);
       if (was_at_rest) reschedule_poll();
     }
     reply(std::move(answer));

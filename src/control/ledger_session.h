@@ -23,8 +23,8 @@ class LedgerSession {
     std::function<std::optional<Put>()> heartbeat;  // What the next poll shall write, if anything.
     std::function<bool()> is_awaited;               // Whether a client is waiting for news.
     std::function<void()> on_poll;                  // After each that succeeded.
-    std::function<void(const Transaction&)> on_commit;  // After each of this node's own.
-    std::function<void(const Error&)> on_lost;          // The polls have been failing for a while.
+    std::function<void(const Transaction&, Revision)> on_commit;  // After each of our own.
+    std::function<void(const Error&)> on_lost;  // The polls have been failing for a while.
   };
 
   static constexpr size_t calls_at_once = 16;  // Apart from the poll and the batches.
@@ -34,6 +34,8 @@ class LedgerSession {
   void start(Hooks hooks);
 
   [[nodiscard]] const LiveRecords& live() const { return mirror_.records(); }
+
+  [[nodiscard]] Revision polled_revision() const { return mirror_.revision(); }
 
   // As clients see it (ledger/records.h). live() has every change up to it.
   [[nodiscard]] Revision revision() const {

@@ -78,6 +78,9 @@ void LiveRecords::put(const Entry& entry) {
     // It only spares users a wait. If it is damaged, the next purge replaces it.
     purges = decode_record<PurgesRecord>(entry).value_or(Stored<PurgesRecord>{{}, entry.revision});
   }
+  if (entry.key == keys::marked) {
+    marked = decode_record<MarkedRecord>(entry).value_or(Stored<MarkedRecord>{{}, entry.revision});
+  }
   with_table_of(*this, entry.key, [&](auto& table, const std::string& name) {
     if (!decode_into(table[name], entry, *this)) table.erase(name);
   });
@@ -87,6 +90,7 @@ void LiveRecords::erase(const std::string& key) {
   undecodable.erase(key);
   if (key == keys::clock) clock = {};
   if (key == keys::purges) purges = {};
+  if (key == keys::marked) marked = {};
   with_table_of(*this, key, [](auto& table, const std::string& name) { table.erase(name); });
 }
 

@@ -22,6 +22,7 @@ struct LiveRecords {
   Table<HeartbeatRecord> heartbeats;
   Stored<ClockRecord> clock;
   Stored<PurgesRecord> purges;
+  Stored<MarkedRecord> marked;
   uint64_t generation = 0;  // Of the ledger that they were read from.
 
   // The tables lack these, so while there are any, absence from a table proves nothing.

@@ -10,6 +10,10 @@ class OwningLedger : public KeyValue {
   // Of the members that this node reaches. It does not block.
   [[nodiscard]] virtual uint64_t generation() const = 0;
 
+  // As far as this node knows, the store's marks cover every change up to this one. It is `absent`
+  // for any generation but the present one. It does not block.
+  [[nodiscard]] virtual Revision marked_revision(uint64_t generation) const = 0;
+
   // Returns once the store's marks cover every answer that transact() has given.
   [[nodiscard]] virtual Result<> wait_until_marked() = 0;
 

@@ -25,7 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, id, user, kind, analy
                                                 takeovers, state, ended_ms, ended_clock_ms, attempt,
                                                 expired, due_clock_ms, error, cancelled, retry_key,
                                                 upload_bytes, regions_key, crashes, reserved_bytes,
-                                                if_revision, free_since, crash_ids)
+                                                if_revision, free_since, crash_ids, passed_deadline)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MapRecord, name, owner, version, folder, shape,
                                                 cell, transform, lon_lat, size_bytes, imported_ms,
                                                 accepted, legend, generation)
@@ -52,6 +52,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeartbeatRecord, running, parts,
                                                 offers_queue)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClockRecord, clock_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PurgesRecord, ids)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MarkedRecord, revision)
 
 namespace {
 
@@ -113,5 +114,6 @@ RECORD(FreedRecord)
 RECORD(HeartbeatRecord)
 RECORD(ClockRecord)
 RECORD(PurgesRecord)
+RECORD(MarkedRecord)
 
 }  // namespace patchcensus

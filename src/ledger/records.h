@@ -72,9 +72,10 @@ struct JobRecord {
   bool expired = false;
   uint64_t due_clock_ms = 0;  // If expired: until then the result can be restored.
 
-  // If failed.
+  // If failed. A job that is cancelled has these two while it is still pending, and runs no more.
   Error error;
   bool cancelled = false;
+  bool passed_deadline = false;
 
   // A purged result is due from the moment that its job ended.
   [[nodiscard]] bool is_purged() const { return expired && due_clock_ms <= ended_clock_ms; }
@@ -229,6 +230,11 @@ struct ClockRecord {
 // The results and uploads that were purged last, so that every node stops charging for them.
 struct PurgesRecord {
   std::vector<std::string> ids;
+};
+
+// How far the store's marks are known to have come. See control/proof/marked_changes.h.
+struct MarkedRecord {
+  Revision revision = absent;
 };
 
 template <class Record>

@@ -42,6 +42,11 @@ Result<Answer> Witnessed::transact(const Transaction& transaction) {
   return answer;
 }
 
+Revision Witnessed::marked_revision(uint64_t generation) const {
+  const std::lock_guard lock(mutex_);
+  return generation == generation_ ? reached_by(majority(), &Progress::confirmed) : absent;
+}
+
 // Each answer that was given had been seen on a majority. A store that is only slow is waited for.
 Result<> Witnessed::wait_until_marked() {
   std::unique_lock lock(mutex_);

@@ -9,7 +9,8 @@
 //     costs a put in the store, and is how we go on while a member is down or slow.
 //
 // The first is enough for reads and for the nodes' own writes, which so go on without the store.
-// A client's change is confirmed only after wait_until_marked(), which insists on the second.
+// A client's change is confirmed, and a job's end is shown, only after wait_until_marked(), which
+// insists on the second.
 #pragma once
 
 #include <atomic>
@@ -32,6 +33,7 @@ class Witnessed final : public OwningLedger {
 
   [[nodiscard]] Result<Answer> transact(const Transaction& transaction) override;
   [[nodiscard]] uint64_t generation() const override { return generation_; }
+  [[nodiscard]] Revision marked_revision(uint64_t generation) const override;
   [[nodiscard]] Result<> wait_until_marked() override;
   [[nodiscard]] Result<> check_ownership(uint64_t generation) override;
 
@@ -64,7 +66,7 @@ class Witnessed final : public OwningLedger {
   const std::vector<EtcdGateway> members_;
   Witness& witness_;
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable changed_;
   std::vector<Progress> progress_;
   Revision to_see_ = absent;

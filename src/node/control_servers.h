@@ -23,6 +23,9 @@ class ControlServers final : public OwningLedger {
   [[nodiscard]] Result<Answer> transact(const Transaction& transaction) override;
 
   [[nodiscard]] uint64_t generation() const override { return witnessed_.generation(); }
+  [[nodiscard]] Revision marked_revision(uint64_t generation) const override {
+    return witnessed_.marked_revision(generation);
+  }
   [[nodiscard]] Result<> wait_until_marked() override { return witnessed_.wait_until_marked(); }
   [[nodiscard]] Result<> check_ownership(uint64_t generation) override {
     return witnessed_.check_ownership(generation);

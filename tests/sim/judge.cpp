@@ -120,7 +120,7 @@ Request* Judge::request_of(const JobRecord& job) {
 
 void Judge::on_pending(const JobRecord& job) {
   if (const auto known = jobs_.find(job.id); known != jobs_.end()) {
-    world_.note("takeovers", job.id + " by " + job.driver);
+    world_.note(job.cancelled ? "jobs stopped" : "takeovers", job.id + " by " + job.driver);
     return world_.require(known->second.end == 0, "no state moves back", "job {} is pending again",
                           job.id);
   }
@@ -147,6 +147,7 @@ void Judge::on_ended(const JobRecord& job) {
                           "job {} had ended, and was ended again", job.id);
   }
   known.end = ++ends_;
+  known.ended_at = static_cast<Revision>(commits_) + 1;  // An empty ledger is at revision 1.
   if (job.state == JobState::done) {
     world_.note("jobs done", job.id);
     world_.counts["cost: milliseconds until jobs were done"] += (world_.now() - known.began) / 1ms;
@@ -242,6 +243,8 @@ void Judge::on_told(const JobRecord& told, uint64_t asked) {
   }
   world_.require(is_same_end(told, job.record), "a job ends once",
                  "the end that was told of job {} is not the ledger's", told.id);
+  world_.require(told.passed_deadline || job.ended_at <= marked_, "no state moves back",
+                 "old disks could still undo the end that was told of job {}", told.id);
 }
 
 bool Judge::is_in_use(const std::string& key) const {

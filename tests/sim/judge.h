@@ -31,6 +31,7 @@ class Judge {
 
   // What the system does.
   void on_commit(const Transaction& transaction);
+  void on_marked(Revision revision) { marked_ = std::max(marked_, revision); }
   void on_remove(const std::string& key);
   void on_acknowledged(const Request& request, const std::string& job_id);
 
@@ -51,6 +52,7 @@ class Judge {
     const Request* request = nullptr;
     uint64_t accepted = 0;  // The number of the commit that entered it.
     uint64_t end = 0;       // Its number among the ends, from 1.
+    Revision ended_at = absent;
     bool cancel_sent = false;
     uint32_t workers_killed = 0;
     uint32_t drivers_killed = 0;
@@ -83,6 +85,7 @@ class Judge {
   std::set<std::string> successors_keys_;
   uint64_t ends_ = 0;
   uint64_t commits_ = 0;
+  Revision marked_ = absent;
   uint64_t last_named_ = 0;  // The commit that last gave the map its name.
   uint64_t named_by_ = 0;  // The commit that accepted the request which last gave the map its name.
   std::set<std::string> receipts_;

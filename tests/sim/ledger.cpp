@@ -81,7 +81,17 @@ Result<Answer> LedgerLink::transact(const Transaction& transaction) {
   auto answer = ledger_.transact(transaction);
   if (!transaction.puts.empty()) process_.risk_death();
   if (answer) damage.apply_to(*answer);
+  if (answer) answered_ = answer->revision;
   return answer;
+}
+
+Result<> LedgerLink::wait_until_marked() {
+  const Revision revision = answered_;
+  if (revision == marked_) return {};
+  TRY(store_.put("ledger/marks", ""));
+  marked_ = std::max(marked_, revision);
+  ledger_.on_marked(revision);
+  return {};
 }
 
 Result<> LedgerLink::check_ownership(uint64_t /*generation*/) {

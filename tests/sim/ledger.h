@@ -12,6 +12,7 @@ class Ledger final : public KeyValue {
   Result<Answer> transact(const Transaction& transaction) override;
 
   std::function<void(const Transaction&)> on_commit;
+  std::function<void(Revision)> on_marked;
 
  private:
   void write(const Transaction& transaction);
@@ -43,9 +44,10 @@ class LedgerLink final : public OwningLedger {
 
   Result<Answer> transact(const Transaction& transaction) override;
 
-  // This ledger has no disks that could go back, so there is nothing to mark.
+  // This ledger has no disks that could go back. Its marks are there for the judge.
   [[nodiscard]] uint64_t generation() const override { return 0; }
-  Result<> wait_until_marked() override { return {}; }
+  [[nodiscard]] Revision marked_revision(uint64_t /*generation*/) const override { return marked_; }
+  Result<> wait_until_marked() override;
   Result<> check_ownership(uint64_t generation) override;
 
   LedgerDamage damage;
@@ -55,6 +57,8 @@ class LedgerLink final : public OwningLedger {
   Ledger& ledger_;
   Store& store_;
   Process& process_;
+  Revision answered_ = absent;
+  Revision marked_ = absent;
 };
 
 }  // namespace patchcensus::sim

@@ -23,6 +23,10 @@ void prove_until(Context& context, Instant last_try, const Reply<>& reply) {
 
 }  // namespace
 
+Duration patience_of_a_client(const Context& context) {
+  return std::clamp(3 * context.proof().usual_time(), least_patience, most_patience);
+}
+
 void prove_for_a_client(Context& context, const Reply<>& reply) {
   // Emptied by its one use, so that neither a timer nor a round keeps the client's request alive.
   const auto unused = std::make_shared<Reply<>>(reply);
@@ -31,9 +35,7 @@ void prove_for_a_client(Context& context, const Reply<>& reply) {
   };
   prove_until(context, context.loop.now() + try_again_for, reply_once);
   if (!*unused) return;
-  const Duration patience =
-      std::clamp(3 * context.proof().usual_time(), least_patience, most_patience);
-  context.loop.after(patience, [&context, reply_once] {
+  context.loop.after(patience_of_a_client(context), [&context, reply_once] {
     const std::string doubt = context.proof().doubt();
     reply_once(fail(Error{
         Problem::unavailable,

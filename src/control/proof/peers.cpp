@@ -73,18 +73,16 @@ void Peers::on_question(Lane lane, uint32_t asker, const StoreQuestion& question
 void Peers::look(uint32_t asker) {
   const StoreQuestion question = asked_.at(asker).question;
   asked_.at(asker).is_looking = true;
-  looks_.offload_or(
-      "", [&store = store_, question] { return agrees_with(store, question); },
-      Result<bool>(fail(Problem::unavailable, "It hangs.")),
-      [this, asker, question](const Result<bool>& agrees) {
-        Asked& asked = asked_.at(asker);
-        asked.is_looking = false;
-        if (asked.question.id != question.id) return look(asker);
-        if (!agrees) return;
-        asked.agrees = *agrees;
-        send_on_all_lanes(answer_for(asker));
-        if (!*agrees && question.stamp) hooks_.on_missing_stamp();
-      });
+  looks_.offload_or_give_up([&store = store_, question] { return agrees_with(store, question); },
+                            [this, asker, question](const Result<bool>& agrees) {
+                              Asked& asked = asked_.at(asker);
+                              asked.is_looking = false;
+                              if (asked.question.id != question.id) return look(asker);
+                              if (!agrees) return;
+                              asked.agrees = *agrees;
+                              send_on_all_lanes(answer_for(asker));
+                              if (!*agrees && question.stamp) hooks_.on_missing_stamp();
+                            });
 }
 
 std::string Peers::answer_for(uint32_t asker) const {

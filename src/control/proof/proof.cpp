@@ -1,5 +1,7 @@
 #include "control/proof/proof.h"
 
+#include <limits>
+
 namespace patchcensus {
 namespace {
 
@@ -11,6 +13,10 @@ class NoProofNeeded final : public Proof {
   [[nodiscard]] std::string doubt() const override { return ""; }
   [[nodiscard]] bool has_begun() const override { return true; }
   [[nodiscard]] uint64_t generation() const override { return 0; }
+  [[nodiscard]] Revision marked_revision(uint64_t /*generation*/) const override {
+    return std::numeric_limits<Revision>::max();
+  }
+  [[nodiscard]] Result<> wait_until_marked() override { return {}; }
   [[nodiscard]] Result<> check_ownership(uint64_t /*generation*/) override { return {}; }
 };
 

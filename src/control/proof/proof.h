@@ -6,6 +6,7 @@
 
 #include "base/loop.h"
 #include "control/reply.h"
+#include "ledger/key_value.h"
 
 namespace patchcensus {
 
@@ -40,6 +41,13 @@ class Proof {
   // Of the ledger (ledger/witness.h). Note it before the work that is to be confirmed or acted on,
   // since a node can sleep through a restore and wake up as a member of the new ledger.
   [[nodiscard]] virtual uint64_t generation() const = 0;
+
+  // The store's marks cover every change up to this one, in the ledger of that generation.
+  [[nodiscard]] virtual Revision marked_revision(uint64_t generation) const = 0;
+
+  // Returns once that covers every answer that the ledger has given this node. It blocks, and may
+  // be called from any thread.
+  [[nodiscard]] virtual Result<> wait_until_marked() = 0;
 
   // Reads from the store that the ledger of that generation still owns it. It blocks, and may be
   // called from any thread.

@@ -41,11 +41,6 @@ std::vector<Stamp> needless(std::vector<Stamp> stamps, const Stamp& kept, bool i
   return found;
 }
 
-template <class T = void>
-Result<T> hung() {
-  return fail(Problem::unavailable, "A call to the store hangs on this node; check its mount.");
-}
-
 }  // namespace
 
 Prover::Prover(Parts parts, const PeerSettings& settings)
@@ -89,11 +84,9 @@ void Prover::want_round() {
 void Prover::begin_round() {
   is_round_wanted_ = is_round_planned_ = false;
   round_ = Round{.began = parts_.loop.now(), .replies = std::exchange(waiting_, {})};
-  calls_.offload_or(
-      "",
+  calls_.offload_or_give_up(
       [this, id = ++question_id_, nonce = (life_ << 32) | (parts_.random() >> 32),
        is_in_doubt = !doubt_.empty()] { return prepare(id, nonce, is_in_doubt); },
-      hung<Prepared>(),
       [this](const Result<Prepared>& prepared) {
         prepared ? on_prepared(*prepared) : end_round(fail(prepared.error()));
       });
@@ -142,8 +135,8 @@ void Prover::on_prepared(const Prepared& prepared) {
   round_->prepared = prepared;
   round_->asked = parts_.loop.now();
   const auto on_checked = [this](const Result<>& checked) { on_own_check(checked); };
-  calls_.offload_or("", [this] { return stamped_.check_recorded_stamps(); }, hung(), on_checked);
-  calls_.offload_or("", [this, prepared] { return check_marks(prepared); }, hung(), on_checked);
+  calls_.offload_or_give_up([this] { return stamped_.check_recorded_stamps(); }, on_checked);
+  calls_.offload_or_give_up([this, prepared] { return check_marks(prepared); }, on_checked);
   keep_asking(prepared.question.id);
 }
 
@@ -254,7 +247,7 @@ void Prover::remove_stamps_before(const Stamp& kept) {
     }
     return true;
   };
-  calls_.offload_or("", step, hung<bool>(), [this, kept](const Result<bool>& is_done) {
+  calls_.offload_or_give_up(step, [this, kept](const Result<bool>& is_done) {
     if (is_done == false) return remove_stamps_before(kept);
     is_removing_ = false;
     if (last_proven_ != kept) plan_removals();

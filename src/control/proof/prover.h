@@ -53,6 +53,10 @@ class Prover final : public Proof, public EngineListener {
   [[nodiscard]] std::string doubt() const override { return doubt_; }
   [[nodiscard]] bool has_begun() const override { return has_begun_; }
   [[nodiscard]] uint64_t generation() const override { return parts_.ledger.generation(); }
+  [[nodiscard]] Revision marked_revision(uint64_t generation) const override {
+    return parts_.ledger.marked_revision(generation);
+  }
+  [[nodiscard]] Result<> wait_until_marked() override { return parts_.ledger.wait_until_marked(); }
   [[nodiscard]] Result<> check_ownership(uint64_t generation) override {
     return parts_.ledger.check_ownership(generation);
   }

@@ -25,6 +25,11 @@ Transaction ending(const Context& context, JobRecord ended, Revision fence) {
   return transaction;
 }
 
+Transaction rewriting(const Stored<JobRecord>& job) {
+  const std::string key = keys::pending + job.record.id;
+  return {.conditions = {{key, job.revision}}, .puts = {{key, encode_record(job.record)}}};
+}
+
 Result<> check_stayed_free(const Stored<JobRecord>& import, const std::optional<Entry>& freed) {
   const JobRecord& job = import.record;
   if (job.if_revision != absent) return {};
@@ -56,28 +61,23 @@ Transaction ending_as_failed(const Context& context, const Stored<JobRecord>& jo
                              const Error& error) {
   JobRecord ended = job.record;
   ended.state = JobState::failed;
-  ended.error = error;
+  if (!ended.cancelled) ended.error = error;
   if (std::string& reason = ended.error.message; reason.size() > max_reason_bytes) {
     reason.replace(max_reason_bytes / 2, reason.size() - max_reason_bytes, "...");
   }
   return ending(context, std::move(ended), job.revision);
 }
 
-Transaction ending_as_cancelled(const Context& context, const Stored<JobRecord>& job,
-                                const std::string& by_user) {
-  Stored<JobRecord> cancelled = job;
-  cancelled.record.cancelled = true;
-  return ending_as_failed(context, cancelled,
-                          {Problem::failed, fmt::format("The job was cancelled by {}.", by_user)});
+Transaction cancelling(Stored<JobRecord> job, const std::string& by_user) {
+  job.record.cancelled = true;
+  job.record.error = {Problem::failed, fmt::format("The job was cancelled by {}.", by_user)};
+  return rewriting(job);
 }
 
 Transaction counting_a_crash(const Context& context, Stored<JobRecord> job,
                              const std::string& crash_id) {
   job.record.crash_ids.push_back(crash_id);
-  if (++job.record.crashes < driver_crashes_to_give_up) {
-    const std::string key = keys::pending + job.record.id;
-    return {.conditions = {{key, job.revision}}, .puts = {{key, encode_record(job.record)}}};
-  }
+  if (++job.record.crashes < driver_crashes_to_give_up) return rewriting(job);
   return ending_as_failed(
       context, job,
       {Problem::failed,

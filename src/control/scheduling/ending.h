@@ -10,8 +10,9 @@ namespace patchcensus {
                                          const std::string& attempt);
 [[nodiscard]] Transaction ending_as_failed(const Context& context, const Stored<JobRecord>& job,
                                            const Error& error);
-[[nodiscard]] Transaction ending_as_cancelled(const Context& context, const Stored<JobRecord>& job,
-                                              const std::string& by_user);
+
+// Leaves the job pending, but it runs no more, and can only end as cancelled.
+[[nodiscard]] Transaction cancelling(Stored<JobRecord> job, const std::string& by_user);
 
 // Counts a crash of this node against the job, which fails if it was not the first.
 [[nodiscard]] Transaction counting_a_crash(const Context& context, Stored<JobRecord> job,

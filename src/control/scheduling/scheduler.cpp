@@ -289,10 +289,12 @@ void Scheduler::note_setbacks() {
 
 void Scheduler::fail_convicted_jobs() {
   for (const auto& [id, error] : setbacks_.verdicts()) {
-    if (!failing_.insert(id).second) continue;
+    Stored<JobRecord> job = context_.live().pending.at(id);
+    if (job.record.cancelled || !failing_.insert(id).second) continue;
+    job.record.passed_deadline = setbacks_.has_passed_deadline(id);
     spdlog::error("Job {}: {}", id, error.message);
     context_.ledger.transact(
-        ending_as_failed(context_, context_.live().pending.at(id), error),
+        ending_as_failed(context_, job, error),
         [this, id = id](const Result<Answer>& /*or_we_try_again*/) { failing_.erase(id); });
   }
 }
@@ -316,8 +318,9 @@ bool Scheduler::isolate_a_suspect() {
   const LiveRecords& live = context_.live();
   const auto may_take = [&](const std::string& id) {
     const auto* job = find_in(live.pending, id);
-    return job && (is_mine(job->record) || is_orphan(job->record) ||
-                   is_kept_from_store(job->record) || claiming_.contains(id));
+    return job && !job->record.cancelled &&
+           (is_mine(job->record) || is_orphan(job->record) || is_kept_from_store(job->record) ||
+            claiming_.contains(id));
   };
   const auto is_due = [&](const std::string& id) {
     return may_take(id) && setbacks_.reason_to_pause(id, context_.loop.now()).empty();
@@ -367,7 +370,7 @@ void Scheduler::fill_slots(JobKind kind, uint32_t slots) {
 std::vector<Contender> Scheduler::candidates(JobKind kind) const {
   std::vector<Contender> found;
   for (const auto& [id, job] : context_.live().pending) {
-    if (job.record.kind != kind || setbacks_.is_suspect(id)) continue;
+    if (job.record.kind != kind || job.record.cancelled || setbacks_.is_suspect(id)) continue;
     if (is_mine(job.record) || is_orphan(job.record) || is_set_aside(job.record) ||
         is_kept_from_store(job.record) || is_kept_from_source(job.record) ||
         is_stuck_on_its_driver(job.record) || is_in_offered_queue(job)) {
@@ -403,15 +406,15 @@ void Scheduler::claim(const Stored<JobRecord>& job) {
     transaction.conditions.push_back(
         {keys::heartbeats + job.record.driver, heartbeat ? heartbeat->revision : absent});
   }
-  context_.ledger.transact(std::move(transaction),
-                           [this, id, from = job.record.driver](const Result<Answer>& /*answer*/) {
-                             claiming_.erase(id);
-                             const auto* now = find_in(context_.live().pending, id);
-                             if (crashing_ || !now || !is_mine(now->record)) return;
-                             spdlog::info("Job {} is taken over from {}.", id, from);
-                             ++context_.meters.takeovers;
-                             start(*now);
-                           });
+  context_.ledger.transact(std::move(transaction), [this, id, from = job.record.driver](
+                                                       const Result<Answer>& /*answer*/) {
+    claiming_.erase(id);
+    const auto* now = find_in(context_.live().pending, id);
+    if (crashing_ || !now || !is_mine(now->record) || now->record.cancelled) return;
+    spdlog::info("Job {} is taken over from {}.", id, from);
+    ++context_.meters.takeovers;
+    start(*now);
+  });
 }
 
 const Activity* Scheduler::reported_activity(const JobRecord& job) const {
@@ -445,7 +448,8 @@ bool Scheduler::is_running(const JobRecord& job) const {
 uint64_t Scheduler::queue_position(const Stored<JobRecord>& job) const {
   std::vector<Contender> queue;
   for (const auto& [id, other] : context_.live().pending) {
-    if (other.record.kind == job.record.kind && other.record.driver == job.record.driver) {
+    if (!other.record.cancelled && other.record.kind == job.record.kind &&
+        other.record.driver == job.record.driver) {
       queue.push_back({id, other.record.user, other.created, is_running(other.record)});
     }
   }
@@ -455,6 +459,11 @@ uint64_t Scheduler::queue_position(const Stored<JobRecord>& job) const {
 JobStatus Scheduler::status_of(const Stored<JobRecord>& job) const {
   JobStatus status{job.record};
   if (job.record.state != JobState::pending) return status;
+  if (job.record.cancelled) {
+    status.activity.waiting_for =
+        job.record.error.message + " It has stopped, and ends once the store has recorded that.";
+    return status;
+  }
   if (const auto attempt = attempts_.find(job.record.id); attempt != attempts_.end()) {
     status.activity = attempt->second->activity();
   } else if (const Activity* reported = reported_activity(job.record)) {

@@ -102,6 +102,12 @@ std::string Setbacks::reason_to_pause(const std::string& job_id, Instant now) co
   return fmt::format("{} control nodes died while they drove this job; see their logs.", deaths);
 }
 
+bool Setbacks::has_passed_deadline(const std::string& job_id) const {
+  const Known& known = jobs_.at(job_id);
+  return !known.waiting_for.empty() &&
+         std::cmp_greater_equal(known.record.stall_ms, stall_limit_ / 1ms);
+}
+
 std::map<std::string, Error> Setbacks::verdicts() const {
   std::map<std::string, Error> verdicts;
   for (const auto& [id, known] : jobs_) {
@@ -111,8 +117,7 @@ std::map<std::string, Error> Setbacks::verdicts() const {
                                   "them with no other job and over its memory budget; ask for "
                                   "fewer regions or metrics, or choose a smaller --window.",
                                   known.record.deaths)};
-    } else if (!known.waiting_for.empty() &&
-               std::cmp_greater_equal(known.record.stall_ms, stall_limit_ / 1ms)) {
+    } else if (has_passed_deadline(id)) {
       verdicts[id] = {Problem::failed,
                       fmt::format("The job made no progress for {} s (job_stall_seconds); submit "
                                   "it again once this is mended: {}",

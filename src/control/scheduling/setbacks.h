@@ -48,6 +48,7 @@ class Setbacks {
 
   // The jobs that must fail, and why.
   [[nodiscard]] std::map<std::string, Error> verdicts() const;
+  [[nodiscard]] bool has_passed_deadline(const std::string& job_id) const;  // One of those.
 
  private:
   struct Known {
