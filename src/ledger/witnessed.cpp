@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/loop.h"
+#include "base/pulse.h"
 #include "ledger/keys.h"
 
 namespace patchcensus {
@@ -37,6 +38,7 @@ Witnessed::~Witnessed() {
 
 Result<Answer> Witnessed::transact(const Transaction& transaction) {
   TRY_ASSIGN(Answer answer, inner_.transact(transaction));
+  show_life();
   TRY(wait_until_safe(answer.revision,
                       answer.held && keys::writes_more_than_a_heartbeat(transaction)));
   return answer;

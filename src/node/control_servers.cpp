@@ -2,15 +2,18 @@
 
 #include "node/engine_server.h"
 #include "node/etcd_command.h"
+#include "store/hang_guard.h"
 
 namespace patchcensus {
 namespace {
 
 // A member that cannot read the witness gives up its disk and joins the ledger anew. A missing
 // mount is no reason for that.
-void wait_while_wrong(const std::stop_token& stop, ClusterStore& store, NodeState& state) {
-  while (!stop.stop_requested() && !store.check() && store.is_wrong()) {
-    state.set_waiting_for(store.refusal());
+void wait_while_wrong(const std::stop_token& stop, const std::shared_ptr<ClusterStore>& store,
+                      NodeState& state) {
+  while (!stop.stop_requested() && !unless_it_hangs([store] { return store->check(); }) &&
+         store->is_wrong()) {
+    state.set_waiting_for(store->refusal());
     rest(stop, std::chrono::milliseconds(200));
   }
 }
@@ -20,7 +23,7 @@ void wait_while_wrong(const std::stop_token& stop, ClusterStore& store, NodeStat
 ControlServers::ControlServers(const Config& config, size_t node,
                                const std::shared_ptr<ClusterStore>& store, NodeState& state)
     : state_(state),
-      witness_(store, config.cluster_id, config.control.size()),
+      witness_(guarded_against_hangs(store), config.cluster_id, config.control.size()),
       etcd_(ledger_members(config), node,
             [this](Revision revision) { witnessed_.look_for(revision); }),
       witnessed_(etcd_, ledger_members(config), witness_),
@@ -30,7 +33,7 @@ ControlServers::ControlServers(const Config& config, size_t node,
       upkeep_thread_([this](const std::stop_token& stop) { upkeep_.run(stop); }),
       audit_thread_([this](const std::stop_token& stop) { audit_.run(stop); }),
       ledger_thread_([this, store](const std::stop_token& stop) {
-        wait_while_wrong(stop, *store, state_);
+        wait_while_wrong(stop, store, state_);
         member_.supervise(stop);
       }),
       engine_thread_([&config, node, &state](const std::stop_token& stop) {

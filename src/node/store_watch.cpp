@@ -5,6 +5,7 @@
 #include "node/node_dir.h"
 #include "node/node_state.h"
 #include "store/files.h"
+#include "store/hang_guard.h"
 
 namespace patchcensus {
 
@@ -53,17 +54,17 @@ std::string read_refusal(const fs::path& node_dir) {
   return sentence && !FileLock::take(node_dir / "lock", 0ms) ? *sentence : "";
 }
 
-std::jthread watch_store(ClusterStore& store, const Config& config,
+std::jthread watch_store(const std::shared_ptr<ClusterStore>& store, const Config& config,
                          const std::function<void(bool is_ours)>& on_change,
                          const std::function<bool()>& has_tasks) {
   const bool is_control_node = config.credentials.are_a_control_nodes();
-  return std::jthread([=, &store, &config](const std::stop_token& stop) {
+  return std::jthread([=, &config](const std::stop_token& stop) {
     std::optional<std::string> told;
     for (uint64_t look = 0; !stop.stop_requested();
          ++look, rest(stop, look_period(is_control_node))) {
-      if (is_check_due(store, is_control_node, has_tasks && has_tasks(), look))
-        std::ignore = store.check();
-      const std::string refusal = store.refusal();
+      if (is_check_due(*store, is_control_node, has_tasks && has_tasks(), look))
+        std::ignore = unless_it_hangs([store] { return store->check(); });
+      const std::string refusal = store->refusal();
       if (refusal != told) {
         if (!refusal.empty()) spdlog::error("This node takes no work. {}", refusal);
         if (refusal.empty() && told) spdlog::info("The cluster's store is in its place again.");

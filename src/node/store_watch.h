@@ -13,7 +13,8 @@ namespace patchcensus {
 // After the first check, and whenever the store's refusal() changes, it logs that, notes it in the
 // node's folder and calls `on_change`. Destroying the thread ends the watch. Both functions
 // are called on that thread.
-[[nodiscard]] std::jthread watch_store(ClusterStore& store, const Config& config,
+[[nodiscard]] std::jthread watch_store(const std::shared_ptr<ClusterStore>& store,
+                                       const Config& config,
                                        const std::function<void(bool is_ours)>& on_change = {},
                                        const std::function<bool()>& has_tasks = {});
 

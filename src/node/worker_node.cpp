@@ -97,7 +97,7 @@ Result<> run_worker_node(const Config& config) {
     loop.after({}, [&worker, is_ours] { is_ours ? worker.come_back() : worker.leave(); });
   };
   const std::jthread store_watch =
-      watch_store(*store, config, on_change, [&] { return worker.has_tasks(); });
+      watch_store(store, config, on_change, [&] { return worker.has_tasks(); });
   const auto stop = [&] {
     worker.leave();
     loop.stop();

@@ -92,15 +92,14 @@ void ResultUsage::measure_next() {
   is_measuring_ = true;
   const Suspect suspect = just_ended_.empty() ? inventoried_.back() : just_ended_.front();
   just_ended_.empty() ? inventoried_.pop_back() : just_ended_.pop_front();
-  offload_for(
-      loop_, [this, suspect] { return measure(suspect); },
-      [this, id = suspect.id](const Result<Usage>& usage) {
-        if (usage && !by_id_.contains(id)) record(id, *usage);
-        loop_.after(pause_between_folders, [this] {
-          is_measuring_ = false;
-          measure_next();
-        });
-      });
+  calls_.offload_or_give_up([this, suspect] { return measure(suspect); },
+                            [this, id = suspect.id](const Result<Usage>& usage) {
+                              if (usage && !by_id_.contains(id)) record(id, *usage);
+                              loop_.after(pause_between_folders, [this] {
+                                is_measuring_ = false;
+                                measure_next();
+                              });
+                            });
 }
 
 Result<ResultUsage::Usage> ResultUsage::measure(const Suspect& suspect) const {

@@ -74,8 +74,7 @@ void Collector::begin_round() {
 }
 
 void Collector::take_stock() {
-  offload_for(
-      context_.loop,
+  calls_.offload_or_give_up(
       [this] { return take_inventory(context_.key_value, context_.store, context_.settings); },
       [this](Result<Inventory> found) {
         collecting_ = found.has_value();
@@ -89,8 +88,7 @@ void Collector::take_stock() {
 
 void Collector::next_suspect() {
   if (suspects_left_ == 0) return report_and_forget();
-  offload_for(
-      context_.loop,
+  calls_.offload_or_give_up(
       [this, inventory = inventory_, index = --suspects_left_] {
         return dead_folders_of(inventory->suspects[index], *inventory, context_.key_value,
                                context_.store, context_.settings);
@@ -110,11 +108,10 @@ void Collector::remove_if_confirmed(std::vector<std::string> dead_folders) {
     }
   }
   if (confirmed.empty()) return remove({});
-  offload_for(
-      context_.loop, [this, confirmed] { return keys_below(context_.store, confirmed); },
-      [this](Result<std::vector<std::string>> keys) {
-        keys ? remove(std::move(*keys)) : skip_suspect(keys.error());
-      });
+  calls_.offload_or_give_up([this, confirmed] { return keys_below(context_.store, confirmed); },
+                            [this](Result<std::vector<std::string>> keys) {
+                              keys ? remove(std::move(*keys)) : skip_suspect(keys.error());
+                            });
 }
 
 void Collector::remove(std::vector<std::string> keys) {
@@ -125,11 +122,13 @@ void Collector::remove(std::vector<std::string> keys) {
   const auto first = keys.end() - static_cast<ptrdiff_t>(std::min(keys.size(), removals_per_step));
   std::vector<std::string> step(first, keys.end());
   keys.erase(first, keys.end());
-  offload_for(
-      context_.loop,
-      [this, step = std::move(step)] { return remove_all(context_, generation_, step); },
-      [this, keys = std::move(keys)](const Result<>& removed) mutable {
-        removed ? remove(std::move(keys)) : skip_suspect(removed.error());
+  calls_.offload_or_give_up(
+      [this, generation = generation_, step = std::move(step)] {
+        return remove_all(context_, generation, step);
+      },
+      [this, keys = std::make_shared<std::vector<std::string>>(std::move(keys))](
+          const Result<>& removed) {
+        removed ? remove(std::move(*keys)) : skip_suspect(removed.error());
       });
 }
 
@@ -138,8 +137,7 @@ void Collector::remove(std::vector<std::string> keys) {
 void Collector::skip_suspect(const Error& error) {
   warn(error);
   if (error.problem != Problem::unavailable) return next_suspect();
-  offload_for(
-      context_.loop,
+  calls_.offload_or_give_up(
       [this, generation = generation_]() -> Result<> {
         TRY(context_.proof().check_ownership(generation));
         TRY(read_clock_ms(context_.key_value));

@@ -27,8 +27,7 @@ void TrashReview::review() {
     if (outcome) reviewed_generation_ = generation;
     reply_to_all(outcome);
   };
-  offload_for(
-      context_.loop,
+  calls_.offload_or_give_up(
       [this] { return folders_on_hold(context_.key_value, context_.store, context_.settings); },
       [this, finish](const Result<std::set<std::string>>& held) {
         held ? context_.ledger.catch_up(finish) : finish(fail(held.error()));
