@@ -38,6 +38,16 @@ Config with_founding_folder(Config config) {
   return config;
 }
 
+// Once this file is in a copy's folder, the copy's marks may be on their way to the store.
+fs::path claiming_file(const Config& copy) {
+  return fs::path(copy.dir) / "claiming";
+}
+
+bool has_begun_to_claim(const Config& copy) {
+  std::error_code cause;
+  return fs::exists(claiming_file(copy), cause) || cause;
+}
+
 Result<> begin_generation(const Config& config, size_t node, const Witness& witness) {
   const uint64_t newest =
       std::max(generation_of(end_of_raft_log(ledger_dir(config))), witness.generation());
@@ -85,7 +95,8 @@ Result<> refound_from_disk(const Config& config, size_t node, Witness& witness,
     TRY(copy_folder(ledger_dir(config), ledger_dir(copy)));
     TRY(check_member_files(ledger_dir(copy), config.cluster_id));
     TRY(begin_generation(copy, node, witness));
-    return last_check ? last_check() : Result<>();
+    if (last_check) TRY(last_check());
+    return write_file(claiming_file(copy), "");
   }();
   if (!prepared) return remove_folder(copy.dir).and_then([&] { return prepared; });
   TRY(claim_store_for(copy, witness));
@@ -96,7 +107,7 @@ Result<> finish_founding(const Config& config, const Witness& witness) {
   const Config copy = with_founding_folder(config);
   const uint64_t generation = witness.generation();
   const uint64_t of_copy = generation_of(end_of_raft_log(ledger_dir(copy)));
-  if (of_copy > generation) return {};  // Its marks may still be on their way to the store.
+  if (of_copy > generation && has_begun_to_claim(copy)) return {};
   // A copy of the disk's own generation had not been founded yet, and may not be whole.
   if (of_copy > 0 && of_copy == generation &&
       generation_of(end_of_raft_log(ledger_dir(config))) != generation &&
@@ -106,9 +117,15 @@ Result<> finish_founding(const Config& config, const Witness& witness) {
   return remove_folder(copy.dir);
 }
 
-bool has_unfinished_founding(const Config& config) {
-  std::error_code cause;
-  return fs::exists(with_founding_folder(config).dir, cause) || cause;
+Result<> resume_going_alone(const Config& config, size_t node, Witness& witness) {
+  const Config copy = with_founding_folder(config);
+  if (!witness.is_going_alone(node)) return {};
+  if (has_begun_to_claim(copy) && check_member_files(ledger_dir(copy), config.cluster_id)) {
+    TRY(claim_store_for(copy, witness));
+    return finish_founding(config, witness);
+  }
+  std::ignore = witness.withdraw_going_alone(node);  // Or the next look does.
+  return remove_folder(copy.dir);
 }
 
 }  // namespace patchcensus

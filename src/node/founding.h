@@ -30,7 +30,10 @@ namespace patchcensus {
 // Requires: this node's etcd does not run, and `witness` is fresh.
 [[nodiscard]] Result<> finish_founding(const Config& config, const Witness& witness);
 
-// Without such a copy, no founding that this node began can be finished.
-[[nodiscard]] bool has_unfinished_founding(const Config& config);
+// If this node's note that it goes on alone still stands, nobody has voted since the last check.
+// So a copy that had passed that check takes the store now, whatever has become of the node's own
+// disk. Without a sound one, the note is withdrawn, and the others are free to go on.
+// Requires: finish_founding has just succeeded.
+[[nodiscard]] Result<> resume_going_alone(const Config& config, size_t node, Witness& witness);
 
 }  // namespace patchcensus

@@ -217,14 +217,15 @@ Result<Command> LedgerMember::choose_command() {
 
 Result<> LedgerMember::vouch_for_disk() {
   const Result<> refreshed = vouched_ ? Result<>() : witness_.refresh();
-  Marks marks = witness_.marks();
-  generation_ = generation_of(highest(marks));
+  generation_ = witness_.generation();
   if (!refreshed) {
     return fail(Problem::unavailable, "{} needs the store to know that its disk is current. {}",
                 config_.name, refreshed.error().message);
   }
   TRY(finish_founding(config_, witness_));
-  if (!has_unfinished_founding(config_)) std::ignore = witness_.withdraw_going_alone(node_);
+  TRY(resume_going_alone(config_, node_, witness_));
+  Marks marks = witness_.marks();
+  generation_ = generation_of(highest(marks));
   TRY(check_for_damage());
   const LogPosition end = end_of_raft_log(ledger_dir(config_));
   auto& mark = marks[node_];

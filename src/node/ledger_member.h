@@ -7,6 +7,7 @@
 //     the disk is of a founding that the store lacks       rejoin if that can be, or else wait
 //     all others stand aside, and we hold every mark       become the ledger; they rejoin
 //     another node has said that it is doing so            stand aside, even with a good disk
+//     we said so ourselves, and were cut off               finish that, or else take it back
 //     our port is taken, or etcd cannot run even empty     wait, and keep the disk
 //     etcd fails on our data, or does not join a quorum    restart it, and then rejoin
 //     every node runs or stands aside, and no quorum forms make way for one to go on alone
