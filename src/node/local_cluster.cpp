@@ -191,6 +191,13 @@ Result<Roster> start_cluster_nodes(const fs::path& given_dir,
                                    const std::vector<std::string>& names) {
   TRY_ASSIGN(const fs::path dir, existing_dir(given_dir));
   TRY_ASSIGN(const Roster roster, read_roster(dir));
+  // Its nodes would take the ports, and its workers the folders, of the cluster that it came from.
+  if (std::error_code ignored; !fs::equivalent(roster.folder(), dir, ignored)) {
+    return fail(Problem::conflict,
+                "This cluster's folder was moved or copied from {}; run `patchcensus cluster up` "
+                "on it first.",
+                roster.folder().string());
+  }
   const std::set<std::string> known = names_in(roster);
   for (const std::string& name : names) {
     if (known.contains(name)) continue;

@@ -6,6 +6,7 @@
 #include "ledger/raft_log.h"
 #include "node/etcd_command.h"
 #include "node/founding.h"
+#include "node/local_processes.h"
 #include "node/membership.h"
 #include "node/node_dir.h"
 #include "node/store_watch.h"
@@ -58,6 +59,14 @@ Result<> move_ledger(const fs::path& dir, const Config& common, bool is_copy) {
   return refound_from_disk(*best, node, witness);
 }
 
+bool has_a_taken_port(Config config) {
+  return std::ranges::any_of(config.control, [](ControlAddress& address) {
+    return std::ranges::any_of(ports_of(address), [&](const uint16_t* port) {
+      return is_listened_on(address.host, *port);
+    });
+  });
+}
+
 }  // namespace
 
 Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& choices,
@@ -77,8 +86,14 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
   TRY(change_settings(common.settings, choices.cluster.settings));
   // DIR may be a copy of a running cluster's folder. It must not take that cluster's store.
   if (resuming) TRY(write_tls_files(common));
+  const fs::path former_dir = read_roster(dir).value_or(Roster{}).folder();
+  const bool was_elsewhere = resuming && !former_dir.empty() && former_dir != dir;
+  // A cluster that is paused does not answer, and one in another container cannot be seen either.
+  // It still holds its ports.
+  const bool may_be_copy = was_elsewhere && has_a_taken_port(common);
   const bool is_copy =
-      resuming && std::ranges::any_of(ledger_members(common), &EtcdGateway::is_running);
+      (may_be_copy && !running_nodes(former_dir / "nodes").empty()) ||
+      (resuming && std::ranges::any_of(ledger_members(common), &EtcdGateway::is_running));
   if (is_copy && common.store.location != dir / "store") {
     return fail(
         Problem::conflict,
@@ -90,13 +105,13 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
     const uint16_t peer_port = address.ledger_peer_port;
     for (uint16_t* port : ports_of(address)) {
       // Not even those of a node that is down there, or that cluster's clients would reach us.
-      if (is_copy) *port = 0;
+      if (is_copy || may_be_copy) *port = 0;
       TRY(ports.keep_or_replace(*port));
     }
     peers_moved |= address.ledger_peer_port != peer_port;
   }
   TRY(resuming ? check_store_of(common) : claim_store_of(common));
-  if (resuming && peers_moved) TRY(move_ledger(dir, common, is_copy));
+  if (resuming && peers_moved) TRY(move_ledger(dir, common, is_copy || may_be_copy));
   common.dir = own_nodes;
   if (common.store.location == dir / "store") common.store.location = own_store;
   TRY(write_configs(common, first.parent_path()));

@@ -24,6 +24,12 @@ struct Roster {
   std::string token;
   std::string ca_file;  // Empty unless the servers use TLS.
   std::vector<RosterNode> nodes;
+
+  // Where the cluster's folder was at the last `cluster up`. Empty if there are no nodes.
+  [[nodiscard]] std::filesystem::path folder() const {
+    return nodes.empty() ? ""
+                         : std::filesystem::path(nodes.front().dir).parent_path().parent_path();
+  }
 };
 
 [[nodiscard]] Result<Roster> read_roster(const std::filesystem::path& dir);
