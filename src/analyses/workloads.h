@@ -31,6 +31,8 @@ class Workloads {
                                                              const PlanSettings& plan = {},
                                                              const TaskScope* scope = nullptr);
 
+  [[nodiscard]] Store& store() const { return *store_; }
+
   // Spares the root of a job that starts soon from reading these polygons back from the store.
   void keep_regions(const std::string& key, std::shared_ptr<const RegionSet> set);
 

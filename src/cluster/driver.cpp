@@ -216,6 +216,7 @@ void Driver::on_lane_down(Lane lane) {
 void Driver::on_message(Lane lane, std::string bytes) {
   auto message = decode_message(bytes);
   if (!message) return;
+  if (const auto* probe = std::get_if<Probe>(&*message)) return probes_.on_probe(lane, *probe);
   const auto* presence = std::get_if<Presence>(&*message);
   presence != nullptr ? on_presence(lane, *presence) : leads_.deliver(lane, *message);
 }

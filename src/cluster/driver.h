@@ -5,6 +5,7 @@
 #include "cluster/lead.h"
 #include "cluster/pools.h"
 #include "cluster/runner.h"
+#include "cluster/write_check.h"
 
 namespace patchcensus {
 
@@ -97,6 +98,7 @@ class Driver final : public Runner, public EngineListener {
   Runtime& runtime_;
   DriverSettings settings_;
   Leads leads_;
+  ProbeFinder probes_{runtime_};
   std::map<std::string, std::shared_ptr<Drive>> jobs_;
 
   // A job that went first in memory keeps that place until its outcome has been stored.

@@ -29,6 +29,11 @@ struct Runtime {
 
   // The key of a control node's newest stamp in the store, or an empty string.
   std::function<std::string()> newest_stamp = [] { return ""; };
+
+  // On a control node: calls `then` once its store is shown to be the live one, or else never.
+  std::function<void(std::function<void()> then)> once_store_is_proven = [](const auto& then) {
+    then();
+  };
 };
 
 // Destroying it calls the branch off: its workers are told at their next heartbeat.

@@ -31,7 +31,8 @@ auto fields_of(T& v) {
     return std::tie(v.pools, v.fan_in, v.grain_side, v.empty_pools, v.wanted_leaves, v.is_busy);
   if constexpr (is_same_v<Plain, Order>) {
     return std::tie(v.job_id, v.urgent, v.kind, v.request, v.map_folders, v.output_folder,
-                    v.regions_key, v.carried, v.user, v.flow, v.stamp, v.max_stored_bytes);
+                    v.regions_key, v.carried, v.user, v.flow, v.stamp, v.probe_folder,
+                    v.max_stored_bytes);
   }
   if constexpr (is_same_v<Plain, Error>) return std::tie(v.problem, v.message);
   if constexpr (is_same_v<Plain, Effort>) {
@@ -64,6 +65,8 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, MapWarmth>)
     return std::tie(v.map, v.packs_of_map, v.first_indexes, v.further_indexes, v.missing_files);
   if constexpr (is_same_v<Plain, NewestStamp>) return std::tie(v.key);
+  if constexpr (is_same_v<Plain, Probe>) return std::tie(v.worker, v.folder);
+  if constexpr (is_same_v<Plain, ProbeFound>) return std::tie(v.folder);
   if constexpr (is_same_v<Plain, NewMap>) return std::tie(v.folder, v.rect);
   if constexpr (is_same_v<Plain, LiveMaps>) return std::tie(v.is_known, v.newest, v.folders);
   if constexpr (is_same_v<Plain, Partner>) return std::tie(v.pool, v.name, v.address);
@@ -131,6 +134,8 @@ void bound_texts(Reader& in, T& message) {
   if constexpr (requires { message.worker; }) in.require(message.worker.size() <= max_name_bytes);
   if constexpr (std::is_same_v<T, Presence>) {
     in.require(message.name.size() <= max_name_bytes && message.address.size() <= max_name_bytes);
+  } else if constexpr (std::is_same_v<T, Probe>) {
+    in.require(message.folder.size() <= max_name_bytes);
   } else if constexpr (std::is_same_v<T, Heartbeat>) {
     message.waiting_for = shortened(message.waiting_for, max_sentence_bytes);
   } else if constexpr (std::is_same_v<T, Failure>) {

@@ -17,7 +17,7 @@ namespace patchcensus {
 
 // Changes with any format that workers read or write, and with anything that changes an answer or
 // a plan. The engine keeps each version's queues apart.
-inline constexpr uint32_t format_version = 41;
+inline constexpr uint32_t format_version = 42;
 
 // Names one part of one lead, within the process that the lead runs in.
 struct Ticket {
@@ -181,12 +181,25 @@ struct NewestStamp {
   std::string key;
 };
 
+// From a worker to the control nodes: "is the object that I put in this folder in your store?"
+// See write_check.h.
+struct Probe {
+  std::string worker;
+  std::string folder;
+};
+
+// The answer, which is sent only if it is.
+struct ProbeFound {
+  std::string folder;
+};
+
 // A driver combines these two for every presence, and the first seldom changes.
 [[nodiscard]] uint64_t checksum_of(const LiveMaps& maps);
 [[nodiscard]] uint64_t checksum_of(const std::vector<Partner>& partners);
 
-using Message = std::variant<Task, Heartbeat, PartAnswer, Failure, HandBack, Decision, Presence,
-                             Assignment, Referral, NewestStamp, Referred, TaskBody>;
+using Message =
+    std::variant<Task, Heartbeat, PartAnswer, Failure, HandBack, Decision, Presence, Assignment,
+                 Referral, NewestStamp, Referred, TaskBody, Probe, ProbeFound>;
 
 [[nodiscard]] std::string encode(const Message& message);
 

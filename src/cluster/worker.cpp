@@ -86,6 +86,7 @@ void Worker::on_message(Lane lane, std::string bytes) {
   if (const auto* stamp = std::get_if<NewestStamp>(&*message)) {
     return settings_.expect_stamp(stamp->key, /*is_newest=*/true);
   }
+  if (const auto* found = std::get_if<ProbeFound>(&*message)) return write_check_.on_found(*found);
   if (auto* referral = std::get_if<Referral>(&*message)) {
     return referrals_.on_referral(lane, std::move(*referral));
   }
@@ -321,6 +322,7 @@ void Worker::carry_on() {
   if (!is_sparing_a_task()) jobs_awaiting_memory_.clear();
   for (Held& held : held_) {
     if (held.watch || held.lead || !held.may_start || held.task.lacks_body) continue;
+    if (!write_check_.lets_start(held.task.order)) continue;
     if (held.task.branch.is_leaf()) {
       if (jobs_awaiting_memory_.contains(held.task.order.job_id)) continue;
       if (has_turn(held.task.order, running_leaves_, settings_.cores)) run_leaf(held);

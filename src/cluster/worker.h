@@ -10,6 +10,7 @@
 #include "cluster/referral.h"
 #include "cluster/shard_loader.h"
 #include "cluster/sharing.h"
+#include "cluster/write_check.h"
 
 namespace patchcensus {
 
@@ -24,6 +25,9 @@ struct WorkerSettings {
   // Told each stamp that the store must have, from a task or as its control node's newest.
   std::function<void(const std::string& key, bool is_newest)> expect_stamp =
       [](const std::string& /*key*/, bool /*is_newest*/) {};
+
+  // Told why it must take no work although its store has those stamps, or an empty string.
+  std::function<void(const std::string& reason)> set_refusal = [](const std::string& /*reason*/) {};
 
   // If set, asked often while there is work. Once it is true, the process has crashed
   // and has a moment left to tell its leads.
@@ -117,6 +121,7 @@ class Worker final : public EngineListener {
   Leads leads_;
   ShardLoader loader_;
   Referrals referrals_;
+  WriteCheck write_check_{runtime_, {[this] { carry_on(); }, settings_.set_refusal}};
   PoolShare share_;
   uint64_t news_checksum_ = 0;
   std::map<Lane, std::set<Queue>> pulls_;  // For each lane that is up, the pulls that stand.

@@ -29,6 +29,12 @@ inline const std::string uploads_area = "uploads/";
   return results_area + job_id + "/" + attempt + "/";
 }
 
+// For cluster/write_check.h. It is collected like the result of an attempt that lost.
+[[nodiscard]] inline std::string probe_folder(const std::string& job_id,
+                                              const std::string& attempt) {
+  return result_folder(job_id, attempt + "_probes");
+}
+
 [[nodiscard]] inline std::string upload_folder(const std::string& upload_id) {
   return uploads_area + upload_id + "/";
 }

@@ -26,6 +26,7 @@ struct Order {
   std::string user;
   uint32_t flow = 0;  // Which queues its leaves go to (engine/engine.h). The driver chooses it.
   std::string stamp;  // A store without this (store/stamps.h) is a copy that may lack the inputs.
+  std::string probe_folder;  // If set, workers first show there that their writes arrive.
 
   // An import's size is not known beforehand. Each leaf and each lead stops it at this much.
   uint64_t max_stored_bytes = UINT64_MAX;

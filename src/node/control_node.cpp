@@ -110,6 +110,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
                  .nodes = static_cast<uint32_t>(config.control.size()),
                  .secret = sha256_of("proof " + config.credentials.key)});
   runtime.newest_stamp = [&prover] { return prover.newest_stamp(); };
+  runtime.once_store_is_proven = std::bind_front(&Prover::once_proven, &prover);
   engine->start(prover);
 
   surroundings.proof = &prover;

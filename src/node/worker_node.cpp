@@ -84,6 +84,7 @@ Result<> run_worker_node(const Config& config) {
                  .cores = cores,
                  .store_silence = [&] { return store->silence(); },
                  .expect_stamp = std::bind_front(&ClusterStore::expect_stamp, store),
+                 .set_refusal = std::bind_front(&ClusterStore::set_copy_refusal, store),
                  .is_crashing = is_crashing,
                  .job_that_crashed = job_that_crashed,
                  .memory_bytes = memory_with_sandboxes_bytes,

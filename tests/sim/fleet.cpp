@@ -59,6 +59,7 @@ WorkerNode::WorkerNode(Fleet& fleet, uint32_t number)
                        .cores = fleet.scenario.cores_of(number),
                        .store_silence = [this] { return store->silence(); },
                        .expect_stamp = std::bind_front(&ClusterStore::expect_stamp, store),
+                       .set_refusal = std::bind_front(&ClusterStore::set_copy_refusal, store),
                        .is_crashing = [this] { return process.is_crashing(); },
                        .job_that_crashed = [this] { return process.job_that_crashed(); },
                        .memory_bytes = [this] { return process.memory_bytes(); },
@@ -97,6 +98,7 @@ ControlNode::ControlNode(Fleet& fleet, uint32_t number)
   };
   watch_store(*this, [](bool /*is_ours*/) {});
   runtime.newest_stamp = [this] { return prover.newest_stamp(); };
+  runtime.once_store_is_proven = std::bind_front(&Prover::once_proven, &prover);
   engine.start(prover);
 }
 

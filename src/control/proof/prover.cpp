@@ -62,6 +62,12 @@ void Prover::prove(Reply<std::string> reply) {
   want_round();
 }
 
+void Prover::once_proven(std::function<void()> then) {
+  prove([then = std::move(then)](const Result<std::string>& proven) {
+    if (proven) then();
+  });
+}
+
 bool Prover::is_current() const {
   return has_proof_ && (!round_ || parts_.loop.now() - round_->began < overdue_after + round_time_);
 }

@@ -47,6 +47,9 @@ class Prover final : public Proof, public EngineListener {
   // The key of the last stamp that was proven, or an empty string.
   [[nodiscard]] std::string newest_stamp() const { return last_proven_ ? last_proven_->key() : ""; }
 
+  // For those who ask again anyway. Without proof, `then` is not called.
+  void once_proven(std::function<void()> then);
+
   void prove(Reply<std::string> reply) override;
   [[nodiscard]] bool is_current() const override;
   [[nodiscard]] Duration usual_time() const override { return round_time_; }

@@ -106,6 +106,7 @@ void Attempt::stop() {
 
 Order Attempt::order() const {
   const JobRecord& job = job_.record;
+  const std::string probes = doubts_workers_ ? probe_folder(job.id, name_) : "";
   if (job.kind == JobKind::import) {
     return {.job_id = job.id,
             .kind = import_kind,
@@ -113,6 +114,7 @@ Order Attempt::order() const {
             .output_folder = map_folder(job.id, name_),
             .user = job.user,
             .stamp = stamp_,
+            .probe_folder = probes,
             .max_stored_bytes = room_for_accepted_map(context_, job)};
   }
   Order order{.job_id = job.id,
@@ -123,6 +125,7 @@ Order Attempt::order() const {
               .regions_key = job.regions_key,
               .user = job.user,
               .stamp = stamp_,
+              .probe_folder = probes,
               .needs_usual_leaves = needs_usual_leaves_};
   for (const BoundMap& map : job.maps) order.map_folders.push_back(map.folder);
   return order;
@@ -234,11 +237,13 @@ bool Attempt::retries(const Result<T>& outcome, void (Attempt::*step)()) {
 
 void Attempt::on_saved(const Result<Manifest>& saved) {
   if (retries(saved, &Attempt::prove_saved)) return;
-  // A worker's store may have turned into a copy during the job. The next stamp will tell it so.
+  // A worker's store may have turned into a copy during the job. The next stamp will tell it so,
+  // or else its probe.
   if (!saved && saved.error().problem == Problem::damaged &&
       !incomplete_results_.add(saved.error())) {
     spdlog::warn("Job {} is computed again: {}", job_.record.id, saved.error().message);
     result_.reset();
+    doubts_workers_ = true;
     return begin();
   }
   if (!saved) return end_as_failed(saved.error());
@@ -283,6 +288,7 @@ void Attempt::on_failure(const Error& error) {
       (error.problem == Problem::overloaded && !std::exchange(needs_usual_leaves_, true));
   if (!may_pass) return end_as_failed(error);
   spdlog::warn("Job {} is computed again: {}", job_.record.id, error.message);
+  doubts_workers_ |= error.problem == Problem::damaged;
   begin();
 }
 

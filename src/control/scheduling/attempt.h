@@ -77,6 +77,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   bool is_loading_request_ = false;
   bool computing_ = false;
   bool has_met_damage_ = false;
+  bool doubts_workers_ = false;  // Their writes may not arrive. See cluster/write_check.h.
   bool needs_usual_leaves_ = false;
   FailureCount incomplete_results_;
   std::shared_ptr<const Outcome> result_;
