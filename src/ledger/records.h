@@ -172,6 +172,7 @@ struct GarbageRecord {
 struct StampRecord {
   std::string key;
   uint64_t generation = 0;  // Of the ledger.
+  std::string store;        // ClusterStore::instance().
 };
 
 // Ties an Idempotency-Key to the one job that it made.

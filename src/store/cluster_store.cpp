@@ -1,7 +1,9 @@
 #include "store/cluster_store.h"
 
+#include <sys/stat.h>
 #include <algorithm>
 
+#include "store/files.h"
 #include "store/folder_store.h"
 #include "store/s3_store.h"
 
@@ -172,6 +174,22 @@ std::string ClusterStore::refusal() const {
 bool ClusterStore::is_wrong() const {
   const std::lock_guard lock(mutex_);
   return is_wrong_;
+}
+
+// A copy can keep a file's time of writing, but not that of its last change. A folder's location is
+// left out, since each node may have it mounted elsewhere.
+Result<std::string> ClusterStore::instance() {
+  const std::string key = identity_folder + cluster_id_;
+  if (const auto file = file_of(key)) {
+    struct stat facts{};
+    if (stat(file->c_str(), &facts) != 0) {
+      return file_error("look at", *file, {errno, std::generic_category()});
+    }
+    return fmt::format("{}.{}", facts.st_ctim.tv_sec, facts.st_ctim.tv_nsec);
+  }
+  TRY_ASSIGN(const auto objects, list(identity_folder));
+  const auto identity = std::ranges::find(objects, key, &ObjectInfo::key);
+  return fmt::format("{} {}", location_, identity == objects.end() ? "" : identity->version);
 }
 
 // The second check catches a folder that was covered during the call.

@@ -54,6 +54,12 @@ class ClusterStore final : public Store {
   // Whether the last check found something other than the store, rather than no answer.
   [[nodiscard]] bool is_wrong() const;
 
+  // Tells the store from any copy that was made object by object. It blocks.
+  [[nodiscard]] Result<std::string> instance();
+
+  // The store without any of these checks, for finding out what it is.
+  [[nodiscard]] Store& unchecked() const { return *store_; }
+
   // For how long the store has answered no call of this node's. check() is the way to probe it.
   [[nodiscard]] Duration silence() const { return breaker_.silence(); }
 

@@ -1,7 +1,9 @@
 #include "control/proof/stamped_ledger.h"
 
 #include <algorithm>
+#include <set>
 
+#include "control/proof/moved_store.h"
 #include "ledger/keys.h"
 #include "ledger/records.h"
 
@@ -23,14 +25,14 @@ Result<> require_found(const Result<bool>& found, const Stamp& stamp) {
 Result<Answer> StampedLedger::transact(const Transaction& transaction) {
   std::unique_lock lock(mutex_);
   const std::optional<Stamp> stamp = newest_ == recorded_ ? std::nullopt : newest_;
-  const uint64_t generation = generation_;
+  StampRecord record{.generation = generation_, .store = instance_};
   lock.unlock();
   if (!stamp || !keys::writes_more_than_a_heartbeat(transaction))
     return ledger_.transact(transaction);
 
+  record.key = stamp->key();
   Transaction stamped = transaction;
-  stamped.puts.push_back({keys::stamps + std::to_string(stamp->node),
-                          encode_record(StampRecord{stamp->key(), generation})});
+  stamped.puts.push_back({keys::stamps + std::to_string(stamp->node), encode_record(record)});
   auto answer = ledger_.transact(stamped);
   lock.lock();
   if (answer && answer->held) recorded_ = stamp;
@@ -68,6 +70,26 @@ Result<> StampedLedger::check_recorded_stamps() const {
     TRY_ASSIGN(listed, list_stamps(store_));
     TRY(require_found(std::ranges::any_of(listed, vouches), *stamp));
   }
+  return {};
+}
+
+Result<> StampedLedger::check_complete_if_moved() {
+  TRY_ASSIGN(const std::string instance, store_.instance());
+  if (const std::lock_guard lock(mutex_); instance == instance_) return {};
+  TRY_ASSIGN(const auto entries, ledger_.list(keys::stamps));
+  TRY_ASSIGN(const uint64_t first_generation, first_generation_with_stamps(store_));
+  std::set<std::string> recorded;
+  for (const Entry& entry : entries) {
+    const auto stored = decode_record<StampRecord>(entry);
+    if (stored && !stored->record.store.empty() && stored->record.generation >= first_generation) {
+      recorded.insert(stored->record.store);
+    }
+  }
+  if (!recorded.empty() && !recorded.contains(instance)) {
+    TRY(check_copy_is_complete(ledger_, store_.unchecked()));
+  }
+  const std::lock_guard lock(mutex_);
+  instance_ = instance;
   return {};
 }
 

@@ -3,21 +3,21 @@
 // If most control nodes, or the only one, are started on an old copy of the store, they agree with
 // each other. So each change to the ledger carries the newest stamp that its node had proven. Data
 // is proven before the ledger names it, so a store that has those stamps has all that is named. It
-// is the store itself, or a whole copy of it, as after a move. A take-over makes the records void,
-// and a repair of the ledger does not.
+// is the store itself, or a copy of it, as after a move (moved_store.h). A take-over makes the
+// records void, and a repair of the ledger does not.
 #pragma once
 
 #include <mutex>
 
 #include "ledger/owning_ledger.h"
-#include "store/stamps.h"
+#include "store/cluster_store.h"
 
 namespace patchcensus {
 
 // May be used from many threads.
 class StampedLedger final : public KeyValue {
  public:
-  StampedLedger(OwningLedger& ledger, Store& store) : ledger_(ledger), store_(store) {}
+  StampedLedger(OwningLedger& ledger, ClusterStore& store) : ledger_(ledger), store_(store) {}
 
   [[nodiscard]] Result<Answer> transact(const Transaction& transaction) override;
 
@@ -34,14 +34,18 @@ class StampedLedger final : public KeyValue {
   [[nodiscard]] Result<> check_own_stamp() const;
   [[nodiscard]] Result<> check_recorded_stamps() const;
 
+  // The same, unless the store is one that the ledger has recorded, or a complete copy.
+  [[nodiscard]] Result<> check_complete_if_moved();
+
  private:
   OwningLedger& ledger_;
-  Store& store_;
+  ClusterStore& store_;
 
   mutable std::mutex mutex_;
   std::optional<Stamp> newest_;
   uint64_t generation_ = 0;  // When that was proven.
   std::optional<Stamp> recorded_;
+  std::string instance_;  // Of the store that last passed check_complete_if_moved().
 };
 
 }  // namespace patchcensus
