@@ -270,9 +270,9 @@ Result<std::shared_ptr<ClusterStore>> open_cluster_store(const StoreSettings& se
                                                          const std::string& cluster_id) {
   const auto now = [] { return std::chrono::time_point_cast<Duration>(Instant::clock::now()); };
   if (!is_s3(settings)) {
-    return std::make_shared<ClusterStore>(folder_store_at(settings.location),
-                                          ClusterStore::Kind::folder, settings.location, cluster_id,
-                                          now);
+    return std::make_shared<ClusterStore>(
+        folder_store_at(settings.location, identity_folder + cluster_id),
+        ClusterStore::Kind::folder, settings.location, cluster_id, now);
   }
   TRY_ASSIGN(auto bucket, open_s3_store(settings));
   return std::make_shared<ClusterStore>(std::move(bucket), ClusterStore::Kind::bucket,

@@ -1,5 +1,6 @@
 #include "store/folder_store.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 #include <algorithm>
@@ -36,8 +37,10 @@ bool is_not_found(const Result<T>& result) {
 
 class FolderStore final : public Store {
  public:
-  explicit FolderStore(const fs::path& root)
-      : root_(fs::absolute(root)), identity_(identity_of(root)) {}
+  FolderStore(const fs::path& root, std::string required_key)
+      : root_(fs::absolute(root)),
+        identity_(identity_of(root)),
+        required_key_(std::move(required_key)) {}
 
   [[nodiscard]] size_t puts_at_once() const override { return 4; }  // Each waits for the disk.
 
@@ -49,7 +52,7 @@ class FolderStore final : public Store {
     Result<> outcome;
     for (int attempt = 0; attempt < 100; ++attempt) {
       TRY(check_root());
-      outcome = try_put(key, bytes);
+      outcome = in_one_root([&](const fs::path& held) { return try_put(held, key, bytes); });
       if (!is_not_found(outcome)) return outcome;
       if (identity_of(root_) != root) break;
     }
@@ -76,16 +79,7 @@ class FolderStore final : public Store {
   Result<> remove(const std::string& key) override {
     TRY(check_key(key));
     TRY(check_root());
-    if (unlink((root_ / key).c_str()) != 0) {
-      const std::error_code cause(errno, std::generic_category());
-      if (!means_absent(cause)) return file_error("remove", root_ / key, cause);
-    }
-    // rmdir refuses a folder that holds anything, be it only the draft of a put.
-    for (fs::path folder = fs::path(key).parent_path(); !folder.empty();
-         folder = folder.parent_path()) {
-      if (rmdir((root_ / folder).c_str()) != 0 && errno != ENOENT) break;
-    }
-    return {};
+    return in_one_root([&](const fs::path& held) { return remove_in(held, key); });
   }
 
   Result<std::vector<ObjectInfo>> list(const std::string& folder) override {
@@ -119,19 +113,53 @@ class FolderStore final : public Store {
                 "The store's folder {} is gone or empty; mount or restore it.", root_.string());
   }
 
-  Result<> try_put(const fs::path& key, std::string_view bytes) {
+  // `change` is given a path that leads to one folder throughout, whatever is mounted meanwhile.
+  template <class Change>
+  Result<> in_one_root(Change change) const {
+    if (required_key_.empty()) return change(root_);
+    const int held = open(root_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC);
+    if (held < 0 || faccessat(held, required_key_.c_str(), F_OK, 0) != 0) {
+      const std::error_code cause(errno, std::generic_category());
+      if (held >= 0) close(held);
+      return fail(Error{Problem::unavailable,
+                        file_error("find", root_ / required_key_, cause).value().message});
+    }
+    const std::string path = fmt::format("/proc/self/fd/{}/", held);
+    Result<> outcome = change(path);
+    close(held);
+    if (const size_t at = outcome ? std::string::npos : outcome.error().message.find(path);
+        at != std::string::npos) {
+      outcome.error().message.replace(at, path.size(), (root_ / "").string());
+    }
+    return outcome;
+  }
+
+  static Result<> remove_in(const fs::path& root, const std::string& key) {
+    if (unlink((root / key).c_str()) != 0) {
+      const std::error_code cause(errno, std::generic_category());
+      if (!means_absent(cause)) return file_error("remove", root / key, cause);
+    }
+    // rmdir refuses a folder that holds anything, be it only the draft of a put.
+    for (fs::path folder = fs::path(key).parent_path(); !folder.empty();
+         folder = folder.parent_path()) {
+      if (rmdir((root / folder).c_str()) != 0 && errno != ENOENT) break;
+    }
+    return {};
+  }
+
+  static Result<> try_put(const fs::path& root, const fs::path& key, std::string_view bytes) {
     const FileCreation creation;
-    fs::path folder = root_;
+    fs::path folder = root;
     for (const fs::path& name : key.parent_path()) {
       folder /= name;
       if (mkdir(folder.c_str(), 0777) != 0 && errno != EEXIST) {
         return file_error("make", folder, {errno, std::generic_category()});
       }
     }
-    TRY(write_file(root_ / key, bytes, 0666));
+    TRY(write_file(root / key, bytes, 0666));
     // Even a folder that was there already may be a moment old and not yet synced by its maker.
     for (fs::path below = key.parent_path(); !below.empty(); below = below.parent_path()) {
-      TRY(sync_folder(root_ / below.parent_path()));
+      TRY(sync_folder(root / below.parent_path()));
     }
     return {};
   }
@@ -168,6 +196,7 @@ class FolderStore final : public Store {
 
   const fs::path root_;
   const std::optional<FolderIdentity> identity_;
+  const std::string required_key_;
 };
 
 }  // namespace
@@ -180,8 +209,8 @@ Result<std::shared_ptr<Store>> open_folder_store(const fs::path& root) {
   return folder_store_at(root);
 }
 
-std::shared_ptr<Store> folder_store_at(const fs::path& root) {
-  return std::make_shared<FolderStore>(root);
+std::shared_ptr<Store> folder_store_at(const fs::path& root, const std::string& required_key) {
+  return std::make_shared<FolderStore>(root, required_key);
 }
 
 }  // namespace patchcensus

@@ -14,7 +14,10 @@ namespace patchcensus {
 
 [[nodiscard]] Result<std::shared_ptr<Store>> open_folder_store(const std::filesystem::path& root);
 
-// The same for a root that may appear later.
-[[nodiscard]] std::shared_ptr<Store> folder_store_at(const std::filesystem::path& root);
+// The same for a root that may appear later. With a `required_key`, nothing is written or removed
+// in a folder that lacks that object, even if such a folder covers the root in the middle of a
+// call.
+[[nodiscard]] std::shared_ptr<Store> folder_store_at(const std::filesystem::path& root,
+                                                     const std::string& required_key = "");
 
 }  // namespace patchcensus
