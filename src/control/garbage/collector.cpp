@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 
 // For each control node, so that together they ask the store no more often than one would.
 constexpr Duration pause_between_suspects = 5ms;
+constexpr Duration least_time_for_visits = 5s;
 constexpr size_t removals_per_step = 32;
 constexpr size_t most_folders_in_a_report = 10'000;  // Under half of what a transaction may hold.
 
@@ -36,6 +37,22 @@ Result<> remove_all(Context& context, uint64_t generation, const std::vector<std
   return {};
 }
 
+// Requires: `folder` ends in a slash.
+auto below(const std::set<std::string>& folders, std::string folder) {
+  const auto first = folders.lower_bound(folder);
+  ++folder.back();
+  return std::pair(first, folders.lower_bound(folder));
+}
+
+void keep_those_present(std::set<std::string>& folders, const Inventory& inventory) {
+  std::set<std::string> present;
+  for (const Suspect& suspect : inventory.suspects) {
+    const auto [first, last] = below(folders, suspect.folder());
+    present.insert(first, last);
+  }
+  folders = std::move(present);
+}
+
 Result<> publish(KeyValue& ledger, const Inventory& inventory, const GarbageRecord& report) {
   if (report.folders == inventory.reported_here) return {};
   TRY(ledger.transact({.puts = {{keys::garbage + report.node, encode_record(report)}}}));
@@ -49,7 +66,8 @@ void Collector::on_poll() {
   const Instant now = context_.loop.now();
   const bool has_moved = std::exchange(clock_revision_, revision) != revision;
   if (revision == absent || has_moved) clock_seen_ = now;
-  if (has_moved && !collecting_) begin_round();
+  has_clock_moved_ |= has_moved;
+  if ((has_moved || was_cut_short_) && !collecting_) begin_round();
   if (now - clock_seen_ < context_.settings.clock_step()) return;
   clock_seen_ = now;
   advance_clock();
@@ -66,7 +84,9 @@ void Collector::advance_clock() {
 // A store that is only full gives no proof, but is not in doubt.
 void Collector::begin_round() {
   collecting_ = true;
-  generation_ = context_.proof().generation();
+  has_clock_moved_ = was_cut_short_ = false;
+  const uint64_t generation = context_.proof().generation();
+  if (std::exchange(generation_, generation) != generation) unconfirmed_.clear();
   context_.proof().prove([this](const Result<std::string>& proven) {
     collecting_ = proven || context_.proof().doubt().empty();
     collecting_ ? take_stock() : warn(proven.error());
@@ -76,22 +96,29 @@ void Collector::begin_round() {
 void Collector::take_stock() {
   calls_.offload_or_give_up(
       [this] { return take_inventory(context_.key_value, context_.store, context_.settings); },
-      [this](Result<Inventory> found) {
+      [this, began = context_.loop.now()](Result<Inventory> found) {
         collecting_ = found.has_value();
         if (!found) return warn(found.error());
         context_.result_usage.on_inventory(*found);
         inventory_ = std::make_shared<const Inventory>(std::move(*found));
-        suspects_left_ = inventory_->suspects.size();
+        keep_those_present(unconfirmed_, *inventory_);
+        visits_.begin_round(*inventory_);
+        const Instant now = context_.loop.now();
+        visit_until_ = now + std::max(least_time_for_visits, 2 * (now - began));
         next_suspect();
       });
 }
 
 void Collector::next_suspect() {
-  if (suspects_left_ == 0) return report_and_forget();
+  was_cut_short_ = has_clock_moved_ && context_.loop.now() > visit_until_;
+  const auto suspect = was_cut_short_ ? std::nullopt : visits_.next();
+  if (!suspect) return report_and_forget();
+  const auto [first, last] = below(unconfirmed_, suspect->folder());
+  unconfirmed_.erase(first, last);
   calls_.offload_or_give_up(
-      [this, inventory = inventory_, index = --suspects_left_] {
-        return dead_folders_of(inventory->suspects[index], *inventory, context_.key_value,
-                               context_.store, context_.settings);
+      [this, inventory = inventory_, suspect] {
+        return dead_folders_of(*suspect, *inventory, context_.key_value, context_.store,
+                               context_.settings);
       },
       [this](Result<std::vector<std::string>> folders) {
         folders ? remove_if_confirmed(std::move(*folders)) : skip_suspect(folders.error());
@@ -143,10 +170,7 @@ void Collector::skip_suspect(const Error& error) {
         TRY(read_clock_ms(context_.key_value));
         return {};
       },
-      [this](const Result<>& answers) {
-        if (!answers) suspects_left_ = 0;
-        next_suspect();
-      });
+      [this](const Result<>& answers) { answers ? next_suspect() : report_and_forget(); });
 }
 
 void Collector::report_and_forget() {
@@ -156,7 +180,7 @@ void Collector::report_and_forget() {
   offload_for(
       context_.loop,
       [&ledger = context_.key_value, inventory = std::move(inventory_), slice = slice_,
-       report = GarbageRecord{settings.node_name, std::exchange(unconfirmed_, {})},
+       report = GarbageRecord{settings.node_name, unconfirmed_},
        expiry = expiry + settings.clock_step()]() -> Result<int> {
         TRY(publish(ledger, *inventory, report));
         TRY(forget_old_tombstones(ledger, *inventory));

@@ -13,6 +13,7 @@
 
 #include "control/context.h"
 #include "control/garbage/forgetting.h"
+#include "control/garbage/visits.h"
 
 namespace patchcensus {
 
@@ -40,8 +41,11 @@ class Collector {
   bool collecting_ = false;
   uint64_t generation_ = 0;  // Of the ledger, when the round began.
   std::shared_ptr<const Inventory> inventory_;
-  size_t suspects_left_ = 0;
-  std::set<std::string> unconfirmed_;
+  Visits visits_;
+  Instant visit_until_;           // At least, however soon the next round is due.
+  bool has_clock_moved_ = false;  // Since the round began.
+  bool was_cut_short_ = false;
+  std::set<std::string> unconfirmed_;  // Each stays until its suspect is gone or visited again.
   LedgerSlice slice_;
 };
 

@@ -136,7 +136,7 @@ Result<std::vector<std::string>> dead_attempts(const Suspect& suspect, const Inv
   if (is_held(suspect, inventory) && !job.is_purged()) return {};
   const bool winner_is_dead = is_result && job.expired && inventory.clock_ms >= job.due_clock_ms;
 
-  const std::string folder = suspect.area + suspect.id + "/";
+  const std::string folder = suspect.folder();
   TRY_ASSIGN(const auto attempts, store.list_folders(folder));
   std::vector<std::string> dead;
   for (const std::string& attempt : attempts) {
@@ -164,6 +164,7 @@ Result<Inventory> take_inventory(KeyValue& ledger, Store& store, const ControlSe
   TRY_ASSIGN(const LiveRecords live, read_live_records(ledger));
   found.clock_ms = live.clock.record.clock_ms;
   note_uses(live, found);
+  found.purged_ids = {live.purges.record.ids.begin(), live.purges.record.ids.end()};
   std::erase_if(found.suspects, [&](const Suspect& suspect) {
     return suspect.area == uploads_area ? found.folders_in_use.contains(upload_folder(suspect.id))
                                         : live.pending.contains(suspect.id);
@@ -181,7 +182,7 @@ Result<std::vector<std::string>> dead_folders_of(const Suspect& suspect, const I
                             : dead_attempts(suspect, inventory, ledger, store, settings));
   std::erase_if(dead, [&](const auto& folder) { return inventory.kept_folders.contains(folder); });
   const auto* item = find_in(inventory.due_trash, suspect.id);
-  if (item && item->record.folder.starts_with(suspect.area + suspect.id + "/") &&
+  if (item && item->record.folder.starts_with(suspect.folder()) &&
       (item->record.purged || !is_held(suspect, inventory))) {
     dead.push_back(item->record.folder);
   }

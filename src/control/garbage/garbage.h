@@ -28,6 +28,8 @@ namespace patchcensus {
 struct Suspect {
   std::string area;
   std::string id;  // Of a job or an upload.
+
+  [[nodiscard]] std::string folder() const { return area + id + "/"; }
 };
 
 struct Inventory {
@@ -36,6 +38,7 @@ struct Inventory {
   std::set<std::string> kept_folders;         // See kept_folders.h.
   std::set<std::string> held_folders;         // See hold.h.
   std::set<std::string> keys_being_imported;  // Of the maps that pending imports are to make.
+  std::set<std::string> purged_ids;           // Of the last purges.
   Table<TrashRecord> due_trash;
   uint64_t clock_ms = 0;
 
