@@ -4,10 +4,12 @@ import os
 import re
 import subprocess
 import threading
+import time
 
 import pytest
+from local_cluster import eventually
 
-from .operator_steps import A, B, C, CONTROL, back_up, map_names, within
+from .operator_steps import A, B, C, CONTROL, QUICK_COLLECTOR, answer, back_up, map_names, within
 from .test_restores import restore
 
 
@@ -46,14 +48,42 @@ def test_d5_one_hung_read_does_not_close_the_trash_for_good(new_cluster, tmp_pat
     cluster.run("maps", "delete", "land")
     restore(cluster, back_up(cluster, tmp_path / "ledger.db"))
     if hangs:
-        held = cluster.dir / "store/held"
-        content = held.read_bytes()
-        held.unlink()
-        os.mkfifo(held)
-        cluster.request("GET", "/v1/trash")
-        held.unlink()
-        held.write_bytes(content)
+        hang_reads_of(cluster.dir / "store/held", lambda: cluster.request("GET", "/v1/trash"))
     assert within(50, lambda: cluster.request("POST", f"/v1/trash/{version}/restore").ok)
+
+
+def hang_reads_of(file, meanwhile):
+    """Whoever opens the file meanwhile waits for ever. Then it is as it was."""
+    spare = file.parent.parent / "spare"
+    os.mkfifo(spare)
+    content = file.read_bytes() if file.exists() else None
+    spare.rename(file)
+    meanwhile()
+    if content is None:
+        return file.unlink()
+    spare.write_bytes(content)
+    spare.rename(file)
+
+
+def test_d5_one_hung_read_does_not_stop_the_collector(small):
+    cluster = small(*QUICK_COLLECTOR)
+    version = cluster.wait(cluster.submit_synth("land"))["id"]
+    hang_reads_of(cluster.dir / "store/held", lambda: time.sleep(3))
+    assert answer(cluster, "DELETE", "/v1/maps/land").ok
+    assert answer(cluster, "DELETE", f"/v1/trash/{version}").ok
+    eventually(lambda: not (cluster.dir / "store/maps" / version).exists())
+
+
+def test_d5_hung_reads_stop_neither_the_marks_nor_the_watch_of_the_store(small):
+    """Every call to a folder begins with a read of its identity."""
+    cluster = small(*QUICK_COLLECTOR)
+    cluster.wait(cluster.submit_synth("land"))
+    (identity,) = (cluster.dir / "store/identity").iterdir()
+    hang_reads_of(identity, lambda: time.sleep(3))
+    assert cluster.wait(cluster.submit({"raster": "land"}))["state"] == "done"
+
+    identity.unlink()
+    eventually(lambda: all("takes no work" in cluster.log(node) for node in (A, "worker-0")))
 
 
 @pytest.mark.parametrize("paused", [pytest.param(False, marks=pytest.mark.control), True])
@@ -71,3 +101,17 @@ def test_d6_a_copy_takes_no_port_of_an_original_that_is_paused(new_cluster, paus
         original.thaw()
     original.run("synth", "--name", "mine", "--size", "9x9")
     assert "mine" in map_names(original, B)
+
+
+def test_d6_a_node_of_a_copy_is_not_started_at_the_originals_address(new_cluster):
+    original, copy = new_cluster(workers=1), new_cluster(up=False)
+    original.down()
+    subprocess.run(["cp", "-a", original.dir, copy.dir], check=True)
+    original.up()
+    original.kill(A)
+    refused = copy.run("cluster", "start", "--dir", copy.dir, A, check=False)
+    assert refused.returncode != 0 and "cluster up" in refused.stderr
+    original.start(A)
+    copy.up()
+    copy.kill(A)
+    copy.start(A)

@@ -106,7 +106,8 @@ def test_while_the_store_is_away_changes_are_refused_and_the_rest_goes_on(new_cl
     for _ in range(2):
         assert "ServiceUnavailable" in problem(cluster.request("POST", f"/v1/jobs/{cancelled}/cancel"), 503)
         problem(cluster.request("DELETE", f"/v1/tokens/{token['id']}"), 503)
-    assert answer(cluster, "GET", f"/v1/jobs/{cancelled}").json()["cause"] == "cancelled"
+    assert "cancelled by admin" in answer(cluster, "GET", f"/v1/jobs/{cancelled}").json()["waiting_for"]
+    assert len(answer(cluster, "GET", "/v1/jobs").json()["jobs"]) == 3
     assert answer(cluster, "GET", "/v1/me", headers=bearer(token["token"])).status_code == 401
 
     assert "ServiceUnavailable" in problem(cluster.request("DELETE", "/v1/maps/land"), 503)
@@ -116,6 +117,7 @@ def test_while_the_store_is_away_changes_are_refused_and_the_rest_goes_on(new_cl
     start_workers(cluster)
     eventually(lambda: "ServiceUnavailable" in cluster.request("GET", f"/v1/jobs/{kept}").json().get("waiting_for", ""))
     bucket.fault = lambda *_: None
+    assert cluster.wait(cancelled)["cause"] == "cancelled"
     assert answer(cluster, "POST", f"/v1/jobs/{cancelled}/cancel").json()["cause"] == "cancelled"
     assert cluster.wait(kept)["state"] == "done"
 

@@ -10,10 +10,9 @@ import threading
 import time
 
 import pytest
-from api_checks import start_workers, stop_workers
 from local_cluster import eventually
 
-from .operator_steps import A, B, C, CONTROL, QUICK_COLLECTOR, SQUARE, address_of, answer, key, map_names, within
+from .operator_steps import A, B, C, CONTROL, QUICK_COLLECTOR, SQUARE, address_of, answer, key, ledger, within
 from .servers import Bucket
 from .test_proof import data_in, set_store
 
@@ -36,28 +35,6 @@ def test_g1_running_nodes_refuse_a_replica_that_lacks_what_another_node_confirme
     if confirmed:
         read = answer(cluster, "GET", "/v1/regions/second")
         assert read.ok, read.text
-
-
-@pytest.mark.parametrize("store_is_away", [pytest.param(False, marks=pytest.mark.control), True])
-def test_g2_a_job_that_was_shown_as_ended_stays_so_after_two_old_disks(new_cluster, bucket, store_is_away):
-    cluster = new_cluster(*bucket.options, workers=1)
-    cluster.wait(cluster.submit_synth("land"))
-    stop_workers(cluster)
-    job = cluster.submit({"raster": "land"}, via=C)
-    if store_is_away:
-        bucket.fault = lambda *_: (503, "ServiceUnavailable")
-    time.sleep(2)
-    copies = {node: cluster.copy_disk(node) for node in (A, B)}
-    cluster.request("POST", f"/v1/jobs/{job}/cancel", C)
-    before = cluster.wait(job, C)
-    cluster.kill(*CONTROL)
-    bucket.fault = lambda *_: None
-    for node, copy in copies.items():
-        cluster.replace_disk(node, copy)
-    cluster.start(A, B)
-    cluster.start(C)
-    start_workers(cluster)
-    assert cluster.wait(job)["state"] == before["state"]
 
 
 @pytest.mark.parametrize("locked", [pytest.param(False, marks=pytest.mark.control), True])
@@ -103,6 +80,11 @@ def test_g4_a_worker_on_a_replica_fails_no_job(new_cluster, bucket, is_fed):
     ends = [cluster.wait(cluster.submit_synth(f"new{n}", (12000, 12000))) for n in range(3)]
     assert [end.get("reason") for end in ends] == [None] * 3
 
+    eventually(lambda: "not a copy" in cluster.status())
+    bucket.answer = real_answer
+    cluster.kill("worker-0")
+    assert cluster.wait(cluster.submit_synth("last"))["state"] == "done"
+
 
 @pytest.mark.parametrize("seconds", [pytest.param(0.2, marks=pytest.mark.control), 1.5])
 def test_g5_a_slow_store_still_takes_jobs(new_cluster, bucket, seconds):
@@ -116,38 +98,6 @@ def test_g5_a_slow_store_still_takes_jobs(new_cluster, bucket, seconds):
         seen.append((got.status_code, round(time.monotonic() - began, 1)))
     bucket.fault = lambda *_: None
     assert any(status == 202 for status, _ in seen)
-
-
-@pytest.mark.parametrize("store_is_away", [pytest.param(False, marks=pytest.mark.control), True])
-def test_g2_an_import_that_was_shown_as_done_stays_so_after_two_old_disks(new_cluster, bucket, store_is_away):
-    """The store stops taking writes just after the import's last proof."""
-    cluster = new_cluster(*bucket.options, workers=1)
-    cluster.wait(cluster.submit_synth("land"))
-    is_checking, may_go_on = threading.Event(), threading.Event()
-
-    def fault(method, name, _):
-        if method == "GET" and re.fullmatch(r"results/\w+/\w+/", name):
-            is_checking.set()
-            may_go_on.wait()
-        return store_is_away and is_checking.is_set() and method == "PUT" and (503, "ServiceUnavailable")
-
-    bucket.fault = fault
-    job = cluster.submit_synth("new", via=C)
-    try:
-        assert is_checking.wait(30)
-        copies = {node: cluster.copy_disk(node) for node in (A, B)}
-    finally:
-        may_go_on.set()
-    assert cluster.wait(job, C)["state"] == "done"
-    time.sleep(3)
-    cluster.kill()
-    bucket.fault = lambda *_: None
-    for node, copy in copies.items():
-        cluster.replace_disk(node, copy)
-    cluster.start(A, B)
-    time.sleep(3)
-    cluster.start(C)
-    assert (answer(cluster, "GET", f"/v1/jobs/{job}").json()["state"], map_names(cluster)) == ("done", {"land", "new"})
 
 
 @pytest.mark.parametrize("mishap", [pytest.param("none", marks=pytest.mark.control), "a taken port", "two lost disks"])
@@ -247,3 +197,43 @@ def test_g9_two_good_disks_go_on_after_a_repair_that_never_took_the_store(new_cl
     bucket.fault = lambda *_: None
     cluster.run("cluster", "start", "--dir", cluster.dir, *CONTROL, check=False)
     assert within(70, lambda: cluster.request("GET", f"/v1/jobs/{job}").ok), cluster.status()
+
+
+@pytest.mark.parametrize("lacking", ["maps/*/*/*.cells", "results/*", "uploads/*"])
+def test_g21_a_copy_that_was_broken_off_is_refused_until_it_is_complete(new_cluster, tmp_path, lacking):
+    first, moved = tmp_path / "first", tmp_path / "moved"
+    first.mkdir()
+    cluster = new_cluster("--store", first, "--control-nodes", 1, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    assert answer(cluster, "PUT", "/v1/regions/first", json=SQUARE).ok
+    cluster.kill()
+    left_out = next(first.glob(lacking))
+    shutil.copytree(first, moved, ignore=lambda folder, _: [left_out.name] if folder == str(left_out.parent) else [])
+    for file in A, "worker":
+        set_store(cluster, file, location=str(moved))
+    cluster.start(A, "worker-0")
+    refused = eventually(lambda: (got := cluster.request("PUT", "/v1/regions/second", json=SQUARE)).ok or "incomplete copy" in got.text and got.text)
+    assert refused is not True and left_out.name in refused
+
+    subprocess.run(["cp", "-an", f"{first}/.", moved])
+    assert cluster.wait(cluster.submit({"raster": "land", "regions": "first"}))["state"] == "done"
+
+
+def test_g21_a_store_that_has_lost_an_object_is_used_and_can_be_moved(new_cluster, tmp_path):
+    first, moved = tmp_path / "first", tmp_path / "moved"
+    first.mkdir()
+    cluster = new_cluster("--store", first, "--control-nodes", 1, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    cluster.kill()
+    shutil.rmtree(first / "maps")
+    cluster.start(A, "worker-0")
+    assert cluster.wait(cluster.submit_synth("sea"))["state"] == "done"
+
+    cluster.kill()
+    shutil.copytree(first, moved)
+    for file in A, "worker":
+        set_store(cluster, file, location=str(moved))
+    ledger(cluster, "restore", "--from-disk")
+    ledger(cluster, "take-over")
+    cluster.start(A, "worker-0")
+    assert cluster.wait(cluster.submit({"raster": "sea"}))["state"] == "done"

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "control/store_layout.h"
 
 namespace patchcensus {
@@ -33,6 +34,10 @@ void Visits::begin_round(const Inventory& inventory) {
     folders.insert(suspect.folder());
   }
   known_ = std::move(folders);
+  // Some may never go, and must not keep the same others waiting in each round.
+  const uint64_t first =
+      checksum(std::to_string(inventory.clock_ms)) % std::max<size_t>(dead.size(), 1);
+  std::ranges::rotate(dead, dead.begin() + static_cast<ptrdiff_t>(first));
   pressing_.insert(pressing_.end(), dead.begin(), dead.end());
 
   std::ranges::sort(sweep_, std::greater(), &Suspect::folder);

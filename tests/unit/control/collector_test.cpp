@@ -39,6 +39,15 @@ TEST_F(CollectorTest, WhatAZombieWritesLateGoesAndAllElseStays) {
   for (const std::string& folder : kept) EXPECT_TRUE(stored(folder)) << folder;
 }
 
+// With its pauses, a sweep over these takes 100 s, which is more than run_until() waits.
+TEST_F(CollectorTest, FreshGarbageDoesNotWaitForASweepOverTheWholeStore) {
+  for (int number = 0; number < 20'000; ++number) {
+    std::filesystem::create_directories(store_folder.path() / maps_area / std::to_string(number));
+  }
+  add_node();
+  let_a_round_pass();
+}
+
 TEST_F(CollectorTest, AJumpOfTheWallClockExpiresNothing) {
   Node& node = add_node();
   const JobRecord done = finish(node, submit_import(node));

@@ -1,9 +1,11 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <csignal>
 #include <fstream>
 #include <thread>
 
+#include "store/cluster_store.h"
 #include "store/files.h"
 #include "support/scratch_folder.h"
 #include "unit/store/contract.h"
@@ -68,6 +70,20 @@ TEST_F(FolderStore, WhatAnInterruptedPutLeftIsListedAndCanBeRemoved) {
   std::ofstream(root / "maps/1.00c0ffee00c0ffee.tmp") << "half";
   ASSERT_TRUE(store->remove(store->list("maps/").value().at(0).key));
   EXPECT_TRUE(fs::is_empty(root));
+}
+
+// The identity is a pipe, so that the folder is covered just after the put has read it.
+TEST_F(FolderStore, APutThatIsUnderWayDoesNotLandOnAFolderThatCoversTheStore) {
+  fs::create_directory(root / "identity");
+  ASSERT_EQ(mkfifo((root / "identity/ours").c_str(), 0600), 0);
+  const auto ours = open_cluster_store({.location = root}, "ours").value();
+  const std::jthread covering([this] {
+    const std::ofstream identity(root / "identity/ours");
+    fs::rename(root, scratch.path() / "beneath");
+    fs::create_directories(root / "theirs");
+  });
+  EXPECT_EQ(problem_of(ours->put("maps/1", "one")), Problem::unavailable);
+  EXPECT_FALSE(fs::exists(root / "maps"));
 }
 
 TEST(Files, ASecretIsPrivateEvenWhereAPublicFileStood) {
